@@ -1,0 +1,1 @@
+"""Cooperative localization of radio stakes on a glacier."""

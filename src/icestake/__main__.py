@@ -1,0 +1,3 @@
+from icestake.cli import main
+
+main()

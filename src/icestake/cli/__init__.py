@@ -1,0 +1,37 @@
+"""The `icestake` command. Each subcommand is the `command` of the module that bears its name."""
+
+import importlib
+import pkgutil
+from typing import Any
+
+import click
+
+from icestake.errors import UserError
+
+
+class Refusal(click.ClickException):
+    exit_code = 2  # 1 is kept for a broken promise
+
+
+class Commands(click.Group):
+    """Imports a subcommand only when it is asked for."""
+
+    def list_commands(self, ctx: click.Context) -> list[str]:
+        return sorted(module.name for module in pkgutil.iter_modules(__path__) if not module.name.startswith("_"))
+
+    def get_command(self, ctx: click.Context, cmd_name: str) -> click.Command | None:
+        if cmd_name not in self.list_commands(ctx):
+            return None
+        return importlib.import_module(f"{__name__}.{cmd_name}").command
+
+    def invoke(self, ctx: click.Context) -> Any:
+        try:
+            return super().invoke(ctx)
+        except UserError as error:
+            raise Refusal(str(error)) from error
+
+
+@click.group(cls=Commands)
+@click.version_option(package_name="icestake")
+def main() -> None:
+    """Cooperative localization of radio stakes on a glacier."""

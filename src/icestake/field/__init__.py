@@ -1,0 +1,1 @@
+"""What field teams use. Sees only what stakes publish and store."""

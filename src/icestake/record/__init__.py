@@ -1,0 +1,1 @@
+"""The run record: writing it, reading it and judging the promises."""

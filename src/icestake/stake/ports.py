@@ -1,0 +1,145 @@
+"""Everything that crosses a stake's boundary. All times here are by the stake's own clock.
+
+Once a round an engine calls `listen`, carries out the ranging that it asks for, and calls `speak`.
+"""
+
+import hashlib
+from collections.abc import Sequence
+from dataclasses import dataclass, field
+from typing import NamedTuple, Protocol
+
+DAY_S = 86400.0
+ADDRESS_BYTES = 6
+
+
+def address(stake_id: str) -> int:
+    """A stake's radio address: a hash of its id."""
+    return int.from_bytes(hashlib.blake2b(stake_id.encode(), digest_size=ADDRESS_BYTES).digest(), "little")
+
+
+@dataclass(frozen=True)
+class RadioSheet:
+    range_m: float = 90.0
+    bandwidth_bps: float = 2000.0
+    max_frame_bytes: int = 255
+    frame_overhead_bytes: int = 12
+    budget_bytes_per_hour: int = 9000
+    loss: float = 0.1
+    edge_loss: float = 0.3
+    delay_s: float = 0.2
+    jitter_s: float = 2.0
+    duplicate: float = 0.01
+    outage_share: float = 0.03
+    outage_mean_s: float = 7200.0
+    clock_error_s: float = 2.0
+    collisions: bool = False
+
+
+@dataclass(frozen=True)
+class RangingSheet:
+    exchange_bytes: int = 16
+    sigma_m: float = 0.2
+    link_bias_sigma_m: float = 0.4
+    offset_sigma_m: float = 0.05
+    scale_sigma: float = 0.0005
+    glitch_share: float = 0.001
+    nlos_share: float = 0.05
+    nlos_mean_m: float = 3.0
+
+
+@dataclass(frozen=True)
+class GpsSheet:
+    sigma_m: float = 0.5
+    bias_sigma_m: float = 0.3
+    interval_s: float = 600.0
+
+
+@dataclass(frozen=True)
+class TerrainSheet:
+    altimeter_sigma_m: float = 1.0
+    max_speed_m_per_day: float = 3.0
+
+
+@dataclass(frozen=True)
+class DataSheet:
+    """What stakes are told about their hardware and the ice."""
+
+    radio: RadioSheet = field(default_factory=RadioSheet)
+    ranging: RangingSheet = field(default_factory=RangingSheet)
+    gps: GpsSheet = field(default_factory=GpsSheet)
+    terrain: TerrainSheet = field(default_factory=TerrainSheet)
+
+
+@dataclass(frozen=True)
+class StakeConfig:
+    """All that a stake is told."""
+
+    id: str
+    altitude_m: float
+    box: tuple[float, float, float, float]  # x0, y0, x1, y1 of the survey, grown and rounded outward
+    round_s: float
+    sheet: DataSheet
+    without: frozenset[str] = frozenset()  # defences that a benchmark has switched off
+
+
+class Fix(NamedTuple):
+    t_s: float
+    x: float
+    y: float
+
+
+class Frame(NamedTuple):
+    t_s: float  # when it arrived
+    payload: bytes  # without the radio's own overhead
+
+
+class Reading(NamedTuple):
+    """A range that `a` measured to `b`, or was handed. Both are radio addresses."""
+
+    a: int
+    b: int
+    t_s: float
+    range_m: float
+    key: str = ""  # set if it was submitted from outside
+
+
+class Ellipse(NamedTuple):
+    x: float
+    y: float
+    a: float
+    b: float
+    theta: float
+
+
+class Estimate(NamedTuple):
+    epoch: int
+    age_s: float
+    x: float
+    y: float
+    vx: float
+    vy: float
+    growth_m_per_s: float
+    region: tuple[Ellipse, ...]
+
+
+class Output(NamedTuple):
+    payloads: list[bytes]  # frames to broadcast, in order
+    estimate: Estimate
+    acks: list[Reading]  # now synced at both ends
+    notes: list[str]  # lines for the operator's log
+
+
+class StakeLike(Protocol):
+    """A stake as an engine sees it. A restart is a new object on whatever disk is left."""
+
+    def listen(self, now_s: float, frames: Sequence[Frame], fixes: Sequence[Fix]) -> list[int]:
+        """Takes what arrived since the last wake, oldest first. Returns the addresses to range now."""
+
+    def speak(self, ranges_m: Sequence[float | None]) -> Output:
+        """Takes one result for each address asked for, None where the exchange failed, and ends the wake."""
+
+    def submit(self, now_s: float, key: str, peer: int, range_m: float) -> bool:
+        """Takes a reading from outside, between wakes. True once it is acknowledged; safe to repeat.
+
+        Raises `UserError` if the reading cannot be taken, such as a known key with another value.
+        """

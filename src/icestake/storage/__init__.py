@@ -1,0 +1,1 @@
+"""Stake disks: SQLite files, and their stand-in under the virtual clock."""
