@@ -1,0 +1,165 @@
+"""A scenario, loaded and checked: its settings, its tables, and what follows from them."""
+
+import hashlib
+import math
+import tempfile
+from dataclasses import dataclass
+from functools import cached_property
+from pathlib import Path
+from typing import NamedTuple
+
+import numpy as np
+import tomli_w
+
+from icestake.errors import UserError
+from icestake.stake.ports import DAY_S, DataSheet, address
+from icestake.world.document import read_bytes, read_document
+from icestake.world.faults import Selected, select_all
+from icestake.world.ice import Ice, make_ice
+from icestake.world.settings import Settings
+from icestake.world.tables import Stakes, read_errors, read_readings, read_stakes
+
+SCENARIO_FILE = "scenario.toml"
+_MARGIN_M = 1000.0
+_SPEED_ROUNDING = 1e-4  # a table that rounds vx and vy may pass the bound by this share
+
+
+class FieldReadings(NamedTuple):
+    """Distinct readings from the field, oldest first. `a` < `b` are rows of the table of stakes."""
+
+    t_s: np.ndarray
+    a: np.ndarray
+    b: np.ndarray
+    range_m: np.ndarray
+
+
+@dataclass(frozen=True, eq=False)
+class Scenario:
+    """The truth. Stakes are referred to by their row in `stakes`."""
+
+    name: str
+    seed: int
+    duration_s: float
+    round_s: float
+    crs: str | None
+    hardware: DataSheet  # what the world does
+    sheet: DataSheet  # what stakes are told
+    stakes: Stakes
+    addresses: np.ndarray
+    faults: list[Selected]
+    ice: Ice
+    readings: FieldReadings | None
+    errors_m: np.ndarray | None
+    files: dict[str, bytes]  # a self-contained copy, by file name
+
+    @property
+    def rounds(self) -> int:
+        """Round r runs from r to r + 1 times `round_s`. Only whole rounds are run."""
+        return math.floor(self.duration_s / self.round_s + 1e-9)
+
+    @cached_property
+    def box(self) -> tuple[float, float, float, float]:
+        """The stakes' bounding box, grown by a kilometre and rounded outward to whole kilometres."""
+        x0, y0 = (np.floor(np.nanmin(self.ice.xy, axis=0) / _MARGIN_M - 1) * _MARGIN_M).tolist()
+        x1, y1 = (np.ceil(np.nanmax(self.ice.xy, axis=0) / _MARGIN_M + 1) * _MARGIN_M).tolist()
+        return x0, y0, x1, y1
+
+    @cached_property
+    def digest(self) -> str:
+        """The same for the same scenario and seed, wherever its files lie."""
+        parts = (hashlib.blake2b(self.files[name]).digest() for name in sorted(self.files))
+        return hashlib.blake2b(b"".join(parts), digest_size=16).hexdigest()
+
+
+def load_scenario(name_or_path: str | Path, seed: int | None = None) -> Scenario:
+    """Loads a `.toml` file or a built-in scenario. `seed` replaces its own."""
+    name, path = str(name_or_path), Path(name_or_path)
+    if isinstance(name_or_path, Path) or path.suffix.lower() == ".toml" or path.is_file():
+        return _load(name, path, seed)
+    from icestake.world import builtin  # its generators are slow to import
+
+    with tempfile.TemporaryDirectory(prefix="icestake-") as folder:
+        return _load(name, builtin.write(name, Path(folder), seed=1 if seed is None else seed), seed)
+
+
+def _load(name: str, path: Path, seed: int | None) -> Scenario:
+    settings = read_document(path, Settings)
+    if seed is not None:
+        settings = settings.model_copy(update={"seed": seed})
+    named = {"stakes": settings.stakes, "readings": settings.readings, "ranging.errors": settings.ranging.errors}
+    tables = {key: path.parent / file for key, file in named.items() if file is not None}
+    for key, table in tables.items():
+        if not table.is_file():
+            raise UserError(f"{path}: {key}: there is no file {table}")
+    stakes = read_stakes(tables["stakes"])
+    _check_positions(stakes, tables["stakes"], "readings" in tables)
+    faults = select_all(settings.fault, stakes, settings.seed, path)
+    scenario = Scenario(
+        name=name,
+        seed=settings.seed,
+        duration_s=settings.duration_s,
+        round_s=settings.round_s,
+        crs=settings.crs,
+        hardware=settings.hardware(),
+        sheet=settings.sheet(),
+        stakes=stakes,
+        addresses=_addresses(stakes, tables["stakes"]),
+        faults=faults,
+        ice=make_ice(stakes, faults),
+        readings=_field_readings(tables["readings"], stakes) if "readings" in tables else None,
+        errors_m=read_errors(tables["ranging.errors"]) if "ranging.errors" in tables else None,
+        files=_copy(settings, tables),
+    )
+    _check_speeds(scenario, path)
+    return scenario
+
+
+def _check_positions(stakes: Stakes, path: Path, has_readings: bool) -> None:
+    unknown = np.isnan(stakes.x)
+    if unknown.all():
+        raise UserError(f"{path}: no stake has x and y, so the survey has no place")
+    if unknown.any() and not has_readings:
+        stake_id = stakes.ids[unknown.argmax()]
+        raise UserError(f"{path}: stake {stake_id!r} has no x and y, which only a scenario with `readings` allows")
+
+
+def _addresses(stakes: Stakes, path: Path) -> np.ndarray:
+    owners: dict[int, str] = {}
+    for stake_id in stakes.ids:
+        owner = owners.setdefault(address(stake_id), stake_id)
+        if owner != stake_id:
+            raise UserError(f"{path}: the ids {owner!r} and {stake_id!r} give the same radio address; rename one")
+    return np.fromiter(owners, np.int64)
+
+
+def _field_readings(path: Path, stakes: Stakes) -> FieldReadings:
+    table = read_readings(path, stakes.ids)
+    a, b = (np.array([stakes.index[stake_id] for stake_id in ids], np.int64) for ids in (table.a, table.b))
+    rows = np.unique(np.column_stack([table.t_s, np.minimum(a, b), np.maximum(a, b), table.range_m]), axis=0)
+    return FieldReadings(rows[:, 0].copy(), rows[:, 1].astype(np.int64), rows[:, 2].astype(np.int64), rows[:, 3].copy())
+
+
+def _check_speeds(scenario: Scenario, path: Path) -> None:
+    bound = max(scenario.hardware.terrain.max_speed_m_per_day, scenario.sheet.terrain.max_speed_m_per_day)
+    top_speeds = scenario.ice.top_speed_m_per_s() * DAY_S
+    speeds = np.hypot(scenario.stakes.vx_m_per_day, scenario.stakes.vy_m_per_day)
+    surging = speeds.max() <= bound * (1 + _SPEED_ROUNDING)
+    speeds = top_speeds if surging else speeds
+    row = int(speeds.argmax())
+    if speeds[row] > bound * (1 + _SPEED_ROUNDING):
+        surges = [f"fault[{n}]" for n, (f, rows) in enumerate(scenario.faults) if f.kind == "surge" and row in rows]
+        during = f" in the surge of {', '.join(surges)}" if surging else ""
+        raise UserError(
+            f"{path}: terrain.max_speed_m_per_day is {bound:g}, "
+            f"but stake {scenario.stakes.ids[row]!r} moves at {speeds[row]:.5g} m/day{during}"
+        )
+
+
+def _copy(settings: Settings, tables: dict[str, Path]) -> dict[str, bytes]:
+    document = {"seed": settings.seed} | settings.model_dump(exclude_unset=True)
+    files = {}
+    for dotted_key, table in tables.items():
+        section, _, key = dotted_key.rpartition(".")
+        (document[section] if section else document)[key] = f"{key}.csv"
+        files[f"{key}.csv"] = read_bytes(table)
+    return files | {SCENARIO_FILE: tomli_w.dumps(document).encode()}

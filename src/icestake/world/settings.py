@@ -1,0 +1,107 @@
+"""The keys of a scenario file and their limits. The hardware's defaults are those of the stake's data sheet."""
+
+import dataclasses
+from typing import TYPE_CHECKING, Any, Self
+
+from pydantic import Field, create_model, field_validator, model_validator
+
+from icestake.stake.ports import DataSheet, GpsSheet, RadioSheet, RangingSheet, TerrainSheet
+from icestake.world.document import Table
+from icestake.world.faults import Fault
+
+MIN_FRAME_BYTES = 64
+MIN_PAYLOAD_BYTES = 48
+MAX_FRAME_BYTES = 65535
+MAX_ROUNDS = 10_000_000
+
+_POSITIVE = {"range_m", "bandwidth_bps", "outage_mean_s", "interval_s"}
+_SHARES = {"loss", "edge_loss", "duplicate", "outage_share", "glitch_share", "nlos_share"}
+
+
+def _table_of(sheet: type) -> type[Table]:
+    """A table with the keys and defaults of one part of the data sheet."""
+    keys: dict[str, Any] = {}
+    for key in dataclasses.fields(sheet):
+        limits: dict[str, Any] = {} if key.type is bool else {"gt" if key.name in _POSITIVE else "ge": 0}
+        if key.name in _SHARES:
+            limits["le"] = 1
+        keys[key.name] = (key.type, Field(key.default, **limits))
+    return create_model(sheet.__name__, __base__=Table, **keys)
+
+
+if TYPE_CHECKING:
+    _Radio = _Ranging = _Gps = _Terrain = Any
+else:
+    _Radio, _Ranging, _Gps, _Terrain = map(_table_of, (RadioSheet, RangingSheet, GpsSheet, TerrainSheet))
+
+
+class _TrueRadio(_Radio):
+    @model_validator(mode="after")
+    def _check_frames(self) -> Self:
+        if not MIN_FRAME_BYTES <= self.max_frame_bytes <= MAX_FRAME_BYTES:
+            raise ValueError(
+                f"max_frame_bytes is {self.max_frame_bytes}; stakes work with {MIN_FRAME_BYTES} to {MAX_FRAME_BYTES}"
+            )
+        if self.max_frame_bytes - self.frame_overhead_bytes < MIN_PAYLOAD_BYTES:
+            raise ValueError(f"frame_overhead_bytes must leave at least {MIN_PAYLOAD_BYTES} of max_frame_bytes")
+        return self
+
+
+class _TrueRanging(_Ranging):
+    errors: str | None = None
+
+
+class _Overrides(Table):
+    ranging: _Ranging = _Ranging()
+    gps: _Gps = _Gps()
+    terrain: _Terrain = _Terrain()
+
+
+class Settings(Table):
+    stakes: str
+    seed: int = 1
+    duration_s: float = Field(21600.0, gt=0)
+    round_s: float = Field(60.0, gt=0)
+    crs: str | None = None
+    readings: str | None = None
+    radio: _TrueRadio = _TrueRadio()
+    ranging: _TrueRanging = _TrueRanging()
+    gps: _Gps = _Gps()
+    terrain: _Terrain = _Terrain()
+    datasheet: _Overrides = _Overrides()
+    fault: list[Fault] = Field(default_factory=list)
+
+    @field_validator("crs")
+    @classmethod
+    def _check_crs(cls, name: str) -> str:
+        import pyproj  # slow to load, and many scenarios have no CRS
+
+        try:
+            crs = pyproj.CRS.from_user_input(name)
+        except pyproj.exceptions.CRSError as error:
+            raise ValueError(f"{name!r} is not a known coordinate system") from error
+        if not crs.is_projected or crs.axis_info[0].unit_conversion_factor != 1:
+            raise ValueError(f"{name!r} is not a projected coordinate system in metres")
+        return name
+
+    @model_validator(mode="after")
+    def _check_rounds(self) -> Self:
+        if not 1 <= self.duration_s / self.round_s <= MAX_ROUNDS:
+            raise ValueError(f"duration_s must be from 1 to {MAX_ROUNDS:,} times round_s ({self.round_s:g})")
+        return self
+
+    def hardware(self) -> DataSheet:
+        """What the world really does."""
+        return DataSheet(
+            RadioSheet(**self.radio.model_dump()),
+            RangingSheet(**self.ranging.model_dump(exclude={"errors"})),
+            GpsSheet(**self.gps.model_dump()),
+            TerrainSheet(**self.terrain.model_dump()),
+        )
+
+    def sheet(self) -> DataSheet:
+        """What stakes are told."""
+        true = self.hardware()
+        overrides = self.datasheet.model_dump(exclude_unset=True)
+        told = {part: dataclasses.replace(getattr(true, part), **keys) for part, keys in overrides.items()}
+        return dataclasses.replace(true, **told)
