@@ -1,0 +1,102 @@
+"""The write-ahead journal: rows that are safe on disk before their Parquet part is written.
+
+RUN/journal/PART.wal holds the rows that will become RUN/TABLE/PART.parquet. Wherever that file exists it replaces the
+journal's rows of that table, so a kill at any moment neither loses nor repeats a row.
+"""
+
+import fcntl
+import json
+import os
+import struct
+import zlib
+from collections.abc import Mapping
+from pathlib import Path
+
+from icestake.errors import UserError
+from icestake.record.tables import SCHEMAS, Rows, part_path, sync_folder, write_part
+
+FOLDER = "journal"
+MAGIC = b"icewal"
+VERSION = 1
+_ENTRY = struct.Struct("<II")  # length and CRC-32 of what follows: a line of JSON, then the raw numbers
+
+
+class Journal:
+    """One part's journal, locked for as long as its writer lives."""
+
+    def __init__(self, run: Path, part: str) -> None:
+        self.path = run / FOLDER / f"{part}.wal"
+        self.path.parent.mkdir(exist_ok=True)
+        self._file = self.path.open("xb")
+        fcntl.flock(self._file, fcntl.LOCK_EX)
+        self._file.write(MAGIC + bytes([VERSION]))
+        self._written = {table: [0] * 5 for table in SCHEMAS}  # lengths of the texts and of each array of numbers
+        self._named = self._dirty = False
+
+    def append(self, tables: Mapping[str, Rows], sync: bool) -> None:
+        """Writes the rows added since the last call."""
+        for table, rows in tables.items():
+            texts_done, *numbers_done = self._written[table]
+            if texts_done == len(rows.texts):
+                continue
+            chunks = [flat[done:].tobytes() for flat, done in zip(rows.numbers(), numbers_done, strict=True)]
+            head = json.dumps([table, rows.texts[texts_done:], [len(chunk) for chunk in chunks]])
+            body = b"".join([head.encode(), b"\n", *chunks])
+            self._file.write(_ENTRY.pack(len(body), zlib.crc32(body)) + body)
+            self._written[table] = [len(rows.texts), *map(len, rows.numbers())]
+            self._dirty = True
+        self._file.flush()
+        if sync and self._dirty:
+            os.fsync(self._file.fileno())
+            if not self._named:
+                sync_folder(self.path.parent)
+                sync_folder(self.path.parent.parent)
+            self._named, self._dirty = True, False
+
+    def discard(self) -> None:
+        self.path.unlink(missing_ok=True)
+        self._file.close()
+
+
+def journals(run: Path) -> list[Path]:
+    return sorted((run / FOLDER).glob("*.wal"))
+
+
+def replay(path: Path) -> dict[str, Rows]:
+    """A journal's rows, up to the first entry that a crash cut short."""
+    data = path.read_bytes()
+    at = len(MAGIC) + 1
+    if data.startswith(MAGIC) and data[at - 1 : at] > bytes([VERSION]):
+        raise UserError(f"{path} was written by a newer icestake (journal version {data[at - 1]}); upgrade to read it")
+    tables: dict[str, Rows] = {}
+    while at + _ENTRY.size <= len(data):
+        length, crc = _ENTRY.unpack_from(data, at)
+        at += _ENTRY.size + length
+        body = data[at - length : at]
+        if not body or len(body) < length or zlib.crc32(body) != crc:
+            break
+        head, _, numbers = body.partition(b"\n")
+        table, texts, sizes = json.loads(head)
+        rows = tables.setdefault(table, Rows())
+        rows.texts += texts
+        for flat, size in zip(rows.numbers(), sizes, strict=True):
+            flat.frombytes(numbers[:size])
+            numbers = numbers[size:]
+    return tables
+
+
+def recover(run: Path) -> None:
+    """Turns the journals of dead writers into Parquet parts, so that any Parquet reader sees their rows."""
+    for path in journals(run):
+        try:
+            with path.open("rb") as file:
+                fcntl.flock(file, fcntl.LOCK_EX | fcntl.LOCK_NB)
+                if not os.fstat(file.fileno()).st_size:
+                    continue  # nothing to save, and its writer may be about to lock it
+                for table, rows in replay(path).items():
+                    part = part_path(run, table, path.stem)
+                    if not part.exists():
+                        write_part(part, rows.to_table(table))
+                path.unlink()
+        except (BlockingIOError, FileNotFoundError):
+            continue  # its writer is alive, or has just finished the part

@@ -1,0 +1,201 @@
+"""Reads the tables of one run from one or several folders, finished or in progress. Needs no truth."""
+
+import math
+from collections import defaultdict
+from collections.abc import Iterable, Iterator, Sequence
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import contextmanager, suppress
+from dataclasses import dataclass
+from functools import partial
+from pathlib import Path
+
+import numpy as np
+import pyarrow as pa
+import pyarrow.compute as pc
+import pyarrow.parquet as pq
+
+from icestake.errors import UserError
+from icestake.record.estimates import Estimates
+from icestake.record.journal import journals, replay
+from icestake.record.tables import ELLIPSE, SCHEMAS
+
+BATCH_ROWS = 400_000
+THREADS = 4
+
+
+@dataclass(frozen=True)
+class _Chunk:
+    """A row group of a Parquet part, or the rows of a journal."""
+
+    first_s: float
+    last_s: float
+    rows: int
+    source: Path | pa.Table
+    group: int = 0
+
+
+class Record:
+    """The tables as they were when this was made. A part found in two folders is read once.
+
+    Stakes are numbered by their place in `names`, which starts as `ids` and grows as others are met.
+    """
+
+    def __init__(self, runs: Path | str | Iterable[Path | str], ids: Iterable[str] = ()) -> None:
+        self.runs = [Path(runs)] if isinstance(runs, Path | str) else [Path(run) for run in runs]
+        self.names = list(ids)
+        self._known = pa.array(self.names, pa.string())
+        self._sources: dict[str, dict[object, Path | pa.Table]] = {table: {} for table in SCHEMAS}
+        self._chunks: dict[str, list[_Chunk]] = {}
+        for run in self.runs:
+            if not any((run / name).exists() for name in (*SCHEMAS, "run.json")):
+                raise UserError(f"{run} is not a run folder: it has no run.json and no estimates/")
+            # Journals come first: one that vanishes meanwhile has become parts by the time those are listed.
+            for path in journals(run):
+                with suppress(FileNotFoundError):
+                    for table, rows in replay(path).items():
+                        self._sources[table][path.stem] = rows.to_table(table)
+        for table, sources in self._sources.items():
+            for run in self.runs:
+                for path in sorted((run / table).glob("*.parquet")):
+                    sources.pop(path.stem, None)
+                    sources[path.stem, path.stat().st_size] = path
+
+    @property
+    def last_t_s(self) -> float | None:
+        """When the newest estimate was published."""
+        return max((chunk.last_s for chunk in self._chunks_of("estimates")), default=None)
+
+    def table(self, table: str) -> pa.Table:
+        """A whole table, in no particular order."""
+        return pa.concat_tables([SCHEMAS[table].empty_table(), *self.batches(table)])
+
+    def batches(self, table: str) -> Iterator[pa.Table]:
+        """A table in pieces of bounded size, in no particular order."""
+        return (rows for rows, _ in self._batches(table, math.inf))
+
+    def snapshot(self, t_s: float) -> Estimates:
+        """The newest estimate of each stake that has published by `t_s`, carried forward to then."""
+        return next(self.snapshots([t_s]))
+
+    def snapshots(self, times_s: Sequence[float] | np.ndarray) -> Iterator[Estimates]:
+        """`snapshot` at each of these rising times, in one pass."""
+        newest = Estimates.empty(self.names)
+        for window, rows, done in self.windows(times_s):
+            newest = Estimates.concatenate([newest, rows]).newest()
+            if done:
+                yield newest.carried(times_s[window])
+
+    def windows(self, ends_s: Sequence[float] | np.ndarray) -> Iterator[tuple[int, Estimates, bool]]:
+        """Every estimate as published, in time order and in pieces of bounded size.
+
+        Window k holds the times above `ends_s[k - 1]` up to `ends_s[k]`. Yields k, some of its rows, and whether they
+        are its last.
+        """
+        if not len(ends_s):
+            return
+        window = 0
+        for rows, complete_s in self._in_order(ends_s[-1]):
+            start = 0
+            while window < len(ends_s) and ends_s[window] < complete_s:
+                stop = int(np.searchsorted(rows.t_s, ends_s[window], side="right"))
+                yield window, rows.take(np.arange(start, stop)), True
+                window, start = window + 1, stop
+            if window < len(ends_s) and start < len(rows):
+                yield window, rows.take(np.arange(start, len(rows))), False
+
+    def places(self, ids: pa.ChunkedArray) -> np.ndarray:
+        """The place in `names` of each id."""
+        found = pc.index_in(ids, value_set=self._known)
+        if found.null_count:
+            self.names += sorted(pc.unique(ids.filter(found.is_null())).to_pylist())
+            self._known = pa.array(self.names, pa.string())
+            found = pc.index_in(ids, value_set=self._known)
+        return found.to_numpy().astype(np.int64)
+
+    def _in_order(self, until_s: float) -> Iterator[tuple[Estimates, float]]:
+        """Estimates in time order, each piece with the time below which no more will come."""
+        waiting: list[Estimates] = []  # each in time order, with `done` of its rows passed on
+        done: list[int] = []
+        for table, complete_s in self._batches("estimates", until_s):
+            batch = self._to_estimates(table)
+            waiting.append(batch.take(np.lexsort((batch.epoch, batch.t_s))))
+            done.append(0)
+            stops = [int(np.searchsorted(rows.t_s, complete_s)) for rows in waiting]
+            spans = list(zip(waiting, done, stops, strict=True))
+            ready = Estimates.concatenate([rows.take(np.arange(start, stop)) for rows, start, stop in spans])
+            waiting = [rows for rows, _, stop in spans if stop < len(rows)]
+            done = [stop for rows, _, stop in spans if stop < len(rows)]
+            yield ready.take(np.argsort(ready.t_s, kind="stable")), complete_s
+        yield Estimates.empty(self.names), math.inf
+
+    def _batches(self, table: str, until_s: float) -> Iterator[tuple[pa.Table, float]]:
+        """Row groups by their first time, gathered into batches, each with the first time of the next."""
+        chunks = [chunk for chunk in self._chunks_of(table) if chunk.first_s <= until_s]
+        groups = defaultdict(list)
+        total = 0
+        for chunk in chunks:
+            groups[total // BATCH_ROWS].append(chunk)
+            total += chunk.rows
+        batches = list(groups.values())
+        with ThreadPoolExecutor(THREADS) as pool:
+            load = partial(pool.map, partial(_load, table))
+            ahead = load(batches[0] if batches else [])
+            for following in [*batches[1:], []][: len(batches)]:
+                loaded, ahead = list(ahead), load(following)
+                yield pa.concat_tables(loaded), following[0].first_s if following else math.inf
+
+    def _chunks_of(self, table: str) -> list[_Chunk]:
+        if table not in self._chunks:
+            chunks = [chunk for source in self._sources[table].values() for chunk in _list_chunks(source)]
+            self._chunks[table] = sorted((chunk for chunk in chunks if chunk.rows), key=lambda chunk: chunk.first_s)
+        return self._chunks[table]
+
+    def _to_estimates(self, table: pa.Table) -> Estimates:
+        region = table["region"].combine_chunks()
+        flat = region.flatten()
+        return Estimates(
+            self.names,
+            stake=self.places(table["stake"]),
+            lobes=region.value_lengths().fill_null(0).to_numpy().astype(np.int64),
+            ellipses=np.column_stack([flat.field(part.name).to_numpy(zero_copy_only=False) for part in ELLIPSE]),
+            **{name: table[name].to_numpy() for name in table.column_names if name not in ("stake", "region")},
+        )
+
+
+@contextmanager
+def _opened(path: Path) -> Iterator[pq.ParquetFile]:
+    try:
+        with pq.ParquetFile(path) as file:
+            yield file
+    except (pa.ArrowException, OSError, KeyError) as error:
+        raise UserError(f"{path} is not a readable part of the record: {error}") from error
+
+
+def _span(rows: pa.Table) -> tuple[float, float]:
+    if "t_s" not in rows.column_names:
+        return 0.0, 0.0
+    span = pc.min_max(rows["t_s"])
+    return span["min"].as_py(), span["max"].as_py()
+
+
+def _list_chunks(source: Path | pa.Table) -> Iterator[_Chunk]:
+    if not isinstance(source, Path):
+        yield _Chunk(*_span(source), source.num_rows, source)
+        return
+    with _opened(source) as file:
+        for group in range(file.num_row_groups):
+            about = file.metadata.row_group(group)
+            first = about.column(0)
+            if first.path_in_schema == "t_s" and first.is_stats_set and first.statistics.has_min_max:
+                span = first.statistics.min, first.statistics.max
+            else:
+                span = _span(file.read_row_group(group, columns=["t_s"]))
+            yield _Chunk(*span, about.num_rows, source, group)
+
+
+def _load(table: str, chunk: _Chunk) -> pa.Table:
+    if not isinstance(chunk.source, Path):
+        return chunk.source
+    schema = SCHEMAS[table]
+    with _opened(chunk.source) as file:
+        return file.read_row_group(chunk.group, use_threads=False).select(schema.names).cast(schema)

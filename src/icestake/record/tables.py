@@ -1,0 +1,103 @@
+"""The record's four tables: their columns, rows held in memory, and the writing of one Parquet part."""
+
+import os
+from array import array
+from dataclasses import dataclass, field
+from pathlib import Path
+
+import numpy as np
+import pyarrow as pa
+import pyarrow.parquet as pq
+
+from icestake.stake.ports import Ellipse
+
+ROW_GROUP_ROWS = 32_768  # a reader holds about one row group of every writer at a time
+
+ELLIPSE = pa.struct([(name, pa.float64()) for name in Ellipse._fields])
+_TIME, _STAKE = ("t_s", pa.float64()), ("stake", pa.string())
+SCHEMAS = {
+    "estimates": pa.schema(
+        [
+            _TIME,
+            _STAKE,
+            ("epoch", pa.int64()),
+            *((name, pa.float64()) for name in ("age_s", "x", "y", "vx", "vy", "growth_m_per_s")),
+            ("region", pa.list_(ELLIPSE)),
+        ]
+    ),
+    "traffic": pa.schema([_TIME, _STAKE, ("bytes", pa.int64())]),
+    "acks": pa.schema(
+        [_TIME, _STAKE, ("reading", pa.string()), ("a", pa.string()), ("b", pa.string()), ("range_m", pa.float64())]
+    ),
+    "faults": pa.schema([("fault", pa.int64()), _STAKE]),
+}
+
+
+@dataclass
+class Rows:
+    """Rows of one table, flat and row by row. Each value sits with the others of its type, in column order."""
+
+    floats: array = field(default_factory=lambda: array("d"))
+    ints: array = field(default_factory=lambda: array("q"))
+    texts: list[str] = field(default_factory=list)
+    lobes: array = field(default_factory=lambda: array("q"))  # ellipses in each region
+    ellipses: array = field(default_factory=lambda: array("d"))
+
+    def numbers(self) -> tuple[array, ...]:
+        return self.floats, self.ints, self.lobes, self.ellipses
+
+    def to_table(self, table: str) -> pa.Table:
+        schema = SCHEMAS[table]
+        columns = {}
+        for kind, flat in (
+            (pa.float64(), np.array(self.floats)),
+            (pa.int64(), np.array(self.ints)),
+            (pa.string(), self.texts),
+        ):
+            names = [column.name for column in schema if column.type == kind]
+            for place, name in enumerate(names):
+                columns[name] = pa.array(flat[place :: len(names)], kind)
+        if "region" in schema.names:
+            offsets = np.concatenate([[0], np.cumsum(self.lobes)]).astype(np.int32)
+            parts = np.array(self.ellipses).reshape(-1, len(ELLIPSE)).T
+            ellipses = pa.StructArray.from_arrays(list(parts), fields=list(ELLIPSE))
+            columns["region"] = pa.ListArray.from_arrays(offsets, ellipses)
+        return pa.table([columns[name] for name in schema.names], schema=schema)
+
+
+def part_path(run: Path, table: str, part: str) -> Path:
+    return run / table / f"{part}.parquet"
+
+
+def sync_folder(folder: Path) -> None:
+    descriptor = os.open(folder, os.O_RDONLY)
+    try:
+        os.fsync(descriptor)
+    finally:
+        os.close(descriptor)
+
+
+def write_part(path: Path, table: pa.Table) -> None:
+    """Gives the file its name only once it is complete and synced.
+
+    Values are stored bit for bit, as any rounding could undo a region's containment of the one before it. Splitting
+    floats into byte streams lets the compressor drop the bits that a publisher leaves at zero.
+    """
+    floats = [column.name for column in table.schema if column.type == pa.float64()]
+    floats += [f"region.list.element.{name}" for name in Ellipse._fields]
+    unfinished = path.with_name(f".{path.stem}.tmp")  # Parquet readers skip names that start with a dot
+    with unfinished.open("wb") as file:
+        pq.write_table(
+            table,
+            file,
+            row_group_size=ROW_GROUP_ROWS,
+            compression="zstd",
+            use_dictionary=["stake", "a", "b", "bytes", "fault", "epoch"],
+            use_byte_stream_split=floats,
+            write_statistics=["t_s"],
+            store_schema=False,
+        )
+        file.flush()
+        os.fsync(file.fileno())
+    unfinished.replace(path)
+    sync_folder(path.parent)

@@ -1,0 +1,96 @@
+"""Writes one worker's or one link emulator's share of the run record."""
+
+import secrets
+from pathlib import Path
+from typing import Self
+
+from icestake.record.journal import Journal
+from icestake.record.tables import SCHEMAS, Rows, part_path, write_part
+from icestake.stake.ports import Estimate
+
+FLUSH_ROWS = 65_536
+
+
+class RecordWriter:
+    """Buffers rows and writes them as Parquet parts. Any number of writers may share a run folder.
+
+    `name` starts the file names. A random token follows it, so a restarted writer never overwrites a part.
+    Rows are written by `flush`, by `close`, and whenever `flush_rows` are waiting.
+    """
+
+    def __init__(self, run: Path | str, name: str, flush_rows: int = FLUSH_ROWS) -> None:
+        self._run = Path(run)
+        self._prefix = f"{name}-{secrets.token_hex(5)}"
+        self._flush_rows = flush_rows
+        self._parts = 0
+        for table in SCHEMAS:
+            (self._run / table).mkdir(parents=True, exist_ok=True)
+        self._start_part()
+
+    def estimate(self, t_s: float, stake: str, estimate: Estimate) -> None:
+        rows = self._rows["estimates"]
+        rows.ints.append(estimate.epoch)
+        rows.floats.append(t_s)
+        rows.floats.extend(estimate[1:7])
+        rows.texts.append(stake)
+        rows.lobes.append(len(estimate.region))
+        for ellipse in estimate.region:
+            rows.ellipses.extend(ellipse)
+        self._count_row()
+
+    def traffic(self, t_s: float, stake: str, size_bytes: int) -> None:
+        rows = self._rows["traffic"]
+        rows.ints.append(size_bytes)
+        rows.floats.append(t_s)
+        rows.texts.append(stake)
+        self._count_row()
+
+    def ack(self, t_s: float, stake: str, reading: str, a: str, b: str, range_m: float) -> None:
+        rows = self._rows["acks"]
+        rows.floats.extend((t_s, range_m))
+        rows.texts += (stake, reading, a, b)
+        self._count_row()
+
+    def fault(self, fault: int, stake: str) -> None:
+        rows = self._rows["faults"]
+        rows.ints.append(fault)
+        rows.texts.append(stake)
+        self._count_row()
+
+    def commit(self, sync: bool = True) -> None:
+        """Journals the waiting rows, so that they survive a kill and, with `sync`, a power cut."""
+        if self._waiting:
+            self._journal = self._journal or Journal(self._run, self._part)
+            self._journal.append(self._rows, sync)
+
+    def flush(self) -> None:
+        """Writes the waiting rows as synced Parquet parts."""
+        if self._journal:
+            self._journal.append(self._rows, sync=False)
+        for table, rows in self._rows.items():
+            if rows.texts:
+                write_part(part_path(self._run, table, self._part), rows.to_table(table))
+        if self._journal:
+            self._journal.discard()
+        self._start_part()
+
+    def close(self) -> None:
+        self.flush()
+
+    def __enter__(self) -> Self:
+        return self
+
+    def __exit__(self, *_: object) -> None:
+        self.close()
+
+    def _start_part(self) -> None:
+        self._part = f"{self._prefix}-{self._parts:06d}"
+        self._parts += 1
+        self._rows = {table: Rows() for table in SCHEMAS}
+        self._waiting = 0
+        self._journal: Journal | None = None
+
+    def _count_row(self) -> None:
+        self._waiting += 1
+        if self._waiting >= self._flush_rows:
+            self.flush()
