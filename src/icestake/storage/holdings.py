@@ -1,0 +1,151 @@
+"""What the stakes' disks hold, as one table, for any engine, any number of machines, finished or not.
+
+Under RUN/disks/ are the stakes' SQLite files, or a NAME.folder file saying where they are, and NAME.parquet dumps.
+A dump stands for its stakes' disks as they were at the end, and is read in their place.
+"""
+
+import multiprocessing
+import os
+from collections.abc import Iterable, Sequence
+from concurrent.futures import ProcessPoolExecutor
+from pathlib import Path
+from typing import NamedTuple
+
+import numpy as np
+import pyarrow as pa
+import pyarrow.compute as pc
+import pyarrow.parquet as pq
+
+from icestake.errors import UserError
+from icestake.stake.disk import DiskError
+from icestake.stake.ports import Reading, address
+from icestake.storage.memory import MemoryDisk
+from icestake.storage.sqlite import SUFFIX, owner_of, read_disk
+
+DUMP_VERSION = 1
+_READING = pa.struct(
+    [("a", pa.int64()), ("b", pa.int64()), ("t_s", pa.float64()), ("range_m", pa.float64()), ("key", pa.string())]
+)
+# A row for each disk, empty ones too. `problem` says why a disk could not be read.
+_DUMP = pa.schema(
+    [("owner", pa.int64()), ("readings", pa.list_(_READING)), ("problem", pa.string())],
+    metadata={"icestake_disks": str(DUMP_VERSION)},
+)
+_DISKS_PER_BATCH = 500
+_MAX_READERS = 8
+
+
+class Holdings(NamedTuple):
+    table: pa.Table  # stake, reading, a, b (text), t_s (by a's clock), range_m; ordered by stake, then time
+    stakes: list[str]  # those whose disk was read, even if it is empty
+    problems: list[str]  # one line for each disk that was found but could not be read
+
+
+def disk_folder(run: Path, name: str = "host", data: Path | None = None) -> Path:
+    """Creates the folder for a machine's SQLite files: `data` if given, else inside the run, which can find either."""
+    inside = run / "disks"
+    inside.mkdir(parents=True, exist_ok=True)
+    if data is None:
+        return inside
+    data.mkdir(parents=True, exist_ok=True)
+    (inside / f"{name}.folder").write_bytes(os.fsencode(data.absolute()))
+    return data
+
+
+def dump_disks(run: Path, name: str, disks: Iterable[MemoryDisk | Path]) -> None:
+    """Writes the final contents of some disks into the run. `name` is unique to the calling worker or machine."""
+    path = disk_folder(run) / f"{name}.parquet"
+    partial = path.with_suffix(".partial")
+    disks = list(disks)
+    with partial.open("wb") as file:
+        with pq.ParquetWriter(file, _DUMP, compression="zstd") as writer:
+            for batch in _batches(disks):
+                writer.write_table(_disk_rows(batch))
+        file.flush()
+        os.fsync(file.fileno())
+    partial.replace(path)
+
+
+def read_holdings(runs: Sequence[Path], ids: Sequence[str]) -> Holdings:
+    """Reads the disks of the stakes `ids` in these run folders. Of several copies of one disk, the first counts."""
+    addresses = pa.array([address(stake_id) for stake_id in ids], pa.int64())
+    dumps = [_read_dump(path) for run in runs for path in sorted((run / "disks").glob("*.parquet"))]
+    dumped = {owner for dump in dumps for owner in dump["owner"].to_pylist()}
+    wanted = set(addresses.to_pylist()) - dumped
+    files = [path for run in runs for path in _sqlite_files(run) if owner_of(path) in wanted] if wanted else []
+    disks = pa.concat_tables([_DUMP.empty_table(), *dumps, *_read_files(files)])
+    first_copy = pc.index_in(addresses, disks["owner"].combine_chunks())
+    names = pa.array(ids, pa.string())
+    found, disks = names.filter(first_copy.is_valid()), disks.take(first_copy.drop_null())
+    return Holdings(
+        _as_text(disks["readings"].combine_chunks(), found, addresses, names),
+        found.filter(disks["problem"].combine_chunks().is_null()).to_pylist(),
+        disks["problem"].drop_null().to_pylist(),
+    )
+
+
+def _batches(disks: Sequence[MemoryDisk | Path]) -> list[Sequence[MemoryDisk | Path]]:
+    return [disks[start : start + _DISKS_PER_BATCH] for start in range(0, len(disks), _DISKS_PER_BATCH)]
+
+
+def _disk_rows(disks: Sequence[MemoryDisk | Path]) -> pa.Table:
+    rows: list[tuple[int, list[Reading], str | None]] = []
+    for disk in disks:
+        if isinstance(disk, MemoryDisk):
+            rows.append((disk.owner, list(disk), None))
+        elif disk.exists():
+            try:
+                rows.append((owner_of(disk), read_disk(disk), None))
+            except DiskError as error:
+                rows.append((owner_of(disk), [], str(error)))
+    return pa.table([[row[column] for row in rows] for column in range(len(_DUMP))], schema=_DUMP)
+
+
+def _read_dump(path: Path) -> pa.Table:
+    try:
+        with pq.ParquetFile(path) as file:
+            version = int((file.schema_arrow.metadata or {}).get(b"icestake_disks", 0))
+            if version != DUMP_VERSION:
+                raise UserError(f"{path} has disk dump format {version}, but this icestake reads {DUMP_VERSION}")
+            return file.read().cast(_DUMP)
+    except (pa.ArrowException, OSError) as error:
+        raise UserError(f"{path} cannot be read: {error}") from error
+
+
+def _sqlite_files(run: Path) -> list[Path]:
+    inside = run / "disks"
+    folders = [inside, *(Path(os.fsdecode(pointer.read_bytes())) for pointer in sorted(inside.glob("*.folder")))]
+    pattern = f"*-{'[0-9a-f]' * 12}{SUFFIX}"
+    return [path for folder in dict.fromkeys(folders) for path in sorted(folder.glob(pattern))]
+
+
+def _read_files(files: Sequence[Path]) -> list[pa.Table]:
+    batches = _batches(files)
+    readers = min(_MAX_READERS, os.cpu_count() or 1, len(batches) // 4)
+    if readers < 2:
+        return [_disk_rows(batch) for batch in batches]
+    with ProcessPoolExecutor(readers, multiprocessing.get_context("spawn")) as pool:
+        return list(pool.map(_disk_rows, batches))
+
+
+def _as_text(per_disk: pa.ListArray, stakes: pa.Array, addresses: pa.Array, names: pa.Array) -> pa.Table:
+    """Flattens the disks, with ids for addresses. The `reading` column is `reading_id`, a column at a time."""
+    rows, disk = pc.list_flatten(per_disk), pc.list_parent_indices(per_disk)
+    order = np.lexsort((rows.field("t_s").to_numpy(), disk.to_numpy()))
+    rows, disk = rows.take(order), disk.take(order)
+    ends = pc.unique(pa.chunked_array([rows.field("a"), rows.field("b")]))
+    hexes = pa.array([f"{end:012x}" for end in ends.to_pylist()], pa.string())
+    labels = pc.coalesce(names.take(pc.index_in(ends, addresses)), hexes)
+    a, b = (pc.index_in(rows.field(end), ends) for end in "ab")
+    seconds = rows.field("t_s").cast(pa.int64()).cast(pa.string())
+    derived = pc.binary_join_element_wise("r", hexes.take(a), hexes.take(b), seconds, "-")
+    return pa.table(
+        {
+            "stake": stakes.take(disk),
+            "reading": pc.if_else(pc.equal(rows.field("key"), ""), derived, rows.field("key")),
+            "a": labels.take(a),
+            "b": labels.take(b),
+            "t_s": rows.field("t_s"),
+            "range_m": rows.field("range_m"),
+        }
+    )

@@ -1,0 +1,215 @@
+"""A real stake's disk: one SQLite file, synced on every commit, that other programs can read while it runs."""
+
+import os
+import re
+import shutil
+import sqlite3
+import struct
+import zlib
+from collections.abc import Iterable, Iterator
+from contextlib import closing, contextmanager
+from pathlib import Path
+
+from icestake.errors import UserError
+from icestake.stake.disk import Changes, DiskDamagedError, DiskError, peer_of
+from icestake.stake.ports import Reading, address
+
+FORMAT_VERSION = 1
+SUFFIX = ".sqlite"
+
+_SETTINGS = """
+PRAGMA page_size = 1024;
+PRAGMA journal_mode = WAL;
+PRAGMA synchronous = FULL;
+PRAGMA wal_autocheckpoint = 64;
+PRAGMA cache_size = 32;
+"""
+_SCHEMA = f"""
+BEGIN;
+CREATE TABLE readings (
+    peer INTEGER, t_s INTEGER, a INTEGER, key TEXT, range_m REAL, crc INTEGER, unconfirmed INTEGER DEFAULT 0,
+    PRIMARY KEY (peer, t_s, a, key)
+) WITHOUT ROWID;
+CREATE UNIQUE INDEX submitted ON readings (key) WHERE key != '';
+CREATE TABLE stake (evidence_s REAL);
+INSERT INTO stake VALUES (NULL);
+PRAGMA user_version = {FORMAT_VERSION};
+COMMIT;
+"""
+_SELECT = "SELECT peer, t_s, a, key, range_m, crc FROM readings"
+_ONE_ROW = "WHERE peer = ? AND t_s = ? AND a = ? AND key = ?"
+_CHECKED = struct.Struct("<QQdd")
+_DAMAGE_CODES = (sqlite3.SQLITE_CORRUPT, sqlite3.SQLITE_NOTADB, sqlite3.SQLITE_ERROR, sqlite3.SQLITE_CONSTRAINT)
+
+
+def disk_path(folder: Path, stake_id: str) -> Path:
+    """The stake's file in `folder`. The start of the name is a hint for people; the address identifies it."""
+    hint = re.sub(r"[^A-Za-z0-9]", "_", stake_id[:24])
+    return folder / f"{hint}-{address(stake_id):012x}{SUFFIX}"
+
+
+def owner_of(path: Path) -> int:
+    """The address of the stake whose file this is."""
+    return int(path.stem[-12:], 16)
+
+
+class SqliteDisk:
+    """A `Disk` in the file that `disk_path` names. The file is opened on first use, and again after any error."""
+
+    def __init__(self, path: Path) -> None:
+        self.path = path
+        self.owner = owner_of(path)
+        self._connection: sqlite3.Connection | None = None
+
+    def commit(self, changes: Changes) -> None:
+        with self._open() as connection:
+            connection.execute("BEGIN IMMEDIATE")
+            for reading in changes.drop:
+                connection.execute(f"DELETE FROM readings {_ONE_ROW}", self._row_key(reading))
+            for reading in changes.add:
+                row = (*self._row_key(reading), reading.range_m, _crc(reading))
+                connection.execute("INSERT INTO readings VALUES (?, ?, ?, ?, ?, ?, 0)", row)
+            for flag, readings in ((1, changes.unconfirmed), (0, changes.confirmed)):
+                for reading in readings:
+                    connection.execute(
+                        f"UPDATE readings SET unconfirmed = ? {_ONE_ROW}", (flag, *self._row_key(reading))
+                    )
+            if changes.evidence_s is not None:
+                connection.execute("UPDATE stake SET evidence_s = ?", (changes.evidence_s,))
+            connection.execute("COMMIT")
+
+    def link(self, peer: int, first_s: int, last_s: int) -> list[Reading]:
+        return self._select("peer = ? AND t_s BETWEEN ? AND ? ORDER BY t_s, a, key", peer, first_s, last_s)
+
+    def find(self, key: str) -> Reading | None:
+        return next(iter(self._select("key = ? AND key != ''", key)), None)
+
+    def unconfirmed(self) -> list[Reading]:
+        return self._select("unconfirmed")
+
+    def peers(self) -> list[int]:
+        with self._open() as connection:
+            return [peer for (peer,) in connection.execute("SELECT DISTINCT peer FROM readings ORDER BY peer")]
+
+    def evidence_s(self) -> float | None:
+        with self._open() as connection:
+            return connection.execute("SELECT max(evidence_s) FROM stake WHERE typeof(evidence_s) = 'real'").fetchone()[
+                0
+            ]
+
+    def set_aside(self) -> None:
+        self.close()
+        with _disk_errors(self.path):
+            for part in _parts(self.path):
+                if part.exists():
+                    part.replace(part.with_name(f"{part.name}.damaged"))
+
+    def close(self) -> None:
+        if self._connection is not None:
+            self._connection.close()
+            self._connection = None
+
+    def _row_key(self, reading: Reading) -> tuple[int, int, int, str]:
+        return peer_of(reading, self.owner), int(reading.t_s), reading.a, reading.key
+
+    def _select(self, condition: str, *values: object) -> list[Reading]:
+        with self._open() as connection:
+            return list(_verified(connection.execute(f"{_SELECT} WHERE {condition}", values), self.path))
+
+    @contextmanager
+    def _open(self) -> Iterator[sqlite3.Connection]:
+        try:
+            with _disk_errors(self.path):
+                if self._connection is None:
+                    self._connection = sqlite3.connect(self.path, isolation_level=None, cached_statements=16)
+                    self._prepare(self._connection)
+                yield self._connection
+        except (DiskError, UserError):
+            self.close()  # which also rolls back a half-made commit
+            raise
+
+    def _prepare(self, connection: sqlite3.Connection) -> None:
+        is_new = _version(connection, self.path) == 0
+        connection.executescript(_SETTINGS)
+        if is_new:
+            connection.executescript(_SCHEMA)
+            return
+        if connection.execute("PRAGMA integrity_check(1)").fetchone() != ("ok",):
+            raise DiskDamagedError(f"{self.path} fails SQLite's integrity check")
+        for _ in _verified(connection.execute(_SELECT), self.path):
+            pass
+
+
+def read_disk(path: Path) -> list[Reading]:
+    """Every reading in a stake's file, whether the stake is running, paused, killed or finished."""
+    with _disk_errors(path), closing(_connect_to_read(path)) as connection:
+        return list(_verified(connection.execute(_SELECT), path)) if _version(connection, path) else []
+
+
+def snapshot_disk(path: Path, snapshot: Path) -> None:
+    """Copies a disk as of its last commit into one file. The stake may be running. No disk gives no snapshot."""
+    if path.exists():
+        with (
+            _disk_errors(path),
+            closing(_connect_to_read(path)) as source,
+            closing(sqlite3.connect(snapshot)) as target,
+        ):
+            source.backup(target)
+
+
+def replace_disk(path: Path, snapshot: Path | None = None) -> None:
+    """Wipes the disk of a stake that is not running, and puts the snapshot in its place if there is one."""
+    for part in _parts(path):
+        part.unlink(missing_ok=True)
+    if snapshot is not None and snapshot.exists():
+        partial = path.with_suffix(".partial")
+        shutil.copyfile(snapshot, partial)
+        partial.replace(path)
+
+
+def _parts(path: Path) -> list[Path]:
+    """A disk's files, logs first, so that an interrupted removal never leaves a log for a new file to replay."""
+    return [path.with_name(path.name + ending) for ending in ("-wal", "-shm", "-journal", "")]
+
+
+def _connect_to_read(path: Path) -> sqlite3.Connection:
+    # With no log beside it the file is complete, and SQLite need not create one in a folder that may be read-only.
+    mode = "mode=ro" if os.path.exists(f"{path}-wal") else "immutable=1"
+    return sqlite3.connect(f"{path.absolute().as_uri()}?{mode}", uri=True)
+
+
+def _version(connection: sqlite3.Connection, path: Path) -> int:
+    (version,) = connection.execute("PRAGMA user_version").fetchone()
+    if version > FORMAT_VERSION:
+        raise UserError(f"{path} has disk format {version}, but this icestake reads {FORMAT_VERSION}: upgrade icestake")
+    return version
+
+
+def _crc(reading: Reading) -> int:
+    """SQLite checks the structure of its pages, not the values in them."""
+    return zlib.crc32(_CHECKED.pack(*reading[:4]) + reading.key.encode())
+
+
+def _verified(rows: Iterable[tuple], path: Path) -> Iterator[Reading]:
+    owner = owner_of(path)
+    for peer, t_s, a, key, range_m, crc in rows:
+        try:
+            reading = Reading(a, peer if a == owner else owner, float(t_s), range_m, key)
+            intact = _crc(reading) == crc and peer == peer_of(reading, owner)
+        except (TypeError, ValueError, AttributeError, struct.error):
+            intact = False
+        if not intact:
+            raise DiskDamagedError(f"{path} holds a reading that fails its checksum")
+        yield reading
+
+
+@contextmanager
+def _disk_errors(path: Path) -> Iterator[None]:
+    try:
+        yield
+    except (sqlite3.Error, UnicodeDecodeError) as error:
+        # An error without a code is Python failing to decode what the file holds.
+        code = getattr(error, "sqlite_errorcode", sqlite3.SQLITE_CORRUPT) & 0xFF
+        raise (DiskDamagedError if code in _DAMAGE_CODES else DiskError)(f"{path}: {error}") from error
+    except OSError as error:
+        raise DiskError(f"{path}: {error.strerror}") from error
