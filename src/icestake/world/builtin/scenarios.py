@@ -1,0 +1,104 @@
+"""The built-in scenarios: each is a function from a seed to a survey."""
+
+from collections.abc import Callable
+from dataclasses import dataclass, field, replace
+from functools import partial
+from pathlib import Path
+from typing import Any, Literal
+
+import numpy as np
+import tomli_w
+
+from icestake.world.builtin.layout import CRS, Layout, fastest, lay, with_group
+from icestake.world.tables import Stakes, write_stakes
+
+ROUND_S = 60
+FAST_ICE_M_PER_DAY = 14.0
+FAST_BOUND = {"max_speed_m_per_day": 25.0}
+SURGE_FACTOR = 1.75  # takes the fastest ice to just under the bound
+
+
+@dataclass(frozen=True)
+class Survey:
+    """Stakes, and the keys of a scenario file other than `stakes`."""
+
+    stakes: Stakes
+    settings: dict[str, Any] = field(default_factory=dict)
+
+    def write(self, folder: Path | str) -> Path:
+        """Write scenario.toml and stakes.csv into `folder`, and return the path of the first."""
+        path = Path(folder) / "scenario.toml"
+        path.parent.mkdir(parents=True, exist_ok=True)
+        write_stakes(path.with_name("stakes.csv"), self.stakes)
+        path.write_text(tomli_w.dumps({"stakes": "stakes.csv", **self.settings}), encoding="utf-8")
+        return path
+
+
+def survey(layout: Layout, rounds: int, **settings: Any) -> Survey:
+    """A fresh layout that runs for `rounds` under its own seed. Keywords are keys of the scenario file."""
+    duration_s = rounds * settings.get("round_s", ROUND_S)
+    return Survey(lay(layout), {"seed": layout.seed, "duration_s": duration_s, "crs": CRS, **settings})
+
+
+def storm_fault(kind: str, first_round: int, rounds: int, **keys: Any) -> dict[str, Any]:
+    times = {"start_s": first_round * ROUND_S, "duration_s": rounds * ROUND_S}
+    return {"kind": kind, **times, **keys, "select": {"group": "storm"}}
+
+
+def demo(seed: int) -> Survey:
+    layout = Layout(400, 6, seed, speed_m_per_day=FAST_ICE_M_PER_DAY, storm=80)
+    return survey(layout, 120, terrain=FAST_BOUND, fault=[storm_fault("silence", 45, 15)])
+
+
+def frostmark(seed: int, small: bool = False) -> Survey:
+    layout = Layout(20_000, 60, seed, speed_m_per_day=FAST_ICE_M_PER_DAY, clusters=(300,) * 5, ridge=300, storm=4000)
+    if small:
+        layout = replace(layout, stakes=600, gps=7, clusters=(80,), cluster_neighbours=50, ridge=36, storm=120)
+        return survey(layout, 160, terrain=FAST_BOUND, fault=[storm_fault("silence", 60, 40)])
+    return survey(layout, 480, terrain=FAST_BOUND, fault=[storm_fault("silence", 120, 240)])
+
+
+def clusters(seed: int, small: bool = False) -> Survey:
+    layout = Layout(20_000, 60, seed, speed_m_per_day=0.0, clusters=(900, 900, 600, 300, 300), cluster_neighbours=250)
+    if small:
+        return survey(replace(layout, stakes=600, gps=5, clusters=(250,), cluster_neighbours=200), 100)
+    return survey(layout, 180)
+
+
+def ridge(seed: int, small: bool = False) -> Survey:
+    layout = Layout(20_000, 62, seed, ridge=300, spur=300, late_gps_s=120 * ROUND_S)
+    if small:
+        return survey(replace(layout, stakes=400, gps=9, ridge=62, spur=60, late_gps_s=70 * ROUND_S), 130)
+    return survey(layout, 240)
+
+
+def storm(seed: int, small: bool = False, form: Literal["silence", "partition", "split"] = "silence") -> Survey:
+    layout = Layout(500 if small else 20_000, 6 if small else 60, seed, speed_m_per_day=FAST_ICE_M_PER_DAY)
+    first_round, rounds = (60, 60) if small else (120, 360)
+    faults = [
+        storm_fault("silence" if form == "silence" else "partition", first_round, rounds),
+        storm_fault("surge", first_round + rounds // 6, rounds * 2 // 3, factor=SURGE_FACTOR),
+    ]
+    calm = survey(layout, first_round + rounds + 70, terrain=FAST_BOUND, fault=faults)
+    stakes = calm.stakes
+    if form == "split":
+        downhill_m = stakes.xy @ (stakes.vx_m_per_day.mean(), stakes.vy_m_per_day.mean())
+        members = downhill_m > np.median(downhill_m)
+    else:
+        members = fastest(stakes, len(stakes) // 5, among=~stakes.gps if form == "partition" else True)
+    return replace(calm, stakes=with_group(stakes, "storm", members))
+
+
+_IN_TWO_SIZES: dict[str, Callable[..., Survey]] = {
+    "frostmark": frostmark,
+    "clusters": clusters,
+    "ridge": ridge,
+    "storm": storm,
+    "storm-partition": partial(storm, form="partition"),
+    "storm-split": partial(storm, form="split"),
+}
+BUILT_IN: dict[str, Callable[[int], Survey]] = {
+    "demo": demo,
+    **_IN_TWO_SIZES,
+    **{f"{name}-small": partial(make, small=True) for name, make in _IN_TWO_SIZES.items()},
+}
