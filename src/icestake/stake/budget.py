@@ -1,0 +1,53 @@
+"""The hourly byte budget: a token bucket that needs no disk.
+
+The bytes sent in any hour are at most what the bucket held at its start plus the hour's refill. The bucket starts
+empty at each boot and its refill is a fixed function of the clock, so a restart can only lose tokens. A clock that
+is off by a fixed amount shifts the hours without stretching them.
+"""
+
+from icestake.stake.ports import RadioSheet
+
+WINDOW_S = 3601.0  # a second over the hour, so that rounding in time stamps cannot matter
+DEPTH_SHARE = 1 / 15  # of the budget: four rounds' bytes at the default round
+RUSH_S = 960.0  # the start of the survey, when stakes have the most to say ...
+RUSH_FACTOR = 1.93  # ... refills this much faster, and the rest of the first hour repays it
+
+
+class Budget:
+    """Bytes that a stake may hand to its radio, overhead and ranging included."""
+
+    def __init__(self, radio: RadioSheet, round_s: float, now_s: float) -> None:
+        budget = radio.budget_bytes_per_hour
+        one_round = budget * round_s / (WINDOW_S + round_s)  # the depth that one round's refill exactly fills
+        one_frame = min(radio.max_frame_bytes, 0.75 * budget)
+        self.depth = max(one_round, one_frame, DEPTH_SHARE * budget)
+        self.bytes_per_s = (budget - self.depth) / WINDOW_S
+        # A rush that overflowed the bucket between wakes would be repaid without having been spent.
+        self._rush_bytes_per_s = max(self.bytes_per_s, min(RUSH_FACTOR * self.bytes_per_s, self.depth / (2 * round_s)))
+        self._level = 0.0
+        self._refilled = self._refill_by(now_s)
+
+    def available(self, now_s: float) -> int:
+        """The bytes that may be spent now."""
+        refilled = self._refill_by(now_s)
+        if refilled > self._refilled:
+            self._level = min(self.depth, self._level + refilled - self._refilled)
+            self._refilled = refilled
+        return int(self._level)
+
+    def spend(self, count: int) -> None:
+        """Takes bytes out of what `available` last allowed."""
+        if not 0 <= count <= self._level:
+            raise ValueError(f"cannot spend {count} bytes of {int(self._level)}")
+        self._level -= count
+
+    def _refill_by(self, now_s: float) -> float:
+        """All refill since the clock's zero: the flat rate, plus a lead that peaks at RUSH_S and is gone in an hour.
+
+        An hour that ends while the lead lasts began before zero, when there was no refill, so it gets less than a
+        flat hour. Any other hour starts with a lead at least as large as it ends with, so it gets no more.
+        """
+        now_s = max(now_s, 0.0)
+        peak_lead = (self._rush_bytes_per_s - self.bytes_per_s) * RUSH_S
+        share = min(now_s / RUSH_S, (WINDOW_S - now_s) / (WINDOW_S - RUSH_S))
+        return self.bytes_per_s * now_s + peak_lead * max(share, 0.0)

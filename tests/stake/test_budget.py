@@ -1,0 +1,85 @@
+import random
+
+import numpy as np
+import pytest
+from hypothesis import given, settings
+from hypothesis import strategies as st
+
+from icestake.stake.budget import Budget
+from icestake.stake.ports import RadioSheet
+
+
+def worst_hour(times_s, counts):
+    totals = np.concatenate([[0], np.cumsum(counts)])
+    ends = np.searchsorted(times_s, np.array(times_s) + 3600, side="right")
+    return int((totals[ends] - totals[:-1]).max())
+
+
+def greedy(radio, round_s, rounds):
+    budget, spent = Budget(radio, round_s, 0.0), []
+    for index in range(1, rounds + 1):
+        spent.append(budget.available(index * round_s))
+        budget.spend(spent[-1])
+    return spent
+
+
+@settings(derandomize=True, deadline=None, max_examples=300)
+@given(
+    per_hour=st.integers(100, 90_000),
+    round_s=st.sampled_from([10, 17, 60, 61, 300, 900, 1800, 3600, 21600]),
+    clock_error_s=st.floats(-600, 600),
+    hoarding=st.sampled_from([0, 0.5, 0.95]),
+    crashing=st.sampled_from([0, 0.01, 0.3]),
+    seed=st.integers(0, 2**32),
+)
+def test_no_sliding_hour_exceeds_the_budget(per_hour, round_s, clock_error_s, hoarding, crashing, seed):
+    rng, radio = random.Random(seed), RadioSheet(budget_bytes_per_hour=per_hour)
+    budget = Budget(radio, round_s, clock_error_s)
+    times_s, counts = [], []
+    for index in range(max(20, 3 * 3600 // round_s)):
+        if rng.random() < crashing:
+            budget = Budget(radio, round_s, index * round_s + clock_error_s)
+        times_s.append((index + rng.choice([0, rng.random()])) * round_s)
+        available = budget.available(times_s[-1] + clock_error_s)
+        counts.append(0 if rng.random() < hoarding else available)
+        budget.spend(counts[-1])
+    assert worst_hour(times_s, counts) <= per_hour
+
+
+@pytest.mark.parametrize("hoard_until_s", range(0, 7201, 300))
+def test_a_full_bucket_and_a_greedy_hour_stay_within_the_budget(hoard_until_s):
+    budget, total = Budget(RadioSheet(), 60, 0.0), 0
+    for now_s in range(hoard_until_s, hoard_until_s + 3601):
+        count = budget.available(now_s)
+        budget.spend(count)
+        total += count
+    assert total <= 9000
+    assert hoard_until_s < 3600 or total > 8990
+
+
+def test_the_first_hour_is_front_loaded():
+    spent = greedy(RadioSheet(), 60, 120)
+    assert min(spent[:16]) >= 269
+    assert min(spent[16:60]) >= 90
+    assert min(spent[61:]) >= 139
+
+
+@pytest.mark.parametrize(("round_s", "least"), [(600, 1280), (3600, 4490), (21600, 7700)])
+def test_long_rounds_get_a_rounds_worth(round_s, least):
+    assert min(greedy(RadioSheet(), round_s, 12)) >= least
+
+
+@pytest.mark.parametrize("per_hour", [900, 9000, 90_000])
+@pytest.mark.parametrize("round_s", [10, 60, 21600])
+def test_a_full_frame_fits(per_hour, round_s):
+    radio = RadioSheet(budget_bytes_per_hour=per_hour)
+    assert Budget(radio, round_s, 0.0).available(86400) >= radio.max_frame_bytes
+
+
+def test_a_boot_starts_empty_and_a_clock_going_back_earns_nothing():
+    budget = Budget(RadioSheet(), 60, 5000.0)
+    assert budget.available(5000.0) == 0
+    budget.spend(budget.available(5060.0))
+    assert budget.available(5000.0) == budget.available(5060.0) == 0
+    with pytest.raises(ValueError, match="cannot spend"):
+        budget.spend(1)
