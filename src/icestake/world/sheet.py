@@ -18,7 +18,7 @@ from icestake.errors import UserError
 
 SEPARATORS = ",;\t"
 HEADER_SEARCH_LINES = 50
-_NUMBER = re.compile(r"[+-]?(\d+\.?\d*|\.\d+)([eE][+-]?\d+)?", re.ASCII)
+_NUMBER = re.compile(r"[+-]?(\d+\.?\d*|\.\d+)([eE][+-]?\d+)?")
 _THOUSANDS = re.compile(r"[+-]?[1-9]\d{0,2}([.,]\d{3})+")
 _FLAGS = {"1": True, "true": True, "yes": True, "0": False, "false": False, "no": False, "": False}
 
@@ -77,10 +77,9 @@ class Sheet:
             return
         row, column, cell = odd[0]
         if mixed := self._cells_with(usual, columns):
+            elsewhere = "" if usual in cell else f", but line {self.lines[mixed[0][0]]} has {mixed[0][2]!r}"
             raise self.refusal(
-                row,
-                f"{column} is {cell!r} but line {self.lines[mixed[0][0]]} has {mixed[0][2]!r}; "
-                "use one decimal mark throughout and no thousands separators",
+                row, f"{column} is {cell!r}{elsewhere}; use one decimal mark throughout and no thousands separators"
             )
         if all(_THOUSANDS.fullmatch(text) for _, _, text in odd):
             raise self.refusal(
@@ -123,6 +122,8 @@ def read_sheet(path: Path, required: Sequence[str], optional: Sequence[str] = ()
                 f"{path}, line {line}: the row has {len(row)} cells but the header has {len(header)}; "
                 f"put quotes around any cell that contains {separator!r}"
             )
+        if len(row) <= max(places[name] for name in required):
+            raise UserError(f"{path}, line {line}: the row ends after {len(row)} of the header's {len(header)} columns")
         row.extend([""] * (len(header) - len(row)))
     if all(name != name.strip() for name in header[1:]) and len(header) > 1:  # typed as "id, x, y": spaces are layout
         rows = [[cell.strip() for cell in row] for row in rows]

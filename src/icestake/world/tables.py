@@ -65,14 +65,15 @@ def read_stakes(path: Path | str) -> Stakes:
     sheet = read_sheet(Path(path), STAKE_COLUMNS, OPTIONAL_STAKE_COLUMNS)
     ids = _unique_ids(sheet)
     x, y, z, vx, vy, planted_s = sheet.numbers(
-        x=np.nan, y=np.nan, z=0.0, vx_m_per_day=0.0, vy_m_per_day=0.0, planted_s=0.0
+        x=np.nan, y=np.nan, z=np.nan, vx_m_per_day=0.0, vy_m_per_day=0.0, planted_s=0.0
     )
     gps = sheet.flags("gps")
     _refuse_any(sheet, np.isnan(x) != np.isnan(y), "give both x and y, or neither")
     _refuse_any(sheet, np.isnan(x) & gps, "a stake with GPS needs x and y")
+    _refuse_any(sheet, np.isnan(z) & (np.nansum(np.abs(z)) > 0), "z is empty, but other stakes have an altitude")
     _refuse_any(sheet, planted_s < 0, "planted_s is negative")
     groups = [tuple(dict.fromkeys(filter(None, map(str.strip, cell.split("|"))))) for cell in sheet.cells["group"]]
-    return Stakes(ids, x, y, z, gps, vx, vy, planted_s, groups)
+    return Stakes(ids, x, y, np.nan_to_num(z), gps, vx, vy, planted_s, groups)
 
 
 def write_stakes(path: Path | str, stakes: Stakes) -> None:

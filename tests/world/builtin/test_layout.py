@@ -3,7 +3,8 @@ import pytest
 from scipy.spatial import cKDTree
 
 from icestake.world.builtin import Layout, lay
-from icestake.world.builtin.sites import neighbour_counts
+from icestake.world.builtin.sites import fill, neighbour_counts
+from icestake.world.builtin.valley import Valley
 
 
 def links(xy):
@@ -65,15 +66,20 @@ def test_the_mirror_image_has_the_same_links_and_ranges(group, size, seed):
     assert part[pairs].sum(axis=1).tolist().count(1) >= (8 if group == "spur" else 0)
 
 
-def test_ice_flows_downhill_and_shears_smoothly():
+def test_ice_shears_smoothly():
     stakes = lay(Layout(20_000, speed_m_per_day=14))
     speed = np.hypot(*velocity(stakes).T)
     assert 13.99 < speed.max() <= 14 and speed.min() < 1
     (a, b), lengths_m = (found.T for found in links(stakes.xy))
     strain_per_day = np.hypot(*(velocity(stakes)[a] - velocity(stakes)[b]).T) / lengths_m
     assert 0.02 < strain_per_day.max() < 0.1
-    downstream = ((stakes.xy[b] - stakes.xy[a]) * velocity(stakes)[a]).sum(axis=1) / speed[a]
-    assert np.corrcoef(downstream, stakes.z[b] - stakes.z[a])[0, 1] < -0.7
+
+
+def test_ice_flows_downhill_everywhere():
+    valley = Valley.draw(6.5, np.random.default_rng(1))
+    points_m = 2400 * fill(valley.outline(), 5000, np.random.default_rng(2), jitter=0.5)
+    later_m = points_m + valley.flow(points_m, 2400)
+    assert (valley.surface_m(later_m, 2400) < valley.surface_m(points_m, 2400)).all()
 
 
 def test_a_crevasse_opens_at_its_rate():

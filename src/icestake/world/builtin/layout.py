@@ -50,7 +50,7 @@ class _Part:
 
 def lay(layout: Layout) -> Stakes:
     """The stakes of a layout, in the groups body, cluster, ridge, spur, neck, late_gps, storm and crevasse."""
-    rng = np.random.default_rng(layout.seed)
+    rng = np.random.default_rng(layout.seed % 2**64)
     late = (layout.late_gps_s is not None) * (bool(layout.ridge) + bool(layout.spur))
     link = bool(layout.spur) * (len(ridges.NECK_OUT_M) + len(ridges.ABUTMENT))
     count = layout.stakes - sum(layout.clusters) - layout.ridge - layout.spur - link - late
