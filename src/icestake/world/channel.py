@@ -1,0 +1,45 @@
+"""The radio channel between two linked stakes: faults, outages and loss. Stakes are places in `known`."""
+
+import numpy as np
+
+from icestake.stake.ports import RadioSheet
+from icestake.world.conditions import NO_RADIO, Conditions
+from icestake.world.draws import Of, derive, link_keys, uniform
+
+
+class Channel:
+    def __init__(self, radio: RadioSheet, keys: np.ndarray, conditions: Conditions) -> None:
+        self._radio, self._keys, self._conditions = radio, keys, conditions
+
+    def open(self, a: np.ndarray, b: np.ndarray, from_s: np.ndarray, to_s: np.ndarray) -> np.ndarray:
+        """Whether a signal passes between the two, all through its time on the air."""
+        conditions = self._conditions
+        return ~(
+            conditions.out(NO_RADIO, a, from_s, to_s)
+            | conditions.out(NO_RADIO, b, from_s, to_s)
+            | conditions.parted(a, b, from_s, to_s)
+            | in_outage(self._radio, link_keys(self._keys[a], self._keys[b]), from_s)
+        )
+
+    def loss(self, a: np.ndarray, b: np.ndarray, t_s: np.ndarray, distance_m: np.ndarray) -> np.ndarray:
+        """The chance that an open link loses a frame. It never falls with distance."""
+        near = self._conditions.loss(self._radio.loss, a, b, t_s)
+        reach = np.clip(distance_m / self._radio.range_m, 0, 1)
+        return near + np.maximum(self._radio.edge_loss - near, 0) * reach * reach
+
+
+def in_outage(radio: RadioSheet, links: np.ndarray, t_s: np.ndarray) -> np.ndarray:
+    """A link's time is cut into periods of `outage_mean_s / outage_share`, with one outage somewhere in each.
+
+    An outage takes a Beta(1, 1/share - 1) part of its period. That has exactly the stated mean, is close to
+    exponential for a small share, and needs no state.
+    """
+    share = radio.outage_share
+    if share in (0, 1):
+        return np.full(len(links), bool(share))
+    phase = t_s * (share / radio.outage_mean_s) + uniform(links, Of.OUTAGE_PHASE)
+    period = np.floor(phase)
+    keys = derive(links, period)
+    length = 1 - uniform(keys, Of.OUTAGE_LENGTH) ** (share / (1 - share))
+    since_start = phase - period - (1 - length) * uniform(keys, Of.OUTAGE_START)
+    return (since_start >= 0) & (since_start < length)

@@ -1,0 +1,213 @@
+"""The link emulator: all that lies between the stakes of one share and the rest of the world. It does no I/O.
+
+For each step an engine calls `wake`, `measure` and `send`, and gives what was sent to `hear`, here and in the
+shares that `route` names. Nothing that a stake experiences depends on how the stakes are shared out.
+"""
+
+from collections.abc import Sequence
+from itertools import chain, repeat
+from typing import NamedTuple
+
+import numpy as np
+
+from icestake.stake.ports import ADDRESS_BYTES, Fix, Frame
+from icestake.world import schedule
+from icestake.world.channel import Channel
+from icestake.world.conditions import NO_RADIO, STOPPED, Conditions
+from icestake.world.draws import Of, derive, stake_keys, uniform
+from icestake.world.inbox import Inbox, Signals
+from icestake.world.instruments import RangeFinder, Receivers, clock_errors_s
+from icestake.world.links import FieldLinks, IceLinks, ever_linked
+from icestake.world.ragged import find, split, spread
+from icestake.world.scenario import Scenario
+from icestake.world.schedule import SLOTS
+from icestake.world.transmissions import HEADER, NO_READING, Transmissions, objects
+
+_NOBODY = 1 << 8 * ADDRESS_BYTES
+
+
+class Wakes(NamedTuple):
+    """The running stakes of one step, and what each finds waiting."""
+
+    rows: np.ndarray
+    t_s: np.ndarray
+    now_s: np.ndarray  # by their own clocks
+    frames: list[list[Frame]]
+    fixes: list[list[Fix]]
+
+
+class Traffic(NamedTuple):
+    """One entry for each exchange and frame handed to a radio."""
+
+    t_s: np.ndarray
+    rows: np.ndarray
+    size_bytes: np.ndarray
+
+
+class Emulator:
+    """Serves the stakes whose entry in `owners` is `share`; without `owners`, all of them.
+
+    Callers name stakes by `rows` of the scenario's table. Inside, `stakes` are places in `_known`.
+    """
+
+    def __init__(self, scenario: Scenario, owners: np.ndarray | None = None, share: int = 0) -> None:
+        owners = np.full(len(scenario.stakes), share) if owners is None else owners
+        self.rows = np.flatnonzero(owners == share)
+        near, far = ever_linked(scenario, self.rows)
+        self._known = known = np.union1d(self.rows, far)
+        self._routes = {int(peer): np.unique(near[owners[far] == peer]) for peer in np.unique(owners[far])}
+        self.peers = list(self._routes)
+        own = np.searchsorted(known, self.rows)
+        self._own = np.isin(known, self.rows)
+
+        self._radio = radio = scenario.hardware.radio
+        self._exchange_bytes = scenario.hardware.ranging.exchange_bytes
+        self._round_s, self._duration_s = scenario.round_s, scenario.duration_s
+        self._byte_s = 8 / radio.bandwidth_bps
+        self._keys = stake_keys(scenario.seed, scenario.addresses[known])
+        self._by_address = np.argsort(scenario.addresses[known])
+        self._addresses = scenario.addresses[known][self._by_address]
+        self._clock_errors_s = clock_errors_s(scenario, known)
+        self._conditions = Conditions(scenario, known)
+        self._channel = Channel(radio, self._keys, self._conditions)
+        self._receivers, self._range_finder = Receivers(scenario, known), RangeFinder(scenario)
+        self._links: IceLinks | FieldLinks
+        if scenario.readings is None:
+            self._links = IceLinks(scenario.ice.subset(known), own, radio.range_m)
+        else:
+            self._links = FieldLinks(scenario.readings, known, own)
+
+        self._slots = schedule.slots(self._keys).astype(np.int8)
+        self._members = [own[self._slots[own] == slot] for slot in range(SLOTS)]
+        self._place_in_slot = np.zeros(len(known), np.int64)
+        for members in self._members:
+            self._place_in_slot[members] = np.arange(len(members))
+        self._inboxes = [Inbox(radio.collisions) for _ in range(SLOTS)]
+        self._free_s = np.zeros(len(known))  # when each radio has sent all that it was handed
+        self._exchanges = np.zeros(len(known), np.int64)  # asked for in this wake, and not yet sent
+        self._readings_taken: dict[tuple[int, int], int] = {}  # by stake and its exchange
+        self._clear_air = np.ones(len(known))  # the chance that nothing collides with an exchange
+
+    def wake(self, step: int) -> Wakes:
+        stakes, conditions = self._members[step % SLOTS], self._conditions
+        t_s = schedule.wake_times_s(self._keys[stakes], step, self._round_s)
+        last_s = schedule.wake_times_s(self._keys[stakes], step - SLOTS, self._round_s)
+        deaf = conditions.out(NO_RADIO, stakes, t_s, t_s) | conditions.hit(STOPPED, stakes, last_s, t_s)
+        signals, passed = self._inboxes[step % SLOTS].collect(schedule.step_start_s(step, self._round_s), t_s, deaf)
+        if self._radio.collisions:
+            busy_us = np.rint((passed.end_s - passed.start_s + self._exchange_bytes * self._byte_s) * 1e6)
+            busy_s = np.bincount(passed.listener, busy_us * (passed.end_s > passed.start_s), len(stakes)) / 1e6
+            self._clear_air[stakes] = np.exp(-busy_s / self._round_s)
+
+        arrivals_s = signals.arrival_s + self._clock_errors_s[stakes][signals.listener]
+        frames = list(map(tuple.__new__, repeat(Frame), zip(arrivals_s.tolist(), signals.payload, strict=True)))
+        running = ~conditions.out(STOPPED, stakes, t_s, t_s)
+        counts = np.bincount(signals.listener, minlength=len(stakes))[running]
+        stakes, t_s, last_s = stakes[running], t_s[running], np.where(deaf, t_s, last_s)[running]
+        fixes = self._receivers.fixes(stakes, last_s, t_s)
+        return Wakes(self._known[stakes], t_s, t_s + self._clock_errors_s[stakes], split(frames, counts), fixes)
+
+    def measure(self, rows: np.ndarray, t_s: np.ndarray, asked: Sequence[Sequence[int]]) -> list[list[float | None]]:
+        """Ranges the addresses that each stake asks for. A failed exchange gives None."""
+        stakes = np.searchsorted(self._known, rows)
+        self._exchanges[stakes] = counts = np.fromiter(map(len, asked), np.int64, len(asked))
+        if not counts.any():
+            return [[] for _ in asked]
+        asker, nth = spread(counts)
+        addresses = [address if 0 <= address < _NOBODY else _NOBODY for address in chain.from_iterable(asked)]
+        place, exists = find(self._addresses, np.array(addresses, np.int64))
+        a, b, t_s = stakes[asker], self._by_address[place], np.asarray(t_s, float)[asker]
+        distance_m, linked = self._links.measure(a, b, t_s)
+        keys = derive(derive(self._keys[a], t_s), nth)
+        chance = (1 - self._channel.loss(a, b, t_s, distance_m)) * self._clear_air[a]
+        answered = exists & (a != b) & linked & self._channel.open(a, b, t_s, t_s)
+        answered &= uniform(keys, Of.EXCHANGE) < chance
+        results = np.full(len(a), None)
+        if isinstance(self._links, IceLinks):
+            results[answered] = self._range_finder.read(self._keys[a], self._keys[b], keys, distance_m)[answered]
+        else:
+            # Ends that wake in the same step cannot learn in time what the other used up, so they take turns.
+            turn = (self._slots[a] != self._slots[b]) | ((a < b) == (t_s // self._round_s % 2 == 0))
+            for n in np.flatnonzero(answered & turn):
+                if taken := self._links.take(a[n], b[n], t_s[n]):
+                    self._readings_taken[a[n], nth[n]], results[n] = taken
+        return split(results.tolist(), counts)
+
+    def send(
+        self, rows: np.ndarray, t_s: np.ndarray, payloads: Sequence[Sequence[bytes]]
+    ) -> tuple[Traffic, Transmissions]:
+        """Queues each stake's exchanges and then its frames on its radio, which sends one thing at a time."""
+        rows, t_s = np.asarray(rows, np.int64), np.asarray(t_s, float)
+        stakes = np.searchsorted(self._known, rows)
+        exchanges = self._exchanges[stakes]
+        self._exchanges[stakes] = 0
+        sender, nth = spread(exchanges + np.fromiter(map(len, payloads), np.int64, len(payloads)))
+        is_frame = nth >= exchanges[sender]
+        contents = np.full(len(sender), b"", object)
+        contents[is_frame] = objects(list(map(bytes, chain.from_iterable(payloads))))
+        lengths = np.fromiter(map(len, contents), np.int64, len(contents))
+        sizes = np.where(is_frame, lengths + self._radio.frame_overhead_bytes, self._exchange_bytes)
+        if (largest := sizes[is_frame].max(initial=0)) > self._radio.max_frame_bytes:
+            raise ValueError(f"a stake sent a frame of {largest} bytes; the limit is {self._radio.max_frame_bytes}")
+
+        begin_s = np.maximum(t_s, self._free_s[stakes])
+        self._free_s[stakes] = begin_s + np.bincount(sender, sizes, len(stakes)) * self._byte_s
+        before = np.cumsum(sizes) - sizes
+        headers = np.empty(len(sender), HEADER)
+        headers["sender"], headers["air_bytes"], headers["length"] = rows[sender], sizes, lengths
+        headers["start_s"] = begin_s[sender] + (before - before[np.arange(len(nth)) - nth]) * self._byte_s
+        headers["reading"] = NO_READING
+        if self._readings_taken:
+            sent = zip(stakes[sender].tolist(), nth.tolist(), strict=True)
+            headers["reading"] = [self._readings_taken.pop(exchange, NO_READING) for exchange in sent]
+        matters = is_frame | self._radio.collisions | (headers["reading"] != NO_READING)
+        return Traffic(t_s[sender], rows[sender], sizes), Transmissions(headers, contents).take(matters)
+
+    def route(self, sent: Transmissions) -> dict[int, Transmissions]:
+        """The part of this share's transmissions that each other share may hear, where there is any."""
+        senders = sent.headers["sender"].astype(np.int64)
+        parts = ((peer, np.flatnonzero(find(rows, senders)[1])) for peer, rows in self._routes.items())
+        return {peer: sent.take(which) for peer, which in parts if len(which)}
+
+    def hear(self, sent: Transmissions) -> None:
+        """Carries transmissions, from any share, to this share's stakes."""
+        if not len(sent):
+            return
+        radio, headers = self._radio, sent.headers
+        if isinstance(self._links, FieldLinks):
+            self._links.mark_used(headers["reading"])
+        senders, known = find(self._known, headers["sender"].astype(np.int64))
+        audible = np.flatnonzero(known & (headers["start_s"] < self._duration_s))
+        senders, starts_s = senders[audible], headers["start_s"][audible]
+        ends_s = starts_s + headers["air_bytes"][audible] * self._byte_s
+
+        which, b = self._links.candidates(senders, starts_s)
+        distance_m, linked = self._links.measure(senders[which], b, starts_s[which])
+        which, b, distance_m = which[linked], b[linked], distance_m[linked]
+        a, start_s, end_s = senders[which], starts_s[which], ends_s[which]
+        keys = derive(derive(self._keys[senders], starts_s)[which], self._keys[b])
+        arrival_s = end_s + radio.delay_s + radio.jitter_s * uniform(keys, Of.JITTER)
+        reaches = self._channel.open(a, b, start_s, end_s)
+        read = reaches & (headers["length"][audible] > 0)[which] & ~self._conditions.hit(NO_RADIO, b, end_s, arrival_s)
+        read &= uniform(keys, Of.LOSS) >= self._channel.loss(a, b, start_s, distance_m)
+        echo_s = np.full(len(b), np.inf)
+        twice = np.flatnonzero(uniform(keys, Of.DUPLICATE) < radio.duplicate)
+        lag_s = (end_s - start_s)[twice] + radio.jitter_s * uniform(keys[twice], Of.DUPLICATE_LAG)
+        echo_s[twice] = arrival_s[twice] + lag_s
+        signals = Signals(b, start_s, end_s, np.where(read, arrival_s, np.inf), echo_s, sent.payloads[audible][which])
+        self._post(signals, np.flatnonzero(reaches if radio.collisions else read))
+        if radio.collisions:
+            never = np.full(len(senders), np.inf)
+            sending = self._own[senders] & ~self._conditions.hit(NO_RADIO, senders, starts_s, ends_s)
+            self._post(
+                Signals(senders, starts_s, ends_s, never, never, sent.payloads[audible]), np.flatnonzero(sending)
+            )
+
+    def _post(self, signals: Signals, which: np.ndarray) -> None:
+        slots = self._slots[signals.listener[which]]
+        signals = signals.take(which[np.argsort(slots, kind="stable")])
+        signals = signals._replace(listener=self._place_in_slot[signals.listener])
+        ends = np.cumsum(np.bincount(slots, minlength=SLOTS)).tolist()
+        for inbox, start, end in zip(self._inboxes, [0, *ends], ends, strict=False):
+            if start < end:
+                inbox.add(signals.take(slice(start, end)))

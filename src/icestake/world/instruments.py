@@ -1,0 +1,91 @@
+"""A stake's own sensors, with their errors: clock, altimeter, GPS receiver and range finder."""
+
+import numpy as np
+
+from icestake.stake.ports import Fix, StakeConfig
+from icestake.world.conditions import NO_GPS, Conditions
+from icestake.world.draws import Of, derive, link_keys, normal, stake_keys, uniform, world_key
+from icestake.world.ragged import spread
+from icestake.world.scenario import Scenario
+
+_GLITCH_RANGES = 10
+
+
+def clock_errors_s(scenario: Scenario, rows: np.ndarray) -> np.ndarray:
+    """What each stake's clock adds to true time."""
+    keys = stake_keys(scenario.seed, scenario.addresses[rows])
+    return scenario.hardware.radio.clock_error_s * (2 * uniform(keys, Of.CLOCK) - 1)
+
+
+def altitudes_m(scenario: Scenario, rows: np.ndarray) -> np.ndarray:
+    """The z that each stake is told."""
+    keys = stake_keys(scenario.seed, scenario.addresses[rows])
+    return scenario.ice.z[rows] + scenario.hardware.terrain.altimeter_sigma_m * normal(keys, Of.ALTIMETER)
+
+
+def stake_configs(scenario: Scenario, rows: np.ndarray, without: frozenset[str] = frozenset()) -> list[StakeConfig]:
+    return [
+        StakeConfig(scenario.stakes.ids[row], altitude_m, scenario.box, scenario.round_s, scenario.sheet, without)
+        for row, altitude_m in zip(rows, altitudes_m(scenario, rows).tolist(), strict=True)
+    ]
+
+
+class Receivers:
+    """GPS. A receiver tries for a fix when it is planted, and every `interval_s` from then on."""
+
+    def __init__(self, scenario: Scenario, known: np.ndarray) -> None:
+        self.fitted = scenario.stakes.gps[known]
+        self._gps = scenario.hardware.gps
+        self._ice = scenario.ice.subset(known)
+        self._keys = stake_keys(scenario.seed, scenario.addresses[known])
+        self._clock_errors_s = clock_errors_s(scenario, known)
+        self._conditions = Conditions(scenario, known)
+
+    def positions(self, stakes: np.ndarray, t_s: np.ndarray) -> np.ndarray:
+        """Where fixes taken at these times put these stakes."""
+        keys = self._keys[stakes]
+        fresh = derive(keys, t_s)
+        bias = np.column_stack([normal(keys, Of.GPS_BIAS_X), normal(keys, Of.GPS_BIAS_Y)])
+        noise = np.column_stack([normal(fresh, Of.GPS_X), normal(fresh, Of.GPS_Y)])
+        return self._ice.positions(t_s, stakes) + self._gps.bias_sigma_m * bias + self._gps.sigma_m * noise
+
+    def fixes(self, stakes: np.ndarray, after_s: np.ndarray, until_s: np.ndarray) -> list[list[Fix]]:
+        """Each stake's fixes in its span, stamped by its own clock."""
+        fixes: list[list[Fix]] = [[] for _ in stakes]
+        planted_s = self._conditions.planted_s[stakes]
+        first = np.maximum(np.floor((after_s - planted_s) / self._gps.interval_s) + 1, 0)
+        counts = (np.floor((until_s - planted_s) / self._gps.interval_s) + 1 - first) * self.fitted[stakes]
+        if counts.any():
+            owner, nth = spread(counts.astype(np.int64))
+            t_s = planted_s[owner] + (first[owner] + nth) * self._gps.interval_s
+            taken = ~self._conditions.hit(NO_GPS, stakes[owner], t_s, t_s)
+            owner, t_s = owner[taken], t_s[taken]
+            rows = np.column_stack([t_s + self._clock_errors_s[stakes[owner]], self.positions(stakes[owner], t_s)])
+            for place, row in zip(owner.tolist(), rows.tolist(), strict=True):
+                fixes[place].append(Fix(*row))
+        return fixes
+
+
+class RangeFinder:
+    """Turns true slant distances into readings."""
+
+    def __init__(self, scenario: Scenario) -> None:
+        self._ranging = ranging = scenario.hardware.ranging
+        self._errors_m = scenario.errors_m
+        self._wildest_m = _GLITCH_RANGES * scenario.hardware.radio.range_m
+        self._offset_m = ranging.offset_sigma_m * normal(world_key(scenario.seed), Of.OFFSET)
+        self._scale = 1 + ranging.scale_sigma * normal(world_key(scenario.seed), Of.SCALE)
+
+    def read(self, a: np.ndarray, b: np.ndarray, exchange: np.ndarray, distance_m: np.ndarray) -> np.ndarray:
+        """Takes the keys of the two ends, and a key that is fresh for each reading."""
+        ranging, link = self._ranging, link_keys(a, b)
+        if self._errors_m is None:
+            bias_m = ranging.link_bias_sigma_m * normal(link, Of.LINK_BIAS)
+        else:
+            bias_m = self._errors_m[(uniform(link, Of.LINK_BIAS) * len(self._errors_m)).astype(np.int64)]
+        blocked = uniform(link, Of.NLOS) < ranging.nlos_share
+        detour_m = blocked * -ranging.nlos_mean_m * np.log(uniform(link, Of.NLOS_PATH))
+        noise_m = ranging.sigma_m * normal(exchange, Of.NOISE)
+        sound_m = self._scale * distance_m + self._offset_m + bias_m + detour_m + noise_m
+        wild_m = self._wildest_m * (2 * uniform(exchange, Of.GLITCH_VALUE) - 1)
+        return np.where(uniform(exchange, Of.GLITCH) < ranging.glitch_share, wild_m, sound_m)
