@@ -1,0 +1,84 @@
+"""A stake's readings: those on its disk, and those waiting for the next commit."""
+
+from icestake.stake.disk import ALL_TIME_S, Changes, Disk, peer_of
+from icestake.stake.ports import Reading
+
+
+class Book:
+    """Looks readings up as if the waiting changes were made, and makes them in one commit."""
+
+    def __init__(self, own_address: int, disk: Disk) -> None:
+        self.unconfirmed = set(disk.unconfirmed())  # mine, on disk, and not yet known to be at the other end
+        self._own = own_address
+        self._disk = disk
+        self._confirmed: list[Reading] = []  # still marked on disk; a stale mark costs a resend, so they can wait
+        self._add: dict[str | tuple[int, int, float], Reading] = {}
+        self._offer: list[Reading] = []
+        self._drop: list[Reading] = []
+
+    def find(self, key: str) -> Reading | None:
+        held = self._add.get(key) or self._disk.find(key)
+        return None if held in self._drop else held
+
+    def version_of(self, reading: Reading) -> Reading | None:
+        """The reading held under the same id, whatever its value."""
+        if reading.key:
+            return self.find(reading.key)
+        if waiting := self._add.get(reading[:3]):
+            return waiting
+        same_second = self._disk.link(peer_of(reading, self._own), int(reading.t_s), int(reading.t_s))
+        return next((held for held in same_second if held.a == reading.a and not held.key), None)
+
+    def is_confirmed(self, held: Reading) -> bool:
+        return held not in self.unconfirmed and held not in self._offer
+
+    def is_waiting(self, held: Reading) -> bool:
+        return self._add.get(held.key or held[:3]) == held
+
+    def confirmed(self, peer: int, span_s: tuple[int, int]) -> list[Reading]:
+        """The readings of a link, on disk, that have been at both its ends."""
+        return [reading for reading in self._disk.link(peer, *span_s) if reading not in self.unconfirmed]
+
+    def newest(self, per_link: int) -> list[Reading]:
+        """The last few readings of every link, oldest first. A submitted one counts once it is confirmed."""
+        newest = []
+        for peer in self._disk.peers():
+            link = [held for held in self._disk.link(peer, *ALL_TIME_S) if not held.key or self.is_confirmed(held)]
+            newest += link[max(len(link) - per_link, 0) :]
+        return sorted(newest, key=lambda reading: reading.t_s)
+
+    def add(self, reading: Reading, confirmed: bool) -> None:
+        self._add[reading.key or reading[:3]] = reading
+        if not confirmed:
+            self._offer.append(reading)
+
+    def drop(self, held: Reading) -> None:
+        """Gives up an unconfirmed submitted reading."""
+        if held in self._offer:
+            self._offer.remove(held)
+            del self._add[held.key]
+        elif held not in self._drop:
+            self._drop.append(held)
+
+    def confirm(self, held: Reading) -> None:
+        self.unconfirmed.discard(held)
+        self._confirmed.append(held)
+
+    @property
+    def offers_waiting(self) -> int:
+        return len(self._offer)
+
+    def commit(self, evidence_s: float | None) -> Changes | None:
+        """Syncs the waiting changes, if any reading came or went. If the disk raises, call `discard`."""
+        if not (self._add or self._drop):
+            return None
+        changes = Changes(self._drop, list(self._add.values()), self._offer, self._confirmed, evidence_s)
+        self._disk.commit(changes)
+        self.unconfirmed.difference_update(changes.drop)
+        self.unconfirmed.update(changes.unconfirmed)
+        self._confirmed = []
+        self.discard()
+        return changes
+
+    def discard(self) -> None:
+        self._add, self._offer, self._drop = {}, [], []

@@ -1,0 +1,171 @@
+"""What a stake does with each record, on a disk that works. Nothing is said or reported before its commit."""
+
+from collections.abc import Iterable
+from typing import NamedTuple
+
+from icestake.errors import UserError
+from icestake.stake import ledger_repair as repair
+from icestake.stake import ledger_wire as wire
+from icestake.stake.disk import ALL_TIME_S, Disk, peer_of
+from icestake.stake.ledger_book import Book
+from icestake.stake.ledger_outbox import SMALLEST_PART, Errand, Outbox
+from icestake.stake.ledger_wire import Kind, Record
+from icestake.stake.ports import Reading
+
+MAX_UNCONFIRMED_PER_PEER = 8  # measured readings; more are not taken
+MAX_UNCONFIRMED = 1024  # beyond this, submissions are refused
+
+
+class Synced(NamedTuple):
+    fresh: list[Reading]  # for the estimator, each once; those recovered from neighbours can be old
+    acks: list[Reading]  # now synced at both ends
+    notes: list[str]
+
+
+class Exchange:
+    """Every method may raise `DiskError`, after which the caller calls `abandon`."""
+
+    def __init__(self, own_address: int, disk: Disk, round_s: float, unsure_before_s: float) -> None:
+        """An earlier life may have synced readings from before `unsure_before_s` and died before acknowledging them."""
+        self.book = Book(own_address, disk)
+        self.outbox = Outbox(round_s, self.book)
+        self._own, self._disk = own_address, disk
+        self._unsure_before_s = unsure_before_s
+        self._acked_early: set[Reading] = set()
+        self._refused: dict[str, int] = {}  # key: the peer that holds it for another link
+        self._released: list[Reading] = []  # submitted here and just confirmed
+        self.abandon()
+        self._offer(sorted(self.book.unconfirmed, key=lambda reading: (reading.t_s, reading)))
+
+    def abandon(self) -> None:
+        """Forgets all that waited for a commit. Peers and clients will repeat themselves."""
+        self.book.discard()
+        self._waiting = Synced([], [], [])
+        self._answers: list[tuple[Kind, bytes, bool, bool]] = []
+
+    def measured(self, reading: Reading) -> None:
+        offers = sum(errand.kind is Kind.OFFER for errand in self.outbox.errands.get(reading.b, ()))
+        if offers < MAX_UNCONFIRMED_PER_PEER and self.book.version_of(reading) is None:
+            self.book.add(reading, confirmed=False)
+            self._waiting.fresh.append(reading)
+
+    def submit(self, reading: Reading) -> bool:
+        held = self.book.find(reading.key)
+        if held is None:
+            if self._refused.get(reading.key) == reading.b:
+                raise UserError(f"the other stake already holds reading {reading.key!r}, for another pair of stakes")
+            if len(self.book.unconfirmed) + self.book.offers_waiting >= MAX_UNCONFIRMED:
+                raise UserError(f"the stake has {MAX_UNCONFIRMED} readings waiting for their other ends; try later")
+            self.book.add(reading, confirmed=False)
+            return False
+        if peer_of(held, self._own) != reading.b:
+            raise UserError(f"reading {reading.key!r} already exists, for another pair of stakes")
+        if held.range_m != reading.range_m:
+            raise UserError(f"reading {reading.key!r} already exists, with range {held.range_m!r} m")
+        return self.book.is_confirmed(held)
+
+    def restore(self, reading: Reading) -> None:
+        held = self.book.version_of(reading)
+        if held is None or self._gives_way(held, reading, confirmed=True):
+            self._store(reading, instead_of=held)
+
+    def receive(self, sender: int, records: list[Record], heard_s: float) -> None:
+        busy = False
+        for record in records:
+            if record.kind in wire.ANSWERS:
+                self._take_answer(sender, record)
+            elif record.kind is Kind.CHECK:
+                held = self._disk.link(sender, *record.span_s)
+                kind = Kind.HELD if wire.code(held) == record.code else Kind.DIFFERS if held else Kind.ABSENT
+                self._answers.append((kind, record.code, kind is not Kind.HELD, False))
+            elif record.kind is Kind.BUSY:
+                busy = True
+            else:
+                self._take_readings(sender, record)
+        self.outbox.heard(sender, heard_s, busy)
+
+    def repair(self, peer: int) -> None:
+        """Starts afresh on making sure that the peer holds every acknowledged reading of the link."""
+        errands = repair.begin(peer, self.book.confirmed(peer, ALL_TIME_S))
+        self.outbox.remove(peer, lambda errand: errand.is_repair)
+        self.outbox.add(*errands)
+
+    def commit(self, now_s: float, evidence_s: float | None) -> Synced:
+        if changes := self.book.commit(evidence_s):
+            for dropped in changes.drop:
+                self.outbox.remove(dropped.b, lambda errand: errand.reading in changes.drop)
+            self._offer(changes.unconfirmed)
+        for kind, code, hurry, repeat in self._answers:
+            self.outbox.answer(kind, code, now_s, hurry, repeat)
+        result = self._waiting
+        if result.acks:
+            self._acked_early.update(reading for reading in result.acks if reading.t_s < self._unsure_before_s)
+        result.fresh.extend(self._released)
+        self._waiting, self._answers, self._released = Synced([], [], []), [], []
+        return result
+
+    def _offer(self, readings: Iterable[Reading]) -> None:
+        for reading in readings:
+            self.outbox.add(
+                Errand(Kind.SUBMITTED if reading.key else Kind.OFFER, reading.b, wire.code([reading]), reading)
+            )
+
+    def _take_readings(self, sender: int, record: Record) -> None:
+        hurry = record.kind is Kind.SUBMITTED and not record.confirmed  # a client is waiting
+        for reading in record.readings:
+            held = self.book.version_of(reading)
+            if held is None or self._gives_way(held, reading, record.confirmed):
+                self._store(reading, instead_of=held)
+                self._waiting.fresh.append(reading)
+                if not record.confirmed:
+                    self._waiting.acks.append(reading)
+            elif held != reading and reading.key:
+                self._contest(sender, held, record)
+                return
+            elif held == reading and not record.confirmed and not self.book.is_waiting(held):
+                hurry = True  # the sender is spending bytes on asking again
+                unsure = reading.t_s < self._unsure_before_s and reading not in self._acked_early
+                if unsure and reading not in self._waiting.acks:
+                    self._waiting.acks.append(reading)
+        self._answers.append((Kind.HELD, record.code, hurry, len(record.readings) >= SMALLEST_PART))
+
+    def _gives_way(self, held: Reading, other: Reading, confirmed: bool) -> bool:
+        """Of two submissions of one key on one link, an acknowledged one stands, or else the earlier."""
+        if held == other or not held.key or self.book.is_confirmed(held) or held.b != peer_of(other, self._own):
+            return False
+        return confirmed or (other.t_s, other.a) < (held.t_s, held.a)
+
+    def _store(self, reading: Reading, instead_of: Reading | None) -> None:
+        if instead_of:
+            self.book.drop(instead_of)
+        self.book.add(reading, confirmed=True)
+
+    def _contest(self, sender: int, held: Reading, record: Record) -> None:
+        """The sender has something else under a key that I am keeping."""
+        if record.confirmed or peer_of(held, self._own) != sender:
+            self._answers.append((Kind.DIFFERS, record.code, True, False))
+            self._waiting.notes.append(f"refused a second, different reading with the key {held.key!r}")
+        elif self.book.is_confirmed(held) and not self.book.is_waiting(held):
+            self.outbox.remove(sender, lambda errand: errand.reading == held)
+            self.outbox.add(*repair.send(sender, [held]))
+
+    def _take_answer(self, sender: int, answer: Record) -> None:
+        for errand in [errand for errand in self.outbox.errands.get(sender, ()) if errand.code == answer.code]:
+            offered = None if errand.is_repair else errand.reading
+            if offered and answer.kind is Kind.HELD:
+                self.book.confirm(offered)
+                if offered.key:
+                    self._released.append(offered)
+            elif offered:
+                if offered.key and answer.kind is Kind.DIFFERS:
+                    self._give_up(offered)
+                continue
+            elif errand.kind is Kind.CHECK and answer.kind is not Kind.HELD:
+                self.outbox.add(*repair.follow_up(sender, self.book.confirmed(sender, errand.span_s), answer.kind))
+            self.outbox.finish(errand)
+
+    def _give_up(self, offered: Reading) -> None:
+        self.book.drop(offered)
+        if len(self._refused) >= MAX_UNCONFIRMED:
+            del self._refused[next(iter(self._refused))]
+        self._refused[offered.key] = offered.b

@@ -1,0 +1,48 @@
+"""Making sure that a peer which has restarted still holds the link's acknowledged readings.
+
+Repair only pushes. If both ends restarted, each pushes what it has, and both end with the union.
+"""
+
+from collections.abc import Sequence
+
+from icestake.stake import ledger_wire as wire
+from icestake.stake.ledger_outbox import Errand
+from icestake.stake.ledger_wire import Kind
+from icestake.stake.ports import Reading
+
+SEND_UNASKED = 2  # measured readings; so few are as short as the question
+SEND_UNSPLIT = 48  # below this, finding the difference costs more than sending the lot
+SPLIT_WAYS = 4
+
+
+def begin(peer: int, readings: Sequence[Reading]) -> list[Errand]:
+    """The errands for a peer that may have lost any of these readings."""
+    if len(readings) <= SEND_UNASKED and not any(reading.key for reading in readings):
+        return send(peer, readings)
+    return [_check(peer, readings)]
+
+
+def follow_up(peer: int, readings: Sequence[Reading], answer: Kind) -> list[Errand]:
+    """The errands for a peer that gave this answer to a check of these readings."""
+    cost = sum(1 + len(reading.key) for reading in readings)
+    seconds = sorted({reading.t_s for reading in readings})
+    if answer is Kind.ABSENT or cost <= SEND_UNSPLIT or len(seconds) < SPLIT_WAYS:
+        return send(peer, readings)
+    part_of = {t_s: place * SPLIT_WAYS // len(seconds) for place, t_s in enumerate(seconds)}
+    parts = [[reading for reading in readings if part_of[reading.t_s] == part] for part in range(SPLIT_WAYS)]
+    return [errand for part in parts for errand in begin(peer, part)]
+
+
+def send(peer: int, readings: Sequence[Reading]) -> list[Errand]:
+    errands = [Errand(Kind.SUBMITTED, peer, wire.code([each]), each, is_repair=True) for each in readings if each.key]
+    if len(errands) < len(readings):
+        errands.append(Errand(Kind.HISTORY, peer, b"", span_s=_span_s(readings), is_repair=True))
+    return errands
+
+
+def _check(peer: int, readings: Sequence[Reading]) -> Errand:
+    return Errand(Kind.CHECK, peer, wire.code(readings), span_s=_span_s(readings), is_repair=True)
+
+
+def _span_s(readings: Sequence[Reading]) -> tuple[int, int]:
+    return int(readings[0].t_s), int(readings[-1].t_s)

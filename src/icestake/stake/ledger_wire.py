@@ -1,0 +1,234 @@
+"""The ledger's section of a frame: an optional boot stamp, then records. docs/readings.md gives the layout."""
+
+import hashlib
+import math
+import struct
+from collections.abc import Iterable, Sequence
+from enum import IntEnum
+from typing import NamedTuple
+
+from icestake.stake.ports import Reading
+
+TAG_BYTES = 5
+CODE_BYTES = 4
+STAMP_BYTES = 2
+STAMP_FLAG = 0x80
+MAX_GROUP = 16  # entries under one record header
+MAX_HISTORY = 255
+MAX_KEY_BYTES = 128
+SUBMITTED_OVERHEAD_BYTES = 20  # beyond the key, for times under four years
+MAX_RANGE_CM = 2**32
+MAX_TIME_S = 2**39
+
+_SENDER_IS_B, _CONFIRMED = 1, 2
+_EXACT = struct.Struct("<d")
+_HASHED = struct.Struct("<QQddB")
+
+
+class Kind(IntEnum):
+    OFFER = 0  # readings that the sender measured and synced: store them
+    HELD = 1  # answer: I have synced exactly these readings
+    ABSENT = 2  # answer to a check: I hold nothing in that span
+    DIFFERS = 3  # answer: I hold something else in that span, or under that key
+    BUSY = 4  # more answers are waiting, so a missing one does not mean loss
+    CHECK = 5  # do you hold the same readings as I do in this span?
+    HISTORY = 6  # acknowledged readings of one link, packed
+    SUBMITTED = 7  # one reading with a key and an exact value
+
+
+ANSWERS = (Kind.HELD, Kind.ABSENT, Kind.DIFFERS)
+
+
+class Record(NamedTuple):
+    """One decoded entry. `code` names a set of readings, and is what an answer quotes."""
+
+    kind: Kind
+    code: bytes = b""
+    readings: Sequence[Reading] = ()
+    confirmed: bool = False  # the readings were acknowledged before
+    span_s: tuple[int, int] = (0, 0)
+
+
+def tag(address: int) -> bytes:
+    return (address & (256**TAG_BYTES - 1)).to_bytes(TAG_BYTES, "little")
+
+
+def code(readings: Iterable[Reading]) -> bytes:
+    """A short name for exactly these readings, both ends' full addresses and the values included."""
+    digest = hashlib.blake2b(digest_size=CODE_BYTES)
+    for a, b, t_s, range_m, key in readings:
+        text = key.encode()
+        digest.update(_HASHED.pack(a, b, t_s, range_m, len(text)) + text)
+    return digest.digest()
+
+
+def stamp(boot_s: float, round_s: float) -> bytes:
+    """Names one life of a stake. Two lives that each had time to store something never share a half round."""
+    return (STAMP_FLAG << 8 | math.floor(2 * boot_s / round_s) & 0x7FFF).to_bytes(STAMP_BYTES, "big")
+
+
+def stamp_of(section: bytes) -> bytes:
+    return section[:STAMP_BYTES] if section and section[0] & STAMP_FLAG else b""
+
+
+def is_key(key: str) -> bool:
+    return key.isprintable() and 0 < len(key.encode()) <= MAX_KEY_BYTES
+
+
+def pack_answers(kind: Kind, codes: Sequence[bytes], room: int) -> tuple[bytes, int]:
+    """As many of the answers as fit in one record of at most `room` bytes, and their number."""
+    count = min(len(codes), MAX_GROUP, (room - 1) // CODE_BYTES)
+    return (_header(kind, count - 1) + b"".join(codes[:count]), count) if count > 0 else (b"", 0)
+
+
+def pack_offers(readings: Sequence[Reading], room: int) -> tuple[bytes, int]:
+    """As many of the leading readings as share a time and fit in `room` bytes, and their number."""
+    body, count = _signed(int(readings[0].t_s)), 0
+    for reading in readings[:MAX_GROUP]:
+        entry = tag(reading.b) + _unsigned(_centimetres(reading))
+        if reading.t_s != readings[0].t_s or 1 + len(body) + len(entry) > room:
+            break
+        body += entry
+        count += 1
+    return (_header(Kind.OFFER, count - 1) + body, count) if count else (b"", 0)
+
+
+def pack_history(peer: int, readings: Sequence[Reading], room: int) -> tuple[bytes, int]:
+    """As many of a link's readings, oldest first, as fit in `room` bytes, and their number. No second is split."""
+    entries: list[bytes] = []
+    t_s, range_cm = int(readings[0].t_s), 0
+    start = _signed(t_s)
+    room -= 2 + TAG_BYTES + len(start)
+    for reading in readings[:MAX_HISTORY]:
+        entry = _unsigned(2 * (int(reading.t_s) - t_s) + (reading.a == peer)) + _signed(
+            _centimetres(reading) - range_cm
+        )
+        if (room := room - len(entry)) < 0:
+            break
+        entries.append(entry)
+        t_s, range_cm = int(reading.t_s), _centimetres(reading)
+    if 0 < len(entries) < len(readings) and readings[len(entries)].t_s == t_s:
+        entries.pop()
+    if not entries:
+        return b"", 0
+    return _header(Kind.HISTORY) + tag(peer) + bytes([len(entries)]) + start + b"".join(entries), len(entries)
+
+
+def pack_check(peer: int, span_s: tuple[int, int], expected: bytes) -> bytes:
+    return _header(Kind.CHECK) + tag(peer) + _signed(span_s[0]) + _unsigned(span_s[1] - span_s[0]) + expected
+
+
+def pack_submitted(peer: int, reading: Reading, confirmed: bool) -> bytes:
+    flags, key = _SENDER_IS_B * (reading.a == peer) | _CONFIRMED * confirmed, reading.key.encode()
+    values = _signed(int(reading.t_s)) + _EXACT.pack(reading.range_m)
+    return _header(Kind.SUBMITTED, flags) + tag(peer) + values + bytes([len(key)]) + key
+
+
+def pack_busy() -> bytes:
+    return _header(Kind.BUSY)
+
+
+def unpack(section: bytes, sender: int, receiver: int) -> list[Record]:
+    """The answers in a section, and the records addressed to `receiver`. Raises ValueError if any part is malformed."""
+    cursor, own_tag = _Cursor(section), tag(receiver)
+    if stamp_of(section):
+        cursor.take(STAMP_BYTES)
+    records: list[Record] = []
+    while cursor.at < len(section):
+        number, low = divmod(cursor.take(1)[0], 16)
+        kind = Kind(number)
+        if kind in ANSWERS:
+            records += [Record(kind, cursor.take(CODE_BYTES)) for _ in range(low + 1)]
+        elif kind is Kind.OFFER:
+            t_s = cursor.signed()
+            for _ in range(low + 1):
+                addressee, range_cm = cursor.take(TAG_BYTES), cursor.unsigned()
+                if addressee == own_tag:
+                    readings = [_ranged(sender, receiver, t_s, range_cm)]
+                    records.append(Record(kind, code(readings), readings))
+        elif kind is Kind.BUSY:
+            records.append(Record(kind))
+        else:
+            addressee = cursor.take(TAG_BYTES)
+            record = _unpack_addressed(cursor, kind, low, (sender, receiver))
+            if addressee == own_tag:
+                records.append(record._replace(code=record.code or code(record.readings)))
+    return records
+
+
+def _unpack_addressed(cursor: "_Cursor", kind: Kind, flags: int, ends: tuple[int, int]) -> Record:
+    if kind is Kind.CHECK:
+        first_s = cursor.signed()
+        span_s = first_s, first_s + cursor.unsigned()
+        return Record(kind, cursor.take(CODE_BYTES), span_s=span_s)
+    if kind is Kind.SUBMITTED:
+        t_s, (range_m,) = cursor.signed(), _EXACT.unpack(cursor.take(_EXACT.size))
+        key = cursor.take(cursor.take(1)[0]).decode()
+        if not (is_key(key) and math.isfinite(range_m) and abs(t_s) < MAX_TIME_S):
+            raise ValueError("not a submitted reading")
+        a, b = ends[::-1] if flags & _SENDER_IS_B else ends
+        return Record(
+            kind, readings=[Reading(a, b, float(t_s), range_m + 0.0, key)], confirmed=bool(flags & _CONFIRMED)
+        )
+    count, t_s, range_cm, readings = cursor.take(1)[0], cursor.signed(), 0, []
+    for _ in range(count):
+        step_s, sender_is_b = divmod(cursor.unsigned(), 2)
+        t_s, range_cm = t_s + step_s, range_cm + cursor.signed()
+        a, b = ends[::-1] if sender_is_b else ends
+        readings.append(_ranged(a, b, t_s, range_cm))
+    return Record(kind, readings=readings, confirmed=True)
+
+
+def _ranged(a: int, b: int, t_s: int, range_cm: int) -> Reading:
+    if not (0 <= range_cm <= MAX_RANGE_CM and abs(t_s) < MAX_TIME_S):
+        raise ValueError("not a measured reading")
+    return Reading(a, b, float(t_s), range_cm / 100)
+
+
+def _centimetres(reading: Reading) -> int:
+    return round(reading.range_m * 100)
+
+
+def _header(kind: Kind, low: int = 0) -> bytes:
+    return bytes([kind << 4 | low])
+
+
+def _unsigned(value: int) -> bytes:
+    """Seven bits a byte, least significant first; a set top bit says that more follow."""
+    groups = bytearray()
+    while value > 0x7F:
+        groups.append(0x80 | value & 0x7F)
+        value >>= 7
+    groups.append(value)
+    return bytes(groups)
+
+
+def _signed(value: int) -> bytes:
+    return _unsigned(2 * value if value >= 0 else -2 * value - 1)
+
+
+class _Cursor:
+    __slots__ = ("at", "data")
+
+    def __init__(self, data: bytes) -> None:
+        self.data = data
+        self.at = 0
+
+    def take(self, count: int) -> bytes:
+        self.at += count
+        if self.at > len(self.data):
+            raise ValueError("the section ends early")
+        return self.data[self.at - count : self.at]
+
+    def unsigned(self) -> int:
+        value = 0
+        for shift in range(0, 42, 7):
+            group = self.take(1)[0]
+            value |= (group & 0x7F) << shift
+            if group < 0x80:
+                return value
+        raise ValueError("a number is too long")
+
+    def signed(self) -> int:
+        half, negative = divmod(self.unsigned(), 2)
+        return -half - 1 if negative else half
