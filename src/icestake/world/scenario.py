@@ -6,7 +6,7 @@ import tempfile
 from dataclasses import dataclass
 from functools import cached_property
 from pathlib import Path
-from typing import NamedTuple
+from typing import Any, NamedTuple
 
 import numpy as np
 import tomli_w
@@ -156,7 +156,7 @@ def _check_speeds(scenario: Scenario, path: Path) -> None:
 
 
 def _copy(settings: Settings, tables: dict[str, Path]) -> dict[str, bytes]:
-    document = {"seed": settings.seed} | settings.model_dump(exclude_unset=True)
+    document: dict[str, Any] = {"seed": settings.seed} | settings.model_dump(exclude_unset=True)
     files = {}
     for dotted_key, table in tables.items():
         section, _, key = dotted_key.rpartition(".")

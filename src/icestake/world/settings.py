@@ -30,7 +30,10 @@ def _table_of(sheet: type) -> type[Table]:
 
 
 if TYPE_CHECKING:
-    _Radio = _Ranging = _Gps = _Terrain = Any
+    _Radio = Any
+    _Ranging = Any
+    _Gps = Any
+    _Terrain = Any
 else:
     _Radio, _Ranging, _Gps, _Terrain = map(_table_of, (RadioSheet, RangingSheet, GpsSheet, TerrainSheet))
 

@@ -31,6 +31,11 @@ class Transmissions:
     def take(self, which: np.ndarray | slice) -> "Transmissions":
         return Transmissions(self.headers[which], self.payloads[which])
 
+    @staticmethod
+    def join(parts: Sequence["Transmissions"]) -> "Transmissions":
+        headers = np.frombuffer(b"".join(part.headers.tobytes() for part in parts), HEADER)
+        return Transmissions(headers, np.concatenate([part.payloads for part in parts]))
+
     def to_bytes(self) -> bytes:
         return b"".join([len(self).to_bytes(_COUNT_BYTES, "little"), self.headers.tobytes(), *self.payloads])
 

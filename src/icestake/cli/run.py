@@ -1,0 +1,54 @@
+"""`icestake run`."""
+
+import math
+from pathlib import Path
+
+import click
+
+
+@click.command("run")
+@click.argument("scenario")
+@click.option("--out", required=True, type=click.Path(file_okay=False, path_type=Path), help="Folder for the record.")
+@click.option(
+    "--engine",
+    type=click.Choice(["processes", "sim"]),
+    default="processes",
+    show_default=True,
+    help="One OS process per stake, or a deterministic virtual clock.",
+)
+@click.option(
+    "--speedup",
+    type=click.FloatRange(0, math.inf, min_open=True, max_open=True),
+    help="Simulated seconds per wall second, with processes.  [default: the fastest that the machine can hold]",
+)
+@click.option("--workers", type=click.IntRange(1), help="Processes of the sim engine.  [default: all cores]")
+@click.option("--seed", type=int, help="Replaces the scenario's seed. It also draws a built-in scenario's layout.")
+def command(
+    scenario: str, out: Path, engine: str, speedup: float | None, workers: int | None, seed: int | None
+) -> None:
+    """Run a scenario, write its record and print the check.
+
+    SCENARIO is a .toml file or a built-in name, such as demo or frostmark. The exit code is 0 if the run was
+    completed; `icestake check` gives an exit code for the promises.
+    """
+    if speedup is not None and math.isnan(speedup):
+        raise click.BadParameter("nan is not a speed", param_hint="--speedup")
+    if engine == "sim" and speedup is not None:
+        click.echo("--speedup has no effect on the sim engine, which runs as fast as it can.", err=True)
+    if engine == "processes" and workers is not None:
+        click.echo("--workers has no effect without --engine sim: each stake is a process.", err=True)
+
+    from icestake.record.check import check_runs
+    from icestake.world.scenario import load_scenario
+
+    loaded = load_scenario(scenario, seed)
+    click.echo(f"{scenario}: {len(loaded.stakes):,} stakes, {loaded.rounds:,} rounds, seed {loaded.seed}", err=True)
+    if engine == "sim":
+        from icestake.engines.sim import run_sim
+
+        run_sim(loaded, out, workers)
+    else:
+        from icestake.engines.processes import run_processes
+
+        run_processes(loaded, out, speedup)
+    click.echo(check_runs([out]).text())

@@ -1,0 +1,124 @@
+"""Worker processes that each hold one `Share` and step together."""
+
+import multiprocessing
+import signal
+import time
+import traceback
+from collections import defaultdict
+from contextlib import suppress
+from multiprocessing.connection import Connection
+from multiprocessing.process import BaseProcess
+from typing import Any
+
+from icestake.engines.sim.share import Job, Share, Spent
+from icestake.errors import UserError
+from icestake.world.schedule import step_start_s
+
+_GRACE_S = 20.0
+
+
+class WorkerError(RuntimeError):
+    """A bug in a worker or in one of its stakes. The message is the worker's traceback."""
+
+
+class Solo:
+    """One share in the calling process, where a debugger, a profiler or a test can see its stakes."""
+
+    def __init__(self, job: Job) -> None:
+        self._share = Share(job, 0)
+
+    def step(self, step: int) -> None:
+        self._share.step(step, [])
+
+    def finish(self, t_s: float) -> list[Spent]:
+        return [self._share.finish(t_s)]
+
+    def disband(self, keep_record: bool) -> None:
+        pass
+
+
+class Crew:
+    """Forked, so that workers share the scenario and the compiled kernels, and `make_stake` need not pickle."""
+
+    def __init__(self, job: Job, workers: int) -> None:
+        context = multiprocessing.get_context("fork")
+        self._pipes: list[Connection] = []
+        self._processes: list[BaseProcess] = []
+        self._mail: dict[int, list[bytes]] = {}
+        try:
+            for number in range(workers):
+                ours, theirs = context.Pipe()
+                self._pipes.append(ours)
+                process = context.Process(target=_work, args=(job, number, theirs, self._pipes), daemon=True)
+                process.start()
+                self._processes.append(process)
+                theirs.close()
+        except BaseException:
+            self.disband(keep_record=False)
+            raise
+
+    def step(self, step: int) -> None:
+        orders = [("step", step, self._mail.get(number, [])) for number in range(len(self._pipes))]
+        self._mail = defaultdict(list)
+        for sent in self._ask(orders):
+            for number, blob in sent.items():
+                self._mail[number].append(blob)
+
+    def finish(self, t_s: float) -> list[Spent]:
+        return self._ask([("finish", t_s)] * len(self._pipes))
+
+    def disband(self, keep_record: bool) -> None:
+        """Ends every worker. With `keep_record` they first get a moment to write out what they hold."""
+        try:
+            for pipe in self._pipes:
+                pipe.close()
+            deadline_s = time.monotonic() + _GRACE_S * keep_record
+            for process in self._processes:
+                process.join(max(0.0, deadline_s - time.monotonic()))
+        finally:
+            for process in self._processes:
+                process.kill()
+            for process in self._processes:
+                process.join()
+
+    def _ask(self, orders: list[Any]) -> list[Any]:
+        for pipe, order in zip(self._pipes, orders, strict=True):
+            with suppress(ConnectionError):  # its last words, or its silence, are read below
+                pipe.send(order)
+        return [self._answer(number) for number in range(len(self._pipes))]
+
+    def _answer(self, number: int) -> Any:
+        try:
+            answer = self._pipes[number].recv()
+        except (EOFError, ConnectionError):
+            process = self._processes[number]
+            process.join(_GRACE_S)
+            hint = ", most likely for lack of memory" if process.exitcode == -signal.SIGKILL else ""
+            raise UserError(f"sim worker {number} died with exit code {process.exitcode}{hint}") from None
+        if isinstance(answer, Exception):
+            raise answer
+        return answer
+
+
+def _work(job: Job, number: int, pipe: Connection, parents_ends: list[Connection]) -> None:
+    """Carries out orders until the pipe closes, which also happens if the parent is killed."""
+    signal.signal(signal.SIGINT, signal.SIG_IGN)
+    for end in parents_ends:
+        end.close()
+    try:
+        share, steps = Share(job, number), 0
+        try:
+            while (order := pipe.recv())[0] == "step":
+                sent = share.step(*order[1:])
+                steps += 1
+                pipe.send(sent)
+        except (EOFError, ConnectionError):
+            share.finish(step_start_s(steps, job.scenario.round_s))
+            return
+        answer: Any = share.finish(order[1])
+    except (UserError, OSError) as error:
+        answer = error
+    except Exception:
+        answer = WorkerError(traceback.format_exc())
+    with suppress(ConnectionError):
+        pipe.send(answer)

@@ -1,0 +1,123 @@
+"""Runs a scenario step by step. No share starts a step until all have heard what was sent in the one before."""
+
+import gc
+import json
+import os
+import time
+from collections.abc import Iterator
+from contextlib import contextmanager
+from pathlib import Path
+from typing import NamedTuple
+
+import numpy as np
+from tqdm import tqdm
+
+from icestake.engines.sim.crew import Crew, Solo
+from icestake.engines.sim.share import Job, MakeStake, Spent
+from icestake.errors import UserError
+from icestake.world.draws import stake_keys
+from icestake.world.placement import place
+from icestake.world.run_folder import start_run, write_whole
+from icestake.world.scenario import Scenario
+from icestake.world.schedule import SLOTS, slots
+
+USAGE_FILE = "usage.json"
+_MIN_STAKES_PER_WORKER = 100
+_TILES_PER_WORKER = 4
+_MIN_TILE_STAKES = 16  # of one slot
+_YOUNG_OBJECTS = 100_000
+
+
+class Usage(NamedTuple):
+    """What a run cost. It is saved beside the record, and is not part of it."""
+
+    workers: int
+    stakes: int
+    stake_rounds: int
+    wall_s: float
+    cpu_s: float  # of all processes, without loading the scenario and compiling the kernels
+    stake_cpu_s: float  # the part of it spent inside stakes
+    peak_memory_bytes: int  # the sum of the workers' peaks, so pages that they share count once for each
+
+
+def run_sim(
+    scenario: Scenario,
+    out: Path | str,
+    workers: int | None = None,
+    without: frozenset[str] = frozenset(),
+    make_stake: MakeStake | None = None,
+) -> Usage:
+    """Writes the record of a run into `out`. A single worker runs in this process.
+
+    `without` names defences to switch off. `make_stake(config, disk, now_s)` stands in for the real stake.
+    """
+    out, stakes = Path(out), len(scenario.stakes)
+    workers = min(workers, stakes) if workers else min(_cores(), max(1, stakes // _MIN_STAKES_PER_WORKER))
+    start_run(scenario, out, {"engine": "sim", "without": sorted(without)})
+    make_stake = make_stake or _real_stake()
+    began_s, began_cpu_s = time.monotonic(), time.process_time()
+    ids = dict(zip(scenario.addresses.tolist(), scenario.stakes.ids, strict=True))
+    job = Job(scenario, out, _share_out(scenario, workers), ids, frozenset(without), make_stake)
+    try:
+        with _lazy_collector():
+            spent = _run(job, workers)
+    except OSError as error:
+        raise UserError(f"the run in {out} cannot go on: {error}") from error
+    stake_rounds, cpu_s, stake_cpu_s, memory_bytes = map(sum, zip(*spent, strict=True))
+    cpu_s = time.process_time() - began_cpu_s + (cpu_s if workers > 1 else 0)
+    usage = Usage(workers, stakes, stake_rounds, time.monotonic() - began_s, cpu_s, stake_cpu_s, memory_bytes)
+    write_whole(out / USAGE_FILE, json.dumps(usage._asdict(), indent=2).encode() + b"\n")
+    return usage
+
+
+def _run(job: Job, workers: int) -> list[Spent]:
+    crew = Crew(job, workers) if workers > 1 else Solo(job)
+    keep_record = False
+    try:
+        for number in tqdm(range(job.scenario.rounds), unit="round", disable=None, leave=False):
+            for slot in range(SLOTS):
+                crew.step(number * SLOTS + slot)
+        return crew.finish(job.scenario.rounds * job.scenario.round_s)
+    except KeyboardInterrupt:
+        keep_record = True
+        raise
+    finally:
+        crew.disband(keep_record)
+
+
+def _share_out(scenario: Scenario, workers: int) -> np.ndarray:
+    """Each step waits for its slowest worker, so each gets an equal part of every slot, in tiles far apart.
+
+    That also spreads dense clusters and silent storms over many workers.
+    """
+    owners = np.zeros(len(scenario.stakes), np.int64)
+    slot_of = slots(stake_keys(scenario.seed, scenario.addresses))
+    for slot in range(SLOTS):
+        rows = np.flatnonzero(slot_of == slot)
+        tiles = min(_TILES_PER_WORKER, max(1, len(rows) // (workers * _MIN_TILE_STAKES)))
+        owners[rows] = place(scenario, workers * tiles, rows) % workers
+    return owners
+
+
+def _real_stake() -> MakeStake:
+    from icestake.stake.stake import Stake, warm_up  # loads Numba, which a stand-in does not need
+
+    warm_up()
+    return Stake
+
+
+def _cores() -> int:
+    return len(os.sched_getaffinity(0)) if hasattr(os, "sched_getaffinity") else os.cpu_count() or 1
+
+
+@contextmanager
+def _lazy_collector() -> Iterator[None]:
+    """A step makes thousands of short-lived tuples, each 700 of which would start a garbage collection."""
+    thresholds = gc.get_threshold()
+    gc.freeze()
+    gc.set_threshold(_YOUNG_OBJECTS)
+    try:
+        yield
+    finally:
+        gc.set_threshold(*thresholds)
+        gc.unfreeze()

@@ -1,0 +1,151 @@
+"""One worker's stakes, with their disks, their link emulator and their part of the record."""
+
+import resource
+import time
+from collections.abc import Callable, Iterable
+from pathlib import Path
+from typing import NamedTuple
+
+import numpy as np
+
+from icestake.record.writer import RecordWriter
+from icestake.stake.disk import reading_id
+from icestake.stake.ports import Output, StakeConfig, StakeLike
+from icestake.storage.holdings import dump_disks
+from icestake.storage.memory import MemoryDisk
+from icestake.world import lifecycle
+from icestake.world.emulator import Emulator
+from icestake.world.instruments import clock_errors_s, stake_configs
+from icestake.world.scenario import Scenario
+from icestake.world.transmissions import Transmissions
+
+MakeStake = Callable[[StakeConfig, MemoryDisk, float], StakeLike]
+
+
+class Job(NamedTuple):
+    """What all workers are given."""
+
+    scenario: Scenario
+    out: Path
+    owners: np.ndarray
+    ids: dict[int, str]  # by address
+    without: frozenset[str]
+    make_stake: MakeStake
+
+
+class Spent(NamedTuple):
+    stake_rounds: int
+    cpu_s: float
+    stake_cpu_s: float
+    peak_memory_bytes: int
+
+
+class _Device:
+    """One stake's hardware. A stake acts only when it wakes, so what befell it is applied just before."""
+
+    __slots__ = ("clock_error_s", "config", "disk", "events", "snapshots", "stake")
+
+    def __init__(self, config: StakeConfig, clock_error_s: float) -> None:
+        self.config, self.clock_error_s = config, clock_error_s
+        self.disk = MemoryDisk(config.id)
+        self.stake: StakeLike | None = None
+        self.events: list[lifecycle.Event] = []  # the next one is last
+        self.snapshots: dict[int, MemoryDisk] = {}
+
+    def catch_up(self, t_s: float) -> float | None:
+        """Applies events up to `t_s`. Returns the time by its own clock at which a new stake boots, if one does."""
+        boot_s = None
+        while self.events and self.events[-1].t_s <= t_s:
+            event = self.events.pop()
+            if event.action == "boot":
+                boot_s = event.t_s + self.clock_error_s
+            elif event.action == "kill":
+                self.stake = boot_s = None
+            elif event.action == "snapshot":
+                self.snapshots[event.fault] = self.disk.copy()
+            elif event.action == "restore":
+                self.disk = self.snapshots.pop(event.fault)
+            elif event.action == "wipe":
+                self.disk = MemoryDisk(self.config.id)
+        return boot_s
+
+
+class Share:
+    def __init__(self, job: Job, number: int) -> None:
+        self._began_s = time.process_time()
+        self._job, self._name = job, f"sim-{number:03d}"
+        self._emulator = Emulator(job.scenario, job.owners, number)
+        scenario, rows = job.scenario, self._emulator.rows
+        devices = map(_Device, stake_configs(scenario, rows, job.without), clock_errors_s(scenario, rows).tolist())
+        self._devices = dict(zip(rows.tolist(), devices, strict=True))
+        for event in reversed(lifecycle.events(scenario, rows)):
+            self._devices[event.row].events.append(event)
+        self._record = RecordWriter(job.out, self._name)
+        for fault, selected in enumerate(scenario.faults):
+            for row in np.intersect1d(selected.stakes, rows).tolist():
+                self._record.fault(fault, scenario.stakes.ids[row])
+        self._sent = Transmissions.from_bytes([])
+        self._stake_rounds, self._stake_cpu_s = 0, 0.0
+
+    def step(self, step: int, mail: Iterable[bytes]) -> dict[int, bytes]:
+        """Takes what other shares sent in the last step, runs one slot, and returns what to send to each."""
+        emulator, ids = self._emulator, self._job.scenario.stakes.ids
+        emulator.hear(Transmissions.join([self._sent, Transmissions.from_bytes(mail)]))
+        wakes = emulator.wake(step)
+        rows, times_s = wakes.rows.tolist(), wakes.t_s.tolist()
+
+        began_s = time.process_time()
+        stakes = list(map(self._running, rows, times_s))
+        asked = self._call("listen", stakes, rows, zip(wakes.now_s.tolist(), wakes.frames, wakes.fixes, strict=True))
+        paused_s = time.process_time()
+        ranges_m = emulator.measure(wakes.rows, wakes.t_s, asked)
+        resumed_s = time.process_time()
+        outputs = self._call("speak", stakes, rows, zip(ranges_m))
+        self._stake_cpu_s += paused_s - began_s + time.process_time() - resumed_s
+        self._stake_rounds += len(rows)
+
+        traffic, self._sent = emulator.send(wakes.rows, wakes.t_s, [output.payloads for output in outputs])
+        for t_s, row, size_bytes in zip(*(column.tolist() for column in traffic), strict=True):
+            self._record.traffic(t_s, ids[row], size_bytes)
+        self._publish(times_s, [ids[row] for row in rows], outputs)
+        return {share: part.to_bytes() for share, part in emulator.route(self._sent).items()}
+
+    def finish(self, t_s: float) -> Spent:
+        """Completes the record, with the disks as they are at `t_s`."""
+        for device in self._devices.values():
+            device.catch_up(t_s)
+        self._record.close()
+        dump_disks(self._job.out, self._name, [device.disk for device in self._devices.values()])
+        peak_kib = resource.getrusage(resource.RUSAGE_SELF).ru_maxrss
+        return Spent(self._stake_rounds, time.process_time() - self._began_s, self._stake_cpu_s, peak_kib * 1024)
+
+    def _running(self, row: int, t_s: float) -> StakeLike:
+        device = self._devices[row]
+        if device.events and (boot_s := device.catch_up(t_s)) is not None:
+            device.stake = self._job.make_stake(device.config, device.disk, boot_s)
+        assert device.stake is not None, "the emulator woke a stake that is not running"
+        return device.stake
+
+    def _call(self, method: str, stakes: list[StakeLike], rows: list[int], arguments: Iterable[tuple]) -> list:
+        results = []
+        try:
+            for stake, args in zip(stakes, arguments, strict=True):
+                results.append(getattr(stake, method)(*args))
+        except Exception as error:
+            error.add_note(f"in stake {self._job.scenario.stakes.ids[rows[len(results)]]!r}")
+            raise
+        return results
+
+    def _publish(self, times_s: list[float], stake_ids: list[str], outputs: list[Output]) -> None:
+        ids, lines = self._job.ids, []
+        for t_s, stake_id, output in zip(times_s, stake_ids, outputs, strict=True):
+            self._record.estimate(t_s, stake_id, output.estimate)
+            for ack in output.acks:
+                a, b = (ids.get(end) or f"{end:012x}" for end in (ack.a, ack.b))
+                self._record.ack(t_s, stake_id, reading_id(ack), a, b, ack.range_m)
+            if output.notes:
+                lines += [f"{t_s:.1f} s, stake {stake_id!r}: {note}\n" for note in output.notes]
+        if lines:
+            (self._job.out / "logs").mkdir(exist_ok=True)
+            with (self._job.out / "logs" / f"{self._name}.log").open("a", encoding="utf-8") as log:
+                log.writelines(lines)
