@@ -17,7 +17,7 @@ class Table(BaseModel):
 
     @model_validator(mode="before")
     @classmethod
-    def _refuse_unknown_keys(cls, values: Any) -> Any:
+    def _check_keys(cls, values: Any) -> Any:
         if not isinstance(values, dict):
             raise ValueError("must be a table")
         for key in values:
@@ -25,7 +25,8 @@ class Table(BaseModel):
                 close = difflib.get_close_matches(key, cls.model_fields, n=1)
                 hint = f"did you mean {close[0]!r}?" if close else f"the keys here are {', '.join(cls.model_fields)}"
                 raise ValueError(f"unknown key {key!r}; {hint}")
-        return values
+        whole = (key for key, value in values.items() if isinstance(value, float) and value.is_integer())
+        return values | {key: int(values[key]) for key in whole if cls.model_fields[key].annotation is int}
 
 
 T = TypeVar("T", bound=Table)

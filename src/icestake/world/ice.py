@@ -23,10 +23,14 @@ class Ice(NamedTuple):
 
     def positions(self, t_s: float | np.ndarray, rows: np.ndarray | slice = slice(None)) -> np.ndarray:
         """True x and y, as (rows, 2), at one time or at one time for each row."""
-        history = self.history[rows]
-        edge = np.maximum(np.searchsorted(self.edges_s, t_s, side="right") - 1, 0)
-        travel_s = self.travel_s[history, edge] + self.pace[history, edge] * (t_s - self.edges_s[edge])
-        return self.xy[rows] + self.velocity[rows] * travel_s[:, None]
+        if isinstance(rows, slice) or np.asarray(rows).dtype == bool:
+            rows = np.arange(len(self.xy))[rows]  # for `take`, which is several times faster than indexing
+        travel_s = np.asarray(t_s)
+        if len(self.edges_s) > 1:
+            edge = np.maximum(self.edges_s.searchsorted(t_s, side="right") - 1, 0)
+            cell = self.history[rows] * len(self.edges_s) + edge
+            travel_s = self.travel_s.take(cell) + self.pace.take(cell) * (t_s - self.edges_s[edge])
+        return self.xy.take(rows, axis=0) + self.velocity.take(rows, axis=0) * travel_s[..., None]
 
     def top_speed_m_per_s(self) -> np.ndarray:
         return np.hypot(*self.velocity.T) * self.pace.max(axis=1)[self.history]

@@ -20,6 +20,7 @@ from icestake.world.settings import Settings
 from icestake.world.tables import Stakes, read_errors, read_readings, read_stakes
 
 SCENARIO_FILE = "scenario.toml"
+MAX_LINKS = 50_000_000
 _MARGIN_M = 1000.0
 _SPEED_ROUNDING = 1e-4  # a table that rounds vx and vy may pass the bound by this share
 
@@ -111,6 +112,7 @@ def _load(name: str, path: Path, seed: int | None) -> Scenario:
         files=_copy(settings, tables),
     )
     _check_speeds(scenario, path)
+    _check_crowding(scenario, path)
     return scenario
 
 
@@ -152,6 +154,21 @@ def _check_speeds(scenario: Scenario, path: Path) -> None:
         raise UserError(
             f"{path}: terrain.max_speed_m_per_day is {bound:g}, "
             f"but stake {scenario.stakes.ids[row]!r} moves at {speeds[row]:.5g} m/day{during}"
+        )
+
+
+def _check_crowding(scenario: Scenario, path: Path) -> None:
+    """Estimates the links from how many stakes share each square of side `range_m`, without listing them."""
+    if scenario.readings is not None:
+        return
+    range_m, count = scenario.hardware.radio.range_m, len(scenario.stakes)
+    column, row = (scenario.ice.xy // range_m).T
+    crowds = np.unique(column + 1j * row, return_counts=True)[1]
+    links = min(math.pi * (crowds * (crowds - 1)).sum(), count * (count - 1)) / 2
+    if links > MAX_LINKS:
+        raise UserError(
+            f"{path}: radio.range_m of {range_m:g} gives about {links:,.0f} links, and the limit is {MAX_LINKS:,}; "
+            "are x and y in metres?"
         )
 
 

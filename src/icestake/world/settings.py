@@ -13,7 +13,9 @@ MIN_FRAME_BYTES = 64
 MIN_PAYLOAD_BYTES = 48
 MAX_FRAME_BYTES = 65535
 MAX_ROUNDS = 10_000_000
+MAX_FIXES_PER_ROUND = 100_000
 
+_LARGEST = 10**15
 _POSITIVE = {"range_m", "bandwidth_bps", "outage_mean_s", "interval_s"}
 _SHARES = {"loss", "edge_loss", "duplicate", "outage_share", "glitch_share", "nlos_share"}
 
@@ -25,6 +27,8 @@ def _table_of(sheet: type) -> type[Table]:
         limits: dict[str, Any] = {} if key.type is bool else {"gt" if key.name in _POSITIVE else "ge": 0}
         if key.name in _SHARES:
             limits["le"] = 1
+        elif key.type is not bool:
+            limits["le"] = MAX_FRAME_BYTES if key.name == "exchange_bytes" else _LARGEST
         keys[key.name] = (key.type, Field(key.default, **limits))
     return create_model(sheet.__name__, __base__=Table, **keys)
 
@@ -91,6 +95,8 @@ class Settings(Table):
     def _check_rounds(self) -> Self:
         if not 1 <= self.duration_s / self.round_s <= MAX_ROUNDS:
             raise ValueError(f"duration_s must be from 1 to {MAX_ROUNDS:,} times round_s ({self.round_s:g})")
+        if self.round_s / self.gps.interval_s > MAX_FIXES_PER_ROUND:
+            raise ValueError(f"gps.interval_s gives more than {MAX_FIXES_PER_ROUND:,} fixes in each round_s")
         return self
 
     def hardware(self) -> DataSheet:

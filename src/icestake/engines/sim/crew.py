@@ -2,17 +2,18 @@
 
 import multiprocessing
 import signal
+import threading
 import time
 import traceback
 from collections import defaultdict
-from contextlib import suppress
+from collections.abc import Iterator
+from contextlib import contextmanager, suppress
 from multiprocessing.connection import Connection
 from multiprocessing.process import BaseProcess
 from typing import Any
 
 from icestake.engines.sim.share import Job, Share, Spent
 from icestake.errors import UserError
-from icestake.world.schedule import step_start_s
 
 _GRACE_S = 20.0
 
@@ -28,13 +29,16 @@ class Solo:
         self._share = Share(job, 0)
 
     def step(self, step: int) -> None:
-        self._share.step(step, [])
+        with _interrupt_put_off():
+            self._share.step(step, [])
 
-    def finish(self, t_s: float) -> list[Spent]:
-        return [self._share.finish(t_s)]
+    def finish(self) -> list[Spent]:
+        with _interrupt_put_off():
+            return [self._share.finish()]
 
     def disband(self, keep_record: bool) -> None:
-        pass
+        if keep_record:
+            self._share.finish()
 
 
 class Crew:
@@ -58,14 +62,14 @@ class Crew:
             raise
 
     def step(self, step: int) -> None:
-        orders = [("step", step, self._mail.get(number, [])) for number in range(len(self._pipes))]
+        orders = [(step, self._mail.get(number, [])) for number in range(len(self._pipes))]
         self._mail = defaultdict(list)
         for sent in self._ask(orders):
             for number, blob in sent.items():
                 self._mail[number].append(blob)
 
-    def finish(self, t_s: float) -> list[Spent]:
-        return self._ask([("finish", t_s)] * len(self._pipes))
+    def finish(self) -> list[Spent]:
+        return self._ask([None] * len(self._pipes))
 
     def disband(self, keep_record: bool) -> None:
         """Ends every worker. With `keep_record` they first get a moment to write out what they hold."""
@@ -100,22 +104,33 @@ class Crew:
         return answer
 
 
+@contextmanager
+def _interrupt_put_off() -> Iterator[None]:
+    """Holds Ctrl-C until the block ends, so that it never leaves half a row in the record."""
+    if threading.current_thread() is not threading.main_thread():
+        yield
+        return
+    caught = []
+    handler = signal.signal(signal.SIGINT, lambda *_: caught.append(True))
+    try:
+        yield
+    finally:
+        signal.signal(signal.SIGINT, handler)
+    if caught:
+        signal.raise_signal(signal.SIGINT)
+
+
 def _work(job: Job, number: int, pipe: Connection, parents_ends: list[Connection]) -> None:
     """Carries out orders until the pipe closes, which also happens if the parent is killed."""
     signal.signal(signal.SIGINT, signal.SIG_IGN)
     for end in parents_ends:
         end.close()
     try:
-        share, steps = Share(job, number), 0
-        try:
-            while (order := pipe.recv())[0] == "step":
-                sent = share.step(*order[1:])
-                steps += 1
-                pipe.send(sent)
-        except (EOFError, ConnectionError):
-            share.finish(step_start_s(steps, job.scenario.round_s))
-            return
-        answer: Any = share.finish(order[1])
+        share = Share(job, number)
+        with suppress(EOFError, ConnectionError):
+            while order := pipe.recv():
+                pipe.send(share.step(*order))
+        answer: Any = share.finish()
     except (UserError, OSError) as error:
         answer = error
     except Exception:

@@ -63,9 +63,9 @@ def run_sim(
             spent = _run(job, workers)
     except OSError as error:
         raise UserError(f"the run in {out} cannot go on: {error}") from error
-    stake_rounds, cpu_s, stake_cpu_s, memory_bytes = map(sum, zip(*spent, strict=True))
-    cpu_s = time.process_time() - began_cpu_s + (cpu_s if workers > 1 else 0)
-    usage = Usage(workers, stakes, stake_rounds, time.monotonic() - began_s, cpu_s, stake_cpu_s, memory_bytes)
+    total = Spent(*map(sum, zip(*spent, strict=True)))
+    wall_s, cpu_s = time.monotonic() - began_s, time.process_time() - began_cpu_s + (total.cpu_s if workers > 1 else 0)
+    usage = Usage(workers, stakes, total.stake_rounds, wall_s, cpu_s, total.stake_cpu_s, total.peak_memory_bytes)
     write_whole(out / USAGE_FILE, json.dumps(usage._asdict(), indent=2).encode() + b"\n")
     return usage
 
@@ -77,7 +77,7 @@ def _run(job: Job, workers: int) -> list[Spent]:
         for number in tqdm(range(job.scenario.rounds), unit="round", disable=None, leave=False):
             for slot in range(SLOTS):
                 crew.step(number * SLOTS + slot)
-        return crew.finish(job.scenario.rounds * job.scenario.round_s)
+        return crew.finish()
     except KeyboardInterrupt:
         keep_record = True
         raise

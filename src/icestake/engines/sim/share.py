@@ -1,5 +1,6 @@
 """One worker's stakes, with their disks, their link emulator and their part of the record."""
 
+import math
 import resource
 import time
 from collections.abc import Callable, Iterable
@@ -17,6 +18,7 @@ from icestake.world import lifecycle
 from icestake.world.emulator import Emulator
 from icestake.world.instruments import clock_errors_s, stake_configs
 from icestake.world.scenario import Scenario
+from icestake.world.schedule import step_start_s
 from icestake.world.transmissions import Transmissions
 
 MakeStake = Callable[[StakeConfig, MemoryDisk, float], StakeLike]
@@ -85,7 +87,7 @@ class Share:
             for row in np.intersect1d(selected.stakes, rows).tolist():
                 self._record.fault(fault, scenario.stakes.ids[row])
         self._sent = Transmissions.from_bytes([])
-        self._stake_rounds, self._stake_cpu_s = 0, 0.0
+        self._steps, self._stake_rounds, self._stake_cpu_s = 0, 0, 0.0
 
     def step(self, step: int, mail: Iterable[bytes]) -> dict[int, bytes]:
         """Takes what other shares sent in the last step, runs one slot, and returns what to send to each."""
@@ -103,6 +105,7 @@ class Share:
         outputs = self._call("speak", stakes, rows, zip(ranges_m))
         self._stake_cpu_s += paused_s - began_s + time.process_time() - resumed_s
         self._stake_rounds += len(rows)
+        self._steps = step + 1
 
         traffic, self._sent = emulator.send(wakes.rows, wakes.t_s, [output.payloads for output in outputs])
         for t_s, row, size_bytes in zip(*(column.tolist() for column in traffic), strict=True):
@@ -110,10 +113,11 @@ class Share:
         self._publish(times_s, [ids[row] for row in rows], outputs)
         return {share: part.to_bytes() for share, part in emulator.route(self._sent).items()}
 
-    def finish(self, t_s: float) -> Spent:
-        """Completes the record, with the disks as they are at `t_s`."""
+    def finish(self) -> Spent:
+        """Completes the record, with the disks as they are after the last step."""
+        last_s = math.nextafter(step_start_s(self._steps, self._job.scenario.round_s), -math.inf)
         for device in self._devices.values():
-            device.catch_up(t_s)
+            device.catch_up(last_s)
         self._record.close()
         dump_disks(self._job.out, self._name, [device.disk for device in self._devices.values()])
         peak_kib = resource.getrusage(resource.RUSAGE_SELF).ru_maxrss

@@ -1,0 +1,129 @@
+import hashlib
+import json
+import multiprocessing
+import os
+import signal
+
+import pyarrow.parquet as pq
+import pytest
+
+from icestake.engines.sim import USAGE_FILE, run_sim
+from icestake.engines.sim.crew import WorkerError
+from icestake.errors import UserError
+from icestake.stake.disk import Changes
+from icestake.stake.ports import Ellipse, Estimate, Output, Reading, address
+from icestake.storage.holdings import read_holdings
+from tests.world.support import DEFAULTS, every_fault, fault, field, make, pairs
+
+
+class Diarist:
+    """Writes one reading a wake. Its estimate shows its boot time, its wakes since, and a digest of all it has met."""
+
+    def __init__(self, config, disk, now_s):
+        self.id, self.address, self.disk, self.boot_s = config.id, address(config.id), disk, now_s
+        self.met, self.wakes = hashlib.blake2b(repr(config).encode()), 0
+
+    def listen(self, now_s, frames, fixes):
+        self.met.update(repr((now_s, frames, fixes)).encode())
+        self.now_s, self.wakes = now_s, self.wakes + 1
+        return [int.from_bytes(frame.payload[:6]) for frame in frames[:2]]
+
+    def speak(self, ranges_m):
+        self.met.update(repr(ranges_m).encode())
+        digest = self.met.digest()
+        reading = Reading(self.address, address("s1" if self.id == "s0" else "s0"), self.now_s // 60, digest[0])
+        if not self.disk.link(reading.b, reading.t_s, reading.t_s):
+            self.disk.commit(Changes(add=[reading]))
+        estimate = Estimate(self.wakes, 0, self.boot_s, int.from_bytes(digest[:6]), 0, 0, 0, (Ellipse(0, 0, 1, 1, 0),))
+        return Output([self.address.to_bytes(6) + digest[: digest[1] // 4]], estimate, [reading], ["hello"])
+
+
+def table(run, name):
+    return sorted(pq.read_table(run / name).to_pylist(), key=repr)
+
+
+@pytest.mark.parametrize("collisions", [False, True])
+def test_any_number_of_workers_gives_the_same_record(tmp_path, collisions):
+    keys = {"radio": {"collisions": collisions}, "terrain": {"max_speed_m_per_day": 1e6}, "fault": every_fault()}
+    scenario = make(tmp_path, field(120), DEFAULTS, duration_s=900, **keys)
+    records = []
+    for workers in (1, 2, 5):
+        run = tmp_path / str(workers)
+        assert run_sim(scenario, run, workers, make_stake=Diarist).workers == workers
+        held = read_holdings([run], scenario.stakes.ids).table.to_pylist()
+        records.append([held, *(table(run, name) for name in ("estimates", "traffic", "acks", "faults"))])
+    assert records[0] == records[1] == records[2]
+    assert all(records[0])
+    assert len(records[0][-1]) == 9 * 24
+
+
+@pytest.mark.parametrize(
+    ("faults", "lives", "held"),
+    [
+        ([fault("pause", 240, 120)], {0: [0, 1, 2, 3, 6, 7]}, [0, 1, 2, 3, 6, 7]),
+        ([fault("crash", 240, 120)], {0: [0, 1, 2, 3], 360: [6, 7]}, [0, 1, 2, 3, 6, 7]),
+        ([fault("crash", 240, 120, disk="empty")], {0: [0, 1, 2, 3], 360: [6, 7]}, [6, 7]),
+        ([fault("crash", 240, 120, disk="old")], {0: [0, 1, 2, 3], 360: [6, 7]}, [0, 1, 6, 7]),
+        ([fault("crash", 420, 900, disk="empty")], {0: list(range(7))}, []),
+        ([fault("crash", 60 * n, 0) for n in range(8)], {60 * n: [n] for n in range(8)}, list(range(8))),
+        (
+            [fault("crash", 180, 60, disk="empty"), fault("pause", 120, 180), fault("crash", 240, 120, disk="old")],
+            {0: [0, 1], 360: [6, 7]},
+            [0, 1, 6, 7],
+        ),
+    ],
+)
+def test_what_a_stake_and_its_disk_keep_through_faults(tmp_path, faults, lives, held):
+    scenario = make(tmp_path, pairs(8, 50), duration_s=480, fault=faults)
+    run_sim(scenario, tmp_path / "run", 1, make_stake=Diarist)
+    estimates, disks = table(tmp_path / "run", "estimates"), read_holdings([tmp_path / "run"], scenario.stakes.ids)
+    expected = [(boot_s, wakes, n) for boot_s, rounds in lives.items() for wakes, n in enumerate(rounds, 1)]
+    for stake in scenario.stakes.ids:
+        assert sorted((e["x"], e["epoch"], e["t_s"] // 60) for e in estimates if e["stake"] == stake) == expected
+        assert [row["t_s"] for row in disks.table.to_pylist() if row["stake"] == stake] == held
+
+
+def test_a_run_leaves_its_usage_and_the_stakes_notes(tmp_path):
+    usage = run_sim(make(tmp_path, pairs(2, 50), duration_s=180), tmp_path / "run", 64, make_stake=Diarist)
+    assert json.loads((tmp_path / "run" / USAGE_FILE).read_text()) == usage._asdict()
+    assert (usage.workers, usage.stake_rounds) == (4, 12)
+    assert usage.cpu_s >= usage.stake_cpu_s >= 0
+    assert "".join(log.read_text() for log in (tmp_path / "run/logs").iterdir()).count("stake 's3': hello") == 3
+
+
+def failing(mishap):
+    class Failing(Diarist):
+        def speak(self, ranges_m):
+            if self.id == "s3" and self.wakes == 3:
+                mishap()
+            return super().speak(ranges_m)
+
+    return Failing
+
+
+@pytest.mark.parametrize(
+    ("mishap", "error", "message"),
+    [
+        (lambda: 1 / 0, WorkerError, "ZeroDivisionError.*\nin stake 's3'"),
+        (lambda: os.kill(os.getpid(), signal.SIGKILL), UserError, "died with exit code -9"),
+    ],
+)
+def test_a_failure_ends_the_run_and_every_worker(tmp_path, mishap, error, message):
+    before = set(multiprocessing.active_children())
+    with pytest.raises(error, match=message):
+        run_sim(make(tmp_path, pairs(20, 50)), tmp_path / "run", 3, make_stake=failing(mishap))
+    assert set(multiprocessing.active_children()) <= before
+
+
+@pytest.mark.parametrize("workers", [1, 3])
+def test_an_interrupt_keeps_the_record_so_far_and_leaves_no_worker(tmp_path, workers):
+    before, parent = set(multiprocessing.active_children()), os.getpid()
+    handler = signal.signal(signal.SIGINT, signal.default_int_handler)
+    try:
+        with pytest.raises(KeyboardInterrupt):
+            interrupting = failing(lambda: os.kill(parent, signal.SIGINT))
+            run_sim(make(tmp_path, pairs(20, 50)), tmp_path / "run", workers, make_stake=interrupting)
+    finally:
+        signal.signal(signal.SIGINT, handler)
+    assert set(multiprocessing.active_children()) <= before
+    assert sum(row["t_s"] < 120 for row in table(tmp_path / "run", "estimates")) == 80
