@@ -23,6 +23,7 @@ class RecordWriter:
         self._prefix = f"{name}-{secrets.token_hex(5)}"
         self._flush_rows = flush_rows
         self._parts = 0
+        self._journal: Journal | None = None
         for table in SCHEMAS:
             (self._run / table).mkdir(parents=True, exist_ok=True)
         self._start_part()
@@ -88,7 +89,7 @@ class RecordWriter:
         self._parts += 1
         self._rows = {table: Rows() for table in SCHEMAS}
         self._waiting = 0
-        self._journal: Journal | None = None
+        self._journal = None
 
     def _count_row(self) -> None:
         self._waiting += 1

@@ -1,0 +1,59 @@
+"""What the machines of a run say about themselves in RUN/hosts/: their stakes, real drops and late rounds."""
+
+import json
+from collections.abc import Sequence
+from dataclasses import dataclass
+from pathlib import Path
+from typing import Any
+
+import numpy as np
+
+from icestake.errors import UserError
+from icestake.world.tables import Stakes
+
+UNKNOWN = -1
+_SUMMED = (
+    "packets_sent",
+    "packets_received",
+    "packets_lost",
+    "packets_foreign",
+    "frames_late",
+    "late_rounds",
+    "skipped_rounds",
+    "skipped_wakes",
+    "unexpected_deaths",
+    "simulated_losses",
+    "cpu_s",
+)
+
+
+@dataclass(frozen=True)
+class Machines:
+    of_stake: np.ndarray  # each stake's machine; UNKNOWN if that machine's folder is missing
+    missing: list[int]
+    first_s: dict[int, float]  # when each machine's record begins
+    totals: dict[str, float]  # empty unless real processes ran
+
+
+def read_machines(runs: Sequence[Path], stakes: Stakes) -> Machines:
+    files = {path.name: path for run in runs for path in sorted((run / "hosts").glob("[0-9]*.json"))}
+    of_stake = np.full(len(stakes), UNKNOWN)
+    lives = []
+    for name, path in files.items():
+        try:
+            content: Any = json.loads(path.read_bytes())
+            if name.endswith(".stakes.json"):
+                of_stake[[stakes.index[stake_id] for stake_id in content]] = int(name.partition(".")[0])
+            else:
+                lives.append(content | {"host": int(content["host"]), "hosts": int(content["hosts"])})
+        except (ValueError, KeyError, TypeError, OSError) as error:
+            raise UserError(f"{path} is damaged: {error}") from error
+    if (of_stake == UNKNOWN).all():
+        of_stake[:] = 0
+    count = max((life["hosts"] for life in lives), default=1)
+    first_s: dict[int, float] = {}
+    for life in lives:
+        first_s[life["host"]] = min(first_s.get(life["host"], np.inf), life.get("first_s") or 0.0)
+    totals = {key: sum(life.get(key, 0) for life in lives) for key in _SUMMED if any(key in life for life in lives)}
+    missing = sorted(set(range(count)) - set(first_s) - set(of_stake.tolist()))
+    return Machines(of_stake, missing, first_s, totals)

@@ -1,0 +1,1 @@
+"""One checker for each of the five promises. Each returns a `Verdict`."""

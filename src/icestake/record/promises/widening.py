@@ -1,0 +1,136 @@
+"""widening: without new evidence a region may only grow, and an epoch never falls.
+
+A stake has no new evidence while it is silenced, and at its first wake after a restart or a pause, when its inbox is
+empty. From there on it has none for as long as its own `age_s` says so.
+"""
+
+from collections.abc import Callable
+
+import numpy as np
+
+from icestake.record.containment import contains, covers_box
+from icestake.record.estimates import Estimates
+from icestake.record.run import DOWN, Incident, Run
+from icestake.record.scores import Scores
+from icestake.record.verdict import Verdict
+from icestake.stake.ports import DAY_S
+
+GROWTH_SHARE = 0.1
+PARTITION_AFTER_ROUNDS = 30
+PARTITION_STEP_ROUNDS = 10
+AGE_TOLERANCE_S = 0.01
+GAP_ROUNDS = 1.5  # a longer wait between estimates shows where a declared crash or pause really was
+
+
+class Widening:
+    """Takes every estimate in time order, and compares it with the same stake's one before."""
+
+    def __init__(self, run: Run) -> None:
+        self.run = run
+        self.verdict = Verdict(figures={"estimates_without_evidence": 0})
+        self.least_growth = GROWTH_SHARE * run.scenario.sheet.terrain.max_speed_m_per_day / DAY_S
+        count = len(run.ids)
+        self._t_s = np.full(count, -np.inf)
+        self._age_s = np.full(count, np.nan)
+        self._epoch = np.full(count, np.iinfo(np.int64).min)
+        self._unheard = np.zeros(count, bool)  # restarted or resumed, and has claimed no evidence since
+        self._blank = np.zeros(count, bool)  # lost its disk, and has published the survey box ever since
+
+    def see(self, rows: Estimates, earlier: Estimates) -> None:
+        """`rows` has each stake at most once. `earlier` is every stake's newest estimate before them, by stake."""
+        stake = rows.stake
+        before_s, old_epoch, due_age_s = self._t_s[stake], self._epoch[stake], self._age_s[stake]
+        due_age_s = due_age_s + (rows.t_s - before_s)
+        counting = rows.age_s >= due_age_s - AGE_TOLERANCE_S
+        silenced, woken, wiped = self._circumstances(rows, before_s, counting)
+        self._unheard[stake] = unheard = woken | wiped | (self._unheard[stake] & counting)
+        blank = wiped | self._blank[stake]
+        blank[blank] = covers_box(rows.take(blank), self.run.scenario.box)
+        self._blank[stake] = blank
+        quiet = silenced | unheard
+        follows = quiet & ~wiped & np.isfinite(before_s)
+        shrunk = follows & ~blank
+        if shrunk.any():
+            now, last = rows.take(shrunk), earlier.take(np.searchsorted(earlier.stake, stake[shrunk]))
+            shrunk[shrunk] = ~contains(now, last.carried(now.t_s))
+        slow = quiet & ~blank & ~(rows.growth_m_per_s >= self.least_growth * (1 - 1e-9))
+
+        def report(clause: str, broken: np.ndarray, describe: Callable[[int], str]) -> None:
+            for row in np.flatnonzero(broken)[: self.verdict.room(clause, int(broken.sum()))]:
+                self.verdict.name(clause, self.run.round_of(rows.t_s[row]), self.run.ids[stake[row]], describe(row))
+
+        report("epoch", rows.epoch < old_epoch, lambda row: f"epoch fell from {old_epoch[row]} to {rows.epoch[row]}")
+        report("box", wiped & ~blank, lambda _: "after losing its disk it did not start from the survey box")
+        report("containment", shrunk, lambda _: "with no new evidence, its region does not contain the one before")
+        report(
+            "growth",
+            slow,
+            lambda row: (
+                f"with no new evidence, growth is {rows.growth_m_per_s[row]:.3g}, under {self.least_growth:.3g}"
+            ),
+        )
+        report(
+            "age",
+            follows & ~counting,
+            lambda row: f"with no new evidence, age_s is {rows.age_s[row]:.2f} and should be {due_age_s[row]:.2f}",
+        )
+        self.verdict.figures["estimates_without_evidence"] += int(quiet.sum())
+        self._t_s[stake], self._age_s[stake], self._epoch[stake] = rows.t_s, rows.age_s, rows.epoch
+
+    def _circumstances(self, rows: Estimates, before_s: np.ndarray, counting: np.ndarray) -> np.ndarray:
+        """Which rows are silenced, the first after a restart or a pause, and the first after a lost disk."""
+        flags = silenced, woken, wiped = np.zeros((3, len(rows)), bool)
+        row_of = np.full(len(self.run.ids), -1)
+        row_of[rows.stake] = np.arange(len(rows))
+        earliest_s, latest_s = before_s.min(), rows.t_s.max()
+        for incident in self.run.incidents:
+            fault = incident.fault
+            if fault.kind not in ("silence", *DOWN) or fault.start_s > latest_s or fault.end_s <= earliest_s:
+                continue
+            own = row_of[incident.stakes]
+            own = own[own >= 0]
+            t_s, last_s = rows.t_s[own], before_s[own]
+            if fault.kind == "silence":
+                # Frames that arrive just before a real silence are still evidence at the next wake.
+                since_s = last_s if incident.declared else t_s
+                silenced[own] |= (fault.start_s <= since_s) & (t_s < fault.end_s)
+                continue
+            first = (last_s < fault.end_s) & (self.run.scenario.stakes.planted_s[rows.stake[own]] < fault.end_s)
+            if incident.declared:
+                first &= (t_s >= (fault.start_s + fault.end_s) / 2) & (t_s - last_s > GAP_ROUNDS * self.run.round_s)
+                first &= incident.loses_disk | counting[own]
+            else:
+                first &= (t_s >= fault.end_s) & (self.run.recorded_from_s[rows.stake[own]] <= fault.end_s)
+            (wiped if incident.loses_disk else woken)[own] |= first
+        return flags
+
+    def finish(self, scores: Scores) -> Verdict:
+        for incident in self.run.incidents:
+            if incident.fault.kind == "partition":
+                self._check_partition(incident, scores)
+        return self.verdict
+
+    def _check_partition(self, incident: Incident, scores: Scores) -> None:
+        run, members = self.run, incident.stakes
+        x0, y0, x1, y1 = run.scenario.box
+        receivers = members[run.scenario.stakes.gps[members]]
+        wiped = any(other.loses_disk and np.isin(other.stakes, members).any() for other in run.incidents)
+        without_gps = 0  # rounds running
+        for number in range(run.rounds_begun(incident.fault.start_s), run.rounds_by(incident.fault.end_s) + 1):
+            t_s = min(number * run.round_s, np.nextafter(incident.fault.end_s, 0))
+            working = (run.scenario.stakes.planted_s <= t_s) & ~run.struck(("gps_outage", "silence", *DOWN), t_s)
+            without_gps = 0 if working[receivers].any() else without_gps + 1
+            if without_gps <= PARTITION_AFTER_ROUNDS + PARTITION_STEP_ROUNDS or number > run.rounds:
+                continue
+            then_m, now_m = scores.reach_m[[number - 1 - PARTITION_STEP_ROUNDS, number - 1]][:, members]
+            known = np.isfinite(then_m)
+            if not known.any():
+                continue
+            was_m, is_m = np.median(then_m[known]), np.median(now_m[known])
+            if is_m <= was_m and not (wiped and is_m >= np.hypot(x1 - x0, y1 - y0) / 2):
+                worst = members[known][(now_m[known] - then_m[known]).argmin()]
+                message = (
+                    f"median reach in the partition of {incident.name} went from {was_m:.4f} m to {is_m:.4f} m "
+                    f"in {PARTITION_STEP_ROUNDS} rounds"
+                )
+                self.verdict.breach("partition", number, run.ids[worst], message)

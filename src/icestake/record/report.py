@@ -1,0 +1,147 @@
+"""The outcome of a check: verdicts, measures and the figures of each round."""
+
+from dataclasses import dataclass
+from functools import cached_property
+from typing import Any
+
+import numpy as np
+
+from icestake.record.central import Central
+from icestake.record.machines import UNKNOWN
+from icestake.record.promises.budget import WINDOW_S
+from icestake.record.run import Run
+from icestake.record.scores import Scores, rounds_to_map
+from icestake.record.text import describe
+from icestake.record.verdict import Verdict
+
+VERSION = 1
+
+
+@dataclass(frozen=True, eq=False)
+class Report:
+    run: Run
+    promises: dict[str, Verdict]
+    scores: Scores  # every stake in every round
+    sent_bytes: np.ndarray  # by round
+    settled_round: int  # the last before the first fault, or the run's last; the central bound is for its end
+    central: Central | None
+
+    @property
+    def holds(self) -> bool:
+        return all(verdict.holds for verdict in self.promises.values())
+
+    @cached_property
+    def series(self) -> dict[str, np.ndarray]:
+        """One value for each round. Those that need the truth are left out without it."""
+        scores = self.scores
+        series = {
+            "t_s": self.run.ends_s,
+            "stakes": scores.counted.sum(axis=1),
+            "usable_share": scores.share(scores.usable),
+            "median_reach_m": scores.median(scores.reach_m),
+            "bytes": self.sent_bytes,
+        }
+        if self.run.has_truth:
+            series["coverage"] = scores.share(scores.covered)
+            series["open_share"] = scores.share(scores.usable & scores.covered)
+            series["median_error_m"] = scores.median(scores.error_m)
+            series["misleading"] = scores.misleading.sum(axis=1)
+        return series
+
+    @cached_property
+    def measures(self) -> dict[str, Any]:
+        run, series = self.run, self.series
+        stake_rounds = int(series["stakes"].sum())
+        if not stake_rounds:
+            return {}
+        per_hour = self.sent_bytes.sum() / stake_rounds * WINDOW_S / run.round_s
+        measures: dict[str, Any] = {
+            "usable_share": self.scores.usable.sum() / stake_rounds,
+            "rounds_to_map": rounds_to_map(run, self.scores),
+            "rounds_to_reopen": [each["rounds_to_reopen"] for each in self.promises["recovery"].figures["episodes"]],
+            "bytes_sent": self.sent_bytes.sum(),
+            "bytes_per_stake_hour": per_hour,
+            "settled": self.at_round(self.settled_round),
+            "final": self.at_round(run.rounds),
+        }
+        if run.has_truth:
+            measures |= {
+                "open_share": (self.scores.usable & self.scores.covered).sum() / stake_rounds,
+                "open_share_counts": self.holds,
+                "coverage": self.scores.covered.sum() / stake_rounds,
+                "worst_coverage": np.nanmin(series["coverage"]),
+                "worst_coverage_round": np.nanargmin(series["coverage"]) + 1,
+                "most_misleading": series["misleading"].max(),
+            }
+        if self.central is not None:
+            measures["central_bound"] = self.against(self.central, self.settled_round)
+        return _plain(measures)
+
+    def at_round(self, number: int) -> dict[str, Any]:
+        return {"round": number} | {name: values[number - 1] for name, values in self.series.items()}
+
+    def against(self, central: Central, number: int) -> dict[str, Any]:
+        """The central bound, and the ratios to it of the same stakes' medians in that round."""
+        figures: dict[str, Any] = {"round": number, "mirror_ambiguous": central.ambiguous.sum()}
+        if medians_m := central.medians_m():
+            now = self.scores.part(slice(number - 1, number), central.network.rows[~central.ambiguous])
+            for name, bound_m, values in zip(("error", "reach"), medians_m, (now.error_m, now.reach_m), strict=True):
+                figures[f"median_{name}_m"] = bound_m
+                figures[f"{name}_ratio"] = now.median(values)[0] / bound_m if bound_m else None
+        return figures
+
+    @property
+    def notes(self) -> list[str]:
+        """What limits the whole check."""
+        run, notes = self.run, []
+        if not run.complete:
+            notes.append(
+                f"The record stops after round {run.rounds} of {run.scenario.rounds}: the run is in progress or was "
+                "cut short. Only those rounds are judged."
+            )
+        if unknown := int((run.machines.of_stake == UNKNOWN).sum()):
+            machines = ", ".join(map(str, run.machines.missing)) or "unknown"
+            notes.append(
+                f"No folder was given for machine {machines}. Its {unknown:,} stakes are left out of every measure and "
+                "promise: their estimates, traffic, acknowledgements and disks are unchecked."
+            )
+        if late := int(((run.recorded_from_s > 0) & np.isfinite(run.recorded_from_s)).sum()):
+            notes.append(
+                f"{late:,} stakes ran on a machine that was replaced, and only the replacement's folder was given. "
+                "What they published, sent and acknowledged before is unchecked."
+            )
+        if not run.has_truth:
+            notes.append("Some stakes have no true position, so measures that need the truth are left out.")
+        return notes
+
+    def to_json(self) -> dict[str, Any]:
+        """Plain data. A value that is infinite or undefined becomes None."""
+        run = self.run
+        return _plain(
+            {
+                "version": VERSION,
+                "holds": self.holds,
+                "seed": run.scenario.seed,
+                "stakes": len(run.ids),
+                "rounds": run.rounds,
+                "complete": run.complete,
+                "notes": self.notes,
+                "promises": {name: verdict.to_json() for name, verdict in self.promises.items()},
+                "measures": self.measures,
+                "machines": {"missing": run.machines.missing, **run.machines.totals},
+                "series": self.series,
+            }
+        )
+
+    def text(self) -> str:
+        return describe(self.to_json())
+
+
+def _plain(value: Any) -> Any:
+    if isinstance(value, np.ndarray | np.generic):
+        value = value.tolist()
+    if isinstance(value, dict):
+        return {key: _plain(item) for key, item in value.items()}
+    if isinstance(value, list):
+        return [_plain(item) for item in value]
+    return None if isinstance(value, float) and not np.isfinite(value) else value

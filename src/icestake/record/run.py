@@ -1,0 +1,161 @@
+"""A run as the checkers see it: the record, its scenario, every fault, and which rounds and stakes can be judged."""
+
+import math
+from collections.abc import Sequence
+from dataclasses import dataclass
+from functools import cached_property
+from pathlib import Path
+from typing import NamedTuple
+
+import numpy as np
+import pyarrow as pa
+
+from icestake.errors import UserError
+from icestake.record.machines import UNKNOWN, Machines, read_machines
+from icestake.record.reader import Record
+from icestake.world.faults import Fault, load_faults
+from icestake.world.run_folder import load_run_scenario, read_run
+from icestake.world.scenario import Scenario
+
+EPISODE_GAP_ROUNDS = 10
+DOWN = ("crash", "pause")
+
+
+class Incident(NamedTuple):
+    """A fault of the scenario, or one declared to have really happened, whose times are less exact."""
+
+    name: str
+    fault: Fault
+    stakes: np.ndarray
+    declared: bool
+
+    @property
+    def loses_disk(self) -> bool:
+        return self.fault.kind == "crash" and self.fault.disk != "keep"
+
+
+class Episode(NamedTuple):
+    start_s: float
+    end_s: float
+    names: list[str]
+    stakes: np.ndarray
+
+
+@dataclass(frozen=True, eq=False)
+class Run:
+    """Arrays over rounds are indexed from 0. People are shown round numbers from 1."""
+
+    scenario: Scenario
+    record: Record
+    machines: Machines
+    incidents: list[Incident]  # by start
+
+    @property
+    def ids(self) -> list[str]:
+        return self.scenario.stakes.ids
+
+    @property
+    def round_s(self) -> float:
+        return self.scenario.round_s
+
+    @cached_property
+    def has_truth(self) -> bool:
+        return bool(np.isfinite(self.scenario.ice.xy).all())
+
+    @cached_property
+    def rounds(self) -> int:
+        """All the scenario's rounds, unless the record stops while stakes should still be publishing."""
+        last_s, total = self.record.last_t_s or 0.0, self.scenario.rounds
+        due_s = self.running_s(total * self.round_s) - self.running_s(last_s)
+        overdue = (due_s >= 2 * self.round_s) & (self.machines.of_stake != UNKNOWN)
+        return min(total, self.rounds_by(last_s)) if overdue.any() else total
+
+    @property
+    def complete(self) -> bool:
+        return self.rounds == self.scenario.rounds
+
+    @cached_property
+    def ends_s(self) -> np.ndarray:
+        return np.arange(1, self.rounds + 1) * self.round_s
+
+    @cached_property
+    def recorded_from_s(self) -> np.ndarray:
+        """When each stake's record begins: never if its folder is missing, late if only a replacement's is here."""
+        of_stake = self.machines.of_stake
+        from_s = np.where(of_stake == UNKNOWN, np.inf, 0.0)
+        for incident in self.incidents:
+            if incident.declared and incident.loses_disk:
+                first_s = np.array([self.machines.first_s.get(host, 0.0) for host in of_stake[incident.stakes]])
+                replaced = first_s > incident.fault.start_s
+                from_s[incident.stakes[replaced]] = first_s[replaced]
+        return from_s
+
+    @cached_property
+    def episodes(self) -> list[Episode]:
+        episodes: list[Episode] = []
+        for name, fault, stakes, _ in self.incidents:
+            episode = Episode(fault.start_s, fault.end_s, [name], stakes)
+            if episodes and fault.start_s - episodes[-1].end_s <= EPISODE_GAP_ROUNDS * self.round_s:
+                start_s, end_s, names, others = episodes.pop()
+                episode = Episode(start_s, max(end_s, fault.end_s), [*names, name], np.union1d(others, stakes))
+            episodes.append(episode)
+        return episodes
+
+    def rounds_by(self, t_s: float) -> int:
+        """How many rounds have ended by then."""
+        return math.floor(t_s / self.round_s + 1e-9)
+
+    def rounds_begun(self, t_s: float) -> int:
+        """How many rounds have begun before then."""
+        return math.ceil(t_s / self.round_s - 1e-9)
+
+    def round_of(self, t_s: float) -> int:
+        return self.rounds_by(t_s) + 1
+
+    def struck(self, kinds: Sequence[str], t_s: float) -> np.ndarray:
+        """Which stakes are under a fault of these kinds."""
+        mask = np.zeros(len(self.ids), bool)
+        for _, fault, stakes, _ in self.incidents:
+            if fault.kind in kinds and fault.start_s <= t_s < fault.end_s:
+                mask[stakes] = True
+        return mask
+
+    def running_s(self, t_s: float, since_s: np.ndarray | float = 0.0) -> np.ndarray:
+        """How long each stake has been planted and neither crashed nor paused."""
+        counted_s = np.minimum(np.maximum(self.scenario.stakes.planted_s, since_s), t_s)
+        running_s = t_s - counted_s
+        for _, fault, stakes, _ in self.incidents:
+            if fault.kind in DOWN and fault.start_s < t_s:
+                end_s = np.maximum(min(fault.end_s, t_s), counted_s[stakes])
+                running_s[stakes] -= end_s - np.maximum(fault.start_s, counted_s[stakes])
+                counted_s[stakes] = end_s
+        return running_s
+
+    def rows_of(self, ids: pa.ChunkedArray) -> np.ndarray:
+        rows = self.record.places(ids)
+        self.refuse_strangers()
+        return rows
+
+    def refuse_strangers(self) -> None:
+        if len(self.record.names) > len(self.ids):
+            raise UserError(
+                f"the record names stake {self.record.names[len(self.ids)]!r}, which is not in its scenario"
+            )
+
+
+def open_run(runs: Sequence[Path], faults: Path | None = None) -> Run:
+    first = read_run(runs[0])
+    for folder in runs[1:]:
+        other = read_run(folder)
+        for key in ("digest", "engine", "start_at", "hosts"):
+            if other.get(key) != first.get(key):
+                what = "scenario" if key == "digest" else key
+                raise UserError(f"{runs[0]} and {folder} are not parts of one run: their {what} differs")
+    scenario = load_run_scenario(runs[0])
+    incidents = [Incident(f"fault {n}", *selected, False) for n, selected in enumerate(scenario.faults)]
+    if faults is not None:
+        declared = load_faults(faults, scenario.stakes, scenario.seed)
+        incidents += [Incident(f"declared fault {n}", *selected, True) for n, selected in enumerate(declared)]
+    incidents = [incident for incident in incidents if incident.fault.start_s < scenario.rounds * scenario.round_s]
+    incidents.sort(key=lambda incident: incident.fault.start_s)
+    return Run(scenario, Record(runs, scenario.stakes.ids), read_machines(runs, scenario.stakes), incidents)

@@ -1,0 +1,102 @@
+"""Every stake's measures at the end of every round, and the figures that follow from them."""
+
+from dataclasses import dataclass
+
+import numpy as np
+from numpy.lib.stride_tricks import sliding_window_view
+
+from icestake.record.estimates import USABLE_REACH_M, Estimates
+from icestake.record.run import Episode, Run
+
+GRACE_ROUNDS = 2
+MISLEADING_ERROR_M = 10.0
+MAPPED_SHARE = 0.9
+STEADY_ROUNDS = 10
+EPSILON = 1e-9  # keeps a share that is exactly on a limit from failing by rounding
+
+
+@dataclass(frozen=True)
+class Scores:
+    """Arrays of (rounds, stakes), in the scenario's order of stakes.
+
+    Error and reach are infinite until a stake publishes. Without the truth, `error_m` and `covered` mean nothing.
+    """
+
+    counted: np.ndarray  # planted, and in the folders given
+    covered: np.ndarray
+    error_m: np.ndarray
+    reach_m: np.ndarray
+
+    @staticmethod
+    def blank(rounds: int, stakes: int) -> "Scores":
+        shape = rounds, stakes
+        return Scores(np.zeros(shape, bool), np.zeros(shape, bool), np.full(shape, np.inf), np.full(shape, np.inf))
+
+    @property
+    def usable(self) -> np.ndarray:
+        return self.counted & (self.reach_m <= USABLE_REACH_M)
+
+    @property
+    def misleading(self) -> np.ndarray:
+        return self.usable & (self.error_m > MISLEADING_ERROR_M)
+
+    def part(self, rounds: slice = slice(None), stakes: np.ndarray | slice = slice(None)) -> "Scores":
+        return Scores(*(table[rounds][:, stakes] for table in (self.counted, self.covered, self.error_m, self.reach_m)))
+
+    def share(self, flags: np.ndarray) -> np.ndarray:
+        """For each round; NaN where no stake counts."""
+        with np.errstate(invalid="ignore"):
+            return (flags & self.counted).sum(axis=1) / self.counted.sum(axis=1)
+
+    def median(self, values: np.ndarray) -> np.ndarray:
+        """For each round; NaN where no stake counts."""
+        rows = zip(values, self.counted, strict=True)
+        return np.array([np.median(row[counted]) if counted.any() else np.nan for row, counted in rows])
+
+    def score_round(self, run: Run, index: int, newest: Estimates) -> None:
+        t_s = float(run.ends_s[index])
+        counted = self.counted[index] = (run.scenario.stakes.planted_s <= t_s) & (run.recorded_from_s <= t_s)
+        if len(newest) < len(run.ids):
+            self.covered[index] = run.running_s(t_s, run.recorded_from_s) < GRACE_ROUNDS * run.round_s
+        now = newest.carried(t_s)
+        self.reach_m[index, now.stake] = now.reach_m
+        if run.has_truth:
+            x, y = run.scenario.ice.positions(t_s, now.stake).T
+            self.covered[index, now.stake] = now.covers(x, y)
+            self.error_m[index, now.stake] = np.nan_to_num(np.hypot(now.x - x, now.y - y), nan=np.inf, posinf=np.inf)
+        self.covered[index] &= counted
+
+
+def first_steady(good: np.ndarray) -> int | None:
+    """Where the first 10 good rounds running begin."""
+    if len(good) < STEADY_ROUNDS:
+        return None
+    starts = np.flatnonzero(sliding_window_view(good, STEADY_ROUNDS).all(axis=1))
+    return int(starts[0]) if len(starts) else None
+
+
+def calm_rounds(run: Run) -> int:
+    """How many rounds end before the first fault begins."""
+    return min(run.rounds, run.rounds_by(run.incidents[0].fault.start_s)) if run.incidents else run.rounds
+
+
+def rounds_to_map(run: Run, scores: Scores) -> int | None:
+    """Of all stakes, planted yet or not."""
+    recorded = run.recorded_from_s == 0
+    usable = scores.part(slice(calm_rounds(run)), recorded).usable
+    mapped = usable.sum(axis=1) >= MAPPED_SHARE * recorded.sum() - EPSILON
+    if not len(mapped) or not mapped[-1] or not recorded.any():
+        return None
+    return int(np.flatnonzero(~mapped).max(initial=-1)) + 2
+
+
+def rounds_to_reopen(run: Run, scores: Scores, episode: Episode) -> int | None:
+    """0 if its stakes are still usable as it ends. None if none was usable before, or they never reopen."""
+    before = run.rounds_by(episode.start_s)
+    if not 0 < before <= run.rounds:
+        return None
+    stakes = episode.stakes[scores.part(slice(before - 1, before), episode.stakes).usable[0]]
+    first = max(run.rounds_begun(episode.end_s) - 1, 0)
+    after = scores.part(slice(first, None), stakes)
+    steady = first_steady(after.share(after.usable) >= MAPPED_SHARE - EPSILON)
+    return None if steady is None else run.rounds_begun((first + steady + 1) * run.round_s - episode.end_s)

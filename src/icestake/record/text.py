@@ -1,0 +1,94 @@
+"""A check's report, worded for a terminal."""
+
+from collections.abc import Iterator
+from typing import Any
+
+Data = dict[str, Any]
+_REAL = {
+    "packets_lost": "packets dropped",
+    "frames_late": "frames too late",
+    "late_rounds": "late rounds",
+    "skipped_rounds": "skipped rounds",
+    "skipped_wakes": "skipped wakes",
+    "unexpected_deaths": "unexpected deaths",
+    "packets_foreign": "foreign packets",
+}
+
+
+def describe(report: Data) -> str:
+    lines = [f"{report['stakes']:,} stakes, {report['rounds']:,} rounds, seed {report['seed']}", *report["notes"], ""]
+    rows = [*_measures(report), *_machines(report["machines"])]
+    lines += [f"{name:<18}{value}" for name, value in rows]
+    lines.append("")
+    for name, verdict in report["promises"].items():
+        lines += _promise(name, verdict)
+    broken = [name for name, verdict in report["promises"].items() if not verdict["holds"]]
+    whole = report["complete"] and not report["notes"] and all(each["checked"] for each in report["promises"].values())
+    kept = "All five promises hold." if whole else "No promise is broken in what could be checked."
+    return "\n".join([*lines, "", f"Broken: {', '.join(broken)}." if broken else kept])
+
+
+def _shown(value: float | None, form: str, unit: str = "") -> str:
+    return "none" if value is None else f"{value:{form}}{unit}"
+
+
+def _measures(report: Data) -> Iterator[tuple[str, str]]:
+    measures = report["measures"]
+    if not measures:
+        return
+    if "open_share" in measures:
+        void = "" if measures["open_share_counts"] else " (does not count: a promise is broken)"
+        yield "open share", f"{measures['open_share']:.4f}{void}"
+        worst = f"{measures['worst_coverage']:.1%} in round {measures['worst_coverage_round']}"
+        yield "coverage", f"{measures['coverage']:.1%}; at worst {worst}"
+        yield "misleading", f"at most {measures['most_misleading']:,} stakes in a round"
+    yield "usable", f"{measures['usable_share']:.1%} of stake-rounds"
+    yield "rounds to map", str(measures["rounds_to_map"] or "not reached")
+    for episode in report["promises"]["recovery"]["episodes"]:
+        rounds = "not reached" if episode["rounds_to_reopen"] is None else episode["rounds_to_reopen"]
+        yield "rounds to reopen", f"{rounds} (episode from {episode['start_s']:g} s to {episode['end_s']:g} s)"
+    for number, figures in {each["round"]: each for each in (measures["settled"], measures["final"])}.items():
+        error = f"error {_shown(figures['median_error_m'], '.2f', ' m')}, " if "median_error_m" in figures else ""
+        reach = _shown(figures["median_reach_m"], ".2f", " m")
+        yield f"round {number}", f"median {error}reach {reach}; {_shown(figures['usable_share'], '.1%')} usable"
+    if bound := measures.get("central_bound"):
+        yield from _central(bound)
+    budget = report["promises"]["budget"]
+    yield (
+        "bytes sent",
+        f"{measures['bytes_sent']:,}; a stake's hour: mean {measures['bytes_per_stake_hour']:,.0f}, "
+        f"peak {budget['peak_bytes_per_hour']:,}, budget {budget['budget_bytes_per_hour']:,}",
+    )
+    durable = report["promises"]["durable"]
+    gone = f", of which {durable['exempt_and_gone']:,} are gone" if durable["exempt"] else ""
+    yield "readings", f"{durable['acknowledged']:,} acknowledged; {durable['exempt']:,} exempt{gone}"
+    for problem in durable["unreadable_disks"][:5]:
+        yield "unreadable disk", problem
+
+
+def _central(bound: Data) -> Iterator[tuple[str, str]]:
+    if "median_error_m" not in bound:
+        yield "central bound", "none: every stake is mirror-ambiguous"
+        return
+    medians = f"median error {bound['median_error_m']:.2f} m, reach {bound['median_reach_m']:.2f} m"
+    yield "central bound", f"{medians}; {bound['mirror_ambiguous']:,} mirror-ambiguous stakes left out"
+    error, reach = (_shown(bound[key], ".2f", " times") for key in ("error_ratio", "reach_ratio"))
+    yield "over the bound", f"error {error}, reach {reach}, in round {bound['round']}"
+
+
+def _machines(totals: Data) -> Iterator[tuple[str, str]]:
+    if real := [f"{totals[key]:,.0f} {name}" for key, name in _REAL.items() if key in totals]:
+        yield "on real machines", ", ".join(real)
+    if "simulated_losses" in totals:
+        yield "simulated loss", f"{totals['simulated_losses']:,.0f} frames"
+
+
+def _promise(name: str, verdict: Data) -> Iterator[str]:
+    total = sum(verdict["breach_counts"].values())
+    state = "holds" if verdict["checked"] else "unchecked"
+    yield f"{name:<10}{f'BROKEN ({total:,})' if total else state}"
+    for breach in verdict["breaches"]:
+        yield f"  round {breach['round']}, stake {breach['stake']!r}: {breach['message']}"
+    if total > len(verdict["breaches"]):
+        yield f"  and {total - len(verdict['breaches']):,} more"
+    yield from (f"  unchecked: {what}" for what in verdict["unchecked"])

@@ -1,0 +1,61 @@
+import pytest
+
+from tests.record.planted import Planted, breaches, disc, fault, only
+
+OUTAGE = fault("gps_outage", 11, 10, range(30))  # over when round 21 begins
+LATER = range(15, 81)
+
+
+def episodes(report):
+    return report.promises["recovery"].figures["episodes"]
+
+
+@pytest.mark.parametrize(
+    ("stakes", "shape", "holds"),
+    [
+        (range(40), {"radius_m": 2.49}, True),
+        (range(40), {"radius_m": 2.51}, False),
+        (range(40), {"off_m": 0.59}, True),
+        (range(40), {"off_m": 0.61}, False),
+        ([39], {"off_m": 3.0}, True),
+        ([38, 39], {"off_m": 3.0}, False),
+        (range(16), {"radius_m": 4.0}, False),  # only the median of the episode's own stakes suffers
+    ],
+)
+def test_reach_error_and_coverage_must_each_return(tmp_path, stakes, shape, holds):
+    report = Planted(tmp_path, rounds=80, faults=[OUTAGE]).check(only(LATER, stakes, lambda i, _: disc(i, **shape)))
+    assert [each[:3] for each in breaches(report)] == ([] if holds else [("recovery", "recovery", 80)])
+
+
+@pytest.mark.parametrize(("last_bad", "status"), [(70, "recovered"), (71, "broken")])
+def test_recovery_starts_within_fifty_rounds(tmp_path, last_bad, status):
+    edit = only(range(15, last_bad + 1), range(40), lambda i, _: disc(i, radius_m=6.0))
+    (episode,) = episodes(Planted(tmp_path, rounds=100, faults=[OUTAGE]).check(edit))
+    assert (episode["status"], episode["rounds_to_reopen"]) == (status, last_bad - 19)
+
+
+def test_recovery_must_last_ten_rounds(tmp_path):
+    edit = only(range(20, 81, 10), range(40), lambda i, _: disc(i, radius_m=6.0))
+    (episode,) = episodes(Planted(tmp_path, rounds=80, faults=[OUTAGE]).check(edit))
+    assert (episode["status"], episode["rounds_to_reopen"]) == ("broken", None)
+
+
+def test_stakes_planted_later_do_not_count(tmp_path):
+    run = Planted(tmp_path, stakes=80, rounds=80, faults=[OUTAGE], planted_s=dict.fromkeys(range(30, 80), 700))
+    assert run.check(only(LATER, range(30, 80), lambda i, _: disc(i, radius_m=9.0))).holds
+
+
+@pytest.mark.parametrize(
+    ("faults", "rounds", "statuses"),
+    [
+        ([OUTAGE], 79, ["unchecked"]),
+        ([fault("gps_outage", 10, 10, [1])], 80, ["unchecked"]),
+        ([OUTAGE, fault("gps_outage", 31, 1, [1])], 91, ["recovered"]),
+        ([OUTAGE, fault("gps_outage", 32, 1, [1])], 92, ["unchecked", "recovered"]),
+    ],
+)
+def test_episodes_merge_and_need_room(tmp_path, faults, rounds, statuses):
+    report = Planted(tmp_path, rounds=rounds, faults=faults).check()
+    assert [episode["status"] for episode in episodes(report)] == statuses
+    assert len(report.promises["recovery"].unchecked) == statuses.count("unchecked")
+    assert report.holds

@@ -1,0 +1,92 @@
+import pytest
+
+from tests.record.planted import BOX, GROWTH, Planted, breaches, disc, fault, grown, only
+
+SILENCE = fault("silence", 3, 4, [5])
+
+
+def smaller(_, estimate):
+    return estimate._replace(region=(estimate.region[0]._replace(b=estimate.region[0].b - 1e-4),))
+
+
+def moved(_, estimate):
+    return estimate._replace(region=(estimate.region[0]._replace(x=estimate.region[0].x + 1e-4),))
+
+
+@pytest.mark.parametrize(
+    "faults",
+    [
+        [SILENCE],
+        [fault("pause", 3, 2, [5])],
+        [fault("crash", 3, 2, [5])],
+        [fault("crash", 3, 2, [5], disk="old")],
+        [fault("silence", 2, 7, [5]), fault("crash", 3, 2, [5], disk="empty")],
+        [fault("silence", 1, 7, [5])],
+    ],
+)
+@pytest.mark.parametrize("source", ["faults", "declared"])
+def test_a_stake_that_widens_by_the_rules_passes(tmp_path, faults, source):
+    report = Planted(tmp_path, stakes=8, **{source: faults}).check()
+    assert report.holds
+    assert report.promises["widening"].figures["estimates_without_evidence"] > 0
+
+
+@pytest.mark.parametrize(
+    ("change", "clause"),
+    [
+        (smaller, "containment"),
+        (moved, "containment"),
+        (lambda _, estimate: estimate._replace(growth_m_per_s=0.99 * GROWTH), "growth"),
+        (lambda _, estimate: estimate._replace(age_s=estimate.age_s - 1), "age"),
+    ],
+)
+@pytest.mark.parametrize(
+    ("cause", "number"),
+    [(SILENCE, 3), (SILENCE, 6), (fault("pause", 3, 2, [5]), 5), (fault("crash", 3, 2, [5]), 5)],
+)
+def test_each_clause_binds_a_stake_without_evidence(tmp_path, change, clause, cause, number):
+    report = Planted(tmp_path, stakes=8, faults=[cause]).check(only([number], [5], change))
+    assert breaches(report)[0] == ("widening", clause, number, "s5")
+
+
+def test_a_stake_with_evidence_may_shrink(tmp_path):
+    assert Planted(tmp_path, stakes=8, faults=[SILENCE]).check(only([2, 7], [4], smaller)).holds
+
+
+def test_a_restarted_stake_is_bound_for_as_long_as_its_age_counts(tmp_path):
+    run = Planted(tmp_path, stakes=8, faults=[fault("crash", 3, 2, [5])])
+    report = run.check(only([6], [5], lambda i, _: smaller(i, grown(disc(i), 240))))
+    assert breaches(report) == [("widening", "containment", 6, "s5")]
+
+
+def test_the_region_before_is_carried_forward_by_its_velocity(tmp_path):
+    report = Planted(tmp_path, stakes=8, faults=[SILENCE]).check(only([4], [5], lambda _, e: e._replace(vy=1e-5)))
+    assert breaches(report) == [("widening", "containment", 5, "s5")]
+
+
+@pytest.mark.parametrize("source", ["faults", "declared"])
+def test_a_lost_disk_starts_from_the_whole_box(tmp_path, source):
+    corners_cut = BOX._replace(region=(BOX.region[0]._replace(a=2000.0, b=2000.0),))
+    run = Planted(tmp_path, stakes=8, **{source: [fault("crash", 3, 2, [5], disk="empty")]})
+    assert breaches(run.check(only([5], [5], lambda *_: corners_cut)))[0] == ("widening", "box", 5, "s5")
+
+
+def test_an_epoch_never_falls(tmp_path):
+    report = Planted(tmp_path, stakes=8).check(only([4], [5], lambda _, estimate: estimate._replace(epoch=1)))
+    assert breaches(report) == [("widening", "epoch", 5, "s5")]
+
+
+@pytest.mark.parametrize(
+    ("members", "more", "stalled", "first"),
+    [
+        ([3, 4, 5], [], [], None),
+        ([3, 4, 5], [], range(1, 32), None),
+        ([3, 4, 5], [], range(1, 60), 42),
+        ([0, 4, 5], [], range(1, 60), None),
+        ([0, 4, 5], [fault("gps_outage", 1, 60, [0])], range(1, 60), 42),
+    ],
+)
+def test_a_partition_without_gps_widens_from_its_thirtieth_round(tmp_path, members, more, stalled, first):
+    run = Planted(tmp_path, stakes=8, rounds=60, faults=[fault("partition", 3, 50, members), *more])
+    found = breaches(run.check(only(stalled, members, lambda i, _: disc(i))))
+    assert [each[:3] for each in found[:1]] == ([("widening", "partition", first)] if first else [])

@@ -1,0 +1,70 @@
+import pyarrow.parquet as pq
+import pytest
+
+from icestake.errors import UserError
+from icestake.record.journal import MAGIC, VERSION, journals, recover
+from icestake.record.reader import Record
+from icestake.record.writer import RecordWriter
+from tests.record.planted import BOX
+
+
+def sizes(run):
+    return sorted(Record(run).table("traffic")["bytes"].to_pylist())
+
+
+def commit_three(run):
+    writer = RecordWriter(run, "w")
+    for size in (1, 2, 3):
+        writer.estimate(size, "a", BOX)
+        writer.traffic(size, "a", size)
+        writer.commit()
+    return writer
+
+
+def orphan(run, keep=lambda data: data):
+    """Leaves the journal of a writer that died after finishing its parts."""
+    writer = commit_three(run)
+    (path,) = journals(run)
+    data = path.read_bytes()
+    writer.close()
+    path.write_bytes(keep(data))
+
+
+def test_committed_rows_are_read_while_their_writer_lives(tmp_path):
+    with commit_three(tmp_path):
+        recover(tmp_path)
+        assert (sizes(tmp_path), list(tmp_path.glob("*/*.parquet"))) == ([1, 2, 3], [])
+    assert (sizes(tmp_path), journals(tmp_path)) == ([1, 2, 3], [])
+
+
+@pytest.mark.parametrize("unwritten", ["traffic", "estimates", "*"])
+def test_a_kill_between_parts_neither_loses_nor_repeats_a_row(tmp_path, unwritten):
+    orphan(tmp_path)
+    for part in tmp_path.glob(f"{unwritten}/*.parquet"):
+        part.unlink()
+    assert sizes(tmp_path) == [1, 2, 3]
+    recover(tmp_path)
+    assert journals(tmp_path) == []
+    assert [pq.read_table(tmp_path / table)["t_s"].to_pylist() for table in ("traffic", "estimates")] == [[1, 2, 3]] * 2
+
+
+@pytest.mark.parametrize(
+    ("keep", "left"),
+    [
+        (lambda data: data[:-5], [1, 2]),
+        (lambda data: data[:-5] + b"wrong", [1, 2]),
+        (lambda data: data + bytes(64), [1, 2, 3]),
+        (lambda data: data[:3], []),
+    ],
+)
+def test_a_torn_tail_is_ignored(tmp_path, keep, left):
+    orphan(tmp_path, keep)
+    for part in tmp_path.glob("*/*.parquet"):
+        part.unlink()
+    assert sizes(tmp_path) == left
+
+
+def test_a_newer_journal_is_refused(tmp_path):
+    orphan(tmp_path, lambda _: MAGIC + bytes([VERSION + 1]))
+    with pytest.raises(UserError, match="newer icestake"):
+        Record(tmp_path)
