@@ -35,8 +35,8 @@ class Node:
         self.silent = False
         self.notes: list[str] = []
 
-    def boot(self, t_s: float, room: int) -> None:
-        self.ledger = Ledger(self.address, self.disk, ROUND_S, t_s + self.clock_error_s, room)
+    def boot(self, t_s: float, room: int, trip_s: float) -> None:
+        self.ledger = Ledger(self.address, self.disk, ROUND_S, t_s + self.clock_error_s, room, trip_s)
         self.budget = Budget(RadioSheet(), ROUND_S, t_s + self.clock_error_s)
         self.inbox: list[tuple[float, int, bytes]] = []
         self.fresh: Counter[str] = Counter()  # in this life
@@ -71,7 +71,7 @@ class Net:
         self.used: set[Reading] = set()
         self.section_bytes = self.own_frames = 0
         for node in self.nodes:
-            node.boot(0.0, room)
+            node.boot(0.0, room, 0.5 + jitter_s)
 
     @property
     def t_s(self) -> float:
@@ -79,7 +79,7 @@ class Net:
 
     def restart(self, node: Node, disk: Disk | None = None) -> None:
         node.disk = node.disk if disk is None else disk
-        node.boot(self.t_s, self.room)
+        node.boot(self.t_s, self.room, 0.5 + self.jitter_s)
 
     def wipe(self, node: Node) -> None:
         self.restart(node, self.new_disk(node.name))

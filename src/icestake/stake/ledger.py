@@ -30,12 +30,14 @@ class Ledger:
     No method raises because of the disk or of what was heard. `sync` reports such trouble in its notes.
     """
 
-    def __init__(self, own_address: int, disk: Disk, round_s: float, now_s: float, max_room: int = 200) -> None:
-        """`max_room` is the most that `compose` will ever be given, which limits the length of keys."""
+    def __init__(
+        self, own_address: int, disk: Disk, round_s: float, now_s: float, max_room: int = 200, trip_s: float = 3.2
+    ) -> None:
+        """`max_room`, the most that `compose` is ever given, limits keys. `trip_s` is a frame's longest delay."""
         self.evidence_s: float | None = None  # the stake keeps it current; it is saved along with other commits
         self.malformed = 0  # sections dropped
         self._own, self._tag = own_address, wire.tag(own_address)
-        self._disk, self._round_s, self._now_s = disk, round_s, now_s
+        self._disk, self._round_s, self._trip_s, self._now_s = disk, round_s, trip_s, now_s
         self._max_key_bytes = min(wire.MAX_KEY_BYTES, max_room - wire.STAMP_BYTES - wire.SUBMITTED_OVERHEAD_BYTES)
         self._exchange: Exchange | None = None  # None until the disk has been opened
         self._errands: dict[int, list[Errand]] = {}  # the exchange's, by peer
@@ -173,7 +175,7 @@ class Ledger:
         """Acts on the exchange. If the disk fails, nothing that waited for it is acknowledged, and None is returned."""
         try:
             if self._exchange is None:
-                self._exchange = Exchange(self._own, self._disk, self._round_s, self._unsure_before_s)
+                self._exchange = Exchange(self._own, self._disk, self._round_s, self._trip_s, self._unsure_before_s)
                 self._errands = self._exchange.outbox.errands
                 if self.evidence_s is None:
                     self.evidence_s = self._disk.evidence_s()

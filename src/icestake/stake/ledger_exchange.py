@@ -8,7 +8,7 @@ from icestake.stake import ledger_repair as repair
 from icestake.stake import ledger_wire as wire
 from icestake.stake.disk import ALL_TIME_S, Disk, peer_of
 from icestake.stake.ledger_book import Book
-from icestake.stake.ledger_outbox import SMALLEST_PART, Errand, Outbox
+from icestake.stake.ledger_outbox import Errand, Outbox
 from icestake.stake.ledger_wire import Kind, Record
 from icestake.stake.ports import Reading
 
@@ -25,11 +25,11 @@ class Synced(NamedTuple):
 class Exchange:
     """Every method may raise `DiskError`, after which the caller calls `abandon`."""
 
-    def __init__(self, own_address: int, disk: Disk, round_s: float, unsure_before_s: float) -> None:
+    def __init__(self, own_address: int, disk: Disk, round_s: float, trip_s: float, unsure_before_s: float) -> None:
         """An earlier life may have synced readings from before `unsure_before_s` and died before acknowledging them."""
         self.book = Book(own_address, disk)
-        self.outbox = Outbox(round_s, self.book)
-        self._own, self._disk = own_address, disk
+        self.outbox = Outbox(round_s, trip_s, self.book)
+        self._own, self._disk, self._round_s = own_address, disk, round_s
         self._unsure_before_s = unsure_before_s
         self._acked_early: set[Reading] = set()
         self._refused: dict[str, int] = {}  # key: the peer that holds it for another link
@@ -75,13 +75,11 @@ class Exchange:
             if record.kind in wire.ANSWERS:
                 self._take_answer(sender, record)
             elif record.kind is Kind.CHECK:
-                held = self._disk.link(sender, *record.span_s)
-                kind = Kind.HELD if wire.code(held) == record.code else Kind.DIFFERS if held else Kind.ABSENT
-                self._answers.append((kind, record.code, kind is not Kind.HELD, False))
+                self._take_check(record, self._disk.link(sender, *record.span_s))
             elif record.kind is Kind.BUSY:
                 busy = True
             else:
-                self._take_readings(sender, record)
+                self._take_readings(sender, record, heard_s)
         self.outbox.heard(sender, heard_s, busy)
 
     def repair(self, peer: int) -> None:
@@ -110,8 +108,17 @@ class Exchange:
                 Errand(Kind.SUBMITTED if reading.key else Kind.OFFER, reading.b, wire.code([reading]), reading)
             )
 
-    def _take_readings(self, sender: int, record: Record) -> None:
-        hurry = record.kind is Kind.SUBMITTED and not record.confirmed  # a client is waiting
+    def _take_check(self, check: Record, held: list[Reading]) -> None:
+        if not held:
+            self._answers.append((Kind.ABSENT, check.code, True, False))
+        elif (code := wire.code(held)) == check.code:
+            self._answers.append((Kind.HELD, check.code, False, False))
+        else:
+            self._answers.append((Kind.DIFFERS, check.code + code, True, False))
+
+    def _take_readings(self, sender: int, record: Record, heard_s: float) -> None:
+        # Only the answer to a first offer can wait for a ride. Other senders are about to repeat themselves.
+        hurry = record.kind is not Kind.OFFER or record.readings[0].t_s < heard_s - self._round_s / 2
         for reading in record.readings:
             held = self.book.version_of(reading)
             if held is None or self._gives_way(held, reading, record.confirmed):
@@ -123,11 +130,10 @@ class Exchange:
                 self._contest(sender, held, record)
                 return
             elif held == reading and not record.confirmed and not self.book.is_waiting(held):
-                hurry = True  # the sender is spending bytes on asking again
                 unsure = reading.t_s < self._unsure_before_s and reading not in self._acked_early
                 if unsure and reading not in self._waiting.acks:
                     self._waiting.acks.append(reading)
-        self._answers.append((Kind.HELD, record.code, hurry, len(record.readings) >= SMALLEST_PART))
+        self._answers.append((Kind.HELD, record.code, hurry, record.confirmed))
 
     def _gives_way(self, held: Reading, other: Reading, confirmed: bool) -> bool:
         """Of two submissions of one key on one link, an acknowledged one stands, or else the earlier."""
@@ -143,7 +149,7 @@ class Exchange:
     def _contest(self, sender: int, held: Reading, record: Record) -> None:
         """The sender has something else under a key that I am keeping."""
         if record.confirmed or peer_of(held, self._own) != sender:
-            self._answers.append((Kind.DIFFERS, record.code, True, False))
+            self._answers.append((Kind.DIFFERS, record.code + wire.code([held]), True, False))
             self._waiting.notes.append(f"refused a second, different reading with the key {held.key!r}")
         elif self.book.is_confirmed(held) and not self.book.is_waiting(held):
             self.outbox.remove(sender, lambda errand: errand.reading == held)
@@ -161,7 +167,7 @@ class Exchange:
                     self._give_up(offered)
                 continue
             elif errand.kind is Kind.CHECK and answer.kind is not Kind.HELD:
-                self.outbox.add(*repair.follow_up(sender, self.book.confirmed(sender, errand.span_s), answer.kind))
+                self.outbox.add(*repair.follow_up(sender, self.book.confirmed(sender, errand.span_s), answer))
             self.outbox.finish(errand)
 
     def _give_up(self, offered: Reading) -> None:

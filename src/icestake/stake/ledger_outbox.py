@@ -16,15 +16,16 @@ NOTHING, RIDE_ALONG, OWN_FRAME = 0, 1, 2
 LEAST_ROOM = 32  # holds any record but a submitted reading with a long key
 
 ANSWER_HOLD_ROUNDS = 2  # an answer waits this long for a frame to ride in
+PATIENT_ROUNDS = ANSWER_HOLD_ROUNDS + 2  # the wait for an answer that may be held
 # (tries since the peer was last heard, rounds until the next). 14 tries in 30 rounds leave 5e-8 at 30% loss.
-RETRY_ROUNDS = ((1, ANSWER_HOLD_ROUNDS + 2), (14, 2), (150, 4), (math.inf, 12))
+RETRY_ROUNDS = ((14, 2), (75, 4), (math.inf, 9))
 REPAIR_TRIES = 6  # repairs are large, so after this many they wait until the peer is heard
 STALLED_TRIES = 4
 STALLED_SNUBS = 24  # a peer that talks but never answers has a failing disk ...
 SNUBBED_ROUNDS = 8  # ... and is asked this seldom
 SMALLEST_PART = 8  # readings; a smaller part of a history waits for a roomier frame
 _EARLY_ROUNDS = 0.5  # wakes are not exactly a round apart
-_CROSSING_ROUNDS = 1 / 16  # a frame heard this soon after mine left before mine arrived
+_CROSSING_TRIPS = 1.5  # a frame heard within this many longest one-way trips of mine probably left before mine arrived
 
 
 @dataclass(slots=True, eq=False)
@@ -54,10 +55,11 @@ class _Answer:
 
 
 class Outbox:
-    def __init__(self, round_s: float, book: Book) -> None:
+    def __init__(self, round_s: float, trip_s: float, book: Book) -> None:
         self.errands: dict[int, list[Errand]] = {}  # by peer; no empty lists
         self._answers: dict[bytes, _Answer] = {}  # by code, oldest first
         self._round_s = round_s
+        self._crossing_s = _CROSSING_TRIPS * trip_s
         self._book = book  # histories stay on disk until they are sent
 
     def __iter__(self) -> Iterator[Errand]:
@@ -78,17 +80,17 @@ class Outbox:
             self.errands.pop(peer, None)
 
     def answer(self, kind: Kind, code: bytes, now_s: float, hurry: bool, repeat: bool) -> None:
-        """Queues an answer. One that saves a large resend is worth a `repeat` in the following frame."""
+        """Queues an answer. One that saves a long resend is worth a `repeat` in the following frame."""
         self._answers[code] = _Answer(kind, -math.inf if hurry else self._after(now_s, ANSWER_HOLD_ROUNDS), repeat)
 
     def heard(self, peer: int, heard_s: float, busy: bool) -> None:
         """The peer spoke without answering these errands. Unless it is busy, they or the answers were lost."""
         for errand in self.errands.get(peer, ()):
-            if heard_s < errand.sent_s + _CROSSING_ROUNDS * self._round_s:
+            if heard_s < errand.sent_s + self._crossing_s:
                 continue
             errand.tries = 0
             if busy:
-                errand.ride_s = errand.due_s = self._after(heard_s, RETRY_ROUNDS[0][1])
+                errand.ride_s = errand.due_s = self._after(heard_s, PATIENT_ROUNDS)
             elif errand.snubs > STALLED_SNUBS:
                 errand.ride_s = errand.due_s = self._after(errand.sent_s, SNUBBED_ROUNDS)
             elif errand.ride_s > -math.inf:
@@ -176,9 +178,13 @@ class Outbox:
         return record
 
     def _sent(self, errand: Errand, now_s: float) -> None:
-        errand.sent_s = now_s
         errand.tries += 1
         rounds: float = next(rounds for tries, rounds in RETRY_ROUNDS if errand.tries <= tries)
+        if errand.sent_s == math.inf and (errand.kind is Kind.OFFER or errand.kind is Kind.CHECK):
+            rounds = PATIENT_ROUNDS
+        errand.sent_s = now_s
+        if errand.is_repair:  # a needless repeat would be long, so it also waits for a slow answer
+            rounds += self._crossing_s // self._round_s
         if errand.snubs > STALLED_SNUBS:
             rounds = max(rounds, SNUBBED_ROUNDS)
         if errand.is_repair and errand.tries >= REPAIR_TRIES:

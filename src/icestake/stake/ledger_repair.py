@@ -7,7 +7,7 @@ from collections.abc import Sequence
 
 from icestake.stake import ledger_wire as wire
 from icestake.stake.ledger_outbox import Errand
-from icestake.stake.ledger_wire import Kind
+from icestake.stake.ledger_wire import Kind, Record
 from icestake.stake.ports import Reading
 
 SEND_UNASKED = 2  # measured readings; so few are as short as the question
@@ -22,11 +22,14 @@ def begin(peer: int, readings: Sequence[Reading]) -> list[Errand]:
     return [_check(peer, readings)]
 
 
-def follow_up(peer: int, readings: Sequence[Reading], answer: Kind) -> list[Errand]:
+def follow_up(peer: int, readings: Sequence[Reading], answer: Record) -> list[Errand]:
     """The errands for a peer that gave this answer to a check of these readings."""
+    codes = list(wire.running_codes(readings))
+    if answer.instead in codes:  # a disk that was rolled back holds the start of the history
+        return send(peer, readings[codes.index(answer.instead) :])
     cost = sum(1 + len(reading.key) for reading in readings)
     seconds = sorted({reading.t_s for reading in readings})
-    if answer is Kind.ABSENT or cost <= SEND_UNSPLIT or len(seconds) < SPLIT_WAYS:
+    if answer.kind is Kind.ABSENT or cost <= SEND_UNSPLIT or len(seconds) < SPLIT_WAYS:
         return send(peer, readings)
     part_of = {t_s: place * SPLIT_WAYS // len(seconds) for place, t_s in enumerate(seconds)}
     parts = [[reading for reading in readings if part_of[reading.t_s] == part] for part in range(SPLIT_WAYS)]

@@ -3,7 +3,7 @@
 import hashlib
 import math
 import struct
-from collections.abc import Iterable, Sequence
+from collections.abc import Iterable, Iterator, Sequence
 from enum import IntEnum
 from typing import NamedTuple
 
@@ -29,7 +29,7 @@ class Kind(IntEnum):
     OFFER = 0  # readings that the sender measured and synced: store them
     HELD = 1  # answer: I have synced exactly these readings
     ABSENT = 2  # answer to a check: I hold nothing in that span
-    DIFFERS = 3  # answer: I hold something else in that span, or under that key
+    DIFFERS = 3  # answer: I hold something else in that span, or under that key, and this is its code
     BUSY = 4  # more answers are waiting, so a missing one does not mean loss
     CHECK = 5  # do you hold the same readings as I do in this span?
     HISTORY = 6  # acknowledged readings of one link, packed
@@ -47,6 +47,7 @@ class Record(NamedTuple):
     readings: Sequence[Reading] = ()
     confirmed: bool = False  # the readings were acknowledged before
     span_s: tuple[int, int] = (0, 0)
+    instead: bytes = b""  # the code of what the sender of DIFFERS holds
 
 
 def tag(address: int) -> bytes:
@@ -55,11 +56,18 @@ def tag(address: int) -> bytes:
 
 def code(readings: Iterable[Reading]) -> bytes:
     """A short name for exactly these readings, both ends' full addresses and the values included."""
+    *_, whole = running_codes(readings)
+    return whole
+
+
+def running_codes(readings: Iterable[Reading]) -> Iterator[bytes]:
+    """The codes of the first 0, 1, 2, ... readings."""
     digest = hashlib.blake2b(digest_size=CODE_BYTES)
+    yield digest.digest()
     for a, b, t_s, range_m, key in readings:
         text = key.encode()
         digest.update(_HASHED.pack(a, b, t_s, range_m, len(text)) + text)
-    return digest.digest()
+        yield digest.digest()
 
 
 def stamp(boot_s: float, round_s: float) -> bytes:
@@ -77,7 +85,7 @@ def is_key(key: str) -> bool:
 
 def pack_answers(kind: Kind, codes: Sequence[bytes], room: int) -> tuple[bytes, int]:
     """As many of the answers as fit in one record of at most `room` bytes, and their number."""
-    count = min(len(codes), MAX_GROUP, (room - 1) // CODE_BYTES)
+    count = min(len(codes), MAX_GROUP, (room - 1) // len(codes[0]))
     return (_header(kind, count - 1) + b"".join(codes[:count]), count) if count > 0 else (b"", 0)
 
 
@@ -137,7 +145,9 @@ def unpack(section: bytes, sender: int, receiver: int) -> list[Record]:
     while cursor.at < len(section):
         number, low = divmod(cursor.take(1)[0], 16)
         kind = Kind(number)
-        if kind in ANSWERS:
+        if kind is Kind.DIFFERS:
+            records += [Record(kind, cursor.take(CODE_BYTES), instead=cursor.take(CODE_BYTES)) for _ in range(low + 1)]
+        elif kind in ANSWERS:
             records += [Record(kind, cursor.take(CODE_BYTES)) for _ in range(low + 1)]
         elif kind is Kind.OFFER:
             t_s = cursor.signed()

@@ -44,7 +44,7 @@ _DAMAGE_CODES = (sqlite3.SQLITE_CORRUPT, sqlite3.SQLITE_NOTADB, sqlite3.SQLITE_E
 
 def disk_path(folder: Path, stake_id: str) -> Path:
     """The stake's file in `folder`. The start of the name is a hint for people; the address identifies it."""
-    hint = re.sub(r"[^A-Za-z0-9]", "_", stake_id[:24])
+    hint = re.sub(r"[^A-Za-z0-9]", "_", stake_id[:24]) or "_"
     return folder / f"{hint}-{address(stake_id):012x}{SUFFIX}"
 
 

@@ -1,0 +1,31 @@
+"""CSV that programs read back exactly and that a spreadsheet never runs."""
+
+from pathlib import Path
+
+import pyarrow as pa
+import pyarrow.compute as pc
+from pyarrow import csv
+
+from icestake.errors import UserError
+
+_FORMULA = r"^\s*[=@+\-]"
+_SIGNED_NUMBER = r"^[+\-][0-9]*\.?[0-9]*$"
+
+
+def write_csv(table: pa.Table, path: Path) -> None:
+    """Writes UTF-8 with all text quoted. Text that a spreadsheet would take for a formula gets an apostrophe first."""
+    columns = [_as_text(column) if pa.types.is_string(column.type) else column for column in table.columns]
+    try:
+        with path.open("wb") as file:
+            file.write(f"{','.join(table.column_names)}\n".encode())
+            csv.write_csv(pa.table(columns, table.column_names), file, csv.WriteOptions(include_header=False))
+    except OSError as error:
+        raise UserError(f"cannot write {path}: {error.strerror or error}") from error
+
+
+def _as_text(column: pa.ChunkedArray) -> pa.ChunkedArray:
+    is_formula = pc.match_substring_regex(column, _FORMULA)
+    if not pc.any(is_formula).as_py():
+        return column
+    is_formula = pc.and_not(is_formula, pc.match_substring_regex(column, _SIGNED_NUMBER))
+    return pc.if_else(is_formula, pc.binary_join_element_wise("'", column, ""), column)

@@ -1,0 +1,73 @@
+import csv
+
+import pytest
+from click.testing import CliRunner
+
+from icestake.cli import main
+from icestake.stake.disk import Changes, reading_id
+from icestake.stake.ports import Reading, address
+from icestake.storage.holdings import disk_folder, dump_disks
+from icestake.storage.memory import MemoryDisk
+from icestake.storage.sqlite import SqliteDisk, disk_path
+from icestake.world.run_folder import start_run
+from icestake.world.scenario import load_scenario
+
+IDS = ["007", 'é, "x"/..', "=1+1", "-5"]
+
+
+def new_run(folder, seed=1):
+    folder.mkdir()
+    with (folder / "stakes.csv").open("w", newline="", encoding="utf-8") as file:
+        csv.writer(file).writerows([("id", "x", "y", "gps"), *((name, 40 * i, 0, 1) for i, name in enumerate(IDS))])
+    (folder / "s.toml").write_text(f'stakes = "stakes.csv"\nseed = {seed}\n')
+    start_run(load_scenario(str(folder / "s.toml")), folder / "run", {})
+    return folder / "run"
+
+
+def readings(*args):
+    return CliRunner().invoke(main, ["readings", *map(str, args)])
+
+
+def test_two_machines_give_one_file_with_exact_values_and_no_formulas(tmp_path):
+    first, second = new_run(tmp_path / "a"), new_run(tmp_path / "b")
+    measured = Reading(address(IDS[0]), address(IDS[1]), 61.0, 45.67)
+    submitted = Reading(address(IDS[2]), address(IDS[3]), 5.0, 0.1 + 0.2, "@tape")
+    finished = MemoryDisk(IDS[0])
+    finished.commit(Changes(add=[measured]))
+    dump_disks(first, "host0", [finished])
+    running = SqliteDisk(disk_path(disk_folder(second), IDS[3]))
+    running.commit(Changes(add=[submitted]))
+    disk_path(disk_folder(second), IDS[1]).write_bytes(b"junk" * 500)
+
+    result = readings(first, second, "--out", tmp_path / "out.csv")
+
+    assert result.exit_code == 0
+    assert "2 of 4 stakes" in result.output
+    assert "cannot be read" in result.stderr
+    with (tmp_path / "out.csv").open(newline="", encoding="utf-8") as file:
+        assert list(csv.reader(file)) == [
+            ["stake", "reading", "a", "b", "t_s", "range_m"],
+            ["007", reading_id(measured), "007", IDS[1], "61", "45.67"],
+            ["-5", "'@tape", "'=1+1", "-5", "5", "0.30000000000000004"],
+        ]
+
+
+def test_a_run_with_no_disks_yet_gives_the_header(tmp_path):
+    assert readings(new_run(tmp_path / "a"), "--out", tmp_path / "out.csv").exit_code == 0
+    assert (tmp_path / "out.csv").read_text() == "stake,reading,a,b,t_s,range_m\n"
+
+
+@pytest.mark.parametrize(
+    ("folders", "out", "cause"),
+    [
+        (["a"], "o.csv", "not a run folder"),
+        (["a/run", "b/run"], "o.csv", "different"),
+        (["a/run"], "no/o.csv", "cannot write"),
+    ],
+)
+def test_refusals_name_the_cause(tmp_path, folders, out, cause):
+    new_run(tmp_path / "a")
+    new_run(tmp_path / "b", seed=2)
+    result = readings(*(tmp_path / folder for folder in folders), "--out", tmp_path / out)
+    assert result.exit_code == 2
+    assert cause in result.stderr

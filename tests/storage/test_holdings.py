@@ -1,0 +1,68 @@
+import pyarrow.parquet as pq
+import pytest
+
+from icestake.errors import UserError
+from icestake.stake.disk import Changes, reading_id
+from icestake.stake.ports import Reading, address
+from icestake.storage import holdings
+from icestake.storage.holdings import disk_folder, dump_disks, read_holdings
+from icestake.storage.memory import MemoryDisk
+from icestake.storage.sqlite import SqliteDisk, disk_path
+
+A, B = address("a"), address("b")
+READINGS = [Reading(A, B, -2.0, 40.01), Reading(B, A, 7.0, 1 / 3, "tape 1"), Reading(B, A, 10**7 + 0.0, 40.02)]
+
+
+def sqlite_disk(folder, stake_id, readings):
+    disk = SqliteDisk(disk_path(folder, stake_id))
+    disk.commit(Changes(add=readings))
+    return disk
+
+
+def test_live_files_and_dumps_of_either_disk_read_alike(tmp_path):
+    simulated = MemoryDisk("a")
+    simulated.commit(Changes(add=READINGS))
+    dump_disks(tmp_path / "sim", "worker0", [simulated])
+    real = sqlite_disk(disk_folder(tmp_path / "live", "host0", tmp_path / "data"), "a", READINGS)
+    dump_disks(tmp_path / "done", "host0", [real.path, disk_path(tmp_path, "never planted")])
+    for run in ("sim", "live", "done"):
+        found = read_holdings([tmp_path / run], ["b", "a", "never planted"])
+        assert found.stakes == ["a"]
+        assert found.table.to_pydict() == {
+            "stake": ["a"] * 3,
+            "reading": [reading_id(reading) for reading in READINGS],
+            "a": ["a", "b", "b"],
+            "b": ["b", "a", "a"],
+            "t_s": [reading.t_s for reading in READINGS],
+            "range_m": [reading.range_m for reading in READINGS],
+        }
+
+
+def test_a_disk_counts_once_and_its_dump_wins(tmp_path):
+    sqlite_disk(disk_folder(tmp_path), "a", READINGS)
+    sqlite_disk(disk_folder(tmp_path), "b", READINGS)
+    dump_disks(tmp_path, "host0", [MemoryDisk("a")])
+    found = read_holdings([tmp_path, tmp_path], ["a", "b"])
+    assert found.stakes == ["a", "b"]
+    assert found.table["stake"].to_pylist() == ["b"] * 3
+
+
+def test_many_files_are_read_in_parallel_with_the_same_result(tmp_path, monkeypatch):
+    ids = [f"s{index}" for index in range(8)]
+    for name in ids:
+        sqlite_disk(disk_folder(tmp_path), name, [Reading(address(name), B, 1.0, 2.0)])
+    serial = read_holdings([tmp_path], ids)
+    monkeypatch.setattr(holdings, "_DISKS_PER_BATCH", 1)
+    assert read_holdings([tmp_path], ids) == serial
+    assert serial.table["a"].to_pylist() == ids
+
+
+def test_a_newer_or_broken_dump_is_refused(tmp_path):
+    dump_disks(tmp_path, "w", [MemoryDisk("a")])
+    path = tmp_path / "disks" / "w.parquet"
+    pq.write_table(pq.read_table(path).replace_schema_metadata({"icestake_disks": "2"}), path)
+    with pytest.raises(UserError, match="format 2"):
+        read_holdings([tmp_path], ["a"])
+    path.write_bytes(b"junk")
+    with pytest.raises(UserError, match="cannot be read"):
+        read_holdings([tmp_path], ["a"])
