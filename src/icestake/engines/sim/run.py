@@ -57,7 +57,7 @@ def run_sim(
     make_stake = make_stake or _real_stake()
     began_s, began_cpu_s = time.monotonic(), time.process_time()
     ids = dict(zip(scenario.addresses.tolist(), scenario.stakes.ids, strict=True))
-    job = Job(scenario, out, _share_out(scenario, workers), ids, frozenset(without), make_stake)
+    job = Job(scenario, out, share_out(scenario, workers), ids, frozenset(without), make_stake)
     try:
         with _lazy_collector():
             spent = _run(job, workers)
@@ -85,7 +85,7 @@ def _run(job: Job, workers: int) -> list[Spent]:
         crew.disband(keep_record)
 
 
-def _share_out(scenario: Scenario, workers: int) -> np.ndarray:
+def share_out(scenario: Scenario, workers: int) -> np.ndarray:
     """Each step waits for its slowest worker, so each gets an equal part of every slot, in tiles far apart.
 
     That also spreads dense clusters and silent storms over many workers.
