@@ -8,13 +8,13 @@ from unittest.mock import patch
 
 import click
 import numpy as np
-from scipy.spatial import KDTree
 
 from benchmarks.emulator import ESTIMATE
 from icestake.engines.sim import run as sim
 from icestake.stake.ports import Fix, Frame, Output
 from icestake.world import emulator, schedule
 from icestake.world.draws import stake_keys
+from icestake.world.links import neighbour_counts
 from icestake.world.placement import place
 from icestake.world.scenario import Scenario, load_scenario
 
@@ -58,8 +58,9 @@ def idle_factor(scenario: Scenario, owners: np.ndarray, cost: np.ndarray) -> flo
 @click.option("--workers", default=32)
 def main(seed: int, workers: int) -> None:
     scenario = load_scenario("frostmark", seed)
-    degree = KDTree(scenario.ice.xy).query_ball_point(scenario.ice.xy, 90, return_length=True) - 1
-    costs = {"equal": np.ones(len(degree)), "by neighbours": degree, "storm": ~scenario.stakes.in_group("storm")}
+    degree = neighbour_counts(scenario)
+    loud = ~scenario.stakes.in_group("storm")
+    costs = {"30 + neighbours": 30 + degree, "with the storm idle": (30 + degree) * loud, "equal": np.ones(len(degree))}
     for name, owners in (("one region", place(scenario, workers)), ("tiles by slot", sim.share_out(scenario, workers))):
         print(f"{name}:", ", ".join(f"{kind} {idle_factor(scenario, owners, c):.2f}" for kind, c in costs.items()))
     scenario = replace(scenario, duration_s=25 * scenario.round_s)

@@ -38,6 +38,14 @@ def ever_linked(scenario: Scenario, own: np.ndarray) -> tuple[np.ndarray, np.nda
     return np.divmod(pairs, len(foreign))
 
 
+def neighbour_counts(scenario: Scenario) -> np.ndarray:
+    """About how many links each stake starts with."""
+    xy, readings = scenario.ice.xy, scenario.readings
+    if readings is None:
+        return KDTree(xy).query_ball_point(xy, scenario.hardware.radio.range_m, return_length=True) - 1
+    return np.bincount(np.concatenate(np.divmod(np.unique(readings.a * len(xy) + readings.b), len(xy))), None, len(xy))
+
+
 def _within(a: np.ndarray, b: np.ndarray, radius_m: float) -> tuple[np.ndarray, np.ndarray]:
     pairs = KDTree(a).sparse_distance_matrix(KDTree(b), radius_m * (1 + 1e-9), output_type="ndarray")
     return pairs["i"], pairs["j"]

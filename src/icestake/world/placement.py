@@ -7,10 +7,11 @@ from scipy.sparse.csgraph import dijkstra
 from icestake.world.scenario import Scenario
 
 
-def place(scenario: Scenario, shares: int, rows: np.ndarray | None = None) -> np.ndarray:
-    """A share for each of `rows`, or of all stakes. Shares are compact, and differ in size by at most one."""
+def place(scenario: Scenario, shares: int, rows: np.ndarray | None = None, weights: np.ndarray | None = None) -> np.ndarray:
+    """A share for each of `rows`, or of all stakes. Shares are compact, and equal in size or in weight."""
     xy = _rough_positions(scenario)[slice(None) if rows is None else rows]
     owners = np.zeros(len(xy), np.int64)
+    weights = np.ones(len(xy)) if weights is None else weights
     pending = [(np.arange(len(xy)), 0, shares)]
     while pending:
         members, first, count = pending.pop()
@@ -20,7 +21,8 @@ def place(scenario: Scenario, shares: int, rows: np.ndarray | None = None) -> np
         longer = np.ptp(xy[members], axis=0).argmax()
         members = members[np.argsort(xy[members, longer], kind="stable")]
         half = count // 2
-        cut = len(xy) * (first + half) // shares - len(xy) * first // shares
+        weight = weights[members]
+        cut = np.searchsorted(np.cumsum(weight) - weight / 2, weight.sum() * half / count)
         pending += [(members[:cut], first, half), (members[cut:], first + half, count - half)]
     return owners
 

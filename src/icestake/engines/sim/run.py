@@ -16,6 +16,7 @@ from icestake.engines.sim.crew import Crew, Solo
 from icestake.engines.sim.share import Job, MakeStake, Spent
 from icestake.errors import UserError
 from icestake.world.draws import stake_keys
+from icestake.world.links import neighbour_counts
 from icestake.world.placement import place
 from icestake.world.run_folder import start_run, write_whole
 from icestake.world.scenario import Scenario
@@ -25,6 +26,7 @@ USAGE_FILE = "usage.json"
 _MIN_STAKES_PER_WORKER = 100
 _TILES_PER_WORKER = 4
 _MIN_TILE_STAKES = 16  # of one slot
+_OWN_WORK_FRAMES = 30  # a wake costs about as much as reading this many frames
 _YOUNG_OBJECTS = 100_000
 
 
@@ -86,16 +88,17 @@ def _run(job: Job, workers: int) -> list[Spent]:
 
 
 def share_out(scenario: Scenario, workers: int) -> np.ndarray:
-    """Each step waits for its slowest worker, so each gets an equal part of every slot, in tiles far apart.
+    """Each step waits for its slowest worker, so each gets an equal part of every slot's work.
 
-    That also spreads dense clusters and silent storms over many workers.
+    Each part is several tiles far apart, which spreads a silent storm over many workers.
     """
     owners = np.zeros(len(scenario.stakes), np.int64)
     slot_of = slots(stake_keys(scenario.seed, scenario.addresses))
+    work = _OWN_WORK_FRAMES + neighbour_counts(scenario)
     for slot in range(SLOTS):
         rows = np.flatnonzero(slot_of == slot)
         tiles = min(_TILES_PER_WORKER, max(1, len(rows) // (workers * _MIN_TILE_STAKES)))
-        owners[rows] = place(scenario, workers * tiles, rows) % workers
+        owners[rows] = place(scenario, workers * tiles, rows, work[rows]) % workers
     return owners
 
 
