@@ -1,0 +1,38 @@
+from pathlib import Path
+
+import click
+
+
+@click.command()
+@click.argument("scenario")
+@click.option("--out", required=True, type=click.Path(path_type=Path), metavar="RUN", help="This machine's run folder.")
+@click.option("--hosts", required=True, type=click.Path(path_type=Path), metavar="FILE", help="One host[:port] a line.")
+@click.option("--index", required=True, type=int, metavar="I", help="This machine's place in FILE, from 0.")
+@click.option("--start-at", required=True, type=float, metavar="UNIXTIME", help="When simulated time is 0.")
+@click.option("--speedup", required=True, type=float, metavar="X", help="Simulated seconds a wall second.")
+@click.option(
+    "--data", type=click.Path(path_type=Path), metavar="DIR", help="Where the stakes' disks go.  [default: in RUN]"
+)
+@click.option("--seed", type=int, help="Replaces the scenario's seed.")
+def command(
+    scenario: str,
+    out: Path,
+    hosts: Path,
+    index: int,
+    start_at: float,
+    speedup: float,
+    data: Path | None,
+    seed: int | None,
+) -> None:
+    """Run one machine's share of the stakes.
+
+    Start it on every machine with the same SCENARIO, FILE, --start-at and --speedup. Run it again after a crash, with
+    or without its disk, and it rejoins the run in progress.
+    """
+    from icestake.engines.host.addresses import read_hosts
+    from icestake.engines.processes import run_host
+    from icestake.world.scenario import load_scenario
+
+    addresses = read_hosts(hosts)
+    run_host(load_scenario(scenario, seed), out, addresses, index, start_at, speedup, data)
+    click.echo(f"Host {index} has finished. Give {out} to `icestake check` with the other hosts' folders.")

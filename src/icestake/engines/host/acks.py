@@ -1,0 +1,113 @@
+"""The way from a stake's acknowledgement to the record and to clients: straight on one machine, else by the mirror."""
+
+from collections import defaultdict
+from collections.abc import Callable, Sequence
+from pathlib import Path
+
+from icestake.engines.host.ack_log import Ack
+from icestake.engines.host.mirror import Mirror
+from icestake.engines.host.network import Network
+from icestake.engines.host.recorder import Recorder
+from icestake.engines.host.share import Share
+from icestake.record.reader import Record
+from icestake.stake.disk import Changes, reading_id
+from icestake.stake.ports import Reading
+from icestake.storage.holdings import dump_disks
+from icestake.storage.memory import MemoryDisk
+
+MIRRORED_FOLDER = "mirrored"
+
+
+class Acknowledgements:
+    def __init__(
+        self, share: Share, earlier: Record, network: Network | None, disks: Path, send: Callable[..., None]
+    ) -> None:
+        """`earlier` is what this machine's earlier lives recorded. `send` takes an emulator's number and a message."""
+        self._share, self._send = share, send
+        self._ids = share.scenario.stakes.ids
+        self._record = Recorder(share.out, f"host{share.index}")
+        self._is_dirty = False
+        self._submitted: dict[tuple[int, Reading], bool] = {}  # whether each is released
+        recorded = earlier.table("acks")
+        self._recorded = set(zip(recorded["stake"].to_pylist(), recorded["reading"].to_pylist(), strict=True))
+        if not earlier.table("faults").num_rows:
+            for number, (_, rows) in enumerate(share.scenario.faults):
+                for row in rows[share.host_of[rows] == share.index].tolist():
+                    self._record.fault(number, self._ids[row])
+            self._record.flush()
+        self._mirror = network and Mirror(network, disks / "mirror", share.neighbours, self._release, self._restore)
+
+    @property
+    def held_back(self) -> int:
+        return self._mirror.held_back if self._mirror else 0
+
+    def add(self, acks: Sequence[Ack]) -> None:
+        acks = [ack for ack in acks if not ack.reading.key or self._is_news(ack)]
+        if self._mirror:
+            self._mirror.add(acks)
+        else:
+            self._release(acks, False)
+
+    def is_released(self, ack: Ack) -> bool:
+        """Whether a submitted reading, which its stake calls acknowledged, may be called so to the client."""
+        self.add([ack])
+        self.work()
+        return self._submitted[ack.stake, ack.reading]
+
+    def work(self) -> None:
+        if self._mirror:
+            self._mirror.work()
+        if self._is_dirty:
+            self._is_dirty = False
+            self._record.commit()
+            self._record.tidy()
+
+    def dump_orphans(self) -> None:
+        """Saves in the run what this machine keeps for machines that never came back, as their stakes' disks."""
+        held: dict[int, dict[str, Reading]] = defaultdict(dict)
+        for ack in self._mirror.orphans() if self._mirror else ():
+            host = self._share.host_of[self._share.row_of[ack.stake]]
+            for row in self._ends_on(host, ack.reading):
+                held[row][reading_id(ack.reading)] = ack.reading
+        disks = [MemoryDisk(self._ids[row]) for row in held]
+        for disk, readings in zip(disks, held.values(), strict=True):
+            disk.commit(Changes(add=list(readings.values())))
+        if disks:
+            dump_disks(self._share.out / MIRRORED_FOLDER, f"host{self._share.index}", disks)
+
+    def close(self) -> None:
+        self._record.close()
+        if self._mirror:
+            self._mirror.close()
+
+    def _is_news(self, ack: Ack) -> bool:
+        is_news = (ack.stake, ack.reading) not in self._submitted
+        self._submitted.setdefault((ack.stake, ack.reading), False)
+        return is_news
+
+    def _release(self, acks: Sequence[Ack], are_from_earlier_life: bool) -> None:
+        for t_s, stake, reading in acks:
+            stake_id, name = self._id(stake), reading_id(reading)
+            if reading.key:
+                self._submitted[stake, reading] = True
+            if (stake_id, name) not in self._recorded:
+                self._record.ack(t_s, stake_id, name, self._id(reading.a), self._id(reading.b), reading.range_m)
+                self._is_dirty = True
+                if are_from_earlier_life or reading.key:
+                    self._recorded.add((stake_id, name))
+
+    def _restore(self, acks: Sequence[Ack]) -> None:
+        owed = defaultdict(list)
+        for ack in acks:
+            for row in self._ends_on(self._share.index, ack.reading):
+                owed[self._share.owners[row]].append((row, tuple(ack.reading)))
+        for emulator, readings in owed.items():
+            self._send(emulator, "restore", readings)
+
+    def _ends_on(self, host: int, reading: Reading) -> list[int]:
+        rows = (self._share.row_of.get(end) for end in (reading.a, reading.b))
+        return [row for row in rows if row is not None and self._share.host_of[row] == host]
+
+    def _id(self, address: int) -> str:
+        row = self._share.row_of.get(address)
+        return f"{address:012x}" if row is None else self._ids[row]

@@ -1,0 +1,125 @@
+"""Refuses a share that this machine cannot hold, before anything starts."""
+
+import math
+import os
+import resource
+import shutil
+from collections.abc import Iterator
+from contextlib import suppress
+from pathlib import Path
+from typing import NamedTuple
+
+from icestake.engines.host.share import MOST_STAKES_PER_EMULATOR, Share
+from icestake.engines.host.system import kib_field
+from icestake.errors import UserError
+
+MIB = 1 << 20
+STAKE_BYTES = 3 * MIB
+_EMULATOR_BYTES = 40 * MIB
+_ZYGOTE_BYTES = 300 * MIB
+_DISK_BYTES = 128 << 10  # a SQLite file with its logs
+_DISK_BYTES_PER_ROUND = 100
+_RECORD_BYTES_PER_ROUND = 150
+_FILES_PER_STAKE = 5  # both ends of its socket, and SQLite's three
+_SPARE = 100  # processes or files
+_CGROUPS = Path("/sys/fs/cgroup")
+
+
+class Need(NamedTuple):
+    what: str
+    needed: float
+    free: float
+    unit: str = ""
+    remedy: str = ""
+
+
+def check_capacity(share: Share) -> None:
+    _raise_limit(resource.RLIMIT_NOFILE)
+    _raise_limit(resource.RLIMIT_NPROC)
+    short = [need for need in _needs(share) if need.needed > need.free]
+    if not short:
+        return
+    worst = max(short, key=lambda need: need.needed / max(need.free, 1))
+    machines = share.host_count * math.ceil(1.1 * worst.needed / max(worst.free, 1))
+    lines = [f"this machine is too small for {len(share.rows):,} stake processes. It needs:"]
+    for what, needed, free, unit, remedy in short:
+        lines.append(f"  {what}: {needed:,.0f}{unit}, and has {max(free, 0):,.0f}{unit}{remedy and f' ({remedy})'}")
+    how_many = f"about {machines}" if machines <= len(share.scenario.stakes) else "larger"
+    lines.append(
+        f"Use `icestake run --engine sim`, or spread the stakes over {how_many} machines with `icestake host`."
+    )
+    raise UserError("\n".join(lines))
+
+
+def _needs(share: Share) -> Iterator[Need]:
+    stakes, emulators = len(share.rows), share.emulators
+    memory_bytes = stakes * STAKE_BYTES + emulators * _EMULATOR_BYTES + _ZYGOTE_BYTES
+    yield Need("memory", memory_bytes / MIB, _free_memory_bytes() / MIB, " MiB")
+    yield Need("processes", stakes + 2 * emulators + _SPARE, _free_processes(), "", "see pid_max, pids.max, ulimit -u")
+    files = max(min(stakes, MOST_STAKES_PER_EMULATOR), 3 * emulators) + _SPARE
+    yield Need("open files a process", files, resource.getrlimit(resource.RLIMIT_NOFILE)[0], "", "see ulimit -n")
+    with suppress(OSError):
+        used, _, most = map(int, Path("/proc/sys/fs/file-nr").read_text().split())
+        yield Need("open files", stakes * _FILES_PER_STAKE, most - used, "", "see fs.file-max")
+    if share.start_at is None or not (share.out / "estimates").exists():  # else it is rejoining, with part written
+        yield from _disk_needs(share)
+
+
+def _disk_needs(share: Share) -> Iterator[Need]:
+    rounds = share.scenario.rounds
+    wanted = (
+        (share.out, rounds * _RECORD_BYTES_PER_ROUND),
+        (share.data or share.out, _DISK_BYTES + rounds * _DISK_BYTES_PER_ROUND),
+    )
+    by_device: dict[int, tuple[Path, int]] = {}
+    for folder, bytes_per_stake in wanted:
+        existing = next(path for path in (folder.absolute(), *folder.absolute().parents) if os.path.exists(path))
+        device = existing.stat().st_dev
+        by_device[device] = existing, by_device.get(device, (existing, 0))[1] + bytes_per_stake * len(share.rows)
+    for existing, needed in by_device.values():
+        yield Need(f"disk in {existing}", needed / MIB, shutil.disk_usage(existing).free / MIB, " MiB")
+
+
+def _raise_limit(which: int) -> None:
+    with suppress(ValueError, OSError):
+        resource.setrlimit(which, (resource.getrlimit(which)[1],) * 2)
+
+
+def _free_memory_bytes() -> float:
+    free = [float(kib_field("/proc/meminfo", "MemAvailable"))]
+    for limit, used, cache in (
+        ("memory.max", "memory.current", "file"),
+        ("memory.limit_in_bytes", "memory.usage_in_bytes", "total_cache"),
+    ):
+        for group in _control_groups("memory"):
+            with suppress(OSError, ValueError, KeyError):  # "max" is no limit
+                stat = dict(line.split() for line in (group / "memory.stat").read_text().splitlines())
+                free.append(_number(group / limit) - _number(group / used) + int(stat[cache]))
+    return min(free)
+
+
+def _free_processes() -> float:
+    free = [math.inf]
+    with suppress(OSError):
+        running = int(Path("/proc/loadavg").read_text().split()[3].partition("/")[2])
+        free += [_number(Path("/proc/sys/kernel") / name) - running for name in ("pid_max", "threads-max")]
+    if os.getuid() and (most := resource.getrlimit(resource.RLIMIT_NPROC)[0]) != resource.RLIM_INFINITY:
+        free.append(most)
+    for group in _control_groups("pids"):
+        with suppress(OSError, ValueError):
+            free.append(_number(group / "pids.max") - _number(group / "pids.current"))
+    return min(free)
+
+
+def _control_groups(controller: str) -> Iterator[Path]:
+    """The folders of this process's control group and its ancestors, in either version of the interface."""
+    with suppress(OSError):
+        for line in Path("/proc/self/cgroup").read_text().splitlines():
+            _, controllers, path = line.split(":", 2)
+            if not controllers or controller in controllers.split(","):
+                own = Path(path.lstrip("/"))
+                yield from (_CGROUPS / controllers / group for group in (own, *own.parents))
+
+
+def _number(path: Path) -> int:
+    return int(path.read_text())

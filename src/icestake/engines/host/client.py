@@ -1,0 +1,95 @@
+"""The client's side of `ask` and `submit`.
+
+A running host names its Unix datagram socket in RUN/control.json. The socket is abstract, so a run folder may have any
+path and holds nothing that cannot be copied; the token in that file, which only its owner can read, grants access.
+A request is one JSON datagram and is safe to repeat. The reply is `done`, `refused`, or `waiting` with the reason.
+"""
+
+import json
+import socket
+import time
+from pathlib import Path
+from typing import Any
+
+from icestake.errors import UserError
+
+CONTROL_FILE = "control.json"
+VERSION = 1
+DATAGRAM_BYTES = 4096
+KEY_BYTES = 200
+ASK_PATIENCE = (5.0, 1.5)  # by default a client waits for this many seconds or rounds, whichever is longer
+SUBMIT_PATIENCE = (20.0, 40.0)
+_REPEAT_S = (0.02, 0.5)  # the first and the longest pause between requests
+_SILENCE_S = 1.0
+
+Message = dict[str, Any]
+
+
+def ask(run: Path, stake: str, timeout_s: float | None = None) -> Message:
+    """The newest estimate of a running stake, from its own process, with the columns of `estimates/`."""
+    answer = _call(run, {"verb": "ask", "stake": stake}, timeout_s, ASK_PATIENCE, "no estimate")
+    return {"stake": stake, **answer}
+
+
+def submit(run: Path, stake: str, peer: str, range_m: float, key: str, timeout_s: float | None = None) -> None:
+    """Hands a running stake a range to `peer`, and returns once the reading is acknowledged."""
+    request = {"verb": "submit", "stake": stake, "peer": peer, "range_m": range_m, "key": checked(key)}
+    _call(run, request, timeout_s, SUBMIT_PATIENCE, f"reading {key!r} is not acknowledged")
+
+
+def checked(key: object) -> str:
+    if not isinstance(key, str) or not key.isprintable() or not 0 < len(key.encode()) <= KEY_BYTES:
+        raise UserError(f"a reading's key must be printable text of 1 to {KEY_BYTES} bytes")
+    return key
+
+
+def _call(run: Path, request: Message, timeout_s: float | None, patience: tuple[float, float], miss: str) -> Message:
+    control = _read_control(run)
+    datagram = json.dumps(request | {"token": control["token"]}).encode()
+    if len(datagram) > DATAGRAM_BYTES:
+        raise UserError("that stake id is too long to send")
+    started_s, pause_s = time.monotonic(), _REPEAT_S[0]
+    limit_s = patience[0] if timeout_s is None else timeout_s
+    reason = "the host does not answer; it may be paused or overloaded"
+    with socket.socket(socket.AF_UNIX, socket.SOCK_DGRAM) as end:
+        end.bind("")
+        while (left_s := started_s + limit_s - time.monotonic()) > 0:
+            try:
+                end.settimeout(min(left_s, _SILENCE_S))
+                end.connect(f"\0{control['socket']}")
+                end.send(datagram)
+                reply = json.loads(end.recv(DATAGRAM_BYTES))
+            except TimeoutError:
+                continue
+            except ConnectionError:
+                raise UserError(f"{miss}: {_not_running(run)}") from None
+            if "done" in reply:
+                return reply["done"]
+            if "refused" in reply:
+                raise UserError(reply["refused"])
+            reason = reply["waiting"]
+            if timeout_s is None:
+                limit_s = max(limit_s, patience[1] * reply["round_wall_s"])
+            time.sleep(min(pause_s, left_s))
+            pause_s = min(1.3 * pause_s, _REPEAT_S[1])
+    raise UserError(f"{miss} after {limit_s:.3g} s: {reason}")
+
+
+def _read_control(run: Path) -> Message:
+    try:
+        control = json.loads((run / CONTROL_FILE).read_bytes())
+    except (FileNotFoundError, NotADirectoryError):
+        raise UserError(_not_running(run)) from None
+    except (OSError, ValueError) as error:
+        raise UserError(f"{run / CONTROL_FILE} cannot be read: {error}") from None
+    if control["version"] != VERSION:
+        raise UserError(f"{run} is run by another version of icestake; use that one")
+    return control
+
+
+def _not_running(run: Path) -> str:
+    if (run / CONTROL_FILE).exists():
+        return f"the host of {run} is not running on this machine; it was killed, or runs elsewhere"
+    if (run / "run.json").exists():
+        return f"no stakes are running in {run}: the run has ended, or uses --engine sim"
+    return f"{run} is not a run folder"

@@ -1,0 +1,70 @@
+"""The operator's side of a host: its log, and the signals that stop it."""
+
+import logging
+import signal
+import sys
+import threading
+from collections.abc import Callable, Iterator
+from contextlib import contextmanager, suppress
+from pathlib import Path
+
+from tqdm import tqdm
+
+LOG_FILE = "host.log"
+_MOST_ON_SCREEN = 20
+
+
+class _Screen(logging.Handler):
+    """Shows the first warnings above the progress bar."""
+
+    def __init__(self, path: Path) -> None:
+        super().__init__(logging.WARNING)
+        self._path, self._shown = path, 0
+
+    def emit(self, record: logging.LogRecord) -> None:
+        self._shown += 1
+        if self._shown <= _MOST_ON_SCREEN:
+            more = f"\nfurther messages are in {self._path}" if self._shown == _MOST_ON_SCREEN else ""
+            with suppress(OSError):  # a launcher that has gone must not take the host with it
+                tqdm.write(record.getMessage() + more, sys.stderr)
+
+
+@contextmanager
+def operator_log(out: Path) -> Iterator[None]:
+    """Sends the engine's messages and the stakes' notes to RUN/host.log."""
+    logger = logging.getLogger("icestake.engines")
+    file = logging.FileHandler(out / LOG_FILE, encoding="utf-8")
+    file.setFormatter(logging.Formatter("%(asctime)s %(message)s"))
+    handlers = (file, _Screen(out / LOG_FILE))
+    logger.setLevel(logging.INFO)
+    for handler in handlers:
+        logger.addHandler(handler)
+    try:
+        yield
+    finally:
+        for handler in handlers:
+            logger.removeHandler(handler)
+            handler.close()
+
+
+@contextmanager
+def signal_check() -> Iterator[Callable[[], None]]:
+    """Yields a function that exits if a signal has asked for it, so that no write is cut off half way."""
+    caught: list[int] = []
+
+    def check() -> None:
+        if caught:
+            logging.getLogger(__name__).warning("stopped by %s; saving the record", signal.Signals(caught[0]).name)
+            raise SystemExit(128 + caught[0])
+
+    numbers = [signal.SIGINT, signal.SIGTERM]
+    if signal.getsignal(signal.SIGHUP) != signal.SIG_IGN:  # as under nohup
+        numbers.append(signal.SIGHUP)
+    if threading.current_thread() is not threading.main_thread():
+        numbers.clear()
+    before = {number: signal.signal(number, lambda number, _: caught.append(number)) for number in numbers}
+    try:
+        yield check
+    finally:
+        for number, handler in before.items():
+            signal.signal(number, handler)

@@ -1,0 +1,236 @@
+"""A link emulator's process: wakes up to 500 stakes, carries their frames, and writes their share of the record.
+
+In each step it wakes one slot's stakes, answers their ranging in one batch, syncs what they said to the journal, and
+only then lets their frames go. It stops waiting for a stake that is frozen or slow, whose words join a later batch.
+"""
+
+import contextlib
+import logging
+import socket
+import time
+from collections import Counter, deque
+from collections.abc import Iterable, Sequence
+from pathlib import Path
+
+import numpy as np
+
+from icestake.engines.host import channel, system
+from icestake.engines.host.air import Air
+from icestake.engines.host.channel import Channel, Loop
+from icestake.engines.host.health import Usage
+from icestake.engines.host.member import Member, Row
+from icestake.engines.host.pace import STALE_ROUNDS
+from icestake.engines.host.recorder import Recorder
+from icestake.engines.host.share import Share
+from icestake.engines.host.zygote import Nursery
+from icestake.stake.ports import Estimate, Frame
+from icestake.storage.holdings import dump_disks
+from icestake.world import lifecycle
+from icestake.world.instruments import clock_errors_s, stake_configs
+from icestake.world.schedule import SLOTS, step_start_s
+
+_GLANCE_S = 0.02  # after this much silence, look for frozen stakes
+_LEAST_PATIENCE_S = 0.25
+_LONG_PATIENCE_S = 5.0  # when no clock is waiting
+_MEMORY_SAMPLE = 8
+
+
+class EmulatorProcess:
+    """The methods from `prepare` to `closed` serve the messages of that name from the supervisor."""
+
+    def __init__(self, share: Share, number: int, disks: Path, supervisor: socket.socket, nursery: Nursery) -> None:
+        scenario = share.scenario
+        self.loop, self.nursery = Loop(), nursery
+        self.counts: Counter[str] = Counter()
+        self.ended_cpu_s = 0.0
+        self._share, self._name, self._round_s = share, f"host{share.index}-{number}", scenario.round_s
+        self._record = Recorder(share.out, self._name)
+        self._air = Air(share, number, self._record)
+        rows = self._air.world.rows
+        configs, errors_s = stake_configs(scenario, rows, share.without), clock_errors_s(scenario, rows).tolist()
+        self._members = {
+            row: Member(self, row, config, error_s, disks)
+            for row, config, error_s in zip(rows.tolist(), configs, errors_s, strict=True)
+        }
+        self._events = deque(lifecycle.events(scenario, rows))
+        self._step_s = 0.0
+        self._awaited: set[Member] = set()
+        self._ranging: list[tuple[Member, int, list[int]]] = []
+        self._spoken: list[tuple[int, float, list[bytes]]] = []
+        self._acks: list[Row] = []
+        self._answers: list[Row] = []
+        self._is_in_step = self._is_finishing = False
+        self._patience_s, self._heard_s = _LONG_PATIENCE_S, 0.0
+        self._supervisor = Channel(self.loop, supervisor, self)
+
+    def serve(self) -> None:
+        self._supervisor.send("done")
+        while self._supervisor.is_open:
+            self.loop.poll(_GLANCE_S if self._awaited else 3600.0)
+            if self._awaited and (silent_s := time.monotonic() - self._heard_s) >= _GLANCE_S:
+                is_too_long = silent_s > self._patience_s
+                self._awaited = {one for one in self._awaited if not (is_too_long or system.is_stopped(one.pid))}
+            if not self._awaited and self._ranging:
+                self._range()
+            if not self._awaited:
+                self._conclude()
+        self._record.close()
+
+    def prepare(self, step: int) -> None:
+        """Boots the stakes that run at the start of this step, the first of this life."""
+        self._step_s = step_start_s(step, self._round_s)
+        while self._events and self._events[0].t_s < self._step_s:
+            event = self._events.popleft()
+            self._members[event.row].note(event)
+        for member in self._members.values():
+            if member.is_on and not member.is_paused and step < self._share.steps:
+                member.boot(self._step_s)
+                member.go_away()
+        self._apply_events(self._step_s, {})
+        self._await((member for member in self._members.values() if member.pid), _LONG_PATIENCE_S)
+
+    def step(self, step: int, was_away: bool, heard: list[bytes], silent_hosts: list[int]) -> None:
+        self._step_s = step_start_s(step, self._round_s)
+        if was_away:
+            for member in self._members.values():
+                member.go_away()
+        wakes = self._air.wake(step, heard, silent_hosts)
+        rows, times_s = wakes.rows.tolist(), wakes.t_s.tolist()
+        self._apply_events(step_start_s(step + 1, self._round_s), dict(zip(rows, times_s, strict=True)))
+        woken = []
+        for row, t_s, now_s, frames, fixes in zip(rows, times_s, wakes.now_s.tolist(), *wakes[3:], strict=True):
+            member = self._members[row]
+            if member.is_awake:
+                self.counts["skipped_wakes"] += 1
+                member.go_away()
+                continue
+            if not member.pid:
+                member.boot(self._step_s)
+            if member.was_away:
+                frames, fixes = [], []
+            member.wake(t_s, self._fresh(frames, now_s), list(map(tuple, fixes)))
+            woken.append(member)
+        slot_s = self._share.round_wall_s / SLOTS
+        self._await(woken, max(slot_s, _LEAST_PATIENCE_S) if slot_s else _LONG_PATIENCE_S)
+
+    def request(self, ticket: int, row: int, reading: Row | None) -> None:
+        """Passes on a client's `ask`, or its `submit` of a reading."""
+        member = self._members[row]
+        if absence := member.absence():
+            self._supervisor.send("absent", ticket, absence)
+        elif reading:
+            member.submit(ticket, self._step_s, *reading)
+        else:
+            member.send("ask", ticket)
+
+    def restore(self, readings: Sequence[tuple[int, Row]]) -> None:
+        for row, reading in readings:
+            self._members[row].owed.append(reading)
+
+    def report(self) -> None:
+        pids = [member.pid for member in self._members.values() if member.pid]
+        sample = [system.memory_bytes(pid) for pid in pids[:: len(pids) // _MEMORY_SAMPLE + 1]]
+        stake_bytes = sum(sample) * len(pids) // max(len(sample), 1)
+        usage = Usage(self.ended_cpu_s + sum(map(system.cpu_s, pids)), stake_bytes, len(pids))
+        self._supervisor.send("reported", dict(self.counts), usage)
+
+    def finish(self) -> None:
+        """Ends the stakes, and then dumps their disks into the run."""
+        self._apply_events(step_start_s(self._share.steps, self._round_s), {})
+        self.report()
+        running = [member for member in self._members.values() if member.pid]
+        for member in running:
+            member.stop()
+        self._is_finishing = True
+        self._await(running, _LONG_PATIENCE_S)
+
+    def closed(self) -> None:
+        pass  # `serve` returns
+
+    def heard_from(self, member: Member) -> None:
+        self._awaited.discard(member)
+        self._heard_s = time.monotonic()
+
+    def wants_ranges(self, member: Member, peers: list[int]) -> None:
+        self.heard_from(member)
+        self._ranging.append((member, member.pid, peers))
+
+    def spoke(self, member: Member, payloads: list[bytes], estimate: Row, acks: list[Row], notes: list[str]) -> None:
+        self.heard_from(member)
+        self._record.estimate(member.wake_s, member.id, Estimate._make(estimate))
+        self._spoken.append((member.row, member.wake_s, payloads))
+        self._acks += [(member.wake_s, member.row, reading) for reading in acks]
+        for note in notes:
+            self._supervisor.send("log", logging.INFO, f"stake {member.id!r} at {member.wake_s:.0f} s: {note}")
+
+    def answer(self, *message: object) -> None:
+        """A client hears nothing that is not yet in the record."""
+        if self._spoken:
+            self._answers.append(message)
+        else:
+            self._supervisor.send(*message)
+
+    def warn(self, text: str) -> None:
+        self._supervisor.send("log", logging.WARNING, text)
+
+    def _apply_events(self, until_s: float, wakes_s: dict[int, float]) -> None:
+        """Events that fall after a stake's wake in this step wait for the next."""
+        later = []
+        while self._events and self._events[0].t_s <= until_s:
+            event = self._events.popleft()
+            if event.t_s > wakes_s.get(event.row, until_s):
+                later.append(event)
+            else:
+                self._members[event.row].apply(event)
+        self._events.extendleft(reversed(later))
+
+    def _fresh(self, frames: list[Frame], now_s: float) -> list[Row]:
+        oldest_s = now_s - STALE_ROUNDS * self._round_s
+        fresh = [frame[:] for frame in frames if frame[0] >= oldest_s]
+        if len(fresh) < len(frames):
+            self.counts["frames_late"] += len(frames) - len(fresh)
+        return fresh
+
+    def _await(self, members: Iterable[Member], patience_s: float) -> None:
+        self._awaited, self._patience_s, self._heard_s = set(members), patience_s, time.monotonic()
+        self._is_in_step = True
+
+    def _range(self) -> None:
+        asking = [(member, peers) for member, pid, peers in self._ranging if member.pid == pid]
+        self._ranging = []
+        rows, times_s = np.array([one.row for one, _ in asking], int), np.array([one.wake_s for one, _ in asking])
+        results = self._air.measure(rows, times_s, [peers for _, peers in asking])
+        for (member, _), ranges_m in zip(asking, results, strict=True):
+            member.send("ranged", ranges_m)
+            self._awaited.add(member)
+        self._heard_s = time.monotonic()
+
+    def _conclude(self) -> None:
+        if self._spoken:
+            messages = self._air.send(*zip(*self._spoken, strict=True))
+            self._supervisor.send("sent", self._acks, messages)
+            for answer in self._answers:
+                self._supervisor.send(*answer)
+            self._spoken, self._acks, self._answers = [], [], []
+        if self._is_in_step:
+            if self._is_finishing:
+                self._dump()
+            self._is_in_step = False
+            self._supervisor.send("done")
+            self._record.tidy()
+
+    def _dump(self) -> None:
+        for member in self._members.values():
+            member.kill()
+        dump_disks(self._share.out, self._name, [member.path for member in self._members.values()])
+
+
+def serve(share: Share, number: int, disks: Path, supervisor: socket.socket, nursery: socket.socket) -> None:
+    system.leave_signals_to_supervisor()
+    system.set_name(f"emulator {number}")
+    try:
+        EmulatorProcess(share, number, disks, supervisor, Nursery(nursery)).serve()
+    except OSError as error:
+        supervisor.setblocking(True)
+        with contextlib.suppress(OSError):
+            channel.send(supervisor.fileno(), ("failed", str(error)))

@@ -1,0 +1,86 @@
+"""RUN/hosts/: what really went wrong on this machine, as against what was simulated, and what the run cost it."""
+
+import json
+import time
+from collections import Counter
+from collections.abc import Sequence
+from typing import NamedTuple
+
+from icestake.engines.host import system
+from icestake.engines.host.share import Share
+from icestake.world.run_folder import write_whole
+
+VERSION = 1
+FOLDER = "hosts"
+_COUNTS = (
+    "packets_sent",
+    "packets_received",
+    "bytes_sent",
+    "bytes_received",
+    "packets_lost",
+    "packets_foreign",
+    "frames_late",
+    "late_rounds",
+    "skipped_rounds",
+    "skipped_wakes",
+    "unexpected_deaths",
+    "acks_held_back",
+)
+
+
+class Usage(NamedTuple):
+    """Of one emulator's stakes. Memory is scaled up from a sample."""
+
+    cpu_s: float = 0.0
+    memory_bytes: int = 0
+    processes: int = 0
+
+
+class Health:
+    """One file for each life of the host, rewritten as it runs."""
+
+    def __init__(self, share: Share) -> None:
+        self.counts: Counter[str] = Counter()
+        self.reports: dict[int, tuple[dict[str, int], Usage]] = {}
+        self._share = share
+        self._path = share.out / FOLDER / f"{share.index}-{time.time_ns() // 1000}.json"
+        self._path.parent.mkdir(exist_ok=True)
+        ids = [share.scenario.stakes.ids[row] for row in share.rows]
+        write_whole(self._path.with_name(f"{share.index}.stakes.json"), json.dumps(ids).encode())
+        self._peak_bytes = self._peak_stake_bytes = 0
+        self._started_s = time.monotonic()
+        self._cpu_before_s = 0.0
+        self.pids: Sequence[int] = ()  # of the supervisor and the emulators
+        self.zygote = 0
+
+    def start(self) -> None:
+        """Times count from here, the first step."""
+        self._started_s = time.monotonic()
+        self._cpu_before_s = sum(map(system.cpu_s, self.pids))
+
+    def write(self, first_s: float, last_s: float, worst_lag_s: float) -> None:
+        counts = self.counts.copy()
+        for emulator_counts, _ in self.reports.values():
+            counts.update(emulator_counts)
+        stakes = Usage(*map(sum, zip(*(usage for _, usage in self.reports.values()), strict=True)))
+        engine_bytes = sum(map(system.memory_bytes, [*self.pids, self.zygote]))
+        self._peak_bytes = max(self._peak_bytes, stakes.memory_bytes + engine_bytes)
+        self._peak_stake_bytes = max(self._peak_stake_bytes, stakes.memory_bytes // max(stakes.processes, 1))
+        engine_cpu_s = sum(map(system.cpu_s, self.pids)) - self._cpu_before_s
+        report = {
+            "version": VERSION,
+            "host": self._share.index,
+            "hosts": self._share.host_count,
+            "stakes": len(self._share.rows),
+            "speedup": self._share.speedup,
+            "first_s": first_s,
+            "last_s": last_s,
+            "wall_s": round(time.monotonic() - self._started_s, 3),
+            "worst_lag_wall_s": round(worst_lag_s, 3),
+            "cpu_s": round(stakes.cpu_s + engine_cpu_s, 3),
+            "engine_cpu_s": round(engine_cpu_s, 3),
+            "peak_memory_bytes": self._peak_bytes,
+            "peak_bytes_per_stake_process": self._peak_stake_bytes,
+            **{name: counts[name] for name in _COUNTS},
+        }
+        write_whole(self._path, json.dumps(report, indent=2).encode() + b"\n")

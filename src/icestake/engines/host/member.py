@@ -1,0 +1,163 @@
+"""One stake as its link emulator sees it: a process, a disk, and the faults that really strike them."""
+
+import os
+import signal
+from pathlib import Path
+from typing import TYPE_CHECKING, Any
+
+from icestake.engines.host import system
+from icestake.engines.host.channel import Channel
+from icestake.stake.disk import DiskError
+from icestake.stake.ports import StakeConfig
+from icestake.storage.sqlite import disk_path, replace_disk, snapshot_disk
+from icestake.world.lifecycle import Event
+
+if TYPE_CHECKING:
+    from icestake.engines.host.emulator_process import EmulatorProcess
+
+Row = tuple[Any, ...]
+
+_RESTORED_AT_ONCE = 2000
+
+
+class Member:
+    """The methods from `booted` on serve the messages of that name from the stake's process."""
+
+    def __init__(
+        self, home: "EmulatorProcess", row: int, config: StakeConfig, clock_error_s: float, disks: Path
+    ) -> None:
+        self.row, self.id = row, config.id
+        self.path = disk_path(disks, config.id)
+        self.pid = 0
+        self.is_on = False  # by the scenario: planted, and not crashed
+        self.is_paused = False
+        self.is_awake = False  # woken, and has not spoken yet
+        self.was_away = False  # its next wake finds nothing waiting
+        self.wake_s = 0.0
+        self.published_s: float | None = None  # unless it has been away since
+        self.owed: list[Row] = []  # readings from the mirror that its disk may lack
+        self._home, self._config, self._clock_error_s = home, config, clock_error_s
+        self._channel: Channel | None = None
+        self._told_s = 0.0
+        self._restoring = 0
+        self._is_stopping = False
+        self._last_words = ""
+
+    def note(self, event: Event) -> None:
+        """Follows the scenario's state without acting on it."""
+        if event.action in ("boot", "kill"):
+            self.is_on, self.is_paused = event.action == "boot", False
+        elif event.action in ("pause", "resume"):
+            self.is_paused = event.action == "pause"
+
+    def apply(self, event: Event) -> None:
+        self.note(event)
+        if event.action == "kill":
+            self.kill()
+        elif event.action in ("pause", "resume") and self.pid:
+            os.kill(self.pid, signal.SIGSTOP if self.is_paused else signal.SIGCONT)
+            self.published_s = None
+        elif event.action in ("boot", "resume"):
+            self.boot(event.t_s)
+        elif event.action != "pause":
+            self._change_disk(event)
+
+    def boot(self, t_s: float) -> None:
+        self.pid, end = self._home.nursery.spawn()
+        self._channel = Channel(self._home.loop, end, self)
+        self._channel.send("boot", self._config, str(self.path), self._tell(t_s))
+
+    def kill(self) -> int:
+        """Returns how the process ended, once it has let go of its disk."""
+        if not self._channel:
+            return 0
+        self._channel.close()
+        self._home.ended_cpu_s += system.cpu_s(self.pid)
+        os.kill(self.pid, signal.SIGKILL)
+        status = self._home.nursery.reap(self.pid)
+        self.pid, self._channel, self.is_awake, self.published_s, self._restoring = 0, None, False, None, 0
+        self._home.heard_from(self)
+        return status
+
+    def stop(self) -> None:
+        """Asks the stake to close its disk and exit."""
+        self._is_stopping = True
+        self.send("stop")
+
+    def go_away(self) -> None:
+        """The stake has missed a wake for a reason outside the scenario."""
+        self.was_away, self.published_s = True, None
+
+    def wake(self, t_s: float, frames: list[Row], fixes: list[Row]) -> None:
+        if self.owed and not self._restoring:
+            self._restoring = min(len(self.owed), _RESTORED_AT_ONCE)
+            self.send("restore", self.owed[: self._restoring])
+        self.is_awake, self.was_away, self.wake_s = True, False, t_s
+        self.send("wake", self._tell(t_s), frames, fixes)
+
+    def submit(self, ticket: int, t_s: float, key: str, peer: int, range_m: float) -> None:
+        self.send("submit", ticket, self._tell(t_s), key, peer, range_m)
+
+    def absence(self) -> str:
+        """Why the stake cannot take a client's request now, if it cannot."""
+        if not self._channel:
+            return "is paused" if self.is_paused else "is not running: it has crashed, or is not planted yet"
+        if self.is_paused or system.is_stopped(self.pid):
+            return "is paused"
+        return "is too busy to answer" if self._channel.backlog_bytes else ""
+
+    def send(self, *message: object) -> None:
+        if self._channel:
+            self._channel.send(*message)
+
+    def _tell(self, t_s: float) -> float:
+        """The stake's clock, which never runs backwards."""
+        self._told_s = max(self._told_s, t_s)
+        return self._told_s + self._clock_error_s
+
+    def _change_disk(self, event: Event) -> None:
+        snapshot = self.path.with_suffix(f".fault{event.fault}")
+        try:
+            if event.action == "snapshot":
+                snapshot_disk(self.path, snapshot)
+            else:
+                self.owed.clear()
+                replace_disk(self.path, snapshot if event.action == "restore" else None)
+                snapshot.unlink(missing_ok=True)
+        except (DiskError, OSError) as error:
+            self._home.warn(f"stake {self.id!r}: could not {event.action} its disk for fault {event.fault}: {error}")
+
+    def booted(self) -> None:
+        if not self.is_awake:
+            self._home.heard_from(self)
+
+    def wants_ranges(self, peers: list[int]) -> None:
+        self._home.wants_ranges(self, peers)
+
+    def spoke(self, payloads: list[bytes], estimate: Row, acks: list[Row], notes: list[str]) -> None:
+        self.is_awake = False
+        self.published_s = None if self.was_away else self.wake_s
+        self._home.spoke(self, payloads, estimate, acks, notes)
+
+    def answered(self, ticket: int, estimate: Row | None, pid: int) -> None:
+        self._home.answer("answered", ticket, self.published_s, estimate, pid)
+
+    def submitted(self, ticket: int, reading: Row | None, refusal: str) -> None:
+        self._home.answer("submitted", ticket, self._told_s, reading, refusal)
+
+    def restored(self, is_done: bool) -> None:
+        if is_done:
+            del self.owed[: self._restoring]
+        self._restoring = 0
+
+    def failed(self, traceback: str) -> None:
+        self._last_words = f"\n{traceback.rstrip()}"
+
+    def closed(self) -> None:
+        status = self.kill()
+        if not self._is_stopping:
+            self.go_away()
+            self._home.counts["unexpected_deaths"] += 1
+            cause = self._last_words or (f" by signal {-status}" if status < 0 else f" with exit code {status}")
+            self._home.warn(f"stake {self.id!r} will be restarted at its next wake; it ended unexpectedly{cause}")
+            self._last_words = ""

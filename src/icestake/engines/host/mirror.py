@@ -1,0 +1,191 @@
+"""Keeps every acknowledged reading on a second machine, since most links have both their ends on one.
+
+A host appends what its stakes acknowledge to a log, and offers that log to two buddies that it can hear. An
+acknowledgement is released, to the record and to clients, once either buddy has synced it. When a host starts a new
+life, whoever holds the logs of its earlier lives offers them back, and their readings return to the stakes' disks.
+"""
+
+import logging
+import struct
+import time
+from collections import deque
+from collections.abc import Callable, Sequence
+from dataclasses import dataclass
+from pathlib import Path
+
+from icestake.engines.host import ack_log
+from icestake.engines.host.ack_log import Ack, AckLog
+from icestake.engines.host.network import Network
+from icestake.engines.host.packets import BODY_BYTES, Kind
+
+log = logging.getLogger(__name__)
+
+COPIES = 2
+MAX_CANDIDATES = 8
+_PLACE = struct.Struct("<HQQ")  # a log's host and life, and an offset in it
+_WINDOW_BYTES = 32 * BODY_BYTES
+_RETRY_S = 0.2
+_SILENT_BEATS = 5
+
+Name = tuple[int, int]  # of a log: host and life
+
+
+@dataclass
+class _Stream:
+    """The progress of one log towards one machine."""
+
+    held: int = 0
+    sent: int = 0
+    moved_s: float = 0.0
+    is_known: bool = False  # until the machine says how much it has, one packet at a time is enough
+
+
+def candidates(hosts: Sequence[tuple[str, int]], index: int, neighbours: Sequence[int]) -> list[int]:
+    """Possible buddies, best first: on another machine, already a neighbour, near in the list."""
+    near = {(index + step) % len(hosts) for step in range(-MAX_CANDIDATES, MAX_CANDIDATES + 1)}
+    elsewhere = [host for host in range(len(hosts)) if hosts[host][0] != hosts[index][0]]
+    pool = elsewhere or sorted((near | set(neighbours)) - {index})
+    return sorted(pool, key=lambda host: (host not in neighbours, abs(host - index), -host))[:MAX_CANDIDATES]
+
+
+class Mirror:
+    def __init__(
+        self,
+        network: Network,
+        folder: Path,
+        neighbours: Sequence[int],
+        release: Callable[[Sequence[Ack], bool], None],
+        restore: Callable[[Sequence[Ack]], None],
+    ) -> None:
+        """`release` gets acknowledgements that are now on two machines, and whether they are from an earlier life."""
+        self._network, self._folder, self._release, self._restore = network, folder, release, restore
+        self._candidates = candidates(network.hosts, network.index, neighbours)
+        self._tried = COPIES
+        self._widened_s = time.monotonic()
+        self._silent_s = max(1.0, _SILENT_BEATS * network.beat_s)
+        self._logs = {(found.host, found.life): found for found in ack_log.open_logs(folder)}
+        self._streams: dict[tuple[int, Name], _Stream] = {}
+        self._owed_replies: set[tuple[int, Name]] = set()
+        self._held_back: dict[Name, deque[tuple[int, Ack]]] = {}
+        self._is_failing = False
+        for name, found in self._logs.items():
+            if found.host == network.index:
+                self._held_back[name] = deque(ack_log.decode(found.read(0, found.size)))
+                restore([ack for _, ack in self._held_back[name]])
+            else:
+                network.watched.add(found.host)
+        self._own = self._log((network.index, network.life))
+        self._unwritten: list[Ack] = []
+        network.watched.update(self._candidates[:COPIES])
+        network.handlers |= {Kind.OFFER: self._offered, Kind.HAVE: self._has}
+        network.on_new_life = self._forget
+
+    @property
+    def held_back(self) -> int:
+        return len(self._unwritten) + sum(map(len, self._held_back.values()))
+
+    def add(self, acks: Sequence[Ack]) -> None:
+        self._unwritten += acks
+
+    def work(self) -> None:
+        """Writes, syncs, answers and offers whatever is due."""
+        try:
+            self._write()
+            while self._owed_replies:
+                host, name = self._owed_replies.pop()
+                self._logs[name].sync()
+                self._network.send(host, Kind.HAVE, _PLACE.pack(*name, self._logs[name].size))
+        except OSError as error:
+            self._fail(error)
+        buddies = self._buddies()
+        for name, held in self._logs.items():
+            if held.host == self._network.index:
+                for buddy in buddies:
+                    self._offer(buddy, name)
+            elif self._is_heard(held.host) and held.life != self._network.life_of(held.host):
+                self._offer(held.host, name)
+
+    def orphans(self) -> list[Ack]:
+        """What this machine keeps for others that it no longer hears."""
+        kept = [held for held in self._logs.values() if held.host != self._network.index]
+        lost = [held for held in kept if not self._is_heard(held.host)]
+        return [ack for held in lost for _, ack in ack_log.decode(held.read(0, held.size))]
+
+    def close(self) -> None:
+        for held in self._logs.values():
+            held.close()
+
+    def _write(self) -> None:
+        if self._unwritten:
+            entries, end = [ack_log.encode(ack) for ack in self._unwritten], self._own.size
+            self._own.append(b"".join(entries))
+            waiting = self._held_back.setdefault((self._own.host, self._own.life), deque())
+            for entry, ack in zip(entries, self._unwritten, strict=True):
+                end += len(entry)
+                waiting.append((end, ack))
+            self._unwritten = []
+
+    def _buddies(self) -> list[int]:
+        """The best candidates that can be heard. While none can, one more is tried from time to time."""
+        heard = [host for host in self._candidates[: self._tried] if self._is_heard(host)]
+        if heard or not self.held_back:
+            self._widened_s = time.monotonic()
+        elif time.monotonic() - self._widened_s > self._silent_s:
+            self._widened_s, self._tried = time.monotonic(), self._tried + 1
+            self._network.watched.update(self._candidates[: self._tried])
+        return heard[:COPIES]
+
+    def _is_heard(self, host: int) -> bool:
+        return self._network.silent_s(host) < self._silent_s
+
+    def _offer(self, host: int, name: Name) -> None:
+        held, now_s = self._logs[name], time.monotonic()
+        stream = self._streams.get((host, name)) or self._streams.setdefault((host, name), _Stream())
+        if stream.sent <= stream.held or now_s - stream.moved_s > _RETRY_S:
+            stream.sent, stream.moved_s = stream.held, now_s
+        while stream.sent < min(held.size, stream.held + (_WINDOW_BYTES if stream.is_known else 1)):
+            if not (entries := held.read(stream.sent, BODY_BYTES - _PLACE.size)):
+                return  # damaged since it was written
+            self._network.send(host, Kind.OFFER, _PLACE.pack(*name, stream.sent) + entries)
+            stream.sent += len(entries)
+
+    def _offered(self, host: int, body: bytes) -> None:
+        owner, life, start = _PLACE.unpack_from(body)
+        name, entries = (owner, life), body[_PLACE.size :]
+        if owner not in (host, self._network.index) or max(ack_log.entry_ends(entries), default=0) != len(entries):
+            raise ValueError("malformed offer")
+        try:
+            held = self._log(name)
+            if start <= held.size < start + len(entries):
+                entries = entries[held.size - start :]
+                held.append(entries)
+                if owner == self._network.index:
+                    returned = [ack for _, ack in ack_log.decode(entries)]
+                    self._restore(returned)
+                    self._release(returned, True)
+            self._owed_replies.add((host, name))
+        except OSError as error:
+            self._fail(error)
+
+    def _has(self, host: int, body: bytes) -> None:
+        owner, life, size = _PLACE.unpack(body)
+        stream = self._streams.get((host, (owner, life)))
+        if stream and size > stream.held:
+            stream.held, stream.moved_s, stream.is_known = size, time.monotonic(), True
+        waiting, safe = self._held_back.get((owner, life)), []
+        while waiting and waiting[0][0] <= size:
+            safe.append(waiting.popleft()[1])
+        if safe:
+            self._release(safe, life != self._own.life)
+
+    def _forget(self, host: int) -> None:
+        """A host in a new life may have lost its disk, so it is offered everything again."""
+        self._streams = {key: stream for key, stream in self._streams.items() if key[0] != host}
+
+    def _log(self, name: Name) -> AckLog:
+        return self._logs.get(name) or self._logs.setdefault(name, AckLog(self._folder, *name))
+
+    def _fail(self, error: OSError) -> None:
+        if not self._is_failing:
+            self._is_failing = True
+            log.warning("cannot write to %s (%s); acknowledgements that need it wait", self._folder, error)

@@ -1,0 +1,84 @@
+"""When each step starts. Stakes are told, and the record shows, a step's scheduled times however late it runs."""
+
+import math
+from collections import Counter
+
+from icestake.engines.host.share import Share
+from icestake.world.schedule import SLOTS
+
+MOST_LAG_ROUNDS = 2  # a host further behind than this skips ahead
+STALE_ROUNDS = MOST_LAG_ROUNDS + 1  # a frame that has waited longer is dropped
+_LEAST_FREEZE_S = 0.5
+
+
+class Pace:
+    """Takes Unix times from the caller, and reads no clock."""
+
+    def __init__(self, share: Share, counts: Counter[str]) -> None:
+        self._slot_s = share.round_wall_s / SLOTS
+        self._steps = share.steps
+        self._start_at = share.start_at
+        self._may_skip = share.start_at is not None
+        self._counts = counts
+        self._seen_s: float | None = None
+        self._was_frozen = self._was_away = False
+        self._late_round = -1
+        self.next_step = 0
+        self.worst_lag_s = 0.0
+
+    def join(self, now_s: float, earliest_step: int) -> int:
+        """Chooses the first step: one that has not begun, by the clock or by this machine's record."""
+        present = math.ceil(self._position(now_s)) if self._may_skip else 0
+        self.next_step = min(max(present, earliest_step, 0), self._steps)
+        return self.next_step
+
+    def start(self, now_s: float) -> None:
+        if self._start_at is None:
+            self._start_at = now_s
+        self._seen_s = now_s
+
+    def observe(self, now_s: float) -> None:
+        """Call this often. A long gap means that the host was frozen."""
+        if self._seen_s is not None:
+            self._was_frozen |= now_s - self._seen_s > max(SLOTS * self._slot_s, _LEAST_FREEZE_S)
+            self._seen_s = now_s
+
+    def wait_s(self, now_s: float) -> float:
+        """How long until the next step is due."""
+        return (self.next_step - self._position(now_s)) * self._slot_s if self._slot_s else 0.0
+
+    def take(self, now_s: float) -> tuple[int, bool] | None:
+        """The step to run now, and whether the host was away before it. None if no step is due."""
+        self.observe(now_s)
+        lag_s = -self.wait_s(now_s)
+        if lag_s < 0 or self.is_over:
+            return None
+        if lag_s > self._slot_s > 0:
+            self.worst_lag_s = max(self.worst_lag_s, lag_s)
+            if self._may_skip and self._skip(lag_s / self._slot_s):
+                return None
+            self._counts["late_rounds"] += self._late_round != self.next_step // SLOTS
+            self._late_round = self.next_step // SLOTS
+        was_away, self._was_away, self._was_frozen = self._was_away, False, False
+        self.next_step += 1
+        return self.next_step - 1, was_away
+
+    @property
+    def is_over(self) -> bool:
+        return self.next_step >= self._steps
+
+    def _skip(self, lag_steps: float) -> bool:
+        if self._was_frozen or lag_steps > STALE_ROUNDS * SLOTS:
+            skipped, self._was_away, self._was_frozen = math.ceil(lag_steps), True, False
+        elif lag_steps > MOST_LAG_ROUNDS * SLOTS:
+            skipped = SLOTS  # a whole round, so that every stake loses one wake
+        else:
+            return False
+        landing = min(self.next_step + skipped, self._steps)
+        self._counts["skipped_rounds"] += landing // SLOTS - self.next_step // SLOTS
+        self.next_step = landing
+        return True
+
+    def _position(self, now_s: float) -> float:
+        assert self._start_at is not None
+        return (now_s - self._start_at) / self._slot_s

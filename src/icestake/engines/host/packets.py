@@ -1,0 +1,81 @@
+"""What travels between machines: signed UDP packets of fixed binary fields, each within one Ethernet frame."""
+
+import hashlib
+import hmac
+import struct
+from enum import IntEnum
+from typing import NamedTuple
+
+VERSION = 1
+PACKET_BYTES = 1400  # leaves room in a 1,500-byte MTU for IP, UDP and a tunnel
+_TAG_BYTES = 12
+_HEADER = struct.Struct("<BBHQI")  # version, kind, sender, life, sequence
+BODY_BYTES = PACKET_BYTES - _TAG_BYTES - _HEADER.size
+_PIECE = struct.Struct("<IHH")  # the message's number, this piece's place in it, and how many it has
+WHOLE_BYTES = BODY_BYTES - _PIECE.size  # a longer message is cut in pieces
+_MAX_UNFINISHED = 1024
+
+
+class Kind(IntEnum):
+    BEAT = 0
+    FRAMES = 1
+    OFFER = 2
+    HAVE = 3
+    REQUEST = 4
+    REPLY = 5
+
+
+class Packet(NamedTuple):
+    kind: int
+    sender: int  # the host's index
+    life: int  # different each time that the host starts
+    sequence: int  # counts this life's packets to this receiver
+    body: bytes
+
+
+def run_key(*facts: object) -> bytes:
+    """The signing key: the same on every machine that was started for the same run."""
+    return hashlib.blake2b(repr(facts).encode(), digest_size=32).digest()
+
+
+def seal(key: bytes, receiver: int, packet: Packet) -> bytes:
+    assert len(packet.body) <= BODY_BYTES
+    data = _HEADER.pack(VERSION, packet.kind, packet.sender, packet.life, packet.sequence % 2**32) + packet.body
+    return _tag(key, receiver, data) + data
+
+
+def unseal(key: bytes, receiver: int, datagram: bytes) -> Packet | None:
+    """The packet, or None unless a machine of this run made it for this receiver."""
+    tag, data = datagram[:_TAG_BYTES], datagram[_TAG_BYTES:]
+    if len(data) < _HEADER.size or data[0] != VERSION or not hmac.compare_digest(tag, _tag(key, receiver, data)):
+        return None
+    return Packet(*_HEADER.unpack_from(data)[1:], data[_HEADER.size :])  # type: ignore[call-arg]
+
+
+def _tag(key: bytes, receiver: int, data: bytes) -> bytes:
+    return hashlib.blake2b(data, key=key, salt=receiver.to_bytes(2, "little"), digest_size=_TAG_BYTES).digest()
+
+
+def cut(message: bytes, number: int) -> list[bytes]:
+    """Packet bodies for one message. `number` tells it from the sender's other messages."""
+    starts = range(0, len(message), WHOLE_BYTES)
+    heads = (_PIECE.pack(number % 2**32, place, len(starts)) for place in range(len(starts)))
+    return [head + message[start : start + WHOLE_BYTES] for head, start in zip(heads, starts, strict=True)]
+
+
+class Joiner:
+    """Undoes `cut`. A message that lost a piece is never delivered."""
+
+    def __init__(self) -> None:
+        self._unfinished: dict[tuple[object, int], dict[int, bytes]] = {}
+
+    def join(self, sender: object, body: bytes) -> bytes | None:
+        number, place, count = _PIECE.unpack_from(body)
+        pieces = self._unfinished.pop((sender, number), {})
+        pieces[place] = body[_PIECE.size :]
+        if len(pieces) == count:
+            return b"".join(pieces[place] for place in sorted(pieces))
+        self._unfinished[sender, number] = pieces
+        if len(self._unfinished) > _MAX_UNFINISHED:
+            del self._unfinished[next(iter(self._unfinished))]
+        return None

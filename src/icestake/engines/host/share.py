@@ -1,0 +1,80 @@
+"""What one machine is asked to run."""
+
+import math
+import os
+from collections.abc import Sequence
+from dataclasses import dataclass
+from functools import cached_property
+from pathlib import Path
+
+import numpy as np
+
+from icestake.engines.host.addresses import Address
+from icestake.world.links import ever_linked
+from icestake.world.placement import place
+from icestake.world.scenario import Scenario
+from icestake.world.schedule import SLOTS
+
+STAKE_MODULE = "icestake.stake.stake"
+MOST_STAKES_PER_EMULATOR = 500
+_LEAST_STAKES_PER_EMULATOR = 100
+_CORES_PER_EMULATOR = 4  # one emulator keeps about this many busy with stakes
+
+
+@dataclass(frozen=True, eq=False)
+class Share:
+    scenario: Scenario
+    out: Path
+    speedup: float | None = None
+    start_at: float | None = None  # Unix time. If set, the wall clock rules, and a host that falls behind skips ahead
+    hosts: Sequence[Address] = ()  # none for a run on one machine
+    index: int = 0
+    data: Path | None = None
+    without: frozenset[str] = frozenset()
+    stake_module: str = STAKE_MODULE  # has `Stake` and `warm_up`
+
+    @property
+    def host_count(self) -> int:
+        return len(self.hosts) or 1
+
+    @property
+    def steps(self) -> int:
+        return self.scenario.rounds * SLOTS
+
+    @property
+    def round_wall_s(self) -> float:
+        """0 if the run goes as fast as it can."""
+        return self.scenario.round_s / self.speedup if self.speedup else 0.0
+
+    @cached_property
+    def host_of(self) -> np.ndarray:
+        """The host of each row of the table of stakes."""
+        return place(self.scenario, self.host_count)
+
+    @cached_property
+    def rows(self) -> np.ndarray:
+        return np.flatnonzero(self.host_of == self.index)
+
+    @cached_property
+    def emulators(self) -> int:
+        for_speed = min(
+            len(os.sched_getaffinity(0)) // _CORES_PER_EMULATOR, len(self.rows) // _LEAST_STAKES_PER_EMULATOR
+        )
+        return max(math.ceil(len(self.rows) / MOST_STAKES_PER_EMULATOR), for_speed)
+
+    @cached_property
+    def owners(self) -> np.ndarray:
+        """For each row, the number of its emulator here, or `emulators` plus the index of its host."""
+        owners = self.host_of + self.emulators
+        owners[self.rows] = place(self.scenario, self.emulators, self.rows)
+        return owners
+
+    @cached_property
+    def neighbours(self) -> list[int]:
+        """The hosts whose stakes are ever linked to ours."""
+        return np.unique(self.host_of[ever_linked(self.scenario, self.rows)[1]]).tolist()
+
+    @cached_property
+    def row_of(self) -> dict[int, int]:
+        """Rows by radio address."""
+        return {address: row for row, address in enumerate(self.scenario.addresses.tolist())}

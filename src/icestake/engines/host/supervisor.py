@@ -1,0 +1,231 @@
+"""A host's first process: starts the others, keeps the pace, and passes messages on. It waits for no other host."""
+
+import gc
+import logging
+import math
+import os
+import signal
+import socket
+import subprocess
+import sys
+import time
+from collections.abc import Callable
+from contextlib import ExitStack, closing, suppress
+from functools import partial
+from pathlib import Path
+
+from tqdm import tqdm
+
+from icestake.engines.host import emulator_process, system
+from icestake.engines.host.ack_log import Ack
+from icestake.engines.host.acks import Acknowledgements
+from icestake.engines.host.channel import Channel, Loop
+from icestake.engines.host.desk import Desk
+from icestake.engines.host.exchange import Exchange
+from icestake.engines.host.health import Health, Usage
+from icestake.engines.host.member import Row
+from icestake.engines.host.network import Network
+from icestake.engines.host.pace import Pace
+from icestake.engines.host.share import Share
+from icestake.engines.host.zygote import start_zygote
+from icestake.errors import UserError
+from icestake.record.reader import Record
+from icestake.stake.ports import Reading
+from icestake.world.schedule import SLOTS, step_start_s
+
+log = logging.getLogger(__name__)
+
+_POLL_S = 0.05
+_REPORT_EVERY_S = 10.0
+_LINGER_S = (1.5, 10.0)  # after the last step: the least, for others' acknowledgements, and the most, for our own
+_EXIT_PATIENCE_S = 20.0
+
+
+class _Emulator:
+    """The supervisor's end of one emulator. Its methods serve the messages of that name."""
+
+    def __init__(self, boss: "Supervisor", number: int, pid: int, end: socket.socket) -> None:
+        self._boss, self._number, self.pid = boss, number, pid
+        self.channel = Channel(boss.loop, end, self)
+        self.is_busy = True
+        self.log = log.log
+
+    def order(self, *message: object) -> None:
+        self.is_busy = True
+        self.channel.send(*message)
+
+    def done(self) -> None:
+        self.is_busy = False
+
+    def sent(self, acks: list[Row], messages: list[tuple[int, bytes]]) -> None:
+        self._boss.unsorted_acks += acks
+        for owner, message in messages:
+            self._boss.exchange.post(owner, message)
+
+    def reported(self, counts: dict[str, int], usage: Usage) -> None:
+        self._boss.health.reports[self._number] = counts, usage
+
+    def absent(self, ticket: int, why: str) -> None:
+        self._boss.desk.absent(ticket, why)
+
+    def answered(self, ticket: int, t_s: float | None, estimate: Row | None, pid: int) -> None:
+        self._boss.desk.answered(ticket, t_s, estimate, pid)
+
+    def submitted(self, ticket: int, t_s: float, reading: Row | None, refusal: str) -> None:
+        self._boss.sort_acks()
+        self._boss.desk.submitted(ticket, t_s, reading, refusal)
+
+    def failed(self, reason: str) -> None:
+        raise UserError(f"the run cannot go on: {reason}")
+
+    def closed(self) -> None:
+        self.failed(f"link emulator {self._number} has died; was the machine out of memory?")
+
+
+class Supervisor:
+    def __init__(self, share: Share, disks: Path, check_signals: Callable[[], None]) -> None:
+        self._share, self._disks, self._check_signals = share, disks, check_signals
+        self.health = Health(share)
+        self.unsorted_acks: list[Row] = []
+        self._pace = Pace(share, self.health.counts)
+        self._emulators: list[_Emulator] = []
+        self._addresses = share.scenario.addresses.tolist()
+        self._first_step = 0
+        self._is_warm = False
+
+    def run(self, connect: Callable[[Loop, Health], Network | None]) -> None:
+        """Runs the share to its end. However it returns, no process that it started is left."""
+        with ExitStack() as stack:
+            self.loop = stack.enter_context(closing(Loop()))
+            if network := connect(self.loop, self.health):
+                stack.enter_context(closing(network))
+            self._network = network
+            self._start_processes(stack)
+            earlier = Record(self._share.out)
+            self.exchange = Exchange(self._share, network)
+            self._acks = Acknowledgements(self._share, earlier, network, self._disks, self._send)
+            stack.enter_context(closing(self._acks))
+            self.desk = stack.enter_context(closing(Desk(self._share, self.loop, network, self._acks, self._send)))
+            self._boot(earlier.last_t_s)
+            try:
+                self._run_steps()
+                self._finish()
+            finally:
+                with suppress(OSError):
+                    self.sort_acks()
+                    self._write_health()
+
+    def sort_acks(self) -> None:
+        unsorted, self.unsorted_acks = self.unsorted_acks, []
+        self._acks.add([Ack(t_s, self._addresses[row], Reading._make(reading)) for t_s, row, reading in unsorted])
+
+    def _start_processes(self, stack: ExitStack) -> None:
+        share = self._share
+        pairs = [socket.socketpair(type=socket.SOCK_SEQPACKET) for _ in range(share.emulators)]
+        self._zygote = start_zygote(share.stake_module, [theirs for _, theirs in pairs])
+        stack.callback(self._end_processes)
+        _ = share.owners, share.row_of  # worked out once, before the forks
+        gc.freeze()
+        stack.callback(gc.unfreeze)
+        for number, (nursery, theirs) in enumerate(pairs):
+            ours, end = socket.socketpair()
+            with nursery, theirs, end:
+                serve = partial(emulator_process.serve, share, number, self._disks, end, nursery)
+                self._emulators.append(
+                    _Emulator(self, number, system.fork(serve, end.fileno(), nursery.fileno()), ours)
+                )
+        self.health.pids = [os.getpid(), *(emulator.pid for emulator in self._emulators)]
+        self.health.zygote = self._zygote.pid
+
+    def _end_processes(self) -> None:
+        """An emulator that loses its supervisor saves its record and exits, and its nursery then kills the stakes."""
+        for emulator in self._emulators:
+            emulator.channel.close()
+        deadline_s = time.monotonic() + _EXIT_PATIENCE_S * self._is_warm
+        for emulator in self._emulators:
+            while not os.waitpid(emulator.pid, os.WNOHANG)[0]:
+                os.kill(emulator.pid, signal.SIGKILL if time.monotonic() > deadline_s else signal.SIGCONT)
+                time.sleep(0.01)
+        try:
+            self._zygote.wait(_EXIT_PATIENCE_S * self._is_warm)
+        except subprocess.TimeoutExpired:
+            self._zygote.kill()
+            self._zygote.wait()
+
+    def _boot(self, last_published_s: float | None) -> None:
+        self._serve_until_idle()
+        self._is_warm = True
+        slot_s = step_start_s(1, self._share.scenario.round_s)
+        earliest_step = 0 if last_published_s is None else math.floor(last_published_s / slot_s) + 1
+        self._first_step = self._pace.join(time.time(), earliest_step)
+        if self._pace.is_over:
+            log.warning("the run ended before this host started; saving its record and disks")
+        elif self._first_step:
+            log.warning("joining the run in round %d", self._first_step // SLOTS)
+        for emulator in self._emulators:
+            emulator.order("prepare", self._first_step)
+        self._serve_until_idle()
+        self._pace.start(time.time())
+        self.health.start()
+        self.desk.closed_because = ""
+
+    def _run_steps(self) -> None:
+        pace, started_s = self._pace, time.monotonic()
+        report_s = started_s + 1.0
+        every_s = 0.2 if sys.stderr.isatty() else 10.0
+        rounds, first_round = self._share.scenario.rounds, self._first_step // SLOTS
+        with tqdm(total=rounds, initial=first_round, unit="round", mininterval=every_s, miniters=1) as progress:
+            while not pace.is_over:
+                if not (due := pace.take(time.time())):
+                    self._serve(pace.wait_s(time.time()))
+                    continue
+                silent_hosts = self.exchange.silent_hosts()
+                for emulator, heard in zip(self._emulators, self.exchange.collect(), strict=True):
+                    emulator.order("step", *due, heard, silent_hosts)
+                if (now_s := time.monotonic()) >= report_s:
+                    report_s = now_s + _REPORT_EVERY_S
+                    self._write_health()
+                    for emulator in self._emulators:
+                        emulator.channel.send("report")
+                self._serve_until_idle()
+                progress.update(pace.next_step // SLOTS - progress.n)
+                measured_s = SLOTS * (now_s - started_s) / (pace.next_step - self._first_step)
+                self.desk.round_wall_s = self._share.round_wall_s or measured_s
+
+    def _finish(self) -> None:
+        self._write_health()
+        self.desk.closed_because = "the run is ending"
+        for emulator in self._emulators:
+            emulator.order("finish")
+        ended_s = time.monotonic()
+        self._serve_until_idle()
+        while self._network and time.monotonic() - ended_s < _LINGER_S[bool(self._acks.held_back)]:
+            self._serve(_POLL_S)
+        self._acks.dump_orphans()
+        if held_back := self._acks.held_back:
+            log.warning("%d readings stay unacknowledged, because no second machine took a copy", held_back)
+
+    def _serve_until_idle(self) -> None:
+        while any(emulator.is_busy for emulator in self._emulators):
+            self._serve(_POLL_S)
+
+    def _serve(self, timeout_s: float) -> None:
+        """Does the chores, then takes what has arrived. In that order, they overlap with the emulators' next step."""
+        self._check_signals()
+        self.sort_acks()
+        self._acks.work()
+        if self._network:
+            self._network.beat()
+            timeout_s = min(timeout_s, self._network.beat_s)
+        self.loop.poll(min(timeout_s, _POLL_S))
+        self._pace.observe(time.time())
+
+    def _send(self, emulator: int, *message: object) -> None:
+        self._emulators[emulator].channel.send(*message)
+
+    def _write_health(self) -> None:
+        self.health.counts["acks_held_back"] = self._acks.held_back
+        first_s, last_s = (
+            step_start_s(s, self._share.scenario.round_s) for s in (self._first_step, self._pace.next_step)
+        )
+        self.health.write(first_s, last_s, self._pace.worst_lag_s)

@@ -1,0 +1,81 @@
+"""The few things asked of Linux directly."""
+
+import ctypes
+import os
+import signal
+import sys
+import time
+import traceback
+from collections.abc import Callable
+from pathlib import Path
+
+_PR_SET_PDEATHSIG = 1
+_PR_SET_NAME = 15
+_prctl = ctypes.CDLL(None).prctl if sys.platform == "linux" else None
+
+
+def die_with(parent: int) -> None:
+    """Has the kernel kill this process, even a stopped one, when its parent ends for any reason."""
+    assert _prctl is not None
+    _prctl(_PR_SET_PDEATHSIG, ctypes.c_ulong(signal.SIGKILL))
+    if os.getppid() != parent:
+        os._exit(1)
+
+
+def set_name(name: str) -> None:
+    """Names this process for `ps` and `top`, which show 15 bytes."""
+    assert _prctl is not None
+    _prctl(_PR_SET_NAME, name.encode())
+
+
+def leave_signals_to_supervisor() -> None:
+    """Terminals and launchers signal a whole process group. Only the supervisor reacts, and ends the rest in order."""
+    for number in (signal.SIGINT, signal.SIGTERM, signal.SIGHUP):
+        signal.signal(number, signal.SIG_IGN)
+
+
+def fork(work: Callable[[], None], *keep_fds: int) -> int:
+    """Runs `work` in a child that dies with this process, and keeps only the standard streams and these files."""
+    parent = os.getpid()
+    if pid := os.fork():
+        return pid
+    status = 1
+    try:
+        die_with(parent)
+        for fd in set(map(int, os.listdir("/proc/self/fd"))) - {0, 1, 2, *keep_fds}:
+            os.closerange(fd, fd + 1)  # unlike `close`, it passes over the listing's own file
+        work()
+        status = 0
+    except BaseException:
+        traceback.print_exc()
+    finally:
+        os._exit(status)
+
+
+def is_stopped(pid: int) -> bool:
+    """Whether a signal or a debugger has frozen the process."""
+    try:
+        return Path(f"/proc/{pid}/stat").read_bytes().rpartition(b")")[2].split()[0] in (b"T", b"t")
+    except OSError:
+        return False
+
+
+def cpu_s(pid: int) -> float:
+    """The CPU time that a process has used. 0 if it is gone."""
+    try:
+        return time.clock_gettime(~pid << 3 | 2)  # as in clock_getcpuclockid(3)
+    except OSError:
+        return 0.0
+
+
+def memory_bytes(pid: int) -> int:
+    """The process's proportional share of resident memory, and its page tables. 0 if it has ended."""
+    try:
+        return kib_field(f"/proc/{pid}/smaps_rollup", "Pss") + kib_field(f"/proc/{pid}/status", "VmPTE")
+    except (OSError, IndexError):
+        return 0
+
+
+def kib_field(path: str, name: str) -> int:
+    """A line such as `Pss: 12 kB` of a file under /proc, in bytes."""
+    return 1024 * int(Path(path).read_bytes().partition(f"\n{name}:".encode())[2].split()[0])

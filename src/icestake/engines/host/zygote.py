@@ -1,0 +1,118 @@
+"""Where stake processes come from: a fresh interpreter that loads the stake's code once and never sees a scenario.
+
+The zygote forks a nursery for each link emulator, and a nursery forks that emulator's stakes. A stake's process id
+stays reserved until its emulator has it reaped, so a signal can never reach a stranger.
+"""
+
+import gc
+import importlib
+import os
+import signal
+import socket
+import struct
+import subprocess
+import sys
+from collections.abc import Sequence
+from functools import partial
+from types import ModuleType
+
+from icestake.engines.host import stake_process, system
+
+_NUMBER = struct.Struct("<i")
+_FORK = 0  # a request to fork; any other is the id of a process to reap
+_ONE_THREAD = ("OMP_NUM_THREADS", "OPENBLAS_NUM_THREADS", "MKL_NUM_THREADS", "NUMBA_NUM_THREADS")
+
+
+def start_zygote(stake_module: str, ends: Sequence[socket.socket]) -> subprocess.Popen[bytes]:
+    """Starts a zygote that serves a nursery on each socket, and ends when they all have."""
+    fds = [end.fileno() for end in ends]
+    return subprocess.Popen(
+        [sys.executable, "-P", "-m", __name__, stake_module, str(os.getpid()), *map(str, fds)],
+        env=os.environ | dict.fromkeys(_ONE_THREAD, "1"),
+        stdin=subprocess.DEVNULL,
+        stdout=subprocess.DEVNULL,
+        pass_fds=fds,
+    )
+
+
+class Nursery:
+    """An emulator's handle on the parent of its stakes. Raises `ConnectionError` if that has died."""
+
+    def __init__(self, end: socket.socket) -> None:
+        self._socket = end
+        self._answer()  # sent once the zygote is warm
+
+    def spawn(self) -> tuple[int, socket.socket]:
+        """A new process that knows nothing yet, and the socket that it listens to."""
+        ours, theirs = socket.socketpair()
+        with theirs:
+            socket.send_fds(self._socket, [_NUMBER.pack(_FORK)], [theirs.fileno()])
+        pid = self._answer()
+        if pid < 0:
+            ours.close()
+            raise OSError(-pid, f"cannot fork a stake: {os.strerror(-pid)}")
+        return pid, ours
+
+    def reap(self, pid: int) -> int:
+        """Waits for a killed stake to be gone. Returns its exit code, or minus the signal that ended it."""
+        self._socket.send(_NUMBER.pack(pid))
+        return self._answer()
+
+    def _answer(self) -> int:
+        if not (answer := self._socket.recv(_NUMBER.size)):
+            raise ConnectionError("the parent of the stake processes has died")
+        return int(_NUMBER.unpack(answer)[0])
+
+
+def _serve(fd: int, code: ModuleType) -> None:
+    system.set_name("nursery")
+    end = socket.socket(fileno=fd)
+    children: set[int] = set()
+    try:
+        end.send(_NUMBER.pack(0))
+        while (request := socket.recv_fds(end, _NUMBER.size, 1))[0]:
+            (pid,) = _NUMBER.unpack(request[0])
+            if pid == _FORK:
+                answer = _fork_stake(request[1][0], code)
+                children.add(answer)
+            else:
+                answer = os.waitstatus_to_exitcode(os.waitpid(pid, 0)[1])
+                children.remove(pid)
+            end.send(_NUMBER.pack(answer))
+    except ConnectionError:
+        pass  # the emulator has died
+    living = [pid for pid in children if pid > 0]
+    for pid in living:
+        os.kill(pid, signal.SIGKILL)
+    for pid in living:
+        os.waitpid(pid, 0)
+
+
+def _fork_stake(fd: int, code: ModuleType) -> int:
+    try:
+        return system.fork(partial(stake_process.serve, fd, code.Stake), fd)
+    except OSError as error:
+        return -(error.errno or 1)
+    finally:
+        os.close(fd)
+
+
+def _main(stake_module: str, parent: str, *fds: str) -> None:
+    system.die_with(int(parent))
+    system.leave_signals_to_supervisor()
+    system.set_name("zygote")
+    code = importlib.import_module(stake_module)
+    code.warm_up()
+    stake_process.warm_up()
+    gc.collect()
+    gc.freeze()  # a collection in a stake would otherwise copy every page that it inherited
+    nurseries = [system.fork(partial(_serve, fd, code), fd) for fd in map(int, fds)]
+    for fd in fds:
+        os.close(int(fd))
+    for pid in nurseries:
+        os.waitpid(pid, 0)
+    os._exit(0)
+
+
+if __name__ == "__main__":
+    _main(*sys.argv[1:])

@@ -1,0 +1,126 @@
+"""The real engine: one OS process, socket and SQLite file for each stake, on one machine or on many."""
+
+import fcntl
+import logging
+import math
+import sys
+import time
+from collections.abc import Iterator, Sequence
+from contextlib import contextmanager
+from functools import partial
+from pathlib import Path
+
+from icestake.engines.host import packets
+from icestake.engines.host.addresses import Address
+from icestake.engines.host.capacity import check_capacity
+from icestake.engines.host.channel import Loop
+from icestake.engines.host.console import operator_log, signal_check
+from icestake.engines.host.health import Health
+from icestake.engines.host.network import Network
+from icestake.engines.host.share import STAKE_MODULE, Share
+from icestake.engines.host.supervisor import Supervisor
+from icestake.errors import UserError
+from icestake.record.journal import recover
+from icestake.storage.holdings import disk_folder
+from icestake.world.run_folder import start_run, write_whole
+from icestake.world.scenario import Scenario
+from icestake.world.schedule import SLOTS
+
+log = logging.getLogger(__name__)
+
+FINISHED_FILE = "finished"
+_BEAT_S = (0.02, 1.0)
+_LOCK_PATIENCE_S = 3.0  # the processes of a killed host take a moment to go
+
+
+def run_processes(
+    scenario: Scenario,
+    out: Path,
+    speedup: float | None = None,
+    without: frozenset[str] = frozenset(),
+    stake_module: str = STAKE_MODULE,
+) -> None:
+    """Runs all the stakes on this machine, at `speedup` simulated seconds a second or else as fast as it can."""
+    _run(Share(scenario, Path(out), speedup, without=without, stake_module=stake_module))
+
+
+def run_host(
+    scenario: Scenario,
+    out: Path,
+    hosts: Sequence[Address],
+    index: int,
+    start_at: float,
+    speedup: float,
+    data: Path | None = None,
+    stake_module: str = STAKE_MODULE,
+) -> None:
+    """Runs one machine's share by the wall clock, from the Unix time `start_at`. Rejoins if that has passed."""
+    if not 0 <= index < len(hosts):
+        raise UserError(f"--index is {index}, but the {len(hosts)} hosts are numbered from 0 to {len(hosts) - 1}")
+    if len(hosts) > len(scenario.stakes):
+        raise UserError(f"there are {len(hosts)} hosts but only {len(scenario.stakes)} stakes; list fewer hosts")
+    if not 0 < start_at < time.time() + 7 * 86400:
+        raise UserError("--start-at must be a Unix time in seconds, at most a week ahead")
+    _run(Share(scenario, Path(out), speedup, start_at, hosts, index, data, stake_module=stake_module))
+
+
+def _run(share: Share) -> None:
+    if sys.platform != "linux":
+        raise UserError("real processes need Linux; use --engine sim here")
+    if share.speedup is not None and not 0 < share.speedup < math.inf:
+        raise UserError("--speedup must be a positive number")
+    check_capacity(share)
+    out, key = share.out, _key(share)
+    try:
+        start_run(share.scenario, out, _details(share), rejoin=bool(share.hosts))
+        with _sole_use(out), operator_log(out), signal_check() as check_signals:
+            if (out / FINISHED_FILE).exists():
+                log.warning("this host has already finished the run in %s", out)
+                return
+            recover(out)
+            data = share.data and share.data / f"icestake-{key.hex()[:12]}-host{share.index}"
+            disks = disk_folder(out, f"host{share.index}", data)
+            log.warning("starting %s stake processes; the first run also compiles their code", f"{len(share.rows):,}")
+            try:
+                Supervisor(share, disks, check_signals).run(partial(_connect, share, key))
+            finally:
+                recover(out)
+            write_whole(out / FINISHED_FILE, b"")
+    except OSError as error:
+        raise UserError(f"the run cannot go on: {error}") from error
+
+
+def _details(share: Share) -> dict[str, object]:
+    details: dict[str, object] = {"engine": "processes", "speedup": share.speedup}
+    if share.without:
+        details["without"] = sorted(share.without)
+    if share.hosts:
+        details |= {"start_at": share.start_at, "hosts": len(share.hosts), "host": share.index}
+    return details
+
+
+def _key(share: Share) -> bytes:
+    times = [float(number or 0) for number in (share.start_at, share.speedup)]
+    return packets.run_key(share.scenario.digest, times, list(map(str, share.hosts)))
+
+
+def _connect(share: Share, key: bytes, loop: Loop, health: Health) -> Network | None:
+    if share.host_count == 1:
+        return None
+    beat_s = min(max(share.round_wall_s / SLOTS, _BEAT_S[0]), _BEAT_S[1])
+    return Network(loop, share.hosts, share.index, key, beat_s, health.counts)
+
+
+@contextmanager
+def _sole_use(out: Path) -> Iterator[None]:
+    with (out / ".lock").open("w") as file:
+        deadline_s = time.monotonic() + _LOCK_PATIENCE_S
+        while True:
+            try:
+                fcntl.flock(file, fcntl.LOCK_EX | fcntl.LOCK_NB)
+                break
+            except BlockingIOError:
+                if time.monotonic() > deadline_s:
+                    raise UserError(f"a host is already running in {out}; give each host its own --out") from None
+                time.sleep(0.05)
+        yield

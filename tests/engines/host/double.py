@@ -1,0 +1,57 @@
+"""A stake with the real ledger and budget, which publishes what it was given instead of a position.
+
+x is its process id, y the number of frames in this wake, vx the age of the oldest of them, vy its boot time.
+"""
+
+import os
+import time
+
+from icestake.stake.budget import Budget
+from icestake.stake.ledger import Ledger
+from icestake.stake.ports import ADDRESS_BYTES, Ellipse, Estimate, Output, address
+
+
+def warm_up():
+    pass
+
+
+class Stake:
+    def __init__(self, config, disk, now_s):
+        self._config, self._address, self._boot_s = config, address(config.id), now_s
+        self._ledger = Ledger(self._address, disk, config.round_s, now_s)
+        self._budget = Budget(config.sheet.radio, config.round_s, now_s)
+        self._peers, self._wakes = [], 0
+        self.submit, self.restore = self._ledger.submit, self._ledger.restore
+
+    def listen(self, now_s, frames, fixes):
+        self._now_s, self._wakes, self._frames = now_s, self._wakes + 1, frames
+        if self._config.id == "faulty" and self._wakes == 3:
+            raise RuntimeError("a bug in the stake")
+        if self._config.id == "sleepy" and self._wakes == 3:
+            time.sleep(3600)
+        for t_s, payload in frames:
+            sender = int.from_bytes(payload[:ADDRESS_BYTES], "little")
+            self._ledger.hear(sender, payload[ADDRESS_BYTES:], t_s)
+            if sender not in self._peers:
+                self._peers.append(sender)
+        self._synced = self._ledger.sync(now_s)
+        is_due = self._peers and self._wakes % 4 == 0 and self._budget.available(now_s) >= 100
+        self._asked = [self._peers[self._wakes // 4 % len(self._peers)]] if is_due else []
+        self._budget.spend(len(self._asked) * self._config.sheet.ranging.exchange_bytes)
+        return self._asked
+
+    def speak(self, ranges_m):
+        now_s, ledger, radio = self._now_s, self._ledger, self._config.sheet.radio
+        for peer, range_m in zip(self._asked, ranges_m, strict=True):
+            if range_m is not None:
+                ledger.measured(peer, now_s, range_m)
+        synced = ledger.sync(now_s)
+        room = min(200, self._budget.available(now_s) - radio.frame_overhead_bytes - ADDRESS_BYTES)
+        payloads = []
+        if room >= ledger.least_room(now_s):
+            payloads = [self._address.to_bytes(ADDRESS_BYTES, "little") + ledger.compose(now_s, room)]
+            self._budget.spend(len(payloads[0]) + radio.frame_overhead_bytes)
+        oldest_s = now_s - self._frames[0].t_s if self._frames else 0.0
+        lobe = Ellipse(0.0, 0.0, 1e9, 1e9, 0.0)
+        estimate = Estimate(int(now_s), 0.0, os.getpid(), len(self._frames), oldest_s, self._boot_s, 1.0, (lobe,))
+        return Output(payloads, estimate, self._synced.acks + synced.acks, self._synced.notes + synced.notes)

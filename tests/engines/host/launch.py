@@ -1,0 +1,13 @@
+"""The `icestake` command with the double in place of the stake."""
+
+from functools import partial
+
+from icestake.cli import main
+from icestake.engines import processes
+
+DOUBLE = "tests.engines.host.double"
+
+if __name__ == "__main__":
+    processes.run_processes = partial(processes.run_processes, stake_module=DOUBLE)
+    processes.run_host = partial(processes.run_host, stake_module=DOUBLE)
+    main()
