@@ -1,0 +1,68 @@
+"""`icestake plan`."""
+
+import os
+import shlex
+from pathlib import Path
+
+import click
+
+from icestake.errors import UserError
+
+_FILE = click.Path(exists=True, dir_okay=False, path_type=Path)
+_DAYS = {"m/yr": 365.25, "m/day": 1.0}
+_OUTPUTS = ("scenario.toml", "stakes.csv", "plan.png")
+
+
+@click.command("plan")
+@click.argument("outline", type=click.Path(exists=True, path_type=Path))
+@click.option("--stakes", required=True, type=int, help="How many stakes, those with GPS included.")
+@click.option("--gps", required=True, type=int, help="How many of them carry GPS.")
+@click.option("--out", required=True, type=click.Path(file_okay=False, path_type=Path), help="Folder for the plan.")
+@click.option("--elevation", type=_FILE, help="A raster in metres, or a CSV table of x, y and z.")
+@click.option(
+    "--velocity",
+    type=_FILE,
+    multiple=True,
+    help="A CSV table of x, y, vx and vy, or a raster with two bands. Give it twice for a file of vx and one of vy.",
+)
+@click.option("--velocity-unit", type=click.Choice(list(_DAYS)), default="m/yr", show_default=True)
+@click.option("--range-m", type=float, default=90.0, show_default=True, help="The radio's range.")
+@click.option("--crs", help="The CRS of the outline and of CSV tables.  [default: the one that the outline states]")
+@click.option("--seed", type=int, default=1, show_default=True, help="Draws the layout, and is the scenario's seed.")
+@click.option("--overwrite", is_flag=True, help="Replace a plan that is already in the folder.")
+def command(
+    outline: Path,
+    stakes: int,
+    gps: int,
+    out: Path,
+    elevation: Path | None,
+    velocity: tuple[Path, ...],
+    velocity_unit: str,
+    range_m: float,
+    crs: str | None,
+    seed: int,
+    overwrite: bool,
+) -> None:
+    """Lay a survey on a glacier, place its GPS stakes, warn of weak parts and write a scenario.
+
+    OUTLINE is a GeoJSON, GeoPackage, Shapefile or KML file of polygons, in any CRS.
+    """
+    if not overwrite and (taken := [name for name in _OUTPUTS if (out / name).exists()]):
+        raise UserError(f"{out / taken[0]} exists; choose another folder, or pass --overwrite")
+
+    os.environ.setdefault("OPENBLAS_NUM_THREADS", "1")  # the sparse solves' blocks are too small for threads to pay
+    from icestake.field.plan import plan_survey, read_outline
+    from icestake.field.plan.picture import draw
+
+    ice = read_outline(outline, crs)
+    plan = plan_survey(ice, stakes, gps, seed, elevation, velocity, _DAYS[velocity_unit], range_m)
+    try:
+        scenario = plan.survey.write(out)
+        draw(plan, out / "plan.png")
+    except OSError as error:
+        raise UserError(f"cannot write {error.filename or out}: {error.strerror}") from error
+    click.echo(plan.summary())
+    for warning in plan.warnings:
+        click.echo(f"Warning: {warning}")
+    click.echo(f"Wrote {', '.join(_OUTPUTS)} in {out}. To try it:")
+    click.echo(f"  icestake run {shlex.quote(str(scenario))} --out {shlex.quote(str(out / 'run'))} --engine sim")

@@ -1,0 +1,72 @@
+"""What a planner should know before planting: spacing that is too wide, and parts that cannot be placed well."""
+
+import math
+
+import numpy as np
+from scipy.sparse import coo_array
+from scipy.sparse.csgraph import connected_components
+
+from icestake.record.central import Central
+from icestake.world.builtin.sites import range_for_neighbours
+from icestake.world.tables import Stakes
+
+WEAK_REACH_M = 2.5  # stakes need about twice the central reach to be honest, and 5 m to be usable
+FEWEST_NEIGHBOURS = 8
+GOOD_NEIGHBOURS = 10
+PARTS_SHOWN = 3
+_RISKS = {
+    "cut_off": "have no radio path to a GPS stake and cannot be placed. Add GPS stakes or close the gaps",
+    "ambiguous": "are mirror-ambiguous: they will publish two or more places. Add a stake or GPS off the mirror line",
+    "weak": f"are weakly tied: even at best their 95% reach is over {WEAK_REACH_M} m. Add stakes or GPS there",
+}
+
+
+def risks(central: Central) -> dict[str, np.ndarray]:
+    """A mask for each risk. A stake has at most one."""
+    network = central.network
+    piece = _pieces(len(network.xy), network.links)
+    cut_off = ~np.isin(piece, piece[network.gps])
+    ambiguous = central.ambiguous & ~cut_off
+    return {"cut_off": cut_off, "ambiguous": ambiguous, "weak": (central.reach_m > WEAK_REACH_M) & ~central.ambiguous}
+
+
+def warnings(stakes: Stakes, central: Central, at_risk: dict[str, np.ndarray]) -> list[str]:
+    found = _spacing(stakes, central)
+    if stakes.gps.sum() < min(3, len(stakes)):
+        found.append("With fewer than three GPS stakes, the whole survey can turn or mirror unnoticed.")
+    for name, members in at_risk.items():
+        if members.any():
+            where = _largest_parts(stakes, central.network.links, members)
+            found.append(f"{members.sum():,} stakes (group {name}) {_RISKS[name]}.{where}")
+    return found
+
+
+def _spacing(stakes: Stakes, central: Central) -> list[str]:
+    network = central.network
+    neighbours = 2 * len(network.links) / len(stakes)
+    if neighbours >= min(FEWEST_NEIGHBOURS, len(stakes) / 2 - 0.5):
+        return []
+    needed_m = range_for_neighbours(np.column_stack([stakes.xy, stakes.z]), GOOD_NEIGHBOURS)
+    count = math.ceil(len(stakes) * (needed_m / network.radio_range_m) ** 2 / 10) * 10
+    return [
+        f"The spacing is too wide for a radio range of {network.radio_range_m:g} m: a stake has {neighbours:.1f} "
+        f"neighbours, and should have {FEWEST_NEIGHBOURS} or more. About {count:,} stakes, or --range-m "
+        f"{math.ceil(needed_m)}, would give it {GOOD_NEIGHBOURS}."
+    ]
+
+
+def _largest_parts(stakes: Stakes, links: np.ndarray, members: np.ndarray) -> str:
+    piece = _pieces(len(stakes), links[members[links].all(axis=1)])
+    sizes = np.bincount(piece[members])
+    lines = []
+    for part in np.argsort(-sizes, kind="stable")[: min(PARTS_SHOWN, np.count_nonzero(sizes))]:
+        rows = np.flatnonzero(piece == part)
+        middle = rows[np.hypot(*(stakes.xy[rows] - stakes.xy[rows].mean(axis=0)).T).argmin()]
+        lines.append(f"\n  {len(rows):,} around {stakes.ids[middle]} ({stakes.x[middle]:.0f}, {stakes.y[middle]:.0f})")
+    if rest := np.count_nonzero(sizes) - len(lines):
+        lines.append(f"\n  and {rest:,} more parts")
+    return "".join(lines)
+
+
+def _pieces(count: int, links: np.ndarray) -> np.ndarray:
+    return connected_components(coo_array((np.ones(len(links)), links.T), (count, count)), directed=False)[1]

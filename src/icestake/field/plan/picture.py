@@ -1,0 +1,47 @@
+"""A picture of a plan: the outline, the GPS stakes and the stakes at risk."""
+
+from pathlib import Path
+
+import numpy as np
+import shapely
+from matplotlib.figure import Figure
+
+from icestake.field.plan.planner import Plan
+
+_RISKS = {
+    "weak": ("weakly tied", "#e69f00"),
+    "ambiguous": ("mirror-ambiguous", "#cc3399"),
+    "cut_off": ("cut off from GPS", "#d52b00"),
+}
+
+
+def draw(plan: Plan, path: Path) -> None:
+    stakes = plan.survey.stakes
+    figure = Figure(figsize=(10, 10), layout="constrained")
+    axes = figure.subplots()
+    for ring in shapely.get_rings(shapely.get_parts(plan.outline.ice)):
+        axes.plot(*ring.xy, color="0.3", linewidth=0.6)
+    size = float(np.clip(20_000 / len(stakes), 0.2, 25))
+    sound = np.array([not names for names in stakes.groups])
+    axes.scatter(
+        stakes.x[sound], stakes.y[sound], s=size, color="#56a0d3", linewidths=0, label=f"well tied ({sound.sum():,})"
+    )
+    for group, (label, colour) in _RISKS.items():
+        if (members := stakes.in_group(group)).any():
+            axes.scatter(
+                stakes.x[members],
+                stakes.y[members],
+                s=4 * size,
+                c=colour,
+                linewidths=0,
+                label=f"{label} ({members.sum():,})",
+            )
+    axes.scatter(
+        stakes.x[stakes.gps], stakes.y[stakes.gps], s=40, color="black", marker="^", label=f"GPS ({stakes.gps.sum():,})"
+    )
+    axes.set(aspect="equal", xlabel="x (m)", ylabel="y (m)")
+    axes.set_title(plan.outline.crs.name, parse_math=False)
+    axes.ticklabel_format(style="plain", useOffset=False)
+    for handle in figure.legend(loc="outside lower center", ncols=5).legend_handles:
+        handle.set_sizes([30])  # type: ignore[union-attr]
+    figure.savefig(path, dpi=150)

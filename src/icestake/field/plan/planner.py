@@ -1,0 +1,132 @@
+"""From an outline to a survey that runs."""
+
+import math
+import tempfile
+from collections.abc import Sequence
+from dataclasses import dataclass
+from pathlib import Path
+
+import numpy as np
+from scipy.spatial import cKDTree
+
+from icestake.errors import UserError
+from icestake.field.plan import advice, surface
+from icestake.field.plan.outline import Outline
+from icestake.field.plan.receivers import least_variance
+from icestake.record.central import Central, central_bound
+from icestake.stake.ports import RadioSheet, TerrainSheet
+from icestake.world.builtin import Survey, sites
+from icestake.world.builtin.layout import numbered_ids, with_group
+from icestake.world.scenario import load_scenario
+from icestake.world.tables import Stakes
+
+MAX_STAKES = 200_000
+MAX_LINKS = 2_000_000
+MAX_LATTICE_POINTS = 20_000_000
+MAX_SPEED_M_PER_DAY = 100.0  # twice the fastest glaciers
+DAYS_PER_YEAR = 365.25
+JITTER = 0.1  # of the spacing: no stake is planted exactly on its mark
+SPEED_MARGIN = 2.0  # maps give yearly means, and ice is faster in summer
+
+
+@dataclass(frozen=True)
+class Plan:
+    outline: Outline
+    survey: Survey  # the stakes at risk are in the groups cut_off, ambiguous and weak
+    central: Central
+    warnings: list[str]
+
+    def summary(self) -> str:
+        stakes, area_m2 = self.survey.stakes, self.outline.ice.area
+        sound = sum(not names for names in stakes.groups)
+        lines = [
+            f"{len(stakes):,} stakes, {stakes.gps.sum():,} with GPS, on {area_m2 / 1e6:.3g} km2 "
+            f"in {self.outline.crs.name}",
+            f"spacing {math.sqrt(area_m2 / len(stakes) / math.sqrt(0.75)):.0f} m, "
+            f"{2 * len(self.central.network.links) / len(stakes):.1f} radio neighbours a stake",
+            f"at best, {sound:,} stakes ({sound / len(stakes):.1%}) are placed within {advice.WEAK_REACH_M} m",
+        ]
+        if medians_m := self.central.medians_m():
+            lines[-1] += f"; the median 95% reach of the unambiguous ones is {medians_m[1]:.2f} m"
+        return "\n".join(lines)
+
+
+def plan_survey(
+    outline: Outline,
+    count: int,
+    gps: int,
+    seed: int = 1,
+    elevation: Path | None = None,
+    velocity: Sequence[Path] = (),
+    velocity_days: float = DAYS_PER_YEAR,
+    range_m: float = RadioSheet.range_m,
+) -> Plan:
+    """Lay `count` stakes on a triangular grid. Velocity files are in metres per `velocity_days`."""
+    _check_size(outline, count, gps, range_m)
+    rng = np.random.default_rng(seed % 2**64)
+    xy = sites.fill(outline.ice, count, rng, JITTER, triangular=True).round(3)
+    z, flow, warnings = _ground(outline, xy, elevation, velocity, velocity_days)
+    links = cKDTree(np.column_stack([xy, z])).query_pairs(range_m, output_type="ndarray")
+    has_gps = np.isin(np.arange(count), least_variance(xy, links, gps, rng))
+    stakes = Stakes(
+        numbered_ids(count), xy[:, 0], xy[:, 1], z, has_gps, flow[:, 0], flow[:, 1], np.zeros(count), [()] * count
+    )
+    bound = max(TerrainSheet.max_speed_m_per_day, math.ceil(SPEED_MARGIN * np.hypot(*flow.T).max()))
+    settings = {
+        "seed": seed,
+        "duration_s": 7200,
+        "crs": outline.crs.to_string(),
+        "radio": {"range_m": range_m},
+        "terrain": {"max_speed_m_per_day": float(bound)},
+    }
+    central = central_of(Survey(stakes, settings))
+    risks = advice.risks(central)
+    for name, members in risks.items():
+        stakes = with_group(stakes, name, members)
+    return Plan(outline, Survey(stakes, settings), central, warnings + advice.warnings(stakes, central, risks))
+
+
+def central_of(survey: Survey) -> Central:
+    """The central bound of the survey as `icestake run` will read it."""
+    with tempfile.TemporaryDirectory(prefix="icestake-") as folder:
+        return central_bound(load_scenario(survey.write(folder)))
+
+
+def _check_size(outline: Outline, count: int, gps: int, range_m: float) -> None:
+    if not 1 <= gps <= count <= MAX_STAKES:
+        raise UserError(f"a plan needs 1 to {MAX_STAKES:,} stakes, and GPS on at least one and at most all of them")
+    if not 0 < range_m < math.inf:
+        raise UserError(f"the radio's range must be a positive number of metres, not {range_m}")
+    area_m2 = outline.ice.area
+    neighbours = (count - 1) * min(1.0, math.pi * range_m * range_m / area_m2)
+    if area_m2 < count or count * neighbours / 2 > MAX_LINKS:
+        raise UserError(
+            f"{count:,} stakes on {area_m2:,.0f} m2 would have about {neighbours:,.0f} radio neighbours each; "
+            f"a plan takes at most one stake a square metre and {MAX_LINKS:,} links. "
+            "Use fewer stakes, or check the outline's CRS"
+        )
+    if count * outline.ice.envelope.area / area_m2 > MAX_LATTICE_POINTS:
+        raise UserError("the outline's pieces lie too far apart to be one survey; plan each glacier by itself")
+
+
+def _ground(
+    outline: Outline, xy: np.ndarray, elevation: Path | None, velocity: Sequence[Path], velocity_days: float
+) -> tuple[np.ndarray, np.ndarray, list[str]]:
+    """Altitudes, velocities in metres a day, and warnings of gaps in their sources."""
+    z, flow, gaps = np.zeros(len(xy)), np.zeros(xy.shape), {}
+    if elevation:
+        z, gaps["elevation"] = surface.elevation_m(elevation, outline, xy)
+    if velocity:
+        flow, gaps["velocity"] = surface.velocity(velocity, outline, xy)
+        flow /= velocity_days
+        if (fastest := np.hypot(*flow.T).max()) > MAX_SPEED_M_PER_DAY:
+            raise UserError(
+                f"{velocity[0]}: the ice would move {fastest:,.0f} m a day; check --velocity-unit, "
+                "and mark missing cells as empty or as the raster's no-data value"
+            )
+    warnings = [
+        f"{in_gap.sum():,} stakes lie in gaps of the {name} data and take their values from the nearest data."
+        for name, in_gap in gaps.items()
+        if in_gap.any()
+    ]
+    return z.round(2), flow.round(6), warnings
