@@ -14,11 +14,11 @@ from icestake.stake.ports import DataSheet
 from icestake.world.builtin import sites
 
 ENSEMBLE = 128
-DRAWS = 6
+DRAWS = 4
 CANDIDATES = 4000
 MOST_WEIGHED = 300  # further receivers only fill the widest gaps
-STAKE_DRAWS = 200_000  # a large survey gets fewer draws, to keep stakes times draws near this
-TETHER_M = 30.0  # what a stake that nothing holds counts as
+STAKE_DRAWS = 120_000  # a large survey gets fewer draws, to keep stakes times draws near this
+TETHER_M = 1000.0  # what a stake that nothing holds counts as
 _BLOCK = 16  # members solved at a time, which bounds memory
 _SHEET = DataSheet()
 RANGE_SIGMA_M = float(np.hypot(_SHEET.ranging.sigma_m, _SHEET.ranging.link_bias_sigma_m))
@@ -66,11 +66,12 @@ def _best(errors: np.ndarray, count: int) -> list[int]:
     picks: list[int] = []
     for _ in range(count):
         covariance = errors @ errors.transpose(0, 2, 1)
-        weight = np.trace(covariance, axis1=1, axis2=2) ** -0.5  # aims at the sum of the errors, not of their squares
+        weight = 1 / np.trace(covariance, axis1=1, axis2=2)  # in shares, so one loose stake cannot outweigh a hundred
         flat = errors.reshape(-1, ENSEMBLE)
         moments = (flat.T * np.repeat(weight, 2)) @ flat
         innovation = covariance + FIX_SIGMA_M**2 * np.eye(2)
         removed = (flat @ moments).reshape(errors.shape) @ errors.transpose(0, 2, 1)
+        removed -= covariance * np.trace(moments) / ENSEMBLE  # what chance correlations in the ensemble add
         gain = np.trace(np.linalg.solve(innovation, removed), axis1=1, axis2=2)
         gain[picks] = -1
         picks.append(int(gain.argmax()))
