@@ -61,7 +61,10 @@ def main(seed: int, workers: int) -> None:
     degree = neighbour_counts(scenario)
     loud = ~scenario.stakes.in_group("storm")
     costs = {"30 + neighbours": 30 + degree, "with the storm idle": (30 + degree) * loud, "equal": np.ones(len(degree))}
-    for name, owners in (("one region", place(scenario, workers)), ("tiles by slot", sim.share_out(scenario, workers))):
+    for name, owners in (
+        ("one region", place(scenario, workers)),
+        ("by slot and work", sim.share_out(scenario, workers)),
+    ):
         print(f"{name}:", ", ".join(f"{kind} {idle_factor(scenario, owners, c):.2f}" for kind, c in costs.items()))
     scenario = replace(scenario, duration_s=25 * scenario.round_s)
     for slots in (1, 2, 4, 8, 16, 32):

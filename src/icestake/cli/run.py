@@ -51,4 +51,4 @@ def command(
         from icestake.engines.processes import run_processes
 
         run_processes(loaded, out, speedup)
-    click.echo(check_runs([out]).text())
+    click.echo(check_runs([out], progress=True).text())

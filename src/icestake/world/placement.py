@@ -7,7 +7,9 @@ from scipy.sparse.csgraph import dijkstra
 from icestake.world.scenario import Scenario
 
 
-def place(scenario: Scenario, shares: int, rows: np.ndarray | None = None, weights: np.ndarray | None = None) -> np.ndarray:
+def place(
+    scenario: Scenario, shares: int, rows: np.ndarray | None = None, weights: np.ndarray | None = None
+) -> np.ndarray:
     """A share for each of `rows`, or of all stakes. Shares are compact, and equal in size or in weight."""
     xy = _rough_positions(scenario)[slice(None) if rows is None else rows]
     owners = np.zeros(len(xy), np.int64)

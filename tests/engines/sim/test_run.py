@@ -127,3 +127,12 @@ def test_an_interrupt_keeps_the_record_so_far_and_leaves_no_worker(tmp_path, wor
         signal.signal(signal.SIGINT, handler)
     assert set(multiprocessing.active_children()) <= before
     assert sum(row["t_s"] < 120 for row in table(tmp_path / "run", "estimates")) == 80
+
+
+def test_real_stakes_give_the_same_record_on_any_number_of_workers(tmp_path):
+    stakes = [stake | {"vx_m_per_day": 1} for stake in field(40)]
+    scenario = make(tmp_path, stakes, DEFAULTS, duration_s=1200, fault=every_fault())
+    for workers in (1, 3):
+        run_sim(scenario, tmp_path / str(workers), workers)
+    for name in ("estimates", "traffic", "acks"):
+        assert table(tmp_path / "1", name) == table(tmp_path / "3", name) != []

@@ -24,8 +24,6 @@ from icestake.world.schedule import SLOTS, slots
 
 USAGE_FILE = "usage.json"
 _MIN_STAKES_PER_WORKER = 100
-_TILES_PER_WORKER = 4
-_MIN_TILE_STAKES = 16  # of one slot
 _OWN_WORK_FRAMES = 30  # a wake costs about as much as reading this many frames
 _YOUNG_OBJECTS = 100_000
 
@@ -88,22 +86,18 @@ def _run(job: Job, workers: int) -> list[Spent]:
 
 
 def share_out(scenario: Scenario, workers: int) -> np.ndarray:
-    """Each step waits for its slowest worker, so each gets an equal part of every slot's work.
-
-    Each part is several tiles far apart, which spreads a silent storm over many workers.
-    """
+    """Each step waits for its slowest worker, so each gets a compact and equal part of every slot's work."""
     owners = np.zeros(len(scenario.stakes), np.int64)
     slot_of = slots(stake_keys(scenario.seed, scenario.addresses))
     work = _OWN_WORK_FRAMES + neighbour_counts(scenario)
     for slot in range(SLOTS):
         rows = np.flatnonzero(slot_of == slot)
-        tiles = min(_TILES_PER_WORKER, max(1, len(rows) // (workers * _MIN_TILE_STAKES)))
-        owners[rows] = place(scenario, workers * tiles, rows, work[rows]) % workers
+        owners[rows] = place(scenario, workers, rows, work[rows])
     return owners
 
 
 def _real_stake() -> MakeStake:
-    from icestake.stake.stake import Stake, warm_up  # loads Numba, which a stand-in does not need
+    from icestake.engines.firmware import Stake, warm_up  # loads Numba, which a stand-in does not need
 
     warm_up()
     return Stake
