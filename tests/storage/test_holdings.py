@@ -47,6 +47,16 @@ def test_a_disk_counts_once_and_its_dump_wins(tmp_path):
     assert found.table["stake"].to_pylist() == ["b"] * 3
 
 
+def test_the_fullest_backup_stands_in_for_a_disk_that_is_gone(tmp_path):
+    for count in (1, 3, 2):
+        backups = [MemoryDisk("a"), MemoryDisk("b")]
+        for backup in backups:
+            backup.commit(Changes(add=READINGS[:count]))
+        dump_disks(tmp_path / holdings.MIRRORED, f"buddy{count}", backups)
+    sqlite_disk(disk_folder(tmp_path), "b", READINGS[:1])
+    assert read_holdings([tmp_path], ["a", "b"]).table["stake"].to_pylist() == ["a", "a", "a", "b"]
+
+
 def test_many_files_are_read_in_parallel_with_the_same_result(tmp_path, monkeypatch):
     ids = [f"s{index}" for index in range(8)]
     for name in ids:

@@ -110,11 +110,11 @@ class Exchange:
 
     def _take_check(self, check: Record, held: list[Reading]) -> None:
         if not held:
-            self._answers.append((Kind.ABSENT, check.code, True, False))
-        elif (code := wire.code(held)) == check.code:
-            self._answers.append((Kind.HELD, check.code, False, False))
+            self._answers.append((Kind.ABSENT, check.code, True, True))
+        elif (code := wire.check_codes(held)[-1]) == check.code:
+            self._answers.append((Kind.HELD, check.code, False, True))
         else:
-            self._answers.append((Kind.DIFFERS, check.code + code, True, False))
+            self._answers.append((Kind.DIFFERS, check.code + code, True, True))
 
     def _take_readings(self, sender: int, record: Record, heard_s: float) -> None:
         # Only the answer to a first offer can wait for a ride. Other senders are about to repeat themselves.

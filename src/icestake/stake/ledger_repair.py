@@ -24,7 +24,7 @@ def begin(peer: int, readings: Sequence[Reading]) -> list[Errand]:
 
 def follow_up(peer: int, readings: Sequence[Reading], answer: Record) -> list[Errand]:
     """The errands for a peer that gave this answer to a check of these readings."""
-    codes = list(wire.running_codes(readings))
+    codes = wire.check_codes(readings)
     if answer.instead in codes:  # a disk that was rolled back holds the start of the history
         return send(peer, readings[codes.index(answer.instead) :])
     cost = sum(1 + len(reading.key) for reading in readings)
@@ -44,7 +44,7 @@ def send(peer: int, readings: Sequence[Reading]) -> list[Errand]:
 
 
 def _check(peer: int, readings: Sequence[Reading]) -> Errand:
-    return Errand(Kind.CHECK, peer, wire.code(readings), span_s=_span_s(readings), is_repair=True)
+    return Errand(Kind.CHECK, peer, wire.check_codes(readings)[-1], span_s=_span_s(readings), is_repair=True)
 
 
 def _span_s(readings: Sequence[Reading]) -> tuple[int, int]:

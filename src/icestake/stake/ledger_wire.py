@@ -3,7 +3,7 @@
 import hashlib
 import math
 import struct
-from collections.abc import Iterable, Iterator, Sequence
+from collections.abc import Iterable, Sequence
 from enum import IntEnum
 from typing import NamedTuple
 
@@ -56,18 +56,20 @@ def tag(address: int) -> bytes:
 
 def code(readings: Iterable[Reading]) -> bytes:
     """A short name for exactly these readings, both ends' full addresses and the values included."""
-    *_, whole = running_codes(readings)
-    return whole
+    return hashlib.blake2b(b"".join(map(_hashed, readings)), digest_size=CODE_BYTES).digest()
 
 
-def running_codes(readings: Iterable[Reading]) -> Iterator[bytes]:
-    """The codes of the first 0, 1, 2, ... readings."""
-    digest = hashlib.blake2b(digest_size=CODE_BYTES)
-    yield digest.digest()
-    for a, b, t_s, range_m, key in readings:
-        text = key.encode()
-        digest.update(_HASHED.pack(a, b, t_s, range_m, len(text)) + text)
-        yield digest.digest()
+def check_codes(readings: Iterable[Reading]) -> list[bytes]:
+    """The codes for checks of the first 0, 1, 2, ... readings.
+
+    They differ from `code`, or a late answer to a check could pass for the answer to the readings sent after it.
+    """
+    digest = hashlib.blake2b(digest_size=CODE_BYTES, person=b"check")
+    codes = [digest.digest()]
+    for reading in readings:
+        digest.update(_hashed(reading))
+        codes.append(digest.digest())
+    return codes
 
 
 def stamp(boot_s: float, round_s: float) -> bytes:
@@ -193,6 +195,11 @@ def _ranged(a: int, b: int, t_s: int, range_cm: int) -> Reading:
     if not (0 <= range_cm <= MAX_RANGE_CM and abs(t_s) < MAX_TIME_S):
         raise ValueError("not a measured reading")
     return Reading(a, b, float(t_s), range_cm / 100)
+
+
+def _hashed(reading: Reading) -> bytes:
+    key = reading.key.encode()
+    return _HASHED.pack(*reading[:4], len(key)) + key
 
 
 def _centimetres(reading: Reading) -> int:

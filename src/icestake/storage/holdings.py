@@ -1,7 +1,8 @@
 """What the stakes' disks hold, as one table, for any engine, any number of machines, finished or not.
 
 Under RUN/disks/ are the stakes' SQLite files, or a NAME.folder file saying where they are, and NAME.parquet dumps.
-A dump stands for its stakes' disks as they were at the end, and is read in their place.
+A dump stands for its stakes' disks as they were at the end, and is read in their place. Dumps under RUN/mirrored/
+are backups of another machine's disks, read only for stakes whose own disk is in none of the folders.
 """
 
 import multiprocessing
@@ -23,6 +24,7 @@ from icestake.storage.memory import MemoryDisk
 from icestake.storage.sqlite import SUFFIX, owner_of, read_disk
 
 DUMP_VERSION = 1
+MIRRORED = "mirrored"
 _READING = pa.struct(
     [("a", pa.int64()), ("b", pa.int64()), ("t_s", pa.float64()), ("range_m", pa.float64()), ("key", pa.string())]
 )
@@ -69,11 +71,12 @@ def dump_disks(run: Path, name: str, disks: Iterable[MemoryDisk | Path]) -> None
 def read_holdings(runs: Sequence[Path], ids: Sequence[str]) -> Holdings:
     """Reads the disks of the stakes `ids` in these run folders. Of several copies of one disk, the first counts."""
     addresses = pa.array([address(stake_id) for stake_id in ids], pa.int64())
-    dumps = [_read_dump(path) for run in runs for path in sorted((run / "disks").glob("*.parquet"))]
-    dumped = {owner for dump in dumps for owner in dump["owner"].to_pylist()}
-    wanted = set(addresses.to_pylist()) - dumped
+    dumps = _read_dumps(runs)
+    wanted = set(addresses.to_pylist()) - set(dumps["owner"].to_pylist())
     files = [path for run in runs for path in _sqlite_files(run) if owner_of(path) in wanted] if wanted else []
-    disks = pa.concat_tables([_DUMP.empty_table(), *dumps, *_read_files(files)])
+    backups = _read_dumps([run / MIRRORED for run in runs])
+    fullest_first = backups.take(pc.array_sort_indices(pc.list_value_length(backups["readings"]), order="descending"))
+    disks = pa.concat_tables([dumps, *_read_files(files), fullest_first])
     first_copy = pc.index_in(addresses, disks["owner"].combine_chunks())
     names = pa.array(ids, pa.string())
     found, disks = names.filter(first_copy.is_valid()), disks.take(first_copy.drop_null())
@@ -99,6 +102,11 @@ def _disk_rows(disks: Sequence[MemoryDisk | Path]) -> pa.Table:
             except DiskError as error:
                 rows.append((owner_of(disk), [], str(error)))
     return pa.table([[row[column] for row in rows] for column in range(len(_DUMP))], schema=_DUMP)
+
+
+def _read_dumps(runs: Sequence[Path]) -> pa.Table:
+    paths = [path for run in runs for path in sorted((run / "disks").glob("*.parquet"))]
+    return pa.concat_tables([_DUMP.empty_table(), *map(_read_dump, paths)])
 
 
 def _read_dump(path: Path) -> pa.Table:
