@@ -58,8 +58,8 @@ def uwb_errors(plain: Layout, data: Path) -> Survey:
 
 
 def traverses(plain: Layout, _: Path) -> Survey:
-    """Three stakes wide and planted over three hours, with a receiver on one stake in 70."""
-    layout = replace(plain, traverses=True, planting_s=3 * 3600, gps=max(6, plain.stakes // 70))
+    """Three stakes wide and planted over three hours, with a receiver on one stake in 35."""
+    layout = replace(plain, traverses=True, planting_s=3 * 3600, gps=max(6, plain.stakes // 35))
     return survey(layout, 180 + 90)
 
 

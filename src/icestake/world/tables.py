@@ -70,7 +70,7 @@ def read_stakes(path: Path | str) -> Stakes:
     gps = sheet.flags("gps")
     _refuse_any(sheet, np.isnan(x) != np.isnan(y), "give both x and y, or neither")
     _refuse_any(sheet, np.isnan(x) & gps, "a stake with GPS needs x and y")
-    _refuse_any(sheet, np.isnan(z) & (np.nansum(np.abs(z)) > 0), "z is empty, but other stakes have an altitude")
+    _refuse_any(sheet, np.isnan(z) & np.nan_to_num(z).any(), "z is empty, but other stakes have an altitude")
     _refuse_any(sheet, planted_s < 0, "planted_s is negative")
     groups = [tuple(dict.fromkeys(filter(None, map(str.strip, cell.split("|"))))) for cell in sheet.cells["group"]]
     return Stakes(ids, x, y, np.nan_to_num(z), gps, vx, vy, planted_s, groups)

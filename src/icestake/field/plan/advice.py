@@ -3,9 +3,8 @@
 import math
 
 import numpy as np
-from scipy.sparse import coo_array
-from scipy.sparse.csgraph import connected_components
 
+from icestake.field.plan.receivers import pieces
 from icestake.record.central import Central
 from icestake.world.builtin.sites import range_for_neighbours
 from icestake.world.tables import Stakes
@@ -24,7 +23,7 @@ _RISKS = {
 def risks(central: Central) -> dict[str, np.ndarray]:
     """A mask for each risk. A stake has at most one."""
     network = central.network
-    piece = _pieces(len(network.xy), network.links)
+    piece = pieces(len(network.xy), network.links)
     cut_off = ~np.isin(piece, piece[network.gps])
     ambiguous = central.ambiguous & ~cut_off
     return {"cut_off": cut_off, "ambiguous": ambiguous, "weak": (central.reach_m > WEAK_REACH_M) & ~central.ambiguous}
@@ -56,7 +55,7 @@ def _spacing(stakes: Stakes, central: Central) -> list[str]:
 
 
 def _largest_parts(stakes: Stakes, links: np.ndarray, members: np.ndarray) -> str:
-    piece = _pieces(len(stakes), links[members[links].all(axis=1)])
+    piece = pieces(len(stakes), links[members[links].all(axis=1)])
     sizes = np.bincount(piece[members])
     lines = []
     for part in np.argsort(-sizes, kind="stable")[: min(PARTS_SHOWN, np.count_nonzero(sizes))]:
@@ -66,7 +65,3 @@ def _largest_parts(stakes: Stakes, links: np.ndarray, members: np.ndarray) -> st
     if rest := np.count_nonzero(sizes) - len(lines):
         lines.append(f"\n  and {rest:,} more parts")
     return "".join(lines)
-
-
-def _pieces(count: int, links: np.ndarray) -> np.ndarray:
-    return connected_components(coo_array((np.ones(len(links)), links.T), (count, count)), directed=False)[1]

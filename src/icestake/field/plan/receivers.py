@@ -6,7 +6,8 @@ all candidates in one matrix product. The ensemble is conditioned on each pick, 
 """
 
 import numpy as np
-from scipy.sparse import csr_array, diags_array, vstack
+from scipy.sparse import coo_array, csr_array, diags_array, vstack
+from scipy.sparse.csgraph import connected_components
 from tqdm import tqdm
 
 from icestake.record.inverse import factorise
@@ -18,6 +19,7 @@ DRAWS = 4
 CANDIDATES = 4000
 MOST_WEIGHED = 300  # further receivers only fill the widest gaps
 STAKE_DRAWS = 120_000  # a large survey gets fewer draws, to keep stakes times draws near this
+LEAST_PIECE = 0.1  # of the stakes per receiver; a smaller separate piece gets none
 TETHER_M = 1000.0  # what a stake that nothing holds counts as
 _BLOCK = 16  # members solved at a time, which bounds memory
 _SHEET = DataSheet()
@@ -27,14 +29,39 @@ FIX_SIGMA_M = float(np.hypot(_SHEET.gps.sigma_m, _SHEET.gps.bias_sigma_m))
 
 def least_variance(xy: np.ndarray, links: np.ndarray, count: int, rng: np.random.Generator) -> np.ndarray:
     """Indices of `count` stakes."""
+    piece = pieces(len(xy), links)
+    picks = _triangles(xy, links, piece, count)
+    held = np.flatnonzero(np.isin(piece, piece[picks]))
     ranges = _range_jacobian(xy, links)
-    weighed, draws = min(count, MOST_WEIGHED), int(np.clip(STAKE_DRAWS / len(xy), 2, DRAWS))
-    picks: list[int] = []
-    batches = np.unique(np.linspace(0, weighed, draws + 1).round().astype(int))[1:]
+    weighed = max(len(picks), min(count, MOST_WEIGHED, len(held)))
+    draws = int(np.clip(STAKE_DRAWS / len(xy), 2, DRAWS))
+    batches = np.unique(np.linspace(len(picks), weighed, draws + 1).round().astype(int))[1:]
     for done in tqdm(batches, desc="placing GPS", unit="batch", delay=2, leave=False, disable=None):
-        some = rng.permutation(np.setdiff1d(np.arange(len(xy)), picks))[:CANDIDATES]
+        some = rng.permutation(np.setdiff1d(held, picks))[:CANDIDATES]
         picks += some[_best(_draw_errors(ranges, picks, some, rng), done - len(picks))].tolist()
     return np.r_[picks, sites.farthest(xy, count - weighed, xy[picks])].astype(int)
+
+
+def pieces(count: int, links: np.ndarray) -> np.ndarray:
+    """A label for each stake, shared by those that links join."""
+    return connected_components(coo_array((np.ones(len(links)), links.T), (count, count)), directed=False)[1]
+
+
+def _triangles(xy: np.ndarray, links: np.ndarray, piece: np.ndarray, count: int) -> list[int]:
+    """A wide triangle on each piece that is worth three receivers. A linearised network cannot see mirrors."""
+    sizes, neighbours = np.bincount(piece), np.bincount(links.ravel(), minlength=len(xy))
+    picks: list[int] = []
+    for label in np.argsort(-sizes, kind="stable")[: min(count // 3, 1 + count // 6) or 1]:
+        if picks and sizes[label] < max(4, LEAST_PIECE * len(xy) / count):
+            break
+        members = np.flatnonzero(piece == label)
+        firm = members[neighbours[members] >= np.quantile(neighbours[members], 0.25)]
+        ends = firm[sites.farthest(xy[firm], 1, xy[firm[:1]])]
+        ends = np.r_[ends, firm[sites.farthest(xy[firm], 1, xy[ends])]]
+        dx, dy = xy[ends[1]] - xy[ends[0]]
+        apex = firm[np.abs((xy[firm] - xy[ends[0]]) @ (-dy, dx)).argmax()]
+        picks += list(dict.fromkeys([*ends.tolist(), int(apex)]))[:count]
+    return picks
 
 
 def _range_jacobian(xy: np.ndarray, links: np.ndarray) -> csr_array:

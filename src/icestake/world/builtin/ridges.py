@@ -41,12 +41,13 @@ def strip(glacier: np.ndarray, count: int, rng: np.random.Generator) -> Strip:
 
 
 def spur(glacier: np.ndarray, count: int, rng: np.random.Generator) -> Spur:
-    """A spur, five stakes wide, that leaves the glacier's outermost stake through a straight neck and veers aside."""
-    row, file = np.divmod(np.arange(count), 5)
+    """A spur that leaves the glacier's outermost stake through a straight neck and veers aside."""
+    files = int(np.clip(np.sqrt(count / 3), 5, 10))  # a longer, thinner one would swing widely about its neck
+    row, file = np.divmod(np.arange(count), files)
     length = max(row[-1], 1) * ROW_M
     share = row * ROW_M / length
-    veer = min(350.0, 0.3 * length) * rng.choice([-1, 1]) * np.sin(np.pi / 2 * np.minimum(1.5 * share, 1)) ** 2
-    points = np.column_stack([ROOT_OUT_M + row * ROW_M, veer + (file - 2) * 38.0])
+    veer = min(300.0, 0.3 * length) * rng.choice([-1, 1]) * np.sin(np.pi / 2 * np.minimum(1.5 * share, 1)) ** 2
+    points = np.column_stack([ROOT_OUT_M + row * ROW_M, veer + (file - (files - 1) / 2) * 38.0])
     points += rng.uniform((0, -9), (14, 9), points.shape)
     centre = glacier[glacier[:, 1].argmin()] - (0, 66.0)
 

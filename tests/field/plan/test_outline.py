@@ -1,0 +1,81 @@
+import json
+
+import numpy as np
+import pyogrio
+import pytest
+import shapely
+from pyproj import Transformer
+
+from icestake.errors import UserError
+from icestake.field.plan import read_outline
+
+ICE = shapely.box(430_000, 5_150_000, 432_000, 5_151_000).difference(shapely.Point(431_000, 5_150_500).buffer(100))
+
+
+def save(path, shapes, crs, layer=None):
+    geometry = np.array([shape.wkb for shape in shapes], dtype=object)
+    driver = "KML" if path.suffix == ".kml" else None
+    pyogrio.raw.write(path, geometry, [], [], driver=driver, crs=crs, geometry_type=shapes[0].geom_type, layer=layer)
+    return path
+
+
+def moved(shape, crs):
+    return shapely.transform(shape, Transformer.from_crs(32632, crs, always_xy=True).transform, interleaved=False)
+
+
+@pytest.mark.parametrize(
+    ("name", "crs", "survey_epsg"),
+    [
+        ("a.geojson", "EPSG:32632", 32632),
+        ("a.geojson", "EPSG:4326", 32632),
+        ("a.kml", "EPSG:4326", 32632),
+        ("a.gpkg", "EPSG:2056", 2056),
+        ("a.shp", "EPSG:3857", 32632),  # metres, but 45% too long here
+        ("a.gpkg", "EPSG:3413", 32632),
+        ("a.gpkg", "+proj=utm +zone=32 +datum=WGS84 +units=ft", 32632),
+    ],
+)
+def test_any_format_and_crs_gives_the_same_ground(tmp_path, name, crs, survey_epsg):
+    outline = read_outline(save(tmp_path / name, [moved(ICE, crs)], crs))
+    assert outline.crs.to_epsg() == survey_epsg
+    assert outline.ice.hausdorff_distance(moved(ICE, survey_epsg)) < 0.05
+
+
+def test_pieces_are_joined_and_self_crossings_mended(tmp_path):
+    bow_tie = shapely.Polygon(np.array([(0, 0), (100, 100), (100, 0), (0, 100)]) + np.array([433_000, 5_150_000]))
+    outline = read_outline(save(tmp_path / "a.geojson", [ICE, ICE, bow_tie], "EPSG:32632"))
+    assert outline.ice.area == pytest.approx(ICE.area + 5000)
+
+
+def test_an_outline_across_the_date_line_stays_whole(tmp_path):
+    halves = [shapely.box(179.98, -78, 180, -77.99), shapely.box(-180, -78, -179.98, -77.99)]
+    assert read_outline(save(tmp_path / "a.geojson", halves, "EPSG:4326")).ice.envelope.area < 2e6
+
+
+def test_metres_without_a_crs_are_refused_until_it_is_named(tmp_path):
+    path = tmp_path / "a.geojson"
+    path.write_text(json.dumps(ICE.__geo_interface__))
+    with pytest.raises(UserError, match="not valid in WGS 84; name the right system with --crs"):
+        read_outline(path)
+    with pytest.raises(UserError, match="'EPSG:0' is not a known"):
+        read_outline(path, "EPSG:0")
+    assert read_outline(path, "EPSG:32632").ice.equals(ICE)
+
+
+def test_files_that_hold_no_one_outline_are_refused(tmp_path):
+    (tmp_path / "text.geojson").write_text("not a map")
+    (tmp_path / "table.csv").write_text("a,b\n1,2\n")
+    save(tmp_path / "line.geojson", [ICE.exterior.difference(shapely.Point(0, 0))], "EPSG:32632")
+    save(tmp_path / "bare.shp", [ICE], "EPSG:32632").with_suffix(".prj").unlink()
+    for layer in ("ice", "lakes"):
+        save(tmp_path / "two.gpkg", [ICE], "EPSG:32632", layer)
+    causes = {
+        "text.geojson": "cannot be read",
+        "table.csv": "no polygon",
+        "line.geojson": "no polygon",
+        "bare.shp": "states no coordinate system",
+        "two.gpkg": r"several polygon layers \(ice, lakes\)",
+    }
+    for name, cause in causes.items():
+        with pytest.raises(UserError, match=f"{name}: .*{cause}"):
+            read_outline(tmp_path / name)
