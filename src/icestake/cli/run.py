@@ -1,6 +1,7 @@
 """`icestake run`."""
 
 import math
+import signal
 from pathlib import Path
 
 import click
@@ -46,7 +47,11 @@ def command(
     if engine == "sim":
         from icestake.engines.sim import run_sim
 
-        run_sim(loaded, out, workers)
+        try:
+            run_sim(loaded, out, workers)
+        except KeyboardInterrupt:
+            click.echo(f"stopped; the record so far is in {out}", err=True)
+            raise SystemExit(128 + signal.SIGINT) from None
     else:
         from icestake.engines.processes import run_processes
 
