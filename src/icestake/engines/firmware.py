@@ -1,0 +1,30 @@
+"""The stake code as engines load it, with a rehearsal that compiles its kernels before any process is forked."""
+
+import cmath
+
+from icestake.stake.ports import DataSheet, Fix, Frame, StakeConfig
+from icestake.stake.stake import Stake
+from icestake.storage.memory import MemoryDisk
+
+__all__ = ["Stake", "warm_up"]
+
+_PLACES = [0j, *(cmath.rect(42.0, 1.0472 * i) for i in range(6)), 110 + 20j]  # the last is too far out for a patch
+_WITH_GPS = (1, 3, 5)
+_ROUNDS = 24
+
+
+def warm_up() -> None:
+    """Lets eight imaginary stakes find themselves, which runs every kernel once."""
+    configs = [StakeConfig(f"rehearsal {i}", 0.0, (-1e3, -1e3, 1e3, 1e3), 60.0, DataSheet()) for i in range(8)]
+    stakes = [Stake(config, MemoryDisk(config.id), 0.0) for config in configs]
+    place_of = {stake.address: place for stake, place in zip(stakes, _PLACES, strict=True)}
+    inboxes: list[list[Frame]] = [[] for _ in stakes]
+    for wake in range(_ROUNDS * len(stakes)):
+        i, now_s = wake % len(stakes), 60.0 * (1 + wake / len(stakes))
+        here, frames, inboxes[i] = _PLACES[i], inboxes[i], []
+        fixes = [Fix(now_s, here.real, here.imag)] if i in _WITH_GPS else []
+        asked = stakes[i].listen(now_s, frames, fixes)
+        payloads = stakes[i].speak([abs(place_of[peer] - here) for peer in asked]).payloads
+        for j, there in enumerate(_PLACES):
+            if j != i and abs(there - here) < 92.0:
+                inboxes[j] += [Frame(now_s, payload) for payload in payloads]

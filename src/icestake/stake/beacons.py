@@ -1,0 +1,211 @@
+"""What a stake knows of its nearest GPS stakes: their tracks, how far they are by road, and their place in the mesh.
+
+Each record carries the time at which the GPS stake itself made it, so replaying one makes nothing look fresh.
+"""
+
+import math
+
+import numpy as np
+
+from icestake.stake import particles, wire
+from icestake.stake.model import Model
+from icestake.stake.outbox import Outbox
+from icestake.stake.particles import CLOUD_BYTES, SIGMA_OF_CODE, new_clouds, sigma_code
+from icestake.stake.receiver import Track
+
+MAX_BEACONS = 6
+STALE_ROUNDS = 40  # from this age on, a GPS stake counts as further away with every round
+ENOUGH_COPIES = 3
+
+# Columns of `Beacons.table`. PATH is infinite in a free row.
+X, Y, VX, VY, TIME, VARIANCE, SPEED_SIGMA, PATH, ANCHORED, TAG = range(10)
+# Rows of `Beacons.clouds[slot]`: the error of the fix, the GPS stake's cloud in the mesh, and draws for its vector.
+FIX_ERROR, ANCHOR, VECTOR_DRAWS = range(3)
+
+TAG_BYTES = 3
+_TRACK = wire.Fields(24, 16, 24, 24, 12, 12, 8, 8)  # tag, stamp, x, y, vx, vy, noise, speed sigma
+BEACON_BYTES = _TRACK.size + 2  # and the path
+ANCHOR_BYTES = TAG_BYTES + 2 + CLOUD_BYTES
+_SPEED_UNITS = 1024  # to the speed bound
+_PATH_UNITS = 64  # to the radio's range
+
+
+def beacon_tag(address: int) -> bytes:
+    return (address & 0xFFFFFF).to_bytes(TAG_BYTES, "little")
+
+
+class Beacon:
+    __slots__ = ("anchor", "anchor_copies", "anchor_stamp", "copies", "path", "slot", "stamp", "tag", "told", "track")
+
+    def __init__(self, tag: bytes, slot: int) -> None:
+        self.tag, self.slot = tag, slot
+        self.track = self.anchor = b""
+        self.stamp = self.anchor_stamp = -(2**40)
+        self.path = self.told = 0xFFFF
+        self.copies = self.anchor_copies = 0
+
+
+class Beacons:
+    def __init__(self, address: int, outbox: Outbox, model: Model) -> None:
+        self.own_tag, self._outbox, self._model = beacon_tag(address), outbox, model
+        self.held: dict[bytes, Beacon] = {}
+        self.table = np.zeros((MAX_BEACONS, 10))
+        self.table[:, PATH] = math.inf
+        self.clouds = new_clouds(MAX_BEACONS, 3)
+        self.news_s = -math.inf  # when a stamp last advanced
+        self.changed = False
+        self.replaced: list[int] = []  # slots that now hold another GPS stake
+        self.own_echo: Track | None = None
+        self.thorough = False  # few neighbours: nobody else can be counted on to pass things along
+        self.speed_m_per_s = 0.0
+        self._path_unit_m = model.range_m / _PATH_UNITS
+        self._now_s = 0.0
+        self._tick = 0
+
+    def begin_round(self, now_s: float) -> None:
+        self._now_s, self._tick = now_s, math.floor(now_s / self._model.round_s)
+
+    def unwrap(self, stamp: int, bits: int = 16) -> int:
+        """The round that a wrapped stamp names: at most a little in the future."""
+        ahead = 2 + math.ceil(2 * self._model.sheet.radio.clock_error_s / self._model.round_s)
+        return self._tick + ahead - ((self._tick + ahead - stamp) & (2**bits - 1))
+
+    def hear(self, data: bytes, range_m: float) -> None:
+        """Takes a section of beacons from a peer this far away."""
+        hop = math.ceil(range_m / self._path_unit_m)
+        for at in range(0, len(data) - BEACON_BYTES + 1, BEACON_BYTES):
+            track = data[at : at + _TRACK.size]
+            path = hop + (data[at + _TRACK.size] | data[at + _TRACK.size + 1] << 8)
+            beacon = self.held.get(track[:TAG_BYTES])
+            if beacon is None or beacon.track != track:
+                self._take(beacon, track, path)
+                continue
+            beacon.copies += 1
+            if path < beacon.path:
+                self._shorten(beacon, path)
+            elif beacon.copies == ENOUGH_COPIES and not self.thorough:
+                self._outbox.suppress(wire.BEACONS, beacon.tag)
+
+    def _take(self, beacon: Beacon | None, track: bytes, path: int) -> None:
+        stamp, tag = self.unwrap(track[3] | track[4] << 8), track[:TAG_BYTES]
+        if tag == self.own_tag:
+            self.own_echo = self._unpack(track, stamp)
+        elif beacon is not None and stamp <= beacon.stamp:
+            if path < beacon.path:
+                self._shorten(beacon, path)
+        elif path < 0xFFFF and (beacon := beacon or self._make_room(tag, path, stamp)):
+            self._store(beacon, track, stamp, path)
+
+    def _distance(self, path: int, stamp: int) -> float:
+        return path + max(self._tick - stamp - STALE_ROUNDS, 0) * _PATH_UNITS / 4
+
+    def _make_room(self, tag: bytes, path: int, stamp: int) -> Beacon | None:
+        slot = len(self.held)
+        if slot == MAX_BEACONS:
+            furthest = max(self.held.values(), key=lambda each: self._distance(each.path, each.stamp))
+            if self._distance(path, stamp) + _PATH_UNITS / 4 >= self._distance(furthest.path, furthest.stamp):
+                return None
+            slot = self.held.pop(furthest.tag).slot
+            for kind in (wire.BEACONS, wire.VECTORS, wire.ANCHOR):
+                self._outbox.withdraw(kind, furthest.tag)
+        beacon = self.held[tag] = Beacon(tag, slot)
+        number = int.from_bytes(tag, "little")
+        self.table[slot, ANCHORED], self.table[slot, TAG] = 0.0, number
+        self.clouds[slot, VECTOR_DRAWS] = particles.draws(particles.VECTOR, number)
+        self.replaced.append(slot)
+        return beacon
+
+    def _store(self, beacon: Beacon, data: bytes, stamp: int, path: int) -> None:
+        model, new = self._model, not beacon.track
+        stretch = 0.0 if new else 2 * model.bound_m_per_s * (stamp - beacon.stamp) * model.round_s / self._path_unit_m
+        beacon.path = beacon.told = min(path, beacon.path + round(stretch))
+        beacon.track, beacon.stamp, beacon.copies = data, stamp, 1
+        t_s, position, velocity, noise_m, speed_sigma = self._unpack(data, stamp)
+        bias_m, number = model.sheet.gps.bias_sigma_m, int.from_bytes(beacon.tag, "little")
+        self.table[beacon.slot, :ANCHORED] = (
+            *(position.real, position.imag, velocity.real, velocity.imag),
+            *(t_s, noise_m**2 + bias_m**2, speed_sigma, beacon.path * self._path_unit_m),
+        )
+        particles.fix_error(number, bias_m, noise_m, self.clouds[beacon.slot, FIX_ERROR])
+        self.speed_m_per_s = float(np.hypot(self.table[:, VX], self.table[:, VY]).max())
+        self.changed = True
+        if self._tick - stamp < STALE_ROUNDS or not new:
+            self.news_s = self._now_s
+        self._post(beacon, eager=2 if new or self.thorough or not path else 1)
+
+    def _shorten(self, beacon: Beacon, path: int) -> None:
+        beacon.path = path
+        self.table[beacon.slot, PATH] = path * self._path_unit_m
+        if path < 0.9 * beacon.told:
+            beacon.told = path
+            self._post(beacon, eager=1)
+        else:
+            self._outbox.reword(wire.BEACONS, beacon.tag, beacon.track + path.to_bytes(2, "little"))
+
+    def _post(self, beacon: Beacon, eager: int) -> None:
+        body = beacon.track + beacon.path.to_bytes(2, "little")
+        self._outbox.post(wire.BEACONS, beacon.tag, body, eager, self.rank(beacon))
+
+    def rank(self, beacon: Beacon) -> float:
+        """Nearer GPS stakes go first."""
+        return beacon.path / (beacon.path + 10 * _PATH_UNITS)
+
+    def _unpack(self, data: bytes, stamp: int) -> Track:
+        model = self._model
+        _, _, x, y, vx, vy, noise, speed_sigma = _TRACK.unpack(data)
+        return Track(
+            stamp * model.round_s,
+            model.origin + model.position_unit_m * complex(x, y),
+            complex(vx - 2048, vy - 2048) * (model.bound_m_per_s / _SPEED_UNITS),
+            SIGMA_OF_CODE[noise],
+            SIGMA_OF_CODE[speed_sigma] * model.bound_m_per_s / 10,
+        )
+
+    def announce(self, track: Track) -> None:
+        """Takes this stake's own track, at the start of a round."""
+        model, stamp = self._model, round(track.t_s / self._model.round_s)
+        place = (track.position - model.origin) / model.position_unit_m
+        speed = track.velocity * _SPEED_UNITS / model.bound_m_per_s
+        data = _TRACK.pack(
+            *(int.from_bytes(self.own_tag, "little"), stamp & 0xFFFF, place.real, place.imag),
+            *(speed.real + 2048, speed.imag + 2048),
+            *(sigma_code(track.noise_m), sigma_code(10 * track.speed_sigma / model.bound_m_per_s)),
+        )
+        beacon = self.held.get(self.own_tag) or self._make_room(self.own_tag, -_PATH_UNITS, stamp)
+        if beacon and stamp > beacon.stamp:
+            self._store(beacon, data, stamp, 0)
+
+    def hear_anchors(self, data: bytes) -> None:
+        for at in range(0, len(data) - ANCHOR_BYTES + 1, ANCHOR_BYTES):
+            record = data[at : at + ANCHOR_BYTES]
+            beacon = self.held.get(record[:TAG_BYTES])
+            if beacon is None or beacon.tag == self.own_tag:
+                continue
+            if record == beacon.anchor:
+                beacon.anchor_copies += 1
+                if beacon.anchor_copies == ENOUGH_COPIES and not self.thorough:
+                    self._outbox.suppress(wire.ANCHOR, beacon.tag)
+            elif (stamp := self.unwrap(record[3] | record[4] << 8)) > beacon.anchor_stamp:
+                self._store_anchor(beacon, record, stamp)
+
+    def announce_anchor(self, cloud: bytes) -> None:
+        """Takes this stake's own cloud in the mesh."""
+        beacon = self.held.get(self.own_tag)
+        if beacon and self._tick > beacon.anchor_stamp:
+            self._store_anchor(beacon, self.own_tag + (self._tick & 0xFFFF).to_bytes(2, "little") + cloud, self._tick)
+
+    def _store_anchor(self, beacon: Beacon, record: bytes, stamp: int) -> None:
+        model = self._model
+        beacon.anchor, beacon.anchor_stamp, beacon.anchor_copies = record, stamp, 1
+        data = np.frombuffer(bytearray(record[-CLOUD_BYTES:]), np.uint8)
+        particles.unpack_cloud(data, model.origin, model.position_unit_m, self.clouds[beacon.slot, ANCHOR])
+        self.table[beacon.slot, ANCHORED] = 1.0
+        self._outbox.post(wire.ANCHOR, beacon.tag, record, 1 if beacon.path else 2, self.rank(beacon))
+
+    def disc(self, now_s: float) -> tuple[complex, float] | None:
+        """A disc that holds the stake: no road is shorter than the straight line."""
+        if not self.held:
+            return None
+        row = self.table[self.table[:, PATH].argmin()].tolist()
+        moved_m = 2 * self._model.bound_m_per_s * abs(now_s - row[TIME])
+        return complex(row[X], row[Y]), 1.02 * row[PATH] + 5 * math.sqrt(row[VARIANCE]) + moved_m + 3.0

@@ -1,0 +1,221 @@
+"""A stake's belief: the product of its neighbours' messages and its landmarks' message.
+
+It is either one or two compact modes, each a cloud of aligned particles that the mesh sharpens every round, or a
+wide mixture. This file decides which modes there are; mode.py and mesh.py move them.
+"""
+
+import math
+
+import numpy as np
+
+from icestake.stake import particles
+from icestake.stake.correction import SHEAR, correct
+from icestake.stake.gaussian import Gaussian, colour, mahalanobis2
+from icestake.stake.landmarks import Landmarks
+from icestake.stake.mesh import read_beliefs, relax, witnesses
+from icestake.stake.mixture import reduce_mixture
+from icestake.stake.mode import GAIN, MOMENTUM, MOVE, NOW, SHIFT, STEP, TOLD, Mode, advance, tether
+from icestake.stake.model import Model
+from icestake.stake.neighbours import MAX_MODES, MODES, RANGE, WIDTH, Neighbours
+from icestake.stake.particles import Cloud, new_clouds
+from icestake.stake.rings import multiply
+
+MAX_LOBES = 8
+COMPACT = 0.25  # of the radio's range: the widest standard deviation that still linearises
+BASIN = 0.13  # of the radio's range: places this close are one mode
+QUORUM = 3  # peers that it takes to overrule the landmarks, so that no one peer's confidence can
+FOLLOW_ROUNDS = 100  # how long the mesh takes to follow a shear of the ice
+GPS_WAIT_ROUNDS = 3  # a GPS stake that joins late first listens for a mesh that is already there
+
+
+class Belief:
+    def __init__(self, neighbours: Neighbours, landmarks: Landmarks, model: Model, without: frozenset[str]) -> None:
+        self._neighbours, self._landmarks, self._model, self._without = neighbours, landmarks, model, without
+        self.modes: list[Mode] = []
+        self.lobes: list[Gaussian] = []  # the neighbours' product in the world, when it is not compact
+        self.confirmed = False  # one mode, and the landmarks agree
+        self.mirrored = False  # the modes are the landmarks' two images
+        self.core = True
+        self.reseated = 0  # the round in which the modes last changed
+        self._seated_s = 0.0
+        self._scale = model.scale_sigma * particles.draws(particles.SCALE, 0)
+        self._multiplied = (0, 0)  # the round, and the count of beliefs heard by then
+        self._shift = new_clouds()
+        self._now_s = 0.0
+
+    def update(self, now_s: float, new_images: bool) -> None:
+        neighbours, model = self._neighbours, self._model
+        self._now_s = now_s
+        self.core = read_beliefs(
+            neighbours.table, neighbours.raw, neighbours.clouds, model.origin, model.position_unit_m
+        )
+        if new_images or not self.confirmed:
+            self._review(new_images)
+        for mode in self.modes:
+            self._advance(mode)
+
+    def _set(self, modes: list[Mode]) -> None:
+        if len(modes) != len(self.modes) or (not self.mirrored and any(mode not in self.modes for mode in modes)):
+            self.reseated = self._neighbours.round
+        if not self.modes:
+            self._seated_s = self._now_s
+        self.modes = modes
+
+    def _review(self, new_images: bool) -> None:
+        landmarks = self._landmarks
+        images = list(enumerate(landmarks.images))
+        was_mirrored, self.confirmed, self.mirrored = self.mirrored, False, False
+        if len(images) == 2 and "modes" in self._without:
+            del images[1]
+        if len(images) == 2:
+            images = self._decide_mirror(images)
+        compact = bool(images) and all(image.major_m < COMPACT * self._model.range_m for _, image in images)
+        if compact and len(images) == 2:
+            self.mirrored = True
+            if new_images or not was_mirrored:
+                self._set([self._seat(i) for i, _ in images])
+        elif not (compact and self._follow(*images[0], keep=not was_mirrored)):
+            if was_mirrored:
+                self._set([])
+            self._multiply([] if compact else [image for _, image in images])
+
+    def _decide_mirror(self, images: list[tuple[int, Gaussian]]) -> list[tuple[int, Gaussian]]:
+        """Only a quorum of peers that are themselves decided can rule an image out."""
+        if np.count_nonzero(self._neighbours.table[:, MODES] == 1) < QUORUM:
+            return images
+        votes = [self._witnesses(self._in_mesh(i)) for i, _ in images]
+        for winner in (0, 1):
+            if votes[1 - winner][1] >= QUORUM + votes[winner][1] and votes[winner][0] >= QUORUM:
+                return [images[winner]]
+        if len(self.modes) == 1 and self._witnesses(self.modes[0].rows[NOW])[2] >= QUORUM:
+            return []  # already placed among confirmed peers; the images are too vague, or too alike, to matter
+        return images
+
+    def _follow(self, index: int, image: Gaussian, keep: bool) -> bool:
+        """Keeps or makes the one mode at the landmarks' one image, unless confirmed peers show the image is wrong."""
+        landmarks, neighbours = self._landmarks, self._neighbours
+        if index:
+            landmarks.clouds[[0, 1]], landmarks.images = landmarks.clouds[[1, 0]], landmarks.images[::-1]
+        matching = [mode for mode in self.modes if keep and self._same_mode(mode.world, image)]
+        if len(matching) == 1:
+            self._set(matching)
+        elif landmarks.receiver is not None:
+            if neighbours.round <= GPS_WAIT_ROUNDS and self._now_s > (GPS_WAIT_ROUNDS + 1) * self._model.round_s:
+                return True
+            self._set([self._seat(0)])
+        else:
+            mode = self._seat(0)
+            _, _, backing, against = self._witnesses(mode.rows[NOW])
+            if against >= QUORUM and against > backing:
+                return False
+            self._set([mode])
+        self.confirmed = True
+        return True
+
+    def _same_mode(self, a: Gaussian, b: Gaussian) -> bool:
+        apart = a.mean - b.mean
+        return abs(apart) < BASIN * self._model.range_m or mahalanobis2(a.v + b.v, a.b + b.b, apart) < 16.0
+
+    def _correct(self, place: complex, shift: Cloud) -> tuple[float, float, float, complex, float]:
+        beacons, model = self._landmarks.beacons, self._model
+        lag_s = min(self._now_s - self._seated_s, min(FOLLOW_ROUNDS, 1.0 / self._least_pull()) * model.round_s)
+        bent_m = SHEAR * self._landmarks.speed_m_per_s * lag_s if self.modes else 0.0
+        return correct(beacons.table, beacons.clouds, place, self._now_s, model.bound_m_per_s, bent_m, shift)
+
+    def _least_pull(self) -> float:
+        """Ice that moves far in one round outruns the mesh, which must then lean on the landmarks."""
+        moved_m = self._landmarks.speed_m_per_s * self._model.round_s
+        return min(moved_m**2 / (moved_m**2 + 0.25**2), 0.6)
+
+    def _in_mesh(self, index: int) -> Cloud:
+        cloud = self._landmarks.clouds[index]
+        self._correct(cloud[0], self._shift)
+        return cloud - self._shift
+
+    def _seat(self, index: int) -> Mode:
+        mode = Mode(self._in_mesh(index))
+        mode.world = self._landmarks.images[index]
+        return mode
+
+    def _witnesses(self, cloud: Cloud) -> tuple[int, int, int, int]:
+        n, model = self._neighbours, self._model
+        return witnesses(cloud, n.table, n.clouds, n.noise, self._scale, model.nlos_share, model.nlos_mean_m)
+
+    def _multiply(self, images: list[Gaussian]) -> None:
+        """Takes the modes from the neighbours' messages, keeping those that the landmarks allow."""
+        neighbours, model = self._neighbours, self._model
+        last, heard = self._multiplied
+        wait = min(1 + (neighbours.round - self.reseated) // 4, 8 if self.modes else 4)
+        if neighbours.beliefs_heard == heard or neighbours.round < last + wait:
+            return
+        self._multiplied = neighbours.round, neighbours.beliefs_heard
+        placed = (neighbours.table[:, MODES] > 0) & (neighbours.table[:, RANGE] > 0)
+        if np.count_nonzero(placed) < 2:
+            self.lobes = []
+            return
+        rows = multiply(neighbours.table, neighbours.clouds, model.nlos_share, model.nlos_mean_m, BASIN * model.range_m)
+        peaks = [(w, Gaussian(complex(x, y), v, complex(bx, by))) for x, y, v, bx, by, w in rows.tolist()]
+        shared_m2 = float((neighbours.table[placed, WIDTH] ** 2).mean())
+        allowed, self.lobes = [], []
+        for _, peak in reduce_mixture(peaks, MAX_LOBES):
+            unseen, _, age_s, _, _ = self._correct(peak.mean, self._shift)
+            lobe = Gaussian(peak.mean + complex(self._shift[0]), peak.v + shared_m2 + unseen, peak.b)
+            seen = not images or any(self._same_mode(lobe, image) for image in images)
+            if seen and not self._landmarks.rule_out(lobe, self._now_s):
+                allowed.append(peak)
+                self.lobes += [lobe] if age_s >= 0 else []
+        if "modes" in self._without:
+            del allowed[1:]
+        narrow = all(peak.major_m < 0.5 * BASIN * model.range_m for peak in allowed)
+        if len(allowed) <= MAX_MODES and narrow and shared_m2 < (COMPACT * model.range_m) ** 2:
+            kept = list(self.modes)
+            self._set([self._mode_at(peak, kept, placed) for peak in allowed])
+        else:
+            self._set([])
+
+    def _mode_at(self, peak: Gaussian, kept: list[Mode], placed: np.ndarray) -> Mode:
+        """The mode that is already there, or a new one that starts with its neighbours' errors and the peak's."""
+        for mode in kept:
+            if abs(mode.rows[NOW][0] - peak.mean) < 2.0 + 3.0 * peak.major_m:
+                kept.remove(mode)
+                return mode
+        table, clouds = self._neighbours.table[placed], self._neighbours.clouds[placed]
+        misses = np.abs(np.abs(clouds[:, :, 0] - peak.mean) - table[:, RANGE, None])
+        nearest = (misses[:, 1] < misses[:, 0]) & (table[:, MODES] > 1)
+        cloud = clouds[np.arange(len(table)), nearest.astype(int)].mean(axis=0)
+        cloud += [colour(peak.v, peak.b, draw) for draw in self._landmarks.own_draws.tolist()]
+        cloud[0] = peak.mean
+        mode = Mode(cloud)
+        for _ in range(3):
+            self._relax(mode, many_modes=True)
+            mode.clouds[TOLD] += mode.clouds[STEP]
+        mode.clouds[NOW] = mode.clouds[TOLD]
+        return mode
+
+    def _relax(self, mode: Mode, many_modes: bool) -> tuple[int, float, float]:
+        n, model = self._neighbours, self._model
+        return relax(
+            *(mode.rows[TOLD], mode.width_m, self.core, many_modes, n.table, n.clouds, n.noise, self._scale),
+            *(model.nlos_share, model.nlos_mean_m, mode.rows[STEP]),
+        )
+
+    def _advance(self, mode: Mode) -> None:
+        landmarks, rows = self._landmarks, mode.rows
+        unseen, gps, mode.age_s, mode.velocity, mode.speed_variance = self._correct(rows[TOLD][0], rows[SHIFT])
+        if self.mirrored:
+            mode.width_m = mode.world.major_m
+            return
+        if self.confirmed and landmarks.receiver is None:
+            unseen += tether(mode.clouds, landmarks.clouds[0], unseen, self._least_pull())
+        links, misfit, textbook = self._relax(mode, many_modes=not self.confirmed)
+        if links < 3:
+            rows[MOVE][:] = 0.0
+        position, v, b, mode.moved_m = advance(mode.clouds, GAIN, MOMENTUM)
+        if not math.isfinite(v + abs(position)):
+            self.modes, self.confirmed = [], False
+            return
+        worse = max(misfit, 1.0)
+        mode.world = Gaussian(position, max(v * worse, gps + 0.03) + unseen, b * worse)
+        if "alignment" in self._without:
+            mode.world = Gaussian(position, textbook, 0.0j)
+        mode.width_m = mode.world.major_m

@@ -1,0 +1,99 @@
+"""Sends a belief only when it has changed enough to matter, and as a heartbeat."""
+
+import numpy as np
+
+from icestake.stake import wire
+from icestake.stake.belief import Belief
+from icestake.stake.landmarks import Landmarks
+from icestake.stake.mode import NOW, adopt
+from icestake.stake.model import Model
+from icestake.stake.neighbours import CONFIRMED, CORE, MAX_MODES
+from icestake.stake.outbox import Outbox
+from icestake.stake.particles import (
+    CLOUD_BYTES,
+    distance_between,
+    new_clouds,
+    pack_cloud,
+    sigma_code,
+    unpack_cloud,
+)
+
+YOUNG_ROUNDS = 60  # a mesh that is new, or was just shaken, takes a step in every round for this long
+CHANGE_M = 0.05  # later, a smaller move than this waits for the heartbeat; nothing lowers this floor
+SHAKEN_M = 0.4
+HEARTBEAT_ROUNDS = 8
+HEARTBEAT_M = 0.012  # the heartbeat quickens so that the ice moves no further than this between two
+MIRRORED_ROUNDS = 6  # two modes that last less than this are only the landmarks arriving one by one
+ANCHOR_M = 0.12
+ANCHOR_ROUNDS = 10
+
+
+class Censor:
+    def __init__(self, belief: Belief, landmarks: Landmarks, outbox: Outbox, model: Model, address: int, always: bool):
+        self._belief, self._landmarks, self._outbox, self._model = belief, landmarks, outbox, model
+        self._address, self._always = address, always
+        self._packed = np.zeros((MAX_MODES, CLOUD_BYTES), np.uint8)
+        self._cloud, self._anchor = new_clouds(), new_clouds()
+        self._sent = self._shaken = 0
+        self._anchored = -ANCHOR_ROUNDS
+        self._told_modes = 0
+        self._offered = False
+
+    def offer(self) -> None:
+        """Puts the belief in the outbox if it is due."""
+        belief, now = self._belief, self._outbox.round
+        modes, self._offered = belief.modes, False
+        if not modes or (belief.mirrored and now - belief.reseated < MIRRORED_ROUNDS):
+            if self._told_modes:
+                self._told_modes = 0
+                self._outbox.post(wire.BELIEF, None, b"", eager=2)
+            return
+        moved_m = max(mode.moved_m for mode in modes)
+        if moved_m > SHAKEN_M:
+            self._shaken = now
+        if not self._due(now, moved_m):
+            return
+        model = self._model
+        for i, mode in enumerate(modes):
+            pack_cloud(mode.rows[NOW], model.origin, model.position_unit_m, self._address + now, self._packed[i])
+        flags = CONFIRMED * belief.confirmed | CORE * belief.core
+        head = bytes((flags, sigma_code(max(mode.width_m for mode in modes))))
+        self._outbox.post(wire.BELIEF, None, head + self._packed[: len(modes)].tobytes(), eager=1)
+        self._offered = True
+
+    def _due(self, now: int, moved_m: float) -> bool:
+        belief, silent = self._belief, now - self._sent
+        if self._always or len(belief.modes) != self._told_modes or silent >= HEARTBEAT_ROUNDS:
+            return True
+        if belief.mirrored:
+            return False
+        young = now - max(belief.reseated, self._shaken) < YOUNG_ROUNDS
+        drift_m = silent * self._model.round_s * self._landmarks.beacons.speed_m_per_s
+        return young or moved_m > CHANGE_M or drift_m > HEARTBEAT_M
+
+    def settle(self, unheard: bool) -> None:
+        """After sending: goes on from what was sent. A stake that nobody listens to goes on as if it had."""
+        outbox, model = self._outbox, self._model
+        if not self._offered:
+            return
+        if not (unheard or outbox.was_sent(wire.BELIEF, None)):
+            return
+        outbox.withdraw(wire.BELIEF, None)
+        modes = self._belief.modes
+        self._sent, self._told_modes = outbox.round, len(modes)
+        for mode, packed in zip(modes, self._packed, strict=False):
+            unpack_cloud(packed, model.origin, model.position_unit_m, self._cloud)
+            adopt(mode.clouds, self._cloud)
+
+    def anchor(self) -> None:
+        """A GPS stake tells everyone where the mesh has it, when that has changed."""
+        model, now, modes = self._model, self._outbox.round, self._belief.modes
+        if len(modes) != 1:
+            return
+        moved_m = distance_between(modes[0].rows[NOW], self._anchor)
+        hurried = model.round_s * model.bound_m_per_s > ANCHOR_M
+        if moved_m > 10 * ANCHOR_M or (moved_m > ANCHOR_M and (hurried or now - self._anchored >= ANCHOR_ROUNDS)):
+            self._anchor[:], self._anchored = modes[0].rows[NOW], now
+            packed = np.zeros(CLOUD_BYTES, np.uint8)
+            pack_cloud(self._anchor, model.origin, model.position_unit_m, now, packed)
+            self._landmarks.beacons.announce_anchor(packed.tobytes())

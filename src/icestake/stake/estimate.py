@@ -1,0 +1,106 @@
+"""What a stake publishes: its belief as a 95% region, or its last region carried forward when nothing is new."""
+
+import cmath
+import math
+
+from icestake.stake.belief import Belief
+from icestake.stake.gaussian import Gaussian
+from icestake.stake.landmarks import Landmarks
+from icestake.stake.model import Model
+from icestake.stake.ports import Ellipse, Estimate
+from icestake.stake.velocity import Pace
+
+RADIUS = 4.0  # standard deviations. An exact 95% ellipse has 2.45, but neighbours share their error and fail together
+CUT_OFF_ROUNDS = 18  # without news of any GPS stake for this long, the neighbours' word is only an echo
+GRACE_ROUNDS = 20  # fixes older than this may hide a surge of any size
+BOX_GROWTH = 3.0  # speed bounds: faster than any region can move and grow
+_GRID = 1024  # published lengths are multiples of 1/1024 m, which keeps the record small
+_SPEED_GRID = 2**30
+
+
+def _snap(value: float) -> float:
+    return round(value * _GRID) / _GRID
+
+
+def _ellipse(lobe: Gaussian, margin_m: float) -> Ellipse:
+    skew = abs(lobe.b)
+    a, b = RADIUS * math.sqrt(lobe.v + skew), RADIUS * math.sqrt(max(lobe.v - skew, 0.0))
+    theta = cmath.phase(lobe.b) / 2
+    return Ellipse(_snap(lobe.mean.real), _snap(lobe.mean.imag), _snap(a + margin_m), _snap(b + margin_m), _snap(theta))
+
+
+def _reach_m(region: tuple[Ellipse, ...], x: float, y: float) -> float:
+    return max(math.hypot(each.x - x, each.y - y) + each.a for each in region)
+
+
+class Publisher:
+    """Every region lies inside the survey's circle, so starting from that after a restart contains all before it."""
+
+    def __init__(self, belief: Belief, landmarks: Landmarks, model: Model, evidence_s: float, widen: bool) -> None:
+        self._belief, self._landmarks, self._model, self._widen = belief, landmarks, model, widen
+        self.evidence_s = evidence_s
+        self._pace = Pace(model)
+        self._last: Estimate | None = None  # None while it is the survey's circle
+        self._last_s = 0.0
+        self._reseated = -1
+
+    def publish(self, now_s: float, heard: bool) -> Estimate:
+        model = self._model
+        epoch = max(math.floor(now_s), 0)
+        silent_s = now_s - self._landmarks.beacons.news_s
+        if heard and (silent_s <= CUT_OFF_ROUNDS * model.round_s or not self._widen):
+            self.evidence_s = now_s
+            self._last, self._last_s = self._fresh(now_s, epoch), now_s
+        elif self._last is not None:
+            self._last = self._carried(self._last, now_s - self._last_s, epoch, now_s - self.evidence_s)
+            self._last_s = now_s
+        if self._last is not None:
+            return self._last
+        centre, radius_m, growth = model.centre, self._circle_m(now_s), BOX_GROWTH * model.bound_m_per_s
+        circle = Ellipse(centre.real, centre.imag, radius_m, radius_m, 0.0)
+        return Estimate(epoch, max(now_s - self.evidence_s, 0.0), circle.x, circle.y, 0.0, 0.0, growth, (circle,))
+
+    def _circle_m(self, now_s: float) -> float:
+        model = self._model
+        return model.box_radius_m + 1.0 + 1.01 * BOX_GROWTH * model.bound_m_per_s * now_s
+
+    def _carried(self, last: Estimate, dt: float, epoch: int, age_s: float) -> Estimate:
+        dx, dy, grown_m = last.vx * dt, last.vy * dt, last.growth_m_per_s * dt * 1.001 + 1e-6
+        region = tuple(Ellipse(e.x + dx, e.y + dy, e.a + grown_m, e.b + grown_m, e.theta) for e in last.region)
+        return Estimate(epoch, age_s, last.x + dx, last.y + dy, last.vx, last.vy, last.growth_m_per_s, region)
+
+    def _fresh(self, now_s: float, epoch: int) -> Estimate | None:
+        model, belief = self._model, self._belief
+        modes = belief.modes
+        velocity, growth = 0.0j, model.bound_m_per_s
+        if modes and not belief.mirrored and modes[0].age_s >= 0:
+            first = modes[0]
+            if self._reseated != belief.reseated:
+                self._reseated = belief.reseated
+                self._pace.reset()
+            self._pace.take(now_s, first.world.mean, first.world.v)
+            velocity, growth = self._pace.velocity(first.velocity, first.speed_variance)
+            margin_m = growth * max(first.age_s - GRACE_ROUNDS * model.round_s, 0.0)
+            region = tuple([_ellipse(mode.world, margin_m) for mode in modes])
+        else:
+            region = self._wide_region(now_s)
+        if not self._widen:
+            velocity, growth = 0.0j, 0.0
+        centre = model.centre
+        if not region or not _reach_m(region, centre.real, centre.imag) < self._circle_m(now_s) - 1.0:
+            return None
+        vx, vy = (round(part * _SPEED_GRID) / _SPEED_GRID for part in (velocity.real, velocity.imag))
+        return Estimate(epoch, 0.0, region[0].x, region[0].y, vx, vy, math.ceil(growth * 2**30) / 2**30, region)
+
+    def _wide_region(self, now_s: float) -> tuple[Ellipse, ...]:
+        """The smallest of what the landmarks, the neighbours and the road to the nearest GPS stake each allow."""
+        belief, landmarks = self._belief, self._landmarks
+        images = [mode.world for mode in belief.modes] if belief.mirrored or belief.confirmed else landmarks.images
+        if belief.confirmed:
+            images = landmarks.images[:1]
+        options = [tuple(_ellipse(lobe, 0.0) for lobe in lobes) for lobes in (images, belief.lobes) if lobes]
+        if belief.lobes and not belief.confirmed and not belief.mirrored and len(options) == 2:
+            del options[0]
+        if disc := landmarks.beacons.disc(now_s):
+            options.append((Ellipse(_snap(disc[0].real), _snap(disc[0].imag), _snap(disc[1]), _snap(disc[1]), 0.0),))
+        return min(options, key=lambda region: sum(each.a * each.b for each in region), default=())

@@ -1,0 +1,139 @@
+"""Keeps a stake's local frame current: range lists in, its own list and patch out, and maps from its peers' frames."""
+
+import struct
+
+import numpy as np
+
+from icestake.stake import wire
+from icestake.stake.model import Model
+from icestake.stake.neighbours import MAX_PEERS, MUTUAL, Neighbours, Peer, tag_of
+from icestake.stake.outbox import Outbox
+from icestake.stake.patch import LINK_FIELDS, NOISE, Patch, align, build_patch, moved_into, pack_patch, unpack_patch
+
+FRAME_IDS = 64
+MAX_LISTS = 40
+RELIST_M = 0.7  # a range that has moved this much is listed again at once
+_LIST_HEAD = struct.Struct("<HH")
+
+
+class LocalFrame:
+    """The frame survives rebuilds of the patch, so what peers know of it stays true; `id` changes if it cannot."""
+
+    def __init__(self, neighbours: Neighbours, outbox: Outbox, model: Model, boot: int) -> None:
+        self._neighbours, self._outbox, self._model = neighbours, outbox, model
+        self._tag = tag_of(neighbours.address)
+        self.id = boot % FRAME_IDS
+        self.patch: Patch | None = None
+        self.built_s = 0.0
+        self.links = np.zeros((MAX_PEERS, LINK_FIELDS), np.complex128)
+        self._listed: dict[int, float] = {}
+        self._listed_s = 0.0
+        self._own_list = b""
+        self._relayed: dict[int, bytes] = {}
+        self._lists: dict[int, bytes] = {}
+        self._stale = False
+        self._builds = self._next_build = 0
+        self._unaligned: set[Peer] = set()
+
+    def take_lists(self, peer: Peer, data: bytes) -> None:
+        while len(data) >= _LIST_HEAD.size:
+            owner, count = _LIST_HEAD.unpack_from(data)
+            body, data = data[: 4 + 4 * count], data[4 + 4 * count :]
+            if owner != self._tag and count <= MAX_PEERS and len(body) == 4 + 4 * count:
+                self._take_list(peer, owner, count, body)
+
+    def _take_list(self, peer: Peer, owner: int, count: int, body: bytes) -> None:
+        if self._lists.get(owner) == body:
+            return
+        direct, sparse = owner == tag_of(peer.address), self._neighbours.sparse
+        if not direct and (not sparse or self._has_own_word(owner)):
+            return
+        self._lists.pop(owner, None)
+        self._lists[owner], self._stale = body, True
+        if len(self._lists) > MAX_LISTS:
+            del self._lists[next(iter(self._lists))]
+        if direct:
+            listed = self._tag in struct.unpack_from(f"<{2 * count}H", body, 4)[::2]
+            self._neighbours.table[peer.slot, MUTUAL] = listed or count < MAX_PEERS - 2
+
+    def _has_own_word(self, owner: int) -> bool:
+        return owner in self._listed and owner in self._lists
+
+    def take_patch(self, peer: Peer, body: bytes) -> None:
+        if body and body != peer.patch:
+            peer.patch = body
+            self._unaligned.add(peer)
+
+    def forget(self, peer: Peer) -> None:
+        self.links[peer.slot, NOISE] = 0.0
+        self._unaligned.discard(peer)
+        peer.patch = b""
+        if self._relayed.pop(tag_of(peer.address), None):
+            self._outbox.withdraw(wire.RANGES, tag_of(peer.address))
+
+    def update(self, now_s: float, refresh_s: float) -> bool:
+        """`refresh_s` is how long the ice takes to bend a patch. Returns whether the frame or any map changed."""
+        neighbours, rebuilt = self._neighbours, False
+        overdue = now_s - self._listed_s >= refresh_s
+        if neighbours.links_changed or overdue:
+            self._relist(now_s, overdue)
+        if self._stale and neighbours.round >= self._next_build and self._ready():
+            rebuilt = self._rebuild(now_s)
+        if rebuilt:
+            self._unaligned.update(peer for peer in neighbours.peers.values() if peer.patch)
+        if not self._unaligned or self.patch is None:
+            return rebuilt
+        for peer in self._unaligned:
+            align(*unpack_patch(peer.patch[1:], self._model), *self.patch, self.links[peer.slot])
+        self._unaligned.clear()
+        return True
+
+    def _relist(self, now_s: float, overdue: bool) -> None:
+        neighbours, listed = self._neighbours, self._listed
+        ranges = neighbours.range_list(now_s)
+        fresh = sum(peer.link is None and neighbours.round - peer.met < 3 for peer in neighbours.peers.values())
+        if len(ranges) < 2 or (not listed and 4 * fresh > len(neighbours.peers)):
+            return
+        neighbours.links_changed = False
+        if overdue or ranges.keys() != listed.keys() or any(abs(ranges[t] - listed[t]) > RELIST_M for t in ranges):
+            self._listed, self._listed_s, self._stale = ranges, now_s, True
+            self._own_list = neighbours.pack_list(ranges)
+            self._outbox.post(wire.RANGES, None, self._own_list, eager=2 if self.patch is None else 1)
+
+    def _ready(self) -> bool:
+        """Waits a little for the peers' lists: a patch built without them would only have to be sent again."""
+        missing = sum(tag not in self._lists for tag in self._listed)
+        return bool(self._listed) and 3 * missing <= len(self._listed) * (1 if self._neighbours.round < 8 else 2)
+
+    def _rebuild(self, now_s: float) -> bool:
+        neighbours, model = self._neighbours, self._model
+        self._stale = False
+        self._builds = 1 if now_s - self.built_s > 12 * model.round_s else self._builds + 1
+        self._next_build = neighbours.round + min(self._builds, 6)
+        self.built_s = now_s
+        lists = self._lists if neighbours.sparse else {t: self._lists[t] for t in self._listed if t in self._lists}
+        if neighbours.sparse:
+            self._relay_lists()
+        built = build_patch(b"".join([self._own_list, *lists.values()]), neighbours.sparse, model)
+        if built is None:
+            lost, self.patch = self.patch is not None, None
+            if lost:
+                self.links[:, NOISE] = 0.0
+                self._outbox.withdraw(wire.PATCH, None)
+            return lost
+        whole, sent = built
+        link = np.zeros(LINK_FIELDS, np.complex128)
+        if self.patch is not None and align(*sent, *self.patch, link):
+            whole, sent = moved_into(whole, link), moved_into(sent, link)
+        else:
+            self.id = (self.id + 1) % FRAME_IDS
+        self.patch = whole
+        self._outbox.post(wire.PATCH, None, bytes((self.id,)) + pack_patch(sent, model), eager=2)
+        return True
+
+    def _relay_lists(self) -> None:
+        """Among few neighbours a patch is rigid only with the links of stakes two hops away."""
+        for tag in self._listed:
+            if (body := self._lists.get(tag)) and self._relayed.get(tag) != body:
+                self._relayed[tag] = body
+                self._outbox.post(wire.RANGES, tag, body, eager=1, rank=1.5)

@@ -1,0 +1,103 @@
+"""A stake's landmarks, from GPS fixes and range lists through to the images that they give of its position."""
+
+import math
+from collections.abc import Sequence
+
+from icestake.stake import particles
+from icestake.stake.beacons import FIX_ERROR, PATH, Beacons
+from icestake.stake.correction import fix_at
+from icestake.stake.frames import LocalFrame
+from icestake.stake.gaussian import Gaussian
+from icestake.stake.mode import as_gaussian
+from icestake.stake.model import Model
+from icestake.stake.neighbours import Neighbours
+from icestake.stake.outbox import Outbox
+from icestake.stake.particles import new_clouds
+from icestake.stake.ports import Fix
+from icestake.stake.receiver import Receiver
+from icestake.stake.sighting import contradicted, sight
+from icestake.stake.vectors import Vectors
+
+STAMP_ROUNDS = 10  # a working GPS stake says so at least this often ...
+STAMP_M = 0.3  # ... and whenever the fastest ice could have moved this far
+RESURVEY_M = 0.25  # patches are rebuilt when the ice has moved this far, at most hourly
+RESIGHT_ROUNDS = 8
+
+
+class Landmarks:
+    def __init__(self, neighbours: Neighbours, outbox: Outbox, model: Model, boot: int) -> None:
+        self._neighbours, self._model = neighbours, model
+        self.frame = LocalFrame(neighbours, outbox, model, boot)
+        self.beacons = Beacons(neighbours.address, outbox, model)
+        self.vectors = Vectors(neighbours, self.frame, self.beacons, outbox, model)
+        self.receiver: Receiver | None = None
+        self.clouds = new_clouds(2)
+        self.images: list[Gaussian] = []
+        self.count = 0  # of the landmarks behind the images
+        self.own_draws = particles.draws(particles.OWN, neighbours.address)
+        self._stamped = -(2**40)
+        self._sighted = 0
+
+    @property
+    def speed_m_per_s(self) -> float:
+        """A working figure for how fast the ice around here moves."""
+        return max(self.beacons.speed_m_per_s, 0.05 * self._model.bound_m_per_s)
+
+    def take_fixes(self, fixes: Sequence[Fix], now_s: float) -> None:
+        model = self._model
+        for fix in fixes:
+            self.receiver = self.receiver or Receiver(model)
+            self.receiver.take(fix)
+        if self.receiver is None or now_s - self.receiver.fixed_s > model.sheet.gps.interval_s + model.round_s:
+            return
+        if self.beacons.own_echo:
+            self.receiver.resume(self.beacons.own_echo)
+        tick = math.floor(now_s / model.round_s)
+        waited = tick - self._stamped
+        hurried = waited * model.round_s * model.bound_m_per_s >= STAMP_M
+        if waited > STAMP_ROUNDS or hurried or (fixes and waited >= STAMP_ROUNDS - 3):
+            self._stamped = tick
+            self.beacons.announce(self.receiver.track(tick * model.round_s))
+
+    def update(self, now_s: float) -> bool:
+        """Returns whether the images were made anew."""
+        model, beacons = self._model, self.beacons
+        refresh_s = max(RESURVEY_M / self.speed_m_per_s, 3600.0, 0.5 * model.round_s)
+        beacons.thorough = self._neighbours.sparse
+        patch_changed = self.frame.update(now_s, refresh_s)
+        changed = self.vectors.update(patch_changed, refresh_s) or beacons.changed
+        if not changed and self._neighbours.round < self._sighted + RESIGHT_ROUNDS:
+            return False
+        beacons.changed, self._sighted = False, self._neighbours.round
+        images = self.count = 0
+        if own := beacons.held.get(beacons.own_tag):
+            position, carried_m = fix_at(beacons.table[own.slot], now_s, model.bound_m_per_s)
+            self.clouds[0] = beacons.clouds[own.slot, FIX_ERROR] + carried_m * self.own_draws
+            self.clouds[0, 0], images = position, 1
+        elif patch := self.frame.patch:
+            images, self.count = sight(
+                *(beacons.table, beacons.clouds, self.vectors.own, patch.points[0]),
+                *(math.sqrt(patch.variances[0]) * self.own_draws, now_s, self.speed_m_per_s),
+                *(model.bound_m_per_s, model.scale_sigma, self.clouds),
+            )
+        self.images = [self._along_arc(as_gaussian(self.clouds[i])) for i in range(images)]
+        if images == 2:
+            possible = [i for i, image in enumerate(self.images) if not self.rule_out(image, now_s)]
+            if len(possible) == 1:
+                self.clouds[0], self.images = self.clouds[possible[0]], [self.images[possible[0]]]
+        return True
+
+    def _along_arc(self, image: Gaussian) -> Gaussian:
+        """A long image is really an arc around the nearest GPS stake, so it must be wider than its tangent."""
+        if image.v < 4.0:
+            return image
+        sag_m = 1.5 * image.major_m**2 / (float(self.beacons.table[:, PATH].min()) + 1.0)
+        return image._replace(v=image.v + min(sag_m, image.major_m) ** 2)
+
+    def rule_out(self, place: Gaussian, now_s: float) -> bool:
+        """Whether roads to the GPS stakes, or the length of a lone vector, exclude a place."""
+        patch, model = self.frame.patch, self._model
+        return contradicted(
+            *(self.beacons.table, self.vectors.own, patch.points[0] if patch else 0.0j, place.mean, place.major_m),
+            *(now_s, model.bound_m_per_s, model.range_m, self.count == 1),
+        )

@@ -1,0 +1,67 @@
+"""One compact mode of a belief: its cloud in the mesh, and the round's update of it."""
+
+import math
+
+from icestake.stake.gaussian import Gaussian, norm2
+from icestake.stake.kernel import kernel
+from icestake.stake.particles import PARTICLES, Cloud, distance_between, new_clouds, spread
+
+GAIN = 0.9
+MOMENTUM = 0.0
+ROUND = 0.25  # share of a cloud's covariance that is made round: few particles can come out flat by chance
+
+# Rows of `Mode.clouds`: as the neighbours have it, the last move, this round's step, the cloud after it, and the
+# shift from the mesh to the world.
+TOLD, MOVE, STEP, NOW, SHIFT = range(5)
+
+
+class Mode:
+    __slots__ = ("age_s", "clouds", "moved_m", "rows", "speed_variance", "velocity", "width_m", "world")
+
+    def __init__(self, cloud: Cloud) -> None:
+        self.clouds = new_clouds(5)
+        self.clouds[TOLD] = self.clouds[NOW] = cloud
+        self.rows = tuple(self.clouds)
+        self.world = as_gaussian(cloud)
+        self.width_m = self.world.major_m
+        self.moved_m = math.inf
+        self.age_s = -1.0  # of the GPS fixes behind `world`; negative while there are none
+        self.velocity, self.speed_variance = 0.0j, math.inf
+
+
+def as_gaussian(cloud: Cloud) -> Gaussian:
+    v, b = spread(cloud, cloud, 0.0)
+    return Gaussian(complex(cloud[0]), v, b * (1.0 - ROUND))
+
+
+@kernel
+def tether(clouds: Cloud, image: Cloud, unseen: float, least_pull: float) -> float:
+    """Pulls a mode towards the landmarks' image of it, if that is sharper or the two disagree.
+
+    Returns the variance that their disagreement adds.
+    """
+    told, shift = clouds[TOLD], clouds[SHIFT]
+    own, theirs = spread(told, shift, 1.0)[0], spread(image, image, 0.0)
+    apart = norm2(told[0] + shift[0] - image[0])
+    doubt = max(apart - 9.0 * (own + unseen + theirs[0] + abs(theirs[1])), 0.0) / 6.0
+    pull = min(max(0.5 * ((own + doubt) / theirs[0] - 1.0), least_pull), 0.8)
+    for k in range(PARTICLES + 1):
+        told[k] += pull * (image[k] - shift[k] - told[k])
+    return doubt
+
+
+@kernel
+def advance(clouds: Cloud, gain: float, momentum: float) -> tuple[complex, float, complex, float]:
+    """Takes the step. Returns the world position and its particles' covariance, and how far the cloud has moved."""
+    told, now = clouds[TOLD], clouds[NOW]
+    for k in range(PARTICLES + 1):
+        now[k] = told[k] + gain * clouds[STEP, k] + momentum * clouds[MOVE, k]
+    v, b = spread(now, clouds[SHIFT], 1.0)
+    return now[0] + clouds[SHIFT, 0], v, b * (1.0 - ROUND), distance_between(now, told)
+
+
+@kernel
+def adopt(clouds: Cloud, sent: Cloud) -> None:
+    """A sender goes on from the value that it sent, rounding included, so both ends of a link see one offset."""
+    for k in range(PARTICLES + 1):
+        clouds[MOVE, k], clouds[TOLD, k] = clouds[NOW, k] - clouds[TOLD, k], sent[k]

@@ -1,0 +1,167 @@
+"""Whom a stake listens to and ranges. Its work is bounded by MAX_PEERS, however many stakes it can hear."""
+
+import bisect
+import math
+import struct
+
+import numpy as np
+
+from icestake.stake import particles, wire
+from icestake.stake.link import KEPT_READINGS, LinkRange, link_range
+from icestake.stake.model import Model
+from icestake.stake.particles import CLOUD_BYTES, new_clouds
+
+MAX_PEERS = 16
+MAX_MODES = 2
+SPARSE_PEERS = 8
+ABSENT_ROUNDS = 40  # several heartbeats
+RANGE_AGAIN_M = 0.6  # a link is ranged again when the fastest ice could have moved this far ...
+RANGE_AGAIN_S = 7200.0  # ... or after this long
+
+# Columns of `Neighbours.table`, which the numerical kernels read.
+RANGE, VARIANCE, SHAKE, MODES, WIDTH, FLAGS, MUTUAL, UNREAD = range(8)
+CONFIRMED, CORE = 1, 2  # FLAGS: the peer's landmarks agree with its belief; its links pull both ways
+
+
+def tag_of(address: int) -> int:
+    """The 16 bits that name a stake in range lists and patches."""
+    return address & 0xFFFF
+
+
+class Peer:
+    __slots__ = (
+        "address", "altitude", "asked", "boot", "flat_m", "heard_s", "link", "met", "patch", "readings",
+        "slot", "tries",
+    )  # fmt: skip
+
+    def __init__(self, address: int, slot: int, met: int, message: wire.Message) -> None:
+        self.address, self.slot, self.met = address, slot, met
+        self.altitude, self.boot = message.altitude, message.boot
+        self.heard_s = 0.0
+        self.readings: list[tuple[float, float]] = []
+        self.link: LinkRange | None = None
+        self.flat_m = 0.0  # horizontal range; 0 while unknown
+        self.asked = self.tries = 0
+        self.patch = b""
+
+
+class Neighbours:
+    """Peers are the audible stakes of lowest address, so that the stakes of a crowd agree on one backbone."""
+
+    def __init__(self, address: int, altitude: int, model: Model) -> None:
+        self.address, self._altitude, self._model = address, altitude, model
+        self.peers: dict[int, Peer] = {}
+        self.table = np.zeros((MAX_PEERS, 8))
+        self.noise = new_clouds(MAX_PEERS)  # each link's error in each world, for a unit variance
+        self.clouds = new_clouds(MAX_PEERS, MAX_MODES)
+        self._raw = bytearray(MAX_PEERS * MAX_MODES * CLOUD_BYTES)
+        self.raw = np.frombuffer(self._raw, np.uint8).reshape(MAX_PEERS, MAX_MODES, CLOUD_BYTES)
+        self.round = 0
+        self.crowded = False
+        self.links_changed = False
+        self.beliefs_heard = 0
+        self._highest = -1
+        self._next_check = 0
+        slow_s = 3600.0 * 2000 / model.sheet.radio.budget_bytes_per_hour  # stakes on a small budget speak less often
+        self.absent_s = max(ABSENT_ROUNDS * model.round_s, slow_s)
+        self._range_again_s = max(min(RANGE_AGAIN_M / model.bound_m_per_s, RANGE_AGAIN_S), 0.5 * model.round_s)
+
+    @property
+    def sparse(self) -> bool:
+        return len(self.peers) <= SPARSE_PEERS
+
+    def admit(self, message: wire.Message, now_s: float) -> tuple[Peer | None, Peer | None]:
+        """Considers a stake that is not a peer. Returns it as a peer if it is taken, and the peer that it ousted."""
+        ousted = None
+        if len(self.peers) == MAX_PEERS:
+            self.crowded = True
+            if message.sender > self._highest and self.round % 8:
+                return None, None
+            absent = [peer for peer in self.peers.values() if self.absent(peer, now_s)]
+            ousted = absent[0] if absent else self.peers[self._highest]
+            if not absent and message.sender > self._highest:
+                return None, None
+            del self.peers[ousted.address]
+            self.links_changed = True
+        peer = Peer(message.sender, ousted.slot if ousted else len(self.peers), self.round, message)
+        self.peers[peer.address] = peer
+        self._highest, self._next_check = max(self.peers), 0
+        self.table[peer.slot] = 0.0
+        self.table[peer.slot, MUTUAL] = 1.0
+        self.noise[peer.slot] = particles.draws(particles.LINK, self.address + peer.address)
+        return peer, ousted
+
+    def absent(self, peer: Peer, now_s: float) -> bool:
+        return now_s - peer.heard_s > self.absent_s
+
+    def take_reading(self, peer: Peer, t_s: float, range_m: float) -> None:
+        if not self.plausible(range_m):
+            return
+        model = self._model
+        bisect.insort(peer.readings, (t_s, range_m))
+        del peer.readings[:-KEPT_READINGS]
+        peer.link, peer.tries = link_range(peer.readings, model), 0
+        height_m = wire.height_between(self._altitude, peer.altitude)
+        height_variance = 2.0 * model.sheet.terrain.altimeter_sigma_m**2
+        flat_m = math.sqrt(max(peer.link.slant_m**2 - height_m**2, 0.09 * peer.link.slant_m**2, 0.01))
+        from_height = height_variance * (height_m**2 + 0.5 * height_variance) / (flat_m**2 + 2 * height_variance + 0.1)
+        row = self.table[peer.slot]
+        row[RANGE], row[VARIANCE] = flat_m, model.link_sigma_m**2 + from_height
+        row[SHAKE] += peer.link.jump_m**2
+        peer.flat_m, self.links_changed, self._next_check = flat_m, True, 0
+
+    def plausible(self, range_m: float) -> bool:
+        return 0.0 <= range_m <= 3.0 * self._model.range_m
+
+    def take_belief(self, peer: Peer, body: bytes) -> None:
+        modes = min(max(len(body) - 2, 0) // CLOUD_BYTES, MAX_MODES)
+        table, slot = self.table, peer.slot
+        table[slot, MODES] = table[slot, UNREAD] = modes
+        if modes:
+            table[slot, FLAGS], table[slot, WIDTH] = body[0], particles.SIGMA_OF_CODE[body[1]]
+            at = slot * MAX_MODES * CLOUD_BYTES
+            self._raw[at : at + modes * CLOUD_BYTES] = body[2 : 2 + modes * CLOUD_BYTES]
+        self.beliefs_heard += 1
+
+    def to_range(self, now_s: float) -> list[Peer]:
+        """The peers whose link wants a reading, most pressing first. Also drops the beliefs of absent peers."""
+        if self.round < self._next_check:
+            return []
+        wanted, round_s, absent_s = [], self._model.round_s, self.absent_s
+        for peer in self.peers.values():
+            if now_s - peer.heard_s > absent_s:
+                self.table[peer.slot, MODES] = 0.0
+                continue
+            mine = self._mine_to_range(peer)
+            if peer.link is None:
+                late = self.round - peer.met - (0 if mine else 2)
+            else:
+                wait_s = round_s if peer.link.disputed else self._range_again_s * (0.8 + (peer.address & 7) / 17)
+                late = (now_s - peer.link.t_s - wait_s * (1.0 if mine else 1.6)) / round_s - (0 if mine else 4)
+            if late >= 0 and (peer.tries < 3 or self.round >= peer.asked + min(2 ** (peer.tries - 2), 30)):
+                wanted.append((peer.link is not None, -late, peer.slot, peer))
+        unranged = any(peer.link is None for peer in self.peers.values())
+        self._next_check = self.round + (1 if wanted or unranged or self._range_again_s < 8 * round_s else 4)
+        return [entry[-1] for entry in sorted(wanted)]
+
+    def _mine_to_range(self, peer: Peer) -> bool:
+        """One end asks first. In a crowd it is the higher address, which the lower may not count as a peer."""
+        if self.crowded or not self.table[peer.slot, MUTUAL]:
+            return self.address > peer.address or not self.table[peer.slot, MUTUAL]
+        return ((self.address ^ peer.address) >> 20 & 1) == (self.address > peer.address)
+
+    def range_list(self, now_s: float) -> dict[int, float]:
+        """Horizontal ranges by tag. A silent peer's link is listed for as long as the ice cannot have changed it."""
+        model = self._model
+        valid_s = max(5.0 / model.bound_m_per_s, 3.0 * self._range_again_s, 4.0 * model.round_s)
+        return {
+            tag_of(peer.address): peer.flat_m
+            for peer in self.peers.values()
+            if peer.link and (now_s - peer.link.t_s < valid_s or not self.absent(peer, now_s))
+        }
+
+    def pack_list(self, ranges: dict[int, float]) -> bytes:
+        words = [tag_of(self.address), len(ranges)]
+        for tag, range_m in sorted(ranges.items()):
+            words += (tag, min(round(range_m / self._model.range_unit_m), 0xFFFF))
+        return struct.pack(f"<{len(words)}H", *words)

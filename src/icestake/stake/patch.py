@@ -1,0 +1,149 @@
+"""Local frames: building and sending a stake's own patch, and laying its peers' patches over it."""
+
+import math
+from typing import NamedTuple
+
+import numpy as np
+from numpy.typing import NDArray
+
+from icestake.stake.gaussian import length, norm2, unit
+from icestake.stake.kernel import inner, kernel
+from icestake.stake.linalg import Floats
+from icestake.stake.model import Model
+from icestake.stake.neighbours import MAX_PEERS
+from icestake.stake.patch_graph import Ints, Points
+from icestake.stake.patch_solve import solve_patch
+
+POINT = np.dtype([("tag", "<u2"), ("word", "<u4")])  # 14 bits an axis and 4 of variance
+MAX_POINTS = MAX_PEERS + 1
+SPARSE_POINTS = 14
+_HALF_SPAN = 2**13
+_UNITS_PER_RANGE = 2048
+_LEAST_VARIANCE_M2 = 0.02
+_VARIANCE_STEP = 1.6
+MAX_VARIANCE_M2 = _LEAST_VARIANCE_M2 * _VARIANCE_STEP**15
+MIRROR_GAP = 60.0  # by this much chi-square the other reflection must fit worse
+
+# How a peer's frame maps into mine: z -> ROTATION * (conj(z) if FLIP else z) + SHIFT. NOISE holds the variances of
+# the shift at PIVOT (real part) and of the rotation (imaginary part); it is zero if there is no such map.
+ROTATION, SHIFT, PIVOT, NOISE, FLIP = range(5)
+LINK_FIELDS = 5
+
+
+class Patch(NamedTuple):
+    tags: Ints
+    points: Points
+    variances: Floats
+
+
+@kernel
+def _unpack(tags: NDArray[np.uint16], words: NDArray[np.uint32], unit_m: float) -> tuple[Ints, Points, Floats]:
+    count = len(tags)
+    out_tags, points, variances = np.zeros(count, np.int64), np.zeros(count, np.complex128), np.zeros(count)
+    for i in range(count):
+        word = np.int64(words[i])
+        out_tags[i] = tags[i]
+        points[i] = unit_m * complex((word & 0x3FFF) - _HALF_SPAN, (word >> 14 & 0x3FFF) - _HALF_SPAN)
+        variances[i] = _LEAST_VARIANCE_M2 * _VARIANCE_STEP ** float(word >> 28)
+    return out_tags, points, variances
+
+
+def unpack_patch(data: bytes, model: Model) -> Patch:
+    records = np.frombuffer(data, POINT, min(len(data) // POINT.itemsize, MAX_POINTS))
+    return Patch(*_unpack(records["tag"].copy(), records["word"].copy(), model.range_m / _UNITS_PER_RANGE))
+
+
+def pack_patch(patch: Patch, model: Model) -> bytes:
+    out = bytearray()
+    for tag, point, variance in zip(patch.tags.tolist(), patch.points.tolist(), patch.variances.tolist(), strict=True):
+        place = point * _UNITS_PER_RANGE / model.range_m
+        x, y = round(place.real) + _HALF_SPAN, round(place.imag) + _HALF_SPAN
+        if 0 <= x < 2 * _HALF_SPAN and 0 <= y < 2 * _HALF_SPAN:
+            code = min(max(round(math.log(variance / _LEAST_VARIANCE_M2, _VARIANCE_STEP)), 0), 15)
+            out += (tag | x << 16 | y << 30 | code << 44).to_bytes(POINT.itemsize, "little")
+    return bytes(out)
+
+
+def build_patch(lists: bytes, sparse: bool, model: Model) -> tuple[Patch, Patch] | None:
+    """From range lists: the trusted points, the stake itself first, and those of them that are worth sending."""
+    tags, points, variances, ring = solve_patch(
+        np.frombuffer(lists, np.uint16),
+        model.range_unit_m,
+        36 if sparse else 24,
+        2 if sparse else 3,
+        MAX_PEERS,
+        model.range_m,
+        model.link_sigma_m,
+        model.nlos_share,
+        model.nlos_mean_m,
+    )
+    values = variances.tolist()
+    trusted = [i for i, variance in enumerate(values) if variance < MAX_VARIANCE_M2]
+    if len(trusted) < 4 or trusted[0] != 0:
+        return None
+    sent = [i for i in trusted if i < ring]
+    if sparse:
+        sent += sorted(trusted[len(sent) :], key=values.__getitem__)[: max(SPARSE_POINTS - len(sent), 0)]
+    points = points - points[0]
+    return Patch(tags[trusted], points[trusted], variances[trusted]), Patch(tags[sent], points[sent], variances[sent])
+
+
+@inner
+def procrustes(
+    source: Points, target: Points, weights: Floats, flip: bool
+) -> tuple[complex, complex, complex, float, int, float]:
+    """The weighted rigid fit: rotation, shift, pivot, chi-square, and the worst point with its share of that."""
+    total, source_centre, pivot, turn = 1e-12, 0.0j, 0.0j, 0.0j
+    for i in range(len(weights)):
+        total += weights[i]
+        source_centre += weights[i] * source[i]
+        pivot += weights[i] * target[i]
+    source_centre, pivot = source_centre * (1.0 / total), pivot * (1.0 / total)
+    for i in range(len(weights)):
+        arm = source[i] - source_centre
+        turn += weights[i] * (target[i] - pivot) * (arm if flip else arm.conjugate())
+    rotation = unit(turn)
+    shift = pivot - rotation * (source_centre.conjugate() if flip else source_centre)
+    misfit, worst, worst_misfit = 0.0, 0, 0.0
+    for i in range(len(weights)):
+        miss = weights[i] * norm2(rotation * (source[i].conjugate() if flip else source[i]) + shift - target[i])
+        misfit += miss
+        if miss > worst_misfit:
+            worst, worst_misfit = i, miss
+    return rotation, shift, pivot, misfit, worst, worst_misfit
+
+
+@kernel
+def align(
+    tags: Ints, points: Points, variances: Floats, own_tags: Ints, own: Points, own_variances: Floats, link: Points
+) -> bool:
+    """Fits a patch onto mine and writes the map to `link`. Sheds the points in dispute; refuses an unclear mirror."""
+    target, weights = np.zeros(len(tags), np.complex128), np.zeros(len(tags))
+    common = 0
+    for i in range(len(tags)):
+        for j in range(len(own_tags)):
+            if tags[i] == own_tags[j] and weights[i] == 0:
+                target[i], weights[i], common = own[j], 2.0 / (variances[i] + own_variances[j]), common + 1
+    link[NOISE] = 0.0
+    for kept in range(common, max(2, (2 * common - 1) // 3), -1):
+        straight, mirrored = procrustes(points, target, weights, False), procrustes(points, target, weights, True)
+        flip = mirrored[3] < straight[3]
+        rotation, shift, pivot, misfit, worst, worst_misfit = mirrored if flip else straight
+        if worst_misfit > 20.0:
+            weights[worst] = 0.0
+            continue
+        total, inertia = 0.0, 1e-9
+        for i in range(len(tags)):
+            total, inertia = total + weights[i], inertia + weights[i] * norm2(target[i] - pivot)
+        worse = max(1.0, misfit / (2 * kept - 3))
+        if abs(straight[3] - mirrored[3]) < MIRROR_GAP * worse or length(pivot) > 1e7:
+            return False
+        link[ROTATION], link[SHIFT], link[PIVOT], link[FLIP] = rotation, shift, pivot, 1.0 if flip else 0.0
+        link[NOISE] = complex(worse / total, worse / inertia)
+        return True
+    return False
+
+
+def moved_into(patch: Patch, link: Points) -> Patch:
+    points = patch.points.conj() if link[FLIP].real else patch.points
+    return patch._replace(points=link[ROTATION] * points + link[SHIFT])

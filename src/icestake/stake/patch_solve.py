@@ -1,0 +1,225 @@
+"""A stake's patch: coordinates for it and the stakes around it, in a frame of its own, from ranges alone."""
+
+import math
+
+import numpy as np
+from numpy.typing import NDArray
+
+from icestake.stake.gaussian import dot, length, norm2, unit
+from icestake.stake.kernel import inner, kernel
+from icestake.stake.linalg import Floats, factor, invert, substitute
+from icestake.stake.patch_graph import Ints, Points, first_layout, gather, settle_flips
+
+SUSPECT = 2.7  # a studentised residual above this marks a blocked path, which only ever lengthens a range
+IMPOSSIBLE = -5.0  # one below this marks a wild reading or a folded layout
+LAYOUT_SIGMA = 0.2  # of the radio's range: how far the first layout is trusted where the ranges leave play
+
+
+@inner
+def _normal_equations(z: Points, ranges: Floats, weights: Floats, soft_m: float, play: float) -> tuple[Floats, Floats]:
+    """The factored normal matrix and the gradient. Residuals beyond `soft_m` pull no harder (Huber)."""
+    n = len(z)
+    normal, pull = np.zeros((2 * n, 2 * n)), np.zeros(2 * n)
+    for i in range(n):
+        normal[2 * i, 2 * i] += play
+        normal[2 * i + 1, 2 * i + 1] += play
+        for j in range(i):
+            if weights[i, j] > 0:
+                u = unit(z[i] - z[j])
+                residual = ranges[i, j] - length(z[i] - z[j])
+                weight = weights[i, j] * min(1.0, soft_m / (abs(residual) + 1e-9))
+                axes = (u.real, u.imag)
+                for p in range(2):
+                    pull[2 * i + p] += weight * residual * axes[p]
+                    pull[2 * j + p] -= weight * residual * axes[p]
+                    for q in range(2):
+                        stiffness = weight * axes[p] * axes[q]
+                        normal[2 * i + p, 2 * i + q] += stiffness
+                        normal[2 * j + p, 2 * j + q] += stiffness
+                        normal[2 * i + p, 2 * j + q] -= stiffness
+    factor(normal)
+    return normal, pull
+
+
+@inner
+def _converge(z: Points, ranges: Floats, weights: Floats, soft_m: float, play: float) -> tuple[Floats, Floats]:
+    """Gauss-Newton in place. Returns the factored normal matrix at `z`, and the last step, which is not yet taken."""
+    for left in range(9, -1, -1):
+        normal, step = _normal_equations(z, ranges, weights, soft_m, play)
+        substitute(normal, step)
+        longest = 0.0
+        for value in step:
+            longest = max(longest, abs(value))
+        if longest < 0.8 or not left:
+            break
+        _take(z, step)
+    return normal, step
+
+
+@inner
+def _take(z: Points, step: Floats) -> None:
+    for i in range(len(z)):
+        z[i] += complex(step[2 * i], step[2 * i + 1])
+
+
+@inner
+def _residual(z: Points, step: Floats, ranges: Floats, i: int, j: int) -> float:
+    """A link's residual after a step, to first order."""
+    moved = complex(step[2 * i] - step[2 * j], step[2 * i + 1] - step[2 * j + 1])
+    return ranges[i, j] - length(z[i] - z[j]) - dot(unit(z[i] - z[j]), moved)
+
+
+@inner
+def _redundancy(z: Points, cov: Floats, i: int, j: int, weight: float) -> float:
+    """The share of a link's error that shows in its residual."""
+    u = unit(z[i] - z[j])
+    axes, leverage = (u.real, u.imag), 0.0
+    for p in range(2):
+        for q in range(2):
+            apart = cov[2 * i + p, 2 * i + q] + cov[2 * j + p, 2 * j + q] - 2 * cov[2 * i + p, 2 * j + q]
+            leverage += axes[p] * axes[q] * apart
+    return max(1.0 - weight * leverage, 0.01)
+
+
+@inner
+def _drop_link(z: Points, step: Floats, cov: Floats, ranges: Floats, weights: Floats, i: int, j: int) -> None:
+    """Takes one link out of a converged fit, by a rank-one update."""
+    u, size = unit(z[i] - z[j]), len(cov)
+    gain = weights[i, j] / _redundancy(z, cov, i, j, weights[i, j])
+    residual = _residual(z, step, ranges, i, j)
+    column = np.zeros(size)
+    for p in range(size):
+        column[p] = dot(u, complex(cov[2 * i, p] - cov[2 * j, p], cov[2 * i + 1, p] - cov[2 * j + 1, p]))
+    for p in range(size):
+        for q in range(size):
+            cov[p, q] += gain * column[p] * column[q]
+        step[p] -= gain * residual * column[p]
+    weights[i, j] = weights[j, i] = 0.0
+
+
+@inner
+def _snoop(z: Points, step: Floats, cov: Floats, ranges: Floats, weights: Floats) -> tuple[int, int]:
+    """Baarda's data snooping. Returns how many links it dropped as too long, and as too short."""
+    too_long = too_short = 0
+    for _ in range(len(z)):
+        worst, worst_i, worst_j, worst_score = 1.0, -1, -1, 0.0
+        for i in range(len(z)):
+            for j in range(i):
+                if weights[i, j] > 0:
+                    share = max(_redundancy(z, cov, i, j, weights[i, j]), 0.04)
+                    score = _residual(z, step, ranges, i, j) * math.sqrt(weights[i, j] / share)
+                    excess = max(score / SUSPECT, score / IMPOSSIBLE)
+                    if excess > worst:
+                        worst, worst_i, worst_j, worst_score = excess, i, j, score
+        if worst_i < 0:
+            break
+        too_long, too_short = too_long + (worst_score > 0), too_short + (worst_score < 0)
+        _drop_link(z, step, cov, ranges, weights, worst_i, worst_j)
+    return too_long, too_short
+
+
+@inner
+def _allow_for_hidden_paths(
+    z: Points, cov: Floats, weights: Floats, sigma_m: float, share: float, mean_m: float
+) -> None:
+    """A link that few others check can hide a blocked path. Adds what could hide there to its variance."""
+    for i in range(len(z)):
+        for j in range(i):
+            if weights[i, j] > 0:
+                t = (SUSPECT + 0.5) * sigma_m / math.sqrt(_redundancy(z, cov, i, j, weights[i, j])) / mean_m
+                hidden = share * mean_m**2 * (2.0 - math.exp(-t) * (t * t + 2.0 * t + 2.0))
+                weights[i, j] = weights[j, i] = 1.0 / (sigma_m**2 + hidden)
+
+
+@inner
+def _point_variances(z: Points, cov: Floats, ring: int) -> Floats:
+    """Each point's variance per axis, once the shift and turn of the inner ring's firmest points are taken out."""
+    n = len(z)
+    variance, basis, mapped = np.ones(n), np.zeros((3, 2 * n)), np.zeros((3, 2 * n))
+    for _ in range(4):
+        centre, total, inertia = 0.0j, 0.0, 1e-9
+        for i in range(ring):
+            centre, total = centre + z[i] * (1.0 / variance[i]), total + 1.0 / variance[i]
+        centre *= 1.0 / total
+        for i in range(ring):
+            inertia += norm2(z[i] - centre) / variance[i]
+        for i in range(ring):  # rows that read the best shift and turn off the points' errors
+            arm = 1j * (z[i] - centre) * (1.0 / (variance[i] * inertia))
+            basis[0, 2 * i] = basis[1, 2 * i + 1] = 1.0 / (variance[i] * total)
+            basis[2, 2 * i], basis[2, 2 * i + 1] = arm.real, arm.imag
+        gauge = np.zeros((3, 3))
+        for g in range(3):
+            for p in range(2 * n):
+                mapped[g, p] = 0.0
+                for q in range(2 * ring):
+                    mapped[g, p] += cov[p, q] * basis[g, q]
+                for h in range(3):
+                    gauge[g, h] += mapped[g, p] * basis[h, p]
+        for i in range(n):
+            arm = 1j * (z[i] - centre)
+            left = 0.0
+            for p, lever in ((0, arm.real), (1, arm.imag)):
+                left += cov[2 * i + p, 2 * i + p] - 2 * (mapped[p, 2 * i + p] + lever * mapped[2, 2 * i + p])
+                left += gauge[p, p] + 2 * lever * gauge[p, 2] + lever * lever * gauge[2, 2]
+            variance[i] = max(0.5 * left, 1e-3) + 0.02
+    return variance
+
+
+@inner
+def _strangers(ranges: Floats, listed: Ints, full_list: int) -> Ints:
+    """For each stake, a bit for every other that a complete list shows to be no neighbour of it."""
+    out = np.zeros(len(ranges), np.int64)
+    for i in range(len(ranges)):
+        for j in range(len(ranges)):
+            if i != j and ranges[i, j] == 0 and (0 < listed[i] < full_list or 0 < listed[j] < full_list):
+                out[i] |= 1 << j
+    return out
+
+
+@kernel
+def solve_patch(
+    words: NDArray[np.uint16],
+    unit_m: float,
+    most: int,
+    least_links: int,
+    full_list: int,
+    radio_m: float,
+    sigma_m: float,
+    nlos_share: float,
+    nlos_mean_m: float,
+) -> tuple[Ints, Points, Floats, int]:
+    """Returns tags, points and their variances (infinite if not to be trusted), and the size of the inner ring."""
+    tags, ranges, listed, ring = gather(words, unit_m, most, least_links)
+    n, play = len(tags), (LAYOUT_SIGMA * radio_m) ** -2
+    z, weights, strangers = first_layout(ranges), np.zeros((n, n)), _strangers(ranges, listed, full_list)
+    links = 0
+    for i in range(n):
+        for j in range(n):
+            weights[i, j] = sigma_m**-2 if ranges[i, j] > 0 else 0.0
+            links += ranges[i, j] > 0 and j < i
+    band_m, near_m = 2.0 * sigma_m + 0.03 * radio_m, 0.9 * radio_m
+    _converge(z, ranges, weights, 3.0 * sigma_m, play)
+    if settle_flips(z, weights, strangers, band_m, near_m)[1]:
+        _converge(z, ranges, weights, 3.0 * sigma_m, play)
+    normal, step = _converge(z, ranges, weights, math.inf, play)
+    cov = invert(normal)
+    too_long, too_short = _snoop(z, step, cov, ranges, weights)
+    _allow_for_hidden_paths(z, cov, weights, sigma_m, nlos_share, nlos_mean_m)
+    _take(z, step)
+    normal, step = _converge(z, ranges, weights, math.inf, play)
+    variance = _point_variances(z, invert(normal), ring)
+    _take(z, step)
+    doubtful, moved = settle_flips(z, weights, strangers, band_m, near_m)
+    misfit = 0.0
+    for i in range(n):
+        for j in range(i):
+            misfit += weights[i, j] * (ranges[i, j] - length(z[i] - z[j])) ** 2
+    spare = max(links - too_long - too_short - (2 * n - 3), 0)
+    folded = moved or not misfit < 1e6 or too_short > 1 or too_long > 3 + (0.12 + nlos_share) * links
+    worse = max((misfit + 4.0) / (spare + 4.0), 1.0)  # hardware that is worse than its data sheet
+    for i in range(n):
+        held = 0
+        for j in range(n):
+            held += weights[i, j] > 0
+        variance[i] = math.inf if folded or doubtful >> i & 1 or held < 2 else variance[i] * worse
+    return tags, z, variance, ring

@@ -1,0 +1,98 @@
+"""The product of the neighbours' messages while a belief is wide or has several modes, by importance sampling.
+
+A neighbour's message is its cloud spread over a ring of the measured range (Ihler, Fisher, Moses and Willsky, 2005).
+"""
+
+import math
+
+import numpy as np
+
+from icestake.stake.gaussian import length, norm2
+from icestake.stake.kernel import inner, kernel
+from icestake.stake.linalg import Floats
+from icestake.stake.mesh import LIAR_LOG, range_likelihood
+from icestake.stake.neighbours import MODES, RANGE, SHAKE, VARIANCE
+from icestake.stake.particles import Cloud, spread
+from icestake.stake.patch_graph import Points
+
+SAMPLES_PER_RING = 192
+PROPOSING_PEERS = 3
+MAX_PEAKS = 12
+
+
+@inner
+def _sample(peers: Floats, clouds: Cloud, share: float, mean_m: float) -> tuple[Points, Floats, Floats, int]:
+    """Samples on the shortest rings, their log-weights and kernel variances, and how many peers have two modes."""
+    rings = PROPOSING_PEERS * clouds.shape[1]
+    places, logs = np.zeros(rings * SAMPLES_PER_RING, np.complex128), np.full(rings * SAMPLES_PER_RING, -math.inf)
+    kernels, taken, variance = np.zeros(len(places)), np.zeros(len(peers)), np.zeros((len(peers), clouds.shape[1]))
+    at = ambiguous = 0
+    for slot in range(len(peers)):
+        taken[slot] = peers[slot, MODES] == 0 or peers[slot, RANGE] == 0
+        ambiguous += peers[slot, MODES] > 1 and peers[slot, RANGE] > 0
+    absent = taken.copy()
+    for _ in range(PROPOSING_PEERS):
+        source = -1
+        for slot in range(len(peers)):
+            if not taken[slot] and (source < 0 or peers[slot, RANGE] < peers[source, RANGE]):
+                source = slot
+        if source < 0:
+            break
+        taken[source] = 1.0
+        for mode in range(int(peers[source, MODES])):
+            centre, radius_m = clouds[source, mode], peers[source, RANGE]
+            kernel = peers[source, VARIANCE] + (math.pi * radius_m / SAMPLES_PER_RING) ** 2 / 3
+            for slot in range(len(peers)):
+                for other in range(int(peers[slot, MODES])):
+                    apart = min(spread(clouds[slot, other], centre, -1.0)[0], 25.0)
+                    variance[slot, other] = peers[slot, VARIANCE] + peers[slot, SHAKE] + 1.5 * apart + kernel
+            for i in range(SAMPLES_PER_RING):
+                angle = 2.0 * math.pi * i / SAMPLES_PER_RING
+                places[at], kernels[at] = centre[0] + radius_m * complex(math.cos(angle), math.sin(angle)), kernel
+                product = 1.0
+                for slot in range(len(peers)):
+                    if slot != source and not absent[slot]:
+                        best = math.exp(LIAR_LOG * peers[slot, MODES])
+                        for other in range(int(peers[slot, MODES])):
+                            residual = peers[slot, RANGE] - length(places[at] - clouds[slot, other, 0])
+                            clear, blocked = range_likelihood(residual, variance[slot, other], share, mean_m)
+                            best = max(best, clear + blocked)
+                        product *= best
+                logs[at], at = math.log(product), at + 1
+    return places[:at], logs[:at], kernels[:at], ambiguous
+
+
+@kernel
+def multiply(peers: Floats, clouds: Cloud, share: float, mean_m: float, apart_m: float) -> Floats:
+    """The product's peaks, best first, as rows of x, y, v, b (two columns) and weight. No rows if it has too many.
+
+    A peak is dropped only if some range rules it out, never for being light. Where peers themselves have two modes,
+    no single peer's word is enough.
+    """
+    places, logs, kernels, ambiguous = _sample(peers, clouds, share, mean_m)
+    out, count, floor = np.zeros((MAX_PEAKS, 6)), 0, -math.inf
+    while len(places):
+        best = 0
+        for i in range(len(logs)):
+            best = i if logs[i] > logs[best] else best
+        if count == 0:
+            floor = logs[best] + (1.45 if ambiguous > 1 else 0.75) * LIAR_LOG
+        if logs[best] < floor:
+            break
+        if count == MAX_PEAKS:
+            return out[:0]
+        top, centre = logs[best], places[best]
+        total = v = 0.0
+        mean = b = 0.0j
+        for i in range(len(logs)):
+            offset = places[i] - centre
+            if logs[i] > -math.inf and norm2(offset) < apart_m**2:
+                weight, logs[i] = math.exp(0.7 * (logs[i] - top)), -math.inf
+                total, mean = total + weight, mean + weight * offset
+                v, b = v + weight * (0.5 * norm2(offset) + kernels[i]), b + weight * 0.5 * offset * offset
+        mean *= 1.0 / total
+        b = b * (1.0 / total) - 0.5 * mean * mean
+        out[count, 0], out[count, 1] = (centre + mean).real, (centre + mean).imag
+        out[count, 2], out[count, 3], out[count, 4] = v / total - 0.5 * norm2(mean), b.real, b.imag
+        out[count, 5], count = math.exp(top - floor), count + 1
+    return out[:count]

@@ -1,0 +1,187 @@
+"""The landmarks' message: where the stake must be for its vectors to point at their GPS stakes.
+
+Two landmarks, or any number in a line, leave two mirror images. Each image is a cloud in world coordinates.
+"""
+
+import math
+
+import numpy as np
+
+from icestake.stake import particles
+from icestake.stake.beacons import FIX_ERROR, PATH, TAG, VARIANCE, VECTOR_DRAWS
+from icestake.stake.correction import SHEAR, fix_at
+from icestake.stake.gaussian import colour, dot, length, mahalanobis2, norm2, solve, unit
+from icestake.stake.kernel import inner, kernel
+from icestake.stake.linalg import Floats, factor, substitute
+from icestake.stake.particles import PARTICLES, Cloud, draws
+from icestake.stake.patch import procrustes
+from icestake.stake.patch_graph import Ints, Points
+from icestake.stake.vectors import BX, BY, PX, PY, ROAD, SURVEYED, V
+
+OUTLIER = 7.0  # chi-square above which a landmark loses weight
+MIRROR_GAP = 28.0  # chi-square by which an image must lose to be dropped
+SAME_ROAD_RAD = 0.45  # landmarks within this angle are reached through the same stakes, and share their errors
+
+
+@inner
+def _columns(rotation: complex, seen: complex) -> tuple[complex, complex, complex, complex]:
+    """How a predicted vector falls as the position, the heading and the scale error rise."""
+    return rotation.conjugate(), 1j * rotation.conjugate(), 1j * seen, -seen
+
+
+@inner
+def _fit(
+    vector: Points, fix: Points, v: Floats, b: Points, scale_sigma: float, trust: Floats, normal: Floats
+) -> tuple[complex, complex, float]:
+    """Position, heading and chi-square. Leaves each landmark's weight in `trust` and the factored `normal`."""
+    n = len(vector)
+    for i in range(n):
+        trust[i] = 1.0 / v[i]
+    for kept in range(n, 0, -1):  # start clear of landmarks that came through a folded patch
+        rotation, position, _, _, worst, misfit = procrustes(vector, fix, trust, False)
+        if kept <= 3 or misfit < 40.0:
+            break
+        trust[worst] = 0.0
+    scale = chi = 0.0
+    step = np.zeros(4)
+    for _ in range(6):
+        prior = 1.0 / (scale_sigma**2 + 0.3 * scale**2)
+        for p in range(4):
+            step[p] = 0.0
+            for q in range(4):
+                normal[p, q] = 1e-9 if p == q else 0.0
+        normal[3, 3], step[3], chi = prior, -prior * scale, prior * scale**2
+        for i in range(n):
+            seen = (fix[i] - position) * rotation.conjugate()
+            miss = seen * (1.0 + scale) - vector[i]
+            square = mahalanobis2(v[i], b[i], miss)
+            trust[i] = min(1.0, OUTLIER / (square + 1e-9)) ** 2 if n > 3 else 1.0
+            chi += square if trust[i] == 1.0 else OUTLIER * (1.0 + math.log(square / OUTLIER))
+            columns = _columns(rotation, seen)
+            for p in range(4):
+                weighted = trust[i] * solve(v[i], b[i], columns[p])
+                step[p] += dot(weighted, miss)
+                for q in range(4):
+                    normal[p, q] += dot(weighted, columns[q])
+        factor(normal)
+        substitute(normal, step)
+        position, scale = position + complex(step[0], step[1]), min(max(scale + step[3], -0.05), 0.05)
+        rotation *= complex(math.cos(step[2]), math.sin(step[2]))
+    return position, rotation, chi
+
+
+@inner
+def _shared_draws(vector: Points, slots: Ints, clouds: Cloud) -> Cloud:
+    """Unit draws along and across each vector, alike for landmarks that lie the same way."""
+    n = len(vector)
+    alike, out = np.zeros((n, n)), np.zeros((n, PARTICLES + 1), np.complex128)
+    for i in range(n):
+        for j in range(i):
+            near, far = min(length(vector[i]), length(vector[j])), max(length(vector[i]), length(vector[j]))
+            angle2 = norm2(unit(vector[i]) - unit(vector[j]))
+            alike[i, j] = 0.8 * math.sqrt(near / (far + 1e-9)) * math.exp(-angle2 / SAME_ROAD_RAD**2)
+        alike[i, i] = 1.0
+    factor(alike)
+    for i in range(n):
+        for j in range(i + 1):
+            for k in range(1, PARTICLES + 1):
+                out[i, k] += alike[i, j] * clouds[slots[j], VECTOR_DRAWS, k]
+    return out
+
+
+@inner
+def _bend_variance(table: Floats, slots: Ints, fix: Points, vectors: Floats) -> float:
+    """A road that all landmarks share can bend without their noticing. This is the sideways variance it adds."""
+    shared_m = table[slots[0], PATH]
+    for i in range(len(slots)):
+        for j in range(i):
+            shared_m = min(shared_m, 0.5 * (table[slots[i], PATH] + table[slots[j], PATH] - length(fix[i] - fix[j])))
+    nearest = vectors[slots[0]]
+    share = max(shared_m, 0.0) / (table[slots[0], PATH] + 1.0)
+    return (nearest[V] + math.hypot(nearest[BX], nearest[BY])) * share**3
+
+
+@kernel
+def sight(
+    table: Floats,
+    clouds: Cloud,
+    vectors: Floats,
+    me: complex,
+    own_error: Cloud,
+    now_s: float,
+    speed_m_per_s: float,
+    bound_m_per_s: float,
+    scale_sigma: float,
+    out: Cloud,
+) -> tuple[int, int]:
+    """Writes the images to `out`, best first. Returns how many there are, and how many landmarks were used."""
+    order, n = np.zeros(len(table), np.int64), 0
+    for slot in range(len(table)):
+        if table[slot, PATH] < math.inf and vectors[slot, ROAD] < math.inf:
+            at, n = n, n + 1
+            while at and table[order[at - 1], PATH] > table[slot, PATH]:
+                order[at], at = order[at - 1], at - 1
+            order[at] = slot
+    if n < 2:
+        return 0, n
+    slots = order[:n]
+    vector, fix, b = np.zeros(n, np.complex128), np.zeros(n, np.complex128), np.zeros(n, np.complex128)
+    own_v, v, trust, normal = np.zeros(n), np.zeros(n), np.zeros(n), np.zeros((4, 4))
+    for i in range(n):
+        row = vectors[slots[i]]
+        vector[i], b[i] = complex(row[PX], row[PY]) - me, complex(row[BX], row[BY])
+        fix[i], carried_m = fix_at(table[slots[i]], now_s, bound_m_per_s)
+        sheared_m = SHEAR * speed_m_per_s * (now_s - row[SURVEYED]) * min(length(vector[i]) / 500.0, 1.0)
+        own_v[i] = row[V] + sheared_m**2 + carried_m**2
+        v[i] = own_v[i] + table[slots[i], VARIANCE]
+    shared, scale_error = _shared_draws(vector, slots, clouds), draws(particles.SCALE, 0)
+    bend_m = math.sqrt(_bend_variance(table, slots, fix, vectors))
+    bend = draws(particles.SHARED_PATH, int(table[slots[0], TAG]))
+    chi, step = np.zeros(2), np.zeros(4)
+    for image in range(2):
+        position, rotation, chi[image] = _fit(vector, fix, v, b, 1.3 * scale_sigma, trust, normal)
+        worse = math.sqrt(max(1.0, (chi[image] + 1.0) / (2 * n - 2)))  # landmarks that disagree widen the image
+        out[image, 0] = position
+        for k in range(1, PARTICLES + 1):
+            for p in range(4):
+                step[p] = 0.0
+            for i in range(n):
+                seen = (fix[i] - position) * rotation.conjugate()
+                error = worse * colour(own_v[i], b[i], unit(vector[i]) * shared[i, k])
+                error += scale_sigma * scale_error[k].real * vector[i]
+                miss = trust[i] * solve(v[i], b[i], clouds[slots[i], FIX_ERROR, k] * rotation.conjugate() - error)
+                columns = _columns(rotation, seen)
+                for p in range(4):
+                    step[p] += dot(miss, columns[p])
+            substitute(normal, step)
+            sideways = 1j * unit(fix[0] - position) * (bend_m * bend[k].real)
+            out[image, k] = complex(step[0], step[1]) + sideways + own_error[k]
+        for i in range(n):
+            vector[i], b[i] = vector[i].conjugate(), b[i].conjugate()
+    if not math.isfinite(chi[0] + chi[1] + norm2(out[0, 1] + out[1, 1] + out[0, 0] + out[1, 0])):
+        return 0, n
+    if chi[1] < chi[0]:
+        for k in range(PARTICLES + 1):
+            out[0, k], out[1, k] = out[1, k], out[0, k]
+    scatter = max(1.0, min(chi[0], chi[1]) / (2 * n - 3))
+    return (1 if n > 2 and abs(chi[0] - chi[1]) > MIRROR_GAP * scatter else 2), n
+
+
+@kernel
+def contradicted(
+    table: Floats, vectors: Floats, me: complex, place: complex, sigma_m: float, now_s: float, bound_m_per_s: float,
+    radio_m: float, by_length: bool,
+) -> bool:  # fmt: skip
+    """Whether a place is further from a GPS stake than the road there, or, `by_length`, not at a vector's length."""
+    for slot in range(len(table)):
+        if table[slot, PATH] < math.inf:
+            fix, carried_m = fix_at(table[slot], now_s, bound_m_per_s)
+            distance_m, slack_m = length(place - fix), 5.0 * (sigma_m + 4.0 * carried_m) + 5.0
+            if distance_m > 1.02 * table[slot, PATH] + slack_m + (radio_m if table[slot, PATH] else 0.0):
+                return True  # the radio's range allows for one wild reading on the road
+            row = vectors[slot]
+            if by_length and row[ROAD] < math.inf:
+                miss_m = abs(distance_m - length(complex(row[PX], row[PY]) - me))
+                if miss_m > slack_m + 4.0 * math.sqrt(2.0 * row[V]):
+                    return True
+    return False

@@ -1,0 +1,50 @@
+"""Fills a wake's frames from the ledger and the outbox, within the budget."""
+
+from icestake.stake import wire
+from icestake.stake.budget import Budget
+from icestake.stake.ledger import Ledger
+from icestake.stake.ledger_outbox import OWN_FRAME
+from icestake.stake.outbox import Outbox
+
+HELLOS = 3
+HEARTBEAT_ROUNDS = 10
+UNHEARD_HEARTBEAT_ROUNDS = 60
+MAX_MESSAGES = 8  # in one wake
+LEDGER_SHARE = 0.6  # of a frame that has other things waiting
+
+
+class Speaker:
+    def __init__(self, framer: wire.Framer, budget: Budget, outbox: Outbox, ledger: Ledger) -> None:
+        self._framer, self._budget, self._outbox, self._ledger = framer, budget, outbox, ledger
+        self._spoke = self._messages = 0
+
+    def speak(self, now_s: float, unheard: bool) -> list[bytes]:
+        """An `unheard` stake sends nothing but its readings and a rare heartbeat."""
+        framer, outbox, ledger = self._framer, self._outbox, self._ledger
+        items, pressing = ([], False) if unheard else outbox.waiting()
+        silent = outbox.round - self._spoke
+        pressing |= self._messages < HELLOS or silent >= (UNHEARD_HEARTBEAT_ROUNDS if unheard else HEARTBEAT_ROUNDS)
+        payloads: list[bytes] = []
+        for _ in range(MAX_MESSAGES):
+            urgency = ledger.urgency(now_s)
+            if not pressing and urgency < OWN_FRAME:
+                break
+            room = framer.room(self._budget.available(now_s))
+            for_ledger = ledger.least_room(now_s) + wire.SECTION_BYTES if urgency else 0
+            first = len(items[0].body) + wire.SECTION_BYTES if items else 0
+            if room < min(for_ledger + first, framer.max_body):
+                break  # save up, so that small records cannot starve a large one
+            body = b""
+            if urgency:
+                share = max(int(LEDGER_SHARE * room), room - sum(len(item.body) + 2 for item in items), for_ledger)
+                section = ledger.compose(now_s, min(share, room) - wire.SECTION_BYTES)
+                body = wire.section(wire.LEDGER, section) if section else b""
+            sections, items = outbox.take(items, room - len(body))
+            body += sections
+            self._budget.spend(framer.cost(len(body)))
+            payloads += framer.frames(body)
+            self._spoke, self._messages = outbox.round, self._messages + 1
+            pressing = any(item.sends < item.eager for item in items)
+            if len(body) < framer.max_body // 2 and not pressing:
+                break
+        return payloads

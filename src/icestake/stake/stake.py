@@ -1,0 +1,198 @@
+"""One stake: bytes and time in, bytes and an estimate out. Both engines drive this class unchanged."""
+
+import contextlib
+from collections.abc import Sequence
+
+from icestake.stake import wire
+from icestake.stake.belief import Belief
+from icestake.stake.budget import Budget
+from icestake.stake.censor import Censor
+from icestake.stake.disk import Changes, Disk, DiskError, peer_of
+from icestake.stake.estimate import Publisher
+from icestake.stake.landmarks import Landmarks
+from icestake.stake.ledger import Ledger
+from icestake.stake.model import model_of
+from icestake.stake.neighbours import MODES, MUTUAL, Neighbours, Peer
+from icestake.stake.outbox import Outbox
+from icestake.stake.ports import Fix, Frame, Output, Reading, StakeConfig, address
+from icestake.stake.speaker import Speaker
+
+MAX_BACKLOG = 20  # of readings that await an answer; with more, ranging waits
+LISTENER_ROUNDS = 300
+REPEAT_ROUNDS = 4  # however many neighbours come back at once, everything is said again at most this often
+MAX_STRAYS = 32
+
+
+class Stake:
+    """Implements `ports.StakeLike`.
+
+    `config.without` lets benchmarks switch off "particles" (the neighbours' messages), "alignment" (the particles'
+    spread, for the variance of textbook belief propagation), "modes", "widening" or "censoring".
+    """
+
+    def __init__(self, config: StakeConfig, disk: Disk, now_s: float) -> None:
+        self._model = model = model_of(config.sheet, config.box, config.round_s)
+        self.address = own = address(config.id)
+        radio, altitude, seed = config.sheet.radio, wire.altitude_code(config.altitude_m), wire.survey_seed(config.box)
+        boot, without = (own + int(now_s) * 167) % 251, config.without
+        payload = radio.max_frame_bytes - radio.frame_overhead_bytes
+        framer = wire.Framer(own, boot, altitude, seed, payload, radio.frame_overhead_bytes)
+        self._deframer = wire.Deframer(own, seed)
+        self._budget, self._outbox = Budget(radio, config.round_s, now_s), Outbox()
+        trip_s = radio.delay_s + radio.jitter_s + 8 * radio.max_frame_bytes / radio.bandwidth_bps
+        self._ledger = Ledger(own, disk, config.round_s, now_s, framer.max_body - wire.SECTION_BYTES, trip_s)
+        self._speaker = Speaker(framer, self._budget, self._outbox, self._ledger)
+        self.neighbours = Neighbours(own, altitude, model)
+        self.landmarks = Landmarks(self.neighbours, self._outbox, model, boot)
+        self.belief = Belief(self.neighbours, self.landmarks, model, without)
+        self._censor = Censor(self.belief, self.landmarks, self._outbox, model, own, always="censoring" in without)
+        stored_s = self._ledger.evidence_s
+        if stored_s is None:
+            with contextlib.suppress(DiskError):  # the ledger reports a failing disk
+                disk.commit(Changes(evidence_s=now_s))  # so that age keeps counting if this life stores nothing else
+        evidence_s = now_s if stored_s is None else min(stored_s, now_s)
+        self._publisher = Publisher(self.belief, self.landmarks, model, evidence_s, "widening" not in without)
+        self._deaf = "particles" in without
+        self._now_s = now_s
+        self._heard = self._newcomer = False
+        self._asked: list[Peer] = []
+        self._acks: list[Reading] = []
+        self._notes: list[str] = []
+        self._strays: list[Reading] = []  # readings with stakes that are not peers, or not yet
+        self._listened_round = self._repeated_round = -LISTENER_ROUNDS
+
+    @property
+    def frames_dropped(self) -> int:
+        """Damaged or foreign frames so far."""
+        return self._deframer.dropped
+
+    def listen(self, now_s: float, frames: Sequence[Frame], fixes: Sequence[Fix]) -> list[int]:
+        neighbours, landmarks, ledger = self.neighbours, self.landmarks, self._ledger
+        self._now_s = now_s
+        neighbours.round = self._outbox.round = neighbours.round + 1
+        landmarks.beacons.begin_round(now_s)
+        dropped = self.frames_dropped
+        heard: list[tuple[Peer, list[tuple[int, bytes]]]] = []
+        for message in self._deframer.messages(frames):
+            body = message.body
+            for_ledger = body[2 : 2 + body[1]] if len(body) > 1 and body[0] == wire.LEDGER else b""
+            ledger.hear(message.sender, for_ledger, message.t_s)
+            if peer := self._peer_behind(message):
+                heard.append((peer, wire.sections(body)))
+        if self.frames_dropped.bit_length() > dropped.bit_length():
+            self._notes.append(f"dropped {self.frames_dropped} damaged or foreign frames so far")
+        self._sync()
+        for peer, sections in heard:
+            if neighbours.peers.get(peer.address) is peer:
+                self._take(peer, sections)
+        landmarks.take_fixes(fixes, now_s)
+        self._heard = bool(heard or fixes)
+        self._asked = self._choose_ranging()
+        return [peer.address for peer in self._asked]
+
+    def speak(self, ranges_m: Sequence[float | None]) -> Output:
+        now_s, neighbours = self._now_s, self.neighbours
+        for peer, range_m in zip(self._asked, ranges_m, strict=True):
+            if range_m is not None and neighbours.plausible(range_m):
+                self._ledger.measured(peer.address, now_s, range_m)
+        if self._asked:
+            self._sync()
+        self.belief.update(now_s, self.landmarks.update(now_s))
+        if self.landmarks.receiver is not None:
+            self._censor.anchor()
+        if self._newcomer and neighbours.round >= self._repeated_round + REPEAT_ROUNDS:
+            self._newcomer, self._repeated_round = False, neighbours.round
+            self._outbox.repeat_all()
+        self._censor.offer()
+        unheard = self._unheard()
+        payloads = self._speaker.speak(now_s, unheard)
+        self._censor.settle(unheard)
+        estimate = self._publisher.publish(now_s, self._heard)
+        self._ledger.evidence_s = self._publisher.evidence_s
+        output = Output(payloads, estimate, self._acks, self._notes)
+        self._acks, self._notes = [], []
+        return output
+
+    def submit(self, now_s: float, key: str, peer: int, range_m: float) -> bool:
+        return self._ledger.submit(now_s, key, peer, range_m)
+
+    def restore(self, readings: Sequence[Reading]) -> bool:
+        """Takes acknowledged readings from a backup, between wakes. True once they are synced."""
+        return self._ledger.restore(readings)
+
+    def _peer_behind(self, message: wire.Message) -> Peer | None:
+        """The peer that sent a message, if it is one or becomes one."""
+        neighbours, now_s = self.neighbours, self._now_s
+        peer = neighbours.peers.get(message.sender)
+        if peer is None:
+            peer, ousted = neighbours.admit(message, now_s)
+            if peer is None:
+                return None
+            self._forget(ousted)
+            self._newcomer = True
+            for reading in self._strays:
+                if peer_of(reading, self.address) == peer.address:
+                    neighbours.take_reading(peer, reading.t_s, reading.range_m)
+        elif peer.boot != message.boot:
+            self._forget(peer)
+            peer.boot, peer.met, peer.tries, self._newcomer = message.boot, neighbours.round, 0, True
+        elif now_s - peer.heard_s > neighbours.absent_s:
+            peer.tries, self._newcomer = 0, True
+        peer.heard_s = now_s
+        return peer
+
+    def _forget(self, peer: Peer | None) -> None:
+        if peer is not None:
+            self.landmarks.frame.forget(peer)
+            self.landmarks.vectors.forget(peer)
+            self.neighbours.table[peer.slot, MODES] = 0.0
+
+    def _take(self, peer: Peer, sections: list[tuple[int, bytes]]) -> None:
+        landmarks = self.landmarks
+        for kind, body in sections:
+            if kind == wire.BELIEF:
+                if not self._deaf:
+                    self.neighbours.take_belief(peer, body)
+            elif kind == wire.BEACONS:
+                if peer.flat_m:
+                    landmarks.beacons.hear(body, peer.flat_m)
+            elif kind == wire.ANCHOR:
+                landmarks.beacons.hear_anchors(body)
+            elif kind == wire.VECTORS:
+                landmarks.vectors.hear(peer, body)
+            elif kind == wire.RANGES:
+                landmarks.frame.take_lists(peer, body)
+            elif kind == wire.PATCH:
+                landmarks.frame.take_patch(peer, body)
+
+    def _sync(self) -> None:
+        fresh, acks, notes = self._ledger.sync(self._now_s)
+        self._acks += acks
+        self._notes += notes
+        for reading in fresh:
+            if reading.b == self.address:
+                self._listened_round = self.neighbours.round
+            if peer := self.neighbours.peers.get(peer_of(reading, self.address)):
+                self.neighbours.take_reading(peer, reading.t_s, reading.range_m)
+            else:
+                self._strays = [*self._strays[1 - MAX_STRAYS :], reading]
+
+    def _choose_ranging(self) -> list[Peer]:
+        wanted = self.neighbours.to_range(self._now_s)
+        if not wanted or self._ledger.backlog > MAX_BACKLOG:
+            return []
+        cost = self._model.sheet.ranging.exchange_bytes
+        share = 0.8 if wanted[0].link is None else 0.4
+        affordable = int(share * self._budget.available(self._now_s)) // max(cost, 1)
+        asked = [peer for peer in wanted if self._ledger.unconfirmed_with(peer.address) < 2][:affordable]
+        self._budget.spend(cost * len(asked))
+        for peer in asked:
+            peer.asked, peer.tries = self.neighbours.round, peer.tries + 1
+        return asked
+
+    def _unheard(self) -> bool:
+        """In a crowd most stakes are nobody's peer. They listen, and leave the air to the backbone."""
+        neighbours = self.neighbours
+        if not neighbours.crowded or self.landmarks.receiver is not None:
+            return False
+        return neighbours.round - self._listened_round > LISTENER_ROUNDS and not neighbours.table[:, MUTUAL].any()

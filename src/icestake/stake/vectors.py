@@ -1,0 +1,218 @@
+"""Vectors to the nearest GPS stakes, in the stake's own frame. They are messages on a graph without loops."""
+
+import cmath
+import math
+
+import numpy as np
+
+from icestake.stake import wire
+from icestake.stake.beacons import MAX_BEACONS, PATH, TAG, TAG_BYTES, Beacons
+from icestake.stake.frames import LocalFrame
+from icestake.stake.gaussian import length, mahalanobis2, norm2, unit
+from icestake.stake.kernel import inner, kernel
+from icestake.stake.linalg import Floats
+from icestake.stake.model import Model
+from icestake.stake.neighbours import MAX_PEERS, RANGE, Neighbours, Peer
+from icestake.stake.outbox import Outbox
+from icestake.stake.patch import FLIP, NOISE, PIVOT, ROTATION, SHIFT
+from icestake.stake.patch_graph import Ints, Points
+
+# A vector: the GPS stake's place in the frame, its covariance (v, b), the road there, and when that was surveyed.
+# ROAD is infinite where there is none. An offer from a peer also names the peer's frame.
+PX, PY, V, BX, BY, ROAD, SURVEYED, FRAME = range(8)
+HOP_NOISE = 2.0  # measured: the variance that a hop adds, over what its alignment suggests
+PARENT_GATE = 16.0
+RESEND = 0.25  # chi-square of a change that is worth sending
+
+_RECORD = wire.Fields(24, 6, 22, 22, 10, 10, 10, 14, 10)  # tag, frame, x, y, major, minor, angle, road, round
+_PLACE_UNITS = 2048  # to the radio's range
+_ROAD_UNITS = 16
+_LOG_UNITS = 48
+_SMALLEST_M = 0.02
+
+
+@inner
+def _carry(offer: Floats, link: Points) -> tuple[complex, complex, float, complex]:
+    """A peer's vector in my frame: its place, its covariance's b, and the covariance that this hop adds."""
+    place, b = complex(offer[PX], offer[PY]), complex(offer[BX], offer[BY])
+    if link[FLIP].real:
+        place, b = place.conjugate(), b.conjugate()
+    place = link[ROTATION] * place + link[SHIFT]
+    lever = 1j * (place - link[PIVOT])
+    shift, turn = HOP_NOISE * link[NOISE].real, HOP_NOISE * link[NOISE].imag
+    return place, b * link[ROTATION] * link[ROTATION], shift + 0.5 * turn * norm2(lever), 0.5 * turn * lever * lever
+
+
+@inner
+def _fuse(offers: Floats, usable: Floats, links: Points, me: complex, out: Floats) -> None:
+    """Averages the parents that agree with the most central one. What they inherited is shared, so it never shrinks."""
+    n = len(offers)
+    radius, heading, time, count = np.zeros(n), np.zeros(n, np.complex128), np.zeros(n), 0
+    old_v, new_v, old_b, new_b = np.zeros(n), np.zeros(n), np.zeros(n, np.complex128), np.zeros(n, np.complex128)
+    for slot in range(n):
+        if usable[slot]:  # covariances are turned so that the vector lies along x
+            place, b, new_v[count], hop_b = _carry(offers[slot], links[slot])
+            radius[count], heading[count] = length(place - me), unit(place - me)
+            back = (heading[count] * heading[count]).conjugate()
+            old_v[count], old_b[count], new_b[count] = offers[slot, V], b * back, hop_b * back
+            time[count], count = offers[slot, SURVEYED], count + 1
+    apart = np.zeros((count, count))
+    centre, least = 0, math.inf
+    for a in range(count):
+        cost = math.log(old_v[a] + new_v[a])
+        for b in range(count):
+            turn = heading[b] * heading[a].conjugate()
+            miss = complex(radius[b] - radius[a], radius[a] * math.atan2(turn.imag, turn.real))
+            v = 0.5 * (old_v[a] + old_v[b]) + new_v[a] + new_v[b]
+            apart[a, b] = mahalanobis2(v, 0.5 * (old_b[a] + old_b[b]) + new_b[a] + new_b[b], miss)
+            cost += min(apart[a, b], PARENT_GATE)
+        if cost < least:
+            centre, least = a, cost
+    total = squares = mean_radius = mean_time = mean_old_v = mean_new_v = 0.0
+    mean_heading = mean_old_b = mean_new_b = 0.0j
+    for a in range(count):
+        if apart[centre, a] < PARENT_GATE:
+            weight = 1.0 / (0.5 * old_v[a] + new_v[a])
+            total, squares = total + weight, squares + weight * weight
+            mean_radius, mean_heading = mean_radius + weight * radius[a], mean_heading + weight * heading[a]
+            mean_old_v, mean_old_b = mean_old_v + weight * old_v[a], mean_old_b + weight * old_b[a]
+            mean_new_v, mean_new_b = mean_new_v + weight * new_v[a], mean_new_b + weight * new_b[a]
+            mean_time += weight * time[a]
+    independent = math.sqrt(squares) / total  # parents share my patch, so their hops are only partly independent
+    direction = unit(mean_heading)
+    place = me + direction * (mean_radius / total)
+    b = (mean_old_b + independent * mean_new_b) * direction * direction * (1.0 / total)
+    out[PX], out[PY], out[BX], out[BY] = place.real, place.imag, b.real, b.imag
+    out[V], out[SURVEYED] = (mean_old_v + independent * mean_new_v) / total, mean_time / total
+
+
+@kernel
+def derive(
+    beacon: Floats,
+    offers: Floats,
+    frames: Ints,
+    links: Points,
+    peers: Floats,
+    tags: Ints,
+    points: Points,
+    variances: Floats,
+    radio_m: float,
+    built_s: float,
+    out: Floats,
+) -> None:
+    """One vector, from the stake's own patch if the GPS stake is firmly in it, else from peers nearer to it."""
+    road, usable = math.inf, np.zeros(len(offers))
+    for slot in range(len(offers)):
+        if links[slot, NOISE].real > 0 and offers[slot, FRAME] == frames[slot] and offers[slot, ROAD] < math.inf:
+            usable[slot], road = 1.0, min(road, offers[slot, ROAD] + peers[slot, RANGE] + radio_m / _ROAD_UNITS)
+    for i in range(len(tags)):
+        near = beacon[PATH] < 1.1 * radio_m or (road == math.inf and beacon[PATH] < 2.5 * radio_m)
+        if tags[i] == int(beacon[TAG]) & 0xFFFF and near:
+            out[PX], out[PY], out[V], out[BX], out[BY] = points[i].real, points[i].imag, variances[i], 0.0, 0.0
+            out[ROAD], out[SURVEYED] = length(points[i] - points[0]), built_s
+            return
+    if road > 3.0 * beacon[PATH] + 4.0 * radio_m:  # none, or one that has only been going round in circles
+        out[ROAD] = math.inf
+        return
+    for slot in range(len(offers)):
+        if offers[slot, ROAD] >= road - min(peers[slot, RANGE], 0.2 * radio_m):
+            usable[slot] = 0.0
+    _fuse(offers, usable, links, points[0], out)
+    out[ROAD], out[SURVEYED] = road, min(out[SURVEYED], 0.5 * (out[SURVEYED] + built_s))
+
+
+@kernel
+def _worth_sending(new: Floats, sent: Floats, refresh_s: float) -> bool:
+    if sent[ROAD] == math.inf or new[SURVEYED] - sent[SURVEYED] > 0.7 * refresh_s:
+        return True
+    moved = mahalanobis2(new[V], complex(new[BX], new[BY]), complex(new[PX] - sent[PX], new[PY] - sent[PY]))
+    return moved > RESEND or not 0.75 < new[V] / sent[V] < 1.33 or not 0.9 < (new[ROAD] + 9) / (sent[ROAD] + 9) < 1.1
+
+
+class Vectors:
+    """Rebuilt from the peers' last offers whenever anything changes, so nothing accumulates."""
+
+    def __init__(self, neighbours: Neighbours, frame: LocalFrame, beacons: Beacons, outbox: Outbox, model: Model):
+        self._neighbours, self._frame, self._beacons = neighbours, frame, beacons
+        self._outbox, self._model = outbox, model
+        self._offers = np.full((MAX_BEACONS, MAX_PEERS, 8), math.inf)
+        self._records: list[list[bytes]] = [[b""] * MAX_PEERS for _ in range(MAX_BEACONS)]
+        self.own = np.full((MAX_BEACONS, 8), math.inf)
+        self._sent = np.full((MAX_BEACONS, 8), math.inf)
+        self._frame_id = -1
+        self._dirty: set[int] = set()
+
+    def hear(self, peer: Peer, data: bytes) -> None:
+        self._drop_replaced()
+        model, held = self._model, self._beacons.held
+        for record in _RECORD.records(data):
+            beacon = held.get(record[:TAG_BYTES])
+            if beacon is None or self._records[beacon.slot][peer.slot] == record:
+                continue
+            self._records[beacon.slot][peer.slot] = record
+            _, frame, x, y, major, minor, angle, road, stamp = _RECORD.unpack(record)
+            wide, thin = (_SMALLEST_M**2 * math.exp(2 * code / _LOG_UNITS) for code in (major, min(minor, major)))
+            b, unit_m = cmath.rect(0.5 * (wide - thin), angle * math.tau / 1024), model.range_m / _PLACE_UNITS
+            road_m = road * model.range_m / _ROAD_UNITS
+            self._offers[beacon.slot, peer.slot] = (
+                *((x - 2**21) * unit_m, (y - 2**21) * unit_m, 0.5 * (wide + thin), b.real, b.imag),
+                *(road_m, self._beacons.unwrap(stamp, 10) * model.round_s, frame),
+            )
+            if road_m < self.own[beacon.slot, ROAD] + 0.5 * model.range_m:
+                self._dirty.add(beacon.slot)
+
+    def forget(self, peer: Peer) -> None:
+        self._offers[:, peer.slot] = math.inf
+        for records in self._records:
+            records[peer.slot] = b""
+
+    def _drop_replaced(self) -> None:
+        while self._beacons.replaced:
+            slot = self._beacons.replaced.pop()
+            self._offers[slot] = self.own[slot] = self._sent[slot] = math.inf
+            self._records[slot] = [b""] * MAX_PEERS
+            self._dirty.add(slot)
+
+    def update(self, frame_changed: bool, refresh_s: float) -> bool:
+        """Returns whether any vector may have changed."""
+        self._drop_replaced()
+        if not (self._dirty or frame_changed):
+            return False
+        frame, neighbours = self._frame, self._neighbours
+        if frame.id != self._frame_id:
+            self._frame_id, self._sent[:] = frame.id, math.inf
+        frames = np.full(MAX_PEERS, -1)
+        for peer in neighbours.peers.values():
+            frames[peer.slot] = peer.patch[0] if peer.patch else -1
+        for beacon in self._beacons.held.values():
+            slot = beacon.slot
+            if not (frame_changed or slot in self._dirty):
+                continue
+            own = self.own[slot]
+            if frame.patch is None:
+                own[ROAD] = math.inf
+            else:
+                around = self._offers[slot], frames, frame.links, neighbours.table
+                derive(self._beacons.table[slot], *around, *frame.patch, self._model.range_m, frame.built_s, own)
+            if own[ROAD] == math.inf:
+                self._sent[slot] = math.inf
+                self._outbox.withdraw(wire.VECTORS, beacon.tag)
+            elif _worth_sending(own, self._sent[slot], refresh_s):
+                first = self._sent[slot, ROAD] == math.inf
+                self._sent[slot] = own
+                rank = self._beacons.rank(beacon) + (0.0 if first else 1.0)
+                self._outbox.post(wire.VECTORS, beacon.tag, self._pack(beacon.tag, own), 2 if first else 1, rank)
+        self._dirty.clear()
+        return True
+
+    def _pack(self, tag: bytes, vector: Floats) -> bytes:
+        model = self._model
+        x, y, v, bx, by, road_m, surveyed_s, _ = vector.tolist()
+        b, scale = complex(bx, by), _PLACE_UNITS / model.range_m
+        major, minor = (0.5 * _LOG_UNITS * math.log(max(w / _SMALLEST_M**2, 1.0)) for w in (v + abs(b), v - abs(b)))
+        return _RECORD.pack(
+            *(int.from_bytes(tag, "little"), self._frame_id, x * scale + 2**21, y * scale + 2**21, major, minor),
+            round(cmath.phase(b) * 1024 / math.tau) % 1024,
+            road_m * _ROAD_UNITS / model.range_m,
+            round(surveyed_s / model.round_s) % 1024,
+        )

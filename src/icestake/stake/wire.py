@@ -1,0 +1,167 @@
+"""Frames: a versioned header, typed sections and a checksum. docs/wire.md gives the layout."""
+
+import struct
+import zlib
+from collections.abc import Sequence
+from typing import NamedTuple
+
+from icestake.stake.ports import ADDRESS_BYTES, Frame
+
+VERSION = 1
+_WHOLE, _FRAGMENT = VERSION << 1, VERSION << 1 | 1
+_HEADER = struct.Struct("<BIHBBH")  # format, address (low, high), boot, serial, altitude
+_CHECKSUM_BYTES = 4
+FRAMING_BYTES = _HEADER.size + _CHECKSUM_BYTES
+SECTION_BYTES = 2  # kind and length
+MAX_SECTION_BODY = 255
+MIN_MESSAGE_BYTES = 120  # a message of this size can always be sent, in fragments if frames are smaller
+ALTITUDE_UNIT_M = 0.25
+_REMEMBERED_WAKES = 3
+_MAX_PARTIAL = 32
+assert ADDRESS_BYTES == 6
+
+LEDGER, RANGES, PATCH, BEACONS, VECTORS, ANCHOR, BELIEF = range(7)
+
+
+class Message(NamedTuple):
+    sender: int
+    boot: int
+    t_s: float
+    altitude: int
+    body: bytes
+
+
+def altitude_code(altitude_m: float) -> int:
+    return round(altitude_m / ALTITUDE_UNIT_M) & 0xFFFF
+
+
+def height_between(code_a: int, code_b: int) -> float:
+    """The height difference of two altitude codes, which wrap around."""
+    return (((code_a - code_b + 0x8000) & 0xFFFF) - 0x8000) * ALTITUDE_UNIT_M
+
+
+def section(kind: int, body: bytes) -> bytes:
+    return bytes((kind, len(body))) + body
+
+
+def sections(body: bytes) -> list[tuple[int, bytes]]:
+    """The (kind, body) pairs of a message, up to the first that is cut short."""
+    out, at, size = [], 0, len(body)
+    while at + SECTION_BYTES <= size:
+        end = at + SECTION_BYTES + body[at + 1]
+        if end > size:
+            break
+        out.append((body[at], body[at + SECTION_BYTES : end]))
+        at = end
+    return out
+
+
+def survey_seed(box: tuple[float, float, float, float]) -> int:
+    """Seeds the checksum, so that frames of a survey with other coordinates count as damaged."""
+    return zlib.crc32(struct.pack("<4d", *box))
+
+
+class Framer:
+    """Turns one stake's message bodies into frames."""
+
+    def __init__(self, sender: int, boot: int, altitude: int, seed: int, max_payload: int, overhead: int) -> None:
+        self._sender, self._boot, self._altitude, self._seed = sender, boot, altitude, seed
+        self._room = max_payload - FRAMING_BYTES
+        self._frame_cost = FRAMING_BYTES + overhead
+        self._serial = 0
+        self.max_body = max(min(self._room, MAX_SECTION_BODY), MIN_MESSAGE_BYTES)
+
+    def cost(self, body_bytes: int) -> int:
+        """What a body of this size takes from the budget."""
+        if body_bytes <= self._room:
+            return body_bytes + self._frame_cost
+        return body_bytes + -(-body_bytes // (self._room - 1)) * (self._frame_cost + 1)
+
+    def room(self, budget_bytes: int) -> int:
+        """The largest body that this many bytes pay for; negative if not even an empty one."""
+        body = min(budget_bytes - self._frame_cost, self.max_body)
+        while body > self._room and self.cost(body) > budget_bytes:
+            body -= 1
+        return body
+
+    def frames(self, body: bytes) -> list[bytes]:
+        self._serial = (self._serial + 1) & 0xFF
+        if len(body) <= self._room:
+            return [self._seal(_WHOLE, body)]
+        step = self._room - 1
+        parts = [body[at : at + step] for at in range(0, len(body), step)]
+        return [self._seal(_FRAGMENT, bytes((i << 4 | len(parts),)) + part) for i, part in enumerate(parts)]
+
+    def _seal(self, form: int, body: bytes) -> bytes:
+        low, high = self._sender & 0xFFFFFFFF, self._sender >> 32
+        data = _HEADER.pack(form, low, high, self._boot, self._serial, self._altitude) + body
+        return data + zlib.crc32(data, self._seed).to_bytes(_CHECKSUM_BYTES, "little")
+
+
+class Deframer:
+    """Turns frames into messages. Drops duplicates, and drops and counts damaged or foreign frames."""
+
+    def __init__(self, own_address: int, seed: int) -> None:
+        self._own, self._seed = own_address, seed
+        self._seen: list[set[int]] = [set() for _ in range(_REMEMBERED_WAKES)]
+        self._partial: dict[tuple[int, int], dict[int, bytes]] = {}
+        self.dropped = 0
+
+    def messages(self, frames: Sequence[Frame]) -> list[Message]:
+        """Call once a wake."""
+        _, older, old = self._seen
+        seen: set[int] = set()
+        self._seen = [older, old, seen]
+        out = []
+        for t_s, payload in frames:
+            checksum = int.from_bytes(payload[-_CHECKSUM_BYTES:], "little")
+            data = payload[:-_CHECKSUM_BYTES]
+            if len(payload) < FRAMING_BYTES or data[0] >> 1 != VERSION or zlib.crc32(data, self._seed) != checksum:
+                self.dropped += 1
+                continue
+            form, low, high, boot, serial, altitude = _HEADER.unpack_from(data)
+            sender, mark = high << 32 | low, low << 32 | checksum
+            if mark in seen or mark in old or mark in older or sender == self._own:
+                continue
+            seen.add(mark)
+            body = data[_HEADER.size :] if form == _WHOLE else self._join(sender, serial, data[_HEADER.size :])
+            if body is not None:
+                out.append(Message(sender, boot, t_s, altitude, body))
+        return out
+
+    def _join(self, sender: int, serial: int, fragment: bytes) -> bytes | None:
+        if not fragment or fragment[0] >> 4 >= fragment[0] & 0xF:
+            self.dropped += 1
+            return None
+        index, count = fragment[0] >> 4, fragment[0] & 0xF
+        for key in [key for key in self._partial if key[0] == sender and (serial - key[1]) & 0xFF > 8]:
+            del self._partial[key]  # serials wrap: a stale fragment must never join a later message
+        parts = self._partial.setdefault((sender, serial), {})
+        parts[index] = fragment[1:]
+        if all(i in parts for i in range(count)):
+            del self._partial[sender, serial]
+            return b"".join(parts[i] for i in range(count))
+        if len(self._partial) > _MAX_PARTIAL:
+            del self._partial[next(iter(self._partial))]
+        return None
+
+
+class Fields:
+    """A record of unsigned bit fields, packed from the lowest bit up. Values are clipped to their field."""
+
+    def __init__(self, *bits: int) -> None:
+        self._fields = [(sum(bits[:i]), (1 << width) - 1) for i, width in enumerate(bits)]
+        self.size = (sum(bits) + 7) // 8
+
+    def pack(self, *values: float) -> bytes:
+        word = 0
+        for value, (shift, mask) in zip(values, self._fields, strict=True):
+            word |= (0 if value < 0 else mask if value > mask else round(value)) << shift
+        return word.to_bytes(self.size, "little")
+
+    def unpack(self, data: bytes) -> list[int]:
+        word = int.from_bytes(data[: self.size], "little")
+        return [word >> shift & mask for shift, mask in self._fields]
+
+    def records(self, data: bytes) -> list[bytes]:
+        return [data[at : at + self.size] for at in range(0, len(data) - self.size + 1, self.size)]
