@@ -22,6 +22,7 @@ _SUMMED = (
     "skipped_rounds",
     "skipped_wakes",
     "unexpected_deaths",
+    "acks_held_back",
     "simulated_losses",
     "cpu_s",
 )

@@ -18,6 +18,7 @@ from icestake.world.run_folder import load_run_scenario, read_run
 from icestake.world.scenario import Scenario
 
 EPISODE_GAP_ROUNDS = 10
+DECLARED_EDGE_ROUNDS = 2  # a host that runs late meets a real fault this much earlier or later by its own rounds
 DOWN = ("crash", "pause")
 
 
@@ -100,6 +101,10 @@ class Run:
                 episode = Episode(start_s, max(end_s, fault.end_s), [*names, name], np.union1d(others, stakes))
             episodes.append(episode)
         return episodes
+
+    def surely_in_force_s(self, incident: Incident) -> tuple[float, float]:
+        edge_s = incident.declared * DECLARED_EDGE_ROUNDS * self.round_s
+        return incident.fault.start_s + edge_s, incident.fault.end_s - edge_s
 
     def rounds_by(self, t_s: float) -> int:
         """How many rounds have ended by then."""

@@ -12,6 +12,7 @@ _REAL = {
     "skipped_wakes": "skipped wakes",
     "unexpected_deaths": "unexpected deaths",
     "packets_foreign": "foreign packets",
+    "acks_held_back": "acknowledgements held back",
 }
 
 
@@ -78,7 +79,7 @@ def _central(bound: Data) -> Iterator[tuple[str, str]]:
 
 def _machines(totals: Data) -> Iterator[tuple[str, str]]:
     if real := [f"{totals[key]:,.0f} {name}" for key, name in _REAL.items() if key in totals]:
-        yield "on real machines", ", ".join(real)
+        yield "real faults", ", ".join(real)
     if "simulated_losses" in totals:
         yield "simulated loss", f"{totals['simulated_losses']:,.0f} frames"
 

@@ -16,7 +16,7 @@ def moved(_, estimate):
 @pytest.mark.parametrize(
     "faults",
     [
-        [SILENCE],
+        [fault("silence", 3, 5, [5])],
         [fault("pause", 3, 2, [5])],
         [fault("crash", 3, 2, [5])],
         [fault("crash", 3, 2, [5], disk="old")],
@@ -47,6 +47,12 @@ def test_a_stake_that_widens_by_the_rules_passes(tmp_path, faults, source):
 def test_each_clause_binds_a_stake_without_evidence(tmp_path, change, clause, cause, number):
     report = Planted(tmp_path, stakes=8, faults=[cause]).check(only([number], [5], change))
     assert breaches(report)[0] == ("widening", clause, number, "s5")
+
+
+@pytest.mark.parametrize(("number", "holds"), [(3, True), (4, False), (6, False), (7, True)])
+def test_a_declared_silence_binds_from_two_rounds_inside_its_edges(tmp_path, number, holds):
+    run = Planted(tmp_path, stakes=8, declared=[fault("silence", 2, 7, [5])])
+    assert run.check(only([number], [5], smaller)).holds == holds
 
 
 def test_a_stake_with_evidence_may_shrink(tmp_path):

@@ -91,9 +91,8 @@ class Widening:
             own = own[own >= 0]
             t_s, last_s = rows.t_s[own], before_s[own]
             if fault.kind == "silence":
-                # Frames that arrive just before a real silence are still evidence at the next wake.
-                since_s = last_s if incident.declared else t_s
-                silenced[own] |= (fault.start_s <= since_s) & (t_s < fault.end_s)
+                start_s, end_s = self.run.surely_in_force_s(incident)
+                silenced[own] |= (start_s <= t_s) & (t_s < end_s)
                 continue
             first = (last_s < fault.end_s) & (self.run.scenario.stakes.planted_s[rows.stake[own]] < fault.end_s)
             if incident.declared:
@@ -116,11 +115,12 @@ class Widening:
         receivers = members[run.scenario.stakes.gps[members]]
         wiped = any(other.loses_disk and np.isin(other.stakes, members).any() for other in run.incidents)
         without_gps = 0  # rounds running
-        for number in range(run.rounds_begun(incident.fault.start_s), run.rounds_by(incident.fault.end_s) + 1):
-            t_s = min(number * run.round_s, np.nextafter(incident.fault.end_s, 0))
+        _, end_s = run.surely_in_force_s(incident)
+        for number in range(run.rounds_begun(incident.fault.start_s), min(run.rounds_by(end_s), run.rounds) + 1):
+            t_s = min(number * run.round_s, np.nextafter(end_s, 0))
             working = (run.scenario.stakes.planted_s <= t_s) & ~run.struck(("gps_outage", "silence", *DOWN), t_s)
             without_gps = 0 if working[receivers].any() else without_gps + 1
-            if without_gps <= PARTITION_AFTER_ROUNDS + PARTITION_STEP_ROUNDS or number > run.rounds:
+            if without_gps <= PARTITION_AFTER_ROUNDS + PARTITION_STEP_ROUNDS:
                 continue
             then_m, now_m = scores.reach_m[[number - 1 - PARTITION_STEP_ROUNDS, number - 1]][:, members]
             known = np.isfinite(then_m)
