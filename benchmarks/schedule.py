@@ -60,7 +60,7 @@ def main(seed: int, workers: int) -> None:
     scenario = load_scenario("frostmark", seed)
     degree = neighbour_counts(scenario)
     loud = ~scenario.stakes.in_group("storm")
-    costs = {"30 + neighbours": 30 + degree, "with the storm idle": (30 + degree) * loud, "equal": np.ones(len(degree))}
+    costs = {"80 + neighbours": 80 + degree, "with the storm idle": (80 + degree) * loud, "equal": np.ones(len(degree))}
     for name, owners in (
         ("one region", place(scenario, workers)),
         ("by slot and work", sim.share_out(scenario, workers)),

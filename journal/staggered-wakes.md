@@ -54,3 +54,6 @@ neighbours, and are not timings.
 The first guess was that scattered tiles would average the dense clusters away. They did not: one tile inside a cluster
 outweighs several ordinary ones. Weighting by neighbours fixed that, after which tiles gained next to nothing, so they
 were removed. The weights cost 1.13 if a wake's cost turns out not to depend on its neighbours at all.
+
+The 30 was a guess, and too low. Timing each real stake over the first 30 rounds of a 700-stake survey with one cluster
+gave 514 µs a wake plus 6.3 µs for each neighbour, so the engine and the benchmark now use 80.

@@ -24,7 +24,7 @@ from icestake.world.schedule import SLOTS, slots
 
 USAGE_FILE = "usage.json"
 _MIN_STAKES_PER_WORKER = 100
-_OWN_WORK_FRAMES = 30  # a wake costs about as much as reading this many frames
+_OWN_WORK_NEIGHBOURS = 80  # a wake costs about as much as this many neighbours add to it
 _YOUNG_OBJECTS = 100_000
 
 
@@ -89,7 +89,7 @@ def share_out(scenario: Scenario, workers: int) -> np.ndarray:
     """Each step waits for its slowest worker, so each gets a compact and equal part of every slot's work."""
     owners = np.zeros(len(scenario.stakes), np.int64)
     slot_of = slots(stake_keys(scenario.seed, scenario.addresses))
-    work = _OWN_WORK_FRAMES + neighbour_counts(scenario)
+    work = _OWN_WORK_NEIGHBOURS + neighbour_counts(scenario)
     for slot in range(SLOTS):
         rows = np.flatnonzero(slot_of == slot)
         owners[rows] = place(scenario, workers, rows, work[rows])
