@@ -54,7 +54,9 @@ def test_the_fullest_backup_stands_in_for_a_disk_that_is_gone(tmp_path):
             backup.commit(Changes(add=READINGS[:count]))
         dump_disks(tmp_path / holdings.MIRRORED, f"buddy{count}", backups)
     sqlite_disk(disk_folder(tmp_path), "b", READINGS[:1])
-    assert read_holdings([tmp_path], ["a", "b"]).table["stake"].to_pylist() == ["a", "a", "a", "b"]
+    found = read_holdings([tmp_path], ["a", "b", "c"])
+    assert found.table["stake"].to_pylist() == ["a", "a", "a", "b"]
+    assert found.from_backup == ["a"]
 
 
 def test_many_files_are_read_in_parallel_with_the_same_result(tmp_path, monkeypatch):

@@ -27,5 +27,7 @@ def command(runs: tuple[Path, ...], out: Path) -> None:
     write_csv(holdings.table, out)
     for problem in holdings.problems:
         click.echo(f"Left out a disk that cannot be read: {problem}", err=True)
+    if holdings.from_backup:
+        click.echo(f"{len(holdings.from_backup):,} disks are gone; another machine's backups stand in.", err=True)
     disks = f"the disks of {len(holdings.stakes):,} of {len(ids):,} stakes"
     click.echo(f"Wrote {len(holdings.table):,} rows to {out}, from {disks}.")

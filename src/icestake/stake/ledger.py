@@ -17,7 +17,7 @@ from icestake.stake.ledger_outbox import LEAST_ROOM, NOTHING, OWN_FRAME, RIDE_AL
 from icestake.stake.ports import Reading
 
 FIRST_BOOT_ROUNDS = 1.25  # a stake that boots sooner than this has had no time to store anything in an earlier life
-ANNOUNCEMENTS = 6  # frames that a stamped stake makes sure to send after it boots or first hears someone ...
+ANNOUNCEMENTS = 6  # frames that a stamped stake makes sure to send after it boots or meets someone ...
 ANNOUNCE_ROUNDS = 2.5  # ... at least this often
 MAX_SENDERS = 4096
 
@@ -139,13 +139,14 @@ class Ledger:
         """A late frame from an earlier life counts as a change too: what it carries may be gone from the sender."""
         if stamp or sender in self._stamps:
             self._suspects.add(sender)
-        if self._stamp and sender not in self._stamps:
+        if self._stamp:  # the sender has not seen my stamp yet, or has forgotten it
             self._announcements = ANNOUNCEMENTS
         if len(self._stamps) >= MAX_SENDERS:
             self._stamps.clear()
         self._stamps[sender] = stamp
 
     def _sync(self, exchange: Exchange) -> None:
+        from_this_life = []
         for sender, section, heard_s in self._inbox:
             try:
                 records = wire.unpack(section, sender, self._own)
@@ -154,12 +155,16 @@ class Ledger:
                 continue
             if sender != self._own:
                 exchange.receive(sender, records, heard_s)
+                if self._stamps.get(sender) == wire.stamp_of(section) != b"":
+                    from_this_life.append((sender, records))
         try:
             self._commit(exchange)
         finally:  # a full disk can still be read
             for peer in sorted(self._suspects):
                 exchange.repair(peer)
             self._suspects.clear()
+        for sender, records in from_this_life:
+            exchange.take_as_proof(sender, records)
 
     def _commit(self, exchange: Exchange) -> None:
         fresh, acks, notes = exchange.commit(self._now_s, self.evidence_s)

@@ -88,6 +88,11 @@ class Exchange:
         self.outbox.remove(peer, lambda errand: errand.is_repair)
         self.outbox.add(*errands)
 
+    def take_as_proof(self, peer: int, records: list[Record]) -> None:
+        """A peer that asks about the very readings that I would ask about holds them, so one check serves both."""
+        if codes := [record.code for record in records if record.kind is Kind.CHECK]:
+            self.outbox.remove(peer, lambda errand: errand.kind is Kind.CHECK and errand.code in codes)
+
     def commit(self, now_s: float, evidence_s: float | None) -> Synced:
         if changes := self.book.commit(evidence_s):
             for dropped in changes.drop:

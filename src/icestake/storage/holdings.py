@@ -41,6 +41,7 @@ class Holdings(NamedTuple):
     table: pa.Table  # stake, reading, a, b (text), t_s (by a's clock), range_m; ordered by stake, then time
     stakes: list[str]  # those whose disk was read, even if it is empty
     problems: list[str]  # one line for each disk that was found but could not be read
+    from_backup: list[str]  # those of `stakes` for which a backup stands in
 
 
 def disk_folder(run: Path, name: str = "host", data: Path | None = None) -> Path:
@@ -78,12 +79,14 @@ def read_holdings(runs: Sequence[Path], ids: Sequence[str]) -> Holdings:
     fullest_first = backups.take(pc.array_sort_indices(pc.list_value_length(backups["readings"]), order="descending"))
     disks = pa.concat_tables([dumps, *_read_files(files), fullest_first])
     first_copy = pc.index_in(addresses, disks["owner"].combine_chunks())
+    is_backup = pc.greater_equal(first_copy, len(disks) - len(backups))
     names = pa.array(ids, pa.string())
     found, disks = names.filter(first_copy.is_valid()), disks.take(first_copy.drop_null())
     return Holdings(
         _as_text(disks["readings"].combine_chunks(), found, addresses, names),
         found.filter(disks["problem"].combine_chunks().is_null()).to_pylist(),
         disks["problem"].drop_null().to_pylist(),
+        names.filter(is_backup).to_pylist(),
     )
 
 
