@@ -2,7 +2,7 @@
 
 import numpy as np
 from numba import njit
-from scipy.sparse import sparray, tril
+from scipy.sparse import csc_array, sparray
 from scipy.sparse.linalg import SuperLU, splu
 
 
@@ -14,11 +14,11 @@ def factorise(information: sparray) -> SuperLU:
 def diagonal_blocks(factors: SuperLU) -> np.ndarray:
     """The (n, 2, 2) blocks on the diagonal of the inverse."""
     pivots = factors.U.diagonal()
-    lower = tril(factors.L, -1, format="csc")
-    lower.sort_indices()
-    diagonal, lower.data = _selected_inverse(lower.indptr, lower.indices, lower.data, pivots)
+    lower = factors.L
+    lower.sort_indices()  # each column now starts with its 1 on the diagonal
+    diagonal, entries = _selected_inverse(lower.indptr, lower.indices, lower.data, pivots)
     x, y = factors.perm_c[0::2], factors.perm_c[1::2]
-    cross = np.asarray(lower[np.maximum(x, y), np.minimum(x, y)]).ravel()
+    cross = csc_array((entries, lower.indices, lower.indptr), lower.shape)[np.maximum(x, y), np.minimum(x, y)]
     return np.column_stack([diagonal[x], cross, cross, diagonal[y]]).reshape(-1, 2, 2)
 
 
@@ -28,16 +28,16 @@ def _selected_inverse(
 ) -> tuple[np.ndarray, np.ndarray]:
     """The inverse's diagonal and its entries where L has one, by Takahashi's recurrence, last column first."""
     size = len(pivots)
-    diagonal, inverse = np.empty(size), np.empty(len(lower))
+    diagonal, inverse = np.empty(size), np.zeros(len(lower))
     column, product = np.zeros(size), np.zeros(size)  # one column of L, and the inverse times it
     for j in range(size - 1, -1, -1):
-        first, stop = starts[j], starts[j + 1]
+        first, stop = starts[j] + 1, starts[j + 1]
         for at in range(first, stop):
             column[rows[at]], product[rows[at]] = lower[at], 0.0
         for at in range(first, stop):
             k, weight = rows[at], lower[at]
             total = diagonal[k] * weight
-            below, values = rows[starts[k] : starts[k + 1]], inverse[starts[k] : starts[k + 1]]
+            below, values = rows[starts[k] + 1 : starts[k + 1]], inverse[starts[k] + 1 : starts[k + 1]]
             for place in range(len(below)):
                 row = np.uint32(below[place])
                 total += values[place] * column[row]
