@@ -1,0 +1,69 @@
+"""What the field teams' commands share: their run folders, the time asked for, and progress."""
+
+import re
+import sys
+from collections.abc import Callable, Iterator
+from contextlib import contextmanager
+from pathlib import Path
+from typing import TYPE_CHECKING, Any
+
+import click
+
+if TYPE_CHECKING:
+    from icestake.field.survey import Moment, Survey
+    from icestake.field.zones import Zones
+
+_UNITS_S = {"": 1, "s": 1, "m": 60, "min": 60, "h": 3600, "d": 86400}
+_LONG_WORK_STAKES = 2000
+
+
+class _Time(click.ParamType):
+    name = "time"
+
+    def convert(self, value: Any, param: click.Parameter | None, ctx: click.Context | None) -> float:
+        match = re.fullmatch(r"\s*(\d{1,10}\.?\d*|\.\d+)\s*(s|m|min|h|d|)\s*", str(value).lower())
+        if match is None:
+            self.fail(f"{value!r} is not a time since the start of the run, such as 5400, 90m, 1.5h or 10d", param, ctx)
+        return float(match[1]) * _UNITS_S[match[2]]
+
+
+runs_argument = click.argument("runs", metavar="RUN...", nargs=-1, required=True, type=click.Path(path_type=Path))
+at_option = click.option(
+    "--at",
+    "at_s",
+    type=_Time(),
+    help="Time since the start: seconds, or as 90m, 1.5h, 10d. It may be later than the record. "
+    "Default: the end of the newest round.",
+)
+OUT_FILE = click.Path(dir_okay=False, path_type=Path)
+
+
+@contextmanager
+def progress(survey: "Survey", steps: int) -> Iterator[Callable[[str], None]]:
+    """Yields a function to call with the name of each step as it starts."""
+    from tqdm import tqdm
+
+    delay_s = 0 if len(survey.planted_s) >= _LONG_WORK_STAKES else 2
+    layout = "{desc} {bar:20} {n_fmt}/{total_fmt} {elapsed}"
+    with tqdm(total=steps, file=sys.stderr, delay=delay_s, leave=False, mininterval=0, bar_format=layout) as bar:
+
+        def step(name: str) -> None:
+            bar.set_description_str(f"{name:<22}", refresh=False)
+            bar.update()
+
+        yield step
+
+
+def describe(moment: "Moment", zones: "Zones | None" = None) -> None:
+    """Says what time an answer is for, and what it could not take into account."""
+    from icestake.field.survey import time_text
+
+    survey, stakes = moment.survey, moment.stakes
+    line = f"At {time_text(moment.t_s)}: {stakes.usable.sum():,} of {len(stakes) + len(moment.unpublished):,} stakes usable"
+    click.echo(line + (f", {zones.clear.area / 1e6:,.2f} km² of ground clear." if zones else "."))
+    if moment.t_s > survey.latest_s:
+        click.echo(f"The record ends at {time_text(survey.latest_s)}; every stake is carried forward and widened.")
+    if len(moment.unpublished):
+        click.echo(f"{len(moment.unpublished):,} planted stakes have no estimate in these folders.")
+    if zones and zones.unplaced:
+        click.echo(f"{zones.unplaced:,} stakes could be anywhere, so the widest gaps between stakes are uncertain too.")

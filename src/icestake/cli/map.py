@@ -1,0 +1,50 @@
+"""`icestake map`"""
+
+from pathlib import Path
+
+import click
+
+from icestake.cli._field import OUT_FILE, at_option, describe, progress, runs_argument
+from icestake.errors import UserError
+
+
+@click.command()
+@runs_argument
+@click.option("--out", default="map.html", show_default=True, type=OUT_FILE, help="An .html page or a .png picture.")
+@click.option(
+    "--truth/--no-truth",
+    default=None,
+    help="Show a simulated run's true positions, or leave them out of the file. Default: the page has a switch.",
+)
+@at_option
+def command(runs: tuple[Path, ...], out: Path, truth: bool | None, at_s: float | None) -> None:
+    """Draw stakes, 95% regions, uncertain zones and crevasses.
+
+    The page works offline, and its time slider ends at --at.
+    """
+    from icestake.field.formats import check_destination
+    from icestake.field.map.frames import crevasse_history, draw_frames, frame_times, true_positions
+    from icestake.field.survey import Survey
+
+    is_page = check_destination(out, [".html", ".htm", ".png"]) != ".png"
+    survey = Survey(runs)
+    end_s = survey.latest_s if at_s is None else at_s
+    times_s = frame_times(survey, end_s) if is_page else [end_s]
+    positions = true_positions(survey, times_s) if truth or (is_page and truth is None) else None
+    if truth and positions is None:
+        raise UserError("--truth needs x and y for every stake, and this run's scenario leaves some empty")
+    with progress(survey, 2 * len(times_s) + 2) as step:
+        frames = draw_frames(survey, times_s, step)
+        step("looking for crevasses")
+        history = crevasse_history(frames)
+        step("writing")
+        if is_page:
+            from icestake.field.map.page import write_page
+
+            write_page(out, frames, history, positions, bool(truth))
+        else:
+            from icestake.field.map.picture import write_picture
+
+            write_picture(out, frames[0], history[0], None if positions is None else positions[0])
+    describe(*frames[-1])
+    click.echo(f"Wrote {out} ({out.stat().st_size / 1e6:.1f} MB).")

@@ -1,0 +1,77 @@
+"""`icestake route`"""
+
+import math
+from pathlib import Path
+
+import click
+
+from icestake.cli._field import OUT_FILE, at_option, describe, progress, runs_argument
+from icestake.errors import UserError
+
+
+@click.command()
+@runs_argument
+@click.option("--from", "start", required=True, metavar="X,Y", help="In the survey's metres, or LAT,LON in degrees.")
+@click.option("--to", "end", required=True, metavar="X,Y", help="Likewise.")
+@click.option("--latlon", is_flag=True, help="Read both points as LAT,LON even if they could be X,Y.")
+@click.option("--out", type=OUT_FILE, help="A .gpx, .geojson, .gpkg or .csv file. Default: print the corners.")
+@click.option(
+    "--margin",
+    "margin_m",
+    default=5.0,
+    show_default=True,
+    help="Metres to keep from uncertain ground and from the strips around crevasses.",
+)
+@at_option
+def command(
+    runs: tuple[Path, ...], start: str, end: str, latlon: bool, out: Path | None, margin_m: float, at_s: float | None
+) -> None:
+    """Find the shortest way over clear ground, around opening crevasses.
+
+    If there is none, it says why and exits with 1.
+    """
+    from icestake.field.coordinates import parse_point
+    from icestake.field.export import corner_table, route_layer
+    from icestake.field.formats import SUFFIXES, check_destination, write_layers
+    from icestake.field.route import NoRouteError, find_route
+    from icestake.field.survey import Survey
+    from icestake.storage.csv_file import write_csv
+
+    if not 0 <= margin_m <= 10_000:
+        raise UserError(f"--margin must be from 0 to 10,000 metres, not {margin_m:g}")
+    survey = Survey(runs)
+    suffix = check_destination(out, SUFFIXES, survey.crs) if out else None
+    first = parse_point(start, "--from", survey.crs, survey.box, latlon)
+    last = parse_point(end, "--to", survey.crs, survey.box, latlon)
+    try:
+        with progress(survey, 4) as step:
+            step("reading estimates")
+            moment = survey.at(at_s)
+            step("drawing zones")
+            zones = moment.zones()
+            step("looking for crevasses")
+            hazards = [crevasse.hazard for crevasse in moment.crevasses()]
+            step("finding the way")
+            way = find_route(zones.clear, hazards, first, last, margin_m)
+    except NoRouteError as reason:
+        describe(moment, zones)
+        click.echo(f"No route: {reason}.")
+        if out and out.exists():
+            click.echo(f"{out} is left as it was, and is not a route for this time.")
+        raise SystemExit(1) from None
+
+    describe(moment, zones)
+    corners = corner_table(way, survey.crs)
+    click.echo(
+        f"Route: {way.length:,.0f} m in {len(corners) - 1} legs with a {margin_m:g} m margin "
+        f"({math.dist(first, last):,.0f} m in a straight line). Opening crevasses known: {len(hazards)}."
+    )
+    if out is None:
+        for row in [corners.column_names, *(corner.values() for corner in corners.to_pylist())]:
+            click.echo(" ".join(f"{cell:>14}" for cell in row))
+        return
+    if suffix == ".csv":
+        write_csv(corners, out)
+    else:
+        write_layers(out, [route_layer(way, moment.t_s, margin_m)], survey.crs)
+    click.echo(f"Wrote {out}.")

@@ -1,0 +1,54 @@
+"""Between the survey's metres and latitude and longitude."""
+
+import re
+
+import numpy as np
+import pyproj
+import shapely
+
+from icestake.errors import UserError
+
+_NUMBER = r"\s*([-+]?(?:\d+\.?\d*|\.\d+)(?:e[-+]?\d+)?)\s*°?\s*"
+_POINT = re.compile(rf"{_NUMBER}([NS]?)\s*,{_NUMBER}([EW]?)\s*", re.IGNORECASE)
+
+
+def require_crs(crs: str | None, purpose: str, instead: str) -> str:
+    if crs is None:
+        raise UserError(
+            f"{purpose} needs latitude and longitude, but the run's scenario has no `crs`. Add the projected CRS of "
+            f'its x and y, such as crs = "EPSG:32632", to scenario/scenario.toml in the run folder, or {instead}'
+        )
+    return crs
+
+
+def to_degrees(geometry: np.ndarray, crs: str) -> np.ndarray:
+    """Longitude, then latitude, in WGS84."""
+    transformer = pyproj.Transformer.from_crs(crs, "EPSG:4326", always_xy=True)
+    moved = shapely.transform(geometry, transformer.transform, interleaved=False)
+    if not np.isfinite(shapely.get_coordinates(moved)).all():
+        raise UserError(f"the survey lies outside what its crs, {crs}, can turn into latitude and longitude")
+    return moved
+
+
+def parse_point(
+    text: str, option: str, crs: str | None, box: tuple[float, float, float, float], degrees: bool = False
+) -> tuple[float, float]:
+    """`X,Y` in the survey's metres, or `LAT,LON`: by `degrees`, by N/S and E/W, or because only that is in the box."""
+    match = _POINT.fullmatch(text)
+    if match is None:
+        raise UserError(f"{option} takes X,Y in metres or LAT,LON in degrees, such as 46.51N,8.03E, not {text!r}")
+    first = float(match[1]) * (-1 if match[2].upper() == "S" else 1)
+    second = float(match[3]) * (-1 if match[4].upper() == "W" else 1)
+    degrees = degrees or bool(match[2] or match[4])
+    survey = shapely.box(*box)
+    could_be_degrees = max(abs(first), abs(second)) <= 180
+    if not degrees and (not could_be_degrees or shapely.intersects_xy(survey, first, second)):
+        return first, second
+    crs = require_crs(crs, f"{option} {text}", "give X,Y in the survey's metres")
+    transformer = pyproj.Transformer.from_crs("EPSG:4326", crs, always_xy=True)
+    x, y = transformer.transform(second, first)
+    if not shapely.intersects_xy(survey, x, y) and shapely.intersects_xy(survey, *transformer.transform(first, second)):
+        raise UserError(f"{option} {text} is far from the survey: latitude comes first, as in {second:g},{first:g}")
+    if not could_be_degrees or not np.isfinite([x, y]).all():
+        raise UserError(f"{option} {text} is not a latitude and longitude near the survey")
+    return x, y

@@ -1,0 +1,150 @@
+"""Crevasse lines: cracks sought in overlapping windows, and joined."""
+
+from collections.abc import Iterator
+from typing import NamedTuple
+
+import numpy as np
+import shapely
+from scipy import special
+from scipy.sparse import coo_array
+from scipy.sparse.csgraph import connected_components, dijkstra
+from scipy.spatial import cKDTree
+
+from icestake.field.cracks import Window, find_cracks
+from icestake.field.rates import Rates, Slopes
+from icestake.record.estimates import Estimates
+
+MIN_RATE_M_PER_DAY = 0.01
+FALSE_ALARMS = 0.05  # lines that noise alone should give in one search of a survey, whatever its size
+_TRIES_PER_WINDOW = 1000  # in effect independent; set from surveys without a crevasse
+_MODEL_ERROR_M_PER_DAY = 0.002
+_MOST_LINKS = 1500
+# Lengths, in long links:
+_CELL, _WINDOW, _CORE = 1.5, 2.5, 1.3
+_JOIN, _STEP, _HALF_WIDTH, _TIP = 0.35, 0.5, 0.3, 0.5
+_JOIN_COSINE = np.cos(np.radians(40))
+
+
+class Crevasse(NamedTuple):
+    line: shapely.LineString
+    hazard: shapely.Polygon  # it may run anywhere between the stakes on its two banks, and its tips are too slow to see
+    m_per_day: float  # how fast its banks part, beyond the stretching of the ice around
+    low: float
+    high: float
+    links: np.ndarray  # the fast links across it, as rows of the rates
+
+
+class _Piece(NamedTuple):
+    ends: np.ndarray
+    links: np.ndarray
+    rate: float
+    sigma: float
+    span: int  # which of the rates' latest slopes it was found in
+
+
+def find_crevasses(rates: Rates, stakes: Estimates, range_m: float, around: np.ndarray | None = None) -> list[Crevasse]:
+    """Fastest first. Links count only between stakes that are placed to within a third of the radio's range.
+
+    `around` narrows the search to the surroundings of these links.
+    """
+    xy = np.full((len(stakes.names), 2), np.nan)
+    placed = stakes.reach_m <= range_m / 3
+    xy[stakes.stake[placed]] = np.column_stack([stakes.x, stakes.y])[placed]
+    a, b = xy[rates.a], xy[rates.b]
+    length_m = np.hypot(*(b - a).T)
+    known = (length_m > 1) & (length_m < 2 * range_m) & np.isfinite(rates.latest[0].m_per_day)
+    if known.sum() < 6:
+        return []
+    scale_m = float(np.quantile(length_m[known], 0.98))
+    rows = np.flatnonzero(known)
+    middles = (a[rows] + b[rows]) / 2
+    centres = (np.unique(np.floor(middles / (_CELL * scale_m)), axis=0) + 0.5) * _CELL * scale_m
+    windows = len(centres) * len(rates.latest) * max(1, np.isfinite(length_m).sum() / len(rows) * (around is not None))
+    sigmas = -special.ndtri(FALSE_ALARMS / (_TRIES_PER_WINDOW * windows))
+    tree = cKDTree(middles)
+    if around is not None:
+        centres = centres[cKDTree(middles[np.isin(rows, around)]).query(centres)[0] <= _CORE * scale_m]
+    pieces = []
+    for centre in centres:
+        near = rows[tree.query_ball_point(centre, _WINDOW * scale_m)]
+        near = near[:: len(near) // _MOST_LINKS + 1]
+        for span, slopes in enumerate(rates.latest):
+            found = _pieces(a[near], b[near], near, slopes, centre, scale_m, span)
+            pieces += [piece for piece in found if piece.rate >= max(MIN_RATE_M_PER_DAY, sigmas * piece.sigma)]
+    return sorted(_join(pieces, scale_m), key=lambda crevasse: -crevasse.m_per_day)
+
+
+def _pieces(
+    a: np.ndarray, b: np.ndarray, rows: np.ndarray, slopes: Slopes, centre: np.ndarray, scale_m: float, span: int
+) -> Iterator[_Piece]:
+    """The cracks of one window, cut to its core: other windows see the rest better."""
+    radius_m = _WINDOW * scale_m
+    weight = 1 / np.hypot(slopes.sigma[rows], _MODEL_ERROR_M_PER_DAY)
+    window = Window((a - centre) / radius_m, (b - centre) / radius_m, slopes.m_per_day[rows], weight)
+    for crack in find_cracks(window):
+        inside = crack.crossings**2 + crack.middle @ crack.middle <= (_CORE / _WINDOW) ** 2
+        if inside.sum() >= 2 and np.ptp(crack.crossings[inside]) > 0:
+            ends = centre + radius_m * (crack.middle + np.outer(crack.crossings[inside][[0, -1]], crack.along))
+            yield _Piece(ends, rows[crack.links[inside]], crack.rate, crack.sigma, span)
+
+
+def _join(pieces: list[_Piece], scale_m: float) -> Iterator[Crevasse]:
+    """Pieces that nearly touch and run the same way are one crevasse. A weaker echo of one is dropped."""
+    if not pieces:
+        return
+    ends = np.array([piece.ends for piece in pieces])
+    lines = shapely.linestrings(ends)
+    along = (ends[:, 1] - ends[:, 0]) / shapely.length(lines)[:, None]
+    i, j = shapely.STRtree(lines).query(lines, "dwithin", _JOIN * scale_m)
+    aligned = np.abs((along[i] * along[j]).sum(axis=1)) >= _JOIN_COSINE
+    _, group = connected_components(coo_array((np.ones(aligned.sum()), (i[aligned], j[aligned]))), directed=False)
+    strength = np.bincount(group, [(piece.rate / piece.sigma) ** 2 for piece in pieces])
+    taken: list[Crevasse] = []
+    for label in np.argsort(-strength):
+        crevasse = _crevasse([pieces[k] for k in np.flatnonzero(group == label)], scale_m)
+        near = [other.hazard for other in taken if other.hazard.intersects(crevasse.line)]
+        if crevasse.line.difference(shapely.union_all(near)).length > 0.3 * crevasse.line.length:
+            taken.append(crevasse)
+            yield crevasse
+
+
+def _crevasse(pieces: list[_Piece], scale_m: float) -> Crevasse:
+    rate, sigma, span = (np.array([getattr(piece, name) for piece in pieces]) for name in ("rate", "sigma", "span"))
+    line = _trace(pieces, (rate / sigma) ** 2, scale_m)
+    corners = shapely.get_coordinates(line)
+    for tip, inner in ((0, 1), (-1, -2)):
+        outward = corners[tip] - corners[inner]
+        corners[tip] += outward * _TIP * scale_m / max(np.hypot(*outward), 1e-9)
+    banks = [shapely.LineString(corners), *(shapely.LineString(piece.ends) for piece in pieces)]
+    hazard = shapely.multilinestrings(banks).buffer(_HALF_WIDTH * scale_m, quad_segs=2)
+    # Windows share links, so the mean of their rates is no surer than one of them.
+    spans = [span == each for each in np.unique(span)]
+    means = np.array([np.average(rate[own], weights=sigma[own] ** -2) for own in spans])
+    halves = np.array([1.96 * np.hypot(np.median(sigma[own]), rate[own].std()) for own in spans])
+    surest = np.argmax([((rate[own] / sigma[own]) ** 2).sum() for own in spans])
+    links = np.unique(np.concatenate([piece.links for piece in pieces]))
+    low, high = max(float((means - halves).min()), 0.0), float((means + halves).max())
+    return Crevasse(line, hazard, float(means[surest]), low, high, links)
+
+
+def _trace(pieces: list[_Piece], weights: np.ndarray, scale_m: float) -> shapely.LineString:
+    """One line down the middle of the pieces: their points are averaged by distance from one end."""
+    samples = [
+        np.linspace(*piece.ends, 2 + int(10 * np.hypot(*np.subtract(*piece.ends)) / scale_m)) for piece in pieces
+    ]
+    points, weights = np.vstack(samples), np.repeat(weights, [len(sample) for sample in samples])
+    tree = cKDTree(points)
+    graph = tree.sparse_distance_matrix(tree, 1.5 * _JOIN * scale_m, output_type="coo_matrix").tocsr()
+    start = dijkstra(graph, indices=0).argmax()
+    distance_m = dijkstra(graph, indices=start)
+    steps = max(2, round(distance_m.max() / (_STEP * scale_m)))
+    _, step = np.unique(np.minimum(distance_m / distance_m.max() * steps, steps - 0.5).astype(int), return_inverse=True)
+    corners = (
+        np.column_stack([np.bincount(step, weights * axis) for axis in points.T]) / np.bincount(step, weights)[:, None]
+    )
+    # The first and last means lie half a step short of the tips.
+    tips = []
+    for end, inner, own in ((0, 1, step == 0), (-1, -2, step == step.max())):
+        outward = (corners[end] - corners[inner]) / max(np.hypot(*(corners[end] - corners[inner])), 1e-9)
+        tips.append(corners[end] + outward * ((points[own] - corners[end]) @ outward).max())
+    return shapely.LineString([tips[0], *corners, tips[1]]).simplify(0.02 * scale_m)

@@ -1,0 +1,120 @@
+"""What a moment looks like as layers of features."""
+
+from collections.abc import Sequence
+
+import numpy as np
+import pyarrow as pa
+import shapely
+
+from icestake.field.coordinates import to_degrees
+from icestake.field.crevasses import Crevasse
+from icestake.field.formats import Layer
+from icestake.field.rates import Rates
+from icestake.field.shapes import region_polygons
+from icestake.field.survey import STATES, Moment
+from icestake.field.zones import Zones
+from icestake.stake.ports import DAY_S
+
+
+def stake_layer(moment: Moment) -> Layer:
+    stakes = moment.stakes
+    points = shapely.points(stakes.x, stakes.y)
+    columns = {
+        "id": _texts(stakes.ids),
+        "t_s": np.full(len(stakes), float(moment.t_s)),
+        "x": stakes.x.round(3),
+        "y": stakes.y.round(3),
+        **_degree_columns(points, moment.survey.crs),
+        "state": _texts([STATES[state] for state in moment.states]),
+        "usable": stakes.usable,
+        "reach_m": np.ceil(stakes.reach_m * 1000) / 1000,
+        "lobes": stakes.lobes,
+        "epoch": stakes.epoch,
+        "age_s": stakes.age_s.round(1),
+        "vx_m_per_day": (stakes.vx * DAY_S).round(4),
+        "vy_m_per_day": (stakes.vy * DAY_S).round(4),
+        "gps": np.isin(stakes.stake, np.flatnonzero(moment.survey.gps)),
+    }
+    return Layer("stakes", "Point", points, pa.table(columns))
+
+
+def waypoint_layer(moment: Moment) -> Layer:
+    """The stakes for a handheld, which shows a point and no region. A lost stake's point means nothing."""
+    layer, placed = stake_layer(moment), moment.states != STATES.index("lost")
+    table = layer.table.select(["id", "state", "reach_m", "epoch", "age_s"]).filter(placed)
+    return layer._replace(geometry=layer.geometry[placed], table=table)
+
+
+def region_layer(moment: Moment) -> Layer:
+    table = stake_layer(moment).table.select(["id", "state", "usable", "reach_m", "lobes"])
+    return Layer("regions", "MultiPolygon", region_polygons(moment.stakes), table)
+
+
+def zone_layer(moment: Moment, zones: Zones) -> Layer:
+    polygons = zones.uncertain(moment.survey.box)
+    polygons = polygons[np.argsort(-shapely.area(polygons), kind="stable")]
+    columns = {
+        "id": _texts([f"uncertain {number}" for number in range(1, len(polygons) + 1)]),
+        "state": _texts(["uncertain"] * len(polygons)),
+        "area_m2": shapely.area(polygons).round(1),
+    }
+    return Layer("zones", "Polygon", polygons, pa.table(columns))
+
+
+def crevasse_layer(crevasses: Sequence[Crevasse]) -> Layer:
+    lines = np.array([crevasse.line for crevasse in crevasses], object)
+    columns = {
+        "id": _texts([crevasse_name(place) for place in range(len(crevasses))]),
+        "rate_m_per_day": np.round([crevasse.m_per_day for crevasse in crevasses], 4),
+        "low_m_per_day": np.round([crevasse.low for crevasse in crevasses], 4),
+        "high_m_per_day": np.round([crevasse.high for crevasse in crevasses], 4),
+        "length_m": shapely.length(lines).round(1),
+        "links": np.array([len(crevasse.links) for crevasse in crevasses], np.int64),
+    }
+    return Layer("crevasses", "LineString", lines, pa.table(columns))
+
+
+def crevasse_name(place: int) -> str:
+    return f"crevasse {place + 1}"
+
+
+def link_table(names: Sequence[str], rates: Rates, crevasses: Sequence[Crevasse]) -> pa.Table:
+    """Every link that has a rate."""
+    crossed = np.full(len(rates.a), "", object)
+    for place, crevasse in reversed(list(enumerate(crevasses))):
+        crossed[crevasse.links] = crevasse_name(place)
+    columns = {
+        "a": _texts(names).take(rates.a),
+        "b": _texts(names).take(rates.b),
+        "rate_m_per_day": rates.m_per_day.round(6),
+        "low_m_per_day": np.floor(rates.low * 1e6) / 1e6,
+        "high_m_per_day": np.ceil(rates.high * 1e6) / 1e6,
+        "readings": rates.readings,
+        "from_s": rates.from_s,
+        "to_s": rates.to_s,
+        "crevasse": _texts(crossed.tolist()),
+    }
+    return pa.table(columns).filter(np.isfinite(rates.m_per_day))
+
+
+def route_layer(way: shapely.LineString, t_s: float, margin_m: float) -> Layer:
+    table = pa.table({"id": ["route"], "length_m": [round(way.length, 1)], "margin_m": [margin_m], "t_s": [t_s]})
+    return Layer("route", "LineString", np.array([way], object), table)
+
+
+def corner_table(way: shapely.LineString, crs: str | None) -> pa.Table:
+    xy = shapely.get_coordinates(way)
+    walked_m = np.concatenate([[0], np.cumsum(np.hypot(*np.diff(xy, axis=0).T))])
+    columns = {"x": xy[:, 0].round(3), "y": xy[:, 1].round(3), **_degree_columns(shapely.points(xy), crs)}
+    return pa.table({**columns, "walked_m": walked_m.round(1)})
+
+
+def _degree_columns(points: np.ndarray, crs: str | None) -> dict[str, np.ndarray]:
+    if crs is None:
+        return {}
+    longitude, latitude = shapely.get_coordinates(to_degrees(points, crs)).round(8).T
+    return {"lat": latitude, "lon": longitude}
+
+
+def _texts(texts: Sequence[str]) -> pa.Array:
+    return pa.array(texts, pa.string())

@@ -1,0 +1,205 @@
+// Draws one frame on the canvas. North is up; `scale` is pixels a metre.
+
+const MOST_REGIONS = 3000; // beyond this many in view they merge into a blot, so only a sample is outlined
+
+function fitCanvas(canvas) {
+  const ratio = window.devicePixelRatio || 1;
+  const [width, height] = [canvas.clientWidth, canvas.clientHeight];
+  if (canvas.width !== Math.round(width * ratio)) canvas.width = Math.round(width * ratio);
+  if (canvas.height !== Math.round(height * ratio)) canvas.height = Math.round(height * ratio);
+  const pen = canvas.getContext("2d");
+  pen.setTransform(ratio, 0, 0, ratio, 0, 0);
+  pen.clearRect(0, 0, width, height);
+  return { pen, width, height };
+}
+
+class MapView {
+  constructor(survey) {
+    this.survey = survey;
+    this.frame = survey.frames.length - 1;
+    this.selected = null; // {stake} or {crevasse}
+    this.fit();
+  }
+
+  fit() {
+    const [x0, y0, x1, y1] = this.survey.view;
+    const [left, bottom] = [innerWidth > 700 ? 280 : 0, 80];
+    this.scale = Math.min(Math.max(innerWidth - left, 50) / (x1 - x0), Math.max(innerHeight - bottom, 50) / (y1 - y0));
+    this.widest = this.scale / 8;
+    this.x = (x0 + x1 - left / this.scale) / 2;
+    this.y = (y0 + y1 - bottom / this.scale) / 2;
+  }
+
+  toWorld(px, py) {
+    return [this.x + (px - innerWidth / 2) / this.scale, this.y - (py - innerHeight / 2) / this.scale];
+  }
+
+  zoom(factor, px = innerWidth / 2, py = innerHeight / 2) {
+    const [x, y] = this.toWorld(px, py);
+    const scale = Math.min(Math.max(this.scale * factor, this.widest), 200);
+    [this.x, this.y] = [x + ((this.x - x) * this.scale) / scale, y + ((this.y - y) * this.scale) / scale];
+    this.scale = scale;
+  }
+
+  px(x) {
+    return this.width / 2 + (x - this.x) * this.scale;
+  }
+
+  py(y) {
+    return this.height / 2 - (y - this.y) * this.scale;
+  }
+
+  inView(px, py, pad) {
+    return px > -pad && py > -pad && px < this.width + pad && py < this.height + pad;
+  }
+
+  draw() {
+    Object.assign(this, fitCanvas($("map")));
+    this.pen.lineJoin = this.pen.lineCap = "round";
+    if ($("show-zones").checked) this.drawZones();
+    if ($("show-regions").checked) this.drawRegions();
+    if ($("show-stakes").checked) this.drawStakes();
+    if ($("show-truth").checked) this.drawTruth();
+    if ($("show-crevasses").checked) this.survey.crevassesAt(this.frame).forEach((line) => this.drawCrevasse(line));
+    if (this.selected?.stake !== undefined) this.drawSelected(this.frame * this.survey.count + this.selected.stake);
+  }
+
+  drawZones() {
+    const { pen, survey, scale } = this;
+    if (this.ground?.frame !== this.frame) this.ground = { frame: this.frame, path: survey.clearGround(this.frame) };
+    pen.save();
+    pen.transform(scale, 0, 0, -scale, this.px(0), this.py(0));
+    pen.fillStyle = survey.colours.clear;
+    pen.fill(this.ground.path, "evenodd");
+    pen.strokeStyle = survey.colours.border;
+    pen.lineWidth = 0.99 / scale / (window.devicePixelRatio || 1); // a hairline is far cheaper than a stroke
+    pen.stroke(this.ground.path);
+    pen.restore();
+  }
+
+  drawRegions() {
+    const { pen, survey, scale } = this;
+    const seen = [];
+    survey.eachLobe(this.frame, (row, x, y, k) => {
+      const size = Math.max(survey.lobeA[k], survey.lobeB[k]) * scale;
+      if (size > 2 && this.inView(this.px(x), this.py(y), size)) seen.push([row, x, y, k]);
+    });
+    pen.lineWidth = 1;
+    for (let i = 0; i < seen.length; i += Math.ceil(seen.length / MOST_REGIONS)) {
+      const [row, x, y, k] = seen[i];
+      pen.fillStyle = pen.strokeStyle = survey.colours[survey.stateOf(row)];
+      this.traceLobe({ x, y, a: survey.lobeA[k], b: survey.lobeB[k], theta: survey.lobeTheta[k] });
+      pen.globalAlpha = 0.12;
+      if (Math.max(survey.lobeA[k], survey.lobeB[k]) <= 15) pen.fill();
+      pen.globalAlpha = Math.max(survey.lobeA[k], survey.lobeB[k]) <= 15 ? 0.7 : 0.25;
+      pen.stroke();
+    }
+    pen.globalAlpha = 1;
+  }
+
+  traceLobe({ x, y, a, b, theta }) {
+    this.pen.beginPath();
+    this.pen.ellipse(this.px(x), this.py(y), a * this.scale, b * this.scale, -theta, 0, 2 * Math.PI);
+  }
+
+  // A stake with several places gets a dot in each, since its one point would be a guess.
+  drawStakes() {
+    const { pen, survey } = this;
+    const size = Math.min(Math.max(13 * this.scale, 1.3), 3.6);
+    const dots = survey.states.map(() => []);
+    survey.eachLobe(this.frame, (row, x, y, k) => {
+      const several = survey.stateOf(row) === "ambiguous" || Math.hypot(survey.lobeX[k], survey.lobeY[k]) > 15;
+      const [px, py] = several ? [this.px(x), this.py(y)] : [this.px(survey.x[row]), this.py(survey.y[row])];
+      if (this.inView(px, py, size)) dots[survey.state[row] - 1].push(px, py);
+    });
+    dots.forEach((own, state) => {
+      pen.fillStyle = survey.colours[survey.states[state]];
+      for (let i = 0; i < own.length; i += 2) {
+        if (own.length > 4000) {
+          pen.fillRect(own[i] - size / 2, own[i + 1] - size / 2, size, size);
+          continue;
+        }
+        pen.beginPath();
+        pen.arc(own[i], own[i + 1], size * 0.56, 0, 2 * Math.PI);
+        pen.fill();
+      }
+    });
+    this.drawGps();
+  }
+
+  drawGps() {
+    const { pen, survey } = this;
+    [pen.fillStyle, pen.strokeStyle, pen.lineWidth] = [survey.colours.ink, "#fff", 1];
+    for (const stake of survey.gps) {
+      const row = this.frame * survey.count + stake;
+      if (!survey.state[row] || survey.reach(row) > survey.largestDrawn) continue;
+      const [px, py] = [this.px(survey.x[row]), this.py(survey.y[row])];
+      const mark = new Path2D(`M${px} ${py - 5.5}l5 8.5h-10z`);
+      pen.fill(mark);
+      pen.stroke(mark);
+    }
+  }
+
+  drawTruth() {
+    const { pen, survey } = this;
+    const arm = Math.min(Math.max(4 * this.scale, 0.6), 4);
+    pen.fillStyle = survey.colours.truth;
+    for (let row = this.frame * survey.count; row < (this.frame + 1) * survey.count; row++) {
+      const [px, py] = [this.px(survey.trueX[row]), this.py(survey.trueY[row])];
+      if (!this.inView(px, py, arm)) continue;
+      pen.fillRect(px - arm, py - 0.6, 2 * arm, 1.2);
+      if (arm > 1) pen.fillRect(px - 0.6, py - arm, 1.2, 2 * arm);
+    }
+  }
+
+  drawCrevasse({ line, strip, rate, length }) {
+    const { pen } = this;
+    const trace = (points) => new Path2D("M" + points.map(([x, y]) => `${this.px(x)} ${this.py(y)}`).join("L"));
+    pen.fillStyle = pen.strokeStyle = this.survey.colours.crevasse;
+    pen.globalAlpha = 0.14;
+    pen.fill(trace(strip));
+    pen.globalAlpha = 1;
+    pen.lineWidth = Math.min(1.5 + Math.log2(Math.max(rate[0], 1)) * 0.6, 6);
+    pen.stroke(trace(line));
+    if (length * this.scale < 25) return;
+    const [x, y] = line.reduce((top, point) => (point[1] > top[1] ? point : top));
+    const label = [`${rate[0].toFixed(1)} cm/day`, this.px(x), this.py(y) - 9];
+    [pen.font, pen.textAlign, pen.strokeStyle, pen.lineWidth] = ["600 12px system-ui, sans-serif", "center", "#fff", 4];
+    pen.strokeText(...label);
+    pen.fillText(...label);
+  }
+
+  drawSelected(row) {
+    const { pen, survey } = this;
+    pen.strokeStyle = survey.colours.ink;
+    pen.lineWidth = 2;
+    for (const lobe of survey.region(row)) {
+      const small = Math.max(lobe.a, lobe.b) * this.scale < 7;
+      this.traceLobe(small ? { ...lobe, a: 7 / this.scale, b: 7 / this.scale } : lobe);
+      pen.stroke();
+    }
+  }
+
+  // The stake or crevasse under a pixel, or null.
+  pick(px, py) {
+    const { survey, scale } = this;
+    const [x, y] = this.toWorld(px, py);
+    let [picked, nearest] = [null, Infinity];
+    survey.eachLobe(this.frame, (row, lobeX, lobeY, k) => {
+      const gap = Math.hypot(lobeX - x, lobeY - y);
+      const within = gap < Math.max(12 / scale, Math.min(survey.lobeA[k], survey.lobeB[k]));
+      if (within && gap < nearest) [picked, nearest] = [{ stake: row % survey.count }, gap];
+    });
+    for (const { line, number } of $("show-crevasses").checked ? survey.crevassesAt(this.frame) : []) {
+      const gap = Math.min(...line.slice(1).map((end, i) => gapToSegment(x, y, line[i], end)));
+      if (gap * scale < 8 && gap < nearest + 2 / scale) [picked, nearest] = [{ crevasse: number }, gap];
+    }
+    return picked;
+  }
+}
+
+function gapToSegment(x, y, [x0, y0], [x1, y1]) {
+  const [dx, dy] = [x1 - x0, y1 - y0];
+  const share = Math.min(Math.max(((x - x0) * dx + (y - y0) * dy) / (dx * dx + dy * dy || 1), 0), 1);
+  return Math.hypot(x - x0 - share * dx, y - y0 - share * dy);
+}

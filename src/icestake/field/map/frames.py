@@ -1,0 +1,105 @@
+"""The moments that a map shows, and what both the page and the picture draw them with."""
+
+import math
+import os
+from collections.abc import Callable
+from concurrent.futures import ThreadPoolExecutor
+from typing import NamedTuple
+
+import numpy as np
+
+from icestake.field.crevasses import Crevasse, find_crevasses
+from icestake.field.rates import link_rates
+from icestake.field.survey import Moment, Survey
+from icestake.field.zones import Zones
+from icestake.world.run_folder import load_run_scenario
+
+COLOURS = {
+    "uncertain": "#f3e7d3",
+    "hatch": "#e2cca6",
+    "clear": "#e8f4fb",
+    "border": "#7fb2d2",
+    "usable": "#1d5f8f",
+    "silent": "#c77c02",
+    "ambiguous": "#8441b5",
+    "wide": "#6f6a63",
+    "lost": "#b5afa5",
+    "crevasse": "#d0182b",
+    "truth": "#0a8f5a",
+    "ink": "#1b2733",
+}
+LARGEST_DRAWN_M = 150.0  # wider lobes would hide the map
+_STAKE_FRAMES = 500_000  # stakes times frames, which sets the size of the page
+_FEWEST_FRAMES, _MOST_FRAMES = 6, 120
+_LINK_SEARCHES = 40_000  # links times searches of the whole survey for crevasses
+_CREVASSE_FRAMES = 20
+
+
+class Frame(NamedTuple):
+    moment: Moment
+    zones: Zones
+
+
+def frame_times(survey: Survey, end_s: float) -> list[float]:
+    """Ends of rounds, evenly spaced, and `end_s` itself."""
+    frames = min(max(_STAKE_FRAMES // len(survey.planted_s), _FEWEST_FRAMES), _MOST_FRAMES)
+    step_s = survey.round_s * max(math.ceil(end_s / survey.round_s / frames), 1)
+    return [*(step_s * np.arange(1, math.ceil(end_s / step_s))).tolist(), end_s]
+
+
+def draw_frames(survey: Survey, times_s: list[float], step: Callable[[str], None]) -> list[Frame]:
+    """Zones are drawn on other threads while the record is read."""
+    _ = survey.links  # read before the threads share it
+    with ThreadPoolExecutor(min(4, os.cpu_count() or 1)) as pool:
+        drawing = []
+        for moment in survey.moments(times_s):
+            step("reading estimates")
+            drawing.append((moment, pool.submit(moment.zones)))
+        frames = []
+        for moment, zones in drawing:
+            step("drawing zones")
+            frames.append(Frame(moment, zones.result()))
+    return frames
+
+
+def crevasse_history(frames: list[Frame]) -> dict[int, list[Crevasse]]:
+    """What some of the frames knew of crevasses, each from the readings taken by its own time.
+
+    The whole survey is searched in as many as its size allows. In the others, only around what those found.
+    """
+    survey = frames[0].moment.survey
+    links = survey.links
+    searched = range(len(frames) - 1, -1, -math.ceil(len(frames) / _CREVASSE_FRAMES))
+    whole = searched[:: math.ceil(len(searched) / min(max(_LINK_SEARCHES // max(len(links), 1), 1), 5))]
+    history = {at: frames[at].moment.crevasses() for at in whole}
+    found = [crevasse.links for crevasses in history.values() for crevasse in crevasses]
+    if not found:
+        return history
+    around = np.concatenate(found)
+    near = np.isin(np.arange(len(survey.record.names)), links.a[around])
+    for _ in range(5):
+        wanted = near[links.a] | near[links.b]
+        near[links.a[wanted]] = near[links.b[wanted]] = True
+    for at in set(searched) - set(whole):
+        moment = frames[at].moment
+        rates = link_rates(survey.ranging, moment.t_s, wanted)
+        history[at] = find_crevasses(rates, moment.stakes, survey.sheet.radio.range_m, around)
+    return history
+
+
+def true_positions(survey: Survey, times_s: list[float]) -> np.ndarray | None:
+    """For the overlay alone, as (times, stakes, 2). None if the scenario does not know them."""
+    ice = load_run_scenario(survey.runs[0]).ice
+    return np.array([ice.positions(t_s) for t_s in times_s]) if np.isfinite(ice.xy).all() else None
+
+
+def view_bounds(moments: list[Moment]) -> tuple[float, float, float, float]:
+    """Around the lobes that are drawn in the newest moment that has any."""
+    for moment in reversed(moments):
+        ellipses = moment.stakes.ellipses
+        drawn = ellipses[ellipses[:, 2:4].max(axis=1) <= LARGEST_DRAWN_M]
+        if len(drawn):
+            low, high = drawn[:, :2].min(axis=0), drawn[:, :2].max(axis=0)
+            pad_m = 0.04 * (high - low).max() + 10
+            return (*(low - pad_m).tolist(), *(high + pad_m).tolist())
+    return moments[0].survey.box

@@ -1,0 +1,160 @@
+"""Packs frames into one HTML file that needs no network."""
+
+import base64
+import html
+import json
+import zlib
+from importlib import resources
+from pathlib import Path
+from string import Template
+from typing import Any
+
+import numpy as np
+import shapely
+
+from icestake.field.crevasses import Crevasse
+from icestake.field.formats import replacing
+from icestake.field.map.frames import COLOURS, LARGEST_DRAWN_M, Frame, view_bounds
+from icestake.field.survey import STATES, time_text
+
+_STEP_M = 0.05  # of positions and axes
+_ZONE_STEP_M = 0.25
+_LIMIT = 2**50  # sums of the packed numbers stay exact in JavaScript
+_SCRIPTS = ("data.js", "draw.js", "panels.js", "controls.js")
+
+
+def write_page(
+    path: Path, frames: list[Frame], history: dict[int, list[Crevasse]], truth: np.ndarray | None, show_truth: bool
+) -> None:
+    survey = frames[0].moment.survey
+    origin = np.array(survey.box[:2])
+    columns = _stake_columns(frames, origin, truth) | _lobe_columns(frames) | _zone_columns(frames, origin)
+    packed = {name: _pack(*column) for name, column in columns.items()}
+    about = {
+        "ids": survey.record.names,
+        "gps": np.flatnonzero(survey.gps).tolist(),
+        "origin": origin.tolist(),
+        "crs": survey.crs,
+        "view": (np.array(view_bounds([frame.moment for frame in frames])) - np.tile(origin, 2)).tolist(),
+        "states": STATES,
+        "colours": COLOURS,
+        "largestDrawn": LARGEST_DRAWN_M,
+        "showTruth": show_truth,
+        "frames": [_about_frame(frame) for frame in frames],
+        "crevasses": _crevasses(history, origin),
+        "columns": {name: layout for name, (layout, _) in packed.items()},
+    }
+    header = json.dumps(about, separators=(",", ":")).encode()
+    # Ids reach the page only inside this base64, so they can never be read as markup.
+    blob = b"".join([len(header).to_bytes(4, "little"), header, *(content for _, content in packed.values())])
+    files = resources.files(__package__)
+    page = Template((files / "page.html").read_text(encoding="utf-8")).substitute(
+        name=html.escape(survey.name),
+        colours="".join(f"--{name}:{colour};" for name, colour in COLOURS.items()),
+        style=(files / "page.css").read_text(encoding="utf-8"),
+        script="\n".join((files / name).read_text(encoding="utf-8") for name in _SCRIPTS),
+        data=base64.b64encode(zlib.compress(blob, 5)).decode(),
+    )
+    with replacing(path) as scratch:
+        scratch.write_text(page, encoding="utf-8")
+
+
+_Columns = dict[str, tuple[np.ndarray, float, int]]  # values, their step, and how far back their predictor lies
+
+
+def _pack(values: np.ndarray, step: float, lag: int) -> tuple[dict[str, float], bytes]:
+    """Whole steps, less the value `lag` before, zigzagged and split into byte planes so that they compress."""
+    whole = np.clip(np.nan_to_num(values.ravel() / step), -_LIMIT, _LIMIT).round().astype(np.int64)
+    if lag:
+        whole[lag:] -= whole[:-lag].copy()
+    zigzag = ((whole << 1) ^ (whole >> 63)).astype("<u8")
+    planes = (int(zigzag.max(initial=0)).bit_length() + 7) // 8
+    content = zigzag.view(np.uint8).reshape(-1, 8)[:, :planes].T.tobytes()
+    return {"count": len(whole), "planes": planes, "step": step, "lag": lag}, content
+
+
+def _stake_columns(frames: list[Frame], origin: np.ndarray, truth: np.ndarray | None) -> _Columns:
+    """A value for every stake in every frame. State 0 is a stake without an estimate."""
+    count = len(frames[0].moment.survey.record.names)
+    steps = {"state": 1, "x": _STEP_M, "y": _STEP_M, "epoch": 1, "age": 1, "lobes": 1}
+    tables = {name: np.zeros((len(frames), count)) for name in steps}
+    for at, (moment, _) in enumerate(frames):
+        stakes = moment.stakes
+        x, y = stakes.x - origin[0], stakes.y - origin[1]
+        for table, values in zip(
+            tables.values(), (moment.states + 1, x, y, stakes.epoch, stakes.age_s, stakes.lobes), strict=True
+        ):
+            table[at, stakes.stake] = values
+    columns: _Columns = {name: (tables[name], step, 0 if name == "age" else count) for name, step in steps.items()}
+    if truth is not None:
+        local = np.pad(truth - origin, ((0, 0), (0, count - truth.shape[1]), (0, 0)))
+        columns |= {"trueX": (local[..., 0], _STEP_M, count), "trueY": (local[..., 1], _STEP_M, count)}
+    return columns
+
+
+def _lobe_columns(frames: list[Frame]) -> _Columns:
+    """Ellipses in the order of their stakes, placed from the stake's point. Axes are rounded up."""
+    parts = []
+    for moment, _ in frames:
+        stakes = moment.stakes
+        parts.append(stakes.ellipses - np.pad(np.column_stack([stakes.x, stakes.y])[stakes.owner], ((0, 0), (0, 3))))
+    dx, dy, a, b, theta = np.vstack(parts).T
+    turn_step = np.pi / 3600
+    # A small ellipse needs its angle only roughly, and the zeros that this leaves compress away.
+    theta = np.where(
+        np.maximum(a, b) <= 5, np.round(theta % np.pi / (128 * turn_step)) * 128 * turn_step, theta % np.pi
+    )
+    lengths = {"lobeX": dx, "lobeY": dy, "lobeA": a + 0.499 * _STEP_M, "lobeB": b + 0.499 * _STEP_M}
+    return {name: (values, _STEP_M, 0) for name, values in lengths.items()} | {"lobeTheta": (theta, turn_step, 0)}
+
+
+def _zone_columns(frames: list[Frame], origin: np.ndarray) -> _Columns:
+    rings = [shapely.get_rings(shapely.get_parts(frame.zones.clear)) for frame in frames]
+    every = np.concatenate(rings)
+    x, y = (shapely.get_coordinates(every) - origin).T
+    return {
+        "rings": (np.array([len(own) for own in rings]), 1, 0),
+        "corners": (shapely.get_num_coordinates(every), 1, 0),
+        "zoneX": (x, _ZONE_STEP_M, 1),
+        "zoneY": (y, _ZONE_STEP_M, 1),
+    }
+
+
+def _about_frame(frame: Frame) -> dict[str, Any]:
+    moment, zones = frame
+    return {
+        "t": moment.t_s,
+        "time": time_text(moment.t_s),
+        "round": int(np.ceil(moment.t_s / moment.survey.round_s)),
+        "carried": moment.t_s > moment.survey.latest_s,
+        "usable": int(moment.stakes.usable.sum()),
+        "unpublished": len(moment.unpublished),
+        "unplaced": zones.unplaced,
+        "planted": len(moment.stakes) + len(moment.unpublished),
+        "clearKm2": zones.clear.area / 1e6,
+    }
+
+
+def _crevasses(history: dict[int, list[Crevasse]], origin: np.ndarray) -> list[dict[str, Any]]:
+    """Searches in time order. A crevasse has the number of the later one that it shares most links with."""
+    searches = []
+    known: list[set[int]] = []
+    for at in sorted(history, reverse=True):
+        lines = []
+        for crevasse in history[at]:
+            links = set(crevasse.links.tolist())
+            shared = [len(links & other) for other in known] if searches else []
+            if not any(shared):
+                known.append(links)
+            lines.append(
+                {
+                    "number": 1 + (int(np.argmax(shared)) if any(shared) else len(known) - 1),
+                    "line": (shapely.get_coordinates(crevasse.line) - origin).round(1).tolist(),
+                    "strip": (shapely.get_coordinates(crevasse.hazard.exterior) - origin).round(1).tolist(),
+                    "rate": [round(100 * rate, 2) for rate in (crevasse.m_per_day, crevasse.low, crevasse.high)],
+                    "length": round(crevasse.line.length),
+                    "links": len(links),
+                }
+            )
+        searches.append({"frame": at, "lines": lines})
+    return searches[::-1]

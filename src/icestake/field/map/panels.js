@@ -1,0 +1,114 @@
+// The text and small charts around the map. Ids are only ever set as textContent.
+
+const whole = (value) => Math.round(value).toLocaleString("en");
+const metres = (value) => (value < 100 ? `${value.toFixed(2)} m` : `${whole(value)} m`);
+
+function duration(seconds) {
+  const [size, unit] = [[86400, "days"], [3600, "h"], [60, "min"]].find(([size]) => seconds >= 2 * size) ?? [];
+  return size ? `${whole(seconds)} s (${(seconds / size).toFixed(1)} ${unit})` : `${whole(seconds)} s`;
+}
+
+function place(survey, x, y) {
+  return `${(survey.origin[0] + x).toFixed(1)}, ${(survey.origin[1] + y).toFixed(1)}`;
+}
+
+function showFrame({ survey, frame }) {
+  const about = survey.frames[frame];
+  $("slider").value = frame;
+  $("slider").setAttribute("aria-valuetext", about.time);
+  $("time").textContent = about.time;
+  $("round").textContent = about.carried ? "carried forward" : `round ${whole(about.round)}`;
+  const usable = `${whole(about.usable)} of ${whole(about.planted)} stakes usable`;
+  $("summary").textContent = `${usable}\n${about.clearKm2.toFixed(2)} km² of ground clear`;
+  $("warning").hidden = !about.unplaced;
+  $("warning").textContent = `${whole(about.unplaced)} stakes could be anywhere, so the widest gaps are uncertain too.`;
+  const counts = survey.states.map((name) => (name === "lost" ? about.unpublished : 0));
+  for (const state of survey.state.subarray(frame * survey.count, (frame + 1) * survey.count)) {
+    if (state) counts[state - 1]++;
+  }
+  survey.states.forEach((name, state) => ($(`count-${name}`).textContent = whole(counts[state])));
+  $("count-gps").textContent = whole(survey.gps.length);
+  $("count-crevasses").textContent = survey.crevassesAt(frame).length;
+  drawChart($("share"), survey.frames.map((each) => each.usable / (each.planted || 1)), 1, frame, survey.colours.usable);
+}
+
+function showScale({ scale }) {
+  const decade = 10 ** Math.floor(Math.log10(160 / scale));
+  const length = [5, 2, 1].map((step) => step * decade).find((length) => length * scale <= 160);
+  $("scale-bar").style.width = `${length * scale}px`;
+  $("scale-text").textContent = length >= 1000 ? `${length / 1000} km` : `${+length.toPrecision(1)} m`;
+}
+
+function showSelected({ survey, frame, selected }) {
+  $("info").hidden = !selected;
+  if (!selected) return;
+  const describe = selected.stake === undefined ? describeCrevasse : describeStake;
+  const { title, facts, chart, values, colour } = describe(survey, frame, selected.stake ?? selected.crevasse);
+  const cell = (tag, text) => Object.assign(document.createElement(tag), { textContent: text });
+  $("info-title").textContent = title;
+  $("info-facts").replaceChildren(...facts.flatMap(([name, text]) => [cell("dt", name), cell("dd", text)]));
+  $("chart-title").textContent = chart;
+  drawChart($("chart"), values, Math.max(...values) || 1, frame, colour);
+}
+
+function describeStake(survey, frame, stake) {
+  const row = frame * survey.count + stake;
+  const reaches = survey.frames.map((_, at) => at * survey.count + stake).map((row) => survey.reach(row));
+  const values = reaches.map((reach) => (reach < 0 ? 10 : Math.min(reach, 10)));
+  const chart = `Reach over time, from 0 to ${Math.max(...values).toFixed(1)} m`;
+  const about = { title: survey.ids[stake], chart, values, colour: survey.colours.usable };
+  if (!survey.state[row]) return { ...about, facts: [["State", "no estimate yet"]] };
+  const region = survey.region(row);
+  const lobes = region.map(({ x, y, a, b, theta }) => {
+    const shape = `${metres(a)} × ${metres(b)} at ${whole((theta * 180) / Math.PI)}°`;
+    return region.length > 1 ? `${shape}\n  around ${place(survey, x, y)}` : shape;
+  });
+  const facts = [
+    ["State", survey.stateOf(row) + (survey.gps.includes(stake) ? ", has GPS" : "")],
+    ["Position", survey.stateOf(row) === "lost" ? "unknown" : place(survey, survey.x[row], survey.y[row])],
+    ["Epoch", String(survey.epoch[row])],
+    ["Age", duration(survey.age[row])],
+    ["Reach", metres(reaches[frame])],
+    ["Region", [`95%, semi-axes of ${region.length} ${region.length > 1 ? "ellipses" : "ellipse"}:`, ...lobes].join("\n")],
+  ];
+  if ($("show-truth").checked) {
+    const [x, y] = [survey.trueX[row], survey.trueY[row]];
+    const error = metres(Math.hypot(x - survey.x[row], y - survey.y[row]));
+    facts.push(["Truth", `${error} off, ${survey.covers(row, x, y) ? "inside" : "outside"} the region`]);
+  }
+  return { ...about, facts };
+}
+
+function describeCrevasse(survey, frame, number) {
+  const lines = survey.frames.map((_, at) => survey.crevassesAt(at).find((line) => line.number === number));
+  const first = lines.findIndex(Boolean);
+  let opened = 0;
+  const values = lines.map((line, at) => {
+    const days = at > first ? (survey.frames[at].t - survey.frames[at - 1].t) / 86400 : 0;
+    return (opened += ((line?.rate[0] ?? 0) / 100) * days);
+  });
+  const chart = `Growth since first seen, up to ${metres(opened)}`;
+  const about = { title: `Crevasse ${number}`, chart, values, colour: survey.colours.crevasse };
+  if (!lines[frame]) return { ...about, facts: [["State", "not seen opening at this time"]] };
+  const { rate, length, links } = lines[frame];
+  const facts = [
+    ["Opening", `${rate[0].toFixed(1)} cm/day (${rate[1].toFixed(1)} to ${rate[2].toFixed(1)})`],
+    ["Length", `${whole(length)} m`],
+    ["Fast links", whole(links)],
+    ["First seen", survey.frames[first].time],
+    ["Grown since", metres(values[frame])],
+  ];
+  return { ...about, facts };
+}
+
+function drawChart(canvas, values, top, frame, colour) {
+  const { pen, width, height } = fitCanvas(canvas);
+  const px = (at) => (width * at) / Math.max(values.length - 1, 1);
+  const line = values.map((value, at) => `${px(at)} ${height - 1 - ((height - 3) * value) / top}`).join("L");
+  [pen.fillStyle, pen.strokeStyle, pen.lineWidth] = [colour, colour, 1.5];
+  pen.stroke(new Path2D(`M${line}`));
+  pen.fillRect(Math.min(px(frame), width - 1), 0, 1, height);
+  pen.globalAlpha = 0.12;
+  pen.fill(new Path2D(`M0 ${height}L${line}V${height}z`));
+  pen.globalAlpha = 1;
+}

@@ -1,0 +1,153 @@
+"""One moment as a PNG picture: the whole survey, and a close-up in which the regions show."""
+
+from collections.abc import Sequence
+from pathlib import Path
+from typing import NamedTuple
+
+import numpy as np
+import shapely
+from matplotlib import patheffects
+from matplotlib.axes import Axes
+from matplotlib.collections import EllipseCollection
+from matplotlib.colors import to_rgba
+from matplotlib.figure import Figure
+from matplotlib.lines import Line2D
+from matplotlib.patches import Patch, Rectangle
+from mpl_toolkits.axes_grid1.anchored_artists import AnchoredSizeBar
+from scipy.spatial import cKDTree
+from shapely.plotting import patch_from_polygon
+
+from icestake.field.crevasses import Crevasse
+from icestake.field.formats import replacing
+from icestake.field.map.frames import COLOURS, LARGEST_DRAWN_M, Frame, view_bounds
+from icestake.field.survey import STATES, time_text
+
+_SIZE_IN, _DPI = (12.0, 7.0), 125
+_MAIN, _CLOSE_UP = (0.012, 0.02, 0.70, 0.89), (0.724, 0.02, 0.264, 0.4526)  # shares of the figure
+_CLOSE_UP_M = 260.0
+_LABELS = {
+    "usable": "usable, within 5 m",
+    "silent": "silent, carried forward",
+    "ambiguous": "ambiguous, every lobe",
+    "wide": "wide",
+    "lost": "lost, not drawn",
+}
+
+
+class _Scene(NamedTuple):
+    frame: Frame
+    crevasses: Sequence[Crevasse]
+    truth: np.ndarray | None
+    lobes: np.ndarray  # the ellipses that are drawn
+    states: np.ndarray  # of each
+    gps: np.ndarray
+
+
+def write_picture(path: Path, frame: Frame, crevasses: Sequence[Crevasse], truth: np.ndarray | None) -> None:
+    moment, zones = frame
+    stakes, survey = moment.stakes, moment.survey
+    drawn = stakes.ellipses[:, 2:4].max(axis=1) <= LARGEST_DRAWN_M
+    owner = stakes.owner[drawn]
+    gps = np.isin(stakes.stake[owner], np.flatnonzero(survey.gps))
+    scene = _Scene(frame, crevasses, truth, stakes.ellipses[drawn], moment.states[owner], gps)
+
+    figure = Figure(_SIZE_IN, _DPI)
+    x0, y0, x1, y1 = view_bounds([moment])
+    main = _panel(figure, _MAIN, scene, np.array([x0 + x1, y0 + y1]) / 2, (x1 - x0, y1 - y0))
+    if len(scene.lobes):
+        centre, side_m = _liveliest(scene), min(_CLOSE_UP_M, max(x1 - x0, y1 - y0) / 2)
+        _panel(figure, _CLOSE_UP, scene, centre, (side_m, side_m))
+        main.add_patch(Rectangle(tuple(centre - side_m / 2), side_m, side_m, fill=False, ec=COLOURS["ink"], zorder=9))
+    title = f"{survey.name} at {time_text(moment.t_s)}"
+    figure.text(0.012, 0.945, title, size=15, weight="bold", color=COLOURS["ink"], parse_math=False)
+    planted = len(stakes) + len(moment.unpublished)
+    summary = f"{stakes.usable.sum():,} of {planted:,} stakes usable, {zones.clear.area / 1e6:,.2f} km² clear"
+    figure.text(0.988, 0.945, summary, size=11, ha="right", color=COLOURS["ink"])
+    figure.legend(handles=_legend(scene), loc="upper left", bbox_to_anchor=(0.72, 0.92), frameon=False, fontsize=10)
+    with replacing(path) as scratch:
+        figure.savefig(scratch)
+
+
+def _panel(
+    figure: Figure, place: tuple[float, float, float, float], scene: _Scene, centre: np.ndarray, size_m: Sequence[float]
+) -> Axes:
+    axes = figure.add_axes(place, xticks=[], yticks=[])
+    size_pt = 72 * np.multiply(place[2:], _SIZE_IN)
+    pt_per_m = (size_pt / size_m).min()
+    low, high = centre - size_pt / pt_per_m / 2, centre + size_pt / pt_per_m / 2
+    axes.add_patch(Rectangle(tuple(low), *(high - low), fc=COLOURS["uncertain"], ec=COLOURS["hatch"], hatch="//", lw=0))
+    if not scene.frame.zones.clear.is_empty:
+        clear = shapely.orient_polygons(scene.frame.zones.clear)
+        axes.add_patch(patch_from_polygon(clear, fc=COLOURS["clear"], ec=COLOURS["border"], lw=0.5))
+    colours = np.array([to_rgba(COLOURS[name]) for name in STATES])[scene.states]
+    x, y, a, b, theta = scene.lobes.T
+    shown = np.maximum(a, b) * pt_per_m > 1
+    small = (np.maximum(a, b) <= 15)[shown, None]
+    shapes = 2 * a[shown], 2 * b[shown], np.degrees(theta[shown])
+    regions = EllipseCollection(*shapes, units="xy", offsets=scene.lobes[shown, :2], offset_transform=axes.transData)
+    fill, edge = (np.hstack([colours[shown, :3], np.where(small, *alpha)]) for alpha in ((0.15, 0), (0.8, 0.2)))
+    regions.set(facecolor=fill, edgecolor=edge, linewidth=0.6)
+    axes.add_collection(regions)
+    axes.scatter(x, y, np.clip(16 * pt_per_m, 0.7, 2.0) ** 2, colours, linewidths=0, zorder=2)
+    axes.scatter(x[scene.gps], y[scene.gps], 26, COLOURS["ink"], marker="^", ec="white", linewidths=0.5, zorder=3)
+    if scene.truth is not None:
+        arm_pt = np.clip(8 * pt_per_m, 1, 4)
+        axes.scatter(*scene.truth.T, s=arm_pt**2, c=COLOURS["truth"], marker="+", linewidths=0.5, zorder=4)
+    for crevasse in scene.crevasses:
+        _draw_crevasse(axes, crevasse)
+    axes.set(xlim=(low[0], high[0]), ylim=(low[1], high[1]))
+    axes.spines[:].set_color(COLOURS["lost"])
+    _scale_bar(axes, high[0] - low[0], pt_per_m)
+    return axes
+
+
+def _draw_crevasse(axes: Axes, crevasse: Crevasse) -> None:
+    colour, corners = COLOURS["crevasse"], shapely.get_coordinates(crevasse.line)
+    axes.add_patch(patch_from_polygon(crevasse.hazard, fc=colour, lw=0, alpha=0.14))
+    axes.plot(*corners.T, color=colour, lw=2, solid_capstyle="round", zorder=5)
+    label = axes.annotate(
+        f"{100 * crevasse.m_per_day:.1f} cm/day", corners[corners[:, 1].argmax()], (0, 5), textcoords="offset points"
+    )
+    halo = patheffects.withStroke(linewidth=3, foreground="white")
+    label.set(color=colour, size=9, weight="bold", ha="center", path_effects=[halo], zorder=10, clip_on=True)
+
+
+def _scale_bar(axes: Axes, width_m: float, pt_per_m: float) -> None:
+    decade_m = 10 ** np.floor(np.log10(width_m / 4))
+    length_m = decade_m * max(step for step in (1, 2, 5) if step * decade_m <= width_m / 4)
+    text = f"{length_m / 1000:g} km" if length_m >= 1000 else f"{length_m:g} m"
+    bar = AnchoredSizeBar(
+        axes.transData, length_m, text, "lower left", 0.4, 0.6, 3, size_vertical=2.5 / pt_per_m, color=COLOURS["ink"]
+    )
+    bar.patch.set(linewidth=0, alpha=0.85)
+    axes.add_artist(bar).set_zorder(11)
+
+
+def _liveliest(scene: _Scene) -> np.ndarray:
+    """The fastest crevasse, or else where usable stakes and others mix most evenly."""
+    if scene.crevasses:
+        return shapely.get_coordinates(scene.crevasses[0].line.interpolate(0.5, normalized=True))[0]
+    xy, usable = scene.lobes[:, :2], scene.states == STATES.index("usable")
+    counts = [cKDTree(xy[own]).query_ball_point(xy, _CLOSE_UP_M / 2, return_length=True) for own in (usable, ~usable)]
+    return xy[(np.minimum(np.minimum(*counts), 12) - np.hypot(*(xy - xy.mean(axis=0)).T) * 1e-6).argmax()]
+
+
+def _legend(scene: _Scene) -> list[Patch | Line2D]:
+    moment = scene.frame.moment
+    counts = np.bincount(moment.states, minlength=len(STATES))
+    counts[STATES.index("lost")] += len(moment.unpublished)
+    handles: list[Patch | Line2D] = [
+        Patch(fc=COLOURS["clear"], ec=COLOURS["border"], label="clear ground"),
+        Patch(fc=COLOURS["uncertain"], ec=COLOURS["hatch"], hatch="///", label="uncertain zone"),
+    ]
+    for name, count in zip(STATES, counts, strict=True):
+        handles.append(Line2D([], [], ls="", marker="o", ms=5, c=COLOURS[name], label=f"{_LABELS[name]}: {count:,}"))
+    ring = {"mec": COLOURS["usable"], "mfc": to_rgba(COLOURS["usable"], 0.15)}
+    handles += [
+        Line2D([], [], ls="", marker="^", c=COLOURS["ink"], label=f"has GPS: {moment.survey.gps.sum():,}"),
+        Line2D([], [], ls="", marker="o", ms=10, label="95% region", **ring),
+        Line2D([], [], lw=2, c=COLOURS["crevasse"], label=f"opening crevasses: {len(scene.crevasses):,}"),
+    ]
+    if scene.truth is not None:
+        handles.append(Line2D([], [], ls="", marker="+", c=COLOURS["truth"], label="simulated truth"))
+    return handles
