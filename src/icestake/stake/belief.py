@@ -14,12 +14,13 @@ from icestake.stake.gaussian import Gaussian, colour, mahalanobis2
 from icestake.stake.landmarks import Landmarks
 from icestake.stake.mesh import read_beliefs, relax, witnesses
 from icestake.stake.mixture import reduce_mixture
-from icestake.stake.mode import GAIN, MOMENTUM, MOVE, NOW, SHIFT, STEP, TOLD, Mode, advance, tether
+from icestake.stake.mode import GAIN, MOMENTUM, MOVE, NOW, SHIFT, STEP, TOLD, Mode, advance
 from icestake.stake.model import Model
 from icestake.stake.neighbours import MAX_MODES, MODES, RANGE, WIDTH, Neighbours
 from icestake.stake.particles import Cloud, new_clouds
 from icestake.stake.rings import multiply
 
+SLACK = 1.2
 MAX_LOBES = 8
 COMPACT = 0.25  # of the radio's range: the widest standard deviation that still linearises
 BASIN = 0.13  # of the radio's range: places this close are one mode
@@ -205,17 +206,18 @@ class Belief:
         if self.mirrored:
             mode.width_m = mode.world.major_m
             return
-        if self.confirmed and landmarks.receiver is None:
-            unseen += tether(mode.clouds, landmarks.clouds[0], unseen, self._least_pull())
         links, misfit, textbook = self._relax(mode, many_modes=not self.confirmed)
         if links < 3:
             rows[MOVE][:] = 0.0
-        position, v, b, mode.moved_m = advance(mode.clouds, GAIN, MOMENTUM)
+        pull = self._least_pull() if self.confirmed and landmarks.receiver is None else -1.0
+        position, v, b, doubt, mode.moved_m = advance(
+            mode.clouds, GAIN, MOMENTUM, landmarks.clouds[0], unseen, pull, SLACK
+        )
         if not math.isfinite(v + abs(position)):
             self.modes, self.confirmed = [], False
             return
         worse = max(misfit, 1.0)
-        mode.world = Gaussian(position, max(v * worse, gps + 0.03) + unseen, b * worse)
+        mode.world = Gaussian(position, max(v * worse, gps + 0.03) + unseen + doubt, b * worse)
         if "alignment" in self._without:
             mode.world = Gaussian(position, textbook, 0.0j)
         mode.width_m = mode.world.major_m

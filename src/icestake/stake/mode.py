@@ -7,7 +7,7 @@ from icestake.stake.kernel import kernel
 from icestake.stake.particles import PARTICLES, Cloud, distance_between, new_clouds, spread
 
 GAIN = 0.9
-MOMENTUM = 0.0
+MOMENTUM = 0.6
 ROUND = 0.25  # share of a cloud's covariance that is made round: few particles can come out flat by chance
 
 # Rows of `Mode.clouds`: as the neighbours have it, the last move, this round's step, the cloud after it, and the
@@ -35,29 +35,27 @@ def as_gaussian(cloud: Cloud) -> Gaussian:
 
 
 @kernel
-def tether(clouds: Cloud, image: Cloud, unseen: float, least_pull: float) -> float:
-    """Pulls a mode towards the landmarks' image of it, if that is sharper or the two disagree.
+def advance(
+    clouds: Cloud, gain: float, momentum: float, image: Cloud, unseen: float, least_pull: float, slack: float
+) -> tuple[complex, float, complex, float, float]:
+    """Takes the step, then pulls the mode towards the landmarks' image if that is sharper or the two disagree.
 
-    Returns the variance that their disagreement adds.
+    A negative `least_pull` means that there is no image. Returns the world position and its particles' covariance,
+    the variance that disagreement with the image adds, and how far the cloud is from what the neighbours have.
     """
-    told, shift = clouds[TOLD], clouds[SHIFT]
-    own, theirs = spread(told, shift, 1.0)[0], spread(image, image, 0.0)
-    apart = norm2(told[0] + shift[0] - image[0])
-    doubt = max(apart - 9.0 * (own + unseen + theirs[0] + abs(theirs[1])), 0.0) / 6.0
-    pull = min(max(0.5 * ((own + doubt) / theirs[0] - 1.0), least_pull), 0.8)
-    for k in range(PARTICLES + 1):
-        told[k] += pull * (image[k] - shift[k] - told[k])
-    return doubt
-
-
-@kernel
-def advance(clouds: Cloud, gain: float, momentum: float) -> tuple[complex, float, complex, float]:
-    """Takes the step. Returns the world position and its particles' covariance, and how far the cloud has moved."""
-    told, now = clouds[TOLD], clouds[NOW]
+    told, now, shift = clouds[TOLD], clouds[NOW], clouds[SHIFT]
     for k in range(PARTICLES + 1):
         now[k] = told[k] + gain * clouds[STEP, k] + momentum * clouds[MOVE, k]
-    v, b = spread(now, clouds[SHIFT], 1.0)
-    return now[0] + clouds[SHIFT, 0], v, b * (1.0 - ROUND), distance_between(now, told)
+    doubt = 0.0
+    if least_pull >= 0:
+        own, theirs = spread(now, shift, 1.0)[0], spread(image, image, 0.0)
+        apart = norm2(now[0] + shift[0] - image[0])
+        doubt = max(apart - 9.0 * (own + unseen + theirs[0] + abs(theirs[1])), 0.0) / 6.0
+        pull = min(max(0.5 * ((own + doubt) / theirs[0] - slack), least_pull), 0.8)
+        for k in range(PARTICLES + 1):
+            now[k] += pull * (image[k] - shift[k] - now[k])
+    v, b = spread(now, shift, 1.0)
+    return now[0] + shift[0], v, b * (1.0 - ROUND), doubt, distance_between(now, told)
 
 
 @kernel
