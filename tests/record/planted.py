@@ -85,6 +85,9 @@ class Planted:
             with RecordWriter(run, "planted") as writer:
                 for i in own:
                     self._publish(writer, i, edit)
+                for number, (_, selected) in enumerate(scenario.faults):
+                    for i in set(selected) & set(own):
+                        writer.fault(number, f"s{i}")
                 for t_s, i, size in self.traffic:
                     if i in disks:
                         writer.traffic(t_s, f"s{i}", size)

@@ -84,3 +84,11 @@ def test_a_damaged_part_is_named(tmp_path):
     (run / "traffic" / "bad.parquet").write_bytes(b"PAR1 cut short")
     result = run_check(run)
     assert (result.exit_code, "bad.parquet" in result.output) == (2, True)
+
+
+def test_a_faults_table_that_disagrees_with_the_scenario_is_said(tmp_path):
+    (run,) = Planted(tmp_path, faults=[fault("gps_outage", 2, 1, [0])]).write()
+    assert check_runs(run, central=False).notes == []
+    with RecordWriter(run, "other") as writer:
+        writer.fault(0, "s1")
+    assert "does not list the stakes that fault 0 selects" in check_runs(run, central=False).text()

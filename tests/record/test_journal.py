@@ -1,3 +1,5 @@
+import shutil
+
 import pyarrow.parquet as pq
 import pytest
 
@@ -62,6 +64,14 @@ def test_a_torn_tail_is_ignored(tmp_path, keep, left):
     for part in tmp_path.glob("*/*.parquet"):
         part.unlink()
     assert sizes(tmp_path) == left
+
+
+def test_of_two_copies_of_a_running_folder_the_later_counts(tmp_path):
+    with commit_three(tmp_path / "live") as writer:
+        shutil.copytree(tmp_path / "live", tmp_path / "copy")
+        writer.traffic(4, "a", 4)
+        writer.commit()
+        assert sizes([tmp_path / "live", tmp_path / "copy"]) == [1, 2, 3, 4]
 
 
 def test_a_newer_journal_is_refused(tmp_path):

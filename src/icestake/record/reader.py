@@ -46,6 +46,7 @@ class Record:
         self._known = pa.array(self.names, pa.string())
         self._sources: dict[str, dict[object, Path | pa.Table]] = {table: {} for table in SCHEMAS}
         self._chunks: dict[str, list[_Chunk]] = {}
+        logged: dict[tuple[str, str], int] = {}
         for run in self.runs:
             if not any((run / name).exists() for name in (*SCHEMAS, "run.json")):
                 raise UserError(f"{run} is not a run folder: it has no run.json and no estimates/")
@@ -53,7 +54,9 @@ class Record:
             for path in journals(run):
                 with suppress(FileNotFoundError):
                     for table, rows in replay(path).items():
-                        self._sources[table][path.stem] = rows.to_table(table)
+                        if len(rows.texts) > logged.get((table, path.stem), 0):  # of two copies, the later
+                            logged[table, path.stem] = len(rows.texts)
+                            self._sources[table][path.stem] = rows.to_table(table)
         for table, sources in self._sources.items():
             for run in self.runs:
                 for path in sorted((run / table).glob("*.parquet")):

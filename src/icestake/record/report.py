@@ -110,6 +110,9 @@ class Report:
                 f"{late:,} stakes ran on a machine that was replaced, and only the replacement's folder was given. "
                 "What they published, sent and acknowledged before is unchecked."
             )
+        if run.complete and run.misrecorded_faults:
+            numbers = ", ".join(map(str, run.misrecorded_faults))
+            notes.append(f"faults/ does not list the stakes that fault {numbers} selects. The scenario's are used.")
         if not run.has_truth:
             notes.append("Some stakes have no true position, so measures that need the truth are left out.")
         return notes

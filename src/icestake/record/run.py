@@ -106,6 +106,17 @@ class Run:
         edge_s = incident.declared * DECLARED_EDGE_ROUNDS * self.round_s
         return incident.fault.start_s + edge_s, incident.fault.end_s - edge_s
 
+    @cached_property
+    def misrecorded_faults(self) -> list[int]:
+        """The scenario's faults whose rows in faults/ are not the stakes that they select."""
+        table = self.record.table("faults")
+        numbers, stakes, present = table["fault"].to_numpy(), self.rows_of(table["stake"]), self.recorded_from_s == 0
+        return [
+            number
+            for number, (_, selected) in enumerate(self.scenario.faults)
+            if present[np.setxor1d(selected, stakes[numbers == number])].any()
+        ]
+
     def rounds_by(self, t_s: float) -> int:
         """How many rounds have ended by then."""
         return math.floor(t_s / self.round_s + 1e-9)

@@ -69,3 +69,8 @@ def test_the_loss_of_one_machine_exempts_nothing(tmp_path, lost, a, b, holds):
 def test_an_end_on_a_missing_machine_is_unchecked(tmp_path, holders, holds):
     verdict = durable(Planted(tmp_path, stakes=4, machines=2).reading(2, 1, 90, holders), given=[0])
     assert (verdict.holds, verdict.figures["partly_unchecked"]) == (holds, 1)
+
+
+def test_a_reading_acknowledged_again_counts_once(tmp_path):
+    verdict = durable(Planted(tmp_path, stakes=4).reading(1, 2, 90, [1, 2]).reading(1, 2, 90, []))
+    assert (verdict.holds, verdict.figures["acknowledged"]) == (True, 1)

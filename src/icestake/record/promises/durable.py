@@ -28,7 +28,8 @@ class _Acks(NamedTuple):
 
 def check_durable(run: Run) -> Verdict:
     verdict = Verdict()
-    table = run.record.table("acks")
+    repeats = run.record.table("acks").group_by(["reading", "a", "b", "range_m"], use_threads=False)
+    table = repeats.aggregate([("t_s", "min")]).rename_columns({"t_s_min": "t_s"})
     ends = np.array([run.rows_of(table["a"]), run.rows_of(table["b"])])
     acks = _Acks(table["t_s"].to_numpy(), table["reading"], ends, table["range_m"].to_numpy())
     holdings = read_holdings(run.record.runs, run.ids)
