@@ -12,10 +12,8 @@ from icestake.engines.host.share import Share
 from icestake.record.reader import Record
 from icestake.stake.disk import Changes, reading_id
 from icestake.stake.ports import Reading
-from icestake.storage.holdings import dump_disks
+from icestake.storage.holdings import MIRRORED, dump_disks
 from icestake.storage.memory import MemoryDisk
-
-MIRRORED_FOLDER = "mirrored"
 
 
 class Acknowledgements:
@@ -27,9 +25,8 @@ class Acknowledgements:
         self._ids = share.scenario.stakes.ids
         self._record = Recorder(share.out, f"host{share.index}")
         self._is_dirty = False
-        self._submitted: dict[tuple[int, Reading], bool] = {}  # whether each is released
-        recorded = earlier.table("acks")
-        self._recorded = set(zip(recorded["stake"].to_pylist(), recorded["reading"].to_pylist(), strict=True))
+        self._submitted: dict[Reading, bool] = {}  # whether each is released
+        self._recorded = set(earlier.table("acks")["reading"].to_pylist())
         if not earlier.table("faults").num_rows:
             for number, (_, rows) in enumerate(share.scenario.faults):
                 for row in rows[share.host_of[rows] == share.index].tolist():
@@ -52,7 +49,7 @@ class Acknowledgements:
         """Whether a submitted reading, which its stake calls acknowledged, may be called so to the client."""
         self.add([ack])
         self.work()
-        return self._submitted[ack.stake, ack.reading]
+        return self._submitted[ack.reading]
 
     def work(self) -> None:
         if self._mirror:
@@ -73,7 +70,7 @@ class Acknowledgements:
         for disk, readings in zip(disks, held.values(), strict=True):
             disk.commit(Changes(add=list(readings.values())))
         if disks:
-            dump_disks(self._share.out / MIRRORED_FOLDER, f"host{self._share.index}", disks)
+            dump_disks(self._share.out / MIRRORED, f"host{self._share.index}", disks)
 
     def close(self) -> None:
         self._record.close()
@@ -81,20 +78,21 @@ class Acknowledgements:
             self._mirror.close()
 
     def _is_news(self, ack: Ack) -> bool:
-        is_news = (ack.stake, ack.reading) not in self._submitted
-        self._submitted.setdefault((ack.stake, ack.reading), False)
+        is_news = ack.reading not in self._submitted
+        self._submitted.setdefault(ack.reading, False)
         return is_news
 
     def _release(self, acks: Sequence[Ack], are_from_earlier_life: bool) -> None:
         for t_s, stake, reading in acks:
-            stake_id, name = self._id(stake), reading_id(reading)
+            name = reading_id(reading)
             if reading.key:
-                self._submitted[stake, reading] = True
-            if (stake_id, name) not in self._recorded:
-                self._record.ack(t_s, stake_id, name, self._id(reading.a), self._id(reading.b), reading.range_m)
+                self._submitted[reading] = True
+            if name not in self._recorded:
+                a, b = self._id(reading.a), self._id(reading.b)
+                self._record.ack(t_s, self._id(stake), name, a, b, reading.range_m)
                 self._is_dirty = True
                 if are_from_earlier_life or reading.key:
-                    self._recorded.add((stake_id, name))
+                    self._recorded.add(name)
 
     def _restore(self, acks: Sequence[Ack]) -> None:
         owed = defaultdict(list)

@@ -3,29 +3,27 @@
 import ctypes
 import os
 import signal
-import sys
 import time
 import traceback
-from collections.abc import Callable
+from collections.abc import Callable, Iterable
 from pathlib import Path
+from typing import NoReturn
 
 _PR_SET_PDEATHSIG = 1
 _PR_SET_NAME = 15
-_prctl = ctypes.CDLL(None).prctl if sys.platform == "linux" else None
+_libc = ctypes.PyDLL(None, use_errno=True)
 
 
 def die_with(parent: int) -> None:
     """Has the kernel kill this process, even a stopped one, when its parent ends for any reason."""
-    assert _prctl is not None
-    _prctl(_PR_SET_PDEATHSIG, ctypes.c_ulong(signal.SIGKILL))
+    _libc.prctl(_PR_SET_PDEATHSIG, ctypes.c_ulong(signal.SIGKILL))
     if os.getppid() != parent:
         os._exit(1)
 
 
 def set_name(name: str) -> None:
     """Names this process for `ps` and `top`, which show 15 bytes."""
-    assert _prctl is not None
-    _prctl(_PR_SET_NAME, name.encode())
+    _libc.prctl(_PR_SET_NAME, name.encode())
 
 
 def leave_signals_to_supervisor() -> None:
@@ -39,11 +37,28 @@ def fork(work: Callable[[], None], *keep_fds: int) -> int:
     parent = os.getpid()
     if pid := os.fork():
         return pid
+    _live(work, parent, set(map(int, os.listdir("/proc/self/fd"))) - {0, 1, 2, *keep_fds})
+
+
+def fork_lightly(work: Callable[[], None], close_fd: int) -> int:
+    """Like `fork`, for a process that has never had a second thread, and has one file to keep from its child.
+
+    Python's own preparations for a fork concern threads, and make the child copy 400 KiB. They are left out.
+    """
+    parent = os.getpid()
+    if (pid := _libc.fork()) < 0:
+        raise OSError(ctypes.get_errno(), "fork failed")
+    if pid:
+        return pid
+    _live(work, parent, (close_fd,))
+
+
+def _live(work: Callable[[], None], parent: int, close_fds: Iterable[int]) -> NoReturn:
     status = 1
     try:
         die_with(parent)
-        for fd in set(map(int, os.listdir("/proc/self/fd"))) - {0, 1, 2, *keep_fds}:
-            os.closerange(fd, fd + 1)  # unlike `close`, it passes over the listing's own file
+        for fd in close_fds:
+            os.closerange(fd, fd + 1)  # unlike `close`, it passes over one that is closed already
         work()
         status = 0
     except BaseException:

@@ -4,7 +4,6 @@ The zygote forks a nursery for each link emulator, and a nursery forks that emul
 stays reserved until its emulator has it reaped, so a signal can never reach a stranger.
 """
 
-import gc
 import importlib
 import os
 import signal
@@ -12,14 +11,17 @@ import socket
 import struct
 import subprocess
 import sys
+import time
 from collections.abc import Sequence
 from functools import partial
 from types import ModuleType
 
-from icestake.engines.host import stake_process, system
+from icestake.engines.host import heap, stake_process, system
 
 _NUMBER = struct.Struct("<i")
 _FORK = 0  # a request to fork; any other is the id of a process to reap
+_COMPILING_S = 10.0  # of CPU; loading compiled kernels takes a fifth of this
+_AGAIN = "ICESTAKE_ZYGOTE_AGAIN"
 _ONE_THREAD = ("OMP_NUM_THREADS", "OPENBLAS_NUM_THREADS", "MKL_NUM_THREADS", "NUMBA_NUM_THREADS")
 
 
@@ -73,7 +75,7 @@ def _serve(fd: int, code: ModuleType) -> None:
         while (request := socket.recv_fds(end, _NUMBER.size, 1))[0]:
             (pid,) = _NUMBER.unpack(request[0])
             if pid == _FORK:
-                answer = _fork_stake(request[1][0], code)
+                answer = _fork_stake(request[1][0], fd, code)
                 children.add(answer)
             else:
                 answer = os.waitstatus_to_exitcode(os.waitpid(pid, 0)[1])
@@ -88,9 +90,9 @@ def _serve(fd: int, code: ModuleType) -> None:
         os.waitpid(pid, 0)
 
 
-def _fork_stake(fd: int, code: ModuleType) -> int:
+def _fork_stake(fd: int, end_fd: int, code: ModuleType) -> int:
     try:
-        return system.fork(partial(stake_process.serve, fd, code.Stake), fd)
+        return system.fork_lightly(partial(stake_process.serve, fd, code.Stake), end_fd)
     except OSError as error:
         return -(error.errno or 1)
     finally:
@@ -103,9 +105,11 @@ def _main(stake_module: str, parent: str, *fds: str) -> None:
     system.set_name("zygote")
     code = importlib.import_module(stake_module)
     code.warm_up()
+    if time.process_time() > _COMPILING_S and not os.environ.get(_AGAIN):
+        # The compiler's leftovers would cost every stake a MiB. Start afresh, and load its results from the cache.
+        os.execve(sys.executable, sys.orig_argv, os.environ | {_AGAIN: "1"})
     stake_process.warm_up()
-    gc.collect()
-    gc.freeze()  # a collection in a stake would otherwise copy every page that it inherited
+    heap.settle()
     nurseries = [system.fork(partial(_serve, fd, code), fd) for fd in map(int, fds)]
     for fd in fds:
         os.close(int(fd))

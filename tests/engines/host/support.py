@@ -1,0 +1,152 @@
+"""Runs the real engine, with the double for a stake, as a user would: in a process of its own."""
+
+import json
+import os
+import socket
+import subprocess
+import sys
+import time
+from collections import defaultdict
+from contextlib import ExitStack, contextmanager, suppress
+from pathlib import Path
+
+from icestake.engines.host import client
+from icestake.errors import UserError
+from icestake.record.reader import Record
+from icestake.storage.holdings import read_holdings
+
+ROOT = Path(__file__).parents[3]
+PATIENCE_S = 120.0
+
+
+def line(count):
+    """Stakes 40 m apart: each hears two on either side."""
+    return [{"x": 40.0 * n, "gps": int(n == 0)} for n in range(count)]
+
+
+class Launched:
+    """A command, and all the processes that come from it, which share its session."""
+
+    def __init__(self, log, *arguments):
+        self._log = log
+        command = [sys.executable, "-m", "tests.engines.host.launch", *map(str, arguments)]
+        environment = os.environ | {"PYTHONPATH": str(ROOT)}
+        with log.open("ab") as file:
+            self.process = subprocess.Popen(command, env=environment, stdout=file, stderr=file, start_new_session=True)
+
+    @property
+    def output(self):
+        return self._log.read_text()
+
+    def family(self):
+        """The name of each of its living processes, by id."""
+        found = {}
+        for folder in Path("/proc").glob("[0-9]*"):
+            with suppress(OSError):
+                if os.getsid(int(folder.name)) == self.process.pid:
+                    name, _, rest = (folder / "stat").read_text().partition("(")[2].rpartition(")")
+                    if rest.split()[0] != "Z":
+                        found[int(folder.name)] = name
+        return found
+
+    def finish(self):
+        assert self.process.wait(PATIENCE_S) == 0, self.output
+        assert not self.family()
+
+    def kill(self):
+        self.process.kill()
+        self.process.wait()
+        eventually(lambda: not self.family())
+
+    def __enter__(self):
+        return self
+
+    def __exit__(self, *_):
+        self.kill()
+
+
+def eventually(condition):
+    """The condition's first true value."""
+    deadline_s = time.monotonic() + PATIENCE_S
+    while not (value := condition()):
+        assert time.monotonic() < deadline_s, "timed out"
+        time.sleep(0.02)
+    return value
+
+
+def answer(run, stake, after_s=-1.0):
+    """The stake's first answer with an estimate from after `after_s`, however long its host takes to start."""
+
+    def attempt():
+        with suppress(UserError):
+            estimate = client.ask(run, stake, 1.0)
+            return estimate if estimate["t_s"] > after_s else None
+
+    return eventually(attempt)
+
+
+def estimates(*runs):
+    """Each stake's rows, in order."""
+    rows = defaultdict(list)
+    for row in Record(runs).table("estimates").sort_by("t_s").to_pylist():
+        rows[row["stake"]].append(row)
+    return rows
+
+
+def acks(*runs):
+    return Record(runs).table("acks").to_pylist()
+
+
+def held(runs, ids):
+    """The range of each reading on each stake's disk."""
+    rows = read_holdings(runs, ids).table.to_pylist()
+    ranges_m = {(row["stake"], row["reading"]): row["range_m"] for row in rows}
+    assert len(ranges_m) == len(rows)
+    return ranges_m
+
+
+def total(run, counter):
+    return sum(json.loads(path.read_text())[counter] for path in (run / "hosts").glob("*-*.json"))
+
+
+class Fleet:
+    """Several hosts on this machine."""
+
+    def __init__(self, stack, folder, scenario, count, speedup):
+        self._stack, self._folder, self._scenario, self._speedup = stack, folder, scenario, speedup
+        with ExitStack() as sockets:
+            ends = [sockets.enter_context(socket.socket(socket.AF_INET, socket.SOCK_DGRAM)) for _ in range(count)]
+            for end in ends:
+                end.bind(("127.0.0.1", 0))
+            self.ports = [end.getsockname()[1] for end in ends]
+        (folder / "hosts.txt").write_text("".join(f"127.0.0.1:{port}\n" for port in self.ports))
+        self.runs = [folder / f"run{index}" for index in range(count)]
+        self.data = [folder / f"data{index}" for index in range(count)]
+        self.start_at = time.time() + 3
+        self.hosts = {}
+
+    def start(self, index):
+        arguments = ["--out", self.runs[index], "--hosts", self._folder / "hosts.txt", "--index", index]
+        arguments += ["--start-at", self.start_at, "--speedup", self._speedup, "--data", self.data[index]]
+        launched = Launched(self._folder / f"host{index}.txt", "host", self._scenario, *arguments)
+        self.hosts[index] = self._stack.enter_context(launched)
+
+    def now_s(self):
+        return (time.time() - self.start_at) * self._speedup
+
+    def stop(self):
+        """Ends the hosts early, as a launcher would."""
+        for host in self.hosts.values():
+            host.process.terminate()
+        for host in self.hosts.values():
+            host.process.wait(PATIENCE_S)
+            assert not host.family()
+
+
+@contextmanager
+def fleet(folder, scenario, count, speedup):
+    with ExitStack() as stack:
+        hosts = Fleet(stack, folder, scenario, count, speedup)
+        for index in range(count):
+            hosts.start(index)
+        yield hosts

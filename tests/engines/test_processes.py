@@ -1,0 +1,208 @@
+"""One machine, with real processes, signals and files. See `double` for what the estimates mean here."""
+
+import json
+import os
+import signal
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import suppress
+from itertools import pairwise
+from pathlib import Path
+from types import SimpleNamespace
+
+import pytest
+from click.testing import CliRunner
+
+from icestake.cli import main
+from icestake.engines.host import client, system
+from icestake.errors import UserError
+from icestake.record.reader import Record
+from icestake.storage.sqlite import disk_path, read_disk
+from icestake.world.scenario import load_scenario
+from tests.engines.host.support import Launched, acks, answer, estimates, eventually, held, line, total
+from tests.world.support import drive, every_fault, fault, field, write
+
+ROUND_S = 60
+FOREVER_S = 600_000
+
+
+def launch(folder, stakes, *options, out="run", **keys):
+    scenario = write(folder / "scenario", stakes, **keys)
+    return Launched(folder / "output.txt", "run", scenario, "--out", folder / out, *options)
+
+
+def cli(*arguments):
+    return CliRunner().invoke(main, list(map(str, arguments)))
+
+
+def test_stakes_wake_and_hear_exactly_as_the_world_says_through_every_fault(tmp_path):
+    stakes = field(210)  # enough for two emulators, given the cores
+    stakes[5]["planted_s"] = 333
+    keys = {"duration_s": 14 * ROUND_S, "fault": every_fault(), "radio": {"budget_bytes_per_hour": 900_000}}
+    with launch(tmp_path, stakes, **keys) as run:
+        run.finish()
+    scenario = load_scenario(tmp_path / "scenario" / "survey.toml")
+    record, ids = Record(tmp_path / "run"), scenario.stakes.ids
+    sent = {
+        (row["stake"], row["t_s"]): row["bytes"] for row in record.table("traffic").to_pylist() if row["bytes"] > 16
+    }
+
+    def say(row, t_s):
+        return [bytes(sent[ids[row], t_s] - 12)] if (ids[row], t_s) in sent else []
+
+    def ask(row):
+        return []
+
+    expected = {(ids[wake.row], wake.t_s): len(wake.frames) for wake in drive(scenario, say, ask)}
+    published = {(row["stake"], row["t_s"]): row["y"] for rows in estimates(tmp_path / "run").values() for row in rows}
+    assert published.keys() == expected.keys()
+    # Ranging, which `drive` leaves out, delays a frame by 64 ms, so that a few reach the following wake.
+    assert sum(abs(published[wake] - frames) for wake, frames in expected.items()) < 0.02 * sum(expected.values())
+    assert record.table("faults").num_rows == sum(len(rows) for _, rows in scenario.faults)
+    assert total(tmp_path / "run", "unexpected_deaths") == total(tmp_path / "run", "skipped_wakes") == 0
+
+
+def test_crashes_end_the_process_and_change_the_disk(tmp_path):
+    faults = [fault("crash", 1800, 120, row, disk=disk) for row, disk in enumerate(("keep", "empty", "old"))]
+    faults += [fault("pause", 1800, 120, 3), fault("silence", 1800, 600)]  # so that no neighbour refills a disk
+    out = Path("a long name with spaces " * 8) / "100% #run?"
+    with launch(tmp_path, line(5), out=out, duration_s=2400, fault=faults) as run:
+        run.finish()
+    rows = estimates(tmp_path / out)
+    assert [len({row["x"] for row in rows[f"s{n}"]}) for n in range(5)] == [2, 2, 2, 1, 1]
+    assert len({row["x"] for stake in rows.values() for row in stake}) == 8
+    assert [rows[f"s{n}"][-1]["vy"] for n in range(5)] == [1920, 1920, 1920, 0, 0]
+    keep, empty, old, *_ = (read_disk(disk_path(tmp_path / out / "disks", f"s{n}")) for n in range(5))
+    assert max(reading.t_s for reading in keep) > 1400
+    assert empty == []
+    assert 500 < max(reading.t_s for reading in old) <= 900
+
+
+def test_a_stake_that_fails_or_hangs_holds_up_nobody(tmp_path):
+    stakes = line(4)
+    stakes[1]["id"], stakes[2]["id"] = "faulty", "sleepy"
+    with launch(tmp_path, stakes, duration_s=10 * ROUND_S) as run:
+        run.finish()
+    rows = estimates(tmp_path / "run")
+    assert [len(rows[stake]) for stake in ("s0", "faulty", "sleepy", "s3")] == [10, 7, 2, 10]
+    assert total(tmp_path / "run", "unexpected_deaths") == 3
+    assert total(tmp_path / "run", "skipped_wakes") == 7
+    assert "RuntimeError: a bug in the stake" in (tmp_path / "run" / "host.log").read_text()
+
+
+def test_an_impossible_speedup_costs_time_only(tmp_path):
+    with launch(tmp_path, line(6), "--speedup", 1e9, duration_s=20 * ROUND_S) as run:
+        run.finish()
+    for rows in estimates(tmp_path / "run").values():
+        assert [row["t_s"] // ROUND_S for row in rows] == list(range(20))
+        assert all(row["epoch"] == int(row["t_s"]) for row in rows)
+    assert total(tmp_path / "run", "late_rounds") == 20
+
+
+@pytest.mark.parametrize("how", ["interrupt", "terminate", "kill", "kill an emulator", "kill the zygote"])
+def test_nothing_is_left_running_and_nothing_published_is_lost(tmp_path, how):
+    keys = {"duration_s": FOREVER_S, "fault": [fault("pause", 60, FOREVER_S, 1)]}
+    with launch(tmp_path, line(4), "--speedup", 600, **keys) as run:
+        last = answer(tmp_path / "run", "s0", after_s=180)
+        pids = {name: pid for pid, name in run.family().items()}
+        assert system.is_stopped(pids["stake s1"])
+        target, number, status = {
+            "interrupt": (-run.process.pid, signal.SIGINT, 130),
+            "terminate": (run.process.pid, signal.SIGTERM, 143),
+            "kill": (run.process.pid, signal.SIGKILL, -9),
+            "kill an emulator": (pids["emulator 0"], signal.SIGKILL, 2),
+            "kill the zygote": (pids["zygote"], signal.SIGKILL, 2),
+        }[how]
+        os.kill(target, number)
+        assert run.process.wait(120) == status
+        if "kill" in how:
+            eventually(lambda: not run.family())
+        assert not run.family()
+        assert "Traceback" not in run.output
+    assert last["t_s"] in [row["t_s"] for row in estimates(tmp_path / "run")["s0"]]
+    assert how == "kill" or not list((tmp_path / "run" / "journal").iterdir())
+    with pytest.raises(UserError, match="was killed" if how == "kill" else "has ended"):
+        client.ask(tmp_path / "run", "s0")
+
+
+@pytest.fixture(scope="module")
+def live(tmp_path_factory):
+    folder = tmp_path_factory.mktemp("live")
+    faults = [fault("crash", 0, FOREVER_S, 8), fault("pause", 30, FOREVER_S, 9)]
+    with launch(folder, line(10), "--speedup", 1200, duration_s=FOREVER_S, fault=faults) as run:
+        answer(folder / "run", "s0", after_s=120)
+        yield SimpleNamespace(run=folder / "run", launched=run, ids=[f"s{n}" for n in range(10)])
+
+
+def test_ask_is_answered_by_the_stakes_own_process_with_a_row_of_the_record(live):
+    reply = json.loads(cli("ask", live.run, "s3", "--json", "--timeout", 60).output)
+    assert live.launched.family()[reply["x"]] == "stake s3"
+    assert {name: reply[name] for name in reply.keys() - {"host", "pid"}} in estimates(live.run)["s3"]
+    assert "95% lobe" in cli("ask", live.run, "s3", "--timeout", 60).output
+
+
+@pytest.mark.parametrize(
+    ("arguments", "cause"),
+    [
+        (["ask", "nobody"], "has no stake 'nobody'"),
+        (["ask", "s8"], "stake 's8' is not running"),
+        (["ask", "s9"], "stake 's9' is paused"),
+        (["submit", "s0", "nobody", 5, "--reading", "k"], "has no stake 'nobody'"),
+        (["submit", "s0", "s0", 5, "--reading", "k"], "two different stakes"),
+        (["submit", "s0", "s1", "nan", "--reading", "k"], "finite"),
+        (["submit", "s0", "s1", 5, "--reading", ""], "printable text"),
+        (["submit", "s9", "s7", 5, "--reading", "paused"], "stake 's9' is paused"),
+        (["submit", "s7", "s8", 5, "--reading", "crashed"], "no word that 's8' has stored it"),
+    ],
+)
+def test_clients_are_told_the_cause(live, arguments, cause):
+    result = cli(arguments[0], live.run, *arguments[1:], "--timeout", 2)
+    assert result.exit_code == 2
+    assert cause in result.output
+    assert not {"paused", "crashed"} & {ack["reading"] for ack in acks(live.run)}
+
+
+def test_submitted_readings_are_on_both_disks_and_in_the_record_once(live):
+    def submit(n):
+        a, b, key = f"s{n % 6}", f"s{n % 6 + 1}", f"tape {n % 12}"
+        client.submit(live.run, a, b, 40.125 + n % 12, key, 120)
+        on_disks = held([live.run], [a, b])
+        assert on_disks[a, key] == on_disks[b, key] == 40.125 + n % 12
+
+    with ThreadPoolExecutor(36) as pool:
+        list(pool.map(submit, range(36)))
+    taped = [ack["reading"] for ack in acks(live.run) if ack["reading"].startswith("tape")]
+    assert sorted(taped) == sorted(f"tape {n}" for n in range(12))
+    assert cli("submit", live.run, "s0", "s1", "-0.5", "--reading", "negative", "--timeout", 120).exit_code == 0
+    for other in (("s0", "s1", 7), ("s3", "s4", 40.125)):
+        assert "already names another reading" in cli("submit", live.run, *other, "--reading", "tape 0").output
+
+
+def test_a_stake_killed_or_frozen_from_outside_comes_back_with_an_empty_inbox(live):
+    killed, frozen = answer(live.run, "s4"), answer(live.run, "s5")
+    os.kill(killed["pid"], signal.SIGKILL)
+    os.kill(frozen["pid"], signal.SIGSTOP)
+    eventually(lambda: system.is_stopped(frozen["pid"]))
+    answer(live.run, "s6", after_s=answer(live.run, "s6")["t_s"] + 6 * ROUND_S)
+    os.kill(frozen["pid"], signal.SIGCONT)
+    assert answer(live.run, "s4")["pid"] != killed["pid"]
+    assert answer(live.run, "s5", after_s=frozen["t_s"] + 6 * ROUND_S)["pid"] == frozen["pid"]
+    rows = estimates(live.run)
+    assert next(row for row in rows["s4"] if row["x"] != killed["pid"])["y"] == 0
+    after_gaps = [row["y"] for before, row in pairwise(rows["s5"]) if row["t_s"] - before["t_s"] > 4 * ROUND_S]
+    assert after_gaps and not any(after_gaps)
+
+
+def test_one_machine_uses_no_network_and_stakes_hold_only_their_own_files(live):
+    unix = {f"socket:[{entry.split()[6]}]" for entry in Path("/proc/net/unix").read_text(errors="replace").splitlines()}
+    for pid, name in live.launched.family().items():
+        files = []
+        for fd in Path(f"/proc/{pid}/fd").iterdir():
+            with suppress(FileNotFoundError):
+                files += [os.readlink(fd)] if int(fd.name) > 2 else []
+        sockets = [file for file in files if file.startswith("socket:")]
+        assert set(sockets) <= unix
+        if name.startswith("stake "):
+            assert len(sockets) == 1
+            assert all(f"/disks/{name[6:]}-" in file or file.endswith("/disks") for file in set(files) - set(sockets))
+            assert len(os.listdir(f"/proc/{pid}/task")) == 1
+            assert "pydantic" not in Path(f"/proc/{pid}/maps").read_text()  # which any reader of scenarios loads

@@ -1,0 +1,144 @@
+"""Several hosts on one machine, which are killed, frozen and replaced."""
+
+import os
+import shutil
+import signal
+import socket
+from itertools import pairwise
+
+import pytest
+
+from icestake.engines.host import client, packets
+from icestake.engines.host.pace import STALE_ROUNDS
+from icestake.errors import UserError
+from icestake.record.reader import Record
+from icestake.storage.holdings import read_holdings
+from tests.engines.host.support import acks, answer, estimates, eventually, fleet, held, line, total
+from tests.world.support import write
+
+ROUND_S = 60
+SPEEDUP = 240
+IDS = [f"s{n}" for n in range(12)]  # four to a host, in order
+FOREVER_S = 600_000
+
+
+@pytest.fixture
+def three(tmp_path):
+    with fleet(tmp_path, write(tmp_path / "scenario", line(12), duration_s=FOREVER_S), 3, SPEEDUP) as hosts:
+        for stake in IDS[::4]:
+            answer(hosts.runs[0], stake)
+        yield hosts
+
+
+def assert_durable(runs, acknowledged):
+    on_disks = held(runs, IDS)
+    assert acknowledged
+    for ack in acknowledged:
+        assert on_disks[ack["a"], ack["reading"]] == on_disks[ack["b"], ack["reading"]] == ack["range_m"]
+
+
+def test_a_killed_host_rejoins_and_loses_nothing(three):
+    client.submit(three.runs[2], "s3", "s4", 40.5, "across", 120)
+    client.submit(three.runs[1], "s5", "s6", 40.25, "within", 120)
+    before = answer(three.runs[1], "s5")
+    three.hosts[1].kill()
+    killed_s = three.now_s()
+    answer(three.runs[0], "s3", after_s=killed_s + 3 * ROUND_S)
+    client.submit(three.runs[0], "s0", "s1", 39.5, "meanwhile", 120)
+    with pytest.raises(UserError, match=r"host 1 .* does not answer"):
+        client.ask(three.runs[0], "s5", 3)
+    restarted_s = three.now_s()
+    three.start(1)
+    eventually(lambda: answer(three.runs[0], "s4", after_s=restarted_s)["y"] == 4)
+    client.submit(three.runs[1], "s5", "s6", 40.25, "within", 120)
+    three.stop()
+
+    rows = estimates(three.runs[1])["s5"]
+    assert before["t_s"] in [row["t_s"] for row in rows]
+    back = [row for row in rows if row["x"] != before["x"]]
+    assert back[0]["t_s"] >= back[0]["vy"] > restarted_s
+    assert back[0]["y"] == 0
+    assert all(one["t_s"] // ROUND_S < next_one["t_s"] // ROUND_S for one, next_one in pairwise(rows))
+    acknowledged = acks(*three.runs)
+    assert {"across", "within", "meanwhile"} <= {ack["reading"] for ack in acknowledged}
+    assert_durable(three.runs, acknowledged)
+    on_disks = read_holdings(three.runs, IDS).table.to_pylist()
+    cut_off = [row for row in on_disks if killed_s + 2 * ROUND_S < row["t_s"] < restarted_s]
+    assert not [row for row in cut_off if row["b"] in IDS[4:8]]  # a dead machine's stakes answer no ranging
+
+
+def test_readings_outlive_each_machine_in_turn(three):
+    acknowledged = []
+    for index in (1, 0):
+        a, b = IDS[4 * index + 1 : 4 * index + 3]
+        client.submit(three.runs[index], a, b, 41.0 + index, f"on {index}", 120)
+        three.hosts[index].kill()
+        acknowledged += acks(three.runs[index])
+        shutil.rmtree(three.runs[index])
+        shutil.rmtree(three.data[index])
+        three.start(index)
+        answer(three.runs[index], a)
+        wanted = {(ack[end], ack["reading"]) for ack in acknowledged for end in "ab"}
+        eventually(lambda wanted=wanted: wanted <= held(three.runs, IDS).keys())
+    three.stop()
+    assert_durable(three.runs, acknowledged + acks(*three.runs))
+    assert {"on 0", "on 1"} <= {ack["reading"] for ack in acks(*three.runs)}
+
+
+def test_a_frozen_host_stalls_nobody_and_wakes_to_nothing_stale(three):
+    frozen = three.hosts[1].process.pid
+    os.killpg(frozen, signal.SIGSTOP)
+    frozen_s = three.now_s()
+    answer(three.runs[0], "s3", after_s=frozen_s + 8 * ROUND_S)
+    client.submit(three.runs[2], "s9", "s10", 40.0, "meanwhile", 120)
+    thawed_s = three.now_s()
+    os.killpg(frozen, signal.SIGCONT)
+    for stake in IDS[4:8]:
+        answer(three.runs[1], stake, after_s=thawed_s + 2 * ROUND_S)
+    three.stop()
+    rows = estimates(*three.runs)
+    for stake in IDS[4:8]:
+        first = next(row for row in rows[stake] if row["t_s"] > frozen_s + ROUND_S)
+        assert first["t_s"] >= thawed_s
+        assert first["y"] == 0
+    assert max(row["vx"] for stake in rows.values() for row in stake) <= STALE_ROUNDS * ROUND_S
+    assert total(three.runs[1], "skipped_rounds") >= 7
+
+
+def test_nothing_is_acknowledged_while_no_other_machine_can_keep_it(three):
+    for index in (0, 2):
+        os.killpg(three.hosts[index].process.pid, signal.SIGSTOP)
+
+    def is_held_back():
+        with pytest.raises(UserError) as refusal:
+            client.submit(three.runs[1], "s5", "s6", 40.0, "alone", 1)
+        return "no second machine" in str(refusal.value)
+
+    eventually(is_held_back)
+    assert "alone" not in {ack["reading"] for ack in acks(three.runs[1])}
+    os.killpg(three.hosts[2].process.pid, signal.SIGCONT)
+    client.submit(three.runs[1], "s5", "s6", 40.0, "alone", 120)
+    assert "alone" in {ack["reading"] for ack in acks(three.runs[1])}
+
+
+def test_a_finished_run_has_whole_files_counts_strangers_and_keeps_a_lost_machines_readings(tmp_path):
+    with fleet(tmp_path, write(tmp_path / "scenario", line(12), duration_s=100 * ROUND_S), 3, SPEEDUP) as hosts:
+        answer(hosts.runs[0], "s0")
+        other_run = packets.seal(packets.run_key("another run"), 0, packets.Packet(packets.Kind.BEAT, 1, 1, 0, b""))
+        with socket.socket(socket.AF_INET, socket.SOCK_DGRAM) as stranger:
+            for datagram in (b"", b"hello", bytes(3000), other_run):
+                stranger.sendto(datagram, ("127.0.0.1", hosts.ports[0]))
+        answer(hosts.runs[2], "s9")
+        client.submit(hosts.runs[2], "s9", "s10", 40.0, "orphan", 120)
+        hosts.hosts[2].kill()
+        for index in (0, 1):
+            hosts.hosts[index].finish()
+            shutil.rmtree(hosts.data[index])
+        hosts.start(0)
+        hosts.hosts[0].finish()
+    assert "already finished" in hosts.hosts[0].output
+    assert total(hosts.runs[0], "packets_foreign") == 4
+    assert total(hosts.runs[0], "bytes_sent") > 0
+    assert not list((hosts.runs[0] / "journal").iterdir())
+    assert Record(hosts.runs[:2]).last_t_s > 97 * ROUND_S
+    assert_durable(hosts.runs[:2], acks(*hosts.runs))
