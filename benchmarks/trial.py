@@ -13,6 +13,7 @@ from dataclasses import dataclass, field
 from pathlib import Path
 from typing import Any
 
+from icestake.engines.firmware import warm_up
 from icestake.engines.sim import run_sim
 from icestake.record.check import check_runs
 from icestake.record.report import Report
@@ -85,7 +86,7 @@ def run_trial(
             figures = measure(report, out) if measure else {}
         except Exception:  # one seed's crash is a finding, and must not hide the other seeds
             return Trial(name, None, time.monotonic() - started, failure=traceback.format_exc())
-    return Trial(name, report.to_json(), time.monotonic() - started, figures)
+        return Trial(name, report.to_json(), time.monotonic() - started, figures)
 
 
 @contextmanager
@@ -96,5 +97,6 @@ def _folder(keep: Path | None) -> Iterator[Path]:
 
 def in_parallel(run: Callable[[Any], Trial], items: Iterable[Any], jobs: int) -> Iterator[Trial]:
     """In the order of `items`. Each trial has a fresh process, so its memory figure is its own."""
+    warm_up()  # compiles the kernels once, for all the processes
     with ProcessPoolExecutor(jobs, multiprocessing.get_context("spawn"), max_tasks_per_child=1) as pool:
         yield from pool.map(run, items)
