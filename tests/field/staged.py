@@ -68,7 +68,7 @@ def readings(
     wild: float = 0.001,
     mute: np.ndarray | None = None,
 ) -> Histories:
-    """Each link has its own bias, 5% are blocked, and a stake ranges its 16 nearest at most. `mute` stakes have none."""
+    """Each link has its own bias, 5% are blocked, and a stake ranges its 16 nearest. `mute` stakes have none."""
     xy = track(0.0)
     gap_m, near = cKDTree(xy).query(xy, 17, distance_upper_bound=RANGE_M)
     own, rank = np.nonzero(np.isfinite(gap_m[:, 1:]))

@@ -59,7 +59,7 @@ def describe(moment: "Moment", zones: "Zones | None" = None) -> None:
     from icestake.field.survey import time_text
 
     survey, stakes = moment.survey, moment.stakes
-    line = f"At {time_text(moment.t_s)}: {stakes.usable.sum():,} of {len(stakes) + len(moment.unpublished):,} stakes usable"
+    line = f"At {time_text(moment.t_s)}: {stakes.usable.sum():,} of {moment.planted:,} stakes usable"
     click.echo(line + (f", {zones.clear.area / 1e6:,.2f} km² of ground clear." if zones else "."))
     if moment.t_s > survey.latest_s:
         click.echo(f"The record ends at {time_text(survey.latest_s)}; every stake is carried forward and widened.")

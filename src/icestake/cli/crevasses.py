@@ -62,8 +62,8 @@ def _print_lines(lines: list[dict[str, Any]]) -> None:
     for line in lines:
         (x0, y0), *_, (x1, y1) = line["line"]
         click.echo(
-            f"  {line['id']}: {_rate(line).strip()}, {line['length_m']:,.0f} m long, crossed by {line['links']} fast links, "
-            f"from {x0:.0f},{y0:.0f} to {x1:.0f},{y1:.0f}"
+            f"  {line['id']}: {_rate(line).strip()}, {line['length_m']:,.0f} m long, "
+            f"crossed by {line['links']} fast links, from {x0:.0f},{y0:.0f} to {x1:.0f},{y1:.0f}"
         )
 
 

@@ -6,12 +6,13 @@ So rates are explained by a smooth velocity field, and a crack is a line across 
 
 from typing import NamedTuple
 
-import numba
 import numpy as np
+
+from icestake.field.crack_scan import add_crossings, add_gains
 
 _DEGREE_COLUMNS = np.array([0, 3, 9, 17, 27])  # of a velocity field of degree 0 to 4, less its rigid motions
 _COLUMN_COST = 2.0  # Akaike's
-_WORTH_A_LOOK = 14.0
+_WORTH_A_LOOK = 17.0
 _MOST_CRACKS = 4
 _ANGLES = 24
 _OFFSET_STEP = 1 / 15
@@ -107,8 +108,8 @@ def _best_line(window: Window, smooth: np.ndarray) -> _Line | None:
     noise = max(1.0, (rate @ rate - explained[-1]) / (len(rate) - sizes[-1]))
     handicap = _COLUMN_COST * noise * sizes - explained
     background = _Background(np.column_stack([basis, rate]), parts, sizes, handicap - handicap.min())
-    everywhere = np.pi / _ANGLES * np.arange(_ANGLES), -0.9, _OFFSET_STEP, 28
-    gain, angle, offset = _scan(window.a, window.b, window.weight, *background, *everywhere)
+    everywhere = np.pi / _ANGLES * np.arange(_ANGLES), _OFFSET_STEP * np.arange(-13.5, 14)
+    gain, angle, offset = _scan(window, window.weight, background, *everywhere)
     if gain < min(_WORTH_A_LOOK * noise, _WORTH_A_LOOK + 0.3 * noise * (len(rate) - sizes[-1])):
         return None
     gain, line = _refine(window, window.weight, background, angle, offset)
@@ -116,7 +117,7 @@ def _best_line(window: Window, smooth: np.ndarray) -> _Line | None:
         # A line across the whole window may meet a short crack at any angle, so try again with the links near it alone.
         centre = line.axes @ (line.offset, (line.first + line.last) / 2)
         near = np.hypot(*((window.a + window.b) / 2 - centre).T) < max((line.last - line.first) / 2, 0.25) + 0.1
-        _, angle, offset = _scan(window.a, window.b, window.weight * near, *background, *everywhere)
+        _, angle, offset = _scan(window, window.weight * near, background, *everywhere)
         _, line = max((gain, line), _refine(window, window.weight * near, background, angle, offset))
     return line
 
@@ -125,8 +126,8 @@ def _refine(
     window: Window, weight: np.ndarray, background: _Background, angle: float, offset: float
 ) -> tuple[float, _Line]:
     """Settles a rough line, and trims it to the run of crossing links that explains most."""
-    angles, step = angle + np.pi / _ANGLES * np.linspace(-1, 1, 13), _OFFSET_STEP / 6
-    line = _Line(*_scan(window.a, window.b, weight, *background, angles, offset - 12 * step, step, 25)[1:])
+    angles, offsets = angle + np.pi / _ANGLES * np.linspace(-1, 1, 13), offset + _OFFSET_STEP * np.linspace(-2, 2, 25)
+    line = _Line(*_scan(window, weight, background, angles, offsets)[1:])
     # Any line between the same stakes fits as well: take the middle one.
     side = np.vstack([window.a[weight > 0], window.b[weight > 0]]) @ line.axes[:, 0] - line.offset
     line = line._replace(offset=line.offset + (side[side > 0].min(initial=1) + side[side <= 0].max(initial=-1)) / 2)
@@ -148,59 +149,17 @@ def _refine(
     return float(gains[best].max()), line._replace(first=crossings[starts[best]], last=crossings[stops[best] - 1])
 
 
-@numba.njit(cache=True, nogil=True, fastmath=True)
 def _scan(
-    a: np.ndarray,
-    b: np.ndarray,
-    weight: np.ndarray,
-    series: np.ndarray,
-    parts: np.ndarray,
-    sizes: np.ndarray,
-    handicap: np.ndarray,
-    angles: np.ndarray,
-    first: float,
-    step: float,
-    count: int,
+    window: Window, weight: np.ndarray, background: _Background, angles: np.ndarray, offsets: np.ndarray
 ) -> tuple[float, float, float]:
-    """Tries every line, with every size of basis. `series` is the basis and then the rates.
-
-    A link crosses a run of offsets, so it is added at the run's start and taken off at its end.
-    """
-    width = series.shape[1]
-    best = (-1.0, 0.0, 0.0)
-    for angle in angles:
-        nx, ny = np.cos(angle), np.sin(angle)
-        sums = np.zeros((count + 1, 2, width + 1))  # for opening and sliding: products with the series, and itself
-        for i in range(len(weight)):
-            dx, dy = b[i, 0] - a[i, 0], b[i, 1] - a[i, 1]
-            start, across = a[i, 0] * nx + a[i, 1] * ny - first, dx * nx + dy * ny
-            low = max(0, int(np.ceil(min(start, start + across) / step)))
-            high = min(count, int(np.ceil(max(start, start + across) / step)))
-            if low >= high:
-                continue
-            scale = weight[i] / np.sqrt(dx * dx + dy * dy) * (1.0 if across > 0 else -1.0)
-            for kind, effect in enumerate((scale * across, scale * (dy * nx - dx * ny))):
-                enter, leave = sums[low, kind], sums[high, kind]
-                for j in range(width):
-                    enter[j] += effect * series[i, j]
-                    leave[j] -= effect * series[i, j]
-                enter[width] += effect * effect
-                leave[width] -= effect * effect
-        for at in range(count):
-            gains = -handicap
-            for kind in range(2):
-                held, later = sums[at, kind], sums[at + 1, kind]
-                for j in range(width + 1):
-                    later[j] += held[j]
-                product, own = held[width - 1], held[width]
-                for size in range(len(sizes)):
-                    for j in range(sizes[size - 1] if size else 0, sizes[size]):
-                        product, own = product - held[j] * parts[j], own - held[j] ** 2
-                    gains[size] += product**2 / (max(own, 0.0) + 1e-3 * abs(held[width]) + 1e-3)
-            for gain in gains:
-                if gain > best[0]:
-                    best = (gain, angle, first + at * step)
-    return best
+    """The gain, angle and offset of the best of these lines, with any size of basis."""
+    sums = np.zeros((len(angles), len(offsets) + 1, 2, background.series.shape[1] + 1))
+    gains = np.tile(-background.handicap, (len(angles), len(offsets), 1))
+    normals = np.column_stack([np.cos(angles), np.sin(angles)])
+    add_crossings(window.a, window.b, weight, background.series, normals, offsets, sums)
+    add_gains(sums, background.parts, background.sizes, gains)
+    best = np.unravel_index(gains.argmax(), gains.shape)
+    return float(gains[best]), float(angles[best[0]]), float(offsets[best[1]])
 
 
 def _meetings(window: Window, line: _Line) -> tuple[np.ndarray, np.ndarray, np.ndarray]:

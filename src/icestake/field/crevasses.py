@@ -103,7 +103,9 @@ def _join(pieces: list[_Piece], scale_m: float) -> Iterator[Crevasse]:
     for label in np.argsort(-strength):
         crevasse = _crevasse([pieces[k] for k in np.flatnonzero(group == label)], scale_m)
         near = [other.hazard for other in taken if other.hazard.intersects(crevasse.line)]
-        if crevasse.line.difference(shapely.union_all(near)).length > 0.3 * crevasse.line.length:
+        new_m = crevasse.line.difference(shapely.union_all(near)).length
+        new_links = np.setdiff1d(crevasse.links, np.concatenate([[], *(other.links for other in taken)]))
+        if new_m > 0.3 * max(crevasse.line.length, scale_m) and len(new_links) >= max(3, len(crevasse.links) / 2):
             taken.append(crevasse)
             yield crevasse
 

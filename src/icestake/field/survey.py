@@ -27,7 +27,8 @@ class Survey:
         run = open_run(runs)
         scenario = run.scenario
         self.runs = list(runs)
-        self.name = Path(read_run(runs[0]).get("scenario", runs[0].name)).stem
+        source = Path(read_run(runs[0]).get("scenario", "scenario"))
+        self.name = source.stem if source.stem != "scenario" else source.parent.name or runs[0].resolve().name
         self.crs, self.box, self.sheet = scenario.crs, scenario.box, scenario.sheet
         self.round_s = scenario.round_s
         self.gps, self.planted_s = scenario.stakes.gps, scenario.stakes.planted_s
@@ -78,6 +79,10 @@ class Moment:
     def unpublished(self) -> np.ndarray:
         """Stakes that are planted and have no estimate in these folders."""
         return np.setdiff1d(np.flatnonzero(self.survey.planted_s < self.t_s), self.stakes.stake)
+
+    @property
+    def planted(self) -> int:
+        return len(self.stakes) + len(self.unpublished)
 
     def zones(self) -> Zones:
         survey = self.survey

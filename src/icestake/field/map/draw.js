@@ -23,7 +23,7 @@ class MapView {
 
   fit() {
     const [x0, y0, x1, y1] = this.survey.view;
-    const [left, bottom] = [innerWidth > 700 ? 280 : 0, 80];
+    const [left, bottom] = [innerWidth > 700 ? 300 : 0, 80];
     this.scale = Math.min(Math.max(innerWidth - left, 50) / (x1 - x0), Math.max(innerHeight - bottom, 50) / (y1 - y0));
     this.widest = this.scale / 8;
     this.x = (x0 + x1 - left / this.scale) / 2;
@@ -107,9 +107,8 @@ class MapView {
     const { pen, survey } = this;
     const size = Math.min(Math.max(13 * this.scale, 1.3), 3.6);
     const dots = survey.states.map(() => []);
-    survey.eachLobe(this.frame, (row, x, y, k) => {
-      const several = survey.stateOf(row) === "ambiguous" || Math.hypot(survey.lobeX[k], survey.lobeY[k]) > 15;
-      const [px, py] = several ? [this.px(x), this.py(y)] : [this.px(survey.x[row]), this.py(survey.y[row])];
+    survey.eachLobe(this.frame, (row, x, y) => {
+      const [px, py] = [this.px(x), this.py(y)];
       if (this.inView(px, py, size)) dots[survey.state[row] - 1].push(px, py);
     });
     dots.forEach((own, state) => {

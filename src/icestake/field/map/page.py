@@ -130,7 +130,7 @@ def _about_frame(frame: Frame) -> dict[str, Any]:
         "usable": int(moment.stakes.usable.sum()),
         "unpublished": len(moment.unpublished),
         "unplaced": zones.unplaced,
-        "planted": len(moment.stakes) + len(moment.unpublished),
+        "planted": moment.planted,
         "clearKm2": zones.clear.area / 1e6,
     }
 

@@ -60,8 +60,7 @@ def write_picture(path: Path, frame: Frame, crevasses: Sequence[Crevasse], truth
         main.add_patch(Rectangle(tuple(centre - side_m / 2), side_m, side_m, fill=False, ec=COLOURS["ink"], zorder=9))
     title = f"{survey.name} at {time_text(moment.t_s)}"
     figure.text(0.012, 0.945, title, size=15, weight="bold", color=COLOURS["ink"], parse_math=False)
-    planted = len(stakes) + len(moment.unpublished)
-    summary = f"{stakes.usable.sum():,} of {planted:,} stakes usable, {zones.clear.area / 1e6:,.2f} km² clear"
+    summary = f"{stakes.usable.sum():,} of {moment.planted:,} stakes usable, {zones.clear.area / 1e6:,.2f} km² clear"
     figure.text(0.988, 0.945, summary, size=11, ha="right", color=COLOURS["ink"])
     figure.legend(handles=_legend(scene), loc="upper left", bbox_to_anchor=(0.72, 0.92), frameon=False, fontsize=10)
     with replacing(path) as scratch:
