@@ -73,6 +73,16 @@ def test_each_reading_is_acknowledged_once_within_30_rounds(room, jitter_s):
     assert max(t_s - reading.t_s for t_s, _, reading in net.acks) <= 30 * ROUND_S
 
 
+def test_a_reading_starved_of_frames_is_overdue_but_one_for_a_dead_peer_is_not():
+    ledger = Ledger(1, MemoryDisk("a"), ROUND_S, 0.0)
+    ledger.measured(2, 0.0, 50.0)
+    ledger.sync(0.0)
+    assert [ledger.overdue(rounds * ROUND_S) for rounds in (4, 5)] == [False, True]
+    for rounds in range(8, 30):
+        ledger.compose(rounds * ROUND_S, 200)
+    assert (ledger.urgency(40 * ROUND_S), ledger.overdue(40 * ROUND_S)) == (2, False)
+
+
 def test_a_first_boot_has_nothing_to_say():
     net = Net(grid(3))
     net.run(30)

@@ -106,6 +106,10 @@ class Ledger:
         urgency = self._exchange.outbox.urgency(now_s) if self._exchange else NOTHING
         return urgency or (RIDE_ALONG if self._stamp else NOTHING)
 
+    def overdue(self, now_s: float) -> bool:
+        """True if a promise is running late: stop ranging, and give `compose` a whole frame without delay."""
+        return self._exchange is not None and bool(self._errands) and self._exchange.outbox.overdue(now_s)
+
     def least_room(self, now_s: float) -> int:
         """The smallest `room` in which everything that is waiting can make progress."""
         return len(self._stamp) + (self._exchange.outbox.least_room(now_s) if self._exchange else LEAST_ROOM)
@@ -161,7 +165,7 @@ class Ledger:
             self._commit(exchange)
         finally:  # a full disk can still be read
             for peer in sorted(self._suspects):
-                exchange.repair(peer)
+                exchange.repair(peer, self._now_s)
             self._suspects.clear()
         for sender, records in from_this_life:
             exchange.take_as_proof(sender, records)

@@ -82,11 +82,11 @@ class Exchange:
                 self._take_readings(sender, record, heard_s)
         self.outbox.heard(sender, heard_s, busy)
 
-    def repair(self, peer: int) -> None:
+    def repair(self, peer: int, now_s: float) -> None:
         """Starts afresh on making sure that the peer holds every acknowledged reading of the link."""
         errands = repair.begin(peer, self.book.confirmed(peer, ALL_TIME_S))
         self.outbox.remove(peer, lambda errand: errand.is_repair)
-        self.outbox.add(*errands)
+        self.outbox.add(errands, now_s)
 
     def take_as_proof(self, peer: int, records: list[Record]) -> None:
         """A peer that asks about the very readings that I would ask about holds them, so one check serves both."""
@@ -109,9 +109,8 @@ class Exchange:
 
     def _offer(self, readings: Iterable[Reading]) -> None:
         for reading in readings:
-            self.outbox.add(
-                Errand(Kind.SUBMITTED if reading.key else Kind.OFFER, reading.b, wire.code([reading]), reading)
-            )
+            kind = Kind.SUBMITTED if reading.key else Kind.OFFER
+            self.outbox.add([Errand(kind, reading.b, wire.code([reading]), reading)], reading.t_s)
 
     def _take_check(self, check: Record, held: list[Reading]) -> None:
         if not held:
@@ -158,7 +157,7 @@ class Exchange:
             self._waiting.notes.append(f"refused a second, different reading with the key {held.key!r}")
         elif self.book.is_confirmed(held) and not self.book.is_waiting(held):
             self.outbox.remove(sender, lambda errand: errand.reading == held)
-            self.outbox.add(*repair.send(sender, [held]))
+            self.outbox.add(repair.send(sender, [held]), record.readings[0].t_s)
 
     def _take_answer(self, sender: int, answer: Record) -> None:
         for errand in [errand for errand in self.outbox.errands.get(sender, ()) if errand.code == answer.code]:
@@ -172,7 +171,8 @@ class Exchange:
                     self._give_up(offered)
                 continue
             elif errand.kind is Kind.CHECK and answer.kind is not Kind.HELD:
-                self.outbox.add(*repair.follow_up(sender, self.book.confirmed(sender, errand.span_s), answer))
+                readings = self.book.confirmed(sender, errand.span_s)
+                self.outbox.add(repair.follow_up(sender, readings, answer), errand.since_s)
             self.outbox.finish(errand)
 
     def _give_up(self, offered: Reading) -> None:

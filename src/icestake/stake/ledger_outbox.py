@@ -4,7 +4,7 @@ Everything has two times. From `ride_s` it joins any frame that goes; from `due_
 """
 
 import math
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterable, Iterator
 from dataclasses import dataclass
 
 from icestake.stake import ledger_wire as wire
@@ -19,6 +19,7 @@ ANSWER_HOLD_ROUNDS = 2  # an answer waits this long for a frame to ride in
 PATIENT_ROUNDS = ANSWER_HOLD_ROUNDS + 2  # the wait for an answer that may be held
 # (tries since the peer was last heard, rounds until the next). 14 tries in 30 rounds leave 5e-8 at 30% loss.
 RETRY_ROUNDS = ((14, 2), (75, 4), (math.inf, 9))
+OVERDUE_ROUNDS = 5  # of the 30 in which a reading must be acknowledged, or the 50 for a repair
 REPAIR_TRIES = 6  # repairs are large, so after this many they wait until the peer is heard
 STALLED_TRIES = 4
 STALLED_SNUBS = 24  # a peer that talks but never answers has a failing disk ...
@@ -36,6 +37,7 @@ class Errand:
     reading: Reading | None = None
     span_s: tuple[int, int] = (0, 0)
     is_repair: bool = False  # it concerns readings that were acknowledged before
+    since_s: float = 0.0  # when the work that it is part of began
     ride_s: float = -math.inf
     due_s: float = -math.inf
     sent_s: float = math.inf
@@ -66,8 +68,9 @@ class Outbox:
         for errands in self.errands.values():
             yield from errands
 
-    def add(self, *errands: Errand) -> None:
+    def add(self, errands: Iterable[Errand], since_s: float) -> None:
         for errand in errands:
+            errand.since_s = since_s
             self.errands.setdefault(errand.peer, []).append(errand)
 
     def finish(self, errand: Errand) -> None:
@@ -104,6 +107,10 @@ class Outbox:
             return OWN_FRAME
         ready = [errand.due_s <= now_s for errand in self if errand.ride_s <= now_s]
         return OWN_FRAME if any(ready) else RIDE_ALONG if ready or self._answers else NOTHING
+
+    def overdue(self, now_s: float) -> bool:
+        begun_by_s = now_s - OVERDUE_ROUNDS * self._round_s
+        return any(errand.since_s <= begun_by_s and errand.due_s <= now_s and not errand.stalled for errand in self)
 
     def least_room(self, now_s: float) -> int:
         """The room in which every waiting errand can make progress."""
@@ -172,7 +179,7 @@ class Outbox:
             return b""
         if count < len(readings):
             rest_s = int(readings[count].t_s), errand.span_s[1]
-            self.add(Errand(Kind.HISTORY, errand.peer, b"", span_s=rest_s, is_repair=True))
+            self.add([Errand(Kind.HISTORY, errand.peer, b"", span_s=rest_s, is_repair=True)], errand.since_s)
             errand.span_s = errand.span_s[0], rest_s[0] - 1
         errand.code = wire.code(readings[:count])
         return record
