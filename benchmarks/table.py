@@ -38,6 +38,7 @@ CALM_ROUNDS = 120
 SETTLED_ROUNDS = 30
 SCALE, SCALE_ROUNDS = 10, 60
 NBP_STAKES = 4000
+GTSAM_MS = 1.5  # a stake, when the CPU targets were set
 ICESTAKE = (sys.executable, "-m", "icestake")
 MIB = 2**20
 
@@ -174,7 +175,7 @@ def processes_rows(bench: Bench) -> Iterator[Row]:
 
 def _over_gtsam(bench: Bench, engine: str, outcome: Outcome, target: float) -> Row:
     measure = f"CPU per stake-round on frostmark over GTSAM's per stake, {engine}"
-    detail = f"{outcome.cpu_ms:.3f} ms against {bench.gtsam_ms:.2f} ms"
+    detail = f"{outcome.cpu_ms:.3f} ms against {bench.gtsam_ms:.2f} ms; the target was set with {GTSAM_MS} ms"
     return Row(measure, outcome.cpu_ms / bench.gtsam_ms, target, [outcome], detail)
 
 

@@ -19,6 +19,7 @@ WARM: dict[str, Callable[[Problem, float, int], Iterator[Score]]] = {
     **{f"reweighted-{rho}": partial(belief_propagation, rho=rho) for rho in (0.5, 0.4, 0.35, 0.3)},
     "intersection": covariance_intersection,
     "aligned": partial(belief_propagation, particles=24),
+    **{f"aligned-reweighted-{rho}": partial(belief_propagation, rho=rho, particles=24) for rho in (0.4, 0.35)},
 }
 COLD: dict[str, Callable[[Problem, int], Iterator[Score]]] = {"nbp": nbp, "nbp-narrow": partial(nbp, width_scale=0.25)}
 NAMES = ("central", "gtsam-truth", "gtsam-cold", *WARM, *COLD)
