@@ -1,5 +1,6 @@
 """What the field teams' commands share: their run folders, the time asked for, and progress."""
 
+import os
 import re
 import sys
 from collections.abc import Callable, Iterator
@@ -12,6 +13,8 @@ import click
 if TYPE_CHECKING:
     from icestake.field.survey import Moment, Survey
     from icestake.field.zones import Zones
+
+os.environ.setdefault("OPENBLAS_NUM_THREADS", "1")  # thousands of small fits, which threads only slow down
 
 _UNITS_S = {"": 1, "s": 1, "m": 60, "min": 60, "h": 3600, "d": 86400}
 _LONG_WORK_STAKES = 2000

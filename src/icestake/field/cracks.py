@@ -16,6 +16,7 @@ _WORTH_A_LOOK = 17.0
 _MOST_CRACKS = 4
 _ANGLES = 24
 _OFFSET_STEP = 1 / 15
+_ANGLE_ERROR = 0.15  # a line that is drawn this far askew takes so much of a slide for an opening
 _TRIM_STEPS = 25
 _BLUR = 0.08  # links this near a crack that was found are left out of the search for the next
 
@@ -196,8 +197,8 @@ def _fit(window: Window, smooth: np.ndarray, line: _Line, calm: np.ndarray) -> C
     across = window.take(links)
     jump = np.zeros((len(window.rate), 2))
     jump[links] = _effects(across, line)
-    opening, gain, left = _explain(window.rate * window.weight, jump, *_orthonormal(smooth), calm)
-    if opening <= 0 or gain <= 0:
+    (opening, sliding), gain, left = _explain(window.rate * window.weight, jump, *_orthonormal(smooth), calm)
+    if opening <= _ANGLE_ERROR * abs(sliding) or gain <= 0:
         return None
     # One bad link, or one toppled stake, is no crevasse.
     each, say = opening + left[links] / jump[links, 0], jump[links, 0] ** 2
@@ -212,8 +213,8 @@ def _fit(window: Window, smooth: np.ndarray, line: _Line, calm: np.ndarray) -> C
 
 def _explain(
     rate: np.ndarray, jump: np.ndarray, basis: np.ndarray, sizes: np.ndarray, calm: np.ndarray
-) -> tuple[float, float, np.ndarray]:
-    """The opening, what it explains beyond the best account without it (in noise variances), and the residuals."""
+) -> tuple[np.ndarray, float, np.ndarray]:
+    """Opening and sliding, what the opening explains beyond the best account without it, and the residuals."""
     fits = []
     for size in sizes:
         series = np.column_stack([rate, jump])
@@ -221,11 +222,11 @@ def _explain(
         gram = series.T @ series + 1e-6 * np.eye(3)
         jumps = np.linalg.solve(gram[1:, 1:], gram[1:, 0])
         left = series[:, 0] - series[:, 1:] @ jumps
-        fits.append((left @ left, gram[0, 0] - gram[0, 2] ** 2 / gram[2, 2], jumps[0], left))
+        fits.append((left @ left, gram[0, 0] - gram[0, 2] ** 2 / gram[2, 2], jumps, left))
     rest = calm if calm.sum() > 10 else slice(None)
     spread = float(np.mean(fits[-1][3][rest] ** 2)) * len(rate) / max(len(rate) - sizes[-1] - 2, 1)
     # Misfit beyond the noise is rough ice. Links share it through their stakes, so it averages out more slowly.
     noise = max(1.0, spread) + 3 * max(0.0, spread - 1 - 2 * np.sqrt(2 / len(rate)))
     costs = np.array([fit[:2] for fit in fits]) / noise + _COLUMN_COST * sizes[:, None]
     best = fits[costs[:, 0].argmin()]
-    return float(best[2]), float(costs[:, 1].min() - costs[:, 0].min()), best[3]
+    return best[2], float(costs[:, 1].min() - costs[:, 0].min()), best[3]

@@ -21,7 +21,7 @@ _MODEL_ERROR_M_PER_DAY = 0.002
 _MOST_LINKS = 1500
 # Lengths, in long links:
 _CELL, _WINDOW, _CORE = 1.5, 2.5, 1.3
-_JOIN, _STEP, _HALF_WIDTH, _TIP = 0.35, 0.5, 0.3, 0.5
+_JOIN, _STEP, _HALF_WIDTH, _TIP = 0.35, 0.5, 0.4, 0.4
 _JOIN_COSINE = np.cos(np.radians(40))
 
 

@@ -60,13 +60,11 @@ def _vouched(xy: np.ndarray, range_m: float, unplaced: int) -> shapely.Geometry:
     link_m = range_m
     if kept.any():
         # Radios that carry far beyond the spacing do not vouch for the empty ground that they span.
-        usual_m = np.quantile(longest_m[kept], 0.5, weights=area_m2[kept], method="inverted_cdf")
+        usual_m = _quantile(longest_m[kept], 0.5, area_m2[kept])
         kept &= longest_m <= 2 * usual_m
         link_m = min(link_m, 2 * usual_m)
     if unplaced and kept.any():
-        spanned = real & (radius_m <= link_m)
-        room = int(len(xy) * area_m2[real & ~kept].sum() / area_m2[kept].sum())
-        gap_m = _suspect_radius(xy, radius_m[kept | spanned], area_m2[kept | spanned], unplaced, room)
+        gap_m = _suspect_radius(xy, radius_m[real], area_m2[real], kept[real], unplaced)
         kept &= radius_m < gap_m
         link_m = min(link_m, gap_m)
 
@@ -108,23 +106,30 @@ def _merge(xy: np.ndarray, triangles: np.ndarray, kept: np.ndarray, neighbours: 
     return faces[cKDTree(sides.reshape(-1, 4)).query(first_sides)[0] == 0]
 
 
-def _suspect_radius(xy: np.ndarray, radius_m: np.ndarray, area_m2: np.ndarray, unplaced: int, room: int) -> float:
-    """The size from which an empty circle may hide a stake that was never heard.
+def _suspect_radius(
+    xy: np.ndarray, radius_m: np.ndarray, area_m2: np.ndarray, kept: np.ndarray, unplaced: int
+) -> float:
+    """The size from which the empty circle of one of these triangles may hide a stake that was never heard.
 
-    Leaving usable stakes out shows what gap a missing one makes. In a layout too irregular for that to tell, only the
-    widest gaps are given up: a fixed share of the ground, and more if the missing stakes seem to be scattered over it.
-    The voids among the usable stakes have `room` for this many.
+    Leaving usable stakes out shows what gap a missing one makes. Where ordinary gaps are as wide, only the widest are
+    given up: a fixed share of the ground, and more if the missing stakes seem to be scattered over it.
     """
     rank = np.random.default_rng(0).permutation(len(xy))
     left_out = rank == rank[cKDTree(xy).query(xy, min(9, len(xy)))[1]].min(axis=1)
     mesh = _triangulate(xy[~left_out])
     gaps_m = _measure(mesh)[2][mesh.find_simplex(xy[left_out] - xy[~left_out][0])]
-    ground_m = np.quantile(radius_m, 0.5, weights=area_m2, method="inverted_cdf")
+    ground_m = _quantile(radius_m[kept], 0.5, area_m2[kept])
     weights = np.minimum(gaps_m, ground_m) ** 2  # a dense cluster counts for the ground that it covers
-    smallest_m, usual_m = np.quantile(gaps_m, [0.005, 0.5], weights=weights, method="inverted_cdf")
-    if smallest_m > 0.6 * ground_m:
-        scattered = min(unplaced / len(xy), float(np.average(radius_m >= usual_m, weights=area_m2)))
-    else:
-        scattered = (unplaced - room) / len(xy)
+    smallest_m, small_m, usual_m = (_quantile(gaps_m, share, weights) for share in (0.005, 0.05, 0.5))
+    if small_m > 0.8 * ground_m:  # evenly spaced, so the gaps of single stakes can be counted
+        scattered = min(
+            unplaced / len(xy), area_m2[(radius_m >= usual_m) & (radius_m < 1.3 * usual_m)].sum() / area_m2[kept].sum()
+        )
+    else:  # those that the voids have no room for
+        scattered = unplaced / len(xy) - area_m2[radius_m > 2 * usual_m].sum() / area_m2[kept].sum()
     kept_share = max(1 - _GAP_SHARE - _SCATTER_COST * max(scattered - _STRAY_GAPS, 0), 0)
-    return float(max(np.quantile(radius_m, kept_share, weights=area_m2, method="inverted_cdf"), 0.95 * smallest_m))
+    return max(_quantile(radius_m[kept], kept_share, area_m2[kept]), 0.95 * smallest_m, 0.85 * small_m)
+
+
+def _quantile(values: np.ndarray, share: float, weights: np.ndarray) -> float:
+    return float(np.quantile(values, share, weights=weights, method="inverted_cdf"))

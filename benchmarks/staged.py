@@ -9,7 +9,9 @@ import pyarrow as pa
 import shapely
 from scipy.spatial import Delaunay, cKDTree
 
+from icestake.field.crevasses import Crevasse
 from icestake.field.histories import Histories, gather
+from icestake.field.rates import Rates
 from icestake.record.estimates import Estimates
 from icestake.record.tables import ELLIPSE, SCHEMAS, part_path, write_part
 from icestake.stake.ports import DAY_S
@@ -110,13 +112,18 @@ class Flow:
         points = shapely.get_coordinates(self.crevasse.segmentize(20))
         return shapely.LineString(points + self._flow(points) * t_s / DAY_S)
 
-    def __call__(self, t_s: float) -> np.ndarray:
+    def __call__(self, t_s: float | np.ndarray, rows: np.ndarray | slice = slice(None)) -> np.ndarray:
         normal = np.array([np.cos(self.angle), np.sin(self.angle)])
         local = self.xy - self.xy.mean(axis=0)
         out_m, along_m = local @ normal, local @ (-normal[1], normal[0])
         gape = np.maximum(1 - (2 * along_m / self.length_m) ** 4, 0) * np.exp(-((out_m / self.length_m) ** 2))
-        opened_m = self.opening_m_per_day * max(t_s / DAY_S - self.onset_day, 0)
-        return self.xy + self._flow(self.xy) * t_s / DAY_S + np.outer(np.sign(out_m) * gape * opened_m / 2, normal)
+        days = np.reshape(t_s, (-1, 1)) / DAY_S
+        opened_m = self.opening_m_per_day * np.maximum(days - self.onset_day, 0)
+        return (
+            self.xy[rows]
+            + self._flow(self.xy)[rows] * days
+            + np.outer(np.sign(out_m) * gape / 2, normal)[rows] * opened_m
+        )
 
     def _flow(self, points: np.ndarray) -> np.ndarray:
         x, y = ((points - self.xy.mean(axis=0)) / (np.ptp(self.xy, axis=0) / 2)).T
@@ -139,6 +146,23 @@ def zone_scores(clear: shapely.Geometry, xy: np.ndarray, usable: np.ndarray) -> 
     mix = np.random.default_rng(0).dirichlet([1, 1, 1], (len(corners), 8))
     covered = shapely.intersects_xy(clear, *np.moveaxis(mix @ corners, -1, 0)).mean(axis=1)
     return int(outside.sum()), len(outside), float(np.average(covered, weights=shapely.area(shapely.polygons(corners))))
+
+
+def interval_coverage(rates: Rates, positions: Callable[[np.ndarray, np.ndarray], np.ndarray]) -> np.ndarray:
+    """Whether each interval holds its link's true mean rate. `positions` takes a time and a row for each point."""
+    rated = np.isfinite(rates.m_per_day)
+    first_m, last_m = (
+        np.linalg.norm(positions(t_s[rated], rates.a[rated]) - positions(t_s[rated], rates.b[rated]), axis=1)
+        for t_s in (rates.from_s, rates.to_s)
+    )
+    true = (last_m - first_m) / (rates.to_s - rates.from_s)[rated] * DAY_S
+    return (rates.low[rated] <= true) & (true <= rates.high[rated])
+
+
+def on_line(crevasses: list[Crevasse], true_line: shapely.Geometry) -> np.ndarray:
+    """Which of the lines lie mostly within 60 m of the true one. The others are false alarms."""
+    lines = np.array([crevasse.line for crevasse in crevasses], object)
+    return shapely.length(shapely.intersection(lines, true_line.buffer(60))) > shapely.length(lines) / 2
 
 
 def write_run(folder: Path, survey: Survey, published: list[Estimates], links: Histories) -> Path:
