@@ -1,0 +1,40 @@
+# A byte budget that needs no disk
+
+## Problem
+
+No stake may pass its budget in any sliding hour, across restarts and lost disks. A stake cannot tell a wiped or
+rolled-back disk from a true first boot, so it cannot know what it sent in the last hour.
+
+## Options
+
+A log of sendings on disk would allow the whole budget at any moment, but it is gone exactly when it is needed, and it
+costs a sync before every frame. It was not built. That leaves a token bucket, and the question of how full it is at boot.
+These are the worst sliding hours of a stake that spends all it may for four hours, against a budget of 9,000:
+
+| bucket at boot | no restarts | a restart every 10 rounds | every 2 rounds |
+| --- | --- | --- | --- |
+| full | 8,932 | 11,772 | 22,784 |
+| empty | 8,538 | 8,114 | 6,410 |
+
+Only the empty one is safe. Its price is its depth, which comes out of every hour: 600 bytes, or 7%, at the defaults.
+With six-hour rounds the depth is nearly the whole budget, since one wake is all that any hour holds.
+
+## Front-loading
+
+Cold start is short of bytes, and nothing was sent before the survey began. So the refill can run ahead of the flat rate
+early on, provided that it is a function of the clock alone and the lead is repaid within the first hour. An hour that
+ends during the lead began before time zero; any later hour starts with at least the lead that it ends with. A fixed
+clock error only shifts the hours, because there is no refill before the clock's own zero.
+
+Open share and rounds to map on three layouts of 700 stakes and 4 GPS, 60 rounds, sim engine, changing `RUSH_FACTOR`:
+
+| refill in the first 16 minutes | seed 21 | seed 22 | seed 23 | mean open share |
+| --- | --- | --- | --- | --- |
+| flat, 140 bytes a round | 0.771, 20 | 0.778, 29 | 0.770, 20 | 0.773 |
+| 270, then 92 | 0.826, 18 | 0.773, 35 | 0.797, 15 | 0.799 |
+| 300, then 82 | 0.762, 17 | 0.750, 52 | 0.802, 15 | 0.772 |
+
+## Choice
+
+The empty bucket, with 270 bytes a round at first. The gain is modest and three layouts are few. A survey that has not
+mapped itself when the rush ends, as with seed 22, is slowed by the repayment.

@@ -1,0 +1,47 @@
+# Refilling lost disks
+
+## Problem
+
+A stake that lost its disk must have its readings back within 50 connected rounds, before the other ends lose theirs.
+It does not know that it lost anything, nor who its neighbours were. Some of them are out of reach for hours.
+
+## Telling the neighbours
+
+A greeting repeated some number of times after boot is cheap, but no number is enough: a link can be dead for the whole
+of it, and silence from a neighbour may mean either "nothing to send" or "not heard". So a restarted stake puts its boot
+stamp in every frame for good, at two bytes a frame. Stakes that booted with the survey carry none.
+
+The stamp also closes a race. A frame from before a wipe can arrive after the check has finished, and carry a reading
+that its sender no longer has. Its stamp is the old one, and any change of stamp starts a new check.
+
+## Check first, or just send
+
+`python -m benchmarks.readings radio`; for the second row, `ledger_repair.begin` was replaced by `send`. Rounds until
+every disk is whole, and bytes a stake, with 305 readings a disk:
+
+| | a fifth get empty disks | a fifth get old disks | all restart with their disks |
+| --- | --- | --- | --- |
+| check first | 14 rounds, 369 | 14 rounds, 265 | 217 |
+| just send | 9 rounds, 305 | 10 rounds, 309 | 1,668 |
+
+Sending at once is quicker after a real loss, but a power cut would cost every stake 12 rounds of its whole budget, and
+that grows with the season. The check costs five of the 50 rounds, and was kept.
+
+Two refinements, measured on 100 stakes:
+
+- An old disk holds the start of each history. Quoting the code of what it holds lets the neighbour find where that ends
+  without another exchange. Together with quicker repeats, this took a repair from 23 rounds and 149 bytes to 14 and 105.
+- When both ends have restarted, a check that matches one's own proves that the sender holds the readings. Dropping the
+  second check took a mass restart from 345 bytes to 209.
+
+## What went wrong
+
+The first version named a list of readings by the same code in a check and in a history. A late *differs* for the check
+then passed for the answer to the history sent after it, and if that was lost the readings were never resent. Seeded
+runs with frames delayed by up to 100 s lost readings in 4 of 400. Checks now have their own codes, and the same 400
+lose none.
+
+Those runs let a stake send several frames in a wake, as the real one does. The test suite is harsher, and allows one.
+With one 40-byte section a round, 30% loss and a restart every 45 rounds, the channel is full: 9 of 100 fresh seeds lose
+a reading to a second disk loss, while none do with 200-byte sections. Four other orders of priority moved that little
+(10 to 15 of 100, against 17 at the time), and most of them made many more acknowledgements late.

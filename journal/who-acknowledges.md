@@ -1,0 +1,61 @@
+# The receiver acknowledges
+
+## Problem
+
+A reading may be acknowledged only when both ends have synced it, and must be within 30 connected rounds. Frames are
+lost, a frame costs over 20 bytes before its contents, and a stake has 140 bytes a round for everything.
+
+## Who
+
+If the asker syncs before it offers, the receiver knows that both hold the reading as soon as it has synced. That takes
+one delivery. The asker would need two, and its acknowledgement would rest on a short code in the answer. So the
+receiver acknowledges, and the answer only stops the repeats: a mistaken answer can delay a measured reading's
+acknowledgement, but cannot make a false one.
+
+A receiver killed between its commit and its log line has not answered either, so it is offered the reading again. It
+acknowledges any repeated offer from before its boot. That needs no flag on disk, at the price of a few second
+acknowledgements: 32 of 15,795 in a sim run in which half the stakes lost their disks.
+
+A false acknowledgement is still possible if two neighbours share an address tag. By arithmetic, five crowds of 900
+stakes, each ranging 16 of 250 neighbours, give a 0.4% chance a run with four-byte tags. A fifth byte divides that by
+256 and costs one byte an offer.
+
+## When to answer
+
+`python -m benchmarks.readings radio`, changing `ANSWER_HOLD_ROUNDS`:
+
+| answer | extra frames a reading | 99th percentile of rounds to acknowledge |
+| --- | --- | --- |
+| at once | 1.60 | 4.9 |
+| waits up to two rounds for a frame | 1.29 | 6.3 |
+
+Answers wait. Stretching the time between repeats to suit very slow frames was tried and undone: 30 rounds then hold
+too few tries, and the test of that promise failed.
+
+## When bytes are short
+
+With the whole stake in the sim engine, the 30 rounds were missed whenever a round's bytes were few: the stake saved up
+for large records while offers waited, and kept ranging. Three rules were tried on 250 stakes, a fifth of them wiped once.
+Each cell gives readings acknowledged later than 30 connected rounds, readings in all, and the open share.
+
+| rule | `round_s = 10` | 2,250 bytes an hour | 900 bytes an hour |
+| --- | --- | --- | --- |
+| none | 40 of 2,365; 0.94 | 16 of 4,619; 0.91 | 560 of 4,697; 0.20 |
+| overdue after 8 rounds | 3 of 2,307; 0.94 | 1 of 4,592; 0.90 | 88 of 4,310; 0.23 |
+| overdue after 5 rounds | 0 of 2,199; 0.94 | 0 of 4,568; 0.88 | 50 of 4,198; 0.40 |
+| that, and the asker uses a reading only once it is answered | 0 of 4,050; 0.93 | 2 of 8,491; 0.83 | 157 of 7,018; 0.18 |
+
+The last rule keeps the promise by definition, since a late reading is not yet used. But a stake that has no reading
+ranges again, which nearly doubled the readings and cost open share everywhere. Overdue after five rounds was chosen.
+At the default budget it changes nothing (0.977 either way, and the slowest reading takes 12 rounds).
+
+## What is still missed
+
+| case | acknowledged late | not repaired in 50 connected rounds |
+| --- | --- | --- |
+| 900 bytes an hour | 50 of 4,198 | 210 |
+| 450 stakes, 300 of them in a crowd, `collisions = true` | 532 of 12,244 | 200 |
+| `max_frame_bytes = 64` | 0 of 4,436 | 3 |
+
+At 900 bytes an hour a stake can pay for about eight of the shortest frames in 30 rounds. Without a crowd, collisions
+made no reading late. `durable` held in all these runs, since one end is enough; a second disk loss could have broken it.
