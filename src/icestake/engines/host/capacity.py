@@ -9,12 +9,13 @@ from contextlib import suppress
 from pathlib import Path
 from typing import NamedTuple
 
+from icestake.engines.host.heap import HAS_IMMORTALS
 from icestake.engines.host.share import MOST_STAKES_PER_EMULATOR, Share
 from icestake.engines.host.system import kib_field
 from icestake.errors import UserError
 
 MIB = 1 << 20
-STAKE_BYTES = 3 * MIB
+STAKE_BYTES = (2.8 if HAS_IMMORTALS else 4.4) * MIB
 _EMULATOR_BYTES = 40 * MIB
 _ZYGOTE_BYTES = 300 * MIB
 _DISK_BYTES = 128 << 10  # a SQLite file with its logs
@@ -54,7 +55,8 @@ def check_capacity(share: Share) -> None:
 def _needs(share: Share) -> Iterator[Need]:
     stakes, emulators = len(share.rows), share.emulators
     memory_bytes = stakes * STAKE_BYTES + emulators * _EMULATOR_BYTES + _ZYGOTE_BYTES
-    yield Need("memory", memory_bytes / MIB, _free_memory_bytes() / MIB, " MiB")
+    remedy = "" if HAS_IMMORTALS else "a third less under Python 3.12 or 3.13"
+    yield Need("memory", memory_bytes / MIB, _free_memory_bytes() / MIB, " MiB", remedy)
     yield Need("processes", stakes + 2 * emulators + _SPARE, _free_processes(), "", "see pid_max, pids.max, ulimit -u")
     files = max(min(stakes, MOST_STAKES_PER_EMULATOR), 3 * emulators) + _SPARE
     yield Need("open files a process", files, resource.getrlimit(resource.RLIMIT_NOFILE)[0], "", "see ulimit -n")

@@ -221,7 +221,7 @@ class EmulatorProcess:
 
     def _dump(self) -> None:
         for member in self._members.values():
-            member.kill()
+            member.settle()
         dump_disks(self._share.out, self._name, [member.path for member in self._members.values()])
 
 

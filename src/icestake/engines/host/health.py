@@ -53,9 +53,9 @@ class Health:
         self.pids: Sequence[int] = ()  # of the supervisor and the emulators
         self.zygote = 0
 
-    def start(self) -> None:
-        """Times count from here, the first step."""
-        self._started_s = time.monotonic()
+    def start(self, wait_s: float) -> None:
+        """Times count from the first step, which is due after `wait_s`."""
+        self._started_s = time.monotonic() + wait_s
         self._cpu_before_s = sum(map(system.cpu_s, self.pids))
 
     def write(self, first_s: float, last_s: float, worst_lag_s: float) -> None:
@@ -75,7 +75,7 @@ class Health:
             "speedup": self._share.speedup,
             "first_s": first_s,
             "last_s": last_s,
-            "wall_s": round(time.monotonic() - self._started_s, 3),
+            "wall_s": round(max(time.monotonic() - self._started_s, 0), 3),
             "worst_lag_wall_s": round(worst_lag_s, 3),
             "cpu_s": round(stakes.cpu_s + engine_cpu_s, 3),
             "engine_cpu_s": round(engine_cpu_s, 3),

@@ -7,6 +7,9 @@ import sysconfig
 from collections.abc import Callable
 from types import CodeType
 
+HAS_IMMORTALS = (
+    (3, 12) <= sys.version_info < (3, 14) and sys.maxsize > 2**32 and not sysconfig.get_config_var("Py_GIL_DISABLED")
+)
 _RUN_BYTES = 8192  # this much in one piece is fresh space, not a hole
 _MOST_BLOCKS = 200_000
 _IMMORTAL = 2**32 - 1  # the reference count that these versions of Python never change (PEP 683)
@@ -15,11 +18,7 @@ _IMMORTAL = 2**32 - 1  # the reference count that these versions of Python never
 def settle() -> None:
     """Keeps children's collections off the objects that they inherit, and their allocations off the same pages."""
     gc.collect()
-    if (
-        (3, 12) <= sys.version_info < (3, 14)
-        and sys.maxsize > 2**32
-        and not sysconfig.get_config_var("Py_GIL_DISABLED")
-    ):
+    if HAS_IMMORTALS:
         _make_immortal()
     gc.freeze()
     fill_holes()

@@ -2,14 +2,16 @@
 
 import os
 import signal
+from contextlib import closing
 from pathlib import Path
 from typing import TYPE_CHECKING, Any
 
 from icestake.engines.host import system
 from icestake.engines.host.channel import Channel
 from icestake.stake.disk import DiskError
-from icestake.stake.ports import StakeConfig
-from icestake.storage.sqlite import disk_path, replace_disk, snapshot_disk
+from icestake.stake.ledger import Ledger
+from icestake.stake.ports import Reading, StakeConfig
+from icestake.storage.sqlite import SqliteDisk, disk_path, replace_disk, snapshot_disk
 from icestake.world.lifecycle import Event
 
 if TYPE_CHECKING:
@@ -83,6 +85,15 @@ class Member:
         """Asks the stake to close its disk and exit."""
         self._is_stopping = True
         self.send("stop")
+
+    def settle(self) -> None:
+        """Ends the process at the end of the run, and stores what it had no wake left to take from the mirror."""
+        self.kill()
+        if self.owed:
+            with closing(SqliteDisk(self.path)) as disk:
+                Ledger(disk.owner, disk, self._config.round_s, self._told_s).restore(
+                    list(map(Reading._make, self.owed))
+                )
 
     def go_away(self) -> None:
         """The stake has missed a wake for a reason outside the scenario."""

@@ -102,14 +102,14 @@ class Mirror:
             if held.host == self._network.index:
                 for buddy in buddies:
                     self._offer(buddy, name)
-            elif self._is_heard(held.host) and held.life != self._network.life_of(held.host):
+            elif self._is_heard(held.host) and self._is_owed_back(held):
                 self._offer(held.host, name)
 
     def orphans(self) -> list[Ack]:
-        """What this machine keeps for others that it no longer hears."""
+        """What this machine keeps for others that it no longer hears, or has not finished giving back."""
         kept = [held for held in self._logs.values() if held.host != self._network.index]
-        lost = [held for held in kept if not self._is_heard(held.host)]
-        return [ack for held in lost for _, ack in ack_log.decode(held.read(0, held.size))]
+        lost = {held.host for held in kept if not self._is_heard(held.host) or self._is_owed_back(held)}
+        return [ack for held in kept if held.host in lost for _, ack in ack_log.decode(held.read(0, held.size))]
 
     def close(self) -> None:
         for held in self._logs.values():
@@ -137,6 +137,10 @@ class Mirror:
 
     def _is_heard(self, host: int) -> bool:
         return self._network.silent_s(host) < self._silent_s
+
+    def _is_owed_back(self, held: AckLog) -> bool:
+        stream = self._streams.get((held.host, (held.host, held.life)))
+        return held.life != self._network.life_of(held.host) and held.size > (stream.held if stream else 0)
 
     def _offer(self, host: int, name: Name) -> None:
         held, now_s = self._logs[name], time.monotonic()

@@ -120,10 +120,11 @@ class Network:
 
     def _is_from(self, host: int, ip: str, port: int) -> bool:
         peer = self._peer(host)
-        if port == self.hosts[host].port and any(ip == own or ip[:4] == own[:4] == "127." for own in peer.ips):
+        ips = peer.ips  # a look-up may replace them at any moment
+        if port == self.hosts[host].port and any(ip == own or ip[:4] == own[:4] == "127." for own in ips):
             return True
         self._look_up(host, peer)
-        if peer.ips:
+        if ips:
             self._counts["packets_foreign"] += 1
             if not peer.is_suspect:
                 peer.is_suspect = True

@@ -6,8 +6,9 @@ from collections import Counter
 from icestake.engines.host.share import Share
 from icestake.world.schedule import SLOTS
 
-MOST_LAG_ROUNDS = 2  # a host further behind than this skips ahead
-STALE_ROUNDS = MOST_LAG_ROUNDS + 1  # a frame that has waited longer is dropped
+STALE_ROUNDS = 3  # a frame that has waited longer is dropped
+_MOST_LAG_S = 2.0  # a host further behind than this skips ahead ...
+_MOST_LAG_ROUNDS = (2, 10)  # ... but may always lag the first of these, and never the second
 _LEAST_FREEZE_S = 0.5
 
 
@@ -68,9 +69,11 @@ class Pace:
         return self.next_step >= self._steps
 
     def _skip(self, lag_steps: float) -> bool:
-        if self._was_frozen or lag_steps > STALE_ROUNDS * SLOTS:
+        least, most = (rounds * SLOTS for rounds in _MOST_LAG_ROUNDS)
+        allowed_steps = min(max(_MOST_LAG_S / self._slot_s, least), most)
+        if self._was_frozen or lag_steps > allowed_steps + 2 * SLOTS:
             skipped, self._was_away, self._was_frozen = math.ceil(lag_steps), True, False
-        elif lag_steps > MOST_LAG_ROUNDS * SLOTS:
+        elif lag_steps > allowed_steps:
             skipped = SLOTS  # a whole round, so that every stake loses one wake
         else:
             return False

@@ -166,7 +166,7 @@ class Supervisor:
             emulator.order("prepare", self._first_step)
         self._serve_until_idle()
         self._pace.start(time.time())
-        self.health.start()
+        self.health.start(max(self._pace.wait_s(time.time()), 0.0))
         self.desk.closed_because = ""
 
     def _run_steps(self) -> None:
@@ -195,13 +195,13 @@ class Supervisor:
     def _finish(self) -> None:
         self._write_health()
         self.desk.closed_because = "the run is ending"
-        for emulator in self._emulators:
-            emulator.order("finish")
         ended_s = time.monotonic()
-        self._serve_until_idle()
         while self._network and time.monotonic() - ended_s < _LINGER_S[bool(self._acks.held_back)]:
             self._serve(_POLL_S)
         self._acks.dump_orphans()
+        for emulator in self._emulators:
+            emulator.order("finish")
+        self._serve_until_idle()
         if held_back := self._acks.held_back:
             log.warning("%d readings stay unacknowledged, because no second machine took a copy", held_back)
 
