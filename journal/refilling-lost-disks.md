@@ -38,8 +38,8 @@ Two refinements, measured on 100 stakes:
 
 The first version named a list of readings by the same code in a check and in a history. A late *differs* for the check
 then passed for the answer to the history sent after it, and if that was lost the readings were never resent. Seeded
-runs with frames delayed by up to 100 s lost readings in 4 of 400. Checks now have their own codes, and the same 400
-lose none.
+runs with frames delayed by up to 100 s lost readings in 4 of 400, and the one that was traced showed this. Checks now have
+their own codes and their answers are sent twice; the same 400 lose none.
 
 Those runs let a stake send several frames in a wake, as the real one does. The test suite is harsher, and allows one.
 With one 40-byte section a round, 30% loss and a restart every 45 rounds, the channel is full: 9 of 100 fresh seeds lose
