@@ -17,7 +17,8 @@ MAX_BEACONS = 6
 STALE_ROUNDS = 40  # from this age on, a GPS stake counts as further away with every round
 ENOUGH_COPIES = 3
 
-# Columns of `Beacons.table`. PATH is infinite in a free row.
+# Columns of `Beacons.table`. PATH is infinite in a free row. ANCHORED is how loosely the mesh holds the GPS stake,
+# as a variance, or 0 until that is known.
 X, Y, VX, VY, TIME, VARIANCE, SPEED_SIGMA, PATH, ANCHORED, TAG = range(10)
 # Rows of `Beacons.clouds[slot]`: the error of the fix, the GPS stake's cloud in the mesh, and draws for its vector.
 FIX_ERROR, ANCHOR, VECTOR_DRAWS = range(3)
@@ -25,7 +26,7 @@ FIX_ERROR, ANCHOR, VECTOR_DRAWS = range(3)
 TAG_BYTES = 3
 _TRACK = wire.Fields(24, 16, 24, 24, 12, 12, 8, 8)  # tag, stamp, x, y, vx, vy, noise, speed sigma
 BEACON_BYTES = _TRACK.size + 2  # and the path
-ANCHOR_BYTES = TAG_BYTES + 2 + CLOUD_BYTES
+ANCHOR_BYTES = TAG_BYTES + 3 + CLOUD_BYTES
 _SPEED_UNITS = 1024  # to the speed bound
 _PATH_UNITS = 64  # to the radio's range
 
@@ -189,7 +190,7 @@ class Beacons:
                 self._store_anchor(beacon, record, stamp)
 
     def announce_anchor(self, cloud: bytes) -> None:
-        """Takes this stake's own cloud in the mesh."""
+        """Takes how loosely the mesh holds this stake, and its cloud there."""
         beacon = self.held.get(self.own_tag)
         if beacon and self._tick > beacon.anchor_stamp:
             self._store_anchor(beacon, self.own_tag + (self._tick & 0xFFFF).to_bytes(2, "little") + cloud, self._tick)
@@ -199,7 +200,7 @@ class Beacons:
         beacon.anchor, beacon.anchor_stamp, beacon.anchor_copies = record, stamp, 1
         data = np.frombuffer(bytearray(record[-CLOUD_BYTES:]), np.uint8)
         particles.unpack_cloud(data, model.origin, model.position_unit_m, self.clouds[beacon.slot, ANCHOR])
-        self.table[beacon.slot, ANCHORED] = 1.0
+        self.table[beacon.slot, ANCHORED] = SIGMA_OF_CODE[record[TAG_BYTES + 2]] ** 2
         self._outbox.post(wire.ANCHOR, beacon.tag, record, 1 if beacon.path else 2, self.rank(beacon))
 
     def disc(self, now_s: float) -> tuple[complex, float] | None:

@@ -16,14 +16,16 @@ from icestake.stake.mesh import read_beliefs, relax, witnesses
 from icestake.stake.mixture import reduce_mixture
 from icestake.stake.mode import GAIN, MOMENTUM, MOVE, NOW, SHIFT, STEP, TOLD, Mode, advance
 from icestake.stake.model import Model
-from icestake.stake.neighbours import MAX_MODES, MODES, RANGE, WIDTH, Neighbours
+from icestake.stake.neighbours import CORE, MAX_MODES, MODES, RANGE, WIDTH, Neighbours
 from icestake.stake.particles import Cloud, new_clouds
 from icestake.stake.rings import multiply
 
 SLACK = 1.2
+PULL_M = 0.35
 MAX_LOBES = 8
 COMPACT = 0.25  # of the radio's range: the widest standard deviation that still linearises
 BASIN = 0.13  # of the radio's range: places this close are one mode
+LENIENT = 0.03  # of the radio's range: a mode is ruled out by gross misses only, never by many small ones
 QUORUM = 3  # peers that it takes to overrule the landmarks, so that no one peer's confidence can
 FOLLOW_ROUNDS = 100  # how long the mesh takes to follow a shear of the ice
 GPS_WAIT_ROUNDS = 3  # a GPS stake that joins late first listens for a mesh that is already there
@@ -36,7 +38,8 @@ class Belief:
         self.lobes: list[Gaussian] = []  # the neighbours' product in the world, when it is not compact
         self.confirmed = False  # one mode, and the landmarks agree
         self.mirrored = False  # the modes are the landmarks' two images
-        self.core = True
+        self.flags = 0  # as sent
+        self.misfit = 1.0  # how much worse than predicted the links around here fit
         self.reseated = 0  # the round in which the modes last changed
         self._seated_s = 0.0
         self._scale = model.scale_sigma * particles.draws(particles.SCALE, 0)
@@ -47,8 +50,14 @@ class Belief:
     def update(self, now_s: float, new_images: bool) -> None:
         neighbours, model = self._neighbours, self._model
         self._now_s = now_s
-        self.core = read_beliefs(
-            neighbours.table, neighbours.raw, neighbours.clouds, model.origin, model.position_unit_m
+        self.flags = read_beliefs(
+            neighbours.table,
+            neighbours.raw,
+            neighbours.clouds,
+            model.origin,
+            model.position_unit_m,
+            model.nlos_share,
+            model.nlos_mean_m,
         )
         if new_images or not self.confirmed:
             self._review(new_images)
@@ -117,20 +126,20 @@ class Belief:
         apart = a.mean - b.mean
         return abs(apart) < BASIN * self._model.range_m or mahalanobis2(a.v + b.v, a.b + b.b, apart) < 16.0
 
-    def _correct(self, place: complex, shift: Cloud) -> tuple[float, float, float, complex, float]:
+    def _correct(self, cloud: Cloud, shift: Cloud) -> tuple[float, float, float, complex, float]:
         beacons, model = self._landmarks.beacons, self._model
         lag_s = min(self._now_s - self._seated_s, min(FOLLOW_ROUNDS, 1.0 / self._least_pull()) * model.round_s)
         bent_m = SHEAR * self._landmarks.speed_m_per_s * lag_s if self.modes else 0.0
-        return correct(beacons.table, beacons.clouds, place, self._now_s, model.bound_m_per_s, bent_m, shift)
+        return correct(beacons.table, beacons.clouds, cloud, self._now_s, model.bound_m_per_s, bent_m, shift)
 
     def _least_pull(self) -> float:
         """Ice that moves far in one round outruns the mesh, which must then lean on the landmarks."""
         moved_m = self._landmarks.speed_m_per_s * self._model.round_s
-        return min(moved_m**2 / (moved_m**2 + 0.25**2), 0.6)
+        return min(moved_m**2 / (moved_m**2 + PULL_M**2), 0.6)
 
     def _in_mesh(self, index: int) -> Cloud:
         cloud = self._landmarks.clouds[index]
-        self._correct(cloud[0], self._shift)
+        self._correct(cloud, self._shift)
         return cloud - self._shift
 
     def _seat(self, index: int) -> Mode:
@@ -140,7 +149,9 @@ class Belief:
 
     def _witnesses(self, cloud: Cloud) -> tuple[int, int, int, int]:
         n, model = self._neighbours, self._model
-        return witnesses(cloud, n.table, n.clouds, n.noise, self._scale, model.nlos_share, model.nlos_mean_m)
+        return witnesses(
+            cloud, n.table, n.clouds, n.noise, self._scale, model.nlos_share, model.nlos_mean_m, LENIENT * model.range_m
+        )
 
     def _multiply(self, images: list[Gaussian]) -> None:
         """Takes the modes from the neighbours' messages, keeping those that the landmarks allow."""
@@ -154,12 +165,22 @@ class Belief:
         if np.count_nonzero(placed) < 2:
             self.lobes = []
             return
-        rows = multiply(neighbours.table, neighbours.clouds, model.nlos_share, model.nlos_mean_m, BASIN * model.range_m)
-        peaks = [(w, Gaussian(complex(x, y), v, complex(bx, by))) for x, y, v, bx, by, w in rows.tolist()]
+        rows = multiply(
+            neighbours.table,
+            neighbours.clouds,
+            model.nlos_share,
+            model.nlos_mean_m,
+            LENIENT * model.range_m,
+            BASIN * model.range_m,
+        )
+        peaks = [
+            (math.exp(max(w, -30.0)), Gaussian(complex(x, y), v, complex(bx, by)))
+            for x, y, v, bx, by, w in rows.tolist()
+        ]
         shared_m2 = float((neighbours.table[placed, WIDTH] ** 2).mean())
         allowed, self.lobes = [], []
         for _, peak in reduce_mixture(peaks, MAX_LOBES):
-            unseen, _, age_s, _, _ = self._correct(peak.mean, self._shift)
+            unseen, _, age_s, _, _ = self._correct(self._cloud_at(peak, placed), self._shift)
             lobe = Gaussian(peak.mean + complex(self._shift[0]), peak.v + shared_m2 + unseen, peak.b)
             seen = not images or any(self._same_mode(lobe, image) for image in images)
             if seen and not self._landmarks.rule_out(lobe, self._now_s):
@@ -180,33 +201,45 @@ class Belief:
             if abs(mode.rows[NOW][0] - peak.mean) < 2.0 + 3.0 * peak.major_m:
                 kept.remove(mode)
                 return mode
-        table, clouds = self._neighbours.table[placed], self._neighbours.clouds[placed]
-        misses = np.abs(np.abs(clouds[:, :, 0] - peak.mean) - table[:, RANGE, None])
-        nearest = (misses[:, 1] < misses[:, 0]) & (table[:, MODES] > 1)
-        cloud = clouds[np.arange(len(table)), nearest.astype(int)].mean(axis=0)
-        cloud += [colour(peak.v, peak.b, draw) for draw in self._landmarks.own_draws.tolist()]
-        cloud[0] = peak.mean
-        mode = Mode(cloud)
+        mode = Mode(self._cloud_at(peak, placed))
         for _ in range(3):
             self._relax(mode, many_modes=True)
             mode.clouds[TOLD] += mode.clouds[STEP]
         mode.clouds[NOW] = mode.clouds[TOLD]
         return mode
 
-    def _relax(self, mode: Mode, many_modes: bool) -> tuple[int, float, float]:
+    def _cloud_at(self, peak: Gaussian, placed: np.ndarray) -> Cloud:
+        table, clouds = self._neighbours.table[placed], self._neighbours.clouds[placed]
+        misses = np.abs(np.abs(clouds[:, :, 0] - peak.mean) - table[:, RANGE, None])
+        nearest = (misses[:, 1] < misses[:, 0]) & (table[:, MODES] > 1)
+        cloud = clouds[np.arange(len(table)), nearest.astype(int)].mean(axis=0)
+        cloud += [colour(peak.v, peak.b, draw) for draw in self._landmarks.own_draws.tolist()]
+        cloud[0] = peak.mean
+        return cloud
+
+    def _relax(self, mode: Mode, many_modes: bool) -> tuple[int, float, float, float]:
         n, model = self._neighbours, self._model
         return relax(
-            *(mode.rows[TOLD], mode.width_m, self.core, many_modes, n.table, n.clouds, n.noise, self._scale),
+            *(
+                mode.rows[TOLD],
+                mode.width_m,
+                bool(self.flags & CORE),
+                many_modes,
+                n.table,
+                n.clouds,
+                n.noise,
+                self._scale,
+            ),
             *(model.nlos_share, model.nlos_mean_m, mode.rows[STEP]),
         )
 
     def _advance(self, mode: Mode) -> None:
         landmarks, rows = self._landmarks, mode.rows
-        unseen, gps, mode.age_s, mode.velocity, mode.speed_variance = self._correct(rows[TOLD][0], rows[SHIFT])
+        unseen, gps, mode.age_s, mode.velocity, mode.speed_variance = self._correct(rows[TOLD], rows[SHIFT])
         if self.mirrored:
             mode.width_m = mode.world.major_m
             return
-        links, misfit, textbook = self._relax(mode, many_modes=not self.confirmed)
+        links, misfit, self.misfit, mode.local_m2 = self._relax(mode, many_modes=not self.confirmed)
         if links < 3:
             rows[MOVE][:] = 0.0
         pull = self._least_pull() if self.confirmed and landmarks.receiver is None else -1.0
@@ -216,8 +249,8 @@ class Belief:
         if not math.isfinite(v + abs(position)):
             self.modes, self.confirmed = [], False
             return
-        worse = max(misfit, 1.0)
-        mode.world = Gaussian(position, max(v * worse, gps + 0.03) + unseen + doubt, b * worse)
+        worse = max(self.misfit, 0.5 * misfit, 1.0)
+        mode.world = Gaussian(position, max(v, gps + 0.03) * worse + unseen + doubt, b * worse)
         if "alignment" in self._without:
-            mode.world = Gaussian(position, textbook, 0.0j)
+            mode.world = Gaussian(position, mode.local_m2, 0.0j)
         mode.width_m = mode.world.major_m

@@ -1,5 +1,7 @@
 """Sends a belief only when it has changed enough to matter, and as a heartbeat."""
 
+import math
+
 import numpy as np
 
 from icestake.stake import wire
@@ -7,7 +9,7 @@ from icestake.stake.belief import Belief
 from icestake.stake.landmarks import Landmarks
 from icestake.stake.mode import NOW, adopt
 from icestake.stake.model import Model
-from icestake.stake.neighbours import CONFIRMED, CORE, MAX_MODES
+from icestake.stake.neighbours import CONFIRMED, MAX_MODES, MISFIT_UNITS
 from icestake.stake.outbox import Outbox
 from icestake.stake.particles import (
     CLOUD_BYTES,
@@ -24,7 +26,7 @@ SHAKEN_M = 0.4
 HEARTBEAT_ROUNDS = 8
 HEARTBEAT_M = 0.012  # the heartbeat quickens so that the ice moves no further than this between two
 MIRRORED_ROUNDS = 6  # two modes that last less than this are only the landmarks arriving one by one
-ANCHOR_M = 0.12
+ANCHOR_M = 0.2
 ANCHOR_ROUNDS = 10
 
 
@@ -36,6 +38,7 @@ class Censor:
         self._cloud, self._anchor = new_clouds(), new_clouds()
         self._sent = self._shaken = 0
         self._anchored = -ANCHOR_ROUNDS
+        self._anchor_m2 = 1.0
         self._told_modes = 0
         self._offered = False
 
@@ -56,8 +59,10 @@ class Censor:
         model = self._model
         for i, mode in enumerate(modes):
             pack_cloud(mode.rows[NOW], model.origin, model.position_unit_m, self._address + now, self._packed[i])
-        flags = CONFIRMED * belief.confirmed | CORE * belief.core
-        head = bytes((flags, sigma_code(max(mode.width_m for mode in modes))))
+        flags = CONFIRMED * belief.confirmed | belief.flags
+        head = bytes(
+            (flags, sigma_code(max(mode.width_m for mode in modes)), min(round(belief.misfit * MISFIT_UNITS), 255))
+        )
         self._outbox.post(wire.BELIEF, None, head + self._packed[: len(modes)].tobytes(), eager=1)
         self._offered = True
 
@@ -91,9 +96,14 @@ class Censor:
         if len(modes) != 1:
             return
         moved_m = distance_between(modes[0].rows[NOW], self._anchor)
+        if not 0.4 < modes[0].local_m2 / self._anchor_m2 < 2.5:
+            moved_m += ANCHOR_M
         hurried = model.round_s * model.bound_m_per_s > ANCHOR_M
         if moved_m > 10 * ANCHOR_M or (moved_m > ANCHOR_M and (hurried or now - self._anchored >= ANCHOR_ROUNDS)):
             self._anchor[:], self._anchored = modes[0].rows[NOW], now
+            self._anchor_m2 = modes[0].local_m2
             packed = np.zeros(CLOUD_BYTES, np.uint8)
             pack_cloud(self._anchor, model.origin, model.position_unit_m, now, packed)
-            self._landmarks.beacons.announce_anchor(packed.tobytes())
+            self._landmarks.beacons.announce_anchor(
+                bytes((sigma_code(math.sqrt(modes[0].local_m2)),)) + packed.tobytes()
+            )

@@ -9,13 +9,13 @@ import math
 import numpy as np
 
 from icestake.stake.beacons import ANCHOR, ANCHORED, FIX_ERROR, PATH, SPEED_SIGMA, TIME, VARIANCE, VX, VY, X, Y
-from icestake.stake.gaussian import length, norm2
+from icestake.stake.gaussian import dot, length, norm2
 from icestake.stake.kernel import inner, kernel
 from icestake.stake.linalg import Floats, factor, substitute
-from icestake.stake.particles import PARTICLES, Cloud, spread
+from icestake.stake.particles import PARTICLES, Cloud
+from icestake.stake.patch_graph import Ints, Points
 
-ROUGH_M2 = 0.04  # a GPS stake's own error in the mesh, which says nothing about its surroundings
-UNSEEN_SPEED = 0.1  # of the speed bound: a change of pace since the last fix
+UNSEEN_SPEED = 0.05  # of the speed bound: a change of pace since the last fix
 SHEAR = 0.25  # of the ice's speed: how much it differs a kilometre away
 
 
@@ -33,11 +33,48 @@ def _variogram(apart: complex) -> float:
     return km * math.sqrt(km)
 
 
+@inner
+def _shapes(clouds: Cloud, slots: Ints, own: Cloud) -> tuple[Floats, Floats, float]:
+    """The covariance of the mesh's errors at the GPS stakes, less its error here: by the variogram at unit slope, and
+    by the particles. Also the slope that the particles show, as the lower median over the GPS stakes."""
+    n = len(slots)
+    shape, sampled, slope = np.zeros((n, n)), np.zeros((n, n)), 0.0
+    for a in range(n):
+        one = clouds[slots[a], ANCHOR]
+        for b in range(a + 1):
+            other, total = clouds[slots[b], ANCHOR], 0.0
+            for k in range(1, PARTICLES + 1):
+                total += dot(one[k] - own[k], other[k] - own[k])
+            sampled[a, b] = sampled[b, a] = total / (2 * PARTICLES)
+            shape[a, b] = _variogram(one[0] - own[0]) + _variogram(other[0] - own[0]) - _variogram(one[0] - other[0])
+            shape[b, a] = shape[a, b]
+    for a in range(n):
+        below = 0
+        for b in range(n):
+            below += sampled[b, b] * (shape[a, a] + 0.3) < sampled[a, a] * (shape[b, b] + 0.3)
+        if below <= (n - 1) // 2:
+            slope = max(slope, sampled[a, a] / (shape[a, a] + 0.3))
+    return shape, sampled, slope
+
+
+@inner
+def _slope_unexplained(shape: Floats, sampled: Floats, residual: Points, nugget: Floats, slope: float) -> float:
+    """The slope that the residuals show beyond the particles and `slope`, less what chance could give."""
+    excess, information = 0.0, 1e-9
+    for a in range(len(residual)):
+        for b in range(a):
+            span = shape[a, a] + shape[b, b] - 2.0 * shape[a, b]
+            expected = nugget[a] + nugget[b] + slope * span + sampled[a, a] + sampled[b, b] - 2.0 * sampled[a, b]
+            excess += span * (0.5 * norm2(residual[a] - residual[b]) - expected) / expected**2
+            information += (span / expected) ** 2
+    return max(excess - 2.0 * math.sqrt(information), 0.0) / (information + 0.05)
+
+
 @kernel
 def correct(
-    table: Floats, clouds: Cloud, here: complex, now_s: float, bound_m_per_s: float, bent_m: float, shift: Cloud
+    table: Floats, clouds: Cloud, own: Cloud, now_s: float, bound_m_per_s: float, bent_m: float, shift: Cloud
 ) -> tuple[float, float, float, complex, float]:
-    """Writes to `shift` what turns a mesh cloud at `here` into a world cloud.
+    """Writes to `shift` what turns the mesh cloud `own` into a world cloud.
 
     `bent_m` is how far the ice may have sheared, over a kilometre, without the mesh following. Returns the variance
     that the particles do not show, the variance owed to GPS alone, the fixes' mean age (negative if no GPS stake is
@@ -51,27 +88,19 @@ def correct(
         shift[k] = 0.0
     if n == 0:
         return 0.0, 0.0, -1.0, 0.0j, bound_m_per_s**2
-    residual, nugget, carried = np.zeros(n, np.complex128), np.zeros(n), np.zeros(n)
-    shape, system, weights = np.zeros((n, n)), np.zeros((n, n)), np.ones(n)
-    seen = modelled = span = 0.0
+    slots, residual, nugget, carried = slots[:n], np.zeros(n, np.complex128), np.zeros(n), np.zeros(n)
     for a in range(n):
-        anchor = clouds[slots[a], ANCHOR]
-        position, carried[a] = fix_at(table[slots[a]], now_s, bound_m_per_s)
-        residual[a], nugget[a] = position - anchor[0], table[slots[a], VARIANCE] + carried[a] ** 2 + ROUGH_M2
-        for b in range(a + 1):
-            other = clouds[slots[b], ANCHOR]
-            apart = _variogram(anchor[0] - other[0])
-            shape[a, b] = shape[b, a] = _variogram(anchor[0] - here) + _variogram(other[0] - here) - apart
-            if b < a:
-                trust = 1.0 / (nugget[a] + nugget[b] + apart)
-                seen += trust * (0.5 * norm2(residual[a] - residual[b]) - nugget[a] - nugget[b])
-                modelled += trust * spread(anchor, other, -1.0)[0]
-                span += trust * 2.0 * apart
-    span += 0.02  # GPS stakes that stand close together say little about a kilometre
-    unmodelled = 0.5 * bent_m**2 + max(seen - 1.5 * modelled, 0.0) / span
+        row = table[slots[a]]
+        position, carried[a] = fix_at(row, now_s, bound_m_per_s)
+        residual[a] = position - clouds[slots[a], ANCHOR, 0]
+        nugget[a] = row[VARIANCE] + carried[a] ** 2 + row[ANCHORED]
+    shape, system, slope = _shapes(clouds, slots, own)
+    unmodelled = 0.5 * bent_m**2 + _slope_unexplained(shape, system, residual, nugget, 0.5 * bent_m**2)
     for a in range(n):
-        for b in range(n):
-            system[a, b] = (unmodelled + 0.03 + modelled / span) * shape[a, b] + (nugget[a] if a == b else 0.0)
+        for b in range(n):  # weights fitted to so few particles alone would flatter them
+            system[a, b] = 0.5 * system[a, b] + (unmodelled + 0.5 * slope + 0.02) * shape[a, b]
+        system[a, a] += nugget[a]
+    weights = np.ones(n)
     factor(system)
     substitute(system, weights)
     total = 0.0

@@ -11,6 +11,8 @@ from icestake.stake.ports import Ellipse, Estimate
 from icestake.stake.velocity import Pace
 
 RADIUS = 4.0  # standard deviations. An exact 95% ellipse has 2.45, but neighbours share their error and fail together
+LEAST_RADIUS = 3.4  # slack is given up, this far, where it alone would close ground to the snowmobiles
+USABLE_M = 4.9
 CUT_OFF_ROUNDS = 18  # without news of any GPS stake for this long, the neighbours' word is only an echo
 GRACE_ROUNDS = 20  # fixes older than this may hide a surge of any size
 BOX_GROWTH = 3.0  # speed bounds: faster than any region can move and grow
@@ -22,9 +24,9 @@ def _snap(value: float) -> float:
     return round(value * _GRID) / _GRID
 
 
-def _ellipse(lobe: Gaussian, margin_m: float) -> Ellipse:
+def _ellipse(lobe: Gaussian, margin_m: float, radius: float = RADIUS) -> Ellipse:
     skew = abs(lobe.b)
-    a, b = RADIUS * math.sqrt(lobe.v + skew), RADIUS * math.sqrt(max(lobe.v - skew, 0.0))
+    a, b = radius * math.sqrt(lobe.v + skew), radius * math.sqrt(max(lobe.v - skew, 0.0))
     theta = cmath.phase(lobe.b) / 2
     return Ellipse(_snap(lobe.mean.real), _snap(lobe.mean.imag), _snap(a + margin_m), _snap(b + margin_m), _snap(theta))
 
@@ -81,11 +83,15 @@ class Publisher:
             self._pace.take(now_s, first.world.mean, first.world.v)
             velocity, growth = self._pace.velocity(first.velocity, first.speed_variance)
             margin_m = growth * max(first.age_s - GRACE_ROUNDS * model.round_s, 0.0)
-            region = tuple([_ellipse(mode.world, margin_m) for mode in modes])
+            radius = (USABLE_M - margin_m) / first.width_m if len(modes) == 1 else RADIUS
+            radius = radius if LEAST_RADIUS <= radius < RADIUS else RADIUS
+            region = tuple([_ellipse(mode.world, margin_m, radius) for mode in modes])
         else:
             region = self._wide_region(now_s)
         if not self._widen:
             velocity, growth = 0.0j, 0.0
+        if len(region) > 1:  # the point stays on one side, rather than hopping to whichever fits a shade better
+            region = tuple(sorted(region, key=lambda each: each.x + 0.618 * each.y))
         centre = model.centre
         if not region or not _reach_m(region, centre.real, centre.imag) < self._circle_m(now_s) - 1.0:
             return None

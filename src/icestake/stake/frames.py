@@ -6,7 +6,7 @@ import numpy as np
 
 from icestake.stake import wire
 from icestake.stake.model import Model
-from icestake.stake.neighbours import MAX_PEERS, MUTUAL, Neighbours, Peer, tag_of
+from icestake.stake.neighbours import BLOCKED, MAX_PEERS, MUTUAL, Neighbours, Peer, tag_of
 from icestake.stake.outbox import Outbox
 from icestake.stake.patch import LINK_FIELDS, NOISE, Patch, align, build_patch, moved_into, pack_patch, unpack_patch
 
@@ -31,6 +31,7 @@ class LocalFrame:
         self._own_list = b""
         self._relayed: dict[int, bytes] = {}
         self._lists: dict[int, bytes] = {}
+        self._blocked: list[int] = []
         self._stale = False
         self._builds = self._next_build = 0
         self._unaligned: set[Peer] = set()
@@ -60,9 +61,16 @@ class LocalFrame:
         return owner in self._listed and owner in self._lists
 
     def take_patch(self, peer: Peer, body: bytes) -> None:
-        if body and body != peer.patch:
+        if len(body) > 1 and body != peer.patch:
             peer.patch = body
             self._unaligned.add(peer)
+            self._mark_blocked(peer)
+
+    def _mark_blocked(self, peer: Peer) -> None:
+        """A link counts as blocked at both ends if either end's patch says so."""
+        listed = peer.patch[2 : 2 + 2 * peer.patch[1]] if peer.patch else b""
+        theirs = self._tag in struct.unpack_from(f"<{len(listed) // 2}H", listed)
+        self._neighbours.table[peer.slot, BLOCKED] = theirs or tag_of(peer.address) in self._blocked
 
     def forget(self, peer: Peer) -> None:
         self.links[peer.slot, NOISE] = 0.0
@@ -84,7 +92,7 @@ class LocalFrame:
         if not self._unaligned or self.patch is None:
             return rebuilt
         for peer in self._unaligned:
-            align(*unpack_patch(peer.patch[1:], self._model), *self.patch, self.links[peer.slot])
+            align(*unpack_patch(peer.patch[2 + 2 * peer.patch[1] :], self._model), *self.patch, self.links[peer.slot])
         self._unaligned.clear()
         return True
 
@@ -121,14 +129,17 @@ class LocalFrame:
                 self.links[:, NOISE] = 0.0
                 self._outbox.withdraw(wire.PATCH, None)
             return lost
-        whole, sent = built
+        whole, sent, self._blocked = built
+        for peer in neighbours.peers.values():
+            self._mark_blocked(peer)
         link = np.zeros(LINK_FIELDS, np.complex128)
         if self.patch is not None and align(*sent, *self.patch, link):
             whole, sent = moved_into(whole, link), moved_into(sent, link)
         else:
             self.id = (self.id + 1) % FRAME_IDS
         self.patch = whole
-        self._outbox.post(wire.PATCH, None, bytes((self.id,)) + pack_patch(sent, model), eager=2)
+        head = struct.pack(f"<BB{len(self._blocked[:7])}H", self.id, len(self._blocked[:7]), *self._blocked[:7])
+        self._outbox.post(wire.PATCH, None, head + pack_patch(sent, model), eager=2)
         return True
 
     def _relay_lists(self) -> None:

@@ -20,7 +20,7 @@ from icestake.stake.vectors import Vectors
 
 STAMP_ROUNDS = 10  # a working GPS stake says so at least this often ...
 STAMP_M = 0.3  # ... and whenever the fastest ice could have moved this far
-RESURVEY_M = 0.25  # patches are rebuilt when the ice has moved this far, at most hourly
+RESURVEY_M = 0.5  # patches are rebuilt when the ice has moved this far, at most hourly
 RESIGHT_ROUNDS = 8
 
 

@@ -12,7 +12,23 @@ from numpy.typing import NDArray
 from icestake.stake.gaussian import dot, length, solve, unit
 from icestake.stake.kernel import inner, kernel
 from icestake.stake.linalg import Floats
-from icestake.stake.neighbours import CONFIRMED, CORE, FLAGS, MODES, MUTUAL, RANGE, SHAKE, UNREAD, VARIANCE, WIDTH
+from icestake.stake.neighbours import (
+    BLOCKED,
+    CONFIRMED,
+    CORE,
+    FLAGS,
+    HIDDEN,
+    LINKS,
+    MISFIT,
+    MODES,
+    MUTUAL,
+    RANGE,
+    SHAKE,
+    UNREAD,
+    VARIANCE,
+    WIDTH,
+)
+from icestake.stake.patch_solve import hidden_variance
 from icestake.stake.particles import PARTICLES, Cloud, unpack_cloud
 
 LIAR_LOG = -9.0  # the log-likelihood of a range that fits no way at all: a wild reading, or a peer that is wrong
@@ -21,16 +37,23 @@ CORE_LINKS = 5
 
 
 @kernel
-def read_beliefs(peers: Floats, raw: NDArray[np.uint8], clouds: Cloud, origin: complex, unit_m: float) -> bool:
-    """Unpacks the clouds that have arrived. Returns whether this stake has enough two-way links to be in the core."""
+def read_beliefs(
+    peers: Floats, raw: NDArray[np.uint8], clouds: Cloud, origin: complex, unit_m: float, share: float, mean_m: float
+) -> int:
+    """Unpacks the clouds that have arrived. Returns this stake's flags: its links, and whether it is in the core."""
     linked = mutual = 0
     for slot in range(len(peers)):
-        for mode in range(int(peers[slot, UNREAD])):
-            unpack_cloud(raw[slot, mode], origin, unit_m, clouds[slot, mode])
-        peers[slot, UNREAD], peers[slot, SHAKE] = 0.0, peers[slot, SHAKE] * SHAKE_DECAY
         if peers[slot, RANGE] > 0:
-            linked, mutual = linked + 1, mutual + (peers[slot, MUTUAL] > 0)
-    return mutual >= min(CORE_LINKS, linked)
+            linked, mutual = linked + (not peers[slot, BLOCKED]), mutual + (peers[slot, MUTUAL] > 0)
+    for slot in range(len(peers)):
+        row = peers[slot]
+        for mode in range(int(row[UNREAD])):
+            unpack_cloud(raw[slot, mode], origin, unit_m, clouds[slot, mode])
+        if row[UNREAD] and row[RANGE] > 0:  # each stake spends two of its links on its own two coordinates
+            redundancy = 1.0 - 2.0 / max(linked, 1) - 2.0 / max(row[FLAGS] // LINKS, 1.0)
+            row[HIDDEN] = hidden_variance(max(0.8 * redundancy, 0.02), math.sqrt(row[VARIANCE]), share, mean_m)
+        row[UNREAD], row[SHAKE] = 0.0, row[SHAKE] * SHAKE_DECAY
+    return LINKS * linked + CORE * (mutual >= min(CORE_LINKS, linked))
 
 
 @inner
@@ -47,14 +70,17 @@ def range_likelihood(residual_m: float, variance: float, share: float, mean_m: f
 
 
 @inner
-def _link(own: Cloud, theirs: Cloud, row: Floats, noise: Cloud, scale: Cloud, out: Floats) -> tuple[complex, float]:
-    """Writes a link's residual in each world. Returns its direction, and the variance that a clear link would show."""
-    u, sigma_m, predicted = unit(own[0] - theirs[0]), math.sqrt(row[VARIANCE]), 0.0
+def _link(
+    own: Cloud, theirs: Cloud, row: Floats, noise: Cloud, scale: Cloud, out: Floats
+) -> tuple[complex, float, float]:
+    """Writes a link's residual in each world. Returns its direction, their mean square, and a clear link's variance."""
+    u, sigma_m, predicted = unit(own[0] - theirs[0]), math.sqrt(row[VARIANCE] + row[HIDDEN]), 0.0
     out[0] = row[RANGE] - length(own[0] - theirs[0])
     for k in range(1, PARTICLES + 1):
         out[k] = sigma_m * noise[k].real + row[RANGE] * scale[k].real - dot(u, own[k] - theirs[k])
         predicted += out[k] * out[k]
-    return u, 1.2 * row[VARIANCE] + 1.5 * max(predicted / PARTICLES - row[VARIANCE], 0.0) + row[SHAKE]
+    predicted /= PARTICLES
+    return u, predicted, 1.2 * row[VARIANCE] + 1.5 * max(predicted - sigma_m**2, 0.0) + row[SHAKE]
 
 
 @inner
@@ -66,16 +92,16 @@ def _nearest_mode(place: complex, clouds: Cloud, row: Floats) -> int:
 
 @kernel
 def witnesses(
-    own: Cloud, peers: Floats, clouds: Cloud, noise: Cloud, scale: Cloud, share: float, mean_m: float
+    own: Cloud, peers: Floats, clouds: Cloud, noise: Cloud, scale: Cloud, share: float, mean_m: float, lenient_m: float
 ) -> tuple[int, int, int, int]:
     """Counts the one-mode peers whose range fits a cloud and those whose range cannot, then the same if confirmed."""
     residuals = np.zeros(PARTICLES + 1)
     backing = against = firm_backing = firm_against = 0
     for slot in range(len(peers)):
         if peers[slot, MODES] == 1 and peers[slot, RANGE] > 0:
-            variance = _link(own, clouds[slot, 0], peers[slot], noise[slot], scale, residuals)[1]
-            clear, blocked = range_likelihood(residuals[0], 2.0 * variance, share, mean_m)
-            fits, refutes = clear > 0.05, clear + blocked < math.exp(LIAR_LOG)
+            variance = _link(own, clouds[slot, 0], peers[slot], noise[slot], scale, residuals)[2]
+            clear, blocked = range_likelihood(residuals[0], variance + lenient_m**2, share, mean_m)
+            fits, refutes = clear > 0.2, clear + blocked < math.exp(LIAR_LOG)
             backing, against = backing + fits, against + refutes
             if int(peers[slot, FLAGS]) & CONFIRMED:
                 firm_backing, firm_against = firm_backing + fits, firm_against + refutes
@@ -95,12 +121,12 @@ def relax(
     share: float,
     mean_m: float,
     step: Cloud,
-) -> tuple[int, float, float]:
+) -> tuple[int, float, float, float]:
     """Writes the Gauss-Newton step towards the product of the peers' messages.
 
     A one-way link between core stakes would push the mesh without being pushed back, so the core uses none. Peers
     with several modes are heard only if `many_modes`. Returns the number of links used, how much worse they fit than
-    they should, and the variance that textbook belief propagation would claim.
+    the particles predict, the same averaged over the neighbourhood, and the variance if the peers were exact.
     """
     two_way = placed = 0
     for slot in range(len(peers)):
@@ -109,7 +135,7 @@ def relax(
             two_way += peers[slot, MUTUAL] > 0 and int(peers[slot, FLAGS]) & CORE > 0
     strict = core and two_way >= min(CORE_LINKS - 1, placed)
     residuals, used = np.zeros(PARTICLES + 1), 0
-    v = misfit = 0.0
+    v = seen = expected = rumour = 0.0
     b = 0.0j
     for k in range(PARTICLES + 1):
         step[k] = 0.0
@@ -120,21 +146,31 @@ def relax(
         if strict and not (row[MUTUAL] > 0 and int(row[FLAGS]) & CORE):
             continue
         theirs = clouds[slot, _nearest_mode(own[0], clouds[slot], row)]
-        u, variance = _link(own, theirs, row, noise[slot], scale, residuals)
+        u, predicted, variance = _link(own, theirs, row, noise[slot], scale, residuals)
         square = residuals[0] ** 2 / variance
         if residuals[0] > 0:
             clear, blocked = range_likelihood(residuals[0], variance, share, mean_m)
             trust = (clear + 1e-12) / (clear + blocked + 1e-6) * (1.0 + share)
         else:
             trust = 1.0 / (1.0 + (square / 25.0) ** 2)
+        if row[BLOCKED] and square > 1.0:
+            trust *= 0.03
+        elif row[BLOCKED]:
+            trust *= 0.15
         # A much vaguer peer must not drag this stake along, and a very short link has no direction to speak of.
         vagueness = max(row[WIDTH] ** 2 - 4.0 * width_m**2, 0.0)
-        weight = min(trust, 1.0) / (row[VARIANCE] + vagueness + 4.0 * variance**2 / (row[RANGE] ** 2 + variance))
+        weight = min(trust, 1.0) / (
+            row[VARIANCE] + row[HIDDEN] + vagueness + 4.0 * variance**2 / (row[RANGE] ** 2 + variance)
+        )
         v, b = v + 0.5 * weight, b + 0.5 * weight * u * u
         for k in range(PARTICLES + 1):
             step[k] += (weight * residuals[k]) * u
-        used, misfit = used + 1, misfit + (min(square, 3.0) if residuals[0] > 0 else min(square, 25.0))
+        if not row[BLOCKED]:
+            used, rumour = used + 1, rumour + row[MISFIT]
+            seen += min(square, 5.0 if residuals[0] > 0 else 25.0)
+            expected += predicted / variance
     stiffness = 1.06 * v + 0.3
     for k in range(PARTICLES + 1):
         step[k] = solve(stiffness, b, step[k])
-    return used, (misfit + 3.0) / (used + 3.0), 1.0 / stiffness
+    misfit = (seen + 1.0) / (expected + 1.0)
+    return used, misfit, (0.12 * misfit + 0.88 * rumour / used if used else 1.0), 1.0 / (stiffness - length(b))

@@ -16,7 +16,7 @@ TOLD, MOVE, STEP, NOW, SHIFT = range(5)
 
 
 class Mode:
-    __slots__ = ("age_s", "clouds", "moved_m", "rows", "speed_variance", "velocity", "width_m", "world")
+    __slots__ = ("age_s", "clouds", "local_m2", "moved_m", "rows", "speed_variance", "velocity", "width_m", "world")
 
     def __init__(self, cloud: Cloud) -> None:
         self.clouds = new_clouds(5)
@@ -25,6 +25,7 @@ class Mode:
         self.world = as_gaussian(cloud)
         self.width_m = self.world.major_m
         self.moved_m = math.inf
+        self.local_m2 = 1.0  # its variance if the neighbours were exact
         self.age_s = -1.0  # of the GPS fixes behind `world`; negative while there are none
         self.velocity, self.speed_variance = 0.0j, math.inf
 

@@ -19,8 +19,11 @@ RANGE_AGAIN_M = 0.6  # a link is ranged again when the fastest ice could have mo
 RANGE_AGAIN_S = 7200.0  # ... or after this long
 
 # Columns of `Neighbours.table`, which the numerical kernels read.
-RANGE, VARIANCE, SHAKE, MODES, WIDTH, FLAGS, MUTUAL, UNREAD = range(8)
+RANGE, VARIANCE, SHAKE, MODES, WIDTH, FLAGS, MUTUAL, UNREAD, BLOCKED, HIDDEN, MISFIT = range(11)
 CONFIRMED, CORE = 1, 2  # FLAGS: the peer's landmarks agree with its belief; its links pull both ways
+LINKS = 4  # FLAGS, in these units: how many links the peer has
+BELIEF_HEAD = 3  # bytes: flags, width and misfit
+MISFIT_UNITS = 32
 
 
 def tag_of(address: int) -> int:
@@ -51,7 +54,7 @@ class Neighbours:
     def __init__(self, address: int, altitude: int, model: Model) -> None:
         self.address, self._altitude, self._model = address, altitude, model
         self.peers: dict[int, Peer] = {}
-        self.table = np.zeros((MAX_PEERS, 8))
+        self.table = np.zeros((MAX_PEERS, 11))
         self.noise = new_clouds(MAX_PEERS)  # each link's error in each world, for a unit variance
         self.clouds = new_clouds(MAX_PEERS, MAX_MODES)
         self._raw = bytearray(MAX_PEERS * MAX_MODES * CLOUD_BYTES)
@@ -114,13 +117,14 @@ class Neighbours:
         return 0.0 <= range_m <= 3.0 * self._model.range_m
 
     def take_belief(self, peer: Peer, body: bytes) -> None:
-        modes = min(max(len(body) - 2, 0) // CLOUD_BYTES, MAX_MODES)
+        modes = min(max(len(body) - BELIEF_HEAD, 0) // CLOUD_BYTES, MAX_MODES)
         table, slot = self.table, peer.slot
         table[slot, MODES] = table[slot, UNREAD] = modes
         if modes:
             table[slot, FLAGS], table[slot, WIDTH] = body[0], particles.SIGMA_OF_CODE[body[1]]
+            table[slot, MISFIT] = body[2] / MISFIT_UNITS
             at = slot * MAX_MODES * CLOUD_BYTES
-            self._raw[at : at + modes * CLOUD_BYTES] = body[2 : 2 + modes * CLOUD_BYTES]
+            self._raw[at : at + modes * CLOUD_BYTES] = body[BELIEF_HEAD : BELIEF_HEAD + modes * CLOUD_BYTES]
         self.beliefs_heard += 1
 
     def to_range(self, now_s: float) -> list[Peer]:

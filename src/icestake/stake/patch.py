@@ -64,9 +64,10 @@ def pack_patch(patch: Patch, model: Model) -> bytes:
     return bytes(out)
 
 
-def build_patch(lists: bytes, sparse: bool, model: Model) -> tuple[Patch, Patch] | None:
-    """From range lists: the trusted points, the stake itself first, and those of them that are worth sending."""
-    tags, points, variances, ring = solve_patch(
+def build_patch(lists: bytes, sparse: bool, model: Model) -> tuple[Patch, Patch, list[int]] | None:
+    """From range lists: the trusted points, the stake itself first, those of them that are worth sending, and
+    the tags of the peers whose path looks blocked."""
+    tags, points, variances, ring, dropped = solve_patch(
         np.frombuffer(lists, np.uint16),
         model.range_unit_m,
         36 if sparse else 24,
@@ -85,7 +86,8 @@ def build_patch(lists: bytes, sparse: bool, model: Model) -> tuple[Patch, Patch]
     if sparse:
         sent += sorted(trusted[len(sent) :], key=values.__getitem__)[: max(SPARSE_POINTS - len(sent), 0)]
     points = points - points[0]
-    return Patch(tags[trusted], points[trusted], variances[trusted]), Patch(tags[sent], points[sent], variances[sent])
+    whole, part = (Patch(tags[rows], points[rows], variances[rows]) for rows in (trusted, sent))
+    return whole, part, [int(tags[i]) for i in range(ring) if dropped >> i & 1]
 
 
 @inner

@@ -119,6 +119,13 @@ def _snoop(z: Points, step: Floats, cov: Floats, ranges: Floats, weights: Floats
 
 
 @inner
+def hidden_variance(redundancy: float, sigma_m: float, share: float, mean_m: float) -> float:
+    """What blocked paths too short to be noticed add to a link's variance."""
+    t = (SUSPECT + 0.5) * sigma_m / math.sqrt(redundancy) / mean_m
+    return share * mean_m**2 * (2.0 - math.exp(-t) * (t * t + 2.0 * t + 2.0))
+
+
+@inner
 def _allow_for_hidden_paths(
     z: Points, cov: Floats, weights: Floats, sigma_m: float, share: float, mean_m: float
 ) -> None:
@@ -126,8 +133,7 @@ def _allow_for_hidden_paths(
     for i in range(len(z)):
         for j in range(i):
             if weights[i, j] > 0:
-                t = (SUSPECT + 0.5) * sigma_m / math.sqrt(_redundancy(z, cov, i, j, weights[i, j])) / mean_m
-                hidden = share * mean_m**2 * (2.0 - math.exp(-t) * (t * t + 2.0 * t + 2.0))
+                hidden = hidden_variance(_redundancy(z, cov, i, j, weights[i, j]), sigma_m, share, mean_m)
                 weights[i, j] = weights[j, i] = 1.0 / (sigma_m**2 + hidden)
 
 
@@ -187,8 +193,9 @@ def solve_patch(
     sigma_m: float,
     nlos_share: float,
     nlos_mean_m: float,
-) -> tuple[Ints, Points, Floats, int]:
-    """Returns tags, points and their variances (infinite if not to be trusted), and the size of the inner ring."""
+) -> tuple[Ints, Points, Floats, int, int]:
+    """Returns tags, points and their variances (infinite if not to be trusted), the size of the inner ring, and a bit
+    for each of its stakes whose link to the first was dropped."""
     tags, ranges, listed, ring = gather(words, unit_m, most, least_links)
     n, play = len(tags), (LAYOUT_SIGMA * radio_m) ** -2
     z, weights, strangers = first_layout(ranges), np.zeros((n, n)), _strangers(ranges, listed, full_list)
@@ -217,9 +224,11 @@ def solve_patch(
     spare = max(links - too_long - too_short - (2 * n - 3), 0)
     folded = moved or not misfit < 1e6 or too_short > 1 or too_long > 3 + (0.12 + nlos_share) * links
     worse = max((misfit + 4.0) / (spare + 4.0), 1.0)  # hardware that is worse than its data sheet
+    dropped = 0
     for i in range(n):
+        dropped |= (0 < i < ring and weights[0, i] == 0) << i
         held = 0
         for j in range(n):
             held += weights[i, j] > 0
         variance[i] = math.inf if folded or doubtful >> i & 1 or held < 2 else variance[i] * worse
-    return tags, z, variance, ring
+    return tags, z, variance, ring, dropped

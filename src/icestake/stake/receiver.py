@@ -9,7 +9,7 @@ from icestake.stake.ports import Fix
 SPEED_PRIOR = 0.45  # of the speed bound, per axis
 WANDER = 0.06  # of the speed bound: how far a steady velocity drifts ...
 WANDER_ROUNDS = 240  # ... in this many rounds
-SURPRISE = 9.0  # chi-square of the recent innovations that marks a surge
+SURPRISE = 15.0  # chi-square of the recent innovations that marks a surge
 
 
 class Track(NamedTuple):
@@ -62,8 +62,8 @@ class Receiver:
         innovation = position - self._position - self._velocity * dt
         normalised = innovation / math.sqrt(pp + variance)
         self._drift = 0.8 * self._drift + 0.6 * normalised  # of unit variance while the filter is right
-        if abs(self._drift) ** 2 > SURPRISE + 2.0 or abs(normalised) ** 2 > SURPRISE + 5.0:
-            pp, vv, self._drift = pp + 0.5 * abs(innovation) ** 2 + variance, vv + 0.5 * self._speed_variance, 0.0j
+        if abs(self._drift) ** 2 > SURPRISE or abs(normalised) ** 2 > SURPRISE + 5.0:
+            pp, vv, self._drift = pp + 0.5 * abs(innovation) ** 2 + variance, vv + 0.3 * self._speed_variance, 0.0j
         total = pp + variance
         self._position += self._velocity * dt + innovation * (pp / total)
         self._velocity += innovation * (pv / total)

@@ -18,14 +18,19 @@ from icestake.stake.patch_graph import Points
 SAMPLES_PER_RING = 192
 PROPOSING_PEERS = 3
 MAX_PEAKS = 12
+WILD = math.exp(LIAR_LOG)
 
 
 @inner
-def _sample(peers: Floats, clouds: Cloud, share: float, mean_m: float) -> tuple[Points, Floats, Floats, int]:
-    """Samples on the shortest rings, their log-weights and kernel variances, and how many peers have two modes."""
+def _sample(
+    peers: Floats, clouds: Cloud, share: float, mean_m: float, lenient_m: float
+) -> tuple[Points, Floats, Floats, Floats, int]:
+    """Samples on the shortest rings: places, log-weights with every range widened by `lenient_m`, log-weights
+    without, and kernel variances. Also how many peers have two modes."""
     rings = PROPOSING_PEERS * clouds.shape[1]
     places, logs = np.zeros(rings * SAMPLES_PER_RING, np.complex128), np.full(rings * SAMPLES_PER_RING, -math.inf)
     kernels, taken, variance = np.zeros(len(places)), np.zeros(len(peers)), np.zeros((len(peers), clouds.shape[1]))
+    sharp = np.zeros(len(places))
     at = ambiguous = 0
     for slot in range(len(peers)):
         taken[slot] = peers[slot, MODES] == 0 or peers[slot, RANGE] == 0
@@ -49,27 +54,40 @@ def _sample(peers: Floats, clouds: Cloud, share: float, mean_m: float) -> tuple[
             for i in range(SAMPLES_PER_RING):
                 angle = 2.0 * math.pi * i / SAMPLES_PER_RING
                 places[at], kernels[at] = centre[0] + radius_m * complex(math.cos(angle), math.sin(angle)), kernel
-                product = 1.0
+                product = sharp_product = 1.0
                 for slot in range(len(peers)):
                     if slot != source and not absent[slot]:
-                        best = math.exp(LIAR_LOG * peers[slot, MODES])
+                        best = sharp_best = WILD if peers[slot, MODES] == 1 else WILD * WILD
                         for other in range(int(peers[slot, MODES])):
                             residual = peers[slot, RANGE] - length(places[at] - clouds[slot, other, 0])
-                            clear, blocked = range_likelihood(residual, variance[slot, other], share, mean_m)
-                            best = max(best, clear + blocked)
-                        product *= best
-                logs[at], at = math.log(product), at + 1
-    return places[:at], logs[:at], kernels[:at], ambiguous
+                            wide = variance[slot, other] + lenient_m**2
+                            if residual * residual < 36.0 * wide or 0 < residual < 18.0 * mean_m:
+                                clear, blocked = range_likelihood(residual, wide, share, mean_m)
+                                best = max(best, clear + blocked)
+                                clear, blocked = range_likelihood(residual, variance[slot, other], share, mean_m)
+                                sharp_best = max(sharp_best, clear + blocked)
+                        product, sharp_product = product * best, sharp_product * sharp_best
+                logs[at], sharp[at], at = math.log(product), math.log(sharp_product), at + 1
+    return places[:at], logs[:at], sharp[:at], kernels[:at], ambiguous
+
+
+@inner
+def _foothill(peaks: Floats, place: complex, log_weight: float, apart_m: float) -> bool:
+    """Whether a place is only the far slope of a much higher peak."""
+    for peak in peaks:
+        if length(place - complex(peak[0], peak[1])) < 2.5 * apart_m and log_weight < peak[5] - 4.0:
+            return True
+    return False
 
 
 @kernel
-def multiply(peers: Floats, clouds: Cloud, share: float, mean_m: float, apart_m: float) -> Floats:
-    """The product's peaks, best first, as rows of x, y, v, b (two columns) and weight. No rows if it has too many.
+def multiply(peers: Floats, clouds: Cloud, share: float, mean_m: float, lenient_m: float, apart_m: float) -> Floats:
+    """The product's peaks, best first, as rows of x, y, v, b (two columns) and log-weight. No rows if it has too many.
 
     A peak is dropped only if some range rules it out, never for being light. Where peers themselves have two modes,
     no single peer's word is enough.
     """
-    places, logs, kernels, ambiguous = _sample(peers, clouds, share, mean_m)
+    places, logs, sharp, kernels, ambiguous = _sample(peers, clouds, share, mean_m, lenient_m)
     out, count, floor = np.zeros((MAX_PEAKS, 6)), 0, -math.inf
     while len(places):
         best = 0
@@ -81,18 +99,26 @@ def multiply(peers: Floats, clouds: Cloud, share: float, mean_m: float, apart_m:
             break
         if count == MAX_PEAKS:
             return out[:0]
-        top, centre = logs[best], places[best]
+        centre = places[best]
+        sharpest = sharp[best]
+        for i in range(len(logs)):
+            if logs[i] > -math.inf and norm2(places[i] - centre) < apart_m**2:
+                sharpest = max(sharpest, sharp[i])
+        if count and _foothill(out[:count], centre, sharpest, apart_m):
+            for i in range(len(logs)):
+                logs[i] = -math.inf if norm2(places[i] - centre) < 0.25 * apart_m**2 else logs[i]
+            continue
         total = v = 0.0
         mean = b = 0.0j
         for i in range(len(logs)):
             offset = places[i] - centre
             if logs[i] > -math.inf and norm2(offset) < apart_m**2:
-                weight, logs[i] = math.exp(0.7 * (logs[i] - top)), -math.inf
+                weight, logs[i] = math.exp(0.7 * (sharp[i] - sharpest)), -math.inf
                 total, mean = total + weight, mean + weight * offset
                 v, b = v + weight * (0.5 * norm2(offset) + kernels[i]), b + weight * 0.5 * offset * offset
         mean *= 1.0 / total
         b = b * (1.0 / total) - 0.5 * mean * mean
         out[count, 0], out[count, 1] = (centre + mean).real, (centre + mean).imag
         out[count, 2], out[count, 3], out[count, 4] = v / total - 0.5 * norm2(mean), b.real, b.imag
-        out[count, 5], count = math.exp(top - floor), count + 1
+        out[count, 5], count = sharpest, count + 1
     return out[:count]

@@ -21,6 +21,7 @@ from icestake.stake.patch_graph import Ints, Points
 # ROAD is infinite where there is none. An offer from a peer also names the peer's frame.
 PX, PY, V, BX, BY, ROAD, SURVEYED, FRAME = range(8)
 HOP_NOISE = 2.0  # measured: the variance that a hop adds, over what its alignment suggests
+TURN_NOISE = 6.0
 PARENT_GATE = 16.0
 RESEND = 0.25  # chi-square of a change that is worth sending
 
@@ -39,7 +40,7 @@ def _carry(offer: Floats, link: Points) -> tuple[complex, complex, float, comple
         place, b = place.conjugate(), b.conjugate()
     place = link[ROTATION] * place + link[SHIFT]
     lever = 1j * (place - link[PIVOT])
-    shift, turn = HOP_NOISE * link[NOISE].real, HOP_NOISE * link[NOISE].imag
+    shift, turn = HOP_NOISE * link[NOISE].real, TURN_NOISE * link[NOISE].imag
     return place, b * link[ROTATION] * link[ROTATION], shift + 0.5 * turn * norm2(lever), 0.5 * turn * lever * lever
 
 
