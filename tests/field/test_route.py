@@ -3,6 +3,7 @@ import pytest
 import shapely
 from scipy.sparse.csgraph import dijkstra
 
+from benchmarks import staged
 from icestake.field.route import NoRouteError, find_route
 
 FIELD = shapely.box(0, 0, 1000, 400)
@@ -33,6 +34,15 @@ def test_no_way_among_all_corners_is_shorter(seed):
     shortest_m = dijkstra(shapely.length(legs) * shapely.covers(roomy, legs), indices=0)[1]
     assert ground.covers(way)
     assert way.length == pytest.approx(shortest_m, abs=0.2)
+
+
+def test_a_way_among_thousands_of_holes_is_nearly_straight():
+    rng = np.random.default_rng(9)
+    holes = shapely.buffer(shapely.points(staged.grid(110, 20, rng) + (100, 0)), 4, quad_segs=2)
+    ground = shapely.box(0, 0, 5200, 850).difference(shapely.union_all(holes))
+    way = find_route(ground, [], (20, 300), (5180, 500))
+    assert ground.covers(way) and way.distance(ground.boundary) >= 5
+    assert way.length <= 1.005 * np.hypot(5160, 200)
 
 
 def test_an_end_inside_the_margin_steps_out_of_it():

@@ -131,10 +131,8 @@ def _crevasse(pieces: list[_Piece], scale_m: float) -> Crevasse:
 
 def _trace(pieces: list[_Piece], weights: np.ndarray, scale_m: float) -> shapely.LineString:
     """One line down the middle of the pieces: their points are averaged by distance from one end."""
-    samples = [
-        np.linspace(*piece.ends, 2 + int(10 * np.hypot(*np.subtract(*piece.ends)) / scale_m)) for piece in pieces
-    ]
-    points, weights = np.vstack(samples), np.repeat(weights, [len(sample) for sample in samples])
+    lines = shapely.segmentize(shapely.linestrings([piece.ends for piece in pieces]), scale_m / 10)
+    points, weights = shapely.get_coordinates(lines), np.repeat(weights, shapely.get_num_coordinates(lines))
     tree = cKDTree(points)
     graph = tree.sparse_distance_matrix(tree, 1.5 * _JOIN * scale_m, output_type="coo_matrix").tocsr()
     start = dijkstra(graph, indices=0).argmax()

@@ -56,8 +56,8 @@ def gather(a: np.ndarray, b: np.ndarray, t_s: np.ndarray, range_m: np.ndarray, b
     fresh = first | (np.diff(t_s, prepend=0) != 0) | (np.diff(range_m, prepend=0) != 0)
     link = np.cumsum(first) - 1
     radio_leads = np.bincount(link, fresh * (by_radio - 0.5)) >= 0
-    ends = np.divmod(pair[first], size)
-    everything = Histories(*ends, np.append(np.flatnonzero(first), len(pair)), t_s, range_m)
+    low, high = np.divmod(pair[first], size)
+    everything = Histories(low, high, np.append(np.flatnonzero(first), len(pair)), t_s, range_m)
     return everything.keep(fresh & (by_radio == radio_leads[link]))
 
 

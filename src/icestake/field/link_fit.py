@@ -16,7 +16,7 @@ _CURVE_SIGMAS = 2.5
 _DAYS, _METRES, _LEFT, _CURVE, _SPARE = range(5)  # rows of the work space
 
 _compiled = numba.njit(cache=True, nogil=True, error_model="numpy")
-_inner = numba.njit(error_model="numpy", no_cpython_wrapper=True, no_cfunc_wrapper=True)
+_inner = numba.njit(error_model="numpy")
 
 
 @_compiled

@@ -137,7 +137,7 @@ def _about_frame(frame: Frame) -> dict[str, Any]:
 
 def _crevasses(history: dict[int, list[Crevasse]], origin: np.ndarray) -> list[dict[str, Any]]:
     """Searches in time order. A crevasse has the number of the later one that it shares most links with."""
-    searches = []
+    searches: list[dict[str, Any]] = []
     known: list[set[int]] = []
     for at in sorted(history, reverse=True):
         lines = []

@@ -91,7 +91,9 @@ def _panel(
     axes.scatter(x[scene.gps], y[scene.gps], 26, COLOURS["ink"], marker="^", ec="white", linewidths=0.5, zorder=3)
     if scene.truth is not None:
         arm_pt = np.clip(8 * pt_per_m, 1, 4)
-        axes.scatter(*scene.truth.T, s=arm_pt**2, c=COLOURS["truth"], marker="+", linewidths=0.5, zorder=4)
+        axes.scatter(
+            scene.truth[:, 0], scene.truth[:, 1], s=arm_pt**2, c=COLOURS["truth"], marker="+", linewidths=0.5, zorder=4
+        )
     for crevasse in scene.crevasses:
         _draw_crevasse(axes, crevasse)
     axes.set(xlim=(low[0], high[0]), ylim=(low[1], high[1]))
@@ -141,10 +143,9 @@ def _legend(scene: _Scene) -> list[Patch | Line2D]:
     ]
     for name, count in zip(STATES, counts, strict=True):
         handles.append(Line2D([], [], ls="", marker="o", ms=5, c=COLOURS[name], label=f"{_LABELS[name]}: {count:,}"))
-    ring = {"mec": COLOURS["usable"], "mfc": to_rgba(COLOURS["usable"], 0.15)}
     handles += [
         Line2D([], [], ls="", marker="^", c=COLOURS["ink"], label=f"has GPS: {moment.survey.gps.sum():,}"),
-        Line2D([], [], ls="", marker="o", ms=10, label="95% region", **ring),
+        Line2D([], [], ls="", marker="o", ms=10, mec=COLOURS["usable"], mfc=COLOURS["clear"], label="95% region"),
         Line2D([], [], lw=2, c=COLOURS["crevasse"], label=f"opening crevasses: {len(scene.crevasses):,}"),
     ]
     if scene.truth is not None:
