@@ -24,6 +24,16 @@ median and the 95th percentile of reach in metres.
 Least variance draws 128 error fields from the linearised network's posterior and adds, one at a time, the receiver that
 removes most from them.
 
+The stakes are not the central solver, so the three best rules were also run in the sim engine: Gorner's outline shrunk
+to hold 1,500 stakes at 45 m, 8 GPS, 60 rounds, means of three seeds, with the stake of commit 6fd1d09. Every run kept
+the promises.
+
+| rule | open share | usable in round 60 | rounds to map |
+| --- | --- | --- | --- |
+| farthest by radio path | 0.771 | 0.972 | 23 |
+| k-means | 0.803 | 0.951 | 18 |
+| least variance | 0.801 | 0.991 | 18 |
+
 ## Wrong turns
 
 These figures are from one layout each.
