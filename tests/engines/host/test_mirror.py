@@ -1,0 +1,138 @@
+"""Mirrors on a pretend network that loses, repeats and reorders packets."""
+
+import random
+import shutil
+from types import SimpleNamespace
+
+import pytest
+
+from icestake.engines.host import ack_log, mirror
+from icestake.engines.host.ack_log import Ack
+from icestake.engines.host.addresses import Address
+from icestake.engines.host.packets import BODY_BYTES
+from icestake.stake.ports import Reading
+
+HOSTS = [Address(f"machine{n}", 1) for n in range(6)]
+
+
+def some_acks(host, first, count):
+    return [Ack(n, host, Reading(host, 9, n, n / 7, "é" * (n % 60))) for n in range(first, first + count)]
+
+
+class Machine:
+    """Plays the part of a host's `Network`. The hosts lie in a line."""
+
+    def __init__(self, world, index):
+        self.hosts, self.index, self.life, self.beat_s = HOSTS, index, round(1000 * world.now_s), 0.1
+        self.watched, self.handlers, self.heard = set(), {}, {}
+        self.released, self.restored, self._world = [], [], world
+        neighbours = [host for host in (index - 1, index + 1) if 0 <= host < len(HOSTS)]
+        self.mirror = mirror.Mirror(self, world.folder / str(index), neighbours, self._release, self.restored.extend)
+
+    def _release(self, acks, are_from_earlier_life):
+        self.released += acks
+
+    def send(self, host, kind, body=b""):
+        assert len(body) <= BODY_BYTES
+        self._world.in_flight += [(host, self.index, self.life, kind, body)] * self._world.random.choice((0, 1, 1, 2))
+
+    def take(self, sender, life, kind, body):
+        if life > self.life_of(sender):
+            self.on_new_life(sender)
+        if life >= self.life_of(sender):
+            self.heard[sender] = life, self._world.now_s
+            self.watched.add(sender)
+            self.handlers.get(kind, lambda *_: None)(sender, body)
+
+    def life_of(self, host):
+        return self.heard.get(host, (0, 0))[0]
+
+    def silent_s(self, host):
+        return self._world.now_s - self.heard.get(host, (0, -1e9))[1]
+
+
+class World:
+    def __init__(self, folder, seed):
+        self.folder, self.random, self.now_s = folder, random.Random(seed), 1.0
+        self.machines, self.in_flight = {}, []
+
+    def start(self, index):
+        self.machines[index] = Machine(self, index)
+        return self.machines[index]
+
+    def lose(self, index):
+        self.machines.pop(index).mirror.close()
+        shutil.rmtree(self.folder / str(index))
+
+    def run(self, seconds):
+        for _ in range(10 * seconds):
+            self.now_s += 0.1
+            for machine in self.machines.values():
+                machine.mirror.work()
+                for host in machine.watched:
+                    machine.send(host, None)
+            arriving, self.in_flight = self.in_flight, []
+            for host, *packet in self.random.sample(arriving, len(arriving)):
+                if host in self.machines:
+                    self.machines[host].take(*packet)
+
+
+@pytest.fixture(params=range(3))
+def world(request, tmp_path, monkeypatch):
+    world = World(tmp_path, request.param)
+    monkeypatch.setattr(mirror, "time", SimpleNamespace(monotonic=lambda: world.now_s))
+    monkeypatch.setattr(ack_log.os, "fdatasync", lambda fd: None)
+    for index in range(len(HOSTS)):
+        world.start(index)
+    yield world
+    for machine in world.machines.values():
+        machine.mirror.close()
+
+
+def test_what_was_released_comes_back_to_each_lost_machine_in_turn(world):
+    released = {index: set() for index in world.machines}
+    for turn in range(12):
+        for index, machine in world.machines.items():
+            machine.mirror.add(some_acks(index, 40 * turn, 40))
+        world.run(1)  # so that some are still on their way
+        index = world.random.randrange(len(HOSTS))
+        released[index] |= set(world.machines[index].released)
+        world.lose(index)
+        replacement = world.start(index)
+        world.run(30)
+        assert released[index] <= set(replacement.restored)
+        assert not any(machine.mirror.held_back for machine in world.machines.values())
+    assert sum(map(len, released.values())) > 400
+
+
+def test_dead_buddies_are_replaced_by_a_machine_further_off(world):
+    for index in (1, 3):
+        world.lose(index)
+    world.run(2)
+    world.machines[2].mirror.add(acks := some_acks(2, 0, 100))
+    world.run(20)
+    assert world.machines[2].released == acks
+    world.lose(2)
+    world.run(2)
+    assert world.machines[4].mirror.orphans() == acks
+    replacement = world.start(2)
+    world.run(20)
+    assert replacement.restored == acks
+
+
+def test_a_buddy_is_on_another_machine_if_there_is_one():
+    hosts = [Address(name, port) for name in "ab" for port in (1, 2, 3)]
+    assert mirror.candidates(hosts, 1, [0, 2]) == [3, 4, 5]
+    assert mirror.candidates(hosts[:3], 1, [0]) == [0, 2]
+    assert len(mirror.candidates([Address(f"m{n}", 1) for n in range(1000)], 500, [7])) == mirror.MAX_CANDIDATES
+
+
+def test_a_log_cut_at_any_byte_keeps_its_whole_entries(tmp_path):
+    entries = [ack_log.encode(ack) for ack in some_acks(0, 0, 3)]
+    whole = b"".join(entries)
+    for size in range(len(whole)):
+        (tmp_path / f"0-1{ack_log.SUFFIX}").write_bytes(whole[:size] + bytes(100))
+        (log,) = ack_log.open_logs(tmp_path)
+        log.append(whole[log.size :])
+        assert [ack for _, ack in ack_log.decode(log.read(0, log.size))] == some_acks(0, 0, 3)
+        log.close()

@@ -1,0 +1,55 @@
+from collections import Counter
+from types import SimpleNamespace
+
+from icestake.engines.host.pace import Pace
+
+START_AT = 1000.0
+
+
+def make(start_at=START_AT, round_wall_s=8.0, join_at=990.0, earliest_step=0):
+    """A step a second."""
+    counts = Counter()
+    pace = Pace(SimpleNamespace(round_wall_s=round_wall_s, steps=800, start_at=start_at), counts)
+    pace.join(join_at, earliest_step)
+    pace.start(join_at)
+    return pace, counts
+
+
+def work_until(pace, from_s, to_s):
+    for now_s in range(int(from_s), int(to_s) + 1):
+        pace.observe(now_s)
+
+
+def test_no_step_starts_early():
+    pace, counts = make()
+    work_until(pace, 990, 999)
+    assert [pace.take(now_s) for now_s in (999.9, 1000.0, 1000.9, 1001.1)] == [None, (0, False), None, (1, False)]
+    assert not +counts
+
+
+def test_a_host_rejoins_at_a_step_that_has_not_begun_by_its_clock_or_its_record():
+    assert make(join_at=1020.5)[0].next_step == 21
+    assert make(join_at=1020.5, earliest_step=30)[0].next_step == 30
+    assert make(join_at=5000.0)[0].is_over
+
+
+def test_a_busy_host_catches_up_and_an_overloaded_one_skips_whole_rounds():
+    pace, counts = make()
+    work_until(pace, 990, 1012)
+    assert [pace.take(1012.0) for _ in range(14)] == [*((step, False) for step in range(13)), None]
+    assert counts == {"late_rounds": 2}
+    work_until(pace, 1012, 1033)
+    assert [pace.take(1033.0), pace.take(1033.0)] == [None, (21, False)]
+    assert counts["skipped_rounds"] == 1
+
+
+def test_a_thawed_host_resumes_in_the_present_as_from_a_pause():
+    pace, _ = make(join_at=1000.0)
+    assert pace.take(1000.0) == (0, False)
+    assert [pace.take(now_s) for now_s in (1010.5, 1010.9, 1011.0, 1012.0)] == [None, None, (11, True), (12, False)]
+
+
+def test_a_run_on_one_machine_never_skips():
+    for round_wall_s in (0.0, 8.0):
+        pace, _ = make(start_at=None, round_wall_s=round_wall_s)
+        assert [pace.take(9000.0) for _ in range(801)] == [*((step, False) for step in range(800)), None]
