@@ -217,7 +217,7 @@ class Belief:
         cloud[0] = peak.mean
         return cloud
 
-    def _relax(self, mode: Mode, many_modes: bool) -> tuple[int, float, float, float]:
+    def _relax(self, mode: Mode, many_modes: bool) -> tuple[int, float, float, float, float]:
         n, model = self._neighbours, self._model
         return relax(
             *(
@@ -239,7 +239,7 @@ class Belief:
         if self.mirrored:
             mode.width_m = mode.world.major_m
             return
-        links, misfit, self.misfit, mode.local_m2 = self._relax(mode, many_modes=not self.confirmed)
+        links, misfit, self.misfit, mode.local_m2, exposed = self._relax(mode, many_modes=not self.confirmed)
         if links < 3:
             rows[MOVE][:] = 0.0
         pull = self._least_pull() if self.confirmed and landmarks.receiver is None else -1.0
@@ -249,6 +249,8 @@ class Belief:
         if not math.isfinite(v + abs(position)):
             self.modes, self.confirmed = [], False
             return
+        if landmarks.receiver is None:
+            unseen += min(exposed, 25.0)
         worse = max(self.misfit, 0.5 * misfit, 1.0)
         mode.world = Gaussian(position, max(v, gps + 0.03) * worse + unseen + doubt, b * worse)
         if "alignment" in self._without:

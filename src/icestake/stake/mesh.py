@@ -9,7 +9,7 @@ import math
 import numpy as np
 from numpy.typing import NDArray
 
-from icestake.stake.gaussian import dot, length, solve, unit
+from icestake.stake.gaussian import dot, length, norm2, solve, unit
 from icestake.stake.kernel import inner, kernel
 from icestake.stake.linalg import Floats
 from icestake.stake.neighbours import (
@@ -28,12 +28,14 @@ from icestake.stake.neighbours import (
     VARIANCE,
     WIDTH,
 )
+from icestake.stake.patch_graph import Points
 from icestake.stake.patch_solve import hidden_variance
 from icestake.stake.particles import PARTICLES, Cloud, unpack_cloud
 
 LIAR_LOG = -9.0  # the log-likelihood of a range that fits no way at all: a wild reading, or a peer that is wrong
 SHAKE_DECAY = 0.95  # a round: a link that has jumped is not taken for blocked while the mesh follows it
 CORE_LINKS = 5
+EXPOSURE = 2.0
 
 
 @kernel
@@ -108,6 +110,25 @@ def witnesses(
     return backing, against, firm_backing, firm_against
 
 
+@inner
+def _local_variance(
+    pulls: Points, v: float, b: complex, peers: Floats, share: float, mean_m: float
+) -> tuple[float, float]:
+    """The largest variance if the peers were exact, and what a blocked path could add on a link that no other checks.
+
+    Such a path is rare but long, so it is what makes a stake wrong by ten metres while claiming five.
+    """
+    v, exposed = v + 0.01, 0.0
+    for slot in range(len(pulls)):
+        if pulls[slot] != 0:
+            gain = solve(v, b, pulls[slot])
+            redundancy = 1.0 - dot(gain, pulls[slot])
+            if redundancy < 0.3:
+                hidden = hidden_variance(max(redundancy, 1e-3), math.sqrt(peers[slot, VARIANCE]), share, mean_m)
+                exposed = max(exposed, EXPOSURE * hidden * norm2(gain) * norm2(pulls[slot]))
+    return 1.0 / (v - length(b)), exposed
+
+
 @kernel
 def relax(
     own: Cloud,
@@ -121,12 +142,12 @@ def relax(
     share: float,
     mean_m: float,
     step: Cloud,
-) -> tuple[int, float, float, float]:
+) -> tuple[int, float, float, float, float]:
     """Writes the Gauss-Newton step towards the product of the peers' messages.
 
     A one-way link between core stakes would push the mesh without being pushed back, so the core uses none. Peers
     with several modes are heard only if `many_modes`. Returns the number of links used, how much worse they fit than
-    the particles predict, the same averaged over the neighbourhood, and the variance if the peers were exact.
+    the particles predict, the same averaged over the neighbourhood, and `_local_variance`.
     """
     two_way = placed = 0
     for slot in range(len(peers)):
@@ -134,7 +155,7 @@ def relax(
             placed += 1
             two_way += peers[slot, MUTUAL] > 0 and int(peers[slot, FLAGS]) & CORE > 0
     strict = core and two_way >= min(CORE_LINKS - 1, placed)
-    residuals, used = np.zeros(PARTICLES + 1), 0
+    residuals, pulls, used = np.zeros(PARTICLES + 1), np.zeros(len(peers), np.complex128), 0
     v = seen = expected = rumour = 0.0
     b = 0.0j
     for k in range(PARTICLES + 1):
@@ -162,6 +183,7 @@ def relax(
         weight = min(trust, 1.0) / (
             row[VARIANCE] + row[HIDDEN] + vagueness + 4.0 * variance**2 / (row[RANGE] ** 2 + variance)
         )
+        pulls[slot] = math.sqrt(weight) * u
         v, b = v + 0.5 * weight, b + 0.5 * weight * u * u
         for k in range(PARTICLES + 1):
             step[k] += (weight * residuals[k]) * u
@@ -173,4 +195,5 @@ def relax(
     for k in range(PARTICLES + 1):
         step[k] = solve(stiffness, b, step[k])
     misfit = (seen + 1.0) / (expected + 1.0)
-    return used, misfit, (0.12 * misfit + 0.88 * rumour / used if used else 1.0), 1.0 / (stiffness - length(b))
+    local = _local_variance(pulls, v, b, peers, share, mean_m)
+    return used, misfit, (0.12 * misfit + 0.88 * rumour / used if used else 1.0), local[0], local[1]

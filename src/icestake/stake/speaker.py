@@ -31,13 +31,14 @@ class Speaker:
                 break
             room = framer.room(self._budget.available(now_s))
             for_ledger = ledger.least_room(now_s) + wire.SECTION_BYTES if urgency else 0
-            first = len(items[0].body) + wire.SECTION_BYTES if items else 0
+            late = ledger.overdue(now_s)
+            first = len(items[0].body) + wire.SECTION_BYTES if items and not late else 0
             if room < min(for_ledger + first, framer.max_body):
                 break  # save up, so that small records cannot starve a large one
             body = b""
             if urgency:
                 share = max(int(LEDGER_SHARE * room), room - sum(len(item.body) + 2 for item in items), for_ledger)
-                section = ledger.compose(now_s, min(share, room) - wire.SECTION_BYTES)
+                section = ledger.compose(now_s, (room if late else min(share, room)) - wire.SECTION_BYTES)
                 body = wire.section(wire.LEDGER, section) if section else b""
             sections, items = outbox.take(items, room - len(body))
             body += sections

@@ -179,7 +179,7 @@ class Stake:
 
     def _choose_ranging(self) -> list[Peer]:
         wanted = self.neighbours.to_range(self._now_s)
-        if not wanted or self._ledger.backlog > MAX_BACKLOG:
+        if not wanted or self._ledger.backlog > MAX_BACKLOG or self._ledger.overdue(self._now_s):
             return []
         cost = self._model.sheet.ranging.exchange_bytes
         share = 0.8 if wanted[0].link is None else 0.4

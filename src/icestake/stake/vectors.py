@@ -20,8 +20,8 @@ from icestake.stake.patch_graph import Ints, Points
 # A vector: the GPS stake's place in the frame, its covariance (v, b), the road there, and when that was surveyed.
 # ROAD is infinite where there is none. An offer from a peer also names the peer's frame.
 PX, PY, V, BX, BY, ROAD, SURVEYED, FRAME = range(8)
-HOP_NOISE = 2.0  # measured: the variance that a hop adds, over what its alignment suggests
-TURN_NOISE = 6.0
+HOP_NOISE, TURN_NOISE = 2.0, 6.0  # measured: the variance that a hop adds, over what its alignment suggests ...
+FULL_RING = 10.5  # ... with this many peers. With fewer there are fewer roads side by side to average over
 PARENT_GATE = 16.0
 RESEND = 0.25  # chi-square of a change that is worth sending
 
@@ -33,26 +33,26 @@ _SMALLEST_M = 0.02
 
 
 @inner
-def _carry(offer: Floats, link: Points) -> tuple[complex, complex, float, complex]:
+def _carry(offer: Floats, link: Points, thin: float) -> tuple[complex, complex, float, complex]:
     """A peer's vector in my frame: its place, its covariance's b, and the covariance that this hop adds."""
     place, b = complex(offer[PX], offer[PY]), complex(offer[BX], offer[BY])
     if link[FLIP].real:
         place, b = place.conjugate(), b.conjugate()
     place = link[ROTATION] * place + link[SHIFT]
     lever = 1j * (place - link[PIVOT])
-    shift, turn = HOP_NOISE * link[NOISE].real, TURN_NOISE * link[NOISE].imag
+    shift, turn = thin * HOP_NOISE * link[NOISE].real, thin * TURN_NOISE * link[NOISE].imag
     return place, b * link[ROTATION] * link[ROTATION], shift + 0.5 * turn * norm2(lever), 0.5 * turn * lever * lever
 
 
 @inner
-def _fuse(offers: Floats, usable: Floats, links: Points, me: complex, out: Floats) -> None:
+def _fuse(offers: Floats, usable: Floats, links: Points, me: complex, thin: float, out: Floats) -> None:
     """Averages the parents that agree with the most central one. What they inherited is shared, so it never shrinks."""
     n = len(offers)
     radius, heading, time, count = np.zeros(n), np.zeros(n, np.complex128), np.zeros(n), 0
     old_v, new_v, old_b, new_b = np.zeros(n), np.zeros(n), np.zeros(n, np.complex128), np.zeros(n, np.complex128)
     for slot in range(n):
         if usable[slot]:  # covariances are turned so that the vector lies along x
-            place, b, new_v[count], hop_b = _carry(offers[slot], links[slot])
+            place, b, new_v[count], hop_b = _carry(offers[slot], links[slot], thin)
             radius[count], heading[count] = length(place - me), unit(place - me)
             back = (heading[count] * heading[count]).conjugate()
             old_v[count], old_b[count], new_b[count] = offers[slot, V], b * back, hop_b * back
@@ -102,8 +102,9 @@ def derive(
     out: Floats,
 ) -> None:
     """One vector, from the stake's own patch if the GPS stake is firmly in it, else from peers nearer to it."""
-    road, usable = math.inf, np.zeros(len(offers))
+    road, usable, linked = math.inf, np.zeros(len(offers)), 0
     for slot in range(len(offers)):
+        linked += peers[slot, RANGE] > 0
         if links[slot, NOISE].real > 0 and offers[slot, FRAME] == frames[slot] and offers[slot, ROAD] < math.inf:
             usable[slot], road = 1.0, min(road, offers[slot, ROAD] + peers[slot, RANGE] + radio_m / _ROAD_UNITS)
     for i in range(len(tags)):
@@ -118,7 +119,7 @@ def derive(
     for slot in range(len(offers)):
         if offers[slot, ROAD] >= road - min(peers[slot, RANGE], 0.2 * radio_m):
             usable[slot] = 0.0
-    _fuse(offers, usable, links, points[0], out)
+    _fuse(offers, usable, links, points[0], min(max((FULL_RING / max(linked, 1)) ** 2, 0.85), 2.0), out)
     out[ROAD], out[SURVEYED] = road, min(out[SURVEYED], 0.5 * (out[SURVEYED] + built_s))
 
 
