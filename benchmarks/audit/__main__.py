@@ -1,0 +1,71 @@
+"""python -m benchmarks.audit: exits 0 only if nothing is broken and `icestake check` agrees."""
+
+import subprocess
+from pathlib import Path
+
+import click
+
+from benchmarks.audit import drive
+from benchmarks.audit.findings import Findings
+from benchmarks.audit.judge import check_twice, judge
+from benchmarks.audit.record import Record
+from benchmarks.audit.survey import write_survey
+from benchmarks.audit.truth import Truth
+
+FILE = click.Path(exists=True, path_type=Path)
+
+
+@click.group()
+def main() -> None:
+    """Check icestake's promises from outside."""
+
+
+@main.command("run")
+@click.argument("engine", type=click.Choice(["sim", "processes", "hosts", "replaced"]))
+@click.option("--out", required=True, type=click.Path(path_type=Path), help="A new folder for everything.")
+@click.option("--seed", default=1, help="Draws the layout, the faults and the clients' choices.")
+@click.option("--stakes", default=400, type=click.IntRange(100, 5000))
+@click.option("--speedup", default=120.0)
+def run(engine: str, out: Path, seed: int, stakes: int, speedup: float) -> None:
+    """Run a fresh survey under faults, and judge it.
+
+    `sim` also runs it with every frame delivered twice. `processes` adds clients. `hosts` adds four machines that are
+    killed, paused, wiped and rolled back. With `replaced`, the wiped machine loses its record too.
+    """
+    found, scenario = Findings(), write_survey(out / "survey", stakes, seed)
+    if engine == "sim":
+        doubled = write_survey(out / "doubled", stakes, seed, duplicate=1.0)
+        runs, twice = [_simulate(scenario, out / "run")], [_simulate(doubled, out / "twice")]
+        check_twice(Record(runs, Truth(scenario)), Record(twice, Truth(doubled)), found)
+    elif engine == "processes":
+        runs = drive.run_processes(scenario, out, speedup, found)
+    else:
+        runs = drive.run_hosts(scenario, out, speedup, found, engine == "replaced")
+    declared, history = (path if path.exists() else None for path in (out / "real.toml", out / "history.jsonl"))
+    judge(scenario, runs, declared, history, found)
+    _report(found)
+
+
+@main.command("judge")
+@click.argument("runs", nargs=-1, required=True, type=FILE)
+@click.option("--scenario", type=FILE, help="The scenario that was run.  [default: the copy in the first folder]")
+@click.option("--faults", type=FILE, help="Faults that really happened, selected without `share`.")
+@click.option("--history", type=FILE, help="The history.jsonl of an earlier `run`.")
+def judge_runs(runs: tuple[Path, ...], scenario: Path | None, faults: Path | None, history: Path | None) -> None:
+    """Judge all the folders of a finished run whose stakes all have true positions."""
+    judge(scenario or runs[0] / "scenario" / "scenario.toml", runs, faults, history, found := Findings())
+    _report(found)
+
+
+def _simulate(scenario: Path, out: Path) -> Path:
+    subprocess.run(["icestake", "run", scenario, "--out", out, "--engine", "sim"], capture_output=True, check=True)
+    return out
+
+
+def _report(found: Findings) -> None:
+    click.echo("\n".join(found.lines()))
+    raise SystemExit(bool(found.counts))
+
+
+if __name__ == "__main__":
+    main()

@@ -1,0 +1,131 @@
+"""budget and durable, from `traffic/`, `acks/` and the file that `icestake readings` writes."""
+
+import csv
+import re
+import subprocess
+from collections import Counter, defaultdict
+from collections.abc import Sequence
+from pathlib import Path
+from typing import NamedTuple
+
+import numpy as np
+
+from benchmarks.audit.findings import Findings
+from benchmarks.audit.record import Record
+from benchmarks.audit.truth import Truth
+
+HEADER = ["stake", "reading", "a", "b", "t_s", "range_m"]
+_GUARD = re.compile(r"^'(?=\s*[=@+-])")
+
+
+class Reading(NamedTuple):
+    key: str
+    ends: frozenset[str]
+    range_m: float
+
+
+Disks = dict[Reading, dict[str, float]]  # who holds each reading, and its time there
+
+
+def check_budget(record: Record, found: Findings) -> None:
+    """A window holds both its ends."""
+    table, peak = record.table("traffic"), 0
+    stake, t_s, size = record.places(table["stake"]), table["t_s"].to_numpy(), table["bytes"].to_numpy()
+    order = np.lexsort((t_s, stake))
+    for rows in np.split(order, np.flatnonzero(np.diff(stake[order])) + 1):
+        sent = np.append(0, np.cumsum(size[rows]))
+        most = int((sent[np.searchsorted(t_s[rows], t_s[rows] + 3600, side="right")] - sent[:-1]).max(initial=0))
+        peak = max(peak, most)
+        if most > record.truth.radio["budget_bytes_per_hour"]:
+            found.add("budget.budget", f"stake {record.truth.ids[stake[rows[0]]]!r} sent {most} bytes in an hour")
+    found.figures["most bytes in an hour"] = peak
+
+
+def export(runs: Sequence[Path], out: Path) -> subprocess.CompletedProcess[str]:
+    return subprocess.run(["icestake", "readings", *runs, "--out", out], capture_output=True, text=True)
+
+
+def read_disks(path: Path, found: Findings) -> Disks:
+    """Takes off the apostrophe that docs/readings.md puts before an id or key that looks like a formula."""
+    disks: Disks = defaultdict(dict)
+    seen: Counter[tuple[str, ...]] = Counter()
+    with path.open(newline="", encoding="utf-8") as file:
+        rows = csv.reader(file)
+        if next(rows) != HEADER:
+            found.add("record.readings", "the header is not the contract's")
+        for *texts, t_s, range_m in rows:
+            stake, key, a, b = (_GUARD.sub("", text) for text in texts)
+            disks[Reading(key, frozenset((a, b)), float(range_m))][stake] = float(t_s)
+            seen[stake, key] += 1
+            if seen[stake, key] > 1:
+                found.add("durable.twice", f"stake {stake!r} holds {key!r} twice")
+    return disks
+
+
+def read_acks(record: Record, found: Findings) -> dict[Reading, float]:
+    """When each reading was first acknowledged."""
+    acks: dict[Reading, float] = {}
+    for row in record.table("acks").sort_by("t_s").to_pylist():
+        reading = Reading(row["reading"], frozenset((row["a"], row["b"])), row["range_m"])
+        if row["stake"] not in reading.ends:
+            found.add("record.acks", f"{reading} is acknowledged by {row['stake']!r}")
+        acks.setdefault(reading, row["t_s"])
+    found.figures["acknowledged readings"] = len(acks)
+    found.figures["repeated rows in acks"] = record.table("acks").num_rows - len(acks)
+    for key, count in Counter(reading.key for reading in acks).items():
+        if count > 1:
+            found.add("record.one_id", f"{key!r} names {[each[1:] for each in acks if each.key == key]}")
+    return acks
+
+
+def check_durable(truth: Truth, acks: dict[Reading, float], disks: Disks, found: Findings, promise: str) -> None:
+    """Only a loss of a disk that can have held the reading excuses that end."""
+    tally: Counter[str] = Counter()
+    for reading, t_s in acks.items():
+        if not (lacking := reading.ends - set(disks.get(reading, ()))):
+            continue
+        taken_s = min(disks.get(reading, {}).values(), default=t_s - 30 * truth.round_s) - 5
+        a, b = ends = [truth.index[end] for end in sorted(reading.ends)]
+        wipes = [fault for fault in truth.faults if fault.loses_disk and fault.end_s >= min(taken_s, t_s)]
+        losses = {end: [fault for fault in wipes if fault.stakes[end]] for end in ends}
+        pairs = [(f, g) for f in losses[a] for g in losses[b] if not (f is g and f.is_real)]
+        gaps_s = np.sort([[f.start_s, g.start_s] for f, g in pairs]).reshape(-1, 2).T
+        if len(lacking) == 1 and (own := losses[truth.index[min(lacking)]]):
+            tally["left at one end"] += 1
+            since = _connected(truth, a, b, np.array([max(fault.end_s for fault in own)]), np.array([np.inf]))[0]
+            if since >= 50 and not truth.radio["outage_share"]:
+                found.add("repair.refill", f"{reading} is not back at {min(lacking)!r} after {since} connected rounds")
+        elif pairs and _connected(truth, a, b, *gaps_s).min() < 50:
+            tally["exempt and gone"] += 1
+        else:
+            found.add(f"{promise}.lost", f"{reading}, acknowledged at {t_s:.0f} s, is not on {sorted(lacking)}")
+    found.figures[f"{promise}: readings not at both ends"] = dict(tally)
+
+
+_counted: dict[tuple[int, int, int, bytes], np.ndarray] = {}
+
+
+def _connected(truth: Truth, a: int, b: int, from_s: np.ndarray, to_s: np.ndarray) -> np.ndarray:
+    if (key := (id(truth), a, b, from_s.tobytes() + to_s.tobytes())) not in _counted:
+        _counted[key] = truth.connected_rounds(np.full(len(from_s), a), np.full(len(from_s), b), from_s, to_s)
+    return _counted[key]
+
+
+def check_ack_delay(record: Record, acks: dict[Reading, float], disks: Disks, found: Findings) -> None:
+    """Any reading on a disk may be in use, so each is due within 30 connected rounds. Outages make this a figure."""
+    truth = record.truth
+    held = [reading for reading in disks if reading.ends <= truth.index.keys()]
+    a, b = np.array([[truth.index[end] for end in reading.ends] for reading in held], int).reshape(-1, 2).T
+    taken_s = np.array([min(disks[reading].values()) for reading in held])
+    acked_s = np.array([acks.get(reading, np.inf) for reading in held])
+    slow = np.flatnonzero(acked_s - taken_s > 30 * truth.round_s)
+    slow = slow[taken_s[slow] > np.maximum(record.lost_until_s[a[slow]], record.lost_until_s[b[slow]])]
+    waited = truth.connected_rounds(a[slow], b[slow], taken_s[slow], acked_s[slow])
+    found.figures["readings not acknowledged in 30 connected rounds"] = int((waited > 30).sum())
+    if not truth.radio["outage_share"]:
+
+        def describe(place: int) -> str:
+            row = slow[place]
+            return f"{held[row]} on {disks[held[row]]}: acknowledged at {acked_s[row]:.0f} s, {waited[place]} rounds on"
+
+        found.add_where("acks.late", waited > 30, describe)

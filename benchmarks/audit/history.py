@@ -1,0 +1,111 @@
+"""What clients were told, against the record and the disks."""
+
+import json
+from collections import Counter, defaultdict
+from pathlib import Path
+from typing import Any
+
+import numpy as np
+
+from benchmarks.audit.durable import Disks, Reading, check_durable, read_disks
+from benchmarks.audit.findings import Findings
+from benchmarks.audit.record import ELLIPSE, NUMBERS, Record
+from benchmarks.audit.truth import DOWN
+
+STALE_ROUNDS = 12  # a stake wakes once a round, and a host may run up to 10 rounds late
+
+Call = dict[str, Any]
+
+
+def check_history(record: Record, path: Path, acks: dict[Reading, float], disks: Disks, found: Findings) -> None:
+    calls = sorted(map(json.loads, path.read_text().splitlines()), key=lambda call: call["ended"])
+    found.figures["calls"] = dict(Counter(f"{call['verb']} exit {call['exit']}" for call in calls).most_common())
+    for call in calls:
+        if "Traceback" in call["stderr"] or (call["exit"] and not call["stderr"]) or call["exit"] < 0:
+            found.add("clients.message", f"{call['verb']} at {call['began_s']:.0f} s: {call['stderr'][-300:]!r}")
+    asks, submits, exports = (
+        [call for call in calls if call["verb"] == verb and not call["exit"]] for verb in ("ask", "submit", "readings")
+    )
+    _check_asks(record, asks, found)
+    told: dict[Reading, Call] = {}
+    for call in submits:
+        told.setdefault(_reading(call), call)
+    _check_keys(told, found)
+    for reading, call in told.items():
+        is_recorded = all(record.lost_until_s[record.truth.index[end]] == 0 for end in reading.ends)
+        if reading not in acks and is_recorded:
+            found.add("submit.unrecorded", f"{reading} was acknowledged at {call['ended_s']:.0f} s, and is not in acks")
+    check_durable(record.truth, {reading: call["ended_s"] for reading, call in told.items()}, disks, found, "submit")
+    sent = {_reading(call) for call in calls if call["verb"] == "submit"}
+    keys = {reading.key for reading in sent}
+    for reading in (acks.keys() | disks.keys()) - sent:
+        if reading.key in keys:
+            found.add("submit.invented", f"nobody submitted {reading}")
+    for call in exports:
+        _check_live_disks(record, told, call, read_disks(path.parent / call["file"], found), found)
+
+
+def _reading(call: Call) -> Reading:
+    return Reading(call["key"], frozenset((call["a"], call["b"])), call["range_m"])
+
+
+def _check_keys(told: dict[Reading, Call], found: Findings) -> None:
+    by_key = defaultdict(list)
+    for reading in told:
+        by_key[reading.key].append(reading)
+    for key, (first, *rivals) in by_key.items():
+        for rival in rivals:
+            clause = ("key_on_two_links", "key_with_two_peers", "key_with_two_values")[len(first.ends & rival.ends)]
+            both = [[told[one][name] for name in ("a", "b", "range_m", "ended_s")] for one in (first, rival)]
+            found.add(f"submit.{clause}", f"{key[:40]!r} was acknowledged as both {both}")
+
+
+def _check_live_disks(record: Record, told: dict[Reading, Call], export: Call, disks: Disks, found: Findings) -> None:
+    """Once `submit` has exited 0, both disks hold the reading, unless one has been lost."""
+    truth = record.truth
+    margin_s = STALE_ROUNDS * truth.round_s
+    wipes = [fault for fault in truth.faults if fault.loses_disk and fault.start_s <= export["ended_s"] + margin_s]
+    first_s: dict[str, float] = {}
+    for reading, holders in disks.items():
+        first_s[reading.key] = min(holders.values())
+    for reading, call in told.items():
+        if call["ended"] < export["began"]:
+            since_s = min(first_s.get(reading.key, 0), call["began_s"]) - margin_s
+            for end in reading.ends - set(disks.get(reading, ())):
+                if not any(fault.stakes[truth.index[end]] and fault.end_s > since_s for fault in wipes):
+                    found.add("submit.early", f"{reading} was acknowledged, but not on {end!r} in {export['file']}")
+
+
+def _check_asks(record: Record, asks: list[Call], found: Findings) -> None:
+    """An answer is a row of the record, is recent, and is never older than one given before it was asked for."""
+    truth, given, oldest = record.truth, defaultdict(list), 0.0
+    clock_s = np.maximum.accumulate([-np.inf, *(json.loads(call["stdout"])["t_s"] for call in asks)])
+    ended = [call["ended"] for call in asks]
+    for call in asks:
+        answer = json.loads(call["stdout"])
+        stake, t_s, who = truth.index[call["stake"]], answer["t_s"], f"{call['stake'][:40]!r} at {answer['t_s']:.1f} s"
+        rows = record.starts[stake] + np.flatnonzero(record.t_s[slice(*record.starts[stake : stake + 2])] == t_s)
+        if not len(rows):
+            if t_s >= record.lost_until_s[stake]:
+                found.add("ask.unrecorded", f"the answer of {who} is not in estimates")
+        elif (
+            answer["stake"] != call["stake"]
+            or any(answer[name] != record.columns[name][rows[0]] for name in NUMBERS)
+            or [[lobe[name] for name in ELLIPSE] for lobe in answer["region"]] != record.regions(rows, t_s)[0].tolist()
+        ):
+            found.add("ask.differs", f"the answer of {who} is not its row in estimates")
+        if any(at < call["began"] and (t_s < was_s or answer["epoch"] < epoch) for at, was_s, epoch in given[stake]):
+            found.add("ask.backwards", f"the answer of {who} is older than an earlier answer")
+        given[stake].append((call["ended"], t_s, answer["epoch"]))
+        known_s = clock_s[np.searchsorted(ended, call["began"])]
+        oldest = max(oldest, (known_s - t_s) / truth.round_s)
+        if known_s - t_s > STALE_ROUNDS * truth.round_s:
+            found.add("ask.stale", f"the answer of {who} was given after another's of {known_s:.0f} s")
+        for fault in truth.of_kind(*DOWN):
+            if (
+                fault.is_real
+                and fault.stakes[stake]
+                and fault.start_s < call["began_s"] < call["ended_s"] < fault.end_s
+            ):
+                found.add("ask.stopped", f"{who} answered during a {fault.kind}")
+    found.figures["oldest answer, in rounds"] = round(oldest, 1)

@@ -1,0 +1,82 @@
+"""Judges run folders, and compares the verdicts and measures with those of `icestake check`."""
+
+import json
+import subprocess
+import tempfile
+from collections.abc import Sequence
+from pathlib import Path
+from typing import Any
+
+import numpy as np
+
+from benchmarks.audit import durable, measures
+from benchmarks.audit.findings import Findings
+from benchmarks.audit.history import check_history
+from benchmarks.audit.record import Record, check_form, read_faults
+from benchmarks.audit.truth import Truth
+from benchmarks.audit.widening import check_widening
+
+PROMISES = ("honest", "budget", "durable", "widening", "recovery")
+
+
+def judge(scenario: Path, runs: Sequence[Path], declared: Path | None, history: Path | None, found: Findings) -> None:
+    record = Record(runs, truth := Truth(scenario))
+    read_faults(record, declared, found)
+    check_form(record, found)
+    scores = measures.score(record)
+    found.figures |= (figures := measures.measures(record, scores))
+    measures.check_honest(truth, scores, found)
+    statuses = measures.check_recovery(record, scores, found)
+    check_widening(record, scores, found)
+    durable.check_budget(record, found)
+    acks = durable.read_acks(record, found)
+    with tempfile.TemporaryDirectory() as folder:
+        durable.export(runs, file := Path(folder) / "readings.csv").check_returncode()
+        disks = durable.read_disks(file, found)
+    durable.check_durable(truth, acks, disks, found, "durable")
+    durable.check_ack_delay(record, acks, disks, found)
+    if history:
+        check_history(record, history, acks, disks, found)
+
+    command = ["icestake", "check", *runs, "--json", *(["--faults", declared] if declared else [])]
+    reply = subprocess.run(command, capture_output=True, text=True)
+    if not reply.stdout:
+        found.add("check.refused", reply.stderr[-500:])
+        return
+    theirs = json.loads(reply.stdout)
+    if (reply.returncode == 0) != theirs["holds"]:
+        found.add("check.exit", f"exit code {reply.returncode}, with holds = {theirs['holds']}")
+    figures["episodes"] = statuses
+    theirs["measures"]["episodes"] = [each["status"] for each in theirs["promises"]["recovery"]["episodes"]]
+    _compare(theirs, figures, scores, found)
+
+
+def _compare(theirs: dict[str, Any], figures: dict[str, Any], scores: measures.Scores, found: Findings) -> None:
+    for name in PROMISES:
+        if (verdict := theirs["promises"][name])["holds"] != found.holds(name):
+            said = verdict["breaches"][:2] or "that it holds"
+            found.add("check.verdict", f"on {name}, `icestake check` alone says {said}")
+    for name, ours in figures.items():
+        other = theirs["measures"][name]
+        if abs(ours - other) > 1e-3 if name == "open_share" else ours != other:
+            found.add("check.measure", f"{name} is {ours}, and `icestake check` says {other}")
+    alike = scores.planted.sum(axis=1) == theirs["series"]["stakes"]  # a replacement's first round is a matter of taste
+    if (~alike).sum() > 2:
+        found.add("check.series", f"the number of stakes counted differs in rounds {np.flatnonzero(~alike) + 1}")
+    for name, ours in (
+        ("coverage", scores.coverage()),
+        ("median_error_m", scores.median(scores.error_m)),
+        ("median_reach_m", scores.median(scores.reach_m)),
+        ("misleading", ((scores.reach_m <= 5) & (scores.error_m > 10)).sum(axis=1)),
+    ):
+        other = np.array(theirs["series"][name], float)
+        if len(rounds := np.flatnonzero(alike & (np.abs(ours - other) > 1e-6))):
+            found.add("check.series", f"{name} in round {rounds[0] + 1} is {ours[rounds[0]]}, not {other[rounds[0]]}")
+
+
+def check_twice(once: Record, twice: Record, found: Findings) -> None:
+    """A run with every frame, and so every reading, delivered twice gives the same estimates."""
+    pairs = [(once.stake, twice.stake), *((once.columns[name], twice.columns[name]) for name in once.columns)]
+    pairs.append(tuple(each.regions(np.arange(len(each.t_s)), each.t_s) for each in (once, twice)))
+    if not all(np.array_equal(*pair) for pair in pairs):
+        found.add("durable.twice_delivered", "the estimates differ when every frame is delivered twice")

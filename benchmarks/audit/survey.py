@@ -1,0 +1,99 @@
+"""Scenarios for the audit: an uneven tongue of stakes, awkward ids, and every kind of fault, overlapping."""
+
+import csv
+import math
+import random
+from pathlib import Path
+from typing import Any
+
+import tomli_w
+
+ROUND_S = 60
+ROUNDS = 225  # the faults end by round 160, which leaves `recovery` its 60 calm rounds
+SPACING_M = 45.0
+AWKWARD_IDS = (
+    "007", "7", "1e5", "NaN", "null", "a b", "a,b", 'q"uote', "../up", "a/b", "Süd-1", "氷河", "s1", "S1", "-5", "-x",
+    "=1+1", "@home", "x" * 300, "CON", "a;b", "%s", "#1",
+)  # fmt: skip
+
+Table = dict[str, Any]
+
+
+def lay(count: int, rng: random.Random) -> list[Table]:
+    """Stakes thrown at a bent, sloping tongue, never closer than 0.6 spacings. The ice is fastest in the middle."""
+    width_m = SPACING_M * math.sqrt(count / 2.5)
+    length_m, bend = 2.5 * width_m, rng.uniform(0, math.tau)
+    stakes: list[Table] = []
+    while len(stakes) < count:
+        along, across = rng.uniform(0, length_m), rng.uniform(-0.5, 0.5)
+        x, y = 431_200 + along, 7_012_300 + across * width_m + 0.2 * width_m * math.sin(along / 400 + bend)
+        if all(math.hypot(x - other["x"], y - other["y"]) > 0.6 * SPACING_M for other in stakes):
+            speed = 4 * (1 - 2 * across**2)
+            stake = {"id": f"T{len(stakes)}", "x": round(x, 2), "y": round(y, 2), "z": round(900 - 0.08 * along, 2)}
+            stake |= {"gps": 0, "vx_m_per_day": round(speed, 3), "vy_m_per_day": round(0.1 * speed, 3)}
+            stakes.append(stake | {"group": ("head", "middle", "toe")[int(3 * along / length_m)], "planted_s": 0})
+    for stake in rng.sample([stake for stake in stakes if stake["group"] != "toe"], max(5, count // 100)):
+        stake["gps"] = 1
+    for stake, name in zip(rng.sample(stakes, len(AWKWARD_IDS)), AWKWARD_IDS, strict=True):
+        stake["id"] = name
+    for stake in rng.sample(stakes, count // 40):
+        stake["planted_s"] = rng.randrange(25 * ROUND_S)
+    return stakes
+
+
+def plan_faults(stakes: list[Table], rng: random.Random) -> list[Table]:
+    """One episode in the cold start, and one long one. Times are off the rounds' edges."""
+
+    def fault(kind: str, start: float, rounds: float, select: Table, **more: Any) -> Table:
+        start_s, duration_s = (round((value + rng.random()) * ROUND_S) for value in (start, rounds))
+        return {"kind": kind, "start_s": start_s, "duration_s": duration_s, "select": select, **more}
+
+    def patch(radius_m: float) -> Table:
+        centre = rng.choice(stakes)
+        return {"circle": [centre["x"], centre["y"], radius_m]}
+
+    def some(share: float) -> Table:
+        return {"all": True, "share": share}
+
+    storm, hole = patch(190), patch(130)
+    looping = {"ids": [stake["id"] for stake in rng.sample(stakes, len(stakes) // 20)]}
+    return [
+        fault("crash", 3, 2, some(0.1), disk="empty"),
+        fault("pause", 6, 4, some(0.1)),
+        fault("crash", 10, 0, some(0.1), disk="old"),
+        fault("crash", 62, 3, some(0.2), disk="empty"),
+        fault("silence", 65, 45, storm),
+        fault("surge", 70, 30, storm, factor=2.4),
+        fault("crash", 75, 5, storm | {"share": 0.4}),
+        fault("crash", 85, 3, storm | {"share": 0.2}, disk="old"),
+        fault("pause", 90, 12, storm | {"share": 0.3}),
+        fault("partition", 80, 60, {"group": "toe"}),
+        fault("loss", 72, 30, patch(200), loss=0.7),
+        fault("gps_outage", 95, 30, some(0.6)),
+        fault("pause", 70, 25, some(0.1)),
+        *(fault("crash", 100 + 3 * n, 0.5, looping, disk=("keep", "old", "empty")[n % 3]) for n in range(6)),
+        fault("crash", 120, 4, hole, disk="empty"),
+        fault("crash", 135, 6, some(0.2), disk="old"),
+        fault("crash", 150, 2, some(0.3)),
+    ]
+
+
+def write_survey(folder: Path, count: int, seed: int, **radio: float) -> Path:
+    """Even seeds have no outages, so that an outsider can count connected rounds exactly."""
+    rng = random.Random(seed)
+    stakes = lay(count, rng)
+    folder.mkdir(parents=True)
+    with (folder / "stakes.csv").open("w", newline="", encoding="utf-8") as file:
+        writer = csv.DictWriter(file, list(stakes[0]))
+        writer.writeheader()
+        writer.writerows(stakes)
+    scenario = {
+        "stakes": "stakes.csv",
+        "seed": seed,
+        "duration_s": ROUNDS * ROUND_S,
+        "radio": {"outage_share": 0.03 * (seed % 2), **radio},
+        "terrain": {"max_speed_m_per_day": 10.0},
+        "fault": plan_faults(stakes, rng),
+    }
+    (path := folder / "scenario.toml").write_text(tomli_w.dumps(scenario), encoding="utf-8")
+    return path

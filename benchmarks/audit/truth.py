@@ -1,0 +1,106 @@
+"""A scenario as the contract defines it: where the stakes are, and which faults strike them."""
+
+import csv
+import math
+import tomllib
+from dataclasses import dataclass
+from pathlib import Path
+from typing import Any
+
+import numpy as np
+
+DAY_S = 86400
+DOWN = ("crash", "pause")
+RADIO = {"range_m": 90, "budget_bytes_per_hour": 9000, "outage_share": 0.03, "clock_error_s": 2.0}
+
+
+@dataclass(frozen=True)
+class Fault:
+    kind: str
+    start_s: float
+    end_s: float
+    stakes: np.ndarray  # a mask
+    table: dict[str, Any]
+    is_real: bool  # it struck a machine, and is not in the scenario
+
+    @property
+    def loses_disk(self) -> bool:
+        return self.table.get("disk", "keep") != "keep"
+
+
+class Truth:
+    def __init__(self, path: Path) -> None:
+        self.settings = settings = tomllib.loads(path.read_text(encoding="utf-8"))
+        with (path.parent / settings["stakes"]).open(newline="", encoding="utf-8-sig") as file:
+            rows = list(csv.DictReader(file))
+
+        def columns(*names: str) -> np.ndarray:
+            return np.array([[float(row.get(name) or 0) for name in names] for row in rows])
+
+        self.ids = [row["id"] for row in rows]
+        self.index = {name: place for place, name in enumerate(self.ids)}
+        self.xyz, self.velocity = columns("x", "y", "z"), columns("vx_m_per_day", "vy_m_per_day") / DAY_S
+        self.gps, self.planted_s = columns("gps")[:, 0] > 0, columns("planted_s")[:, 0]
+        groups = [set((row.get("group") or "").split("|")) - {""} for row in rows]
+        self.groups = {name: np.array([name in own for own in groups]) for name in set().union(*groups)}
+        self.round_s = settings.get("round_s", 60)
+        self.rounds = int(settings.get("duration_s", 21600) // self.round_s)
+        self.ends_s = self.round_s * np.arange(1.0, self.rounds + 1)
+        self.radio = RADIO | settings.get("radio", {})
+        terrain = settings.get("terrain", {}) | settings.get("datasheet", {}).get("terrain", {})
+        self.bound_m_per_s = terrain.get("max_speed_m_per_day", 3.0) / DAY_S
+        low, high = self.xyz[:, :2].min(axis=0) - 1000, self.xyz[:, :2].max(axis=0) + 1000
+        self.box = np.floor(low / 1000) * 1000, np.ceil(high / 1000) * 1000
+        self.faults: list[Fault] = []
+
+    def add_fault(self, table: dict[str, Any], stakes: np.ndarray, is_real: bool = False) -> None:
+        start_s = table["start_s"]
+        if start_s < self.ends_s[-1]:
+            self.faults.append(Fault(table["kind"], start_s, start_s + table["duration_s"], stakes, table, is_real))
+
+    def matching(self, select: dict[str, Any]) -> np.ndarray:
+        """The stakes that a `select` takes, before any `share` is drawn."""
+        x, y, _ = self.xyz.T
+        if "group" in select:
+            return self.groups[select["group"]]
+        if "ids" in select:
+            return np.isin(self.ids, select["ids"])
+        if "circle" in select:
+            return np.hypot(x - select["circle"][0], y - select["circle"][1]) <= select["circle"][2]
+        x0, y0, x1, y1 = select.get("box", (-math.inf, -math.inf, math.inf, math.inf))
+        return (x0 <= x) & (x <= x1) & (y0 <= y) & (y <= y1)
+
+    def of_kind(self, *kinds: str) -> list[Fault]:
+        return [fault for fault in self.faults if fault.kind in kinds]
+
+    def struck(self, kinds: tuple[str, ...], stakes: np.ndarray, from_s: Any, to_s: Any) -> np.ndarray:
+        """Whether a fault of these kinds is in force on each stake at some time from `from_s` to `to_s`."""
+        hit = np.zeros(len(stakes), bool)
+        for fault in self.of_kind(*kinds):
+            hit |= fault.stakes[stakes] & (fault.start_s <= to_s) & (from_s < fault.end_s)
+        return hit
+
+    def positions(self, t_s: float) -> np.ndarray:
+        surges = self.of_kind("surge")
+        edges_s = sorted({0, t_s, *(min(edge, t_s) for fault in surges for edge in (fault.start_s, fault.end_s))})
+        travel_s = np.zeros(len(self.ids))
+        for from_s, step_s in zip(edges_s, np.diff(edges_s), strict=False):
+            factors = [np.where(f.stakes, f.table["factor"], 1) for f in surges if f.start_s <= from_s < f.end_s]
+            travel_s += step_s * np.prod(factors, axis=0)
+        return np.column_stack([self.xyz[:, :2] + self.velocity * travel_s[:, None], self.xyz[:, 2]])
+
+    def connected_rounds(self, a: np.ndarray, b: np.ndarray, from_s: np.ndarray, to_s: np.ndarray) -> np.ndarray:
+        """Whole rounds between these times in which each pair had a link. An outsider cannot see outages."""
+        counts = np.zeros(len(a), int)
+        for end_s in self.ends_s:
+            start_s, where = end_s - self.round_s, self.positions(end_s)
+            up = (from_s <= start_s) & (end_s <= to_s) & (np.maximum(self.planted_s[a], self.planted_s[b]) <= start_s)
+            up &= np.linalg.norm(where[a] - where[b], axis=1) <= self.radio["range_m"]
+            for fault in self.faults:
+                if fault.start_s < end_s and start_s < fault.end_s:
+                    if fault.kind == "partition":
+                        up &= fault.stakes[a] == fault.stakes[b]
+                    elif fault.kind in ("silence", *DOWN) or fault.table.get("loss") == 1:
+                        up &= ~(fault.stakes[a] | fault.stakes[b])
+            counts += up
+        return counts
