@@ -36,6 +36,7 @@ class Changes(NamedTuple):
     unconfirmed: Sequence[Reading] = ()  # held readings that the other end is not yet known to hold
     confirmed: Sequence[Reading] = ()  # ... and now is
     evidence_s: float | None = None  # the time of the stake's newest evidence; None leaves it as it was
+    memo: bytes | None = None  # what the estimator wants back after a restart; None leaves it as it was
 
 
 class Disk(Protocol):
@@ -58,6 +59,9 @@ class Disk(Protocol):
 
     def evidence_s(self) -> float | None:
         """The newest `Changes.evidence_s` committed."""
+
+    def memo(self) -> bytes:
+        """The newest `Changes.memo` committed; empty if there is none."""
 
     def set_aside(self) -> None:
         """Moves damaged contents out of the way and starts empty."""

@@ -14,7 +14,7 @@ class MemoryDisk:
     To crash a stake, build a new one on the same disk; to wipe it, on a new disk; to roll it back, on a `copy`.
     """
 
-    __slots__ = ("_evidence_s", "_links", "_submitted", "_unconfirmed", "owner")
+    __slots__ = ("_evidence_s", "_links", "_memo", "_submitted", "_unconfirmed", "owner")
 
     def __init__(self, stake_id: str) -> None:
         self.owner = address(stake_id)
@@ -26,6 +26,7 @@ class MemoryDisk:
         self._submitted: dict[str, Reading] = {}
         self._unconfirmed: set[Reading] = set()
         self._evidence_s: float | None = None
+        self._memo = b""
 
     def copy(self) -> "MemoryDisk":
         """The disk as it is now, untouched by later commits."""
@@ -34,7 +35,7 @@ class MemoryDisk:
         twin._links = {peer: pairs[:] for peer, pairs in self._links.items()}
         twin._submitted = dict(self._submitted)
         twin._unconfirmed = set(self._unconfirmed)
-        twin._evidence_s = self._evidence_s
+        twin._evidence_s, twin._memo = self._evidence_s, self._memo
         return twin
 
     def commit(self, changes: Changes) -> None:
@@ -53,6 +54,8 @@ class MemoryDisk:
         self._unconfirmed.difference_update(changes.confirmed)
         if changes.evidence_s is not None:
             self._evidence_s = changes.evidence_s
+        if changes.memo is not None:
+            self._memo = changes.memo
 
     def link(self, peer: int, first_s: int, last_s: int) -> list[Reading]:
         found = []
@@ -79,6 +82,9 @@ class MemoryDisk:
 
     def unconfirmed(self) -> list[Reading]:
         return list(self._unconfirmed)
+
+    def memo(self) -> bytes:
+        return self._memo
 
     def evidence_s(self) -> float | None:
         return self._evidence_s

@@ -31,8 +31,8 @@ CREATE TABLE readings (
     PRIMARY KEY (peer, t_s, a, key)
 ) WITHOUT ROWID;
 CREATE UNIQUE INDEX submitted ON readings (key) WHERE key != '';
-CREATE TABLE stake (evidence_s REAL);
-INSERT INTO stake VALUES (NULL);
+CREATE TABLE stake (evidence_s REAL, memo BLOB);
+INSERT INTO stake VALUES (NULL, NULL);
 PRAGMA user_version = {FORMAT_VERSION};
 COMMIT;
 """
@@ -76,6 +76,8 @@ class SqliteDisk:
                     )
             if changes.evidence_s is not None:
                 connection.execute("UPDATE stake SET evidence_s = ?", (changes.evidence_s,))
+            if changes.memo is not None:
+                connection.execute("UPDATE stake SET memo = ?", (changes.memo,))
             connection.execute("COMMIT")
 
     def link(self, peer: int, first_s: int, last_s: int) -> list[Reading]:
@@ -90,6 +92,10 @@ class SqliteDisk:
     def peers(self) -> list[int]:
         with self._open() as connection:
             return [peer for (peer,) in connection.execute("SELECT DISTINCT peer FROM readings ORDER BY peer")]
+
+    def memo(self) -> bytes:
+        with self._open() as connection:
+            return connection.execute("SELECT max(memo) FROM stake WHERE typeof(memo) = 'blob'").fetchone()[0] or b""
 
     def evidence_s(self) -> float | None:
         with self._open() as connection:
