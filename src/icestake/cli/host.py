@@ -1,3 +1,4 @@
+import time
 from pathlib import Path
 
 import click
@@ -29,10 +30,12 @@ def command(
     Start it on every machine with the same SCENARIO, FILE, --start-at and --speedup. Run it again after a crash, with
     or without its disk, and it rejoins the run in progress.
     """
+    launched_at = time.time()
+
     from icestake.engines.host.addresses import read_hosts
     from icestake.engines.processes import run_host
     from icestake.world.scenario import load_scenario
 
     addresses = read_hosts(hosts)
-    run_host(load_scenario(scenario, seed), out, addresses, index, start_at, speedup, data)
+    run_host(load_scenario(scenario, seed), out, addresses, index, start_at, speedup, data, launched_at)
     click.echo(f"Host {index} has finished. Give {out} to `icestake check` with the other hosts' folders.")

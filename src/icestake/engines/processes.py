@@ -52,16 +52,21 @@ def run_host(
     start_at: float,
     speedup: float,
     data: Path | None = None,
+    launched_at: float | None = None,
     stake_module: str = STAKE_MODULE,
 ) -> None:
-    """Runs one machine's share by the wall clock, from the Unix time `start_at`. Rejoins if that has passed."""
+    """Runs one machine's share by the wall clock, from the Unix time `start_at`.
+
+    It rejoins the run in progress if that time had passed at `launched_at`, which is by default now.
+    """
     if not 0 <= index < len(hosts):
         raise UserError(f"--index is {index}, but the {len(hosts)} hosts are numbered from 0 to {len(hosts) - 1}")
     if len(hosts) > len(scenario.stakes):
         raise UserError(f"there are {len(hosts)} hosts but only {len(scenario.stakes)} stakes; list fewer hosts")
     if not 0 < start_at < time.time() + 7 * 86400:
         raise UserError("--start-at must be a Unix time in seconds, at most a week ahead")
-    _run(Share(scenario, Path(out), speedup, start_at, hosts, index, data, stake_module=stake_module))
+    launched_at = launched_at or time.time()
+    _run(Share(scenario, Path(out), speedup, start_at, hosts, index, data, frozenset(), stake_module, launched_at))
 
 
 def _run(share: Share) -> None:

@@ -6,10 +6,11 @@ from icestake.engines.host.pace import Pace
 START_AT = 1000.0
 
 
-def make(start_at=START_AT, round_wall_s=8.0, join_at=990.0, earliest_step=0):
+def make(start_at=START_AT, round_wall_s=8.0, join_at=990.0, earliest_step=0, launched_at=None):
     """A step a second."""
     counts = Counter()
-    pace = Pace(SimpleNamespace(round_wall_s=round_wall_s, steps=800, start_at=start_at), counts)
+    share = SimpleNamespace(round_wall_s=round_wall_s, steps=800, start_at=start_at, launched_at=launched_at or join_at)
+    pace = Pace(share, counts)
     pace.join(join_at, earliest_step)
     pace.start(join_at)
     return pace, counts
@@ -45,8 +46,14 @@ def test_a_busy_host_catches_up_and_an_overloaded_one_skips_whole_rounds():
 
 def test_a_thawed_host_resumes_in_the_present_as_from_a_pause():
     pace, _ = make(join_at=1000.0)
-    assert pace.take(1000.0) == (0, False)
-    assert [pace.take(now_s) for now_s in (1010.5, 1010.9, 1011.0, 1012.0)] == [None, None, (11, True), (12, False)]
+    assert [pace.take(1000.0 + step) for step in range(9)] == [(step, False) for step in range(9)]
+    assert [pace.take(now_s) for now_s in (1018.5, 1018.9, 1019.0, 1020.0)] == [None, None, (19, True), (20, False)]
+
+
+def test_stakes_that_were_slow_to_boot_publish_once_before_the_host_skips_ahead():
+    for launched_at, first in ((999.0, 0), (1001.0, 50)):
+        pace, _ = make(join_at=1050.0, launched_at=launched_at)
+        assert [pace.take(1150.0) for _ in range(10)] == [*((first + n, False) for n in range(8)), None, (150, True)]
 
 
 def test_a_run_on_one_machine_never_skips():

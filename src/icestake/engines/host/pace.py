@@ -20,6 +20,8 @@ class Pace:
         self._steps = share.steps
         self._start_at = share.start_at
         self._may_skip = share.start_at is not None
+        self._was_launched_late = share.start_at is not None and share.launched_at >= share.start_at
+        self._first_round_end = 0  # no step before this is skipped, so that every stake that boots also publishes
         self._counts = counts
         self._seen_s: float | None = None
         self._was_frozen = self._was_away = False
@@ -28,9 +30,13 @@ class Pace:
         self.worst_lag_s = 0.0
 
     def join(self, now_s: float, earliest_step: int) -> int:
-        """Chooses the first step: one that has not begun, by the clock or by this machine's record."""
-        present = math.ceil(self._position(now_s)) if self._may_skip else 0
+        """Chooses the first step: one that no earlier life of this host can have run, by the clock or by its record.
+
+        A host that was launched in time has no such life, and starts from the beginning however long it took to load.
+        """
+        present = math.ceil(self._position(now_s)) if self._was_launched_late else 0
         self.next_step = min(max(present, earliest_step, 0), self._steps)
+        self._first_round_end = self.next_step + SLOTS
         return self.next_step
 
     def start(self, now_s: float) -> None:
@@ -56,7 +62,7 @@ class Pace:
             return None
         if lag_s > self._slot_s > 0:
             self.worst_lag_s = max(self.worst_lag_s, lag_s)
-            if self._may_skip and self._skip(lag_s / self._slot_s):
+            if self._may_skip and self.next_step >= self._first_round_end and self._skip(lag_s / self._slot_s):
                 return None
             self._counts["late_rounds"] += self._late_round != self.next_step // SLOTS
             self._late_round = self.next_step // SLOTS

@@ -2,8 +2,9 @@
 
 import math
 import os
+import time
 from collections.abc import Sequence
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from functools import cached_property
 from pathlib import Path
 
@@ -32,6 +33,7 @@ class Share:
     data: Path | None = None
     without: frozenset[str] = frozenset()
     stake_module: str = STAKE_MODULE  # has `Stake` and `warm_up`
+    launched_at: float = field(default_factory=time.time)
 
     @property
     def host_count(self) -> int:
