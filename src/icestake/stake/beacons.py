@@ -90,7 +90,8 @@ class Beacons:
     def _take(self, beacon: Beacon | None, track: bytes, path: int) -> None:
         stamp, tag = self.unwrap(track[3] | track[4] << 8), track[:TAG_BYTES]
         if tag == self.own_tag:
-            self.own_echo = self._unpack(track, stamp)
+            if self.own_echo is None or self.own_echo.t_s < stamp * self._model.round_s:
+                self.own_echo = self._unpack(track, stamp)
         elif beacon is not None and stamp <= beacon.stamp:
             if path < beacon.path:
                 self._shorten(beacon, path)

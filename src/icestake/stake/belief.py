@@ -28,11 +28,14 @@ BASIN = 0.13  # of the radio's range: places this close are one mode
 LENIENT = 0.03  # of the radio's range: a mode is ruled out by gross misses only, never by many small ones
 QUORUM = 3  # peers that it takes to overrule the landmarks, so that no one peer's confidence can
 FOLLOW_ROUNDS = 100  # how long the mesh takes to follow a shear of the ice
-GPS_WAIT_ROUNDS = 3  # a GPS stake that joins late first listens for a mesh that is already there
+SAVED_ROUNDS = 40
+GPS_WAIT_ROUNDS = 4  # a GPS stake that joins late first listens for a mesh that is already there
 
 
 class Belief:
-    def __init__(self, neighbours: Neighbours, landmarks: Landmarks, model: Model, without: frozenset[str]) -> None:
+    def __init__(
+        self, neighbours: Neighbours, landmarks: Landmarks, model: Model, without: frozenset[str], saved: Cloud | None
+    ) -> None:
         self._neighbours, self._landmarks, self._model, self._without = neighbours, landmarks, model, without
         self.modes: list[Mode] = []
         self.lobes: list[Gaussian] = []  # the neighbours' product in the world, when it is not compact
@@ -46,6 +49,7 @@ class Belief:
         self._multiplied = (0, 0)  # the round, and the count of beliefs heard by then
         self._shift = new_clouds()
         self._now_s = 0.0
+        self._saved = saved  # where the mesh had this stake before a restart
 
     def update(self, now_s: float, new_images: bool) -> None:
         neighbours, model = self._neighbours, self._model
@@ -69,6 +73,12 @@ class Belief:
             self.reseated = self._neighbours.round
         if not self.modes:
             self._seated_s = self._now_s
+        if self._saved is not None and len(modes) == 1 and modes[0] not in self.modes:
+            # With no GPS stake known to be in the mesh yet, the new mode is off by all the drift there has been.
+            anchored = self._correct(self._saved, self._shift)[2] >= 0
+            near_m = 2.0 + 4.0 * modes[0].width_m + (0.0 if anchored else self._model.bound_m_per_s * self._now_s)
+            if self._neighbours.round < SAVED_ROUNDS and abs(modes[0].rows[NOW][0] - self._saved[0]) < near_m:
+                modes[0].clouds[TOLD] = modes[0].clouds[NOW] = self._saved
         self.modes = modes
 
     def _review(self, new_images: bool) -> None:
@@ -112,7 +122,7 @@ class Belief:
         elif landmarks.receiver is not None:
             if neighbours.round <= GPS_WAIT_ROUNDS and self._now_s > (GPS_WAIT_ROUNDS + 1) * self._model.round_s:
                 return True
-            self._set([self._seat(0)])
+            self._set([self._among_peers(image) or self._seat(0)])
         else:
             mode = self._seat(0)
             _, _, backing, against = self._witnesses(mode.rows[NOW])
@@ -121,6 +131,29 @@ class Belief:
             self._set([mode])
         self.confirmed = True
         return True
+
+    def _among_peers(self, fix: Gaussian) -> Mode | None:
+        """A GPS stake joins the mesh where its peers put it, however far the ice has carried the mesh by now."""
+        placed = self._placed()
+        peaks = self._peaks() if np.count_nonzero(placed) >= QUORUM else []
+        if len(peaks) != 1 or abs(peaks[0].mean - fix.mean) > 3.0 + self._model.bound_m_per_s * self._now_s:
+            return None
+        return self._mode_at(peaks[0], [], placed)
+
+    def _placed(self) -> np.ndarray:
+        table = self._neighbours.table
+        return (table[:, MODES] > 0) & (table[:, RANGE] > 0)
+
+    def _peaks(self) -> list[Gaussian]:
+        n, model = self._neighbours, self._model
+        rows = multiply(
+            n.table, n.clouds, model.nlos_share, model.nlos_mean_m, LENIENT * model.range_m, BASIN * model.range_m
+        )
+        peaks = [
+            (math.exp(max(w, -30.0)), Gaussian(complex(x, y), v, complex(bx, by)))
+            for x, y, v, bx, by, w in rows.tolist()
+        ]
+        return [peak for _, peak in reduce_mixture(peaks, MAX_LOBES)]
 
     def _same_mode(self, a: Gaussian, b: Gaussian) -> bool:
         apart = a.mean - b.mean
@@ -161,25 +194,13 @@ class Belief:
         if neighbours.beliefs_heard == heard or neighbours.round < last + wait:
             return
         self._multiplied = neighbours.round, neighbours.beliefs_heard
-        placed = (neighbours.table[:, MODES] > 0) & (neighbours.table[:, RANGE] > 0)
+        placed = self._placed()
         if np.count_nonzero(placed) < 2:
             self.lobes = []
             return
-        rows = multiply(
-            neighbours.table,
-            neighbours.clouds,
-            model.nlos_share,
-            model.nlos_mean_m,
-            LENIENT * model.range_m,
-            BASIN * model.range_m,
-        )
-        peaks = [
-            (math.exp(max(w, -30.0)), Gaussian(complex(x, y), v, complex(bx, by)))
-            for x, y, v, bx, by, w in rows.tolist()
-        ]
         shared_m2 = float((neighbours.table[placed, WIDTH] ** 2).mean())
         allowed, self.lobes = [], []
-        for _, peak in reduce_mixture(peaks, MAX_LOBES):
+        for peak in self._peaks():
             unseen, _, age_s, _, _ = self._correct(self._cloud_at(peak, placed), self._shift)
             lobe = Gaussian(peak.mean + complex(self._shift[0]), peak.v + shared_m2 + unseen, peak.b)
             seen = not images or any(self._same_mode(lobe, image) for image in images)

@@ -111,6 +111,19 @@ def witnesses(
 
 
 @inner
+def _unrest(place: complex, peers: Floats, clouds: Cloud) -> float:
+    """If most links miss, it is the stake that is out of place. Returns a variance that keeps them all in play."""
+    linked = missing = 0
+    least = math.inf
+    for slot in range(len(peers)):
+        if peers[slot, MODES] == 1 and peers[slot, RANGE] > 0 and not peers[slot, BLOCKED]:
+            square, linked = (peers[slot, RANGE] - length(place - clouds[slot, 0, 0])) ** 2, linked + 1
+            if square > 9.0 * peers[slot, VARIANCE]:
+                missing, least = missing + 1, min(least, square)
+    return least if missing >= 2 and 3 * missing > linked else 0.0
+
+
+@inner
 def _local_variance(
     pulls: Points, v: float, b: complex, peers: Floats, share: float, mean_m: float
 ) -> tuple[float, float]:
@@ -156,7 +169,8 @@ def relax(
             two_way += peers[slot, MUTUAL] > 0 and int(peers[slot, FLAGS]) & CORE > 0
     strict = core and two_way >= min(CORE_LINKS - 1, placed)
     residuals, pulls, used = np.zeros(PARTICLES + 1), np.zeros(len(peers), np.complex128), 0
-    v = seen = expected = rumour = 0.0
+    unrest = _unrest(own[0], peers, clouds)
+    v = short = seen = expected = rumour = 0.0
     b = 0.0j
     for k in range(PARTICLES + 1):
         step[k] = 0.0
@@ -170,10 +184,10 @@ def relax(
         u, predicted, variance = _link(own, theirs, row, noise[slot], scale, residuals)
         square = residuals[0] ** 2 / variance
         if residuals[0] > 0:
-            clear, blocked = range_likelihood(residuals[0], variance, share, mean_m)
+            clear, blocked = range_likelihood(residuals[0], variance + unrest, share, mean_m)
             trust = (clear + 1e-12) / (clear + blocked + 1e-6) * (1.0 + share)
         else:
-            trust = 1.0 / (1.0 + (square / 25.0) ** 2)
+            trust = 1.0 / (1.0 + (square * variance / (variance + unrest) / 25.0) ** 2)
         if row[BLOCKED] and square > 1.0:
             trust *= 0.03
         elif row[BLOCKED]:
@@ -191,9 +205,11 @@ def relax(
             used, rumour = used + 1, rumour + row[MISFIT]
             seen += min(square, 5.0 if residuals[0] > 0 else 25.0)
             expected += predicted / variance
+            short += row[VARIANCE] / (1.0 + row[RANGE] ** 2 / (150.0 * row[VARIANCE]))
     stiffness = 1.06 * v + 0.3
     for k in range(PARTICLES + 1):
         step[k] = solve(stiffness, b, step[k])
     misfit = (seen + 1.0) / (expected + 1.0)
     local = _local_variance(pulls, v, b, peers, share, mean_m)
-    return used, misfit, (0.12 * misfit + 0.88 * rumour / used if used else 1.0), local[0], local[1]
+    exposed = local[1] + 4.0 * short / max(used, 1)  # among very short links the linear picture is too kind
+    return used, misfit, (0.12 * misfit + 0.88 * rumour / used if used else 1.0), local[0], exposed

@@ -12,6 +12,7 @@ from icestake.stake.model import Model
 from icestake.stake.particles import CLOUD_BYTES, new_clouds
 
 MAX_PEERS = 16
+MAX_STRAYS = 32
 MAX_MODES = 2
 SPARSE_PEERS = 8
 ABSENT_ROUNDS = 40  # several heartbeats
@@ -59,6 +60,7 @@ class Neighbours:
         self.clouds = new_clouds(MAX_PEERS, MAX_MODES)
         self._raw = bytearray(MAX_PEERS * MAX_MODES * CLOUD_BYTES)
         self.raw = np.frombuffer(self._raw, np.uint8).reshape(MAX_PEERS, MAX_MODES, CLOUD_BYTES)
+        self._strays: dict[int, list[tuple[float, float]]] = {}
         self.round = 0
         self.crowded = False
         self.links_changed = False
@@ -92,17 +94,30 @@ class Neighbours:
         self.table[peer.slot] = 0.0
         self.table[peer.slot, MUTUAL] = 1.0
         self.noise[peer.slot] = particles.draws(particles.LINK, self.address + peer.address)
+        if readings := self._strays.pop(peer.address, None):
+            peer.readings = readings
+            self._measure(peer)
         return peer, ousted
 
     def absent(self, peer: Peer, now_s: float) -> bool:
         return now_s - peer.heard_s > self.absent_s
 
-    def take_reading(self, peer: Peer, t_s: float, range_m: float) -> None:
+    def take_reading(self, address: int, t_s: float, range_m: float) -> None:
+        """Readings with a stake that is not a peer wait in case it becomes one."""
         if not self.plausible(range_m):
             return
+        peer = self.peers.get(address)
+        readings = peer.readings if peer else self._strays.setdefault(address, [])
+        if (t_s, range_m) not in readings:
+            bisect.insort(readings, (t_s, range_m))
+            del readings[:-KEPT_READINGS]
+        if peer:
+            self._measure(peer)
+        elif len(self._strays) > MAX_STRAYS:
+            del self._strays[max(self._strays)]
+
+    def _measure(self, peer: Peer) -> None:
         model = self._model
-        bisect.insort(peer.readings, (t_s, range_m))
-        del peer.readings[:-KEPT_READINGS]
         peer.link, peer.tries = link_range(peer.readings, model), 0
         height_m = wire.height_between(self._altitude, peer.altitude)
         height_variance = 2.0 * model.sheet.terrain.altimeter_sigma_m**2
@@ -110,7 +125,7 @@ class Neighbours:
         from_height = height_variance * (height_m**2 + 0.5 * height_variance) / (flat_m**2 + 2 * height_variance + 0.1)
         row = self.table[peer.slot]
         row[RANGE], row[VARIANCE] = flat_m, model.link_sigma_m**2 + from_height
-        row[SHAKE] += peer.link.jump_m**2
+        row[SHAKE] = max(row[SHAKE], peer.link.jump_m**2)
         peer.flat_m, self.links_changed, self._next_check = flat_m, True, 0
 
     def plausible(self, range_m: float) -> bool:

@@ -1,16 +1,18 @@
 """One stake: bytes and time in, bytes and an estimate out. Both engines drive this class unchanged."""
 
-import contextlib
 from collections.abc import Sequence
 
 from icestake.stake import wire
 from icestake.stake.belief import Belief
 from icestake.stake.budget import Budget
 from icestake.stake.censor import Censor
-from icestake.stake.disk import Changes, Disk, DiskError, peer_of
+from icestake.stake.disk import Disk, peer_of
 from icestake.stake.estimate import Publisher
 from icestake.stake.landmarks import Landmarks
 from icestake.stake.ledger import Ledger
+from icestake.stake.link import KEPT_READINGS
+from icestake.stake.memo import SAVE_ROUNDS, load_memo, save_memo
+from icestake.stake.mode import NOW
 from icestake.stake.model import model_of
 from icestake.stake.neighbours import MODES, MUTUAL, Neighbours, Peer
 from icestake.stake.outbox import Outbox
@@ -20,7 +22,6 @@ from icestake.stake.speaker import Speaker
 MAX_BACKLOG = 20  # of readings that await an answer; with more, ranging waits
 LISTENER_ROUNDS = 300
 REPEAT_ROUNDS = 4  # however many neighbours come back at once, everything is said again at most this often
-MAX_STRAYS = 32
 
 
 class Stake:
@@ -44,12 +45,15 @@ class Stake:
         self._speaker = Speaker(framer, self._budget, self._outbox, self._ledger)
         self.neighbours = Neighbours(own, altitude, model)
         self.landmarks = Landmarks(self.neighbours, self._outbox, model, boot)
-        self.belief = Belief(self.neighbours, self.landmarks, model, without)
+        self._disk, memo = disk, load_memo(disk, now_s, model)
+        self.landmarks.beacons.own_echo = memo.track
+        for reading in self._ledger.recall(KEPT_READINGS):
+            self.neighbours.take_reading(peer_of(reading, own), reading.t_s, reading.range_m)
+        self.belief = Belief(self.neighbours, self.landmarks, model, without, memo.cloud)
         self._censor = Censor(self.belief, self.landmarks, self._outbox, model, own, always="censoring" in without)
         stored_s = self._ledger.evidence_s
-        if stored_s is None:
-            with contextlib.suppress(DiskError):  # the ledger reports a failing disk
-                disk.commit(Changes(evidence_s=now_s))  # so that age keeps counting if this life stores nothing else
+        if stored_s is None:  # so that age keeps counting even if this life stores nothing else
+            save_memo(disk, now_s, now_s, None, None)
         evidence_s = now_s if stored_s is None else min(stored_s, now_s)
         self._publisher = Publisher(self.belief, self.landmarks, model, evidence_s, "widening" not in without)
         self._deaf = "particles" in without
@@ -58,7 +62,6 @@ class Stake:
         self._asked: list[Peer] = []
         self._acks: list[Reading] = []
         self._notes: list[str] = []
-        self._strays: list[Reading] = []  # readings with stakes that are not peers, or not yet
         self._listened_round = self._repeated_round = -LISTENER_ROUNDS
 
     @property
@@ -109,6 +112,8 @@ class Stake:
         self._censor.settle(unheard)
         estimate = self._publisher.publish(now_s, self._heard)
         self._ledger.evidence_s = self._publisher.evidence_s
+        if (neighbours.round + self.address) % SAVE_ROUNDS == 0 and self._heard:
+            self._save()
         output = Output(payloads, estimate, self._acks, self._notes)
         self._acks, self._notes = [], []
         return output
@@ -130,9 +135,6 @@ class Stake:
                 return None
             self._forget(ousted)
             self._newcomer = True
-            for reading in self._strays:
-                if peer_of(reading, self.address) == peer.address:
-                    neighbours.take_reading(peer, reading.t_s, reading.range_m)
         elif peer.boot != message.boot:
             self._forget(peer)
             peer.boot, peer.met, peer.tries, self._newcomer = message.boot, neighbours.round, 0, True
@@ -172,10 +174,13 @@ class Stake:
         for reading in fresh:
             if reading.b == self.address:
                 self._listened_round = self.neighbours.round
-            if peer := self.neighbours.peers.get(peer_of(reading, self.address)):
-                self.neighbours.take_reading(peer, reading.t_s, reading.range_m)
-            else:
-                self._strays = [*self._strays[1 - MAX_STRAYS :], reading]
+            self.neighbours.take_reading(peer_of(reading, self.address), reading.t_s, reading.range_m)
+
+    def _save(self) -> None:
+        modes, receiver = self.belief.modes, self.landmarks.receiver
+        if len(modes) == 1:
+            track = receiver.track(receiver.fixed_s) if receiver else None
+            save_memo(self._disk, self._now_s, self._publisher.evidence_s, modes[0].rows[NOW], track)
 
     def _choose_ranging(self) -> list[Peer]:
         wanted = self.neighbours.to_range(self._now_s)
