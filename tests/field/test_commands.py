@@ -127,7 +127,7 @@ def test_no_route_is_said_plainly_and_writes_nothing(glacier, tmp_path):
 def test_crevasses_gives_every_link_and_states_its_false_alarms(glacier, tmp_path):
     said = icestake("crevasses", glacier.run, "--out", tmp_path / "links.csv")
     found = json.loads(icestake("crevasses", glacier.run, "--json"))
-    assert "Opening crevasses found: 1" in said and "False alarms" in said
+    assert "Opening crevasses found: 1" in said and "False alarms" in said and "from about 2 cm/day" in said
     assert len(rows_of(tmp_path / "links.csv")) == len(found["links"]) > 1300
     assert all(link["low_m_per_day"] < link["rate_m_per_day"] < link["high_m_per_day"] for link in found["links"])
     assert sum(link["crevasse"] == "crevasse 1" for link in found["links"]) == found["crevasses"][0]["links"]

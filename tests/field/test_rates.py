@@ -1,3 +1,5 @@
+from dataclasses import replace
+
 import numpy as np
 import pytest
 
@@ -24,6 +26,18 @@ def test_intervals_hold_the_true_rate_under_shear_noise_and_wild_readings(days, 
     held = staged.interval_coverage(rates, flow)
     assert len(held) > 2000
     assert 0.92 <= held.mean() <= 0.98
+
+
+def test_under_shear_intervals_hold_the_rate_at_the_start_and_at_the_end_too():
+    rng = np.random.default_rng(3)
+    flow, end_s = staged.Flow(staged.grid(20, 20, rng), speed_m_per_day=0.3), 120 * DAY_S
+    vx, vy = (flow(DAY_S) - flow.xy).T / DAY_S
+    stakes = replace(staged.estimates(flow(end_s), rng), vx=vx, vy=vy)
+    rates = link_rates(tame(staged.readings(flow, np.linspace(0, end_s, 480), rng), DataSheet()), end_s, stakes)
+    for t_s in (0, end_s):
+        true = staged.lengths(flow(t_s + DAY_S / 2), rates.a, rates.b)
+        true -= staged.lengths(flow(t_s - DAY_S / 2), rates.a, rates.b)
+        assert ((rates.low <= true) & (true <= rates.high)).mean() >= 0.9
 
 
 def test_a_change_of_pace_gives_the_new_rate():

@@ -38,7 +38,7 @@ def test_no_way_among_all_corners_is_shorter(seed):
 
 def test_a_way_among_thousands_of_holes_is_nearly_straight():
     rng = np.random.default_rng(9)
-    holes = shapely.buffer(shapely.points(staged.grid(110, 20, rng) + (100, 0)), 4, quad_segs=2)
+    holes = shapely.buffer(shapely.points(np.add(staged.grid(110, 20, rng), (100, 0))), 4, quad_segs=2)
     ground = shapely.box(0, 0, 5200, 850).difference(shapely.union_all(holes))
     way = find_route(ground, [], (20, 300), (5180, 500))
     assert ground.covers(way) and way.distance(ground.boundary) >= 5

@@ -20,7 +20,7 @@ def command(runs: tuple[Path, ...], out: Path | None, as_json: bool, at_s: float
     """Give each link's opening rate with a 95% interval, and join fast links into crevasse lines."""
     import shapely
 
-    from icestake.field.crevasses import FALSE_ALARMS
+    from icestake.field.crevasses import FALSE_ALARMS, sensitivity_text
     from icestake.field.export import crevasse_layer, link_table
     from icestake.field.formats import check_destination
     from icestake.field.survey import Survey
@@ -52,6 +52,7 @@ def command(runs: tuple[Path, ...], out: Path | None, as_json: bool, at_s: float
         click.echo("No link has two readings yet, so nothing can be said about crevasses.")
         return
     _print_lines(lines)
+    click.echo(sensitivity_text(rates))
     click.echo(f"False alarms: ranging noise alone gives about {FALSE_ALARMS:g} lines in a search like this one.")
     _print_links(links)
     click.echo(f"Wrote {out}." if out else "--out FILE.csv or --json gives every link.")
@@ -74,7 +75,7 @@ def _print_links(links: Any) -> None:
     click.echo(f"\n{len(links):,} links have a rate, typically to within {half_cm:,.2f} cm/day (95%).")
     crossing = np.array([bool(name) for name in links["crevasse"].to_pylist()])
     order = np.lexsort((-links["low_m_per_day"].to_numpy(), ~crossing))[:_LINKS_SHOWN]
-    click.echo("The fastest across crevasses:" if crossing[order].all() else "The fastest, by stretch and shear too:")
+    click.echo("The fastest across crevasses:" if crossing[order].all() else "The fastest, by shear or chance too:")
     rows = links.take(order).to_pylist()
     pairs = [" - ".join(name if name.isprintable() else ascii(name) for name in (row["a"], row["b"])) for row in rows]
     for pair, row in zip(pairs, rows, strict=True):

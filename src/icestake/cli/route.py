@@ -31,6 +31,7 @@ def command(
     If there is none, it says why and exits with 1.
     """
     from icestake.field.coordinates import parse_point
+    from icestake.field.crevasses import sensitivity_text
     from icestake.field.export import corner_table, route_layer
     from icestake.field.formats import SUFFIXES, check_destination, write_layers
     from icestake.field.route import NoRouteError, find_route
@@ -50,7 +51,8 @@ def command(
             step("drawing zones")
             zones = moment.zones()
             step("looking for crevasses")
-            hazards = [crevasse.hazard for crevasse in moment.crevasses()]
+            rates = moment.rates()
+            hazards = [crevasse.hazard for crevasse in moment.crevasses(rates)]
             step("finding the way")
             way = find_route(zones.clear, hazards, first, last, margin_m)
     except NoRouteError as reason:
@@ -64,8 +66,9 @@ def command(
     corners = corner_table(way, survey.crs)
     click.echo(
         f"Route: {way.length:,.0f} m in {len(corners) - 1} legs with a {margin_m:g} m margin "
-        f"({math.dist(first, last):,.0f} m in a straight line). Opening crevasses known: {len(hazards)}."
+        f"({math.dist(first, last):,.0f} m in a straight line)."
     )
+    click.echo(f"Opening crevasses known: {len(hazards)}. {sensitivity_text(rates)}")
     if out is None:
         for row in [corners.column_names, *(corner.values() for corner in corners.to_pylist())]:
             click.echo(" ".join(f"{cell:>14}" for cell in row))

@@ -18,10 +18,13 @@ MIN_RATE_M_PER_DAY = 0.01
 FALSE_ALARMS = 0.05  # lines that noise alone should give in one search of a survey, whatever its size
 _TRIES_PER_WINDOW = 1000  # in effect independent; set from surveys without a crevasse
 _MODEL_ERROR_M_PER_DAY = 0.002
+_FOLLOW = 0.65  # share of the full test that a piece must pass to prolong a crevasse
+_BLIND_GAIN = 6.0  # in noise variances: a stretch that would explain less may have been missed
+_FOUND_AT_SIGMAS = 1.6  # of one link's rate: nine in ten crevasses of 300 m are found
 _MOST_LINKS = 1500
 # Lengths, in long links:
 _CELL, _WINDOW, _CORE = 1.5, 2.5, 1.3
-_JOIN, _STEP, _HALF_WIDTH, _TIP = 0.35, 0.5, 0.4, 0.4
+_JOIN, _STEP, _HALF_WIDTH, _TIP = 0.35, 0.5, 0.4, 0.3
 _JOIN_COSINE = np.cos(np.radians(40))
 
 
@@ -40,6 +43,10 @@ class _Piece(NamedTuple):
     rate: float
     sigma: float
     span: int  # which of the rates' latest slopes it was found in
+    blind_m: float  # how far it could run on unseen
+
+    def passes(self, sigmas: float, min_rate: float) -> bool:
+        return self.rate >= max(min_rate, sigmas * self.sigma)
 
 
 def find_crevasses(rates: Rates, stakes: Estimates, range_m: float, around: np.ndarray | None = None) -> list[Crevasse]:
@@ -70,8 +77,18 @@ def find_crevasses(rates: Rates, stakes: Estimates, range_m: float, around: np.n
         near = near[:: len(near) // _MOST_LINKS + 1]
         for span, slopes in enumerate(rates.latest):
             found = _pieces(a[near], b[near], near, slopes, centre, scale_m, span)
-            pieces += [piece for piece in found if piece.rate >= max(MIN_RATE_M_PER_DAY, sigmas * piece.sigma)]
-    return sorted(_join(pieces, scale_m), key=lambda crevasse: -crevasse.m_per_day)
+            pieces += [piece for piece in found if piece.passes(_FOLLOW * sigmas, _FOLLOW * MIN_RATE_M_PER_DAY)]
+    return sorted(_join(pieces, sigmas, scale_m), key=lambda crevasse: -crevasse.m_per_day)
+
+
+def sensitivity_text(rates: Rates) -> str:
+    """Says how slow a crevasse these readings could show, so that finding none is not taken for more than it is."""
+    slopes = rates.latest[-1]
+    sigmas = slopes.sigma[np.isfinite(slopes.m_per_day)]
+    if len(sigmas) < max(6, len(rates.a) / 4):
+        return "Most links have too few readings yet to show a crevasse."
+    slowest_cm = 100 * max(_FOUND_AT_SIGMAS * float(np.median(sigmas)), MIN_RATE_M_PER_DAY)
+    return f"These readings show a 300 m crevasse from about {float(f'{slowest_cm:.1g}'):,.0f} cm/day."
 
 
 def _pieces(
@@ -85,11 +102,15 @@ def _pieces(
         inside = crack.crossings**2 + crack.middle @ crack.middle <= (_CORE / _WINDOW) ** 2
         if inside.sum() >= 2 and np.ptp(crack.crossings[inside]) > 0:
             ends = centre + radius_m * (crack.middle + np.outer(crack.crossings[inside][[0, -1]], crack.along))
-            yield _Piece(ends, rows[crack.links[inside]], crack.rate, crack.sigma, span)
+            blind_m = _BLIND_GAIN * radius_m * float(np.ptp(crack.crossings)) * (crack.sigma / crack.rate) ** 2
+            yield _Piece(ends, rows[crack.links[inside]], crack.rate, crack.sigma, span, blind_m)
 
 
-def _join(pieces: list[_Piece], scale_m: float) -> Iterator[Crevasse]:
-    """Pieces that nearly touch and run the same way are one crevasse. A weaker echo of one is dropped."""
+def _join(pieces: list[_Piece], sigmas: float, scale_m: float) -> Iterator[Crevasse]:
+    """Pieces that nearly touch and run the same way are one crevasse, if one of them passes the full test.
+
+    A weaker echo of another crevasse is dropped.
+    """
     if not pieces:
         return
     ends = np.array([piece.ends for piece in pieces])
@@ -101,7 +122,10 @@ def _join(pieces: list[_Piece], scale_m: float) -> Iterator[Crevasse]:
     strength = np.bincount(group, [(piece.rate / piece.sigma) ** 2 for piece in pieces])
     taken: list[Crevasse] = []
     for label in np.argsort(-strength):
-        crevasse = _crevasse([pieces[k] for k in np.flatnonzero(group == label)], scale_m)
+        own = [pieces[k] for k in np.flatnonzero(group == label)]
+        if not any(piece.passes(sigmas, MIN_RATE_M_PER_DAY) for piece in own):
+            continue
+        crevasse = _crevasse(own, scale_m)
         near = [other.hazard for other in taken if other.hazard.intersects(crevasse.line)]
         new_m = crevasse.line.difference(shapely.union_all(near)).length
         new_links = np.setdiff1d(crevasse.links, np.concatenate([[], *(other.links for other in taken)]))
@@ -114,9 +138,10 @@ def _crevasse(pieces: list[_Piece], scale_m: float) -> Crevasse:
     rate, sigma, span = (np.array([getattr(piece, name) for piece in pieces]) for name in ("rate", "sigma", "span"))
     line = _trace(pieces, (rate / sigma) ** 2, scale_m)
     corners = shapely.get_coordinates(line)
+    tip_m = min(_TIP * scale_m + float(np.median([piece.blind_m for piece in pieces])), _CELL * scale_m)
     for tip, inner in ((0, 1), (-1, -2)):
         outward = corners[tip] - corners[inner]
-        corners[tip] += outward * _TIP * scale_m / max(np.hypot(*outward), 1e-9)
+        corners[tip] += outward * tip_m / max(np.hypot(*outward), 1e-9)
     banks = [shapely.LineString(corners), *(shapely.LineString(piece.ends) for piece in pieces)]
     hazard = shapely.multilinestrings(banks).buffer(_HALF_WIDTH * scale_m, quad_segs=2)
     # Windows share links, so the mean of their rates is no surer than one of them.

@@ -63,7 +63,7 @@ def fit_links(
             continue
         for i in range(stop):
             days[i], metres[i] = (t_s[start + i] - t_s[newest]) / DAY_S, range_m[start + i] - range_m[newest]
-        first = np.int64(0)  # not the literal 0, for which Numba would compile the helpers again
+        first = counts[link] * 0  # not the literal 0, for which Numba would compile the helpers again
         while True:
             for i in range(first, stop):
                 spare[i] = days[i] * days[i]

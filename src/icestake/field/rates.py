@@ -7,9 +7,11 @@ from scipy import special
 
 from icestake.field.histories import Histories
 from icestake.field.link_fit import FIT_COLUMNS, PRIOR_READINGS, RECENT_DAYS, fit_links, mark_sound
+from icestake.record.estimates import Estimates
 from icestake.stake.ports import DAY_S, DataSheet
 
 _WILD_SIGMAS = 5.0
+_TURNING_SLACK = 1.3  # for the error of the published velocities
 _NOISE_SAMPLE = 500_000
 
 
@@ -47,11 +49,13 @@ def tame(links: Histories, sheet: DataSheet) -> Ranging:
     slack_m = _WILD_SIGMAS * max(sigma_m, sheet.ranging.sigma_m)
     sound = np.zeros(len(links.t_s), bool)
     mark_sound(links.offsets, links.t_s, links.range_m, slack_m, speed_m_per_s, sound)
-    return Ranging(links.keep(sound), sigma_m)
+    return Ranging(links.without(~sound), sigma_m)
 
 
-def link_rates(ranging: Ranging, t_s: float, wanted: np.ndarray | bool = True) -> Rates:
-    """From the readings taken by `t_s`, for the links under the mask `wanted`."""
+def link_rates(
+    ranging: Ranging, t_s: float, stakes: Estimates | None = None, wanted: np.ndarray | bool = True
+) -> Rates:
+    """From the readings taken by `t_s`, for the links under the mask `wanted`. `stakes` tell how links turn."""
     links = ranging.links
     counts = links.counts_until(t_s) * wanted
     fits, work = np.full((len(links), FIT_COLUMNS), np.nan), np.empty((5, counts.max(initial=0)))
@@ -59,6 +63,9 @@ def link_rates(ranging: Ranging, t_s: float, wanted: np.ndarray | bool = True) -
     readings, from_s, to_s, rate, sigma, swing, recent, recent_sigma, month, month_sigma = fits.T
     readings = np.nan_to_num(readings).astype(np.int64)
     spread = special.stdtrit(np.arange(readings.max(initial=0) + 1) + PRIOR_READINGS - 2, 0.975)
+    if stakes is not None and len(links.range_m):
+        length_m = links.range_m[links.offsets[:-1] + counts - 1]
+        swing = np.fmax(swing, _TURNING_SLACK * _turning(stakes, links, rate, length_m) * (to_s - from_s) / DAY_S / 2)
     half = spread[readings] * sigma + swing
     # A link that parted long ago tells of other ice, and lay another way.
     stale = to_s < np.nanmax(to_s, initial=0) - 1.5 * RECENT_DAYS * DAY_S
@@ -67,6 +74,14 @@ def link_rates(ranging: Ranging, t_s: float, wanted: np.ndarray | bool = True) -
     if np.any(recent_sigma != month_sigma, where=np.isfinite(recent_sigma)):
         latest.append(Slopes(recent, recent_sigma))
     return Rates(links.a, links.b, readings, from_s, to_s, rate, rate - half, rate + half, latest)
+
+
+def _turning(stakes: Estimates, links: Histories, rate: np.ndarray, length_m: np.ndarray) -> np.ndarray:
+    """How much a link's rate grows a day as its ends pass each other, by their published velocities."""
+    velocity = np.full((len(stakes.names), 2), np.nan)
+    velocity[stakes.stake[stakes.usable]] = DAY_S * np.column_stack([stakes.vx, stakes.vy])[stakes.usable]
+    passing_squared = ((velocity[links.a] - velocity[links.b]) ** 2).sum(axis=1) - rate**2
+    return passing_squared / np.maximum(length_m, 1)
 
 
 def _noise(links: Histories, sheet_sigma_m: float) -> float:

@@ -39,7 +39,7 @@ class Survey:
 
     @cached_property
     def links(self) -> Histories:
-        return read_histories(self.record, self.record.batches("acks"))
+        return read_histories(self.record)
 
     @cached_property
     def ranging(self) -> Ranging:
@@ -89,7 +89,7 @@ class Moment:
         return find_zones(self.stakes, survey.links, self.t_s, survey.round_s, survey.sheet, len(self.unpublished))
 
     def rates(self) -> Rates:
-        return link_rates(self.survey.ranging, self.t_s)
+        return link_rates(self.survey.ranging, self.t_s, self.stakes)
 
     def crevasses(self, rates: Rates | None = None) -> list[Crevasse]:
         return find_crevasses(rates or self.rates(), self.stakes, self.survey.sheet.radio.range_m)

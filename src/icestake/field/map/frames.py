@@ -82,7 +82,7 @@ def crevasse_history(frames: list[Frame]) -> dict[int, list[Crevasse]]:
         near[links.a[wanted]] = near[links.b[wanted]] = True
     for at in set(searched) - set(whole):
         moment = frames[at].moment
-        rates = link_rates(survey.ranging, moment.t_s, wanted)
+        rates = link_rates(survey.ranging, moment.t_s, wanted=wanted)
         history[at] = find_crevasses(rates, moment.stakes, survey.sheet.radio.range_m, around)
     return history
 
