@@ -1,0 +1,1 @@
+"""The three failures that bite at scale, each with its defence off and then on: `python -m benchmarks.defences`."""
