@@ -76,10 +76,13 @@ def zones(seed: int) -> None:
 @main.command()
 @seed_option
 @click.option("--seeds", default=20, show_default=True)
-def crevasses(seed: int, seeds: int) -> None:
+@click.option("--only", default="", help="Only the rows whose name holds this text.")
+def crevasses(seed: int, seeds: int, only: str) -> None:
     """Intervals, detection and false alarms on 1,350 stakes."""
     click.echo(f"{'':30} intervals hold   found  in strip  false alarms")
     for name, (opening, length_m, onset, day, speed) in SEASONS.items():
+        if only not in name:
+            continue
         rows = []
         for rng in map(np.random.default_rng, range(seed, seed + seeds)):
             flow = staged.Flow(staged.grid(45, 30, rng), speed, opening, onset, length_m, rng.uniform(-0.8, 0.8))

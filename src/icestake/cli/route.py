@@ -69,6 +69,8 @@ def command(
         f"({math.dist(first, last):,.0f} m in a straight line)."
     )
     click.echo(f"Opening crevasses known: {len(hazards)}. {sensitivity_text(rates)}")
+    if silent := moment.silent_near(way):
+        click.echo(f"The way passes {silent:,} silent stakes, which would not report a new crevasse.")
     if out is None:
         for row in [corners.column_names, *(corner.values() for corner in corners.to_pylist())]:
             click.echo(" ".join(f"{cell:>14}" for cell in row))

@@ -7,6 +7,7 @@ from functools import cached_property
 from pathlib import Path
 
 import numpy as np
+import shapely
 
 from icestake.errors import UserError
 from icestake.field.crevasses import Crevasse, find_crevasses
@@ -83,6 +84,13 @@ class Moment:
     @property
     def planted(self) -> int:
         return len(self.stakes) + len(self.unpublished)
+
+    def silent_near(self, shape: shapely.Geometry) -> int:
+        """How many silent stakes lie within half the radio's range."""
+        silent = self.stakes.take(self.states == STATES.index("silent"))
+        return int(
+            shapely.dwithin(shape, shapely.points(silent.x, silent.y), self.survey.sheet.radio.range_m / 2).sum()
+        )
 
     def zones(self) -> Zones:
         survey = self.survey

@@ -64,7 +64,7 @@ def _vouched(xy: np.ndarray, range_m: float, unplaced: int) -> shapely.Geometry:
         kept &= longest_m <= 2 * usual_m
         link_m = min(link_m, 2 * usual_m)
     if unplaced and kept.any():
-        gap_m = _suspect_radius(xy, radius_m[real], area_m2[real], kept[real], unplaced)
+        gap_m = _suspect_radius(xy, triangles, np.where(real, radius_m, np.inf), area_m2 * real, kept, unplaced)
         kept &= radius_m < gap_m
         link_m = min(link_m, gap_m)
 
@@ -107,7 +107,7 @@ def _merge(xy: np.ndarray, triangles: np.ndarray, kept: np.ndarray, neighbours: 
 
 
 def _suspect_radius(
-    xy: np.ndarray, radius_m: np.ndarray, area_m2: np.ndarray, kept: np.ndarray, unplaced: int
+    xy: np.ndarray, triangles: np.ndarray, radius_m: np.ndarray, area_m2: np.ndarray, kept: np.ndarray, unplaced: int
 ) -> float:
     """The size from which the empty circle of one of these triangles may hide a stake that was never heard.
 
@@ -122,9 +122,10 @@ def _suspect_radius(
     weights = np.minimum(gaps_m, ground_m) ** 2  # a dense cluster counts for the ground that it covers
     smallest_m, small_m, usual_m = (_quantile(gaps_m, share, weights) for share in (0.005, 0.05, 0.5))
     if small_m > 0.8 * ground_m:  # evenly spaced, so the gaps of single stakes can be counted
-        scattered = min(
-            unplaced / len(xy), area_m2[(radius_m >= usual_m) & (radius_m < 1.3 * usual_m)].sum() / area_m2[kept].sum()
-        )
+        inland = ~np.isin(triangles, triangles[radius_m > 1.5 * usual_m]).any(axis=1)
+        scattered = unplaced / len(xy)
+        if area_m2[inland].sum() > area_m2[kept].sum() / 2:  # along an edge, every bay looks like a gap
+            scattered = min(scattered, float(np.average(radius_m[inland] >= usual_m, weights=area_m2[inland])))
     else:  # those that the voids have no room for
         scattered = unplaced / len(xy) - area_m2[radius_m > 2 * usual_m].sum() / area_m2[kept].sum()
     kept_share = max(1 - _GAP_SHARE - _SCATTER_COST * max(scattered - _STRAY_GAPS, 0), 0)

@@ -26,7 +26,7 @@ _SIZE_IN, _DPI = (12.0, 7.0), 125
 _MAIN, _CLOSE_UP = (0.012, 0.02, 0.70, 0.89), (0.724, 0.02, 0.264, 0.4526)  # shares of the figure
 _CLOSE_UP_M = 260.0
 _LABELS = {
-    "usable": "usable, within 5 m",
+    "usable": "heard, within 5 m",
     "silent": "silent, carried forward",
     "ambiguous": "ambiguous, every lobe",
     "wide": "wide",
