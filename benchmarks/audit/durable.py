@@ -79,7 +79,10 @@ def read_acks(record: Record, found: Findings) -> dict[Reading, float]:
 
 
 def check_durable(truth: Truth, acks: dict[Reading, float], disks: Disks, found: Findings, promise: str) -> None:
-    """Only a loss of a disk that can have held the reading excuses that end."""
+    """Only a loss of a disk that can have held the reading excuses that end.
+
+    The record does not show outages, so the two clauses about 50 connected rounds are decided only without them.
+    """
     tally: Counter[str] = Counter()
     for reading, t_s in acks.items():
         if not (lacking := reading.ends - set(disks.get(reading, ()))):
@@ -97,6 +100,8 @@ def check_durable(truth: Truth, acks: dict[Reading, float], disks: Disks, found:
                 found.add("repair.refill", f"{reading} is not back at {min(lacking)!r} after {since} connected rounds")
         elif pairs and _connected(truth, a, b, *gaps_s).min() < 50:
             tally["exempt and gone"] += 1
+        elif pairs and truth.radio["outage_share"]:
+            tally["gone, and exempt only if the link was in an outage"] += 1
         else:
             found.add(f"{promise}.lost", f"{reading}, acknowledged at {t_s:.0f} s, is not on {sorted(lacking)}")
     found.figures[f"{promise}: readings not at both ends"] = dict(tally)

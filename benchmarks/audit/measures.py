@@ -6,7 +6,7 @@ import numpy as np
 
 from benchmarks.audit.findings import Findings
 from benchmarks.audit.record import Record, inside
-from benchmarks.audit.truth import DOWN, Truth
+from benchmarks.audit.truth import Truth
 
 
 class Scores(NamedTuple):
@@ -32,11 +32,9 @@ def score(record: Record) -> Scores:
     scores = Scores(planted, np.zeros(shape, bool), np.full(shape, np.inf), np.full(shape, np.inf))
     newest = np.full(shape, -1)
     np.maximum.at(newest, (np.searchsorted(truth.ends_s, record.t_s), record.stake), np.arange(len(record.t_s)))
-    ran_rounds = np.zeros(len(truth.ids))
     for index, (end_s, rows) in enumerate(zip(truth.ends_s, np.maximum.accumulate(newest), strict=True)):
-        middle_s = end_s - truth.round_s / 2
-        ran_rounds += (truth.planted_s <= middle_s) & ~truth.struck(DOWN, everyone, middle_s, middle_s)
-        scores.covered[index] = ran_rounds <= 2
+        if (rows < 0).any():
+            scores.covered[index] = truth.running_s(end_s, record.lost_until_s) < 2 * truth.round_s
         stakes, rows = everyone[rows >= 0], rows[rows >= 0]
         regions, true, dt = record.regions(rows, end_s), truth.positions(end_s)[stakes], end_s - record.t_s[rows]
         x, y = column["x"][rows] + column["vx"][rows] * dt, column["y"][rows] + column["vy"][rows] * dt

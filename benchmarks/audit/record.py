@@ -77,7 +77,7 @@ def read_faults(record: Record, declared: Path | None, found: Findings) -> None:
         truth.add_fault(fault, stakes := truth.matching(fault["select"]), is_real=True)
         first_s = record.t_s[record.starts[:-1][stakes]]
         if fault.get("disk") == "empty" and first_s.min() > fault["start_s"]:
-            record.lost_until_s[stakes] = first_s
+            record.lost_until_s[stakes] = first_s.min()
     numbers, listed = table["fault"].to_numpy(), record.places(table["stake"])
     for number, fault in enumerate(truth.settings.get("fault", [])):
         times = np.bincount(listed[numbers == number], minlength=len(truth.ids))

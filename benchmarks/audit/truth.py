@@ -3,7 +3,9 @@
 import csv
 import math
 import tomllib
+from collections.abc import Iterator
 from dataclasses import dataclass
+from itertools import pairwise
 from pathlib import Path
 from typing import Any
 
@@ -26,6 +28,11 @@ class Fault:
     @property
     def loses_disk(self) -> bool:
         return self.table.get("disk", "keep") != "keep"
+
+
+def _spans(faults: list[Fault], t_s: float) -> Iterator[tuple[float, float]]:
+    """The time up to `t_s`, cut wherever one of these faults starts or ends."""
+    return pairwise(sorted({0, t_s, *(min(edge, t_s) for fault in faults for edge in (fault.start_s, fault.end_s))}))
 
 
 class Truth:
@@ -80,13 +87,20 @@ class Truth:
             hit |= fault.stakes[stakes] & (fault.start_s <= to_s) & (from_s < fault.end_s)
         return hit
 
+    def running_s(self, t_s: float, since_s: np.ndarray) -> np.ndarray:
+        """How long each stake has run by then."""
+        everyone, total_s = np.arange(len(self.ids)), np.zeros(len(self.ids))
+        for from_s, to_s in _spans(self.of_kind(*DOWN), t_s):
+            is_up = ~self.struck(DOWN, everyone, from_s, from_s)
+            total_s += is_up * np.clip(to_s - np.maximum(self.planted_s, since_s), 0, to_s - from_s)
+        return total_s
+
     def positions(self, t_s: float) -> np.ndarray:
         surges = self.of_kind("surge")
-        edges_s = sorted({0, t_s, *(min(edge, t_s) for fault in surges for edge in (fault.start_s, fault.end_s))})
         travel_s = np.zeros(len(self.ids))
-        for from_s, step_s in zip(edges_s, np.diff(edges_s), strict=False):
+        for from_s, to_s in _spans(surges, t_s):
             factors = [np.where(f.stakes, f.table["factor"], 1) for f in surges if f.start_s <= from_s < f.end_s]
-            travel_s += step_s * np.prod(factors, axis=0)
+            travel_s += (to_s - from_s) * np.prod(factors, axis=0)
         return np.column_stack([self.xyz[:, :2] + self.velocity * travel_s[:, None], self.xyz[:, 2]])
 
     def connected_rounds(self, a: np.ndarray, b: np.ndarray, from_s: np.ndarray, to_s: np.ndarray) -> np.ndarray:
