@@ -78,7 +78,8 @@ def test_readings_outlive_each_machine_in_turn(three):
         shutil.rmtree(three.data[index])
         three.start(index)
         answer(three.runs[index], a)
-        wanted = {(ack[end], ack["reading"]) for ack in acknowledged for end in "ab"}
+        # Other machines' acknowledgements count too: the radio brings those readings back to their end on this one.
+        wanted = {(ack[end], ack["reading"]) for ack in acknowledged + acks(*three.runs) for end in "ab"}
         eventually(lambda wanted=wanted: wanted <= held(three.runs, IDS).keys())
     three.stop()
     assert_durable(three.runs, acknowledged + acks(*three.runs))
@@ -119,6 +120,20 @@ def test_nothing_is_acknowledged_while_no_other_machine_can_keep_it(three):
     os.killpg(three.hosts[2].process.pid, signal.SIGCONT)
     client.submit(three.runs[1], "s5", "s6", 40.0, "alone", 120)
     assert "alone" in {ack["reading"] for ack in acks(three.runs[1])}
+
+
+def test_a_host_that_is_slow_to_boot_publishes_in_the_round_that_it_joined(tmp_path):
+    stakes = line(4)
+    stakes[0]["id"] = "slow to boot"
+    with fleet(tmp_path, write(tmp_path / "scenario", stakes, duration_s=FOREVER_S), 1, SPEEDUP) as hosts:
+        answer(hosts.runs[0], "s1")
+        hosts.hosts[0].kill()
+        hosts.start(0)
+        answer(hosts.runs[0], "s1", after_s=hosts.now_s() + 30 * ROUND_S)
+        hosts.stop()
+    for rows in estimates(hosts.runs[0]).values():
+        first = next(row for row in rows if row["x"] == rows[-1]["x"])
+        assert 0 < first["vy"] <= first["t_s"] < first["vy"] + ROUND_S
 
 
 def test_a_finished_run_has_whole_files_counts_strangers_and_keeps_a_lost_machines_readings(tmp_path):

@@ -21,6 +21,8 @@ class Stake:
         self._ledger = Ledger(self._address, disk, config.round_s, now_s)
         self._budget = Budget(config.sheet.radio, config.round_s, now_s)
         self._peers, self._wakes = [], 0
+        if config.id == "slow to boot":
+            time.sleep(4)
         self.submit, self.restore = self._ledger.submit, self._ledger.restore
 
     def listen(self, now_s, frames, fixes):
