@@ -81,6 +81,17 @@ def test_too_few_gps_stakes_leave_the_rest_covered_and_unusable(tmp_path, gps):
     assert scores.covered.all() and not scores.usable[:, 4:].any()
 
 
+@pytest.mark.parametrize(("spacing_m", "range_m"), [(20, 90), (10, 90), (42, 1000)])
+def test_gps_stakes_in_a_crowd_are_heard(tmp_path, spacing_m, range_m):
+    corners = {"0,0", "0,7", "7,0", "7,7"}
+    stakes = [{"x": z.real, "y": z.imag, "gps": int(name in corners)} for name, z in grid(8, spacing_m).items()]
+    assert run(tmp_path, stakes, 50, radio={"range_m": range_m}).series["open_share"][-1] >= 0.85
+
+
+def test_with_no_budget_stakes_keep_silent(tmp_path):
+    assert run(tmp_path, SQUARE, 10, radio={"budget_bytes_per_hour": 0}).measures["bytes_sent"] == 0
+
+
 def test_stakes_in_one_hole_are_placed_like_the_rest(tmp_path):
     twins = [SQUARE[5], SQUARE[5], SQUARE[0], SQUARE[15] | {"gps": 0}, SQUARE[10] | {"z": 3}]
     assert run(tmp_path, SQUARE + twins, 50).series["open_share"][-1] >= 0.85

@@ -26,8 +26,8 @@ def bodies(deframer, payloads):
 
 
 def test_a_frame_has_the_documented_layout():
-    data = bytes.fromhex("02 a6a5a4a3a2a1 01 01 3412 06 02") + b"hi"
-    assert framer().frames(wire.section(wire.BELIEF, b"hi")) == [data + zlib.crc32(data, SEED).to_bytes(4, "little")]
+    data = bytes.fromhex("02 a6a5a4a3a2a1 01 01 3412 06 00")
+    assert framer().frames(wire.section(wire.BELIEF, b"")) == [data + zlib.crc32(data, SEED).to_bytes(4, "little")]
 
 
 @seeded

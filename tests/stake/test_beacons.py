@@ -1,0 +1,118 @@
+"""Beacon, anchor and vector records, from the stake that makes them to those that hear them."""
+
+import math
+
+import numpy as np
+import pytest
+from hypothesis import given, settings
+from hypothesis import strategies as st
+
+from icestake.stake import wire
+from icestake.stake.beacons import (
+    ANCHOR_BYTES,
+    BEACON_BYTES,
+    MAX_BEACONS,
+    PATH,
+    SPEED_SIGMA,
+    TIME,
+    VX,
+    VY,
+    Beacons,
+    X,
+    Y,
+    beacon_tag,
+)
+from icestake.stake.outbox import Outbox
+from icestake.stake.ports import Frame, address
+from icestake.stake.receiver import Track
+from icestake.stake.vectors import PX, PY, V
+from tests.stake.net import BOX, MODEL, ROUND_S, Net, grid, opened
+
+BOUND = MODEL.bound_m_per_s
+places = st.builds(complex, st.floats(BOX[0], BOX[2]), st.floats(BOX[1], BOX[3]))
+velocities = st.builds(complex, st.floats(-BOUND, BOUND), st.floats(-BOUND, BOUND))
+
+
+class Radio:
+    def __init__(self, own_address: int, now_s: float) -> None:
+        self.outbox = Outbox()
+        self.beacons = Beacons(own_address, self.outbox, MODEL)
+        self.beacons.begin_round(now_s)
+
+    def said(self) -> bytes:
+        return dict(wire.sections(self.outbox.take(self.outbox.waiting()[0], 250)[0]))[wire.BEACONS]
+
+
+def announced(gps_address: int, t_s: float, place: complex = 0j, velocity: complex = 0j) -> bytes:
+    gps = Radio(gps_address, t_s)
+    gps.beacons.announce(Track(t_s, place, velocity, 0.3, 0.1 * BOUND))
+    return gps.said()
+
+
+@settings(derandomize=True, deadline=None)
+@given(st.integers(0, 10**7), places, velocities, st.lists(st.floats(0.1, 90), min_size=1, max_size=8))
+def test_a_track_keeps_its_time_and_place_over_any_road(number, place, velocity, hops_m):
+    record = announced(1, number * ROUND_S, place, velocity)
+    for hop, hop_m in enumerate(hops_m):
+        radio = Radio(2 + hop, (number + 3 * hop) * ROUND_S)
+        radio.beacons.hear(record, hop_m)
+        record = radio.said()
+    row = radio.beacons.table[0]
+    assert row[TIME] == number * ROUND_S and abs(complex(row[X], row[Y]) - place) < 1e-3
+    assert abs(complex(row[VX], row[VY]) - velocity) < 1e-3 * BOUND and 1 <= row[SPEED_SIGMA] / (0.1 * BOUND) < 1.05
+    assert sum(hops_m) - 1e-9 <= row[PATH] <= sum(hops_m) + 1.5 * len(hops_m)
+
+
+def test_a_replayed_or_older_track_is_no_news():
+    radio = Radio(2, 600.0)
+    radio.beacons.hear(announced(1, 600.0), 50.0)
+    radio.beacons.begin_round(6000.0)
+    radio.beacons.hear(announced(1, 600.0) + announced(1, 0.0, 500j), 50.0)
+    assert (radio.beacons.news_s, radio.beacons.table[0, TIME]) == (600.0, 600.0)
+
+
+def test_only_the_nearest_gps_stakes_are_held():
+    radio = Radio(1000, 0.0)
+    for number in np.random.default_rng(1).permutation(np.arange(1, 30)).tolist():
+        radio.beacons.hear(announced(number, 0.0), 100.0 * number)
+    assert set(radio.beacons.held) == {beacon_tag(number) for number in range(1, MAX_BEACONS + 1)}
+
+
+@pytest.fixture(scope="module")
+def wide():
+    """The far corner is four hops from every GPS stake."""
+    return Net(grid(7), gps=("0,0", "0,2", "2,0")).run(40)
+
+
+def test_vectors_carried_through_many_frames_keep_their_length_and_know_their_error(wide):
+    misses = []
+    for name in ("6,6", "6,3", "3,6", "5,5"):
+        landmarks = wide.stakes[name].landmarks
+        for gps in wide.gps:
+            row = landmarks.vectors.own[landmarks.beacons.held[beacon_tag(address(gps))].slot]
+            miss_m = abs(complex(row[PX], row[PY]) - landmarks.frame.patch.points[0]) - abs(
+                wide.places[gps] - wide.places[name]
+            )
+            misses.append((abs(miss_m), abs(miss_m) / math.sqrt(row[V])))
+    assert (np.max(misses, axis=0) < (3.0, 4.0)).all()
+
+
+def test_sections_have_the_documented_sizes_and_order(wide):
+    sizes = {  # a fixed part, and a unit
+        wire.RANGES: (0, 4),
+        wire.PATCH: (0, 2),
+        wire.BEACONS: (0, 18),
+        wire.VECTORS: (0, 16),
+        wire.ANCHOR: (0, 45),
+        wire.BELIEF: (3, 39),
+    }
+    assert (BEACON_BYTES, ANCHOR_BYTES) == (18, 45)
+    met = set()
+    for message in opened([Frame(0.0, payload) for output in wide.outputs["3,3"] for payload in output.payloads]):
+        sections = wire.sections(message.body)
+        assert [kind for kind, _ in sections] == sorted(dict(sections))
+        for kind, body in sections:
+            fixed, unit = sizes.get(kind, (0, 1))
+            assert not body or (len(body) - fixed) % unit == 0
+            met.add(kind)
+    assert met == {wire.LEDGER, *sizes}

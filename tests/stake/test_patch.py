@@ -1,0 +1,57 @@
+import cmath
+import math
+
+import numpy as np
+import pytest
+from hypothesis import given, settings
+from hypothesis import strategies as st
+
+from icestake.stake.patch import (
+    FLIP,
+    LINK_FIELDS,
+    MAX_POINTS,
+    MAX_VARIANCE_M2,
+    Patch,
+    align,
+    moved_into,
+    pack_patch,
+    unpack_patch,
+)
+from tests.stake.net import MODEL, grid
+
+seeded = settings(derandomize=True, deadline=None)
+axis = st.floats(-3.5 * MODEL.range_m, 3.5 * MODEL.range_m)
+points = st.tuples(st.integers(0, 0xFFFF), st.builds(complex, axis, axis), st.floats(0.02, MAX_VARIANCE_M2))
+
+
+def patch_of(places) -> Patch:
+    return Patch(np.arange(len(places)), np.array(places, complex), np.full(len(places), 0.1))
+
+
+@seeded
+@given(st.lists(points, min_size=1, max_size=MAX_POINTS))
+def test_a_patch_survives_the_air_within_its_rounding(rows):
+    patch = Patch(*map(np.array, zip(*rows, strict=True)))
+    heard = unpack_patch(pack_patch(patch, MODEL), MODEL)
+    assert heard.tags.tolist() == patch.tags.tolist()
+    assert np.abs(heard.points - patch.points).max() < 0.04
+    assert np.abs(np.log(heard.variances / patch.variances)).max() < math.log(1.3)
+
+
+def test_a_point_too_far_out_is_left_out_and_never_clipped():
+    assert unpack_patch(pack_patch(patch_of([0, 5000, 40j]), MODEL), MODEL).tags.tolist() == [0, 2]
+
+
+@seeded
+@given(st.floats(0, math.tau), st.builds(complex, axis, axis), st.booleans(), st.booleans())
+def test_a_peers_patch_is_laid_over_mine_whatever_its_frame(angle, shift, mirrored, one_wrong):
+    own, link = patch_of(list(grid(3).values())), np.zeros(LINK_FIELDS, complex)
+    theirs = patch_of(cmath.rect(1, angle) * (own.points.conj() if mirrored else own.points) + shift)
+    theirs.points[0] += 30 * one_wrong
+    assert align(*theirs, *own, link) and link[FLIP] == mirrored
+    assert moved_into(theirs, link).points[1:] == pytest.approx(own.points[1:], abs=1e-6)
+
+
+def test_patches_that_share_only_a_line_are_not_aligned():
+    line = patch_of([0, 20 + 0.1j, 45 - 0.1j, 70, 90])
+    assert not align(*line, *line, np.zeros(LINK_FIELDS, complex))
