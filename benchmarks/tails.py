@@ -45,7 +45,7 @@ def causes(report: Report) -> dict[str, np.ndarray]:
 
 
 def tails(report: Report) -> Iterator[tuple[str, ...]]:
-    """Rows under HEADER, over the rounds before the first fault. A stake is usable from when it stays so."""
+    """Rows under HEADER, over the rounds up to the settled one. A stake is usable from when it stays so."""
     scores = report.scores.part(slice(report.settled_round), report.central.network.rows)
     usable = scores.usable
     steady = np.logical_and.accumulate(usable[::-1]).sum(axis=0)

@@ -53,6 +53,7 @@ class Planted:
     planted_s: dict = field(default_factory=dict)
     settings: dict = field(default_factory=lambda: {"radio": {"outage_share": 0.0}})
     machines: int = 1  # stakes are dealt to them in equal blocks
+    lag_s: float = 0.0  # how late machine 0 ran
     has_truth: bool = True
     traffic: list = field(default_factory=list)  # (t_s, i, bytes)
     acks: list = field(default_factory=list)
@@ -80,6 +81,7 @@ class Planted:
             (run / "hosts").mkdir()
             (run / "hosts" / f"{machine}.stakes.json").write_text(json.dumps([f"s{i}" for i in own]))
             health = {"host": machine, "hosts": self.machines, "packets_lost": 3, "late_rounds": 1}
+            health |= {"speedup": 30.0, "worst_lag_wall_s": (machine == 0) * self.lag_s / 30}
             (run / "hosts" / f"{machine}-0.json").write_text(json.dumps(health))
             disks = {i: MemoryDisk(f"s{i}") for i in own}
             with RecordWriter(run, "planted") as writer:

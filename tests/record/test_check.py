@@ -39,6 +39,14 @@ def test_the_map_must_last_until_the_first_fault(tmp_path, faults, rounds_to_map
     assert report.measures["rounds_to_map"] == rounds_to_map
 
 
+@pytest.mark.parametrize(
+    ("spans", "number"), [([], 130), ([(61, 5)], 60), ([(4, 5)], 130), ([(4, 40), (80, 45)], 79), ([(1, 130)], 130)]
+)
+def test_the_settled_round_ends_a_long_calm(tmp_path, spans, number):
+    run = Planted(tmp_path, stakes=4, rounds=130, faults=[fault("gps_outage", *span, [0]) for span in spans])
+    assert run.check().measures["settled"]["round"] == number
+
+
 def test_a_missing_folder_is_said_and_its_stakes_left_out(tmp_path):
     report = Planted(tmp_path, machines=2).check(given=[1])
     assert report.holds

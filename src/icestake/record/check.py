@@ -16,7 +16,7 @@ from icestake.record.promises.recovery import check_recovery
 from icestake.record.promises.widening import Widening
 from icestake.record.report import Report
 from icestake.record.run import Run, open_run
-from icestake.record.scores import Scores, calm_rounds
+from icestake.record.scores import Scores, settled_round
 from icestake.record.verdict import Verdict
 
 
@@ -32,11 +32,11 @@ def check_runs(
     """
     folders = [Path(runs)] if isinstance(runs, Path | str) else [Path(folder) for folder in runs]
     run = open_run(folders, None if faults is None else Path(faults))
-    settled_round = calm_rounds(run) or run.rounds
+    settled = settled_round(run)
     with ThreadPoolExecutor(1) as pool:
         solving = None
         if central and run.has_truth:
-            solving = pool.submit(central_bound, run.scenario, settled_round * run.round_s)
+            solving = pool.submit(central_bound, run.scenario, settled * run.round_s)
         honest, widening = Verdict(), Widening(run)
         scores = _scan(run, honest, widening, progress)
         budget, sent_bytes = _traffic(run)
@@ -48,7 +48,7 @@ def check_runs(
         "widening": widening.finish(scores),
         "recovery": check_recovery(run, scores),
     }
-    return Report(run, promises, scores, sent_bytes, settled_round, bound)
+    return Report(run, promises, scores, sent_bytes, settled, bound)
 
 
 def _scan(run: Run, honest: Verdict, widening: Widening, progress: bool) -> Scores:

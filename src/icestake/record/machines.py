@@ -33,6 +33,7 @@ class Machines:
     of_stake: np.ndarray  # each stake's machine; UNKNOWN if that machine's folder is missing
     missing: list[int]
     first_s: dict[int, float]  # when each machine's record begins
+    lag_s: np.ndarray  # by stake: the furthest that its machine ever ran behind, in survey time
     totals: dict[str, float]  # empty unless real processes ran
 
 
@@ -53,8 +54,11 @@ def read_machines(runs: Sequence[Path], stakes: Stakes) -> Machines:
         of_stake[:] = 0
     count = max((life["hosts"] for life in lives), default=1)
     first_s: dict[int, float] = {}
+    lag_s = np.zeros(len(stakes))
     for life in lives:
+        if behind_s := life.get("worst_lag_wall_s", 0.0) * (life.get("speedup") or 0.0):
+            np.maximum(lag_s, behind_s, out=lag_s, where=of_stake == life["host"])
         first_s[life["host"]] = min(first_s.get(life["host"], np.inf), life.get("first_s") or 0.0)
     totals = {key: sum(life.get(key, 0) for life in lives) for key in _SUMMED if any(key in life for life in lives)}
     missing = sorted(set(range(count)) - set(first_s) - set(of_stake.tolist()))
-    return Machines(of_stake, missing, first_s, totals)
+    return Machines(of_stake, missing, first_s, lag_s, totals)

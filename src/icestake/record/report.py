@@ -23,7 +23,7 @@ class Report:
     promises: dict[str, Verdict]
     scores: Scores  # every stake in every round
     sent_bytes: np.ndarray  # by round
-    settled_round: int  # the last before the first fault, or the run's last; the central bound is for its end
+    settled_round: int  # the last of a fault-free stretch; the central bound is for its end
     central: Central | None
 
     @property

@@ -18,7 +18,6 @@ from icestake.world.run_folder import load_run_scenario, read_run
 from icestake.world.scenario import Scenario
 
 EPISODE_GAP_ROUNDS = 10
-DECLARED_EDGE_ROUNDS = 2  # a host that runs late meets a real fault this much earlier or later by its own rounds
 DOWN = ("crash", "pause")
 
 
@@ -102,9 +101,9 @@ class Run:
             episodes.append(episode)
         return episodes
 
-    def surely_in_force_s(self, incident: Incident) -> tuple[float, float]:
-        edge_s = incident.declared * DECLARED_EDGE_ROUNDS * self.round_s
-        return incident.fault.start_s + edge_s, incident.fault.end_s - edge_s
+    def in_force_until_s(self, incident: Incident, stakes: np.ndarray) -> np.ndarray:
+        """A machine that runs late sees a real fault end that much earlier by its own rounds."""
+        return incident.fault.end_s - incident.declared * self.machines.lag_s[stakes]
 
     @cached_property
     def misrecorded_faults(self) -> list[int]:

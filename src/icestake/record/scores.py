@@ -12,6 +12,7 @@ GRACE_ROUNDS = 2
 MISLEADING_ERROR_M = 10.0
 MAPPED_SHARE = 0.9
 STEADY_ROUNDS = 10
+SETTLING_ROUNDS = 50
 EPSILON = 1e-9  # keeps a share that is exactly on a limit from failing by rounding
 
 
@@ -78,6 +79,14 @@ def first_steady(good: np.ndarray) -> int | None:
 def calm_rounds(run: Run) -> int:
     """How many rounds end before the first fault begins."""
     return min(run.rounds, run.rounds_by(run.incidents[0].fault.start_s)) if run.incidents else run.rounds
+
+
+def settled_round(run: Run) -> int:
+    """The last round of the first fault-free stretch that is long enough to settle in, or else of the longest."""
+    firsts = [0, *(run.rounds_begun(episode.end_s) for episode in run.episodes)]
+    lasts = [*(min(run.rounds_by(episode.start_s), run.rounds) for episode in run.episodes), run.rounds]
+    lengths = np.minimum(np.subtract(lasts, firsts), SETTLING_ROUNDS)
+    return lasts[lengths.argmax()] if lengths.max() > 0 else run.rounds
 
 
 def rounds_to_map(run: Run, scores: Scores) -> int | None:

@@ -16,7 +16,7 @@ def moved(_, estimate):
 @pytest.mark.parametrize(
     "faults",
     [
-        [fault("silence", 3, 5, [5])],
+        [SILENCE],
         [fault("pause", 3, 2, [5])],
         [fault("crash", 3, 2, [5])],
         [fault("crash", 3, 2, [5], disk="old")],
@@ -49,10 +49,31 @@ def test_each_clause_binds_a_stake_without_evidence(tmp_path, change, clause, ca
     assert breaches(report)[0] == ("widening", clause, number, "s5")
 
 
-@pytest.mark.parametrize(("number", "holds"), [(3, True), (4, False), (6, False), (7, True)])
-def test_a_declared_silence_binds_from_two_rounds_inside_its_edges(tmp_path, number, holds):
-    run = Planted(tmp_path, stakes=8, declared=[fault("silence", 2, 7, [5])])
-    assert run.check(only([number], [5], smaller)).holds == holds
+@pytest.mark.parametrize(("number", "holds"), [(3, True), (4, False), (5, False), (6, False), (7, True)])
+def test_a_declared_silence_binds_from_its_second_wake_to_its_end(tmp_path, number, holds):
+    assert Planted(tmp_path, stakes=8, declared=[SILENCE]).check(only([number], [5], smaller)).holds == holds
+
+
+@pytest.mark.parametrize(("stake", "number", "holds"), [(3, 5, False), (3, 6, True), (5, 6, False)])
+def test_only_a_late_machine_is_excused_the_end_of_a_declared_silence(tmp_path, stake, number, holds):
+    run = Planted(tmp_path, stakes=8, machines=2, lag_s=60, declared=[fault("silence", 3, 4, [3, 5])])
+    report = run.check(only([number], [stake], smaller))
+    assert report.holds == holds
+    assert "unchecked: up to the last 60 s of declared fault 0" in report.text()
+
+
+def test_a_declared_fault_that_binds_nothing_is_unchecked(tmp_path):
+    report = Planted(tmp_path, stakes=8, lag_s=300, declared=[SILENCE]).check()
+    assert "unchecked: declared fault 0: no estimate" in report.text()
+
+
+@pytest.mark.parametrize("source", ["faults", "declared"])
+@pytest.mark.parametrize(
+    "cause", [fault("pause", 3, 2, [5]), fault("crash", 3, 2, [5]), fault("crash", 5, 0.25, [5])], ids=str
+)
+def test_a_stake_cannot_excuse_itself_by_resetting_its_age(tmp_path, source, cause):
+    report = Planted(tmp_path, stakes=8, **{source: [cause]}).check(only([5], [5], lambda i, _: disc(i)))
+    assert breaches(report) == [("widening", clause, 5, "s5") for clause in ("containment", "age")]
 
 
 def test_a_stake_with_evidence_may_shrink(tmp_path):

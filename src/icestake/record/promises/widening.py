@@ -35,6 +35,7 @@ class Widening:
         self._epoch = np.full(count, np.iinfo(np.int64).min)
         self._unheard = np.zeros(count, bool)  # restarted or resumed, and has claimed no evidence since
         self._blank = np.zeros(count, bool)  # lost its disk, and has published the survey box ever since
+        self._binding: set[str] = set()  # the incidents that some estimate was judged under
 
     def see(self, rows: Estimates, earlier: Estimates) -> None:
         """`rows` has each stake at most once. `earlier` is every stake's newest estimate before them, by stake."""
@@ -42,7 +43,7 @@ class Widening:
         before_s, old_epoch, due_age_s = self._t_s[stake], self._epoch[stake], self._age_s[stake]
         due_age_s = due_age_s + (rows.t_s - before_s)
         counting = rows.age_s >= due_age_s - AGE_TOLERANCE_S
-        silenced, woken, wiped = self._circumstances(rows, before_s, counting)
+        silenced, woken, wiped = self._circumstances(rows, before_s)
         self._unheard[stake] = unheard = woken | wiped | (self._unheard[stake] & counting)
         blank = wiped | self._blank[stake]
         blank[blank] = covers_box(rows.take(blank), self.run.scenario.box)
@@ -77,7 +78,7 @@ class Widening:
         self.verdict.figures["estimates_without_evidence"] += int(quiet.sum())
         self._t_s[stake], self._age_s[stake], self._epoch[stake] = rows.t_s, rows.age_s, rows.epoch
 
-    def _circumstances(self, rows: Estimates, before_s: np.ndarray, counting: np.ndarray) -> np.ndarray:
+    def _circumstances(self, rows: Estimates, before_s: np.ndarray) -> np.ndarray:
         """Which rows are silenced, the first after a restart or a pause, and the first after a lost disk."""
         flags = silenced, woken, wiped = np.zeros((3, len(rows)), bool)
         row_of = np.full(len(self.run.ids), -1)
@@ -89,25 +90,40 @@ class Widening:
                 continue
             own = row_of[incident.stakes]
             own = own[own >= 0]
-            t_s, last_s = rows.t_s[own], before_s[own]
-            if fault.kind == "silence":
-                start_s, end_s = self.run.surely_in_force_s(incident)
-                silenced[own] |= (start_s <= t_s) & (t_s < end_s)
-                continue
-            first = (last_s < fault.end_s) & (self.run.scenario.stakes.planted_s[rows.stake[own]] < fault.end_s)
-            if incident.declared:
-                first &= (t_s >= (fault.start_s + fault.end_s) / 2) & (t_s - last_s > GAP_ROUNDS * self.run.round_s)
-                first &= incident.loses_disk | counting[own]
-            else:
-                first &= (t_s >= fault.end_s) & (self.run.recorded_from_s[rows.stake[own]] <= fault.end_s)
-            (wiped if incident.loses_disk else woken)[own] |= first
+            bound = self._binds(incident, rows.stake[own], rows.t_s[own], before_s[own])
+            (silenced if fault.kind == "silence" else wiped if incident.loses_disk else woken)[own] |= bound
+            if bound.any():
+                self._binding.add(incident.name)
         return flags
+
+    def _binds(self, incident: Incident, stakes: np.ndarray, t_s: np.ndarray, last_s: np.ndarray) -> np.ndarray:
+        """Decided from times alone: nothing that a stake claims can excuse it."""
+        run, fault = self.run, incident.fault
+        if fault.kind == "silence":
+            # Frames that arrive just before a real silence are still evidence at the next wake.
+            since_s = last_s if incident.declared else t_s
+            return (fault.start_s <= since_s) & (t_s < run.in_force_until_s(incident, stakes))
+        first = (last_s < fault.end_s) & (run.scenario.stakes.planted_s[stakes] < fault.end_s)
+        if not incident.declared:
+            return first & (t_s >= fault.end_s) & (run.recorded_from_s[stakes] <= fault.end_s)
+        after_gap = (t_s >= (fault.start_s + fault.end_s) / 2) & (t_s - last_s > GAP_ROUNDS * run.round_s)
+        restarted = (fault.kind == "crash") & (last_s < fault.start_s) & (t_s >= fault.end_s)
+        return first & (after_gap | restarted)
 
     def finish(self, scores: Scores) -> Verdict:
         for incident in self.run.incidents:
             if incident.fault.kind == "partition":
                 self._check_partition(incident, scores)
+            if incident.declared:
+                self._note_unchecked(incident)
         return self.verdict
+
+    def _note_unchecked(self, incident: Incident) -> None:
+        kind, lag_s = incident.fault.kind, self.run.machines.lag_s[incident.stakes].max(initial=0.0)
+        if kind in ("silence", *DOWN) and incident.name not in self._binding:
+            self.verdict.unchecked.append(f"{incident.name}: no estimate is known to have been made without evidence")
+        elif kind in ("silence", "partition") and lag_s:
+            self.verdict.unchecked.append(f"up to the last {lag_s:.0f} s of {incident.name}: a machine ran that late")
 
     def _check_partition(self, incident: Incident, scores: Scores) -> None:
         run, members = self.run, incident.stakes
@@ -115,7 +131,7 @@ class Widening:
         receivers = members[run.scenario.stakes.gps[members]]
         wiped = any(other.loses_disk and np.isin(other.stakes, members).any() for other in run.incidents)
         without_gps = 0  # rounds running
-        _, end_s = run.surely_in_force_s(incident)
+        end_s = run.in_force_until_s(incident, members).min(initial=incident.fault.end_s)
         for number in range(run.rounds_begun(incident.fault.start_s), min(run.rounds_by(end_s), run.rounds) + 1):
             t_s = min(number * run.round_s, np.nextafter(end_s, 0))
             working = (run.scenario.stakes.planted_s <= t_s) & ~run.struck(("gps_outage", "silence", *DOWN), t_s)
