@@ -74,3 +74,20 @@ def test_a_cut_record_is_malformed():
 def test_the_layout_is_as_documented():
     section, _ = wire.pack_offers([Reading(A, 0x060504030201, 600.0, 45.67)], 200)
     assert (wire.stamp(600.0, 60.0) + section).hex(" ") == "80 14 00 b0 09 01 02 03 04 05 d7 23"
+
+
+def test_a_group_of_answers_splits_into_its_codes():
+    held, _ = wire.pack_answers(Kind.HELD, [b"aaaa", b"bbbb"], 200)
+    differs, _ = wire.pack_answers(Kind.DIFFERS, [b"ccccdddd"], 200)
+    answers = [wire.split_answers(group) for group in wire.unpack(held + differs, A, B)]
+    assert answers == [[(b"aaaa", b""), (b"bbbb", b"")], [(b"cccc", b"dddd")]]
+    with pytest.raises(ValueError, match="ends early"):
+        wire.unpack(held[:-1], A, B)
+
+
+def test_offers_to_others_are_checked_though_not_decoded():
+    section, _ = wire.pack_offers([Reading(A, C, 600.0, 0.1), Reading(A, C, 600.0, 45.67)], 200)
+    assert wire.unpack(section, A, B) == []
+    for length in range(1, len(section)):
+        with pytest.raises(ValueError, match="malformed"):
+            wire.unpack(section[:length], A, B)

@@ -26,8 +26,11 @@ class Book:
             return self.find(reading.key)
         if waiting := self._add.get(reading[:3]):
             return waiting
-        same_second = self._disk.link(peer_of(reading, self._own), int(reading.t_s), int(reading.t_s))
-        return next((held for held in same_second if held.a == reading.a and not held.key), None)
+        t_s = int(reading.t_s)
+        for held in self._disk.link(peer_of(reading, self._own), t_s, t_s):
+            if held.a == reading.a and not held.key:
+                return held
+        return None
 
     def is_confirmed(self, held: Reading) -> bool:
         return held not in self.unconfirmed and held not in self._offer

@@ -73,7 +73,7 @@ class Exchange:
         busy = False
         for record in records:
             if record.kind in wire.ANSWERS:
-                self._take_answer(sender, record)
+                self._take_answers(sender, record)
             elif record.kind is Kind.CHECK:
                 self._take_check(record, self._disk.link(sender, *record.span_s))
             elif record.kind is Kind.BUSY:
@@ -159,21 +159,28 @@ class Exchange:
             self.outbox.remove(sender, lambda errand: errand.reading == held)
             self.outbox.add(repair.send(sender, [held]), record.readings[0].t_s)
 
-    def _take_answer(self, sender: int, answer: Record) -> None:
-        for errand in [errand for errand in self.outbox.errands.get(sender, ()) if errand.code == answer.code]:
-            offered = None if errand.is_repair else errand.reading
-            if offered and answer.kind is Kind.HELD:
-                self.book.confirm(offered)
-                if offered.key:
-                    self._released.append(offered)
-            elif offered:
-                if offered.key and answer.kind is Kind.DIFFERS:
-                    self._give_up(offered)
-                continue
-            elif errand.kind is Kind.CHECK and answer.kind is not Kind.HELD:
-                readings = self.book.confirmed(sender, errand.span_s)
-                self.outbox.add(repair.follow_up(sender, readings, answer), errand.since_s)
-            self.outbox.finish(errand)
+    def _take_answers(self, sender: int, group: Record) -> None:
+        """Answers name no addressee, and most are for other stakes."""
+        errands = self.outbox.errands
+        if sender in errands and any(errand.code in group.code for errand in errands[sender]):
+            for code, instead in wire.split_answers(group):
+                for errand in [errand for errand in errands.get(sender, ()) if errand.code == code]:
+                    self._take_answer(errand, Record(group.kind, code, instead=instead))
+
+    def _take_answer(self, errand: Errand, answer: Record) -> None:
+        offered = None if errand.is_repair else errand.reading
+        if offered and answer.kind is Kind.HELD:
+            self.book.confirm(offered)
+            if offered.key:
+                self._released.append(offered)
+        elif offered:
+            if offered.key and answer.kind is Kind.DIFFERS:
+                self._give_up(offered)
+            return
+        elif errand.kind is Kind.CHECK and answer.kind is not Kind.HELD:
+            readings = self.book.confirmed(errand.peer, errand.span_s)
+            self.outbox.add(repair.follow_up(errand.peer, readings, answer), errand.since_s)
+        self.outbox.finish(errand)
 
     def _give_up(self, offered: Reading) -> None:
         self.book.drop(offered)

@@ -2,8 +2,9 @@
 
 import hashlib
 import math
+import re
 import struct
-from collections.abc import Iterable, Sequence
+from collections.abc import Iterable, Iterator, Sequence
 from enum import IntEnum
 from typing import NamedTuple
 
@@ -23,6 +24,10 @@ MAX_TIME_S = 2**39
 _SENDER_IS_B, _CONFIRMED = 1, 2
 _EXACT = struct.Struct("<d")
 _HASHED = struct.Struct("<QQddB")
+# Most offers that a stake hears are for others. One match checks a whole group and finds its end.
+_NUMBER = rb"[\x80-\xff]{0,5}[\x00-\x7f]"
+_OFFER = re.compile(rb"(?s)(.{%d})(%b)" % (TAG_BYTES, _NUMBER))
+_OFFERS = [re.compile(rb"(?s)(%b)((?:.{%d}%b){%d})" % (_NUMBER, TAG_BYTES, _NUMBER, n + 1)) for n in range(MAX_GROUP)]
 
 
 class Kind(IntEnum):
@@ -36,11 +41,15 @@ class Kind(IntEnum):
     SUBMITTED = 7  # one reading with a key and an exact value
 
 
-ANSWERS = (Kind.HELD, Kind.ABSENT, Kind.DIFFERS)
+ANSWERS = {Kind.HELD: CODE_BYTES, Kind.ABSENT: CODE_BYTES, Kind.DIFFERS: 2 * CODE_BYTES}  # the bytes of each
+_KINDS = tuple(Kind)
 
 
 class Record(NamedTuple):
-    """One decoded entry. `code` names a set of readings, and is what an answer quotes."""
+    """One decoded entry. `code` names a set of readings, and is what an answer quotes.
+
+    A group of answers is one record, with all their bytes as its `code`, until `split_answers` parts them.
+    """
 
     kind: Kind
     code: bytes = b""
@@ -140,32 +149,47 @@ def pack_busy() -> bytes:
 
 def unpack(section: bytes, sender: int, receiver: int) -> list[Record]:
     """The answers in a section, and the records addressed to `receiver`. Raises ValueError if any part is malformed."""
-    cursor, own_tag = _Cursor(section), tag(receiver)
-    if stamp_of(section):
-        cursor.take(STAMP_BYTES)
+    at, end, own_tag = STAMP_BYTES if stamp_of(section) else 0, len(section), tag(receiver)
     records: list[Record] = []
-    while cursor.at < len(section):
-        number, low = divmod(cursor.take(1)[0], 16)
-        kind = Kind(number)
-        if kind is Kind.DIFFERS:
-            records += [Record(kind, cursor.take(CODE_BYTES), instead=cursor.take(CODE_BYTES)) for _ in range(low + 1)]
-        elif kind in ANSWERS:
-            records += [Record(kind, cursor.take(CODE_BYTES)) for _ in range(low + 1)]
-        elif kind is Kind.OFFER:
-            t_s = cursor.signed()
-            for _ in range(low + 1):
-                addressee, range_cm = cursor.take(TAG_BYTES), cursor.unsigned()
-                if addressee == own_tag:
-                    readings = [_ranged(sender, receiver, t_s, range_cm)]
-                    records.append(Record(kind, code(readings), readings))
+    while at < end:
+        header, at = section[at], at + 1
+        if header < MAX_GROUP:  # Kind.OFFER
+            if not (group := _OFFERS[header].match(section, at)):
+                raise ValueError("a group of offers is malformed")
+            at = group.end()
+            if own_tag in group[2]:
+                records += _unpack_offers(group, own_tag, sender, receiver)
+            continue
+        if header & STAMP_FLAG:
+            raise ValueError("no such kind of record")
+        kind, low = _KINDS[header >> 4], header & 15
+        if kind in ANSWERS:
+            start, at = at, at + (low + 1) * ANSWERS[kind]
+            records.append(Record(kind, section[start:at]))
         elif kind is Kind.BUSY:
             records.append(Record(kind))
         else:
+            cursor = _Cursor(section, at)
             addressee = cursor.take(TAG_BYTES)
-            record = _unpack_addressed(cursor, kind, low, (sender, receiver))
+            record, at = _unpack_addressed(cursor, kind, low, (sender, receiver)), cursor.at
             if addressee == own_tag:
                 records.append(record._replace(code=record.code or code(record.readings)))
+    if at > end:
+        raise ValueError("the section ends early")
     return records
+
+
+def split_answers(group: Record) -> list[tuple[bytes, bytes]]:
+    """Each answer's code, and for DIFFERS the code of what its sender holds instead."""
+    codes, size = group.code, ANSWERS[group.kind]
+    return [(codes[at : at + CODE_BYTES], codes[at + CODE_BYTES : at + size]) for at in range(0, len(codes), size)]
+
+
+def _unpack_offers(group: re.Match[bytes], own_tag: bytes, sender: int, receiver: int) -> Iterator[Record]:
+    for addressee, range_cm in _OFFER.findall(group[2]):
+        if addressee == own_tag:
+            readings = [_ranged(sender, receiver, _Cursor(group[1]).signed(), _Cursor(range_cm).unsigned())]
+            yield Record(Kind.OFFER, code(readings), readings)
 
 
 def _unpack_addressed(cursor: "_Cursor", kind: Kind, flags: int, ends: tuple[int, int]) -> Record:
@@ -227,9 +251,9 @@ def _signed(value: int) -> bytes:
 class _Cursor:
     __slots__ = ("at", "data")
 
-    def __init__(self, data: bytes) -> None:
+    def __init__(self, data: bytes, at: int = 0) -> None:
         self.data = data
-        self.at = 0
+        self.at = at
 
     def take(self, count: int) -> bytes:
         self.at += count
@@ -238,13 +262,14 @@ class _Cursor:
         return self.data[self.at - count : self.at]
 
     def unsigned(self) -> int:
-        value = 0
-        for shift in range(0, 42, 7):
-            group = self.take(1)[0]
-            value |= (group & 0x7F) << shift
+        value = shift = 0
+        for group in self.data[self.at : self.at + 6]:
+            self.at += 1
             if group < 0x80:
-                return value
-        raise ValueError("a number is too long")
+                return value | group << shift
+            value |= (group & 0x7F) << shift
+            shift += 7
+        raise ValueError("a number is too long, or the section ends early")
 
     def signed(self) -> int:
         half, negative = divmod(self.unsigned(), 2)

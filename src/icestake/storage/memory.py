@@ -59,7 +59,7 @@ class MemoryDisk:
 
     def link(self, peer: int, first_s: int, last_s: int) -> list[Reading]:
         found = []
-        if pairs := self._links.get(peer):
+        if (pairs := self._links.get(peer)) and pairs[-2] >= first_s:
             low, high = sorted((self.owner, peer))
             for at in range(_place(pairs, first_s), _place(pairs, last_s + 1), 2):
                 t_s, half = divmod(pairs[at], 1.0)
