@@ -105,7 +105,7 @@ class MapView {
   // A stake with several places gets a dot in each, since its one point would be a guess.
   drawStakes() {
     const { pen, survey } = this;
-    const size = Math.min(Math.max(13 * this.scale, 1.3), 3.6);
+    const size = Math.min(Math.max(19 * this.scale, 0.6), 1.3 + 10 * this.scale, 3.6);
     const dots = survey.states.map(() => []);
     survey.eachLobe(this.frame, (row, x, y) => {
       const [px, py] = [this.px(x), this.py(y)];

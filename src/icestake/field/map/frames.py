@@ -31,6 +31,7 @@ COLOURS = {
 LARGEST_DRAWN_M = 150.0  # wider lobes would hide the map
 _STAKE_FRAMES = 500_000  # stakes times frames, which sets the size of the page
 _FEWEST_FRAMES, _MOST_FRAMES = 6, 120
+_COLD_START_ROUNDS = (4, 8, 12)
 _LINK_SEARCHES = 40_000  # links times searches of the whole survey for crevasses
 _CREVASSE_FRAMES = 20
 
@@ -41,10 +42,12 @@ class Frame(NamedTuple):
 
 
 def frame_times(survey: Survey, end_s: float) -> list[float]:
-    """Ends of rounds, evenly spaced, and `end_s` itself."""
+    """Ends of rounds, evenly spaced but closer in the cold start, and `end_s` itself."""
     frames = min(max(_STAKE_FRAMES // len(survey.planted_s), _FEWEST_FRAMES), _MOST_FRAMES)
-    step_s = survey.round_s * max(math.ceil(end_s / survey.round_s / frames), 1)
-    return [*(step_s * np.arange(1, math.ceil(end_s / step_s))).tolist(), end_s]
+    rounds = math.ceil(end_s / survey.round_s)
+    step = max(math.ceil(rounds / frames), 1)
+    ends = [*(end for end in _COLD_START_ROUNDS if end < step), *range(step, rounds, step)]
+    return [*(end * survey.round_s for end in ends), end_s]
 
 
 def draw_frames(survey: Survey, times_s: list[float], step: Callable[[str], None]) -> list[Frame]:

@@ -55,7 +55,8 @@ function describeStake(survey, frame, stake) {
   const row = frame * survey.count + stake;
   const reaches = survey.frames.map((_, at) => at * survey.count + stake).map((row) => survey.reach(row));
   const values = reaches.map((reach) => (reach < 0 ? 10 : Math.min(reach, 10)));
-  const chart = `Reach over time, from 0 to ${Math.max(...values).toFixed(1)} m`;
+  const top = Math.max(...values);
+  const chart = `Reach over time, ${top < 10 ? `up to ${top.toFixed(1)}` : "cut off at 10"} m`;
   const about = { title: survey.ids[stake], chart, values, colour: survey.colours.usable };
   if (!survey.state[row]) return { ...about, facts: [["State", "no estimate yet"]] };
   const region = survey.region(row);
