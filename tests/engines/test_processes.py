@@ -177,6 +177,18 @@ def test_submitted_readings_are_on_both_disks_and_in_the_record_once(live):
         assert "already names another reading" in cli("submit", live.run, *other, "--reading", "tape 0").output
 
 
+def test_of_rivals_for_one_key_exactly_one_is_acknowledged(live):
+    def submit(n):
+        with suppress(UserError):
+            client.submit(live.run, f"s{n % 3 * 2}", f"s{n % 3 * 2 + 1}", 30.0 + n, f"rival {n // 3}", 120)
+            return f"rival {n // 3}", 30.0 + n
+
+    with ThreadPoolExecutor(30) as pool:
+        winners = sorted(filter(None, pool.map(submit, range(30))))
+    assert [key for key, _ in winners] == [f"rival {n}" for n in range(10)]
+    assert sorted((ack["reading"], ack["range_m"]) for ack in acks(live.run) if "rival" in ack["reading"]) == winners
+
+
 def test_a_stake_killed_or_frozen_from_outside_comes_back_with_an_empty_inbox(live):
     killed, frozen = answer(live.run, "s4"), answer(live.run, "s5")
     os.kill(killed["pid"], signal.SIGKILL)

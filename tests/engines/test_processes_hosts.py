@@ -50,6 +50,9 @@ def test_a_killed_host_rejoins_and_loses_nothing(three):
     restarted_s = three.now_s()
     three.start(1)
     eventually(lambda: answer(three.runs[0], "s4", after_s=restarted_s)["y"] == 4)
+    for run, key in ((1, "within"), (1, "across"), (2, "across")):  # known from the record, as a peer, and as a relay
+        with pytest.raises(UserError, match="already names another reading"):
+            client.submit(three.runs[run], *IDS[4 * run + 2 : 4 * run + 4], 1.0, key, 120)
     client.submit(three.runs[1], "s5", "s6", 40.25, "within", 120)
     three.stop()
 

@@ -10,10 +10,17 @@ from icestake.engines.host.network import Network
 from icestake.engines.host.recorder import Recorder
 from icestake.engines.host.share import Share
 from icestake.record.reader import Record
-from icestake.stake.disk import Changes, reading_id
+from icestake.stake.disk import DERIVED_ID, Changes, reading_id
 from icestake.stake.ports import Reading
 from icestake.storage.holdings import MIRRORED, dump_disks
 from icestake.storage.memory import MemoryDisk
+
+Meaning = tuple[str, str, float]
+
+
+def meaning(a: str, b: str, range_m: float) -> Meaning:
+    """What a reading's id stands for: a link, in either direction, and a range."""
+    return min(a, b), max(a, b), range_m
 
 
 class Acknowledgements:
@@ -23,10 +30,16 @@ class Acknowledgements:
         """`earlier` is what this machine's earlier lives recorded. `send` takes an emulator's number and a message."""
         self._share, self._send = share, send
         self._ids = share.scenario.stakes.ids
-        self._record = Recorder(share.out, f"host{share.index}")
+        self._record = Recorder(share.out, f"host{share.index}", 1)
         self._is_dirty = False
         self._submitted: dict[Reading, bool] = {}  # whether each is released
-        self._recorded = set(earlier.table("acks")["reading"].to_pylist())
+        self.meanings: dict[str, Meaning] = {}  # of the keys of submitted readings; the first to be acknowledged stands
+        self._recorded: set[tuple[str, Meaning]] = set()
+        columns = earlier.table("acks").sort_by("t_s").select(["reading", "a", "b", "range_m"]).columns
+        for name, a, b, range_m in zip(*(column.to_pylist() for column in columns), strict=True):
+            self._recorded.add((name, meaning(a, b, range_m)))
+            if not DERIVED_ID.fullmatch(name):
+                self.meanings.setdefault(name, meaning(a, b, range_m))
         if not earlier.table("faults").num_rows:
             for number, (_, rows) in enumerate(share.scenario.faults):
                 for row in rows[share.host_of[rows] == share.index].tolist():
@@ -57,7 +70,7 @@ class Acknowledgements:
         if self._is_dirty:
             self._is_dirty = False
             self._record.commit()
-            self._record.tidy()
+        self._record.tidy()
 
     def dump_orphans(self) -> None:
         """Saves in the run what this machine keeps for machines that never came back, as their stakes' disks."""
@@ -80,23 +93,29 @@ class Acknowledgements:
     def _is_news(self, ack: Ack) -> bool:
         is_news = ack.reading not in self._submitted
         self._submitted.setdefault(ack.reading, False)
+        self._learn(ack.reading)
         return is_news
+
+    def _learn(self, reading: Reading) -> None:
+        if reading.key:
+            self.meanings.setdefault(reading.key, meaning(self._id(reading.a), self._id(reading.b), reading.range_m))
 
     def _release(self, acks: Sequence[Ack], are_from_earlier_life: bool) -> None:
         for t_s, stake, reading in acks:
-            name = reading_id(reading)
+            name, a, b = reading_id(reading), self._id(reading.a), self._id(reading.b)
+            entry = name, meaning(a, b, reading.range_m)
             if reading.key:
                 self._submitted[reading] = True
-            if name not in self._recorded:
-                a, b = self._id(reading.a), self._id(reading.b)
+            if entry not in self._recorded:
                 self._record.ack(t_s, self._id(stake), name, a, b, reading.range_m)
                 self._is_dirty = True
                 if are_from_earlier_life or reading.key:
-                    self._recorded.add(name)
+                    self._recorded.add(entry)
 
     def _restore(self, acks: Sequence[Ack]) -> None:
         owed = defaultdict(list)
         for ack in acks:
+            self._learn(ack.reading)
             for row in self._ends_on(self._share.index, ack.reading):
                 owed[self._share.owners[row]].append((row, tuple(ack.reading)))
         for emulator, readings in owed.items():

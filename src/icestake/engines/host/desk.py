@@ -16,7 +16,7 @@ from typing import Any, NamedTuple
 
 from icestake.engines.host import client
 from icestake.engines.host.ack_log import Ack
-from icestake.engines.host.acks import Acknowledgements
+from icestake.engines.host.acks import Acknowledgements, Meaning, meaning
 from icestake.engines.host.channel import Loop
 from icestake.engines.host.client import Message
 from icestake.engines.host.network import Network
@@ -55,7 +55,7 @@ class Desk:
         self._ids = share.scenario.stakes.ids
         self._numbers = itertools.count(secrets.randbits(62))  # no reply to an earlier life can match
         self._tickets: dict[int, tuple[Request, Reply]] = {}
-        self._keys: dict[str, tuple[set[int], float]] = {}
+        self._claims: dict[str, Meaning] = {}  # keys on their way to a stake, acknowledged or not
         self._token, name = secrets.token_hex(16), f"icestake-{secrets.token_hex(8)}"
         self._socket = socket.socket(socket.AF_UNIX, socket.SOCK_DGRAM | socket.SOCK_NONBLOCK)
         self._socket.bind(f"\0{name}")
@@ -93,9 +93,7 @@ class Desk:
         stake, peer = self._name(request.stake), self._name(request.peer)
         if refusal:
             reply({"refused": f"stake {stake}: {refusal}"})
-            return
-        self._keys.setdefault(request.key, ({request.stake, request.peer}, request.range_m))
-        if reading is None:
+        elif reading is None:
             reply({"waiting": f"stake {stake} has no word that {peer} has stored it; is {peer} running and in range?"})
         elif self._acks.is_released(Ack(t_s, self._address(request.stake), Reading._make(reading))):
             reply({"done": {}})
@@ -130,7 +128,12 @@ class Desk:
 
     def _take(self, request: Request, reply: Reply) -> None:
         host = int(self._share.host_of[request.stake])
-        taken_as = ({request.stake, request.peer}, request.range_m)
+        if request.key:
+            wanted = meaning(self._ids[request.stake], self._ids[request.peer], request.range_m)
+            if (self._acks.meanings.get(request.key) or self._claims.setdefault(request.key, wanted)) != wanted:
+                reply({"refused": f"the key {request.key!r} already names another reading"})
+                return
+            reply = partial(self._reply_to_claim, request.key, wanted, reply)
         if self._network and host != self._share.index:
             body = _REQUEST.pack(self._ticket(request, reply), *request[:3]) + request.key.encode()
             self._network.send(host, Kind.REQUEST, body)
@@ -138,13 +141,16 @@ class Desk:
                 reply({"waiting": f"host {host} ({self._share.hosts[host]}), which runs the stake, does not answer"})
         elif self.closed_because:
             reply({"waiting": self.closed_because})
-        elif self._keys.get(request.key, taken_as) != taken_as:
-            reply({"refused": f"the key {request.key!r} already names another reading"})
         else:
             reading = (request.key, self._address(request.peer), request.range_m) if request.key else None
             self._send(
                 self._share.owners[request.stake], "request", self._ticket(request, reply), request.stake, reading
             )
+
+    def _reply_to_claim(self, key: str, wanted: Meaning, reply: Reply, message: Message) -> None:
+        if "refused" in message and self._claims.get(key) == wanted:
+            del self._claims[key]
+        reply(message)
 
     def _ticket(self, request: Request, reply: Reply) -> int:
         if len(self._tickets) >= _MAX_TICKETS:

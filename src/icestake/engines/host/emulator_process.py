@@ -44,7 +44,7 @@ class EmulatorProcess:
         self.counts: Counter[str] = Counter()
         self.ended_cpu_s = 0.0
         self._share, self._name, self._round_s = share, f"host{share.index}-{number}", scenario.round_s
-        self._record = Recorder(share.out, self._name)
+        self._record = Recorder(share.out, self._name, share.emulators)
         self._air = Air(share, number, self._record)
         rows = self._air.world.rows
         configs, errors_s = stake_configs(scenario, rows, share.without), clock_errors_s(scenario, rows).tolist()
