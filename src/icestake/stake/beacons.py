@@ -14,8 +14,10 @@ from icestake.stake.particles import CLOUD_BYTES, SIGMA_OF_CODE, new_clouds, sig
 from icestake.stake.receiver import Track
 
 MAX_BEACONS = 6
-STALE_ROUNDS = 40  # from this age on, a GPS stake counts as further away with every round
+STALE_ROUNDS = 50  # from this age on, a GPS stake counts as further away with every round
 ENOUGH_COPIES = 3
+PROMPT_BEACONS = 2  # every stamp of this many is passed on. Of the others, only one that is news or ends a long gap:
+NEWS_M, GAP_ROUNDS, GAP_M = 0.25, 25, 0.25  # the gap in rounds, or in metres of the fastest ice
 
 # Columns of `Beacons.table`. PATH is infinite in a free row. ANCHORED is how loosely the mesh holds the GPS stake,
 # as a variance, or 0 until that is known.
@@ -36,7 +38,19 @@ def beacon_tag(address: int) -> bytes:
 
 
 class Beacon:
-    __slots__ = ("anchor", "anchor_copies", "anchor_stamp", "copies", "path", "slot", "stamp", "tag", "told", "track")
+    __slots__ = (
+        "anchor",
+        "anchor_copies",
+        "anchor_stamp",
+        "copies",
+        "passed",
+        "path",
+        "slot",
+        "stamp",
+        "tag",
+        "told",
+        "track",
+    )
 
     def __init__(self, tag: bytes, slot: int) -> None:
         self.tag, self.slot = tag, slot
@@ -44,6 +58,7 @@ class Beacon:
         self.stamp = self.anchor_stamp = -(2**40)
         self.path = self.told = 0xFFFF
         self.copies = self.anchor_copies = 0
+        self.passed: Track | None = None  # the last track that was passed on
 
 
 class Beacons:
@@ -120,9 +135,9 @@ class Beacons:
     def _store(self, beacon: Beacon, data: bytes, stamp: int, path: int) -> None:
         model, new = self._model, not beacon.track
         stretch = 0.0 if new else 2 * model.bound_m_per_s * (stamp - beacon.stamp) * model.round_s / self._path_unit_m
-        beacon.path = beacon.told = min(path, beacon.path + round(stretch))
+        beacon.path = min(path, beacon.path + round(stretch))
         beacon.track, beacon.stamp, beacon.copies = data, stamp, 1
-        t_s, position, velocity, noise_m, speed_sigma = self._unpack(data, stamp)
+        t_s, position, velocity, noise_m, speed_sigma = track = self._unpack(data, stamp)
         bias_m, number = model.sheet.gps.bias_sigma_m, int.from_bytes(beacon.tag, "little")
         self.table[beacon.slot, :ANCHORED] = (
             *(position.real, position.imag, velocity.real, velocity.imag),
@@ -133,18 +148,36 @@ class Beacons:
         self.changed = True
         if self._tick - stamp < STALE_ROUNDS or not new:
             self.news_s = self._now_s
-        self._post(beacon, eager=2 if new or self.thorough or not path else 1)
+        if self._worth_passing(beacon, track):
+            beacon.passed = track
+            self._post(beacon, eager=2 if new or self.thorough or not path else 1)
+        else:
+            self._reword(beacon)
+
+    def _worth_passing(self, beacon: Beacon, track: Track) -> bool:
+        if beacon.passed is None:
+            return True
+        gap_s = track.t_s - beacon.passed.t_s
+        if gap_s >= GAP_ROUNDS * self._model.round_s or gap_s * self._model.bound_m_per_s >= GAP_M:
+            return True
+        live = self._tick - GAP_ROUNDS
+        nearer = sum(each.path < beacon.path and each.stamp > live for each in self.held.values())
+        moved_m = abs(track.position - beacon.passed.position - beacon.passed.velocity * gap_s)
+        return nearer < PROMPT_BEACONS or moved_m > NEWS_M
 
     def _shorten(self, beacon: Beacon, path: int) -> None:
         beacon.path = path
         self.table[beacon.slot, PATH] = path * self._path_unit_m
         if path < 0.9 * beacon.told:
-            beacon.told = path
             self._post(beacon, eager=1)
         else:
-            self._outbox.reword(wire.BEACONS, beacon.tag, beacon.track + path.to_bytes(2, "little"))
+            self._reword(beacon)
+
+    def _reword(self, beacon: Beacon) -> None:
+        self._outbox.reword(wire.BEACONS, beacon.tag, beacon.track + beacon.path.to_bytes(2, "little"))
 
     def _post(self, beacon: Beacon, eager: int) -> None:
+        beacon.told = beacon.path
         body = beacon.track + beacon.path.to_bytes(2, "little")
         self._outbox.post(wire.BEACONS, beacon.tag, body, eager, self.rank(beacon))
 

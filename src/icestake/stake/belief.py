@@ -14,9 +14,9 @@ from icestake.stake.gaussian import Gaussian, colour, mahalanobis2
 from icestake.stake.landmarks import Landmarks
 from icestake.stake.mesh import read_beliefs, relax, witnesses
 from icestake.stake.mixture import reduce_mixture
-from icestake.stake.mode import GAIN, MOMENTUM, MOVE, NOW, SHIFT, STEP, TOLD, Mode, advance
+from icestake.stake.mode import GAIN, MOVE, NOW, SHIFT, STEP, TOLD, Mode, advance, momentum_for
 from icestake.stake.model import Model
-from icestake.stake.neighbours import CORE, MAX_MODES, MODES, RANGE, WIDTH, Neighbours
+from icestake.stake.neighbours import CORE, HEARSAY, MAX_MODES, MODES, RANGE, WIDTH, Neighbours
 from icestake.stake.particles import Cloud, new_clouds
 from icestake.stake.rings import multiply
 
@@ -26,6 +26,7 @@ MAX_LOBES = 8
 COMPACT = 0.25  # of the radio's range: the widest standard deviation that still linearises
 BASIN = 0.13  # of the radio's range: places this close are one mode
 LENIENT = 0.03  # of the radio's range: a mode is ruled out by gross misses only, never by many small ones
+MAX_HEARSAY = 2  # hops over which one mode may rest on the neighbours' word alone
 QUORUM = 3  # peers that it takes to overrule the landmarks, so that no one peer's confidence can
 FOLLOW_ROUNDS = 100  # how long the mesh takes to follow a shear of the ice
 SAVED_ROUNDS = 40
@@ -41,6 +42,7 @@ class Belief:
         self.lobes: list[Gaussian] = []  # the neighbours' product in the world, when it is not compact
         self.confirmed = False  # one mode, and the landmarks agree
         self.mirrored = False  # the modes are the landmarks' two images
+        self.hearsay = 0  # hops to a stake whose own landmarks vouch for its side of any mirror
         self.flags = 0  # as sent
         self.misfit = 1.0  # how much worse than predicted the links around here fit
         self.reseated = 0  # the round in which the modes last changed
@@ -49,6 +51,7 @@ class Belief:
         self._multiplied = (0, 0)  # the round, and the count of beliefs heard by then
         self._shift = new_clouds()
         self._now_s = 0.0
+        self._fresh, self._links, self._heard_by_step = 1.0, 0, 0
         self._saved = saved  # where the mesh had this stake before a restart
 
     def update(self, now_s: float, new_images: bool) -> None:
@@ -67,6 +70,12 @@ class Belief:
             self._review(new_images)
         for mode in self.modes:
             self._advance(mode)
+
+    def stepped(self) -> None:
+        """Notes that the modes have gone on from what was sent."""
+        heard = self._neighbours.beliefs_heard
+        self._fresh += 0.2 * (min((heard - self._heard_by_step) / max(self._links, 1), 1.2) - self._fresh)
+        self._heard_by_step = heard
 
     def _set(self, modes: list[Mode]) -> None:
         if len(modes) != len(self.modes) or (not self.mirrored and any(mode not in self.modes for mode in modes)):
@@ -100,14 +109,14 @@ class Belief:
             self._multiply([] if compact else [image for _, image in images])
 
     def _decide_mirror(self, images: list[tuple[int, Gaussian]]) -> list[tuple[int, Gaussian]]:
-        """Only a quorum of peers that are themselves decided can rule an image out."""
+        """Only a quorum of peers whose own landmarks have decided can rule an image out."""
         if np.count_nonzero(self._neighbours.table[:, MODES] == 1) < QUORUM:
             return images
         votes = [self._witnesses(self._in_mesh(i)) for i, _ in images]
         for winner in (0, 1):
             if votes[1 - winner][1] >= QUORUM + votes[winner][1] and votes[winner][0] >= QUORUM:
                 return [images[winner]]
-        if len(self.modes) == 1 and self._witnesses(self.modes[0].rows[NOW])[2] >= QUORUM:
+        if len(self.modes) == 1 and self._witnesses(self.modes[0].rows[NOW])[0] >= QUORUM:
             return []  # already placed among confirmed peers; the images are too vague, or too alike, to matter
         return images
 
@@ -125,11 +134,11 @@ class Belief:
             self._set([self._among_peers(image) or self._seat(0)])
         else:
             mode = self._seat(0)
-            _, _, backing, against = self._witnesses(mode.rows[NOW])
+            backing, against = self._witnesses(mode.rows[NOW])
             if against >= QUORUM and against > backing:
                 return False
             self._set([mode])
-        self.confirmed = True
+        self.confirmed, self.hearsay = True, 0
         return True
 
     def _among_peers(self, fix: Gaussian) -> Mode | None:
@@ -146,8 +155,12 @@ class Belief:
 
     def _peaks(self) -> list[Gaussian]:
         n, model = self._neighbours, self._model
+        # A patch that no landmark reaches is a rigid piece on a doubtful hinge, where one wrong peer would decide.
+        wary = (
+            self._landmarks.frame.patch is not None and not self._landmarks.count and self._landmarks.receiver is None
+        )
         rows = multiply(
-            n.table, n.clouds, model.nlos_share, model.nlos_mean_m, LENIENT * model.range_m, BASIN * model.range_m
+            n.table, n.clouds, model.nlos_share, model.nlos_mean_m, LENIENT * model.range_m, BASIN * model.range_m, wary
         )
         peaks = [
             (math.exp(max(w, -30.0)), Gaussian(complex(x, y), v, complex(bx, by)))
@@ -180,7 +193,7 @@ class Belief:
         mode.world = self._landmarks.images[index]
         return mode
 
-    def _witnesses(self, cloud: Cloud) -> tuple[int, int, int, int]:
+    def _witnesses(self, cloud: Cloud) -> tuple[int, int]:
         n, model = self._neighbours, self._model
         return witnesses(
             cloud, n.table, n.clouds, n.noise, self._scale, model.nlos_share, model.nlos_mean_m, LENIENT * model.range_m
@@ -207,8 +220,15 @@ class Belief:
             if seen and not self._landmarks.rule_out(lobe, self._now_s):
                 allowed.append(peak)
                 self.lobes += [lobe] if age_s >= 0 else []
+        decided = neighbours.table[placed & (neighbours.table[:, MODES] == 1), HEARSAY]
+        self.hearsay = 0 if self._landmarks.count else 1 + int(decided.min(initial=MAX_HEARSAY))
+        self.hearsay = min(self.hearsay, MAX_HEARSAY + 1)
         if "modes" in self._without:
             del allowed[1:]
+        elif len(allowed) == 1 and self.hearsay > MAX_HEARSAY:
+            self.lobes = []
+            self._set(self.modes if len(self.modes) > 1 else [])
+            return
         narrow = all(peak.major_m < 0.5 * BASIN * model.range_m for peak in allowed)
         if len(allowed) <= MAX_MODES and narrow and shared_m2 < (COMPACT * model.range_m) ** 2:
             kept = list(self.modes)
@@ -261,11 +281,12 @@ class Belief:
             mode.width_m = mode.world.major_m
             return
         links, misfit, self.misfit, mode.local_m2, exposed = self._relax(mode, many_modes=not self.confirmed)
+        self._links = links
         if links < 3:
             rows[MOVE][:] = 0.0
         pull = self._least_pull() if self.confirmed and landmarks.receiver is None else -1.0
         position, v, b, doubt, mode.moved_m = advance(
-            mode.clouds, GAIN, MOMENTUM, landmarks.clouds[0], unseen, pull, SLACK
+            mode.clouds, GAIN, momentum_for(self._fresh), landmarks.clouds[0], unseen, pull, SLACK
         )
         if not math.isfinite(v + abs(position)):
             self.modes, self.confirmed = [], False

@@ -9,6 +9,7 @@ from icestake.stake.ports import RadioSheet
 
 WINDOW_S = 3601.0  # a second over the hour, so that rounding in time stamps cannot matter
 DEPTH_SHARE = 1 / 15  # of the budget: four rounds' bytes at the default round
+LONGEST_MESSAGE_BYTES = 255  # small frames carry a message in fragments, which must all go in one wake
 RUSH_S = 960.0  # the start of the survey, when stakes have the most to say ...
 RUSH_FACTOR = 1.93  # ... refills this much faster, and the rest of the first hour repays it
 
@@ -19,7 +20,7 @@ class Budget:
     def __init__(self, radio: RadioSheet, round_s: float, now_s: float) -> None:
         budget = radio.budget_bytes_per_hour
         one_round = budget * round_s / (WINDOW_S + round_s)  # the depth that one round's refill exactly fills
-        one_frame = min(radio.max_frame_bytes, 0.75 * budget)
+        one_frame = min(max(radio.max_frame_bytes, LONGEST_MESSAGE_BYTES), 0.75 * budget)
         self.depth = max(one_round, one_frame, DEPTH_SHARE * budget)
         self.bytes_per_s = (budget - self.depth) / WINDOW_S
         # A rush that overflowed the bucket between wakes would be repaid without having been spent.

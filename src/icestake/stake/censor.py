@@ -23,7 +23,8 @@ from icestake.stake.particles import (
 YOUNG_ROUNDS = 60  # a mesh that is new, or was just shaken, takes a step in every round for this long
 CHANGE_M = 0.05  # later, a smaller move than this waits for the heartbeat; nothing lowers this floor
 SHAKEN_M = 0.4
-HEARTBEAT_ROUNDS = 8
+HEARTBEAT_ROUNDS = 10
+RIDE_ROUNDS = 7  # from then on the heartbeat takes any frame that is going anyway
 HEARTBEAT_M = 0.012  # the heartbeat quickens so that the ice moves no further than this between two
 MIRRORED_ROUNDS = 6  # two modes that last less than this are only the landmarks arriving one by one
 ANCHOR_M = 0.2
@@ -54,16 +55,22 @@ class Censor:
         moved_m = max(mode.moved_m for mode in modes)
         if moved_m > SHAKEN_M:
             self._shaken = now
-        if not self._due(now, moved_m):
+        due = self._due(now, moved_m)
+        if not due and now - self._sent < RIDE_ROUNDS:
+            self._outbox.withdraw(wire.BELIEF, None)
             return
         model = self._model
         for i, mode in enumerate(modes):
             pack_cloud(mode.rows[NOW], model.origin, model.position_unit_m, self._address + now, self._packed[i])
         flags = CONFIRMED * belief.confirmed | belief.flags
         head = bytes(
-            (flags, sigma_code(max(mode.width_m for mode in modes)), min(round(belief.misfit * MISFIT_UNITS), 255))
+            (
+                flags,
+                sigma_code(max(mode.width_m for mode in modes)),
+                min(int(belief.misfit * MISFIT_UNITS + 0.618 * now % 1), 63) | belief.hearsay << 6,
+            )
         )
-        self._outbox.post(wire.BELIEF, None, head + self._packed[: len(modes)].tobytes(), eager=1)
+        self._outbox.post(wire.BELIEF, None, head + self._packed[: len(modes)].tobytes(), eager=int(due))
         self._offered = True
 
     def _due(self, now: int, moved_m: float) -> bool:
@@ -86,6 +93,7 @@ class Censor:
         outbox.withdraw(wire.BELIEF, None)
         modes = self._belief.modes
         self._sent, self._told_modes = outbox.round, len(modes)
+        self._belief.stepped()
         for mode, packed in zip(modes, self._packed, strict=False):
             unpack_cloud(packed, model.origin, model.position_unit_m, self._cloud)
             adopt(mode.clouds, self._cloud)

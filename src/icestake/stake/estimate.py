@@ -10,6 +10,8 @@ from icestake.stake.model import Model
 from icestake.stake.ports import Ellipse, Estimate
 from icestake.stake.velocity import Pace
 
+SMALL_SURVEY_M = 3000.0  # in a survey of this radius or less, one unlucky GPS stake is enough to mislead a tenth of it
+SMALL_RADIUS = 4.5
 RADIUS = 4.0  # standard deviations. An exact 95% ellipse has 2.45, but neighbours share their error and fail together
 LEAST_RADIUS = 3.4  # slack is given up, this far, where it alone would close ground to the snowmobiles
 USABLE_M = 4.9
@@ -24,7 +26,7 @@ def _snap(value: float) -> float:
     return round(value * _GRID) / _GRID
 
 
-def _ellipse(lobe: Gaussian, margin_m: float, radius: float = RADIUS) -> Ellipse:
+def _ellipse(lobe: Gaussian, margin_m: float, radius: float) -> Ellipse:
     skew = abs(lobe.b)
     a, b = radius * math.sqrt(lobe.v + skew), radius * math.sqrt(max(lobe.v - skew, 0.0))
     theta = cmath.phase(lobe.b) / 2
@@ -45,6 +47,7 @@ class Publisher:
         self._last: Estimate | None = None  # None while it is the survey's circle
         self._last_s = 0.0
         self._reseated = -1
+        self._radius = RADIUS + (SMALL_RADIUS - RADIUS) * min(SMALL_SURVEY_M / model.box_radius_m, 1.0) ** 2
 
     def publish(self, now_s: float, heard: bool) -> Estimate:
         model = self._model
@@ -83,8 +86,8 @@ class Publisher:
             self._pace.take(now_s, first.world.mean, first.world.v)
             velocity, growth = self._pace.velocity(first.velocity, first.speed_variance)
             margin_m = growth * max(first.age_s - GRACE_ROUNDS * model.round_s, 0.0)
-            radius = (USABLE_M - margin_m) / first.width_m if len(modes) == 1 else RADIUS
-            radius = radius if LEAST_RADIUS <= radius < RADIUS else RADIUS
+            radius = (USABLE_M - margin_m) / first.width_m if len(modes) == 1 else 0.0
+            radius = radius if LEAST_RADIUS <= radius < self._radius else self._radius
             region = tuple([_ellipse(mode.world, margin_m, radius) for mode in modes])
         else:
             region = self._wide_region(now_s)
@@ -104,7 +107,9 @@ class Publisher:
         images = [mode.world for mode in belief.modes] if belief.mirrored or belief.confirmed else landmarks.images
         if belief.confirmed:
             images = landmarks.images[:1]
-        options = [tuple(_ellipse(lobe, 0.0) for lobe in lobes) for lobes in (images, belief.lobes) if lobes]
+        options = [
+            tuple(_ellipse(lobe, 0.0, self._radius) for lobe in lobes) for lobes in (images, belief.lobes) if lobes
+        ]
         if belief.lobes and not belief.confirmed and not belief.mirrored and len(options) == 2:
             del options[0]
         if disc := landmarks.beacons.disc(now_s):

@@ -36,6 +36,7 @@ LIAR_LOG = -9.0  # the log-likelihood of a range that fits no way at all: a wild
 SHAKE_DECAY = 0.95  # a round: a link that has jumped is not taken for blocked while the mesh follows it
 CORE_LINKS = 5
 EXPOSURE = 2.0
+MOST_RUMOUR = 4.0  # one stake with a broken radio must not widen everyone around it
 
 
 @kernel
@@ -95,19 +96,16 @@ def _nearest_mode(place: complex, clouds: Cloud, row: Floats) -> int:
 @kernel
 def witnesses(
     own: Cloud, peers: Floats, clouds: Cloud, noise: Cloud, scale: Cloud, share: float, mean_m: float, lenient_m: float
-) -> tuple[int, int, int, int]:
-    """Counts the one-mode peers whose range fits a cloud and those whose range cannot, then the same if confirmed."""
+) -> tuple[int, int]:
+    """Counts the confirmed peers whose range fits a cloud, and those whose range cannot."""
     residuals = np.zeros(PARTICLES + 1)
-    backing = against = firm_backing = firm_against = 0
+    backing = against = 0
     for slot in range(len(peers)):
-        if peers[slot, MODES] == 1 and peers[slot, RANGE] > 0:
+        if peers[slot, MODES] == 1 and peers[slot, RANGE] > 0 and int(peers[slot, FLAGS]) & CONFIRMED:
             variance = _link(own, clouds[slot, 0], peers[slot], noise[slot], scale, residuals)[2]
             clear, blocked = range_likelihood(residuals[0], variance + lenient_m**2, share, mean_m)
-            fits, refutes = clear > 0.2, clear + blocked < math.exp(LIAR_LOG)
-            backing, against = backing + fits, against + refutes
-            if int(peers[slot, FLAGS]) & CONFIRMED:
-                firm_backing, firm_against = firm_backing + fits, firm_against + refutes
-    return backing, against, firm_backing, firm_against
+            backing, against = backing + (clear > 0.2), against + (clear + blocked < math.exp(LIAR_LOG))
+    return backing, against
 
 
 @inner
@@ -202,8 +200,8 @@ def relax(
         for k in range(PARTICLES + 1):
             step[k] += (weight * residuals[k]) * u
         if not row[BLOCKED]:
-            used, rumour = used + 1, rumour + row[MISFIT]
-            seen += min(square, 5.0 if residuals[0] > 0 else 25.0)
+            used, rumour = used + 1, rumour + min(row[MISFIT], MOST_RUMOUR)
+            seen += min(square, 5.0 if residuals[0] > 0 else 9.0)
             expected += predicted / variance
             short += row[VARIANCE] / (1.0 + row[RANGE] ** 2 / (150.0 * row[VARIANCE]))
     stiffness = 1.06 * v + 0.3
@@ -212,4 +210,4 @@ def relax(
     misfit = (seen + 1.0) / (expected + 1.0)
     local = _local_variance(pulls, v, b, peers, share, mean_m)
     exposed = local[1] + 4.0 * short / max(used, 1)  # among very short links the linear picture is too kind
-    return used, misfit, (0.12 * misfit + 0.88 * rumour / used if used else 1.0), local[0], exposed
+    return used, misfit, (0.12 * min(misfit, MOST_RUMOUR) + 0.88 * rumour / used if used else 1.0), local[0], exposed

@@ -1,50 +1,43 @@
-"""Mixture reduction that keeps every distinct mode (Runnalls, 2007, with covariance union across modes)."""
+"""Mixture reduction that keeps every distinct mode (after Runnalls, 2007, with covariance union)."""
 
 import itertools
-import math
 
 from icestake.stake.gaussian import Gaussian, mahalanobis2
 
 SAME_MODE = 16.0  # squared Mahalanobis distance within which two components are one mode
+HELD = 4.0  # every component that was merged stays within this of the result, however light it was
 
 Component = tuple[float, Gaussian]  # with its weight
 
 
-def _merge(first: Component, second: Component) -> Component:
-    """The Gaussian with the pair's mean and covariance."""
-    (w1, a), (w2, b) = first, second
-    share, apart = w2 / (w1 + w2), b.mean - a.mean
-    scatter = 0.5 * share * (1 - share)
-    v = a.v + share * (b.v - a.v) + scatter * abs(apart) ** 2
-    return w1 + w2, Gaussian(a.mean + share * apart, v, a.b + share * (b.b - a.b) + scatter * apart**2)
+def _merge(members: list[Component]) -> Component:
+    """The Gaussian with the members' mean and covariance, stretched towards any that this would leave outside."""
+    total = sum(weight for weight, _ in members)
+    mean = sum(weight * each.mean for weight, each in members) / total
+    v = sum(weight * (each.v + 0.5 * abs(each.mean - mean) ** 2) for weight, each in members) / total
+    b = sum(weight * (each.b + 0.5 * (each.mean - mean) ** 2) for weight, each in members) / total
+    for _, each in members:
+        apart = each.mean - mean
+        square = mahalanobis2(v, b, apart)
+        if square > HELD:
+            stretch = 0.5 * (1.0 / HELD - 1.0 / square)
+            v, b = v + stretch * abs(apart) ** 2, b + stretch * apart**2
+    return total, Gaussian(mean, v, b)
 
 
-def _cover(first: Component, second: Component) -> Component:
-    """A Gaussian whose ellipse of one standard deviation or more holds both of theirs, whatever their weights."""
-    (w1, a), (w2, b) = first, second
-    half = (b.mean - a.mean) / 2
-    widest = max(a.major_m, b.major_m) ** 2
-    return w1 + w2, Gaussian(a.mean + half, 2 * widest + abs(half) ** 2, half**2)
-
-
-def _separation(first: Component, second: Component) -> float:
-    a, b = first[1], second[1]
+def _separation(a: Gaussian, b: Gaussian) -> float:
     return mahalanobis2(a.v + b.v, a.b + b.b, a.mean - b.mean)
 
 
 def reduce_mixture(components: list[Component], most: int) -> list[Component]:
     """Merges within modes. If more than `most` modes remain, the nearest are covered by one; none is pruned."""
-    parts = list(components)
+    groups, parts = [[each] for each in components], list(components)
     while len(parts) > 1:
-        i, j = min(itertools.combinations(range(len(parts)), 2), key=lambda ij: _separation(parts[ij[0]], parts[ij[1]]))
-        if _separation(parts[i], parts[j]) < SAME_MODE:
-            merged = _merge(parts[i], parts[j])
-            light = min(parts[i], parts[j], key=lambda part: part[0])[1]
-            outside = mahalanobis2(merged[1].v, merged[1].b, light.mean - merged[1].mean) > SAME_MODE
-            parts[i] = _merge((merged[0] / 2, parts[i][1]), (merged[0] / 2, parts[j][1])) if outside else merged
-        elif len(parts) > most:
-            parts[i] = _cover(parts[i], parts[j])
-        else:
+        pairs = itertools.combinations(range(len(parts)), 2)
+        nearest, i, j = min((_separation(parts[i][1], parts[j][1]), i, j) for i, j in pairs)
+        if nearest >= SAME_MODE and len(parts) <= most:
             break
+        groups[i] += groups.pop(j)
         del parts[j]
-    return [part for part in parts if math.isfinite(part[1].v)]
+        parts[i] = _merge(groups[i])
+    return parts

@@ -7,7 +7,8 @@ from icestake.stake.kernel import kernel
 from icestake.stake.particles import PARTICLES, Cloud, distance_between, new_clouds, spread
 
 GAIN = 0.9
-MOMENTUM = 0.6
+DAMPING = 0.15
+MOST_MOMENTUM = 0.65
 ROUND = 0.25  # share of a cloud's covariance that is made round: few particles can come out flat by chance
 
 # Rows of `Mode.clouds`: as the neighbours have it, the last move, this round's step, the cloud after it, and the
@@ -28,6 +29,16 @@ class Mode:
         self.local_m2 = 1.0  # its variance if the neighbours were exact
         self.age_s = -1.0  # of the GPS fixes behind `world`; negative while there are none
         self.velocity, self.speed_variance = 0.0j, math.inf
+
+
+def momentum_for(fresh: float) -> float:
+    """The most momentum that is stable when this share of the peers have stepped since the stake's own last step.
+
+    Stakes that wake in turn already carry each other along, and only stale messages damp that. A smooth motion
+    is damped by (1 - momentum) / gain - 1 + the messages' mean age in steps, which is kept at DAMPING.
+    """
+    age = 0.5 + max(1.0 - fresh, 0.0) / max(fresh, 0.1)
+    return min(1.0 - 0.95 * GAIN * (1.0 + DAMPING - age), MOST_MOMENTUM)
 
 
 def as_gaussian(cloud: Cloud) -> Gaussian:

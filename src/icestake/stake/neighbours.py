@@ -20,11 +20,11 @@ RANGE_AGAIN_M = 0.6  # a link is ranged again when the fastest ice could have mo
 RANGE_AGAIN_S = 7200.0  # ... or after this long
 
 # Columns of `Neighbours.table`, which the numerical kernels read.
-RANGE, VARIANCE, SHAKE, MODES, WIDTH, FLAGS, MUTUAL, UNREAD, BLOCKED, HIDDEN, MISFIT = range(11)
+RANGE, VARIANCE, SHAKE, MODES, WIDTH, FLAGS, MUTUAL, UNREAD, BLOCKED, HIDDEN, MISFIT, HEARSAY = range(12)
 CONFIRMED, CORE = 1, 2  # FLAGS: the peer's landmarks agree with its belief; its links pull both ways
 LINKS = 4  # FLAGS, in these units: how many links the peer has
-BELIEF_HEAD = 3  # bytes: flags, width and misfit
-MISFIT_UNITS = 32
+BELIEF_HEAD = 3  # bytes: flags, width, and misfit (6 bits) with hearsay (2 bits)
+MISFIT_UNITS = 16
 
 
 def tag_of(address: int) -> int:
@@ -34,14 +34,15 @@ def tag_of(address: int) -> int:
 
 class Peer:
     __slots__ = (
-        "address", "altitude", "asked", "boot", "flat_m", "heard_s", "link", "met", "patch", "readings",
+        "address", "altitude", "asked",
+        "asked_s", "boot", "flat_m", "heard_s", "link", "met", "patch", "readings",
         "slot", "tries",
     )  # fmt: skip
 
     def __init__(self, address: int, slot: int, met: int, message: wire.Message) -> None:
         self.address, self.slot, self.met = address, slot, met
         self.altitude, self.boot = message.altitude, message.boot
-        self.heard_s = 0.0
+        self.heard_s = self.asked_s = 0.0
         self.readings: list[tuple[float, float]] = []
         self.link: LinkRange | None = None
         self.flat_m = 0.0  # horizontal range; 0 while unknown
@@ -55,7 +56,7 @@ class Neighbours:
     def __init__(self, address: int, altitude: int, model: Model) -> None:
         self.address, self._altitude, self._model = address, altitude, model
         self.peers: dict[int, Peer] = {}
-        self.table = np.zeros((MAX_PEERS, 11))
+        self.table = np.zeros((MAX_PEERS, 12))
         self.noise = new_clouds(MAX_PEERS)  # each link's error in each world, for a unit variance
         self.clouds = new_clouds(MAX_PEERS, MAX_MODES)
         self._raw = bytearray(MAX_PEERS * MAX_MODES * CLOUD_BYTES)
@@ -137,7 +138,7 @@ class Neighbours:
         table[slot, MODES] = table[slot, UNREAD] = modes
         if modes:
             table[slot, FLAGS], table[slot, WIDTH] = body[0], particles.SIGMA_OF_CODE[body[1]]
-            table[slot, MISFIT] = body[2] / MISFIT_UNITS
+            table[slot, MISFIT], table[slot, HEARSAY] = (body[2] & 63) / MISFIT_UNITS, body[2] >> 6
             at = slot * MAX_MODES * CLOUD_BYTES
             self._raw[at : at + modes * CLOUD_BYTES] = body[BELIEF_HEAD : BELIEF_HEAD + modes * CLOUD_BYTES]
         self.beliefs_heard += 1
@@ -151,12 +152,13 @@ class Neighbours:
             if now_s - peer.heard_s > absent_s:
                 self.table[peer.slot, MODES] = 0.0
                 continue
-            mine = self._mine_to_range(peer)
+            mine = round_s >= RANGE_AGAIN_S or self._mine_to_range(peer)  # long rounds leave bytes for both ends
             if peer.link is None:
                 late = self.round - peer.met - (0 if mine else 2)
             else:
                 wait_s = round_s if peer.link.disputed else self._range_again_s * (0.8 + (peer.address & 7) / 17)
-                late = (now_s - peer.link.t_s - wait_s * (1.0 if mine else 1.6)) / round_s - (0 if mine else 4)
+                since_s = peer.asked_s if round_s >= RANGE_AGAIN_S else peer.link.t_s
+                late = (now_s - since_s - wait_s * (1.0 if mine else 1.6)) / round_s - (0 if mine else 4)
             if late >= 0 and (peer.tries < 3 or self.round >= peer.asked + min(2 ** (peer.tries - 2), 30)):
                 wanted.append((peer.link is not None, -late, peer.slot, peer))
         unranged = any(peer.link is None for peer in self.peers.values())

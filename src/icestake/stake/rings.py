@@ -57,7 +57,7 @@ def _sample(
                 product = sharp_product = 1.0
                 for slot in range(len(peers)):
                     if slot != source and not absent[slot]:
-                        best = sharp_best = WILD if peers[slot, MODES] == 1 else WILD * WILD
+                        best = sharp_best = WILD if peers[slot, MODES] == 1 else WILD**3
                         for other in range(int(peers[slot, MODES])):
                             residual = peers[slot, RANGE] - length(places[at] - clouds[slot, other, 0])
                             wide = variance[slot, other] + lenient_m**2
@@ -67,7 +67,7 @@ def _sample(
                                 clear, blocked = range_likelihood(residual, variance[slot, other], share, mean_m)
                                 sharp_best = max(sharp_best, clear + blocked)
                         product, sharp_product = product * best, sharp_product * sharp_best
-                logs[at], sharp[at], at = math.log(product), math.log(sharp_product), at + 1
+                logs[at], sharp[at], at = math.log(product + 1e-300), math.log(sharp_product + 1e-300), at + 1
     return places[:at], logs[:at], sharp[:at], kernels[:at], ambiguous
 
 
@@ -81,21 +81,26 @@ def _foothill(peaks: Floats, place: complex, log_weight: float, apart_m: float) 
 
 
 @kernel
-def multiply(peers: Floats, clouds: Cloud, share: float, mean_m: float, lenient_m: float, apart_m: float) -> Floats:
+def multiply(
+    peers: Floats, clouds: Cloud, share: float, mean_m: float, lenient_m: float, apart_m: float, wary: bool
+) -> Floats:
     """The product's peaks, best first, as rows of x, y, v, b (two columns) and log-weight. No rows if it has too many.
 
-    A peak is dropped only if some range rules it out, never for being light. Where peers themselves have two modes,
-    no single peer's word is enough.
+    A peak is dropped only if some range rules it out, never for being light. If `wary`, or peers have two modes,
+    no single peer's word is enough to leave only one.
     """
     places, logs, sharp, kernels, ambiguous = _sample(peers, clouds, share, mean_m, lenient_m)
-    out, count, floor = np.zeros((MAX_PEAKS, 6)), 0, -math.inf
+    out, count, top = np.zeros((MAX_PEAKS, 6)), 0, -math.inf
+    placed = 0
+    for slot in range(len(peers)):
+        placed += peers[slot, MODES] > 0 and peers[slot, RANGE] > 0
     while len(places):
         best = 0
         for i in range(len(logs)):
             best = i if logs[i] > logs[best] else best
-        if count == 0:
-            floor = logs[best] + (1.45 if ambiguous > 1 else 0.75) * LIAR_LOG
-        if logs[best] < floor:
+        top = max(top, logs[best])
+        liars = 0 if not (ambiguous or wary) or (count > 1 and placed > 2) else 1 if ambiguous < 3 else 2
+        if logs[best] < top + (liars + 0.7) * LIAR_LOG:
             break
         if count == MAX_PEAKS:
             return out[:0]

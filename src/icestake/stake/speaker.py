@@ -17,6 +17,7 @@ class Speaker:
     def __init__(self, framer: wire.Framer, budget: Budget, outbox: Outbox, ledger: Ledger) -> None:
         self._framer, self._budget, self._outbox, self._ledger = framer, budget, outbox, ledger
         self._spoke = self._messages = 0
+        self._most_room = max(framer.room(int(budget.depth)), 0)
 
     def speak(self, now_s: float, unheard: bool) -> list[bytes]:
         """An `unheard` stake sends nothing but its readings and a rare heartbeat."""
@@ -33,7 +34,7 @@ class Speaker:
             for_ledger = ledger.least_room(now_s) + wire.SECTION_BYTES if urgency else 0
             late = ledger.overdue(now_s)
             first = len(items[0].body) + wire.SECTION_BYTES if items and not late else 0
-            if room < min(for_ledger + first, framer.max_body):
+            if room < min(for_ledger + first, self._most_room):
                 break  # save up, so that small records cannot starve a large one
             body = b""
             if urgency:

@@ -38,9 +38,9 @@ class Stake:
         boot, without = (own + int(now_s) * 167) % 251, config.without
         payload = radio.max_frame_bytes - radio.frame_overhead_bytes
         framer = wire.Framer(own, boot, altitude, seed, payload, radio.frame_overhead_bytes)
-        self._deframer = wire.Deframer(own, seed)
         self._budget, self._outbox = Budget(radio, config.round_s, now_s), Outbox()
         trip_s = radio.delay_s + radio.jitter_s + 8 * radio.max_frame_bytes / radio.bandwidth_bps
+        self._deframer = wire.Deframer(own, seed, memory_s=4 * trip_s)
         self._ledger = Ledger(own, disk, config.round_s, now_s, framer.max_body - wire.SECTION_BYTES, trip_s)
         self._speaker = Speaker(framer, self._budget, self._outbox, self._ledger)
         self.neighbours = Neighbours(own, altitude, model)
@@ -192,7 +192,7 @@ class Stake:
         asked = [peer for peer in wanted if self._ledger.unconfirmed_with(peer.address) < 2][:affordable]
         self._budget.spend(cost * len(asked))
         for peer in asked:
-            peer.asked, peer.tries = self.neighbours.round, peer.tries + 1
+            peer.asked, peer.asked_s, peer.tries = self.neighbours.round, self._now_s, peer.tries + 1
         return asked
 
     def _unheard(self) -> bool:

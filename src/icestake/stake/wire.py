@@ -1,5 +1,6 @@
 """Frames: a versioned header, typed sections and a checksum. docs/wire.md gives the layout."""
 
+import math
 import struct
 import zlib
 from collections.abc import Sequence
@@ -16,7 +17,6 @@ SECTION_BYTES = 2  # kind and length
 MAX_SECTION_BODY = 255
 MIN_MESSAGE_BYTES = 120  # a message of this size can always be sent, in fragments if frames are smaller
 ALTITUDE_UNIT_M = 0.25
-_REMEMBERED_WAKES = 3
 _MAX_PARTIAL = 32
 assert ADDRESS_BYTES == 6
 
@@ -101,17 +101,20 @@ class Framer:
 class Deframer:
     """Turns frames into messages. Drops duplicates, and drops and counts damaged or foreign frames."""
 
-    def __init__(self, own_address: int, seed: int) -> None:
+    def __init__(self, own_address: int, seed: int, memory_s: float) -> None:
+        """No copy of a frame, and no fragment of its message, arrives more than `memory_s` after it."""
+        self._memory_s = memory_s
         self._own, self._seed = own_address, seed
-        self._seen: list[set[int]] = [set() for _ in range(_REMEMBERED_WAKES)]
-        self._partial: dict[tuple[int, int], dict[int, bytes]] = {}
+        self._seen: set[int] = set()
+        self._seen_before: set[int] = set()
+        self._turned_s = -math.inf
+        self._partial: dict[tuple[int, int, int], tuple[float, dict[int, bytes]]] = {}
         self.dropped = 0
 
     def messages(self, frames: Sequence[Frame]) -> list[Message]:
-        """Call once a wake."""
-        _, older, old = self._seen
-        seen: set[int] = set()
-        self._seen = [older, old, seen]
+        if frames and frames[0].t_s > self._turned_s + self._memory_s:
+            self._seen_before, self._seen, self._turned_s = self._seen, set(), frames[0].t_s
+        seen, before = self._seen, self._seen_before
         out = []
         for t_s, payload in frames:
             checksum = int.from_bytes(payload[-_CHECKSUM_BYTES:], "little")
@@ -121,25 +124,29 @@ class Deframer:
                 continue
             form, low, high, boot, serial, altitude = _HEADER.unpack_from(data)
             sender, mark = high << 32 | low, low << 32 | checksum
-            if mark in seen or mark in old or mark in older or sender == self._own:
+            if mark in seen or mark in before or sender == self._own:
                 continue
             seen.add(mark)
-            body = data[_HEADER.size :] if form == _WHOLE else self._join(sender, serial, data[_HEADER.size :])
+            body = (
+                data[_HEADER.size :]
+                if form == _WHOLE
+                else self._join((sender, boot, serial), t_s, data[_HEADER.size :])
+            )
             if body is not None:
                 out.append(Message(sender, boot, t_s, altitude, body))
         return out
 
-    def _join(self, sender: int, serial: int, fragment: bytes) -> bytes | None:
+    def _join(self, key: tuple[int, int, int], t_s: float, fragment: bytes) -> bytes | None:
         if not fragment or fragment[0] >> 4 >= fragment[0] & 0xF:
             self.dropped += 1
             return None
         index, count = fragment[0] >> 4, fragment[0] & 0xF
-        for key in [key for key in self._partial if key[0] == sender and (serial - key[1]) & 0xFF > 8]:
-            del self._partial[key]  # serials wrap: a stale fragment must never join a later message
-        parts = self._partial.setdefault((sender, serial), {})
+        # Serials wrap and restart, so a stale fragment must be gone before it can join a later message.
+        self._partial = {k: held for k, held in self._partial.items() if t_s - held[0] <= self._memory_s}
+        _, parts = self._partial.setdefault(key, (t_s, {}))
         parts[index] = fragment[1:]
         if all(i in parts for i in range(count)):
-            del self._partial[sender, serial]
+            del self._partial[key]
             return b"".join(parts[i] for i in range(count))
         if len(self._partial) > _MAX_PARTIAL:
             del self._partial[next(iter(self._partial))]
