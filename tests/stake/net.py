@@ -125,7 +125,7 @@ def reach_m(estimate: Estimate) -> float:
 
 
 def opened(frames: list[Frame]) -> list[wire.Message]:
-    return wire.Deframer(0, SEED).messages(frames)
+    return wire.Deframer(0, SEED, ROUND_S).messages(frames)
 
 
 def sealed(message: wire.Message, body: bytes) -> Frame:

@@ -9,6 +9,7 @@ from icestake.stake import wire
 from icestake.stake.ports import Frame
 
 SENDER, RECEIVER, SEED, OVERHEAD = 0xA1A2A3A4A5A6, 7, 1234, 12
+MEMORY_S = 15.0
 seeded = settings(derandomize=True, deadline=None)
 payload_limits = st.integers(48, 300)
 
@@ -17,12 +18,12 @@ def framer(max_payload=243, boot=1, sender=SENDER, seed=SEED):
     return wire.Framer(sender, boot, 0x1234, seed, max_payload, OVERHEAD)
 
 
-def deliver(deframer, payloads):
-    return deframer.messages([Frame(5.0, payload) for payload in payloads])
+def deliver(deframer, payloads, t_s=5.0):
+    return deframer.messages([Frame(t_s, payload) for payload in payloads])
 
 
-def bodies(deframer, payloads):
-    return [message.body for message in deliver(deframer, payloads)]
+def bodies(deframer, payloads, t_s=5.0):
+    return [message.body for message in deliver(deframer, payloads, t_s)]
 
 
 def test_a_frame_has_the_documented_layout():
@@ -40,7 +41,7 @@ def test_a_message_arrives_once_in_any_order_and_with_any_repeats(max_payload, s
     assert sum(len(payload) + OVERHEAD for payload in payloads) == out.cost(len(body))
     copies = payloads + rng.choices(payloads, k=5)
     rng.shuffle(copies)
-    deframer = wire.Deframer(sender ^ 1, SEED)
+    deframer = wire.Deframer(sender ^ 1, SEED, MEMORY_S)
     assert deliver(deframer, copies) == [wire.Message(sender, boot, 5.0, 0x1234, body)]
     assert deliver(deframer, copies) == [] and deframer.dropped == 0
 
@@ -58,7 +59,7 @@ def test_room_is_the_largest_body_that_a_budget_pays_for(max_payload, budget):
 def test_a_changed_or_cut_frame_is_dropped_and_counted(body, data):
     (payload,) = framer().frames(body)
     at, bits = data.draw(st.integers(0, len(payload) - 1)), data.draw(st.integers(1, 255))
-    deframer = wire.Deframer(RECEIVER, SEED)
+    deframer = wire.Deframer(RECEIVER, SEED, MEMORY_S)
     assert deliver(deframer, [payload[:at] + bytes([payload[at] ^ bits]) + payload[at + 1 :], payload[:at]]) == []
     assert deframer.dropped == 2
     assert bodies(deframer, [payload]) == [body]
@@ -68,48 +69,47 @@ def test_frames_of_another_survey_or_version_are_dropped_and_counted():
     here, there = wire.survey_seed((0.0, 0.0, 2e3, 2e3)), wire.survey_seed((0.0, 0.0, 2e3, 3e3))
     newer = bytes([wire.VERSION + 1 << 1]) + framer().frames(b"body")[0][1:-4]
     newer += zlib.crc32(newer, here).to_bytes(4, "little")
-    deframer = wire.Deframer(RECEIVER, here)
+    deframer = wire.Deframer(RECEIVER, here, MEMORY_S)
     assert deliver(deframer, [*framer(seed=there).frames(b"body"), newer]) == [] and deframer.dropped == 2
 
 
 def test_a_stake_ignores_its_own_echo():
-    assert deliver(wire.Deframer(SENDER, SEED), framer().frames(b"body")) == []
+    assert deliver(wire.Deframer(SENDER, SEED, MEMORY_S), framer().frames(b"body")) == []
 
 
 def test_the_same_body_sent_again_is_a_new_message():
-    out, deframer = framer(), wire.Deframer(RECEIVER, SEED)
-    assert all(bodies(deframer, out.frames(b"same")) == [b"same"] for _ in range(600))
+    out, deframer = framer(), wire.Deframer(RECEIVER, SEED, MEMORY_S)
+    assert all(bodies(deframer, out.frames(b"same"), 60.0 * i) == [b"same"] for i in range(600))
 
 
 def test_fragments_of_several_senders_join_across_wakes():
     first, second = framer(52).frames(b"a" * 100), framer(52, sender=9).frames(b"b" * 100)
-    deframer = wire.Deframer(RECEIVER, SEED)
+    deframer = wire.Deframer(RECEIVER, SEED, MEMORY_S)
     assert bodies(deframer, first[1:] + second[:-1]) == []
     assert bodies(deframer, first[:1] + second[-1:]) == [b"a" * 100, b"b" * 100]
 
 
 def test_lost_fragments_lose_their_message_and_corrupt_no_other():
-    rng, out, deframer, whole = random.Random(1), framer(52), wire.Deframer(RECEIVER, SEED), 0
-    for _ in range(2000):
+    rng, out, deframer, whole = random.Random(1), framer(52), wire.Deframer(RECEIVER, SEED, MEMORY_S), 0
+    for i in range(2000):
         body = rng.randbytes(rng.randrange(121))
         payloads = out.frames(body)
         heard = [payload for payload in payloads if rng.random() < 0.7]
-        assert bodies(deframer, heard) == [body] * (heard == payloads)
+        assert bodies(deframer, heard, 60.0 * i) == [body] * (heard == payloads)
         whole += heard == payloads
     assert whole > 500
 
 
 def test_a_fragment_from_before_an_outage_never_joins_a_later_message():
-    out, deframer = framer(52), wire.Deframer(RECEIVER, SEED)
+    out, deframer = framer(52), wire.Deframer(RECEIVER, SEED, MEMORY_S)
     deliver(deframer, out.frames(b"o" * 60)[1:])
     for _ in range(255):
         out.frames(b"unheard")
-        deliver(deframer, [])
-    assert bodies(deframer, out.frames(b"n" * 60)) == [b"n" * 60]
+    assert bodies(deframer, out.frames(b"n" * 60), 256 * 60.0) == [b"n" * 60]
 
 
 def test_a_fragment_from_an_earlier_life_never_joins_a_later_message():
-    deframer = wire.Deframer(RECEIVER, SEED)
+    deframer = wire.Deframer(RECEIVER, SEED, MEMORY_S)
     deliver(deframer, framer(52, boot=1).frames(b"o" * 60)[1:])
     assert bodies(deframer, framer(52, boot=2).frames(b"n" * 60)) == [b"n" * 60]
 
