@@ -4,6 +4,7 @@ import os
 import shutil
 import signal
 import socket
+from concurrent.futures import ThreadPoolExecutor
 from itertools import pairwise
 
 import pytest
@@ -107,6 +108,17 @@ def test_a_frozen_host_stalls_nobody_and_wakes_to_nothing_stale(three):
         assert first["y"] == 0
     assert max(row["vx"] for stake in rows.values() for row in stake) <= STALE_ROUNDS * ROUND_S
     assert total(three.runs[1], "skipped_rounds") >= 7
+
+
+def test_a_question_that_waited_for_a_frozen_host_gets_a_fresh_answer(three):
+    frozen = three.hosts[1].process.pid
+    os.killpg(frozen, signal.SIGSTOP)
+    with ThreadPoolExecutor() as pool:
+        waiting = pool.submit(client.ask, three.runs[1], "s5", 120)
+        answer(three.runs[0], "s0", after_s=three.now_s() + 16 * ROUND_S)
+        thawed_s = three.now_s()
+        os.killpg(frozen, signal.SIGCONT)
+        assert waiting.result()["t_s"] >= thawed_s
 
 
 def test_nothing_is_acknowledged_while_no_other_machine_can_keep_it(three):

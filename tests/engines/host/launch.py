@@ -4,10 +4,12 @@ from functools import partial
 
 from icestake.cli import main
 from icestake.engines import processes
+from icestake.record import check
 
 DOUBLE = "tests.engines.host.double"
 
 if __name__ == "__main__":
     processes.run_processes = partial(processes.run_processes, stake_module=DOUBLE)
     processes.run_host = partial(processes.run_host, stake_module=DOUBLE)
+    check.check_runs = partial(check.check_runs, central=False)  # slow to compile, and of no use on the double
     main()

@@ -8,6 +8,7 @@ import os
 import secrets
 import socket
 import struct
+import time
 import zlib
 from collections.abc import Callable
 from contextlib import suppress
@@ -20,6 +21,7 @@ from icestake.engines.host.acks import Acknowledgements, Meaning, meaning
 from icestake.engines.host.channel import Loop
 from icestake.engines.host.client import Message
 from icestake.engines.host.network import Network
+from icestake.engines.host.pace import STALE_ROUNDS
 from icestake.engines.host.packets import Kind
 from icestake.engines.host.share import Share
 from icestake.errors import UserError
@@ -28,6 +30,7 @@ from icestake.stake.ports import Ellipse, Estimate, Reading
 _MAX_TICKETS = 10_000
 _READS_AT_ONCE = 64
 _SILENT_S = 1.5
+_STALE_S = 3.0
 _TICKET = struct.Struct("<Q")
 _REQUEST = struct.Struct("<QIId")  # ticket, stake, peer, range; then the key
 _TEXT_LETTERS = 180  # so that any reply fits a packet
@@ -79,6 +82,8 @@ class Desk:
     def answered(self, ticket: int, t_s: float | None, row: tuple[Any, ...] | None, pid: int) -> None:
         if t_s is None or row is None:
             self.absent(ticket, "has not published since it started or resumed")
+        elif self._is_stale(t_s):
+            self.absent(ticket, "has no recent estimate: its host was paused, or is overloaded")
         elif held := self._tickets.pop(ticket, None):
             estimate = Estimate._make(row)
             region = [Ellipse._make(map(float, ellipse))._asdict() for ellipse in estimate.region]
@@ -99,6 +104,14 @@ class Desk:
             reply({"done": {}})
         else:
             reply({"waiting": "both stakes have stored it, but no second machine has answered to keep a copy"})
+
+    def _is_stale(self, t_s: float) -> bool:
+        """Whether the other machines' time has moved on, as it has for a host that has only just thawed."""
+        share = self._share
+        if share.start_at is None or share.speedup is None:
+            return False
+        age_s = time.time() - share.start_at - t_s / share.speedup
+        return age_s > max(STALE_ROUNDS * share.round_wall_s, _STALE_S)
 
     def _read(self, _: int) -> None:
         for _ in range(_READS_AT_ONCE):
