@@ -30,7 +30,7 @@ class Launched:
     def __init__(self, log, *arguments):
         self._log = log
         command = [sys.executable, "-m", "tests.engines.host.launch", *map(str, arguments)]
-        environment = os.environ | {"PYTHONPATH": str(ROOT)}
+        environment = os.environ | {"PYTHONPATH": str(ROOT), "OPENBLAS_NUM_THREADS": "1"}
         with log.open("ab") as file:
             self.process = subprocess.Popen(command, env=environment, stdout=file, stderr=file, start_new_session=True)
 
