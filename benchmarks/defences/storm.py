@@ -20,7 +20,8 @@ SPAN = 10  # rounds in each mean, as in the recovery promise
 def compare(scenario: Scenario, folder: Path, workers: int | None) -> Columns:
     calm = run(without_faults(scenario, folder), folder / "calm", workers)
     variants = {"no widening": ["widening"], "no censoring": ["censoring"], "on": []}
-    return {name: list(judge(run(scenario, folder / name, workers, off), calm)) for name, off in variants.items()}
+    outcomes = ((name, run(scenario, folder / name, workers, off)) for name, off in variants.items())
+    return {name: [*judge(outcome), *against_calm(outcome, calm)] for name, outcome in outcomes}
 
 
 def without_faults(scenario: Scenario, folder: Path) -> Scenario:
@@ -30,7 +31,7 @@ def without_faults(scenario: Scenario, folder: Path) -> Scenario:
     return load_scenario(Survey(scenario.stakes, keys).write(folder / "calm scenario"))
 
 
-def judge(outcome: Outcome, calm: Outcome) -> Iterator[Criterion]:
+def judge(outcome: Outcome) -> Iterator[Criterion]:
     report, rows = outcome.report, outcome.group("storm")
     (episode,), (reopen,) = report.run.episodes, report.measures["rounds_to_reopen"]
     start, end = report.run.rounds_by(episode.start_s), report.run.rounds_by(episode.end_s)
@@ -43,21 +44,27 @@ def judge(outcome: Outcome, calm: Outcome) -> Iterator[Criterion]:
         reach = f"/ {np.median(scores.reach_m[index, rows]):.2f}"
         yield Criterion(f"median error / reach {name} (m)", np.median(scores.error_m[index, rows]), detail=reach)
     yield Criterion("rounds to reopen", math.inf if reopen is None else reopen, ".0f", most=30)
-    yield from _bytes(outcome, calm, rows, start, end)
+    yield from _bytes(outcome, rows, start, end)
     yield from _backlog(outcome, start, end)
-    yield from _far_stakes(outcome, calm, rows, start)
 
 
-def _bytes(outcome: Outcome, calm: Outcome, rows: np.ndarray, start: int, end: int) -> Iterator[Criterion]:
+def against_calm(outcome: Outcome, calm: Outcome) -> list[Criterion]:
+    return [later_traffic(outcome, calm), *_far_stakes(outcome, calm)]
+
+
+def later_traffic(outcome: Outcome, calm: Outcome) -> Criterion:
     """If thresholds collapsed, the storm's stakes would go on sending more than they do in calm weather."""
-    figures = outcome.report.promises["budget"].figures
-    sent, usual = (each.bytes_per_hour[:, rows].mean(axis=1) for each in (outcome, calm))
+    sent, usual = (each.bytes_per_hour[-SPAN:, outcome.group("storm")].mean() for each in (outcome, calm))
+    return Criterion("bytes in the last 10 rounds, over calm weather's", ratio(sent, usual), most=1.25)
+
+
+def _bytes(outcome: Outcome, rows: np.ndarray, start: int, end: int) -> Iterator[Criterion]:
+    figures, sent = outcome.report.promises["budget"].figures, outcome.bytes_per_hour[:, rows].mean(axis=1)
     peak, budget = figures["peak_bytes_per_hour"], figures["budget_bytes_per_hour"]
     yield Criterion("most bytes of any stake in an hour", peak, ",.0f", most=budget)
     yield Criterion("bytes an hour within the storm", sent[start:end].mean(), ",.0f")
     yield Criterion("bytes an hour, 10 rounds after it", sent[end : end + SPAN].mean(), ",.0f")
     yield Criterion("bytes an hour, last 10 rounds", sent[-SPAN:].mean(), ",.0f")
-    yield Criterion("the same, over calm weather's", ratio(sent[-SPAN:].mean(), usual[-SPAN:].mean()), most=1.25)
 
 
 def _backlog(outcome: Outcome, start: int, end: int) -> Iterator[Criterion]:
@@ -70,9 +77,10 @@ def _backlog(outcome: Outcome, start: int, end: int) -> Iterator[Criterion]:
         yield Criterion(f"mean {name}, last 10 rounds", table[-SPAN:].mean(), ".1f")
 
 
-def _far_stakes(outcome: Outcome, calm: Outcome, rows: np.ndarray, start: int) -> Iterator[Criterion]:
+def _far_stakes(outcome: Outcome, calm: Outcome) -> Iterator[Criterion]:
     """Their worst 10 rounds from the storm on, against the same rounds in calm weather."""
-    xy = outcome.scenario.stakes.xy
+    xy, rows = outcome.scenario.stakes.xy, outcome.group("storm")
+    start = outcome.report.run.rounds_by(outcome.report.run.episodes[0].start_s)
     distance_m = cKDTree(xy[rows]).query(xy)[0]
     from_m = min(FAR_M, np.quantile(distance_m[distance_m > 0], 0.75))
     far = np.flatnonzero(distance_m >= from_m)

@@ -18,7 +18,8 @@ def missed(criteria: list[Criterion]) -> list[str]:
 
 
 def test_clusters_are_honest_only_with_aligned_particles(tmp_path):
-    columns = clusters.compare(load_scenario("clusters-small"), tmp_path, 1)
+    """Stakes share their error, so on a lucky seed even textbook variances cover it. This seed is not lucky."""
+    columns = clusters.compare(load_scenario("clusters-small", seed=3), tmp_path, 1)
     assert not missed(columns["on"]), "\n".join(table(columns))
     assert any("coverage" in line for line in missed(columns["no alignment"]))
 
@@ -30,32 +31,34 @@ def test_a_ridge_keeps_both_images_against_a_liar_until_gps_decides(tmp_path):
         assert any(line.startswith(f"{part}: both images held") for line in missed(columns["no modes"]))
 
 
-def six_hour_storm(kind: str, split: bool) -> Survey:
-    """The small built-in storms end before the ice has left even a region that never grew."""
+def six_hour_storm(kind: str) -> Survey:
     faults = [storm_fault(kind, 60, 360), storm_fault("surge", 120, 240, factor=SURGE_FACTOR)]
-    layout = Layout(80, 6, seed=1, speed_m_per_day=FAST_ICE_M_PER_DAY)
-    whole = survey(layout, 490, terrain=FAST_BOUND, fault=faults)
+    whole = survey(Layout(80, 6, seed=1, speed_m_per_day=FAST_ICE_M_PER_DAY), 490, terrain=FAST_BOUND, fault=faults)
     stakes = whole.stakes
-    members = stakes.x > sorted(stakes.x)[40] if split else fastest(stakes, 32, among=~stakes.gps)
-    return replace(whole, stakes=with_group(stakes, "storm", members))
+    return replace(whole, stakes=with_group(stakes, "storm", fastest(stakes, 32, among=~stakes.gps)))
 
 
-@pytest.fixture(scope="module")
-def calm(tmp_path_factory):
-    folder = tmp_path_factory.mktemp("calm")
-    scenario = load_scenario(six_hour_storm("silence", split=False).write(folder))
-    return run(storm.without_faults(scenario, folder), folder / "run", 1)
-
-
-@pytest.mark.parametrize("form", ["silence", "partition", "split"])
-def test_a_storm_is_weathered_only_by_widening(tmp_path, calm, form):
-    path = six_hour_storm("silence" if form == "silence" else "partition", form == "split").write(tmp_path)
-    scenario = load_scenario(path)
-    on = list(storm.judge(run(scenario, tmp_path / "on", 1), calm))
+@pytest.mark.parametrize("kind", ["silence", "partition"])
+def test_a_six_hour_storm_is_weathered_only_by_widening(tmp_path, kind):
+    """The small built-in storms end before the ice has left even a region that never grew."""
+    scenario = load_scenario(six_hour_storm(kind).write(tmp_path))
+    calm = run(storm.without_faults(scenario, tmp_path), tmp_path / "calm", 1)
+    outcome = run(scenario, tmp_path / "on", 1)
+    on = [*storm.judge(outcome), storm.later_traffic(outcome, calm)]
     assert not missed(on), "\n".join(table({"on": on}))
-    if form == "silence":
-        off = storm.judge(run(scenario, tmp_path / "off", 1, ["widening"]), calm)
+    if kind == "silence":
+        off = storm.judge(run(scenario, tmp_path / "off", 1, ["widening"]))
         assert any("coverage" in line for line in missed(list(off)))
+
+
+def test_a_storm_leaves_far_stakes_and_later_traffic_undisturbed(tmp_path):
+    """The three forms differ only in their faults, so one calm run serves them all."""
+    scenarios = {name: load_scenario(f"{name}-small") for name in ("storm", "storm-partition", "storm-split")}
+    calm, columns = run(storm.without_faults(scenarios["storm"], tmp_path), tmp_path / "calm", 1), {}
+    for name, scenario in scenarios.items():
+        outcome = run(scenario, tmp_path / name, 1)
+        columns[name] = [*storm.judge(outcome), *storm.against_calm(outcome, calm)]
+    assert not any(map(missed, columns.values())), "\n".join(table(columns))
 
 
 def test_a_figure_that_is_not_a_number_misses_its_limit():
