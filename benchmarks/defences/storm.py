@@ -53,9 +53,13 @@ def against_calm(outcome: Outcome, calm: Outcome) -> list[Criterion]:
 
 
 def later_traffic(outcome: Outcome, calm: Outcome) -> Criterion:
-    """If thresholds collapsed, the storm's stakes would go on sending more than they do in calm weather."""
-    sent, usual = (each.bytes_per_hour[-SPAN:, outcome.group("storm")].mean() for each in (outcome, calm))
-    return Criterion("bytes in the last 10 rounds, over calm weather's", ratio(sent, usual), most=1.25)
+    """If thresholds collapsed, the storm's stakes would go on sending more than they do in calm weather.
+
+    Ranging and patches come round about hourly, and a storm shifts their phase, so only a whole hour compares.
+    """
+    hour = round(3600 / outcome.scenario.round_s)
+    sent, usual = (each.bytes_per_hour[-hour:, outcome.group("storm")].mean() for each in (outcome, calm))
+    return Criterion("bytes in the last hour, over calm weather's", ratio(sent, usual), most=1.25)
 
 
 def _bytes(outcome: Outcome, rows: np.ndarray, start: int, end: int) -> Iterator[Criterion]:
@@ -64,7 +68,6 @@ def _bytes(outcome: Outcome, rows: np.ndarray, start: int, end: int) -> Iterator
     yield Criterion("most bytes of any stake in an hour", peak, ",.0f", most=budget)
     yield Criterion("bytes an hour within the storm", sent[start:end].mean(), ",.0f")
     yield Criterion("bytes an hour, 10 rounds after it", sent[end : end + SPAN].mean(), ",.0f")
-    yield Criterion("bytes an hour, last 10 rounds", sent[-SPAN:].mean(), ",.0f")
 
 
 def _backlog(outcome: Outcome, start: int, end: int) -> Iterator[Criterion]:
