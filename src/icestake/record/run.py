@@ -18,6 +18,7 @@ from icestake.world.run_folder import load_run_scenario, read_run
 from icestake.world.scenario import Scenario
 
 EPISODE_GAP_ROUNDS = 10
+MOST_LAG_ROUNDS = 12  # a machine that is later than this skips ahead, so a longer lag was a freeze
 DOWN = ("crash", "pause")
 
 
@@ -103,7 +104,8 @@ class Run:
 
     def in_force_until_s(self, incident: Incident, stakes: np.ndarray) -> np.ndarray:
         """A machine that runs late sees a real fault end that much earlier by its own rounds."""
-        return incident.fault.end_s - incident.declared * self.machines.lag_s[stakes]
+        lag_s = np.minimum(self.machines.lag_s[stakes], MOST_LAG_ROUNDS * self.round_s)
+        return incident.fault.end_s - incident.declared * lag_s
 
     @cached_property
     def misrecorded_faults(self) -> list[int]:

@@ -63,6 +63,8 @@ def _measures(report: Data) -> Iterator[tuple[str, str]]:
     durable = report["promises"]["durable"]
     gone = f", of which {durable['exempt_and_gone']:,} are gone" if durable["exempt"] else ""
     yield "readings", f"{durable['acknowledged']:,} acknowledged; {durable['exempt']:,} exempt{gone}"
+    if durable["reused_ids"]:
+        yield "reused ids", f"{durable['reused_ids']:,} acknowledged readings share an id with a different one"
     for problem in durable["unreadable_disks"][:5]:
         yield "unreadable disk", problem
 

@@ -74,3 +74,8 @@ def test_an_end_on_a_missing_machine_is_unchecked(tmp_path, holders, holds):
 def test_a_reading_acknowledged_again_counts_once(tmp_path):
     verdict = durable(Planted(tmp_path, stakes=4).reading(1, 2, 90, [1, 2]).reading(1, 2, 90, []))
     assert (verdict.holds, verdict.figures["acknowledged"]) == (True, 1)
+
+
+def test_one_id_with_two_values_is_counted(tmp_path):
+    run = Planted(tmp_path).reading(0, 1, 60.0, [0, 1]).reading(0, 1, 60.0, [], range_m=41.0)
+    assert "1 acknowledged readings share an id" in run.check().text()

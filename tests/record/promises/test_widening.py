@@ -62,6 +62,11 @@ def test_only_a_late_machine_is_excused_the_end_of_a_declared_silence(tmp_path, 
     assert "unchecked: up to the last 60 s of declared fault 0" in report.text()
 
 
+def test_a_long_freeze_excuses_no_more_than_a_machine_can_run_late(tmp_path):
+    run = Planted(tmp_path, stakes=8, rounds=20, lag_s=6000, declared=[fault("silence", 3, 16, [5])])
+    assert not run.check(only([6], [5], smaller)).holds
+
+
 def test_a_declared_fault_that_binds_nothing_is_unchecked(tmp_path):
     report = Planted(tmp_path, stakes=8, lag_s=300, declared=[SILENCE]).check()
     assert "unchecked: declared fault 0: no estimate" in report.text()

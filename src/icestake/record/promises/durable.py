@@ -36,6 +36,8 @@ def check_durable(run: Run) -> Verdict:
     verdict.figures = {"acknowledged": len(table), "exempt": 0, "exempt_and_gone": 0, "partly_unchecked": 0}
     verdict.figures["unreadable_disks"] = holdings.problems
     verdict.unchecked.append("that readings delivered twice give the same estimates, which takes a second run")
+    verdict.unchecked.append(f"that readings in use are acknowledged within {ACK_ROUNDS} rounds: use is not recorded")
+    verdict.figures["reused_ids"] = len(table) - pc.count_distinct(table["reading"]).as_py()
     if not run.complete and not holdings.stakes:
         verdict.checked = False
         verdict.unchecked.append("the run has not ended and has written no disks")

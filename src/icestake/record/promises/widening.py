@@ -119,7 +119,8 @@ class Widening:
         return self.verdict
 
     def _note_unchecked(self, incident: Incident) -> None:
-        kind, lag_s = incident.fault.kind, self.run.machines.lag_s[incident.stakes].max(initial=0.0)
+        kind, end_s = incident.fault.kind, incident.fault.end_s
+        lag_s = end_s - self.run.in_force_until_s(incident, incident.stakes).min(initial=end_s)
         if kind in ("silence", *DOWN) and incident.name not in self._binding:
             self.verdict.unchecked.append(f"{incident.name}: no estimate is known to have been made without evidence")
         elif kind in ("silence", "partition") and lag_s:
