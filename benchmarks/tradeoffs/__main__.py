@@ -67,10 +67,13 @@ def _shown(value: float | None) -> str:
 @click.argument("name", type=click.Choice(list(STUDIES)))
 @click.option("--seed", type=int, default=701, show_default=True, help="Of the first survey; the others follow on.")
 @click.option("--only", default="", help="Run the variants whose names match this regular expression.")
+@click.option("--size", type=float, help="Multiplies the stakes. Default: the study's own.")
+@click.option("--rounds", type=click.IntRange(60), help="Default: the study's own.")
 @click.option("--jobs", type=click.IntRange(1), default=4, show_default=True)
 @click.option("--keep", type=click.Path(resolve_path=True, path_type=Path), help="Keep and reuse the work here.")
-def main(name: str, seed: int, only: str, jobs: int, keep: Path | None) -> None:
+def main(name: str, seed: int, only: str, size: float, rounds: int, jobs: int, keep: Path | None) -> None:
     study = STUDIES[name]
+    study = study._replace(size=size or study.size, rounds=rounds or study.rounds)
     variants = {label: variant for label, variant in study.variants.items() if re.search(only, label)}
     click.echo(f"Commit {study.commit}, {study.rounds} rounds. Cells are {' / '.join(SURVEYS)}, seeds {seed} on.\n")
     with tempfile.TemporaryDirectory() as scratch, ThreadPoolExecutor(jobs) as pool:

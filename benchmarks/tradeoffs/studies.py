@@ -10,7 +10,7 @@ class Variant(NamedTuple):
 
 class Study(NamedTuple):
     commit: str
-    size: float  # of each survey, as a multiple of its usual number of stakes
+    size: float  # of each survey, as a multiple of its usual number of stakes; GPS stakes go by its square root
     rounds: int
     variants: dict[str, Variant]
 
@@ -92,6 +92,7 @@ STUDIES = {
             "24 particles, 8 bits": _cloud(24, 8),
             "8 particles, 8 bits": _cloud(8, 8),
             "4 particles, 8 bits": _cloud(4, 8),
+            "8 particles, 6 bits": _cloud(8, 6),
             "16 particles, 6 bits": _cloud(16, 6),
             "16 particles, 4 bits": _cloud(16, 4),
             "Gaussian, BP": _gaussian("bp"),

@@ -37,7 +37,7 @@ LAST_ROUNDS = 30
 
 def measure(name: str, seed: int, size: float, rounds: int) -> dict[str, object]:
     stakes, gps, shape, settings = SURVEYS[name]
-    made = survey(Layout(round(size * stakes), round(max(size, 1) * gps), seed, **shape), rounds, **settings)
+    made = survey(Layout(round(size * stakes), round(size**0.5 * gps), seed, **shape), rounds, **settings)
     with tempfile.TemporaryDirectory(prefix="icestake-tradeoff-") as folder:
         usage = run_sim(load_scenario(made.write(folder)), Path(folder) / "run", workers=1)
         report = check_runs(Path(folder) / "run", central=False)
