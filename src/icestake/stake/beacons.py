@@ -77,6 +77,13 @@ class Beacons:
         self._path_unit_m = model.range_m / _PATH_UNITS
         self._now_s = 0.0
         self._tick = 0
+        self._newest_stamp = -(2**40)
+        self._hop_s = max(model.round_s, 3600.0 * 150 / max(model.sheet.radio.budget_bytes_per_hour, 1))
+
+    @property
+    def nearest_m(self) -> float:
+        """The road to the nearest GPS stake; infinite if none is known."""
+        return float(self.table[:, PATH].min())
 
     def begin_round(self, now_s: float) -> None:
         self._now_s, self._tick = now_s, math.floor(now_s / self._model.round_s)
@@ -146,8 +153,9 @@ class Beacons:
         particles.fix_error(number, bias_m, noise_m, self.clouds[beacon.slot, FIX_ERROR])
         self.speed_m_per_s = float(np.hypot(self.table[:, VX], self.table[:, VY]).max())
         self.changed = True
-        if self._tick - stamp < STALE_ROUNDS or not new:
-            self.news_s = self._now_s
+        if stamp > self._newest_stamp:  # no fresher than it could be after the hops that it has come
+            self._newest_stamp = stamp
+            self.news_s = max(self.news_s, min(self._now_s, t_s + (4 + beacon.path / _PATH_UNITS) * self._hop_s))
         if self._worth_passing(beacon, track):
             beacon.passed = track
             self._post(beacon, eager=2 if new or self.thorough or not path else 1)

@@ -21,13 +21,15 @@ from icestake.stake.particles import (
 )
 
 YOUNG_ROUNDS = 60  # a mesh that is new, or was just shaken, takes a step in every round for this long
+WIDE_M, WIDE_ROUNDS = 0.9, 240  # ... and for longer while the belief is still this wide
 CHANGE_M = 0.05  # later, a smaller move than this waits for the heartbeat; nothing lowers this floor
 SHAKEN_M = 0.4
 HEARTBEAT_ROUNDS = 10
 RIDE_ROUNDS = 7  # from then on the heartbeat takes any frame that is going anyway
-HEARTBEAT_M = 0.012  # the heartbeat quickens so that the ice moves no further than this between two
+HEARTBEAT_M = 0.009  # the heartbeat quickens so that the ice moves no further than this between two
 MIRRORED_ROUNDS = 6  # two modes that last less than this are only the landmarks arriving one by one
 ANCHOR_M = 0.2
+FAST_M, FAST_ANCHOR_M = 0.004, 0.12  # on ice that moves this far a round, the mesh is never at rest
 ANCHOR_ROUNDS = 10
 
 
@@ -42,9 +44,11 @@ class Censor:
         self._anchor_m2 = 1.0
         self._told_modes = 0
         self._offered = False
+        self.rejoined = False  # a peer is back after long enough for the ice to have bent the mesh
 
     def offer(self) -> None:
         """Puts the belief in the outbox if it is due."""
+        rejoined, self.rejoined = self.rejoined, False
         belief, now = self._belief, self._outbox.round
         modes, self._offered = belief.modes, False
         if not modes or (belief.mirrored and now - belief.reseated < MIRRORED_ROUNDS):
@@ -53,7 +57,7 @@ class Censor:
                 self._outbox.post(wire.BELIEF, None, b"", eager=2)
             return
         moved_m = max(mode.moved_m for mode in modes)
-        if moved_m > SHAKEN_M:
+        if moved_m > SHAKEN_M or rejoined:
             self._shaken = now
         due = self._due(now, moved_m)
         if not due and now - self._sent < RIDE_ROUNDS:
@@ -79,7 +83,9 @@ class Censor:
             return True
         if belief.mirrored:
             return False
-        young = now - max(belief.reseated, self._shaken) < YOUNG_ROUNDS
+        young = now - max(belief.reseated, self._shaken) < (
+            YOUNG_ROUNDS if belief.modes[0].width_m < WIDE_M else WIDE_ROUNDS
+        )
         drift_m = silent * self._model.round_s * self._landmarks.beacons.speed_m_per_s
         return young or moved_m > CHANGE_M or drift_m > HEARTBEAT_M
 
@@ -107,7 +113,8 @@ class Censor:
         if not 0.4 < modes[0].local_m2 / self._anchor_m2 < 2.5:
             moved_m += ANCHOR_M
         hurried = model.round_s * model.bound_m_per_s > ANCHOR_M
-        if moved_m > 10 * ANCHOR_M or (moved_m > ANCHOR_M and (hurried or now - self._anchored >= ANCHOR_ROUNDS)):
+        least_m = FAST_ANCHOR_M if model.round_s * self._landmarks.beacons.speed_m_per_s > FAST_M else ANCHOR_M
+        if moved_m > 10 * ANCHOR_M or (moved_m > least_m and (hurried or now - self._anchored >= ANCHOR_ROUNDS)):
             self._anchor[:], self._anchored = modes[0].rows[NOW], now
             self._anchor_m2 = modes[0].local_m2
             packed = np.zeros(CLOUD_BYTES, np.uint8)

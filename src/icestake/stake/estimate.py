@@ -17,6 +17,8 @@ LEAST_RADIUS = 3.4  # slack is given up, this far, where it alone would close gr
 USABLE_M = 4.9
 CUT_OFF_ROUNDS = 18  # without news of any GPS stake for this long, the neighbours' word is only an echo
 GRACE_ROUNDS = 20  # fixes older than this may hide a surge of any size
+STRAIN = 0.3  # of what a region grew while cut off: the mesh comes back out of shape, which particles cannot see
+MOST_STRAIN_M, STRAIN_DECAY = 3.0, 0.94  # a round
 BOX_GROWTH = 3.0  # speed bounds: faster than any region can move and grow
 _GRID = 1024  # published lengths are multiples of 1/1024 m, which keeps the record small
 _SPEED_GRID = 2**30
@@ -45,7 +47,7 @@ class Publisher:
         self.evidence_s = evidence_s
         self._pace = Pace(model)
         self._last: Estimate | None = None  # None while it is the survey's circle
-        self._last_s = 0.0
+        self._last_s = self._strain_m = 0.0
         self._reseated = -1
         self._radius = RADIUS + (SMALL_RADIUS - RADIUS) * min(SMALL_SURVEY_M / model.box_radius_m, 1.0) ** 2
 
@@ -54,9 +56,11 @@ class Publisher:
         epoch = max(math.floor(now_s), 0)
         silent_s = now_s - self._landmarks.beacons.news_s
         if heard and (silent_s <= CUT_OFF_ROUNDS * model.round_s or not self._widen):
-            self.evidence_s = now_s
+            self.evidence_s, self._strain_m = now_s, self._strain_m * STRAIN_DECAY
             self._last, self._last_s = self._fresh(now_s, epoch), now_s
         elif self._last is not None:
+            grown_m = self._last.growth_m_per_s * (now_s - self.evidence_s - model.round_s)
+            self._strain_m = max(self._strain_m, min(STRAIN * grown_m, MOST_STRAIN_M))
             self._last = self._carried(self._last, now_s - self._last_s, epoch, now_s - self.evidence_s)
             self._last_s = now_s
         if self._last is not None:
@@ -85,7 +89,7 @@ class Publisher:
                 self._pace.reset()
             self._pace.take(now_s, first.world.mean, first.world.v)
             velocity, growth = self._pace.velocity(first.velocity, first.speed_variance)
-            margin_m = growth * max(first.age_s - GRACE_ROUNDS * model.round_s, 0.0)
+            margin_m = self._strain_m + growth * max(first.age_s - GRACE_ROUNDS * model.round_s, 0.0)
             radius = (USABLE_M - margin_m) / first.width_m if len(modes) == 1 else 0.0
             radius = radius if LEAST_RADIUS <= radius < self._radius else self._radius
             region = tuple([_ellipse(mode.world, margin_m, radius) for mode in modes])

@@ -4,7 +4,7 @@ import math
 from collections.abc import Sequence
 
 from icestake.stake import particles
-from icestake.stake.beacons import FIX_ERROR, PATH, Beacons
+from icestake.stake.beacons import FIX_ERROR, Beacons
 from icestake.stake.correction import fix_at
 from icestake.stake.frames import LocalFrame
 from icestake.stake.gaussian import Gaussian
@@ -22,6 +22,7 @@ STAMP_ROUNDS = 10  # a working GPS stake says so at least this often ...
 STAMP_M = 0.3  # ... and whenever the fastest ice could have moved this far
 RESURVEY_M = 0.5  # patches are rebuilt when the ice has moved this far, at most hourly
 RESIGHT_ROUNDS = 8
+BEND = 0.3
 
 
 class Landmarks:
@@ -78,7 +79,12 @@ class Landmarks:
             images, self.count = sight(
                 *(beacons.table, beacons.clouds, self.vectors.own, patch.points[0]),
                 *(math.sqrt(patch.variances[0]) * self.own_draws, now_s, self.speed_m_per_s),
-                *(model.bound_m_per_s, model.scale_sigma, self.clouds),
+                *(
+                    model.bound_m_per_s,
+                    model.scale_sigma,
+                    BEND if len(self._neighbours.peers) > 9 else 1.0,
+                    self.clouds,
+                ),
             )
         self.images = [self._along_arc(as_gaussian(self.clouds[i])) for i in range(images)]
         if images == 2:
@@ -91,7 +97,7 @@ class Landmarks:
         """A long image is really an arc around the nearest GPS stake, so it must be wider than its tangent."""
         if image.v < 4.0:
             return image
-        sag_m = 1.5 * image.major_m**2 / (float(self.beacons.table[:, PATH].min()) + 1.0)
+        sag_m = 1.5 * image.major_m**2 / (self.beacons.nearest_m + 1.0)
         return image._replace(v=image.v + min(sag_m, image.major_m) ** 2)
 
     def rule_out(self, place: Gaussian, now_s: float) -> bool:

@@ -28,13 +28,14 @@ from icestake.stake.neighbours import (
     VARIANCE,
     WIDTH,
 )
+from icestake.stake.particles import PARTICLES, Cloud, unpack_cloud
 from icestake.stake.patch_graph import Points
 from icestake.stake.patch_solve import hidden_variance
-from icestake.stake.particles import PARTICLES, Cloud, unpack_cloud
 
 LIAR_LOG = -9.0  # the log-likelihood of a range that fits no way at all: a wild reading, or a peer that is wrong
 SHAKE_DECAY = 0.95  # a round: a link that has jumped is not taken for blocked while the mesh follows it
 CORE_LINKS = 5
+OFF_AXIS_M = 10.0
 EXPOSURE = 2.0
 MOST_RUMOUR = 4.0  # one stake with a broken radio must not widen everyone around it
 
@@ -146,6 +147,7 @@ def relax(
     width_m: float,
     core: bool,
     many_modes: bool,
+    twin: complex,
     peers: Floats,
     clouds: Cloud,
     noise: Cloud,
@@ -157,7 +159,8 @@ def relax(
     """Writes the Gauss-Newton step towards the product of the peers' messages.
 
     A one-way link between core stakes would push the mesh without being pushed back, so the core uses none. Peers
-    with several modes are heard only if `many_modes`. Returns the number of links used, how much worse they fit than
+    with several modes are heard only if `many_modes`. `twin` is the stake's other mode, or this one if it has none: a
+    peer that claims one side of their mirror is not heard. Returns the number of links used, how much worse they fit than
     the particles predict, the same averaged over the neighbourhood, and `_local_variance`.
     """
     two_way = placed = 0
@@ -175,6 +178,11 @@ def relax(
     for slot in range(len(peers)):
         row = peers[slot]
         if row[MODES] == 0 or row[RANGE] == 0 or (row[MODES] > 1 and not many_modes):
+            continue
+        if (
+            row[MODES] == 1
+            and abs(length(twin - clouds[slot, 0, 0]) - length(own[0] - clouds[slot, 0, 0])) > OFF_AXIS_M
+        ):
             continue
         if strict and not (row[MUTUAL] > 0 and int(row[FLAGS]) & CORE):
             continue

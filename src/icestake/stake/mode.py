@@ -7,7 +7,7 @@ from icestake.stake.kernel import kernel
 from icestake.stake.particles import PARTICLES, Cloud, distance_between, new_clouds, spread
 
 GAIN = 0.9
-DAMPING = 0.15
+DAMPING = 0.12
 MOST_MOMENTUM = 0.65
 ROUND = 0.25  # share of a cloud's covariance that is made round: few particles can come out flat by chance
 

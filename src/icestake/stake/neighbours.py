@@ -13,6 +13,7 @@ from icestake.stake.particles import CLOUD_BYTES, new_clouds
 
 MAX_PEERS = 16
 MAX_STRAYS = 32
+GPS_PEERS = 4  # places that GPS stakes get whatever their address, or in a crowd nobody would hear them
 MAX_MODES = 2
 SPARSE_PEERS = 8
 ABSENT_ROUNDS = 40  # several heartbeats
@@ -35,7 +36,7 @@ def tag_of(address: int) -> int:
 class Peer:
     __slots__ = (
         "address", "altitude", "asked",
-        "asked_s", "boot", "flat_m", "heard_s", "link", "met", "patch", "readings",
+        "asked_s", "boot", "flat_m", "has_gps", "heard_s", "link", "met", "patch", "readings",
         "slot", "tries",
     )  # fmt: skip
 
@@ -48,6 +49,7 @@ class Peer:
         self.flat_m = 0.0  # horizontal range; 0 while unknown
         self.asked = self.tries = 0
         self.patch = b""
+        self.has_gps = False
 
 
 class Neighbours:
@@ -66,9 +68,10 @@ class Neighbours:
         self.crowded = False
         self.links_changed = False
         self.beliefs_heard = 0
-        self._highest = -1
+        self._highest = -1  # the peer that is the first to be ousted
+        self._gps_below = math.inf  # a GPS stake below this address has a place
         self._next_check = 0
-        slow_s = 3600.0 * 2000 / model.sheet.radio.budget_bytes_per_hour  # stakes on a small budget speak less often
+        slow_s = 3600.0 * 2000 / max(model.sheet.radio.budget_bytes_per_hour, 1)  # small budgets speak less often
         self.absent_s = max(ABSENT_ROUNDS * model.round_s, slow_s)
         self._range_again_s = max(min(RANGE_AGAIN_M / model.bound_m_per_s, RANGE_AGAIN_S), 0.5 * model.round_s)
 
@@ -81,17 +84,19 @@ class Neighbours:
         ousted = None
         if len(self.peers) == MAX_PEERS:
             self.crowded = True
-            if message.sender > self._highest and self.round % 8:
+            wanted = message.sender < self._highest or (message.has_gps and message.sender < self._gps_below)
+            if not wanted and self.round % 8:
                 return None, None
             absent = [peer for peer in self.peers.values() if self.absent(peer, now_s)]
             ousted = absent[0] if absent else self.peers[self._highest]
-            if not absent and message.sender > self._highest:
+            if not absent and not wanted:
                 return None, None
             del self.peers[ousted.address]
             self.links_changed = True
         peer = Peer(message.sender, ousted.slot if ousted else len(self.peers), self.round, message)
         self.peers[peer.address] = peer
-        self._highest, self._next_check = max(self.peers), 0
+        self._next_check = 0
+        self.rank_peers()
         self.table[peer.slot] = 0.0
         self.table[peer.slot, MUTUAL] = 1.0
         self.noise[peer.slot] = particles.draws(particles.LINK, self.address + peer.address)
@@ -99,6 +104,11 @@ class Neighbours:
             peer.readings = readings
             self._measure(peer)
         return peer, ousted
+
+    def rank_peers(self) -> None:
+        favoured = sorted(peer.address for peer in self.peers.values() if peer.has_gps)[:GPS_PEERS]
+        self._gps_below = favoured[-1] if len(favoured) == GPS_PEERS else math.inf
+        self._highest = max(self.peers.keys() - favoured, default=-1)
 
     def absent(self, peer: Peer, now_s: float) -> bool:
         return now_s - peer.heard_s > self.absent_s
@@ -154,7 +164,7 @@ class Neighbours:
                 continue
             mine = round_s >= RANGE_AGAIN_S or self._mine_to_range(peer)  # long rounds leave bytes for both ends
             if peer.link is None:
-                late = self.round - peer.met - (0 if mine else 2)
+                late = float(self.round - peer.met - (0 if mine else 2))
             else:
                 wait_s = round_s if peer.link.disputed else self._range_again_s * (0.8 + (peer.address & 7) / 17)
                 since_s = peer.asked_s if round_s >= RANGE_AGAIN_S else peer.link.t_s

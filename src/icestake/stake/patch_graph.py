@@ -35,7 +35,7 @@ def gather(words: NDArray[np.uint16], unit_m: float, most: int, least_links: int
     while at < len(words):
         owner = 0
         for entry in range(words[at + 1] + 1):
-            tag = np.int64(words[at + 2 * entry])
+            tag = int(words[at + 2 * entry])
             place = _place_of(tags, count, tag)
             if place == _CANDIDATES:
                 if entry == 0:
@@ -49,7 +49,7 @@ def gather(words: NDArray[np.uint16], unit_m: float, most: int, least_links: int
                 edges[edge_count, 2] = max(words[at + 2 * entry + 1], 1)
                 edge_count += 1
         ring = ring or count
-        at += 2 * (np.int64(words[at + 1]) + 1)
+        at += 2 * (int(words[at + 1]) + 1)
     known = np.zeros((count, count))
     for e in range(edge_count - 1, -1, -1):
         known[edges[e, 0], edges[e, 1]] = known[edges[e, 1], edges[e, 0]] = edges[e, 2] * unit_m

@@ -24,17 +24,16 @@ WILD = math.exp(LIAR_LOG)
 @inner
 def _sample(
     peers: Floats, clouds: Cloud, share: float, mean_m: float, lenient_m: float
-) -> tuple[Points, Floats, Floats, Floats, int]:
+) -> tuple[Points, Floats, Floats, Floats]:
     """Samples on the shortest rings: places, log-weights with every range widened by `lenient_m`, log-weights
-    without, and kernel variances. Also how many peers have two modes."""
+    without, and kernel variances."""
     rings = PROPOSING_PEERS * clouds.shape[1]
     places, logs = np.zeros(rings * SAMPLES_PER_RING, np.complex128), np.full(rings * SAMPLES_PER_RING, -math.inf)
     kernels, taken, variance = np.zeros(len(places)), np.zeros(len(peers)), np.zeros((len(peers), clouds.shape[1]))
     sharp = np.zeros(len(places))
-    at = ambiguous = 0
+    at = 0
     for slot in range(len(peers)):
         taken[slot] = peers[slot, MODES] == 0 or peers[slot, RANGE] == 0
-        ambiguous += peers[slot, MODES] > 1 and peers[slot, RANGE] > 0
     absent = taken.copy()
     for _ in range(PROPOSING_PEERS):
         source = -1
@@ -57,7 +56,7 @@ def _sample(
                 product = sharp_product = 1.0
                 for slot in range(len(peers)):
                     if slot != source and not absent[slot]:
-                        best = sharp_best = WILD if peers[slot, MODES] == 1 else WILD**3
+                        best = sharp_best = WILD
                         for other in range(int(peers[slot, MODES])):
                             residual = peers[slot, RANGE] - length(places[at] - clouds[slot, other, 0])
                             wide = variance[slot, other] + lenient_m**2
@@ -68,7 +67,7 @@ def _sample(
                                 sharp_best = max(sharp_best, clear + blocked)
                         product, sharp_product = product * best, sharp_product * sharp_best
                 logs[at], sharp[at], at = math.log(product + 1e-300), math.log(sharp_product + 1e-300), at + 1
-    return places[:at], logs[:at], sharp[:at], kernels[:at], ambiguous
+    return places[:at], logs[:at], sharp[:at], kernels[:at]
 
 
 @inner
@@ -81,26 +80,19 @@ def _foothill(peaks: Floats, place: complex, log_weight: float, apart_m: float) 
 
 
 @kernel
-def multiply(
-    peers: Floats, clouds: Cloud, share: float, mean_m: float, lenient_m: float, apart_m: float, wary: bool
-) -> Floats:
+def multiply(peers: Floats, clouds: Cloud, share: float, mean_m: float, lenient_m: float, apart_m: float) -> Floats:
     """The product's peaks, best first, as rows of x, y, v, b (two columns) and log-weight. No rows if it has too many.
 
-    A peak is dropped only if some range rules it out, never for being light. If `wary`, or peers have two modes,
-    no single peer's word is enough to leave only one.
+    A peak is dropped only if some range rules it out, never for being light.
     """
-    places, logs, sharp, kernels, ambiguous = _sample(peers, clouds, share, mean_m, lenient_m)
+    places, logs, sharp, kernels = _sample(peers, clouds, share, mean_m, lenient_m)
     out, count, top = np.zeros((MAX_PEAKS, 6)), 0, -math.inf
-    placed = 0
-    for slot in range(len(peers)):
-        placed += peers[slot, MODES] > 0 and peers[slot, RANGE] > 0
     while len(places):
         best = 0
         for i in range(len(logs)):
             best = i if logs[i] > logs[best] else best
         top = max(top, logs[best])
-        liars = 0 if not (ambiguous or wary) or (count > 1 and placed > 2) else 1 if ambiguous < 3 else 2
-        if logs[best] < top + (liars + 0.7) * LIAR_LOG:
+        if logs[best] < top + 0.7 * LIAR_LOG:
             break
         if count == MAX_PEAKS:
             return out[:0]

@@ -20,6 +20,8 @@ from icestake.stake.vectors import BX, BY, PX, PY, ROAD, SURVEYED, V
 
 OUTLIER = 7.0  # chi-square above which a landmark loses weight
 MIRROR_GAP = 28.0  # chi-square by which an image must lose to be dropped
+LIAR_GAP = 18.0  # chi-square that leaving a landmark out must save
+SILENCED = 1e10
 SAME_ROAD_RAD = 0.45  # landmarks within this angle are reached through the same stakes, and share their errors
 
 
@@ -71,6 +73,42 @@ def _fit(
 
 
 @inner
+def _mirror(vector: Points, b: Points) -> None:
+    for i in range(len(vector)):
+        vector[i], b[i] = vector[i].conjugate(), b[i].conjugate()
+
+
+@inner
+def _drop_liars(
+    vector: Points, fix: Points, v: Floats, b: Points, scale_sigma: float, trust: Floats, normal: Floats
+) -> int:
+    """Leaves out each landmark in turn, and silences one without which the rest fit far better. Returns how many.
+
+    Down-weighting cannot do this: a near landmark with a wrong vector drags the fit until the right ones look wrong.
+    """
+    n = len(vector)
+    for dropped in range(n - 3):
+        worst, least = -1, math.inf
+        for left_out in range(-1, n):
+            kept = v[left_out]
+            v[left_out] = SILENCED if left_out >= 0 else kept
+            chi = math.inf
+            for _ in range(2):
+                chi = min(chi, _fit(vector, fix, v, b, scale_sigma, trust, normal)[2])
+                _mirror(vector, b)
+            v[left_out] = kept
+            if left_out < 0 and chi < LIAR_GAP + n:
+                return dropped
+            cost = chi + LIAR_GAP if left_out >= 0 else 0.6 * chi + 0.4 * LIAR_GAP
+            if cost < least:
+                worst, least = left_out, cost
+        if worst < 0:
+            return dropped
+        v[worst] = SILENCED
+    return max(n - 3, 0)
+
+
+@inner
 def _shared_draws(vector: Points, slots: Ints, clouds: Cloud) -> Cloud:
     """Unit draws along and across each vector, alike for landmarks that lie the same way."""
     n = len(vector)
@@ -112,6 +150,7 @@ def sight(
     speed_m_per_s: float,
     bound_m_per_s: float,
     scale_sigma: float,
+    bending: float,
     out: Cloud,
 ) -> tuple[int, int]:
     """Writes the images to `out`, best first. Returns how many there are, and how many landmarks were used."""
@@ -134,13 +173,14 @@ def sight(
         sheared_m = SHEAR * speed_m_per_s * (now_s - row[SURVEYED]) * min(length(vector[i]) / 500.0, 1.0)
         own_v[i] = row[V] + sheared_m**2 + carried_m**2
         v[i] = own_v[i] + table[slots[i], VARIANCE]
+    used = n - _drop_liars(vector, fix, v, b, 1.3 * scale_sigma, trust, normal)
     shared, scale_error = _shared_draws(vector, slots, clouds), draws(particles.SCALE, 0)
-    bend_m = math.sqrt(_bend_variance(table, slots, fix, vectors))
+    bend_m = math.sqrt(bending * _bend_variance(table, slots, fix, vectors))
     bend = draws(particles.SHARED_PATH, int(table[slots[0], TAG]))
     chi, step = np.zeros(2), np.zeros(4)
     for image in range(2):
         position, rotation, chi[image] = _fit(vector, fix, v, b, 1.3 * scale_sigma, trust, normal)
-        worse = math.sqrt(max(1.0, (chi[image] + 1.0) / (2 * n - 2)))  # landmarks that disagree widen the image
+        worse = math.sqrt(max(1.0, (chi[image] + 1.0) / (2 * used - 2)))  # landmarks that disagree widen the image
         out[image, 0] = position
         for k in range(1, PARTICLES + 1):
             for p in range(4):
@@ -156,15 +196,14 @@ def sight(
             substitute(normal, step)
             sideways = 1j * unit(fix[0] - position) * (bend_m * bend[k].real)
             out[image, k] = complex(step[0], step[1]) + sideways + own_error[k]
-        for i in range(n):
-            vector[i], b[i] = vector[i].conjugate(), b[i].conjugate()
+        _mirror(vector, b)
     if not math.isfinite(chi[0] + chi[1] + norm2(out[0, 1] + out[1, 1] + out[0, 0] + out[1, 0])):
         return 0, n
     if chi[1] < chi[0]:
         for k in range(PARTICLES + 1):
             out[0, k], out[1, k] = out[1, k], out[0, k]
-    scatter = max(1.0, min(chi[0], chi[1]) / (2 * n - 3))
-    return (1 if n > 2 and abs(chi[0] - chi[1]) > MIRROR_GAP * scatter else 2), n
+    scatter = max(1.0, min(chi[0], chi[1]) / (2 * used - 3))
+    return (1 if used > 2 and abs(chi[0] - chi[1]) > MIRROR_GAP * scatter else 2), n
 
 
 @kernel

@@ -37,7 +37,7 @@ class Stake:
         radio, altitude, seed = config.sheet.radio, wire.altitude_code(config.altitude_m), wire.survey_seed(config.box)
         boot, without = (own + int(now_s) * 167) % 251, config.without
         payload = radio.max_frame_bytes - radio.frame_overhead_bytes
-        framer = wire.Framer(own, boot, altitude, seed, payload, radio.frame_overhead_bytes)
+        self._framer = framer = wire.Framer(own, boot, altitude, seed, payload, radio.frame_overhead_bytes)
         self._budget, self._outbox = Budget(radio, config.round_s, now_s), Outbox()
         trip_s = radio.delay_s + radio.jitter_s + 8 * radio.max_frame_bytes / radio.bandwidth_bps
         self._deframer = wire.Deframer(own, seed, memory_s=4 * trip_s)
@@ -89,6 +89,7 @@ class Stake:
             if neighbours.peers.get(peer.address) is peer:
                 self._take(peer, sections)
         landmarks.take_fixes(fixes, now_s)
+        self._framer.has_gps = landmarks.receiver is not None
         self._heard = bool(heard or fixes)
         self._asked = self._choose_ranging()
         return [peer.address for peer in self._asked]
@@ -139,7 +140,10 @@ class Stake:
             self._forget(peer)
             peer.boot, peer.met, peer.tries, self._newcomer = message.boot, neighbours.round, 0, True
         elif now_s - peer.heard_s > neighbours.absent_s:
-            peer.tries, self._newcomer = 0, True
+            peer.tries, self._newcomer, self._censor.rejoined = 0, True, True
+        if message.has_gps and not peer.has_gps:
+            peer.has_gps = True
+            neighbours.rank_peers()
         peer.heard_s = now_s
         return peer
 

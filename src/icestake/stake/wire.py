@@ -10,6 +10,7 @@ from icestake.stake.ports import ADDRESS_BYTES, Frame
 
 VERSION = 1
 _WHOLE, _FRAGMENT = VERSION << 1, VERSION << 1 | 1
+_HAS_GPS = 0x80  # in the format byte
 _HEADER = struct.Struct("<BIHBBH")  # format, address (low, high), boot, serial, altitude
 _CHECKSUM_BYTES = 4
 FRAMING_BYTES = _HEADER.size + _CHECKSUM_BYTES
@@ -29,6 +30,7 @@ class Message(NamedTuple):
     t_s: float
     altitude: int
     body: bytes
+    has_gps: bool = False
 
 
 def altitude_code(altitude_m: float) -> int:
@@ -69,6 +71,7 @@ class Framer:
         self._room = max_payload - FRAMING_BYTES
         self._frame_cost = FRAMING_BYTES + overhead
         self._serial = 0
+        self.has_gps = False
         self.max_body = max(min(self._room, MAX_SECTION_BODY), MIN_MESSAGE_BYTES)
 
     def cost(self, body_bytes: int) -> int:
@@ -94,7 +97,7 @@ class Framer:
 
     def _seal(self, form: int, body: bytes) -> bytes:
         low, high = self._sender & 0xFFFFFFFF, self._sender >> 32
-        data = _HEADER.pack(form, low, high, self._boot, self._serial, self._altitude) + body
+        data = _HEADER.pack(form | _HAS_GPS * self.has_gps, low, high, self._boot, self._serial, self._altitude) + body
         return data + zlib.crc32(data, self._seed).to_bytes(_CHECKSUM_BYTES, "little")
 
 
@@ -119,7 +122,7 @@ class Deframer:
         for t_s, payload in frames:
             checksum = int.from_bytes(payload[-_CHECKSUM_BYTES:], "little")
             data = payload[:-_CHECKSUM_BYTES]
-            if len(payload) < FRAMING_BYTES or data[0] >> 1 != VERSION or zlib.crc32(data, self._seed) != checksum:
+            if len(payload) < FRAMING_BYTES or data[0] & 0x7E != _WHOLE or zlib.crc32(data, self._seed) != checksum:
                 self.dropped += 1
                 continue
             form, low, high, boot, serial, altitude = _HEADER.unpack_from(data)
@@ -128,12 +131,10 @@ class Deframer:
                 continue
             seen.add(mark)
             body = (
-                data[_HEADER.size :]
-                if form == _WHOLE
-                else self._join((sender, boot, serial), t_s, data[_HEADER.size :])
+                data[_HEADER.size :] if not form & 1 else self._join((sender, boot, serial), t_s, data[_HEADER.size :])
             )
             if body is not None:
-                out.append(Message(sender, boot, t_s, altitude, body))
+                out.append(Message(sender, boot, t_s, altitude, body, form >= _HAS_GPS))
         return out
 
     def _join(self, key: tuple[int, int, int], t_s: float, fragment: bytes) -> bytes | None:

@@ -1,0 +1,109 @@
+"""The neighbours' messages, as the belief uses them: multiplied by sampling, linearised, or as witnesses."""
+
+import math
+
+import numpy as np
+
+from icestake.stake import particles
+from icestake.stake.gaussian import Gaussian, colour
+from icestake.stake.mesh import read_beliefs, relax, witnesses
+from icestake.stake.mixture import reduce_mixture
+from icestake.stake.mode import NOW, STEP, TOLD, Mode
+from icestake.stake.model import Model
+from icestake.stake.neighbours import CORE, HEARSAY, MODES, RANGE, WIDTH, Neighbours
+from icestake.stake.particles import Cloud
+from icestake.stake.rings import multiply
+
+MAX_LOBES = 8
+BASIN = 0.13  # of the radio's range: places this close are one mode
+LENIENT = 0.03  # of the radio's range: a mode is ruled out by gross misses only, never by many small ones
+MAX_HEARSAY = 2  # hops over which one mode may rest on the neighbours' word alone
+
+
+class Messages:
+    def __init__(self, neighbours: Neighbours, model: Model) -> None:
+        self._neighbours, self._model = neighbours, model
+        self.flags = 0  # the stake's own, as sent
+        self.basin_m, self._lenient_m = BASIN * model.range_m, LENIENT * model.range_m
+        self._nlos = model.nlos_share, model.nlos_mean_m
+        self._own_draws = particles.draws(particles.OWN, neighbours.address)
+        scale = model.scale_sigma * particles.draws(particles.SCALE, 0)
+        self._links = neighbours.table, neighbours.clouds, neighbours.noise, scale, *self._nlos
+
+    def read(self) -> None:
+        n, model = self._neighbours, self._model
+        self.flags = read_beliefs(n.table, n.raw, n.clouds, model.origin, model.position_unit_m, *self._nlos)
+
+    def relax(self, mode: Mode, many_modes: bool, twin: Mode) -> tuple[int, float, float, float, float]:
+        """See `mesh.relax`."""
+        core, rows = bool(self.flags & CORE), mode.rows
+        return relax(rows[TOLD], mode.width_m, core, many_modes, twin.rows[TOLD][0], *self._links, rows[STEP])
+
+    def witnesses(self, cloud: Cloud) -> tuple[int, int]:
+        """The confirmed peers whose range fits a cloud, and those whose range cannot."""
+        return witnesses(cloud, *self._links, self._lenient_m)
+
+    def count(self, modes: int | None = None) -> int:
+        """The ranged peers with this many modes, or with any."""
+        return int(np.count_nonzero(self._placed(modes)))
+
+    def _placed(self, modes: int | None = None) -> np.ndarray:
+        table = self._neighbours.table
+        return (table[:, MODES] > 0 if modes is None else table[:, MODES] == modes) & (table[:, RANGE] > 0)
+
+    def shared_variance(self) -> float:
+        """The error that the peers have, which their product cannot see."""
+        return float((self._neighbours.table[self._placed(), WIDTH] ** 2).mean())
+
+    def hearsay(self) -> int:
+        """Hops to a stake whose own landmarks vouch for its side of any mirror; at most MAX_HEARSAY + 1."""
+        return 1 + int(self._neighbours.table[self._placed(1), HEARSAY].min(initial=MAX_HEARSAY))
+
+    def peaks(self) -> list[Gaussian]:
+        """The modes of the messages' product, best first."""
+        n = self._neighbours
+        rows = multiply(n.table, n.clouds, *self._nlos, self._lenient_m, self.basin_m).tolist()
+        peaks = [(math.exp(max(w, -30.0)), Gaussian(complex(x, y), v, complex(bx, by))) for x, y, v, bx, by, w in rows]
+        return [peak for _, peak in reduce_mixture(peaks, MAX_LOBES)]
+
+    def with_mirror_image(self, peaks: list[Gaussian]) -> list[Gaussian]:
+        """Where peers have two modes, the best peak and its image in their mirror; nothing if other peaks remain.
+
+        The image is made and never weighed, so no peer's confidence, and no run of luck, can lose a side.
+        """
+        pairs = self._neighbours.clouds[self._placed(2), :, 0].tolist()
+        one, other = max(pairs, key=lambda pair: abs(pair[0] - pair[1]), default=(0j, 0j))
+        if not peaks or abs(one - other) < self.basin_m:
+            return peaks
+        best, middle, turn = peaks[0], (one + other) / 2, -(((one - other) / abs(one - other)) ** 2)
+        image = Gaussian(middle + turn * (best.mean - middle).conjugate(), best.v, turn**2 * best.b.conjugate())
+        seen = [peak for peak in peaks[1:] if abs(peak.mean - image.mean) < self.basin_m]
+        return [best, *(seen or [image])][:2] if len(seen) == len(peaks) - 1 else []
+
+    def cloud_at(self, peak: Gaussian) -> Cloud:
+        """A cloud that starts with the peers' errors, each from the mode at the right range, and the peak's own."""
+        placed = self._placed()
+        table, clouds = self._neighbours.table[placed], self._neighbours.clouds[placed]
+        misses = np.abs(np.abs(clouds[:, :, 0] - peak.mean) - table[:, RANGE, None])
+        fitting = ((misses[:, 1] < misses[:, 0]) & (table[:, MODES] > 1)).astype(int)
+        cloud = clouds[np.arange(len(table)), fitting].mean(axis=0)
+        cloud += [colour(peak.v, peak.b, draw) for draw in self._own_draws.tolist()]
+        cloud[0] = peak.mean
+        return cloud
+
+    def modes_at(self, peaks: list[Gaussian], held: list[Mode]) -> list[Mode]:
+        """For each peak, the held mode that is already there, or a new one."""
+        modes: list[Mode] = []
+        for peak in peaks:
+            away_m = {mode: abs(mode.rows[NOW][0] - peak.mean) for mode in held if mode not in modes}
+            near = [mode for mode in sorted(away_m, key=away_m.__getitem__) if away_m[mode] < 2 + 3 * peak.major_m]
+            modes.append(near[0] if near else self._new_mode(peak))
+        return modes
+
+    def _new_mode(self, peak: Gaussian) -> Mode:
+        mode = Mode(self.cloud_at(peak))
+        for _ in range(3):
+            self.relax(mode, many_modes=True, twin=mode)
+            mode.clouds[TOLD] += mode.clouds[STEP]
+        mode.clouds[NOW] = mode.clouds[TOLD]
+        return mode
