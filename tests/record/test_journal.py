@@ -2,12 +2,14 @@ import shutil
 
 import pyarrow.parquet as pq
 import pytest
+from click.testing import CliRunner
 
+from icestake.cli import main
 from icestake.errors import UserError
 from icestake.record.journal import MAGIC, VERSION, journals, recover
 from icestake.record.reader import Record
 from icestake.record.writer import RecordWriter
-from tests.record.planted import BOX
+from tests.record.planted import BOX, Planted
 
 
 def sizes(run):
@@ -72,6 +74,40 @@ def test_of_two_copies_of_a_running_folder_the_later_counts(tmp_path):
         writer.traffic(4, "a", 4)
         writer.commit()
         assert sizes([tmp_path / "live", tmp_path / "copy"]) == [1, 2, 3, 4]
+
+
+def test_a_finished_copy_of_a_running_folder_neither_hides_nor_repeats_later_rows(tmp_path):
+    live, copy = tmp_path / "live", tmp_path / "copy"
+    with commit_three(live) as writer:
+        shutil.copytree(live, copy)
+        recover(copy)
+        writer.traffic(4, "a", 4)
+        writer.commit()
+        assert sizes([live, copy]) == [1, 2, 3, 4]
+        shutil.copytree(copy, tmp_path / "refreshed")
+        shutil.copytree(live, tmp_path / "refreshed", dirs_exist_ok=True)
+    assert sizes([live, copy]) == sizes([copy, live]) == [1, 2, 3, 4]
+    recover(tmp_path / "refreshed")
+    assert (sizes(tmp_path / "refreshed"), journals(tmp_path / "refreshed")) == ([1, 2, 3, 4], [])
+
+
+@pytest.mark.parametrize("is_writable", [True, False])
+@pytest.mark.parametrize("command", ["check", "readings"])
+def test_commands_finish_a_killed_hosts_folder_if_they_can(tmp_path, monkeypatch, command, is_writable):
+    def refuse(*_):
+        raise PermissionError
+
+    (run,) = Planted(tmp_path).write()
+    with RecordWriter(tmp_path / "live", "w") as writer:
+        writer.traffic(1, "s0", 77)
+        writer.commit()
+        shutil.copytree(tmp_path / "live" / "journal", run / "journal")
+    if not is_writable:
+        monkeypatch.setattr("icestake.record.journal.write_part", refuse)
+    options = ["--out", str(tmp_path / "readings.csv")] if command == "readings" else []
+    assert CliRunner().invoke(main, [command, str(run), *options]).exit_code == 0
+    in_parquet = [size for part in run.glob("traffic/*.parquet") for size in pq.read_table(part)["bytes"].to_pylist()]
+    assert (sizes(run), in_parquet, len(journals(run))) == (([77], [77], 0) if is_writable else ([77], [], 1))
 
 
 def test_a_newer_journal_is_refused(tmp_path):

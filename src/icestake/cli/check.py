@@ -16,9 +16,12 @@ def command(runs: tuple[Path, ...], as_json: bool, faults: Path | None) -> None:
     """Judge a run's five promises and print its measures.
 
     Give the folders of all machines of one run together. Exits 0 if no promise is broken, and 1 if one is.
+    The last rows of a killed host, which are in its journal, are saved as Parquet if its folder is writable.
     """
     from icestake.record.check import check_runs
+    from icestake.record.journal import recover_where_possible
 
     report = check_runs(runs, faults, progress=True)
+    recover_where_possible(runs)
     click.echo(json.dumps(report.to_json(), allow_nan=False) if as_json else report.text())
     raise SystemExit(0 if report.holds else 1)

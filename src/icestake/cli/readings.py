@@ -16,12 +16,14 @@ def command(runs: tuple[Path, ...], out: Path) -> None:
     The columns are stake,reading,a,b,t_s,range_m, with one row for each disk that holds the reading. The run may be
     finished, killed or in progress. Give the folders of several machines together.
     """
+    from icestake.record.journal import recover_where_possible
     from icestake.storage.csv_file import write_csv
     from icestake.storage.holdings import read_holdings
     from icestake.world.run_folder import load_run_scenario, read_run
 
     if len({read_run(run)["digest"] for run in runs}) > 1:
         raise UserError("these folders are from runs of different scenarios")
+    recover_where_possible(runs)
     ids = load_run_scenario(runs[0]).stakes.ids
     holdings = read_holdings(runs, ids)
     write_csv(holdings.table, out)

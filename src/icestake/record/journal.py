@@ -1,7 +1,7 @@
 """The write-ahead journal: rows that are safe on disk before their Parquet part is written.
 
-RUN/journal/PART.wal holds the rows that will become RUN/TABLE/PART.parquet. Wherever that file exists it replaces the
-journal's rows of that table, so a kill at any moment neither loses nor repeats a row.
+RUN/journal/PART.wal holds the rows that will become RUN/TABLE/PART.parquet. Of the two, only the one with more
+rows counts, so a kill at any moment neither loses nor repeats a row.
 """
 
 import fcntl
@@ -9,8 +9,12 @@ import json
 import os
 import struct
 import zlib
-from collections.abc import Mapping
+from collections.abc import Iterable, Mapping
+from contextlib import suppress
 from pathlib import Path
+
+import pyarrow as pa
+import pyarrow.parquet as pq
 
 from icestake.errors import UserError
 from icestake.record.tables import SCHEMAS, Rows, part_path, sync_folder, write_part
@@ -95,8 +99,15 @@ def recover(run: Path) -> None:
                     continue  # nothing to save, and its writer may be about to lock it
                 for table, rows in replay(path).items():
                     part = part_path(run, table, path.stem)
-                    if not part.exists():
+                    if not part.exists() or pq.read_metadata(part).num_rows < len(rows.texts):
                         write_part(part, rows.to_table(table))
                 path.unlink()
         except (BlockingIOError, FileNotFoundError):
             continue  # its writer is alive, or has just finished the part
+
+
+def recover_where_possible(runs: Iterable[Path]) -> None:
+    """For commands that only need to read. A folder that is read-only, full or damaged keeps its journals."""
+    for run in runs:
+        with suppress(OSError, pa.ArrowException):
+            recover(run)

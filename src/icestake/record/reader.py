@@ -18,6 +18,7 @@ from icestake.errors import UserError
 from icestake.record.estimates import Estimates
 from icestake.record.journal import journals, replay
 from icestake.record.tables import ELLIPSE, SCHEMAS
+from icestake.record.writer import PART_NAME
 
 BATCH_ROWS = 400_000
 THREADS = 4
@@ -46,7 +47,6 @@ class Record:
         self._known = pa.array(self.names, pa.string())
         self._sources: dict[str, dict[object, Path | pa.Table]] = {table: {} for table in SCHEMAS}
         self._chunks: dict[str, list[_Chunk]] = {}
-        logged: dict[tuple[str, str], int] = {}
         for run in self.runs:
             if not any((run / name).exists() for name in (*SCHEMAS, "run.json")):
                 raise UserError(f"{run} is not a run folder: it has no run.json and no estimates/")
@@ -54,14 +54,12 @@ class Record:
             for path in journals(run):
                 with suppress(FileNotFoundError):
                     for table, rows in replay(path).items():
-                        if len(rows.texts) > logged.get((table, path.stem), 0):  # of two copies, the later
-                            logged[table, path.stem] = len(rows.texts)
-                            self._sources[table][path.stem] = rows.to_table(table)
+                        _keep_fullest(self._sources[table], path.stem, rows.to_table(table))
         for table, sources in self._sources.items():
             for run in self.runs:
                 for path in sorted((run / table).glob("*.parquet")):
-                    sources.pop(path.stem, None)
-                    sources[path.stem, path.stat().st_size] = path
+                    is_unique = PART_NAME.fullmatch(path.stem)  # other programs may use one name in every folder
+                    _keep_fullest(sources, path.stem if is_unique else (path.stem, path.stat().st_size), path)
 
     @property
     def last_t_s(self) -> float | None:
@@ -179,6 +177,12 @@ def _span(rows: pa.Table) -> tuple[float, float]:
         return 0.0, 0.0
     span = pc.min_max(rows["t_s"])
     return span["min"].as_py(), span["max"].as_py()
+
+
+def _keep_fullest(sources: dict[object, Path | pa.Table], name: object, source: Path | pa.Table) -> None:
+    """A copy of a running folder holds only the start of its newest parts."""
+    if (held := sources.setdefault(name, source)) is not source:
+        sources[name] = max(source, held, key=lambda copy: sum(chunk.rows for chunk in _list_chunks(copy)))
 
 
 def _list_chunks(source: Path | pa.Table) -> Iterator[_Chunk]:

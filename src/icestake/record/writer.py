@@ -1,5 +1,6 @@
 """Writes one worker's or one link emulator's share of the run record."""
 
+import re
 import secrets
 from pathlib import Path
 from typing import Self
@@ -8,6 +9,7 @@ from icestake.record.journal import Journal
 from icestake.record.tables import SCHEMAS, Rows, part_path, write_part
 from icestake.stake.ports import Estimate
 
+PART_NAME = re.compile(r".*-[0-9a-f]{10}-\d{6,}")
 FLUSH_ROWS = 65_536
 
 
