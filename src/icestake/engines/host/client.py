@@ -16,7 +16,7 @@ from icestake.errors import UserError
 CONTROL_FILE = "control.json"
 VERSION = 1
 DATAGRAM_BYTES = 4096
-KEY_BYTES = 200
+KEY_BYTES = 128  # what a stake takes
 ASK_PATIENCE = (5.0, 1.5)  # by default a client waits for this many seconds or rounds, whichever is longer
 SUBMIT_PATIENCE = (20.0, 40.0)
 _REPEAT_S = (0.02, 0.5)  # the first and the longest pause between requests
