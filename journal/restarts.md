@@ -1,0 +1,32 @@
+# What a stake remembers over a restart
+
+## Problem
+
+`widening` wants a restarted stake's first region to contain its last one, and a stake cannot tell a kept disk from an old one.
+`recovery` wants the median error back within 0.1 m in 50 rounds, though a cold start takes over 100 rounds to reach its best.
+
+## Regions
+
+| option | cost |
+| --- | --- |
+| Sync a bound on the region before each publication | A commit every round, and an old disk still lies. |
+| **Publish the survey's circle until placed again** | The stake is unusable for a few rounds. |
+
+The circle is sized from the clock and grows at three times the speed bound, faster than any region can move and grow. A region
+that would poke out of it is replaced by it. So it contains everything published before, with no disk at all. The epoch is the
+clock, for the same reason.
+
+## Accuracy
+
+With nothing recalled, 5 of the first 31 fault campaign seeds broke `recovery`. Two causes showed in plots against the same
+seeds without faults:
+
+- A restarted stake used only its new readings, while its peers averaged old and new. Each link then pulled unequally at its two
+  ends. It now recalls the newest readings from its disk.
+- It started again from the landmarks. It now saves its cloud and its GPS track every 15 rounds, and starts from that cloud once
+  live evidence has placed it nearby.
+
+After both, 4 of 60 seeds broke it, three by under 0.03 m. In the fourth the error rose just as much without any fault: the mesh
+was converging on a worse answer than its lucky start. With five to eight GPS stakes, that wander is about the size of the
+promise's allowance, and I found no honest way to remove it. Publishing a worse position before a fault would pass, and would
+be a cheat.
