@@ -31,6 +31,14 @@ def test_a_frame_has_the_documented_layout():
     assert framer().frames(wire.section(wire.BELIEF, b"")) == [data + zlib.crc32(data, SEED).to_bytes(4, "little")]
 
 
+def test_a_gps_stake_says_so_in_every_frame():
+    out, deframer = framer(52), wire.Deframer(RECEIVER, SEED, MEMORY_S)
+    out.has_gps = True
+    payloads = out.frames(b"whole") + out.frames(b"in fragments" * 9)
+    assert {payload[0] for payload in payloads} == {0x82, 0x83}
+    assert [message.has_gps for message in deliver(deframer, payloads)] == [True, True]
+
+
 @seeded
 @given(payload_limits, st.integers(0, 2**48 - 1), st.integers(0, 255), st.randoms(use_true_random=True))
 def test_a_message_arrives_once_in_any_order_and_with_any_repeats(max_payload, sender, boot, rng):
