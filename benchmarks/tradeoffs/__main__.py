@@ -33,7 +33,9 @@ def export(commit: str, patch: bytes, constants: dict[str, object], tree: Path) 
     for name, value in constants.items():
         module, constant = name.split(".")
         path = tree / "src" / "icestake" / "stake" / f"{module}.py"
-        text, count = re.subn(rf"(?m)^{constant} = .*$", f"{constant} = {value!r}", path.read_text())
+        text, count = re.subn(
+            rf"(?m)^(\w+, )*{constant}(, \w+)* = .*$", rf"\g<0>\n{constant} = {value!r}", path.read_text()
+        )
         if count != 1:
             raise click.ClickException(f"{commit} has no constant {name}")
         path.write_text(text)
@@ -69,11 +71,11 @@ def _shown(value: float | None) -> str:
 @click.option("--only", default="", help="Run the variants whose names match this regular expression.")
 @click.option("--size", type=float, help="Multiplies the stakes. Default: the study's own.")
 @click.option("--rounds", type=click.IntRange(60), help="Default: the study's own.")
+@click.option("--commit", help="Another commit that the patches fit. Default: the study's own.")
 @click.option("--jobs", type=click.IntRange(1), default=4, show_default=True)
 @click.option("--keep", type=click.Path(resolve_path=True, path_type=Path), help="Keep and reuse the work here.")
-def main(name: str, seed: int, only: str, size: float, rounds: int, jobs: int, keep: Path | None) -> None:
-    study = STUDIES[name]
-    study = study._replace(size=size or study.size, rounds=rounds or study.rounds)
+def main(name: str, seed: int, only: str, jobs: int, keep: Path | None, **changes: object) -> None:
+    study = STUDIES[name]._replace(**{key: value for key, value in changes.items() if value is not None})
     variants = {label: variant for label, variant in study.variants.items() if re.search(only, label)}
     click.echo(f"Commit {study.commit}, {study.rounds} rounds. Cells are {' / '.join(SURVEYS)}, seeds {seed} on.\n")
     with tempfile.TemporaryDirectory() as scratch, ThreadPoolExecutor(jobs) as pool:

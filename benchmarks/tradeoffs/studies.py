@@ -52,7 +52,7 @@ STUDIES = {
         },
     ),
     "censoring": Study(
-        "6cca981",
+        "27c0775",
         1.0,
         300,
         {
@@ -62,9 +62,9 @@ STUDIES = {
             "KL over 0.002": _censor(RULE="kl", KL_NATS=0.002),
             "KL over 0.02": _censor(RULE="kl", KL_NATS=0.02),
             "cloud moved 15 cm": _censor(CHANGE_M=0.15),
-            "never young": _censor(YOUNG_ROUNDS=0),
-            "young for 20 rounds": _censor(YOUNG_ROUNDS=20),
-            "heartbeat only": _censor(YOUNG_ROUNDS=0, CHANGE_M=1e9, HEARTBEAT_M=1e9),
+            "never young": _censor(YOUNG_ROUNDS=0, WIDE_ROUNDS=0),
+            "young for 20 rounds": _censor(YOUNG_ROUNDS=20, WIDE_ROUNDS=20),
+            "heartbeat only": _censor(YOUNG_ROUNDS=0, WIDE_ROUNDS=0, CHANGE_M=1e9, HEARTBEAT_M=1e9),
             "heartbeat 5 rounds": _heartbeat(5),
             "heartbeat 16 rounds": _heartbeat(16),
         },
