@@ -46,6 +46,7 @@ class Beacon:
         "passed",
         "path",
         "slot",
+        "speed_m_per_s",
         "stamp",
         "tag",
         "told",
@@ -58,6 +59,7 @@ class Beacon:
         self.stamp = self.anchor_stamp = -(2**40)
         self.path = self.told = 0xFFFF
         self.copies = self.anchor_copies = 0
+        self.speed_m_per_s = 0.0
         self.passed: Track | None = None  # the last track that was passed on
 
 
@@ -151,7 +153,8 @@ class Beacons:
             *(t_s, noise_m**2 + bias_m**2, speed_sigma, beacon.path * self._path_unit_m),
         )
         particles.fix_error(number, bias_m, noise_m, self.clouds[beacon.slot, FIX_ERROR])
-        self.speed_m_per_s = float(np.hypot(self.table[:, VX], self.table[:, VY]).max())
+        beacon.speed_m_per_s = abs(velocity)
+        self.speed_m_per_s = max([each.speed_m_per_s for each in self.held.values()])
         self.changed = True
         if stamp > self._newest_stamp:  # no fresher than it could be after the hops that it has come
             self._newest_stamp = stamp

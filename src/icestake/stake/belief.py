@@ -20,6 +20,8 @@ QUORUM = 3  # peers that it takes to overrule the landmarks, so that no one peer
 SLACK = 1.2  # a mode is pulled to the landmarks' image only if its variance is this many times theirs
 PULL_M = 0.35  # ice that moves this far in a round pulls it half way in any case
 HINGE = 4.0  # stakes nearly in a line buckle, and then seem stiffer than they are by about this much
+LONG_ROUNDS = 25  # a piece that had two sides for this long comes out bent, whichever side wins ...
+BENT_M = 1.5  # ... by about this much, until the landmarks confirm it
 FOLLOW_ROUNDS = 100  # how long the mesh takes to follow a shear of the ice
 SAVED_ROUNDS = 40  # after a restart, the saved cloud is of use for this long
 GPS_WAIT_ROUNDS = 4  # a GPS stake that joins late first listens for a mesh that is already there
@@ -39,6 +41,8 @@ class Belief:
         self.misfit = 1.0  # how much worse than predicted the links around here fit
         self.reseated = 0  # the round in which the modes last changed
         self._sided = False  # GPS evidence has ruled out one of two modes
+        self._two_sided_rounds = 0
+        self.just_decided = False  # the landmarks have ended a long ambiguity in this round
         self._saved = saved  # where the mesh had this stake before a restart
         self._now_s = self._seated_s = 0.0
         self._multiplied = (0, 0)  # the round, and the count of beliefs heard by then
@@ -59,6 +63,8 @@ class Belief:
         self._messages.read()
         if new_images or not self.confirmed:
             self._review(new_images)
+        self.just_decided = self.confirmed and self._two_sided_rounds >= LONG_ROUNDS
+        self._two_sided_rounds = 0 if self.confirmed else self._two_sided_rounds + (len(self.modes) > 1)
         if not all([self._advance(mode) for mode in self.modes]):
             self.modes, self.confirmed = [], False
 
@@ -170,6 +176,8 @@ class Belief:
         if neighbours.beliefs_heard == heard or neighbours.round < last + wait:
             return
         self._multiplied, self.lobes = (neighbours.round, neighbours.beliefs_heard), []
+        if self._hinged or len(images) == 2:
+            messages.mute_lone_claims()
         if messages.count() < (QUORUM if self._hinged else 2):
             return
         peaks = messages.peaks()
@@ -223,8 +231,10 @@ class Belief:
         else:  # its own fix makes up for a blocked path, but others must not take that for the mesh's error
             mode.local_m2 += 4.0 * exposed
         worse = max(self.misfit, 0.5 * misfit, 1.0)
-        if not self.confirmed and self._hinged and v > 1.0:
+        if not self.confirmed and (self._hinged or self._sided) and v > 1.0:
             worse *= HINGE
+        if not self.confirmed and landmarks.frame.patch and (self._sided or self._two_sided_rounds >= LONG_ROUNDS):
+            unseen += BENT_M**2
         mode.world = Gaussian(position, max(v, gps + 0.03) * worse + unseen + doubt, b * worse)
         if "alignment" in self._without:
             mode.world = Gaussian(position, mode.local_m2, 0.0j)

@@ -55,6 +55,8 @@ class Publisher:
         model = self._model
         epoch = max(math.floor(now_s), 0)
         silent_s = now_s - self._landmarks.beacons.news_s
+        if self._belief.just_decided:  # the mesh here starts only now
+            self._strain_m = MOST_STRAIN_M
         if heard and (silent_s <= CUT_OFF_ROUNDS * model.round_s or not self._widen):
             self.evidence_s, self._strain_m = now_s, self._strain_m * STRAIN_DECAY
             self._last, self._last_s = self._fresh(now_s, epoch), now_s

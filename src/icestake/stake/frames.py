@@ -25,6 +25,7 @@ class LocalFrame:
         self.id = boot % FRAME_IDS
         self.patch: Patch | None = None
         self.built_s = 0.0
+        self.mean_links = 0.0  # of the stakes whose lists made the patch
         self.links = np.zeros((MAX_PEERS, LINK_FIELDS), np.complex128)
         self._listed: dict[int, float] = {}
         self._listed_s = 0.0
@@ -49,13 +50,20 @@ class LocalFrame:
         direct, sparse = owner == tag_of(peer.address), self._neighbours.sparse
         if not direct and (not sparse or self._has_own_word(owner)):
             return
-        self._lists.pop(owner, None)
-        self._lists[owner], self._stale = body, True
+        old, self._lists[owner] = self._lists.pop(owner, b""), body
+        self._stale = self._stale or self._differs(old, body)  # a mere refresh waits for this stake's own
         if len(self._lists) > MAX_LISTS:
             del self._lists[next(iter(self._lists))]
         if direct:
             listed = self._tag in struct.unpack_from(f"<{2 * count}H", body, 4)[::2]
             self._neighbours.table[peer.slot, MUTUAL] = listed or count < MAX_PEERS - 2
+
+    def _differs(self, old: bytes, new: bytes) -> bool:
+        if len(old) != len(new):
+            return True
+        before, after = (struct.unpack(f"<{len(new) // 2}H", each) for each in (old, new))
+        most = RELIST_M / self._model.range_unit_m
+        return before[::2] != after[::2] or any(abs(a - b) > most for a, b in zip(before, after, strict=True))
 
     def _has_own_word(self, owner: int) -> bool:
         return owner in self._listed and owner in self._lists
@@ -122,6 +130,7 @@ class LocalFrame:
         lists = self._lists if neighbours.sparse else {t: self._lists[t] for t in self._listed if t in self._lists}
         if neighbours.sparse:
             self._relay_lists()
+        self.mean_links = sum(len(body) // 4 - 1 for body in lists.values()) / max(len(lists), 1)
         built = build_patch(b"".join([self._own_list, *lists.values()]), neighbours.sparse, model)
         if built is None:
             lost, self.patch = self.patch is not None, None
@@ -129,8 +138,9 @@ class LocalFrame:
                 self.links[:, NOISE] = 0.0
                 self._outbox.withdraw(wire.PATCH, None)
             return lost
+        blocked = self._blocked
         whole, sent, self._blocked = built
-        for peer in neighbours.peers.values():
+        for peer in neighbours.peers.values() if self._blocked != blocked else ():
             self._mark_blocked(peer)
         link = np.zeros(LINK_FIELDS, np.complex128)
         if self.patch is not None and align(*sent, *self.patch, link):

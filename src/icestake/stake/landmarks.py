@@ -22,7 +22,7 @@ STAMP_ROUNDS = 10  # a working GPS stake says so at least this often ...
 STAMP_M = 0.3  # ... and whenever the fastest ice could have moved this far
 RESURVEY_M = 0.5  # patches are rebuilt when the ice has moved this far, at most hourly
 RESIGHT_ROUNDS = 8
-BEND = 0.3
+SHEET_LINKS = 9.0  # with fewer links a stake around here, the stakes are taken to be in a strip
 
 
 class Landmarks:
@@ -82,7 +82,7 @@ class Landmarks:
                 *(
                     model.bound_m_per_s,
                     model.scale_sigma,
-                    BEND if len(self._neighbours.peers) > 9 else 1.0,
+                    self.frame.mean_links >= SHEET_LINKS,
                     self.clouds,
                 ),
             )

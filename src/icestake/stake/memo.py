@@ -27,7 +27,7 @@ class Memo(NamedTuple):
     track: Track | None
 
 
-def save_memo(disk: Disk, now_s: float, evidence_s: float, cloud: Cloud | None, track: Track | None) -> None:
+def save_memo(disk: Disk, now_s: float, evidence_s: float | None, cloud: Cloud | None, track: Track | None) -> None:
     t_s, position, velocity, noise_m, speed_sigma = track or Track(0.0, 0.0j, 0.0j, 0.0, 0.0)
     parts = position.real, position.imag, velocity.real, velocity.imag
     data = _HEAD.pack(VERSION, track is not None, now_s, t_s, *parts, noise_m, speed_sigma)

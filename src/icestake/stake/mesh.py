@@ -160,8 +160,10 @@ def relax(
 
     A one-way link between core stakes would push the mesh without being pushed back, so the core uses none. Peers
     with several modes are heard only if `many_modes`. `twin` is the stake's other mode, or this one if it has none: a
-    peer that claims one side of their mirror is not heard. Returns the number of links used, how much worse they fit than
-    the particles predict, the same averaged over the neighbourhood, and `_local_variance`.
+    peer that claims one side of their mirror is not heard.
+
+    Returns the number of links used, how much worse they fit than the particles predict, the same averaged over the
+    neighbourhood, and `_local_variance`.
     """
     two_way = placed = 0
     for slot in range(len(peers)):

@@ -66,13 +66,27 @@ class Messages:
         peaks = [(math.exp(max(w, -30.0)), Gaussian(complex(x, y), v, complex(bx, by))) for x, y, v, bx, by, w in rows]
         return [peak for _, peak in reduce_mixture(peaks, MAX_LOBES)]
 
+    def mute_lone_claims(self) -> None:
+        """Forgets the belief of a peer that claims one side, off the axis, of a mirror that the others leave open."""
+        table, places = self._neighbours.table, self._neighbours.clouds[:, 0, 0]
+        one, other = self._widest_pair()
+        if abs(one - other) < self.basin_m:
+            return
+        off_axis = np.abs(((places - (one + other) / 2) / (one - other)).real) * abs(one - other) > 2 * self.basin_m
+        claims = self._placed(1) & off_axis
+        if np.count_nonzero(claims) == 1:
+            table[claims, MODES] = 0.0
+
+    def _widest_pair(self) -> tuple[complex, complex]:
+        pairs = self._neighbours.clouds[self._placed(2), :, 0].tolist()
+        return max(pairs, key=lambda pair: abs(pair[0] - pair[1]), default=(0j, 0j))
+
     def with_mirror_image(self, peaks: list[Gaussian]) -> list[Gaussian]:
         """Where peers have two modes, the best peak and its image in their mirror; nothing if other peaks remain.
 
         The image is made and never weighed, so no peer's confidence, and no run of luck, can lose a side.
         """
-        pairs = self._neighbours.clouds[self._placed(2), :, 0].tolist()
-        one, other = max(pairs, key=lambda pair: abs(pair[0] - pair[1]), default=(0j, 0j))
+        one, other = self._widest_pair()
         if not peaks or abs(one - other) < self.basin_m:
             return peaks
         best, middle, turn = peaks[0], (one + other) / 2, -(((one - other) / abs(one - other)) ** 2)

@@ -3,6 +3,7 @@
 import bisect
 import math
 import struct
+from array import array
 
 import numpy as np
 
@@ -20,12 +21,16 @@ ABSENT_ROUNDS = 40  # several heartbeats
 RANGE_AGAIN_M = 0.6  # a link is ranged again when the fastest ice could have moved this far ...
 RANGE_AGAIN_S = 7200.0  # ... or after this long
 
+COLUMNS = 12
 # Columns of `Neighbours.table`, which the numerical kernels read.
-RANGE, VARIANCE, SHAKE, MODES, WIDTH, FLAGS, MUTUAL, UNREAD, BLOCKED, HIDDEN, MISFIT, HEARSAY = range(12)
+RANGE, VARIANCE, SHAKE, MODES, WIDTH, FLAGS, MUTUAL, UNREAD, BLOCKED, HIDDEN, MISFIT, HEARSAY = range(COLUMNS)
 CONFIRMED, CORE = 1, 2  # FLAGS: the peer's landmarks agree with its belief; its links pull both ways
 LINKS = 4  # FLAGS, in these units: how many links the peer has
 BELIEF_HEAD = 3  # bytes: flags, width, and misfit (6 bits) with hearsay (2 bits)
 MISFIT_UNITS = 16
+
+
+_MODES_IN = tuple(min(max(size - BELIEF_HEAD, 0) // CLOUD_BYTES, MAX_MODES) for size in range(256))
 
 
 def tag_of(address: int) -> int:
@@ -58,7 +63,8 @@ class Neighbours:
     def __init__(self, address: int, altitude: int, model: Model) -> None:
         self.address, self._altitude, self._model = address, altitude, model
         self.peers: dict[int, Peer] = {}
-        self.table = np.zeros((MAX_PEERS, 12))
+        self._cells = array("d", bytes(8 * MAX_PEERS * COLUMNS))  # quicker than NumPy for one cell at a time
+        self.table = np.frombuffer(self._cells).reshape(MAX_PEERS, COLUMNS)
         self.noise = new_clouds(MAX_PEERS)  # each link's error in each world, for a unit variance
         self.clouds = new_clouds(MAX_PEERS, MAX_MODES)
         self._raw = bytearray(MAX_PEERS * MAX_MODES * CLOUD_BYTES)
@@ -143,12 +149,13 @@ class Neighbours:
         return 0.0 <= range_m <= 3.0 * self._model.range_m
 
     def take_belief(self, peer: Peer, body: bytes) -> None:
-        modes = min(max(len(body) - BELIEF_HEAD, 0) // CLOUD_BYTES, MAX_MODES)
-        table, slot = self.table, peer.slot
-        table[slot, MODES] = table[slot, UNREAD] = modes
+        modes = _MODES_IN[len(body)]
+        cells, slot = self._cells, peer.slot
+        row = slot * COLUMNS
+        cells[row + MODES] = cells[row + UNREAD] = modes
         if modes:
-            table[slot, FLAGS], table[slot, WIDTH] = body[0], particles.SIGMA_OF_CODE[body[1]]
-            table[slot, MISFIT], table[slot, HEARSAY] = (body[2] & 63) / MISFIT_UNITS, body[2] >> 6
+            cells[row + FLAGS], cells[row + WIDTH] = body[0], particles.SIGMA_OF_CODE[body[1]]
+            cells[row + MISFIT], cells[row + HEARSAY] = (body[2] & 63) / MISFIT_UNITS, body[2] >> 6
             at = slot * MAX_MODES * CLOUD_BYTES
             self._raw[at : at + modes * CLOUD_BYTES] = body[BELIEF_HEAD : BELIEF_HEAD + modes * CLOUD_BYTES]
         self.beliefs_heard += 1

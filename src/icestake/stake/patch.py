@@ -22,6 +22,7 @@ _UNITS_PER_RANGE = 2048
 _LEAST_VARIANCE_M2 = 0.02
 _VARIANCE_STEP = 1.6
 MAX_VARIANCE_M2 = _LEAST_VARIANCE_M2 * _VARIANCE_STEP**15
+LINE_M, LINE_SHARE = 2.5, 0.14  # points this near a line may be a straight row that both patches buckled alike
 MIRROR_GAP = 60.0  # by this much chi-square the other reflection must fit worse
 
 # How a peer's frame maps into mine: z -> ROTATION * (conj(z) if FLIP else z) + SHIFT. NOISE holds the variances of
@@ -134,9 +135,12 @@ def align(
         if worst_misfit > 20.0:
             weights[worst] = 0.0
             continue
-        total, inertia = 0.0, 1e-9
+        total, inertia, skew = 0.0, 1e-9, 0.0j
         for i in range(len(tags)):
             total, inertia = total + weights[i], inertia + weights[i] * norm2(target[i] - pivot)
+            skew += weights[i] * (target[i] - pivot) * (target[i] - pivot)
+        if inertia - length(skew) < min(2.0 * total * LINE_M**2, LINE_SHARE**2 * (inertia + length(skew))):
+            return False
         worse = max(1.0, misfit / (2 * kept - 3))
         if abs(straight[3] - mirrored[3]) < MIRROR_GAP * worse or length(pivot) > 1e7:
             return False

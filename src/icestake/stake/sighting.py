@@ -22,6 +22,8 @@ OUTLIER = 7.0  # chi-square above which a landmark loses weight
 MIRROR_GAP = 28.0  # chi-square by which an image must lose to be dropped
 LIAR_GAP = 18.0  # chi-square that leaving a landmark out must save
 SILENCED = 1e10
+SHEET_BEND = 0.15  # of a shared road's bending, where it is one of many side by side ...
+STRIP_BEND = 2.0  # ... and where one blocked path can put a kink in it
 SAME_ROAD_RAD = 0.45  # landmarks within this angle are reached through the same stakes, and share their errors
 
 
@@ -150,7 +152,7 @@ def sight(
     speed_m_per_s: float,
     bound_m_per_s: float,
     scale_sigma: float,
-    bending: float,
+    sheet: bool,
     out: Cloud,
 ) -> tuple[int, int]:
     """Writes the images to `out`, best first. Returns how many there are, and how many landmarks were used."""
@@ -175,7 +177,7 @@ def sight(
         v[i] = own_v[i] + table[slots[i], VARIANCE]
     used = n - _drop_liars(vector, fix, v, b, 1.3 * scale_sigma, trust, normal)
     shared, scale_error = _shared_draws(vector, slots, clouds), draws(particles.SCALE, 0)
-    bend_m = math.sqrt(bending * _bend_variance(table, slots, fix, vectors))
+    bend_m = math.sqrt((SHEET_BEND if sheet else STRIP_BEND) * _bend_variance(table, slots, fix, vectors))
     bend = draws(particles.SHARED_PATH, int(table[slots[0], TAG]))
     chi, step = np.zeros(2), np.zeros(4)
     for image in range(2):

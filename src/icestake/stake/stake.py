@@ -112,9 +112,9 @@ class Stake:
         payloads = self._speaker.speak(now_s, unheard)
         self._censor.settle(unheard)
         estimate = self._publisher.publish(now_s, self._heard)
-        self._ledger.evidence_s = self._publisher.evidence_s
         if (neighbours.round + self.address) % SAVE_ROUNDS == 0 and self._heard:
             self._save()
+        self._ledger.evidence_s = self._publisher.evidence_s  # only now: this wake's estimate may never get out
         output = Output(payloads, estimate, self._acks, self._notes)
         self._acks, self._notes = [], []
         return output
@@ -184,7 +184,7 @@ class Stake:
         modes, receiver = self.belief.modes, self.landmarks.receiver
         if len(modes) == 1:
             track = receiver.track(receiver.fixed_s) if receiver else None
-            save_memo(self._disk, self._now_s, self._publisher.evidence_s, modes[0].rows[NOW], track)
+            save_memo(self._disk, self._now_s, self._ledger.evidence_s, modes[0].rows[NOW], track)
 
     def _choose_ranging(self) -> list[Peer]:
         wanted = self.neighbours.to_range(self._now_s)

@@ -20,7 +20,7 @@ from icestake.stake.patch_graph import Ints, Points
 # A vector: the GPS stake's place in the frame, its covariance (v, b), the road there, and when that was surveyed.
 # ROAD is infinite where there is none. An offer from a peer also names the peer's frame.
 PX, PY, V, BX, BY, ROAD, SURVEYED, FRAME = range(8)
-HOP_NOISE, TURN_NOISE = 2.0, 6.0  # measured: the variance that a hop adds, over what its alignment suggests ...
+HOP_NOISE, TURN_NOISE = 2.0, 4.8  # measured: the variance that a hop adds, over what its alignment suggests ...
 FULL_RING = 10.5  # ... with this many peers. With fewer there are fewer roads side by side to average over
 PARENT_GATE = 16.0
 RESEND = 0.25  # chi-square of a change that is worth sending
@@ -40,7 +40,7 @@ def _carry(offer: Floats, link: Points, thin: float) -> tuple[complex, complex, 
         place, b = place.conjugate(), b.conjugate()
     place = link[ROTATION] * place + link[SHIFT]
     lever = 1j * (place - link[PIVOT])
-    shift, turn = thin * HOP_NOISE * link[NOISE].real, thin * TURN_NOISE * link[NOISE].imag
+    shift, turn = min(thin, 1.7) * HOP_NOISE * link[NOISE].real, thin * TURN_NOISE * link[NOISE].imag
     return place, b * link[ROTATION] * link[ROTATION], shift + 0.5 * turn * norm2(lever), 0.5 * turn * lever * lever
 
 
@@ -119,7 +119,7 @@ def derive(
     for slot in range(len(offers)):
         if offers[slot, ROAD] >= road - min(peers[slot, RANGE], 0.2 * radio_m):
             usable[slot] = 0.0
-    _fuse(offers, usable, links, points[0], min(max((FULL_RING / max(linked, 1)) ** 2, 0.85), 2.0), out)
+    _fuse(offers, usable, links, points[0], min(max((FULL_RING / max(linked, 1)) ** 3, 0.85), 2.5), out)
     out[ROAD], out[SURVEYED] = road, min(out[SURVEYED], 0.5 * (out[SURVEYED] + built_s))
 
 

@@ -13,6 +13,9 @@ _WHOLE, _FRAGMENT = VERSION << 1, VERSION << 1 | 1
 _HAS_GPS = 0x80  # in the format byte
 _HEADER = struct.Struct("<BIHBBH")  # format, address (low, high), boot, serial, altitude
 _CHECKSUM_BYTES = 4
+_RESIDUE = 0x2144DF1C  # the CRC-32 of any data followed by its own CRC-32
+_BODY = slice(_HEADER.size, -_CHECKSUM_BYTES)
+_new = tuple.__new__  # a named tuple's own constructor costs as much as the rest of a frame
 FRAMING_BYTES = _HEADER.size + _CHECKSUM_BYTES
 SECTION_BYTES = 2  # kind and length
 MAX_SECTION_BODY = 255
@@ -117,24 +120,22 @@ class Deframer:
     def messages(self, frames: Sequence[Frame]) -> list[Message]:
         if frames and frames[0].t_s > self._turned_s + self._memory_s:
             self._seen_before, self._seen, self._turned_s = self._seen, set(), frames[0].t_s
-        seen, before = self._seen, self._seen_before
-        out = []
+        seen, before, seed = self._seen, self._seen_before, self._seed
+        out: list[Message] = []
         for t_s, payload in frames:
-            checksum = int.from_bytes(payload[-_CHECKSUM_BYTES:], "little")
-            data = payload[:-_CHECKSUM_BYTES]
-            if len(payload) < FRAMING_BYTES or data[0] & 0x7E != _WHOLE or zlib.crc32(data, self._seed) != checksum:
+            if len(payload) < FRAMING_BYTES or payload[0] & 0x7E != _WHOLE or zlib.crc32(payload, seed) != _RESIDUE:
                 self.dropped += 1
                 continue
-            form, low, high, boot, serial, altitude = _HEADER.unpack_from(data)
-            sender, mark = high << 32 | low, low << 32 | checksum
+            form, low, high, boot, serial, altitude = _HEADER.unpack_from(payload)
+            sender, mark = high << 32 | low, hash(payload)
             if mark in seen or mark in before or sender == self._own:
                 continue
             seen.add(mark)
-            body = (
-                data[_HEADER.size :] if not form & 1 else self._join((sender, boot, serial), t_s, data[_HEADER.size :])
-            )
+            body: bytes | None = payload[_BODY]
+            if form & 1:
+                body = self._join((sender, boot, serial), t_s, payload[_BODY])
             if body is not None:
-                out.append(Message(sender, boot, t_s, altitude, body, form >= _HAS_GPS))
+                out.append(_new(Message, (sender, boot, t_s, altitude, body, form >= _HAS_GPS)))
         return out
 
     def _join(self, key: tuple[int, int, int], t_s: float, fragment: bytes) -> bytes | None:
