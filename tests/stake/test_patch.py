@@ -52,6 +52,8 @@ def test_a_peers_patch_is_laid_over_mine_whatever_its_frame(angle, shift, mirror
     assert moved_into(theirs, link).points[1:] == pytest.approx(own.points[1:], abs=1e-6)
 
 
-def test_patches_that_share_only_a_line_are_not_aligned():
-    line = patch_of([0, 20 + 0.1j, 45 - 0.1j, 70, 90])
+@pytest.mark.parametrize("buckle_m", [0.1, 1.3])
+def test_patches_that_share_only_a_line_are_not_aligned(buckle_m):
+    """Both patches come from the same noisy ranges, so they buckle a straight row alike."""
+    line = patch_of([10 * i + 1j * buckle_m * (-1) ** i for i in range(7)])
     assert not align(*line, *line, np.zeros(LINK_FIELDS, complex))

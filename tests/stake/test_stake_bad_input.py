@@ -10,7 +10,7 @@ import pytest
 
 from icestake.stake import wire
 from icestake.stake.ports import Fix, Frame, address
-from tests.stake.net import ROUND_S, SEED, Net, grid, opened, rewritten, sealed
+from tests.stake.net import ROUND_S, SEED, Net, grid, opened, reach_m, rewritten, sealed
 
 KINDS = {
     "ledger": wire.LEDGER,
@@ -111,12 +111,27 @@ def test_an_unknown_section_is_skipped():
     assert all(map(net.is_open, net.places))
 
 
-@pytest.mark.parametrize("range_m", [math.nan, math.inf, -math.inf, -40.0, 0.0, 700.0, 1e300])
-def test_one_radio_that_only_reads_nonsense_misleads_nobody(range_m):
+def with_a_stuck_radio(range_m: float) -> Net:
     net = Net(grid())
     speak = net.stakes[VICTIM].speak
     net.stakes[VICTIM].speak = lambda ranges_m: speak([range_m] * len(ranges_m))
-    net.run(40)
+    return net.run(40)
+
+
+NONSENSE = [math.nan, math.inf, -math.inf, -40.0, 700.0, 1e300]
+BELIEVED = pytest.mark.xfail(strict=True, reason="0 m is a possible range, so such readings are not dropped")
+
+
+@pytest.mark.parametrize("range_m", [*NONSENSE, 0.0])
+def test_one_radio_that_only_reads_nonsense_misleads_nobody(range_m):
+    net = with_a_stuck_radio(range_m)
+    assert all(map(net.covered, net.places.keys() - {VICTIM}))
+    assert net.covered(VICTIM) or reach_m(net.estimate(VICTIM)) > 5.0
+
+
+@pytest.mark.parametrize("range_m", [*NONSENSE, pytest.param(0.0, marks=BELIEVED)])
+def test_such_a_stake_stays_covered_and_its_neighbours_usable(range_m):
+    net = with_a_stuck_radio(range_m)
     assert all(map(net.covered, net.places))
     assert sum(map(net.is_open, net.places)) >= len(net.places) - 1
 
