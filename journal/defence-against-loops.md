@@ -1,0 +1,51 @@
+# The defence against loops, off and on
+
+## Problem
+
+In a cluster every stake hears its own evidence back from many sides. Belief propagation counts it again each time, so its
+variances shrink while the error does not. A stake with 250 neighbours could also spend CPU, memory and bytes without bound.
+
+## Options
+
+*Off* runs the same mesh, but publishes the variance of textbook belief propagation: what the links would leave if the
+neighbours were exact. It keeps the product's slack of about 4.5 standard deviations, so it flatters the textbook. *On*
+publishes the spread of the aligned particles. In both, a stake has at most 16 peers.
+
+`python -m benchmarks.defences clusters-small --seed N` at beedce4, for seeds 1, 2 and 3:
+
+| | off | on |
+| --- | --- | --- |
+| `honest` | holds, **broken**, **broken** | holds |
+| coverage of all stakes, worst round | 92%, **67%**, **77%** | 100%, 100%, 99% |
+| cluster coverage, whole run | 99.7%, 97%, 94% | 100% |
+| cluster's median error | 0.27, 0.56, 0.50 m | 0.25, 0.61, 0.57 m |
+| cluster's median reach | 0.92, 0.98, 0.97 m | 2.37, 2.23, 2.68 m |
+| cluster stakes usable at the end | 100% | 100%, 99.6%, 100% |
+| worst stake's move a round, over its reach (limit 0.1) | 0.061, 0.035, **0.101** | 0.020, 0.028, 0.032 |
+
+The textbook's reach is the same whatever the error, and on seed 1 the error happens to be small. The test in CI therefore
+uses seed 3. With the slack, the cluster itself stays above 90% over the run; `honest` breaks in the worst rounds.
+
+| neighbours (seed 3, on) | CPU a round | state | bytes an hour |
+| --- | --- | --- | --- |
+| up to 16 | 232 µs | 68 KiB | 6,199 |
+| 17 to 50 | 345 µs | 79 KiB | 6,770 |
+| 51 to 120 | 412 µs | 89 KiB | 6,267 |
+| over 120 | 466 µs | 96 KiB | 4,503 |
+
+I set a limit of twice the sparsest band before measuring. CPU sits on it, at 1.76 to 2.06 on a loaded machine, and still
+rises slowly with the crowd: every frame heard must be checked, even from a stake that is no peer.
+
+## What the built-in hid
+
+Its clusters are far from GPS on purpose, so it never tried a GPS stake *inside* a crowd. Peers were the 16 lowest addresses,
+a GPS stake was seldom among them, and its beacon never left it. With 64 stakes 20 m apart, 11% became usable; 14 m apart,
+only the GPS stakes. Frames now carry a bit for GPS, and the four lowest such stakes in earshot always get a place. All eight
+grids tried, 8 to 26 m apart, then ended 100% usable.
+
+A 16-stake test of censoring found a second fault of loops. The floating mesh ran away, its particles 12 m out at round 200
+and 66 m at round 1,000, so rounding never let it fall quiet. [The mesh's journal](floating-mesh-and-momentum.md) has the cure.
+
+## Choice
+
+Aligned particles, at the price of 2.3 to 2.8 times the textbook's reach. That is still half of what is usable.

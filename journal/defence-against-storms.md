@@ -1,0 +1,56 @@
+# The defences against storms, off and on
+
+## Problem
+
+Six hours on ice at 14 m a day, with a surge that nobody sees, leave a stake about 5.4 m from where it thinks it is. Then all
+the silent stakes come back in one round, each with everything to say.
+
+## Options
+
+*No widening* repeats the last region, and in a partition goes on trusting the neighbours. *No censoring* sends a belief in every
+round. The small built-in storms last an hour, in which the ice moves 0.6 m, so even a frozen region stayed 100% covered. These
+figures are from the six-hour storm in `tests/benchmarks/test_defences.py`, which takes 32 of 80 stakes, at beedce4. Each cell
+has the silence, then the partition.
+
+| | no widening | no censoring | on |
+| --- | --- | --- | --- |
+| worst coverage within the storm | **0%**, 100% | 100%, 100% | 100%, 100% |
+| worst coverage after it | **84%**, **63%** | 100%, 100% | 100%, 100% |
+| median error as it ends | 5.5, 4.1 m | 5.4, 5.4 m | 5.4, 5.4 m |
+| median reach then | 2.3, 17.6 m | 8.5, 8.4 m | 8.5, 8.4 m |
+| rounds to reopen | 6, 2 | 6, 3 | 7, 3 |
+| most bytes in an hour, of 9,000 | 8,994, 8,992 | 8,995, 8,991 | 8,994, 8,992 |
+| most bytes waiting at a stake, over the cold start's 830 | 1.12, 1.11 | 1.10, 1.11 | 1.12, 1.11 |
+| bytes in rounds 10 to 70 after it, over calm weather's | 1.09, 1.10 | 1.11, 1.11 | 1.09, 1.10 |
+| `recovery` | **broken**, holds | **broken**, holds | **broken**, holds |
+
+Switching censoring off shows no failure. On ice this fast the heartbeat already sends a belief in almost every round. What
+bounds the rejoin is the budget, and an outbox that holds state rather than messages.
+
+## The rejoin was the dangerous part
+
+Widening kept every silent stake covered from the first try. But two rounds after the storm, reach fell from 8.5 m to about 3 m
+while the error was still 2 m: the mesh comes back sheared, and its particles know nothing of that. Twelve storms on 80 and
+300 stakes:
+
+| | worst coverage of the storm's stakes | rounds to reopen |
+| --- | --- | --- |
+| trust the particles at once | 64% to 100% | 2 to 9, mean 3.5 |
+| keep 0.3 of what the region grew, at most 3 m, less 6% a round | 94% to 100% | 2 to 9, mean 5.6 |
+
+## Wrong guesses
+
+I first compared traffic after the storm with the ten rounds before it. Those fell in the hour when the budget repays the cold
+start, so even far stakes seemed to send 1.7 times as much. A twin run without faults cured that, but ten rounds still gave 1.7:
+traffic swings with the hourly resurvey, and a storm resets its phase. I blamed the censor before plotting it. A whole hour
+gives 1.1, under the same limit of 1.25.
+
+On 80 stakes nobody is far from the storm. The furthest 12 are 200 m away, and their reach rises by 32%. Far stakes are judged
+on the built-ins instead.
+
+## Choice, and what is left
+
+Widen by the speed bound, and keep a decaying margin after the rejoin. `recovery` is the weak promise. The silence above misses
+it by 8 mm of median error, 0.609 m against 0.601, and 3 of the 12 storms missed it by more. On fast ice the error creeps up even
+in calm weather, from 0.83 m at round 55 to 1.15 m at round 300 on one layout, and a surge's shear adds about 0.1 m that the mesh
+sheds slowly. A long storm that starts early is judged against a better past.
