@@ -35,6 +35,11 @@ def _ellipse(lobe: Gaussian, margin_m: float, radius: float) -> Ellipse:
     return Ellipse(_snap(lobe.mean.real), _snap(lobe.mean.imag), _snap(a + margin_m), _snap(b + margin_m), _snap(theta))
 
 
+def _tail(width_m: float) -> float:
+    """More slack for a wide belief: it rests on few landmarks or a long road, where one bad patch weighs heavily."""
+    return 1.0 + 0.8 * min(max((width_m - 1.6) / 3.0, 0.0), 1.0)
+
+
 def _reach_m(region: tuple[Ellipse, ...], x: float, y: float) -> float:
     return max(math.hypot(each.x - x, each.y - y) + each.a for each in region)
 
@@ -94,6 +99,7 @@ class Publisher:
             margin_m = self._strain_m + growth * max(first.age_s - GRACE_ROUNDS * model.round_s, 0.0)
             radius = (USABLE_M - margin_m) / first.width_m if len(modes) == 1 else 0.0
             radius = radius if LEAST_RADIUS <= radius < self._radius else self._radius
+            radius *= _tail(first.width_m) if len(modes) == 1 else 1.0
             region = tuple([_ellipse(mode.world, margin_m, radius) for mode in modes])
         else:
             region = self._wide_region(now_s)
@@ -114,7 +120,11 @@ class Publisher:
         if belief.confirmed:
             images = landmarks.images[:1]
         options = [
-            tuple(_ellipse(lobe, 0.0, self._radius) for lobe in lobes) for lobes in (images, belief.lobes) if lobes
+            tuple(
+                _ellipse(lobe, 0.0, self._radius * (_tail(lobe.major_m) if len(lobes) == 1 else 1.0)) for lobe in lobes
+            )
+            for lobes in (images, belief.lobes)
+            if lobes
         ]
         if belief.lobes and not belief.confirmed and not belief.mirrored and len(options) == 2:
             del options[0]

@@ -76,16 +76,11 @@ class Landmarks:
             self.clouds[0] = beacons.clouds[own.slot, FIX_ERROR] + carried_m * self.own_draws
             self.clouds[0, 0], images = position, 1
         elif patch := self.frame.patch:
-            images, self.count = sight(
-                *(beacons.table, beacons.clouds, self.vectors.own, patch.points[0]),
-                *(math.sqrt(patch.variances[0]) * self.own_draws, now_s, self.speed_m_per_s),
-                *(
-                    model.bound_m_per_s,
-                    model.scale_sigma,
-                    self.frame.mean_links >= SHEET_LINKS,
-                    self.clouds,
-                ),
-            )
+            own_error = math.sqrt(patch.variances[0]) * self.own_draws
+            known = beacons.table, beacons.clouds, self.vectors.own, complex(patch.points[0]), own_error
+            ice = now_s, self.speed_m_per_s, model.bound_m_per_s
+            sheet = self.frame.mean_links >= SHEET_LINKS
+            images, self.count = sight(*known, *ice, model.scale_sigma, sheet, self.clouds)
         self.images = [self._along_arc(as_gaussian(self.clouds[i])) for i in range(images)]
         if images == 2:
             possible = [i for i, image in enumerate(self.images) if not self.rule_out(image, now_s)]
