@@ -80,7 +80,7 @@ class Landmarks:
             known = beacons.table, beacons.clouds, self.vectors.own, complex(patch.points[0]), own_error
             ice = now_s, self.speed_m_per_s, model.bound_m_per_s
             sheet = self.frame.mean_links >= SHEET_LINKS
-            images, self.count = sight(*known, *ice, model.scale_sigma, sheet, self.clouds)
+            images, self.count = sight(*known, *ice, model.scale_sigma, model.range_m, sheet, self.clouds)
         self.images = [self._along_arc(as_gaussian(self.clouds[i])) for i in range(images)]
         if images == 2:
             possible = [i for i, image in enumerate(self.images) if not self.rule_out(image, now_s)]

@@ -22,7 +22,9 @@ OUTLIER = 7.0  # chi-square above which a landmark loses weight
 MIRROR_GAP = 28.0  # chi-square by which an image must lose to be dropped
 LIAR_GAP = 18.0  # chi-square that leaving a landmark out must save
 SILENCED = 1e10
-SHEET_BEND = 0.15  # of a shared road's bending, where it is one of many side by side ...
+SHEET_GAIN = 0.35
+RIPPLED, RIPPLE = 0.4, 8.0  # the share of a vector's variance that varies, over this many radio ranges
+SHEET_BEND = 0.1  # of a shared road's bending, where it is one of many side by side ...
 STRIP_BEND = 2.0  # ... and where one blocked path can put a kink in it
 SAME_ROAD_RAD = 0.45  # landmarks within this angle are reached through the same stakes, and share their errors
 
@@ -152,6 +154,7 @@ def sight(
     speed_m_per_s: float,
     bound_m_per_s: float,
     scale_sigma: float,
+    radio_m: float,
     sheet: bool,
     out: Cloud,
 ) -> tuple[int, int]:
@@ -173,7 +176,10 @@ def sight(
         vector[i], b[i] = complex(row[PX], row[PY]) - me, complex(row[BX], row[BY])
         fix[i], carried_m = fix_at(table[slots[i]], now_s, bound_m_per_s)
         sheared_m = SHEAR * speed_m_per_s * (now_s - row[SURVEYED]) * min(length(vector[i]) / 500.0, 1.0)
-        own_v[i] = row[V] + sheared_m**2 + carried_m**2
+        # In a sheet, roads side by side average out more of a vector's error the further it has come.
+        averaged = 1.0 - SHEET_GAIN * row[ROAD] / (row[ROAD] + 7.0 * radio_m) if sheet else 1.0
+        b[i] *= averaged
+        own_v[i] = averaged * row[V] + sheared_m**2 + carried_m**2
         v[i] = own_v[i] + table[slots[i], VARIANCE]
     used = n - _drop_liars(vector, fix, v, b, 1.3 * scale_sigma, trust, normal)
     shared, scale_error = _shared_draws(vector, slots, clouds), draws(particles.SCALE, 0)
@@ -189,7 +195,12 @@ def sight(
                 step[p] = 0.0
             for i in range(n):
                 seen = (fix[i] - position) * rotation.conjugate()
-                error = worse * colour(own_v[i], b[i], unit(vector[i]) * shared[i, k])
+                draw = shared[i, k]
+                if sheet:  # part of the error changes from road to road, and the mesh will smooth that part away
+                    phase = dot(unit(clouds[slots[i], VECTOR_DRAWS, k]), position) * math.tau / (RIPPLE * radio_m)
+                    ripple = shared[i, k % PARTICLES + 1] * complex(math.cos(phase), math.sin(phase))
+                    draw = math.sqrt(1.0 - RIPPLED) * draw + math.sqrt(RIPPLED) * ripple
+                error = worse * colour(own_v[i], b[i], unit(vector[i]) * draw)
                 error += scale_sigma * scale_error[k].real * vector[i]
                 miss = trust[i] * solve(v[i], b[i], clouds[slots[i], FIX_ERROR, k] * rotation.conjugate() - error)
                 columns = _columns(rotation, seen)
