@@ -36,6 +36,13 @@ uses seed 3. With the slack, the cluster itself stays above 90% over the run; `h
 I set a limit of twice the sparsest band before measuring. CPU sits on it, at 1.76 to 2.06 on a loaded machine, and still
 rises slowly with the crowd: every frame heard must be checked, even from a stake that is no peer.
 
+## At 20,000 stakes
+
+One run of `clusters`, seed 7, at beedce4, with the defence on only: every promise holds and the open share is 0.953. The worst
+round's coverage is 99.8%, and 99.8% of cluster stakes end usable. Two limits are missed. The most restless of all 20,000 stakes
+moves 0.139 of its reach a round, where the median cluster stake moves 0.005. CPU with over 120 neighbours is 2.34 times that
+with up to 16; memory is 1.39 times.
+
 ## What the built-in hid
 
 Its clusters are far from GPS on purpose, so it never tried a GPS stake *inside* a crowd. Peers were the 16 lowest addresses,

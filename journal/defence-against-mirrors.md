@@ -40,8 +40,23 @@ A lobe counts as tight if its semi-axis is at most a quarter of the distance bet
 With all four, every promise held and no round fell under 90% in 12 runs of 12: eight with liars and four without, on eight
 seeds. Only seeds 13 and 14 were fresh.
 
+## At 20,000 stakes
+
+One run of `ridge`, seed 7, at beedce4, with the defence on and no liar. **It breaks `honest`**: the spur is covered for 87% of
+the run, and 72% of its last 30 rounds. No stake flips and none is usable while ambiguous; the spur is on the right side after
+the planting, and too narrow. The allowances above were tried only on a spur of 60.
+
+| | strip | spur |
+| --- | --- | --- |
+| both images held in the worst round | 100% | 98.6% |
+| two tight lobes | 98% | **83%** |
+| rounds for the true side to win: median, slowest | 8, 14 | 8, 39 |
+| stakes later than 30 rounds + 1.5 a hop | 0 | 0 |
+| worst coverage after the planting | 100% | **69%** |
+| usable at the end | 6% | 0.3% |
+
 ## Choice
 
-Honest before tight. The strip meets every criterion. The spur never flips, but it misses two: at most about half of its
+Honest before tight. The strip meets every criterion. The small spur never flips, but it misses two: at most about half of its
 stakes have tight lobes, and up to 13 of 53 shed the wrong side late because their region is wide. It also ends unusable,
 where before these changes seed 1 ended 83% to 97% usable. The tests mark the two as known misses.

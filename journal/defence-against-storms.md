@@ -38,6 +38,13 @@ while the error was still 2 m: the mesh comes back sheared, and its particles kn
 | trust the particles at once | 64% to 100% | 2 to 9, mean 3.5 |
 | keep 0.3 of what the region grew, at most 3 m, less 6% a round | 94% to 100% | 2 to 9, mean 5.6 |
 
+## At 20,000 stakes
+
+One run of `storm`, seed 7, at beedce4, with the defences on only. The storm's stakes are 99.9% covered in its worst round and 94%
+in the worst after it, and reopen in 11 rounds. The peak is 8,997 bytes an hour, and no outbox gets longer than in the cold start.
+**It breaks `recovery`**: their median reach is 2.534 m against a limit of 2.525 m. The partitions, and the far stakes against
+calm weather, were run only on the small built-ins, where they met every limit.
+
 ## Wrong guesses
 
 I first compared traffic after the storm with the ten rounds before it. Those fell in the hour when the budget repays the cold
