@@ -62,6 +62,8 @@ STUDIES = {
             "KL over 0.002": _censor(RULE="kl", KL_NATS=0.002),
             "KL over 0.02": _censor(RULE="kl", KL_NATS=0.02),
             "cloud moved 15 cm": _censor(CHANGE_M=0.15),
+            "no threshold": _censor(CHANGE_M=1e9),
+            "heartbeat never quickens": _censor(HEARTBEAT_M=1e9),
             "never young": _censor(YOUNG_ROUNDS=0, WIDE_ROUNDS=0),
             "young for 20 rounds": _censor(YOUNG_ROUNDS=20, WIDE_ROUNDS=20),
             "heartbeat only": _censor(YOUNG_ROUNDS=0, WIDE_ROUNDS=0, CHANGE_M=1e9, HEARTBEAT_M=1e9),
