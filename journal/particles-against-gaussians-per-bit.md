@@ -76,7 +76,7 @@ over 70% on slow ice. The likely cause is that rounding then moves a cloud by mo
 4-31% more there. Dropping particles does save, but 8 in place of 16 saves only 8-16%, because headers, ranging and GPS
 news stay.
 
-**Fewer particles open a little more ground, and are less safe.** Worst coverage falls with each halving. On the large fast
+**Fewer particles open a little more ground, and are less safe.** Worst coverage mostly falls with each halving. On the large fast
 survey, 8 particles had 4 misleading stakes and 6 bits had 3, against a limit of 2. That is one run, and 4 particles had
 only 2, so it is weak evidence. 24 particles bought nothing.
 
