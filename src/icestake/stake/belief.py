@@ -21,7 +21,7 @@ SLACK = 1.2  # a mode is pulled to the landmarks' image only if its variance is 
 PULL_M = 0.35  # ice that moves this far in a round pulls it half way in any case
 HINGE = 4.0  # stakes nearly in a line buckle, and then seem stiffer than they are by about this much
 LONG_ROUNDS = 25  # a piece that had two sides for this long comes out bent, whichever side wins ...
-BENT_M = 1.5  # ... by about this much, until the landmarks confirm it
+BENT_M, BENT = 1.5, 0.03  # ... by this much, and this share of the road to GPS, until the landmarks confirm it
 FOLLOW_ROUNDS = 100  # how long the mesh takes to follow a shear of the ice
 SAVED_ROUNDS = 40  # after a restart, the saved cloud is of use for this long
 GPS_WAIT_ROUNDS = 4  # a GPS stake that joins late first listens for a mesh that is already there
@@ -234,7 +234,7 @@ class Belief:
         if not self.confirmed and (self._hinged or self._sided) and v > 1.0:
             worse *= HINGE
         if not self.confirmed and landmarks.frame.patch and (self._sided or self._two_sided_rounds >= LONG_ROUNDS):
-            unseen += BENT_M**2
+            unseen += (BENT_M + BENT * min(landmarks.beacons.nearest_m, 20.0 * self._model.range_m)) ** 2
         mode.world = Gaussian(position, max(v, gps + 0.03) * worse + unseen + doubt, b * worse)
         if "alignment" in self._without:
             mode.world = Gaussian(position, mode.local_m2, 0.0j)

@@ -18,7 +18,8 @@ USABLE_M = 4.9
 CUT_OFF_ROUNDS = 18  # without news of any GPS stake for this long, the neighbours' word is only an echo
 GRACE_ROUNDS = 20  # fixes older than this may hide a surge of any size
 STRAIN = 0.3  # of what a region grew while cut off: the mesh comes back out of shape, which particles cannot see
-MOST_STRAIN_M, STRAIN_DECAY = 3.0, 0.94  # a round
+MOST_STRAIN_M, STRAIN_DECAY = 3.0, 0.94  # a round ...
+STRAIN_STEP_M = 0.012  # ... less this, so that it ends
 BOX_GROWTH = 3.0  # speed bounds: faster than any region can move and grow
 _GRID = 1024  # published lengths are multiples of 1/1024 m, which keeps the record small
 _SPEED_GRID = 2**30
@@ -63,7 +64,7 @@ class Publisher:
         if self._belief.just_decided:  # the mesh here starts only now
             self._strain_m = MOST_STRAIN_M
         if heard and (silent_s <= CUT_OFF_ROUNDS * model.round_s or not self._widen):
-            self.evidence_s, self._strain_m = now_s, self._strain_m * STRAIN_DECAY
+            self.evidence_s, self._strain_m = now_s, max(self._strain_m * STRAIN_DECAY - STRAIN_STEP_M, 0.0)
             self._last, self._last_s = self._fresh(now_s, epoch), now_s
         elif self._last is not None:
             grown_m = self._last.growth_m_per_s * (now_s - self.evidence_s - model.round_s)
