@@ -17,7 +17,8 @@ from icestake.stake.receiver import Track
 
 VERSION = 1
 SAVE_ROUNDS = 15
-VALID_M = 30.0  # a memo expires when the fastest ice could have moved this far
+TRACK_VALID_M = 30.0  # a track expires when the fastest ice could have moved this far ...
+CLOUD_VALID_M = 1.2  # ... and a cloud much sooner, because the ice shears the mesh out of its saved shape
 _HEAD = struct.Struct("<B?8d")  # version, whether there is a track, time, and the track
 _CLOUD_BYTES = 16 * (PARTICLES + 1)
 
@@ -47,9 +48,10 @@ def load_memo(disk: Disk, now_s: float, model: Model) -> Memo:
     if len(body) < _HEAD.size or zlib.crc32(body).to_bytes(4, "little") != data[-4:] or body[0] != VERSION:
         return Memo(None, None)
     _, has_track, saved_s, t_s, x, y, vx, vy, noise_m, speed_sigma = _HEAD.unpack_from(body)
-    if not 0 <= (now_s - saved_s) * model.bound_m_per_s <= VALID_M:
+    moved_m = (now_s - saved_s) * model.bound_m_per_s
+    if not 0 <= moved_m <= TRACK_VALID_M:
         return Memo(None, None)
-    has_cloud = len(body) == _HEAD.size + _CLOUD_BYTES
+    has_cloud = len(body) == _HEAD.size + _CLOUD_BYTES and moved_m <= CLOUD_VALID_M
     return Memo(
         np.frombuffer(body, "<c16", offset=_HEAD.size).astype(np.complex128) if has_cloud else None,
         Track(t_s, complex(x, y), complex(vx, vy), noise_m, speed_sigma) if has_track else None,
