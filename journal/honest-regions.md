@@ -31,7 +31,7 @@ The tell was the sparse mesh getting *worse* than its own landmarks (2.2 m again
   | 6 neighbours | 1.18–1.27 | 1.31–1.39 |
 
   The prototypes found no one model for sheet and strip. The peer count tells them apart well enough: hop variance is scaled by
-  (10.5 / peers)², within 0.85 to 2.
+  (10.5 / peers)³, within 0.85 to 2.5.
 - **Unchecked links.** With 6 neighbours, stakes with three links were 11 to 17 m off while claiming 4.9 m. A link with a
   redundancy under 0.3 now widens its stake.
 - **A lying landmark.** One wrong vector to a corner GPS stake held coverage at 87–90% for 120 rounds on 900 stakes. Robust
@@ -41,6 +41,10 @@ The tell was the sparse mesh getting *worse* than its own landmarks (2.2 m again
 After the first two, three seeds of each layout (600 stakes) had a worst coverage of 95% or more.
 
 ## Slack
+
+Wide beliefs have heavy tails: at the growing end of a traverse, errors of 50 to 70 m lay just outside reaches of 43 to 58 m. They
+are unusable anyway, so a lone mode's radius grows by up to 80% with its width. Worst coverage on two such seeds went from 90% to
+96–99%.
 
 A 95% ellipse is 2.45 standard deviations, but in a small survey one receiver's error is everyone's. One fault campaign seed
 had a first fix 3.5 standard deviations out, and coverage fell to 88% at a radius of 4. Slack is free until it closes ground,
@@ -53,5 +57,5 @@ has dozens of those, each able to void its open share. I kept the slack.
 ## Still wrong
 
 With 6 neighbours, about one seed in ten breaks `honest`: a blocked path beside a GPS stake is taken for the clear one, and a
-corner of the survey settles 8 m off. Honesty there also cost usable ground: the widening above took the share of centrally
-placed stakes that end usable from about 93% to about 70%.
+corner of the survey settles 8 m off. Honesty there also cost usable ground: on seeds 1 to 5, the share of centrally
+placed stakes that end usable fell from 93–96% to 77–95%, and on seeds 11, 12 and 14 it is 55–78%.

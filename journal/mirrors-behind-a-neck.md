@@ -32,6 +32,10 @@ for just two hops from a confirmed stake.
 A neck also buckles under range noise, and the linearised particles then think it stiffer than it is: errors of 11 and 30 m
 against reaches of 12 and 15 m. Variance behind a neck is multiplied by 4.
 
+With a liar, the reflected spur still bent and lost coverage on three seeds of four. A lone peer that claims one side off the axis
+is now not heard, and a piece that comes out of a long ambiguity stays wide until landmarks confirm it. That is honest, and costs
+the spur its usability: see [defence-against-mirrors.md](defence-against-mirrors.md).
+
 ## Not built
 
 Neck stakes could act as landmarks, so that the spur's own patches carry it rigidly. Their baseline is some 30 m with errors of

@@ -26,7 +26,10 @@ seeds without faults:
 - It started again from the landmarks. It now saves its cloud and its GPS track every 15 rounds, and starts from that cloud once
   live evidence has placed it nearby.
 
-After both, 4 of 60 seeds broke it, three by under 0.03 m. In the fourth the error rose just as much without any fault: the mesh
+A saved cloud first lasted until the ice could have moved 30 m. One campaign seed then rolled every disk back 90 rounds on fast
+ice, and coverage fell to 85%: the ice had sheared the saved shape. It now expires at 1.2 m, and that seed holds at 99.5%.
+
+After recall and saving, 4 of 60 seeds broke it, three by under 0.03 m. In the fourth the error rose just as much without any fault: the mesh
 was converging on a worse answer than its lucky start. With five to eight GPS stakes, that wander is about the size of the
 promise's allowance, and I found no honest way to remove it. Publishing a worse position before a fault would pass, and would
 be a cheat.
