@@ -219,5 +219,5 @@ def relax(
         step[k] = solve(stiffness, b, step[k])
     misfit = (seen + 1.0) / (expected + 1.0)
     local = _local_variance(pulls, v, b, peers, share, mean_m)
-    exposed = local[1] + 4.0 * short / max(used, 1)  # among very short links the linear picture is too kind
+    exposed = local[1] + 1.5 * short / max(used, 1)  # among very short links the linear picture is too kind
     return used, misfit, (0.12 * min(misfit, MOST_RUMOUR) + 0.88 * rumour / used if used else 1.0), local[0], exposed
