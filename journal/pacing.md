@@ -32,4 +32,4 @@ round 32. On one machine, where booting takes a second or two, no test had shown
 
 Now a host's first round is never skipped. A host that was launched before the start also begins at round 0 however long
 it compiles, since it cannot be the replacement of one that has run. A test with a stake that is slow to boot covers
-this; the run on four machines has not been repeated since.
+this, and late hosts broke nothing in two runs [on loopback](scaling-out.md). It has not been repeated on real machines.

@@ -15,6 +15,23 @@ refused within half an hour. The highest speed-up at each size, and rounds to ma
 | 4 real | 1,600 | the same, with one replaced and all launched late | **honest broke** in 14 rounds: see [pacing](pacing.md) |
 | 4 on loopback | 1,600 | one launched late; 70 rounds | no promise broken; recovery unchecked; 170 of 170 acknowledged submits at both ends |
 | 2 of 16, 6 of 50 and 32 of 1,000, on loopback | 2,500, 2,400 and 640 | cold start of `frostmark` | costs only, in [the manual](../docs/hosts.md#measured) |
+| 16 on loopback | 1,600 | ten real faults in 480 rounds, below | no promise broken; recovery from the storm holds |
+
+The last run, of commit 446b30e, stood in for the first planned one, at a twelfth of its size. It was made once: speed-up
+40, a 1,500-byte MTU, `Layout(1600, gps=8, seed=22, storm=400)`, and the storm's silence in rounds 120 to 360. In the cold
+start two hosts were launched late. Then, and again in rounds 361 to 395, one was killed, one frozen, one replaced by an
+empty one, and two were cut off by routing rules. A kill keeps the page cache, so this tests no power cut.
+
+- Open share was 0.955 and coverage at worst 99.7%; no stake was misleading. The storm's stakes reopened in 1 round.
+  The cold start's faults have no 10 rounds before them, so recovery from those is unchecked.
+- Of 1,201 submits from 16 clients, 1,006 exited 0. All of these were on both disks and in `acks/`. Of the 195 that timed
+  out, 128 were for silenced stakes, 42 for links in a simulated outage, and 25 for hosts that were down, cut off or starting.
+- All 7,865 answers to `ask` were rows of the record: 420 of them only in the folders of the replaced hosts' first lives.
+- The second judge, `benchmarks.audit`, found nothing broken in the 16 surviving folders. It counted 42 readings that took
+  over 30 rounds to be acknowledged, which it does not judge when links have outages; their causes were not traced.
+- Given the two first lives' folders as well, `check` found that all five promises hold, but **the second judge broke one
+  clause**: 55 stakes are in `faults/` twice. A replacement lists its stakes again, since it must assume that the old folder
+  is gone. That stands, and the manual says so.
 
 ## Where the bottleneck moves
 
