@@ -60,3 +60,9 @@ def test_a_run_on_one_machine_never_skips():
     for round_wall_s in (0.0, 8.0):
         pace, _ = make(start_at=None, round_wall_s=round_wall_s)
         assert [pace.take(9000.0) for _ in range(801)] == [*((step, False) for step in range(800)), None]
+
+
+def test_a_host_frozen_in_its_first_round_finishes_it_and_then_skips():
+    pace, _ = make(join_at=1000.0)
+    assert [pace.take(1000.0 + step) for step in range(3)] == [(step, False) for step in range(3)]
+    assert [pace.take(1020.0) for _ in range(7)] == [*((step, False) for step in range(3, 8)), None, (20, True)]

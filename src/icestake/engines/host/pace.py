@@ -66,7 +66,8 @@ class Pace:
                 return None
             self._counts["late_rounds"] += self._late_round != self.next_step // SLOTS
             self._late_round = self.next_step // SLOTS
-        was_away, self._was_away, self._was_frozen = self._was_away, False, False
+        was_away, self._was_away = self._was_away, False
+        self._was_frozen &= self.next_step < self._first_round_end  # the skip that this freeze calls for is still owed
         self.next_step += 1
         return self.next_step - 1, was_away
 
