@@ -16,6 +16,7 @@ from icestake.stake.particles import PARTICLES, Cloud
 from icestake.stake.patch_graph import Ints, Points
 
 UNSEEN_SPEED = 0.05  # of the speed bound: a change of pace since the last fix
+STEPPED = 0.35  # of an unexplained slope: part of it is a step, as at a surge's edge, and far from most stakes
 SHEAR = 0.25  # of the ice's speed: how much it differs a kilometre away
 
 
@@ -95,7 +96,8 @@ def correct(
         residual[a] = position - clouds[slots[a], ANCHOR, 0]
         nugget[a] = row[VARIANCE] + carried[a] ** 2 + row[ANCHORED]
     shape, system, slope = _shapes(clouds, slots, own)
-    unmodelled = 0.5 * bent_m**2 + _slope_unexplained(shape, system, residual, nugget, 0.5 * bent_m**2)
+    unexplained = _slope_unexplained(shape, system, residual, nugget, 0.5 * bent_m**2)
+    unmodelled = 0.5 * bent_m**2 + unexplained
     for a in range(n):
         for b in range(n):  # weights fitted to so few particles alone would flatter them
             system[a, b] = 0.5 * system[a, b] + (unmodelled + 0.5 * slope + 0.02) * shape[a, b]
@@ -122,4 +124,4 @@ def correct(
         fastest = max(fastest, math.hypot(row[VX], row[VY]))
     gap = max(gap, 0.0)
     speed_variance += 0.5 * gap * (SHEAR * fastest) ** 2
-    return unmodelled * gap + stale_m**2, gps, age_s / mass, velocity, speed_variance
+    return (unmodelled - STEPPED * unexplained) * gap + stale_m**2, gps, age_s / mass, velocity, speed_variance

@@ -9,6 +9,7 @@ from icestake.stake.ports import Fix
 SPEED_PRIOR = 0.45  # of the speed bound, per axis
 WANDER = 0.06  # of the speed bound: how far a steady velocity drifts ...
 WANDER_ROUNDS = 240  # ... in this many rounds
+UNNOTICED_FIXES = 8  # a surge can run this long before it shows
 SURPRISE = 15.0  # chi-square of the recent innovations that marks a surge
 
 
@@ -27,6 +28,7 @@ class Receiver:
         self._fix_variance = max(model.sheet.gps.sigma_m, 0.01) ** 2
         self._speed_variance = (SPEED_PRIOR * model.bound_m_per_s) ** 2
         self._wander = (WANDER * model.bound_m_per_s) ** 2 / (WANDER_ROUNDS * model.round_s)
+        self._bound_m_per_s, self._unnoticed_s = model.bound_m_per_s, UNNOTICED_FIXES * model.sheet.gps.interval_s
         self.fixed_s = -math.inf
         self._position = self._velocity = self._drift = 0.0j
         self._pp = self._pv = self._vv = 0.0
@@ -63,7 +65,13 @@ class Receiver:
         normalised = innovation / math.sqrt(pp + variance)
         self._drift = 0.8 * self._drift + 0.6 * normalised  # of unit variance while the filter is right
         if abs(self._drift) ** 2 > SURPRISE or abs(normalised) ** 2 > SURPRISE + 5.0:
-            pp, vv, self._drift = pp + 0.5 * abs(innovation) ** 2 + variance, vv + 0.3 * self._speed_variance, 0.0j
+            # Most surprises on slow ice are bad luck, since no change of pace could have moved the stake so far.
+            possible = 0.5 * (self._bound_m_per_s * (dt + self._unnoticed_s)) ** 2
+            pp, vv, self._drift = (
+                pp + min(0.5 * abs(innovation) ** 2 + variance, possible),
+                vv + 0.3 * self._speed_variance,
+                0.0j,
+            )
         total = pp + variance
         self._position += self._velocity * dt + innovation * (pp / total)
         self._velocity += innovation * (pv / total)
