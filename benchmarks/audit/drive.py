@@ -107,7 +107,7 @@ class Hosts:
         self.machines[index].kill()
         time.sleep(0.3)
         if disk != "keep":
-            shutil.rmtree(self._data[index])
+            self._data[index].rename(self._out / f"wiped{index}")
         if disk == "old":
             shutil.copytree(self._out / f"backup{index}", self._data[index])
         if with_record:
