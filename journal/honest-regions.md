@@ -56,6 +56,10 @@ has dozens of those, each able to void its open share. I kept the slack.
 
 ## Still wrong
 
+On one plain layout (1,000 stakes, seed 81), the 70 stakes around a GPS stake at a sharp tip settle up to 11 m off, and three of them
+are briefly misleading. I guessed a blocked path on that stake's few links, and added its exposure to the variance of its fixes. That
+changed nothing on this seed or six others, so the guess is unproven and I dropped the change.
+
 With 6 neighbours, about one seed in ten breaks `honest`: a blocked path beside a GPS stake is taken for the clear one, and a
 corner of the survey settles 8 m off. Honesty there also cost usable ground: on seeds 1 to 5, the share of centrally
 placed stakes that end usable fell from 93–96% to 77–95%, and on seeds 11, 12 and 14 it is 55–78%.
