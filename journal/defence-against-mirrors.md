@@ -60,3 +60,6 @@ the planting, and too narrow. The allowances above were tried only on a spur of 
 Honest before tight. The strip meets every criterion. The small spur never flips, but it misses two: at most about half of its
 stakes have tight lobes, and up to 13 of 53 shed the wrong side late because their region is wide. It also ends unusable,
 where before these changes seed 1 ended 83% to 97% usable. The tests mark the two as known misses.
+
+The full spur's breach was mended by letting its margin grow with the road to GPS, 3% of it on top of 1.5 m. The same seed then kept all
+five promises, with an open share of 0.931.

@@ -61,3 +61,11 @@ Widen by the speed bound, and keep a decaying margin after the rejoin. `recovery
 it by 8 mm of median error, 0.609 m against 0.601, and 3 of the 12 storms missed it by more. On fast ice the error creeps up even
 in calm weather, from 0.83 m at round 55 to 1.15 m at round 300 on one layout, and a surge's shear adds about 0.1 m that the mesh
 sheds slowly. A long storm that starts early is judged against a better past.
+
+## The full-size breach, mended
+
+The full `storm` (seed 7) broke `recovery` on median reach, 2.534 m against 2.525. I first ended the rejoin margin's tail, and it broke
+again, 2.467 m against 2.460. Splitting the variance on 4,000 stakes showed the rest: the particles' part was back (0.212 m² against
+0.208), but the part for residuals that disagree had gone from 0.013 to 0.128 m². A surge leaves a step at its edge, and a variogram
+spreads a step over everyone. Only 65% of an unexplained slope now counts. The run keeps all five promises, and its worst coverage is
+unchanged at 98.4%.
