@@ -62,6 +62,10 @@ class Beacon:
         self.speed_m_per_s = 0.0
         self.passed: Track | None = None  # the last track that was passed on
 
+    def record(self) -> bytes:
+        """The beacon as this stake sends it."""
+        return self.track + self.path.to_bytes(2, "little")
+
 
 class Beacons:
     def __init__(self, address: int, outbox: Outbox, model: Model) -> None:
@@ -185,12 +189,11 @@ class Beacons:
             self._reword(beacon)
 
     def _reword(self, beacon: Beacon) -> None:
-        self._outbox.reword(wire.BEACONS, beacon.tag, beacon.track + beacon.path.to_bytes(2, "little"))
+        self._outbox.reword(wire.BEACONS, beacon.tag, beacon.record())
 
     def _post(self, beacon: Beacon, eager: int) -> None:
         beacon.told = beacon.path
-        body = beacon.track + beacon.path.to_bytes(2, "little")
-        self._outbox.post(wire.BEACONS, beacon.tag, body, eager, self.rank(beacon))
+        self._outbox.post(wire.BEACONS, beacon.tag, beacon.record(), eager, self.rank(beacon))
 
     def rank(self, beacon: Beacon) -> float:
         """Nearer GPS stakes go first."""

@@ -32,7 +32,7 @@ class Belief:
         self, neighbours: Neighbours, landmarks: Landmarks, model: Model, without: frozenset[str], saved: Cloud | None
     ) -> None:
         self._neighbours, self._landmarks, self._model, self._without = neighbours, landmarks, model, without
-        self._messages = Messages(neighbours, model)
+        self._messages = Messages(neighbours, model, landmarks.own_draws)
         self.modes: list[Mode] = []
         self.lobes: list[Gaussian] = []  # the neighbours' product in the world, when it is not compact
         self.confirmed = False  # one mode, and the landmarks agree

@@ -21,12 +21,12 @@ MAX_HEARSAY = 2  # hops over which one mode may rest on the neighbours' word alo
 
 
 class Messages:
-    def __init__(self, neighbours: Neighbours, model: Model) -> None:
+    def __init__(self, neighbours: Neighbours, model: Model, own_draws: Cloud) -> None:
         self._neighbours, self._model = neighbours, model
         self.flags = 0  # the stake's own, as sent
         self.basin_m, self._lenient_m = BASIN * model.range_m, LENIENT * model.range_m
         self._nlos = model.nlos_share, model.nlos_mean_m
-        self._own_draws = particles.draws(particles.OWN, neighbours.address)
+        self._own_draws = own_draws
         scale = model.scale_sigma * particles.draws(particles.SCALE, 0)
         self._links = neighbours.table, neighbours.clouds, neighbours.noise, scale, *self._nlos
 
