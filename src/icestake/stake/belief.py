@@ -6,7 +6,7 @@ wide mixture. This file decides which modes there are; mode.py and mesh.py move 
 
 import math
 
-from icestake.stake.correction import SHEAR, correct
+from icestake.stake.anchoring import Anchoring
 from icestake.stake.gaussian import Gaussian, mahalanobis2
 from icestake.stake.landmarks import Landmarks
 from icestake.stake.messages import MAX_HEARSAY, Messages
@@ -18,11 +18,9 @@ from icestake.stake.particles import Cloud, new_clouds
 COMPACT = 0.25  # of the radio's range: the widest standard deviation that still linearises
 QUORUM = 3  # peers that it takes to overrule the landmarks, so that no one peer's confidence can
 SLACK = 1.2  # a mode is pulled to the landmarks' image only if its variance is this many times theirs
-PULL_M = 0.35  # ice that moves this far in a round pulls it half way in any case
 HINGE = 4.0  # stakes nearly in a line buckle, and then seem stiffer than they are by about this much
 LONG_ROUNDS = 25  # a piece that had two sides for this long comes out bent, whichever side wins ...
 BENT_M, BENT = 1.5, 0.03  # ... by this much, and this share of the road to GPS, until the landmarks confirm it
-FOLLOW_ROUNDS = 100  # how long the mesh takes to follow a shear of the ice
 SAVED_ROUNDS = 40  # after a restart, the saved cloud is of use for this long
 GPS_WAIT_ROUNDS = 4  # a GPS stake that joins late first listens for a mesh that is already there
 
@@ -33,6 +31,7 @@ class Belief:
     ) -> None:
         self._neighbours, self._landmarks, self._model, self._without = neighbours, landmarks, model, without
         self._messages = Messages(neighbours, model, landmarks.own_draws)
+        self._anchoring = Anchoring(landmarks, model)
         self.modes: list[Mode] = []
         self.lobes: list[Gaussian] = []  # the neighbours' product in the world, when it is not compact
         self.confirmed = False  # one mode, and the landmarks agree
@@ -44,7 +43,7 @@ class Belief:
         self._two_sided_rounds = 0
         self.just_decided = False  # the landmarks have ended a long ambiguity in this round
         self._saved = saved  # where the mesh had this stake before a restart
-        self._now_s = self._seated_s = 0.0
+        self._now_s = 0.0
         self._multiplied = (0, 0)  # the round, and the count of beliefs heard by then
         self._shift = new_clouds()
         self._fresh, self._links, self._heard_by_step = 1.0, 0, 0
@@ -60,6 +59,7 @@ class Belief:
 
     def update(self, now_s: float, new_images: bool) -> None:
         self._now_s = now_s
+        self._anchoring.begin_round(now_s, bool(self.modes))
         self._messages.read()
         if new_images or not self.confirmed:
             self._review(new_images)
@@ -77,11 +77,9 @@ class Belief:
     def _set(self, modes: list[Mode]) -> None:
         if len(modes) != len(self.modes) or (not self.mirrored and any(mode not in self.modes for mode in modes)):
             self.reseated = self._neighbours.round
-        if not self.modes:
-            self._seated_s = self._now_s
         if self._saved is not None and len(modes) == 1 and modes[0] not in self.modes:
             # With no GPS stake known to be in the mesh yet, the new mode is off by all the drift there has been.
-            anchored = self._correct(self._saved, self._shift)[2] >= 0
+            anchored = self._anchoring.correct(self._saved, self._shift)[2] >= 0
             near_m = 2.0 + 4.0 * modes[0].width_m + (0.0 if anchored else self._model.bound_m_per_s * self._now_s)
             if self._neighbours.round < SAVED_ROUNDS and abs(modes[0].rows[NOW][0] - self._saved[0]) < near_m:
                 modes[0].clouds[TOLD] = modes[0].clouds[NOW] = self._saved
@@ -147,20 +145,9 @@ class Belief:
         apart = a.mean - b.mean
         return abs(apart) < self._messages.basin_m or mahalanobis2(a.v + b.v, a.b + b.b, apart) < 16.0
 
-    def _correct(self, cloud: Cloud, shift: Cloud) -> tuple[float, float, float, complex, float]:
-        beacons, model = self._landmarks.beacons, self._model
-        lag_s = min(self._now_s - self._seated_s, min(FOLLOW_ROUNDS, 1.0 / self._least_pull()) * model.round_s)
-        bent_m = SHEAR * self._landmarks.speed_m_per_s * lag_s if self.modes else 0.0
-        return correct(beacons.table, beacons.clouds, cloud, self._now_s, model.bound_m_per_s, bent_m, shift)
-
-    def _least_pull(self) -> float:
-        """Ice that moves far in one round outruns the mesh, which must then lean on the landmarks."""
-        moved_m = self._landmarks.speed_m_per_s * self._model.round_s
-        return min(moved_m**2 / (moved_m**2 + PULL_M**2) + 1e-9, 0.6)
-
     def _in_mesh(self, index: int) -> Cloud:
         cloud = self._landmarks.clouds[index]
-        self._correct(cloud, self._shift)
+        self._anchoring.correct(cloud, self._shift)
         return cloud - self._shift
 
     def _seat(self, index: int) -> Mode:
@@ -196,7 +183,7 @@ class Belief:
     def _admit(self, peak: Gaussian, images: list[Gaussian]) -> bool:
         """Whether the landmarks allow a peak. If so it becomes a lobe."""
         messages = self._messages
-        unseen, _, age_s, _, _ = self._correct(messages.cloud_at(peak), self._shift)
+        unseen, _, age_s, _, _ = self._anchoring.correct(messages.cloud_at(peak), self._shift)
         lobe = Gaussian(peak.mean + complex(self._shift[0]), peak.v + messages.shared_variance() + unseen, peak.b)
         if self._landmarks.rule_out(lobe, self._now_s):
             near = (abs(mode.rows[NOW][0] - peak.mean) < messages.basin_m for mode in self.modes)
@@ -211,7 +198,7 @@ class Belief:
     def _advance(self, mode: Mode) -> bool:
         """Returns False if the arithmetic broke down."""
         landmarks, rows = self._landmarks, mode.rows
-        unseen, gps, mode.age_s, mode.velocity, mode.speed_variance = self._correct(rows[TOLD], rows[SHIFT])
+        unseen, gps, mode.age_s, mode.velocity, mode.speed_variance = self._anchoring.correct(rows[TOLD], rows[SHIFT])
         if self.mirrored:
             mode.width_m = mode.world.major_m
             return True
@@ -219,7 +206,7 @@ class Belief:
         self._links, misfit, self.misfit, mode.local_m2, exposed = self._messages.relax(mode, not self.confirmed, twin)
         if self._links < 3:
             rows[MOVE][:] = 0.0
-        pull = self._least_pull() if self.confirmed and landmarks.receiver is None else -1.0
+        pull = self._anchoring.least_pull() if self.confirmed and landmarks.receiver is None else -1.0
         momentum = momentum_for(self._fresh) if len(self.modes) == 1 else 0.0
         position, v, b, doubt, mode.moved_m = advance(
             mode.clouds, GAIN, momentum, landmarks.clouds[0], unseen, pull, SLACK

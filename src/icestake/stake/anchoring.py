@@ -1,0 +1,32 @@
+"""Ties a stake's mesh to the world, allowing for how far the mesh lags behind the ice."""
+
+from icestake.stake.correction import SHEAR, correct
+from icestake.stake.landmarks import Landmarks
+from icestake.stake.model import Model
+from icestake.stake.particles import Cloud
+
+PULL_M = 0.35  # ice that moves this far in a round pulls a mode half way to the landmarks' image
+FOLLOW_ROUNDS = 100  # how long the mesh takes to follow a shear of the ice
+
+
+class Anchoring:
+    def __init__(self, landmarks: Landmarks, model: Model) -> None:
+        self._landmarks, self._model = landmarks, model
+        self._now_s = self._seated_s = 0.0
+
+    def begin_round(self, now_s: float, in_mesh: bool) -> None:
+        self._now_s = now_s
+        if not in_mesh:
+            self._seated_s = now_s
+
+    def correct(self, cloud: Cloud, shift: Cloud) -> tuple[float, float, float, complex, float]:
+        """See `correction.correct`."""
+        beacons, model = self._landmarks.beacons, self._model
+        lag_s = min(self._now_s - self._seated_s, min(FOLLOW_ROUNDS, 1.0 / self.least_pull()) * model.round_s)
+        bent_m = SHEAR * self._landmarks.speed_m_per_s * lag_s
+        return correct(beacons.table, beacons.clouds, cloud, self._now_s, model.bound_m_per_s, bent_m, shift)
+
+    def least_pull(self) -> float:
+        """Ice that moves far in one round outruns the mesh, which must then lean on the landmarks."""
+        moved_m = self._landmarks.speed_m_per_s * self._model.round_s
+        return min(moved_m**2 / (moved_m**2 + PULL_M**2) + 1e-9, 0.6)
