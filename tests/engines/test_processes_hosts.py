@@ -14,7 +14,7 @@ from icestake.engines.host.pace import STALE_ROUNDS
 from icestake.errors import UserError
 from icestake.record.reader import Record
 from icestake.storage.holdings import read_holdings
-from tests.engines.host.support import acks, answer, estimates, eventually, fleet, held, line, total
+from tests.engines.host.support import LOOPBACK, acks, answer, estimates, eventually, fleet, held, line, total
 from tests.world.support import write
 
 ROUND_S = 60
@@ -51,7 +51,7 @@ def test_a_killed_host_rejoins_and_loses_nothing(three):
     restarted_s = three.now_s()
     three.start(1)
     eventually(lambda: answer(three.runs[0], "s4", after_s=restarted_s)["y"] == 4)
-    for run, key in ((1, "within"), (1, "across"), (2, "across")):  # known from the record, as a peer, and as a relay
+    for run, key in ((1, "within"), (1, "across"), (2, "within"), (1, "meanwhile")):
         with pytest.raises(UserError, match="already names another reading"):
             client.submit(three.runs[run], *IDS[4 * run + 2 : 4 * run + 4], 1.0, key, 120)
     client.submit(three.runs[1], "s5", "s6", 40.25, "within", 120)
@@ -90,6 +90,20 @@ def test_readings_outlive_each_machine_in_turn(three):
     assert {"on 0", "on 1"} <= {ack["reading"] for ack in acks(*three.runs)}
 
 
+def test_a_replacement_and_the_folder_that_it_replaced_list_a_faults_stakes_once(tmp_path):
+    fault = {"kind": "gps_outage", "start_s": 60, "duration_s": 60, "select": {"all": True}}
+    scenario = write(tmp_path / "scenario", line(4), duration_s=FOREVER_S, fault=[fault])
+    with fleet(tmp_path, scenario, 1, SPEEDUP) as hosts:
+        answer(hosts.runs[0], "s1")
+        hosts.hosts[0].kill()
+        old = hosts.runs[0].rename(tmp_path / "old")
+        hosts.start(0)
+        answer(hosts.runs[0], "s1")
+        hosts.stop()
+    for runs in ([old], hosts.runs, [old, *hosts.runs]):
+        assert sorted(Record(runs).table("faults")["stake"].to_pylist()) == IDS[:4]
+
+
 def test_a_frozen_host_stalls_nobody_and_wakes_to_nothing_stale(three):
     frozen = three.hosts[1].process.pid
     os.killpg(frozen, signal.SIGSTOP)
@@ -122,15 +136,19 @@ def test_a_question_that_waited_for_a_frozen_host_gets_a_fresh_answer(three):
 
 
 def test_nothing_is_acknowledged_while_no_other_machine_can_keep_it(three):
+    def waits_for(reason, key="alone"):
+        with pytest.raises(UserError) as refusal:
+            client.submit(three.runs[1], "s5", "s6", 40.0, key, 1)
+        return reason in str(refusal.value)
+
+    peer = answer(three.runs[1], "s6")["pid"]
+    os.kill(peer, signal.SIGSTOP)
+    eventually(lambda: waits_for("has no word that 's6' has stored it"))  # so the key has been granted
     for index in (0, 2):
         os.killpg(three.hosts[index].process.pid, signal.SIGSTOP)
-
-    def is_held_back():
-        with pytest.raises(UserError) as refusal:
-            client.submit(three.runs[1], "s5", "s6", 40.0, "alone", 1)
-        return "no second machine" in str(refusal.value)
-
-    eventually(is_held_back)
+    os.kill(peer, signal.SIGCONT)
+    eventually(lambda: waits_for("no second machine"))
+    eventually(lambda: waits_for("too few machines answer", "new"))
     assert "alone" not in {ack["reading"] for ack in acks(three.runs[1])}
     os.killpg(three.hosts[2].process.pid, signal.SIGCONT)
     client.submit(three.runs[1], "s5", "s6", 40.0, "alone", 120)
@@ -157,7 +175,7 @@ def test_a_finished_run_has_whole_files_counts_strangers_and_keeps_a_lost_machin
         other_run = packets.seal(packets.run_key("another run"), 0, packets.Packet(packets.Kind.BEAT, 1, 1, 0, b""))
         with socket.socket(socket.AF_INET, socket.SOCK_DGRAM) as stranger:
             for datagram in (b"", b"hello", bytes(3000), other_run):
-                stranger.sendto(datagram, ("127.0.0.1", hosts.ports[0]))
+                stranger.sendto(datagram, (LOOPBACK, hosts.ports[0]))
         answer(hosts.runs[2], "s9")
         client.submit(hosts.runs[2], "s9", "s10", 40.0, "orphan", 120)
         hosts.hosts[2].kill()

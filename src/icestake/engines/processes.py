@@ -57,7 +57,7 @@ def run_host(
 ) -> None:
     """Runs one machine's share by the wall clock, from the Unix time `start_at`.
 
-    It rejoins the run in progress if that time had passed at `launched_at`, which is by default now.
+    If that time had passed at `launched_at`, which is by default now, it rejoins the run from then.
     """
     if not 0 <= index < len(hosts):
         raise UserError(f"--index is {index}, but the {len(hosts)} hosts are numbered from 0 to {len(hosts) - 1}")

@@ -11,18 +11,19 @@ from icestake.stake.ports import Estimate
 
 PART_NAME = re.compile(r".*-[0-9a-f]{10}-\d{6,}")
 FLUSH_ROWS = 65_536
+SAME_ROWS = "0" * 10  # the token of a writer whose every life writes the same rows
 
 
 class RecordWriter:
     """Buffers rows and writes them as Parquet parts. Any number of writers may share a run folder.
 
-    `name` starts the file names. A random token follows it, so a restarted writer never overwrites a part.
+    `name` starts the file names. A random `token` follows it, so a restarted writer never overwrites a part.
     Rows are written by `flush`, by `close`, and whenever `flush_rows` are waiting.
     """
 
-    def __init__(self, run: Path | str, name: str, flush_rows: int = FLUSH_ROWS) -> None:
+    def __init__(self, run: Path | str, name: str, flush_rows: int = FLUSH_ROWS, token: str = "") -> None:
         self._run = Path(run)
-        self._prefix = f"{name}-{secrets.token_hex(5)}"
+        self._prefix = f"{name}-{token or secrets.token_hex(5)}"
         self._flush_rows = flush_rows
         self._parts = 0
         self._journal: Journal | None = None

@@ -8,6 +8,7 @@ import sys
 import time
 from collections import defaultdict
 from contextlib import ExitStack, contextmanager, suppress
+from ipaddress import ip_address
 from pathlib import Path
 
 from icestake.engines.host import client
@@ -17,6 +18,7 @@ from icestake.storage.holdings import read_holdings
 
 ROOT = Path(__file__).parents[3]
 PATIENCE_S = 120.0
+LOOPBACK = str(ip_address("127.1.0.0") + os.getpid())  # so that no other test takes a port before its host binds it
 
 
 def line(count):
@@ -117,9 +119,9 @@ class Fleet:
         with ExitStack() as sockets:
             ends = [sockets.enter_context(socket.socket(socket.AF_INET, socket.SOCK_DGRAM)) for _ in range(count)]
             for end in ends:
-                end.bind(("127.0.0.1", 0))
+                end.bind((LOOPBACK, 0))
             self.ports = [end.getsockname()[1] for end in ends]
-        (folder / "hosts.txt").write_text("".join(f"127.0.0.1:{port}\n" for port in self.ports))
+        (folder / "hosts.txt").write_text("".join(f"{LOOPBACK}:{port}\n" for port in self.ports))
         self.runs = [folder / f"run{index}" for index in range(count)]
         self.data = [folder / f"data{index}" for index in range(count)]
         self.start_at = time.time() + 3

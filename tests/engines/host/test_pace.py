@@ -11,7 +11,7 @@ def make(start_at=START_AT, round_wall_s=8.0, join_at=990.0, earliest_step=0, la
     counts = Counter()
     share = SimpleNamespace(round_wall_s=round_wall_s, steps=800, start_at=start_at, launched_at=launched_at or join_at)
     pace = Pace(share, counts)
-    pace.join(join_at, earliest_step)
+    pace.join(earliest_step)
     pace.start(join_at)
     return pace, counts
 
@@ -51,9 +51,34 @@ def test_a_thawed_host_resumes_in_the_present_as_from_a_pause():
 
 
 def test_stakes_that_were_slow_to_boot_publish_once_before_the_host_skips_ahead():
-    for launched_at, first in ((999.0, 0), (1001.0, 50)):
+    for launched_at, first in ((999.0, 0), (1001.0, 1)):
         pace, _ = make(join_at=1050.0, launched_at=launched_at)
         assert [pace.take(1150.0) for _ in range(10)] == [*((first + n, False) for n in range(8)), None, (150, True)]
+
+
+def run_at(pace, from_s, step_s, steps):
+    """The steps that a host takes if each costs it `step_s`."""
+    taken, now_s = [], from_s
+    while len(taken) < steps:
+        if due := pace.take(now_s):
+            taken.append(due[0])
+        now_s += step_s if due else 0.01
+    return taken, now_s
+
+
+def test_a_restarted_host_makes_up_the_rounds_that_it_spent_loading():
+    pace, counts = make(join_at=1150.0, launched_at=1100.0)
+    taken, now_s = run_at(pace, 1150.0, 0.5, 200)
+    assert taken == list(range(100, 300))
+    assert now_s < 1301
+    assert not counts["skipped_rounds"]
+
+
+def test_a_restarted_host_that_does_not_gain_skips_until_it_is_as_prompt_as_any():
+    pace, counts = make(join_at=1150.0, launched_at=1100.0)
+    taken, now_s = run_at(pace, 1150.0, 1.0, 300)
+    assert now_s - START_AT - taken[-1] <= 2 * 8 + 2
+    assert counts["skipped_rounds"]
 
 
 def test_a_run_on_one_machine_never_skips():

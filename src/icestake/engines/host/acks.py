@@ -1,5 +1,6 @@
 """The way from a stake's acknowledgement to the record and to clients: straight on one machine, else by the mirror."""
 
+import sys
 from collections import defaultdict
 from collections.abc import Callable, Sequence
 from pathlib import Path
@@ -10,6 +11,7 @@ from icestake.engines.host.network import Network
 from icestake.engines.host.recorder import Recorder
 from icestake.engines.host.share import Share
 from icestake.record.reader import Record
+from icestake.record.writer import SAME_ROWS, RecordWriter
 from icestake.stake.disk import DERIVED_ID, Changes, reading_id
 from icestake.stake.ports import Reading
 from icestake.storage.holdings import MIRRORED, dump_disks
@@ -20,7 +22,7 @@ Meaning = tuple[str, str, float]
 
 def meaning(a: str, b: str, range_m: float) -> Meaning:
     """What a reading's id stands for: a link, in either direction, and a range."""
-    return min(a, b), max(a, b), range_m
+    return min(a, b), max(a, b), range_m + 0.0  # minus zero is zero
 
 
 class Acknowledgements:
@@ -41,10 +43,7 @@ class Acknowledgements:
             if not DERIVED_ID.fullmatch(name):
                 self.meanings.setdefault(name, meaning(a, b, range_m))
         if not earlier.table("faults").num_rows:
-            for number, (_, rows) in enumerate(share.scenario.faults):
-                for row in rows[share.host_of[rows] == share.index].tolist():
-                    self._record.fault(number, self._ids[row])
-            self._record.flush()
+            self._record_faults()
         self._mirror = network and Mirror(network, disks / "mirror", share.neighbours, self._release, self._restore)
 
     @property
@@ -89,6 +88,14 @@ class Acknowledgements:
         self._record.close()
         if self._mirror:
             self._mirror.close()
+
+    def _record_faults(self) -> None:
+        """A replacement must write these again. Under the same name, they are one part and not two."""
+        share = self._share
+        with RecordWriter(share.out, f"host{share.index}", sys.maxsize, SAME_ROWS) as writer:
+            for number, (_, rows) in enumerate(share.scenario.faults):
+                for row in rows[share.host_of[rows] == share.index].tolist():
+                    writer.fault(number, self._ids[row])
 
     def _is_news(self, ack: Ack) -> bool:
         is_news = ack.reading not in self._submitted

@@ -13,13 +13,15 @@ import zlib
 from collections.abc import Callable
 from contextlib import suppress
 from functools import partial
+from pathlib import Path
 from typing import Any, NamedTuple
 
 from icestake.engines.host import client
 from icestake.engines.host.ack_log import Ack
-from icestake.engines.host.acks import Acknowledgements, Meaning, meaning
+from icestake.engines.host.acks import Acknowledgements, meaning
 from icestake.engines.host.channel import Loop
 from icestake.engines.host.client import Message
+from icestake.engines.host.keys import Keys
 from icestake.engines.host.network import Network
 from icestake.engines.host.pace import STALE_ROUNDS
 from icestake.engines.host.packets import Kind
@@ -50,7 +52,13 @@ Reply = Callable[[Message], None]
 
 class Desk:
     def __init__(
-        self, share: Share, loop: Loop, network: Network | None, acks: Acknowledgements, send: Callable[..., None]
+        self,
+        share: Share,
+        loop: Loop,
+        network: Network | None,
+        acks: Acknowledgements,
+        disks: Path,
+        send: Callable[..., None],
     ) -> None:
         self.closed_because = "the stakes are still starting"
         self.round_wall_s = share.round_wall_s
@@ -58,7 +66,7 @@ class Desk:
         self._ids = share.scenario.stakes.ids
         self._numbers = itertools.count(secrets.randbits(62))  # no reply to an earlier life can match
         self._tickets: dict[int, tuple[Request, Reply]] = {}
-        self._claims: dict[str, Meaning] = {}  # keys on their way to a stake, acknowledged or not
+        self._keys = Keys(network, disks)
         self._token, name = secrets.token_hex(16), f"icestake-{secrets.token_hex(8)}"
         self._socket = socket.socket(socket.AF_UNIX, socket.SOCK_DGRAM | socket.SOCK_NONBLOCK)
         self._socket.bind(f"\0{name}")
@@ -74,6 +82,7 @@ class Desk:
     def close(self) -> None:
         self._control.unlink(missing_ok=True)
         self._socket.close()
+        self._keys.close()
 
     def absent(self, ticket: int, why: str) -> None:
         if held := self._tickets.pop(ticket, None):
@@ -141,12 +150,6 @@ class Desk:
 
     def _take(self, request: Request, reply: Reply) -> None:
         host = int(self._share.host_of[request.stake])
-        if request.key:
-            wanted = meaning(self._ids[request.stake], self._ids[request.peer], request.range_m)
-            if (self._acks.meanings.get(request.key) or self._claims.setdefault(request.key, wanted)) != wanted:
-                reply({"refused": f"the key {request.key!r} already names another reading"})
-                return
-            reply = partial(self._reply_to_claim, request.key, wanted, reply)
         if self._network and host != self._share.index:
             body = _REQUEST.pack(self._ticket(request, reply), *request[:3]) + request.key.encode()
             self._network.send(host, Kind.REQUEST, body)
@@ -154,16 +157,21 @@ class Desk:
                 reply({"waiting": f"host {host} ({self._share.hosts[host]}), which runs the stake, does not answer"})
         elif self.closed_because:
             reply({"waiting": self.closed_because})
+        elif request.key and (objection := self._objection_to_key(request)):
+            reply(objection)
         else:
             reading = (request.key, self._address(request.peer), request.range_m) if request.key else None
             self._send(
                 self._share.owners[request.stake], "request", self._ticket(request, reply), request.stake, reading
             )
 
-    def _reply_to_claim(self, key: str, wanted: Meaning, reply: Reply, message: Message) -> None:
-        if "refused" in message and self._claims.get(key) == wanted:
-            del self._claims[key]
-        reply(message)
+    def _objection_to_key(self, request: Request) -> Message | None:
+        wanted = meaning(self._ids[request.stake], self._ids[request.peer], request.range_m)
+        known = self._acks.meanings.get(request.key)
+        is_granted = known == wanted if known else self._keys.claim(request.key, wanted)
+        if is_granted is None:
+            return {"waiting": "too few machines answer to be sure that the key names no other reading"}
+        return None if is_granted else {"refused": f"the key {request.key!r} already names another reading"}
 
     def _ticket(self, request: Request, reply: Reply) -> int:
         if len(self._tickets) >= _MAX_TICKETS:

@@ -24,6 +24,7 @@ _BUFFER_BYTES = 4 << 20
 _READS_AT_ONCE = 512  # so that a flood cannot hold up the clock
 _LOOK_UP_EVERY_S = 5.0
 _IP_UDP_BYTES = 28
+_FOR_CLIENTS = (Kind.REQUEST, Kind.REPLY, Kind.CLAIM, Kind.VOTE)  # these may come from any host, and earn no beats
 
 
 @dataclass
@@ -111,7 +112,7 @@ class Network:
             elif self._is_from(packet.sender, *source) and self._note(packet):
                 self._counts["packets_received"] += 1
                 self._counts["bytes_received"] += len(datagram) + _IP_UDP_BYTES
-                if packet.kind not in (Kind.REQUEST, Kind.REPLY):
+                if packet.kind not in _FOR_CLIENTS:
                     self.watched.add(packet.sender)
                 try:
                     self.handlers[packet.kind](packet.sender, packet.body)

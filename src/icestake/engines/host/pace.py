@@ -10,6 +10,7 @@ STALE_ROUNDS = 3  # a frame that has waited longer is dropped
 _MOST_LAG_S = 2.0  # a host further behind than this skips ahead ...
 _MOST_LAG_ROUNDS = (2, 10)  # ... but may always lag the first of these, and never the second
 _LEAST_FREEZE_S = 0.5
+_LEAST_GAIN = 0.25  # the time lost in loading must be made up at this many steps a step
 
 
 class Pace:
@@ -20,8 +21,9 @@ class Pace:
         self._steps = share.steps
         self._start_at = share.start_at
         self._may_skip = share.start_at is not None
-        self._was_launched_late = share.start_at is not None and share.launched_at >= share.start_at
+        self._launched_at = share.launched_at
         self._first_round_end = 0  # no step before this is skipped, so that every stake that boots also publishes
+        self._start_lag_steps = 0.0  # how far behind the host was when it had loaded, if it may make that up
         self._counts = counts
         self._seen_s: float | None = None
         self._was_frozen = self._was_away = False
@@ -29,19 +31,21 @@ class Pace:
         self.next_step = 0
         self.worst_lag_s = 0.0
 
-    def join(self, now_s: float, earliest_step: int) -> int:
+    def join(self, earliest_step: int) -> int:
         """Chooses the first step: one that no earlier life of this host can have run, by the clock or by its record.
 
-        A host that was launched in time has no such life, and starts from the beginning however long it took to load.
+        The clock is read at the launch, however long loading takes, since that is when a crash is declared to end.
         """
-        present = math.ceil(self._position(now_s)) if self._was_launched_late else 0
-        self.next_step = min(max(present, earliest_step, 0), self._steps)
+        at_launch = math.ceil(self._position(self._launched_at)) if self._may_skip else 0
+        self.next_step = min(max(at_launch, earliest_step, 0), self._steps)
         self._first_round_end = self.next_step + SLOTS
         return self.next_step
 
     def start(self, now_s: float) -> None:
         if self._start_at is None:
             self._start_at = now_s
+        elif 0 < (lag_steps := self._position(now_s) - self.next_step) <= _MOST_LAG_ROUNDS[1] * SLOTS:
+            self._start_lag_steps = lag_steps
         self._seen_s = now_s
 
     def observe(self, now_s: float) -> None:
@@ -78,8 +82,11 @@ class Pace:
     def _skip(self, lag_steps: float) -> bool:
         least, most = (rounds * SLOTS for rounds in _MOST_LAG_ROUNDS)
         allowed_steps = min(max(_MOST_LAG_S / self._slot_s, least), most)
+        owed_steps = self._start_lag_steps - _LEAST_GAIN * (self.next_step - self._first_round_end)
+        allowed_steps = min(allowed_steps + max(owed_steps, 0), most)
         if self._was_frozen or lag_steps > allowed_steps + 2 * SLOTS:
             skipped, self._was_away, self._was_frozen = math.ceil(lag_steps), True, False
+            self._start_lag_steps = 0.0
         elif lag_steps > allowed_steps:
             skipped = SLOTS  # a whole round, so that every stake loses one wake
         else:

@@ -23,6 +23,8 @@ class Kind(IntEnum):
     HAVE = 3
     REQUEST = 4
     REPLY = 5
+    CLAIM = 6
+    VOTE = 7
 
 
 class Packet(NamedTuple):

@@ -105,7 +105,8 @@ class Supervisor:
             self.exchange = Exchange(self._share, network)
             self._acks = Acknowledgements(self._share, earlier, network, self._disks, self._send)
             stack.enter_context(closing(self._acks))
-            self.desk = stack.enter_context(closing(Desk(self._share, self.loop, network, self._acks, self._send)))
+            self.desk = Desk(self._share, self.loop, network, self._acks, self._disks, self._send)
+            stack.enter_context(closing(self.desk))
             self._boot(earlier.last_t_s)
             try:
                 self._run_steps()
@@ -157,7 +158,7 @@ class Supervisor:
         self._is_warm = True
         slot_s = step_start_s(1, self._share.scenario.round_s)
         earliest_step = 0 if last_published_s is None else math.floor(last_published_s / slot_s) + 1
-        self._first_step = self._pace.join(time.time(), earliest_step)
+        self._first_step = self._pace.join(earliest_step)
         if self._pace.is_over:
             log.warning("the run ended before this host started; saving its record and disks")
         elif self._first_step:

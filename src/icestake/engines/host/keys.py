@@ -1,0 +1,148 @@
+"""Makes a submitted key name one reading on all machines, with no coordinator.
+
+A hash of the key picks its homes: up to five machines. Each votes for the first reading that it hears of under that
+key. A reading that a majority voted for has won, and goes to its stake once a majority has also synced that it has.
+So the dead among a key's homes delay it only while they are half or more, and a home that has lost its disk is
+overruled by any that remembers the winner. The client's repeated requests drive the retries.
+"""
+
+import hashlib
+import heapq
+import logging
+import sqlite3
+import struct
+import time
+from collections import defaultdict
+from collections.abc import Callable, Sequence
+from dataclasses import dataclass, field
+from pathlib import Path
+from typing import NamedTuple
+
+from icestake.engines.host.addresses import Address
+from icestake.engines.host.network import Network
+from icestake.engines.host.packets import Kind
+from icestake.record.tables import sync_folder
+
+log = logging.getLogger(__name__)
+
+FILE = "keys.votes1"  # the digit is the format's version
+GRACE_S = 1.0  # how long a majority waits for the other homes, one of which may know an earlier winner
+_MOST_CLAIMS = 10_000
+_MESSAGE = struct.Struct("<16s16s16s?")  # digests of the key, the claimed reading and the one voted for; whether it won
+
+
+class Vote(NamedTuple):
+    reading: bytes
+    has_won: bool
+
+
+@dataclass
+class _Claim:
+    homes: list[int]
+    made_s: float
+    votes: dict[int, Vote] = field(default_factory=dict)
+
+
+def homes(machines: Sequence[Sequence[int]], key: bytes) -> list[int]:
+    """One host on each of five machines, or of three, or of all if there are fewer."""
+    count = 5 if len(machines) >= 5 else 3
+    chosen = heapq.nsmallest(count, machines, key=lambda hosts: _digest((key, hosts[0])))
+    return [hosts[int.from_bytes(key) % len(hosts)] for hosts in chosen]
+
+
+def group(hosts: Sequence[Address]) -> list[list[int]]:
+    """Hosts by machine. On fewer than three machines none could be spared, so each host then counts as one."""
+    by_name = defaultdict(list)
+    for index, address in enumerate(hosts):
+        by_name[address.name].append(index)
+    return list(by_name.values()) if len(by_name) >= 3 else [[index] for index in range(len(hosts))]
+
+
+class Keys:
+    def __init__(self, network: Network | None, folder: Path, clock: Callable[[], float] = time.monotonic) -> None:
+        self._network, self._path, self._clock = network, folder / FILE, clock
+        self._index, self._machines = (network.index, group(network.hosts)) if network else (0, [[0]])
+        self._claims: dict[tuple[bytes, bytes], _Claim] = {}
+        self._db: sqlite3.Connection | None = None
+        self._is_failing = False
+        if network:
+            network.handlers |= {Kind.CLAIM: self._claimed, Kind.VOTE: self._voted}
+
+    def claim(self, key: str, meaning: object) -> bool | None:
+        """Whether the key names this reading. None while too few homes have answered: call again."""
+        name = _digest(key), _digest(meaning)
+        if name not in self._claims:
+            if len(self._claims) >= _MOST_CLAIMS:
+                del self._claims[next(iter(self._claims))]
+            self._claims[name] = _Claim(homes(self._machines, name[0]), self._clock())
+        claim = self._claims[name]
+        has_won = self._has_won(claim, name[1])
+        self._canvass(claim, *name, has_won)
+        if not has_won and self._has_won(claim, name[1]):
+            self._canvass(claim, *name, True)
+        rivals = [vote for vote in claim.votes.values() if vote.reading != name[1]]
+        if 2 * list(claim.votes.values()).count(Vote(name[1], True)) > len(claim.homes):
+            return True
+        if any(vote.has_won for vote in rivals):
+            return False
+        return False if 2 * len(rivals) >= len(claim.homes) and not self._has_won(claim, name[1]) else None
+
+    def close(self) -> None:
+        if self._db:
+            self._db.close()
+
+    def _has_won(self, claim: _Claim, reading: bytes) -> bool:
+        if winners := {vote.reading for vote in claim.votes.values() if vote.has_won}:
+            return winners == {reading}
+        is_patient = len(claim.votes) < len(claim.homes) and self._clock() - claim.made_s < GRACE_S
+        return not is_patient and 2 * sum(vote.reading == reading for vote in claim.votes.values()) > len(claim.homes)
+
+    def _canvass(self, claim: _Claim, key: bytes, reading: bytes, has_won: bool) -> None:
+        for home in claim.homes:
+            if home in claim.votes and claim.votes[home].has_won:
+                continue
+            if self._network and home != self._index:
+                self._network.send(home, Kind.CLAIM, _MESSAGE.pack(key, reading, reading, has_won))
+            elif vote := self._vote(key, Vote(reading, has_won)):
+                claim.votes[home] = vote
+
+    def _claimed(self, host: int, body: bytes) -> None:
+        assert self._network
+        key, reading, _, has_won = _MESSAGE.unpack(body)
+        if vote := self._vote(key, Vote(reading, has_won)):
+            self._network.send(host, Kind.VOTE, _MESSAGE.pack(key, reading, *vote))
+
+    def _voted(self, host: int, body: bytes) -> None:
+        key, claimed, reading, has_won = _MESSAGE.unpack(body)
+        claim = self._claims.get((key, claimed))
+        if claim and host in claim.homes and not (host in claim.votes and claim.votes[host].has_won):
+            claim.votes[host] = Vote(reading, has_won)
+
+    def _vote(self, key: bytes, wanted: Vote) -> Vote | None:
+        """This home's synced vote, which only news of a winner changes. None if its disk fails."""
+        try:
+            db = self._db or self._open()
+            held = db.execute("SELECT reading, has_won FROM votes WHERE key = ?", (key,)).fetchone()
+            if held and held[1] >= wanted.has_won:
+                return Vote(held[0], bool(held[1]))
+            db.execute("REPLACE INTO votes VALUES (?, ?, ?)", (key, *wanted))
+            return wanted
+        except (sqlite3.Error, OSError) as error:
+            if not self._is_failing:
+                self._is_failing = True
+                log.warning("cannot write to %s (%s); submitted keys that need it wait", self._path, error)
+            return None
+
+    def _open(self) -> sqlite3.Connection:
+        db = sqlite3.connect(self._path, isolation_level=None)
+        db.executescript(
+            "PRAGMA locking_mode = EXCLUSIVE; PRAGMA journal_mode = WAL; PRAGMA synchronous = FULL;"
+            "CREATE TABLE IF NOT EXISTS votes (key BLOB PRIMARY KEY, reading BLOB, has_won INTEGER) WITHOUT ROWID"
+        )
+        sync_folder(self._path.parent)
+        self._db = db
+        return db
+
+
+def _digest(value: object) -> bytes:
+    return hashlib.blake2b(ascii(value).encode(), digest_size=16).digest()
