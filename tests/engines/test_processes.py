@@ -59,6 +59,7 @@ def test_stakes_wake_and_hear_exactly_as_the_world_says_through_every_fault(tmp_
     assert sum(abs(published[wake] - frames) for wake, frames in expected.items()) < 0.02 * sum(expected.values())
     assert record.table("faults").num_rows == sum(len(rows) for _, rows in scenario.faults)
     assert total(tmp_path / "run", "unexpected_deaths") == total(tmp_path / "run", "skipped_wakes") == 0
+    assert total(tmp_path / "run", "simulated_losses") > 0
 
 
 def test_crashes_end_the_process_and_change_the_disk(tmp_path):

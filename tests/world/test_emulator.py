@@ -30,6 +30,13 @@ def test_frames_and_exchanges_are_lost_more_with_distance(tmp_path, distance_m, 
     assert np.mean([wake.ranges_m == [None] for wake in wakes]) == pytest.approx(loss, abs=0.015)
 
 
+@pytest.mark.parametrize(("distance_m", "lost"), [(45, 0.15), (91, 0)])
+def test_frames_lost_in_range_are_counted(tmp_path, distance_m, lost):
+    emulator = Emulator(make(tmp_path, pairs(2000, distance_m), radio={"loss": 0.1, "edge_loss": 0.3}))
+    emulator.hear(emulator.send(np.arange(4000), np.zeros(4000), [[b"frame"]] * 4000)[1])
+    assert emulator.frames_lost / 4000 == pytest.approx(lost, abs=0.015)
+
+
 def test_a_frame_takes_air_time_delay_and_uniform_jitter(tmp_path):
     wakes = drive(make(tmp_path, pairs(500, 50), duration_s=300, radio={"jitter_s": 2, "delay_s": 0.5}))
     jitters_s = [frame.t_s - origin(frame)[1] - 0.2 - 0.5 for wake in wakes for frame in wake.frames]

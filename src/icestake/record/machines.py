@@ -12,20 +12,19 @@ from icestake.errors import UserError
 from icestake.world.tables import Stakes
 
 UNKNOWN = -1
-_SUMMED = (
-    "packets_sent",
-    "packets_received",
-    "packets_lost",
-    "packets_foreign",
-    "frames_late",
-    "late_rounds",
-    "skipped_rounds",
-    "skipped_wakes",
-    "unexpected_deaths",
-    "acks_held_back",
-    "simulated_losses",
-    "cpu_s",
-)
+FOLDER = "hosts"
+REAL_FAULTS = {  # counters, and how a report words them
+    "packets_lost": "packets dropped",
+    "frames_late": "frames too late",
+    "late_rounds": "late rounds",
+    "skipped_rounds": "skipped rounds",
+    "skipped_wakes": "skipped wakes",
+    "unexpected_deaths": "unexpected deaths",
+    "packets_foreign": "foreign packets",
+    "acks_held_back": "acknowledgements held back",
+}
+COUNTS = ("packets_sent", "packets_received", "bytes_sent", "bytes_received", *REAL_FAULTS, "simulated_losses")
+_SUMMED = (*COUNTS, "cpu_s")
 
 
 @dataclass(frozen=True)
@@ -38,7 +37,7 @@ class Machines:
 
 
 def read_machines(runs: Sequence[Path], stakes: Stakes) -> Machines:
-    files = {path.name: path for run in runs for path in sorted((run / "hosts").glob("[0-9]*.json"))}
+    files = {path.name: path for run in runs for path in sorted((run / FOLDER).glob("[0-9]*.json"))}
     of_stake = np.full(len(stakes), UNKNOWN)
     lives = []
     for name, path in files.items():

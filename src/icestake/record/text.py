@@ -3,17 +3,9 @@
 from collections.abc import Iterator
 from typing import Any
 
+from icestake.record.machines import REAL_FAULTS
+
 Data = dict[str, Any]
-_REAL = {
-    "packets_lost": "packets dropped",
-    "frames_late": "frames too late",
-    "late_rounds": "late rounds",
-    "skipped_rounds": "skipped rounds",
-    "skipped_wakes": "skipped wakes",
-    "unexpected_deaths": "unexpected deaths",
-    "packets_foreign": "foreign packets",
-    "acks_held_back": "acknowledgements held back",
-}
 
 
 def describe(report: Data) -> str:
@@ -80,10 +72,10 @@ def _central(bound: Data) -> Iterator[tuple[str, str]]:
 
 
 def _machines(totals: Data) -> Iterator[tuple[str, str]]:
-    if real := [f"{totals[key]:,.0f} {name}" for key, name in _REAL.items() if key in totals]:
+    if real := [f"{totals[key]:,.0f} {name}" for key, name in REAL_FAULTS.items() if key in totals]:
         yield "real faults", ", ".join(real)
     if "simulated_losses" in totals:
-        yield "simulated loss", f"{totals['simulated_losses']:,.0f} frames"
+        yield "simulated loss", f"{totals['simulated_losses']:,.0f} frames, counted once for each stake in range"
 
 
 def _promise(name: str, verdict: Data) -> Iterator[str]:

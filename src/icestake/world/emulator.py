@@ -57,6 +57,7 @@ class Emulator:
         self._known = known = np.union1d(self.rows, far)
         self._routes = {int(peer): np.unique(near[owners[far] == peer]) for peer in np.unique(owners[far])}
         self.peers = list(self._routes)
+        self.frames_lost = 0  # to loss, outages and faults, once for each stake in range
         own = np.searchsorted(known, self.rows)
         self._own = np.isin(known, self.rows)
 
@@ -188,8 +189,10 @@ class Emulator:
         keys = derive(derive(self._keys[senders], starts_s)[which], self._keys[b])
         arrival_s = end_s + radio.delay_s + radio.jitter_s * uniform(keys, Of.JITTER)
         reaches = self._channel.open(a, b, start_s, end_s)
-        read = reaches & (headers["length"][audible] > 0)[which] & ~self._conditions.hit(NO_RADIO, b, end_s, arrival_s)
+        is_frame = (headers["length"][audible] > 0)[which]
+        read = reaches & is_frame & ~self._conditions.hit(NO_RADIO, b, end_s, arrival_s)
         read &= uniform(keys, Of.LOSS) >= self._channel.loss(a, b, start_s, distance_m)
+        self.frames_lost += int(np.count_nonzero(is_frame & ~read))
         echo_s = np.full(len(b), np.inf)
         twice = np.flatnonzero(uniform(keys, Of.DUPLICATE) < radio.duplicate)
         lag_s = (end_s - start_s)[twice] + radio.jitter_s * uniform(keys[twice], Of.DUPLICATE_LAG)

@@ -132,6 +132,7 @@ class EmulatorProcess:
         sample = [system.memory_bytes(pid) for pid in pids[:: len(pids) // _MEMORY_SAMPLE + 1]]
         stake_bytes = sum(sample) * len(pids) // max(len(sample), 1)
         usage = Usage(self.ended_cpu_s + sum(map(system.cpu_s, pids)), stake_bytes, len(pids))
+        self.counts["simulated_losses"] = self._air.world.frames_lost
         self._supervisor.send("reported", dict(self.counts), usage)
 
     def finish(self) -> None:

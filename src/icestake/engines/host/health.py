@@ -8,24 +8,10 @@ from typing import NamedTuple
 
 from icestake.engines.host import system
 from icestake.engines.host.share import Share
+from icestake.record.machines import COUNTS, FOLDER
 from icestake.world.run_folder import write_whole
 
 VERSION = 1
-FOLDER = "hosts"
-_COUNTS = (
-    "packets_sent",
-    "packets_received",
-    "bytes_sent",
-    "bytes_received",
-    "packets_lost",
-    "packets_foreign",
-    "frames_late",
-    "late_rounds",
-    "skipped_rounds",
-    "skipped_wakes",
-    "unexpected_deaths",
-    "acks_held_back",
-)
 
 
 class Usage(NamedTuple):
@@ -81,6 +67,6 @@ class Health:
             "engine_cpu_s": round(engine_cpu_s, 3),
             "peak_memory_bytes": self._peak_bytes,
             "peak_bytes_per_stake_process": self._peak_stake_bytes,
-            **{name: counts[name] for name in _COUNTS},
+            **{name: counts[name] for name in COUNTS},
         }
         write_whole(self._path, json.dumps(report, indent=2).encode() + b"\n")
