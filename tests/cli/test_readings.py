@@ -1,11 +1,14 @@
 import csv
+import re
 
+import pyarrow as pa
 import pytest
 from click.testing import CliRunner
 
 from icestake.cli import main
 from icestake.stake.disk import Changes, reading_id
 from icestake.stake.ports import Reading, address
+from icestake.storage.csv_file import write_csv
 from icestake.storage.holdings import disk_folder, dump_disks
 from icestake.storage.memory import MemoryDisk
 from icestake.storage.sqlite import SqliteDisk, disk_path
@@ -50,6 +53,16 @@ def test_two_machines_give_one_file_with_exact_values_and_no_formulas(tmp_path):
             ["007", reading_id(measured), "007", IDS[1], "61", "45.67"],
             ["-5", "'@tape", "'=1+1", "-5", "5", "0.30000000000000004"],
         ]
+
+
+def test_only_formulas_are_guarded_and_the_documented_rule_gives_every_id_back(tmp_path):
+    plain = ["-5", "+3", "007", "-5.50", "+.5", "-1e3", "-", "1-2", "a=b", "'q"]
+    guarded = ["=1+1", "@x", "-A1", "+3a", "-5-3", "-e3", " =1", "\t=1", "-5\n", "'=1+1", "''=1+1", "'-5"]
+    write_csv(pa.table({"id": plain + guarded}), tmp_path / "ids.csv")
+    with (tmp_path / "ids.csv").open(newline="", encoding="utf-8") as file:
+        cells = [row["id"] for row in csv.DictReader(file)]
+    assert cells == plain + [f"'{text}" for text in guarded]
+    assert [re.sub(r"^'(?='*\s*[=@+-])", "", cell) for cell in cells] == plain + guarded
 
 
 def test_a_run_with_no_disks_yet_gives_the_header(tmp_path):

@@ -8,8 +8,8 @@ from pyarrow import csv
 
 from icestake.errors import UserError
 
-_FORMULA = r"^\s*[=@+\-]"
-_SIGNED_NUMBER = r"^[+\-][0-9]*\.?[0-9]*$"
+_FORMULA = r"^'*\s*[=@+\-]"  # text that only looks guarded is guarded too, so that the guard can always be undone
+_SIGNED_NUMBER = r"^[+\-](([0-9]+\.?[0-9]*|\.[0-9]+)([eE][+\-]?[0-9]+)?|\.?)$"
 
 
 def write_csv(table: pa.Table, path: Path) -> None:
