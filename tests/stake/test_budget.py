@@ -5,7 +5,7 @@ import pytest
 from hypothesis import given, settings
 from hypothesis import strategies as st
 
-from icestake.stake.budget import Budget
+from icestake.stake.budget import Budget, Supply
 from icestake.stake.ports import RadioSheet
 
 
@@ -83,3 +83,53 @@ def test_a_boot_starts_empty_and_a_clock_going_back_earns_nothing():
     assert budget.available(5000.0) == budget.available(5060.0) == 0
     with pytest.raises(ValueError, match="cannot spend"):
         budget.spend(1)
+
+
+def crowd_round(stakes, collisions=True, rounds=100):
+    """What each of a crowd, all in earshot and in order of address, may spend in a round."""
+    spent = []
+    for own in range(stakes):
+        budget = Budget(RadioSheet(collisions=collisions), 60, 7200.0, own)
+        for index in range(1, rounds + 1):
+            budget.hear(other for other in range(stakes) if other != own and other % 5 == index % 5)
+            budget.spend(last := budget.available(7200 + 60 * index))
+        spent.append(last)
+    return spent
+
+
+@pytest.mark.parametrize("stakes", [60, 250])
+def test_a_crowd_whose_frames_collide_leaves_over_half_the_air_clear_and_favours_its_backbone(stakes):
+    spent = crowd_round(stakes)
+    assert 0.35 < sum(spent) * 8 / 2000 / 60 < 0.45
+    assert min(spent[:16]) > 1.5 * max(spent[16:]) > 0
+
+
+@pytest.mark.parametrize(("stakes", "collisions"), [(1, True), (40, True), (100, False)])
+def test_nobody_is_slowed_where_the_air_has_room(stakes, collisions):
+    assert min(crowd_round(stakes, collisions)) >= 139
+
+
+def test_the_refill_recovers_when_the_crowd_has_gone():
+    budget, spent = Budget(RadioSheet(collisions=True), 60, 7200.0, 10**6), []
+    for index in range(1, 131):
+        budget.hear(range(5000 if index == 1 else 10))
+        spent.append(budget.available(7200 + 60 * index))
+        budget.spend(spent[-1])
+    assert spent[0] < 10
+    assert spent[-1] >= 139
+
+
+@pytest.mark.parametrize(
+    ("radio", "round_s", "supply"),
+    [
+        (RadioSheet(), 60, Supply.AMPLE),
+        (RadioSheet(), 10, Supply.AMPLE),
+        (RadioSheet(), 5, Supply.POOR),
+        (RadioSheet(budget_bytes_per_hour=900), 60, Supply.POOR),
+        (RadioSheet(budget_bytes_per_hour=900), 600, Supply.AMPLE),
+        (RadioSheet(collisions=True), 60, Supply.LOSSY),
+        (RadioSheet(edge_loss=0.7), 60, Supply.LOSSY),
+    ],
+)
+def test_the_supply_follows_from_the_data_sheet(radio, round_s, supply):
+    assert Budget(radio, round_s, 0.0).supply is supply

@@ -9,9 +9,10 @@ import pytest
 
 from icestake.errors import UserError
 from icestake.stake import ledger_wire as wire
+from icestake.stake.budget import Supply
 from icestake.stake.disk import Changes, reading_id
 from icestake.stake.ledger import Ledger
-from icestake.stake.ports import Reading
+from icestake.stake.ports import Reading, address
 from icestake.storage.memory import MemoryDisk
 from icestake.storage.sqlite import SqliteDisk, disk_path
 from tests.stake.ledger_net import ROUND_S, Net, grid
@@ -81,6 +82,37 @@ def test_a_reading_starved_of_frames_is_overdue_but_one_for_a_dead_peer_is_not()
     for rounds in range(8, 30):
         ledger.compose(rounds * ROUND_S, 200)
     assert (ledger.urgency(40 * ROUND_S), ledger.overdue(40 * ROUND_S)) == (2, False)
+
+
+@pytest.mark.parametrize("supply", [Supply.LOSSY, Supply.POOR])
+@pytest.mark.parametrize("restart", [False, True])
+def test_without_an_ample_supply_a_reading_is_used_only_once_it_is_acknowledged(supply, restart):
+    a, b, disk = address("a"), address("b"), MemoryDisk("a")
+    asker, peer = Ledger(a, disk, ROUND_S, 0.0, supply=supply), Ledger(b, MemoryDisk("b"), ROUND_S, 0.0, supply=supply)
+    reading = Reading(a, b, 0.0, 50.0)
+    asker.measured(b, 0.0, 50.0)
+    assert asker.sync(0.0).fresh == []
+    if restart:
+        asker = Ledger(a, disk, ROUND_S, 10.0, supply=supply)
+    assert asker.recall(per_link=6) == []
+    assert asker.may_range([b], 20.0) == set()
+    peer.hear(a, asker.compose(20.0, 200), 21.0)
+    assert peer.sync(30.0) == ([reading], [reading], [])
+    answer = peer.compose(30.0, 200)
+    for now_s, fresh in ((80.0, [reading]), (140.0, [])):
+        asker.hear(b, answer, now_s)
+        assert asker.sync(now_s).fresh == fresh
+    assert asker.recall(per_link=6) == [reading]
+    assert asker.may_range([b], 140.0) == {b}
+
+
+@pytest.mark.parametrize(("supply", "free"), [(Supply.AMPLE, {2, 3}), (Supply.LOSSY, {3}), (Supply.POOR, set())])
+def test_an_unanswered_reading_holds_up_more_ranging_the_scarcer_the_supply(supply, free):
+    ledger = Ledger(1, MemoryDisk("a"), ROUND_S, 0.0, supply=supply)
+    ledger.measured(2, 0.0, 50.0)
+    ledger.sync(0.0)
+    assert ledger.may_range([2, 3], ROUND_S) == free
+    assert ledger.may_range([2, 3], 5 * ROUND_S) == set()
 
 
 def test_a_first_boot_has_nothing_to_say():

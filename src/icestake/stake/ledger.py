@@ -6,11 +6,12 @@ neighbour check that it still holds their link's readings. docs/readings.md has 
 """
 
 import math
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Iterable, Sequence
 from typing import TypeVar
 
 from icestake.errors import UserError
 from icestake.stake import ledger_wire as wire
+from icestake.stake.budget import Supply
 from icestake.stake.disk import DERIVED_ID, Disk, DiskDamagedError, DiskError, peer_of
 from icestake.stake.ledger_exchange import Exchange, Synced
 from icestake.stake.ledger_outbox import LEAST_ROOM, NOTHING, OWN_FRAME, RIDE_ALONG, Errand
@@ -20,6 +21,7 @@ FIRST_BOOT_ROUNDS = 1.25  # a stake that boots sooner than this has had no time 
 ANNOUNCEMENTS = 6  # frames that a stamped stake makes sure to send after it boots or meets someone ...
 ANNOUNCE_ROUNDS = 2.5  # ... at least this often
 MAX_SENDERS = 4096
+MAX_BACKLOG = 20  # of readings that await an answer; with more, ranging waits. A poor stake allows none
 
 _T = TypeVar("_T")
 
@@ -31,12 +33,22 @@ class Ledger:
     """
 
     def __init__(
-        self, own_address: int, disk: Disk, round_s: float, now_s: float, max_room: int = 200, trip_s: float = 3.2
+        self,
+        own_address: int,
+        disk: Disk,
+        round_s: float,
+        now_s: float,
+        max_room: int = 200,
+        trip_s: float = 3.2,
+        supply: Supply = Supply.AMPLE,
     ) -> None:
-        """`max_room`, the most that `compose` is ever given, limits keys. `trip_s` is a frame's longest delay."""
+        """`max_room`, the most that `compose` is ever given, limits keys. `trip_s` is a frame's longest delay.
+
+        Unless the `supply` is ample, a reading measured here is kept from the estimator until it is answered.
+        """
         self.evidence_s: float | None = None  # the stake keeps it current; it is saved along with other commits
         self.malformed = 0  # sections dropped
-        self._own, self._tag = own_address, wire.tag(own_address)
+        self._own, self._tag, self._supply = own_address, wire.tag(own_address), supply
         self._disk, self._round_s, self._trip_s, self._now_s = disk, round_s, trip_s, now_s
         self._max_key_bytes = min(wire.MAX_KEY_BYTES, max_room - wire.STAMP_BYTES - wire.SUBMITTED_OVERHEAD_BYTES)
         self._exchange: Exchange | None = None  # None until the disk has been opened
@@ -131,9 +143,16 @@ class Ledger:
         """My readings that await this peer's answer."""
         return sum(not errand.is_repair for errand in self._errands.get(peer, ()))
 
+    def may_range(self, peers: Iterable[int], now_s: float) -> set[int]:
+        """Those of the peers with which a new reading would not hold up the acknowledgement of earlier ones."""
+        if self.backlog > (0 if self._supply is Supply.POOR else MAX_BACKLOG) or self.overdue(now_s):
+            return set()
+        most = 1 if self._supply is Supply.AMPLE else 0
+        return {peer for peer in peers if self.unconfirmed_with(peer) <= most}
+
     def recall(self, per_link: int) -> list[Reading]:
         """The newest readings of each link on the disk, oldest first, for an estimator that has just booted."""
-        return self._attempt(lambda exchange: exchange.book.newest(per_link)) or []
+        return self._attempt(lambda exchange: exchange.book.newest(per_link, exchange.waits_for_answer)) or []
 
     def _begin_life(self) -> None:
         self._stamp, self._announcements = wire.stamp(self._now_s, self._round_s), ANNOUNCEMENTS
@@ -184,7 +203,9 @@ class Ledger:
         """Acts on the exchange. If the disk fails, nothing that waited for it is acknowledged, and None is returned."""
         try:
             if self._exchange is None:
-                self._exchange = Exchange(self._own, self._disk, self._round_s, self._trip_s, self._unsure_before_s)
+                self._exchange = Exchange(
+                    self._own, self._disk, self._round_s, self._trip_s, self._unsure_before_s, self._supply
+                )
                 self._errands = self._exchange.outbox.errands
                 if self.evidence_s is None:
                     self.evidence_s = self._disk.evidence_s()

@@ -1,5 +1,7 @@
 """A stake's readings: those on its disk, and those waiting for the next commit."""
 
+from collections.abc import Callable
+
 from icestake.stake.disk import ALL_TIME_S, Changes, Disk, peer_of
 from icestake.stake.ports import Reading
 
@@ -42,11 +44,11 @@ class Book:
         """The readings of a link, on disk, that have been at both its ends."""
         return [reading for reading in self._disk.link(peer, *span_s) if reading not in self.unconfirmed]
 
-    def newest(self, per_link: int) -> list[Reading]:
-        """The last few readings of every link, oldest first. A submitted one counts once it is confirmed."""
+    def newest(self, per_link: int, waits: Callable[[Reading], bool]) -> list[Reading]:
+        """The last few readings of every link, oldest first. One that `waits` counts once it is confirmed."""
         newest = []
         for peer in self._disk.peers():
-            link = [held for held in self._disk.link(peer, *ALL_TIME_S) if not held.key or self.is_confirmed(held)]
+            link = [held for held in self._disk.link(peer, *ALL_TIME_S) if self.is_confirmed(held) or not waits(held)]
             newest += link[max(len(link) - per_link, 0) :]
         return sorted(newest, key=lambda reading: reading.t_s)
 

@@ -6,6 +6,7 @@ from typing import NamedTuple
 from icestake.errors import UserError
 from icestake.stake import ledger_repair as repair
 from icestake.stake import ledger_wire as wire
+from icestake.stake.budget import Supply
 from icestake.stake.disk import ALL_TIME_S, Disk, peer_of
 from icestake.stake.ledger_book import Book
 from icestake.stake.ledger_outbox import Errand, Outbox
@@ -25,15 +26,17 @@ class Synced(NamedTuple):
 class Exchange:
     """Every method may raise `DiskError`, after which the caller calls `abandon`."""
 
-    def __init__(self, own_address: int, disk: Disk, round_s: float, trip_s: float, unsure_before_s: float) -> None:
+    def __init__(
+        self, own_address: int, disk: Disk, round_s: float, trip_s: float, unsure_before_s: float, supply: Supply
+    ) -> None:
         """An earlier life may have synced readings from before `unsure_before_s` and died before acknowledging them."""
         self.book = Book(own_address, disk)
         self.outbox = Outbox(round_s, trip_s, self.book)
         self._own, self._disk, self._round_s = own_address, disk, round_s
-        self._unsure_before_s = unsure_before_s
+        self._unsure_before_s, self._supply = unsure_before_s, supply
         self._acked_early: set[Reading] = set()
         self._refused: dict[str, int] = {}  # key: the peer that holds it for another link
-        self._released: list[Reading] = []  # submitted here and just confirmed
+        self._released: list[Reading] = []  # mine, just confirmed, and kept from the estimator until now
         self.abandon()
         self._offer(sorted(self.book.unconfirmed, key=lambda reading: (reading.t_s, reading)))
 
@@ -47,7 +50,12 @@ class Exchange:
         offers = sum(errand.kind is Kind.OFFER for errand in self.outbox.errands.get(reading.b, ()))
         if offers < MAX_UNCONFIRMED_PER_PEER and self.book.version_of(reading) is None:
             self.book.add(reading, confirmed=False)
-            self._waiting.fresh.append(reading)
+            if not self.waits_for_answer(reading):
+                self._waiting.fresh.append(reading)
+
+    def waits_for_answer(self, mine: Reading) -> bool:
+        """Whether the estimator may have a reading only once it is at both ends."""
+        return bool(mine.key) or self._supply is not Supply.AMPLE
 
     def submit(self, reading: Reading) -> bool:
         held = self.book.find(reading.key)
@@ -137,7 +145,7 @@ class Exchange:
                 unsure = reading.t_s < self._unsure_before_s and reading not in self._acked_early
                 if unsure and reading not in self._waiting.acks:
                     self._waiting.acks.append(reading)
-        self._answers.append((Kind.HELD, record.code, hurry, record.confirmed))
+        self._answers.append((Kind.HELD, record.code, hurry, record.confirmed or self._supply is Supply.LOSSY))
 
     def _gives_way(self, held: Reading, other: Reading, confirmed: bool) -> bool:
         """Of two submissions of one key on one link, an acknowledged one stands, or else the earlier."""
@@ -171,7 +179,7 @@ class Exchange:
         offered = None if errand.is_repair else errand.reading
         if offered and answer.kind is Kind.HELD:
             self.book.confirm(offered)
-            if offered.key:
+            if self.waits_for_answer(offered):
                 self._released.append(offered)
         elif offered:
             if offered.key and answer.kind is Kind.DIFFERS:

@@ -1,0 +1,44 @@
+"""A stake's fair share of a channel on which frames collide.
+
+A crowd that spent its budgets would fill the air several times over, and almost nothing would get through. So each
+stake counts the stakes that it hears, and together they keep the air busy for a fixed part of the time.
+"""
+
+from collections.abc import Iterable
+
+LOAD = 0.4  # pure ALOHA carries most at 0.5 (Abramson, 1970), and hardly less a little below that
+BACKBONE = 16  # the stakes of lowest address are the peers of a whole crowd ...
+LISTENER_WEIGHT = 0.25  # ... and each of the others needs this much of what one of them does
+CENSUS_ROUNDS = 60  # a stake counts for one to two such periods after it was heard
+MAX_COUNTED = 1024
+
+
+class Air:
+    """Who shares the channel. Call `hear` once in every wake."""
+
+    def __init__(self, own_address: int, bandwidth_bps: float) -> None:
+        self._own, self._bytes_per_s = own_address, LOAD * bandwidth_bps / 8
+        self._heard: set[int] = set()
+        self._heard_lately: set[int] = set()
+        self._lower = self._wakes = 0
+
+    def hear(self, senders: Iterable[int]) -> None:
+        self._wakes += 1
+        if self._wakes % CENSUS_ROUNDS == 0:
+            self._heard, self._heard_lately = self._heard_lately, set()
+            self._lower = sum(sender < self._own for sender in self._heard)
+        for sender in senders:
+            if sender not in self._heard and len(self._heard) < MAX_COUNTED:
+                self._heard.add(sender)
+                self._lower += sender < self._own
+            if sender in self._heard:
+                self._heard_lately.add(sender)
+
+    def share_bytes_per_s(self, wanted_bytes_per_s: float) -> float:
+        """What this stake may send, when every stake would like to send this much."""
+        backbone = min(len(self._heard) + 1, BACKBONE)
+        listeners = len(self._heard) + 1 - backbone
+        loud = min(wanted_bytes_per_s, self._bytes_per_s / (backbone + LISTENER_WEIGHT * listeners))
+        if self._lower < BACKBONE:
+            return loud
+        return min(loud, (self._bytes_per_s - backbone * loud) / listeners)
