@@ -1,7 +1,9 @@
 """The stake code as engines load it, with a rehearsal that compiles its kernels before any process is forked."""
 
 import cmath
+from collections.abc import Callable
 
+from icestake.stake.disk import Disk
 from icestake.stake.ports import DataSheet, Fix, Frame, StakeConfig
 from icestake.stake.stake import Stake
 from icestake.storage.memory import MemoryDisk
@@ -13,10 +15,10 @@ _WITH_GPS = (1, 3, 5)
 _ROUNDS = 24
 
 
-def warm_up() -> None:
+def warm_up(make_disk: Callable[[str], Disk] = MemoryDisk) -> None:
     """Lets eight imaginary stakes find themselves, which runs every kernel once."""
     configs = [StakeConfig(f"rehearsal {i}", 0.0, (-1e3, -1e3, 1e3, 1e3), 60.0, DataSheet()) for i in range(8)]
-    stakes = [Stake(config, MemoryDisk(config.id), 0.0) for config in configs]
+    stakes = [Stake(config, make_disk(config.id), 0.0) for config in configs]
     place_of = {stake.address: place for stake, place in zip(stakes, _PLACES, strict=True)}
     inboxes: list[list[Frame]] = [[] for _ in stakes]
     for wake in range(_ROUNDS * len(stakes)):

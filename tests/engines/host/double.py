@@ -11,7 +11,7 @@ from icestake.stake.ledger import Ledger
 from icestake.stake.ports import ADDRESS_BYTES, Ellipse, Estimate, Output, address
 
 
-def warm_up():
+def warm_up(make_disk=None):
     pass
 
 

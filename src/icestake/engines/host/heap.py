@@ -5,7 +5,7 @@ import gc
 import sys
 import sysconfig
 from collections.abc import Callable
-from types import CodeType
+from types import CodeType, FunctionType
 
 HAS_IMMORTALS = (
     (3, 12) <= sys.version_info < (3, 14) and sys.maxsize > 2**32 and not sysconfig.get_config_var("Py_GIL_DISABLED")
@@ -15,8 +15,15 @@ _MOST_BLOCKS = 200_000
 _IMMORTAL = 2**32 - 1  # the reference count that these versions of Python never change (PEP 683)
 
 
-def settle() -> None:
-    """Keeps children's collections off the objects that they inherit, and their allocations off the same pages."""
+def settle(rehearse: Callable[[], None]) -> None:
+    """Keeps children's collections off the objects that they inherit, and their allocations off the same pages.
+
+    `rehearse` does what a child will.
+    """
+    _gather_code(rehearse)
+    # A miss in the cache of attributes writes to the name that it adds and the one that it evicts, wherever they lie.
+    (getattr(sys, "_clear_internal_caches", None) or sys._clear_type_cache)()
+    rehearse()
     gc.collect()
     if HAS_IMMORTALS:
         _make_immortal()
@@ -29,6 +36,25 @@ def fill_holes() -> None:
     gc.collect()
     _fill(ctypes.pythonapi["PyObject_Malloc"], range(512, 0, -16))
     _fill(ctypes.CDLL(None)["malloc"], range(1032, 8, -16))
+
+
+def _gather_code(rehearse: Callable[[], None]) -> None:
+    """Moves the code that runs, which Python writes to as it does, side by side and away from the code that doesn't."""
+    has_run: set[CodeType] = set()
+    sys.setprofile(lambda frame, *_: has_run.add(frame.f_code))
+    try:
+        rehearse()
+    finally:
+        sys.setprofile(None)
+    functions = [item for item in gc.get_objects() if type(item) is FunctionType and item.__code__ in has_run]
+    fill_holes()
+    copies = [_copy(function.__code__) for function in functions]
+    for function, copy in zip(functions, copies, strict=True):
+        function.__code__ = copy
+
+
+def _copy(code: CodeType) -> CodeType:
+    return code.replace(co_consts=tuple(_copy(item) if type(item) is CodeType else item for item in code.co_consts))
 
 
 def _make_immortal() -> None:

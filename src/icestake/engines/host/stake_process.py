@@ -1,28 +1,33 @@
 """A stake's own process: one thread that waits on one socket. Messages are plain tuples, which pickle fastest."""
 
 import os
+import socket
 import sqlite3
 import traceback
 from collections.abc import Callable, Sequence
-from contextlib import suppress
+from contextlib import ExitStack, closing, suppress
 from pathlib import Path
 from typing import Any
 
 from icestake.engines.host import channel, system
 from icestake.errors import UserError
-from icestake.stake.disk import DiskError
-from icestake.stake.ports import Fix, Frame, Reading, StakeConfig
-from icestake.storage.sqlite import SqliteDisk
+from icestake.stake.disk import Disk, DiskError
+from icestake.stake.ports import DataSheet, Fix, Frame, Reading, StakeConfig
+from icestake.storage.sqlite import SqliteDisk, disk_path
 
 Row = tuple[Any, ...]
+
+_REHEARSED_WAKES = 10
 
 
 class StakeProcess:
     """Each public method serves the message of that name."""
 
-    def __init__(self, fd: int, make_stake: Callable[..., Any]) -> None:
+    def __init__(
+        self, fd: int, make_stake: Callable[..., Any], open_disk: Callable[[Path], SqliteDisk] = SqliteDisk
+    ) -> None:
         self._fd = fd
-        self._make_stake = make_stake
+        self._make_stake, self._open_disk = make_stake, open_disk
         self._estimate: Row | None = None
         self._is_ranging = False
         self._put_off: list[Row] = []
@@ -37,7 +42,7 @@ class StakeProcess:
 
     def boot(self, config: StakeConfig, path: str, now_s: float) -> None:
         system.set_name(f"stake {config.id}")
-        self._disk = SqliteDisk(Path(path))
+        self._disk = self._open_disk(Path(path))
         self._stake = self._make_stake(config, self._disk, now_s)
         self._send("booted")
 
@@ -91,6 +96,29 @@ def serve(fd: int, make_stake: Callable[..., Any]) -> None:
             channel.send(fd, ("failed", traceback.format_exc()))
 
 
-def warm_up() -> None:
-    """Has SQLite set itself up before the fork, so that stakes share those pages."""
-    sqlite3.connect(":memory:").close()
+class _RehearsalDisk(SqliteDisk):
+    """The real disk's code on a database in memory."""
+
+    def __init__(self, path: Path) -> None:
+        super().__init__(path)
+        self._connection = sqlite3.connect(":memory:", isolation_level=None)
+        self._prepare(self._connection)
+
+
+def rehearse(make_stake: Callable[..., Any], warm_up: Callable[[Callable[[str], Disk]], None]) -> None:
+    """Runs the stake's code, SQLite and the socket's messages before the fork, with no file touched."""
+    with ExitStack() as stack:
+
+        def make_disk(stake_id: str) -> SqliteDisk:
+            return stack.enter_context(closing(_RehearsalDisk(disk_path(Path(os.devnull), stake_id))))
+
+        warm_up(make_disk)
+        ours, theirs = map(stack.enter_context, socket.socketpair())
+        config = StakeConfig("rehearsal", 0.0, (-1e3, -1e3, 1e3, 1e3), 60.0, DataSheet())
+        process = StakeProcess(theirs.fileno(), make_stake, lambda _: make_disk(config.id))
+        wakes: list[Row] = [("wake", 60.0 * number, [], []) for number in range(1, _REHEARSED_WAKES)]
+        for message in (("boot", config, "", 0.0), *wakes, ("ask", 0)):
+            channel.send(ours.fileno(), message)
+        ours.shutdown(socket.SHUT_WR)
+        for message in channel.receive(theirs.fileno()):
+            process.handle(message)

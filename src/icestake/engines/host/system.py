@@ -12,18 +12,19 @@ from typing import NoReturn
 _PR_SET_PDEATHSIG = 1
 _PR_SET_NAME = 15
 _libc = ctypes.PyDLL(None, use_errno=True)
+_prctl, _fork = _libc.prctl, _libc.fork  # looked up here, and not in each of thousands of children
 
 
 def die_with(parent: int) -> None:
     """Has the kernel kill this process, even a stopped one, when its parent ends for any reason."""
-    _libc.prctl(_PR_SET_PDEATHSIG, ctypes.c_ulong(signal.SIGKILL))
+    _prctl(_PR_SET_PDEATHSIG, ctypes.c_ulong(signal.SIGKILL))
     if os.getppid() != parent:
         os._exit(1)
 
 
 def set_name(name: str) -> None:
     """Names this process for `ps` and `top`, which show 15 bytes."""
-    _libc.prctl(_PR_SET_NAME, name.encode())
+    _prctl(_PR_SET_NAME, name.encode())
 
 
 def leave_signals_to_supervisor() -> None:
@@ -46,7 +47,7 @@ def fork_lightly(work: Callable[[], None], close_fd: int) -> int:
     Python's own preparations for a fork concern threads, and make the child copy 400 KiB. They are left out.
     """
     parent = os.getpid()
-    if (pid := _libc.fork()) < 0:
+    if (pid := _fork()) < 0:
         raise OSError(ctypes.get_errno(), "fork failed")
     if pid:
         return pid

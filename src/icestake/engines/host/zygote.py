@@ -19,6 +19,7 @@ from types import ModuleType
 from icestake.engines.host import heap, stake_process, system
 
 _NUMBER = struct.Struct("<i")
+_FD_BYTES = socket.CMSG_SPACE(_NUMBER.size)
 _FORK = 0  # a request to fork; any other is the id of a process to reap
 _COMPILING_S = 10.0  # of CPU; loading compiled kernels takes a fifth of this
 _AGAIN = "ICESTAKE_ZYGOTE_AGAIN"
@@ -72,10 +73,10 @@ def _serve(fd: int, code: ModuleType) -> None:
     children: set[int] = set()
     try:
         end.send(_NUMBER.pack(0))
-        while (request := socket.recv_fds(end, _NUMBER.size, 1))[0]:
+        while (request := end.recvmsg(_NUMBER.size, _FD_BYTES))[0]:  # `recv_fds` would cost each child pages
             (pid,) = _NUMBER.unpack(request[0])
             if pid == _FORK:
-                answer = _fork_stake(request[1][0], fd, code)
+                answer = _fork_stake(_NUMBER.unpack(request[1][0][2])[0], fd, code)
                 children.add(answer)
             else:
                 answer = os.waitstatus_to_exitcode(os.waitpid(pid, 0)[1])
@@ -102,14 +103,13 @@ def _fork_stake(fd: int, end_fd: int, code: ModuleType) -> int:
 def _main(stake_module: str, parent: str, *fds: str) -> None:
     system.die_with(int(parent))
     system.leave_signals_to_supervisor()
-    system.set_name("zygote")
     code = importlib.import_module(stake_module)
     code.warm_up()
     if time.process_time() > _COMPILING_S and not os.environ.get(_AGAIN):
         # The compiler's leftovers would cost every stake a MiB. Start afresh, and load its results from the cache.
         os.execve(sys.executable, sys.orig_argv, os.environ | {_AGAIN: "1"})
-    stake_process.warm_up()
-    heap.settle()
+    heap.settle(partial(stake_process.rehearse, code.Stake, code.warm_up))
+    system.set_name("zygote")
     nurseries = [system.fork(partial(_serve, fd, code), fd) for fd in map(int, fds)]
     for fd in fds:
         os.close(int(fd))
