@@ -51,5 +51,4 @@ Two runs of 1,600 stakes on four machines, each with a power loss, a pause, a pa
 - A host noted a submitted key only when the stake answered, and forgot it on a restart. Two readings with one key could
   both be accepted, and the record, which dropped repeats by key alone, left one out. A key is now claimed before the
   request goes on, is relearned from the record and the mirror, and the record drops only exact repeats.
-- Keys are still not unique across hosts that never saw them. Giving each key a home machine would fix that, but a dead
-  machine would then stall a share of everyone's submits.
+- That still left keys that two unrelated hosts could both accept. See [keys across hosts](keys-across-hosts.md).

@@ -32,4 +32,14 @@ round 32. On one machine, where booting takes a second or two, no test had shown
 
 Now a host's first round is never skipped. A host that was launched before the start also begins at round 0 however long
 it compiles, since it cannot be the replacement of one that has run. A test with a stake that is slow to boot covers
-this, and late hosts broke nothing in two runs [on loopback](scaling-out.md). It has not been repeated on real machines.
+this, and the same case, repeated on four real machines, broke nothing.
+
+That left a second gap. The audit found 2,944 stake-rounds with no row in a run of four hosts at speed-up 120, though no
+crash or pause was in force. I suspected skipped rounds, but the only ones skipped lay inside declared pauses. Each of five
+restarts had joined six rounds after its command was run, which is the 3 s that loading takes, and whoever declares a crash
+knows only when they ran the command. For a replaced machine those rounds would count as not covered.
+
+- **Tell users to declare the later time.** The manual did. Nobody who merely restarts a command will.
+- **Load faster.** Imports take about 1 s and the kernels 2 s. At a high speed-up any remainder is still rounds.
+- **Boot at the launch time and catch up** (chosen). A host may start up to 10 rounds behind, and must gain a round in every
+  four or it skips as before. The same run now lacks 178 rows, all from a life that was killed again while it loaded.

@@ -41,11 +41,29 @@ so it now starts itself afresh and loads them from the cache.
 Not built: kernel same-page merging would reclaim the identical pages, but is off by default and needs root. Stakes
 started as fresh interpreters with Numba take 63 MiB (prototype figure).
 
+## A second look
+
+Long runs under Python 3.11 still took 4.3 MiB. Listing the objects on each private page showed two causes besides the
+counting of references. Python 3.11 writes to every code object that it runs, to specialise it, and 776 KiB of pages held
+mostly code, little of which ever ran. And names such as `LLVMPY_GetHostCPUName`, which no stake uses, had changed counts:
+the cache of attributes was full of Numba's, and each miss in a stake evicted one from a page of its own.
+
+Mean private KiB after 120 rounds of 300 stakes. Repeats differ by about 50.
+
+| | KiB | kept |
+| --- | --- | --- |
+| as above | 4,107 | |
+| empty that cache, and rehearse again to fill it with the stake's names | 4,018 | yes |
+| and copy the 544 functions' code that a rehearsal runs, side by side | 3,780 | yes |
+| and rehearse SQLite and the socket's messages too | 3,614 to 3,679 | yes |
+| and copy the constants with the code | 3,703 | no |
+| and have the parent do less between forks, since a page that it writes leaves each child a copy | 3,580 to 3,633 | yes |
+| and rehearse three times | 3,624 to 3,642 | no |
+
 ## Outcome
 
-Python 3.12 and 3.13 meet the aim. Python 3.11 misses it, and I know no safe way to stop it counting references.
-20,000 stakes under 3.11 peaked at 3.99 MiB each, emulators included, in a run of 30 rounds; longer runs reach the 4.3 to
-4.4 in docs/running.md.
+Python 3.12 and 3.13 meet the aim. Python 3.11 is just inside the limit ([figures](../docs/running.md#measured)) and misses
+the aim, and I know no safe way to stop it counting references.
 
 Forking them took about 45 s on 16 cores. At 2,000 stakes `fork` was 19% of the CPU of a 30-round run, most of it copying
 page tables and the 1,000 mappings that NumPy, SciPy and LLVM leave. That is the next thing to shrink.

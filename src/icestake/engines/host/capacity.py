@@ -15,7 +15,7 @@ from icestake.engines.host.system import kib_field
 from icestake.errors import UserError
 
 MIB = 1 << 20
-STAKE_BYTES = (2.8 if HAS_IMMORTALS else 4.0) * MIB
+STAKE_BYTES = (2.4 if HAS_IMMORTALS else 4.0) * MIB
 _EMULATOR_BYTES = 40 * MIB
 _ZYGOTE_BYTES = 300 * MIB
 _DISK_BYTES = 128 << 10  # a SQLite file with its logs
@@ -55,7 +55,7 @@ def check_capacity(share: Share) -> None:
 def _needs(share: Share) -> Iterator[Need]:
     stakes, emulators = len(share.rows), share.emulators
     memory_bytes = stakes * STAKE_BYTES + emulators * _EMULATOR_BYTES + _ZYGOTE_BYTES
-    remedy = "" if HAS_IMMORTALS else "a quarter less under Python 3.12 or 3.13"
+    remedy = "" if HAS_IMMORTALS else "two fifths less under Python 3.12 or 3.13"
     yield Need("memory", memory_bytes / MIB, _free_memory_bytes() / MIB, " MiB", remedy)
     yield Need("processes", stakes + 2 * emulators + _SPARE, _free_processes(), "", "see pid_max, pids.max, ulimit -u")
     files = max(min(stakes, MOST_STAKES_PER_EMULATOR), 3 * emulators) + _SPARE
