@@ -49,7 +49,9 @@ The last rule keeps the promise by definition, since a late reading is not yet u
 ranges again, which nearly doubled the readings and cost open share everywhere. Overdue after five rounds was chosen.
 At the default budget it changes nothing (0.977 either way, and the slowest reading takes 12 rounds).
 
-## What is still missed
+## What that still missed
+
+The late acknowledgements were [taken up again](acknowledging-on-a-scarce-radio.md); the late repairs remain.
 
 | case | acknowledged late | not repaired in 50 connected rounds |
 | --- | --- | --- |
