@@ -5,6 +5,7 @@ import numpy as np
 import pytest
 from hypothesis import given, settings
 from hypothesis import strategies as st
+from numba import njit
 
 from icestake.stake.patch import (
     FLIP,
@@ -15,8 +16,10 @@ from icestake.stake.patch import (
     align,
     moved_into,
     pack_patch,
+    shared_line,
     unpack_patch,
 )
+from icestake.stake.patch_graph import settle_flips
 from tests.stake.net import MODEL, grid
 
 seeded = settings(derandomize=True, deadline=None)
@@ -57,3 +60,35 @@ def test_patches_that_share_only_a_line_are_not_aligned(buckle_m):
     """Both patches come from the same noisy ranges, so they buckle a straight row alike."""
     line = patch_of([10 * i + 1j * buckle_m * (-1) ** i for i in range(7)])
     assert not align(*line, *line, np.zeros(LINK_FIELDS, complex))
+
+
+@seeded
+@given(st.floats(0, math.tau), st.builds(complex, axis, axis), st.booleans())
+def test_a_shared_line_runs_the_same_way_in_both_frames(angle, shift, mirrored):
+    own = patch_of([10 * i + 0.2j * (-1) ** i for i in range(7)])
+    theirs = patch_of(cmath.rect(1, angle) * (own.points.conj() if mirrored else own.points) + shift)
+    line = shared_line(theirs, own)
+    along = (theirs.points - line.their_middle) / line.their_direction
+    assert line.middle + line.direction * along.real == pytest.approx(own.points.real, abs=0.1)
+
+
+def test_patches_that_disagree_on_a_line_or_share_one_stake_give_none():
+    assert shared_line(patch_of([0, 10, 20]), patch_of([0, 10, 26])) is None
+    assert shared_line(patch_of([0]), patch_of([0, 10])) is None
+
+
+@pytest.mark.parametrize("bridge", [False, True], ids=["alone", "with a stake of two links between"])
+def test_two_halves_of_a_spur_do_not_vouch_for_each_others_side(bridge):
+    glacier, neck, spur = [-50 + 35j, -50 - 35j], [-30, 0, 30], [55 + 48j, 80 + 50j, 55 - 48j, 80 - 50j]
+    z = np.array(glacier + neck + spur + [20j] * bridge)
+    used = (np.abs(z[:, None] - z) < 90) & ~np.eye(len(z), dtype=bool)
+    if bridge:
+        used[-1] = used[:, -1] = np.isin(np.arange(len(z)), (0, 5))
+    strangers = (~used & ~np.eye(len(z), dtype=bool))[:, :9] @ (1 << np.arange(9))
+    doubtful, _ = doubts(z, used.astype(float), strangers)
+    assert [doubtful >> i & 1 for i in range(9)] == [0] * 5 + [1] * 4
+
+
+@njit
+def doubts(z, used, strangers):
+    return settle_flips(z, used, strangers, 3.6, 81.0)

@@ -11,13 +11,15 @@ from icestake.storage.memory import MemoryDisk
 __all__ = ["Stake", "warm_up"]
 
 _PLACES = [0j, *(cmath.rect(42.0, 1.0472 * i) for i in range(6)), 110 + 20j]  # the last is too far out for a patch
+_PLACES += [-80 + 0j, -125 + 25j, -125 - 25j]  # a neck, and two stakes behind it
 _WITH_GPS = (1, 3, 5)
 _ROUNDS = 24
 
 
 def warm_up(make_disk: Callable[[str], Disk] = MemoryDisk) -> None:
-    """Lets eight imaginary stakes find themselves, which runs every kernel once."""
-    configs = [StakeConfig(f"rehearsal {i}", 0.0, (-1e3, -1e3, 1e3, 1e3), 60.0, DataSheet()) for i in range(8)]
+    """Lets a few imaginary stakes find themselves, which runs every kernel once."""
+    box = (-1e3, -1e3, 1e3, 1e3)
+    configs = [StakeConfig(f"rehearsal {i}", 0.0, box, 60.0, DataSheet()) for i in range(len(_PLACES))]
     stakes = [Stake(config, make_disk(config.id), 0.0) for config in configs]
     place_of = {stake.address: place for stake, place in zip(stakes, _PLACES, strict=True)}
     inboxes: list[list[Frame]] = [[] for _ in stakes]

@@ -19,8 +19,7 @@ COMPACT = 0.25  # of the radio's range: the widest standard deviation that still
 QUORUM = 3  # peers that it takes to overrule the landmarks, so that no one peer's confidence can
 SLACK = 1.2  # a mode is pulled to the landmarks' image only if its variance is this many times theirs
 HINGE = 4.0  # stakes nearly in a line buckle, and then seem stiffer than they are by about this much
-LONG_ROUNDS = 25  # a piece that had two sides for this long comes out bent, whichever side wins ...
-BENT_M, BENT = 1.5, 0.03  # ... by this much, and this share of the road to GPS, until the landmarks confirm it
+LONG_ROUNDS = 25  # a piece that had two sides for this long has no mesh yet when one side wins
 SAVED_ROUNDS = 40  # after a restart, the saved cloud is of use for this long
 GPS_WAIT_ROUNDS = 4  # a GPS stake that joins late first listens for a mesh that is already there
 
@@ -39,7 +38,6 @@ class Belief:
         self.hearsay = 0  # as `Messages.hearsay`, or 0 if this stake's own landmarks vouch for it
         self.misfit = 1.0  # how much worse than predicted the links around here fit
         self.reseated = 0  # the round in which the modes last changed
-        self._sided = False  # GPS evidence has ruled out one of two modes
         self._two_sided_rounds = 0
         self.just_decided = False  # the landmarks have ended a long ambiguity in this round
         self._saved = saved  # where the mesh had this stake before a restart
@@ -55,7 +53,7 @@ class Belief:
     @property
     def _hinged(self) -> bool:
         """A patch that too few landmarks reach is a rigid piece on a doubtful hinge."""
-        return self._landmarks.frame.patch is not None and not self._landmarks.images and not self._sided
+        return self._landmarks.frame.patch is not None and not self._landmarks.images
 
     def update(self, now_s: float, new_images: bool) -> None:
         self._now_s = now_s
@@ -91,7 +89,7 @@ class Belief:
         if len(images) == 2:
             images = images[:1] if "modes" in self._without else self._decide_mirror(images)
         compact = bool(images) and all(image.major_m < COMPACT * self._model.range_m for _, image in images)
-        if compact and len(images) == 2:
+        if len(images) == 2 and (compact or self._landmarks.behind_neck):
             self.mirrored, self.hearsay = True, 0
             if new_images or not was_mirrored:
                 self._set([self._seat(i) for i, _ in images])
@@ -170,11 +168,11 @@ class Belief:
         peaks = messages.peaks()
         if "modes" in self._without:
             del peaks[1:]
-        elif self._hinged or (not (images or self._sided) and 2 * messages.count(2) > messages.count() > 2):
+        elif self._hinged or (not images and 2 * messages.count(2) > messages.count() > 2):
             peaks = messages.with_mirror_image(peaks)
         peaks = [peak for peak in peaks if self._admit(peak, images)]
-        self.hearsay = 0 if images or self._sided else messages.hearsay()
-        if len(peaks) == 1 and self.hearsay > MAX_HEARSAY and "modes" not in self._without:
+        self.hearsay = 0 if images else messages.hearsay(len(peaks))
+        if self.hearsay > MAX_HEARSAY and "modes" not in self._without:
             peaks, self.lobes = [], []
         narrow = all(peak.major_m < 0.5 * messages.basin_m for peak in peaks)
         compact = narrow and messages.shared_variance() < (COMPACT * self._model.range_m) ** 2
@@ -186,8 +184,6 @@ class Belief:
         unseen, _, age_s, _, _ = self._anchoring.correct(messages.cloud_at(peak), self._shift)
         lobe = Gaussian(peak.mean + complex(self._shift[0]), peak.v + messages.shared_variance() + unseen, peak.b)
         if self._landmarks.rule_out(lobe, self._now_s):
-            near = (abs(mode.rows[NOW][0] - peak.mean) < messages.basin_m for mode in self.modes)
-            self._sided |= len(self.modes) > 1 and any(near)
             return False
         if images and not any(self._same_mode(lobe, image) for image in images):
             return False
@@ -218,10 +214,8 @@ class Belief:
         else:  # its own fix makes up for a blocked path, but others must not take that for the mesh's error
             mode.local_m2 += 4.0 * exposed
         worse = max(self.misfit, 0.5 * misfit, 1.0)
-        if not self.confirmed and (self._hinged or self._sided) and v > 1.0:
+        if not self.confirmed and self._hinged and v > 1.0:
             worse *= HINGE
-        if not self.confirmed and landmarks.frame.patch and (self._sided or self._two_sided_rounds >= LONG_ROUNDS):
-            unseen += (BENT_M + BENT * min(landmarks.beacons.nearest_m, 20.0 * self._model.range_m)) ** 2
         mode.world = Gaussian(position, max(v, gps + 0.03) * worse + unseen + doubt, b * worse)
         if "alignment" in self._without:
             mode.world = Gaussian(position, mode.local_m2, 0.0j)

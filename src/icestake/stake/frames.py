@@ -80,6 +80,9 @@ class LocalFrame:
         theirs = self._tag in struct.unpack_from(f"<{len(listed) // 2}H", listed)
         self._neighbours.table[peer.slot, BLOCKED] = theirs or tag_of(peer.address) in self._blocked
 
+    def patch_of(self, peer: Peer) -> Patch:
+        return unpack_patch(peer.patch[2 + 2 * peer.patch[1] :], self._model)
+
     def forget(self, peer: Peer) -> None:
         self.links[peer.slot, NOISE] = 0.0
         self._unaligned.discard(peer)
@@ -100,7 +103,7 @@ class LocalFrame:
         if not self._unaligned or self.patch is None:
             return rebuilt
         for peer in self._unaligned:
-            align(*unpack_patch(peer.patch[2 + 2 * peer.patch[1] :], self._model), *self.patch, self.links[peer.slot])
+            align(*self.patch_of(peer), *self.patch, self.links[peer.slot])
         self._unaligned.clear()
         return True
 

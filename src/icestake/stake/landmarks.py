@@ -8,11 +8,13 @@ from icestake.stake.beacons import FIX_ERROR, Beacons
 from icestake.stake.correction import fix_at
 from icestake.stake.frames import LocalFrame
 from icestake.stake.gaussian import Gaussian
+from icestake.stake.linalg import Floats
 from icestake.stake.mode import as_gaussian
 from icestake.stake.model import Model
+from icestake.stake.neck import Neck
 from icestake.stake.neighbours import Neighbours
 from icestake.stake.outbox import Outbox
-from icestake.stake.particles import new_clouds
+from icestake.stake.particles import Cloud, new_clouds
 from icestake.stake.ports import Fix
 from icestake.stake.receiver import Receiver
 from icestake.stake.sighting import contradicted, sight
@@ -31,10 +33,12 @@ class Landmarks:
         self.frame = LocalFrame(neighbours, outbox, model, boot)
         self.beacons = Beacons(neighbours.address, outbox, model)
         self.vectors = Vectors(neighbours, self.frame, self.beacons, outbox, model)
+        self.neck = Neck(neighbours, self.frame, self.beacons, self.vectors, outbox, model, self._locate)
         self.receiver: Receiver | None = None
         self.clouds = new_clouds(2)
         self.images: list[Gaussian] = []
         self.count = 0  # of the landmarks behind the images
+        self.behind_neck = False  # the images come from a pose
         self.own_draws = particles.draws(particles.OWN, neighbours.address)
         self._stamped = -(2**40)
         self._sighted = 0
@@ -66,27 +70,42 @@ class Landmarks:
         refresh_s = max(RESURVEY_M / self.speed_m_per_s, 3600.0, 0.5 * model.round_s)
         beacons.thorough = self._neighbours.sparse
         patch_changed = self.frame.update(now_s, refresh_s)
-        changed = self.vectors.update(patch_changed, refresh_s) or beacons.changed
+        changed = self.vectors.update(patch_changed, refresh_s) or beacons.changed or self.neck.changed
         if not changed and self._neighbours.round < self._sighted + RESIGHT_ROUNDS:
             return False
         beacons.changed, self._sighted = False, self._neighbours.round
         images = self.count = 0
+        own_error = math.sqrt(self.frame.patch.variances[0] if self.frame.patch else 0.0) * self.own_draws
         if own := beacons.held.get(beacons.own_tag):
             position, carried_m = fix_at(beacons.table[own.slot], now_s, model.bound_m_per_s)
             self.clouds[0] = beacons.clouds[own.slot, FIX_ERROR] + carried_m * self.own_draws
             self.clouds[0, 0], images = position, 1
         elif patch := self.frame.patch:
-            own_error = math.sqrt(patch.variances[0]) * self.own_draws
-            known = beacons.table, beacons.clouds, self.vectors.own, complex(patch.points[0]), own_error
-            ice = now_s, self.speed_m_per_s, model.bound_m_per_s
-            sheet = self.frame.mean_links >= SHEET_LINKS
-            images, self.count = sight(*known, *ice, model.scale_sigma, model.range_m, sheet, self.clouds)
+            images, self.count = self._sight(self.vectors.own, complex(patch.points[0]), own_error, now_s, self.clouds)
+        self.neck.update(now_s, bool(own) or images != 1, self.speed_m_per_s)
+        posed = [] if own else self.neck.images(now_s, self.speed_m_per_s)
+        self.behind_neck = bool(posed)
+        if posed:
+            images = len(posed)
+            self.clouds[:images] = posed + own_error
         self.images = [self._along_arc(as_gaussian(self.clouds[i])) for i in range(images)]
         if images == 2:
             possible = [i for i, image in enumerate(self.images) if not self.rule_out(image, now_s)]
             if len(possible) == 1:
                 self.clouds[0], self.images = self.clouds[possible[0]], [self.images[possible[0]]]
         return True
+
+    def _sight(self, vectors: Floats, point: complex, error: Cloud, now_s: float, out: Cloud) -> tuple[int, int]:
+        """See `sighting.sight`."""
+        model, beacons = self._model, self.beacons
+        known = beacons.table, beacons.clouds, vectors, point, error
+        ice = now_s, self.speed_m_per_s, model.bound_m_per_s
+        return sight(*known, *ice, model.scale_sigma, model.range_m, self.frame.mean_links >= SHEET_LINKS, out)
+
+    def _locate(self, vectors: Floats, point: complex, now_s: float) -> Cloud | None:
+        """Where a point of a peer's frame is, if that peer's vectors leave one image."""
+        clouds = new_clouds(2)
+        return clouds[0] if self._sight(vectors, point, new_clouds(), now_s, clouds)[0] == 1 else None
 
     def _along_arc(self, image: Gaussian) -> Gaussian:
         """A long image is really an arc around the nearest GPS stake, so it must be wider than its tangent."""

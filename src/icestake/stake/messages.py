@@ -17,7 +17,7 @@ from icestake.stake.rings import multiply
 MAX_LOBES = 8
 BASIN = 0.13  # of the radio's range: places this close are one mode
 LENIENT = 0.03  # of the radio's range: a mode is ruled out by gross misses only, never by many small ones
-MAX_HEARSAY = 2  # hops over which one mode may rest on the neighbours' word alone
+MAX_HEARSAY = 2  # hops over which modes may rest on the neighbours' word alone
 
 
 class Messages:
@@ -55,9 +55,10 @@ class Messages:
         """The error that the peers have, which their product cannot see."""
         return float((self._neighbours.table[self._placed(), WIDTH] ** 2).mean())
 
-    def hearsay(self) -> int:
-        """Hops to a stake whose own landmarks vouch for its side of any mirror; at most MAX_HEARSAY + 1."""
-        return 1 + int(self._neighbours.table[self._placed(1), HEARSAY].min(initial=MAX_HEARSAY))
+    def hearsay(self, modes: int) -> int:
+        """Hops to a stake whose own landmarks vouch for its modes, up to MAX_HEARSAY + 1. Two cannot vouch for one."""
+        vouching = self._placed(1 if modes == 1 else None)
+        return 1 + int(self._neighbours.table[vouching, HEARSAY].min(initial=MAX_HEARSAY))
 
     def peaks(self) -> list[Gaussian]:
         """The modes of the messages' product, best first."""

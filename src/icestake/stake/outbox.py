@@ -5,7 +5,15 @@ from collections.abc import Hashable
 from icestake.stake import wire
 
 REPEAT_GAPS = (1, 3, 9, 27, 81, 240)  # in rounds; as in Trickle (RFC 6206), repeats thin out while nothing changes
-_RANK = {wire.RANGES: 0.0, wire.PATCH: 1.0, wire.BEACONS: 2.0, wire.VECTORS: 2.5, wire.BELIEF: 4.0, wire.ANCHOR: 4.0}
+_RANK = {
+    wire.RANGES: 0.0,
+    wire.PATCH: 1.0,
+    wire.BEACONS: 2.0,
+    wire.VECTORS: 2.5,
+    wire.POSE: 2.5,
+    wire.BELIEF: 4.0,
+    wire.ANCHOR: 4.0,
+}
 _RANK_PER_REPEAT = 2.5
 _RANK_PER_ROUND_WAITED = 0.5
 

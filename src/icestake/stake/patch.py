@@ -24,6 +24,8 @@ _VARIANCE_STEP = 1.6
 MAX_VARIANCE_M2 = _LEAST_VARIANCE_M2 * _VARIANCE_STEP**15
 LINE_M, LINE_SHARE = 2.5, 0.14  # points this near a line may be a straight row that both patches buckled alike
 MIRROR_GAP = 60.0  # by this much chi-square the other reflection must fit worse
+LINE_TURN, PAIR_TURN = 3.7, 5.5  # measured: a line's points err together, so it turns this much more than they suggest
+LINE_MISFIT = 6.0  # chi-square for each degree of freedom
 
 # How a peer's frame maps into mine: z -> ROTATION * (conj(z) if FLIP else z) + SHIFT. NOISE holds the variances of
 # the shift at PIVOT (real part) and of the rotation (imaginary part); it is zero if there is no such map.
@@ -148,6 +150,37 @@ def align(
         link[NOISE] = complex(worse / total, worse / inertia)
         return True
     return False
+
+
+class Line(NamedTuple):
+    """The stakes that two patches share, taken as a line: in the peer's frame, in mine, and the error between them."""
+
+    their_middle: complex
+    their_direction: complex
+    middle: complex
+    direction: complex
+    shift_m2: float
+    turn_rad2: float
+
+
+def shared_line(theirs: Patch, own: Patch) -> Line | None:
+    """None if the patches share fewer than two stakes, or disagree on them either way up."""
+    _, i, j = np.intersect1d(theirs.tags, own.tags, return_indices=True)
+    if len(i) < 2:
+        return None
+    weights = 1.0 / (theirs.variances[i] + own.variances[j])
+    total = float(weights.sum())
+    their_middle, middle = (complex(weights @ points) / total for points in (theirs.points[i], own.points[j]))
+    their_arms, arms = theirs.points[i] - their_middle, own.points[j] - middle
+    their_direction = unit(complex(weights @ their_arms**2)) ** 0.5
+    their_arms /= their_direction
+    direction = unit(complex(weights * their_arms.real @ arms))
+    misfit = min(float(weights @ np.abs(arms / direction - each) ** 2) for each in (their_arms, their_arms.conj()))
+    worse = max(misfit / (2 * len(i) - 3), 1.0)
+    if worse > LINE_MISFIT:
+        return None
+    turn_rad2 = worse * (PAIR_TURN if len(i) == 2 else LINE_TURN) / (float(weights @ their_arms.real**2) + 1e-9)
+    return Line(their_middle, their_direction, middle, direction, 2.0 * worse * len(i) / total, turn_rad2)
 
 
 def moved_into(patch: Patch, link: Points) -> Patch:

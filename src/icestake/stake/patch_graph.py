@@ -12,6 +12,7 @@ from icestake.stake.linalg import Floats
 Points = NDArray[np.complex128]
 Ints = NDArray[np.int64]
 _CANDIDATES = 192
+SILENCES = 2  # missing links that it takes to decide a side
 
 
 @inner
@@ -138,64 +139,93 @@ def _classical_scaling(far: Floats) -> Points:
 
 
 @inner
-def _reachable(links: Ints, start: int, allowed: int) -> int:
+def _reachable(links: Ints, start: int, allowed: int, firm: int) -> int:
+    """Only `firm` stakes lead on."""
     found, before = 1 << start, 0
     while found != before:
         before = found
         for i in range(len(links)):
-            if found >> i & 1:
+            if found >> i & 1 and (firm >> i & 1 or i == start):
                 found |= links[i] & allowed
     return found
 
 
 @inner
-def _silences(z: Points, strangers: Ints, part: int, at: complex, mirror: complex, near_m: float) -> int:
-    """Counts the pairs across a cut that would be within earshot and yet have no link. `mirror` 0 leaves them be."""
-    count = 0
+def _gain(z: Points, strangers: Ints, part: int, others: int, at: complex, mirror: complex, near_m: float) -> int:
+    """How many fewer pairs of `part` and `others` are in earshot, and yet have no link, once the part is mirrored."""
+    gain = 0
     for i in range(len(z)):
         if part >> i & 1:
-            point = z[i] if mirror == 0 else at + mirror * (z[i] - at).conjugate()
+            image = at + mirror * (z[i] - at).conjugate()
             for j in range(len(z)):
-                if strangers[i] >> j & 1 and not part >> j & 1 and length(point - z[j]) < near_m:
-                    count += 1
-    return count
+                if (strangers[i] & others) >> j & 1:
+                    gain += int(length(z[i] - z[j]) < near_m) - int(length(image - z[j]) < near_m)
+    return gain
+
+
+@inner
+def _flip_parts(
+    z: Points, links: Ints, strangers: Ints, off_line: int, at: complex, mirror: complex, near_m: float
+) -> tuple[int, bool]:
+    """Mirrors each part that fits the missing links better so. Returns those that fit alike, and whether any moved."""
+    left, doubtful, moved = off_line, 0, False
+    for start in range(len(z)):
+        if left >> start & 1:
+            part = _reachable(links, start, left, -1)
+            gain = _gain(z, strangers, part, ~part, at, mirror, near_m) if left != off_line else -SILENCES
+            left &= ~part
+            if abs(gain) < SILENCES:
+                doubtful |= part
+            elif gain > 0:
+                moved = True
+                for i in range(len(z)):
+                    if part >> i & 1:
+                        z[i] = at + mirror * (z[i] - at).conjugate()
+    return doubtful, moved
+
+
+@inner
+def _untied(
+    z: Points, links: Ints, firm: int, strangers: Ints, off_line: int, at: complex, mirror: complex, near_m: float
+) -> int:
+    """The stakes that nothing ties to the first part. Two halves of a spur keep each other apart, and can still be
+    mirrored together."""
+    tied, before = 0, -1
+    while tied != before:
+        left, before = off_line & ~tied, tied
+        for start in range(len(z)):
+            if left >> start & 1:
+                part = _reachable(links, start, left, firm)
+                left &= ~part
+                if not tied or _gain(z, strangers, part, tied, at, mirror, near_m) <= -SILENCES:
+                    tied |= part
+    return off_line & ~tied
 
 
 @inner
 def settle_flips(z: Points, used: Floats, strangers: Ints, band_m: float, near_m: float) -> tuple[int, bool]:
     """Finds the parts that hang on a line of stakes, and so fit the ranges equally well when mirrored in it.
 
-    Such a part is mirrored in place if that explains missing links better. Returns a bit for each stake whose side
-    nothing decides, and whether anything moved.
+    Such a part is mirrored in place if that explains missing links better; the one with the stake nearest the front of
+    the list stays put. Returns a bit for each stake whose side nothing decides, and whether anything moved.
     """
     n = len(z)
-    links = np.zeros(n, np.int64)
+    links, firm = np.zeros(n, np.int64), 0
     for i in range(n):
+        held = 0
         for j in range(n):
             if used[i, j] > 0:
-                links[i] |= 1 << j
+                links[i], held = links[i] | 1 << j, held + 1
+        firm |= (held > 2) << i  # a stake with two links fits wherever their ends are, and so joins nothing
     doubtful, moved = 0, False
     for a in range(n):
         for b in range(a):
-            along, rest = unit(z[b] - z[a]), 0
-            for i in range(n):
+            along, off_line, first = unit(z[b] - z[a]), 0, 0
+            for i in range(n - 1, -1, -1):
                 if abs(((z[i] - z[a]) * along.conjugate()).imag) > band_m:
-                    rest |= 1 << i
-            main = 0  # the part with the stake nearest the front of the list stays put
-            for start in range(n):
-                if not rest >> start & 1:
-                    continue
-                part = _reachable(links, start, rest)
-                rest &= ~part
-                if main:
-                    now = _silences(z, strangers, part, z[a], 0.0j, near_m)
-                    flipped = _silences(z, strangers, part, z[a], along * along, near_m)
-                    if abs(now - flipped) < 2:
-                        doubtful |= part
-                    elif flipped < now:
-                        moved = True
-                        for i in range(n):
-                            if part >> i & 1:
-                                z[i] = z[a] + along * along * (z[i] - z[a]).conjugate()
-                main |= part
+                    off_line, first = off_line | 1 << i, i
+            if off_line and _reachable(links, first, off_line, firm) != off_line:
+                alike, flipped = _flip_parts(z, links, strangers, off_line, z[a], along * along, near_m)
+                doubtful |= alike | _untied(z, links, firm, strangers, off_line, z[a], along * along, near_m)
+                moved |= flipped
     return doubtful, moved

@@ -151,6 +151,7 @@ class Stake:
         if peer is not None:
             self.landmarks.frame.forget(peer)
             self.landmarks.vectors.forget(peer)
+            self.landmarks.neck.forget(peer)
             self.neighbours.table[peer.slot, MODES] = 0.0
 
     def _take(self, peer: Peer, sections: list[tuple[int, bytes]]) -> None:
@@ -170,6 +171,8 @@ class Stake:
                 landmarks.frame.take_lists(peer, body)
             elif kind == wire.PATCH:
                 landmarks.frame.take_patch(peer, body)
+            elif kind == wire.POSE:
+                landmarks.neck.hear(peer, body)
 
     def _sync(self) -> None:
         fresh, acks, notes = self._ledger.sync(self._now_s)

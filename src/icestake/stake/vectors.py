@@ -26,10 +26,24 @@ PARENT_GATE = 16.0
 RESEND = 0.25  # chi-square of a change that is worth sending
 
 _RECORD = wire.Fields(24, 6, 22, 22, 10, 10, 10, 14, 10)  # tag, frame, x, y, major, minor, angle, road, round
-_PLACE_UNITS = 2048  # to the radio's range
-_ROAD_UNITS = 16
+PLACE_UNITS = 2048  # to the radio's range
+ROAD_UNITS = 16
 _LOG_UNITS = 48
 _SMALLEST_M = 0.02
+
+
+@kernel
+def thinness(peers: Floats) -> float:
+    linked = 0
+    for slot in range(len(peers)):
+        linked += peers[slot, RANGE] > 0
+    return min(max((FULL_RING / max(linked, 1)) ** 3, 0.85), 2.5)
+
+
+@kernel
+def hop_noise(link: Points, thin: float) -> tuple[float, float]:
+    """The variances of the shift and the turn that a map from a peer's frame adds."""
+    return min(thin, 1.7) * HOP_NOISE * link[NOISE].real, thin * TURN_NOISE * link[NOISE].imag
 
 
 @inner
@@ -40,7 +54,7 @@ def _carry(offer: Floats, link: Points, thin: float) -> tuple[complex, complex, 
         place, b = place.conjugate(), b.conjugate()
     place = link[ROTATION] * place + link[SHIFT]
     lever = 1j * (place - link[PIVOT])
-    shift, turn = min(thin, 1.7) * HOP_NOISE * link[NOISE].real, thin * TURN_NOISE * link[NOISE].imag
+    shift, turn = hop_noise(link, thin)
     return place, b * link[ROTATION] * link[ROTATION], shift + 0.5 * turn * norm2(lever), 0.5 * turn * lever * lever
 
 
@@ -102,11 +116,10 @@ def derive(
     out: Floats,
 ) -> None:
     """One vector, from the stake's own patch if the GPS stake is firmly in it, else from peers nearer to it."""
-    road, usable, linked = math.inf, np.zeros(len(offers)), 0
+    road, usable = math.inf, np.zeros(len(offers))
     for slot in range(len(offers)):
-        linked += peers[slot, RANGE] > 0
         if links[slot, NOISE].real > 0 and offers[slot, FRAME] == frames[slot] and offers[slot, ROAD] < math.inf:
-            usable[slot], road = 1.0, min(road, offers[slot, ROAD] + peers[slot, RANGE] + radio_m / _ROAD_UNITS)
+            usable[slot], road = 1.0, min(road, offers[slot, ROAD] + peers[slot, RANGE] + radio_m / ROAD_UNITS)
     for i in range(len(tags)):
         near = beacon[PATH] < 1.1 * radio_m or (road == math.inf and beacon[PATH] < 2.5 * radio_m)
         if tags[i] == int(beacon[TAG]) & 0xFFFF and near:
@@ -119,7 +132,7 @@ def derive(
     for slot in range(len(offers)):
         if offers[slot, ROAD] >= road - min(peers[slot, RANGE], 0.2 * radio_m):
             usable[slot] = 0.0
-    _fuse(offers, usable, links, points[0], min(max((FULL_RING / max(linked, 1)) ** 3, 0.85), 2.5), out)
+    _fuse(offers, usable, links, points[0], thinness(peers), out)
     out[ROAD], out[SURVEYED] = road, min(out[SURVEYED], 0.5 * (out[SURVEYED] + built_s))
 
 
@@ -154,14 +167,20 @@ class Vectors:
             self._records[beacon.slot][peer.slot] = record
             _, frame, x, y, major, minor, angle, road, stamp = _RECORD.unpack(record)
             wide, thin = (_SMALLEST_M**2 * math.exp(2 * code / _LOG_UNITS) for code in (major, min(minor, major)))
-            b, unit_m = cmath.rect(0.5 * (wide - thin), angle * math.tau / 1024), model.range_m / _PLACE_UNITS
-            road_m = road * model.range_m / _ROAD_UNITS
+            b, unit_m = cmath.rect(0.5 * (wide - thin), angle * math.tau / 1024), model.range_m / PLACE_UNITS
+            road_m = road * model.range_m / ROAD_UNITS
             self._offers[beacon.slot, peer.slot] = (
                 *((x - 2**21) * unit_m, (y - 2**21) * unit_m, 0.5 * (wide + thin), b.real, b.imag),
                 *(road_m, self._beacons.unwrap(stamp, 10) * model.round_s, frame),
             )
             if road_m < self.own[beacon.slot, ROAD] + 0.5 * model.range_m:
                 self._dirty.add(beacon.slot)
+
+    def offered_by(self, peer: Peer) -> Floats:
+        """A peer's vectors, in the frame of its newest patch."""
+        offers = self._offers[:, peer.slot].copy()
+        offers[offers[:, FRAME] != peer.patch[0], ROAD] = math.inf
+        return offers
 
     def forget(self, peer: Peer) -> None:
         self._offers[:, peer.slot] = math.inf
@@ -210,11 +229,11 @@ class Vectors:
     def _pack(self, tag: bytes, vector: Floats) -> bytes:
         model = self._model
         x, y, v, bx, by, road_m, surveyed_s, _ = vector.tolist()
-        b, scale = complex(bx, by), _PLACE_UNITS / model.range_m
+        b, scale = complex(bx, by), PLACE_UNITS / model.range_m
         major, minor = (0.5 * _LOG_UNITS * math.log(max(w / _SMALLEST_M**2, 1.0)) for w in (v + abs(b), v - abs(b)))
         return _RECORD.pack(
             *(int.from_bytes(tag, "little"), self._frame_id, x * scale + 2**21, y * scale + 2**21, major, minor),
             round(cmath.phase(b) * 1024 / math.tau) % 1024,
-            road_m * _ROAD_UNITS / model.range_m,
+            road_m * ROAD_UNITS / model.range_m,
             round(surveyed_s / model.round_s) % 1024,
         )

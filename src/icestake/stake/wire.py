@@ -8,7 +8,7 @@ from typing import NamedTuple
 
 from icestake.stake.ports import ADDRESS_BYTES, Frame
 
-VERSION = 1
+VERSION = 2
 _WHOLE, _FRAGMENT = VERSION << 1, VERSION << 1 | 1
 _HAS_GPS = 0x80  # in the format byte
 _HEADER = struct.Struct("<BIHBBH")  # format, address (low, high), boot, serial, altitude
@@ -24,7 +24,7 @@ ALTITUDE_UNIT_M = 0.25
 _MAX_PARTIAL = 32
 assert ADDRESS_BYTES == 6
 
-LEDGER, RANGES, PATCH, BEACONS, VECTORS, ANCHOR, BELIEF = range(7)
+LEDGER, RANGES, PATCH, BEACONS, VECTORS, ANCHOR, BELIEF, POSE = range(8)
 
 
 class Message(NamedTuple):

@@ -1,0 +1,185 @@
+"""Carries a frame's place in the world across a neck: a line of stakes, over which patches cannot be aligned.
+
+No vector crosses such a line. A stake next to it lays its patch along the line in both ways that fit, and the piece
+behind passes the two results on as one pose. A pose rests on ranges and landmarks alone, so no belief can sway it.
+"""
+
+import cmath
+import math
+from collections.abc import Callable
+
+import numpy as np
+
+from icestake.stake import wire
+from icestake.stake.beacons import PATH, Beacons
+from icestake.stake.frames import LocalFrame
+from icestake.stake.gaussian import unit
+from icestake.stake.linalg import Floats
+from icestake.stake.model import Model
+from icestake.stake.neighbours import Neighbours, Peer
+from icestake.stake.outbox import Outbox
+from icestake.stake.particles import SIGMA_OF_CODE, Cloud, new_clouds, sigma_code, spread
+from icestake.stake.patch import NOISE, Line, Patch, shared_line
+from icestake.stake.pose import HANDS, Pose, average, handed, refine
+from icestake.stake.vectors import PLACE_UNITS, ROAD, ROAD_UNITS, Vectors, hop_noise, thinness
+
+WAIT_ROUNDS = 3  # for vectors, before a stake takes a failed alignment for a neck
+MOST_CROSSINGS = 4
+LOOSEST_RAD = 0.25  # a looser hinge says no more than the road does
+ROAD_PER_RAD = 30.0  # radio ranges: a loose crossing counts as further from the neck, so it listens to firmer ones
+RESEND, STALE_M = 0.03, 0.3  # a chi-square, and a drift of the ice, that are worth sending
+MISFIT = 20.0  # chi-square with the stake's vectors beyond which the pose is not believed
+MIRROR_GAP = 28.0  # chi-square by which a hand must lose to be dropped
+
+# Frame, pivot, each hand's place and heading, shift, turn, road, round.
+_RECORD = wire.Fields(6, 22, 22, 24, 24, 16, 24, 24, 16, 8, 8, 14, 16)
+_TURN_ARM_M = 1000.0  # a turn goes on air as a width at this distance
+_NEAREST = 2 ** (-1 / 32)  # half a width's step: rounded up at every hop, it would grow by itself
+
+Locate = Callable[[Floats, complex, float], Cloud | None]  # a point's place in the world, by a frame's vectors
+
+
+class Neck:
+    def __init__(
+        self,
+        neighbours: Neighbours,
+        frame: LocalFrame,
+        beacons: Beacons,
+        vectors: Vectors,
+        outbox: Outbox,
+        model: Model,
+        locate: Locate,
+    ) -> None:
+        self._neighbours, self._frame, self._beacons, self._vectors = neighbours, frame, beacons, vectors
+        self._outbox, self._model, self._locate = outbox, model, locate
+        self.pose: Pose | None = None
+        self.changed = False  # an offer has, and the stake has a use for it
+        self._offers: dict[Peer, tuple[int, Pose]] = {}  # each with the id of the peer's frame
+        self._sent: tuple[int, Pose] | None = None
+        self._needed_from = math.inf
+
+    def hear(self, peer: Peer, record: bytes) -> None:
+        if len(record) != _RECORD.size:
+            self.forget(peer)
+        elif self._offers.get(peer) != (offer := self._unpack(record)):
+            self._offers[peer], self.changed = offer, self._needed_from < math.inf
+
+    def forget(self, peer: Peer) -> None:
+        if self._offers.pop(peer, None):
+            self.changed = self.pose is not None or self.changed
+
+    def update(self, now_s: float, needed: bool, speed_m_per_s: float) -> None:
+        """A pose is `needed` if the stake's own vectors do not say where its frame lies."""
+        patch, now = self._frame.patch, self._neighbours.round
+        self.pose, self.changed = None, False
+        if needed and patch is not None:
+            self._needed_from = min(self._needed_from, now)
+            crossings = self._crossings(patch, now_s) if now >= self._needed_from + WAIT_ROUNDS else []
+            if crossings or self._offers:
+                self.pose = self._fuse(crossings, complex(patch.points[0]))
+        else:
+            self._needed_from = math.inf
+        self._tell(speed_m_per_s)
+
+    def images(self, now_s: float, speed_m_per_s: float) -> list[Cloud]:
+        """The stake's place for each hand, best first. Its vectors may rule out one hand, or both."""
+        pose, patch, beacons = self.pose, self._frame.patch, self._beacons
+        if pose is None or patch is None:
+            return []
+        shift_m2 = pose.shift_m2 + (speed_m_per_s * (now_s - pose.sighted_s)) ** 2
+        known = beacons.table, beacons.clouds, self._vectors.own, complex(patch.points[0]), now_s
+        clouds, chi = new_clouds(2), []
+        for hand in HANDS:
+            prior = hand, pose.pivot, pose.places[hand], pose.headings[hand], shift_m2, pose.turn_rad2
+            chi.append(refine(*(*prior, *known), self._model.bound_m_per_s, clouds[hand]))
+        if not (min(chi) < MISFIT and np.isfinite(clouds).all()):
+            return []
+        return [clouds[hand] for hand in np.argsort(chi) if chi[hand] < min(chi) + MIRROR_GAP]
+
+    def _crossings(self, patch: Patch, now_s: float) -> list[Pose]:
+        """Poses by way of the peers that have landmarks, and share only a line with this stake's patch."""
+        frame, lines = self._frame, []
+        for peer in self._neighbours.peers.values():
+            if peer.patch and not frame.links[peer.slot, NOISE]:
+                vectors = self._vectors.offered_by(peer)
+                if np.count_nonzero(vectors[:, ROAD] < math.inf) > 2:
+                    line = shared_line(frame.patch_of(peer), patch)
+                    if line and line.turn_rad2 < LOOSEST_RAD**2:
+                        lines.append((line, vectors))
+        lines.sort(key=lambda each: each[0].turn_rad2)
+        return [pose for line, vectors in lines[:MOST_CROSSINGS] if (pose := self._cross(line, vectors, now_s))]
+
+    def _cross(self, line: Line, vectors: Floats, now_s: float) -> Pose | None:
+        radio_m = self._model.range_m
+        arm_m = 0.5 * radio_m
+        middle = self._locate(vectors, line.their_middle, now_s)
+        ahead = self._locate(vectors, line.their_middle + arm_m * line.their_direction, now_s)
+        if middle is None or ahead is None:
+            return None
+        (v, b), (turn_v, turn_b) = spread(middle, middle, 0.0), spread(ahead, middle, -1.0)
+        headings = tuple(unit(ahead[0] - middle[0]) / handed(hand, line.direction) for hand in HANDS)
+        shift_m2, turn_rad2 = line.shift_m2 + v + abs(b), line.turn_rad2 + (turn_v + abs(turn_b)) / arm_m**2
+        road_m = ROAD_PER_RAD * radio_m * math.sqrt(turn_rad2)
+        return Pose(line.middle, (complex(middle[0]),) * 2, headings, shift_m2, turn_rad2, road_m, now_s)
+
+    def _fuse(self, crossings: list[Pose], me: complex) -> Pose | None:
+        """Like a vector, a pose comes only from peers nearer to its source, so it never goes round a loop."""
+        links, radio_m, paths_m = self._frame.links, self._model.range_m, self._beacons.table[:, PATH]
+        offers = [
+            (pose, peer)
+            for peer, (frame_id, pose) in self._offers.items()
+            if peer.patch and peer.patch[0] == frame_id and peer.flat_m and links[peer.slot, NOISE]
+        ]
+        roads_m = [pose.road_m + peer.flat_m + radio_m / ROAD_UNITS for pose, peer in offers]
+        road_m = min(roads_m + [pose.road_m for pose in crossings], default=math.inf)
+        if road_m > 3.0 * paths_m[paths_m < math.inf].max(initial=0.0) + 8.0 * radio_m:
+            return None
+        parents = [(pose, peer) for pose, peer in offers if pose.road_m < road_m - min(peer.flat_m, 0.2 * radio_m)]
+        poses, thin = list(crossings), thinness(self._neighbours.table)
+        for pose, peer in parents:  # their hops are partly independent
+            shift_m2, turn_rad2 = (each / math.sqrt(len(parents)) for each in hop_noise(links[peer.slot], thin))
+            poses.append(pose.through(links[peer.slot], shift_m2, turn_rad2))
+        return average(poses, me, road_m)
+
+    def _tell(self, speed_m_per_s: float) -> None:
+        pose, frame = self.pose, self._frame
+        if pose is None or frame.patch is None:
+            if self._sent:
+                self._sent = None
+                self._outbox.post(wire.POSE, None, b"", eager=1)
+            return
+        if self._sent and self._sent[0] == frame.id:
+            sent = self._sent[1]
+            if (
+                pose.apart(sent, complex(frame.patch.points[0])) < RESEND
+                and 0.85 < pose.turn_rad2 / sent.turn_rad2 < 1.18
+                and 0.9 < pose.road_m / sent.road_m < 1.1
+                and speed_m_per_s * (pose.sighted_s - sent.sighted_s) < STALE_M
+            ):
+                return
+        self._sent = frame.id, pose
+        self._outbox.post(wire.POSE, None, self._pack(pose), eager=2)
+
+    def _pack(self, pose: Pose) -> bytes:
+        model = self._model
+        pivot = pose.pivot * PLACE_UNITS / model.range_m
+        fields = [self._frame.id, pivot.real + 2**21, pivot.imag + 2**21]
+        for place, heading in zip(pose.places, pose.headings, strict=True):
+            code = (place - model.origin) / model.position_unit_m
+            fields += code.real, code.imag, round(cmath.phase(heading) / math.tau * 2**16) % 2**16
+        fields += (sigma_code(_NEAREST * math.sqrt(m2)) for m2 in (pose.shift_m2, pose.turn_rad2 * _TURN_ARM_M**2))
+        fields += pose.road_m * ROAD_UNITS / model.range_m, round(pose.sighted_s / model.round_s) % 2**16
+        return _RECORD.pack(*fields)
+
+    def _unpack(self, record: bytes) -> tuple[int, Pose]:
+        model = self._model
+        frame_id, x, y, *hands, shift, turn, road, stamp = _RECORD.unpack(record)
+        return frame_id, Pose(
+            complex(x - 2**21, y - 2**21) * model.range_m / PLACE_UNITS,
+            tuple(model.origin + model.position_unit_m * complex(hands[at], hands[at + 1]) for at in (0, 3)),
+            tuple(cmath.rect(1.0, code * math.tau / 2**16) for code in hands[2::3]),
+            SIGMA_OF_CODE[shift] ** 2,
+            (SIGMA_OF_CODE[turn] / _TURN_ARM_M) ** 2,
+            road * model.range_m / ROAD_UNITS,
+            self._beacons.unwrap(stamp) * model.round_s,
+        )
