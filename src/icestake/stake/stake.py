@@ -19,7 +19,6 @@ from icestake.stake.outbox import Outbox
 from icestake.stake.ports import Fix, Frame, Output, Reading, StakeConfig, address
 from icestake.stake.speaker import Speaker
 
-MAX_BACKLOG = 20  # of readings that await an answer; with more, ranging waits
 LISTENER_ROUNDS = 300
 REPEAT_ROUNDS = 4  # however many neighbours come back at once, everything is said again at most this often
 
@@ -38,10 +37,11 @@ class Stake:
         boot, without = (own + int(now_s) * 167) % 251, config.without
         payload = radio.max_frame_bytes - radio.frame_overhead_bytes
         self._framer = framer = wire.Framer(own, boot, altitude, seed, payload, radio.frame_overhead_bytes)
-        self._budget, self._outbox = Budget(radio, config.round_s, now_s), Outbox()
+        self._budget, self._outbox = Budget(radio, config.round_s, now_s, own), Outbox()
         trip_s = radio.delay_s + radio.jitter_s + 8 * radio.max_frame_bytes / radio.bandwidth_bps
         self._deframer = wire.Deframer(own, seed, memory_s=4 * trip_s)
-        self._ledger = Ledger(own, disk, config.round_s, now_s, framer.max_body - wire.SECTION_BYTES, trip_s)
+        room = framer.max_body - wire.SECTION_BYTES
+        self._ledger = Ledger(own, disk, config.round_s, now_s, room, trip_s, self._budget.supply)
         self._speaker = Speaker(framer, self._budget, self._outbox, self._ledger)
         self.neighbours = Neighbours(own, altitude, model)
         self.landmarks = Landmarks(self.neighbours, self._outbox, model, boot)
@@ -76,7 +76,9 @@ class Stake:
         landmarks.beacons.begin_round(now_s)
         dropped = self.frames_dropped
         heard: list[tuple[Peer, list[tuple[int, bytes]]]] = []
-        for message in self._deframer.messages(frames):
+        messages = self._deframer.messages(frames)
+        self._budget.hear(message.sender for message in messages)
+        for message in messages:
             body = message.body
             for_ledger = body[2 : 2 + body[1]] if len(body) > 1 and body[0] == wire.LEDGER else b""
             ledger.hear(message.sender, for_ledger, message.t_s)
@@ -191,12 +193,12 @@ class Stake:
 
     def _choose_ranging(self) -> list[Peer]:
         wanted = self.neighbours.to_range(self._now_s)
-        if not wanted or self._ledger.backlog > MAX_BACKLOG or self._ledger.overdue(self._now_s):
+        if not (wanted and (free := self._ledger.may_range((peer.address for peer in wanted), self._now_s))):
             return []
         cost = self._model.sheet.ranging.exchange_bytes
         share = 0.8 if wanted[0].link is None else 0.4
         affordable = int(share * self._budget.available(self._now_s)) // max(cost, 1)
-        asked = [peer for peer in wanted if self._ledger.unconfirmed_with(peer.address) < 2][:affordable]
+        asked = [peer for peer in wanted if peer.address in free][:affordable]
         self._budget.spend(cost * len(asked))
         for peer in asked:
             peer.asked, peer.asked_s, peer.tries = self.neighbours.round, self._now_s, peer.tries + 1
