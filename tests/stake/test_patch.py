@@ -89,6 +89,15 @@ def test_two_halves_of_a_spur_do_not_vouch_for_each_others_side(bridge):
     assert [doubtful >> i & 1 for i in range(9)] == [0] * 5 + [1] * 4
 
 
+def test_a_neck_stake_with_few_links_that_seems_off_the_line_decides_nothing():
+    spur = [55 + 35j, 60 + 8j, 55 - 35j, 80 + 20j, 80 - 20j]
+    z = np.array([-50 + 35j, -50 - 35j, *np.linspace(-30, 30, 7), *spur, -8j])
+    used = (np.abs(z[:, None] - z) < 90) & ~np.eye(len(z), dtype=bool)
+    used[-1] = used[:, -1] = np.isin(np.arange(len(z)), (0, 2, 8, 9))
+    doubtful, _ = doubts(z, used.astype(float), np.zeros(len(z), np.int64))
+    assert [doubtful >> i & 1 for i in range(14)] == [0] * 9 + [1] * 5
+
+
 @njit
 def doubts(z, used, strangers):
     return settle_flips(z, used, strangers, 3.6, 81.0)

@@ -13,6 +13,7 @@ Points = NDArray[np.complex128]
 Ints = NDArray[np.int64]
 _CANDIDATES = 192
 SILENCES = 2  # missing links that it takes to decide a side
+FEW, PUSHED = 0.6, 3.5  # of the patch's mean number of links, and of the band that counts as a line
 
 
 @inner
@@ -210,20 +211,21 @@ def settle_flips(z: Points, used: Floats, strangers: Ints, band_m: float, near_m
     the list stays put. Returns a bit for each stake whose side nothing decides, and whether anything moved.
     """
     n = len(z)
-    links, firm = np.zeros(n, np.int64), 0
+    links, held, mean_held = np.zeros(n, np.int64), np.zeros(n), 0.0
     for i in range(n):
-        held = 0
         for j in range(n):
             if used[i, j] > 0:
-                links[i], held = links[i] | 1 << j, held + 1
-        firm |= (held > 2) << i  # a stake with two links fits wherever their ends are, and so joins nothing
+                links[i], held[i], mean_held = links[i] | 1 << j, held[i] + 1, mean_held + 1 / n
     doubtful, moved = 0, False
     for a in range(n):
         for b in range(a):
-            along, off_line, first = unit(z[b] - z[a]), 0, 0
+            along, off_line, firm, first = unit(z[b] - z[a]), 0, 0, 0
             for i in range(n - 1, -1, -1):
-                if abs(((z[i] - z[a]) * along.conjugate()).imag) > band_m:
+                off_m = abs(((z[i] - z[a]) * along.conjugate()).imag)
+                if off_m > band_m:
                     off_line, first = off_line | 1 << i, i
+                    # Two links fit wherever their ends are, and a blocked path can push a stake with few off the line.
+                    firm |= int(held[i] > 2 and (held[i] > FEW * mean_held or off_m > PUSHED * band_m)) << i
             if off_line and _reachable(links, first, off_line, firm) != off_line:
                 alike, flipped = _flip_parts(z, links, strangers, off_line, z[a], along * along, near_m)
                 doubtful |= alike | _untied(z, links, firm, strangers, off_line, z[a], along * along, near_m)
