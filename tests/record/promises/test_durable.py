@@ -1,5 +1,6 @@
 import pytest
 
+from icestake.record.check import check_runs
 from tests.record.planted import Planted, breaches, fault
 
 
@@ -69,6 +70,16 @@ def test_the_loss_of_one_machine_exempts_nothing(tmp_path, lost, a, b, holds):
 def test_an_end_on_a_missing_machine_is_unchecked(tmp_path, holders, holds):
     verdict = durable(Planted(tmp_path, stakes=4, machines=2).reading(2, 1, 90, holders), given=[0])
     assert (verdict.holds, verdict.figures["partly_unchecked"]) == (holds, 1)
+
+
+@pytest.mark.parametrize(("rounds", "disk", "holds"), [(4, "keep", True), (3, "keep", False), (4, "empty", False)])
+def test_the_disks_of_a_machine_that_stayed_down_are_unchecked_unless_they_are_lost(tmp_path, rounds, disk, holds):
+    planted = Planted(tmp_path, machines=2, declared=[fault("crash", 5, rounds, range(20, 40), disk=disk)])
+    runs = planted.reading(21, 22, 60, [21, 22]).write()
+    (runs[1] / "disks" / "planted.parquet").unlink()
+    verdict = check_runs(runs, tmp_path / "declared.toml", central=False).promises["durable"]
+    assert verdict.holds == holds
+    assert verdict.figures["partly_unchecked"] == holds
 
 
 def test_a_reading_acknowledged_again_counts_once(tmp_path):

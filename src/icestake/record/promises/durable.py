@@ -46,10 +46,7 @@ def check_durable(run: Run) -> Verdict:
     held_m, taken_s = _look_up(run, acks, holdings, verdict)
     present = ~np.isnan(held_m)
     right = np.abs(held_m - acks.range_m) <= TOLERANCE_M
-    unseen = run.machines.of_stake[ends] == UNKNOWN
-    if not run.complete:
-        unseen |= ~np.isin(ends, run.rows_of(pa.chunked_array([holdings.stakes], pa.string())))
-    unseen &= ~present
+    unseen = _unseen(run, holdings)[ends] & ~present
     lost, losses = _disk_losses(run, acks, taken_s)
     exempt = _exempt(run, acks, lost, losses)
     held, excused = right | unseen, np.asarray(lost.any(axis=0))
@@ -72,6 +69,19 @@ def check_durable(run: Run) -> Verdict:
         verdict.figures["partly_unchecked"] = partly
         verdict.unchecked.append(f"{partly:,} acknowledged readings have an end whose disk is not in these folders")
     return verdict
+
+
+def _unseen(run: Run, holdings: Holdings) -> np.ndarray:
+    """The stakes whose disks may well exist, though they are not in these folders."""
+    is_read, is_backup = np.zeros((2, len(run.ids)), bool)
+    for mask, ids in ((is_read, holdings.stakes), (is_backup, holdings.from_backup)):
+        mask[run.rows_of(pa.chunked_array([ids], pa.string()))] = True
+    unseen = (run.machines.of_stake == UNKNOWN) | (~is_read & (not run.complete))
+    for incident in run.incidents:  # a machine that never came back has copied no disks into its folder
+        is_down_at_end = incident.fault.kind in DOWN and incident.fault.end_s >= run.rounds * run.round_s
+        if incident.declared and is_down_at_end and not incident.loses_disk:
+            unseen[incident.stakes] |= (is_backup | ~is_read)[incident.stakes]
+    return unseen
 
 
 def _look_up(run: Run, acks: _Acks, holdings: Holdings, verdict: Verdict) -> tuple[np.ndarray, np.ndarray]:
