@@ -3,10 +3,29 @@
 ## Problem
 
 A strip between two GPS stakes is easy: the landmark fit has two images, and both are published. A spur behind a collinear
-neck gets no vectors, because its patches cannot be aligned across the neck. It is placed stake by stake from the neighbours'
-rings, and must carry two modes all the way. All figures are from `python -m benchmarks.defences ridge-small`.
+neck gets no vectors, because its patches cannot be aligned across the neck. It must still publish two tight lobes, and
+become usable when one GPS stake decides its side.
 
-## Attempts
+## What is possible
+
+A neck is also a hinge. The central solve, started on the true side, gives the bound. A lobe is tight if its semi-axis is at
+most a quarter of the distance between the images. Three seeds of each shape; the neck is 60 m long unless it says otherwise.
+
+| spur | median σ | tight at 2.45 σ | at 3.4 σ | at 4.5 σ |
+| --- | --- | --- | --- | --- |
+| built-in, 60 stakes, neck of 7 | 6.7-7.1 m | 100% | 87-89% | 81-82% |
+| built-in, 300 stakes | 13-15 m | 96-98% | 89-92% | 79-86% |
+| neck of 3 | 8-12 m | 80-91% | 74-80% | 57-73% |
+| neck of 10 | 6.2-6.8 m | 98-100% | 89-95% | 80-84% |
+| single file of 6, 25 m apart | 108-155 m | 0% | 0% | 0% |
+
+The whole spur turns as one, so an exact 95% region (2.45 σ) would lose all of it in some runs. Stakes publish 4 to 4.5 σ, and at
+that size even the central solve misses the benchmark's 90%. A long single file has no tight lobes at any size. With one GPS
+stake off the axis, the central solve places about 90% of a built-in spur within 2.5 m.
+
+## First design: rings, stake by stake
+
+The spur was placed from the neighbours' rings, and carried two modes all the way. Figures are from `ridge-small`.
 
 | rule | result |
 | --- | --- |
@@ -22,21 +41,65 @@ I kept tuning thresholds for four attempts before plotting the modes. The plot s
 merges its modes and settles on one side, and the stakes beyond it, with only two or three placed peers, find two peaks that are
 a local flip and not the two worlds.
 
+Making the second mode by reflection was honest, with margins that grew with the road to GPS. But at most 53% of the stakes had
+tight lobes, some shed the wrong side late, and the spur ended unusable. It is at commit fd6b3f9.
+
+## Options for a rigid spur
+
+| option | why, or why not |
+| --- | --- |
+| Carry the vectors over, flagged as known up to a reflection | Not built. The hinge turns all of them together, which the landmark fit cannot model, and the second image needs the axis as well. |
+| Two neck stakes as landmarks | Not built. Their vectors share nearly all their error, and the fit would take it for independent. |
+| Fit the patch to the neighbours' beliefs | Not built. The spur's beliefs would feed back into the neck, and a liar could bend the axis. |
+| **Carry the frame's pose, once for each hand** | Needs no axis and no belief, and is one record of 28 bytes. Its error is one turn about a pivot and one shift, which is what a hinge does. |
+
+A stake whose patch shares only a line with a peer's uses that peer's vectors to place the line in the world, and lays its own
+patch along it both ways. Poses then pass along the same maps as vectors. Any vector that the stake has of its own is fitted to
+each hand. One GPS stake rules a hand out and takes the play out of the hinge, so the spur becomes usable.
+
+The first version gave 87-92% tight lobes on five seeds, a side decided within 8 rounds, and a spur all usable at the end. But it
+claimed 0.84 of the central solve's σ while erring as much (1.02 against 1.01 of that σ), and 0.77-0.79 behind necks of three and
+four. I had let the line's variance fall with the number of its stakes; they err together. With a constant factor, the claim is
+0.97 to 1.10 of the central σ and the error 1.08 to 1.28 of it, where the central solve's own is 0.96 to 1.15 (30 seeds each of
+five shapes). That cost about six points of tight lobes, and I took it.
+
+## Lucky guesses, which were there all along
+
+Running 200 necks, not a handful, showed vectors leaking over 7 of them. The spur then picks a side, is usable, and is wrong
+half the time. A leak in round 4 is enough, since a vector is never taken back. Each began with one patch that held both sides.
+
+| cause | change | leaks |
+| --- | --- | --- |
+| A stake on the axis splits the spur in two halves. Each would overlap the other if mirrored, so both passed for decided. | A part is decided only against parts that are tied to the first. | 2 of the same 200 |
+| A stake with two links, misplaced, joined the sides. | Such a stake joins nothing. | 1 in 180, mostly the same necks; then 2 in 320 fresh ones |
+| A blocked path pushed a neck stake with few links 5 to 9 m off the line. | Within 13 m of the line, such a stake joins nothing. | Both of those gone; no fresh count yet |
+
+My first fix also *moved* parts only against tied ones. Traverses then broke `honest` on 2 seeds of 20, against none before. Now
+parts move as they did, and the new rule only adds doubt: none of 20. A band 1.7 times as wide for every stake took `sparse-6` from
+0.176 to 0.167 on five seeds, and I left it out.
+
 ## Choice
 
-Weighing the two sides can always be lost, by luck or by one confident peer. So they are no longer weighed. A peer's two modes
-define the mirror; a stake takes its best peak and reflects it. If the best peak is right in either world, the truth is held.
-Only GPS evidence, a road too short or a vector of the wrong length, removes a side. One mode may rest on the neighbours' word
-for just two hops from a confirmed stake.
+Poses. Rings now reach only two hops from a stake that has landmarks or a pose, with one mode or two, so the margins for a bent
+spur are gone. Open share on other layouts, before and after, on the same fresh seeds (700 stakes, but for `frostmark-small`):
 
-A neck also buckles under range noise, and the linearised particles then think it stiffer than it is: errors of 11 and 30 m
-against reaches of 12 and 15 m. Variance behind a neck is multiplied by 4.
+| | seeds | before | after |
+| --- | --- | --- | --- |
+| plain | 5 | 0.907 | 0.906 |
+| `frostmark-small` | 5 | 0.898 | 0.898 |
+| 6 neighbours | 10 | 0.215 | 0.218 |
+| 8 neighbours | 10 | 0.789 | 0.791 |
+| traverses | 15 | 0.758 | 0.757 |
 
-With a liar, the reflected spur still bent and lost coverage on three seeds of four. A lone peer that claims one side off the axis
-is now not heard, and a piece that comes out of a long ambiguity stays wide until landmarks confirm it. That is honest, and costs
-the spur its usability: see [defence-against-mirrors.md](defence-against-mirrors.md).
+Poses hardly arise there: under 0.1% of the stake-rounds. The spur's figures are in
+[defence-against-mirrors.md](defence-against-mirrors.md).
 
-## Not built
+## What still fails
 
-Neck stakes could act as landmarks, so that the spur's own patches carry it rigidly. Their baseline is some 30 m with errors of
-2.5 m, so the lobes would be long arcs. Even the central solve has a reach of 39 m on the full spur.
+- **A blocked path that nothing checks turns the hinge.** Behind a neck of three, one stake sets the direction: in 3 runs of 135
+  the spur was 10 to 30 σ out, which breaks `honest`. No slack that leaves a tight lobe covers that. The built-in neck did it
+  once in about 150 runs, for 30 rounds. Once the glacier's own edge was bent, and the spur with it.
+- **No pose crosses** a long single file, or a neck whose glacier side has no patches (2 to 4% of runs). The spur then publishes
+  discs, and stays unusable until three landmarks reach it.
+- **A neck that loses its disks** measures the hinge anew. The spur's error changes by chance, and once in six runs that missed
+  `recovery`'s 10% for the episode's stakes (2.2 m against a limit of 1.8 m).

@@ -9,12 +9,14 @@ from scipy.sparse.csgraph import shortest_path
 
 from benchmarks.defences.common import Columns, Criterion, Outcome, ratio, run
 from benchmarks.defences.liar import make_liar
+from icestake.record.central import central_bound
 from icestake.stake.ports import StakeConfig
 from icestake.stake.stake import Stake
 from icestake.world.scenario import Scenario
 
 DISTINCT_M = 40.0  # stakes nearer than this to their own images are left out of the figures on sides
 TIGHT = 0.25  # of the distance between the images: the longest semi-axis of a tight lobe
+SLACK = 2.5  # the longest semi-axis, over that of the central solve's exact 95% region on the true side
 LAST_ROUNDS = 10
 NEAR_NECK_M = 300.0
 
@@ -66,9 +68,11 @@ def compare(scenario: Scenario, folder: Path, workers: int | None) -> Columns:
 
 
 def judge(outcome: Outcome, parts: list[Part]) -> Iterator[Criterion]:
+    central, central_m = central_bound(outcome.scenario), np.full(len(outcome.scenario.stakes), np.nan)
+    central_m[central.network.rows] = central.reach_m
     yield outcome.promises()
     for part in parts:
-        yield from (each._replace(name=f"{part.name}: {each.name}") for each in _judge_part(outcome, part))
+        yield from (each._replace(name=f"{part.name}: {each.name}") for each in _judge_part(outcome, part, central_m))
 
 
 class _Sides(NamedTuple):
@@ -90,7 +94,7 @@ def _sides(outcome: Outcome, part: Part, rows: np.ndarray) -> _Sides:
     return _Sides(*map(np.array, zip(*rounds, strict=True)))
 
 
-def _judge_part(outcome: Outcome, part: Part) -> Iterator[Criterion]:
+def _judge_part(outcome: Outcome, part: Part, central_m: np.ndarray) -> Iterator[Criterion]:
     scenario, scores, places = outcome.scenario, outcome.report.scores, outcome.places(0.0)
     apart_m = np.abs(part.images(places) - places)
     rows = part.members[(apart_m[part.members] >= DISTINCT_M) & (part.members != part.liar)]
@@ -102,6 +106,8 @@ def _judge_part(outcome: Outcome, part: Part) -> Iterator[Criterion]:
     yield Criterion("both images held, worst ambiguous round", both[before].mean(axis=1).min(), ".1%", least=0.9)
     yield Criterion("two tight lobes, last 10 ambiguous rounds", tight[last].mean(), ".1%", least=0.9)
     yield Criterion("median semi-axis then (m)", np.median(sides.longest_m[last]), ".1f")
+    slack = np.median(sides.longest_m[last] / central_m[rows])
+    yield Criterion("the same, over the central solve's", slack, most=SLACK)
     yield Criterion("stakes ever usable while ambiguous", scores.usable[before, rows].any(axis=0).sum(), ".0f", most=0)
     yield Criterion("stakes ever on the wrong side alone", _flipped(sides).sum(), ".0f", most=0)
 

@@ -12,7 +12,7 @@ from icestake.world.builtin.layout import fastest, with_group
 from icestake.world.builtin.scenarios import FAST_BOUND, FAST_ICE_M_PER_DAY, SURGE_FACTOR, storm_fault
 from icestake.world.scenario import load_scenario
 
-SPUR_MISSES = {"spur: two tight lobes, last 10 ambiguous rounds", "spur: stakes later than 30 rounds + 1.5 a hop"}
+SPUR_MISS = "spur: two tight lobes, last 10 ambiguous rounds"
 
 
 def missed(criteria: list[Criterion]) -> list[str]:
@@ -33,11 +33,14 @@ def test_clusters_are_honest_only_with_aligned_particles(tmp_path):
 
 def test_a_ridge_keeps_both_images_against_a_liar_until_gps_decides(tmp_path, request):
     columns = ridge.compare(load_scenario("ridge-small"), tmp_path, 1)
-    on = [each for each in columns["on"] + columns["on, with liars"] if each.name not in SPUR_MISSES]
+    on = [each for each in columns["on"] + columns["on, with liars"] if each.name != SPUR_MISS]
     assert not missed(on), "\n".join(table(columns))
     for part in ("strip", "spur"):
         assert any(line.startswith(f"{part}: both images held") for line in missed(columns["no modes"]))
-    known_miss(request, "no landmark vector crosses a straight neck, so the spur's regions stay wide")
+    for column in (columns["on"], columns["on, with liars"]):
+        values = {each.name: each.value for each in column}
+        assert values[SPUR_MISS] >= 0.75 and values["spur: usable at the end"] >= 0.9, "\n".join(table(columns))
+    known_miss(request, "with the slack that honesty needs, even the central solve has tight lobes for only 82%")
     assert not missed(columns["on"] + columns["on, with liars"])
 
 
