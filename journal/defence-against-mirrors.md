@@ -11,24 +11,45 @@ A stake that picks a side is wrong half the time, by hundreds of metres, and its
 sends a confirmed belief 0.3 m wide, at its own mirror image, in every round. Stakes within 40 m of their image are left out.
 A lobe counts as tight if its semi-axis is at most a quarter of the distance between the images.
 
-`python -m benchmarks.defences ridge-small --seed 1` at beedce4:
+`python -m benchmarks.defences ridge-small --seed 1` at f8c7eba:
 
 | | off | on | with liars |
 | --- | --- | --- | --- |
 | `honest` | **broken** | holds | holds |
-| both images held in the worst round: strip, spur | **0%, 0%** | 100%, 100% | 100%, 100% |
-| stakes ever on the wrong side alone: strip of 52, spur of 53 | **52**, 0 | 0, 0 | 0, 0 |
-| two tight lobes: strip, spur | **0%, 0%** | 100%, **0%** | 100%, **36%** |
-| median semi-axis: strip, spur | 11, 44 m | 7.4, 702 m | 7.4, 65 m |
-| median rounds for the true side to win: strip, spur | 5, 1 | 4, 4 | 4, 8 |
-| stakes later than 30 rounds + 1.5 a hop | 0, 0 | 0, 0 | 0, **3** |
-| worst coverage after the planting: strip, spur | **13%**, 100% | 100%, 100% | 100%, 100% |
-| usable at the end: strip, spur | 100%, 82% | 100%, 0% | 100%, 0% |
+| both images held in the worst round: strip, spur | **0%, 21%** | 100%, 100% | 100%, 100% |
+| stakes ever on the wrong side alone: strip of 52, spur of 53 | **52, 34** | 0, 0 | 0, 0 |
+| two tight lobes: strip, spur | **0%, 0%** | 100%, **85%** | 100%, **85%** |
+| median semi-axis: strip, spur | 8.8, 108 m | 7.0, 28 m | 7.0, 26 m |
+| the same, over the central solve's 95% semi-axis | 2.4, 5.6 | 1.8, 1.5 | 1.8, 1.4 |
+| median rounds for the true side to win: strip, spur | 5, 3 | 9, 3 | 4, 4 |
+| stakes later than 30 rounds + 1.5 a hop | 0, 0 | 0, 0 | 0, 0 |
+| worst coverage after the planting: strip, spur | **21%, 52%** | 90%, 100% | 97%, 100% |
+| usable at the end: strip, spur | 100%, 100% | 100%, 100% | 100%, 100% |
 | open share that the glacier loses to the liars | | | none |
+
+## Fresh seeds and other necks
+
+A spur of 60 on a glacier of 280, with a liar, on seeds from 900 that no choice had seen. *Rings* is the first design, at fd6b3f9,
+and *poses* is today's: see [mirrors behind a neck](mirrors-behind-a-neck.md). The last four columns count runs.
+
+| neck | runs | tight lobes | usable at the end | any stake late | any stake flipped | coverage dips under 90% | a promise broken |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 7 stakes, rings | 30 | 13% | 2% | **30** | **3** | **1** | **1** |
+| 7 stakes, poses | 30 | 78% | 96% | **1** | 0 | **1** | **1** |
+| 3 stakes | 10 | 44% | 90% | **1** | 0 | 0 | **1** |
+| 4 stakes | 10 | 59% | 89% | **1** | 0 | 0 | 0 |
+| 10 stakes | 10 | 76% | 90% | **1** | 0 | 0 | 0 |
+| 5 stakes, and a spur 28% wider apart | 10 | 63% | 70% | **1** | **1**, one stake | 0 | 0 |
+| 7 stakes, and a spur of 300 | 5 | 60% | 56% | **1** | 0 | 0 | 0 |
+
+Every late run with poses is seed 900, where the glacier's tip itself has one landmark, so no pose is made. The break behind seven
+stakes is a bent tip; that behind three is there with rings too. On five seeds each, with no liar, the spur kept every promise on
+ice of 14 m a day, with hardware 30% worse than its sheet, with 15% blocked links, in rounds of six hours, and through a crash of
+the neck and a partition after the planting.
 
 ## What failed on the way
 
-[Mirrors behind a neck](mirrors-behind-a-neck.md) tells how the spur got its two modes. More seeds then showed these.
+These showed while the spur was still placed by rings. Its margins went when poses came; the other three changes stay.
 
 | failure | cause | change |
 | --- | --- | --- |
@@ -42,24 +63,24 @@ seeds. Only seeds 13 and 14 were fresh.
 
 ## At 20,000 stakes
 
-One run of `ridge`, seed 7, at beedce4, with the defence on and no liar. **It breaks `honest`**: the spur is covered for 87% of
-the run, and 72% of its last 30 rounds. No stake flips and none is usable while ambiguous; the spur is on the right side after
-the planting, and too narrow. The allowances above were tried only on a spur of 60.
+One run of `ridge` at f8c7eba, seed 4711, with liars. All five promises hold, with an open share of 0.939.
 
 | | strip | spur |
 | --- | --- | --- |
-| both images held in the worst round | 100% | 98.6% |
-| two tight lobes | 98% | **83%** |
-| rounds for the true side to win: median, slowest | 8, 14 | 8, 39 |
+| both images held in the worst round | 90.3% | 100% |
+| two tight lobes | 92% | **82%** |
+| median semi-axis, and that over the central solve's | 41 m, 2.0 | 70 m, 1.65 |
+| rounds for the true side to win: median, slowest | 7, 14 | 4, 8 |
 | stakes later than 30 rounds + 1.5 a hop | 0 | 0 |
-| worst coverage after the planting | 100% | **69%** |
-| usable at the end | 6% | 0.3% |
+| worst coverage after the planting | 92% | 100% |
+| usable at the end | 13% | 82% |
+
+With rings, on seed 7, the spur broke `honest` until its margin grew with the road to GPS, and ended 0.3% usable.
 
 ## Choice
 
-Honest before tight. The strip meets every criterion. The small spur never flips, but it misses two: at most about half of its
-stakes have tight lobes, and up to 13 of 53 shed the wrong side late because their region is wide. It also ends unusable,
-where before these changes seed 1 ended 83% to 97% usable. The tests mark the two as known misses.
+Honest before tight. The spur misses one criterion: 90% of tight lobes, which the central solve also misses at the slack that
+stakes publish. The test marks that as a known miss, and holds the lobes to 2.5 times the central solve's exact ones.
 
-The full spur's breach was mended by letting its margin grow with the road to GPS, 3% of it on top of 1.5 m. The same seed then kept all
-five promises, with an open share of 0.931.
+The strip is not always clean. On ten seeds each, coverage dipped after the planting to 87% once in a strip of 62, and to 79% once
+in a strip of 300. Poses play no part in that: the figures are the same without them.

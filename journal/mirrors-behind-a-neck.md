@@ -72,7 +72,7 @@ half the time. A leak in round 4 is enough, since a vector is never taken back. 
 | --- | --- | --- |
 | A stake on the axis splits the spur in two halves. Each would overlap the other if mirrored, so both passed for decided. | A part is decided only against parts that are tied to the first. | 2 of the same 200 |
 | A stake with two links, misplaced, joined the sides. | Such a stake joins nothing. | 1 in 180, mostly the same necks; then 2 in 320 fresh ones |
-| A blocked path pushed a neck stake with few links 5 to 9 m off the line. | Within 13 m of the line, such a stake joins nothing. | Both of those gone; no fresh count yet |
+| A blocked path pushed a neck stake with few links 5 to 9 m off the line. | Within 13 m of the line, such a stake joins nothing. | Both of those gone, and none in 75 fresh runs. One older leak, through a neck buckled by 4 m, remains |
 
 My first fix also *moved* parts only against tied ones. Traverses then broke `honest` on 2 seeds of 20, against none before. Now
 parts move as they did, and the new rule only adds doubt: none of 20. A band 1.7 times as wide for every stake took `sparse-6` from
@@ -98,8 +98,8 @@ Poses hardly arise there: under 0.1% of the stake-rounds. The spur's figures are
 
 - **A blocked path that nothing checks turns the hinge.** Behind a neck of three, one stake sets the direction: in 3 runs of 135
   the spur was 10 to 30 σ out, which breaks `honest`. No slack that leaves a tight lobe covers that. The built-in neck did it
-  once in about 150 runs, for 30 rounds. Once the glacier's own edge was bent, and the spur with it.
-- **No pose crosses** a long single file, or a neck whose glacier side has no patches (2 to 4% of runs). The spur then publishes
-  discs, and stays unusable until three landmarks reach it.
+  once in about 150 runs, for 30 rounds. Twice the glacier's own tip was bent by 4 or 5 m, and turned the spur with it.
+- **No pose crosses** a long single file, or a neck whose glacier side has no patches or too few landmarks (2 to 4% of layouts). The spur then publishes
+  discs, sheds its image late, and stays unusable until three landmarks reach it.
 - **A neck that loses its disks** measures the hinge anew. The spur's error changes by chance, and once in six runs that missed
   `recovery`'s 10% for the episode's stakes (2.2 m against a limit of 1.8 m).
