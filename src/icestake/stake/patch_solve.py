@@ -12,6 +12,10 @@ from icestake.stake.patch_graph import Ints, Points, first_layout, gather, settl
 
 SUSPECT = 2.7  # a studentised residual above this marks a blocked path, which only ever lengthens a range
 IMPOSSIBLE = -5.0  # one below this marks a wild reading or a folded layout
+WILD_LOG = 10.0  # an excess that is less likely than this, as a blocked path, is as likely a wild reading
+MOST_SUSPECTS = 4
+MOST_DOUBT_M2 = 20.0  # a point that is given up on leaves its peers with what they last heard of it
+TEMPER = 0.7  # of the log-odds between suspects, which come from a linear picture
 LAYOUT_SIGMA = 0.2  # of the radio's range: how far the first layout is trusted where the ranges leave play
 
 
@@ -82,39 +86,80 @@ def _redundancy(z: Points, cov: Floats, i: int, j: int, weight: float) -> float:
 
 
 @inner
-def _drop_link(z: Points, step: Floats, cov: Floats, ranges: Floats, weights: Floats, i: int, j: int) -> None:
-    """Takes one link out of a converged fit, by a rank-one update."""
-    u, size = unit(z[i] - z[j]), len(cov)
-    gain = weights[i, j] / _redundancy(z, cov, i, j, weights[i, j])
-    residual = _residual(z, step, ranges, i, j)
-    column = np.zeros(size)
-    for p in range(size):
-        column[p] = dot(u, complex(cov[2 * i, p] - cov[2 * j, p], cov[2 * i + 1, p] - cov[2 * j + 1, p]))
-    for p in range(size):
-        for q in range(size):
-            cov[p, q] += gain * column[p] * column[q]
-        step[p] -= gain * residual * column[p]
-    weights[i, j] = weights[j, i] = 0.0
+def _score(z: Points, step: Floats, cov: Floats, ranges: Floats, weight: float, i: int, j: int) -> tuple[float, float]:
+    """A link's studentised residual, and its redundancy."""
+    redundancy = _redundancy(z, cov, i, j, weight)
+    return _residual(z, step, ranges, i, j) * math.sqrt(weight / max(redundancy, 0.04)), redundancy
 
 
 @inner
-def _snoop(z: Points, step: Floats, cov: Floats, ranges: Floats, weights: Floats) -> tuple[int, int]:
-    """Baarda's data snooping. Returns how many links it dropped as too long, and as too short."""
+def _leverage(z: Points, cov: Floats, i: int, j: int) -> Floats:
+    """How every point moves for a unit pull along one link."""
+    u, column = unit(z[i] - z[j]), np.zeros(len(cov))
+    for p in range(len(cov)):
+        column[p] = dot(u, complex(cov[2 * i, p] - cov[2 * j, p], cov[2 * i + 1, p] - cov[2 * j + 1, p]))
+    return column
+
+
+@inner
+def _add_outer(matrix: Floats, gain: float, column: Floats) -> None:
+    for p in range(len(column)):
+        for q in range(len(column)):
+            matrix[p, q] += gain * column[p] * column[q]
+
+
+@inner
+def _suspects(z: Points, step: Floats, cov: Floats, ranges: Floats, weights: Floats, mean_m: float) -> Floats:
+    """The links that fit too badly, likeliest culprit first, as rows of log-odds, the two ends, and the link's pull."""
+    rows, count = np.zeros((MOST_SUSPECTS + 1, 4)), 0
+    for i in range(len(z)):
+        for j in range(i):
+            if weights[i, j] > 0:
+                score, redundancy = _score(z, step, cov, ranges, weights[i, j], i, j)
+                if IMPOSSIBLE < score < SUSPECT:
+                    continue
+                excess_m = _residual(z, step, ranges, i, j) / redundancy
+                odds = 0.5 * score * score - 0.5 * math.log(redundancy) - min(excess_m / mean_m, WILD_LOG)
+                if score < 0:
+                    odds = 0.5 * (score * SUSPECT / IMPOSSIBLE) ** 2 - 2.0
+                at, count = count, min(count + 1, MOST_SUSPECTS)
+                while at and rows[at - 1, 0] < odds:
+                    for field in range(4):
+                        rows[at, field] = rows[at - 1, field]
+                    at -= 1
+                rows[at, 0], rows[at, 1], rows[at, 2], rows[at, 3] = odds, i, j, weights[i, j] * excess_m
+    return rows[:count]
+
+
+@inner
+def _snoop(
+    z: Points, step: Floats, cov: Floats, ranges: Floats, weights: Floats, mean_m: float, doubt: Floats
+) -> tuple[int, int]:
+    """Baarda's data snooping. Returns how many links it dropped as too long, and as too short.
+
+    Where few links meet, one blocked path makes several look equally bad. The layout that each of the others would
+    have given goes into the covariance `doubt`, by its odds.
+    """
     too_long = too_short = 0
     for _ in range(len(z)):
-        worst, worst_i, worst_j, worst_score = 1.0, -1, -1, 0.0
-        for i in range(len(z)):
-            for j in range(i):
-                if weights[i, j] > 0:
-                    share = max(_redundancy(z, cov, i, j, weights[i, j]), 0.04)
-                    score = _residual(z, step, ranges, i, j) * math.sqrt(weights[i, j] / share)
-                    excess = max(score / SUSPECT, score / IMPOSSIBLE)
-                    if excess > worst:
-                        worst, worst_i, worst_j, worst_score = excess, i, j, score
-        if worst_i < 0:
+        rows = _suspects(z, step, cov, ranges, weights, mean_m)
+        if not len(rows):
             break
-        too_long, too_short = too_long + (worst_score > 0), too_short + (worst_score < 0)
-        _drop_link(z, step, cov, ranges, weights, worst_i, worst_j)
+        columns = [_leverage(z, cov, int(row[1]), int(row[2])) for row in rows]
+        i, j, pull = int(rows[0, 1]), int(rows[0, 2]), rows[0, 3]
+        too_long, too_short = too_long + (pull > 0), too_short + (pull < 0)
+        _add_outer(cov, weights[i, j] / _redundancy(z, cov, i, j, weights[i, j]), columns[0])
+        weights[i, j] = weights[j, i] = 0.0
+        for p in range(len(step)):
+            step[p] -= pull * columns[0][p]
+        for rival in range(1, len(rows)):
+            i, j, share = int(rows[rival, 1]), int(rows[rival, 2]), math.exp(TEMPER * (rows[rival, 0] - rows[0, 0]))
+            if share > 0.003 and rows[rival, 3] > 0 and _score(z, step, cov, ranges, weights[i, j], i, j)[0] < SUSPECT:
+                apart, furthest = columns[rival], 1e-9
+                for p in range(len(step)):
+                    apart[p] = rows[rival, 3] * apart[p] - pull * columns[0][p]
+                    furthest = max(furthest, apart[p] ** 2)
+                _add_outer(doubt, min(share / (1.0 + share), MOST_DOUBT_M2 / furthest), apart)
     return too_long, too_short
 
 
@@ -209,12 +254,12 @@ def solve_patch(
     if settle_flips(z, weights, strangers, band_m, near_m)[1]:
         _converge(z, ranges, weights, 3.0 * sigma_m, play)
     normal, step = _converge(z, ranges, weights, math.inf, play)
-    cov = invert(normal)
-    too_long, too_short = _snoop(z, step, cov, ranges, weights)
+    cov, doubt = invert(normal), np.zeros((2 * n, 2 * n))
+    too_long, too_short = _snoop(z, step, cov, ranges, weights, nlos_mean_m, doubt)
     _allow_for_hidden_paths(z, cov, weights, sigma_m, nlos_share, nlos_mean_m)
     _take(z, step)
     normal, step = _converge(z, ranges, weights, math.inf, play)
-    variance = _point_variances(z, invert(normal), ring)
+    variance = _point_variances(z, invert(normal) + doubt, ring)
     _take(z, step)
     doubtful, moved = settle_flips(z, weights, strangers, band_m, near_m)
     misfit = 0.0

@@ -22,6 +22,7 @@ from icestake.stake.patch_graph import Ints, Points
 PX, PY, V, BX, BY, ROAD, SURVEYED, FRAME = range(8)
 HOP_NOISE, TURN_NOISE = 2.0, 4.8  # measured: the variance that a hop adds, over what its alignment suggests ...
 FULL_RING = 10.5  # ... with this many peers. With fewer there are fewer roads side by side to average over
+WEAK_TIE_M2 = 1.2  # a GPS stake placed this loosely has links that could hide a long blocked path, and counts double
 PARENT_GATE = 16.0
 RESEND = 0.25  # chi-square of a change that is worth sending
 
@@ -123,7 +124,8 @@ def derive(
     for i in range(len(tags)):
         near = beacon[PATH] < 1.1 * radio_m or (road == math.inf and beacon[PATH] < 2.5 * radio_m)
         if tags[i] == int(beacon[TAG]) & 0xFFFF and near:
-            out[PX], out[PY], out[V], out[BX], out[BY] = points[i].real, points[i].imag, variances[i], 0.0, 0.0
+            variance = variances[i] + min(variances[i] ** 2 / WEAK_TIE_M2, 10.0)
+            out[PX], out[PY], out[V], out[BX], out[BY] = points[i].real, points[i].imag, variance, 0.0, 0.0
             out[ROAD], out[SURVEYED] = length(points[i] - points[0]), built_s
             return
     if road > 3.0 * beacon[PATH] + 4.0 * radio_m:  # none, or one that has only been going round in circles
