@@ -83,7 +83,7 @@ class Beacons:
         self._path_unit_m = model.range_m / _PATH_UNITS
         self._now_s = 0.0
         self._tick = 0
-        self._newest_stamp = -(2**40)
+        self._newest_stamp = self._deaf_tick = -(2**40)
         self._hop_s = max(model.round_s, 3600.0 * 150 / max(model.sheet.radio.budget_bytes_per_hour, 1))
 
     @property
@@ -93,6 +93,8 @@ class Beacons:
 
     def begin_round(self, now_s: float) -> None:
         self._now_s, self._tick = now_s, math.floor(now_s / self._model.round_s)
+        if self._tick > self._newest_stamp + GAP_ROUNDS:  # when no GPS stake is heard, the fault lies with none of them
+            self._deaf_tick = self._tick - GAP_ROUNDS
 
     def unwrap(self, stamp: int, bits: int = 16) -> int:
         """The round that a wrapped stamp names: at most a little in the future."""
@@ -127,7 +129,7 @@ class Beacons:
             self._store(beacon, track, stamp, path)
 
     def _distance(self, path: int, stamp: int) -> float:
-        return path + max(self._tick - stamp - STALE_ROUNDS, 0) * _PATH_UNITS / 4
+        return path + max(self._tick - max(stamp, self._deaf_tick) - STALE_ROUNDS, 0) * _PATH_UNITS / 4
 
     def _make_room(self, tag: bytes, path: int, stamp: int) -> Beacon | None:
         slot = len(self.held)
@@ -178,7 +180,7 @@ class Beacons:
         live = self._tick - GAP_ROUNDS
         nearer = sum(each.path < beacon.path and each.stamp > live for each in self.held.values())
         moved_m = abs(track.position - beacon.passed.position - beacon.passed.velocity * gap_s)
-        return nearer < PROMPT_BEACONS or moved_m > NEWS_M
+        return nearer < PROMPT_BEACONS or moved_m > NEWS_M or track.noise_m > 1.5 * beacon.passed.noise_m
 
     def _shorten(self, beacon: Beacon, path: int) -> None:
         beacon.path = path

@@ -10,7 +10,7 @@ from icestake.stake.anchoring import Anchoring
 from icestake.stake.gaussian import Gaussian, mahalanobis2
 from icestake.stake.landmarks import Landmarks
 from icestake.stake.messages import MAX_HEARSAY, Messages
-from icestake.stake.mode import GAIN, MOVE, NOW, SHIFT, TOLD, Mode, advance, momentum_for
+from icestake.stake.mode import NOW, PACE, SHIFT, TOLD, Mode, advance
 from icestake.stake.model import Model
 from icestake.stake.neighbours import MAX_MODES, Neighbours
 from icestake.stake.particles import Cloud, new_clouds
@@ -44,11 +44,16 @@ class Belief:
         self._now_s = 0.0
         self._multiplied = (0, 0)  # the round, and the count of beliefs heard by then
         self._shift = new_clouds()
-        self._fresh, self._links, self._heard_by_step = 1.0, 0, 0
+        self._links = 0
 
     @property
     def flags(self) -> int:
         return self._messages.flags
+
+    @property
+    def age(self) -> int:
+        """Rounds since the modes last changed."""
+        return self._neighbours.round - self.reseated
 
     @property
     def _hinged(self) -> bool:
@@ -68,9 +73,7 @@ class Belief:
 
     def stepped(self) -> None:
         """Notes that the modes have gone on from what was sent."""
-        heard = self._neighbours.beliefs_heard
-        self._fresh += 0.2 * (min((heard - self._heard_by_step) / max(self._links, 1), 1.2) - self._fresh)
-        self._heard_by_step = heard
+        self._messages.stepped()
 
     def _set(self, modes: list[Mode]) -> None:
         if len(modes) != len(self.modes) or (not self.mirrored and any(mode not in self.modes for mode in modes)):
@@ -198,21 +201,19 @@ class Belief:
         if self.mirrored:
             mode.width_m = mode.world.major_m
             return True
+        brisk = self._links >= 3 and len(self.modes) == 1
+        if not brisk:
+            rows[PACE][:] = 0.0
         twin = self.modes[-1] if mode is self.modes[0] else self.modes[0]
         self._links, misfit, self.misfit, mode.local_m2, exposed = self._messages.relax(mode, not self.confirmed, twin)
-        if self._links < 3:
-            rows[MOVE][:] = 0.0
         pull = self._anchoring.least_pull() if self.confirmed and landmarks.receiver is None else -1.0
-        momentum = momentum_for(self._fresh) if len(self.modes) == 1 else 0.0
-        position, v, b, doubt, mode.moved_m = advance(
-            mode.clouds, GAIN, momentum, landmarks.clouds[0], unseen, pull, SLACK
-        )
+        position, v, b, doubt, mode.moved_m = advance(mode.clouds, brisk, landmarks.clouds[0], unseen, pull, SLACK)
         if not math.isfinite(v + abs(position)):
             return False
         if landmarks.receiver is None:
             unseen += min(exposed, 25.0)
         else:  # its own fix makes up for a blocked path, but others must not take that for the mesh's error
-            mode.local_m2 += 4.0 * exposed
+            mode.local_m2 += 2.0 * exposed
         worse = max(self.misfit, 0.5 * misfit, 1.0)
         if not self.confirmed and self._hinged and v > 1.0:
             worse *= HINGE

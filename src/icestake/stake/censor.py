@@ -28,6 +28,7 @@ HEARTBEAT_ROUNDS = 10
 RIDE_ROUNDS = 7  # from then on the heartbeat takes any frame that is going anyway
 HEARTBEAT_M = 0.009  # the heartbeat quickens so that the ice moves no further than this between two
 MIRRORED_ROUNDS = 6  # two modes that last less than this are only the landmarks arriving one by one
+ESTABLISHED_ROUNDS, AHEAD = 15, 4.0  # a belief this old goes ahead of landmark records, by this much rank
 ANCHOR_M = 0.2
 FAST_M, FAST_ANCHOR_M = 0.004, 0.12  # on ice that moves this far a round, the mesh is never at rest
 ANCHOR_ROUNDS = 10
@@ -51,7 +52,7 @@ class Censor:
         rejoined, self.rejoined = self.rejoined, False
         belief, now = self._belief, self._outbox.round
         modes, self._offered = belief.modes, False
-        if not modes or (belief.mirrored and now - belief.reseated < MIRRORED_ROUNDS):
+        if not modes or (belief.mirrored and belief.age < MIRRORED_ROUNDS):
             if self._told_modes:
                 self._told_modes = 0
                 self._outbox.post(wire.BELIEF, None, b"", eager=2)
@@ -66,6 +67,7 @@ class Censor:
         model = self._model
         for i, mode in enumerate(modes):
             pack_cloud(mode.rows[NOW], model.origin, model.position_unit_m, self._address + now, self._packed[i])
+        rank = -AHEAD if belief.age > ESTABLISHED_ROUNDS else 0.0
         flags = CONFIRMED * belief.confirmed | belief.flags
         head = bytes(
             (
@@ -74,7 +76,7 @@ class Censor:
                 min(int(belief.misfit * MISFIT_UNITS + 0.618 * now % 1), 63) | belief.hearsay << 6,
             )
         )
-        self._outbox.post(wire.BELIEF, None, head + self._packed[: len(modes)].tobytes(), eager=int(due))
+        self._outbox.post(wire.BELIEF, None, head + self._packed[: len(modes)].tobytes(), int(due), rank)
         self._offered = True
 
     def _due(self, now: int, moved_m: float) -> bool:

@@ -1,7 +1,8 @@
 """From the mesh to the world. The mesh floats; each GPS stake's residual (fix minus mesh) is interpolated over it.
 
-The weights are ordinary kriging's, for a variogram that grows as distance to the power 1.5. They apply to the
-particles as they do to the position, so the spread of the result is that of the corrected estimate.
+The weights are ordinary kriging's, for a variogram that grows as distance to the power 1.5, plus a turn and a scale
+error. They apply to the particles as they do to the position, so the spread of the result is that of the corrected
+estimate.
 """
 
 import math
@@ -17,6 +18,8 @@ from icestake.stake.patch_graph import Ints, Points
 
 UNSEEN_SPEED = 0.05  # of the speed bound: a change of pace since the last fix
 STEPPED = 0.35  # of an unexplained slope: part of it is a step, as at a surge's edge, and far from most stakes
+SIMILAR = 0.001  # how far the whole mesh may be turned, in radians, or off in scale
+STALE_M2 = 0.05  # the mesh has moved a little since an anchor was sent
 SHEAR = 0.25  # of the ice's speed: how much it differs a kilometre away
 
 
@@ -35,40 +38,60 @@ def _variogram(apart: complex) -> float:
 
 
 @inner
-def _shapes(clouds: Cloud, slots: Ints, own: Cloud) -> tuple[Floats, Floats, float]:
+def _shapes(clouds: Cloud, slots: Ints, own: Cloud) -> tuple[Floats, Points, float]:
     """The covariance of the mesh's errors at the GPS stakes, less its error here: by the variogram at unit slope, and
     by the particles. Also the slope that the particles show, as the lower median over the GPS stakes."""
     n = len(slots)
-    shape, sampled, slope = np.zeros((n, n)), np.zeros((n, n)), 0.0
+    shape, sampled, slope = np.zeros((n, n)), np.zeros((n, n), np.complex128), 0.0
     for a in range(n):
         one = clouds[slots[a], ANCHOR]
         for b in range(a + 1):
-            other, total = clouds[slots[b], ANCHOR], 0.0
+            other, total = clouds[slots[b], ANCHOR], 0.0j
             for k in range(1, PARTICLES + 1):
-                total += dot(one[k] - own[k], other[k] - own[k])
-            sampled[a, b] = sampled[b, a] = total / (2 * PARTICLES)
+                total += (one[k] - own[k]) * (other[k] - own[k]).conjugate()
+            sampled[a, b], sampled[b, a] = total * (0.5 / PARTICLES), total.conjugate() * (0.5 / PARTICLES)
             shape[a, b] = _variogram(one[0] - own[0]) + _variogram(other[0] - own[0]) - _variogram(one[0] - other[0])
             shape[b, a] = shape[a, b]
     for a in range(n):
         below = 0
         for b in range(n):
-            below += sampled[b, b] * (shape[a, a] + 0.3) < sampled[a, a] * (shape[b, b] + 0.3)
+            below += sampled[b, b].real * (shape[a, a] + 0.3) < sampled[a, a].real * (shape[b, b] + 0.3)
         if below <= (n - 1) // 2:
-            slope = max(slope, sampled[a, a] / (shape[a, a] + 0.3))
+            slope = max(slope, sampled[a, a].real / (shape[a, a] + 0.3))
     return shape, sampled, slope
 
 
 @inner
-def _slope_unexplained(shape: Floats, sampled: Floats, residual: Points, nugget: Floats, slope: float) -> float:
+def _slope_unexplained(shape: Floats, sampled: Points, residual: Points, nugget: Floats, slope: float) -> float:
     """The slope that the residuals show beyond the particles and `slope`, less what chance could give."""
     excess, information = 0.0, 1e-9
     for a in range(len(residual)):
         for b in range(a):
             span = shape[a, a] + shape[b, b] - 2.0 * shape[a, b]
-            expected = nugget[a] + nugget[b] + slope * span + sampled[a, a] + sampled[b, b] - 2.0 * sampled[a, b]
+            expected = nugget[a] + nugget[b] + slope * span + (sampled[a, a] + sampled[b, b] - 2.0 * sampled[a, b]).real
             excess += span * (0.5 * norm2(residual[a] - residual[b]) - expected) / expected**2
             information += (span / expected) ** 2
     return max(excess - 2.0 * math.sqrt(information), 0.0) / (information + 0.05)
+
+
+@inner
+def _weights(system: Points) -> Points:
+    """The weights of least variance that add up to 1. Being complex, they can undo a turn or a scale error."""
+    n = len(system)
+    real, solved, weights = np.zeros((2 * n, 2 * n)), np.zeros(2 * n), np.zeros(n, np.complex128)
+    for a in range(n):
+        solved[a] = 1.0
+        for b in range(n):
+            real[a, b] = real[n + a, n + b] = system[a, b].real
+            real[n + a, b] = system[a, b].imag
+    factor(real)
+    substitute(real, solved)
+    total = 0.0
+    for a in range(n):
+        total += solved[a]
+    for a in range(n):
+        weights[a] = complex(solved[a] / total, -solved[n + a] / total)
+    return weights
 
 
 @kernel
@@ -99,28 +122,25 @@ def correct(
     unexplained = _slope_unexplained(shape, system, residual, nugget, 0.5 * bent_m**2)
     unmodelled = 0.5 * bent_m**2 + unexplained
     for a in range(n):
+        arm = (clouds[slots[a], ANCHOR, 0] - own[0]) * SIMILAR**2
         for b in range(n):  # weights fitted to so few particles alone would flatter them
-            system[a, b] = 0.5 * system[a, b] + (unmodelled + 0.5 * slope + 0.02) * shape[a, b]
-        system[a, a] += nugget[a]
-    weights = np.ones(n)
-    factor(system)
-    substitute(system, weights)
-    total = 0.0
-    for a in range(n):
-        total += weights[a]
+            system[a, b] = 0.5 * system[a, b] + (unmodelled + 0.35 * slope + 0.02) * shape[a, b]
+            system[a, b] += arm * (clouds[slots[b], ANCHOR, 0] - own[0]).conjugate()
+        system[a, a] += nugget[a] + STALE_M2
+    weights = _weights(system)
     gap = gps = age_s = mass = stale_m = speed_variance = fastest = 0.0
     velocity = 0.0j
     for a in range(n):
-        row, weight = table[slots[a]], weights[a] / total
+        row, weight = table[slots[a]], weights[a]
         shift[0] += weight * residual[a]
         for k in range(1, PARTICLES + 1):
             shift[k] += weight * (clouds[slots[a], FIX_ERROR, k] - clouds[slots[a], ANCHOR, k])
         for b in range(n):
-            gap += weight * weights[b] / total * shape[a, b]
-        gps, stale_m = gps + weight**2 * row[VARIANCE], stale_m + weight * carried[a]
-        age_s, mass = age_s + abs(weight) * max(now_s - row[TIME], 0.0), mass + abs(weight)
-        velocity += weight * complex(row[VX], row[VY])
-        speed_variance += (weight * row[SPEED_SIGMA]) ** 2
+            gap += dot(weight, weights[b]) * shape[a, b]
+        gps, stale_m = gps + norm2(weight) * row[VARIANCE], stale_m + weight.real * carried[a]
+        age_s, mass = age_s + length(weight) * max(now_s - row[TIME], 0.0), mass + length(weight)
+        velocity += weight.real * complex(row[VX], row[VY])
+        speed_variance += (weight.real * row[SPEED_SIGMA]) ** 2
         fastest = max(fastest, math.hypot(row[VX], row[VY]))
     gap = max(gap, 0.0)
     speed_variance += 0.5 * gap * (SHEAR * fastest) ** 2

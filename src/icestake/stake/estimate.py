@@ -12,11 +12,13 @@ from icestake.stake.velocity import Pace
 
 SMALL_SURVEY_M = 3000.0  # in a survey of this radius or less, one unlucky GPS stake is enough to mislead a tenth of it
 SMALL_RADIUS = 4.5
+FREE_RADIUS = 5.0  # in a small survey, for a stake that stays usable with it
 RADIUS = 4.0  # standard deviations. An exact 95% ellipse has 2.45, but neighbours share their error and fail together
 LEAST_RADIUS = 3.4  # slack is given up, this far, where it alone would close ground to the snowmobiles
 USABLE_M = 4.9
 CUT_OFF_ROUNDS = 18  # without news of any GPS stake for this long, the neighbours' word is only an echo
 GRACE_ROUNDS = 20  # fixes older than this may hide a surge of any size
+UNPROVEN, UNPROVEN_ROUNDS = 3.0, 12  # new twin lobes rest on two first vectors, which nothing has checked: extra slack
 STRAIN = 0.3  # of what a region grew while cut off: the mesh comes back out of shape, which particles cannot see
 MOST_STRAIN_M, STRAIN_DECAY = 3.0, 0.94  # a round ...
 STRAIN_STEP_M = 0.012  # ... less this, so that it ends
@@ -55,7 +57,8 @@ class Publisher:
         self._last: Estimate | None = None  # None while it is the survey's circle
         self._last_s = self._strain_m = 0.0
         self._reseated = -1
-        self._radius = RADIUS + (SMALL_RADIUS - RADIUS) * min(SMALL_SURVEY_M / model.box_radius_m, 1.0) ** 2
+        small = min(SMALL_SURVEY_M / model.box_radius_m, 1.0) ** 2
+        self._radius, self._free_radius = (RADIUS + (most - RADIUS) * small for most in (SMALL_RADIUS, FREE_RADIUS))
 
     def publish(self, now_s: float, heard: bool) -> Estimate:
         model = self._model
@@ -99,7 +102,7 @@ class Publisher:
             velocity, growth = self._pace.velocity(first.velocity, first.speed_variance)
             margin_m = self._strain_m + growth * max(first.age_s - GRACE_ROUNDS * model.round_s, 0.0)
             radius = (USABLE_M - margin_m) / first.width_m if len(modes) == 1 else 0.0
-            radius = radius if LEAST_RADIUS <= radius < self._radius else self._radius
+            radius = min(radius, self._free_radius) if radius >= LEAST_RADIUS else self._radius
             radius *= _tail(first.width_m) if len(modes) == 1 else 1.0
             region = tuple([_ellipse(mode.world, margin_m, radius) for mode in modes])
         else:
@@ -120,9 +123,11 @@ class Publisher:
         images = [mode.world for mode in belief.modes] if belief.mirrored or belief.confirmed else landmarks.images
         if belief.confirmed:
             images = landmarks.images[:1]
+        unproven = 1.0 + UNPROVEN * max(1.0 - belief.age / UNPROVEN_ROUNDS, 0.0)
         options = [
             tuple(
-                _ellipse(lobe, 0.0, self._radius * (_tail(lobe.major_m) if len(lobes) == 1 else 1.0)) for lobe in lobes
+                _ellipse(lobe, 0.0, self._radius * (_tail(lobe.major_m) if len(lobes) == 1 else unproven))
+                for lobe in lobes
             )
             for lobes in (images, belief.lobes)
             if lobes

@@ -19,10 +19,10 @@ _LIST_HEAD = struct.Struct("<HH")
 class LocalFrame:
     """The frame survives rebuilds of the patch, so what peers know of it stays true; `id` changes if it cannot."""
 
-    def __init__(self, neighbours: Neighbours, outbox: Outbox, model: Model, boot: int) -> None:
+    def __init__(self, neighbours: Neighbours, outbox: Outbox, model: Model, first_id: int) -> None:
         self._neighbours, self._outbox, self._model = neighbours, outbox, model
         self._tag = tag_of(neighbours.address)
-        self.id = boot % FRAME_IDS
+        self.id = first_id % FRAME_IDS
         self.patch: Patch | None = None
         self.built_s = 0.0
         self.mean_links = 0.0  # of the stakes whose lists made the patch

@@ -23,14 +23,15 @@ from icestake.stake.vectors import Vectors
 STAMP_ROUNDS = 10  # a working GPS stake says so at least this often ...
 STAMP_M = 0.3  # ... and whenever the fastest ice could have moved this far
 RESURVEY_M = 0.5  # patches are rebuilt when the ice has moved this far, at most hourly
+FIRM_M2 = 0.5  # the vectors and the particles already allow for a tie as loose as this
 RESIGHT_ROUNDS = 8
 SHEET_LINKS = 9.0  # with fewer links a stake around here, the stakes are taken to be in a strip
 
 
 class Landmarks:
-    def __init__(self, neighbours: Neighbours, outbox: Outbox, model: Model, boot: int) -> None:
+    def __init__(self, neighbours: Neighbours, outbox: Outbox, model: Model, frame_id: int) -> None:
         self._neighbours, self._model = neighbours, model
-        self.frame = LocalFrame(neighbours, outbox, model, boot)
+        self.frame = LocalFrame(neighbours, outbox, model, frame_id)
         self.beacons = Beacons(neighbours.address, outbox, model)
         self.vectors = Vectors(neighbours, self.frame, self.beacons, outbox, model)
         self.neck = Neck(neighbours, self.frame, self.beacons, self.vectors, outbox, model, self._locate)
@@ -41,6 +42,7 @@ class Landmarks:
         self.behind_neck = False  # the images come from a pose
         self.own_draws = particles.draws(particles.OWN, neighbours.address)
         self._stamped = -(2**40)
+        self._stamped_tie_m = 0.0
         self._sighted = 0
 
     @property
@@ -60,9 +62,17 @@ class Landmarks:
         tick = math.floor(now_s / model.round_s)
         waited = tick - self._stamped
         hurried = waited * model.round_s * model.bound_m_per_s >= STAMP_M
-        if waited > STAMP_ROUNDS or hurried or (fixes and waited >= STAMP_ROUNDS - 3):
-            self._stamped = tick
-            self.beacons.announce(self.receiver.track(tick * model.round_s))
+        tie_m = self._tie_m()
+        loosened = waited > 0 and tie_m > 1.5 * self._stamped_tie_m + 0.5
+        if waited > STAMP_ROUNDS or hurried or loosened or (fixes and waited >= STAMP_ROUNDS - 3):
+            self._stamped, self._stamped_tie_m = tick, tie_m
+            track = self.receiver.track(tick * model.round_s)
+            self.beacons.announce(track._replace(noise_m=math.hypot(track.noise_m, tie_m)))
+
+    def _tie_m(self) -> float:
+        """How loosely its links tie a GPS stake to its peers. To everyone else that is an error in its fix."""
+        patch = self.frame.patch
+        return math.sqrt(max(patch.variances[0] - FIRM_M2, 0.0)) if patch else self._stamped_tie_m
 
     def update(self, now_s: float) -> bool:
         """Returns whether the images were made anew."""

@@ -14,6 +14,7 @@ class LinkRange(NamedTuple):
     t_s: float  # of the newest reading
     jump_m: float  # how far the newest reading moved the range, if by more than noise
     disputed: bool  # the newest reading disagrees with the others, so another is wanted soon
+    weight: float  # of the readings behind it, counting the newest as 1
 
 
 def link_range(readings: list[tuple[float, float]], model: Model) -> LinkRange:
@@ -35,5 +36,5 @@ def link_range(readings: list[tuple[float, float]], model: Model) -> LinkRange:
         total, weighted = total + weight, weighted + weight * range_m
     jump_m = abs(last_m - weighted / total) if total else 0.0
     if jump_m > 4.5 * noise_m:
-        return LinkRange(last_m, newest[0], jump_m, True)
-    return LinkRange((weighted + last_m) / (total + 1.0), newest[0], 0.0, kept[-1] is not newest)
+        return LinkRange(last_m, newest[0], jump_m, True, 1.0)
+    return LinkRange((weighted + last_m) / (total + 1.0), newest[0], 0.0, kept[-1] is not newest, total + 1.0)

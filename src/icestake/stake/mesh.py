@@ -20,6 +20,7 @@ from icestake.stake.neighbours import (
     HIDDEN,
     LINKS,
     MISFIT,
+    MISSED,
     MODES,
     MUTUAL,
     RANGE,
@@ -34,6 +35,7 @@ from icestake.stake.patch_solve import hidden_variance
 
 LIAR_LOG = -9.0  # the log-likelihood of a range that fits no way at all: a wild reading, or a peer that is wrong
 SHAKE_DECAY = 0.95  # a round: a link that has jumped is not taken for blocked while the mesh follows it
+MOST_MISSED = 1.5  # steps over which a peer that was not heard is taken to have kept pace
 CORE_LINKS = 5
 OFF_AXIS_M = 10.0
 EXPOSURE = 2.0
@@ -154,6 +156,8 @@ def relax(
     scale: Cloud,
     share: float,
     mean_m: float,
+    pace: Cloud,
+    drag: float,
     step: Cloud,
 ) -> tuple[int, float, float, float, float]:
     """Writes the Gauss-Newton step towards the product of the peers' messages.
@@ -161,6 +165,9 @@ def relax(
     A one-way link between core stakes would push the mesh without being pushed back, so the core uses none. Peers
     with several modes are heard only if `many_modes`. `twin` is the stake's other mode, or this one if it has none: a
     peer that claims one side of their mirror is not heard.
+
+    The step comes on top of `pace`, the stake's move in each step. Each peer is taken to have kept that pace since it
+    was heard, so stale messages do not hold a smooth motion back; only `drag` does.
 
     Returns the number of links used, how much worse they fit than the particles predict, the same averaged over the
     neighbourhood, and `_local_variance`.
@@ -173,8 +180,8 @@ def relax(
     strict = core and two_way >= min(CORE_LINKS - 1, placed)
     residuals, pulls, used = np.zeros(PARTICLES + 1), np.zeros(len(peers), np.complex128), 0
     unrest = _unrest(own[0], peers, clouds)
-    v = short = seen = expected = rumour = 0.0
-    b = 0.0j
+    v = lag_v = short = seen = expected = rumour = 0.0
+    b = lag_b = 0.0j
     for k in range(PARTICLES + 1):
         step[k] = 0.0
     for slot in range(len(peers)):
@@ -207,6 +214,8 @@ def relax(
         )
         pulls[slot] = math.sqrt(weight) * u
         v, b = v + 0.5 * weight, b + 0.5 * weight * u * u
+        lag = min(row[MISSED], MOST_MISSED) - 0.5  # half a step old when fresh, less the step that this stake takes
+        lag_v, lag_b = lag_v + 0.5 * weight * lag, lag_b + 0.5 * weight * lag * u * u
         for k in range(PARTICLES + 1):
             step[k] += (weight * residuals[k]) * u
         if not row[BLOCKED]:
@@ -216,7 +225,7 @@ def relax(
             short += row[VARIANCE] / (1.0 + row[RANGE] ** 2 / (150.0 * row[VARIANCE]))
     stiffness = 1.06 * v + 0.3
     for k in range(PARTICLES + 1):
-        step[k] = solve(stiffness, b, step[k])
+        step[k] = solve(stiffness, b, step[k] + (lag_v - drag * v - 0.15) * pace[k] + lag_b * pace[k].conjugate())
     misfit = (seen + 1.0) / (expected + 1.0)
     local = _local_variance(pulls, v, b, peers, share, mean_m)
     exposed = local[1] + 1.5 * short / max(used, 1)  # among very short links the linear picture is too kind

@@ -18,12 +18,15 @@ GPS_PEERS = 4  # places that GPS stakes get whatever their address, or in a crow
 MAX_MODES = 2
 SPARSE_PEERS = 8
 ABSENT_ROUNDS = 40  # several heartbeats
+REJOIN_ROUNDS = 8  # a stake that heard nobody keeps their beliefs this long after it hears again
 RANGE_AGAIN_M = 0.6  # a link is ranged again when the fastest ice could have moved this far ...
 RANGE_AGAIN_S = 7200.0  # ... or after this long
+ENOUGH_READINGS, SOON = 2.5, 0.45  # with fewer fresh readings, after this share of the time that makes a peer absent
 
-COLUMNS = 12
+COLUMNS = 13
 # Columns of `Neighbours.table`, which the numerical kernels read.
-RANGE, VARIANCE, SHAKE, MODES, WIDTH, FLAGS, MUTUAL, UNREAD, BLOCKED, HIDDEN, MISFIT, HEARSAY = range(COLUMNS)
+RANGE, VARIANCE, SHAKE, MODES, WIDTH, FLAGS, MUTUAL, UNREAD, BLOCKED, HIDDEN, MISFIT, HEARSAY, MISSED = range(COLUMNS)
+# MISSED counts the steps that this stake has taken since it heard the peer's belief.
 CONFIRMED, CORE = 1, 2  # FLAGS: the peer's landmarks agree with its belief; its links pull both ways
 LINKS = 4  # FLAGS, in these units: how many links the peer has
 BELIEF_HEAD = 3  # bytes: flags, width, and misfit (6 bits) with hearsay (2 bits)
@@ -76,7 +79,8 @@ class Neighbours:
         self.beliefs_heard = 0
         self._highest = -1  # the peer that is the first to be ousted
         self._gps_below = math.inf  # a GPS stake below this address has a place
-        self._next_check = 0
+        self._next_check = self._deaf_round = 0
+        self.heard_s = 0.0  # when any peer was last heard
         slow_s = 3600.0 * 2000 / max(model.sheet.radio.budget_bytes_per_hour, 1)  # small budgets speak less often
         self.absent_s = max(ABSENT_ROUNDS * model.round_s, slow_s)
         self._range_again_s = max(min(RANGE_AGAIN_M / model.bound_m_per_s, RANGE_AGAIN_S), 0.5 * model.round_s)
@@ -154,6 +158,7 @@ class Neighbours:
         row = slot * COLUMNS
         cells[row + MODES] = cells[row + UNREAD] = modes
         if modes:
+            cells[row + MISSED] = 0.0
             cells[row + FLAGS], cells[row + WIDTH] = body[0], particles.SIGMA_OF_CODE[body[1]]
             cells[row + MISFIT], cells[row + HEARSAY] = (body[2] & 63) / MISFIT_UNITS, body[2] >> 6
             at = slot * MAX_MODES * CLOUD_BYTES
@@ -162,18 +167,24 @@ class Neighbours:
 
     def to_range(self, now_s: float) -> list[Peer]:
         """The peers whose link wants a reading, most pressing first. Also drops the beliefs of absent peers."""
+        if now_s - self.heard_s > self.absent_s / 3:
+            self._deaf_round = self.round
         if self.round < self._next_check:
             return []
         wanted, round_s, absent_s = [], self._model.round_s, self.absent_s
         for peer in self.peers.values():
             if now_s - peer.heard_s > absent_s:
-                self.table[peer.slot, MODES] = 0.0
+                if self.round > self._deaf_round + REJOIN_ROUNDS:
+                    self.table[peer.slot, MODES] = 0.0
                 continue
             mine = round_s >= RANGE_AGAIN_S or self._mine_to_range(peer)  # long rounds leave bytes for both ends
             if peer.link is None:
                 late = float(self.round - peer.met - (0 if mine else 2))
             else:
-                wait_s = round_s if peer.link.disputed else self._range_again_s * (0.8 + (peer.address & 7) / 17)
+                wait_s = self._range_again_s
+                if peer.link.weight < ENOUGH_READINGS:
+                    wait_s = min(wait_s, SOON * absent_s)
+                wait_s = round_s if peer.link.disputed else wait_s * (0.8 + (peer.address & 7) / 17)
                 since_s = peer.asked_s if round_s >= RANGE_AGAIN_S else peer.link.t_s
                 late = (now_s - since_s - wait_s * (1.0 if mine else 1.6)) / round_s - (0 if mine else 4)
             if late >= 0 and (peer.tries < 3 or self.round >= peer.asked + min(2 ** (peer.tries - 2), 30)):

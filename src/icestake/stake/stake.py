@@ -34,7 +34,8 @@ class Stake:
         self._model = model = model_of(config.sheet, config.box, config.round_s)
         self.address = own = address(config.id)
         radio, altitude, seed = config.sheet.radio, wire.altitude_code(config.altitude_m), wire.survey_seed(config.box)
-        boot, without = (own + int(now_s) * 167) % 251, config.without
+        laps, boot = divmod(int(now_s), 251)  # two lives that share a boot number must not share their frames' ids too
+        boot, without = (own + boot * 167) % 251, config.without
         payload = radio.max_frame_bytes - radio.frame_overhead_bytes
         self._framer = framer = wire.Framer(own, boot, altitude, seed, payload, radio.frame_overhead_bytes)
         self._budget, self._outbox = Budget(radio, config.round_s, now_s, own), Outbox()
@@ -44,7 +45,7 @@ class Stake:
         self._ledger = Ledger(own, disk, config.round_s, now_s, room, trip_s, self._budget.supply)
         self._speaker = Speaker(framer, self._budget, self._outbox, self._ledger)
         self.neighbours = Neighbours(own, altitude, model)
-        self.landmarks = Landmarks(self.neighbours, self._outbox, model, boot)
+        self.landmarks = Landmarks(self.neighbours, self._outbox, model, boot + 5 * laps)
         self._disk, memo = disk, load_memo(disk, now_s, model)
         self.landmarks.beacons.own_echo = memo.track
         for reading in self._ledger.recall(KEPT_READINGS):
@@ -146,7 +147,7 @@ class Stake:
         if message.has_gps and not peer.has_gps:
             peer.has_gps = True
             neighbours.rank_peers()
-        peer.heard_s = now_s
+        peer.heard_s = neighbours.heard_s = now_s
         return peer
 
     def _forget(self, peer: Peer | None) -> None:
