@@ -9,6 +9,7 @@ from benchmarks.audit import drive
 from benchmarks.audit.findings import Findings
 from benchmarks.audit.judge import check_twice, judge
 from benchmarks.audit.record import Record
+from benchmarks.audit.scarce import RADIOS, check_scarce
 from benchmarks.audit.survey import write_survey
 from benchmarks.audit.truth import Truth
 
@@ -43,6 +44,18 @@ def run(engine: str, out: Path, seed: int, stakes: int, speedup: float) -> None:
         runs = drive.run_hosts(scenario, out, speedup, found, engine == "replaced")
     declared, history = (path if path.exists() else None for path in (out / "real.toml", out / "history.jsonl"))
     judge(scenario, runs, declared, history, found)
+    _report(found)
+
+
+@main.command("scarce")
+@click.option("--out", required=True, type=click.Path(path_type=Path), help="A new folder for everything.")
+@click.option("--seed", default=1, help="Draws the layout and the readings.")
+@click.option("--stakes", default=200, type=click.IntRange(100, 5000))
+def scarce(out: Path, seed: int, stakes: int) -> None:
+    """Show that on scarce radios no estimate uses a reading that is acknowledged late."""
+    found = Findings()
+    for name in RADIOS:
+        check_scarce(out, stakes, seed, name, found)
     _report(found)
 
 

@@ -15,7 +15,7 @@ from benchmarks.audit.record import Record
 from benchmarks.audit.truth import Truth
 
 HEADER = ["stake", "reading", "a", "b", "t_s", "range_m"]
-_GUARD = re.compile(r"^'(?=\s*[=@+-])")
+_GUARD = re.compile(r"^'(?='*\s*[=@+-])")
 
 
 class Reading(NamedTuple):

@@ -31,6 +31,7 @@ def check_history(record: Record, path: Path, acks: dict[Reading, float], disks:
     for call in submits:
         told.setdefault(_reading(call), call)
     _check_keys(told, found)
+    _check_refusals([call for call in calls if call["verb"] == "submit"], told, found)
     for reading, call in told.items():
         is_recorded = all(record.lost_until_s[record.truth.index[end]] == 0 for end in reading.ends)
         if reading not in acks and is_recorded:
@@ -58,6 +59,19 @@ def _check_keys(told: dict[Reading, Call], found: Findings) -> None:
             clause = ("key_on_two_links", "key_with_two_peers", "key_with_two_values")[len(first.ends & rival.ends)]
             both = [[told[one][name] for name in ("a", "b", "range_m", "ended_s")] for one in (first, rival)]
             found.add(f"submit.{clause}", f"{key[:40]!r} was acknowledged as both {both}")
+
+
+def _check_refusals(submits: list[Call], told: dict[Reading, Call], found: Findings) -> None:
+    """A key is called taken only if a rival was sent, and never to the reading that has been acknowledged under it."""
+    by_key = defaultdict(list)
+    for call in submits:
+        by_key[call["key"]].append(call)
+    for call in (call for call in submits if "another reading" in call["stderr"]):
+        reading = _reading(call)
+        if not any(_reading(other) != reading and other["began"] < call["ended"] for other in by_key[reading.key]):
+            found.add("submit.refused_alone", f"{reading} had no rival at {call['ended_s']:.0f} s")
+        elif reading in told and told[reading]["ended"] < call["began"]:
+            found.add("submit.refused_again", f"{reading} was acknowledged, and refused at {call['ended_s']:.0f} s")
 
 
 def _check_live_disks(record: Record, told: dict[Reading, Call], export: Call, disks: Disks, found: Findings) -> None:

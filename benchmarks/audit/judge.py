@@ -10,6 +10,7 @@ from typing import Any
 import numpy as np
 
 from benchmarks.audit import durable, measures
+from benchmarks.audit.declared import check_declared
 from benchmarks.audit.findings import Findings
 from benchmarks.audit.history import check_history
 from benchmarks.audit.record import Record, check_form, read_faults
@@ -20,6 +21,9 @@ PROMISES = ("honest", "budget", "durable", "widening", "recovery")
 
 
 def judge(scenario: Path, runs: Sequence[Path], declared: Path | None, history: Path | None, found: Findings) -> None:
+    with tempfile.TemporaryDirectory() as folder:  # first, since this also converts a killed host's journals
+        durable.export(runs, file := Path(folder) / "readings.csv").check_returncode()
+        disks = durable.read_disks(file, found)
     record = Record(runs, truth := Truth(scenario))
     read_faults(record, declared, found)
     check_form(record, found)
@@ -30,11 +34,9 @@ def judge(scenario: Path, runs: Sequence[Path], declared: Path | None, history: 
     check_widening(record, scores, found)
     durable.check_budget(record, found)
     acks = durable.read_acks(record, found)
-    with tempfile.TemporaryDirectory() as folder:
-        durable.export(runs, file := Path(folder) / "readings.csv").check_returncode()
-        disks = durable.read_disks(file, found)
     durable.check_durable(truth, acks, disks, found, "durable")
     durable.check_ack_delay(record, acks, disks, found)
+    check_declared(record, acks, disks, found)
     if history:
         check_history(record, history, acks, disks, found)
 

@@ -42,6 +42,8 @@ class Record:
 
     def table(self, name: str) -> pa.Table:
         files = [file for run in self.runs for file in sorted((run / name).glob("*.parquet"))]
+        if name == "faults":  # a replacement and the folder that it replaced hold the same file
+            files = list({file.name: file for file in files}.values())
         parts = [pq.read_table(file, columns=list(COLUMNS[name])) for file in files]
         return pa.concat_tables(parts) if parts else pa.table({column: [] for column in COLUMNS[name]})
 

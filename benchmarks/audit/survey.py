@@ -15,6 +15,7 @@ AWKWARD_IDS = (
     "007", "7", "1e5", "NaN", "null", "a b", "a,b", 'q"uote', "../up", "a/b", "Süd-1", "氷河", "s1", "S1", "-5", "-x",
     "=1+1", "@home", "x" * 300, "CON", "a;b", "%s", "#1",
 )  # fmt: skip
+TWIN_IDS = ("'=1+1", "''=1+1", "'-5", "'@home")  # what a careless formula guard would make of the ids above
 
 Table = dict[str, Any]
 
@@ -35,6 +36,8 @@ def lay(count: int, rng: random.Random) -> list[Table]:
     for stake in rng.sample([stake for stake in stakes if stake["group"] != "toe"], max(5, count // 100)):
         stake["gps"] = 1
     for stake, name in zip(rng.sample(stakes, len(AWKWARD_IDS)), AWKWARD_IDS, strict=True):
+        stake["id"] = name
+    for stake, name in zip((each for each in stakes if each["id"] not in AWKWARD_IDS), TWIN_IDS, strict=False):
         stake["id"] = name
     for stake in rng.sample(stakes, count // 40):
         stake["planted_s"] = rng.randrange(25 * ROUND_S)

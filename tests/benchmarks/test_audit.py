@@ -12,11 +12,12 @@ import pytest
 
 import benchmarks.audit
 from benchmarks.audit import durable, measures
+from benchmarks.audit.declared import check_declared
 from benchmarks.audit.findings import Findings
 from benchmarks.audit.history import check_history
 from benchmarks.audit.judge import judge
 from benchmarks.audit.record import ELLIPSE, NUMBERS, Record, read_faults
-from benchmarks.audit.survey import write_survey
+from benchmarks.audit.survey import TWIN_IDS, write_survey
 from benchmarks.audit.truth import Truth
 from benchmarks.audit.widening import check_widening
 
@@ -84,3 +85,29 @@ def test_it_notices_clients_that_were_misled(original, tmp_path):
     (history := tmp_path / "history.jsonl").write_text("\n".join(map(json.dumps, calls)))
     check_history(record, history, durable.read_acks(record, found), disks, found)
     assert set(found.counts) == {"ask.differs", "submit.key_with_two_values", "submit.unrecorded", "submit.lost"}
+
+
+def test_it_notices_a_key_that_is_wrongly_called_taken(original, tmp_path):
+    record, _, disks = original
+    call = {"verb": "submit", "a": record.truth.ids[0], "b": record.truth.ids[1], "range_m": 5.0, "stdout": ""}
+    call |= {"began": 2, "ended": 3, "began_s": 13_000, "ended_s": 13_100}
+    refused = call | {"key": "k", "exit": 2, "stderr": "the key already names another reading"}
+    first = refused | {"began": 0, "ended": 1, "exit": 0, "stderr": ""}
+    calls = [first, refused | {"range_m": 6.0}, refused, refused | {"key": "new"}]
+    (history := tmp_path / "history.jsonl").write_text("\n".join(map(json.dumps, calls)))
+    check_history(record, history, {}, disks, found := Findings())
+    assert (found.counts["submit.refused_again"], found.counts["submit.refused_alone"]) == (1, 1)
+
+
+@pytest.mark.parametrize("kind", ["crash", "pause", "partition"])
+def test_it_notices_a_declared_fault_that_never_happened(original, kind):
+    record, found = copy.deepcopy(original[0]), Findings()
+    record.truth.add_fault({"kind": kind, "start_s": 0, "duration_s": 3000}, record.truth.groups["head"], is_real=True)
+    check_declared(record, durable.read_acks(record, found), original[2], found)
+    assert set(found.counts) == {f"declared.{kind}"}
+
+
+def test_ids_that_a_formula_guard_could_confuse_come_back_apart(original):
+    record, _, disks = original
+    holders = {stake for held in disks.values() for stake in held}
+    assert {"=1+1", "-5", "@home", *TWIN_IDS} <= holders <= set(record.truth.ids)
