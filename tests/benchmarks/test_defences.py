@@ -52,19 +52,16 @@ def six_hour_storm(kind: str) -> Survey:
 
 
 @pytest.mark.parametrize("kind", ["silence", "partition"])
-def test_a_six_hour_storm_is_weathered_only_by_widening(tmp_path, request, kind):
+def test_a_six_hour_storm_is_weathered_only_by_widening(tmp_path, kind):
     """The small built-in storms end before the ice has left even a region that never grew."""
     scenario = load_scenario(six_hour_storm(kind).write(tmp_path))
     calm = run(storm.without_faults(scenario, tmp_path), tmp_path / "calm", 1)
     outcome = run(scenario, tmp_path / "on", 1)
     on = [*storm.judge(outcome), storm.later_traffic(outcome, calm)]
-    assert not missed([each for each in on if each != outcome.promises()]), "\n".join(table({"on": on}))
-    assert all(verdict.holds for name, verdict in outcome.report.promises.items() if name != "recovery")
+    assert not missed(on), "\n".join([*table({"on": on}), outcome.report.text()])
     if kind == "silence":
         off = storm.judge(run(scenario, tmp_path / "off", 1, ["widening"]))
         assert any("coverage" in line for line in missed(list(off)))
-        known_miss(request, "50 rounds after the storm, the mesh has not quite shed the surge's shear")
-    assert outcome.report.holds, outcome.report.text()
 
 
 def test_a_storm_leaves_far_stakes_and_later_traffic_undisturbed(tmp_path):

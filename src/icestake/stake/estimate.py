@@ -16,6 +16,7 @@ FREE_RADIUS = 5.0  # in a small survey, for a stake that stays usable with it
 RADIUS = 4.0  # standard deviations. An exact 95% ellipse has 2.45, but neighbours share their error and fail together
 LEAST_RADIUS = 3.4  # slack is given up, this far, where it alone would close ground to the snowmobiles
 USABLE_M = 4.9
+OWN_FIX = 0.8  # a GPS stake publishes its own track if that is this much sharper than its place in the mesh
 CUT_OFF_ROUNDS = 18  # without news of any GPS stake for this long, the neighbours' word is only an echo
 GRACE_ROUNDS = 20  # fixes older than this may hide a surge of any size
 UNPROVEN, UNPROVEN_ROUNDS = 3.0, 12  # new twin lobes rest on two first vectors, which nothing has checked: extra slack
@@ -31,9 +32,10 @@ def _snap(value: float) -> float:
     return round(value * _GRID) / _GRID
 
 
-def _ellipse(lobe: Gaussian, margin_m: float, radius: float) -> Ellipse:
+def _ellipse(lobe: Gaussian, margin_m: float, radius: float, radius_across: float = 0.0) -> Ellipse:
     skew = abs(lobe.b)
-    a, b = radius * math.sqrt(lobe.v + skew), radius * math.sqrt(max(lobe.v - skew, 0.0))
+    a = radius * math.sqrt(lobe.v + skew)
+    b = min(max(radius, radius_across) * math.sqrt(max(lobe.v - skew, 0.0)), a)
     theta = cmath.phase(lobe.b) / 2
     return Ellipse(_snap(lobe.mean.real), _snap(lobe.mean.imag), _snap(a + margin_m), _snap(b + margin_m), _snap(theta))
 
@@ -101,10 +103,10 @@ class Publisher:
             self._pace.take(now_s, first.world.mean, first.world.v)
             velocity, growth = self._pace.velocity(first.velocity, first.speed_variance)
             margin_m = self._strain_m + growth * max(first.age_s - GRACE_ROUNDS * model.round_s, 0.0)
-            radius = (USABLE_M - margin_m) / first.width_m if len(modes) == 1 else 0.0
-            radius = min(radius, self._free_radius) if radius >= LEAST_RADIUS else self._radius
-            radius *= _tail(first.width_m) if len(modes) == 1 else 1.0
-            region = tuple([_ellipse(mode.world, margin_m, radius) for mode in modes])
+            if len(modes) == 1:
+                region: tuple[Ellipse, ...] = (self._lone_ellipse(first.world, margin_m),)
+            else:
+                region = tuple([_ellipse(mode.world, margin_m, self._radius) for mode in modes])
         else:
             region = self._wide_region(now_s)
         if not self._widen:
@@ -116,6 +118,16 @@ class Publisher:
             return None
         vx, vy = (round(part * _SPEED_GRID) / _SPEED_GRID for part in (velocity.real, velocity.imag))
         return Estimate(epoch, 0.0, region[0].x, region[0].y, vx, vy, math.ceil(growth * 2**30) / 2**30, region)
+
+    def _lone_ellipse(self, lobe: Gaussian, margin_m: float) -> Ellipse:
+        """Slack is given up only along the longer axis, and only where that makes the stake usable."""
+        landmarks, width_m = self._landmarks, lobe.major_m
+        if landmarks.receiver is not None and landmarks.images and landmarks.images[0].major_m < OWN_FIX * width_m:
+            lobe, width_m = landmarks.images[0], landmarks.images[0].major_m
+        radius = (USABLE_M - margin_m) / width_m
+        if radius < LEAST_RADIUS:
+            return _ellipse(lobe, margin_m, self._radius * _tail(width_m))
+        return _ellipse(lobe, margin_m, min(radius, self._free_radius), self._free_radius)
 
     def _wide_region(self, now_s: float) -> tuple[Ellipse, ...]:
         """The smallest of what the landmarks, the neighbours and the road to the nearest GPS stake each allow."""
