@@ -11,7 +11,7 @@ from icestake.stake.ports import Ellipse, Estimate
 from icestake.stake.velocity import Pace
 
 SMALL_SURVEY_M = 3000.0  # in a survey of this radius or less, one unlucky GPS stake is enough to mislead a tenth of it
-SMALL_RADIUS = 4.5
+SMALL_RADIUS = 4.5  # also of twin lobes: an ambiguous piece is a small survey of its own
 FREE_RADIUS = 5.0  # in a small survey, for a stake that stays usable with it
 RADIUS = 4.0  # standard deviations. An exact 95% ellipse has 2.45, but neighbours share their error and fail together
 LEAST_RADIUS = 3.4  # slack is given up, this far, where it alone would close ground to the snowmobiles
@@ -106,7 +106,7 @@ class Publisher:
             if len(modes) == 1:
                 region: tuple[Ellipse, ...] = (self._lone_ellipse(first.world, margin_m),)
             else:
-                region = tuple([_ellipse(mode.world, margin_m, self._radius) for mode in modes])
+                region = tuple([_ellipse(mode.world, margin_m, SMALL_RADIUS) for mode in modes])
         else:
             region = self._wide_region(now_s)
         if not self._widen:
@@ -135,11 +135,10 @@ class Publisher:
         images = [mode.world for mode in belief.modes] if belief.mirrored or belief.confirmed else landmarks.images
         if belief.confirmed:
             images = landmarks.images[:1]
-        unproven = 1.0 + UNPROVEN * max(1.0 - belief.age / UNPROVEN_ROUNDS, 0.0)
+        twins = SMALL_RADIUS * (1.0 + UNPROVEN * max(1.0 - belief.age / UNPROVEN_ROUNDS, 0.0))
         options = [
             tuple(
-                _ellipse(lobe, 0.0, self._radius * (_tail(lobe.major_m) if len(lobes) == 1 else unproven))
-                for lobe in lobes
+                _ellipse(lobe, 0.0, self._radius * _tail(lobe.major_m) if len(lobes) == 1 else twins) for lobe in lobes
             )
             for lobes in (images, belief.lobes)
             if lobes

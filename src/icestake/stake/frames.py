@@ -8,7 +8,17 @@ from icestake.stake import wire
 from icestake.stake.model import Model
 from icestake.stake.neighbours import BLOCKED, MAX_PEERS, MUTUAL, Neighbours, Peer, tag_of
 from icestake.stake.outbox import Outbox
-from icestake.stake.patch import LINK_FIELDS, NOISE, Patch, align, build_patch, moved_into, pack_patch, unpack_patch
+from icestake.stake.patch import (
+    LINK_FIELDS,
+    NOISE,
+    Patch,
+    align,
+    build_patch,
+    is_narrow,
+    moved_into,
+    pack_patch,
+    unpack_patch,
+)
 
 FRAME_IDS = 64
 MAX_LISTS = 40
@@ -25,6 +35,7 @@ class LocalFrame:
         self.id = first_id % FRAME_IDS
         self.patch: Patch | None = None
         self.built_s = 0.0
+        self.narrow = False  # the patch is much longer than wide: the stakes here are in a strip, however dense
         self.mean_links = 0.0  # of the stakes whose lists made the patch
         self.links = np.zeros((MAX_PEERS, LINK_FIELDS), np.complex128)
         self._listed: dict[int, float] = {}
@@ -150,7 +161,7 @@ class LocalFrame:
             whole, sent = moved_into(whole, link), moved_into(sent, link)
         else:
             self.id = (self.id + 1) % FRAME_IDS
-        self.patch = whole
+        self.patch, self.narrow = whole, is_narrow(whole.points, model.range_m)
         head = struct.pack(f"<BB{len(self._blocked[:7])}H", self.id, len(self._blocked[:7]), *self._blocked[:7])
         self._outbox.post(wire.PATCH, None, head + pack_patch(sent, model), eager=2)
         return True

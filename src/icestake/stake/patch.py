@@ -23,6 +23,7 @@ _LEAST_VARIANCE_M2 = 0.02
 _VARIANCE_STEP = 1.6
 MAX_VARIANCE_M2 = _LEAST_VARIANCE_M2 * _VARIANCE_STEP**15
 LINE_M, LINE_SHARE = 2.5, 0.14  # points this near a line may be a straight row that both patches buckled alike
+NARROW, ELONGATED = 0.38, 0.55  # a strip's standard deviation across, in radio ranges and over that along it
 MIRROR_GAP = 60.0  # by this much chi-square the other reflection must fit worse
 LINE_TURN, PAIR_TURN = 3.7, 5.5  # measured: a line's points err together, so it turns this much more than they suggest
 LINE_MISFIT = 6.0  # chi-square for each degree of freedom
@@ -181,6 +182,16 @@ def shared_line(theirs: Patch, own: Patch) -> Line | None:
         return None
     turn_rad2 = worse * (PAIR_TURN if len(i) == 2 else LINE_TURN) / (float(weights @ their_arms.real**2) + 1e-9)
     return Line(their_middle, their_direction, middle, direction, 2.0 * worse * len(i) / total, turn_rad2)
+
+
+@kernel
+def is_narrow(points: Points, radio_m: float) -> bool:
+    centre, v, b = 0.0j, 0.0, 0.0j
+    for point in points:
+        centre += point * (1.0 / len(points))
+    for point in points:
+        v, b = v + norm2(point - centre), b + (point - centre) * (point - centre)
+    return v - length(b) < min(2.0 * len(points) * (NARROW * radio_m) ** 2, ELONGATED**2 * (v + length(b)))
 
 
 def moved_into(patch: Patch, link: Points) -> Patch:

@@ -22,6 +22,7 @@ from icestake.stake.patch_graph import Ints, Points
 PX, PY, V, BX, BY, ROAD, SURVEYED, FRAME = range(8)
 HOP_NOISE, TURN_NOISE = 2.0, 4.8  # measured: the variance that a hop adds, over what its alignment suggests ...
 FULL_RING = 10.5  # ... with this many peers. With fewer there are fewer roads side by side to average over
+STRIP_THIN = 1.5  # ... as there are in a strip, however dense it is
 WEAK_TIE_M2 = 1.2  # a GPS stake placed this loosely has links that could hide a long blocked path, and counts double
 PARENT_GATE = 16.0
 RESEND = 0.25  # chi-square of a change that is worth sending
@@ -114,6 +115,7 @@ def derive(
     variances: Floats,
     radio_m: float,
     built_s: float,
+    least_thin: float,
     out: Floats,
 ) -> None:
     """One vector, from the stake's own patch if the GPS stake is firmly in it, else from peers nearer to it."""
@@ -134,7 +136,7 @@ def derive(
     for slot in range(len(offers)):
         if offers[slot, ROAD] >= road - min(peers[slot, RANGE], 0.2 * radio_m):
             usable[slot] = 0.0
-    _fuse(offers, usable, links, points[0], thinness(peers), out)
+    _fuse(offers, usable, links, points[0], max(thinness(peers), least_thin), out)
     out[ROAD], out[SURVEYED] = road, min(out[SURVEYED], 0.5 * (out[SURVEYED] + built_s))
 
 
@@ -204,7 +206,7 @@ class Vectors:
         frame, neighbours = self._frame, self._neighbours
         if frame.id != self._frame_id:
             self._frame_id, self._sent[:] = frame.id, math.inf
-        frames = np.full(MAX_PEERS, -1)
+        frames, thin = np.full(MAX_PEERS, -1), STRIP_THIN if frame.narrow else 0.0
         for peer in neighbours.peers.values():
             frames[peer.slot] = peer.patch[0] if peer.patch else -1
         for beacon in self._beacons.held.values():
@@ -216,7 +218,7 @@ class Vectors:
                 own[ROAD] = math.inf
             else:
                 around = self._offers[slot], frames, frame.links, neighbours.table
-                derive(self._beacons.table[slot], *around, *frame.patch, self._model.range_m, frame.built_s, own)
+                derive(self._beacons.table[slot], *around, *frame.patch, self._model.range_m, frame.built_s, thin, own)
             if own[ROAD] == math.inf:
                 self._sent[slot] = math.inf
                 self._outbox.withdraw(wire.VECTORS, beacon.tag)
