@@ -1,5 +1,6 @@
 import cmath
 import math
+import struct
 
 import numpy as np
 import pytest
@@ -14,6 +15,8 @@ from icestake.stake.patch import (
     MAX_VARIANCE_M2,
     Patch,
     align,
+    build_patch,
+    is_narrow,
     moved_into,
     pack_patch,
     shared_line,
@@ -101,3 +104,26 @@ def test_a_neck_stake_with_few_links_that_seems_off_the_line_decides_nothing():
 @njit
 def doubts(z, used, strangers):
     return settle_flips(z, used, strangers, 3.6, 81.0)
+
+
+def tip_variance(extra_m: float) -> float:
+    """Of a stake that hangs on three links at a tip, the first of them longer by `extra_m`."""
+    places = [-13 - 54j, 0j, 15 - 33j, -40 - 40j, -37 - 85j, 38 - 86j, -11 - 133j, -70 - 122j]
+    words = []
+    for i, place in enumerate(places):
+        links = {j: abs(place - other) + extra_m * ({i, j} == {1, 2}) for j, other in enumerate(places) if j != i}
+        links = {j: range_m for j, range_m in links.items() if range_m < MODEL.range_m}
+        words += [i, len(links), *(word for j in links for word in (j, round(links[j] / MODEL.range_unit_m)))]
+    whole = build_patch(struct.pack(f"<{len(words)}H", *words), True, MODEL)[0]
+    return dict(zip(whole.tags.tolist(), whole.variances, strict=True)).get(1, math.inf)
+
+
+def test_a_point_is_doubted_when_either_of_two_links_could_be_the_blocked_one():
+    assert tip_variance(0.0) < 2.0
+    assert 4.0 * math.sqrt(tip_variance(9.0)) > 12.0  # the two candidates put it about 12 m apart
+
+
+def test_a_strip_is_narrow_and_the_edge_of_a_sheet_is_not():
+    strip = np.array([complex(40 * row, 32 * file) for row in range(8) for file in range(3)])
+    edge = np.array([complex(45 * row, 45 * file) for row in range(6) for file in range(4)])
+    assert is_narrow(strip * cmath.rect(1, 0.7), MODEL.range_m) and not is_narrow(edge, MODEL.range_m)

@@ -9,9 +9,9 @@ import numpy as np
 import pytest
 
 from icestake.stake import wire
-from icestake.stake.neighbours import BELIEF_HEAD
+from icestake.stake.neighbours import BELIEF_HEAD, MODES
 from icestake.stake.particles import CLOUD_BYTES, new_clouds, unpack_cloud
-from icestake.stake.ports import Estimate, Frame
+from icestake.stake.ports import Estimate, Frame, address
 from tests.stake.net import BOX, MODEL, ROUND_S, SHEET, Net, grid, holds, opened, reach_m, rewritten
 
 INNER = "1,1"
@@ -168,3 +168,28 @@ def test_a_settled_survey_falls_quiet_but_keeps_a_heartbeat():
     sent = [[sum(map(len, output.payloads)) for output in net.outputs[INNER][-60:]] for net in nets]
     assert sum(sent[0]) < 0.7 * sum(sent[1])
     assert all(any(sent[0][start : start + 15]) for start in range(45))
+
+
+def test_a_life_with_the_same_boot_number_does_not_reuse_its_frame_ids():
+    """Peers cannot see such a restart, and would read the old life's vectors in the new life's frame."""
+    net = Net(grid())
+    first_id = net.stakes[INNER].landmarks.frame.id
+    net.run(251)
+    before = opened(
+        [Frame(0.0, payload) for payload in net.outputs[INNER][0].payloads or net.outputs[INNER][1].payloads]
+    )
+    net.boot(INNER, wiped=True)
+    assert abs(net.stakes[INNER].landmarks.frame.id - first_id) > 3
+    net.run(12)
+    after = opened([Frame(0.0, payload) for output in net.outputs[INNER][251:] for payload in output.payloads])
+    assert before[0].boot == after[0].boot
+    assert all(map(net.is_open, net.places))
+
+
+def test_a_stake_that_hears_nobody_keeps_its_place_in_the_mesh_for_when_it_does():
+    net = Net(grid()).run(40)
+    net.silenced = {INNER}
+    net.run(90)
+    assert net.stakes[INNER].neighbours.table[:, MODES].any()
+    other = net.stakes["1,2"].neighbours
+    assert not other.table[other.peers[address(INNER)].slot, MODES]

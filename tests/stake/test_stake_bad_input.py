@@ -118,18 +118,17 @@ def with_a_stuck_radio(range_m: float) -> Net:
     return net.run(40)
 
 
-NONSENSE = [math.nan, math.inf, -math.inf, -40.0, 700.0, 1e300]
-BELIEVED = pytest.mark.xfail(strict=True, reason="0 m is a possible range, so such readings are not dropped")
+NONSENSE = [0.0, math.nan, math.inf, -math.inf, -40.0, 700.0, 1e300]
 
 
-@pytest.mark.parametrize("range_m", [*NONSENSE, 0.0])
+@pytest.mark.parametrize("range_m", [*NONSENSE, 0.01])
 def test_one_radio_that_only_reads_nonsense_misleads_nobody(range_m):
     net = with_a_stuck_radio(range_m)
     assert all(map(net.covered, net.places.keys() - {VICTIM}))
     assert net.covered(VICTIM) or reach_m(net.estimate(VICTIM)) > 5.0
 
 
-@pytest.mark.parametrize("range_m", [*NONSENSE, pytest.param(0.0, marks=BELIEVED)])
+@pytest.mark.parametrize("range_m", NONSENSE)
 def test_such_a_stake_stays_covered_and_its_neighbours_usable(range_m):
     net = with_a_stuck_radio(range_m)
     assert all(map(net.covered, net.places))

@@ -147,3 +147,9 @@ def test_the_neighbours_particles_sharpen_both_error_and_reach(tmp_path):
         report = judged(scenario, tmp_path / f"run{len(without)}", without)
         medians[without] = np.array([report.series[f"median_{name}_m"][-10:].mean() for name in ("error", "reach")])
     assert (medians["particles",] > 1.1 * medians[()]).all(), medians
+
+
+def test_a_blocked_path_to_a_corner_gps_stake_misleads_nobody(tmp_path):
+    """In this layout a GPS stake at a tip has three links, and one is 9 m too long."""
+    report = judged(load_scenario(survey(Layout(1000, 6, seed=81), 20).write(tmp_path)), tmp_path / "run")
+    assert report.holds and not report.scores.misleading.any(), report.text()

@@ -150,7 +150,8 @@ class Neighbours:
         peer.flat_m, self.links_changed, self._next_check = flat_m, True, 0
 
     def plausible(self, range_m: float) -> bool:
-        return 0.0 <= range_m <= 3.0 * self._model.range_m
+        """Exactly zero is a stuck radio, not a distance."""
+        return 0.0 < range_m <= 3.0 * self._model.range_m
 
     def take_belief(self, peer: Peer, body: bytes) -> None:
         modes = _MODES_IN[len(body)]

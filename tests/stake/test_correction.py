@@ -1,0 +1,30 @@
+"""The GPS stakes' residuals, interpolated over the mesh."""
+
+import numpy as np
+import pytest
+
+from icestake.stake.beacons import ANCHOR, ANCHORED, MAX_BEACONS, PATH, VARIANCE, X, Y
+from icestake.stake.correction import correct
+from icestake.stake.particles import new_clouds
+from tests.stake.net import MODEL
+
+
+def corrected(mesh_of, gps: list[complex], place: complex) -> complex:
+    table, clouds, own, shift = np.zeros((MAX_BEACONS, 10)), new_clouds(MAX_BEACONS, 3), new_clouds(), new_clouds()
+    table[:, PATH] = np.inf
+    for slot, fix in enumerate(gps):
+        table[slot, [X, Y, VARIANCE, PATH, ANCHORED]] = fix.real, fix.imag, 0.02, abs(fix - place), 0.02
+        clouds[slot, ANCHOR, 0] = mesh_of(fix)
+    own[0] = mesh_of(place)
+    correct(table, clouds, own, 0.0, MODEL.bound_m_per_s, 0.0, shift)
+    return own[0] + shift[0]
+
+
+def test_a_mesh_that_has_drifted_is_put_back_exactly():
+    assert corrected(lambda z: z + 7 - 3j, [0j, 900 + 0j, 400 + 700j], 1500 + 200j) == pytest.approx(1500 + 200j)
+
+
+@pytest.mark.parametrize("distortion", [0.001, 0.001j], ids=["scale", "turn"])
+def test_gps_stakes_in_a_line_undo_a_distortion_beside_it(distortion):
+    """Real weights can only say what the residual is on the line, and would leave the whole 0.8 m."""
+    assert abs(corrected(lambda z: z * (1 + distortion), [-1000 + 0j, 0j, 1000 + 0j], 800j) - 800j) < 0.4
