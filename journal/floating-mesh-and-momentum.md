@@ -57,6 +57,8 @@ glacier from 2.8 m to 4.5 m, because a variogram knows distance and not how firm
 half from the variogram and half from the particles' own covariance, and the reach is 2.5 m. Weights from the particles alone
 would be fitted to 32 numbers and would flatter them.
 
+The momentum rule has since been [replaced](pace-and-recovery.md).
+
 ## A steady pull
 
 Pulling every mode 2% a round towards the landmarks made the error steadier (the 90th percentile of its later rise fell from

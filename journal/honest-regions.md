@@ -54,12 +54,8 @@ This is why reach misses its target of twice the central bound on fast ice. A ra
 Gaussian that raises the chance of a shared error leaving the region from 0.03% to 0.15% for each independent draw, and a run
 has dozens of those, each able to void its open share. I kept the slack.
 
-## Still wrong
+## What was still wrong then
 
-On one plain layout (1,000 stakes, seed 81), the 70 stakes around a GPS stake at a sharp tip settle up to 11 m off, and three of them
-are briefly misleading. I guessed a blocked path on that stake's few links, and added its exposure to the variance of its fixes. That
-changed nothing on this seed or six others, so the guess is unproven and I dropped the change.
-
-With 6 neighbours, about one seed in ten breaks `honest`: a blocked path beside a GPS stake is taken for the clear one, and a
-corner of the survey settles 8 m off. Honesty there also cost usable ground: on seeds 1 to 5, the share of centrally
-placed stakes that end usable fell from 93–96% to 77–95%, and on seeds 11, 12 and 14 it is 55–78%.
+On one plain layout (1,000 stakes, seed 81), the 70 stakes around a GPS stake at a sharp tip settled up to 11 m off. With 6
+neighbours, about one seed in ten broke `honest`, and honesty there cost usable ground: on seeds 1 to 5, the share of centrally
+placed stakes that end usable fell from 93–96% to 77–95%. [False confidence, traced](false-confidence-traced.md) takes it from here.

@@ -1,0 +1,74 @@
+# Four ways to be confidently wrong
+
+Each of these broke `honest` on some seed. In each case I dumped the stakes' links, patches and vectors and compared them with
+the truth, which took minutes. An earlier guess at the first, made without doing that, had cost more and found nothing.
+
+## 1. The wrong link takes the blame
+
+**Seen:** `Layout(1000, seed=81)`. Seventy stakes at a tip were 8 to 11 m off and claimed 4.9 m.
+
+**Cause:** the GPS stake at the tip has three links, with errors of +8.8, +0.7 and −0.4 m. Three links have one spare, so all three
+residuals are equally suspect. Data snooping dropped the innocent one. The other two then fitted perfectly, 12 m from the truth,
+with a variance of 2 m². Geodesists call this separability. Every vector and the anchor carried that error.
+
+| tried | worst coverage | why |
+| --- | --- | --- |
+| as it was | 91%, 3 misleading | |
+| add the mesh's exposure to the fix (the earlier guess) | no change | the mesh is seated before it can measure that |
+| add each rival culprit's layout to the patch's covariance | 86% | the point became too vague to keep, and peers went on using the vector from an earlier patch |
+| the same, capped at 20 m² | 88% | the images were now honest, but the anchor's particles cancelled the tip's spread |
+| also widen by each anchor's looseness | 89% | and 0.054 of open share lost on 48 plain layouts: every anchor is loose in the first rounds |
+| instead, the GPS stake adds its own patch variance to its fix's noise | 94%, none misleading | kept; open share 0.887 against 0.888 |
+
+The last works because a tie's error is the same for everyone, in the vectors and in the anchor alike, and a fix's error is the
+one thing in the particles that behaves so.
+
+A weakly placed GPS stake also has a heavy tail when no residual shows. A vector to it now starts with v + v²/k in place of v:
+
+| k (m²); 200 layouts of 400 stakes, 24 rounds | runs under 95% coverage | lowest | open share |
+| --- | --- | --- | --- |
+| none | 4 | 94.3% | 0.712 |
+| 0.4 | 0 | 95.5% | 0.695 |
+| 1.2, kept, with the radius of 5 below | 0 | 95.3% | 0.704 |
+
+## 2. A restart that nobody sees
+
+**Seen:** two or three stakes misleading by 53 m and 384 m, in 2 of about 500 fault-campaign runs. Both vanished under any change of
+a constant.
+
+**Wrong guess:** a folded patch, since errors grew with the distance from a line. Three patches were folded for one round, and
+none was the source.
+
+**Cause:** the boot number is the clock modulo 251, and the first frame id came from it. A stake that restarted on a multiple of
+251 s kept both. A peer read the old life's vectors in the new life's mirrored frame, and passed them to every restarted stake
+behind it. The first frame id now also moves on by 5 for each lap of 251 s. A wider boot number would cost a byte in every frame.
+
+## 3. A dense strip is not a sheet
+
+**Seen:** `frostmark` seed 51: the ridge was covered 88.5% of the time.
+
+**Cause:** vectors in a sheet are credited for roads side by side, and a sheet was known by its link count. A ridge three stakes
+wide has 11 links a stake. It is now known by the shape of its patch. z is the error of the true image in claimed standard
+deviations, at the 80th percentile of a strip's stakes; 72 strips of each size.
+
+| | mean z, 300 / 62 stakes | largest z | lowest coverage of the strip, while ambiguous | runs under 90% |
+| --- | --- | --- | --- | --- |
+| by links | 2.05 / 2.09 | 4.8 / 4.8 | 67% / 66% | at least 5 / at least 5 |
+| by shape | 1.55 / 1.62 | 3.8 / 2.9 | 90% / 94% | 0 or 1 / 0 |
+
+Plain layouts lost nothing (open share 0.704 on both sides).
+
+## 4. Slack in the wrong places
+
+- **First twin lobes.** In round 7 of one layout, 14% of stakes had two lobes from two vectors, one of them 20 to 30 m wrong.
+  Nothing can check two vectors, and such a stake is not usable anyway. Its lobes now start four times as wide. The lowest
+  coverage of 200 layouts went from 91.7% to 94.3%, at no cost.
+- **The minor axis.** Slack given up to stay under 5 m was given up on both axes, though only one counts. On the Michigan mesh, 3 of
+  16 seeds broke `honest` at first, 2 after the other changes here, and none after this one.
+- **Small surveys.** One of 28 storms on 600 stakes was a shared error of four standard deviations, in the central solve too. A usable
+  stake in a small survey now has a radius of 5.
+
+## Still wrong
+
+With 6 neighbours, seed 6 of 16 keeps a corner 6 m off at a coverage of 89%. The wrong link there is not the GPS stake's own, so
+no fix is widened, and the mesh agrees with itself.

@@ -1,0 +1,80 @@
+# A faster mesh, and what `recovery` is made of
+
+## Problem
+
+`recovery` was the promise that broke most: one `frostmark` seed in six, and 4% of the fault campaign. I did not know how much of
+that was the algorithm's.
+
+I took the stakes' own ranges at round 120 on four layouts of 1,500 stakes and solved them centrally, without GPS, to get the shape
+that the mesh was heading for. After the same kriging its RMS error was 0.71, 0.91, 0.57 and 0.62 m. The mesh's was 0.85, 1.11, 1.10
+and 0.72. What remained was bending, the slowest motion that a sheet has.
+
+## Better interpolation: little there
+
+On dumps from 24 runs I tried the kriging offline. The mean RMS error was 1.090 m as it stood.
+
+| change | error (m) |
+| --- | --- |
+| variogram power 1 or 1.9 | 1.093, 1.095 |
+| weights from the variogram alone, or mostly from the particles | 1.080, 1.096 |
+| complex weights, with a term for turn and scale | 1.079 |
+| blend in 15% or 30% of the landmarks' image | 1.090, 1.116 |
+| the GPS stakes' true positions | 1.074 |
+
+Student-t weights against a badly tied GPS stake changed nothing. I kept the complex weights, for the case that the mean hides: with
+a scale error of 0.18%, a tip whose own GPS stake was loosely tied was 3 m off.
+
+## Momentum
+
+A stale message drags on a smooth motion. The old rule cancelled the mean drag, but was capped at 0.65 for safety, and with the default
+loss the cap always bound. In a linear model with the real wake order and loss, starting from real landmark errors:
+
+| rule | error left after 45 / 100 rounds (m) | 40 rounds after a storm | stable without loss, at triple loss, with uneven step rates |
+| --- | --- | --- | --- |
+| no momentum | 0.71 / 0.58 | 0.26 | |
+| momentum 0.6 (as it was) | 0.53 / 0.39 | 0.15 | |
+| best fixed gain and momentum | 0.34 / 0.22 | 0.07 | no: 0.92 at 100 rounds if every stake steps every round |
+| drag cancelled by the mean age of messages | 0.40 / 0.22 | 0.07 | yes |
+| drag cancelled link by link, with the stake's own pace | 0.30 / 0.17 | 0.06 | yes; kept |
+| the same with the peers' paces | 0.29 / 0.16 | 0.06 | yes; needs 16 more clouds |
+
+The real stakes taught three more things.
+
+1. **Low drag remembers every nudge.** With the new rule 5 of 8 storms broke `recovery`, against 2 before. At a rejoin, links pull one
+   way for a round or two, and the mesh coasts on it. Only small steps now add to the pace: 2 of 12 broke, against 4 without that and
+   3 for the old rule.
+2. **A settled mesh spun.** When links were read again at round 120, stakes that stepped every ten rounds turned the whole mesh by 2 m. The
+   drag now rises with the time between steps.
+3. **After a storm the mesh hardly stepped.** Patches and vectors went first, and every GPS stake, being four hours stale, was thrown out for
+   any live one and then fetched again. With beliefs first and GPS stakes kept, the storm's median error 15 rounds after it fell
+   from 0.97 to 0.84 m on 5,000 stakes.
+
+| 12 layouts of 1,500 stakes | error at round 60 / 120, slow ice (m) | the same, fast ice |
+| --- | --- | --- |
+| before | 0.785 / 0.750 | 0.842 / 0.746 |
+| with pace and complex weights | 0.755 / 0.689 | 0.806 / 0.698 |
+
+On `frostmark` seed 51, the storm's stakes were at 0.61 m before it and 0.76 m after. They are now at 0.55 and 0.63 m.
+
+I also tried, in the linear model, feeding the GPS residuals back into the mesh after a rejoin. It took 0.05 m to 0.03 m, and I left it out.
+
+## What is left is mostly not the fault's
+
+On 600 stakes with 5 GPS, the same seeds broke `recovery` after a four-hour storm whatever I changed. So I ran them without the storm.
+
+| seed | median error at round 120 / 422, no storm (m) | central bound |
+| --- | --- | --- |
+| 7 | 0.61 / 0.75 | 0.97 |
+| 11 | 0.70 / 0.90 | 1.15 |
+| 14 | 0.58 / 0.96 | 0.95 |
+
+These runs were lucky at first, and then came down towards what their links and receivers really say. A central solve of the stakes' own
+readings worsens too: from 0.82 to 1.00 m on seed 19, and from 0.55 to 0.76 m on seed 11. The promise allows 0.1 m. With a handful of GPS
+stakes the median is one draw of a few shared errors, and any estimator that takes in new readings redraws it. A faster mesh lowers the error
+before the fault as much as after, so it does not lower this rate.
+
+Reading each link three times in its first hour makes later readings matter less: 9 of 200 campaign seeds broke a promise, against 12, and the
+final error was 0.484 against 0.497 m, for 8% more CPU. I kept that. Narrowing the regions by the averaged noise as well broke `honest` once in 28
+storms, and I did not keep that.
+
+An estimate that stopped listening, or was made worse before any fault, would pass. Neither would serve a snowmobile.
