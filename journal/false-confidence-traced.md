@@ -14,7 +14,7 @@ with a variance of 2 m². Geodesists call this separability. Every vector and th
 | tried | worst coverage | why |
 | --- | --- | --- |
 | as it was | 91%, 3 misleading | |
-| add the mesh's exposure to the fix (the earlier guess) | no change | the mesh is seated before it can measure that |
+| add the mesh's exposure to the fix (the earlier guess) | no change | probably because the mesh is seated before it can measure that |
 | add each rival culprit's layout to the patch's covariance | 86% | the point became too vague to keep, and peers went on using the vector from an earlier patch |
 | the same, capped at 20 m² | 88% | the images were now honest, but the anchor's particles cancelled the tip's spread |
 | also widen by each anchor's looseness | 89% | and 0.054 of open share lost on 48 plain layouts: every anchor is loose in the first rounds |
@@ -33,8 +33,8 @@ A weakly placed GPS stake also has a heavy tail when no residual shows. A vector
 
 ## 2. A restart that nobody sees
 
-**Seen:** two or three stakes misleading by 53 m and 384 m, in 2 of about 500 fault-campaign runs. Both vanished under any change of
-a constant.
+**Seen:** two or three stakes misleading by 53 m and 384 m, in 2 of about 500 fault-campaign runs. Each vanished when I changed
+something unrelated. I traced the second.
 
 **Wrong guess:** a folded patch, since errors grew with the distance from a line. Three patches were folded for one round, and
 none was the source.
@@ -65,7 +65,7 @@ Plain layouts lost nothing (open share 0.704 on both sides).
   coverage of 200 layouts went from 91.7% to 94.3%, at no cost.
 - **The minor axis.** Slack given up to stay under 5 m was given up on both axes, though only one counts. On the Michigan mesh, 3 of
   16 seeds broke `honest` at first, 2 after the other changes here, and none after this one.
-- **Small surveys.** One of 28 storms on 600 stakes was a shared error of four standard deviations, in the central solve too. A usable
+- **Small surveys.** One of 28 storms on 600 stakes was a shared error of four standard deviations, much of it in the central solve too. A usable
   stake in a small survey now has a radius of 5.
 
 ## Still wrong

@@ -74,7 +74,7 @@ stakes the median is one draw of a few shared errors, and any estimator that tak
 before the fault as much as after, so it does not lower this rate.
 
 Reading each link three times in its first hour makes later readings matter less: 9 of 200 campaign seeds broke a promise, against 12, and the
-final error was 0.484 against 0.497 m, for 8% more CPU. I kept that. Narrowing the regions by the averaged noise as well broke `honest` once in 28
-storms, and I did not keep that.
+final error was 0.484 against 0.497 m, for 8% more CPU. I kept that. I also narrowed the regions by the averaged noise. One of 28 storms then broke
+`honest`, so that gain stays as slack.
 
 An estimate that stopped listening, or was made worse before any fault, would pass. Neither would serve a snowmobile.
