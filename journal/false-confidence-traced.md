@@ -34,7 +34,7 @@ A weakly placed GPS stake also has a heavy tail when no residual shows. A vector
 ## 2. A restart that nobody sees
 
 **Seen:** two or three stakes misleading by 53 m and 384 m, in 2 of about 500 fault-campaign runs. Each vanished when I changed
-something unrelated. I traced the second.
+something unrelated. I traced the second, and the first has the same mark: a crash that ends on a multiple of 251 s.
 
 **Wrong guess:** a folded patch, since errors grew with the distance from a line. Three patches were folded for one round, and
 none was the source.
