@@ -174,7 +174,8 @@ class Belief:
         elif self._hinged or (not images and 2 * messages.count(2) > messages.count() > 2):
             peaks = messages.with_mirror_image(peaks)
         peaks = [peak for peak in peaks if self._admit(peak, images)]
-        self.hearsay = 0 if images else messages.hearsay(len(peaks))
+        vouched = 0 < len(images) <= max(len(peaks), 1)  # two images say nothing for a lone peak's side
+        self.hearsay = 0 if vouched else messages.hearsay(len(peaks))
         if self.hearsay > MAX_HEARSAY and "modes" not in self._without:
             peaks, self.lobes = [], []
         narrow = all(peak.major_m < 0.5 * messages.basin_m for peak in peaks)
