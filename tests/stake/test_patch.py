@@ -114,7 +114,7 @@ def tip_variance(extra_m: float) -> float:
         links = {j: abs(place - other) + extra_m * ({i, j} == {1, 2}) for j, other in enumerate(places) if j != i}
         links = {j: range_m for j, range_m in links.items() if range_m < MODEL.range_m}
         words += [i, len(links), *(word for j in links for word in (j, round(links[j] / MODEL.range_unit_m)))]
-    whole = build_patch(struct.pack(f"<{len(words)}H", *words), True, MODEL)[0]
+    whole = build_patch(struct.pack(f"<{len(words)}H", *words), True, True, MODEL)[0]
     return dict(zip(whole.tags.tolist(), whole.variances, strict=True)).get(1, math.inf)
 
 

@@ -193,3 +193,12 @@ def test_a_stake_that_hears_nobody_keeps_its_place_in_the_mesh_for_when_it_does(
     assert net.stakes[INNER].neighbours.table[:, MODES].any()
     other = net.stakes["1,2"].neighbours
     assert not other.table[other.peers[address(INNER)].slot, MODES]
+
+
+def test_a_restarted_stake_knows_when_it_does_not_hear_all_its_neighbours():
+    net = Net(grid()).run(20)
+    net.silenced = {"0,1", "1,0", "1,2"}
+    net.boot(INNER)
+    assert net.run(10).stakes[INNER].neighbours.misses_some(net.rounds * ROUND_S)
+    net.silenced = set()
+    assert not net.run(15).stakes[INNER].neighbours.misses_some(net.rounds * ROUND_S)

@@ -145,7 +145,8 @@ class LocalFrame:
         if neighbours.sparse:
             self._relay_lists()
         self.mean_links = sum(len(body) // 4 - 1 for body in lists.values()) / max(len(lists), 1)
-        built = build_patch(b"".join([self._own_list, *lists.values()]), neighbours.sparse, model)
+        complete = not neighbours.misses_some(now_s)
+        built = build_patch(b"".join([self._own_list, *lists.values()]), neighbours.sparse, complete, model)
         if built is None:
             lost, self.patch = self.patch is not None, None
             if lost:

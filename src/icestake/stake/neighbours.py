@@ -123,6 +123,11 @@ class Neighbours:
     def absent(self, peer: Peer, now_s: float) -> bool:
         return now_s - peer.heard_s > self.absent_s
 
+    def misses_some(self, now_s: float) -> bool:
+        """Whether stakes that are known to be in range go unheard. Then a missing link says nothing of distance."""
+        unmet = 0 if self.crowded else len(self._strays)
+        return unmet + sum(self.absent(peer, now_s) for peer in self.peers.values()) >= 2
+
     def take_reading(self, address: int, t_s: float, range_m: float) -> None:
         """Readings with a stake that is not a peer wait in case it becomes one."""
         if not self.plausible(range_m):

@@ -68,15 +68,15 @@ def pack_patch(patch: Patch, model: Model) -> bytes:
     return bytes(out)
 
 
-def build_patch(lists: bytes, sparse: bool, model: Model) -> tuple[Patch, Patch, list[int]] | None:
+def build_patch(lists: bytes, sparse: bool, complete: bool, model: Model) -> tuple[Patch, Patch, list[int]] | None:
     """From range lists: the trusted points, the stake itself first, those of them that are worth sending, and
-    the tags of the peers whose path looks blocked."""
+    the tags of the peers whose path looks blocked. Only `complete` lists show that two stakes are far apart."""
     tags, points, variances, ring, dropped = solve_patch(
         np.frombuffer(lists, np.uint16),
         model.range_unit_m,
         36 if sparse else 24,
         2 if sparse else 3,
-        MAX_PEERS,
+        MAX_PEERS if complete else 0,
         model.range_m,
         model.link_sigma_m,
         model.nlos_share,
