@@ -2,56 +2,67 @@
 
 ## Problem
 
-The same 20,000 stakes should run on 16 machines or on 1,000, and no machine's traffic or memory may grow with their
-number. Two runs were planned to show it: all of `frostmark` on 16 to 50 machines under real faults, and a short one on
-1,000. **Neither was made**, because the virtual machines could not be had: requests for 32, 16 and again 16 were all
-refused within half an hour. The highest speed-up at each size, and rounds to map on 1,000 machines, are unmeasured.
+The same 20,000 stakes should run on tens of machines or on 1,000, keep the promises while machines fail, and map as fast
+as on one. No machine's traffic or memory may grow with their number. The costs are in
+[the manual](../docs/hosts.md#measured); this file says what they mean and what went wrong.
 
 ## Every run
 
-| machines | stakes | what happened | result |
-| --- | --- | --- | --- |
-| 4 real | 1,600 | power loss, pause, partition; one destroyed for good | no promise broken; recovery unchecked |
-| 4 real | 1,600 | the same, with one replaced and all launched late | **honest broke** in 14 rounds: see [pacing](pacing.md) |
-| 4 on loopback | 1,600 | one launched late; 70 rounds | no promise broken; recovery unchecked; 170 of 170 acknowledged submits at both ends |
-| 2 of 16, 6 of 50 and 32 of 1,000, on loopback | 2,500, 2,400 and 640 | cold start of `frostmark` | costs only, in [the manual](../docs/hosts.md#measured) |
-| 16 on loopback | 1,600 | ten real faults in 480 rounds, below | no promise broken; recovery from the storm holds |
+The machines were virtual. An empty replacement was a spare machine that was given the lost one's name, except on the 4.
 
-The last run, of commit 446b30e, stood in for the first planned one, at a twelfth of its size. It was made once: speed-up
-40, a 1,500-byte MTU, `Layout(1600, gps=8, seed=22, storm=400)`, and the storm's silence in rounds 120 to 360. In the cold
-start two hosts were launched late. Then, and again in rounds 361 to 395, one was killed, one frozen, one replaced by an
-empty one, and two were cut off by routing rules. A kill keeps the page cache, so this tests no power cut.
+| machines | stakes | commit | what happened | result |
+| --- | --- | --- | --- | --- |
+| 4 | 1,600 | | power loss, pause, partition; one destroyed for good | nothing broken; recovery unchecked |
+| 4 | 1,600 | | the same, with one replaced and all launched late | **honest broke** in 14 rounds: see [pacing](pacing.md) |
+| 16 on loopback | 1,600 | 446b30e | ten faults, with kills for power cuts | `check` held; the audit found stakes twice in `faults/` |
+| 4 | 1,600 | 8dcd924 | all launched 25 rounds late | nothing broken; recovery unchecked |
+| 27 | 20,000 | d586ef8 | `frostmark` at speed-up 20 with ten faults; one machine never came back | **`check` said durable broke**, wrongly: below |
+| 48 | 20,000 | a06f5c9 | `frostmark` at 30 with ten faults | all hold, by `check` and by the audit |
+| 49 | 20,000 | 5f9a8b0 | 130 rounds at 30; 12 machines cut off for 25 | all hold; 11 rounds to map, as on one machine |
+| 1,000 | 20,000 | 4e75aae | 200 rounds at 60; 250 machines cut off | all hold; 12 rounds to map, as on one machine |
 
-- Open share was 0.955 and coverage at worst 99.7%; no stake was misleading. The storm's stakes reopened in 1 round.
-  The cold start's faults have no 10 rounds before them, so recovery from those is unchecked.
-- Of 1,201 submits from 16 clients, 1,006 exited 0. All of these were on both disks and in `acks/`. Of the 195 that timed
-  out, 128 were for silenced stakes, 42 for links in a simulated outage, and 25 for hosts that were down, cut off or starting.
-- All 7,865 answers to `ask` were rows of the record: 420 of them only in the folders of the replaced hosts' first lives.
-- The second judge, `benchmarks.audit`, found nothing broken in the 16 surviving folders. It counted 42 readings that took
-  over 30 rounds to be acknowledged, which it does not judge when links have outages; their causes were not traced.
-- Given the two first lives' folders as well, `check` found that all five promises hold, but **the second judge broke one
-  clause**: 55 stakes are in `faults/` twice. A replacement lists its stakes again, since it must assume that the old folder
-  is gone. That stands, and the manual says so.
+There were also cold starts without faults, to find the speed-up: at 20, 30, 45 and 60 on 27 machines, at 45 and 60 on 48,
+and of 960 stakes at 120, 240 and 480 on 48.
+
+## What went wrong
+
+- **A machine that stayed down looked like lost readings.** On the 27, a power cut left one machine's disk unreadable until
+  after the run. Its folder had no copy of its stakes' disks, and its buddies keep only what it acknowledged itself, so
+  `check` named 3,463 readings that its neighbours had acknowledged as lost. Given its disks, every one was there. `check` now
+  calls such readings unchecked. The storm's recovery could not be judged in that run, which is why it was repeated.
+- **The slowest machine sets the pace.** In the same run one machine skipped 16 rounds, at a speed-up that it had held in a
+  cold start without faults. It was late in 364 rounds of 480, and the median machine in none.
+- **Declared times matter to a tenth of a second.** I first ended a pause when the call to resume returned. Three stakes had
+  woken, and widened, 0.2 simulated seconds before that, so the audit held their second wakes to the rule and found them
+  narrower. A pause or crash ends when the command is given.
+- **A partition of 1,000 machines is not an instant.** It took 27 s to set up and 16 s to heal, so it was complete for only 13
+  of the 55 rounds declared. The audit objects to that declaration, because 540 readings crossed the cut inside it.
+- **Machines are scarce.** Three early requests were refused, and a later one for 46 brought 25.
 
 ## Where the bottleneck moves
 
-The measurements are from loopback, which has no delay, loss or clock skew.
+- **One machine: memory.** 20,000 processes take 44 GiB under Python 3.13, and a stake-round costs 0.9 ms.
+- **Tens of machines: the slowest one's CPU in the cold start.** The stakes take three quarters or more of a host's time. The
+  median machine is half idle at the highest speed-up that all hold. I had forecast memory, from loopback runs under Python 3.11;
+  at 2.1 MiB a stake, a core's 4 GiB holds more stakes than it can run at any useful speed-up.
+- **1,000 machines: the host's fixed costs.** A stake-round costs 4.7 ms, of which 3.4 ms is the engine, against 1.3 and 0.3
+  on 49. An emulator wakes, syncs its journal and writes to every neighbour eight times a round, whether it has 20 stakes or
+  400, and nine tenths of a host's memory is not its stakes. So 20 times the machines cut each one's CPU for a round 6 times,
+  and its memory 3 times.
+- **Then the slot's length.** At 20 stakes a host and speed-up 480, a slot lasts 16 ms and the median host keeps only half a
+  core busy. None skipped, but 7,582 frames came over 3 rounds late, since a slow host fell a second behind. The forecast from
+  loopback was a limit of several hundred.
+- **The network at no size.** In a round a machine sends 30 kB in 78 packets on 49 machines, and 10 kB in 80 on 1,000. No frame
+  was late on the 1,000.
+- **For the operator, starting and collecting.** The 1,000 took 10 minutes to start, 4 to receive the code and 3 to hand back
+  their records, for a run of 200 s. `check` reads their folders in 65 s.
 
-- **16 to 50 machines: the stakes' memory, then their CPU.** A stake-round costs 1.3 ms at both sizes, cold start
-  included, and the stakes take four fifths of it. At speed-up 20 a host fills 11 GiB for each core that it keeps busy, so
-  an ordinary machine runs out of memory first.
-- **1,000 machines: the host's fixed costs.** A stake-round costs 3.9 ms, of which 3.0 ms is the engine, against 0.2 to
-  0.3 ms with fewer machines. An emulator wakes, syncs its journal and writes to every neighbour eight times a round,
-  whether it has 20 stakes or 400. Of a host's 314 MiB, its stakes take under 90. So 20 times the machines cut each one's
-  CPU only 6.6 times and its memory 6 times.
-- **The network at no size.** Bytes a host fall as machines are added. Packets stay near 30 a second, because a host
-  sends to each of its 4 to 7 neighbours at least once a slot.
-
-With 20 stakes a host the CPU would allow a speed-up of several hundred, at which an eighth of a round is some 20 ms.
-Disk syncs, network delay and clock agreement should set the limit before that. This is a forecast, not a measurement.
+Submits feel the size too. With a quarter of 1,000 machines cut off, 109 of the run's 1,301 submits timed out waiting for
+[their key's homes](keys-across-hosts.md), against 256 of 14,119 on the 48. The clients allow 0.3 to 6 s, and on the 1,000
+a first packet to a new peer could take seconds.
 
 ## Choice
 
-Nothing was changed for 1,000 machines: a host there uses 2.5% of a core. Syncing and sending once a round would cut the
+Nothing was changed for 1,000 machines: a host there uses a tenth of a core. Syncing and sending once a round would cut the
 fixed cost, but news could then cross only one machine boundary a round, and half the links cross one at that size. See
-[staggered wakes](staggered-wakes.md) for what several hops a round are worth.
+[staggered wakes](staggered-wakes.md) for what several hops a round are worth. As it is, 1,000 machines map as fast as one.
