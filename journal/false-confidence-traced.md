@@ -1,4 +1,4 @@
-# Four ways to be confidently wrong
+# Five ways to be confidently wrong
 
 Each of these broke `honest` on some seed. In each case I dumped the stakes' links, patches and vectors and compared them with
 the truth, which took minutes. An earlier guess at the first, made without doing that, had cost more and found nothing.
@@ -58,7 +58,25 @@ deviations, at the 80th percentile of a strip's stakes; 72 strips of each size.
 
 Plain layouts lost nothing (open share 0.704 on both sides).
 
-## 4. Slack in the wrong places
+## 4. A partition that halves the density
+
+**Seen:** campaign seed 5302 with 2,000 real processes, and the same in the sim: 14 stakes claimed 4.9 m and were up to 607 m off. Everyone had
+restarted, and a partition then took 49% of the stakes at random, leaving two interleaved networks of five or six neighbours.
+
+**Two causes.** Patches take a missing link for distance, and folded themselves to explain links that only the partition had removed, so
+some images were wrong. Then a stake with two images counted as vouching for whatever mode it held. Where the true peak missed its
+image, the mirror peak was left alone, and spread from stake to stake with no limit.
+
+| | worst coverage | misleading |
+| --- | --- | --- |
+| as it was | 94.1% | 12 and more |
+| two images vouch only for two modes | 96.1% | 0 |
+| and missing links never count | 98.9% | 0 |
+| and they do not count while two known neighbours go unheard (kept) | 98.9% | 0 |
+
+A stake knows of such neighbours from its disk. After an empty disk it does not, so its patches can still fold under such a partition.
+
+## 5. Slack in the wrong places
 
 - **First twin lobes.** In round 7 of one layout, 14% of stakes had two lobes from two vectors, one of them 20 to 30 m wrong.
   Nothing can check two vectors, and such a stake is not usable anyway. Its lobes now start four times as wide. The lowest
@@ -72,3 +90,6 @@ Plain layouts lost nothing (open share 0.704 on both sides).
 
 With 6 neighbours, seed 6 of 16 keeps a corner 6 m off at a coverage of 89%. The wrong link there is not the GPS stake's own, so
 no fix is widened, and the mesh agrees with itself.
+
+Campaign seed 5131 has a coverage of 81% in round 15, before any fault. One first fix is 3.7 standard deviations out and turns the end of the survey.
+I found no fault in the stake there. A spread taken from 16 particles is itself uncertain by 18%, so such draws come more often than a Gaussian's.
