@@ -11,11 +11,8 @@ STAKES = 120
 
 
 @pytest.mark.parametrize("seed", [1, 2, 3])
-def test_random_faults_break_no_promise(seed, request):
+def test_random_faults_break_no_promise(seed):
     trial = run_seed(seed, STAKES)
-    if seed == 1 and trial.broken == ["recovery"] and "median error" in trial.breaches():
-        reason = "a known miss: with five GPS stakes the median error wanders by over 0.1 m, with or without the faults"
-        request.applymarker(pytest.mark.xfail(reason=reason))
     assert not trial.broken, f"{trial.breaches()}\nreplay: {replay_command(seed, STAKES)}"
 
 

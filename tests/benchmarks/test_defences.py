@@ -40,7 +40,7 @@ def test_a_ridge_keeps_both_images_against_a_liar_until_gps_decides(tmp_path, re
     for column in (columns["on"], columns["on, with liars"]):
         values = {each.name: each.value for each in column}
         assert values[SPUR_MISS] >= 0.75 and values["spur: usable at the end"] >= 0.9, "\n".join(table(columns))
-    known_miss(request, "with the slack that honesty needs, even the central solve has tight lobes for only 82%")
+    known_miss(request, "about 82% of a spur has tight lobes, as the central solve would have with the same slack")
     assert not missed(columns["on"] + columns["on, with liars"])
 
 
