@@ -20,6 +20,7 @@ The machines were virtual. An empty replacement was a spare machine that was giv
 | 48 | 20,000 | a06f5c9 | `frostmark` at 30 with ten faults | all hold, by `check` and by the audit |
 | 49 | 20,000 | 5f9a8b0 | 130 rounds at 30; 12 machines cut off for 25 | all hold; 11 rounds to map, as on one machine |
 | 1,000 | 20,000 | 4e75aae | 200 rounds at 60; 250 machines cut off | all hold; 12 rounds to map, as on one machine |
+| 48 with two cores | 20,000 | 61cc2b2 | `frostmark` at 60 with the ten faults, after the stake's inference had changed | all hold; one replacement took 14 rounds to load, and skipped them |
 
 There were also cold starts without faults, to find the speed-up: at 20, 30, 45 and 60 on 27 machines, at 45 and 60 on 48,
 and of 960 stakes at 120, 240 and 480 on 48.
@@ -35,8 +36,9 @@ and of 960 stakes at 120, 240 and 480 on 48.
 - **Declared times matter to a tenth of a second.** I first ended a pause when the call to resume returned. Three stakes had
   woken, and widened, 0.2 simulated seconds before that, so the audit held their second wakes to the rule and found them
   narrower. A pause or crash ends when the command is given.
-- **A partition of 1,000 machines is not an instant.** It took 27 s to set up and 16 s to heal, so it was complete for only 13
-  of the 55 rounds declared. The audit objects to that declaration, because 540 readings crossed the cut inside it.
+- **A partition of 1,000 machines is not an instant.** It took 27 s to set up and 16 s to heal, and I first declared all 55
+  rounds. The audit objected, because 540 readings crossed the cut inside them; by the record it was whole for 21. The
+  promises hold with either span declared.
 - **Machines are scarce.** Three early requests were refused, and a later one for 46 brought 25.
 
 ## Where the bottleneck moves

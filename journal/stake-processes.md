@@ -62,8 +62,9 @@ Mean private KiB after 120 rounds of 300 stakes. Repeats differ by about 50.
 
 ## Outcome
 
-Python 3.12 and 3.13 meet the aim. Python 3.11 is just inside the limit ([figures](../docs/running.md#measured)) and misses
-the aim, and I know no safe way to stop it counting references.
+Python 3.12 and 3.13 meet the aim. Under Python 3.11 these changes gave 3.87 MiB a process, but the stake's code then
+grew, and it is again just over the limit ([figures](../docs/running.md#measured)). Gathering all of the stake's functions,
+run or not, made that 90 KiB worse. I know no safe way to stop 3.11 counting references.
 
 Forking them took about 45 s on 16 cores. At 2,000 stakes `fork` was 19% of the CPU of a 30-round run, most of it copying
 page tables and the 1,000 mappings that NumPy, SciPy and LLVM leave. That is the next thing to shrink.
