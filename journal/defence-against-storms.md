@@ -69,3 +69,18 @@ again, 2.467 m against 2.460. Splitting the variance on 4,000 stakes showed the 
 0.208), but the part for residuals that disagree had gone from 0.013 to 0.128 m². A surge leaves a step at its edge, and a variogram
 spreads a step over everyone. Only 65% of an unexplained slope now counts. The run keeps all five promises, and its worst coverage is
 unchanged at 98.4%.
+
+## A second seed, at full size
+
+`storm` seed 811, at 0daf3ad, showed two more faults. Its stakes' coverage fell to 85% ten rounds after the storm, when the mesh was still 1.6 m out
+and the margin had mostly gone.
+
+| margin: share of the growth, and its decay a round | worst coverage of the storm's stakes after it | rounds to reopen | open share |
+| --- | --- | --- | --- |
+| 0.3, 6% | 85.2% | 9 | |
+| 0.3, 3% and a larger step | 86.5% | 9 | 0.9368 |
+| 0.5, 3% and a larger step (kept) | 93.6% | 10 | 0.9366 |
+
+I chose the last on this one seed. The second fault is not mended: the median error stops falling at 0.83 to 0.87 m from 30 rounds after the storm,
+against 0.62 m before it, and `recovery` breaks. A plateau is not what slow shear looks like. My next guess would be the storm's own GPS stakes, whose
+filters may take the surge's displacement for a lasting speed, but `storm-partition` has no GPS stake in its surge and misses by as much.
