@@ -124,9 +124,10 @@ class Neighbours:
         return now_s - peer.heard_s > self.absent_s
 
     def misses_some(self, now_s: float) -> bool:
-        """Whether stakes that are known to be in range go unheard. Then a missing link says nothing of distance."""
+        """Whether stakes that are known to be in range are unheard and unlisted. Then a missing link says nothing."""
         unmet = 0 if self.crowded else len(self._strays)
-        return unmet + sum(self.absent(peer, now_s) for peer in self.peers.values()) >= 2
+        absent = [tag_of(peer.address) for peer in self.peers.values() if self.absent(peer, now_s)]
+        return unmet + (len(absent - self.range_list(now_s).keys()) if absent else 0) >= 2
 
     def take_reading(self, address: int, t_s: float, range_m: float) -> None:
         """Readings with a stake that is not a peer wait in case it becomes one."""
