@@ -86,7 +86,13 @@ A stake knows of such neighbours from its disk. After an empty disk it does not,
 - **Small surveys.** One of 28 storms on 600 stakes was a shared error of four standard deviations, much of it in the central solve too. A usable
   stake in a small survey now has a radius of 5.
 
+I first counted every absent peer, though its link may still be listed. That changed the patches along every partition, and tipped
+`storm-partition-small` over its `recovery` limit (0.619 m against 0.611). Only unlisted ones count now. That run passes, but narrowly.
+
 ## Still wrong
+
+`python -m benchmarks.audit run hosts --seed 234` at f1f5c43 had six stakes 80 to 260 m off and claiming 4.9 m, after their host was killed twice
+under a partition and 70% loss. It looks like the folded patches of section 4, but I have not traced it.
 
 With 6 neighbours, seed 6 of 16 keeps a corner 6 m off at a coverage of 89%. The wrong link there is not the GPS stake's own, so
 no fix is widened, and the mesh agrees with itself.
