@@ -119,6 +119,16 @@ def procrustes(
     return rotation, shift, pivot, misfit, worst, worst_misfit
 
 
+@inner
+def _extent(points: Points, weights: Floats, centre: complex, thin_m: float, share: float) -> tuple[float, float, bool]:
+    """The total weight, the inertia, and whether the spread across is under `thin_m` and that `share` of its length."""
+    total, inertia, skew = 0.0, 1e-9, 0.0j
+    for i in range(len(points)):
+        total, inertia = total + weights[i], inertia + weights[i] * norm2(points[i] - centre)
+        skew += weights[i] * (points[i] - centre) * (points[i] - centre)
+    return total, inertia, inertia - length(skew) < min(2.0 * total * thin_m**2, share**2 * (inertia + length(skew)))
+
+
 @kernel
 def align(
     tags: Ints, points: Points, variances: Floats, own_tags: Ints, own: Points, own_variances: Floats, link: Points
@@ -138,11 +148,8 @@ def align(
         if worst_misfit > 20.0:
             weights[worst] = 0.0
             continue
-        total, inertia, skew = 0.0, 1e-9, 0.0j
-        for i in range(len(tags)):
-            total, inertia = total + weights[i], inertia + weights[i] * norm2(target[i] - pivot)
-            skew += weights[i] * (target[i] - pivot) * (target[i] - pivot)
-        if inertia - length(skew) < min(2.0 * total * LINE_M**2, LINE_SHARE**2 * (inertia + length(skew))):
+        total, inertia, is_line = _extent(target, weights, pivot, LINE_M, LINE_SHARE)
+        if is_line:
             return False
         worse = max(1.0, misfit / (2 * kept - 3))
         if abs(straight[3] - mirrored[3]) < MIRROR_GAP * worse or length(pivot) > 1e7:
@@ -186,12 +193,10 @@ def shared_line(theirs: Patch, own: Patch) -> Line | None:
 
 @kernel
 def is_narrow(points: Points, radio_m: float) -> bool:
-    centre, v, b = 0.0j, 0.0, 0.0j
+    centre = 0.0j
     for point in points:
         centre += point * (1.0 / len(points))
-    for point in points:
-        v, b = v + norm2(point - centre), b + (point - centre) * (point - centre)
-    return v - length(b) < min(2.0 * len(points) * (NARROW * radio_m) ** 2, ELONGATED**2 * (v + length(b)))
+    return _extent(points, np.ones(len(points)), centre, NARROW * radio_m, ELONGATED)[2]
 
 
 def moved_into(patch: Patch, link: Points) -> Patch:
