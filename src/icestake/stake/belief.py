@@ -160,7 +160,7 @@ class Belief:
         """Takes the modes from the neighbours' messages, keeping those that the landmarks allow."""
         neighbours, messages = self._neighbours, self._messages
         last, heard = self._multiplied
-        wait = min(1 + (neighbours.round - self.reseated) // 4, 8 if self.modes else 4)
+        wait = min(1 + self.age // 4, 8 if self.modes else 4)
         if neighbours.beliefs_heard == heard or neighbours.round < last + wait:
             return
         self._multiplied, self.lobes = (neighbours.round, neighbours.beliefs_heard), []

@@ -14,10 +14,8 @@ from icestake.stake.neighbours import CORE, HEARSAY, MISSED, MODES, RANGE, WIDTH
 from icestake.stake.particles import Cloud
 from icestake.stake.rings import multiply
 
-DRAG, MOST_DRAG = (
-    0.05,
-    0.5,
-)  # on a stake that steps every round, and on one that seldom does: else a nudge spins the mesh
+DRAG = 0.05  # on the pace of a stake that steps every round ...
+MOST_DRAG = 0.5  # ... and of one that seldom does, or a nudge would spin the mesh
 MAX_LOBES = 8
 BASIN = 0.13  # of the radio's range: places this close are one mode
 LENIENT = 0.03  # of the radio's range: a mode is ruled out by gross misses only, never by many small ones

@@ -34,8 +34,8 @@ class Stake:
         self._model = model = model_of(config.sheet, config.box, config.round_s)
         self.address = own = address(config.id)
         radio, altitude, seed = config.sheet.radio, wire.altitude_code(config.altitude_m), wire.survey_seed(config.box)
-        laps, boot = divmod(int(now_s), 251)  # two lives that share a boot number must not share their frames' ids too
-        boot, without = (own + boot * 167) % 251, config.without
+        boot, without = (own + int(now_s) * 167) % 251, config.without
+        first_frame_id = boot + 5 * (int(now_s) // 251)  # two lives that share a boot number must not share this too
         payload = radio.max_frame_bytes - radio.frame_overhead_bytes
         self._framer = framer = wire.Framer(own, boot, altitude, seed, payload, radio.frame_overhead_bytes)
         self._budget, self._outbox = Budget(radio, config.round_s, now_s, own), Outbox()
@@ -45,7 +45,7 @@ class Stake:
         self._ledger = Ledger(own, disk, config.round_s, now_s, room, trip_s, self._budget.supply)
         self._speaker = Speaker(framer, self._budget, self._outbox, self._ledger)
         self.neighbours = Neighbours(own, altitude, model)
-        self.landmarks = Landmarks(self.neighbours, self._outbox, model, boot + 5 * laps)
+        self.landmarks = Landmarks(self.neighbours, self._outbox, model, first_frame_id)
         self._disk, memo = disk, load_memo(disk, now_s, model)
         self.landmarks.beacons.own_echo = memo.track
         for reading in self._ledger.recall(KEPT_READINGS):
