@@ -207,12 +207,16 @@ class Neighbours:
         return ((self.address ^ peer.address) >> 20 & 1) == (self.address > peer.address)
 
     def range_list(self, now_s: float) -> dict[int, float]:
-        """Horizontal ranges by tag. A silent peer's link is listed for as long as the ice cannot have changed it."""
+        """Horizontal ranges by tag. A silent peer's link is listed for as long as the ice cannot have changed it.
+
+        A tag that two stakes around here share has a range of 0, which tells everyone to leave it out of their patches.
+        """
         model = self._model
         valid_s = max(5.0 / model.bound_m_per_s, 3.0 * self._range_again_s, 4.0 * model.round_s)
+        tags = [tag_of(address) for address in (self.address, *self.peers, *self._strays)]
         return {
-            tag_of(peer.address): peer.flat_m
-            for peer in self.peers.values()
+            tag: max(peer.flat_m, model.range_unit_m) if tags.count(tag) == 1 else 0.0
+            for tag, peer in zip(tags[1:], self.peers.values(), strict=False)
             if peer.link and (now_s - peer.link.t_s < valid_s or not self.absent(peer, now_s))
         }
 

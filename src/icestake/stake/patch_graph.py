@@ -25,13 +25,24 @@ def _place_of(tags: Ints, count: int, tag: int) -> int:
 
 
 @inner
+def _shared_tags(words: NDArray[np.uint16]) -> Ints:
+    """The tags that some list marks, with a range of 0, as naming two stakes."""
+    shared, count = np.zeros(len(words) // 2, np.int64), 0
+    for at in range(0, len(words), 2):
+        if words[at + 1] == 0:
+            shared[count], count = words[at], count + 1
+    return shared[:count]
+
+
+@inner
 def gather(words: NDArray[np.uint16], unit_m: float, most: int, least_links: int) -> tuple[Ints, Floats, Ints, int]:
     """Picks the patch's stakes from range lists, each `owner, count, (tag, range) * count`, the stake's own first.
 
     Returns their tags, the ranges between them (0 if unknown), how many links each one's own list has (0 if it was
-    not heard), and the size of the inner ring: the stake and its peers, who come first.
+    not heard), and the size of the inner ring: the stake and its peers, who come first. A tag that two stakes share is
+    left out: as one point they would pin two places together, and the patch would fold between them.
     """
-    tags, listed = np.zeros(_CANDIDATES, np.int64), np.zeros(_CANDIDATES, np.int64)
+    tags, listed, shared = np.zeros(_CANDIDATES, np.int64), np.zeros(_CANDIDATES, np.int64), _shared_tags(words)
     edges = np.zeros((len(words) // 2, 3), np.int64)
     count = edge_count = at = ring = 0
     while at < len(words):
@@ -39,7 +50,7 @@ def gather(words: NDArray[np.uint16], unit_m: float, most: int, least_links: int
         for entry in range(words[at + 1] + 1):
             tag = int(words[at + 2 * entry])
             place = _place_of(tags, count, tag)
-            if place == _CANDIDATES:
+            if place == _CANDIDATES or (at + entry and _place_of(shared, len(shared), tag) < len(shared)):
                 if entry == 0:
                     break
                 continue
@@ -48,7 +59,7 @@ def gather(words: NDArray[np.uint16], unit_m: float, most: int, least_links: int
                 owner, listed[place] = place, words[at + 1]
             elif place != owner:
                 edges[edge_count, 0], edges[edge_count, 1] = owner, place
-                edges[edge_count, 2] = max(words[at + 2 * entry + 1], 1)
+                edges[edge_count, 2] = words[at + 2 * entry + 1]
                 edge_count += 1
         ring = ring or count
         at += 2 * (int(words[at + 1]) + 1)

@@ -125,7 +125,7 @@ def derive(
             usable[slot], road = 1.0, min(road, offers[slot, ROAD] + peers[slot, RANGE] + radio_m / ROAD_UNITS)
     for i in range(len(tags)):
         near = beacon[PATH] < 1.1 * radio_m or (road == math.inf and beacon[PATH] < 2.5 * radio_m)
-        if tags[i] == int(beacon[TAG]) & 0xFFFF and near:
+        if tags[i] == int(beacon[TAG]) & 0xFFFF and near and (i > 0 or beacon[PATH] == 0):
             variance = variances[i] + min(variances[i] ** 2 / WEAK_TIE_M2, 10.0)
             out[PX], out[PY], out[V], out[BX], out[BY] = points[i].real, points[i].imag, variance, 0.0, 0.0
             out[ROAD], out[SURVEYED] = length(points[i] - points[0]), built_s

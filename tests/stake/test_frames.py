@@ -1,0 +1,45 @@
+"""Patches and vectors of real stakes on the bench, against the true places."""
+
+import math
+
+import numpy as np
+import pytest
+
+from icestake.stake.beacons import beacon_tag
+from icestake.stake.neighbours import tag_of
+from icestake.stake.ports import address
+from icestake.stake.vectors import PX, PY, ROAD
+from tests.stake.net import Net, grid
+
+
+def twin_of(name: str) -> str:
+    return next(f"t{n}" for n in range(10**6) if tag_of(address(f"t{n}")) == tag_of(address(name)))
+
+
+def with_twin(places: dict[str, complex], renamed: str, like: str) -> dict[str, complex]:
+    return {twin_of(like) if name == renamed else name: place for name, place in places.items()}
+
+
+def vector_length_m(net: Net, name: str, gps: str) -> float | None:
+    landmarks = net.stakes[name].landmarks
+    vector = landmarks.vectors.own[landmarks.beacons.held[beacon_tag(address(gps))].slot]
+    return abs(complex(vector[PX], vector[PY]) - landmarks.frame.patch.points[0]) if vector[ROAD] < math.inf else None
+
+
+def test_two_stakes_with_one_tag_do_not_fold_the_patch_between_them():
+    """The twins are equally far from two stakes, so as one point they fit every range with one side folded over."""
+    places = {"west": -52 + 0j, twin_of("west"): 52 + 0j, "north": 30j, "south": -25j}
+    places |= {"nw": -50 + 50j, "sw": -60 - 40j, "ne": 65 + 45j, "se": 55 - 55j}
+    net = Net(places, gps=()).run(12)
+    where = {tag_of(address(name)): place for name, place in places.items()}
+    patches = {name: stake.landmarks.frame.patch for name, stake in net.stakes.items() if stake.landmarks.frame.patch}
+    assert {"west", twin_of("west")} <= patches.keys()
+    for name, (tags, points, _) in patches.items():
+        true = np.array([places[name], *(where[tag] for tag in tags[1:].tolist())])
+        assert np.abs(points[:, None] - points) == pytest.approx(np.abs(true[:, None] - true), abs=4.0)
+
+
+def test_a_stake_with_the_tag_of_a_gps_stake_does_not_take_itself_for_it():
+    net = Net(with_twin(grid(), "1,1", "0,0")).run(15)
+    true_m = abs(grid()["1,1"] - grid()["0,0"])
+    assert vector_length_m(net, twin_of("0,0"), "0,0") == pytest.approx(true_m, abs=3.0)
