@@ -17,6 +17,7 @@ from icestake.engines.host import client, system
 from icestake.errors import UserError
 from icestake.record.reader import Record
 from icestake.storage.sqlite import disk_path, read_disk
+from icestake.world.builtin import Layout, survey
 from icestake.world.scenario import load_scenario
 from tests.engines.host.support import Launched, acks, answer, estimates, eventually, held, line, total
 from tests.world.support import drive, every_fault, fault, field, write
@@ -123,6 +124,21 @@ def test_nothing_is_left_running_and_nothing_published_is_lost(tmp_path, how):
     assert how == "kill" or not list((tmp_path / "run" / "journal").iterdir())
     with pytest.raises(UserError, match="was killed" if how == "kill" else "has ended"):
         client.ask(tmp_path / "run", "s0")
+
+
+def test_a_real_stake_takes_under_four_mib_late_in_a_run(tmp_path):
+    """What it shares with the others is left out: among thousands that is under 0.05 MiB each."""
+    scenario = survey(Layout(16, gps=3), FOREVER_S // ROUND_S).write(tmp_path)
+    first = load_scenario(scenario).stakes.ids[0]
+    with Launched(tmp_path / "output.txt", "run", scenario, "--out", tmp_path / "run", module="icestake") as run:
+        answer(tmp_path / "run", first, after_s=480 * ROUND_S)
+        own_bytes = [
+            system.kib_field(f"/proc/{pid}/smaps_rollup", "Private_Dirty")
+            + system.kib_field(f"/proc/{pid}/status", "VmPTE")
+            for pid, name in run.family().items()
+            if name.startswith("stake ")
+        ]
+    assert len(own_bytes) == 16 and sum(own_bytes) / 16 < 3.95 * 2**20
 
 
 @pytest.fixture(scope="module")

@@ -48,18 +48,22 @@ def disk_path(folder: Path, stake_id: str) -> Path:
     return folder / f"{hint}-{address(stake_id):012x}{SUFFIX}"
 
 
-def owner_of(path: Path) -> int:
+def owner_of(path: Path | str) -> int:
     """The address of the stake whose file this is."""
-    return int(path.stem[-12:], 16)
+    return int(str(path).removesuffix(SUFFIX)[-12:], 16)
 
 
 class SqliteDisk:
     """A `Disk` in the file that `disk_path` names. The file is opened on first use, and again after any error."""
 
-    def __init__(self, path: Path) -> None:
-        self.path = path
+    def __init__(self, path: Path | str) -> None:
+        self._file = str(path)  # the use of `pathlib` would cost each stake's process twenty pages
         self.owner = owner_of(path)
         self._connection: sqlite3.Connection | None = None
+
+    @property
+    def path(self) -> Path:
+        return Path(self._file)
 
     def commit(self, changes: Changes) -> None:
         with self._open() as connection:
@@ -120,14 +124,14 @@ class SqliteDisk:
 
     def _select(self, condition: str, *values: object) -> list[Reading]:
         with self._open() as connection:
-            return list(_verified(connection.execute(f"{_SELECT} WHERE {condition}", values), self.path))
+            return list(_verified(connection.execute(f"{_SELECT} WHERE {condition}", values), self._file))
 
     @contextmanager
     def _open(self) -> Iterator[sqlite3.Connection]:
         try:
-            with _disk_errors(self.path):
+            with _disk_errors(self._file):
                 if self._connection is None:
-                    self._connection = sqlite3.connect(self.path, isolation_level=None, cached_statements=16)
+                    self._connection = sqlite3.connect(self._file, isolation_level=None, cached_statements=16)
                     self._prepare(self._connection)
                 yield self._connection
         except (DiskError, UserError):
@@ -135,14 +139,14 @@ class SqliteDisk:
             raise
 
     def _prepare(self, connection: sqlite3.Connection) -> None:
-        is_new = _version(connection, self.path) == 0
+        is_new = _version(connection, self._file) == 0
         connection.executescript(_SETTINGS)
         if is_new:
             connection.executescript(_SCHEMA)
             return
         if connection.execute("PRAGMA integrity_check(1)").fetchone() != ("ok",):
             raise DiskDamagedError(f"{self.path} fails SQLite's integrity check")
-        for _ in _verified(connection.execute(_SELECT), self.path):
+        for _ in _verified(connection.execute(_SELECT), self._file):
             pass
 
 
@@ -184,7 +188,7 @@ def _connect_to_read(path: Path) -> sqlite3.Connection:
     return sqlite3.connect(f"{path.absolute().as_uri()}?{mode}", uri=True)
 
 
-def _version(connection: sqlite3.Connection, path: Path) -> int:
+def _version(connection: sqlite3.Connection, path: Path | str) -> int:
     (version,) = connection.execute("PRAGMA user_version").fetchone()
     if version > FORMAT_VERSION:
         raise UserError(f"{path} has disk format {version}, but this icestake reads {FORMAT_VERSION}: upgrade icestake")
@@ -196,7 +200,7 @@ def _crc(reading: Reading) -> int:
     return zlib.crc32(_CHECKED.pack(*reading[:4]) + reading.key.encode())
 
 
-def _verified(rows: Iterable[tuple], path: Path) -> Iterator[Reading]:
+def _verified(rows: Iterable[tuple], path: Path | str) -> Iterator[Reading]:
     owner = owner_of(path)
     for peer, t_s, a, key, range_m, crc in rows:
         try:
@@ -210,7 +214,7 @@ def _verified(rows: Iterable[tuple], path: Path) -> Iterator[Reading]:
 
 
 @contextmanager
-def _disk_errors(path: Path) -> Iterator[None]:
+def _disk_errors(path: Path | str) -> Iterator[None]:
     try:
         yield
     except (sqlite3.Error, UnicodeDecodeError) as error:

@@ -29,9 +29,9 @@ def line(count):
 class Launched:
     """A command, and all the processes that come from it, which share its session."""
 
-    def __init__(self, log, *arguments):
+    def __init__(self, log, *arguments, module="tests.engines.host.launch"):
         self._log = log
-        command = [sys.executable, "-m", "tests.engines.host.launch", *map(str, arguments)]
+        command = [sys.executable, "-m", module, *map(str, arguments)]
         environment = os.environ | {"PYTHONPATH": str(ROOT), "OPENBLAS_NUM_THREADS": "1"}
         with log.open("ab") as file:
             self.process = subprocess.Popen(command, env=environment, stdout=file, stderr=file, start_new_session=True)

@@ -15,7 +15,7 @@ from icestake.engines.host.system import kib_field
 from icestake.errors import UserError
 
 MIB = 1 << 20
-STAKE_BYTES = (2.4 if HAS_IMMORTALS else 4.2) * MIB
+STAKE_BYTES = (2.4 if HAS_IMMORTALS else 3.9) * MIB
 _EMULATOR_BYTES = 40 * MIB
 _ZYGOTE_BYTES = 300 * MIB
 _DISK_BYTES = 128 << 10  # a SQLite file with its logs

@@ -11,8 +11,10 @@ HAS_IMMORTALS = (
     (3, 12) <= sys.version_info < (3, 14) and sys.maxsize > 2**32 and not sysconfig.get_config_var("Py_GIL_DISABLED")
 )
 _RUN_BYTES = 8192  # this much in one piece is fresh space, not a hole
+_POOL_BYTES, _POOL_HEAD_BYTES = 16384, 48  # Python keeps blocks of one size in a pool, and counts them in its head
 _MOST_BLOCKS = 200_000
 _IMMORTAL = 2**32 - 1  # the reference count that these versions of Python never change (PEP 683)
+_object_malloc, _malloc = ctypes.pythonapi["PyObject_Malloc"], ctypes.CDLL(None)["malloc"]  # a look-up leaves garbage
 
 
 def settle(rehearse: Callable[[], None]) -> None:
@@ -34,8 +36,8 @@ def settle(rehearse: Callable[[], None]) -> None:
 def fill_holes() -> None:
     """Makes later allocations start on fresh pages."""
     gc.collect()
-    _fill(ctypes.pythonapi["PyObject_Malloc"], range(512, 0, -16))
-    _fill(ctypes.CDLL(None)["malloc"], range(1032, 8, -16))
+    _fill(_object_malloc, range(512, 0, -16), _POOL_BYTES)
+    _fill(_malloc, range(1032, 8, -16))
 
 
 def _gather_code(rehearse: Callable[[], None]) -> None:
@@ -71,15 +73,15 @@ def _make_immortal() -> None:
                 pending += (item.co_consts, item.co_names)
 
 
-def _fill(allocate: Callable[[int], int], sizes: range) -> None:
-    """Takes blocks of each size, for good, until they come side by side."""
+def _fill(allocate: Callable[[int], int], sizes: range, pool_bytes: int = 1) -> None:
+    """Takes blocks of each size, for good, until they come side by side and the last has begun a pool."""
     allocate.argtypes, allocate.restype = [ctypes.c_size_t], ctypes.c_size_t  # type: ignore[attr-defined]
     for size in sizes:
-        first = last = 0
+        first = last = longest = 0
         for _ in range(_MOST_BLOCKS):
             block = allocate(size)
             if not 0 < block - last <= size + 16:
                 first = block
-            last = block
-            if last - first >= _RUN_BYTES:
+            last, longest = block, max(longest, block - first)
+            if longest >= _RUN_BYTES and block % pool_bytes <= _POOL_HEAD_BYTES:
                 break

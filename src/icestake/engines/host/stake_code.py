@@ -1,8 +1,13 @@
 """The stake's code, loaded so that its objects lie together and not in the gaps that loading Numba leaves."""
 
-from numba.core.registry import cpu_target
+import sys
 
 from icestake.engines.host import heap
+
+# Numba loads SciPy's BLAS if it can. No kernel uses it, and every stake would pay for its page tables.
+sys.modules.setdefault("scipy", None)  # type: ignore[arg-type]
+
+from numba.core.registry import cpu_target  # noqa: E402
 
 cpu_target.typing_context.refresh()
 cpu_target.target_context.refresh()

@@ -24,7 +24,7 @@ class StakeProcess:
     """Each public method serves the message of that name."""
 
     def __init__(
-        self, fd: int, make_stake: Callable[..., Any], open_disk: Callable[[Path], SqliteDisk] = SqliteDisk
+        self, fd: int, make_stake: Callable[..., Any], open_disk: Callable[[str], SqliteDisk] = SqliteDisk
     ) -> None:
         self._fd = fd
         self._make_stake, self._open_disk = make_stake, open_disk
@@ -42,7 +42,7 @@ class StakeProcess:
 
     def boot(self, config: StakeConfig, path: str, now_s: float) -> None:
         system.set_name(f"stake {config.id}")
-        self._disk = self._open_disk(Path(path))
+        self._disk = self._open_disk(path)
         self._stake = self._make_stake(config, self._disk, now_s)
         self._send("booted")
 

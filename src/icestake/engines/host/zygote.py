@@ -24,14 +24,17 @@ _FORK = 0  # a request to fork; any other is the id of a process to reap
 _COMPILING_S = 10.0  # of CPU; loading compiled kernels takes a fifth of this
 _AGAIN = "ICESTAKE_ZYGOTE_AGAIN"
 _ONE_THREAD = ("OMP_NUM_THREADS", "OPENBLAS_NUM_THREADS", "MKL_NUM_THREADS", "NUMBA_NUM_THREADS")
+# Each message is a buffer shrunk to its own size. Freed, they would fill glibc's cache of every size, for good.
+_NO_MALLOC_CACHE = "glibc.malloc.tcache_count=0"
 
 
 def start_zygote(stake_module: str, ends: Sequence[socket.socket]) -> subprocess.Popen[bytes]:
     """Starts a zygote that serves a nursery on each socket, and ends when they all have."""
     fds = [end.fileno() for end in ends]
+    tunables = ":".join(filter(None, (_NO_MALLOC_CACHE, os.environ.get("GLIBC_TUNABLES"))))
     return subprocess.Popen(
         [sys.executable, "-P", "-m", __name__, stake_module, str(os.getpid()), *map(str, fds)],
-        env=os.environ | dict.fromkeys(_ONE_THREAD, "1"),
+        env=os.environ | dict.fromkeys(_ONE_THREAD, "1") | {"GLIBC_TUNABLES": tunables},
         stdin=subprocess.DEVNULL,
         stdout=subprocess.DEVNULL,
         pass_fds=fds,
