@@ -10,7 +10,7 @@ from icestake.stake.anchoring import Anchoring
 from icestake.stake.gaussian import Gaussian, mahalanobis2
 from icestake.stake.landmarks import Landmarks
 from icestake.stake.messages import MAX_HEARSAY, Messages
-from icestake.stake.mode import NOW, PACE, SHIFT, TOLD, Mode, advance
+from icestake.stake.mode import NOW, PACE, SHIFT, TOLD, Mode, advance, coast
 from icestake.stake.model import Model
 from icestake.stake.neighbours import MAX_MODES, Neighbours
 from icestake.stake.particles import Cloud, new_clouds
@@ -45,6 +45,7 @@ class Belief:
         self._multiplied = (0, 0)  # the round, and the count of beliefs heard by then
         self._shift = new_clouds()
         self._links = 0
+        self._waited = 1  # rounds since the last step
 
     @property
     def flags(self) -> int:
@@ -71,9 +72,13 @@ class Belief:
         if not all([self._advance(mode) for mode in self.modes]):
             self.modes, self.confirmed = [], False
 
-    def stepped(self) -> None:
-        """Notes that the modes have gone on from what was sent."""
-        self._messages.stepped()
+    def end_round(self, stepped: bool, settled: bool) -> None:
+        """A stake that sent its modes has taken its step. One that did not coasts, as its peers expect it to."""
+        self._waited = 1 if stepped or not self.modes else self._waited + 1
+        if len(self.modes) == 1:
+            if not stepped:
+                coast(self.modes[0].clouds, settled)
+            self._messages.keep_pace(self.modes[0].rows[PACE], stepped)
 
     def _set(self, modes: list[Mode]) -> None:
         if len(modes) != len(self.modes) or (not self.mirrored and any(mode not in self.modes for mode in modes)):
@@ -208,7 +213,8 @@ class Belief:
         twin = self.modes[-1] if mode is self.modes[0] else self.modes[0]
         self._links, misfit, self.misfit, mode.local_m2, exposed = self._messages.relax(mode, not self.confirmed, twin)
         pull = self._anchoring.least_pull() if self.confirmed and landmarks.receiver is None else -1.0
-        position, v, b, doubt, mode.moved_m = advance(mode.clouds, brisk, landmarks.clouds[0], unseen, pull, SLACK)
+        stepped = advance(mode.clouds, brisk, self._waited, landmarks.clouds[0], unseen, pull, SLACK)
+        position, v, b, doubt, mode.moved_m = stepped
         if not math.isfinite(v + abs(position)):
             return False
         if landmarks.receiver is None:

@@ -44,7 +44,7 @@ class Censor:
         self._anchored = -ANCHOR_ROUNDS
         self._anchor_m2 = 1.0
         self._told_modes = 0
-        self._offered = False
+        self._offered = self._pressing = False
         self.rejoined = False  # a peer is back after long enough for the ice to have bent the mesh
 
     def offer(self) -> None:
@@ -60,7 +60,7 @@ class Censor:
         moved_m = max(mode.moved_m for mode in modes)
         if moved_m > SHAKEN_M or rejoined:
             self._shaken = now
-        due = self._due(now, moved_m)
+        due = self._pressing = self._due(now, moved_m)
         if not due and now - self._sent < RIDE_ROUNDS:
             self._outbox.withdraw(wire.BELIEF, None)
             return
@@ -94,17 +94,15 @@ class Censor:
     def settle(self, unheard: bool) -> None:
         """After sending: goes on from what was sent. A stake that nobody listens to goes on as if it had."""
         outbox, model = self._outbox, self._model
-        if not self._offered:
-            return
-        if not (unheard or outbox.was_sent(wire.BELIEF, None)):
-            return
-        outbox.withdraw(wire.BELIEF, None)
-        modes = self._belief.modes
-        self._sent, self._told_modes = outbox.round, len(modes)
-        self._belief.stepped()
-        for mode, packed in zip(modes, self._packed, strict=False):
-            unpack_cloud(packed, model.origin, model.position_unit_m, self._cloud)
-            adopt(mode.clouds, self._cloud)
+        stepped = self._offered and (unheard or outbox.was_sent(wire.BELIEF, None))
+        if stepped:
+            outbox.withdraw(wire.BELIEF, None)
+            modes = self._belief.modes
+            self._sent, self._told_modes = outbox.round, len(modes)
+            for mode, packed in zip(modes, self._packed, strict=False):
+                unpack_cloud(packed, model.origin, model.position_unit_m, self._cloud)
+                adopt(mode.clouds, self._cloud)
+        self._belief.end_round(stepped, not self._pressing)
 
     def anchor(self) -> None:
         """A GPS stake tells everyone where the mesh has it, when that has changed."""

@@ -12,6 +12,7 @@ from numpy.typing import NDArray
 from icestake.stake.gaussian import dot, length, norm2, solve, unit
 from icestake.stake.kernel import inner, kernel
 from icestake.stake.linalg import Floats
+from icestake.stake.mode import DRAG
 from icestake.stake.neighbours import (
     BLOCKED,
     CONFIRMED,
@@ -35,7 +36,7 @@ from icestake.stake.patch_solve import hidden_variance
 
 LIAR_LOG = -9.0  # the log-likelihood of a range that fits no way at all: a wild reading, or a peer that is wrong
 SHAKE_DECAY = 0.95  # a round: a link that has jumped is not taken for blocked while the mesh follows it
-MOST_MISSED = 1.5  # steps over which a peer that was not heard is taken to have kept pace
+IN_TOUCH = 4  # steps: a peer that has been heard within this many still holds the stake
 CORE_LINKS = 5
 OFF_AXIS_M = 10.0
 EXPOSURE = 2.0
@@ -60,6 +61,24 @@ def read_beliefs(
             row[HIDDEN] = hidden_variance(max(0.8 * redundancy, 0.02), math.sqrt(row[VARIANCE]), share, mean_m)
         row[UNREAD], row[SHAKE] = 0.0, row[SHAKE] * SHAKE_DECAY
     return LINKS * linked + CORE * (mutual >= min(CORE_LINKS, linked))
+
+
+@kernel
+def keep_pace(peers: Floats, clouds: Cloud, pace: Cloud, stepped: bool) -> None:
+    """Moves the peers' clouds on by a round at the stake's own pace.
+
+    Otherwise each lost frame is a brake on the mesh, and each link in an outage an anchor. A stake that has lost touch
+    with most of its peers leaves them be, since nothing else would stop it.
+    """
+    in_touch = 0
+    for slot in range(len(peers)):
+        if peers[slot, MODES] == 1 and peers[slot, RANGE] > 0:
+            in_touch += 1 if peers[slot, MISSED] < IN_TOUCH else -1
+    for slot in range(len(peers)):
+        peers[slot, MISSED] += stepped
+        if in_touch > 0 and peers[slot, MODES] == 1:
+            for k in range(PARTICLES + 1):
+                clouds[slot, 0, k] += pace[k]
 
 
 @inner
@@ -157,7 +176,6 @@ def relax(
     share: float,
     mean_m: float,
     pace: Cloud,
-    drag: float,
     step: Cloud,
 ) -> tuple[int, float, float, float, float]:
     """Writes the Gauss-Newton step towards the product of the peers' messages.
@@ -166,8 +184,7 @@ def relax(
     with several modes are heard only if `many_modes`. `twin` is the stake's other mode, or this one if it has none: a
     peer that claims one side of their mirror is not heard.
 
-    The step comes on top of `pace`, the stake's move in each step. Each peer is taken to have kept that pace since it
-    was heard, so stale messages do not hold a smooth motion back; only `drag` does.
+    The step comes on top of `pace`, the stake's move in each round, which only DRAG slows (see `keep_pace`).
 
     Returns the number of links used, how much worse they fit than the particles predict, the same averaged over the
     neighbourhood, and `_local_variance`.
@@ -180,8 +197,8 @@ def relax(
     strict = core and two_way >= min(CORE_LINKS - 1, placed)
     residuals, pulls, used = np.zeros(PARTICLES + 1), np.zeros(len(peers), np.complex128), 0
     unrest = _unrest(own[0], peers, clouds)
-    v = lag_v = short = seen = expected = rumour = 0.0
-    b = lag_b = 0.0j
+    v = short = seen = expected = rumour = 0.0
+    b = 0.0j
     for k in range(PARTICLES + 1):
         step[k] = 0.0
     for slot in range(len(peers)):
@@ -214,8 +231,6 @@ def relax(
         )
         pulls[slot] = math.sqrt(weight) * u
         v, b = v + 0.5 * weight, b + 0.5 * weight * u * u
-        lag = min(row[MISSED], MOST_MISSED) - 0.5  # half a step old when fresh, less the step that this stake takes
-        lag_v, lag_b = lag_v + 0.5 * weight * lag, lag_b + 0.5 * weight * lag * u * u
         for k in range(PARTICLES + 1):
             step[k] += (weight * residuals[k]) * u
         if not row[BLOCKED]:
@@ -224,8 +239,8 @@ def relax(
             expected += predicted / variance
             short += row[VARIANCE] / (1.0 + row[RANGE] ** 2 / (150.0 * row[VARIANCE]))
     stiffness = 1.06 * v + 0.3
-    for k in range(PARTICLES + 1):
-        step[k] = solve(stiffness, b, step[k] + (lag_v - drag * v - 0.15) * pace[k] + lag_b * pace[k].conjugate())
+    for k in range(PARTICLES + 1):  # the peers were heard half a round ago, and the pace is a whole one
+        step[k] = solve(stiffness, b, step[k] - ((0.5 + DRAG) * v + 0.15) * pace[k] - 0.5 * b * pace[k].conjugate())
     misfit = (seen + 1.0) / (expected + 1.0)
     local = _local_variance(pulls, v, b, peers, share, mean_m)
     exposed = local[1] + 1.5 * short / max(used, 1)  # among very short links the linear picture is too kind

@@ -6,16 +6,14 @@ import numpy as np
 
 from icestake.stake import particles
 from icestake.stake.gaussian import Gaussian, colour
-from icestake.stake.mesh import read_beliefs, relax, witnesses
+from icestake.stake.mesh import keep_pace, read_beliefs, relax, witnesses
 from icestake.stake.mixture import reduce_mixture
 from icestake.stake.mode import NOW, PACE, STEP, TOLD, Mode
 from icestake.stake.model import Model
-from icestake.stake.neighbours import CORE, HEARSAY, MISSED, MODES, RANGE, WIDTH, Neighbours
+from icestake.stake.neighbours import CORE, HEARSAY, MODES, RANGE, WIDTH, Neighbours
 from icestake.stake.particles import Cloud
 from icestake.stake.rings import multiply
 
-DRAG = 0.05  # on the pace of a stake that steps every round ...
-MOST_DRAG = 0.5  # ... and of one that seldom does, or a nudge would spin the mesh
 MAX_LOBES = 8
 BASIN = 0.13  # of the radio's range: places this close are one mode
 LENIENT = 0.03  # of the radio's range: a mode is ruled out by gross misses only, never by many small ones
@@ -29,7 +27,6 @@ class Messages:
         self.basin_m, self._lenient_m = BASIN * model.range_m, LENIENT * model.range_m
         self._nlos = model.nlos_share, model.nlos_mean_m
         self._own_draws = own_draws
-        self._drag, self._stepped = DRAG, -1
         scale = model.scale_sigma * particles.draws(particles.SCALE, 0)
         self._links = neighbours.table, neighbours.clouds, neighbours.noise, scale, *self._nlos
 
@@ -37,28 +34,15 @@ class Messages:
         n, model = self._neighbours, self._model
         self.flags = read_beliefs(n.table, n.raw, n.clouds, model.origin, model.position_unit_m, *self._nlos)
 
-    def stepped(self) -> None:
-        """Notes that the modes have gone on from what was sent."""
-        neighbours = self._neighbours
-        neighbours.table[:, MISSED] += 1.0
-        waited = neighbours.round - self._stepped if self._stepped >= 0 else 1
-        self._drag += 0.15 * (min(DRAG * waited**1.5, MOST_DRAG) - self._drag)
-        self._stepped = neighbours.round
+    def keep_pace(self, pace: Cloud, stepped: bool) -> None:
+        """See `mesh.keep_pace`."""
+        keep_pace(self._neighbours.table, self._neighbours.clouds, pace, stepped)
 
     def relax(self, mode: Mode, many_modes: bool, twin: Mode) -> tuple[int, float, float, float, float]:
         """See `mesh.relax`."""
         core, rows = bool(self.flags & CORE), mode.rows
-        return relax(
-            rows[TOLD],
-            mode.width_m,
-            core,
-            many_modes,
-            twin.rows[TOLD][0],
-            *self._links,
-            rows[PACE],
-            self._drag,
-            rows[STEP],
-        )
+        other = twin.rows[TOLD][0]
+        return relax(rows[TOLD], mode.width_m, core, many_modes, other, *self._links, rows[PACE], rows[STEP])
 
     def witnesses(self, cloud: Cloud) -> tuple[int, int]:
         """The confirmed peers whose range fits a cloud, and those whose range cannot."""

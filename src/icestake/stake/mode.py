@@ -8,7 +8,9 @@ from icestake.stake.particles import PARTICLES, Cloud, distance_between, new_clo
 
 PLAIN_GAIN = 0.9
 BRISK_GAIN = 1.6  # of a small step, which is part of a smooth motion of the whole mesh ...
-CARRIED = 0.6  # ... and of which this share is carried into every later step
+CARRIED = 0.6  # ... and of which this share is carried into every later round, as pace
+DRAG = 0.02  # the share of its pace that a stake loses in a round ...
+SETTLED_DRAG = 0.4  # ... and once it has nothing to say, or every new reading would leave the mesh ringing
 SMALL_STEP_M = 0.2
 ROUND = 0.25  # share of a cloud's covariance that is made round: few particles can come out flat by chance
 
@@ -39,7 +41,7 @@ def as_gaussian(cloud: Cloud) -> Gaussian:
 
 @kernel
 def advance(
-    clouds: Cloud, brisk: bool, image: Cloud, unseen: float, least_pull: float, slack: float
+    clouds: Cloud, brisk: bool, waited: int, image: Cloud, unseen: float, least_pull: float, slack: float
 ) -> tuple[complex, float, complex, float, float]:
     """Takes the step, then pulls the mode towards the landmarks' image if that is sharper or the two disagree.
 
@@ -59,11 +61,21 @@ def advance(
         pull = min(max(0.5 * ((own + doubt) / theirs[0] - slack), least_pull), 0.8)
         for k in range(PARTICLES + 1):
             now[k] += pull * (image[k] - shift[k] - now[k])
+    carried = CARRIED * small * gain / math.sqrt(waited)  # a step that took several rounds to build up says less
     for k in range(PARTICLES + 1):
-        clouds[NEXT_PACE, k] = (1.0 - pull) * (clouds[PACE, k] + CARRIED * small * gain * step[k])
+        clouds[NEXT_PACE, k] = (1.0 - pull) * (clouds[PACE, k] + carried * step[k])
         best[k] = now[k] - (1.0 - pull) * max(gain - 1.0, 0.0) * step[k]
     v, b = spread(best, shift, 1.0)
     return best[0] + shift[0], v, b * (1.0 - ROUND), doubt, distance_between(best, told)
+
+
+@kernel
+def coast(clouds: Cloud, settled: bool) -> None:
+    """A round without a step, for want of bytes or of anything to say."""
+    drag = SETTLED_DRAG if settled else DRAG
+    for k in range(PARTICLES + 1):
+        clouds[TOLD, k] += clouds[PACE, k]
+        clouds[PACE, k] *= 1.0 - drag
 
 
 @kernel

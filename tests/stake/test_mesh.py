@@ -1,0 +1,52 @@
+import numpy as np
+
+from icestake.stake.mesh import IN_TOUCH, keep_pace, relax
+from icestake.stake.mode import NOW, PACE, STEP, TOLD, Mode, adopt, advance, coast
+from icestake.stake.neighbours import COLUMNS, MAX_MODES, MAX_PEERS, MISSED, MODES, RANGE, VARIANCE
+from icestake.stake.particles import new_clouds
+
+PEERS = 50 * np.exp(2j * np.pi * np.arange(8) / 8)
+SPEED = 0.02 + 0.01j  # a round
+
+
+def ring():
+    table, clouds = np.zeros((MAX_PEERS, COLUMNS)), new_clouds(MAX_PEERS, MAX_MODES)
+    table[:8, [RANGE, VARIANCE, MODES]] = 50.0, 0.2, 1
+    clouds[:8, 0, 0] = PEERS
+    return table, clouds
+
+
+def follow(heard, rounds=30):
+    """A stake amid peers that move steadily, already at their pace. Returns how far it falls behind them."""
+    (table, clouds), mode, zero = ring(), Mode(new_clouds()), new_clouds()
+    rows, links = mode.rows, (table, clouds, new_clouds(MAX_PEERS), zero, 0.05, 3.0)
+    rows[PACE][0] = SPEED
+    for number in range(rounds):
+        fresh = list(range(8) if number == 0 else heard)
+        clouds[fresh, 0, 0], table[fresh, MISSED] = PEERS[fresh] + (number + 0.5) * SPEED, 0
+        relax(rows[TOLD], 0.5, False, False, rows[TOLD][0], *links, rows[PACE], rows[STEP])
+        advance(mode.clouds, True, 1, zero, 0.0, -1.0, 1.2)
+        adopt(mode.clouds, rows[NOW])
+        keep_pace(table, clouds, rows[PACE], True)
+    return abs(rows[TOLD][0] - rounds * SPEED)
+
+
+def test_links_in_an_outage_do_not_hold_a_moving_mesh_back():
+    assert follow(heard=range(8)) < 0.01
+    assert follow(heard=range(2, 8)) < 0.01
+
+
+def test_a_stake_that_hears_nobody_comes_to_rest():
+    assert follow(heard=[], rounds=200) > abs(SPEED) * (200 - 2 * IN_TOUCH)
+
+
+def test_a_stake_short_of_bytes_coasts_and_a_settled_one_stops():
+    travelled = {}
+    for settled in (False, True):
+        mode = Mode(new_clouds())
+        mode.rows[PACE][0] = SPEED
+        for _ in range(10):
+            coast(mode.clouds, settled)
+        travelled[settled] = abs(mode.rows[TOLD][0] / SPEED)
+    assert travelled[False] > 9
+    assert travelled[True] < 3
