@@ -63,6 +63,16 @@ def test_a_track_keeps_its_time_and_place_over_any_road(number, place, velocity,
     assert sum(hops_m) - 1e-9 <= row[PATH] <= sum(hops_m) + 1.5 * len(hops_m)
 
 
+def test_the_disc_holds_a_stake_whose_road_a_wild_reading_has_shortened():
+    """A road never grows back, even once the reading has been outvoted."""
+    radio, place = Radio(2, 600.0), 85.0
+    radio.beacons.hear(announced(1, 600.0), 10.0)
+    radio.beacons.begin_round(1200.0)
+    radio.beacons.hear(announced(1, 1200.0), place)
+    centre, radius_m = radio.beacons.disc(1200.0)
+    assert abs(place - centre) < radius_m
+
+
 def test_a_replayed_or_older_track_is_no_news():
     radio = Radio(2, 600.0)
     radio.beacons.hear(announced(1, 600.0), 50.0)

@@ -254,9 +254,10 @@ class Beacons:
         self._outbox.post(wire.ANCHOR, beacon.tag, record, 1 if beacon.path else 2, self.rank(beacon))
 
     def disc(self, now_s: float) -> tuple[complex, float] | None:
-        """A disc that holds the stake: no road is shorter than the straight line."""
+        """A disc that holds the stake: no road is shorter than the straight line, but for a wild reading on it."""
         if not self.held:
             return None
         row = self.table[self.table[:, PATH].argmin()].tolist()
         moved_m = 2 * self._model.bound_m_per_s * abs(now_s - row[TIME])
-        return complex(row[X], row[Y]), 1.02 * row[PATH] + 5 * math.sqrt(row[VARIANCE]) + moved_m + 3.0
+        road_m = 1.02 * row[PATH] + (self._model.range_m if row[PATH] else 0.0)
+        return complex(row[X], row[Y]), road_m + 5 * math.sqrt(row[VARIANCE]) + moved_m + 3.0
