@@ -61,7 +61,7 @@ def advance(
         pull = min(max(0.5 * ((own + doubt) / theirs[0] - slack), least_pull), 0.8)
         for k in range(PARTICLES + 1):
             now[k] += pull * (image[k] - shift[k] - now[k])
-    carried = CARRIED * small * gain / math.sqrt(waited)  # a step that took several rounds to build up says less
+    carried = CARRIED * small * gain / waited  # a step that took several rounds to build up says less
     for k in range(PARTICLES + 1):
         clouds[NEXT_PACE, k] = (1.0 - pull) * (clouds[PACE, k] + carried * step[k])
         best[k] = now[k] - (1.0 - pull) * max(gain - 1.0, 0.0) * step[k]
