@@ -64,6 +64,17 @@ def test_the_first_hour_is_front_loaded():
     assert min(spent[61:]) >= 139
 
 
+@pytest.mark.parametrize("quiet_rounds", [0, 10, 16, 30])
+def test_what_the_rush_leaves_unspent_is_kept_for_the_rest_of_the_first_hour(quiet_rounds):
+    budget, total = Budget(RadioSheet(), 60, 0.0), 0
+    for index in range(1, 61):
+        available = budget.available(60 * index)
+        count = available if index > quiet_rounds else min(available, 140)
+        budget.spend(count)
+        total += count
+    assert 9000 - 150 < total <= 9000  # all but the first round
+
+
 @pytest.mark.parametrize(("round_s", "least"), [(600, 1280), (3600, 4490), (21600, 7700)])
 def test_long_rounds_get_a_rounds_worth(round_s, least):
     assert min(greedy(RadioSheet(), round_s, 12)) >= least

@@ -16,6 +16,7 @@ DEPTH_SHARE = 1 / 15  # of the budget: four rounds' bytes at the default round
 LONGEST_MESSAGE_BYTES = 255  # small frames carry a message in fragments, which must all go in one wake
 RUSH_S = 960.0  # the start of the survey, when stakes have the most to say ...
 RUSH_FACTOR = 1.93  # ... refills this much faster, and the rest of the first hour repays it
+FILLED_S = 120.0  # nothing was sent before the survey began, so one bucketful comes free in this time
 POOR_BYTES_PER_ROUND = 20  # 30 rounds of this pay for about 12 offers of a reading
 LOSSY = 0.5  # at a higher loss, 20 offers in a row are lost more than once in a million
 
@@ -37,7 +38,7 @@ class Budget:
         one_frame = min(max(radio.max_frame_bytes, LONGEST_MESSAGE_BYTES), 0.75 * budget)
         self.depth = max(one_round, one_frame, DEPTH_SHARE * budget)
         self.bytes_per_s = (budget - self.depth) / WINDOW_S
-        # A rush that overflowed the bucket between wakes would be repaid without having been spent.
+        # With long rounds the cold start outlasts the first hour, and a rush would only starve its middle.
         self._rush_bytes_per_s = max(self.bytes_per_s, min(RUSH_FACTOR * self.bytes_per_s, self.depth / (2 * round_s)))
         self._level = 0.0
         self._refilled, self._refilled_s = self._refill_by(now_s), max(now_s, 0.0)
@@ -58,7 +59,7 @@ class Budget:
             level, passed_s = self._level + refilled - self._refilled, now_s - self._refilled_s
             if self._air:
                 level = self._level + passed_s * self._air.share_bytes_per_s((refilled - self._refilled) / passed_s)
-            self._level, self._refilled, self._refilled_s = min(self.depth, level), refilled, now_s
+            self._level, self._refilled, self._refilled_s = min(self._lead(now_s), level), refilled, now_s
         return int(self._level)
 
     def spend(self, count: int) -> None:
@@ -68,12 +69,15 @@ class Budget:
         self._level -= count
 
     def _refill_by(self, now_s: float) -> float:
-        """All refill since the clock's zero: the flat rate, plus a lead that peaks at RUSH_S and is gone in an hour.
+        """All refill since the clock's zero."""
+        return self.bytes_per_s * max(now_s, 0.0) + self._lead(now_s)
 
-        An hour that ends while the lead lasts began before zero, when there was no refill, so it gets less than a
-        flat hour. Any other hour starts with a lead at least as large as it ends with, so it gets no more.
+    def _lead(self, now_s: float) -> float:
+        """How far the refill is ahead of the flat rate, which is also the most that the bucket may hold.
+
+        An hour that starts with a full bucket then has its flat refill plus the lead at its end. From the first
+        hour's end on, that is the depth. An hour that ends earlier began before zero, and has only the refill so far.
         """
-        now_s = max(now_s, 0.0)
-        peak_lead = (self._rush_bytes_per_s - self.bytes_per_s) * RUSH_S
-        share = min(now_s / RUSH_S, (WINDOW_S - now_s) / (WINDOW_S - RUSH_S))
-        return self.bytes_per_s * now_s + peak_lead * max(share, 0.0)
+        peak = (self._rush_bytes_per_s - self.bytes_per_s) * RUSH_S
+        rushed = max(min(now_s / RUSH_S, (WINDOW_S - now_s) / (WINDOW_S - RUSH_S)), 0.0)
+        return self.depth * min(max(now_s / FILLED_S, 0.0), 1.0) + peak * rushed
