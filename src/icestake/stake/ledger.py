@@ -103,6 +103,15 @@ class Ledger:
         if sender in self._errands or (section and section.find(self._tag) >= 0):
             self._inbox.append((sender, section, now_s))
 
+    def stamp_of(self, sender: int) -> bytes:
+        """The last stamp heard from a stake; empty if it has none."""
+        return self._stamps.get(sender, b"")
+
+    @property
+    def awaited(self) -> Iterable[int]:
+        """The stakes that owe an answer. A frame from any other matters only for its stamp or by naming this stake."""
+        return self._errands.keys()
+
     def sync(self, now_s: float) -> Synced:
         """Acts on everything taken since the last call, in at most one commit."""
         self._now_s = now_s

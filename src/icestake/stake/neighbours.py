@@ -18,6 +18,7 @@ GPS_PEERS = 4  # places that GPS stakes get whatever their address, or in a crow
 MAX_MODES = 2
 SPARSE_PEERS = 8
 ABSENT_ROUNDS = 40  # several heartbeats
+VACANCY_ROUNDS = 8  # how often a crowded stake looks for absent peers to replace
 REJOIN_ROUNDS = 8  # a stake that heard nobody keeps their beliefs this long after it hears again
 RANGE_AGAIN_M = 0.6  # a link is ranged again when the fastest ice could have moved this far ...
 RANGE_AGAIN_S = 7200.0  # ... or after this long
@@ -75,6 +76,7 @@ class Neighbours:
         self._strays: dict[int, list[tuple[float, float]]] = {}
         self.round = 0
         self.crowded = False
+        self.rankings = 0  # rises whenever the terms for becoming a peer may have changed
         self.links_changed = False
         self.beliefs_heard = 0
         self._highest = -1  # the peer that is the first to be ousted
@@ -95,12 +97,9 @@ class Neighbours:
         if len(self.peers) == MAX_PEERS:
             self.crowded = True
             wanted = message.sender < self._highest or (message.has_gps and message.sender < self._gps_below)
-            if not wanted and self.round % 8:
+            if not (wanted or self.vacancy(now_s)):
                 return None, None
-            absent = [peer for peer in self.peers.values() if self.absent(peer, now_s)]
-            ousted = absent[0] if absent else self.peers[self._highest]
-            if not absent and not wanted:
-                return None, None
+            ousted = self._first_absent(now_s) or self.peers[self._highest]
             del self.peers[ousted.address]
             self.links_changed = True
         peer = Peer(message.sender, ousted.slot if ousted else len(self.peers), self.round, message)
@@ -115,7 +114,15 @@ class Neighbours:
             self._measure(peer)
         return peer, ousted
 
+    def vacancy(self, now_s: float) -> bool:
+        """Whether any stake, whatever its address, may now take an absent peer's place."""
+        return self.round % VACANCY_ROUNDS == 0 and self._first_absent(now_s) is not None
+
+    def _first_absent(self, now_s: float) -> Peer | None:
+        return next((peer for peer in self.peers.values() if self.absent(peer, now_s)), None)
+
     def rank_peers(self) -> None:
+        self.rankings += 1
         favoured = sorted(peer.address for peer in self.peers.values() if peer.has_gps)[:GPS_PEERS]
         self._gps_below = favoured[-1] if len(favoured) == GPS_PEERS else math.inf
         self._highest = max(self.peers.keys() - favoured, default=-1)
