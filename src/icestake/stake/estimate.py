@@ -15,7 +15,7 @@ SMALL_RADIUS = 4.5  # also of twin lobes: an ambiguous piece is a small survey o
 FREE_RADIUS = 5.0  # in a small survey, for a stake that stays usable with it
 RADIUS = 4.0  # standard deviations. An exact 95% ellipse has 2.45, but neighbours share their error and fail together
 LEAST_RADIUS = 3.4  # slack is given up, this far, where it alone would close ground to the snowmobiles
-USABLE_M = 4.9
+USABLE_M = 4.99
 OWN_FIX = 0.8  # a GPS stake publishes its own track if that is this much sharper than its place in the mesh
 CUT_OFF_ROUNDS = 18  # without news of any GPS stake for this long, the neighbours' word is only an echo
 GRACE_ROUNDS = 20  # fixes older than this may hide a surge of any size
@@ -104,7 +104,7 @@ class Publisher:
             velocity, growth = self._pace.velocity(first.velocity, first.speed_variance)
             margin_m = self._strain_m + growth * max(first.age_s - GRACE_ROUNDS * model.round_s, 0.0)
             if len(modes) == 1:
-                region: tuple[Ellipse, ...] = (self._lone_ellipse(first.world, margin_m),)
+                region: tuple[Ellipse, ...] = (self._lone_ellipse(first.world, margin_m, growth),)
             else:
                 region = tuple([_ellipse(mode.world, margin_m, SMALL_RADIUS) for mode in modes])
         else:
@@ -119,15 +119,15 @@ class Publisher:
         vx, vy = (round(part * _SPEED_GRID) / _SPEED_GRID for part in (velocity.real, velocity.imag))
         return Estimate(epoch, 0.0, region[0].x, region[0].y, vx, vy, math.ceil(growth * 2**30) / 2**30, region)
 
-    def _lone_ellipse(self, lobe: Gaussian, margin_m: float) -> Ellipse:
-        """Slack is given up only along the longer axis, and only where that makes the stake usable."""
+    def _lone_ellipse(self, lobe: Gaussian, margin_m: float, growth_m_per_s: float) -> Ellipse:
+        """Slack is given up only along the longer axis, and only where that keeps the stake usable for the round."""
         landmarks, width_m = self._landmarks, lobe.major_m
         if landmarks.receiver is not None and landmarks.images and landmarks.images[0].major_m < OWN_FIX * width_m:
             lobe, width_m = landmarks.images[0], landmarks.images[0].major_m
-        radius = (USABLE_M - margin_m) / width_m
-        if radius < LEAST_RADIUS:
+        if LEAST_RADIUS * width_m + margin_m > USABLE_M:
             return _ellipse(lobe, margin_m, self._radius * _tail(width_m))
-        return _ellipse(lobe, margin_m, min(radius, self._free_radius), self._free_radius)
+        radius = (USABLE_M - margin_m - growth_m_per_s * self._model.round_s) / width_m
+        return _ellipse(lobe, margin_m, min(max(radius, LEAST_RADIUS), self._free_radius), self._free_radius)
 
     def _wide_region(self, now_s: float) -> tuple[Ellipse, ...]:
         """The smallest of what the landmarks, the neighbours and the road to the nearest GPS stake each allow."""
