@@ -2,8 +2,8 @@
 
 import math
 
-from icestake.stake.gaussian import Gaussian, norm2
-from icestake.stake.kernel import kernel
+from icestake.stake.gaussian import Gaussian, length, norm2, unit
+from icestake.stake.kernel import inner, kernel
 from icestake.stake.particles import PARTICLES, Cloud, distance_between, new_clouds, spread
 
 PLAIN_GAIN = 0.9
@@ -12,6 +12,8 @@ CARRIED = 0.6  # ... and of which this share is carried into every later round, 
 DRAG = 0.02  # the share of its pace that a stake loses in a round ...
 SETTLED_DRAG = 0.4  # ... and once it has nothing to say, or every new reading would leave the mesh ringing
 SMALL_STEP_M = 0.2
+ADRIFT_M = 6.0  # a world's whole mesh may float this far ...
+TETHER, TETHER_PER_PULL = 3e-4, 0.08  # ... and is drawn back by this share of any more, in each step
 ROUND = 0.25  # share of a cloud's covariance that is made round: few particles can come out flat by chance
 
 # Rows of `Mode.clouds`: as the neighbours have it, its pace then, this round's step, the cloud and the pace after
@@ -39,6 +41,16 @@ def as_gaussian(cloud: Cloud) -> Gaussian:
     return Gaussian(complex(cloud[0]), v, b * (1.0 - ROUND))
 
 
+@inner
+def _tether(cloud: Cloud, shift: Cloud, share: float) -> None:
+    """Nothing else holds a world's mesh in place, and the further it floats, the coarser its particles go on air.
+
+    Only the part of a particle that the shift undoes is drawn back, so a belief that is really wide stays so.
+    """
+    for k in range(1, PARTICLES + 1):
+        cloud[k] += share * max(min(length(cloud[k]), length(shift[k])) - ADRIFT_M, 0.0) * unit(shift[k])
+
+
 @kernel
 def advance(
     clouds: Cloud, brisk: bool, waited: int, image: Cloud, unseen: float, least_pull: float, slack: float
@@ -61,6 +73,7 @@ def advance(
         pull = min(max(0.5 * ((own + doubt) / theirs[0] - slack), least_pull), 0.8)
         for k in range(PARTICLES + 1):
             now[k] += pull * (image[k] - shift[k] - now[k])
+    _tether(now, shift, TETHER + TETHER_PER_PULL * pull)
     carried = CARRIED * small * gain / waited  # a step that took several rounds to build up says less
     for k in range(PARTICLES + 1):
         clouds[NEXT_PACE, k] = (1.0 - pull) * (clouds[PACE, k] + carried * step[k])
