@@ -1,7 +1,7 @@
 import numpy as np
 
 from icestake.stake.mesh import IN_TOUCH, keep_pace, relax
-from icestake.stake.mode import NOW, PACE, STEP, TOLD, Mode, adopt, advance, coast
+from icestake.stake.mode import ADRIFT_M, NOW, PACE, SHIFT, STEP, TOLD, Mode, adopt, advance, coast
 from icestake.stake.neighbours import COLUMNS, MAX_MODES, MAX_PEERS, MISSED, MODES, RANGE, VARIANCE
 from icestake.stake.particles import new_clouds
 
@@ -50,3 +50,20 @@ def test_a_stake_short_of_bytes_coasts_and_a_settled_one_stops():
         travelled[settled] = abs(mode.rows[TOLD][0] / SPEED)
     assert travelled[False] > 9
     assert travelled[True] < 3
+
+
+def after_steps(particle_m, shifted):
+    """Where a mode's position and first particle end up with nothing but the tether to move them."""
+    mode, zero = Mode(new_clouds() + particle_m), new_clouds()
+    for _ in range(10_000):
+        mode.rows[SHIFT][:] = -mode.rows[TOLD] * shifted
+        advance(mode.clouds, False, 1, zero, 0.0, -1.0, 1.2)
+        adopt(mode.clouds, mode.rows[NOW])
+    return mode.rows[TOLD][:2].real.tolist()
+
+
+def test_a_world_that_has_floated_off_is_drawn_back_but_a_wide_belief_and_the_position_are_not():
+    position_m, particle_m = after_steps(40.0, shifted=True)
+    assert position_m == 40.0
+    assert ADRIFT_M < particle_m < ADRIFT_M + 2.0
+    assert after_steps(40.0, shifted=False) == [40.0, 40.0]

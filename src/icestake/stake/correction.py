@@ -19,6 +19,7 @@ from icestake.stake.patch_graph import Ints, Points
 UNSEEN_SPEED = 0.05  # of the speed bound: a change of pace since the last fix
 STEPPED = 0.35  # of an unexplained slope: part of it is a step, as at a surge's edge, and far from most stakes
 SIMILAR = 0.001  # how far the whole mesh may be turned, in radians, or off in scale
+TURN_CHI2 = 3.0  # over days the flow turns it much further, which shows as a fit this far beyond chance
 STALE_M2 = 0.05  # the mesh has moved a little since an anchor was sent
 SHEAR = 0.25  # of the ice's speed: how much it differs a kilometre away
 
@@ -59,6 +60,20 @@ def _shapes(clouds: Cloud, slots: Ints, own: Cloud) -> tuple[Floats, Points, flo
         if below <= (n - 1) // 2:
             slope = max(slope, sampled[a, a].real / (shape[a, a] + 0.3))
     return shape, sampled, slope
+
+
+@inner
+def _turn(places: Points, residual: Points, nugget: Floats) -> tuple[float, float]:
+    """The sine of the turn that fits the residuals, and the share of its square that is beyond chance."""
+    n, mass, centre = len(places), 0.0, 0.0j
+    for a in range(n):
+        mass, centre = mass + 1.0 / nugget[a], centre + places[a] / nugget[a]
+    inertia, turn = 1.0, 0.0
+    for a in range(n):
+        arm = places[a] - centre / mass
+        inertia, turn = inertia + norm2(arm) / nugget[a], turn + dot(1j * arm, residual[a]) / nugget[a]
+    turn /= inertia
+    return turn, max(1.0 - TURN_CHI2 * (1.0 / inertia + SIMILAR**2) / (turn * turn + 1e-18), 0.0)
 
 
 @inner
@@ -113,19 +128,24 @@ def correct(
     if n == 0:
         return 0.0, 0.0, -1.0, 0.0j, bound_m_per_s**2
     slots, residual, nugget, carried = slots[:n], np.zeros(n, np.complex128), np.zeros(n), np.zeros(n)
+    arms = np.zeros(n, np.complex128)
     for a in range(n):
-        row = table[slots[a]]
+        row, arms[a] = table[slots[a]], clouds[slots[a], ANCHOR, 0] - own[0]
         position, carried[a] = fix_at(row, now_s, bound_m_per_s)
         residual[a] = position - clouds[slots[a], ANCHOR, 0]
         nugget[a] = row[VARIANCE] + carried[a] ** 2 + row[ANCHORED]
     shape, system, slope = _shapes(clouds, slots, own)
-    unexplained = _slope_unexplained(shape, system, residual, nugget, 0.5 * bent_m**2)
+    turn, sure = _turn(arms, residual, nugget)
+    unturned, sine = np.zeros(n, np.complex128), turn * min(2.0 * sure, 1.0)
+    for a in range(n):
+        unturned[a] = residual[a] - complex(math.sqrt(max(1.0 - sine * sine, 0.0)) - 1.0, sine) * arms[a]
+    unexplained = _slope_unexplained(shape, system, unturned, nugget, 0.5 * bent_m**2)
     unmodelled = 0.5 * bent_m**2 + unexplained
     for a in range(n):
-        arm = (clouds[slots[a], ANCHOR, 0] - own[0]) * SIMILAR**2
+        arm = arms[a] * (SIMILAR**2 + 4.0 * sure * turn * turn)
         for b in range(n):  # weights fitted to so few particles alone would flatter them
             system[a, b] = 0.5 * system[a, b] + (unmodelled + 0.35 * slope + 0.02) * shape[a, b]
-            system[a, b] += arm * (clouds[slots[b], ANCHOR, 0] - own[0]).conjugate()
+            system[a, b] += arm * arms[b].conjugate()
         system[a, a] += nugget[a] + STALE_M2
     weights = _weights(system)
     gap = gps = age_s = mass = stale_m = speed_variance = fastest = 0.0
