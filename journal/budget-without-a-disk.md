@@ -38,3 +38,23 @@ Open share and rounds to map on three layouts of 700 stakes and 4 GPS, 60 rounds
 
 The empty bucket, with 270 bytes a round at first. The gain is modest and three layouts are few. A survey that has not
 mapped itself when the rush ends, as with seed 22, is slowed by the repayment.
+
+## The rush was mostly spilt
+
+Surveys of 2,000 stakes with six random receivers mapped too slowly, and I had put that down to the speed of a wave in the mesh. Then I ran them
+with a budget of 40,000 bytes, only to get an upper bound, and 8 of 14 mapped in 60 rounds instead of 1. A count of bytes by round showed why. The
+rush offered 4,320 bytes and the stakes used about 3,000, so the bucket overflowed. From round 20 they repaid all of it, at 92 bytes a round, and
+stepped in only three rounds of four.
+
+The proof already allowed more. An hour that starts at *t* gets the flat refill less the lead at *t*, so the bucket may hold that lead on top of its
+depth. And an hour that starts before zero has no full bucket behind it, so one depth more can be handed out in the first two minutes.
+
+| 14 layouts, 70 rounds | mapped in 60 | open share | usable at round 60 | bytes a round |
+| --- | --- | --- | --- | --- |
+| bucket of fixed depth | 1 | 0.611 | 78.9% | 128 |
+| bucket that holds the lead (kept) | 8 | 0.648 | 84.0% | 141 |
+| the same, anchors every 20 rounds and not 10 | 8 | 0.640 | 83.7% | 138 |
+| a budget of 40,000 | 8 | 0.664 | 85.8% | 159 |
+| the same, anchors every 5 rounds | 8 | 0.660 | 85.8% | 169 |
+
+It still needs no disk, and the property test with restarts passes unchanged. Seven of the eight had been just short, which flatters the first column.

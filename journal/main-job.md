@@ -54,3 +54,26 @@ For settled bytes, I passed far beacons on only when they are news, let the hear
 anchors' threshold from 0.12 to 0.2 m. On 1,500 stakes that gave 36 to 39 bytes a round after round 200, with the target at 37.5.
 The [censoring study](censoring-rules.md) found that the threshold's form makes no difference. What is left is beacons, anchors and
 framing, not beliefs.
+
+## Six receivers in 2,000 stakes
+
+On 14 layouts with random receivers I compared each stake's standard deviation at round 60 with the central solve's.
+
+| central (m) | the landmarks' image | the mesh | the mesh, with unlimited bytes |
+| --- | --- | --- | --- |
+| 0.52 | 1.11 | 0.67 | 0.59 |
+| 0.65 | 1.88 | 1.13 | 0.89 |
+| 0.93 | 3.31 | 2.24 | 1.81 |
+| 1.43 | 7.15 | 5.28 | 4.45 |
+
+A stake is usable up to 1.47 m. The last column led to a [better budget](budget-without-a-disk.md#the-rush-was-mostly-spilt), which got most of that gain.
+What is left is the bend of a free end one or two kilometres long. A vector comes down one narrow road, where the central solve has the glacier's whole
+width as a beam, and the mesh needs some 150 rounds to swing such a beam back.
+
+| idea | result |
+| --- | --- |
+| extrapolate each stake's own track | The best linear fit to its last 40 rounds took 1% to 5% off the error. |
+| less slack, 2.8 and not 3.4 | Would pass 2 more of 42 layouts. Not taken: the same rule serves sparse surveys, whose tails are heavier. |
+| placed stakes at both edges as further landmarks | Not built. By a rough estimate it would halve the far images' error, for more bytes in the hour that has none to spare. |
+
+No such idea can pass every layout. In 8 of 28 random ones, a tenth of the stakes are over 1.15 m in the central solve itself, and in 2 they are over 1.47 m.

@@ -78,3 +78,24 @@ final error was 0.484 against 0.497 m, for 8% more CPU. I kept that. I also narr
 `honest`, so that gain stays as slack.
 
 An estimate that stopped listening, or was made worse before any fault, would pass. Neither would serve a snowmobile.
+
+## The plateau after a long storm
+
+`storm` seed 811 broke `recovery` with an error that seemed to stop falling at 0.84 m. I suspected the GPS filters, and then links wrongly marked as
+blocked. Both guesses were wrong. A central solve of the stakes' own ranges, put through the same kriging, gave 0.56 m, so the mesh was simply not
+there yet: 0.79, 0.53 and 0.40 m away at 20, 40 and 60 rounds after the storm.
+
+The drag was meant to be 0.05 and was about 0.25. The rule made up for at most one and a half missed frames, but 3% of links are in an outage at any
+time, and each held its peer's cloud still for up to 40 steps. In the linear model, on that survey's geometry:
+
+| rule | distance from rest 20 / 30 / 50 / 80 rounds after the storm (m) | |
+| --- | --- | --- |
+| as it was | 0.61 / 0.48 / 0.38 / 0.27 | |
+| drop a link after 5 missed frames | 0.59 / 0.44 / 0.26 / 0.15 | |
+| carry unheard peers along at the stake's own pace, by the step | 0.52 / 0.32 / 0.15 / 0.08 | unstable when stakes step in 60% of rounds |
+| the same by the round, with a drag of 0.02 (kept) | 0.49 / 0.31 / 0.13 / 0.07 | stable without loss, at triple loss, and at step rates of 0.6, 0.25 and 0.1 |
+
+Carrying over 0.9 of a step into the pace was unstable at triple loss, so that share stays at 0.6. Dividing a late step by the root of its wait kept a
+settled mesh talking; dividing by the wait does not. A stake that has lost touch with most of its peers carries none of them, or nothing would stop it.
+
+With real stakes, a six-hour storm on 2,000 went from 0.99 m to 0.59 m at 55 rounds after it. Settled traffic on slow ice rose from 48 to 50 bytes a round.
