@@ -76,7 +76,7 @@ class Neighbours:
         self._strays: dict[int, list[tuple[float, float]]] = {}
         self.round = 0
         self.crowded = False
-        self.rankings = 0  # rises whenever the terms for becoming a peer may have changed
+        self.rankings = 0  # counts the times that the bar for becoming a peer was eased
         self.links_changed = False
         self.beliefs_heard = 0
         self._highest = -1  # the peer that is the first to be ousted
@@ -122,10 +122,10 @@ class Neighbours:
         return next((peer for peer in self.peers.values() if self.absent(peer, now_s)), None)
 
     def rank_peers(self) -> None:
-        self.rankings += 1
         favoured = sorted(peer.address for peer in self.peers.values() if peer.has_gps)[:GPS_PEERS]
         self._gps_below = favoured[-1] if len(favoured) == GPS_PEERS else math.inf
-        self._highest = max(self.peers.keys() - favoured, default=-1)
+        highest, self._highest = self._highest, max(self.peers.keys() - favoured, default=-1)
+        self.rankings += self._highest > highest
 
     def absent(self, peer: Peer, now_s: float) -> bool:
         return now_s - peer.heard_s > self.absent_s
