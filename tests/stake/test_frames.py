@@ -9,7 +9,7 @@ from icestake.stake.beacons import beacon_tag
 from icestake.stake.neighbours import tag_of
 from icestake.stake.ports import address
 from icestake.stake.vectors import PX, PY, ROAD
-from tests.stake.net import Net, grid
+from tests.stake.net import ROUND_S, Net, grid
 
 
 def twin_of(name: str) -> str:
@@ -43,3 +43,22 @@ def test_a_stake_with_the_tag_of_a_gps_stake_does_not_take_itself_for_it():
     net = Net(with_twin(grid(), "1,1", "0,0")).run(15)
     true_m = abs(grid()["1,1"] - grid()["0,0"])
     assert vector_length_m(net, twin_of("0,0"), "0,0") == pytest.approx(true_m, abs=3.0)
+
+
+def test_a_patch_in_a_crowd_is_kept_when_a_peer_swaps_a_link_but_not_when_a_range_changes():
+    net = Net(grid(5, 12.0)).run(15)
+    *_, stake = by_address = sorted(net.stakes.values(), key=lambda each: each.address)
+    frame, peer = stake.landmarks.frame, stake.neighbours.peers[by_address[0].address]
+    theirs = by_address[0].neighbours
+    ranges = theirs.range_list(15 * ROUND_S)
+
+    def rebuilds(changed: dict[int, float]) -> bool:
+        stake.neighbours.round += 10
+        frame.take_lists(peer, theirs.pack_list(changed))
+        frame.update(now_s := stake.neighbours.round * ROUND_S, 1e9)
+        return frame.built_s == now_s
+
+    rebuilds(ranges)
+    ranges[12345] = ranges.popitem()[1]
+    assert not rebuilds(ranges)
+    assert rebuilds(ranges | {12345: ranges[12345] + 2.0})

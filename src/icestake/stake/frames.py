@@ -23,6 +23,7 @@ from icestake.stake.patch import (
 FRAME_IDS = 64
 MAX_LISTS = 40
 RELIST_M = 0.7  # a range that has moved this much is listed again at once
+CROWD_SWAPS = 4  # links that a list may gain or lose in a crowd without a new patch
 _LIST_HEAD = struct.Struct("<HH")
 
 
@@ -70,11 +71,13 @@ class LocalFrame:
             self._neighbours.table[peer.slot, MUTUAL] = listed or count < MAX_PEERS - 2
 
     def _differs(self, old: bytes, new: bytes) -> bool:
-        if len(old) != len(new):
+        """In a crowd some peer is always swapping a link, and a patch has so many that it can wait for those."""
+        before, after = (dict(_LIST_HEAD.iter_unpack(each[_LIST_HEAD.size :])) for each in (old, new))
+        spare = CROWD_SWAPS if self._neighbours.crowded and self.patch is not None and all(after.values()) else 0
+        if not old or len(before.keys() ^ after.keys()) > spare:
             return True
-        before, after = (struct.unpack(f"<{len(new) // 2}H", each) for each in (old, new))
         most = RELIST_M / self._model.range_unit_m
-        return before[::2] != after[::2] or any(abs(a - b) > most for a, b in zip(before, after, strict=True))
+        return any(abs(before[tag] - after[tag]) > most for tag in before.keys() & after.keys())
 
     def _has_own_word(self, owner: int) -> bool:
         return owner in self._listed and owner in self._lists
