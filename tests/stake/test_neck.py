@@ -3,6 +3,7 @@
 import cmath
 import math
 import random
+from types import SimpleNamespace
 
 import numpy as np
 import pytest
@@ -10,9 +11,15 @@ from hypothesis import given, settings
 from hypothesis import strategies as st
 
 from icestake.stake import wire
-from icestake.stake.patch import FLIP, LINK_FIELDS, PIVOT, ROTATION, SHIFT
+from icestake.stake.beacons import PATH, Beacons
+from icestake.stake.neck import Neck
+from icestake.stake.neighbours import RANGE, Neighbours, Peer
+from icestake.stake.outbox import Outbox
+from icestake.stake.patch import FLIP, LINK_FIELDS, NOISE, PIVOT, ROTATION, SHIFT, Patch
+from icestake.stake.ports import address
 from icestake.stake.pose import HANDS, Pose, average, handed
-from tests.stake.net import Net, grid, holds, opened, rewritten
+from icestake.stake.vectors import STRIP_THIN, hop_noise, thinness
+from tests.stake.net import MODEL, Net, grid, holds, opened, rewritten
 from tests.stake.test_stake_bad_input import mutated
 
 AXIS_Y = 63.0
@@ -118,3 +125,52 @@ def test_averaging_leaves_out_a_stray_pose_and_gains_no_confidence():
     mean = average(poses, 0j, 0.0)
     assert mean.places == pytest.approx((1, 101))
     assert (mean.shift_m2, mean.turn_rad2) == pytest.approx((1.0, 1e-4))
+
+
+def test_a_loose_pose_beside_a_firm_one_changes_little():
+    mean = average([pose_at((0, 100), (1, 1j)), pose_at((1, 101), (1, 1j), turn_rad2=6e-4)], 0j, 0.0)
+    assert mean.turn_rad2 < 1.05e-4 and abs(mean.places[0]) < 0.05
+
+
+class Hop:
+    """A stake far behind a neck, with three parents that all say the same."""
+
+    def __init__(self, name: str, narrow: bool) -> None:
+        neighbours, self._outbox = Neighbours(address(name), 0, MODEL), Outbox()
+        neighbours.table[:, RANGE] = 40.0
+        self._parents = [Peer(slot, slot, 0, wire.Message(slot, 0, 0.0, 0, b"")) for slot in range(3)]
+        for peer in self._parents:
+            peer.patch, peer.flat_m = b"\0", 40.0
+        links = np.zeros((3, LINK_FIELDS), complex)
+        links[:, [ROTATION, NOISE]] = 1.0, 0.01 + 2e-6j
+        frame = SimpleNamespace(id=0, patch=Patch(*np.zeros((3, 1))), links=links, narrow=narrow)
+        beacons = Beacons(neighbours.address, self._outbox, MODEL)
+        beacons.table[0, PATH] = 3000.0
+        self.neck = Neck(neighbours, frame, beacons, None, self._outbox, MODEL, None)
+        thin = STRIP_THIN if narrow else thinness(neighbours.table)
+        self.adds_rad2 = hop_noise(links[0], thin)[1] / (1.0 if narrow else math.sqrt(3))
+
+    def pass_on(self, record: bytes | None) -> bytes | None:
+        """What it has to say in this round, if anything."""
+        for peer in self._parents if record else ():
+            self.neck.hear(peer, record)
+        self.neck.update(0.0, True, 0.0)
+        return dict(wire.sections(self._outbox.take(self._outbox.waiting()[0], 250)[0])).get(wire.POSE)
+
+
+def turn_at_the_end(hops: list[Hop], turn_rad2: float) -> float:
+    record = hops[0].neck._pack(pose_at((0j, 100j), (1, 1j), turn_rad2))
+    for hop in hops:
+        record = hop.pass_on(record)
+    return hops[-1].neck.pose.turn_rad2
+
+
+@pytest.mark.parametrize("narrow", [False, True])
+def test_small_errors_add_up_along_a_long_spur_and_faster_in_a_strip(narrow):
+    hops = [Hop(f"hop {i}", narrow) for i in range(40)]
+    assert turn_at_the_end(hops, 5e-4) == pytest.approx(5e-4 + 40 * hops[0].adds_rad2, rel=0.15)
+
+
+def test_a_slightly_firmer_hinge_reaches_the_stakes_behind_it():
+    hops = [Hop(f"hop {i}", False) for i in range(4)]
+    assert turn_at_the_end(hops, 6e-4) > turn_at_the_end(hops, 5.5e-4)

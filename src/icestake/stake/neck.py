@@ -21,20 +21,21 @@ from icestake.stake.outbox import Outbox
 from icestake.stake.particles import SIGMA_OF_CODE, Cloud, new_clouds, sigma_code, spread
 from icestake.stake.patch import NOISE, Line, Patch, shared_line
 from icestake.stake.pose import HANDS, Pose, average, handed, refine
-from icestake.stake.vectors import PLACE_UNITS, ROAD, ROAD_UNITS, Vectors, hop_noise, thinness
+from icestake.stake.vectors import PLACE_UNITS, ROAD, ROAD_UNITS, STRIP_THIN, Vectors, hop_noise, thinness
 
 WAIT_ROUNDS = 3  # for vectors, before a stake takes a failed alignment for a neck
 MOST_CROSSINGS = 4
 LOOSEST_RAD = 0.25  # a looser hinge says no more than the road does
 ROAD_PER_RAD = 30.0  # radio ranges: a loose crossing counts as further from the neck, so it listens to firmer ones
 RESEND, STALE_M = 0.03, 0.3  # a chi-square, and a drift of the ice, that are worth sending
+RESEND_TURN = 0.05  # and a share of the turn's variance: what each hop keeps back adds up along the spur
 MISFIT = 20.0  # chi-square with the stake's vectors beyond which the pose is not believed
 MIRROR_GAP = 28.0  # chi-square by which a hand must lose to be dropped
 
 # Frame, pivot, each hand's place and heading, shift, turn, road, round.
 _RECORD = wire.Fields(6, 22, 22, 24, 24, 16, 24, 24, 16, 8, 8, 14, 16)
 _TURN_ARM_M = 1000.0  # a turn goes on air as a width at this distance
-_NEAREST = 2 ** (-1 / 32)  # half a width's step: rounded up at every hop, it would grow by itself
+_WIDTH_STEP = SIGMA_OF_CODE[1] / SIGMA_OF_CODE[0]
 
 Locate = Callable[[Floats, complex, float], Cloud | None]  # a point's place in the world, by a frame's vectors
 
@@ -57,6 +58,8 @@ class Neck:
         self._offers: dict[Peer, tuple[int, Pose]] = {}  # each with the id of the peer's frame
         self._sent: tuple[int, Pose] | None = None
         self._needed_from = math.inf
+        # A hop adds less to a width than one step of its code. Stakes round at different points, so the sum is right.
+        self._rounding = _WIDTH_STEP ** -(neighbours.address % 256 / 256)
 
     def hear(self, peer: Peer, record: bytes) -> None:
         if len(record) != _RECORD.size:
@@ -135,9 +138,11 @@ class Neck:
         if road_m > 3.0 * paths_m[paths_m < math.inf].max(initial=0.0) + 8.0 * radio_m:
             return None
         parents = [(pose, peer) for pose, peer in offers if pose.road_m < road_m - min(peer.flat_m, 0.2 * radio_m)]
-        poses, thin = list(crossings), thinness(self._neighbours.table)
-        for pose, peer in parents:  # their hops are partly independent
-            shift_m2, turn_rad2 = (each / math.sqrt(len(parents)) for each in hop_noise(links[peer.slot], thin))
+        poses, thin, independent = list(crossings), thinness(self._neighbours.table), math.sqrt(len(parents))
+        if self._frame.narrow:  # parents' hops are partly independent, except in a strip: there they have one road
+            thin, independent = max(thin, STRIP_THIN), 1.0
+        for pose, peer in parents:
+            shift_m2, turn_rad2 = (each / independent for each in hop_noise(links[peer.slot], thin))
             poses.append(pose.through(links[peer.slot], shift_m2, turn_rad2))
         return average(poses, me, road_m)
 
@@ -152,10 +157,11 @@ class Neck:
             sent = self._sent[1]
             if (
                 pose.apart(sent, complex(frame.patch.points[0])) < RESEND
-                and 0.85 < pose.turn_rad2 / sent.turn_rad2 < 1.18
+                and abs(math.log(pose.turn_rad2 / sent.turn_rad2)) < RESEND_TURN
                 and 0.9 < pose.road_m / sent.road_m < 1.1
                 and speed_m_per_s * (pose.sighted_s - sent.sighted_s) < STALE_M
             ):
+                self._outbox.reword(wire.POSE, None, self._pack(pose))
                 return
         self._sent = frame.id, pose
         self._outbox.post(wire.POSE, None, self._pack(pose), eager=2)
@@ -167,7 +173,8 @@ class Neck:
         for place, heading in zip(pose.places, pose.headings, strict=True):
             code = (place - model.origin) / model.position_unit_m
             fields += code.real, code.imag, round(cmath.phase(heading) / math.tau * 2**16) % 2**16
-        fields += (sigma_code(_NEAREST * math.sqrt(m2)) for m2 in (pose.shift_m2, pose.turn_rad2 * _TURN_ARM_M**2))
+        widths_m2 = pose.shift_m2, pose.turn_rad2 * _TURN_ARM_M**2
+        fields += (sigma_code(self._rounding * math.sqrt(m2)) for m2 in widths_m2)
         fields += pose.road_m * ROAD_UNITS / model.range_m, round(pose.sighted_s / model.round_s) % 2**16
         return _RECORD.pack(*fields)
 

@@ -19,6 +19,7 @@ from icestake.stake.vectors import BX, BY, PX, PY, ROAD, V
 
 HANDS = (0, 1)  # right and left
 AGREEING = 16.0  # chi-square within which two poses are averaged
+FIRMEST = 3.0  # weights go by this power of the precision: a looser pose has the firmer one's error, and more
 SAG = 1.5  # a turn moves a stake along an arc: this many times the turn's variance, times the arm, covers its sag
 
 
@@ -77,15 +78,15 @@ def average(poses: list[Pose], point: complex, road_m: float) -> Pose:
     apart = np.minimum([[one.apart(other, point) for other in poses] for one in poses], AGREEING)
     central = (np.log([pose.turn_rad2 for pose in poses]) + apart.sum(axis=1)).argmin()
     poses = [pose for pose, square in zip(poses, apart[central], strict=True) if square < AGREEING]
-    weights = 1.0 / np.array([pose.turn_rad2 for pose in poses])
-    turn_rad2, weights = len(poses) / float(weights.sum()), weights / weights.sum()
+    turns_rad2 = np.array([pose.turn_rad2 for pose in poses])
+    weights = turns_rad2**-FIRMEST / (turns_rad2**-FIRMEST).sum()
     pivot = sum(pose.pivot for pose in poses) / len(poses)
     return Pose(
         pivot,
         tuple(complex(weights @ [pose.in_world(hand, pivot) for pose in poses]) for hand in HANDS),
         tuple(unit(complex(weights @ [pose.headings[hand] for pose in poses])) for hand in HANDS),
         float(weights @ [pose.variance_at(pivot) for pose in poses]),
-        turn_rad2,
+        float(weights @ turns_rad2),
         road_m,
         float(weights @ [pose.sighted_s for pose in poses]),
     )
