@@ -18,7 +18,7 @@ from icestake.stake.outbox import Outbox
 from icestake.stake.patch import FLIP, LINK_FIELDS, NOISE, PIVOT, ROTATION, SHIFT, Patch
 from icestake.stake.ports import address
 from icestake.stake.pose import HANDS, Pose, average, handed
-from icestake.stake.vectors import STRIP_THIN, hop_noise, thinness
+from icestake.stake.vectors import PX, PY, ROAD, STRIP_THIN, Vectors, hop_noise, thinness
 from tests.stake.net import MODEL, Net, grid, holds, opened, rewritten
 from tests.stake.test_stake_bad_input import mutated
 
@@ -105,6 +105,23 @@ def test_junk_in_a_pose_leaves_the_estimates_well_formed_and_the_spur_recovers()
     assert all(map(net.run(30).covered, far))
 
 
+def test_stakes_on_the_neck_whose_patches_are_turned_do_not_turn_the_spur(monkeypatch):
+    (net, far), offered_by, turned = spur_net(neck=7), Vectors.offered_by, []
+    on_the_line = {address(name) for name in net.places if name.startswith("neck")}
+
+    def offered(self, peer):
+        vectors = offered_by(self, peer)
+        rows = np.isfinite(vectors[:, ROAD]) & (peer.address in on_the_line)
+        places = (vectors[rows, PX] + 1j * vectors[rows, PY]) * cmath.rect(1, 0.15)
+        vectors[rows, PX], vectors[rows, PY] = places.real, places.imag
+        turned.extend(places)
+        return vectors
+
+    monkeypatch.setattr(Vectors, "offered_by", offered)
+    net.run(30)
+    assert turned and all(net.covered(name) and len(net.estimate(name).region) == 2 for name in far)
+
+
 def pose_at(places: tuple[complex, complex], headings: tuple[complex, complex], turn_rad2: float = 1e-4) -> Pose:
     return Pose(10 + 20j, places, headings, 1.0, turn_rad2, 0.0, 0.0)
 
@@ -130,6 +147,13 @@ def test_averaging_leaves_out_a_stray_pose_and_gains_no_confidence():
 def test_a_loose_pose_beside_a_firm_one_changes_little():
     mean = average([pose_at((0, 100), (1, 1j)), pose_at((1, 101), (1, 1j), turn_rad2=6e-4)], 0j, 0.0)
     assert mean.turn_rad2 < 1.05e-4 and abs(mean.places[0]) < 0.05
+
+
+@pytest.mark.parametrize("stray_rad", [0.03, 0.3])
+def test_a_pose_that_points_elsewhere_loosens_the_hinge_even_if_it_is_outvoted(stray_rad):
+    agreeing, stray = pose_at((0, 100), (1, 1j)), cmath.rect(1, stray_rad)
+    mean = average([agreeing, agreeing, pose_at((0, 100), (stray, 1j * stray))], 10 + 20j, 0.0)
+    assert 2.5e-4 < mean.turn_rad2 < 7e-4 and abs(cmath.phase(mean.headings[0])) < 0.011
 
 
 class Hop:

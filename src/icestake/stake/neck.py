@@ -16,7 +16,7 @@ from icestake.stake.frames import LocalFrame
 from icestake.stake.gaussian import unit
 from icestake.stake.linalg import Floats
 from icestake.stake.model import Model
-from icestake.stake.neighbours import Neighbours, Peer
+from icestake.stake.neighbours import Neighbours, Peer, tag_of
 from icestake.stake.outbox import Outbox
 from icestake.stake.particles import SIGMA_OF_CODE, Cloud, new_clouds, sigma_code, spread
 from icestake.stake.patch import NOISE, Line, Patch, shared_line
@@ -26,9 +26,13 @@ from icestake.stake.vectors import PLACE_UNITS, ROAD, ROAD_UNITS, STRIP_THIN, Ve
 WAIT_ROUNDS = 3  # for vectors, before a stake takes a failed alignment for a neck
 MOST_CROSSINGS = 4
 LOOSEST_RAD = 0.25  # a looser hinge says no more than the road does
+TIP_TURN = 2.0  # measured: a patch at a tip of the ice turns this much more, in variance, than its landmarks say
 ROAD_PER_RAD = 30.0  # radio ranges: a loose crossing counts as further from the neck, so it listens to firmer ones
+ON_THE_LINE = 2.0  # ... as does one by way of a peer on the line, whose patch can fold there
+LONGEST_DETOUR = 1.4  # a crossing with this much more road than the best is left out
 RESEND, STALE_M = 0.03, 0.3  # a chi-square, and a drift of the ice, that are worth sending
-RESEND_TURN = 0.05  # and a share of the turn's variance: what each hop keeps back adds up along the spur
+RESEND_TURN, RESEND_OLD_TURN = 0.05, 0.16  # and a share of the turn's variance: what each hop keeps back adds up
+OLD_ROUNDS = 30  # by then the patches have settled, and small changes can wait for a repeat
 MISFIT = 20.0  # chi-square with the stake's vectors beyond which the pose is not believed
 MIRROR_GAP = 28.0  # chi-square by which a hand must lose to be dropped
 
@@ -108,11 +112,11 @@ class Neck:
                 if np.count_nonzero(vectors[:, ROAD] < math.inf) > 2:
                     line = shared_line(frame.patch_of(peer), patch)
                     if line and line.turn_rad2 < LOOSEST_RAD**2:
-                        lines.append((line, vectors))
-        lines.sort(key=lambda each: each[0].turn_rad2)
-        return [pose for line, vectors in lines[:MOST_CROSSINGS] if (pose := self._cross(line, vectors, now_s))]
+                        lines.append((line, vectors, ON_THE_LINE if tag_of(peer.address) in patch.tags else 1.0))
+        lines.sort(key=lambda each: each[0].turn_rad2 * each[2] ** 2)
+        return [pose for each in lines[:MOST_CROSSINGS] if (pose := self._cross(*each, now_s))]
 
-    def _cross(self, line: Line, vectors: Floats, now_s: float) -> Pose | None:
+    def _cross(self, line: Line, vectors: Floats, detour: float, now_s: float) -> Pose | None:
         radio_m = self._model.range_m
         arm_m = 0.5 * radio_m
         middle = self._locate(vectors, line.their_middle, now_s)
@@ -121,8 +125,9 @@ class Neck:
             return None
         (v, b), (turn_v, turn_b) = spread(middle, middle, 0.0), spread(ahead, middle, -1.0)
         headings = tuple(unit(ahead[0] - middle[0]) / handed(hand, line.direction) for hand in HANDS)
-        shift_m2, turn_rad2 = line.shift_m2 + v + abs(b), line.turn_rad2 + (turn_v + abs(turn_b)) / arm_m**2
-        road_m = ROAD_PER_RAD * radio_m * math.sqrt(turn_rad2)
+        shift_m2 = line.shift_m2 + v + abs(b)
+        turn_rad2 = line.turn_rad2 + TIP_TURN * (turn_v + abs(turn_b)) / arm_m**2
+        road_m = detour * ROAD_PER_RAD * radio_m * math.sqrt(turn_rad2)
         return Pose(line.middle, (complex(middle[0]),) * 2, headings, shift_m2, turn_rad2, road_m, now_s)
 
     def _fuse(self, crossings: list[Pose], me: complex) -> Pose | None:
@@ -138,7 +143,8 @@ class Neck:
         if road_m > 3.0 * paths_m[paths_m < math.inf].max(initial=0.0) + 8.0 * radio_m:
             return None
         parents = [(pose, peer) for pose, peer in offers if pose.road_m < road_m - min(peer.flat_m, 0.2 * radio_m)]
-        poses, thin, independent = list(crossings), thinness(self._neighbours.table), math.sqrt(len(parents))
+        poses = [pose for pose in crossings if pose.road_m <= LONGEST_DETOUR * road_m]
+        thin, independent = thinness(self._neighbours.table), math.sqrt(len(parents))
         if self._frame.narrow:  # parents' hops are partly independent, except in a strip: there they have one road
             thin, independent = max(thin, STRIP_THIN), 1.0
         for pose, peer in parents:
@@ -154,10 +160,10 @@ class Neck:
                 self._outbox.post(wire.POSE, None, b"", eager=1)
             return
         if self._sent and self._sent[0] == frame.id:
-            sent = self._sent[1]
+            sent, old = self._sent[1], self._neighbours.round >= self._needed_from + OLD_ROUNDS
             if (
                 pose.apart(sent, complex(frame.patch.points[0])) < RESEND
-                and abs(math.log(pose.turn_rad2 / sent.turn_rad2)) < RESEND_TURN
+                and abs(math.log(pose.turn_rad2 / sent.turn_rad2)) < (RESEND_OLD_TURN if old else RESEND_TURN)
                 and 0.9 < pose.road_m / sent.road_m < 1.1
                 and speed_m_per_s * (pose.sighted_s - sent.sighted_s) < STALE_M
             ):

@@ -19,6 +19,7 @@ from icestake.stake.vectors import BX, BY, PX, PY, ROAD, V
 
 HANDS = (0, 1)  # right and left
 AGREEING = 16.0  # chi-square within which two poses are averaged
+USUAL_DISSENT = 0.5  # a chi-square that the variances of lines and hops already allow for
 FIRMEST = 3.0  # weights go by this power of the precision: a looser pose has the firmer one's error, and more
 SAG = 1.5  # a turn moves a stake along an arc: this many times the turn's variance, times the arm, covers its sag
 
@@ -77,19 +78,30 @@ def average(poses: list[Pose], point: complex, road_m: float) -> Pose:
     """Of the poses that agree with the most central one. They share their errors, so the variance never shrinks."""
     apart = np.minimum([[one.apart(other, point) for other in poses] for one in poses], AGREEING)
     central = (np.log([pose.turn_rad2 for pose in poses]) + apart.sum(axis=1)).argmin()
-    poses = [pose for pose, square in zip(poses, apart[central], strict=True) if square < AGREEING]
+    offered, poses = poses, [pose for pose, square in zip(poses, apart[central], strict=True) if square < AGREEING]
     turns_rad2 = np.array([pose.turn_rad2 for pose in poses])
     weights = turns_rad2**-FIRMEST / (turns_rad2**-FIRMEST).sum()
     pivot = sum(pose.pivot for pose in poses) / len(poses)
+    headings = tuple(unit(complex(weights @ [pose.headings[hand] for pose in poses])) for hand in HANDS)
     return Pose(
         pivot,
         tuple(complex(weights @ [pose.in_world(hand, pivot) for pose in poses]) for hand in HANDS),
-        tuple(unit(complex(weights @ [pose.headings[hand] for pose in poses])) for hand in HANDS),
+        headings,
         float(weights @ [pose.variance_at(pivot) for pose in poses]),
-        float(weights @ turns_rad2),
+        float(weights @ turns_rad2) + _dissent_rad2(offered, headings),
         road_m,
         float(weights @ [pose.sighted_s for pose in poses]),
     )
+
+
+def _dissent_rad2(poses: list[Pose], headings: tuple[complex, ...]) -> float:
+    """Unusual scatter of poses about these headings. One that was outvoted counts too: it may have been right."""
+    squares = [
+        sum(cmath.phase(pose.headings[hand] / headings[hand]) ** 2 for hand in HANDS) / (len(HANDS) * pose.turn_rad2)
+        for pose in poses
+    ]
+    excess = sum(min(max(square - USUAL_DISSENT, 0.0), AGREEING) for square in squares)
+    return excess / sum(1.0 / pose.turn_rad2 for pose in poses)
 
 
 @kernel
