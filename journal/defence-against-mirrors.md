@@ -79,8 +79,8 @@ With rings, on seed 7, the spur broke `honest` until its margin grew with the ro
 
 ## Choice
 
-Honest before tight. The spur misses one criterion: 90% of tight lobes, which the central solve also misses at the slack that
-stakes publish. The test marks that as a known miss, and holds the lobes to 2.5 times the central solve's exact ones.
+Honest before tight. The spur misses one criterion: 90% of tight lobes, which the central solve meets only
+with regions that lose the whole spur in some runs ([the figures](mirrors-behind-a-neck.md#can-nine-lobes-in-ten-be-tight)). The test marks that as a known miss, and holds the lobes to 2.5 times the central solve's exact ones.
 
 The strip is not always clean. On ten seeds each, coverage dipped after the planting to 87% once in a strip of 62, and to 79% once
 in a strip of 300. Poses play no part in that: the figures are the same without them.

@@ -94,11 +94,50 @@ spur are gone. Open share on other layouts, before and after, on the same fresh 
 Poses hardly arise there: under 0.1% of the stake-rounds. The spur's figures are in
 [defence-against-mirrors.md](defence-against-mirrors.md).
 
+## Can nine lobes in ten be tight?
+
+Not honestly. Over 295 runs of `ridge-small` the far end of the spur was turned by 24 mrad (root mean square), and the central
+solve's by 22. Nine lobes in ten are tight only at a semi-axis of about 70 mrad, under three times the error. These are 200 fresh
+seeds after 40 rounds, with the longer axis scaled afterwards. *Lost* counts runs with under 90% of the spur covered.
+
+| region | median run, tight | runs with 90% tight | spur lost | its image lost, besides |
+| --- | --- | --- | --- | --- |
+| **as published, 4.5 σ** | 80% | 1% | 0 | 1 |
+| 3.6 σ | 87% | 34% | 1 | 2 |
+| 3.15 σ | 91% | 60% | 5 | 1 |
+| 2.9 σ | 94% | 75% | 5 | 3 |
+| central solve, 3.4 σ | 89% | 33% | 2 (0) | |
+| central solve, 3 σ | 93% | 72% | 4 (1) | |
+| central solve, exact 95% | 98% | 95% | 18 (3) | |
+
+In brackets, the central ellipse is made as wide across as a stake's. That solve starts at the truth, so it never blames the wrong
+link for a blocked path. Even so, no size gives it tight lobes in nine runs of ten without losing spurs. The slack stays. A spur of
+300 does a little better: 85% tight, and 92% at 3.6 σ (24 seeds). Behind a neck of three, any cut loses images at once: 4 runs of
+32 at 3.6 σ.
+
+Giving up slack only where that makes a lobe tight would pass the benchmark and help nobody, so I did not try it.
+
+| tried | result |
+| --- | --- |
+| Solve the neck's ranges jointly, with each side's patch as a rigid body | No gain: a median turn of 15.4 mrad against 13.9, on 298 necks. Not kept. |
+| Eight crossings, not four; a third of the road for a loose one; weights by plain precision | The same error, 14.4 to 14.8 mrad against 14.7 (120 seeds). The last is 14% wider. Not kept. |
+| Pass on a 5% change of a young pose's variance, round widths at a point that differs by stake, and weight parents by the cube of their precision | Far stakes no longer keep the first, loosest hinge: lobes 6% shorter on 20 seeds. Kept. |
+| A crossing by way of a stake on the line counts as twice the road | On seed 14, four neck stakes with folded patches had outvoted the glacier's and turned the spur by 145 mrad. Kept. Counting it as four times the variance did the same, but widened lobes behind short necks. |
+| Crossings that disagree loosen the pose, the outvoted too | On seed 159 they differed by 230 mrad, and the majority was 96 out. Kept, for scatter beyond the usual: all of it made lobes 15% longer. |
+| Double the variance of the turn of the glacier's own patch | Its errors were 1.4 times its claim. Kept. It spends what the other changes had gained. |
+| Keep an old pose for five rounds when a vector refutes both hands | A new GPS stake's first vector is wild in some runs. The kept images were then decided by that vector's length, and 22 stakes took the wrong side. Withdrawn. |
+
+Together the kept changes leave the lobes as tight as before (80% on those 200 seeds, and 85% against 84% in a spur of 300). They
+lost the spur in none of the 200 against one, which is within chance. In a spur of 300 they tipped one run of 24 the other way: a bent
+tip, with 88% covered against 95%.
+
 ## What still fails
 
 - **A blocked path that nothing checks turns the hinge.** Behind a neck of three, one stake sets the direction: in 3 runs of 135
   the spur was 10 to 30 σ out, which breaks `honest`. No slack that leaves a tight lobe covers that. The built-in neck did it
   once in about 150 runs, for 30 rounds. Twice the glacier's own tip was bent by 4 or 5 m, and turned the spur with it.
+- **A wild first vector** from a newly planted GPS stake refutes both hands for a few rounds. The spur falls back on discs and rings,
+  and in 2 runs of 97 one stake stood on the wrong side for a round.
 - **No pose crosses** a long single file, or a neck whose glacier side has no patches or too few landmarks (2 to 4% of layouts). The spur then publishes
   discs, sheds its image late, and stays unusable until three landmarks reach it.
 - **A neck that loses its disks** measures the hinge anew. The spur's error changes by chance, and once in six runs that missed
