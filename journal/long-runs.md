@@ -35,7 +35,7 @@ on air in 8 bits of the largest one, so at 105 m they are rounded to 0.8 m. With
 | send particles modulo a fixed step | Not built. A newcomer and an anchor both need the whole value. |
 | a spring on the particle | Not built. It would shrink a belief that is really wide. |
 | a spring on the GPS correction | Not built. In a partition the correction is stale, so the force would never end. |
-| a spring on the smaller of the two, beyond 6 m | Kept. At the default round it does nothing for the first 1,000 rounds. |
+| a spring on the smaller of the two, beyond 6 m | Kept. At the default round it hardly acts in the first 1,000 rounds. |
 
 ## 3. The flow turned the mesh
 
@@ -51,3 +51,8 @@ chance, takes it out of the slope and lets the weights undo it.
 
 Four six-hour storms on 800 stakes gave the same figures with and without it. There is a price: weights that undo any turn also undo any scale, and so
 lean harder on the receivers. In the last row the median error rose from 0.57 to 0.72 m, with a worst coverage of 99.7%.
+
+## A weaker pull, not taken
+
+With the faster mesh I tried a pull that reaches a half at 1.2 m of ice a round, not 0.35 m. On 13 surveys with rounds of five minutes to six hours and a
+silence of 50 rounds, median error fell by 4% and reach by 8%. But three broke `recovery` against one, since the mesh then sheds a storm's shear alone.

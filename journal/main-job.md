@@ -73,7 +73,7 @@ width as a beam, and the mesh needs some 150 rounds to swing such a beam back.
 | idea | result |
 | --- | --- |
 | extrapolate each stake's own track | The best linear fit to its last 40 rounds took 1% to 5% off the error. |
-| less slack, 2.8 and not 3.4 | Would pass 2 more of 42 layouts. Not taken: the same rule serves sparse surveys, whose tails are heavier. |
+| less slack, 2.8 and not 3.4 | Would map 2 more of 42 layouts. Not taken: the same rule serves sparse surveys, whose tails are heavier. |
 | placed stakes at both edges as further landmarks | Not built. By a rough estimate it would halve the far images' error, for more bytes in the hour that has none to spare. |
 
 No such idea can pass every layout. In 8 of 28 random ones, a tenth of the stakes are over 1.15 m in the central solve itself, and in 2 they are over 1.47 m.
