@@ -6,6 +6,7 @@ from icestake.stake import wire
 from icestake.stake.belief import Belief
 from icestake.stake.budget import Budget
 from icestake.stake.censor import Censor
+from icestake.stake.crowd import Crowd
 from icestake.stake.disk import Disk, peer_of
 from icestake.stake.estimate import Publisher
 from icestake.stake.landmarks import Landmarks
@@ -45,6 +46,7 @@ class Stake:
         self._ledger = Ledger(own, disk, config.round_s, now_s, room, trip_s, self._budget.supply)
         self._speaker = Speaker(framer, self._budget, self._outbox, self._ledger)
         self.neighbours = Neighbours(own, altitude, model)
+        self._crowd = Crowd(self.neighbours, self._ledger)
         self.landmarks = Landmarks(self.neighbours, self._outbox, model, first_frame_id)
         self._disk, memo = disk, load_memo(disk, now_s, model)
         self.landmarks.beacons.own_echo = memo.track
@@ -77,7 +79,7 @@ class Stake:
         landmarks.beacons.begin_round(now_s)
         dropped = self.frames_dropped
         heard: list[tuple[Peer, list[tuple[int, bytes]]]] = []
-        messages = self._deframer.messages(frames)
+        messages = self._deframer.messages(self._crowd.sift(frames, now_s))
         self._budget.hear(message.sender for message in messages)
         for message in messages:
             body = message.body
@@ -136,6 +138,7 @@ class Stake:
         if peer is None:
             peer, ousted = neighbours.admit(message, now_s)
             if peer is None:
+                self._crowd.pass_over(message.sender)
                 return None
             self._forget(ousted)
             self._newcomer = True

@@ -14,7 +14,8 @@ _HAS_GPS = 0x80  # in the format byte
 _HEADER = struct.Struct("<BIHBBH")  # format, address (low, high), boot, serial, altitude
 _CHECKSUM_BYTES = 4
 _RESIDUE = 0x2144DF1C  # the CRC-32 of any data followed by its own CRC-32
-_BODY = slice(_HEADER.size, -_CHECKSUM_BYTES)
+BODY_AT = _HEADER.size
+_BODY = slice(BODY_AT, -_CHECKSUM_BYTES)
 _new = tuple.__new__  # a named tuple's own constructor costs as much as the rest of a frame
 FRAMING_BYTES = _HEADER.size + _CHECKSUM_BYTES
 SECTION_BYTES = 2  # kind and length
@@ -59,6 +60,11 @@ def sections(body: bytes) -> list[tuple[int, bytes]]:
         out.append((body[at], body[at + SECTION_BYTES : end]))
         at = end
     return out
+
+
+def plain_head(sender: int) -> bytes:
+    """How every whole frame of a stake without GPS begins."""
+    return (sender << 8 | _WHOLE).to_bytes(1 + ADDRESS_BYTES, "little")
 
 
 def survey_seed(box: tuple[float, float, float, float]) -> int:
