@@ -33,15 +33,33 @@ uses seed 3. With the slack, the cluster itself stays above 90% over the run; `h
 | 51 to 120 | 412 µs | 89 KiB | 6,267 |
 | over 120 | 466 µs | 96 KiB | 4,503 |
 
-I set a limit of twice the sparsest band before measuring. CPU sits on it, at 1.76 to 2.06 on a loaded machine, and still
-rises slowly with the crowd: every frame heard must be checked, even from a stake that is no peer.
+I set a limit of twice the sparsest band before measuring. CPU sat on it, at 1.76 to 2.06 on a loaded machine.
+
+## What a crowd costs
+
+A stake with 200 neighbours hears 70 frames a round, 60 of them from stakes that are no peers, and each cost 2 µs to check and
+refuse. I expected that to be the whole excess. It was under half: the stake also solved its patch three times as often. An outage
+makes some peer swap a link every few rounds, and each swap had every listener solve, send and align anew.
+
+| CPU a round; a cluster of 900 among 1,900 stakes, 180 rounds, seed 7 | up to 16 neighbours | over 120 | ratio |
+| --- | --- | --- | --- |
+| before | 200 µs | 434 µs | 2.17 |
+| a known non-peer's frame stays unopened, unless it names the stake or has a new stamp | 197 µs | 364 µs | 1.85 |
+| and a crowded patch is kept when a list gains or loses up to four links | 181 µs | 273 µs | 1.51 |
+
+The first change leaves every output as it was, except that a place lost by a fifth GPS stake can be filled a wake later. On 16
+fresh seeds of `clusters-small` the two took the ratio from 1.87-2.37 to 1.37-1.52 and a cluster's bytes down by 7%. Open share
+(0.924) and the cluster's median error (0.72 m, then 0.73 m) did not move.
+
+A third of a crowd still talks for 300 rounds because somebody ranged it during the cold start. I left that: a stake cannot tell
+such a reading from a real listener's, and one that falls silent too early starves its listeners.
 
 ## At 20,000 stakes
 
 One run of `clusters`, seed 7, at beedce4, with the defence on only: every promise holds and the open share is 0.953. The worst
 round's coverage is 99.8%, and 99.8% of cluster stakes end usable. Two limits are missed. The most restless of all 20,000 stakes
-moves 0.139 of its reach a round, where the median cluster stake moves 0.005. CPU with over 120 neighbours is 2.34 times that
-with up to 16; memory is 1.39 times.
+moves 0.139 of its reach a round, where the median cluster stake moves 0.005. CPU with over 120 neighbours was 2.34 times that
+with up to 16, before the two changes above; memory is 1.39 times.
 
 ## What the built-in hid
 
