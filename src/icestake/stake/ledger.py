@@ -95,13 +95,17 @@ class Ledger:
 
         return bool(self._attempt(act))
 
-    def hear(self, sender: int, section: bytes, now_s: float) -> None:
-        """Takes the section of any valid frame, even an empty one, with the time at which the frame arrived."""
+    def hear(self, sender: int, section: bytes, now_s: float) -> bool:
+        """Takes the section of any valid frame, even an empty one, with the time at which the frame arrived.
+
+        Returns whether a sender that was heard before has a new stamp.
+        """
         known = self._stamps.get(sender)
-        if known is None or (section and known != wire.stamp_of(section)):
+        if new := known is None or (section != b"" and known != wire.stamp_of(section)):
             self._meet(sender, wire.stamp_of(section))
         if sender in self._errands or (section and section.find(self._tag) >= 0):
             self._inbox.append((sender, section, now_s))
+        return new and known is not None
 
     def stamp_of(self, sender: int) -> bytes:
         """The last stamp heard from a stake; empty if it has none."""

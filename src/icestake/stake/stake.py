@@ -84,8 +84,9 @@ class Stake:
         for message in messages:
             body = message.body
             for_ledger = body[2 : 2 + body[1]] if len(body) > 1 and body[0] == wire.LEDGER else b""
-            ledger.hear(message.sender, for_ledger, message.t_s)
+            new_stamp = ledger.hear(message.sender, for_ledger, message.t_s)
             if peer := self._peer_behind(message):
+                self._newcomer |= new_stamp  # a restart that keeps its boot number shows only in this
                 heard.append((peer, wire.sections(body)))
         if self.frames_dropped.bit_length() > dropped.bit_length():
             self._notes.append(f"dropped {self.frames_dropped} damaged or foreign frames so far")
