@@ -6,7 +6,7 @@ import math
 import numpy as np
 
 from icestake.stake import wire
-from icestake.stake.beacons import MAX_BEACONS, PATH, TAG, TAG_BYTES, Beacons
+from icestake.stake.beacons import MAX_BEACONS, PATH, TAG, TAG_BYTES, Beacon, Beacons
 from icestake.stake.frames import LocalFrame
 from icestake.stake.gaussian import length, mahalanobis2, norm2, unit
 from icestake.stake.kernel import inner, kernel
@@ -30,6 +30,7 @@ RESEND = 0.25  # chi-square of a change that is worth sending
 _RECORD = wire.Fields(24, 6, 22, 22, 10, 10, 10, 14, 10)  # tag, frame, x, y, major, minor, angle, road, round
 PLACE_UNITS = 2048  # to the radio's range
 ROAD_UNITS = 16
+_NO_ROAD = 2**14 - 1  # withdraws the vector
 _LOG_UNITS = 48
 _SMALLEST_M = 0.02
 
@@ -141,9 +142,12 @@ def derive(
 
 
 @kernel
-def _worth_sending(new: Floats, sent: Floats, refresh_s: float) -> bool:
+def _worth_sending(new: Floats, sent: Floats, peers: Floats, refresh_s: float) -> bool:
     if sent[ROAD] == math.inf or new[SURVEYED] - sent[SURVEYED] > 0.7 * refresh_s:
         return True
+    for slot in range(len(peers)):  # a road that is a whole hop longer than told could be resting on itself
+        if 0 < peers[slot, RANGE] < new[ROAD] - sent[ROAD]:
+            return True
     moved = mahalanobis2(new[V], complex(new[BX], new[BY]), complex(new[PX] - sent[PX], new[PY] - sent[PY]))
     return moved > RESEND or not 0.75 < new[V] / sent[V] < 1.33 or not 0.9 < (new[ROAD] + 9) / (sent[ROAD] + 9) < 1.1
 
@@ -172,12 +176,13 @@ class Vectors:
             _, frame, x, y, major, minor, angle, road, stamp = _RECORD.unpack(record)
             wide, thin = (_SMALLEST_M**2 * math.exp(2 * code / _LOG_UNITS) for code in (major, min(minor, major)))
             b, unit_m = cmath.rect(0.5 * (wide - thin), angle * math.tau / 1024), model.range_m / PLACE_UNITS
-            road_m = road * model.range_m / ROAD_UNITS
+            road_m = math.inf if road == _NO_ROAD else road * model.range_m / ROAD_UNITS
+            nearer_m = min(road_m, self._offers[beacon.slot, peer.slot, ROAD])
             self._offers[beacon.slot, peer.slot] = (
                 *((x - 2**21) * unit_m, (y - 2**21) * unit_m, 0.5 * (wide + thin), b.real, b.imag),
                 *(road_m, self._beacons.unwrap(stamp, 10) * model.round_s, frame),
             )
-            if road_m < self.own[beacon.slot, ROAD] + 0.5 * model.range_m:
+            if nearer_m < self.own[beacon.slot, ROAD] + 0.5 * model.range_m:
                 self._dirty.add(beacon.slot)
 
     def offered_by(self, peer: Peer) -> Floats:
@@ -206,6 +211,8 @@ class Vectors:
         frame, neighbours = self._frame, self._neighbours
         if frame.id != self._frame_id:
             self._frame_id, self._sent[:] = frame.id, math.inf
+            for tag in self._beacons.held:  # peers refuse those of the old frame by its id
+                self._outbox.withdraw(wire.VECTORS, tag)
         frames, thin = np.full(MAX_PEERS, -1), STRIP_THIN if frame.narrow else 0.0
         for peer in neighbours.peers.values():
             frames[peer.slot] = peer.patch[0] if peer.patch else -1
@@ -220,15 +227,21 @@ class Vectors:
                 around = self._offers[slot], frames, frame.links, neighbours.table
                 derive(self._beacons.table[slot], *around, *frame.patch, self._model.range_m, frame.built_s, thin, own)
             if own[ROAD] == math.inf:
-                self._sent[slot] = math.inf
-                self._outbox.withdraw(wire.VECTORS, beacon.tag)
-            elif _worth_sending(own, self._sent[slot], refresh_s):
+                self._withdraw(beacon)
+            elif _worth_sending(own, self._sent[slot], neighbours.table, refresh_s):
                 first = self._sent[slot, ROAD] == math.inf
                 self._sent[slot] = own
                 rank = self._beacons.rank(beacon) + (0.0 if first else 1.0)
                 self._outbox.post(wire.VECTORS, beacon.tag, self._pack(beacon.tag, own), 2 if first else 1, rank)
         self._dirty.clear()
         return True
+
+    def _withdraw(self, beacon: Beacon) -> None:
+        """Peers keep an offer until they hear another, so a vector that is lost must be taken back on air."""
+        sent = self._sent[beacon.slot]
+        if sent[ROAD] < math.inf:
+            sent[ROAD] = math.inf
+            self._outbox.post(wire.VECTORS, beacon.tag, self._pack(beacon.tag, sent), 1, self._beacons.rank(beacon))
 
     def _pack(self, tag: bytes, vector: Floats) -> bytes:
         model = self._model
@@ -238,6 +251,6 @@ class Vectors:
         return _RECORD.pack(
             *(int.from_bytes(tag, "little"), self._frame_id, x * scale + 2**21, y * scale + 2**21, major, minor),
             round(cmath.phase(b) * 1024 / math.tau) % 1024,
-            road_m * ROAD_UNITS / model.range_m,
+            min(road_m * ROAD_UNITS / model.range_m, _NO_ROAD),
             round(surveyed_s / model.round_s) % 1024,
         )
