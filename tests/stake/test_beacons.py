@@ -126,3 +126,14 @@ def test_sections_have_the_documented_sizes_and_order(wide):
             assert not body or (len(body) - fixed) % unit == 0
             met.add(kind)
     assert met == {wire.LEDGER, *sizes}
+
+
+@pytest.mark.parametrize(("copies", "sendings"), [(0, 4), (5, 1)], ids=["alone", "among others who pass it on"])
+def test_among_few_neighbours_a_beacon_is_always_sent_once_and_repeated_only_if_others_do_not(copies, sendings):
+    radio, record, sent = Radio(2, 600.0), announced(1, 600.0), 0
+    radio.beacons.thorough = True
+    radio.beacons.hear(record, 50.0)
+    for radio.outbox.round in range(20):
+        radio.beacons.hear(record * copies * (radio.outbox.round < 2), 50.0)
+        sent += bool(radio.outbox.take(radio.outbox.waiting()[0], 250)[0])
+    assert sent == sendings

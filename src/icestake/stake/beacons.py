@@ -114,8 +114,17 @@ class Beacons:
             beacon.copies += 1
             if path < beacon.path:
                 self._shorten(beacon, path)
-            elif beacon.copies == ENOUGH_COPIES and not self.thorough:
-                self._outbox.suppress(wire.BEACONS, beacon.tag)
+            elif beacon.copies == ENOUGH_COPIES and not self._hush(wire.BEACONS, beacon, beacon.record()):
+                beacon.copies -= 1
+
+    def _hush(self, kind: int, beacon: Beacon, record: bytes) -> bool:
+        """Leaves a record to the others who have sent it. A thorough stake refuses until it has sent it once itself."""
+        if self.thorough:
+            if not self._outbox.was_sent(kind, beacon.tag):
+                return False
+            self._outbox.post(kind, beacon.tag, record, 0, self.rank(beacon))  # no longer worth a frame
+        self._outbox.suppress(kind, beacon.tag)
+        return True
 
     def _take(self, beacon: Beacon | None, track: bytes, path: int) -> None:
         stamp, tag = self.unwrap(track[3] | track[4] << 8), track[:TAG_BYTES]
@@ -234,8 +243,8 @@ class Beacons:
                 continue
             if record == beacon.anchor:
                 beacon.anchor_copies += 1
-                if beacon.anchor_copies == ENOUGH_COPIES and not self.thorough:
-                    self._outbox.suppress(wire.ANCHOR, beacon.tag)
+                if beacon.anchor_copies == ENOUGH_COPIES and not self._hush(wire.ANCHOR, beacon, record):
+                    beacon.anchor_copies -= 1
             elif (stamp := self.unwrap(record[3] | record[4] << 8)) > beacon.anchor_stamp:
                 self._store_anchor(beacon, record, stamp)
 
