@@ -62,3 +62,27 @@ def test_a_patch_in_a_crowd_is_kept_when_a_peer_swaps_a_link_but_not_when_a_rang
     ranges[12345] = ranges.popitem()[1]
     assert not rebuilds(ranges)
     assert rebuilds(ranges | {12345: ranges[12345] + 2.0})
+
+
+def test_a_vector_whose_source_is_gone_does_not_circle_for_ever():
+    """The GPS stake is left on one link, so no patch holds it. Each stake could still take its vector from another."""
+    net = Net(grid(5)).run(15)
+    others = [name for name in net.places if name != "0,0"]
+    assert all(vector_length_m(net, name, "0,0") for name in others)
+    for name in [name for name in others if net.linked(name, "0,0")] + ["0,0"]:
+        net.boot(name, wiped=True)
+    net.only["0,0"] = {"0,1"}
+    net.run(60)
+    assert not any(vector_length_m(net, name, "0,0") for name in others)
+
+
+class BlockedTip(Net):
+    def _range_m(self, a, b):
+        range_m = super()._range_m(a, b)
+        return range_m and range_m + 9.0 * ({a, b} == {"1", "2"})
+
+
+def test_a_stake_whose_patch_cannot_tell_which_link_is_blocked_stays_covered():
+    places = [-13 - 54j, 0j, 15 - 33j, -40 - 40j, -37 - 85j, 38 - 86j, -11 - 133j, -70 - 122j]
+    net = BlockedTip({str(i): place for i, place in enumerate(places)}, gps=("5", "6", "7")).run(30)
+    assert net.stakes["1"].landmarks.frame.own_doubt_m2 > 2.0 and net.covered("1")

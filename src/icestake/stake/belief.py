@@ -7,6 +7,7 @@ wide mixture. This file decides which modes there are; mode.py and mesh.py move 
 import math
 
 from icestake.stake.anchoring import Anchoring
+from icestake.stake.dissent import FEW_LINKS
 from icestake.stake.gaussian import Gaussian, mahalanobis2
 from icestake.stake.landmarks import Landmarks
 from icestake.stake.messages import MAX_HEARSAY, Messages
@@ -19,6 +20,8 @@ COMPACT = 0.25  # of the radio's range: the widest standard deviation that still
 QUORUM = 3  # peers that it takes to overrule the landmarks, so that no one peer's confidence can
 SLACK = 1.2  # a mode is pulled to the landmarks' image only if its variance is this many times theirs
 HINGE = 4.0  # stakes nearly in a line buckle, and then seem stiffer than they are by about this much
+PROOF_ROUNDS = 20  # how long a thin mesh remembers its variance ...
+STEADY, MOST_UNPROVEN = 1.2, 1.7  # ... the factor of fall that is only noise, and the most that counts beyond that
 LONG_ROUNDS = 25  # a piece that had two sides for this long has no mesh yet when one side wins
 SAVED_ROUNDS = 40  # after a restart, the saved cloud is of use for this long
 GPS_WAIT_ROUNDS = 4  # a GPS stake that joins late first listens for a mesh that is already there
@@ -45,6 +48,7 @@ class Belief:
         self._multiplied = (0, 0)  # the round, and the count of beliefs heard by then
         self._shift = new_clouds()
         self._links = 0
+        self._recent_m2 = (COMPACT * model.range_m) ** 2  # the lone mode's variance, as it was lately
         self._waited = 1  # rounds since the last step
 
     @property
@@ -218,14 +222,25 @@ class Belief:
         if not math.isfinite(v + abs(position)):
             return False
         if landmarks.receiver is None:
+            if self._links <= FEW_LINKS + 2 and len(self.modes) == 1:
+                exposed = max(exposed, self._messages.dissent_m2(mode), landmarks.frame.own_doubt_m2)
             unseen += min(exposed, 25.0)
         else:  # its own fix makes up for a blocked path, but others must not take that for the mesh's error
             mode.local_m2 += 2.0 * exposed
         worse = max(self.misfit, 0.5 * misfit, 1.0)
         if not self.confirmed and self._hinged and v > 1.0:
             worse *= HINGE
+        if landmarks.frame.thin and len(self.modes) == 1:
+            worse *= self._unproven(v)
         mode.world = Gaussian(position, max(v, gps + 0.03) * worse + unseen + doubt, b * worse)
         if "alignment" in self._without:
             mode.world = Gaussian(position, mode.local_m2, 0.0j)
         mode.width_m = mode.world.major_m
         return True
+
+    def _unproven(self, v: float) -> float:
+        """Among few links the first error has a heavy tail, and a bad one outlasts the particles'. So the standard
+        deviation is multiplied by how far the variance has lately fallen. Returns the square of that factor."""
+        recent_m2 = self._recent_m2 + (v - self._recent_m2) / PROOF_ROUNDS
+        self._recent_m2 = min(max(recent_m2, v), MOST_UNPROVEN * STEADY * v)
+        return max(self._recent_m2 / (STEADY * v + 1e-9), 1.0) ** 2

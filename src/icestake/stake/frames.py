@@ -22,6 +22,8 @@ from icestake.stake.patch import (
 
 FRAME_IDS = 64
 MAX_LISTS = 40
+THIN_LINKS = 7.5
+LOOSE_M2 = 3.0  # a point's variance up to this is the links' own noise, which the particles have
 RELIST_M = 0.7  # a range that has moved this much is listed again at once
 CROWD_SWAPS = 4  # links that a list may gain or lose in a crowd without a new patch
 _LIST_HEAD = struct.Struct("<HH")
@@ -48,6 +50,16 @@ class LocalFrame:
         self._stale = False
         self._builds = self._next_build = 0
         self._unaligned: set[Peer] = set()
+
+    @property
+    def thin(self) -> bool:
+        """Whether this is a sheet of so few links that blocked paths often go unnoticed. A strip has its own slack."""
+        return self.mean_links < THIN_LINKS and not self.narrow
+
+    @property
+    def own_doubt_m2(self) -> float:
+        """What rival layouts of the patch leave open about the stake's own place. The mesh follows only one."""
+        return 0.5 * max(float(self.patch.variances[0]) - LOOSE_M2, 0.0) if self.patch else 0.0
 
     def take_lists(self, peer: Peer, data: bytes) -> None:
         while len(data) >= _LIST_HEAD.size:

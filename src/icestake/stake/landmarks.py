@@ -25,6 +25,7 @@ STAMP_M = 0.3  # ... and whenever the fastest ice could have moved this far
 RESURVEY_M = 0.5  # patches are rebuilt when the ice has moved this far, at most hourly
 FIRM_M2 = 0.5  # the vectors and the particles already allow for a tie as loose as this
 RESIGHT_ROUNDS = 8
+CHECKED, CHECK_ROUNDS = 4, 10  # landmarks that can outvote a wrong one, and how long a thin mesh waits for them
 SHEET_LINKS = 9.0  # with fewer links a stake around here, the stakes are taken to be in a strip
 
 
@@ -44,6 +45,7 @@ class Landmarks:
         self._stamped = -(2**40)
         self._stamped_tie_m = 0.0
         self._sighted = 0
+        self._first_sighted = math.inf
 
     @property
     def speed_m_per_s(self) -> float:
@@ -98,12 +100,20 @@ class Landmarks:
         if posed:
             images = len(posed)
             self.clouds[:images] = posed + own_error
+        elif self.count > 1 and self._awaits_more():
+            images = 0
         self.images = [self._along_arc(as_gaussian(self.clouds[i])) for i in range(images)]
         if images == 2:
             possible = [i for i, image in enumerate(self.images) if not self.rule_out(image, now_s)]
             if len(possible) == 1:
                 self.clouds[0], self.images = self.clouds[possible[0]], [self.images[possible[0]]]
         return True
+
+    def _awaits_more(self) -> bool:
+        """Among few links a first vector may have come through a folded patch, and two or three cannot show it."""
+        self._first_sighted = min(self._first_sighted, self._sighted)
+        early = self._sighted < self._first_sighted + CHECK_ROUNDS
+        return early and self.frame.thin and self.count < min(CHECKED, len(self.beacons.held))
 
     def _sight(self, vectors: Floats, point: complex, error: Cloud, now_s: float, out: Cloud) -> tuple[int, int]:
         """See `sighting.sight`."""

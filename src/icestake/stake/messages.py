@@ -5,6 +5,7 @@ import math
 import numpy as np
 
 from icestake.stake import particles
+from icestake.stake.dissent import dissent_m2
 from icestake.stake.gaussian import Gaussian, colour
 from icestake.stake.mesh import keep_pace, read_beliefs, relax, witnesses
 from icestake.stake.mixture import reduce_mixture
@@ -47,6 +48,10 @@ class Messages:
     def witnesses(self, cloud: Cloud) -> tuple[int, int]:
         """The confirmed peers whose range fits a cloud, and those whose range cannot."""
         return witnesses(cloud, *self._links, self._lenient_m)
+
+    def dissent_m2(self, mode: Mode) -> float:
+        """See `dissent.dissent_m2`."""
+        return dissent_m2(mode.rows[TOLD][0], self._neighbours.table, self._neighbours.clouds)
 
     def count(self, modes: int | None = None) -> int:
         """The ranged peers with this many modes, or with any."""
