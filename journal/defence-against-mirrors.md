@@ -61,6 +61,17 @@ These showed while the spur was still placed by rings. Its margins went when pos
 With all four, every promise held and no round fell under 90% in 12 runs of 12: eight with liars and four without, on eight
 seeds. Only seeds 13 and 14 were fresh.
 
+## A lie that nearly fits
+
+A liar beside a stake near the axis tells it a place that misses their range by metres, not by hundreds. The liar's particles are
+out of step with the mesh, which widens the variance that the miss is judged by, so the link keeps its weight. After the planting it
+bends the spur by 2 to 3 m. On 49 fresh seeds that broke `honest` once (seed 1025: 53% covered, and no dip if the liar is merely mute).
+On 24 seeds picked because the lie misses by under 25 m, five spurs dipped under 90% and two broke `honest`.
+
+Giving no weight to a lone range that is over 6 m too short mends seed 1025, and leaves three dips and one break of those 24. They
+miss by 3 to 6 m, like a blocked path, and none dips without its liar. Checking a peer's bearing against the patch could catch them; it
+is not built.
+
 ## At 20,000 stakes
 
 One run of `ridge` at f8c7eba, seed 4711, with liars. All five promises hold, with an open share of 0.939.

@@ -137,7 +137,7 @@ tip, with 88% covered against 95%.
   the spur was 10 to 30 σ out, which breaks `honest`. No slack that leaves a tight lobe covers that. The built-in neck did it
   once in about 150 runs, for 30 rounds. Twice the glacier's own tip was bent by 4 or 5 m, and turned the spur with it.
 - **A wild first vector** from a newly planted GPS stake refutes both hands for a few rounds. The spur falls back on discs and rings,
-  and in 2 runs of 97 one stake stood on the wrong side for a round.
+  and in about 2 runs of 100 a few stakes stand on the wrong side for a round or two.
 - **No pose crosses** a long single file, or a neck whose glacier side has no patches or too few landmarks (2 to 4% of layouts). The spur then publishes
   discs, sheds its image late, and stays unusable until three landmarks reach it.
 - **A neck that loses its disks** measures the hinge anew. The spur's error changes by chance, and once in six runs that missed
