@@ -3,7 +3,7 @@ import numpy as np
 from icestake.stake.mesh import IN_TOUCH, keep_pace, relax
 from icestake.stake.mode import ADRIFT_M, NOW, PACE, SHIFT, STEP, TOLD, Mode, adopt, advance, coast
 from icestake.stake.neighbours import COLUMNS, MAX_MODES, MAX_PEERS, MISSED, MODES, RANGE, VARIANCE
-from icestake.stake.particles import new_clouds
+from icestake.stake.particles import OWN, draws, new_clouds
 
 PEERS = 50 * np.exp(2j * np.pi * np.arange(8) / 8)
 SPEED = 0.02 + 0.01j  # a round
@@ -67,3 +67,12 @@ def test_a_world_that_has_floated_off_is_drawn_back_but_a_wide_belief_and_the_po
     assert position_m == 40.0
     assert ADRIFT_M < particle_m < ADRIFT_M + 2.0
     assert after_steps(40.0, shifted=False) == [40.0, 40.0]
+
+
+def test_one_peer_that_is_far_from_where_its_range_allows_does_not_pull():
+    """Its particles are out of step with the mesh's, which alone would excuse the miss."""
+    (table, clouds), own, step, zero = ring(), 2.0 * draws(OWN, 1), new_clouds(), new_clouds()
+    clouds[1:8, 0, 1:] = own[1:]
+    clouds[0, 0, 0] += 15.0
+    relax(own, 2.0, False, False, 0j, table, clouds, new_clouds(MAX_PEERS), zero, 0.05, 3.0, zero, step)
+    assert abs(step[0]) < 0.01

@@ -39,6 +39,7 @@ SHAKE_DECAY = 0.95  # a round: a link that has jumped is not taken for blocked w
 IN_TOUCH = 4  # steps: a peer that has been heard within this many still holds the stake
 CORE_LINKS = 5
 OFF_AXIS_M = 10.0
+WILD = 200.0  # chi-square of a range that is too short for its peer to be where it says
 EXPOSURE = 2.0
 MOST_RUMOUR = 4.0  # one stake with a broken radio must not widen everyone around it
 
@@ -218,6 +219,8 @@ def relax(
         if residuals[0] > 0:
             clear, blocked = range_likelihood(residuals[0], variance + unrest, share, mean_m)
             trust = (clear + 1e-12) / (clear + blocked + 1e-6) * (1.0 + share)
+        elif placed > CORE_LINKS and not unrest and residuals[0] ** 2 > WILD * (row[VARIANCE] + row[SHAKE]):
+            trust = 0.0  # the other links fit, and a peer that is out of step with them has a wide `variance` as well
         else:
             trust = 1.0 / (1.0 + (square * variance / (variance + unrest) / 25.0) ** 2)
         if row[BLOCKED] and square > 1.0:
