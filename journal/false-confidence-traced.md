@@ -1,4 +1,4 @@
-# Five ways to be confidently wrong
+# Six ways to be confidently wrong
 
 Each of these broke `honest` on some seed. In each case I dumped the stakes' links, patches and vectors and compared them with
 the truth, which took minutes. An earlier guess at the first, made without doing that, had cost more and found nothing.
@@ -89,13 +89,23 @@ A stake knows of such neighbours from its disk. After an empty disk it does not,
 I first counted every absent peer, though its link may still be listed. That changed the patches along every partition, and tipped
 `storm-partition-small` over its `recovery` limit (0.619 m against 0.611). Only unlisted ones count now. That run passes, but narrowly.
 
+## 6. Two stakes with one tag
+
+**Seen:** `python -m benchmarks.audit run hosts --seed 234` at f1f5c43 had six stakes 80 to 260 m off and claiming 4.9 m, after their host was
+killed twice under a partition and 70% loss.
+
+**Wrong guess:** the folded patches of section 4.
+
+**Cause:** range lists name a stake by 16 bits of its address, and two stakes 103 m apart had the same tag. As one point they folded the
+patch of a stake between them, and every vector through it came out mirrored.
+
+A stake that hears both now lists the tag with a range of 0, and whoever holds that list leaves the tag out of its patch. A wider tag would
+cost a byte for every link and point on air. A stake with a GPS stake's tag also took itself for that stake, and no longer does. Two stakes
+three or four hops apart have no common neighbour to notice them, and can still spoil the patches between them.
+
 ## Still wrong
 
-`python -m benchmarks.audit run hosts --seed 234` at f1f5c43 had six stakes 80 to 260 m off and claiming 4.9 m, after their host was killed twice
-under a partition and 70% loss. It looks like the folded patches of section 4, but I have not traced it.
-
-With 6 neighbours, seed 6 of 16 keeps a corner 6 m off at a coverage of 89%. The wrong link there is not the GPS stake's own, so
-no fix is widened, and the mesh agrees with itself.
+Surveys with 6 neighbours a stake have [an entry of their own](sparse-surveys.md).
 
 Campaign seed 5131 has a coverage of 81% in round 15, before any fault. One first fix is 3.7 standard deviations out and turns the end of the survey.
 I found no fault in the stake there. A spread taken from 16 particles is itself uncertain by 18%, so such draws come more often than a Gaussian's.
