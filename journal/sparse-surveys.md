@@ -38,7 +38,7 @@ without the GPS stakes that the mesh does not hold still makes 96% or more usabl
 
 On seeds 201 to 208, the open share of `plain`, `gps-bunched` and `blocked` moved by 0.003 at most, and that of `traverses` fell from 0.802 to 0.787.
 
-Honesty cost usable ground, and 85% is still missed on about one seed in seven.
+Honesty cost usable ground, and 85% is still missed on about one seed in ten. Seed 200 breaks `honest` at 86%, where it had 97%; I have not traced it.
 
 ## Dropped
 
