@@ -99,3 +99,18 @@ Carrying over 0.9 of a step into the pace was unstable at triple loss, so that s
 settled mesh talking; dividing by the wait does not. A stake that has lost touch with most of its peers carries none of them, or nothing would stop it.
 
 With real stakes, a six-hour storm on 2,000 went from 0.99 m to 0.59 m at 55 rounds after it. Settled traffic on slow ice rose from 48 to 50 bytes a round.
+
+## Would a better filter mend it?
+
+`storm-small` seeds 201 to 222 and `frostmark-small` 101 to 122 break `recovery` in 8 runs of 44, always on median error. I ran each without its faults. In
+the end the error was the same, 0.569 m with and 0.570 m without. Then I took the noise out of the world, and left the data sheet as it was.
+
+| 22 `storm-small` seeds | standard deviation of the median error's change, before to after (m) | break `recovery` |
+| --- | --- | --- |
+| as they are | 0.131 | 4 |
+| without the faults | 0.135 | |
+| every fix exact but for its bias | 0.073 | 3 |
+| every range exact but for its bias | 0.097 | 7 |
+
+So fixes make most of the wander, but a perfect filter of either kind would not end the breaks. I had sketched a joint filter of all receivers, which shares
+one velocity through the mesh. It would take about a fifth off their noise, and I did not build it.
