@@ -95,3 +95,18 @@ with regions that lose the whole spur in some runs ([the figures](mirrors-behind
 
 The strip is not always clean. On ten seeds each, coverage dipped after the planting to 87% once in a strip of 62, and to 79% once
 in a strip of 300. Poses play no part in that: the figures are the same without them.
+
+## A doubt that outlived its cause
+
+A change of the budget moved `ridge-small` seed 1 from lobes of 2.1 times the central solve's to 3.5, over the limit of 2.5. The strip's end GPS stake had
+taken a clear link for blocked on its first, noisy reading, and every vector inherited the doubt. Later readings never reached its patch, because a range is
+listed again only when it moves by 0.7 m.
+
+| seeds 1 to 30 | seed 1 | seeds over 2.5 |
+| --- | --- | --- |
+| as it was | 3.68 | 5 |
+| count less of a weak tie in the vectors | 3.21 | 5 |
+| list every range again when it moves by 5 cm | 2.14 | 3 |
+| by 10 cm, and only beside a loosely placed GPS stake (kept) | 2.25 | 4 |
+
+The third would rebuild every patch after every reading. The one that I kept changed only seed 1 of the 30. I did not trace the other four.

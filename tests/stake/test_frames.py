@@ -86,3 +86,16 @@ def test_a_stake_whose_patch_cannot_tell_which_link_is_blocked_stays_covered():
     places = [-13 - 54j, 0j, 15 - 33j, -40 - 40j, -37 - 85j, 38 - 86j, -11 - 133j, -70 - 122j]
     net = BlockedTip({str(i): place for i, place in enumerate(places)}, gps=("5", "6", "7")).run(30)
     assert net.stakes["1"].landmarks.frame.own_doubt_m2 > 2.0 and net.covered("1")
+
+
+@pytest.mark.parametrize(("gps", "loose"), [(True, True), (True, False), (False, True)])
+def test_a_small_change_of_range_rebuilds_only_a_loose_gps_stakes_patch(monkeypatch, gps, loose):
+    monkeypatch.setattr("icestake.stake.frames.DOUBTED_M2", 0.01 if loose else 1.0)
+    net = Net(grid() | {"tip": -35 + 42j}, gps=["tip"] * gps).run(12)
+    stake, now_s = net.stakes["tip"], 30 * ROUND_S
+    frame, peer = stake.landmarks.frame, next(iter(stake.neighbours.peers.values()))
+    peer.readings.clear()
+    stake.neighbours.take_reading(peer.address, 12 * ROUND_S, peer.flat_m + 0.35)
+    stake.neighbours.round += 10
+    frame.update(now_s, 1e9)
+    assert (frame.built_s == now_s) == (gps and loose)

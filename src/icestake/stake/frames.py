@@ -25,6 +25,7 @@ MAX_LISTS = 40
 THIN_LINKS = 7.5
 LOOSE_M2 = 3.0  # a point's variance up to this is the links' own noise, which the particles have
 RELIST_M = 0.7  # a range that has moved this much is listed again at once
+DOUBTED_M2, FINE_M = 1.0, 0.1  # or this much, beside a GPS stake that the patch places this loosely
 CROWD_SWAPS = 4  # links that a list may gain or lose in a crowd without a new patch
 _LIST_HEAD = struct.Struct("<HH")
 
@@ -41,6 +42,8 @@ class LocalFrame:
         self.narrow = False  # the patch is much longer than wide: the stakes here are in a strip, however dense
         self.mean_links = 0.0  # of the stakes whose lists made the patch
         self.links = np.zeros((MAX_PEERS, LINK_FIELDS), np.complex128)
+        self.has_gps = False
+        self._relist_m = RELIST_M
         self._listed: dict[int, float] = {}
         self._listed_s = 0.0
         self._own_list = b""
@@ -88,7 +91,7 @@ class LocalFrame:
         spare = CROWD_SWAPS if self._neighbours.crowded and self.patch is not None and all(after.values()) else 0
         if not old or len(before.keys() ^ after.keys()) > spare:
             return True
-        most = RELIST_M / self._model.range_unit_m
+        most = self._relist_m / self._model.range_unit_m
         return any(abs(before[tag] - after[tag]) > most for tag in before.keys() & after.keys())
 
     def _has_own_word(self, owner: int) -> bool:
@@ -140,7 +143,8 @@ class LocalFrame:
         if len(ranges) < 2 or (not listed and 4 * fresh > len(neighbours.peers)):
             return
         neighbours.links_changed = False
-        if overdue or ranges.keys() != listed.keys() or any(abs(ranges[t] - listed[t]) > RELIST_M for t in ranges):
+        most_m = self._relist_m
+        if overdue or ranges.keys() != listed.keys() or any(abs(ranges[t] - listed[t]) > most_m for t in ranges):
             self._listed, self._listed_s, self._stale = ranges, now_s, True
             self._own_list = neighbours.pack_list(ranges)
             self._outbox.post(wire.RANGES, None, self._own_list, eager=2 if self.patch is None else 1)
@@ -178,9 +182,16 @@ class LocalFrame:
         else:
             self.id = (self.id + 1) % FRAME_IDS
         self.patch, self.narrow = whole, is_narrow(whole.points, model.range_m)
+        self._relist_m = FINE_M if self._doubts_gps(whole) else RELIST_M
         head = struct.pack(f"<BB{len(self._blocked[:7])}H", self.id, len(self._blocked[:7]), *self._blocked[:7])
         self._outbox.post(wire.PATCH, None, head + pack_patch(sent, model), eager=2)
         return True
+
+    def _doubts_gps(self, patch: Patch) -> bool:
+        """Every vector to a GPS stake inherits such a doubt, and a second reading of its links often clears it."""
+        tags = [tag_of(peer.address) for peer in self._neighbours.peers.values() if peer.has_gps]
+        tags += [self._tag] * self.has_gps
+        return any(patch.variances[patch.tags == tag].sum() > DOUBTED_M2 for tag in tags)
 
     def _relay_lists(self) -> None:
         """Among few neighbours a patch is rigid only with the links of stakes two hops away."""

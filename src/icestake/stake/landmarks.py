@@ -55,7 +55,7 @@ class Landmarks:
     def take_fixes(self, fixes: Sequence[Fix], now_s: float) -> None:
         model = self._model
         for fix in fixes:
-            self.receiver = self.receiver or Receiver(model)
+            self.receiver, self.frame.has_gps = self.receiver or Receiver(model), True
             self.receiver.take(fix)
         if self.receiver is None or now_s - self.receiver.fixed_s > model.sheet.gps.interval_s + model.round_s:
             return
