@@ -35,7 +35,7 @@ def test_a_gps_stake_says_so_in_every_frame():
     out, deframer = framer(52), wire.Deframer(RECEIVER, SEED, MEMORY_S)
     out.has_gps = True
     payloads = out.frames(b"whole") + out.frames(b"in fragments" * 9)
-    assert {payload[0] for payload in payloads} == {0x84, 0x85}
+    assert {payload[0] for payload in payloads} == {0x86, 0x87}
     assert [message.has_gps for message in deliver(deframer, payloads)] == [True, True]
 
 
