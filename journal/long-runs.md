@@ -56,3 +56,6 @@ lean harder on the receivers. In the last row the median error rose from 0.57 to
 
 With the faster mesh I tried a pull that reaches a half at 1.2 m of ice a round, not 0.35 m. On 13 surveys with rounds of five minutes to six hours and a
 silence of 50 rounds, median error fell by 4% and reach by 8%. But three broke `recovery` against one, since the mesh then sheds a storm's shear alone.
+
+I feared that a badly tied GPS stake could pass for a turn, and tried limiting the turn to what the ice has had time for. On eight hard surveys with six
+neighbours it changed nothing that mattered (mean worst coverage 94.6% against 94.7%), so I left it out.
