@@ -10,7 +10,7 @@ from benchmarks.audit.findings import Findings
 from benchmarks.audit.judge import check_twice, judge
 from benchmarks.audit.record import Record
 from benchmarks.audit.scarce import RADIOS, check_scarce
-from benchmarks.audit.survey import write_survey
+from benchmarks.audit.survey import write_crowd, write_survey
 from benchmarks.audit.truth import Truth
 
 FILE = click.Path(exists=True, path_type=Path)
@@ -56,6 +56,17 @@ def scarce(out: Path, seed: int, stakes: int) -> None:
     found = Findings()
     for name in RADIOS:
         check_scarce(out, stakes, seed, name, found)
+    _report(found)
+
+
+@main.command("crowd")
+@click.option("--out", required=True, type=click.Path(path_type=Path), help="A new folder for everything.")
+@click.option("--seed", default=1, help="Draws the layout and the halves.")
+@click.option("--stakes", default=250, type=click.IntRange(20, 900))
+def crowd(out: Path, seed: int, stakes: int) -> None:
+    """Wipe half of a dense cluster's disks, and the other half once the repair is due, and judge the run."""
+    scenario = write_crowd(out / "survey", stakes, seed)
+    judge(scenario, [_simulate(scenario, out / "run")], None, None, found := Findings())
     _report(found)
 
 

@@ -1,5 +1,6 @@
 """Scenarios for the audit: an uneven tongue of stakes, awkward ids, and every kind of fault, overlapping."""
 
+import cmath
 import csv
 import math
 import random
@@ -11,6 +12,7 @@ import tomli_w
 ROUND_S = 60
 ROUNDS = 225  # the faults end by round 160, which leaves `recovery` its 60 calm rounds
 SPACING_M = 45.0
+CROWD_RADIUS_M = 43.0
 AWKWARD_IDS = (
     "007", "7", "1e5", "NaN", "null", "a b", "a,b", 'q"uote', "../up", "a/b", "Süd-1", "氷河", "s1", "S1", "-5", "-x",
     "=1+1", "@home", "x" * 300, "CON", "a;b", "%s", "#1",
@@ -85,18 +87,39 @@ def write_survey(folder: Path, count: int, seed: int, **radio: float) -> Path:
     """Even seeds have no outages, so that an outsider can count connected rounds exactly."""
     rng = random.Random(seed)
     stakes = lay(count, rng)
-    folder.mkdir(parents=True)
-    with (folder / "stakes.csv").open("w", newline="", encoding="utf-8") as file:
-        writer = csv.DictWriter(file, list(stakes[0]))
-        writer.writeheader()
-        writer.writerows(stakes)
     scenario = {
-        "stakes": "stakes.csv",
         "seed": seed,
         "duration_s": ROUNDS * ROUND_S,
         "radio": {"outage_share": 0.03 * (seed % 2), **radio},
         "terrain": {"max_speed_m_per_day": 10.0},
         "fault": plan_faults(stakes, rng),
     }
-    (path := folder / "scenario.toml").write_text(tomli_w.dumps(scenario), encoding="utf-8")
+    return _write(folder, stakes, scenario)
+
+
+def write_crowd(folder: Path, count: int, seed: int) -> Path:
+    """Stakes that all hear each other, in a ring of 12. Each half loses its disks, 56 connected rounds apart."""
+    rng = random.Random(seed)
+    crowd = [cmath.rect(CROWD_RADIUS_M * math.sqrt(rng.random()), rng.uniform(0, math.tau)) for _ in range(count)]
+    ring = [cmath.rect(100, math.tau * n / 12) for n in range(12)]
+    stakes = [
+        {"id": f"T{n}", "x": round(place.real, 2), "y": round(place.imag, 2), "gps": int(n >= count and n % 2 == 0)}
+        for n, place in enumerate(crowd + ring)
+    ]
+    ids = [stake["id"] for stake in rng.sample(stakes[:count], count)]
+    faults = [
+        {"kind": "crash", "start_s": start_s, "duration_s": 90, "disk": "empty", "select": {"ids": half}}
+        for start_s, half in ((30 * ROUND_S + 7, ids[::2]), (88 * ROUND_S + 7, ids[1::2]))
+    ]
+    scenario = {"seed": seed, "duration_s": 160 * ROUND_S, "radio": {"outage_share": 0}, "fault": faults}
+    return _write(folder, stakes, scenario)
+
+
+def _write(folder: Path, stakes: list[Table], scenario: Table) -> Path:
+    folder.mkdir(parents=True)
+    with (folder / "stakes.csv").open("w", newline="", encoding="utf-8") as file:
+        writer = csv.DictWriter(file, list(stakes[0]))
+        writer.writeheader()
+        writer.writerows(stakes)
+    (path := folder / "scenario.toml").write_text(tomli_w.dumps({"stakes": "stakes.csv"} | scenario), encoding="utf-8")
     return path

@@ -17,7 +17,7 @@ from benchmarks.audit.findings import Findings
 from benchmarks.audit.history import check_history
 from benchmarks.audit.judge import judge
 from benchmarks.audit.record import ELLIPSE, NUMBERS, Record, read_faults
-from benchmarks.audit.survey import TWIN_IDS, write_survey
+from benchmarks.audit.survey import TWIN_IDS, write_crowd, write_survey
 from benchmarks.audit.truth import Truth
 from benchmarks.audit.widening import check_widening
 
@@ -111,3 +111,14 @@ def test_ids_that_a_formula_guard_could_confuse_come_back_apart(original):
     record, _, disks = original
     holders = {stake for held in disks.values() for stake in held}
     assert {"=1+1", "-5", "@home", *TWIN_IDS} <= holders <= set(record.truth.ids)
+
+
+def test_no_link_between_the_halves_of_the_crowd_is_exempt(tmp_path):
+    truth = Truth(write_crowd(tmp_path / "crowd", 40, seed=1))
+    for table in truth.settings["fault"]:
+        truth.add_fault(table, truth.matching(table["select"]))
+    first, second = truth.faults
+    a, b = np.nonzero(np.outer(first.stakes, second.stakes))
+    apart = truth.connected_rounds(a, b, np.full(len(a), first.start_s), np.full(len(a), second.start_s))
+    assert not (first.stakes & second.stakes).any()
+    assert apart.tolist() == [56] * 400
