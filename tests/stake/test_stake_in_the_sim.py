@@ -153,3 +153,19 @@ def test_a_blocked_path_to_a_corner_gps_stake_misleads_nobody(tmp_path):
     """In this layout a GPS stake at a tip has three links, and one is 9 m too long."""
     report = judged(load_scenario(survey(Layout(1000, 6, seed=81), 20).write(tmp_path)), tmp_path / "run")
     assert report.holds and not report.scores.misleading.any(), report.text()
+
+
+def test_a_crowds_backbone_refills_half_the_crowd_before_it_loses_its_own_disks(tmp_path):
+    """Each of the 16 stakes that all the others range to has 125 disks to refill, from the first hour's lean budget."""
+    places = np.random.default_rng(1).uniform(0, 60, (250, 2)).tolist()
+    stakes = [{"id": f"c{i}", "x": x, "y": y, "gps": int(i < 4)} for i, (x, y) in enumerate(places)]
+    wipes = [
+        {"kind": "crash", "start_s": start_s, "duration_s": 90, "disk": "empty", "select": {"ids": ids}}
+        for start_s, ids in (
+            (1807, [each["id"] for each in stakes[::2]]),
+            (5311, [each["id"] for each in stakes[1::2]]),
+        )
+    ]
+    scenario = make(tmp_path, stakes, DEFAULTS, duration_s=6000, radio={"outage_share": 0}, fault=wipes)
+    report = judged(scenario, tmp_path / "run")
+    assert report.promises["durable"].holds, report.text()

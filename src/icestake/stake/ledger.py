@@ -50,6 +50,7 @@ class Ledger:
         self.malformed = 0  # sections dropped
         self._own, self._tag, self._supply = own_address, wire.tag(own_address), supply
         self._disk, self._round_s, self._trip_s, self._now_s = disk, round_s, trip_s, now_s
+        self._max_room = max_room
         self._max_key_bytes = min(wire.MAX_KEY_BYTES, max_room - wire.STAMP_BYTES - wire.SUBMITTED_OVERHEAD_BYTES)
         self._exchange: Exchange | None = None  # None until the disk has been opened
         self._errands: dict[int, list[Errand]] = {}  # the exchange's, by peer
@@ -137,7 +138,8 @@ class Ledger:
 
     def least_room(self, now_s: float) -> int:
         """The smallest `room` in which everything that is waiting can make progress."""
-        return len(self._stamp) + (self._exchange.outbox.least_room(now_s) if self._exchange else LEAST_ROOM)
+        room = self._exchange.outbox.least_room(now_s) if self._exchange else LEAST_ROOM
+        return min(len(self._stamp) + room, self._max_room)
 
     def compose(self, now_s: float, room: int) -> bytes:
         """The section for a frame that will be sent now: at most `room` bytes."""

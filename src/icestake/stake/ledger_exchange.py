@@ -92,7 +92,7 @@ class Exchange:
 
     def repair(self, peer: int, now_s: float) -> None:
         """Starts afresh on making sure that the peer holds every acknowledged reading of the link."""
-        errands = repair.begin(peer, self.book.confirmed(peer, ALL_TIME_S))
+        errands = repair.begin(peer, self.book.confirmed(peer, ALL_TIME_S), self.outbox.swamped)
         self.outbox.remove(peer, lambda errand: errand.is_repair)
         self.outbox.add(errands, now_s)
 
@@ -100,6 +100,9 @@ class Exchange:
         """A peer that asks about the very readings that I would ask about holds them, so one check serves both."""
         if codes := [record.code for record in records if record.kind is Kind.CHECK]:
             self.outbox.remove(peer, lambda errand: errand.kind is Kind.CHECK and errand.code in codes)
+            readings = self.book.confirmed(peer, ALL_TIME_S) if self.outbox.swamped else []
+            if readings and wire.check_codes(readings)[-1] in codes:  # and those that would have gone unasked
+                self.outbox.remove(peer, lambda errand: errand.is_repair)
 
     def commit(self, now_s: float, evidence_s: float | None) -> Synced:
         if changes := self.book.commit(evidence_s):

@@ -11,6 +11,7 @@ from icestake.stake import ledger_wire as wire
 from icestake.stake.ledger_book import Book
 from icestake.stake.ledger_wire import Kind
 from icestake.stake.ports import Reading
+from icestake.stake.wire import MAX_SECTION_BODY
 
 NOTHING, RIDE_ALONG, OWN_FRAME = 0, 1, 2
 LEAST_ROOM = 32  # holds any record but a submitted reading with a long key
@@ -24,6 +25,7 @@ REPAIR_TRIES = 6  # repairs are large, so after this many they wait until the pe
 STALLED_TRIES = 4
 STALLED_SNUBS = 24  # a peer that talks but never answers has a failing disk ...
 SNUBBED_ROUNDS = 8  # ... and is asked this seldom
+SWAMPED_PEERS = 16  # with errands for more, as in a crowd after a mass restart, small frames waste too much
 SMALLEST_PART = 8  # readings; a smaller part of a history waits for a roomier frame
 _EARLY_ROUNDS = 0.5  # wakes are not exactly a round apart
 _CROSSING_TRIPS = 1.5  # a frame heard within this many longest one-way trips of mine probably left before mine arrived
@@ -67,6 +69,10 @@ class Outbox:
     def __iter__(self) -> Iterator[Errand]:
         for errands in self.errands.values():
             yield from errands
+
+    @property
+    def swamped(self) -> bool:
+        return len(self.errands) > SWAMPED_PEERS
 
     def add(self, errands: Iterable[Errand], since_s: float) -> None:
         for errand in errands:
@@ -113,8 +119,11 @@ class Outbox:
         return any(errand.since_s <= begun_by_s and errand.due_s <= now_s and not errand.stalled for errand in self)
 
     def least_room(self, now_s: float) -> int:
-        """The room in which every waiting errand can make progress."""
-        keys = [errand.reading.key for errand in self if errand.reading and errand.ride_s <= now_s]
+        """The room in which every waiting errand can make progress, or a full frame if very many are late."""
+        ready = [errand for errand in self if errand.ride_s <= now_s]
+        if len({errand.peer for errand in ready}) > SWAMPED_PEERS and self.overdue(now_s):
+            return MAX_SECTION_BODY
+        keys = [errand.reading.key for errand in ready if errand.reading]
         return max([LEAST_ROOM, *(len(key.encode()) + wire.SUBMITTED_OVERHEAD_BYTES for key in keys)])
 
     def compose(self, now_s: float, room: int) -> bytes:

@@ -10,14 +10,15 @@ from icestake.stake.ledger_outbox import Errand
 from icestake.stake.ledger_wire import Kind, Record
 from icestake.stake.ports import Reading
 
-SEND_UNASKED = 2  # measured readings; so few are as short as the question
+SEND_UNASKED = 2  # measured readings; so few are as short as the question ...
+SWAMPED_UNASKED = 4  # ... and a stake with very many peers to refill has no time for both
 SEND_UNSPLIT = 48  # below this, finding the difference costs more than sending the lot
 SPLIT_WAYS = 4
 
 
-def begin(peer: int, readings: Sequence[Reading]) -> list[Errand]:
+def begin(peer: int, readings: Sequence[Reading], swamped: bool = False) -> list[Errand]:
     """The errands for a peer that may have lost any of these readings."""
-    if len(readings) <= SEND_UNASKED and not any(reading.key for reading in readings):
+    if len(readings) <= (SWAMPED_UNASKED if swamped else SEND_UNASKED) and not any(reading.key for reading in readings):
         return send(peer, readings)
     return [_check(peer, readings)]
 
