@@ -75,6 +75,16 @@ def test_a_snapshot_of_a_running_disk_rolls_it_back(path):
     assert disk.peers() == []
 
 
+def test_a_restored_disk_and_its_name_are_synced(path, monkeypatch):
+    """Later commits sync only the log, so a power cut would otherwise empty the file under it."""
+    SqliteDisk(path).commit(Changes(add=some(5)))
+    snapshot_disk(path, path.with_name("snapshot"))
+    synced = []
+    monkeypatch.setattr("os.fsync", lambda descriptor: synced.append(os.fstat(descriptor).st_ino))
+    replace_disk(path, path.with_name("snapshot"))
+    assert synced == [path.stat().st_ino, path.parent.stat().st_ino]
+
+
 def commit_for_ever(path, done):
     disk = SqliteDisk(path)
     for start in range(0, 10**6, 3):

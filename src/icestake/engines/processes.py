@@ -20,9 +20,10 @@ from icestake.engines.host.network import Network
 from icestake.engines.host.share import STAKE_MODULE, Share
 from icestake.engines.host.supervisor import Supervisor
 from icestake.errors import UserError
+from icestake.files import write_whole
 from icestake.record.journal import recover
 from icestake.storage.holdings import disk_folder
-from icestake.world.run_folder import start_run, write_whole
+from icestake.world.run_folder import start_run
 from icestake.world.scenario import Scenario
 from icestake.world.schedule import SLOTS
 

@@ -17,7 +17,8 @@ import pyarrow as pa
 import pyarrow.parquet as pq
 
 from icestake.errors import UserError
-from icestake.record.tables import SCHEMAS, Rows, part_path, sync_folder, write_part
+from icestake.files import sync_folder
+from icestake.record.tables import SCHEMAS, Rows, part_path, write_part
 
 FOLDER = "journal"
 MAGIC = b"icewal"

@@ -9,6 +9,7 @@ import numpy as np
 import pyarrow as pa
 import pyarrow.parquet as pq
 
+from icestake.files import sync_folder
 from icestake.stake.ports import Ellipse
 
 ROW_GROUP_ROWS = 32_768  # a reader holds about one row group of every writer at a time
@@ -67,14 +68,6 @@ class Rows:
 
 def part_path(run: Path, table: str, part: str) -> Path:
     return run / table / f"{part}.parquet"
-
-
-def sync_folder(folder: Path) -> None:
-    descriptor = os.open(folder, os.O_RDONLY)
-    try:
-        os.fsync(descriptor)
-    finally:
-        os.close(descriptor)
 
 
 def write_part(path: Path, table: pa.Table) -> None:

@@ -2,7 +2,6 @@
 
 import os
 import re
-import shutil
 import sqlite3
 import struct
 import zlib
@@ -11,6 +10,7 @@ from contextlib import closing, contextmanager
 from pathlib import Path
 
 from icestake.errors import UserError
+from icestake.files import write_whole
 from icestake.stake.disk import Changes, DiskDamagedError, DiskError, peer_of
 from icestake.stake.ports import Reading, address
 
@@ -172,9 +172,7 @@ def replace_disk(path: Path, snapshot: Path | None = None) -> None:
     for part in _parts(path):
         part.unlink(missing_ok=True)
     if snapshot is not None and snapshot.exists():
-        partial = path.with_suffix(".partial")
-        shutil.copyfile(snapshot, partial)
-        partial.replace(path)
+        write_whole(path, snapshot.read_bytes())  # later commits sync only the log
 
 
 def _parts(path: Path) -> list[Path]:

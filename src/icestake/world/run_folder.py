@@ -1,11 +1,11 @@
 """What makes a folder a run: a copy of its scenario, and `run.json`, which is written last."""
 
 import json
-import os
 from pathlib import Path
 from typing import Any
 
 from icestake.errors import UserError
+from icestake.files import write_whole
 from icestake.world.document import read_bytes
 from icestake.world.scenario import SCENARIO_FILE, Scenario, load_scenario
 
@@ -54,18 +54,3 @@ def read_run(run: Path) -> dict[str, Any]:
 def load_run_scenario(run: Path) -> Scenario:
     read_run(run)
     return load_scenario(run / SCENARIO_FOLDER / SCENARIO_FILE)
-
-
-def write_whole(path: Path, content: bytes) -> None:
-    """Writes a file that is either absent or complete, even after a power cut."""
-    partial = path.with_name(f".{path.name}.{os.urandom(6).hex()}")
-    with partial.open("wb") as file:
-        file.write(content)
-        file.flush()
-        os.fsync(file.fileno())
-    partial.replace(path)
-    folder = os.open(path.parent, os.O_RDONLY)
-    try:
-        os.fsync(folder)
-    finally:
-        os.close(folder)

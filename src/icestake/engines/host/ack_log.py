@@ -7,7 +7,7 @@ from collections.abc import Iterator, Sequence
 from pathlib import Path
 from typing import NamedTuple
 
-from icestake.record.tables import sync_folder
+from icestake.files import sync_folder
 from icestake.stake.ports import Reading
 
 SUFFIX = ".acks1"  # the digit is the format's version

@@ -8,8 +8,8 @@ from typing import NamedTuple
 
 from icestake.engines.host import system
 from icestake.engines.host.share import Share
+from icestake.files import write_whole
 from icestake.record.machines import COUNTS, FOLDER
-from icestake.world.run_folder import write_whole
 
 VERSION = 1
 

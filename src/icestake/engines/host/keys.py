@@ -21,7 +21,7 @@ from typing import NamedTuple
 from icestake.engines.host.addresses import Address
 from icestake.engines.host.network import Network
 from icestake.engines.host.packets import Kind
-from icestake.record.tables import sync_folder
+from icestake.files import sync_folder
 
 log = logging.getLogger(__name__)
 

@@ -15,10 +15,11 @@ from tqdm import tqdm
 from icestake.engines.sim.crew import Crew, Solo
 from icestake.engines.sim.share import Job, MakeStake, Spent
 from icestake.errors import UserError
+from icestake.files import write_whole
 from icestake.world.draws import stake_keys
 from icestake.world.links import neighbour_counts
 from icestake.world.placement import place
-from icestake.world.run_folder import start_run, write_whole
+from icestake.world.run_folder import start_run
 from icestake.world.scenario import Scenario
 from icestake.world.schedule import SLOTS, slots
 
