@@ -9,6 +9,7 @@ import numpy as np
 import pytest
 
 from icestake.stake import wire
+from icestake.stake.disk import ALL_TIME_S
 from icestake.stake.neighbours import BELIEF_HEAD, MODES
 from icestake.stake.particles import CLOUD_BYTES, new_clouds, unpack_cloud
 from icestake.stake.ports import Estimate, Frame, address
@@ -202,3 +203,16 @@ def test_a_restarted_stake_knows_when_it_does_not_hear_all_its_neighbours():
     assert net.run(10).stakes[INNER].neighbours.misses_some(net.rounds * ROUND_S)
     net.silenced = set()
     assert not net.run(15).stakes[INNER].neighbours.misses_some(net.rounds * ROUND_S)
+
+
+def test_a_disk_lost_in_the_surveys_first_round_is_refilled():
+    """Such a restart is too early for a stamp."""
+    net = Net(grid()).run(1)
+    name = max(net.places, key=lambda each: len(net.disks[each].peers()))
+    net.boot(name, wiped=True)
+    net.run(12)
+    acked = {ack for outputs in net.outputs.values() for output in outputs for ack in output.acks}
+    mine = {ack for ack in acked if address(name) in ack[:2]}
+    assert any(ack.t_s < ROUND_S for ack in mine)
+    held = {each for peer in net.disks[name].peers() for each in net.disks[name].link(peer, *ALL_TIME_S)}
+    assert mine <= held

@@ -108,6 +108,10 @@ class Ledger:
             self._inbox.append((sender, section, now_s))
         return new and known is not None
 
+    def suspect(self, peer: int) -> None:
+        """Takes other news of a restart. One at the very start of the survey shows no stamp."""
+        self._suspects.add(peer)
+
     def stamp_of(self, sender: int) -> bytes:
         """The last stamp heard from a stake; empty if it has none."""
         return self._stamps.get(sender, b"")

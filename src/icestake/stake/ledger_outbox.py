@@ -18,6 +18,7 @@ LEAST_ROOM = 32  # holds any record but a submitted reading with a long key
 
 ANSWER_HOLD_ROUNDS = 2  # an answer waits this long for a frame to ride in
 PATIENT_ROUNDS = ANSWER_HOLD_ROUNDS + 2  # the wait for an answer that may be held
+BUSY_REPAIR_ROUNDS = 10  # a busy peer may have missed a repair, and stay busy for longer than that can wait
 # (tries since the peer was last heard, rounds until the next). 14 tries in 30 rounds leave 5e-8 at 30% loss.
 RETRY_ROUNDS = ((14, 2), (75, 4), (math.inf, 9))
 OVERDUE_ROUNDS = 5  # of the 30 in which a reading must be acknowledged, or the 50 for a repair
@@ -45,6 +46,11 @@ class Errand:
     sent_s: float = math.inf
     tries: int = 0  # since the peer was last heard
     snubs: int = 0  # times that the peer was heard without the answer
+
+    @property
+    def turn(self) -> tuple[bool, float]:
+        """Sorts new readings before repairs, and the longest waiting first."""
+        return self.is_repair, self.sent_s if self.sent_s < math.inf else -math.inf
 
     @property
     def stalled(self) -> bool:
@@ -99,7 +105,8 @@ class Outbox:
                 continue
             errand.tries = 0
             if busy:
-                errand.ride_s = errand.due_s = self._after(heard_s, PATIENT_ROUNDS)
+                latest_s = self._after(errand.sent_s, BUSY_REPAIR_ROUNDS if errand.is_repair else PATIENT_ROUNDS)
+                errand.ride_s = errand.due_s = min(self._after(heard_s, PATIENT_ROUNDS), latest_s)
             elif errand.snubs > STALLED_SNUBS:
                 errand.ride_s = errand.due_s = self._after(errand.sent_s, SNUBBED_ROUNDS)
             elif errand.ride_s > -math.inf:
@@ -115,8 +122,11 @@ class Outbox:
         return OWN_FRAME if any(ready) else RIDE_ALONG if ready or self._answers else NOTHING
 
     def overdue(self, now_s: float) -> bool:
+        return any(self._late(now_s))
+
+    def _late(self, now_s: float) -> Iterator[Errand]:
         begun_by_s = now_s - OVERDUE_ROUNDS * self._round_s
-        return any(errand.since_s <= begun_by_s and errand.due_s <= now_s and not errand.stalled for errand in self)
+        return (each for each in self if each.since_s <= begun_by_s and each.due_s <= now_s and not each.stalled)
 
     def least_room(self, now_s: float) -> int:
         """The room in which every waiting errand can make progress, or a full frame if very many are late."""
@@ -127,10 +137,19 @@ class Outbox:
         return max([LEAST_ROOM, *(len(key.encode()) + wire.SUBMITTED_OVERHEAD_BYTES for key in keys)])
 
     def compose(self, now_s: float, room: int) -> bytes:
-        """Answers first, as each one stops a resend; then new readings; then repairs. The longest waiting lead."""
-        section = self._pack_answers(room) if self._answers else b""
+        """Answers first, as each one stops a resend; then new readings; then repairs. The longest waiting lead.
+
+        In a crowd the answers may never end, so readings that have waited long for their turn go ahead of them.
+        """
+        section = b""
+        if len(self._answers) > SWAMPED_PEERS:
+            rested_s = now_s - OVERDUE_ROUNDS * self._round_s
+            late = [e for e in self._late(now_s) if e.kind is Kind.OFFER and not rested_s < e.sent_s < math.inf]
+            late.sort(key=lambda errand: errand.turn)
+            section = self._pack_offers(late, now_s, room // 2)
+        section += self._pack_answers(room - len(section)) if self._answers else b""
         ready = [errand for errand in self if errand.ride_s <= now_s]
-        ready.sort(key=lambda errand: (errand.is_repair, errand.sent_s if errand.sent_s < math.inf else -math.inf))
+        ready.sort(key=lambda errand: errand.turn)
         offers = [errand for errand in ready if errand.kind is Kind.OFFER]
         if offers:
             section += self._pack_offers(offers, now_s, room - len(section))

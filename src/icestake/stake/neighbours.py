@@ -23,6 +23,7 @@ REJOIN_ROUNDS = 8  # a stake that heard nobody keeps their beliefs this long aft
 RANGE_AGAIN_M = 0.6  # a link is ranged again when the fastest ice could have moved this far ...
 RANGE_AGAIN_S = 7200.0  # ... or after this long
 ENOUGH_READINGS, SOON = 2.5, 0.45  # with fewer fresh readings, after this share of the time that makes a peer absent
+SWAMPED_STEPS = 4  # a crowd's peer whose beliefs stop for this long is refilling disks, and is not read again meanwhile
 
 COLUMNS = 13
 # Columns of `Neighbours.table`, which the numerical kernels read.
@@ -194,6 +195,8 @@ class Neighbours:
             mine = round_s >= RANGE_AGAIN_S or self._mine_to_range(peer)  # long rounds leave bytes for both ends
             if peer.link is None:
                 late = float(self.round - peer.met - (0 if mine else 2))
+            elif self.crowded and self.table[peer.slot, MODES] and self.table[peer.slot, MISSED] >= SWAMPED_STEPS:
+                continue
             else:
                 wait_s = self._range_again_s
                 if peer.link.weight < ENOUGH_READINGS:

@@ -11,6 +11,7 @@ from icestake.stake.disk import Disk, peer_of
 from icestake.stake.estimate import Publisher
 from icestake.stake.landmarks import Landmarks
 from icestake.stake.ledger import Ledger
+from icestake.stake.ledger_outbox import OWN_FRAME
 from icestake.stake.link import KEPT_READINGS
 from icestake.stake.memo import SAVE_ROUNDS, load_memo, save_memo
 from icestake.stake.mode import NOW
@@ -145,6 +146,7 @@ class Stake:
             self._newcomer = True
         elif peer.boot != message.boot:
             self._forget(peer)
+            self._ledger.suspect(peer.address)
             peer.boot, peer.met, peer.tries, self._newcomer = message.boot, neighbours.round, 0, True
         elif now_s - peer.heard_s > neighbours.absent_s:
             peer.tries, self._newcomer, self._censor.rejoined = 0, True, True
@@ -202,7 +204,10 @@ class Stake:
             return []
         cost = self._model.sheet.ranging.exchange_bytes
         share = 0.8 if wanted[0].link is None else 0.4
-        affordable = int(share * self._budget.available(self._now_s)) // max(cost, 1)
+        spare = self._budget.available(self._now_s)
+        if self._ledger.urgency(self._now_s) == OWN_FRAME:  # or a restarted stake would range for rounds before a word
+            spare = max(spare - self._framer.cost(self._ledger.least_room(self._now_s) + wire.SECTION_BYTES), 0)
+        affordable = int(share * spare) // max(cost, 1)
         asked = [peer for peer in wanted if peer.address in free][:affordable]
         self._budget.spend(cost * len(asked))
         for peer in asked:
