@@ -25,6 +25,7 @@ FULL_RING = 10.5  # ... with this many peers. With fewer there are fewer roads s
 STRIP_THIN = 1.5  # ... as there are in a strip, however dense it is
 WEAK_TIE_M2 = 1.2  # a GPS stake placed this loosely has links that could hide a long blocked path, and counts double
 PARENT_GATE = 16.0
+RECEDING = 4.0  # of rank: a long road that grows may have lost its source, and must count up to its limit quickly
 RESEND = 0.25  # chi-square of a change that is worth sending
 
 _RECORD = wire.Fields(24, 6, 22, 22, 10, 10, 10, 14, 10)  # tag, frame, x, y, major, minor, angle, road, round
@@ -230,8 +231,11 @@ class Vectors:
                 self._withdraw(beacon)
             elif _worth_sending(own, self._sent[slot], neighbours.table, refresh_s):
                 first = self._sent[slot, ROAD] == math.inf
+                receding = (
+                    own[ROAD] > 1.1 * self._sent[slot, ROAD] and own[ROAD] > 2.0 * self._beacons.table[slot, PATH]
+                )
                 self._sent[slot] = own
-                rank = self._beacons.rank(beacon) + (0.0 if first else 1.0)
+                rank = self._beacons.rank(beacon) + (0.0 if first else -RECEDING if receding else 1.0)
                 self._outbox.post(wire.VECTORS, beacon.tag, self._pack(beacon.tag, own), 2 if first else 1, rank)
         self._dirty.clear()
         return True
