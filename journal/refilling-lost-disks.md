@@ -45,3 +45,31 @@ Those runs let a stake send several frames in a wake, as the real one does. The 
 With one 40-byte section a round, 30% loss and a restart every 45 rounds, the channel is full: 9 of 100 fresh seeds lose
 a reading to a second disk loss, while none do with 200-byte sections. Four other orders of priority moved that little
 (10 to 15 of 100, against 17 at the time), and most of them made many more acknowledgements late.
+
+## A crowd's backbone
+
+The outside audit put 250 stakes in range of each other, wiped half, and wiped the other half 56 connected rounds later. On the default radio, 252 to 387
+acknowledged readings ended on no disk, as they did in release 0.2.0. Every stake of a crowd ranges to the same 16, so each of those had 125 disks to refill,
+from about 5,700 bytes. A trace of their outboxes showed where the bytes went, and each row below adds to the one before unless it says otherwise.
+
+| change | readings lost | |
+| --- | --- | --- |
+| as it was | 352 | a third of the bytes were framing |
+| only: send up to five readings unasked | 51 | as a rule for all stakes, four already overloaded 40-byte sections in the property test |
+| only: wait for full frames | 10 | |
+| both, for a stake with errands for over 16 peers | 0 | but after a restart with the disks intact, the open share fell from 0.952 to 0.906 |
+| full frames only once the errands are overdue | 0 | 0.954. When all restart with their disks, 0.758 against 0.790 before |
+
+The same runs had 362 acknowledgements later than 30 rounds. I guessed that the backbone's own offers starved behind its answers, which was true and left
+about 80. A trace of one stake showed the rest. A peer that said *busy* put off the repeat of a lost offer for as long as it stayed busy. And a restarted stake
+spent its first six rounds on ranging, and said nothing for nine, so nobody knew that it needed a refill. With both mended none was late, but the extra repeats
+cost a few readings again. So a stake in a crowd no longer reads a link again while the other end's beliefs have stopped. On four layouts with the wipes only 51
+rounds apart, that took the losses from 2, 6, 0 and 12 to none.
+
+The margin is thin, and the limit is physical: a larger crowd, or a longer history, holds more than a backbone stake can send in 50 rounds. Spreading a crowd's
+links over more stakes would lift it, at the price of the one shared backbone that keeps a crowd's mesh stable.
+
+## Too early for a stamp
+
+A stake that was wiped and back within 1.25 rounds carried no stamp, and was never refilled. Forbidding readings until then would have cost every survey most of
+a round. Its boot number changes anyway, so its peers now take that as a reason to check, at no cost.

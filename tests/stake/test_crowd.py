@@ -73,3 +73,12 @@ def test_frames_cut_short_are_counted_in_a_crowd():
     cut = [Frame(net.rounds * ROUND_S, payload[:size]) for size in range(15)]
     net.tamper = lambda name, frames: frames + cut
     assert net.run(1).stakes[LISTENER].frames_dropped == len(cut)
+
+
+def test_a_bystander_wiped_too_early_for_a_stamp_is_refilled():
+    net = crowd().run(1)
+    net.boot(BYSTANDER, wiped=True)
+    net.run(30)
+    acks = {ack for outputs in net.outputs.values() for output in outputs for ack in output.acks}
+    early = {ack for ack in acks if ack.a == address(BYSTANDER) and ack.t_s < ROUND_S}
+    assert early and all(ack in net.disks[BYSTANDER].link(ack.b, 0, int(ROUND_S)) for ack in early)

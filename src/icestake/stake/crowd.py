@@ -9,6 +9,7 @@ from icestake.stake.ledger_wire import STAMP_BYTES, STAMP_FLAG, tag
 from icestake.stake.neighbours import Neighbours
 from icestake.stake.ports import Frame
 
+EARLY_ROUNDS = 8  # a restart too early for a stamp has been heard by then
 _HEAD = slice(len(wire.plain_head(0)))
 _KIND_AT = wire.BODY_AT  # a ledger section comes first, and opens with the stamp if there is one
 _STAMP_AT = _KIND_AT + wire.SECTION_BYTES
@@ -25,6 +26,7 @@ class Crowd:
     def __init__(self, neighbours: Neighbours, ledger: Ledger) -> None:
         self._neighbours, self._ledger, self._tag = neighbours, ledger, tag(neighbours.address)
         self._stamps: dict[bytes, bytes] = {}  # of the bystanders, by the head of their frames
+        self._boots: dict[int, int] = {}
         self._rankings = 0
 
     def pass_over(self, sender: int) -> None:
@@ -32,10 +34,20 @@ class Crowd:
         if len(self._stamps) < MAX_COUNTED:
             self._stamps[wire.plain_head(sender)] = self._ledger.stamp_of(sender)
 
+    def note_boots(self, messages: Sequence[wire.Message]) -> None:
+        """Tells the ledger of such restarts as only a boot number shows, since bystanders' are not kept later."""
+        if self._neighbours.round > EARLY_ROUNDS:
+            self._boots.clear()
+            return
+        for message in messages:
+            if self._boots.get(message.sender, message.boot) != message.boot:
+                self._ledger.suspect(message.sender)
+            self._boots[message.sender] = message.boot
+
     def sift(self, frames: Sequence[Frame], now_s: float) -> Sequence[Frame]:
         """The frames that are worth opening. Call it once in every wake."""
         neighbours, stamps, own_tag = self._neighbours, self._stamps, self._tag
-        if not neighbours.crowded:
+        if not neighbours.crowded or neighbours.round <= EARLY_ROUNDS:
             return frames
         if neighbours.rankings != self._rankings or neighbours.round % CENSUS_ROUNDS == 0 or neighbours.vacancy(now_s):
             self._rankings = neighbours.rankings

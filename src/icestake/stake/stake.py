@@ -11,7 +11,6 @@ from icestake.stake.disk import Disk, peer_of
 from icestake.stake.estimate import Publisher
 from icestake.stake.landmarks import Landmarks
 from icestake.stake.ledger import Ledger
-from icestake.stake.ledger_outbox import OWN_FRAME
 from icestake.stake.link import KEPT_READINGS
 from icestake.stake.memo import SAVE_ROUNDS, load_memo, save_memo
 from icestake.stake.mode import NOW
@@ -82,6 +81,7 @@ class Stake:
         heard: list[tuple[Peer, list[tuple[int, bytes]]]] = []
         messages = self._deframer.messages(self._crowd.sift(frames, now_s))
         self._budget.hear(message.sender for message in messages)
+        self._crowd.note_boots(messages)
         for message in messages:
             body = message.body
             for_ledger = body[2 : 2 + body[1]] if len(body) > 1 and body[0] == wire.LEDGER else b""
@@ -205,7 +205,7 @@ class Stake:
         cost = self._model.sheet.ranging.exchange_bytes
         share = 0.8 if wanted[0].link is None else 0.4
         spare = self._budget.available(self._now_s)
-        if self._ledger.urgency(self._now_s) == OWN_FRAME:  # or a restarted stake would range for rounds before a word
+        if self._ledger.announcing:  # or a restarted stake would range for rounds before it said a word
             spare = max(spare - self._framer.cost(self._ledger.least_room(self._now_s) + wire.SECTION_BYTES), 0)
         affordable = int(share * spare) // max(cost, 1)
         asked = [peer for peer in wanted if peer.address in free][:affordable]
