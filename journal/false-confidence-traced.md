@@ -109,3 +109,17 @@ Surveys with 6 neighbours a stake have [an entry of their own](sparse-surveys.md
 
 Campaign seed 5131 has a coverage of 81% in round 15, before any fault. One first fix is 3.7 standard deviations out and turns the end of the survey.
 I found no fault in the stake there. A spread taken from 16 particles is itself uncertain by 18%, so such draws come more often than a Gaussian's.
+
+## Links that collisions hide
+
+**Seen:** the outside audit's 49 stakes with collisions, 2,000 bytes an hour and many restarts. Coverage fell as low as 63%, with wide lobes up to 250 m off.
+
+**Cause:** one vector was up to 70 m too long. Its GPS stake had only two links ranged so far, and a patch took the missing ones for distance and flipped it outward.
+
+| seeds 1 to 40 | broke `honest` | lowest coverage |
+| --- | --- | --- |
+| as it was | 5 | 63% |
+| trust a vague GPS point less | 4 | 59% |
+| and, with collisions, never read a missing link | 0 | 96% |
+
+I kept the last change alone. On fresh seeds 41 to 80 none broke, and the lowest coverage was 98%.

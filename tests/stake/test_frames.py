@@ -1,6 +1,7 @@
 """Patches and vectors of real stakes on the bench, against the true places."""
 
 import math
+from dataclasses import replace
 
 import numpy as np
 import pytest
@@ -9,7 +10,7 @@ from icestake.stake.beacons import beacon_tag
 from icestake.stake.neighbours import tag_of
 from icestake.stake.ports import address
 from icestake.stake.vectors import PX, PY, ROAD
-from tests.stake.net import ROUND_S, Net, grid
+from tests.stake.net import ROUND_S, SHEET, Net, grid
 
 
 def twin_of(name: str) -> str:
@@ -99,3 +100,12 @@ def test_a_small_change_of_range_rebuilds_only_a_loose_gps_stakes_patch(monkeypa
     stake.neighbours.round += 10
     frame.update(now_s, 1e9)
     assert (frame.built_s == now_s) == (gps and loose)
+
+
+@pytest.mark.parametrize("collisions", [False, True])
+def test_a_missing_link_decides_a_flip_only_where_frames_do_not_collide(collisions):
+    """The tip hangs on two stakes. Flipped, it would lie among stakes that it has no link to."""
+    sheet = replace(SHEET, radio=replace(SHEET.radio, collisions=collisions))
+    net = Net(grid() | {"tip": -80 + 20j}, gps=(), sheet=sheet).run(15)
+    assert len(net.stakes["tip"].neighbours.peers) == 2
+    assert (tag_of(address("tip")) in net.stakes["0,1"].landmarks.frame.patch.tags) != collisions

@@ -164,7 +164,8 @@ class LocalFrame:
         if neighbours.sparse:
             self._relay_lists()
         self.mean_links = sum(len(body) // 4 - 1 for body in lists.values()) / max(len(lists), 1)
-        complete = not neighbours.misses_some(now_s)
+        # Where frames collide, a link can go unranged for hours, and its absence from a list says nothing.
+        complete = not (model.sheet.radio.collisions or neighbours.misses_some(now_s))
         built = build_patch(b"".join([self._own_list, *lists.values()]), neighbours.sparse, complete, model)
         if built is None:
             lost, self.patch = self.patch is not None, None
