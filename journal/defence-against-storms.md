@@ -84,3 +84,7 @@ and the margin had mostly gone.
 I chose the last on this one seed. The second fault is not mended: the median error stops falling at 0.83 to 0.87 m from 30 rounds after the storm,
 against 0.62 m before it, and `recovery` breaks. A plateau is not what slow shear looks like. My next guess would be the storm's own GPS stakes, whose
 filters may take the surge's displacement for a lasting speed, but `storm-partition` has no GPS stake in its surge and misses by as much.
+
+[The cause was drag](pace-and-recovery.md#the-plateau-after-a-long-storm). With that mended, `storm` and `storm-partition` keep every promise on seed 811, and
+`storm` does on the fresh seed 903, where its stakes' median error is 0.49 m before and 0.51 m at the end. At this size switching censoring off does show: far
+stakes send 1.58 times their calm weather's bytes, against 1.06.

@@ -1,4 +1,4 @@
-# Six ways to be confidently wrong
+# Seven ways to be confidently wrong
 
 Each of these broke `honest` on some seed. In each case I dumped the stakes' links, patches and vectors and compared them with
 the truth, which took minutes. An earlier guess at the first, made without doing that, had cost more and found nothing.
@@ -103,14 +103,7 @@ A stake that hears both now lists the tag with a range of 0, and whoever holds t
 cost a byte for every link and point on air. A stake with a GPS stake's tag also took itself for that stake, and no longer does. Two stakes
 three or four hops apart have no common neighbour to notice them, and can still spoil the patches between them.
 
-## Still wrong
-
-Surveys with 6 neighbours a stake have [an entry of their own](sparse-surveys.md).
-
-Campaign seed 5131 has a coverage of 81% in round 15, before any fault. One first fix is 3.7 standard deviations out and turns the end of the survey.
-I found no fault in the stake there. A spread taken from 16 particles is itself uncertain by 18%, so such draws come more often than a Gaussian's.
-
-## Links that collisions hide
+## 7. Links that collisions hide
 
 **Seen:** the outside audit's 49 stakes with collisions, 2,000 bytes an hour and many restarts. Coverage fell as low as 63%, with wide lobes up to 250 m off.
 
@@ -123,3 +116,13 @@ I found no fault in the stake there. A spread taken from 16 particles is itself 
 | and, with collisions, never read a missing link | 0 | 96% |
 
 I kept the last change alone. On fresh seeds 41 to 80 none broke, and the lowest coverage was 98%.
+
+## Still wrong
+
+Surveys with 6 neighbours a stake have [an entry of their own](sparse-surveys.md).
+
+Campaign seed 5131 has a coverage of 81% in round 15, before any fault. One first fix is 3.7 standard deviations out and turns the end of the survey.
+I found no fault in the stake there. A spread taken from 16 particles is itself uncertain by 18%, so such draws come more often than a Gaussian's.
+
+Campaign seed 7169 falls to 86% for three rounds after a partition that took a random share of the stakes. Errors of 2 to 3 m lie just outside their regions,
+all at one end of the survey. My guess is that the two interleaved meshes floated apart; I did not confirm it.

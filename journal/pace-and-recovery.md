@@ -114,3 +114,7 @@ the end the error was the same, 0.569 m with and 0.570 m without. Then I took th
 
 So fixes make most of the wander, but a perfect filter of either kind would not end the breaks. I had sketched a joint filter of all receivers, which shares
 one velocity through the mesh. It would take about a fifth off their noise, and I did not build it.
+
+The same 200 campaign seeds broke `recovery` 5, 10 and 9 times at three commits that differ in how a restarted stake ranges and is refilled. Their mean final
+error was 0.500, 0.506 and 0.501 m. Only three seeds broke at all three. I ran the first five without their faults, and four ended with the same error. The
+fifth (7025) wiped every disk four times, and with them all that the receivers had averaged.
