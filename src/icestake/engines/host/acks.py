@@ -73,10 +73,12 @@ class Acknowledgements:
 
     def dump_orphans(self) -> None:
         """Saves in the run what this machine keeps for machines that never came back, as their stakes' disks."""
+        share, mirror = self._share, self._mirror
+        lost = {share.host_of[share.row_of[ack.stake]] for ack in (mirror.orphans() if mirror else ())}
         held: dict[int, dict[str, Reading]] = defaultdict(dict)
-        for ack in self._mirror.orphans() if self._mirror else ():
-            host = self._share.host_of[self._share.row_of[ack.stake]]
-            for row in self._ends_on(host, ack.reading):
+        # A link between two machines may have been acknowledged on the one that survived.
+        for ack in mirror.logged(set(share.host_of.tolist())) if mirror and lost else ():
+            for row in (row for host in lost for row in self._ends_on(host, ack.reading)):
                 held[row][reading_id(ack.reading)] = ack.reading
         disks = [MemoryDisk(self._ids[row]) for row in held]
         for disk, readings in zip(disks, held.values(), strict=True):
