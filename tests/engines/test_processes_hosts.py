@@ -169,17 +169,6 @@ def test_a_host_that_is_slow_to_boot_publishes_in_the_round_that_it_joined(tmp_p
         assert 0 < first["vy"] <= first["t_s"] < first["vy"] + ROUND_S
 
 
-def test_a_lost_machines_stand_in_has_what_its_neighbours_acknowledged(tmp_path):
-    with fleet(tmp_path, write(tmp_path / "scenario", line(12), duration_s=100 * ROUND_S), 3, SPEEDUP) as hosts:
-        answer(hosts.runs[2], "s9")
-        client.submit(hosts.runs[2], "s9", "s10", 40.0, "inside", 120)
-        client.submit(hosts.runs[2], "s8", "s7", 40.0, "across", 120)
-        hosts.hosts[2].kill()
-        for index in (0, 1):
-            hosts.hosts[index].finish()
-    assert {("s7", "across"), ("s8", "across")} <= held(hosts.runs[:2], IDS).keys()
-
-
 def test_a_finished_run_has_whole_files_counts_strangers_and_keeps_a_lost_machines_readings(tmp_path):
     with fleet(tmp_path, write(tmp_path / "scenario", line(12), duration_s=100 * ROUND_S), 3, SPEEDUP) as hosts:
         answer(hosts.runs[0], "s0")

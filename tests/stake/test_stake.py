@@ -216,3 +216,10 @@ def test_a_disk_lost_in_the_surveys_first_round_is_refilled():
     assert any(ack.t_s < ROUND_S for ack in mine)
     held = {each for peer in net.disks[name].peers() for each in net.disks[name].link(peer, *ALL_TIME_S)}
     assert mine <= held
+
+
+def test_a_restarted_stake_starts_from_the_box_even_if_evidence_is_waiting():
+    net = Net(grid()).run(20)
+    net.boot("0,0", wiped=True)  # its first wake brings a GPS fix
+    assert reach_m(net.run(1).estimate("0,0")) > MODEL.box_radius_m
+    assert net.run(12).is_open("0,0")

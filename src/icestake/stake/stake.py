@@ -11,6 +11,7 @@ from icestake.stake.disk import Disk, peer_of
 from icestake.stake.estimate import Publisher
 from icestake.stake.landmarks import Landmarks
 from icestake.stake.ledger import Ledger
+from icestake.stake.ledger_outbox import OWN_FRAME
 from icestake.stake.link import KEPT_READINGS
 from icestake.stake.memo import SAVE_ROUNDS, load_memo, save_memo
 from icestake.stake.mode import NOW
@@ -118,7 +119,9 @@ class Stake:
         unheard = self._unheard()
         payloads = self._speaker.speak(now_s, unheard)
         self._censor.settle(unheard)
-        estimate = self._publisher.publish(now_s, self._heard)
+        # A later life starts from the survey's circle, even if frames were waiting for its first wake.
+        reborn = neighbours.round == 1 and now_s >= 2.0 * self._model.round_s
+        estimate = self._publisher.publish(now_s, self._heard and not reborn)
         if (neighbours.round + self.address) % SAVE_ROUNDS == 0 and self._heard:
             self._save()
         self._ledger.evidence_s = self._publisher.evidence_s  # only now: this wake's estimate may never get out
@@ -205,7 +208,7 @@ class Stake:
         cost = self._model.sheet.ranging.exchange_bytes
         share = 0.8 if wanted[0].link is None else 0.4
         spare = self._budget.available(self._now_s)
-        if self._ledger.announcing:  # or a restarted stake would range for rounds before it said a word
+        if self._ledger.urgency(self._now_s) == OWN_FRAME:  # or ranging could keep the ledger silent for rounds
             spare = max(spare - self._framer.cost(self._ledger.least_room(self._now_s) + wire.SECTION_BYTES), 0)
         affordable = int(share * spare) // max(cost, 1)
         asked = [peer for peer in wanted if peer.address in free][:affordable]
