@@ -33,3 +33,8 @@ After recall and saving, 4 of 60 seeds broke it, three by under 0.03 m. In the f
 was converging on a worse answer than its lucky start. With five to eight GPS stakes, that wander is about the size of the
 promise's allowance, and I found no honest way to remove it. Publishing a worse position before a fault would pass, and would
 be a cheat.
+
+## The first wake is not always empty
+
+On an overloaded host, two stakes with old disks missed their first wake, found frames waiting at the next, and published a region at once. Both were covered,
+but the promise is to start from the survey box. The first estimate of a later life is now the circle, whatever it has heard.
