@@ -80,4 +80,4 @@ a round. Its boot number changes anyway, so its peers now take that as a reason 
 - A backbone stake keeps no boot number for most of those that range to it, so the early wipe still lost 50 readings in a crowd. It now notes every sender's
   number for the first 8 rounds, and that run loses none.
 - I held ranging back for the ledger only after a restart, thinking that the wider rule had doubled the campaign's misses of `recovery`. It had not (10 against
-  9), and the three poor crowds lost 439 readings against 241. The wider rule is back.
+  9), and the three poor crowds lost 439 readings against 241. The wider rule is back for crowds. For all stakes, it pushed the traffic after a storm on slow ice over its limit.

@@ -129,6 +129,11 @@ class Ledger:
         result, self._result = self._result, Synced([], [], [])
         return result
 
+    @property
+    def announcing(self) -> bool:
+        """Whether some neighbour may not have seen the stamp yet."""
+        return self._announcements > 0
+
     def urgency(self, now_s: float) -> int:
         """0: nothing to say. 1: call `compose` if a frame goes anyway. 2: worth a frame of its own."""
         if self._announcements and now_s >= self._composed_s + ANNOUNCE_ROUNDS * self._round_s:

@@ -208,7 +208,8 @@ class Stake:
         cost = self._model.sheet.ranging.exchange_bytes
         share = 0.8 if wanted[0].link is None else 0.4
         spare = self._budget.available(self._now_s)
-        if self._ledger.urgency(self._now_s) == OWN_FRAME:  # or ranging could keep the ledger silent for rounds
+        # After a restart, and in a crowd, ranging could otherwise keep the ledger silent for rounds.
+        if self._ledger.announcing or (self.neighbours.crowded and self._ledger.urgency(self._now_s) == OWN_FRAME):
             spare = max(spare - self._framer.cost(self._ledger.least_room(self._now_s) + wire.SECTION_BYTES), 0)
         affordable = int(share * spare) // max(cost, 1)
         asked = [peer for peer in wanted if peer.address in free][:affordable]
