@@ -58,7 +58,7 @@ class Member:
             self.kill()
         elif event.action in ("pause", "resume") and self.pid:
             os.kill(self.pid, signal.SIGSTOP if self.is_paused else signal.SIGCONT)
-            self.published_s = None
+            self.go_away()  # a lagging host may skip the wake that the emulator leaves empty
         elif event.action in ("boot", "resume"):
             self.boot(event.t_s)
         elif event.action != "pause":
@@ -96,7 +96,7 @@ class Member:
                 )
 
     def go_away(self) -> None:
-        """The stake has missed a wake for a reason outside the scenario."""
+        """The stake has missed a wake, so its next one finds nothing waiting."""
         self.was_away, self.published_s = True, None
 
     def wake(self, t_s: float, frames: list[Row], fixes: list[Row]) -> None:
