@@ -76,7 +76,7 @@ a round. Its boot number changes anyway, so its peers now take that as a reason 
 
 ## What the repeated audits added
 
-- One of the audit's crowds of 250 still loses 3 readings, all between two backbone stakes. Crowds of 120 on poor radios still lose up to 2%.
+- One of the audit's crowds of 250 still loses 3 readings, all between two backbone stakes. Crowds of 120 on poor radios still lose up to 3%.
 - A backbone stake keeps no boot number for most of those that range to it, so the early wipe still lost 50 readings in a crowd. It now notes every sender's
   number for the first 8 rounds, and that run loses none.
 - I held ranging back for the ledger only after a restart, thinking that the wider rule had doubled the campaign's misses of `recovery`. It had not (10 against
