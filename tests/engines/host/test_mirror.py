@@ -114,7 +114,7 @@ def test_dead_buddies_are_replaced_by_a_machine_further_off(world):
     assert world.machines[2].released == acks
     world.lose(2)
     world.run(2)
-    assert world.machines[4].mirror.orphans() == acks
+    assert (world.machines[4].mirror.lost_hosts(), world.machines[4].mirror.logged()) == ({2}, acks)
     replacement = world.start(2)
     world.run(20)
     assert replacement.restored == acks

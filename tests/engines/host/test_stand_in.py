@@ -16,7 +16,7 @@ def test_a_lost_stakes_stand_in_has_the_readings_that_a_surviving_neighbour_ackn
     across, inside = Ack(1.0, here, Reading(lost, here, 1.0, 40.0)), Ack(2.0, lost, Reading(lost_too, lost, 2.0, 41.0))
     rows = {each: row for row, each in enumerate(addresses)}
     share = SimpleNamespace(host_of=np.array([0, 1, 1]), row_of=rows, out=tmp_path, index=0)
-    mirror = SimpleNamespace(orphans=lambda: [inside], logged=lambda hosts: [(across, inside)[host] for host in hosts])
+    mirror = SimpleNamespace(lost_hosts=lambda: {1}, logged=lambda: [across, inside])
     host, saved = SimpleNamespace(_share=share, _mirror=mirror, _ids=ids), {}
     host._ends_on = partial(acks.Acknowledgements._ends_on, host)
     monkeypatch.setattr(acks, "dump_disks", lambda run, name, disks: saved.update({d.owner: set(d) for d in disks}))

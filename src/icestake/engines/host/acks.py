@@ -73,11 +73,11 @@ class Acknowledgements:
 
     def dump_orphans(self) -> None:
         """Saves in the run what this machine keeps for machines that never came back, as their stakes' disks."""
-        share, mirror = self._share, self._mirror
-        lost = {share.host_of[share.row_of[ack.stake]] for ack in (mirror.orphans() if mirror else ())}
+        if not (self._mirror and (lost := self._mirror.lost_hosts())):
+            return
         held: dict[int, dict[str, Reading]] = defaultdict(dict)
         # A link between two machines may have been acknowledged on the one that survived.
-        for ack in mirror.logged(set(share.host_of.tolist())) if mirror and lost else ():
+        for ack in self._mirror.logged():
             for row in (row for host in lost for row in self._ends_on(host, ack.reading)):
                 held[row][reading_id(ack.reading)] = ack.reading
         disks = [MemoryDisk(self._ids[row]) for row in held]

@@ -9,7 +9,7 @@ import logging
 import struct
 import time
 from collections import deque
-from collections.abc import Callable, Container, Sequence
+from collections.abc import Callable, Sequence
 from dataclasses import dataclass
 from pathlib import Path
 
@@ -105,16 +105,14 @@ class Mirror:
             elif self._is_heard(held.host) and self._is_owed_back(held):
                 self._offer(held.host, name)
 
-    def orphans(self) -> list[Ack]:
-        """What this machine keeps for others that it no longer hears, or has not finished giving back."""
-        kept = [held for held in self._logs.values() if held.host != self._network.index]
-        lost = {held.host for held in kept if not self._is_heard(held.host) or self._is_owed_back(held)}
-        return self.logged(lost)
+    def lost_hosts(self) -> set[int]:
+        """Those for which this machine keeps readings, and which it no longer hears or has not given them all back."""
+        kept = [held for held in self._logs.values() if held.host != self._network.index and held.size]
+        return {held.host for held in kept if not self._is_heard(held.host) or self._is_owed_back(held)}
 
-    def logged(self, hosts: Container[int]) -> list[Ack]:
-        """What these hosts have acknowledged, as far as this machine has their logs."""
-        logs = [held for held in self._logs.values() if held.host in hosts]
-        return [ack for held in logs for _, ack in ack_log.decode(held.read(0, held.size))]
+    def logged(self) -> list[Ack]:
+        """What any host has acknowledged, as far as this machine has their logs."""
+        return [ack for held in self._logs.values() for _, ack in ack_log.decode(held.read(0, held.size))]
 
     def close(self) -> None:
         for held in self._logs.values():
