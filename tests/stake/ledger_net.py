@@ -7,6 +7,7 @@ from collections.abc import Callable
 from icestake.stake.budget import Budget
 from icestake.stake.disk import ALL_TIME_S, Disk, reading_id
 from icestake.stake.ledger import Ledger
+from icestake.stake.ledger_means import Means
 from icestake.stake.ports import RadioSheet, Reading, address
 from icestake.storage.memory import MemoryDisk
 
@@ -36,7 +37,9 @@ class Node:
         self.notes: list[str] = []
 
     def boot(self, t_s: float, room: int, trip_s: float) -> None:
-        self.ledger = Ledger(self.address, self.disk, ROUND_S, t_s + self.clock_error_s, room, trip_s)
+        self.ledger = Ledger(
+            self.address, self.disk, ROUND_S, t_s + self.clock_error_s, Means(room, trip_s, batch_room=room)
+        )
         self.budget = Budget(RadioSheet(), ROUND_S, t_s + self.clock_error_s)
         self.inbox: list[tuple[float, int, bytes]] = []
         self.fresh: Counter[str] = Counter()  # in this life

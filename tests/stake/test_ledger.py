@@ -12,6 +12,7 @@ from icestake.stake import ledger_wire as wire
 from icestake.stake.budget import Supply
 from icestake.stake.disk import Changes, reading_id
 from icestake.stake.ledger import Ledger
+from icestake.stake.ledger_means import Means
 from icestake.stake.ports import Reading, address
 from icestake.storage.memory import MemoryDisk
 from icestake.storage.sqlite import SqliteDisk, disk_path
@@ -88,12 +89,15 @@ def test_a_reading_starved_of_frames_is_overdue_but_one_for_a_dead_peer_is_not()
 @pytest.mark.parametrize("restart", [False, True])
 def test_without_an_ample_supply_a_reading_is_used_only_once_it_is_acknowledged(supply, restart):
     a, b, disk = address("a"), address("b"), MemoryDisk("a")
-    asker, peer = Ledger(a, disk, ROUND_S, 0.0, supply=supply), Ledger(b, MemoryDisk("b"), ROUND_S, 0.0, supply=supply)
+    asker, peer = (
+        Ledger(a, disk, ROUND_S, 0.0, Means(supply=supply)),
+        Ledger(b, MemoryDisk("b"), ROUND_S, 0.0, Means(supply=supply)),
+    )
     reading = Reading(a, b, 0.0, 50.0)
     asker.measured(b, 0.0, 50.0)
     assert asker.sync(0.0).fresh == []
     if restart:
-        asker = Ledger(a, disk, ROUND_S, 10.0, supply=supply)
+        asker = Ledger(a, disk, ROUND_S, 10.0, Means(supply=supply))
     assert asker.recall(per_link=6) == []
     assert asker.may_range([b], 20.0) == set()
     peer.hear(a, asker.compose(20.0, 200), 21.0)
@@ -108,7 +112,7 @@ def test_without_an_ample_supply_a_reading_is_used_only_once_it_is_acknowledged(
 
 @pytest.mark.parametrize(("supply", "free"), [(Supply.AMPLE, {2, 3}), (Supply.LOSSY, {3}), (Supply.POOR, set())])
 def test_an_unanswered_reading_holds_up_more_ranging_the_scarcer_the_supply(supply, free):
-    ledger = Ledger(1, MemoryDisk("a"), ROUND_S, 0.0, supply=supply)
+    ledger = Ledger(1, MemoryDisk("a"), ROUND_S, 0.0, Means(supply=supply))
     ledger.measured(2, 0.0, 50.0)
     ledger.sync(0.0)
     assert ledger.may_range([2, 3], ROUND_S) == free
@@ -341,7 +345,7 @@ def test_one_key_submitted_at_both_ends_at_once_gets_one_value(seed):
 )
 def test_a_bad_submission_is_refused(key, peer, range_m):
     with pytest.raises(UserError):
-        Ledger(1, MemoryDisk("a"), ROUND_S, 0.0, max_room=40).submit(0.0, key, peer, range_m)
+        Ledger(1, MemoryDisk("a"), ROUND_S, 0.0, Means(max_room=40)).submit(0.0, key, peer, range_m)
 
 
 def test_a_key_cannot_pose_as_a_measured_reading():

@@ -2,7 +2,7 @@
 
 The asker syncs a reading and then offers it until it is answered. The other end syncs it, acknowledges it, and answers.
 A stake that may have lost something stamps its sections with its boot time, and any change of stamp makes each
-neighbour check that it still holds their link's readings. docs/readings.md has the whole protocol.
+neighbour make sure that it still holds their link's readings. docs/readings.md has the whole protocol.
 """
 
 import math
@@ -13,14 +13,18 @@ from icestake.errors import UserError
 from icestake.stake import ledger_wire as wire
 from icestake.stake.budget import Supply
 from icestake.stake.disk import DERIVED_ID, Disk, DiskDamagedError, DiskError, peer_of
+from icestake.stake.ledger_book import refill_bytes
 from icestake.stake.ledger_exchange import Exchange, Synced
-from icestake.stake.ledger_outbox import LEAST_ROOM, NOTHING, OWN_FRAME, RIDE_ALONG, Errand
+from icestake.stake.ledger_means import BULK_ROUNDS, LEAST_ROOM, REFILL_ROUNDS, Means
+from icestake.stake.ledger_outbox import NOTHING, OWN_FRAME, RIDE_ALONG, Errand
+from icestake.stake.ledger_senders import Senders
+from icestake.stake.ledger_wire import Notice
 from icestake.stake.ports import Reading
 
 FIRST_BOOT_ROUNDS = 1.25  # a stake that boots sooner than this has had no time to store anything in an earlier life
-ANNOUNCEMENTS = 6  # frames that a stamped stake makes sure to send after it boots or meets someone ...
-ANNOUNCE_ROUNDS = 2.5  # ... at least this often
-MAX_SENDERS = 4096
+ANNOUNCE_ROUNDS = 2.5  # after it boots or meets someone, a stamped stake sends a frame this often, `Means.tries` times
+CROWD = 20  # with fewer links, a stake's neighbours fill up as it does; with fewer in earshot, the air has room
+HUSH_ROUNDS = 5  # where a crowd's frames collide, new readings wait this long after any word of a refill
 MAX_BACKLOG = 20  # of readings that await an answer; with more, ranging waits. A poor stake allows none
 
 _T = TypeVar("_T")
@@ -32,38 +36,28 @@ class Ledger:
     No method raises because of the disk or of what was heard. `sync` reports such trouble in its notes.
     """
 
-    def __init__(
-        self,
-        own_address: int,
-        disk: Disk,
-        round_s: float,
-        now_s: float,
-        max_room: int = 200,
-        trip_s: float = 3.2,
-        supply: Supply = Supply.AMPLE,
-    ) -> None:
-        """`max_room`, the most that `compose` is ever given, limits keys. `trip_s` is a frame's longest delay.
-
-        Unless the `supply` is ample, a reading measured here is kept from the estimator until it is answered.
-        """
+    def __init__(self, own_address: int, disk: Disk, round_s: float, now_s: float, means: Means | None = None) -> None:
+        """Unless the supply is ample, a reading measured here is kept from the estimator until it is answered."""
         self.evidence_s: float | None = None  # the stake keeps it current; it is saved along with other commits
         self.malformed = 0  # sections dropped
-        self._own, self._tag, self._supply = own_address, wire.tag(own_address), supply
-        self._disk, self._round_s, self._trip_s, self._now_s = disk, round_s, trip_s, now_s
-        self._max_room = max_room
-        self._max_key_bytes = min(wire.MAX_KEY_BYTES, max_room - wire.STAMP_BYTES - wire.SUBMITTED_OVERHEAD_BYTES)
+        self.means = means = means or Means()
+        self.senders = Senders()
+        self._own, self._tag = own_address, wire.tag(own_address)
+        self._disk, self._round_s, self._now_s = disk, round_s, now_s
+        self._max_key_bytes = min(wire.MAX_KEY_BYTES, means.max_room - wire.STAMP_BYTES - wire.SUBMITTED_OVERHEAD_BYTES)
         self._exchange: Exchange | None = None  # None until the disk has been opened
         self._errands: dict[int, list[Errand]] = {}  # the exchange's, by peer
         self._inbox: list[tuple[int, bytes, float]] = []
         self._result = Synced([], [], [])
-        self._stamps: dict[int, bytes] = {}  # of every sender heard
-        self._suspects: set[int] = set()  # peers that may have lost readings
-        self._failing = False
+        self._failing = self._pressed = self._hushed = self._full = self._warned = False
         self._fresh_from_s = self._unsure_before_s = self._composed_s = -math.inf
-        self._stamp, self._announcements = b"", 0
+        self._stamp = self._notice = b""  # these open every section
+        self._announcements = self._composed = 0
+        self._take_census()
         if now_s >= FIRST_BOOT_ROUNDS * round_s:
-            self._begin_life()
-        self._attempt(lambda exchange: None)
+            self._begin_life(empty=False)
+        if self._attempt(lambda exchange: not exchange.book.link_bytes) and self._stamp:
+            self._begin_life(empty=True)
 
     def measured(self, peer: int, now_s: float, range_m: float) -> None:
         """Takes a ranging result, rounded to a centimetre and a second. It counts once `sync` returns it."""
@@ -89,32 +83,23 @@ class Ledger:
             for reading in readings:
                 if self._own in (reading.a, reading.b):
                     exchange.restore(reading)
-                    if self._stamps.get(peer := peer_of(reading, self._own)):
-                        self._suspects.add(peer)
+                    if self.senders.stamp_of(peer := peer_of(reading, self._own)):
+                        self.senders.met.add(peer)
             self._commit(exchange)
             return True
 
         return bool(self._attempt(act))
 
-    def hear(self, sender: int, section: bytes, now_s: float) -> bool:
+    def hear(self, sender: int, section: bytes, now_s: float, boot: int = 0) -> bool:
         """Takes the section of any valid frame, even an empty one, with the time at which the frame arrived.
 
-        Returns whether a sender that was heard before has a new stamp.
+        Returns whether the sender, or its life, is new.
         """
-        known = self._stamps.get(sender)
-        if new := known is None or (section != b"" and known != wire.stamp_of(section)):
-            self._meet(sender, wire.stamp_of(section))
+        if (new := self.senders.hear(sender, boot, section, now_s)) and self._stamp:
+            self._announcements = self.means.tries  # the sender has not seen my stamp yet, or has forgotten it
         if sender in self._errands or (section and section.find(self._tag) >= 0):
             self._inbox.append((sender, section, now_s))
-        return new and known is not None
-
-    def suspect(self, peer: int) -> None:
-        """Takes other news of a restart. One at the very start of the survey shows no stamp."""
-        self._suspects.add(peer)
-
-    def stamp_of(self, sender: int) -> bytes:
-        """The last stamp heard from a stake; empty if it has none."""
-        return self._stamps.get(sender, b"")
+        return new
 
     @property
     def awaited(self) -> Iterable[int]:
@@ -124,10 +109,23 @@ class Ledger:
     def sync(self, now_s: float) -> Synced:
         """Acts on everything taken since the last call, in at most one commit."""
         self._now_s = now_s
+        if len(self.senders.lives) != self._census:
+            self._take_census()
         self._attempt(self._sync)
+        self._take_stock(now_s)
         self._inbox.clear()
         result, self._result = self._result, Synced([], [], [])
         return result
+
+    @property
+    def pressed(self) -> bool:
+        """Whether refills need all the stake's bytes, as of the last `sync`. Then it must send nothing else."""
+        return self._pressed
+
+    @property
+    def hushed(self) -> bool:
+        """Whether a crowd's refills need the air, as of the last `sync`."""
+        return self._hushed
 
     @property
     def announcing(self) -> bool:
@@ -136,27 +134,43 @@ class Ledger:
 
     def urgency(self, now_s: float) -> int:
         """0: nothing to say. 1: call `compose` if a frame goes anyway. 2: worth a frame of its own."""
-        if self._announcements and now_s >= self._composed_s + ANNOUNCE_ROUNDS * self._round_s:
+        rested = now_s >= self._composed_s + ANNOUNCE_ROUNDS * self._round_s
+        if self._announcements and rested:
             return OWN_FRAME
         urgency = self._exchange.outbox.urgency(now_s) if self._exchange else NOTHING
-        return urgency or (RIDE_ALONG if self._stamp else NOTHING)
+        if self._hushed and not (rested or self._pressed):
+            urgency = min(urgency, RIDE_ALONG)
+        return urgency or (RIDE_ALONG if self._stamp or self._notice else NOTHING)
 
     def overdue(self, now_s: float) -> bool:
         """True if a promise is running late: stop ranging, and give `compose` a whole frame without delay."""
         return self._exchange is not None and bool(self._errands) and self._exchange.outbox.overdue(now_s)
 
+    def hurried(self, now_s: float) -> bool:
+        """Whether a frame for the ledger must not wait until other records can be paid for too."""
+        unannounced = bool(self._stamp) and self._composed < self.means.tries and self.urgency(now_s) == OWN_FRAME
+        return unannounced or self._pressed or self.overdue(now_s)
+
     def least_room(self, now_s: float) -> int:
-        """The smallest `room` in which everything that is waiting can make progress."""
-        room = self._exchange.outbox.least_room(now_s) if self._exchange else LEAST_ROOM
-        return min(len(self._stamp) + room, self._max_room)
+        """The smallest `room` that is worth composing: everything that is waiting can make progress in it."""
+        head, most = len(self._stamp + self._notice), None
+        if self._pressed or self.overdue(now_s):
+            most = self.means.batch_room - head
+        elif self.hurried(now_s):
+            most = LEAST_ROOM
+        return min(head + (self._exchange.outbox.least_room(now_s, most) if self._exchange else 0), self.means.max_room)
 
     def compose(self, now_s: float, room: int) -> bytes:
         """The section for a frame that will be sent now: at most `room` bytes."""
-        stamp = self._stamp
-        if room < len(stamp):
+        head = self._stamp + self._notice
+        if room < len(head):
             return b""
-        self._composed_s, self._announcements = now_s, max(self._announcements - 1, 0)
-        return stamp + (self._attempt(lambda exchange: exchange.outbox.compose(now_s, room - len(stamp))) or b"")
+        self._composed_s, self._composed, self._announcements = (
+            now_s,
+            self._composed + 1,
+            max(self._announcements - 1, 0),
+        )
+        return head + (self._attempt(lambda exchange: exchange.outbox.compose(now_s, room - len(head))) or b"")
 
     @property
     def backlog(self) -> int:
@@ -168,32 +182,61 @@ class Ledger:
         return sum(not errand.is_repair for errand in self._errands.get(peer, ()))
 
     def may_range(self, peers: Iterable[int], now_s: float) -> set[int]:
-        """Those of the peers with which a new reading would not hold up the acknowledgement of earlier ones."""
-        if self.backlog > (0 if self._supply is Supply.POOR else MAX_BACKLOG) or self.overdue(now_s):
+        """Those of the peers with which a new reading would hold up no acknowledgement and no refill."""
+        supply, notices = self.means.supply, self.senders.notices
+        if (
+            self._pressed
+            or self._hushed
+            or self.backlog > (0 if supply is Supply.POOR else MAX_BACKLOG)
+            or self.overdue(now_s)
+        ):
             return set()
-        most = 1 if self._supply is Supply.AMPLE else 0
-        return {peer for peer in peers if self.unconfirmed_with(peer) <= most}
+        most = 1 if supply is Supply.AMPLE else 0
+        return {each for each in peers if self.unconfirmed_with(each) <= most and notices.get(each) != Notice.REFILLING}
+
+    def share(self, readings: int) -> float:
+        """The part of the stakes in earshot that one stake could refill, if it had this many readings with each."""
+        return self._backbone_bytes / refill_bytes(readings * wire.READING_BYTES) / max(self._census, 1)
+
+    def affords(self, peer: int, readings: int) -> bool:
+        """Whether a link may grow to this many readings: both ends could still give back all that they hold."""
+        return not (self._full or peer in self.senders.notices) and self.share(readings) >= 1.0
 
     def recall(self, per_link: int) -> list[Reading]:
         """The newest readings of each link on the disk, oldest first, for an estimator that has just booted."""
         return self._attempt(lambda exchange: exchange.book.newest(per_link, exchange.waits_for_answer)) or []
 
-    def _begin_life(self) -> None:
-        self._stamp, self._announcements = wire.stamp(self._now_s, self._round_s), ANNOUNCEMENTS
+    def _take_census(self) -> None:
+        """Where frames collide, a stake's capacity depends on its share of the air. The backbone's is the largest."""
+        heard, capacity = self.senders.lives, self.means.capacity_bytes
+        self._census = len(heard)
+        self._capacity_bytes, self._backbone_bytes = (capacity(each, heard, self._round_s) for each in (self._own, 0))
+
+    def _take_stock(self, now_s: float) -> None:
+        if (exchange := self._exchange) is None:
+            self._pressed = self._hushed = False
+            return
+        jammed = self._census > CROWD and self.means.shared_bps > 0
+        self._full = exchange.book.debt_bytes >= self._capacity_bytes
+        self._pressed = bool(self._errands) and exchange.outbox.pressed(now_s, jammed)
+        self._hushed = jammed and (self._pressed or now_s < self.senders.refilling_s + HUSH_ROUNDS * self._round_s)
+        if self._hushed:
+            exchange.outbox.postpone_offers(now_s + self._round_s / 2)
+        if self._pressed:
+            self._notice = bytes((Notice.REFILLING,))
+        else:
+            self._notice = bytes((Notice.FULL,)) if self._full and len(exchange.book.link_bytes) > CROWD else b""
+
+    def _begin_life(self, empty: bool) -> None:
+        self._stamp = wire.stamp(self._now_s, self._round_s, empty)
+        self._announcements, self._composed = self.means.tries, 0
         self._unsure_before_s = self._now_s + self._round_s
 
-    def _meet(self, sender: int, stamp: bytes) -> None:
-        """A late frame from an earlier life counts as a change too: what it carries may be gone from the sender."""
-        if stamp or sender in self._stamps:
-            self._suspects.add(sender)
-        if self._stamp:  # the sender has not seen my stamp yet, or has forgotten it
-            self._announcements = ANNOUNCEMENTS
-        if len(self._stamps) >= MAX_SENDERS:
-            self._stamps.clear()
-        self._stamps[sender] = stamp
-
     def _sync(self, exchange: Exchange) -> None:
-        from_this_life = []
+        senders, from_this_life = self.senders, []
+        for peer in sorted(senders.met):  # first, or what they have just sent would go back to them
+            exchange.repair(peer, self._now_s)
+        senders.met.clear()
         for sender, section, heard_s in self._inbox:
             try:
                 records = wire.unpack(section, sender, self._own)
@@ -202,14 +245,14 @@ class Ledger:
                 continue
             if sender != self._own:
                 exchange.receive(sender, records, heard_s)
-                if self._stamps.get(sender) == wire.stamp_of(section) != b"":
+                if senders.stamp_of(sender) == wire.stamp_of(section) != b"":
                     from_this_life.append((sender, records))
         try:
             self._commit(exchange)
         finally:  # a full disk can still be read
-            for peer in sorted(self._suspects):
-                exchange.repair(peer, self._now_s)
-            self._suspects.clear()
+            for peer in sorted(senders.restarted):
+                exchange.repair(peer, self._now_s, wire.began_empty(senders.stamp_of(peer)))
+            senders.restarted.clear()
         for sender, records in from_this_life:
             exchange.take_as_proof(sender, records)
 
@@ -220,6 +263,11 @@ class Ledger:
             if self._failing:
                 self._failing = False
                 notes.append("the disk works again")
+            if not self._warned and exchange.book.debt_bytes * BULK_ROUNDS > REFILL_ROUNDS * self._capacity_bytes:
+                self._warned = True
+                notes.append(
+                    f"holds more readings than it could give back to all its neighbours in {REFILL_ROUNDS} rounds"
+                )
         self._result.acks.extend(acks)
         self._result.notes.extend(notes)
 
@@ -227,9 +275,7 @@ class Ledger:
         """Acts on the exchange. If the disk fails, nothing that waited for it is acknowledged, and None is returned."""
         try:
             if self._exchange is None:
-                self._exchange = Exchange(
-                    self._own, self._disk, self._round_s, self._trip_s, self._unsure_before_s, self._supply
-                )
+                self._exchange = Exchange(self._own, self._disk, self._round_s, self.means, self._unsure_before_s)
                 self._errands = self._exchange.outbox.errands
                 if self.evidence_s is None:
                     self.evidence_s = self._disk.evidence_s()
@@ -250,7 +296,7 @@ class Ledger:
             self._fail(error)
             return
         self._result.notes.append(f"the disk is damaged ({damage}); it was set aside and neighbours will refill it")
-        self._begin_life()
+        self._begin_life(empty=True)
 
     def _fail(self, error: DiskError) -> None:
         if self._exchange is not None:

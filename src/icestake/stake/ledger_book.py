@@ -2,8 +2,16 @@
 
 from collections.abc import Callable
 
+from icestake.stake import ledger_wire as wire
 from icestake.stake.disk import ALL_TIME_S, Changes, Disk, peer_of
 from icestake.stake.ports import Reading
+
+UNASKED_BYTES = 3.5 * wire.READING_BYTES  # so few readings are about as short as asking whether they are needed
+
+
+def refill_bytes(reading_bytes: float) -> float:
+    """The most that it takes to refill a link with this many bytes of readings, if no frame is lost."""
+    return wire.HISTORY_BYTES + reading_bytes + wire.CHECK_BYTES * (reading_bytes > UNASKED_BYTES)
 
 
 class Book:
@@ -17,6 +25,10 @@ class Book:
         self._add: dict[str | tuple[int, int, float], Reading] = {}
         self._offer: list[Reading] = []
         self._drop: list[Reading] = []
+        self.link_bytes: dict[int, float] = {}  # of the readings on disk, by peer
+        self.debt_bytes = 0.0  # what it would take to refill every peer
+        for peer in disk.peers():
+            self._count(peer, sum(map(wire.size_of, disk.link(peer, *ALL_TIME_S))))
 
     def find(self, key: str) -> Reading | None:
         held = self._add.get(key) or self._disk.find(key)
@@ -82,8 +94,16 @@ class Book:
         self.unconfirmed.difference_update(changes.drop)
         self.unconfirmed.update(changes.unconfirmed)
         self._confirmed = []
+        for sign, readings in ((-1, changes.drop), (1, changes.add)):
+            for reading in readings:
+                self._count(peer_of(reading, self._own), sign * wire.size_of(reading))
         self.discard()
         return changes
 
     def discard(self) -> None:
         self._add, self._offer, self._drop = {}, [], []
+
+    def _count(self, peer: int, more_bytes: float) -> None:
+        before = self.link_bytes.get(peer)
+        after = self.link_bytes[peer] = (before or 0.0) + more_bytes
+        self.debt_bytes += refill_bytes(after) - (0.0 if before is None else refill_bytes(before))

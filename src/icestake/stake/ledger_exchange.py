@@ -9,6 +9,7 @@ from icestake.stake import ledger_wire as wire
 from icestake.stake.budget import Supply
 from icestake.stake.disk import ALL_TIME_S, Disk, peer_of
 from icestake.stake.ledger_book import Book
+from icestake.stake.ledger_means import Means
 from icestake.stake.ledger_outbox import Errand, Outbox
 from icestake.stake.ledger_wire import Kind, Record
 from icestake.stake.ports import Reading
@@ -26,14 +27,12 @@ class Synced(NamedTuple):
 class Exchange:
     """Every method may raise `DiskError`, after which the caller calls `abandon`."""
 
-    def __init__(
-        self, own_address: int, disk: Disk, round_s: float, trip_s: float, unsure_before_s: float, supply: Supply
-    ) -> None:
+    def __init__(self, own_address: int, disk: Disk, round_s: float, means: Means, unsure_before_s: float) -> None:
         """An earlier life may have synced readings from before `unsure_before_s` and died before acknowledging them."""
         self.book = Book(own_address, disk)
-        self.outbox = Outbox(round_s, trip_s, self.book)
+        self.outbox = Outbox(round_s, means, self.book)
         self._own, self._disk, self._round_s = own_address, disk, round_s
-        self._unsure_before_s, self._supply = unsure_before_s, supply
+        self._unsure_before_s, self._supply = unsure_before_s, means.supply
         self._acked_early: set[Reading] = set()
         self._refused: dict[str, int] = {}  # key: the peer that holds it for another link
         self._released: list[Reading] = []  # mine, just confirmed, and kept from the estimator until now
@@ -90,19 +89,18 @@ class Exchange:
                 self._take_readings(sender, record, heard_s)
         self.outbox.heard(sender, heard_s, busy)
 
-    def repair(self, peer: int, now_s: float) -> None:
+    def repair(self, peer: int, now_s: float, emptied: bool = False) -> None:
         """Starts afresh on making sure that the peer holds every acknowledged reading of the link."""
-        errands = repair.begin(peer, self.book.confirmed(peer, ALL_TIME_S), self.outbox.swamped)
-        self.outbox.remove(peer, lambda errand: errand.is_repair)
-        self.outbox.add(errands, now_s)
+        readings = self.book.confirmed(peer, ALL_TIME_S)
+        self.outbox.start_afresh(peer, (repair.send if emptied else repair.begin)(peer, readings), now_s)
 
     def take_as_proof(self, peer: int, records: list[Record]) -> None:
-        """A peer that asks about the very readings that I would ask about holds them, so one check serves both."""
-        if codes := [record.code for record in records if record.kind is Kind.CHECK]:
-            self.outbox.remove(peer, lambda errand: errand.kind is Kind.CHECK and errand.code in codes)
-            readings = self.book.confirmed(peer, ALL_TIME_S) if self.outbox.swamped else []
-            if readings and wire.check_codes(readings)[-1] in codes:  # and those that would have gone unasked
-                self.outbox.remove(peer, lambda errand: errand.is_repair)
+        """A peer that sends or asks about the very readings that I would holds them, so one errand serves both."""
+        codes = [record.code for record in records if record.kind is Kind.CHECK or record.kind is Kind.HISTORY]
+        if codes and peer in self.outbox.errands:
+            readings = self.book.confirmed(peer, ALL_TIME_S)
+            whole = wire.code(readings) in codes or wire.check_codes(readings)[-1] in codes
+            self.outbox.remove(peer, lambda errand: errand.is_repair and (whole or errand.code in codes))
 
     def commit(self, now_s: float, evidence_s: float | None) -> Synced:
         if changes := self.book.commit(evidence_s):

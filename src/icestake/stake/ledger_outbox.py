@@ -5,29 +5,32 @@ Everything has two times. From `ride_s` it joins any frame that goes; from `due_
 
 import math
 from collections.abc import Callable, Iterable, Iterator
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
+from itertools import groupby
 
 from icestake.stake import ledger_wire as wire
 from icestake.stake.ledger_book import Book
+from icestake.stake.ledger_means import LEAST_ROOM, REFILL_ROUNDS, Means
 from icestake.stake.ledger_wire import Kind
 from icestake.stake.ports import Reading
-from icestake.stake.wire import MAX_SECTION_BODY
 
 NOTHING, RIDE_ALONG, OWN_FRAME = 0, 1, 2
-LEAST_ROOM = 32  # holds any record but a submitted reading with a long key
 
 ANSWER_HOLD_ROUNDS = 2  # an answer waits this long for a frame to ride in
 PATIENT_ROUNDS = ANSWER_HOLD_ROUNDS + 2  # the wait for an answer that may be held
-BUSY_REPAIR_ROUNDS = 10  # a busy peer may have missed a repair, and stay busy for longer than that can wait
 # (tries since the peer was last heard, rounds until the next). 14 tries in 30 rounds leave 5e-8 at 30% loss.
 RETRY_ROUNDS = ((14, 2), (75, 4), (math.inf, 9))
 OVERDUE_ROUNDS = 5  # of the 30 in which a reading must be acknowledged, or the 50 for a repair
-REPAIR_TRIES = 6  # repairs are large, so after this many they wait until the peer is heard
+YIELD_ROUNDS = 10  # of those 30, in which a new reading gives way to repairs
+HASTE_ROUNDS = 20  # of those 50, after which a short repair goes in every round
+REPAIR_TRIES = 6  # histories can be long, so after this many only a short part goes until the peer is heard
 STALLED_TRIES = 4
 STALLED_SNUBS = 24  # a peer that talks but never answers has a failing disk ...
 SNUBBED_ROUNDS = 8  # ... and is asked this seldom
-SWAMPED_PEERS = 16  # with errands for more, as in a crowd after a mass restart, small frames waste too much
+PRESSED_ROUNDS = 10  # repairs that may need the bytes of more rounds than this leave none for anything else
 SMALLEST_PART = 8  # readings; a smaller part of a history waits for a roomier frame
+JAMMED_BYTES = 25  # in a crowd whose frames collide, so does more than this
+_SLACK_BYTES = 8  # by which a record can be longer than is typical
 _EARLY_ROUNDS = 0.5  # wakes are not exactly a round apart
 _CROSSING_TRIPS = 1.5  # a frame heard within this many longest one-way trips of mine probably left before mine arrived
 
@@ -40,6 +43,8 @@ class Errand:
     reading: Reading | None = None
     span_s: tuple[int, int] = (0, 0)
     is_repair: bool = False  # it concerns readings that were acknowledged before
+    owed_s: float = -math.inf  # when the peer was found to have restarted, and so may have lost what this carries
+    count: int = 1  # of the readings in a history
     since_s: float = 0.0  # when the work that it is part of began
     ride_s: float = -math.inf
     due_s: float = -math.inf
@@ -48,9 +53,13 @@ class Errand:
     snubs: int = 0  # times that the peer was heard without the answer
 
     @property
-    def turn(self) -> tuple[bool, float]:
-        """Sorts new readings before repairs, and the longest waiting first."""
-        return self.is_repair, self.sent_s if self.sent_s < math.inf else -math.inf
+    def size(self) -> float:
+        """About that of its record."""
+        if self.kind is Kind.CHECK:
+            return wire.CHECK_BYTES
+        if self.reading and self.reading.key:
+            return wire.size_of(self.reading)
+        return wire.HISTORY_BYTES + self.count * wire.READING_BYTES
 
     @property
     def stalled(self) -> bool:
@@ -65,24 +74,20 @@ class _Answer:
 
 
 class Outbox:
-    def __init__(self, round_s: float, trip_s: float, book: Book) -> None:
+    def __init__(self, round_s: float, means: Means, book: Book) -> None:
         self.errands: dict[int, list[Errand]] = {}  # by peer; no empty lists
         self._answers: dict[bytes, _Answer] = {}  # by code, oldest first
-        self._round_s = round_s
-        self._crossing_s = _CROSSING_TRIPS * trip_s
+        self._round_s, self._means = round_s, means
+        self._crossing_s = _CROSSING_TRIPS * means.trip_s
         self._book = book  # histories stay on disk until they are sent
 
     def __iter__(self) -> Iterator[Errand]:
         for errands in self.errands.values():
             yield from errands
 
-    @property
-    def swamped(self) -> bool:
-        return len(self.errands) > SWAMPED_PEERS
-
     def add(self, errands: Iterable[Errand], since_s: float) -> None:
         for errand in errands:
-            errand.since_s = since_s
+            errand.since_s, errand.owed_s = since_s, since_s if errand.is_repair else -math.inf
             self.errands.setdefault(errand.peer, []).append(errand)
 
     def finish(self, errand: Errand) -> None:
@@ -105,8 +110,7 @@ class Outbox:
                 continue
             errand.tries = 0
             if busy:
-                latest_s = self._after(errand.sent_s, BUSY_REPAIR_ROUNDS if errand.is_repair else PATIENT_ROUNDS)
-                errand.ride_s = errand.due_s = min(self._after(heard_s, PATIENT_ROUNDS), latest_s)
+                errand.ride_s = errand.due_s = self._after(errand.sent_s, PATIENT_ROUNDS)
             elif errand.snubs > STALLED_SNUBS:
                 errand.ride_s = errand.due_s = self._after(errand.sent_s, SNUBBED_ROUNDS)
             elif errand.ride_s > -math.inf:
@@ -128,38 +132,63 @@ class Outbox:
         begun_by_s = now_s - OVERDUE_ROUNDS * self._round_s
         return (each for each in self if each.since_s <= begun_by_s and each.due_s <= now_s and not each.stalled)
 
-    def least_room(self, now_s: float) -> int:
-        """The room in which every waiting errand can make progress, or a full frame if very many are late."""
-        ready = [errand for errand in self if errand.ride_s <= now_s]
-        if len({errand.peer for errand in ready}) > SWAMPED_PEERS and self.overdue(now_s):
-            return MAX_SECTION_BODY
-        keys = [errand.reading.key for errand in ready if errand.reading]
-        return max([LEAST_ROOM, *(len(key.encode()) + wire.SUBMITTED_OVERHEAD_BYTES for key in keys)])
+    def start_afresh(self, peer: int, repairs: Iterable[Errand], now_s: float) -> None:
+        """The peer has restarted. An offer to it is now as pressing as a repair: it may have been acknowledged."""
+        self.remove(peer, lambda errand: errand.is_repair)
+        for errand in self.errands.get(peer, ()):
+            errand.owed_s, errand.tries, errand.snubs = now_s, 0, 0
+        self.add(repairs, now_s)
+
+    def postpone_offers(self, until_s: float) -> None:
+        for errand in self:
+            if errand.kind is Kind.OFFER and errand.owed_s == -math.inf:
+                errand.due_s = max(errand.due_s, until_s)
+                errand.ride_s = max(errand.ride_s, until_s)
+
+    def pressed(self, now_s: float, jammed: bool) -> bool:
+        """Whether the repairs under way may need all the stake's bytes to end in time."""
+        means, begun_s = self._means, now_s - REFILL_ROUNDS * self._round_s
+        repairs = [each for each in self if each.owed_s > begun_s and each.due_s < math.inf]
+        if not repairs:
+            return False
+        tries = means.tries
+        owed = sum(each.size for each in repairs if each.tries < tries and each.snubs <= STALLED_SNUBS)
+        last_tries = tries * (means.frame_bytes + wire.CHECK_BYTES) / means.round_bytes
+        return owed > (JAMMED_BYTES if jammed else max(PRESSED_ROUNDS - last_tries, 0.0) * means.delivered_bytes)
+
+    def least_room(self, now_s: float, most: int | None) -> int:
+        """The room in which every waiting errand can make progress. With `most`, one for them all, up to that."""
+        ready, room = [errand for errand in self if errand.ride_s <= now_s], LEAST_ROOM
+        if most is not None:
+            size = sum(each.size for each in ready) + sum(wire.ANSWERS[each.kind] for each in self._answers.values())
+            room = min(int(size) + _SLACK_BYTES * (size > 0), most)
+        return max([room, *(int(errand.size) for errand in ready if errand.kind is Kind.SUBMITTED)])
 
     def compose(self, now_s: float, room: int) -> bytes:
-        """Answers first, as each one stops a resend; then new readings; then repairs. The longest waiting lead.
+        """Answers first, as each one stops a resend; then the errands in their turn.
 
-        In a crowd the answers may never end, so readings that have waited long for their turn go ahead of them.
+        In a crowd the answers may never end, so they leave up to half the room to late errands.
         """
-        section = b""
-        if len(self._answers) > SWAMPED_PEERS:
-            rested_s = now_s - OVERDUE_ROUNDS * self._round_s
-            late = [e for e in self._late(now_s) if e.kind is Kind.OFFER and not rested_s < e.sent_s < math.inf]
-            late.sort(key=lambda errand: errand.turn)
-            section = self._pack_offers(late, now_s, room // 2)
-        section += self._pack_answers(room - len(section)) if self._answers else b""
-        ready = [errand for errand in self if errand.ride_s <= now_s]
-        ready.sort(key=lambda errand: errand.turn)
-        offers = [errand for errand in ready if errand.kind is Kind.OFFER]
-        if offers:
-            section += self._pack_offers(offers, now_s, room - len(section))
-        for errand in ready:
-            if errand.kind is not Kind.OFFER and room - len(section) > wire.TAG_BYTES + wire.CODE_BYTES:
-                record = self._pack(errand, room - len(section), is_first=not section)
-                if 0 < len(record) <= room - len(section):
-                    section += record
-                    self._sent(errand, now_s)
+        late = sum(errand.size for errand in self._late(now_s))
+        kept = min(int(late) + _SLACK_BYTES, room // 2) if late else 0
+        section = self._pack_answers(room - kept) if self._answers else b""
+        ready = sorted((each for each in self if each.ride_s <= now_s), key=lambda each: self._turn(each, now_s))
+        for are_offers, errands in groupby(ready, lambda errand: errand.kind is Kind.OFFER):
+            if are_offers:
+                section += self._pack_offers(list(errands), now_s, room - len(section))
+                continue
+            for errand in errands:
+                if room - len(section) > wire.TAG_BYTES + wire.CODE_BYTES:
+                    record = self._pack(errand, room - len(section), is_first=not section)
+                    if 0 < len(record) <= room - len(section):
+                        section += record
+                        self._sent(errand, now_s)
         return section
+
+    def _turn(self, errand: Errand, now_s: float) -> tuple[int, float]:
+        """Repairs go before new readings, until those have waited long. Among equals, the longest unsent lead."""
+        rank = 1 if errand.is_repair else 0 if now_s - errand.since_s >= YIELD_ROUNDS * self._round_s else 2
+        return rank, errand.sent_s if errand.sent_s < math.inf else -math.inf
 
     def _pack_answers(self, room: int) -> bytes:
         section, sent = b"", []
@@ -172,11 +201,11 @@ class Outbox:
                 section += record
                 sent += codes[:count]
                 del codes[:count]
-        if room > 0 and len(sent) < len(self._answers):
+        if busy := room > 0 and len(sent) < len(self._answers):
             section += wire.pack_busy()
         for code in sent:
             answer = self._answers.pop(code)
-            if answer.repeat:
+            if answer.repeat and not busy:
                 self._answers[code] = _Answer(answer.kind, math.inf, repeat=False)
         return section
 
@@ -202,14 +231,18 @@ class Outbox:
         if not readings:
             self.finish(errand)
             return b""
-        record, count = wire.pack_history(errand.peer, readings, room)
-        if count < (1 if is_first else min(len(readings), SMALLEST_PART)):
+        unheard = errand.tries >= REPAIR_TRIES
+        record, count = wire.pack_history(errand.peer, readings, min(room, LEAST_ROOM) if unheard else room)
+        if count < (1 if is_first or unheard else min(len(readings), SMALLEST_PART)):
             return b""
         if count < len(readings):
             rest_s = int(readings[count].t_s), errand.span_s[1]
-            self.add([Errand(Kind.HISTORY, errand.peer, b"", span_s=rest_s, is_repair=True)], errand.since_s)
+            rest = replace(errand, code=b"", span_s=rest_s, count=len(readings) - count)
+            if unheard:
+                rest.ride_s = rest.due_s = math.inf
+            self.add([rest], errand.since_s)
             errand.span_s = errand.span_s[0], rest_s[0] - 1
-        errand.code = wire.code(readings[:count])
+        errand.code, errand.count = wire.code(readings[:count]), count
         return record
 
     def _sent(self, errand: Errand, now_s: float) -> None:
@@ -218,11 +251,13 @@ class Outbox:
         if errand.sent_s == math.inf and (errand.kind is Kind.OFFER or errand.kind is Kind.CHECK):
             rounds = PATIENT_ROUNDS
         errand.sent_s = now_s
+        if errand.size < LEAST_ROOM and errand.tries <= self._means.tries:  # the last few need every chance
+            rounds = 1 if HASTE_ROUNDS < (now_s - errand.owed_s) / self._round_s < REFILL_ROUNDS else rounds
         if errand.is_repair:  # a needless repeat would be long, so it also waits for a slow answer
             rounds += self._crossing_s // self._round_s
         if errand.snubs > STALLED_SNUBS:
             rounds = max(rounds, SNUBBED_ROUNDS)
-        if errand.is_repair and errand.tries >= REPAIR_TRIES:
+        if errand.is_repair and errand.tries >= REPAIR_TRIES and errand is not self.errands[errand.peer][0]:
             rounds = math.inf
         errand.ride_s = errand.due_s = self._after(now_s, rounds)
 

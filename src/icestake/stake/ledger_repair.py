@@ -6,21 +6,18 @@ Repair only pushes. If both ends restarted, each pushes what it has, and both en
 from collections.abc import Sequence
 
 from icestake.stake import ledger_wire as wire
+from icestake.stake.ledger_book import UNASKED_BYTES
 from icestake.stake.ledger_outbox import Errand
 from icestake.stake.ledger_wire import Kind, Record
 from icestake.stake.ports import Reading
 
-SEND_UNASKED = 2  # measured readings; so few are as short as the question ...
-SWAMPED_UNASKED = 4  # ... and a stake with very many peers to refill has no time for both
 SEND_UNSPLIT = 48  # below this, finding the difference costs more than sending the lot
 SPLIT_WAYS = 4
 
 
-def begin(peer: int, readings: Sequence[Reading], swamped: bool = False) -> list[Errand]:
+def begin(peer: int, readings: Sequence[Reading]) -> list[Errand]:
     """The errands for a peer that may have lost any of these readings."""
-    if len(readings) <= (SWAMPED_UNASKED if swamped else SEND_UNASKED) and not any(reading.key for reading in readings):
-        return send(peer, readings)
-    return [_check(peer, readings)]
+    return send(peer, readings) if sum(map(wire.size_of, readings)) <= UNASKED_BYTES else [_check(peer, readings)]
 
 
 def follow_up(peer: int, readings: Sequence[Reading], answer: Record) -> list[Errand]:
@@ -39,8 +36,8 @@ def follow_up(peer: int, readings: Sequence[Reading], answer: Record) -> list[Er
 
 def send(peer: int, readings: Sequence[Reading]) -> list[Errand]:
     errands = [Errand(Kind.SUBMITTED, peer, wire.code([each]), each, is_repair=True) for each in readings if each.key]
-    if len(errands) < len(readings):
-        errands.append(Errand(Kind.HISTORY, peer, b"", span_s=_span_s(readings), is_repair=True))
+    if count := len(readings) - len(errands):
+        errands.append(Errand(Kind.HISTORY, peer, b"", span_s=_span_s(readings), is_repair=True, count=count))
     return errands
 
 

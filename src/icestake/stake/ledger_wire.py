@@ -1,4 +1,7 @@
-"""The ledger's section of a frame: an optional boot stamp, then records. docs/readings.md gives the layout."""
+"""The ledger's section of a frame: an optional boot stamp, an optional notice, then records.
+
+docs/readings.md gives the layout.
+"""
 
 import hashlib
 import math
@@ -13,11 +16,12 @@ from icestake.stake.ports import Reading
 TAG_BYTES = 5
 CODE_BYTES = 4
 STAMP_BYTES = 2
-STAMP_FLAG = 0x80
+STAMP_FLAG, _EMPTY_FLAG = 0x80, 0x40
 MAX_GROUP = 16  # entries under one record header
 MAX_HISTORY = 255
 MAX_KEY_BYTES = 128
 SUBMITTED_OVERHEAD_BYTES = 20  # beyond the key, for times under four years
+CHECK_BYTES, HISTORY_BYTES, READING_BYTES = 14, 7, 3.3  # typical; a history has its readings on top
 MAX_RANGE_CM = 2**32
 MAX_TIME_S = 2**39
 
@@ -41,7 +45,15 @@ class Kind(IntEnum):
     SUBMITTED = 7  # one reading with a key and an exact value
 
 
-ANSWERS = {Kind.HELD: CODE_BYTES, Kind.ABSENT: CODE_BYTES, Kind.DIFFERS: 2 * CODE_BYTES}  # the bytes of each
+class Notice(IntEnum):
+    """A stake's word to those that would range it. It is the whole of a record, of the kind BUSY."""
+
+    FULL = Kind.BUSY << 4 | 1  # I could give no more back in time: take only readings that you cannot do without
+    REFILLING = Kind.BUSY << 4 | 2  # all my bytes go to lost disks: take none for now
+
+
+NOTICES = {bytes((notice,)): notice for notice in Notice}
+ANSWERS = {Kind.ABSENT: CODE_BYTES, Kind.DIFFERS: 2 * CODE_BYTES, Kind.HELD: CODE_BYTES}  # the bytes of each
 _KINDS = tuple(Kind)
 
 
@@ -81,13 +93,24 @@ def check_codes(readings: Iterable[Reading]) -> list[bytes]:
     return codes
 
 
-def stamp(boot_s: float, round_s: float) -> bytes:
+def stamp(boot_s: float, round_s: float, empty: bool = False) -> bytes:
     """Names one life of a stake. Two lives that each had time to store something never share a half round."""
-    return (STAMP_FLAG << 8 | math.floor(2 * boot_s / round_s) & 0x7FFF).to_bytes(STAMP_BYTES, "big")
+    flags = STAMP_FLAG | _EMPTY_FLAG * empty
+    return (flags << 8 | math.floor(2 * boot_s / round_s) & 0x3FFF).to_bytes(STAMP_BYTES, "big")
+
+
+def began_empty(stamp: bytes) -> bool:
+    """Whether the life began without any reading."""
+    return bool(stamp and stamp[0] & _EMPTY_FLAG)
 
 
 def stamp_of(section: bytes) -> bytes:
     return section[:STAMP_BYTES] if section and section[0] & STAMP_FLAG else b""
+
+
+def size_of(reading: Reading) -> float:
+    """About what it adds to the bytes that give its link back."""
+    return SUBMITTED_OVERHEAD_BYTES + len(reading.key.encode()) if reading.key else READING_BYTES
 
 
 def is_key(key: str) -> bool:
@@ -115,14 +138,11 @@ def pack_offers(readings: Sequence[Reading], room: int) -> tuple[bytes, int]:
 def pack_history(peer: int, readings: Sequence[Reading], room: int) -> tuple[bytes, int]:
     """As many of a link's readings, oldest first, as fit in `room` bytes, and their number. No second is split."""
     entries: list[bytes] = []
-    t_s, range_cm = int(readings[0].t_s), 0
-    start = _signed(t_s)
-    room -= 2 + TAG_BYTES + len(start)
+    t_s, range_cm, room = 0, 0, room - 1 - TAG_BYTES
     for reading in readings[:MAX_HISTORY]:
-        entry = _unsigned(2 * (int(reading.t_s) - t_s) + (reading.a == peer)) + _signed(
-            _centimetres(reading) - range_cm
-        )
-        if (room := room - len(entry)) < 0:
+        step = 2 * (int(reading.t_s) - t_s) + (reading.a == peer)
+        entry = (_unsigned if entries else _signed)(step) + _signed(_centimetres(reading) - range_cm)
+        if (room := room - len(entry) - (len(entries) == MAX_GROUP - 1)) < 0:
             break
         entries.append(entry)
         t_s, range_cm = int(reading.t_s), _centimetres(reading)
@@ -130,7 +150,9 @@ def pack_history(peer: int, readings: Sequence[Reading], room: int) -> tuple[byt
         entries.pop()
     if not entries:
         return b"", 0
-    return _header(Kind.HISTORY) + tag(peer) + bytes([len(entries)]) + start + b"".join(entries), len(entries)
+    count = len(entries)
+    low, count_byte = (count, b"") if count < MAX_GROUP else (0, bytes((count,)))
+    return _header(Kind.HISTORY, low) + tag(peer) + count_byte + b"".join(entries), count
 
 
 def pack_check(peer: int, span_s: tuple[int, int], expected: bytes) -> bytes:
@@ -167,7 +189,7 @@ def unpack(section: bytes, sender: int, receiver: int) -> list[Record]:
             start, at = at, at + (low + 1) * ANSWERS[kind]
             records.append(Record(kind, section[start:at]))
         elif kind is Kind.BUSY:
-            records.append(Record(kind))
+            records += [] if low else [Record(kind)]
         else:
             cursor = _Cursor(section, at)
             addressee = cursor.take(TAG_BYTES)
@@ -206,9 +228,9 @@ def _unpack_addressed(cursor: "_Cursor", kind: Kind, flags: int, ends: tuple[int
         return Record(
             kind, readings=[Reading(a, b, float(t_s), range_m + 0.0, key)], confirmed=bool(flags & _CONFIRMED)
         )
-    count, t_s, range_cm, readings = cursor.take(1)[0], cursor.signed(), 0, []
-    for _ in range(count):
-        step_s, sender_is_b = divmod(cursor.unsigned(), 2)
+    t_s, range_cm, readings = 0, 0, []
+    for index in range(flags or cursor.take(1)[0]):
+        step_s, sender_is_b = divmod(cursor.unsigned() if index else cursor.signed(), 2)
         t_s, range_cm = t_s + step_s, range_cm + cursor.signed()
         a, b = ends[::-1] if sender_is_b else ends
         readings.append(_ranged(a, b, t_s, range_cm))

@@ -23,7 +23,6 @@ REJOIN_ROUNDS = 8  # a stake that heard nobody keeps their beliefs this long aft
 RANGE_AGAIN_M = 0.6  # a link is ranged again when the fastest ice could have moved this far ...
 RANGE_AGAIN_S = 7200.0  # ... or after this long
 ENOUGH_READINGS, SOON = 2.5, 0.45  # with fewer fresh readings, after this share of the time that makes a peer absent
-SWAMPED_STEPS = 4  # a crowd's peer whose beliefs stop for this long is refilling disks, and is not read again meanwhile
 
 COLUMNS = 13
 # Columns of `Neighbours.table`, which the numerical kernels read.
@@ -86,11 +85,17 @@ class Neighbours:
         self.heard_s = 0.0  # when any peer was last heard
         slow_s = 3600.0 * 2000 / max(model.sheet.radio.budget_bytes_per_hour, 1)  # small budgets speak less often
         self.absent_s = max(ABSENT_ROUNDS * model.round_s, slow_s)
-        self._range_again_s = max(min(RANGE_AGAIN_M / model.bound_m_per_s, RANGE_AGAIN_S), 0.5 * model.round_s)
+        self.stale_s = RANGE_AGAIN_M / model.bound_m_per_s
+        self._range_again_s = max(min(self.stale_s, RANGE_AGAIN_S), 0.5 * model.round_s)
 
     @property
     def sparse(self) -> bool:
         return len(self.peers) <= SPARSE_PEERS
+
+    @property
+    def listens(self) -> bool:
+        """Whether this stake is in a crowd, and outside its backbone."""
+        return self.crowded and self.address > self._highest
 
     def admit(self, message: wire.Message, now_s: float) -> tuple[Peer | None, Peer | None]:
         """Considers a stake that is not a peer. Returns it as a peer if it is taken, and the peer that it ousted."""
@@ -133,7 +138,7 @@ class Neighbours:
 
     def misses_some(self, now_s: float) -> bool:
         """Whether stakes that are known to be in range are unheard and unlisted. Then a missing link says nothing."""
-        unmet = 0 if self.crowded else len(self._strays)
+        unmet = sum(peer.link is None for peer in self.peers.values()) if self.crowded else len(self._strays)
         absent = [tag_of(peer.address) for peer in self.peers.values() if self.absent(peer, now_s)]
         return unmet + (len(absent - self.range_list(now_s).keys()) if absent else 0) >= 2
 
@@ -195,8 +200,6 @@ class Neighbours:
             mine = round_s >= RANGE_AGAIN_S or self._mine_to_range(peer)  # long rounds leave bytes for both ends
             if peer.link is None:
                 late = float(self.round - peer.met - (0 if mine else 2))
-            elif self.crowded and self.table[peer.slot, MODES] and self.table[peer.slot, MISSED] >= SWAMPED_STEPS:
-                continue
             else:
                 wait_s = self._range_again_s
                 if peer.link.weight < ENOUGH_READINGS:

@@ -20,9 +20,9 @@ class Speaker:
         self._most_room = max(framer.room(int(budget.depth)), 0)
 
     def speak(self, now_s: float, unheard: bool) -> list[bytes]:
-        """An `unheard` stake sends nothing but its readings and a rare heartbeat."""
+        """An `unheard` stake sends nothing but its readings and a rare heartbeat. Nor does one that is refilling."""
         framer, outbox, ledger = self._framer, self._outbox, self._ledger
-        items, pressing = ([], False) if unheard else outbox.waiting()
+        items, pressing = ([], False) if unheard or ledger.pressed else outbox.waiting()
         silent = outbox.round - self._spoke
         pressing |= self._messages < HELLOS or silent >= (UNHEARD_HEARTBEAT_ROUNDS if unheard else HEARTBEAT_ROUNDS)
         payloads: list[bytes] = []
@@ -32,21 +32,22 @@ class Speaker:
                 break
             room = framer.room(self._budget.available(now_s))
             for_ledger = ledger.least_room(now_s) + wire.SECTION_BYTES if urgency else 0
-            late = ledger.overdue(now_s)
-            first = len(items[0].body) + wire.SECTION_BYTES if items and not late else 0
+            hurried = urgency == OWN_FRAME and ledger.hurried(now_s)
+            first = len(items[0].body) + wire.SECTION_BYTES if items and not hurried else 0
             if room < min(for_ledger + first, self._most_room):
                 break  # save up, so that small records cannot starve a large one
-            body = b""
-            if urgency:
+            if hurried:
+                room = share = min(room, max(ledger.means.batch_room + wire.SECTION_BYTES, for_ledger))
+            else:
                 share = max(int(LEDGER_SHARE * room), room - sum(len(item.body) + 2 for item in items), for_ledger)
-                section = ledger.compose(now_s, (room if late else min(share, room)) - wire.SECTION_BYTES)
-                body = wire.section(wire.LEDGER, section) if section else b""
+            section = ledger.compose(now_s, min(share, room) - wire.SECTION_BYTES) if urgency else b""
+            body = wire.section(wire.LEDGER, section) if section else b""
             sections, items = outbox.take(items, room - len(body))
             body += sections
             self._budget.spend(framer.cost(len(body)))
             payloads += framer.frames(body)
             self._spoke, self._messages = outbox.round, self._messages + 1
             pressing = any(item.sends < item.eager for item in items)
-            if len(body) < framer.max_body // 2 and not pressing:
+            if len(body) < (room if hurried else framer.max_body) // 2 and not pressing:
                 break
         return payloads

@@ -10,8 +10,8 @@ from icestake.stake.crowd import Crowd
 from icestake.stake.disk import Disk, peer_of
 from icestake.stake.estimate import Publisher
 from icestake.stake.landmarks import Landmarks
-from icestake.stake.ledger import Ledger
-from icestake.stake.ledger_outbox import OWN_FRAME
+from icestake.stake.ledger import FIRST_BOOT_ROUNDS, Ledger
+from icestake.stake.ledger_means import means_of
 from icestake.stake.link import KEPT_READINGS
 from icestake.stake.memo import SAVE_ROUNDS, load_memo, save_memo
 from icestake.stake.mode import NOW
@@ -19,6 +19,7 @@ from icestake.stake.model import model_of
 from icestake.stake.neighbours import MODES, MUTUAL, Neighbours, Peer
 from icestake.stake.outbox import Outbox
 from icestake.stake.ports import Fix, Frame, Output, Reading, StakeConfig, address
+from icestake.stake.ration import Ration
 from icestake.stake.speaker import Speaker
 
 LISTENER_ROUNDS = 300
@@ -43,11 +44,11 @@ class Stake:
         self._budget, self._outbox = Budget(radio, config.round_s, now_s, own), Outbox()
         trip_s = radio.delay_s + radio.jitter_s + 8 * radio.max_frame_bytes / radio.bandwidth_bps
         self._deframer = wire.Deframer(own, seed, memory_s=4 * trip_s)
-        room = framer.max_body - wire.SECTION_BYTES
-        self._ledger = Ledger(own, disk, config.round_s, now_s, room, trip_s, self._budget.supply)
+        means = means_of(radio, self._budget, framer, config.round_s, trip_s)
+        self._ledger = Ledger(own, disk, config.round_s, now_s, means)
         self._speaker = Speaker(framer, self._budget, self._outbox, self._ledger)
         self.neighbours = Neighbours(own, altitude, model)
-        self._crowd = Crowd(self.neighbours, self._ledger)
+        self._crowd, self._ration = Crowd(self.neighbours, self._ledger), Ration(self.neighbours, self._ledger)
         self.landmarks = Landmarks(self.neighbours, self._outbox, model, first_frame_id)
         self._disk, memo = disk, load_memo(disk, now_s, model)
         self.landmarks.beacons.own_echo = memo.track
@@ -82,13 +83,12 @@ class Stake:
         heard: list[tuple[Peer, list[tuple[int, bytes]]]] = []
         messages = self._deframer.messages(self._crowd.sift(frames, now_s))
         self._budget.hear(message.sender for message in messages)
-        self._crowd.note_boots(messages)
         for message in messages:
             body = message.body
             for_ledger = body[2 : 2 + body[1]] if len(body) > 1 and body[0] == wire.LEDGER else b""
-            new_stamp = ledger.hear(message.sender, for_ledger, message.t_s)
+            new_life = ledger.hear(message.sender, for_ledger, message.t_s, message.boot)
             if peer := self._peer_behind(message):
-                self._newcomer |= new_stamp  # a restart that keeps its boot number shows only in this
+                self._newcomer |= new_life  # a restart that keeps its boot number shows only in this
                 heard.append((peer, wire.sections(body)))
         if self.frames_dropped.bit_length() > dropped.bit_length():
             self._notes.append(f"dropped {self.frames_dropped} damaged or foreign frames so far")
@@ -99,6 +99,7 @@ class Stake:
         landmarks.take_fixes(fixes, now_s)
         self._framer.has_gps = landmarks.receiver is not None
         self._heard = bool(heard or fixes)
+        self._ration.count()
         self._asked = self._choose_ranging()
         return [peer.address for peer in self._asked]
 
@@ -120,7 +121,7 @@ class Stake:
         payloads = self._speaker.speak(now_s, unheard)
         self._censor.settle(unheard)
         # A later life starts from the survey's circle, even if frames were waiting for its first wake.
-        reborn = neighbours.round == 1 and now_s >= 2.0 * self._model.round_s
+        reborn = neighbours.round == 1 and now_s >= FIRST_BOOT_ROUNDS * self._model.round_s
         estimate = self._publisher.publish(now_s, self._heard and not reborn)
         if (neighbours.round + self.address) % SAVE_ROUNDS == 0 and self._heard:
             self._save()
@@ -149,7 +150,6 @@ class Stake:
             self._newcomer = True
         elif peer.boot != message.boot:
             self._forget(peer)
-            self._ledger.suspect(peer.address)
             peer.boot, peer.met, peer.tries, self._newcomer = message.boot, neighbours.round, 0, True
         elif now_s - peer.heard_s > neighbours.absent_s:
             peer.tries, self._newcomer, self._censor.rejoined = 0, True, True
@@ -205,11 +205,12 @@ class Stake:
         wanted = self.neighbours.to_range(self._now_s)
         if not (wanted and (free := self._ledger.may_range((peer.address for peer in wanted), self._now_s))):
             return []
+        if not (wanted := self._ration.allow(wanted, self._now_s, self._framer.has_gps)):
+            return []
         cost = self._model.sheet.ranging.exchange_bytes
         share = 0.8 if wanted[0].link is None else 0.4
         spare = self._budget.available(self._now_s)
-        # After a restart, and in a crowd, ranging could otherwise keep the ledger silent for rounds.
-        if self._ledger.announcing or (self.neighbours.crowded and self._ledger.urgency(self._now_s) == OWN_FRAME):
+        if self._ledger.announcing:  # ranging could otherwise keep a restarted stake silent for rounds
             spare = max(spare - self._framer.cost(self._ledger.least_room(self._now_s) + wire.SECTION_BYTES), 0)
         affordable = int(share * spare) // max(cost, 1)
         asked = [peer for peer in wanted if peer.address in free][:affordable]
@@ -223,4 +224,6 @@ class Stake:
         neighbours = self.neighbours
         if not neighbours.crowded or self.landmarks.receiver is not None:
             return False
+        if self._ledger.hushed and neighbours.listens:
+            return True
         return neighbours.round - self._listened_round > LISTENER_ROUNDS and not neighbours.table[:, MUTUAL].any()

@@ -1,0 +1,52 @@
+"""What the ledger knows of each stake that it has heard: which life it is in, and whether it takes more readings."""
+
+import math
+
+from icestake.stake import ledger_wire as wire
+from icestake.stake.ledger_wire import Notice
+
+MAX_SENDERS = 4096
+
+
+class Senders:
+    """A life is a boot number and a stamp. A restart at the very start of the survey shows only in the first."""
+
+    def __init__(self) -> None:
+        self.lives: dict[int, bytes] = {}
+        self.notices: dict[int, Notice] = {}  # of those whose last frame had one
+        self.met: set[int] = set()  # first heard with a stamp, and not yet checked
+        self.restarted: set[int] = set()  # heard in another life than before, and not yet checked
+        self.refilling_s = -math.inf  # when any last said so
+
+    def hear(self, sender: int, boot: int, section: bytes, now_s: float) -> bool:
+        """Returns whether the sender, or its life, is new.
+
+        A late frame from an earlier life counts as a change too: what it carries may be gone from the sender.
+        """
+        known = self.lives.get(sender)
+        if not section and known and known[0] == boot:
+            if self.notices:
+                self.notices.pop(sender, None)
+            return False
+        stamp = wire.stamp_of(section)
+        if notice := wire.NOTICES.get(section[len(stamp) : len(stamp) + 1]):
+            self.notices[sender] = notice
+            if notice is Notice.REFILLING:
+                self.refilling_s = now_s
+        else:
+            self.notices.pop(sender, None)
+        if known and known[0] == boot and known[1:] == stamp:
+            return False
+        if known:
+            self.restarted.add(sender)
+        elif stamp:
+            self.met.add(sender)
+        if len(self.lives) >= MAX_SENDERS:
+            self.lives.clear()
+            self.notices.clear()
+        self.lives[sender] = bytes((boot,)) + stamp
+        return True
+
+    def stamp_of(self, sender: int) -> bytes:
+        """Empty if the stake has none, or has not been heard."""
+        return self.lives.get(sender, b"")[1:]
