@@ -7,6 +7,7 @@ wide mixture. This file decides which modes there are; mode.py and mesh.py move 
 import math
 
 from icestake.stake.anchoring import Anchoring
+from icestake.stake.bearings import mute_misplaced
 from icestake.stake.dissent import FEW_LINKS
 from icestake.stake.gaussian import Gaussian, mahalanobis2
 from icestake.stake.landmarks import Landmarks
@@ -42,6 +43,7 @@ class Belief:
         self.misfit = 1.0  # how much worse than predicted the links around here fit
         self.reseated = 0  # the round in which the modes last changed
         self._two_sided_rounds = 0
+        self._once_two_sided = False  # a mirror's axis may be near, so a peer's range does not show its side
         self.just_decided = False  # the landmarks have ended a long ambiguity in this round
         self._saved = saved  # where the mesh had this stake before a restart
         self._now_s = 0.0
@@ -69,9 +71,12 @@ class Belief:
         self._now_s = now_s
         self._anchoring.begin_round(now_s, bool(self.modes))
         self._messages.read()
+        if self._once_two_sided and (patch := self._landmarks.frame.patch):
+            mute_misplaced(self._neighbours, patch, self._model.range_m)
         if new_images or not self.confirmed:
             self._review(new_images)
         self.just_decided = self.confirmed and self._two_sided_rounds >= LONG_ROUNDS
+        self._once_two_sided |= self.just_decided or self._landmarks.behind_neck
         self._two_sided_rounds = 0 if self.confirmed else self._two_sided_rounds + (len(self.modes) > 1)
         if not all([self._advance(mode) for mode in self.modes]):
             self.modes, self.confirmed = [], False

@@ -1,5 +1,6 @@
 """Keeps a stake's local frame current: range lists in, its own list and patch out, and maps from its peers' frames."""
 
+import math
 import struct
 
 import numpy as np
@@ -136,6 +137,17 @@ class LocalFrame:
         self._unaligned.clear()
         return True
 
+    def joined_lists(self) -> bytes:
+        """The range lists that a patch would be built from now, this stake's first."""
+        return b"".join([self._own_list, *self._lists_in_use().values()])
+
+    def _lists_in_use(self) -> dict[int, bytes]:
+        return self._lists if self._neighbours.sparse else {t: self._lists[t] for t in self._listed if t in self._lists}
+
+    def list_again(self) -> None:
+        """Has the next update send the ranges as they are now, though none has moved far."""
+        self._listed_s = -math.inf
+
     def _relist(self, now_s: float, overdue: bool) -> None:
         neighbours, listed = self._neighbours, self._listed
         ranges = neighbours.range_list(now_s)
@@ -160,13 +172,13 @@ class LocalFrame:
         self._builds = 1 if now_s - self.built_s > 12 * model.round_s else self._builds + 1
         self._next_build = neighbours.round + min(self._builds, 6)
         self.built_s = now_s
-        lists = self._lists if neighbours.sparse else {t: self._lists[t] for t in self._listed if t in self._lists}
+        lists = self._lists_in_use()
         if neighbours.sparse:
             self._relay_lists()
         self.mean_links = sum(len(body) // 4 - 1 for body in lists.values()) / max(len(lists), 1)
         # Where frames collide, a link can go unranged for hours, and its absence from a list says nothing.
         complete = not (model.sheet.radio.collisions or neighbours.misses_some(now_s))
-        built = build_patch(b"".join([self._own_list, *lists.values()]), neighbours.sparse, complete, model)
+        built = build_patch(self.joined_lists(), neighbours.sparse, complete, model)
         if built is None:
             lost, self.patch = self.patch is not None, None
             if lost:
