@@ -23,7 +23,7 @@ from icestake.stake.patch import (
 
 FRAME_IDS = 64
 MAX_LISTS = 40
-THIN_LINKS = 7.5
+THIN_LINKS, FULL_LINKS = 7.5, 9.0  # a stake, on average. A sheet between them gets neither slack nor credit
 LOOSE_M2 = 3.0  # a point's variance up to this is the links' own noise, which the particles have
 RELIST_M = 0.7  # a range that has moved this much is listed again at once
 DOUBTED_M2, FINE_M = 1.0, 0.1  # or this much, beside a GPS stake that the patch places this loosely
@@ -41,9 +41,8 @@ class LocalFrame:
         self.patch: Patch | None = None
         self.built_s = 0.0
         self.narrow = False  # the patch is much longer than wide: the stakes here are in a strip, however dense
-        self.mean_links = 0.0  # of the stakes whose lists made the patch
+        self._mean_links = 0.0  # of the stakes whose lists made the patch
         self.links = np.zeros((MAX_PEERS, LINK_FIELDS), np.complex128)
-        self.has_gps = False
         self._relist_m = RELIST_M
         self._listed: dict[int, float] = {}
         self._listed_s = 0.0
@@ -58,7 +57,12 @@ class LocalFrame:
     @property
     def thin(self) -> bool:
         """Whether this is a sheet of so few links that blocked paths often go unnoticed. A strip has its own slack."""
-        return self.mean_links < THIN_LINKS and not self.narrow
+        return self._mean_links < THIN_LINKS and not self.narrow
+
+    @property
+    def full(self) -> bool:
+        """Whether this is a sheet of so many links that roads run side by side, and average out each other's errors."""
+        return self._mean_links >= FULL_LINKS and not self.narrow
 
     @property
     def own_doubt_m2(self) -> float:
@@ -120,7 +124,7 @@ class LocalFrame:
         if self._relayed.pop(tag_of(peer.address), None):
             self._outbox.withdraw(wire.RANGES, tag_of(peer.address))
 
-    def update(self, now_s: float, refresh_s: float) -> bool:
+    def update(self, now_s: float, refresh_s: float, has_gps: bool = False) -> bool:
         """`refresh_s` is how long the ice takes to bend a patch. Returns whether the frame or any map changed."""
         neighbours, rebuilt = self._neighbours, False
         overdue = now_s - self._listed_s >= refresh_s
@@ -129,6 +133,7 @@ class LocalFrame:
         if self._stale and neighbours.round >= self._next_build and self._ready():
             rebuilt = self._rebuild(now_s)
         if rebuilt:
+            self._relist_m = FINE_M if self._doubts_gps(has_gps) else RELIST_M
             self._unaligned.update(peer for peer in neighbours.peers.values() if peer.patch)
         if not self._unaligned or self.patch is None:
             return rebuilt
@@ -175,7 +180,7 @@ class LocalFrame:
         lists = self._lists_in_use()
         if neighbours.sparse:
             self._relay_lists()
-        self.mean_links = sum(len(body) // 4 - 1 for body in lists.values()) / max(len(lists), 1)
+        self._mean_links = sum(len(body) // 4 - 1 for body in lists.values()) / max(len(lists), 1)
         # Where frames collide, a link can go unranged for hours, and its absence from a list says nothing.
         complete = not (model.sheet.radio.collisions or neighbours.misses_some(now_s))
         built = build_patch(self.joined_lists(), neighbours.sparse, complete, model)
@@ -195,16 +200,15 @@ class LocalFrame:
         else:
             self.id = (self.id + 1) % FRAME_IDS
         self.patch, self.narrow = whole, is_narrow(whole.points, model.range_m)
-        self._relist_m = FINE_M if self._doubts_gps(whole) else RELIST_M
         head = struct.pack(f"<BB{len(self._blocked[:7])}H", self.id, len(self._blocked[:7]), *self._blocked[:7])
         self._outbox.post(wire.PATCH, None, head + pack_patch(sent, model), eager=2)
         return True
 
-    def _doubts_gps(self, patch: Patch) -> bool:
+    def _doubts_gps(self, has_gps: bool) -> bool:
         """Every vector to a GPS stake inherits such a doubt, and a second reading of its links often clears it."""
         tags = [tag_of(peer.address) for peer in self._neighbours.peers.values() if peer.has_gps]
-        tags += [self._tag] * self.has_gps
-        return any(patch.variances[patch.tags == tag].sum() > DOUBTED_M2 for tag in tags)
+        patch, tags = self.patch, tags + [self._tag] * has_gps
+        return patch is not None and any(patch.variances[patch.tags == tag].sum() > DOUBTED_M2 for tag in tags)
 
     def _relay_lists(self) -> None:
         """Among few neighbours a patch is rigid only with the links of stakes two hops away."""

@@ -26,7 +26,6 @@ RESURVEY_M = 0.5  # patches are rebuilt when the ice has moved this far, at most
 FIRM_M2 = 0.5  # the vectors and the particles already allow for a tie as loose as this
 RESIGHT_ROUNDS = 8
 CHECKED, CHECK_ROUNDS = 4, 10  # landmarks that can outvote a wrong one, and how long a thin mesh waits for them
-SHEET_LINKS = 9.0  # with fewer links a stake around here, the stakes are taken to be in a strip
 
 
 class Landmarks:
@@ -55,7 +54,7 @@ class Landmarks:
     def take_fixes(self, fixes: Sequence[Fix], now_s: float) -> None:
         model = self._model
         for fix in fixes:
-            self.receiver, self.frame.has_gps = self.receiver or Receiver(model), True
+            self.receiver = self.receiver or Receiver(model)
             self.receiver.take(fix)
         if self.receiver is None or now_s - self.receiver.fixed_s > model.sheet.gps.interval_s + model.round_s:
             return
@@ -81,7 +80,7 @@ class Landmarks:
         model, beacons = self._model, self.beacons
         refresh_s = max(RESURVEY_M / self.speed_m_per_s, 3600.0, 0.5 * model.round_s)
         beacons.thorough = self._neighbours.sparse
-        patch_changed = self.frame.update(now_s, refresh_s)
+        patch_changed = self.frame.update(now_s, refresh_s, self.receiver is not None)
         changed = self.vectors.update(patch_changed, refresh_s) or beacons.changed or self.neck.changed
         if not changed and self._neighbours.round < self._sighted + RESIGHT_ROUNDS:
             return False
@@ -120,14 +119,7 @@ class Landmarks:
         model, beacons = self._model, self.beacons
         known = beacons.table, beacons.clouds, vectors, point, error
         ice = now_s, self.speed_m_per_s, model.bound_m_per_s
-        return sight(
-            *known,
-            *ice,
-            model.scale_sigma,
-            model.range_m,
-            self.frame.mean_links >= SHEET_LINKS and not self.frame.narrow,
-            out,
-        )
+        return sight(*known, *ice, model.scale_sigma, model.range_m, self.frame.full, out)
 
     def _locate(self, vectors: Floats, point: complex, now_s: float) -> Cloud | None:
         """Where a point of a peer's frame is, if that peer's vectors leave one image."""

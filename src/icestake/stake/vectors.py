@@ -31,7 +31,7 @@ RESEND = 0.25  # chi-square of a change that is worth sending
 _RECORD = wire.Fields(24, 6, 22, 22, 10, 10, 10, 14, 10)  # tag, frame, x, y, major, minor, angle, road, round
 PLACE_UNITS = 2048  # to the radio's range
 ROAD_UNITS = 16
-_NO_ROAD = 2**14 - 1  # withdraws the vector
+_NO_ROAD = 2**14 - 1  # the field's largest value, which an infinite road is clipped to: it withdraws the vector
 _LOG_UNITS = 48
 _SMALLEST_M = 0.02
 
@@ -255,6 +255,6 @@ class Vectors:
         return _RECORD.pack(
             *(int.from_bytes(tag, "little"), self._frame_id, x * scale + 2**21, y * scale + 2**21, major, minor),
             round(cmath.phase(b) * 1024 / math.tau) % 1024,
-            min(road_m * ROAD_UNITS / model.range_m, _NO_ROAD),
+            road_m * ROAD_UNITS / model.range_m,
             round(surveyed_s / model.round_s) % 1024,
         )
