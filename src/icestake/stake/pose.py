@@ -43,26 +43,48 @@ class Pose(NamedTuple):
     def in_world(self, hand: int, point: complex) -> complex:
         return self.places[hand] + self.headings[hand] * handed(hand, point - self.pivot)
 
+    def in_frame(self, hand: int, place: complex) -> complex:
+        return self.pivot + handed(hand, (place - self.places[hand]) / self.headings[hand])
+
     def variance_at(self, point: complex) -> float:
         """Sideways, where it is largest."""
         return self.shift_m2 + self.turn_rad2 * abs(point - self.pivot) ** 2
 
     def through(self, link: Points, shift_m2: float, turn_rad2: float) -> "Pose":
         """A peer's pose as that of my frame, with the error that the map between the two adds."""
-        rotation, joint, flip = complex(link[ROTATION]), complex(link[PIVOT]), int(link[FLIP].real)
-        old, share = (
-            rotation * handed(flip, self.pivot) + complex(link[SHIFT]),
-            turn_rad2 / (self.turn_rad2 + turn_rad2),
-        )
-        moved = share * (joint - old)  # two turns about two points are one turn about a point between, and a shift
-        headings = tuple(self.headings[hand ^ flip] / handed(hand, rotation) for hand in HANDS)
+        rotation, flip = complex(link[ROTATION]), int(link[FLIP].real)
         return self._replace(
-            pivot=old + moved,
-            places=tuple(self.places[hand ^ flip] + headings[hand] * handed(hand, moved) for hand in HANDS),
-            headings=headings,
-            shift_m2=self.shift_m2 + shift_m2 + share * self.turn_rad2 * abs(joint - old) ** 2,
+            pivot=rotation * handed(flip, self.pivot) + complex(link[SHIFT]),
+            places=tuple(self.places[hand ^ flip] for hand in HANDS),
+            headings=tuple(self.headings[hand ^ flip] / handed(hand, rotation) for hand in HANDS),
+        ).jointed(complex(link[PIVOT]), shift_m2, turn_rad2)
+
+    def jointed(self, joint: complex, shift_m2: float, turn_rad2: float) -> "Pose":
+        """With a further error. Two turns about two points are one turn about a point between, and a shift."""
+        share = turn_rad2 / (self.turn_rad2 + turn_rad2)
+        pivot = self.pivot + share * (joint - self.pivot)
+        return self._replace(
+            pivot=pivot,
+            places=tuple(self.in_world(hand, pivot) for hand in HANDS),
+            shift_m2=self.shift_m2 + shift_m2 + share * self.turn_rad2 * abs(joint - self.pivot) ** 2,
             turn_rad2=self.turn_rad2 + turn_rad2,
         )
+
+    def loosened(self, factor: float) -> "Pose":
+        return self._replace(shift_m2=factor * self.shift_m2, turn_rad2=factor * self.turn_rad2)
+
+    def onto(self, rotation: complex, shift: complex, flip: int) -> "Pose":
+        """The same pose after a map of the world. A mirror swaps the hands."""
+        return self._replace(
+            places=tuple(rotation * handed(flip, self.places[hand ^ flip]) + shift for hand in HANDS),
+            headings=tuple(rotation * handed(flip, self.headings[hand ^ flip]) for hand in HANDS),
+        )
+
+    def behind(self, link: Points) -> "Pose":
+        """A pose in the frame that a link leads to, as one in the frame that it leads from."""
+        flip = int(link[FLIP].real)
+        rotation = handed(flip, complex(link[ROTATION]).conjugate())
+        return self.onto(rotation, -rotation * handed(flip, complex(link[SHIFT])), flip)
 
     def apart(self, other: "Pose", point: complex) -> float:
         """The chi-square between two poses around a point, for the hand in which they differ more."""
