@@ -49,17 +49,22 @@ def parts_of(scenario: Scenario) -> list[Part]:
     return parts
 
 
-def compare(scenario: Scenario, folder: Path, workers: int | None) -> Columns:
-    parts, places = parts_of(scenario), scenario.stakes.xy @ (1, 1j)
-    lies = {scenario.stakes.ids[part.liar]: complex(part.images(places)[part.liar]) for part in parts}
+def run_with_liars(scenario: Scenario, out: Path, workers: int | None) -> Outcome:
+    places = scenario.stakes.xy @ (1, 1j)
+    lies = {scenario.stakes.ids[part.liar]: complex(part.images(places)[part.liar]) for part in parts_of(scenario)}
 
     def inject(config: StakeConfig, stake: Stake) -> None:
         if config.id in lies:
             make_liar(stake, lies[config.id])
 
+    return run(scenario, out, workers, prepare=inject)
+
+
+def compare(scenario: Scenario, folder: Path, workers: int | None) -> Columns:
+    parts = parts_of(scenario)
     off = list(judge(run(scenario, folder / "no modes", workers, ["modes"]), parts))
     honest = run(scenario, folder / "on", workers)
-    lied_to = run(scenario, folder / "liars", workers, prepare=inject)
+    lied_to = run_with_liars(scenario, folder / "liars", workers)
     return {
         "no modes": off,
         "on": list(judge(honest, parts)),

@@ -44,6 +44,13 @@ def test_a_ridge_keeps_both_images_against_a_liar_until_gps_decides(tmp_path, re
     assert not missed(columns["on"] + columns["on, with liars"])
 
 
+def test_a_lie_that_nearly_fits_a_range_does_not_bend_the_spur(tmp_path):
+    """On this seed the liar's image misses its range to a stake near the axis by no more than a blocked path would."""
+    outcome = ridge.run_with_liars(load_scenario("ridge-small", seed=3076), tmp_path / "liars", 1)
+    assert outcome.promises().met, outcome.report.text()
+    assert outcome.share(outcome.report.scores.covered, outcome.group("spur")).min() >= 0.9
+
+
 def six_hour_storm(kind: str) -> Survey:
     faults = [storm_fault(kind, 60, 360), storm_fault("surge", 120, 240, factor=SURGE_FACTOR)]
     whole = survey(Layout(80, 6, seed=1, speed_m_per_day=FAST_ICE_M_PER_DAY), 490, terrain=FAST_BOUND, fault=faults)
