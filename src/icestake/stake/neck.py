@@ -88,6 +88,14 @@ class Neck:
             self._needed_from = math.inf
         self._tell(speed_m_per_s)
 
+    def mirror(self) -> tuple[complex, complex] | None:
+        """A place and its image, if a peer offers a pose. That shows the axis even to a stake without a patch."""
+        pose = min((pose for _, pose in self._offers.values()), key=lambda each: each.turn_rad2, default=None)
+        if pose is None:
+            return None
+        points = (pose.pivot + self._model.range_m * way for way in (1, 1j))
+        return max(((pose.in_world(0, z), pose.in_world(1, z)) for z in points), key=lambda two: abs(two[0] - two[1]))
+
     def images(self, now_s: float, speed_m_per_s: float) -> list[Cloud]:
         """The stake's place for each hand, best first. Its vectors may rule out one hand, or both."""
         pose, patch, beacons = self.pose, self._frame.patch, self._beacons
