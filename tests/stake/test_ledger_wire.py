@@ -91,3 +91,18 @@ def test_offers_to_others_are_checked_though_not_decoded():
     for length in range(1, len(section)):
         with pytest.raises(ValueError, match="malformed"):
             wire.unpack(section[:length], A, B)
+
+
+@pytest.mark.parametrize("count", [1, 15, 16, 17])
+def test_a_history_needs_no_count_byte_up_to_15_readings(count):
+    history = [Reading(A, B, 30.0 + second, 0.5) for second in range(count)]
+    size = 1 + wire.TAG_BYTES + 2 * count + (count > 15)
+    section, packed = wire.pack_history(B, history, size)
+    assert (len(section), packed, wire.unpack(section, A, B)[0].readings) == (size, count, history)
+    assert wire.pack_history(B, history, size - 1)[1] == count - 1
+
+
+def test_a_stamp_says_whether_the_disk_was_empty_and_a_notice_is_no_record():
+    stamps = [wire.stamp(600.0, 60.0, empty) for empty in (False, True)]
+    assert [wire.began_empty(each) for each in (b"", *stamps)] == [False, False, True]
+    assert all(wire.unpack(stamp + notice, A, B) == [] for stamp in stamps for notice in wire.NOTICES)

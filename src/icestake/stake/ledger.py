@@ -1,8 +1,8 @@
 """Gets each reading onto the disks at both ends of its link, once, and keeps it there.
 
 The asker syncs a reading and then offers it until it is answered. The other end syncs it, acknowledges it, and answers.
-A stake that may have lost something stamps its sections with its boot time, and any change of stamp makes each
-neighbour make sure that it still holds their link's readings. docs/readings.md has the whole protocol.
+A stake that may have lost something stamps its sections with its boot time, and on any change of stamp each
+neighbour makes sure that it still holds their link's readings. docs/readings.md has the whole protocol.
 """
 
 import math
@@ -13,9 +13,9 @@ from icestake.errors import UserError
 from icestake.stake import ledger_wire as wire
 from icestake.stake.budget import Supply
 from icestake.stake.disk import DERIVED_ID, Disk, DiskDamagedError, DiskError, peer_of
-from icestake.stake.ledger_book import refill_bytes
 from icestake.stake.ledger_exchange import Exchange, Synced
-from icestake.stake.ledger_means import BULK_ROUNDS, LEAST_ROOM, REFILL_ROUNDS, Means
+from icestake.stake.ledger_load import Load
+from icestake.stake.ledger_means import LEAST_ROOM, Means
 from icestake.stake.ledger_outbox import NOTHING, OWN_FRAME, RIDE_ALONG, Errand
 from icestake.stake.ledger_senders import Senders
 from icestake.stake.ledger_wire import Notice
@@ -23,8 +23,6 @@ from icestake.stake.ports import Reading
 
 FIRST_BOOT_ROUNDS = 1.25  # a stake that boots sooner than this has had no time to store anything in an earlier life
 ANNOUNCE_ROUNDS = 2.5  # after it boots or meets someone, a stamped stake sends a frame this often, `Means.tries` times
-CROWD = 20  # with fewer links, a stake's neighbours fill up as it does; with fewer in earshot, the air has room
-HUSH_ROUNDS = 5  # where a crowd's frames collide, new readings wait this long after any word of a refill
 MAX_BACKLOG = 20  # of readings that await an answer; with more, ranging waits. A poor stake allows none
 
 _T = TypeVar("_T")
@@ -42,6 +40,7 @@ class Ledger:
         self.malformed = 0  # sections dropped
         self.means = means = means or Means()
         self.senders = Senders()
+        self.load = Load(own_address, means, self.senders, round_s)
         self._own, self._tag = own_address, wire.tag(own_address)
         self._disk, self._round_s, self._now_s = disk, round_s, now_s
         self._max_key_bytes = min(wire.MAX_KEY_BYTES, means.max_room - wire.STAMP_BYTES - wire.SUBMITTED_OVERHEAD_BYTES)
@@ -49,11 +48,9 @@ class Ledger:
         self._errands: dict[int, list[Errand]] = {}  # the exchange's, by peer
         self._inbox: list[tuple[int, bytes, float]] = []
         self._result = Synced([], [], [])
-        self._failing = self._pressed = self._hushed = self._full = self._warned = False
+        self._failing = False
         self._fresh_from_s = self._unsure_before_s = self._composed_s = -math.inf
-        self._stamp = self._notice = b""  # these open every section
-        self._announcements = self._composed = 0
-        self._take_census()
+        self._stamp, self._announcements, self._composed = b"", 0, 0
         if now_s >= FIRST_BOOT_ROUNDS * round_s:
             self._begin_life(empty=False)
         if self._attempt(lambda exchange: not exchange.book.link_bytes) and self._stamp:
@@ -109,23 +106,12 @@ class Ledger:
     def sync(self, now_s: float) -> Synced:
         """Acts on everything taken since the last call, in at most one commit."""
         self._now_s = now_s
-        if len(self.senders.lives) != self._census:
-            self._take_census()
         self._attempt(self._sync)
-        self._take_stock(now_s)
+        if exchange := self._exchange:
+            self._result.notes.extend(self.load.review(exchange.book, exchange.outbox, now_s))
         self._inbox.clear()
         result, self._result = self._result, Synced([], [], [])
         return result
-
-    @property
-    def pressed(self) -> bool:
-        """Whether refills need all the stake's bytes, as of the last `sync`. Then it must send nothing else."""
-        return self._pressed
-
-    @property
-    def hushed(self) -> bool:
-        """Whether a crowd's refills need the air, as of the last `sync`."""
-        return self._hushed
 
     @property
     def announcing(self) -> bool:
@@ -138,9 +124,9 @@ class Ledger:
         if self._announcements and rested:
             return OWN_FRAME
         urgency = self._exchange.outbox.urgency(now_s) if self._exchange else NOTHING
-        if self._hushed and not (rested or self._pressed):
+        if self.load.hushed and not (rested or self.load.pressed):
             urgency = min(urgency, RIDE_ALONG)
-        return urgency or (RIDE_ALONG if self._stamp or self._notice else NOTHING)
+        return urgency or (RIDE_ALONG if self._stamp or self.load.notice else NOTHING)
 
     def overdue(self, now_s: float) -> bool:
         """True if a promise is running late: stop ranging, and give `compose` a whole frame without delay."""
@@ -149,12 +135,12 @@ class Ledger:
     def hurried(self, now_s: float) -> bool:
         """Whether a frame for the ledger must not wait until other records can be paid for too."""
         unannounced = bool(self._stamp) and self._composed < self.means.tries and self.urgency(now_s) == OWN_FRAME
-        return unannounced or self._pressed or self.overdue(now_s)
+        return unannounced or self.load.pressed or self.overdue(now_s)
 
     def least_room(self, now_s: float) -> int:
         """The smallest `room` that is worth composing: everything that is waiting can make progress in it."""
-        head, most = len(self._stamp + self._notice), None
-        if self._pressed or self.overdue(now_s):
+        head, most = len(self._stamp + self.load.notice), None
+        if self.load.pressed or self.overdue(now_s):
             most = self.means.batch_room - head
         elif self.hurried(now_s):
             most = LEAST_ROOM
@@ -162,14 +148,11 @@ class Ledger:
 
     def compose(self, now_s: float, room: int) -> bytes:
         """The section for a frame that will be sent now: at most `room` bytes."""
-        head = self._stamp + self._notice
+        head = self._stamp + self.load.notice
         if room < len(head):
             return b""
-        self._composed_s, self._composed, self._announcements = (
-            now_s,
-            self._composed + 1,
-            max(self._announcements - 1, 0),
-        )
+        self._composed_s, self._announcements = now_s, max(self._announcements - 1, 0)
+        self._composed += 1
         return head + (self._attempt(lambda exchange: exchange.outbox.compose(now_s, room - len(head))) or b"")
 
     @property
@@ -184,48 +167,15 @@ class Ledger:
     def may_range(self, peers: Iterable[int], now_s: float) -> set[int]:
         """Those of the peers with which a new reading would hold up no acknowledgement and no refill."""
         supply, notices = self.means.supply, self.senders.notices
-        if (
-            self._pressed
-            or self._hushed
-            or self.backlog > (0 if supply is Supply.POOR else MAX_BACKLOG)
-            or self.overdue(now_s)
-        ):
+        refilling = self.load.pressed or self.load.hushed
+        if refilling or self.backlog > (0 if supply is Supply.POOR else MAX_BACKLOG) or self.overdue(now_s):
             return set()
         most = 1 if supply is Supply.AMPLE else 0
         return {each for each in peers if self.unconfirmed_with(each) <= most and notices.get(each) != Notice.REFILLING}
 
-    def share(self, readings: int) -> float:
-        """The part of the stakes in earshot that one stake could refill, if it had this many readings with each."""
-        return self._backbone_bytes / refill_bytes(readings * wire.READING_BYTES) / max(self._census, 1)
-
-    def affords(self, peer: int, readings: int) -> bool:
-        """Whether a link may grow to this many readings: both ends could still give back all that they hold."""
-        return not (self._full or peer in self.senders.notices) and self.share(readings) >= 1.0
-
     def recall(self, per_link: int) -> list[Reading]:
         """The newest readings of each link on the disk, oldest first, for an estimator that has just booted."""
         return self._attempt(lambda exchange: exchange.book.newest(per_link, exchange.waits_for_answer)) or []
-
-    def _take_census(self) -> None:
-        """Where frames collide, a stake's capacity depends on its share of the air. The backbone's is the largest."""
-        heard, capacity = self.senders.lives, self.means.capacity_bytes
-        self._census = len(heard)
-        self._capacity_bytes, self._backbone_bytes = (capacity(each, heard, self._round_s) for each in (self._own, 0))
-
-    def _take_stock(self, now_s: float) -> None:
-        if (exchange := self._exchange) is None:
-            self._pressed = self._hushed = False
-            return
-        jammed = self._census > CROWD and self.means.shared_bps > 0
-        self._full = exchange.book.debt_bytes >= self._capacity_bytes
-        self._pressed = bool(self._errands) and exchange.outbox.pressed(now_s, jammed)
-        self._hushed = jammed and (self._pressed or now_s < self.senders.refilling_s + HUSH_ROUNDS * self._round_s)
-        if self._hushed:
-            exchange.outbox.postpone_offers(now_s + self._round_s / 2)
-        if self._pressed:
-            self._notice = bytes((Notice.REFILLING,))
-        else:
-            self._notice = bytes((Notice.FULL,)) if self._full and len(exchange.book.link_bytes) > CROWD else b""
 
     def _begin_life(self, empty: bool) -> None:
         self._stamp = wire.stamp(self._now_s, self._round_s, empty)
@@ -263,11 +213,6 @@ class Ledger:
             if self._failing:
                 self._failing = False
                 notes.append("the disk works again")
-            if not self._warned and exchange.book.debt_bytes * BULK_ROUNDS > REFILL_ROUNDS * self._capacity_bytes:
-                self._warned = True
-                notes.append(
-                    f"holds more readings than it could give back to all its neighbours in {REFILL_ROUNDS} rounds"
-                )
         self._result.acks.extend(acks)
         self._result.notes.extend(notes)
 
@@ -290,6 +235,7 @@ class Ledger:
         if self._exchange is not None:
             self._fresh_from_s = self._now_s  # the estimator has had the readings that will come back
         self._exchange, self._errands = None, {}
+        self.load = Load(self._own, self.means, self.senders, self._round_s)
         try:
             self._disk.set_aside()
         except DiskError as error:

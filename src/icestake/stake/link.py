@@ -6,6 +6,7 @@ from typing import NamedTuple
 from icestake.stake.model import Model
 
 KEPT_READINGS = 6
+LEAST_NOISE_M = 0.05
 MEMORY_M = 1.0  # a reading fades over the time in which the fastest ice moves this far
 
 
@@ -19,7 +20,7 @@ class LinkRange(NamedTuple):
 
 def link_range(readings: list[tuple[float, float]], model: Model) -> LinkRange:
     """`readings` are (t_s, range_m), oldest first. Wild ones are outvoted; a real change is followed."""
-    noise_m = max(model.sheet.ranging.sigma_m, 0.05)
+    noise_m = max(model.sheet.ranging.sigma_m, LEAST_NOISE_M)
     speed = model.bound_m_per_s
 
     def agree(a: tuple[float, float], b: tuple[float, float]) -> bool:

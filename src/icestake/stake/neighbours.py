@@ -87,6 +87,7 @@ class Neighbours:
         self.absent_s = max(ABSENT_ROUNDS * model.round_s, slow_s)
         self.stale_s = RANGE_AGAIN_M / model.bound_m_per_s
         self._range_again_s = max(min(self.stale_s, RANGE_AGAIN_S), 0.5 * model.round_s)
+        self._rest_rounds = 1 if self._range_again_s < 8 * model.round_s else 4
 
     @property
     def sparse(self) -> bool:
@@ -210,8 +211,12 @@ class Neighbours:
             if late >= 0 and (peer.tries < 3 or self.round >= peer.asked + min(2 ** (peer.tries - 2), 30)):
                 wanted.append((peer.link is not None, -late, peer.slot, peer))
         unranged = any(peer.link is None for peer in self.peers.values())
-        self._next_check = self.round + (1 if wanted or unranged or self._range_again_s < 8 * round_s else 4)
+        self._next_check = self.round + (1 if wanted or unranged else self._rest_rounds)
         return [entry[-1] for entry in sorted(wanted)]
+
+    def rest(self) -> None:
+        """None of the wanted links will be read, so `to_range` need not look again at once."""
+        self._next_check = self.round + self._rest_rounds
 
     def _mine_to_range(self, peer: Peer) -> bool:
         """One end asks first. In a crowd it is the higher address, which the lower may not count as a peer."""

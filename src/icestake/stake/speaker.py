@@ -19,10 +19,16 @@ class Speaker:
         self._spoke = self._messages = 0
         self._most_room = max(framer.room(int(budget.depth)), 0)
 
+    def kept_bytes(self, now_s: float) -> int:
+        """What ranging must leave, or a stake that has just booted could stay unknown to its neighbours for rounds."""
+        if self._messages and not self._ledger.announcing:
+            return 0
+        return self._framer.cost(self._ledger.least_room(now_s) + wire.SECTION_BYTES)
+
     def speak(self, now_s: float, unheard: bool) -> list[bytes]:
         """An `unheard` stake sends nothing but its readings and a rare heartbeat. Nor does one that is refilling."""
         framer, outbox, ledger = self._framer, self._outbox, self._ledger
-        items, pressing = ([], False) if unheard or ledger.pressed else outbox.waiting()
+        items, pressing = ([], False) if unheard or ledger.load.pressed else outbox.waiting()
         silent = outbox.round - self._spoke
         pressing |= self._messages < HELLOS or silent >= (UNHEARD_HEARTBEAT_ROUNDS if unheard else HEARTBEAT_ROUNDS)
         payloads: list[bytes] = []

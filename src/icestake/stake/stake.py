@@ -48,7 +48,8 @@ class Stake:
         self._ledger = Ledger(own, disk, config.round_s, now_s, means)
         self._speaker = Speaker(framer, self._budget, self._outbox, self._ledger)
         self.neighbours = Neighbours(own, altitude, model)
-        self._crowd, self._ration = Crowd(self.neighbours, self._ledger), Ration(self.neighbours, self._ledger)
+        self._crowd = Crowd(self.neighbours, self._ledger)
+        self._ration = Ration(self.neighbours, self._ledger, model)
         self.landmarks = Landmarks(self.neighbours, self._outbox, model, first_frame_id)
         self._disk, memo = disk, load_memo(disk, now_s, model)
         self.landmarks.beacons.own_echo = memo.track
@@ -209,9 +210,7 @@ class Stake:
             return []
         cost = self._model.sheet.ranging.exchange_bytes
         share = 0.8 if wanted[0].link is None else 0.4
-        spare = self._budget.available(self._now_s)
-        if self._ledger.announcing:  # ranging could otherwise keep a restarted stake silent for rounds
-            spare = max(spare - self._framer.cost(self._ledger.least_room(self._now_s) + wire.SECTION_BYTES), 0)
+        spare = max(self._budget.available(self._now_s) - self._speaker.kept_bytes(self._now_s), 0)
         affordable = int(share * spare) // max(cost, 1)
         asked = [peer for peer in wanted if peer.address in free][:affordable]
         self._budget.spend(cost * len(asked))
@@ -224,6 +223,6 @@ class Stake:
         neighbours = self.neighbours
         if not neighbours.crowded or self.landmarks.receiver is not None:
             return False
-        if self._ledger.hushed and neighbours.listens:
+        if self._ledger.load.hushed and neighbours.listens:
             return True
         return neighbours.round - self._listened_round > LISTENER_ROUNDS and not neighbours.table[:, MUTUAL].any()

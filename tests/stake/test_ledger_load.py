@@ -1,0 +1,118 @@
+"""A ledger knows what it could give back, says when it holds that much, and puts a long refill first."""
+
+import pytest
+
+from icestake.stake import ledger_wire as wire
+from icestake.stake.budget import Supply
+from icestake.stake.disk import Changes
+from icestake.stake.ledger import Ledger
+from icestake.stake.ledger_load import OVERLOADED
+from icestake.stake.ledger_means import Means
+from icestake.stake.ledger_wire import Kind, Notice
+from icestake.stake.ports import Reading, address
+from icestake.storage.memory import MemoryDisk
+
+ROUND_S = 60.0
+HUB, PEERS = address("hub"), [address(f"peer {index}") for index in range(500)]
+WIPED, KEPT = (wire.stamp(600.0, ROUND_S, empty) for empty in (True, False))
+COLLIDING = Means(supply=Supply.LOSSY, shared_bps=2000.0)
+
+
+def hub(links: int, per_link: int = 1, means: Means | None = None) -> Ledger:
+    """It has heard each of its peers, in their first lives."""
+    disk = MemoryDisk("hub")
+    disk.commit(
+        Changes(add=[Reading(peer, HUB, float(t_s), 40.0) for peer in PEERS[:links] for t_s in range(per_link)])
+    )
+    ledger = Ledger(HUB, disk, ROUND_S, 0.0, means)
+    for peer in PEERS[:links]:
+        ledger.hear(peer, b"", 0.0)
+    return ledger
+
+
+def hearing(section: bytes, means: Means | None = None) -> Ledger:
+    ledger = Ledger(PEERS[0], MemoryDisk("peer 0"), ROUND_S, 0.0, means)
+    ledger.hear(HUB, section, 600.0)
+    ledger.sync(600.0)
+    return ledger
+
+
+def kinds_for(peer: int, ledger: Ledger, now_s: float) -> list[Kind]:
+    return [record.kind for record in wire.unpack(ledger.compose(now_s, 200), HUB, peer)]
+
+
+@pytest.mark.parametrize(("links", "full", "notes"), [(150, False, []), (250, True, []), (500, True, [OVERLOADED])])
+def test_a_full_hub_is_read_no_more_and_an_overloaded_one_says_so_once(links, full, notes):
+    ledger = hub(links)
+    assert [ledger.sync(t_s).notes for t_s in (60.0, 120.0)] == [notes, []]
+    listener = hearing(ledger.compose(120.0, 200))
+    assert listener.load.affords(HUB, 2) != full
+    assert listener.may_range([HUB], 600.0) == {HUB}
+
+
+def test_nobody_ranges_a_hub_while_it_refills():
+    ledger = hub(150)
+    for peer in PEERS[:150]:
+        ledger.hear(peer, WIPED, 600.0)
+    ledger.sync(600.0)
+    assert ledger.load.pressed and ledger.least_room(600.0) == ledger.means.batch_room
+    listener = hearing(ledger.compose(600.0, 200))
+    assert listener.may_range([HUB], 600.0) == set()
+    listener.hear(HUB, b"", 660.0)
+    assert listener.may_range([HUB], 660.0) == {HUB}
+
+
+@pytest.mark.parametrize(("round_bytes", "pressed"), [(140.0, False), (20.0, True)])
+def test_one_lost_disk_presses_only_a_stake_with_few_bytes(round_bytes, pressed):
+    ledger = hub(12, means=Means(round_bytes=round_bytes))
+    ledger.hear(PEERS[0], WIPED, 600.0)
+    ledger.sync(600.0)
+    assert ledger.load.pressed == pressed
+
+
+@pytest.mark.parametrize(
+    ("section", "boot", "kind"), [(WIPED, 0, Kind.HISTORY), (KEPT, 0, Kind.CHECK), (b"", 1, Kind.CHECK)]
+)
+def test_only_a_disk_that_was_empty_is_refilled_without_a_check(section, boot, kind):
+    ledger = hub(1, per_link=20)
+    ledger.hear(PEERS[0], section, 600.0, boot)
+    ledger.sync(600.0)
+    assert kinds_for(PEERS[0], ledger, 600.0) == [kind]
+
+
+def test_a_new_reading_from_a_stamped_stranger_is_not_sent_back():
+    ledger = hub(0)
+    ledger.hear(PEERS[0], WIPED + wire.pack_offers([Reading(PEERS[0], HUB, 600.0, 40.0)], 200)[0], 600.0)
+    assert len(ledger.sync(600.0).acks) == 1
+    assert kinds_for(PEERS[0], ledger, 600.0) == [Kind.HELD]
+
+
+def test_a_refill_goes_on_in_short_records_while_the_peer_stays_unheard():
+    ledger = hub(1, per_link=300)
+    ledger.hear(PEERS[0], WIPED, 600.0)
+    sections = []
+    for now_s in range(600, 12_600, 60):
+        ledger.sync(now_s)
+        sections.append(ledger.compose(now_s, 200))
+    assert 0 < max(map(len, sections[100:])) <= 32
+    assert sum(map(bool, sections[100:])) <= 25
+
+
+@pytest.mark.parametrize("restarted", [False, True])
+def test_where_frames_collide_an_offer_waits_for_a_refill_unless_its_peer_may_have_lost_it(restarted):
+    ledger = hub(30, per_link=0, means=COLLIDING)
+    ledger.measured(PEERS[0], 540.0, 40.0)
+    ledger.sync(540.0)
+    ledger.hear(PEERS[1], bytes([Notice.REFILLING]), 600.0)
+    ledger.hear(PEERS[0], WIPED * restarted, 600.0)
+    ledger.sync(600.0)
+    assert ledger.may_range(PEERS[2:5], 600.0) == set()
+    assert kinds_for(PEERS[0], ledger, 600.0) == [Kind.OFFER] * restarted
+    ledger.sync(1200.0)
+    assert kinds_for(PEERS[0], ledger, 1200.0) == [Kind.OFFER]
+
+
+def test_where_frames_collide_a_listener_can_promise_less_than_the_backbone():
+    ranked = sorted(PEERS[:120])
+    backbone, listener = (COLLIDING.capacity_bytes(each, ranked, ROUND_S) for each in (ranked[0], ranked[-1]))
+    assert listener < 0.3 * backbone
