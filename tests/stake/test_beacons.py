@@ -23,6 +23,7 @@ from icestake.stake.beacons import (
     beacon_tag,
 )
 from icestake.stake.outbox import Outbox
+from icestake.stake.particles import CLOUD_BYTES, new_clouds, pack_cloud
 from icestake.stake.ports import Frame, address
 from icestake.stake.receiver import Track
 from icestake.stake.vectors import PX, PY, V
@@ -137,3 +138,17 @@ def test_among_few_neighbours_a_beacon_is_always_sent_once_and_repeated_only_if_
         radio.beacons.hear(record * copies * (radio.outbox.round < 2), 50.0)
         sent += bool(radio.outbox.take(radio.outbox.waiting()[0], 250)[0])
     assert sent == sendings
+
+
+@pytest.mark.parametrize(("moved_m", "first"), [(0.3, wire.BELIEF), (3.0, wire.ANCHOR)])
+def test_an_anchor_that_has_jumped_goes_ahead_of_a_young_belief(moved_m, first):
+    radio = Radio(2, 10 * ROUND_S)
+    radio.beacons.hear(announced(1, 10 * ROUND_S), 50.0)
+    for stamp, place in enumerate((0.0, moved_m), start=5):
+        cloud, packed = new_clouds(), np.zeros(CLOUD_BYTES, np.uint8)
+        cloud[0] = place
+        pack_cloud(cloud, MODEL.origin, MODEL.position_unit_m, 0, packed)
+        radio.beacons.hear_anchors(beacon_tag(1) + bytes((stamp, 0, 80)) + packed.tobytes())
+    radio.outbox.withdraw(wire.BEACONS, beacon_tag(1))
+    radio.outbox.post(wire.BELIEF, None, b"", eager=1)
+    assert radio.outbox.waiting()[0][0].kind == first

@@ -4,6 +4,8 @@ Each record carries the time at which the GPS stake itself made it, so replaying
 """
 
 import math
+from collections.abc import Iterator
+from contextlib import contextmanager
 
 import numpy as np
 
@@ -16,6 +18,7 @@ from icestake.stake.receiver import Track
 MAX_BEACONS = 6
 STALE_ROUNDS = 50  # from this age on, a GPS stake counts as further away with every round
 ENOUGH_COPIES = 3
+JUMP_M, AHEAD = 0.7, 4.0  # an anchor that has moved this far goes ahead of other records, by this much rank
 PROMPT_BEACONS = 2  # every stamp of this many is passed on. Of the others, only one that is news or ends a long gap:
 NEWS_M, GAP_ROUNDS, GAP_M = 0.25, 25, 0.25  # the gap in rounds, or in metres of the fastest ice
 
@@ -254,13 +257,26 @@ class Beacons:
         if beacon and self._tick > beacon.anchor_stamp:
             self._store_anchor(beacon, self.own_tag + (self._tick & 0xFFFF).to_bytes(2, "little") + cloud, self._tick)
 
+    @contextmanager
+    def without_own_anchor(self) -> Iterator[None]:
+        """Meanwhile the table shows a GPS stake only what the others say."""
+        anchored = self.table[:, ANCHORED].copy()
+        if own := self.held.get(self.own_tag):
+            self.table[own.slot, ANCHORED] = 0.0
+        try:
+            yield
+        finally:
+            self.table[:, ANCHORED] = anchored
+
     def _store_anchor(self, beacon: Beacon, record: bytes, stamp: int) -> None:
         model = self._model
         beacon.anchor, beacon.anchor_stamp, beacon.anchor_copies = record, stamp, 1
         data = np.frombuffer(bytearray(record[-CLOUD_BYTES:]), np.uint8)
-        particles.unpack_cloud(data, model.origin, model.position_unit_m, self.clouds[beacon.slot, ANCHOR])
+        cloud, before = self.clouds[beacon.slot, ANCHOR], self.clouds[beacon.slot, ANCHOR, 0]
+        particles.unpack_cloud(data, model.origin, model.position_unit_m, cloud)
+        jumped = self.table[beacon.slot, ANCHORED] > 0 and abs(cloud[0] - before) > JUMP_M
         self.table[beacon.slot, ANCHORED] = SIGMA_OF_CODE[record[TAG_BYTES + 2]] ** 2
-        self._outbox.post(wire.ANCHOR, beacon.tag, record, 1 if beacon.path else 2, self.rank(beacon))
+        self._outbox.post(wire.ANCHOR, beacon.tag, record, 1 if beacon.path else 2, self.rank(beacon) - AHEAD * jumped)
 
     def disc(self, now_s: float) -> tuple[complex, float] | None:
         """A disc that holds the stake: no road is shorter than the straight line, but for a wild reading on it."""

@@ -16,10 +16,13 @@ from icestake.stake.mode import NOW, PACE, SHIFT, TOLD, Mode, advance, coast
 from icestake.stake.model import Model
 from icestake.stake.neighbours import MAX_MODES, Neighbours
 from icestake.stake.particles import Cloud, new_clouds
+from icestake.stake.tie import Anchor, Tie
 
 COMPACT = 0.25  # of the radio's range: the widest standard deviation that still linearises
 QUORUM = 3  # peers that it takes to overrule the landmarks, so that no one peer's confidence can
 SLACK = 1.2  # a mode is pulled to the landmarks' image only if its variance is this many times theirs
+WOVEN_ROUNDS, WOVEN_BASIN = 10, 3.0  # a mode this old in a thin sheet yields only to an image this many basins away
+OUTVOTE = 4  # peers whose rings, meeting in one place, overrule two images in a thin sheet
 HINGE = 4.0  # stakes nearly in a line buckle, and then seem stiffer than they are by about this much
 PROOF_ROUNDS = 20  # how long a thin mesh remembers its variance ...
 STEADY, MOST_UNPROVEN = 1.2, 1.7  # ... the factor of fall that is only noise, and the most that counts beyond that
@@ -35,6 +38,7 @@ class Belief:
         self._neighbours, self._landmarks, self._model, self._without = neighbours, landmarks, model, without
         self._messages = Messages(neighbours, model, landmarks.own_draws)
         self._anchoring = Anchoring(landmarks, model)
+        self._tie = Tie(neighbours, landmarks, self._anchoring, model)
         self.modes: list[Mode] = []
         self.lobes: list[Gaussian] = []  # the neighbours' product in the world, when it is not compact
         self.confirmed = False  # one mode, and the landmarks agree
@@ -63,6 +67,11 @@ class Belief:
         return self._neighbours.round - self.reseated
 
     @property
+    def _woven(self) -> bool:
+        """In a thin sheet a vector can go metres wrong at any time, and one stake that follows it bends the mesh."""
+        return self._landmarks.frame.thin and self.age > WOVEN_ROUNDS and self._links >= 3 and len(self.modes) == 1
+
+    @property
     def _hinged(self) -> bool:
         """A patch that too few landmarks reach is a rigid piece on a doubtful hinge."""
         return self._landmarks.frame.patch is not None and not self._landmarks.images
@@ -80,6 +89,13 @@ class Belief:
         self._two_sided_rounds = 0 if self.confirmed else self._two_sided_rounds + (len(self.modes) > 1)
         if not all([self._advance(mode) for mode in self.modes]):
             self.modes, self.confirmed = [], False
+
+    def anchor(self) -> Anchor | None:
+        """A GPS stake's anchor, if it has one that should be announced. Called once a round, after `update`."""
+        receiver = self._landmarks.receiver
+        if receiver is None or len(self.modes) != 1:
+            return None
+        return self._tie.anchor(self._now_s, self.modes[0], self._links, receiver)
 
     def end_round(self, stepped: bool, settled: bool) -> None:
         """A stake that sent its modes has taken its step. One that did not coasts, as its peers expect it to."""
@@ -126,7 +142,15 @@ class Belief:
                 return [images[winner]]
         if len(self.modes) == 1 and messages.witnesses(self.modes[0].rows[NOW])[0] >= QUORUM:
             return []  # already placed among confirmed peers; the images are too vague, or too alike, to matter
-        return images
+        return [] if self._outvoted() else images
+
+    def _outvoted(self) -> bool:
+        """At a thin corner two vague images can stay for good, and keep a GPS stake there out of the mesh."""
+        messages = self._messages
+        if not self._landmarks.frame.thin or self._landmarks.behind_neck or messages.count(1) < OUTVOTE:
+            return False
+        peaks = messages.peaks()
+        return len(peaks) == 1 and messages.witnesses(messages.cloud_at(peaks[0]))[0] >= OUTVOTE
 
     def _follow(self, index: int, image: Gaussian, keep: bool) -> bool:
         """Keeps or makes the one mode at the landmarks' one image, unless confirmed peers show the image is wrong."""
@@ -157,8 +181,8 @@ class Belief:
         return self._messages.modes_at(peaks, [])
 
     def _same_mode(self, a: Gaussian, b: Gaussian) -> bool:
-        apart = a.mean - b.mean
-        return abs(apart) < self._messages.basin_m or mahalanobis2(a.v + b.v, a.b + b.b, apart) < 16.0
+        apart, basin_m = a.mean - b.mean, self._messages.basin_m * (WOVEN_BASIN if self._woven else 1.0)
+        return abs(apart) < basin_m or mahalanobis2(a.v + b.v, a.b + b.b, apart) < 16.0
 
     def _in_mesh(self, index: int) -> Cloud:
         cloud = self._landmarks.clouds[index]
@@ -222,7 +246,8 @@ class Belief:
         twin = self.modes[-1] if mode is self.modes[0] else self.modes[0]
         self._links, misfit, self.misfit, mode.local_m2, exposed = self._messages.relax(mode, not self.confirmed, twin)
         pull = self._anchoring.least_pull() if self.confirmed and landmarks.receiver is None else -1.0
-        stepped = advance(mode.clouds, brisk, self._waited, landmarks.clouds[0], unseen, pull, SLACK)
+        slack = math.inf if self._woven else SLACK
+        stepped = advance(mode.clouds, brisk, self._waited, landmarks.clouds[0], unseen, pull, slack)
         position, v, b, doubt, mode.moved_m = stepped
         if not math.isfinite(v + abs(position)):
             return False

@@ -36,6 +36,7 @@ class Landmarks:
         self.vectors = Vectors(neighbours, self.frame, self.beacons, outbox, model)
         self.neck = Neck(neighbours, self.frame, self.beacons, self.vectors, outbox, model, self._locate)
         self.receiver: Receiver | None = None
+        self.tie_m2: float | None = None  # a GPS stake's doubt about its links, once other GPS stakes have checked them
         self.clouds = new_clouds(2)
         self.images: list[Gaussian] = []
         self.count = 0  # of the landmarks behind the images
@@ -73,7 +74,8 @@ class Landmarks:
     def _tie_m(self) -> float:
         """How loosely its links tie a GPS stake to its peers. To everyone else that is an error in its fix."""
         patch = self.frame.patch
-        return math.sqrt(max(patch.variances[0] - FIRM_M2, 0.0)) if patch else self._stamped_tie_m
+        tie_m2 = patch.variances[0] if patch and self.tie_m2 is None else self.tie_m2
+        return self._stamped_tie_m if tie_m2 is None else math.sqrt(max(tie_m2 - FIRM_M2, 0.0))
 
     def update(self, now_s: float) -> bool:
         """Returns whether the images were made anew."""

@@ -18,6 +18,7 @@ from icestake.stake.patch_graph import Points
 SAMPLES_PER_RING = 192
 PROPOSING_PEERS = 3
 MAX_PEAKS = 12
+FOOTHILLS = (2.5, 4.0), (1.8, 1.0)  # within this many basins of a peak, and lower by this much log-weight
 WILD = math.exp(LIAR_LOG)
 
 
@@ -72,10 +73,11 @@ def _sample(
 
 @inner
 def _foothill(peaks: Floats, place: complex, log_weight: float, apart_m: float) -> bool:
-    """Whether a place is only the far slope of a much higher peak."""
+    """Whether a place is only the far slope of a higher peak."""
     for peak in peaks:
-        if length(place - complex(peak[0], peak[1])) < 2.5 * apart_m and log_weight < peak[5] - 4.0:
-            return True
+        for basins, lower in FOOTHILLS:
+            if length(place - complex(peak[0], peak[1])) < basins * apart_m and log_weight < peak[5] - lower:
+                return True
     return False
 
 
