@@ -10,13 +10,14 @@ import pytest
 from hypothesis import given, settings
 from hypothesis import strategies as st
 
+from benchmarks.defences.liar import make_liar
 from icestake.stake import wire
 from icestake.stake.beacons import PATH, Beacons
 from icestake.stake.neck import Neck
 from icestake.stake.neighbours import RANGE, Neighbours, Peer
 from icestake.stake.outbox import Outbox
 from icestake.stake.patch import FLIP, LINK_FIELDS, NOISE, PIVOT, ROTATION, SHIFT, Patch
-from icestake.stake.ports import address
+from icestake.stake.ports import Frame, address
 from icestake.stake.pose import HANDS, Pose, average, handed
 from icestake.stake.vectors import PX, PY, ROAD, STRIP_THIN, Vectors, hop_noise, thinness
 from tests.stake.net import MODEL, Net, grid, holds, opened, rewritten
@@ -70,6 +71,26 @@ def test_a_restarted_spur_finds_both_images_again():
         if name.startswith(("spur", "neck")):
             net.boot(name, wiped=True)
     assert_two_tight_lobes(net.run(30), far)
+
+
+def without(frames: list[Frame], lost: int) -> list[Frame]:
+    return rewritten(frames, lambda kind, body: None if kind == lost else body)
+
+
+def test_a_liar_does_not_choose_the_side_of_a_stake_that_has_no_patch_and_hears_only_the_neck():
+    (net, _), victim, liar = spur_net(neck=7), "spur 0,3", "spur 1,3"
+    unheard = {address(name) for name in net.places if name.startswith("spur") and name != liar}
+
+    def withhold(name, frames):
+        if name != victim:
+            return frames
+        quiet = [frame for frame in frames if opened([frame])[0].sender in unheard]
+        rest = [frame for frame in frames if frame not in quiet]
+        return without(without(quiet, wire.BELIEF) + rest, wire.RANGES)
+
+    net.tamper = withhold
+    make_liar(net.run(15).stakes[liar], mirrored(net.places[liar]))
+    assert all(net.run(1).covered(victim) for _ in range(25))
 
 
 def test_only_stakes_near_or_behind_the_neck_send_poses_and_they_fall_quiet():

@@ -202,8 +202,9 @@ class Belief:
         if neighbours.beliefs_heard == heard or neighbours.round < last + wait:
             return
         self._multiplied, self.lobes = (neighbours.round, neighbours.beliefs_heard), []
-        if self._hinged or len(images) == 2:
-            messages.mute_lone_claims()
+        mirror = self._landmarks.neck.mirror()
+        if mirror or self._hinged or len(images) == 2:
+            messages.mute_lone_claims(mirror)
         if messages.count() < (QUORUM if self._hinged else 2):
             return
         peaks = messages.peaks()

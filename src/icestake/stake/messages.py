@@ -77,10 +77,10 @@ class Messages:
         peaks = [(math.exp(max(w, -30.0)), Gaussian(complex(x, y), v, complex(bx, by))) for x, y, v, bx, by, w in rows]
         return [peak for _, peak in reduce_mixture(peaks, MAX_LOBES)]
 
-    def mute_lone_claims(self) -> None:
+    def mute_lone_claims(self, mirror: tuple[complex, complex] | None = None) -> None:
         """Forgets the belief of a peer that claims one side, off the axis, of a mirror that the others leave open."""
         table, places = self._neighbours.table, self._neighbours.clouds[:, 0, 0]
-        one, other = self._widest_pair()
+        one, other = mirror or self._widest_pair()
         if abs(one - other) < self.basin_m:
             return
         off_axis = np.abs(((places - (one + other) / 2) / (one - other)).real) * abs(one - other) > 2 * self.basin_m
