@@ -12,7 +12,7 @@ from icestake.stake.neighbours import MAX_PEERS, Neighbours, Peer
 from icestake.stake.ports import ADDRESS_BYTES
 
 LEAST_LINKS = 6
-GROWING = 1.25  # a crowd that seems this much larger than a round ago has not been counted yet
+GROWING = 1.07  # a crowd that seems this much larger than a round ago has not been counted yet
 PROBES = 2  # links that a listener reads again in each period, to see whether the ice has changed any
 STIRRED_SIGMAS = 3.0  # of one reading's noise: a change that a probe takes for real
 
