@@ -6,6 +6,7 @@ from dataclasses import replace
 import pytest
 
 from icestake.stake.disk import ALL_TIME_S
+from icestake.stake.neighbours import MUTUAL
 from icestake.stake.ports import TerrainSheet, address
 from icestake.stake.ration import LEAST_LINKS
 from tests.stake.net import SHEET, Net, grid
@@ -40,6 +41,16 @@ def test_one_side_of_a_crowd_refills_the_other_within_50_rounds(sheet, wiped):
         net.boot(name, wiped=True)
     net.run(50)
     assert all(readings and readings <= held(net, name) for name, readings in owed.items())
+
+
+def test_a_listener_with_few_links_is_not_taken_to_hear_only_those():
+    """Its peer would take their one-way link for a mutual one, and its missing links for long distances."""
+    net = Net(PLACES | {"outside": 130 + 24j}, gps=BACKBONE[:3], sheet=SCARCE).run(60)
+    neighbours = net.stakes["outside"].neighbours
+    deaf = [name for name in LISTENERS if address(name) in neighbours.peers]
+    deaf = [name for name in deaf if address("outside") not in net.stakes[name].neighbours.peers]
+    assert len(deaf) >= 5
+    assert not any(neighbours.table[neighbours.peers[address(name)].slot, MUTUAL] for name in deaf)
 
 
 def test_a_listener_reads_few_links_again_until_one_has_changed():

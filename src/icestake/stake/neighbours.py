@@ -139,7 +139,7 @@ class Neighbours:
 
     def misses_some(self, now_s: float) -> bool:
         """Whether stakes that are known to be in range are unheard and unlisted. Then a missing link says nothing."""
-        unmet = sum(peer.link is None for peer in self.peers.values()) if self.crowded else len(self._strays)
+        unmet = 0 if self.crowded else len(self._strays)
         absent = [tag_of(peer.address) for peer in self.peers.values() if self.absent(peer, now_s)]
         return unmet + (len(absent - self.range_list(now_s).keys()) if absent else 0) >= 2
 
@@ -239,7 +239,10 @@ class Neighbours:
         }
 
     def pack_list(self, ranges: dict[int, float]) -> bytes:
-        words = [tag_of(self.address), len(ranges)]
-        for tag, range_m in sorted(ranges.items()):
+        """A short list says that nobody else is in range. So a listener fills its own up with links to itself."""
+        own = tag_of(self.address)
+        filling = [(own, self._model.range_m)] * (MAX_PEERS - len(ranges)) * self.listens
+        words = [own, len(ranges) + len(filling)]
+        for tag, range_m in sorted(ranges.items()) + filling:
             words += (tag, min(round(range_m / self._model.range_unit_m), 0xFFFF))
         return struct.pack(f"<{len(words)}H", *words)
