@@ -49,6 +49,7 @@ class Ledger:
         self._inbox: list[tuple[int, bytes, float]] = []
         self._result = Synced([], [], [])
         self._failing = False
+        self._taken = False  # something may be waiting for a commit
         self._fresh_from_s = self._unsure_before_s = self._composed_s = -math.inf
         self._stamp, self._announcements, self._composed = b"", 0, 0
         if now_s >= FIRST_BOOT_ROUNDS * round_s:
@@ -60,6 +61,7 @@ class Ledger:
         """Takes a ranging result, rounded to a centimetre and a second. It counts once `sync` returns it."""
         if peer != self._own and 0 <= range_m * 100 <= wire.MAX_RANGE_CM:
             reading = Reading(self._own, peer, float(round(now_s)), round(range_m * 100) / 100)
+            self._taken = True
             self._attempt(lambda exchange: exchange.measured(reading))
 
     def submit(self, now_s: float, key: str, peer: int, range_m: float) -> bool:
@@ -71,6 +73,7 @@ class Ledger:
         if peer == self._own or not math.isfinite(range_m):
             raise UserError("a reading needs two different stakes and a finite range")
         reading = Reading(self._own, peer, float(round(now_s)), range_m + 0.0, key)  # SQLite has no minus zero
+        self._taken = True
         return bool(self._attempt(lambda exchange: exchange.submit(reading)))
 
     def restore(self, readings: Sequence[Reading]) -> bool:
@@ -106,7 +109,9 @@ class Ledger:
     def sync(self, now_s: float) -> Synced:
         """Acts on everything taken since the last call, in at most one commit."""
         self._now_s = now_s
-        self._attempt(self._sync)
+        if self._taken or self._failing or self._inbox or self.senders.met or self.senders.restarted:
+            self._taken = False
+            self._attempt(self._sync)
         if exchange := self._exchange:
             self._result.notes.extend(self.load.review(exchange.book, exchange.outbox, now_s))
         self._inbox.clear()
@@ -234,7 +239,7 @@ class Ledger:
     def _replace_disk(self, damage: DiskError) -> None:
         if self._exchange is not None:
             self._fresh_from_s = self._now_s  # the estimator has had the readings that will come back
-        self._exchange, self._errands = None, {}
+        self._exchange, self._errands, self._taken = None, {}, True
         self.load = Load(self._own, self.means, self.senders, self._round_s)
         try:
             self._disk.set_aside()
