@@ -69,8 +69,23 @@ bends the spur by 2 to 3 m. On 49 fresh seeds that broke `honest` once (seed 102
 On 24 seeds picked because the lie misses by under 25 m, five spurs dipped under 90% and two broke `honest`.
 
 Giving no weight to a lone range that is over 6 m too short mends seed 1025, and leaves three dips and one break of those 24. They
-miss by 3 to 6 m, like a blocked path, and none dips without its liar. Checking a peer's bearing against the patch could catch them; it
-is not built.
+miss by 3 to 6 m, like a blocked path, and none dips without its liar. Checking a peer's bearing against the patch catches them.
+
+On seed 3076 the error grew steadily from the planting on, from 0.6 to 1.7 m, while the regions shrank. The liar never moves, so its one
+link is a constant force on a mesh that floats. No test of that range can tell it from a short blocked path. But the liar's claim is tens of
+metres from where the patch has it among the other peers. A stake in a piece that was two-sided now forgets the belief of a peer that is
+in every pair whose distance misses the patch's by 12 m, if three others agree (`bearings.py`). Elsewhere it is not run: no mirror image is
+near, and a sparse patch may be the one that is wrong.
+
+| with liars, before and after | runs | `honest` broken | spur under 90% after the planting | its worst round |
+| --- | --- | --- | --- | --- |
+| the 24 seeds above | 24 | 1, 0 | 3, 0 | 80%, 93% |
+| fresh seeds from 5000, where the lie misses by under 7 m | 19 | 0, 0 | 0, 0 | 90%, 100% |
+
+Those runs showed a second way in. A stake at the spur's root that has no patch yet hears the neck, which allows both sides, and the liar,
+who picks one. That put one or two stakes on the wrong side for a few rounds in 4 runs of the 43, and on seed 5448 one was usable there.
+Lone claims were muted only once a peer's two modes showed the axis. A peer's pose shows it some rounds earlier, and is now used too; all
+four are mended. Before any pose has arrived, in about the first ten rounds, a stake without a patch still has no defence.
 
 ## At 20,000 stakes
 
@@ -90,8 +105,8 @@ With rings, on seed 7, the spur broke `honest` until its margin grew with the ro
 
 ## Choice
 
-Honest before tight. The spur misses one criterion: 90% of tight lobes, which the central solve meets only
-with regions that lose the whole spur in some runs ([the figures](mirrors-behind-a-neck.md#can-nine-lobes-in-ten-be-tight)). The test marks that as a known miss, and holds the lobes to 2.5 times the central solve's exact ones.
+Honest before tight. The spur misses one criterion in two runs of three: 90% of tight lobes. The median run has 89%, and
+smaller lobes would lose the whole spur more often ([the figures](mirrors-behind-a-neck.md#solving-the-hinge)). The test marks that as a known miss, and holds the lobes to 2.5 times the central solve's exact ones.
 
 The strip is not always clean. On ten seeds each, coverage dipped after the planting to 87% once in a strip of 62, and to 79% once
 in a strip of 300. Poses play no part in that: the figures are the same without them.

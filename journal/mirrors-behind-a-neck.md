@@ -96,7 +96,8 @@ Poses hardly arise there: under 0.1% of the stake-rounds. The spur's figures are
 
 ## Can nine lobes in ten be tight?
 
-Not honestly. Over 295 runs of `ridge-small` the far end of the spur was turned by 24 mrad (root mean square), and the central
+Not by laying one line on another, which is how poses began; [solving the hinge](#solving-the-hinge) comes closer.
+Over 295 runs of `ridge-small` the far end of the spur was turned by 24 mrad (root mean square), and the central
 solve's by 22. Nine lobes in ten are tight only at a semi-axis of about 70 mrad, under three times the error. These are 200 fresh
 seeds after 40 rounds, with the longer axis scaled afterwards. *Lost* counts runs with under 90% of the spur covered.
 
@@ -131,11 +132,70 @@ Together the kept changes leave the lobes as tight as before (80% on those 200 s
 lost the spur in none of the 200 against one, which is within chance. In a spur of 300 they tipped one run of 24 the other way: a bent
 tip, with 88% covered against 95%.
 
+## Solving the hinge
+
+I first asked whether the benchmark's 90% is fair. An exact solver had all the links, three readings of each, and the posterior summed
+over which links are blocked. It published the shortest lobe that holds a given share of that posterior.
+
+| share held | `ridge-small`, 200 seeds: median tight | runs with 90% tight | spur lost | `ridge`, 8 seeds: median tight | runs with 90% |
+| --- | --- | --- | --- | --- | --- |
+| 95% | 100% | 99% | 10 | 99% | 8 |
+| 99.5% | 95% | 84% | 0 | 96% | 8 |
+| 99.8% | 93% | 70% | 0 | 94% | 7 |
+| 99.9% | 91% | 54% | 0 | 93% | 7 |
+| 99.99% | 86% | 13% | 0 | 88% | 1 |
+
+So the limit is within reach of an exact solver that loses a spur in a few hundred, and the test stays as it is.
+
+A stake on the neck already holds the range lists of both sides, which is nearly all the evidence on the hinge. It now solves them
+(`hinge.py`). Stakes whose lists it has are free, and those beyond are held where the patches have them. The earlier joint solve had
+only the links of the shared stakes, and one patch for each side. These are the turn's errors at the far end, for both images, on seeds
+6001 to 6200, with the longer axis scaled afterwards.
+
+| | error, rms | over its claim | radius | median tight | runs with 90% | spur lost | dips, or image lost |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| line on line, as it was | 25.1 mrad | 1.10 | 4.5 σ | 80% | 1% | 1 | 1 |
+| the same | | | 3.6 σ | 87% | 29% | 1 | 1 |
+| solved, with later readings | 25.6 | 1.04 | 3.6 σ | 85% | 13% | 1 | 1 |
+| the same | | | 3.2 σ | 89% | 44% | 3 | 1 |
+| **and averaged over the neck's bend** | 22.6 | 0.97 | **3.6 σ** | 89% | 36% | 0 | 1 |
+| the same | | | 3.4 σ | 91% | 51% | 0 | 1 |
+| the same | | | 3.2 σ | 93% | 65% | 1 | 0 |
+
+**The solve alone gained nothing**, though it was much nearer the exact answer (10 mrad from it, against 14). I had trusted that
+distance, and it misled me: the old error was *negatively* correlated with it, so the old method knew something that the exact solver
+did not. The neck is straight. Patches that hold it in either hand average its bends away, and I believe that is how the old method
+used this. Known straightness takes the exact σ from 21.4 to 17.9 mrad.
+
+A real neck need not be straight, so the solve does not assume it. It averages over bends of 0.05, 0.3, 1 and 3 m, by how well each
+explains the ranges. On the bench, with 500 necks for each of eight bends from 0 to 2.5 m, the error was 0.82 to 1.02 of the claim.
+
+| also tried, on 157 recorded necks | result |
+| --- | --- |
+| List the ranges again after their second and third readings | 4% less error. Kept. Poses are sent about 2.5 times as often in the first two hours. |
+| Turn the glacier's tip about its own pivot, well inside the ice | The far end is the same, but stakes by the neck were 10 to 30% too sure when the tip had turned. Kept. |
+| Hold the outer stakes half or twice as firmly; more crossings; other weights | No change. |
+| Solve at stakes of the spur, which lack the glacier's lists | As good as a rule, but once 6 σ out. They count as second-hand, with twice the variance. |
+| Check the tip's vectors against the mesh | The mesh turns with them: 70 mrad against 56 on seed 8. |
+
+On seeds that no choice had seen, after 30 rounds and so before most later readings, at 3.6 σ:
+
+| | runs | median tight | spur or image lost |
+| --- | --- | --- | --- |
+| `ridge-small`, seeds from 7001 | 140 | 86% | 0 |
+| a neck whose stakes are 0.5 m off its line | 30 | 84% | 0 |
+| a neck of three (seeds as before; it was 60%) | 24 | 76% | 0 |
+
+I kept 3.6 σ. At 3.2 σ two runs in three would pass, the test's seed among them, and those 340 runs lost one spur, as the old lobes did in 200. But
+the glacier's tip turns by 55 to 85 mrad in about 1 run of 170 (below), and the smaller lobe has no room for that. I expect it to double the losses.
+
 ## What still fails
 
-- **A blocked path that nothing checks turns the hinge.** Behind a neck of three, one stake sets the direction: in 3 runs of 135
-  the spur was 10 to 30 σ out, which breaks `honest`. No slack that leaves a tight lobe covers that. The built-in neck did it
-  once in about 150 runs, for 30 rounds. Twice the glacier's own tip was bent by 4 or 5 m, and turned the spur with it.
+- **Two runs in three miss the benchmark's 90%**, most by a few stakes.
+- **A patch in the glacier's tip blames the wrong link** for a blocked path, two hops from the neck. The tip's vectors then turn by 55 to
+  85 mrad while claiming 10 to 20, and the spur turns with them (seeds 8, 6062 and 6143, of about 500). The neck's lists cannot show it.
+- **A blocked path that nothing checks turns the hinge.** Behind a neck of three, one stake sets the direction: with line on line, in 3 runs
+  of 135 the spur was 10 to 30 σ out, which breaks `honest`. The solved hinge has had too few such runs to say that it is rid of that.
 - **A wild first vector** from a newly planted GPS stake refutes both hands for a few rounds. The spur falls back on discs and rings,
   and in about 2 runs of 100 a few stakes stand on the wrong side for a round or two.
 - **No pose crosses** a long single file, or a neck whose glacier side has no patches or too few landmarks (2 to 4% of layouts). The spur then publishes
