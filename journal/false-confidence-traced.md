@@ -1,4 +1,4 @@
-# Seven ways to be confidently wrong
+# Eight ways to be confidently wrong
 
 Each of these broke `honest` on some seed. In each case I dumped the stakes' links, patches and vectors and compared them with
 the truth, which took minutes. An earlier guess at the first, made without doing that, had cost more and found nothing.
@@ -117,12 +117,40 @@ three or four hops apart have no common neighbour to notice them, and can still 
 
 I kept the last change alone. On fresh seeds 41 to 80 none broke, and the lowest coverage was 98%.
 
+## 8. An anchor sent too soon
+
+**Seen:** campaign seed 7169 at 2a53eed fell to 86% for three rounds after a partition. Errors of 2 to 3 m lay just outside their regions, at one end of the survey.
+Later commits to the ledger hid it by changing the timing.
+
+**Wrong guess:** two interleaved meshes that floated apart. The partition held 11 stakes, and the mesh kept its shape throughout.
+
+**Cause:** a crash loop had wiped a GPS stake and many stakes around it. It came back 7 m from its place, met its peers one by one, and announced an anchor while still 3 m off.
+Its particles showed none of that. It sent a better one four rounds later, but refills filled the air and anchors came last, so both crept outward. The error
+crossed a quarter of the survey as a wave.
+
+A GPS stake now announces nothing until it has been still for three rounds with most of its peers holding it, and the others keep its old anchor meanwhile.
+An anchor that has jumped by 0.7 m goes ahead of other records. A weak tie is also [checked against the other GPS stakes](sparse-surveys.md#a-gps-stake-checks-its-own-tie).
+
+| on seed 7169, at 2a53eed | lowest coverage |
+| --- | --- |
+| as it was | 86.4% |
+| wait only when a mode is seated at a fix | 94.6%: this stake had its mode from its peers, before its first fix |
+| wait whenever it moves or gains links, with the other two changes | 98.9% |
+
+To provoke it I took 220 stakes with 15% blocked links. From round 30, every GPS stake and 42% of the rest lose their disks six times, and the GPS stakes then have 70%
+loss for 15 rounds. An anchor counts as off by its distance from where the mesh has the stake eight rounds later.
+
+| 30 layouts | anchors sent | over 1 m / 2 m off | usable after round 45 | final median error (m) | lowest coverage after round 45 |
+| --- | --- | --- | --- | --- | --- |
+| before | 449 | 79 / 20 | 78.8% | 0.67 | 99.1% |
+| after | 167 | 15 / 5 | 80.7% | 0.59 | 99.1% |
+
+So bad anchors were common and breaches are not: neither this nor 64 runs of two milder forms broke `honest`, before or after. Some of the anchors still counted as off
+differ from the stake's own place on purpose, since a checked anchor may blame another link.
+
 ## Still wrong
 
 Surveys with 6 neighbours a stake have [an entry of their own](sparse-surveys.md).
 
 Campaign seed 5131 has a coverage of 81% in round 15, before any fault. One first fix is 3.7 standard deviations out and turns the end of the survey.
 I found no fault in the stake there. A spread taken from 16 particles is itself uncertain by 18%, so such draws come more often than a Gaussian's.
-
-Campaign seed 7169 falls to 86% for three rounds after a partition that took a random share of the stakes. Errors of 2 to 3 m lie just outside their regions,
-all at one end of the survey. My guess is that the two interleaved meshes floated apart; I did not confirm it.

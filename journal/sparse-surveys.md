@@ -38,7 +38,61 @@ without the GPS stakes that the mesh does not hold still makes 96% or more usabl
 
 On seeds 201 to 208, the open share of `plain`, `gps-bunched` and `blocked` moved by 0.003 at most, and that of `traverses` fell from 0.802 to 0.787.
 
-Honesty cost usable ground, and 85% is still missed on about one seed in ten. Seed 200 breaks `honest` at 86%, where it had 97%; I have not traced it.
+Honesty cost usable ground: 85% was still missed on more than one seed in ten, and seed 200 broke `honest`.
+
+## A GPS stake checks its own tie
+
+I dumped 31 hard runs at round 150 and worked out what their links allow. With the true covariance, even complex weights on the stakes that had a mode would make
+98% usable, against 82% in the runs. Three things made up the gap.
+
+| class | seeds | what happens |
+| --- | --- | --- |
+| a corner GPS stake is thrown away | 14, 49, 51, 60, 69, 328 | It has one link in the mesh, or two that could hide a path. Its anchor gets no weight, and a whole end of the survey is extrapolated. |
+| a wrong image bends the mesh | 200, 60 | A vector through a blocked path puts the images of 50 stakes up to 20 m off, hours into the run. They move there, and drag the rest. Where image and mesh grossly disagreed, the mesh was nearer the truth at least nine times in ten on 23 of 27 seeds. |
+| the first bend is slow to go | 36, 14, 200 | The whole sheet bends like a beam, and is 1 to 3 m from rest at round 150. Converging it offline gives four more points. |
+
+**Wrong guesses.** Seed 200 had no hidden path at the GPS stake in row 248: its tie was 0.4 m out. The mesh does not ring, either. And settled stakes are hardly a
+brake: with every stake stepping in every round, 69.7% were usable against 69.1%.
+
+What I kept:
+
+- **The other GPS stakes predict where the mesh should have a receiver** (`tie.py`). It tries each link as the blocked one, and none, and weighs those by that guess.
+  Where no link measures a direction the anchor follows the guess, particles included. One link then corrects the mesh along itself without 2 × 2 weights. The doubt
+  that is left replaces the patch's in the noise of its fix.
+- **An anchor far from the guess is doubted.** On seed 322 a hidden path moved a well-linked GPS stake by 10 m with all its peers. Offline, adding a twentieth of the
+  squared miss to its fix took the RMS error from 3.0 to 1.9 m and the uncovered share from 9% to none, and three tenths gave 1.8 m but far fewer usable stakes. I took a tenth.
+- **A stake that a thin sheet has held for 10 rounds is not pulled to its image**, and is reseated only by one 35 m away. The disagreement still widens its region.
+- **Corner stakes join the mesh.** The slope of a broad peak is no longer taken for a second peak, and four peers whose rings meet overrule two vague images.
+
+| offline, on 122 snapshots of 61 runs | usable (%) | under 88% | RMS error (m) | over a tenth uncovered |
+| --- | --- | --- | --- | --- |
+| as it was | 88.0 | 41 | 1.71 | 4 |
+| one link counts along itself | 90.0 | 35 | 1.68 | 4 |
+| each link as the culprit, weighed by the guess | 90.4 | 36 | 1.68 | 2 |
+| and that doubt in place of the patch's | 91.6 | 28 | 1.65 | 2 |
+
+Simply trusting weak ties more gave 5 points on the hard seeds, and doubled the uncovered stakes.
+
+| 14 worst seeds, used to choose | usable (%) | lowest coverage (%) | median error (m) |
+| --- | --- | --- | --- |
+| as it was | 68.3 | 88.0 | 1.99 |
+| no pull to the image | 69.1 | 92.7 | 1.76 |
+| and no reseating, four peers overrule, and a tie is loose only if it misses the guess | 72.8 | 91.7 | 1.53 |
+| and foothills, and anchors that jump go first | 72.4 | 91.7 | 1.49 |
+| and the checked anchor, in place of that looseness | 82.6 | 97.3 | 1.44 |
+
+The rest ran once, after the choices were made, against c491433.
+
+| before / after | broke `honest` | lowest coverage (%) | usable (%) | runs under 85% | open share | median error (m) |
+| --- | --- | --- | --- | --- | --- | --- |
+| 6 neighbours, fresh seeds 401 to 440 | 1 / 0 | 84.0 / 95.7 | 92.2 / 94.3 | 7 / 4 | 0.448 / 0.487 | 1.23 / 1.22 |
+| 8 neighbours, 401 to 407 | 0 / 0 | 98.7 / 99.2 | 99.2 / 99.3 | 0 / 0 | 0.850 / 0.860 | 0.73 / 0.71 |
+| `frostmark-small`, 301 to 305 | 0 / 0 | 95.3 / 95.3 | | | 0.893 / 0.896 | 0.80 / 0.74 |
+| `ridge-small`, 301 to 305 | 0 / 0 | 99.5 / 99.5 | | | 0.757 / 0.758 | 0.62 / 0.60 |
+| campaign, 7001 to 7028, against bde340d | 0 / 0 | 98.3 / 98.3 | | | 0.889 / 0.888 | 0.50 / 0.50 |
+
+The four runs under 85% end at 81 to 85%, and the worst had 74% before. `recovery` broke more often: on 4 campaign seeds against 2, three of them by under 1 cm, and on
+`frostmark-small` 301, whose final error is now 1.20 m where it was 1.56 m. A check takes 0.45 ms of a GPS stake's round.
 
 ## Dropped
 
@@ -72,3 +126,6 @@ The central solve starts at the truth, so it always blames the right link, and i
 | the same, started at the truth | 1.17 |
 
 A mesh that GPS can bend, by forces that add up to none, is the one large step that I did not try.
+
+The runs that still end under 85% mostly do so because the particles themselves are too wide at one end. There a GPS stake hangs on a chain of stakes that have two rings
+each, or the first bend has not gone. The central solve, started at the truth, has neither trouble.

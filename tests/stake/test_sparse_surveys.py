@@ -4,8 +4,13 @@ import pytest
 
 from icestake.engines.sim import run_sim
 from icestake.record.check import check_runs
+from icestake.stake import particles, wire
+from icestake.stake.mode import NOW
 from icestake.world.builtin import Layout, survey
 from icestake.world.scenario import load_scenario
+from tests.stake.net import Net, grid, rewritten
+
+MIDDLE = "2,2"
 
 
 @pytest.mark.parametrize(
@@ -19,3 +24,46 @@ def test_a_bad_start_leaves_the_regions_honest(tmp_path, seed, rounds):
     run_sim(load_scenario(survey(Layout(600, 6, seed, neighbours=6), rounds).write(tmp_path)), tmp_path / "run", 1)
     report = check_runs(tmp_path / "run", central=False)
     assert report.holds, report.text()
+
+
+def thin_sheet() -> Net:
+    net = Net(grid(6, spacing_m=60.0), gps=("0,0", "0,5", "5,0", "5,5")).run(60)
+    assert net.stakes[MIDDLE].landmarks.frame.thin and net.is_open(MIDDLE)
+    return net
+
+
+def show_images(net: Net, offsets: list[complex], sigma_m: float) -> None:
+    """From now on the middle stake's vectors give it images this far from the truth."""
+
+    def sight(vectors, point, error, now_s, out):
+        for cloud, offset in zip(out, offsets, strict=False):
+            cloud[:] = sigma_m * particles.draws(particles.OWN, 1)
+            cloud[0] = net.places[MIDDLE] + offset
+        return len(offsets), 4
+
+    net.stakes[MIDDLE].landmarks._sight = sight
+
+
+@pytest.mark.parametrize("wrong_m", [9.0, 20.0])
+def test_an_image_that_goes_wrong_widens_its_stake_and_leaves_a_thin_mesh_alone(wrong_m):
+    net = thin_sheet()
+    before = net.stakes[MIDDLE].belief.modes[0].rows[NOW][0]
+    show_images(net, [wrong_m], sigma_m=1.5)
+    net.run(30)
+    assert abs(net.stakes[MIDDLE].belief.modes[0].rows[NOW][0] - before) < 0.7
+    assert net.covered(MIDDLE) and not net.is_open(MIDDLE)
+
+
+def no_beliefs(kind: int, body: bytes) -> bytes | None:
+    return None if kind == wire.BELIEF else body
+
+
+def test_two_vague_images_do_not_keep_a_stake_out_of_a_thin_mesh():
+    net = thin_sheet()
+    net.boot(MIDDLE)
+    show_images(net, [8.0, -8.0], sigma_m=8.0)
+    net.tamper = lambda name, frames: rewritten(frames, no_beliefs) if name == MIDDLE else frames
+    assert len(net.run(20).estimate(MIDDLE).region) == 2
+    net.tamper = lambda name, frames: frames
+    net.run(40)
+    assert len(net.estimate(MIDDLE).region) == 1 and net.is_open(MIDDLE)
