@@ -15,7 +15,7 @@ from typing import Any
 import click
 import numpy as np
 
-from benchmarks.trial import Trial, in_parallel, run_trial
+from benchmarks.trial import Trial, in_parallel, parse_seeds, run_trial
 from icestake.world.builtin import Layout, Survey, survey
 from icestake.world.builtin.scenarios import ROUND_S
 from icestake.world.tables import Stakes
@@ -107,13 +107,8 @@ def replay_command(seed: int, stakes: int | None = None, engine: str = "sim") ->
     return f"python -m benchmarks.campaign --seeds {seed}{size} --engine {engine} --keep replay"
 
 
-def _seeds(text: str) -> list[int]:
-    spans = [part.split("-") for part in text.split(",")]
-    return [seed for span in spans for seed in range(int(span[0]), int(span[-1]) + 1)]
-
-
 @click.command(help=__doc__.splitlines()[0])
-@click.option("--seeds", type=_seeds, default="1-20", show_default=True, help="Such as 7, 1-200 or 3,9,20-25.")
+@click.option("--seeds", type=parse_seeds, default="1-20", show_default=True, help="Such as 7, 1-200 or 3,9,20-25.")
 @click.option("--stakes", type=click.IntRange(50), help="Default: drawn from 150 to 400.")
 @click.option("--engine", type=click.Choice(["sim", "processes"]), default="sim", show_default=True)
 @click.option("--jobs", type=click.IntRange(1), default=4, show_default=True, help="Runs at a time.")

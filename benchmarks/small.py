@@ -16,7 +16,7 @@ import click
 
 from benchmarks.trial import Trial, in_parallel, run_trial
 from icestake.record.report import Report
-from icestake.world.builtin import Layout, survey
+from icestake.world.builtin import Layout, Survey, survey
 from icestake.world.builtin.scenarios import FAST_BOUND, FAST_ICE_M_PER_DAY
 
 STAKES, ROUNDS = 2000, 120
@@ -38,9 +38,17 @@ def measure(report: Report, _: Path) -> dict[str, float]:
     }
 
 
-def run_layout(name: str, seed: int, gps: int) -> Trial:
+def make_survey(name: str, seed: int, gps: int) -> Survey:
     layout = replace(Layout(STAKES, gps, seed + list(LAYOUTS).index(name)), **LAYOUTS[name])
-    return run_trial(name, survey(layout, ROUNDS, terrain=FAST_BOUND), measure=measure)
+    return survey(layout, ROUNDS, terrain=FAST_BOUND)
+
+
+def run_layout(name: str, seed: int, gps: int) -> Trial:
+    return run_trial(name, make_survey(name, seed, gps), measure=measure)
+
+
+def passes(trial: Trial) -> bool:
+    return not trial.broken and trial.figures["map"] <= MOST_ROUNDS_TO_MAP and trial.figures["error_m"] <= MOST_ERROR_M
 
 
 @click.command(help=__doc__.splitlines()[0])
@@ -54,7 +62,7 @@ def main(seed: int, gps: int, jobs: int) -> None:
         click.echo(f"{trial.name:<18} {trial.summary()}")
         if figures := trial.figures:
             click.echo(f"{'':<19}rounds to map {figures['map']:.0f}, usable at the end {figures['usable']:.1%}")
-            passed += not trial.broken and figures["map"] <= MOST_ROUNDS_TO_MAP and figures["error_m"] <= MOST_ERROR_M
+        passed += passes(trial)
     click.echo(f"{passed} of {len(LAYOUTS)} pass")
     sys.exit(passed < len(LAYOUTS))
 

@@ -100,3 +100,8 @@ def in_parallel(run: Callable[[Any], Trial], items: Iterable[Any], jobs: int) ->
     warm_up()  # compiles the kernels once, for all the processes
     with ProcessPoolExecutor(jobs, multiprocessing.get_context("spawn"), max_tasks_per_child=1) as pool:
         yield from pool.map(run, items)
+
+
+def parse_seeds(text: str) -> list[int]:
+    spans = [part.split("-") for part in text.split(",")]
+    return [seed for span in spans for seed in range(int(span[0]), int(span[-1]) + 1)]
