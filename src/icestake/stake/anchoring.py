@@ -6,6 +6,8 @@ from icestake.stake.model import Model
 from icestake.stake.particles import Cloud
 
 PULL_M = 0.35  # ice that moves this far in a round pulls a mode half way to the landmarks' image
+HELD_ROUNDS = 15  # vectors improve for this long, and the mesh would keep the long bend of the first ones ...
+HELD_M, HELD_PULL = 1.8, 0.15  # ... so a mode wider than this, which is unusable anyway, stays tied to its image
 FOLLOW_ROUNDS = 100  # how long the mesh takes to follow a shear of the ice
 
 
@@ -22,11 +24,16 @@ class Anchoring:
     def correct(self, cloud: Cloud, shift: Cloud) -> tuple[float, float, float, complex, float]:
         """See `correction.correct`."""
         beacons, model = self._landmarks.beacons, self._model
-        lag_s = min(self._now_s - self._seated_s, min(FOLLOW_ROUNDS, 1.0 / self.least_pull()) * model.round_s)
+        lag_s = min(self._now_s - self._seated_s, min(FOLLOW_ROUNDS, 1.0 / self._least_pull()) * model.round_s)
         bent_m = SHEAR * self._landmarks.speed_m_per_s * lag_s
         return correct(beacons.table, beacons.clouds, cloud, self._now_s, model.bound_m_per_s, bent_m, shift)
 
-    def least_pull(self) -> float:
+    def pull(self, age_rounds: int, width_m: float) -> float:
+        """The least share by which a mode moves to the landmarks' image in a round."""
+        held = age_rounds < HELD_ROUNDS and not self._landmarks.frame.thin
+        return max(self._least_pull(), held * HELD_PULL * min(width_m - HELD_M, 1.0))
+
+    def _least_pull(self) -> float:
         """Ice that moves far in one round outruns the mesh, which must then lean on the landmarks."""
         moved_m = self._landmarks.speed_m_per_s * self._model.round_s
         return min(moved_m**2 / (moved_m**2 + PULL_M**2) + 1e-9, 0.6)

@@ -246,7 +246,7 @@ class Belief:
             rows[PACE][:] = 0.0
         twin = self.modes[-1] if mode is self.modes[0] else self.modes[0]
         self._links, misfit, self.misfit, mode.local_m2, exposed = self._messages.relax(mode, not self.confirmed, twin)
-        pull = self._anchoring.least_pull() if self.confirmed and landmarks.receiver is None else -1.0
+        pull = self._anchoring.pull(self.age, mode.width_m) if self.confirmed and landmarks.receiver is None else -1.0
         slack = math.inf if self._woven else SLACK
         stepped = advance(mode.clouds, brisk, self._waited, landmarks.clouds[0], unseen, pull, slack)
         position, v, b, doubt, mode.moved_m = stepped

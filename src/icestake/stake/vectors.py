@@ -20,17 +20,21 @@ from icestake.stake.patch_graph import Ints, Points
 # A vector: the GPS stake's place in the frame, its covariance (v, b), the road there, and when that was surveyed.
 # ROAD is infinite where there is none. An offer from a peer also names the peer's frame.
 PX, PY, V, BX, BY, ROAD, SURVEYED, FRAME = range(8)
+ROAD_UNITS = 16  # to the radio's range
 HOP_NOISE, TURN_NOISE = 2.0, 4.8  # measured: the variance that a hop adds, over what its alignment suggests ...
 FULL_RING = 10.5  # ... with this many peers. With fewer there are fewer roads side by side to average over
 STRIP_THIN = 1.5  # ... as there are in a strip, however dense it is
+INNER_TURN, EDGE_TURN, EDGE_SHIFT = 0.35, 5.0, 2.5  # measured: further factors, inside a survey and at its edge
+INNER_GAP, EDGE_GAP = math.radians(90), math.radians(150)  # the widest empty angle around a stake at each
 WEAK_TIE_M2 = 1.2  # a GPS stake placed this loosely has links that could hide a long blocked path, and counts double
+NEARER = 0.1  # of the radio's range: how much shorter a parent's road is
 PARENT_GATE = 16.0
+BASELINE = 0.6  # of the radio's range: one parent this far to the side says as much of a heading as all their frames
 RECEDING = 4.0  # of rank: a long road that grows may have lost its source, and must count up to its limit quickly
 RESEND = 0.25  # chi-square of a change that is worth sending
 
 _RECORD = wire.Fields(24, 6, 22, 22, 10, 10, 10, 14, 10)  # tag, frame, x, y, major, minor, angle, road, round
 PLACE_UNITS = 2048  # to the radio's range
-ROAD_UNITS = 16
 _NO_ROAD = 2**14 - 1  # the field's largest value, which an infinite road is clipped to: it withdraws the vector
 _LOG_UNITS = 48
 _SMALLEST_M = 0.02
@@ -45,13 +49,32 @@ def thinness(peers: Floats) -> float:
 
 
 @kernel
+def edgeness(points: Points) -> float:
+    """0 for a patch that surrounds its first point, and 1 for one that leaves a side empty.
+
+    A narrow survey bends more easily than a wide one. No stake knows the width, but a road through a narrow survey
+    passes more stakes at an edge.
+    """
+    angles, widest = np.zeros(len(points)), 0.0
+    for i in range(1, len(points)):
+        angles[i] = math.atan2(points[i].imag - points[0].imag, points[i].real - points[0].real)
+    for i in range(1, len(points)):
+        gap = math.tau
+        for j in range(1, len(points)):
+            ahead = angles[j] - angles[i]
+            gap = min(gap, ahead if ahead > 0 else ahead + math.tau)
+        widest = max(widest, gap)
+    return min(max((widest - INNER_GAP) / (EDGE_GAP - INNER_GAP), 0.0), 1.0)
+
+
+@kernel
 def hop_noise(link: Points, thin: float) -> tuple[float, float]:
     """The variances of the shift and the turn that a map from a peer's frame adds."""
     return min(thin, 1.7) * HOP_NOISE * link[NOISE].real, thin * TURN_NOISE * link[NOISE].imag
 
 
 @inner
-def _carry(offer: Floats, link: Points, thin: float) -> tuple[complex, complex, float, complex]:
+def _carry(offer: Floats, link: Points, thin: float, edge: float) -> tuple[complex, complex, float, complex]:
     """A peer's vector in my frame: its place, its covariance's b, and the covariance that this hop adds."""
     place, b = complex(offer[PX], offer[PY]), complex(offer[BX], offer[BY])
     if link[FLIP].real:
@@ -59,19 +82,48 @@ def _carry(offer: Floats, link: Points, thin: float) -> tuple[complex, complex, 
     place = link[ROTATION] * place + link[SHIFT]
     lever = 1j * (place - link[PIVOT])
     shift, turn = hop_noise(link, thin)
+    shift, turn = shift * (1.0 + edge * (EDGE_SHIFT - 1.0)), turn * (INNER_TURN + edge * (EDGE_TURN - INNER_TURN))
     return place, b * link[ROTATION] * link[ROTATION], shift + 0.5 * turn * norm2(lever), 0.5 * turn * lever * lever
 
 
 @inner
-def _fuse(offers: Floats, usable: Floats, links: Points, me: complex, thin: float, out: Floats) -> None:
+def _mean_vector(radius: Floats, heading: Points, parents: Points, weights: Floats, baseline_m: float) -> complex:
+    """The parents' mean, turned so that its length is the same from each. The weights add up to 1.
+
+    A heading gathers error at every hop, and a length far more slowly. If the heading is off, the parents on one side
+    seem further from the GPS stake than those on the other, so their lengths correct it.
+    """
+    direction, count = 0.0j, 0
+    for a in range(len(weights)):
+        direction, count = direction + weights[a] * heading[a], count + (weights[a] > 0)
+    direction = unit(direction)
+    mean_aside = mean_radius = spread = slope = 0.0
+    for a in range(len(weights)):
+        aside = (parents[a] * direction.conjugate()).imag
+        turned = radius[a] - aside * (heading[a] * direction.conjugate()).imag  # as if it had the mean heading
+        mean_aside, mean_radius = mean_aside + weights[a] * aside, mean_radius + weights[a] * turned
+        spread, slope = spread + weights[a] * aside * aside, slope + weights[a] * aside * turned
+    turn = (slope - mean_aside * mean_radius) / (spread - mean_aside**2 + baseline_m**2 / count)
+    return direction * complex(math.cos(turn), -math.sin(turn)) * (mean_radius - turn * mean_aside)
+
+
+@inner
+def _fuse(
+    offers: Floats, usable: Floats, links: Points, me: complex, thin: float, edge: float, radio_m: float, out: Floats
+) -> None:
     """Averages the parents that agree with the most central one. What they inherited is shared, so it never shrinks."""
     n = len(offers)
     radius, heading, time, count = np.zeros(n), np.zeros(n, np.complex128), np.zeros(n), 0
     old_v, new_v, old_b, new_b = np.zeros(n), np.zeros(n), np.zeros(n, np.complex128), np.zeros(n, np.complex128)
+    parents = np.zeros(n, np.complex128)
     for slot in range(n):
         if usable[slot]:  # covariances are turned so that the vector lies along x
-            place, b, new_v[count], hop_b = _carry(offers[slot], links[slot], thin)
-            radius[count], heading[count] = length(place - me), unit(place - me)
+            place, b, new_v[count], hop_b = _carry(offers[slot], links[slot], thin, edge)
+            radius[count], heading[count], parents[count] = (
+                length(place - me),
+                unit(place - me),
+                links[slot, SHIFT] - me,
+            )
             back = (heading[count] * heading[count]).conjugate()
             old_v[count], old_b[count], new_b[count] = offers[slot, V], b * back, hop_b * back
             time[count], count = offers[slot, SURVEYED], count + 1
@@ -87,22 +139,22 @@ def _fuse(offers: Floats, usable: Floats, links: Points, me: complex, thin: floa
             cost += min(apart[a, b], PARENT_GATE)
         if cost < least:
             centre, least = a, cost
-    total = squares = mean_radius = mean_time = mean_old_v = mean_new_v = 0.0
-    mean_heading = mean_old_b = mean_new_b = 0.0j
+    weights, total, squares = np.zeros(count), 0.0, 0.0
     for a in range(count):
         if apart[centre, a] < PARENT_GATE:
-            weight = 1.0 / (0.5 * old_v[a] + new_v[a])
-            total, squares = total + weight, squares + weight * weight
-            mean_radius, mean_heading = mean_radius + weight * radius[a], mean_heading + weight * heading[a]
-            mean_old_v, mean_old_b = mean_old_v + weight * old_v[a], mean_old_b + weight * old_b[a]
-            mean_new_v, mean_new_b = mean_new_v + weight * new_v[a], mean_new_b + weight * new_b[a]
-            mean_time += weight * time[a]
+            weights[a] = 1.0 / new_v[a]
+            total, squares = total + weights[a], squares + weights[a] ** 2
     independent = math.sqrt(squares) / total  # parents share my patch, so their hops are only partly independent
-    direction = unit(mean_heading)
-    place = me + direction * (mean_radius / total)
-    b = (mean_old_b + independent * mean_new_b) * direction * direction * (1.0 / total)
-    out[PX], out[PY], out[BX], out[BY] = place.real, place.imag, b.real, b.imag
-    out[V], out[SURVEYED] = (mean_old_v + independent * mean_new_v) / total, mean_time / total
+    mean_v, mean_b, mean_time = 0.0, 0.0j, 0.0
+    for a in range(count):
+        weights[a] /= total
+        mean_v += weights[a] * (old_v[a] + independent * new_v[a])
+        mean_b += weights[a] * (old_b[a] + independent * new_b[a])
+        mean_time += weights[a] * time[a]
+    vector = _mean_vector(radius, heading, parents, weights, BASELINE * radio_m)
+    place, mean_b = me + vector, mean_b * unit(vector) * unit(vector)
+    out[PX], out[PY], out[BX], out[BY] = place.real, place.imag, mean_b.real, mean_b.imag
+    out[V], out[SURVEYED] = mean_v, mean_time
 
 
 @kernel
@@ -117,7 +169,7 @@ def derive(
     variances: Floats,
     radio_m: float,
     built_s: float,
-    least_thin: float,
+    edge: float,
     out: Floats,
 ) -> None:
     """One vector, from the stake's own patch if the GPS stake is firmly in it, else from peers nearer to it."""
@@ -136,9 +188,9 @@ def derive(
         out[ROAD] = math.inf
         return
     for slot in range(len(offers)):
-        if offers[slot, ROAD] >= road - min(peers[slot, RANGE], 0.2 * radio_m):
+        if offers[slot, ROAD] >= road - min(peers[slot, RANGE], NEARER * radio_m):
             usable[slot] = 0.0
-    _fuse(offers, usable, links, points[0], max(thinness(peers), least_thin), out)
+    _fuse(offers, usable, links, points[0], thinness(peers), edge, radio_m, out)
     out[ROAD], out[SURVEYED] = road, min(out[SURVEYED], 0.5 * (out[SURVEYED] + built_s))
 
 
@@ -214,7 +266,7 @@ class Vectors:
             self._frame_id, self._sent[:] = frame.id, math.inf
             for tag in self._beacons.held:  # peers refuse those of the old frame by its id
                 self._outbox.withdraw(wire.VECTORS, tag)
-        frames, thin = np.full(MAX_PEERS, -1), STRIP_THIN if frame.narrow else 0.0
+        frames, edge = np.full(MAX_PEERS, -1), edgeness(frame.patch.points) if frame.patch else 1.0
         for peer in neighbours.peers.values():
             frames[peer.slot] = peer.patch[0] if peer.patch else -1
         for beacon in self._beacons.held.values():
@@ -226,7 +278,7 @@ class Vectors:
                 own[ROAD] = math.inf
             else:
                 around = self._offers[slot], frames, frame.links, neighbours.table
-                derive(self._beacons.table[slot], *around, *frame.patch, self._model.range_m, frame.built_s, thin, own)
+                derive(self._beacons.table[slot], *around, *frame.patch, self._model.range_m, frame.built_s, edge, own)
             if own[ROAD] == math.inf:
                 self._withdraw(beacon)
             elif _worth_sending(own, self._sent[slot], neighbours.table, refresh_s):
@@ -237,6 +289,8 @@ class Vectors:
                 self._sent[slot] = own
                 rank = self._beacons.rank(beacon) + (0.0 if first else -RECEDING if receding else 1.0)
                 self._outbox.post(wire.VECTORS, beacon.tag, self._pack(beacon.tag, own), 2 if first else 1, rank)
+            else:  # a first vector rests on the first parent to be heard, and its repeats can say more
+                self._outbox.reword(wire.VECTORS, beacon.tag, self._pack(beacon.tag, own))
         self._dirty.clear()
         return True
 
