@@ -106,19 +106,17 @@ class Censor:
 
     def anchor(self) -> None:
         """A GPS stake tells everyone where the mesh has it, when that has changed."""
-        model, now, modes = self._model, self._outbox.round, self._belief.modes
-        if len(modes) != 1:
+        model, now, anchor = self._model, self._outbox.round, self._belief.anchor()
+        if anchor is None:
             return
-        moved_m = distance_between(modes[0].rows[NOW], self._anchor)
-        if not 0.4 < modes[0].local_m2 / self._anchor_m2 < 2.5:
+        moved_m = distance_between(anchor.cloud, self._anchor)
+        if not 0.4 < anchor.loose_m2 / self._anchor_m2 < 2.5:
             moved_m += ANCHOR_M
         hurried = model.round_s * model.bound_m_per_s > ANCHOR_M
         least_m = FAST_ANCHOR_M if model.round_s * self._landmarks.beacons.speed_m_per_s > FAST_M else ANCHOR_M
         if moved_m > 10 * ANCHOR_M or (moved_m > least_m and (hurried or now - self._anchored >= ANCHOR_ROUNDS)):
-            self._anchor[:], self._anchored = modes[0].rows[NOW], now
-            self._anchor_m2 = modes[0].local_m2
+            self._anchor[:], self._anchored = anchor.cloud, now
+            self._anchor_m2 = anchor.loose_m2
             packed = np.zeros(CLOUD_BYTES, np.uint8)
             pack_cloud(self._anchor, model.origin, model.position_unit_m, now, packed)
-            self._landmarks.beacons.announce_anchor(
-                bytes((sigma_code(math.sqrt(modes[0].local_m2)),)) + packed.tobytes()
-            )
+            self._landmarks.beacons.announce_anchor(bytes((sigma_code(math.sqrt(anchor.loose_m2)),)) + packed.tobytes())
