@@ -39,8 +39,8 @@ def test_a_ridge_keeps_both_images_against_a_liar_until_gps_decides(tmp_path, re
         assert any(line.startswith(f"{part}: both images held") for line in missed(columns["no modes"]))
     for column in (columns["on"], columns["on, with liars"]):
         values = {each.name: each.value for each in column}
-        assert values[SPUR_MISS] >= 0.75 and values["spur: usable at the end"] >= 0.9, "\n".join(table(columns))
-    known_miss(request, "about 82% of a spur has tight lobes, as the central solve would have with the same slack")
+        assert values[SPUR_MISS] >= 0.8 and values["spur: usable at the end"] >= 0.9, "\n".join(table(columns))
+    known_miss(request, "about 85% of a spur has tight lobes: smaller ones would lose the whole spur more often")
     assert not missed(columns["on"] + columns["on, with liars"])
 
 

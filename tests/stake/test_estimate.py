@@ -4,7 +4,7 @@ from types import SimpleNamespace
 
 import pytest
 
-from icestake.stake.estimate import FREE_RADIUS, LEAST_RADIUS, Publisher
+from icestake.stake.estimate import FREE_RADIUS, HINGE_RADIUS, LEAST_RADIUS, SMALL_RADIUS, Publisher
 from icestake.stake.gaussian import Gaussian
 from icestake.stake.model import model_of
 from tests.stake.net import BOX, SHEET
@@ -31,3 +31,12 @@ def test_slack_never_closes_the_ground_before_the_next_estimate(width_m, round_s
 def test_slack_is_kept_where_it_is_free_and_never_falls_below_its_least(round_s):
     assert published(0.5, round_s)[0].a == pytest.approx(FREE_RADIUS * 0.5, abs=0.01)
     assert all(published(tenths / 10, round_s)[0].a >= LEAST_RADIUS * tenths / 10 - 0.001 for tenths in range(1, 40))
+
+
+@pytest.mark.parametrize("behind_neck, along", [(True, HINGE_RADIUS), (False, SMALL_RADIUS)])
+def test_twin_lobes_give_up_slack_only_along_the_swing_of_a_hinge(behind_neck, along):
+    modes = [SimpleNamespace(world=Gaussian(place, 13.0, 12 + 0j)) for place in (0j, 200j)]
+    belief = SimpleNamespace(modes=modes, mirrored=True, confirmed=False, just_decided=False, lobes=[], age=30)
+    landmarks = SimpleNamespace(beacons=SimpleNamespace(news_s=0.0, disc=lambda now_s: None), behind_neck=behind_neck)
+    region = Publisher(belief, landmarks, model_of(SHEET, BOX, 60.0), 0.0, True).publish(0.0, True).region
+    assert [(each.a, each.b) for each in region] == [pytest.approx((5.0 * along, SMALL_RADIUS), abs=0.01)] * 2

@@ -18,12 +18,13 @@ NEAR, FAR = range(17), [*range(7), *range(17, 27)]
 HEADING, GUESSED_RAD, PATCH_M2 = cmath.rect(1, 2.0), 0.08, 0.06
 
 
-def hinge(seed: int, blocked: float = 0.0, extra_m: dict | None = None, me: int = 3, readings: int = 1) -> Pose | None:
+def hinge(seed, blocked=0.0, extra_m=None, me=3, readings=1, bend_m=0.0) -> Pose | None:
     """As stake `me` solves it. The far side's frame is the world, and the near side's is turned."""
     rng, ranging, ranges = random.Random(seed), MODEL.sheet.ranging, {}
     sigma_m = math.hypot(ranging.link_bias_sigma_m, ranging.sigma_m / readings**0.5)
-    for a, one in enumerate(PLACES):
-        for b, other in enumerate(PLACES[:a]):
+    places = [z + 1j * rng.gauss(0, bend_m) * (z in NECK) for z in PLACES]
+    for a, one in enumerate(places):
+        for b, other in enumerate(places[:a]):
             if abs(one - other) <= MODEL.range_m:
                 noise_m = rng.gauss(0, sigma_m) + rng.expovariate(1 / ranging.nlos_mean_m) * (rng.random() < blocked)
                 ranges[a, b] = ranges[b, a] = abs(one - other) + noise_m + (extra_m or {}).get((b, a), 0.0)
@@ -32,7 +33,7 @@ def hinge(seed: int, blocked: float = 0.0, extra_m: dict | None = None, me: int 
         links = [(b + 1, round(range_m / MODEL.range_unit_m)) for (a, b), range_m in ranges.items() if a == owner]
         words += [owner + 1, len(links), *(word for link in links for word in link)]
     near, far = (
-        {i + 1: (PLACES[i] / turn + PATCH_M2**0.5 * complex(rng.gauss(), rng.gauss()), PATCH_M2) for i in side}
+        {i + 1: (places[i] / turn + PATCH_M2**0.5 * complex(rng.gauss(), rng.gauss()), PATCH_M2) for i in side}
         for side, turn in ((NEAR, HEADING), (FAR, 1))
     )
     off = cmath.rect(1, GUESSED_RAD)
@@ -52,6 +53,18 @@ def test_both_hands_are_as_sharp_as_they_claim(blocked):
     assert 0.8 < np.sqrt(np.mean(scores**2)) < 1.2 and np.abs(scores).max() < 4.0
     far = SIDE[-1] / HEADING
     assert np.mean([abs(pose.in_world(0, far) - SIDE[-1]) ** 2 / pose.variance_at(far) for pose in poses]) < 1.5
+
+
+def test_a_straight_neck_makes_a_firmer_hinge(monkeypatch):
+    straight = np.std([turn_errors(hinge(seed, 0.05)) for seed in range(200)])
+    monkeypatch.setattr("icestake.stake.hinge.BENDS_M", (10.0,))
+    assert straight < 0.95 * np.std([turn_errors(hinge(seed, 0.05)) for seed in range(200)])
+
+
+@pytest.mark.parametrize("bend_m", [0.3, 0.6, 1.5])
+def test_a_bent_neck_is_not_taken_for_straight(bend_m):
+    poses = [hinge(seed, 0.05, bend_m=bend_m) for seed in range(200)]
+    assert np.std([turn_errors(pose)[0] / pose.turn_rad2**0.5 for pose in poses]) < 1.15
 
 
 @pytest.mark.parametrize("extra_m", [4.0, 20.0, 200.0, -15.0])

@@ -12,6 +12,7 @@ from icestake.stake.velocity import Pace
 
 SMALL_SURVEY_M = 3000.0  # in a survey of this radius or less, one unlucky GPS stake is enough to mislead a tenth of it
 SMALL_RADIUS = 4.5  # also of twin lobes: an ambiguous piece is a small survey of its own
+HINGE_RADIUS = 3.6  # along twin lobes behind a neck: their error is one turn, and the hinge allows for blocked paths
 FREE_RADIUS = 5.0  # in a small survey, for a stake that stays usable with it
 RADIUS = 4.0  # standard deviations. An exact 95% ellipse has 2.45, but neighbours share their error and fail together
 LEAST_RADIUS = 3.4  # slack is given up, this far, where it alone would close ground to the snowmobiles
@@ -135,16 +136,16 @@ class Publisher:
         images = [mode.world for mode in belief.modes] if belief.mirrored or belief.confirmed else landmarks.images
         if belief.confirmed:
             images = landmarks.images[:1]
-        twins = SMALL_RADIUS * (1.0 + UNPROVEN * max(1.0 - belief.age / UNPROVEN_ROUNDS, 0.0))
-        options = [
-            tuple(
-                _ellipse(lobe, 0.0, self._radius * _tail(lobe.major_m) if len(lobes) == 1 else twins) for lobe in lobes
-            )
-            for lobes in (images, belief.lobes)
-            if lobes
-        ]
+        options = [self._lobes(lobes) for lobes in (images, belief.lobes) if lobes]
         if belief.lobes and not belief.confirmed and not belief.mirrored and len(options) == 2:
             del options[0]
         if disc := landmarks.beacons.disc(now_s):
             options.append((Ellipse(_snap(disc[0].real), _snap(disc[0].imag), _snap(disc[1]), _snap(disc[1]), 0.0),))
         return min(options, key=lambda region: sum(each.a * each.b for each in region), default=())
+
+    def _lobes(self, lobes: list[Gaussian]) -> tuple[Ellipse, ...]:
+        if len(lobes) == 1:
+            return (_ellipse(lobes[0], 0.0, self._radius * _tail(lobes[0].major_m)),)
+        along = HINGE_RADIUS if self._belief.mirrored and self._landmarks.behind_neck else SMALL_RADIUS
+        unproven = SMALL_RADIUS * UNPROVEN * max(1.0 - self._belief.age / UNPROVEN_ROUNDS, 0.0)
+        return tuple(_ellipse(lobe, 0.0, along + unproven, SMALL_RADIUS + unproven) for lobe in lobes)

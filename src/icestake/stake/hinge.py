@@ -2,7 +2,8 @@
 
 A stake on the neck holds the range lists of the stakes on both sides. Those stakes are free. The ones beyond them are
 held where the patches have them, and the near side moves as one body. Few links check each other here, so the answer
-is averaged over which of them are blocked, by collapsed Gibbs sampling, and rival culprits loosen the hinge.
+is averaged over which of them are blocked, by collapsed Gibbs sampling, and rival culprits loosen the hinge. It is also
+averaged over how straight the neck is: on a straight one, the bends that the ranges show are errors that can be undone.
 """
 
 import cmath
@@ -11,7 +12,7 @@ import math
 import numpy as np
 from numpy.typing import NDArray
 
-from icestake.stake.gaussian import length, unit
+from icestake.stake.gaussian import dot, length, unit
 from icestake.stake.kernel import inner, kernel
 from icestake.stake.linalg import Floats, factor, invert, substitute
 from icestake.stake.model import MIN_LINK_SIGMA_M, Model
@@ -27,6 +28,7 @@ SOFT = 3.0  # standard deviations beyond which a range loses weight while steppi
 TOO_SHORT, TOO_LONG = -6.0, 60.0  # standard deviations: a wild reading, or a misplaced stake
 CHAINS, COOLING, SWEEPS = 8, 8, 12  # each chain starts hot and from no blocked path, so it may blame another link
 HEAT = 1.5  # a factor for each sweep of cooling that is left
+BENDS_M = (0.05, 0.3, 1.0, 3.0)  # how far a neck's stakes may stand off its line, each as likely as the others
 MISFIT = 4.0  # chi-square for each degree of freedom, beyond which a patch must be folded
 _MODULUS = 2**31 - 1
 
@@ -54,7 +56,8 @@ def solve_hinge(guess: Pose, near: Places, far: Places, lists: bytes, readings: 
     tags, ranges, listed = _read(np.frombuffer(lists, np.uint16), model.range_unit_m)
     rows = [i for i, tag in enumerate(tags.tolist()) if tag in near or tag in far]
     tags, ranges = tags[rows].tolist(), ranges[np.ix_(rows, rows)]
-    free = (listed[rows] > 0) | [tag in near and tag in far for tag in tags]
+    shared = np.array([tag in near and tag in far for tag in tags], np.bool_)
+    free = shared | (listed[rows] > 0)
     carried = ~free & [tag in near for tag in tags]
     if min(carried.sum(), (~free & ~carried).sum()) < LEAST_HELD:
         return None
@@ -64,10 +67,11 @@ def solve_hinge(guess: Pose, near: Places, far: Places, lists: bytes, readings: 
     poses = []
     for hand in HANDS:
         points = np.array([_start(guess, hand, near.get(tag), far.get(tag)) for tag in tags]) - guess.places[hand]
-        body, covariance, misfit = _settle(points, holds, carried, ranges, *noise)
+        mean, covariance, along_m, misfit = _settle(points, holds, carried, np.flatnonzero(shared), ranges, noise)
+        body, covariance = _straighten(mean, covariance * max(misfit, 1.0), along_m)
         if not (misfit < MISFIT and np.isfinite(covariance).all()):
             return None
-        poses.append(_moved(guess, hand, body, covariance * max(misfit, 1.0)))
+        poses.append(_moved(guess, hand, body, covariance))
     pivot = sum(pose.pivot for pose in poses) / len(poses)
     return guess._replace(
         pivot=pivot,
@@ -166,6 +170,15 @@ def _along(columns: Ints, values: Floats, row: int, x: Floats) -> float:
 
 
 @inner
+def _lever(columns: Ints, values: Floats, row: int, inverse: Floats) -> Floats:
+    """How every unknown moves for a unit pull on one row."""
+    out = np.zeros(len(inverse))
+    for p in range(len(out)):
+        out[p] = _along(columns, values, row, inverse[p])
+    return out
+
+
+@inner
 def _draw_excess(precision: float, pull: float, share: float, mean_m: float, chance: float) -> float:
     """A link's extra path, given those of the others: the quantile `chance` of a spike at 0 and a cut Gaussian."""
     width_m, centre_m = math.sqrt(2.0 / precision), (pull - 1.0 / mean_m) / precision
@@ -184,8 +197,9 @@ def _draw_excess(precision: float, pull: float, share: float, mean_m: float, cha
 
 @inner
 def _sample(coupling: Floats, pulls: Floats, gains: Floats, share: float, mean_m: float) -> Floats:
-    """Draws of the links' extra paths, as rows of what they take off the body's shift and turn and the chi-square."""
-    out, state = np.zeros((CHAINS * SWEEPS, 4)), 1
+    """Draws of the links' extra paths, as rows of what they take off each column of `gains`, then the chi-square."""
+    count = gains.shape[1]
+    out, state = np.zeros((CHAINS * SWEEPS, count + 1)), 1
     for chain in range(CHAINS):
         excess, left = np.zeros(len(pulls)), pulls.copy()
         for sweep in range(-COOLING, SWEEPS):
@@ -199,18 +213,39 @@ def _sample(coupling: Floats, pulls: Floats, gains: Floats, share: float, mean_m
                 for other in range(len(pulls) if change else 0):
                     left[other] -= coupling[link, other] * change
             for link in range(len(pulls) if sweep >= 0 else 0):
-                for p in range(4):
-                    gain = gains[link, p] if p < 3 else pulls[link] + left[link]
+                for p in range(count + 1 if excess[link] else 0):
+                    gain = gains[link, p] if p < count else pulls[link] + left[link]
                     out[chain * SWEEPS + sweep, p] += gain * excess[link]
     return out
 
 
+@inner
+def _probes(z: Points, body: Floats, neck: Ints) -> tuple[Ints, Floats, Floats, Floats]:
+    """Sparse rows that read the body, and then how far each stake of the neck is off its line. Also what they read
+    now, and how far each is along the line."""
+    columns, values = np.zeros((3 + len(neck), 4), np.int64), np.zeros((3 + len(neck), 4))
+    read, along_m, middle, skew = np.zeros(3 + len(neck)), np.zeros(len(neck)), 0.0j, 0.0j
+    for p in range(3):
+        columns[p, 0], values[p, 0], read[p] = 2 * len(z) + p, 1.0, body[p]
+    for i in neck:
+        middle += z[i] / len(neck)
+    for i in neck:
+        skew += (z[i] - middle) * (z[i] - middle)
+    axis = cmath.sqrt(unit(skew))
+    for at, i in enumerate(neck):
+        along_m[at], read[3 + at] = dot(axis, z[i] - middle), dot(1j * axis, z[i] - middle)
+        columns[3 + at, 0], columns[3 + at, 1] = 2 * i, 2 * i + 1
+        values[3 + at, 0], values[3 + at, 1] = -axis.imag, axis.real
+    return columns, values, read, along_m
+
+
 @kernel
 def _settle(
-    start: Points, holds: Floats, carried: Flags, ranges: Floats, sigma_m: float, share: float, mean_m: float
-) -> tuple[Floats, Floats, float]:
-    """The carried stakes' shift and turn about the origin, its covariance, and the chi-square a degree of freedom."""
-    z, body, first = start.copy(), np.zeros(3), 2 * len(start)
+    start: Points, holds: Floats, carried: Flags, neck: Ints, ranges: Floats, noise: tuple[float, float, float]
+) -> tuple[Floats, Floats, Floats, float]:
+    """The mean and covariance of what `_probes` read, where the neck's stakes are along it, and the chi-square for each
+    degree of freedom. The body is the carried stakes' shift, and their turn about the origin."""
+    z, body, first, (sigma_m, share, mean_m) = start.copy(), np.zeros(3), 2 * len(start), noise
     for left in range(STEPS - 1, -1, -1):
         columns, values, misses = _equations(z, start, body, holds, carried, ranges)
         weights = _weights(misses, holds, sigma_m, left == 0)
@@ -219,30 +254,66 @@ def _settle(
             z[i] += complex(step[2 * i], step[2 * i + 1])
         for p in range(3):
             body[p] += step[first + p]
+    probed, probes, mean, along_m = _probes(z, body, neck)
     inverse, links, chi, spare = invert(normal), len(misses) - first, 0.0, -3.0
-    coupling, pulls, gains = np.zeros((links, links)), np.zeros(links), np.zeros((links, 3))
-    lever = np.zeros(first + 3)
+    coupling, pulls, gains = np.zeros((links, links)), np.zeros(links), np.zeros((links, len(mean)))
     for row in range(len(misses)):
         miss = misses[row] - _along(columns, values, row, step)
         chi, spare = chi + weights[row] * miss**2, spare + (weights[row] > FREE) - (row < first)
         if row >= first:
-            link = row - first
-            for p in range(len(lever)):
-                lever[p] = weights[row] * _along(columns, values, row, inverse[p])
+            link, lever = row - first, _lever(columns, values, row, inverse)
             for other in range(links):
-                own = 1.0 * (other == link) - _along(columns, values, first + other, lever)
+                own = 1.0 * (other == link) - weights[row] * _along(columns, values, first + other, lever)
                 coupling[link, other] = weights[first + other] * own
             pulls[link] = weights[row] * miss
-            for p in range(3):
-                gains[link, p] = lever[first + p]
-    draws, mean, covariance = _sample(coupling, pulls, gains, share, mean_m), np.zeros(4), np.zeros((3, 3))
+            for p in range(len(mean)):
+                gains[link, p] = weights[row] * _along(probed, probes, p, lever)
+    draws = _sample(coupling, pulls, gains, share, mean_m)
+    taken, covariance = np.zeros(len(mean) + 1), np.zeros((len(mean), len(mean)))
     for draw in draws:
-        for p in range(4):
-            mean[p] += draw[p] / len(draws)
-    for p in range(3):
-        body[p] -= mean[p]
-        for q in range(3):
-            covariance[p, q] = inverse[first + p, first + q]
+        for p in range(len(taken)):
+            taken[p] += draw[p] / len(draws)
+    for p in range(len(mean)):
+        mean[p], lever = mean[p] - taken[p], _lever(probed, probes, p, inverse)
+        for q in range(len(mean)):
+            covariance[p, q] = _along(probed, probes, q, lever)
             for draw in draws:
-                covariance[p, q] += (draw[p] - mean[p]) * (draw[q] - mean[q]) / len(draws)
-    return body, covariance, (chi - mean[3] + 4.0) / (max(spare, 0.0) + 4.0)
+                covariance[p, q] += (draw[p] - taken[p]) * (draw[q] - taken[q]) / len(draws)
+    return mean, covariance, along_m, (chi - taken[-1] + 4.0) / (max(spare, 0.0) + 4.0)
+
+
+def _straighten(mean: Floats, covariance: Floats, along_m: Floats) -> tuple[Floats, Floats]:
+    """The body and its covariance, averaged over the bends by how well each explains the neck's stakes."""
+    any_line = 100.0 + 0.1 * np.outer(along_m, along_m)
+    logs, bodies, covariances = zip(
+        *(_given_zero(mean, covariance, any_line + bend_m**2 * np.eye(len(along_m))) for bend_m in BENDS_M), strict=True
+    )
+    weights = np.exp(np.array(logs) - max(logs))
+    body = np.average(bodies, axis=0, weights=weights)
+    spreads = [each + np.outer(other - body, other - body) for each, other in zip(covariances, bodies, strict=True)]
+    return body, np.average(spreads, axis=0, weights=weights)
+
+
+@kernel
+def _given_zero(mean: Floats, covariance: Floats, noise: Floats) -> tuple[float, Floats, Floats]:
+    """Observes that all but the first three unknowns are zero, with this noise, which it overwrites. Returns the log
+    of the likelihood, and the mean and covariance of the three."""
+    count, log, body, left = len(noise), 0.0, mean[:3].copy(), np.zeros((3, 3))
+    for a in range(count):
+        for b in range(count):
+            noise[a, b] += covariance[3 + a, 3 + b]
+    factor(noise)
+    solved = mean[3:].copy()
+    substitute(noise, solved)
+    for a in range(count):
+        log -= 0.5 * solved[a] * mean[3 + a] + math.log(noise[a, a])
+    for p in range(3):
+        gain = covariance[p, 3:].copy()
+        substitute(noise, gain)
+        for q in range(3):
+            left[p, q] = covariance[p, q]
+            for a in range(count):
+                left[p, q] -= gain[a] * covariance[q, 3 + a]
+        for a in range(count):
+            body[p] -= gain[a] * mean[3 + a]
+    return log, body, left

@@ -1,38 +1,31 @@
 """Carries a frame's place in the world across a neck: a line of stakes, over which patches cannot be aligned.
 
-No vector crosses such a line. A stake next to it lays its patch along the line in both ways that fit, and the piece
+No vector crosses such a line. A stake on it finds both ways in which its patch fits (`crossings`), and the piece
 behind passes the two results on as one pose. A pose rests on ranges and landmarks alone, so no belief can sway it.
 """
 
 import cmath
 import math
-from collections.abc import Callable
 
 import numpy as np
 
 from icestake.stake import wire
 from icestake.stake.beacons import PATH, Beacons
+from icestake.stake.crossings import Crossings, Locate
 from icestake.stake.frames import LocalFrame
-from icestake.stake.gaussian import unit
-from icestake.stake.linalg import Floats
 from icestake.stake.model import Model
-from icestake.stake.neighbours import Neighbours, Peer, tag_of
+from icestake.stake.neighbours import Neighbours, Peer
 from icestake.stake.outbox import Outbox
-from icestake.stake.particles import SIGMA_OF_CODE, Cloud, new_clouds, sigma_code, spread
-from icestake.stake.patch import NOISE, Line, Patch, shared_line
-from icestake.stake.pose import HANDS, Pose, average, handed, refine
-from icestake.stake.vectors import PLACE_UNITS, ROAD, ROAD_UNITS, STRIP_THIN, Vectors, hop_noise, thinness
+from icestake.stake.particles import SIGMA_OF_CODE, Cloud, new_clouds, sigma_code
+from icestake.stake.patch import NOISE
+from icestake.stake.pose import HANDS, Pose, average, refine
+from icestake.stake.vectors import PLACE_UNITS, ROAD_UNITS, STRIP_THIN, Vectors, hop_noise, thinness
 
 WAIT_ROUNDS = 3  # for vectors, before a stake takes a failed alignment for a neck
-MOST_CROSSINGS = 4
-LOOSEST_RAD = 0.25  # a looser hinge says no more than the road does
-TIP_TURN = 2.0  # measured: a patch at a tip of the ice turns this much more, in variance, than its landmarks say
-ROAD_PER_RAD = 30.0  # radio ranges: a loose crossing counts as further from the neck, so it listens to firmer ones
-ON_THE_LINE = 2.0  # ... as does one by way of a peer on the line, whose patch can fold there
 LONGEST_DETOUR = 1.4  # a crossing with this much more road than the best is left out
 RESEND, STALE_M = 0.03, 0.3  # a chi-square, and a drift of the ice, that are worth sending
 RESEND_TURN, RESEND_OLD_TURN = 0.05, 0.16  # and a share of the turn's variance: what each hop keeps back adds up
-OLD_ROUNDS = 30  # by then the patches have settled, and small changes can wait for a repeat
+OLD_ROUNDS = 65  # by then the ranges have settled, and small changes can wait for a repeat
 MISFIT = 20.0  # chi-square with the stake's vectors beyond which the pose is not believed
 MIRROR_GAP = 28.0  # chi-square by which a hand must lose to be dropped
 
@@ -40,8 +33,6 @@ MIRROR_GAP = 28.0  # chi-square by which a hand must lose to be dropped
 _RECORD = wire.Fields(6, 22, 22, 24, 24, 16, 24, 24, 16, 8, 8, 14, 16)
 _TURN_ARM_M = 1000.0  # a turn goes on air as a width at this distance
 _WIDTH_STEP = SIGMA_OF_CODE[1] / SIGMA_OF_CODE[0]
-
-Locate = Callable[[Floats, complex, float], Cloud | None]  # a point's place in the world, by a frame's vectors
 
 
 class Neck:
@@ -56,7 +47,8 @@ class Neck:
         locate: Locate,
     ) -> None:
         self._neighbours, self._frame, self._beacons, self._vectors = neighbours, frame, beacons, vectors
-        self._outbox, self._model, self._locate = outbox, model, locate
+        self._outbox, self._model = outbox, model
+        self._crossings = Crossings(neighbours, frame, vectors, model, locate)
         self.pose: Pose | None = None
         self.changed = False  # an offer has, and the stake has a use for it
         self._offers: dict[Peer, tuple[int, Pose]] = {}  # each with the id of the peer's frame
@@ -81,11 +73,13 @@ class Neck:
         self.pose, self.changed = None, False
         if needed and patch is not None:
             self._needed_from = min(self._needed_from, now)
-            crossings = self._crossings(patch, now_s) if now >= self._needed_from + WAIT_ROUNDS else []
+            crossings = self._crossings.poses(patch, now_s) if now >= self._needed_from + WAIT_ROUNDS else []
             if crossings or self._offers:
                 self.pose = self._fuse(crossings, complex(patch.points[0]))
         else:
             self._needed_from = math.inf
+        if self.pose or self._offers:
+            self._crossings.relist()
         self._tell(speed_m_per_s)
 
     def mirror(self) -> tuple[complex, complex] | None:
@@ -110,33 +104,6 @@ class Neck:
         if not (min(chi) < MISFIT and np.isfinite(clouds).all()):
             return []
         return [clouds[hand] for hand in np.argsort(chi) if chi[hand] < min(chi) + MIRROR_GAP]
-
-    def _crossings(self, patch: Patch, now_s: float) -> list[Pose]:
-        """Poses by way of the peers that have landmarks, and share only a line with this stake's patch."""
-        frame, lines = self._frame, []
-        for peer in self._neighbours.peers.values():
-            if peer.patch and not frame.links[peer.slot, NOISE]:
-                vectors = self._vectors.offered_by(peer)
-                if np.count_nonzero(vectors[:, ROAD] < math.inf) > 2:
-                    line = shared_line(frame.patch_of(peer), patch)
-                    if line and line.turn_rad2 < LOOSEST_RAD**2:
-                        lines.append((line, vectors, ON_THE_LINE if tag_of(peer.address) in patch.tags else 1.0))
-        lines.sort(key=lambda each: each[0].turn_rad2 * each[2] ** 2)
-        return [pose for each in lines[:MOST_CROSSINGS] if (pose := self._cross(*each, now_s))]
-
-    def _cross(self, line: Line, vectors: Floats, detour: float, now_s: float) -> Pose | None:
-        radio_m = self._model.range_m
-        arm_m = 0.5 * radio_m
-        middle = self._locate(vectors, line.their_middle, now_s)
-        ahead = self._locate(vectors, line.their_middle + arm_m * line.their_direction, now_s)
-        if middle is None or ahead is None:
-            return None
-        (v, b), (turn_v, turn_b) = spread(middle, middle, 0.0), spread(ahead, middle, -1.0)
-        headings = tuple(unit(ahead[0] - middle[0]) / handed(hand, line.direction) for hand in HANDS)
-        shift_m2 = line.shift_m2 + v + abs(b)
-        turn_rad2 = line.turn_rad2 + TIP_TURN * (turn_v + abs(turn_b)) / arm_m**2
-        road_m = detour * ROAD_PER_RAD * radio_m * math.sqrt(turn_rad2)
-        return Pose(line.middle, (complex(middle[0]),) * 2, headings, shift_m2, turn_rad2, road_m, now_s)
 
     def _fuse(self, crossings: list[Pose], me: complex) -> Pose | None:
         """Like a vector, a pose comes only from peers nearer to its source, so it never goes round a loop."""
