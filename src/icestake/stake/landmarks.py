@@ -121,7 +121,7 @@ class Landmarks:
         model, beacons = self._model, self.beacons
         known = beacons.table, beacons.clouds, vectors, point, error
         ice = now_s, self.speed_m_per_s, model.bound_m_per_s
-        return sight(*known, *ice, model.scale_sigma, model.range_m, self.frame.full, out)
+        return sight(*known, *ice, model.scale_sigma, model.range_m, self.frame.full, self.frame.narrow, out)
 
     def _locate(self, vectors: Floats, point: complex, now_s: float) -> Cloud | None:
         """Where a point of a peer's frame is, if that peer's vectors leave one image."""

@@ -24,7 +24,8 @@ LIAR_GAP = 18.0  # chi-square that leaving a landmark out must save
 SILENCED = 1e10
 SHEET_GAIN = 0.35
 RIPPLED, RIPPLE = 0.5, 8.0  # the share of a vector's variance that varies, over this many radio ranges
-BEND = 0.08  # of a shared road's bending: the rest shows in the vectors' own variances
+SHEET_BEND = 0.08  # of a shared road's bending, where it is one of many side by side ...
+STRIP_BEND = 2.0  # ... and where one blocked path can put a kink in it
 SAME_ROAD_RAD = 0.45  # landmarks within this angle are reached through the same stakes, and share their errors
 
 
@@ -155,6 +156,7 @@ def sight(
     scale_sigma: float,
     radio_m: float,
     sheet: bool,
+    strip: bool,
     out: Cloud,
 ) -> tuple[int, int]:
     """Writes the images to `out`, best first. Returns how many there are, and how many landmarks were used."""
@@ -182,7 +184,7 @@ def sight(
         v[i] = own_v[i] + table[slots[i], VARIANCE]
     used = n - _drop_liars(vector, fix, v, b, 1.3 * scale_sigma, trust, normal)
     shared, scale_error = _shared_draws(vector, slots, clouds), draws(particles.SCALE, 0)
-    bend_m = math.sqrt(BEND * _bend_variance(table, slots, fix, vectors))
+    bend_m = math.sqrt((STRIP_BEND if strip else SHEET_BEND) * _bend_variance(table, slots, fix, vectors))
     bend = draws(particles.SHARED_PATH, int(table[slots[0], TAG]))
     chi, step = np.zeros(2), np.zeros(4)
     for image in range(2):

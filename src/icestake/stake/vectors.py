@@ -26,6 +26,7 @@ FULL_RING = 10.5  # ... with this many peers. With fewer there are fewer roads s
 STRIP_THIN = 1.5  # ... as there are in a strip, however dense it is
 INNER_TURN, EDGE_TURN, EDGE_SHIFT = 0.35, 5.0, 2.5  # measured: further factors, inside a survey and at its edge
 INNER_GAP, EDGE_GAP = math.radians(90), math.radians(150)  # the widest empty angle around a stake at each
+STRIP_EDGE = 0.5  # the bend of a strip is allowed for apart, in the sighting
 WEAK_TIE_M2 = 1.2  # a GPS stake placed this loosely has links that could hide a long blocked path, and counts double
 NEARER = 0.1  # of the radio's range: how much shorter a parent's road is
 PARENT_GATE = 16.0
@@ -266,7 +267,8 @@ class Vectors:
             self._frame_id, self._sent[:] = frame.id, math.inf
             for tag in self._beacons.held:  # peers refuse those of the old frame by its id
                 self._outbox.withdraw(wire.VECTORS, tag)
-        frames, edge = np.full(MAX_PEERS, -1), edgeness(frame.patch.points) if frame.patch else 1.0
+        frames = np.full(MAX_PEERS, -1)
+        edge = STRIP_EDGE if frame.narrow or frame.patch is None else edgeness(frame.patch.points)
         for peer in neighbours.peers.values():
             frames[peer.slot] = peer.patch[0] if peer.patch else -1
         for beacon in self._beacons.held.values():
