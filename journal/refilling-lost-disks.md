@@ -81,3 +81,75 @@ a round. Its boot number changes anyway, so its peers now take that as a reason 
   number for the first 8 rounds, and that run loses none.
 - I held ranging back for the ledger only after a restart, thinking that the wider rule had doubled the campaign's misses of `recovery`. It had not (10 against
   9), and the three poor crowds lost 439 readings against 241. The wider rule is back for crowds. For all stakes, it pushed the traffic after a storm on slow ice over its limit.
+
+## Holding no more than can be given back
+
+The audit wiped a random half first. Wiping every listener first is far worse, since the 16 of the backbone then owe everything:
+2,420 of 18,583 readings were lost on the default radio. No order of priorities mends that. Everything that the listeners get back must leave
+those 16 radios, so the backbone has to hold less.
+
+| option | why not, or what it gave |
+| --- | --- |
+| More hubs, chosen by hash | A patch needs its peers to list each other, and two backbones would be two meshes. Not tried. |
+| Bystanders keep copies, or relay the backbone's | They can be wiped too, so the bound is the same. Not tried. |
+| The hub refuses offers when full | The asker has used the reading already. Waiting for the answer would slow every cold start. Not tried. |
+| Shorter tags in histories | A tag is half of a one-reading history, but three bytes would now and then put a reading on the wrong disk. Not tried. |
+| Stop ranging when full | It would keep the promise for ever, with stale links on deforming ice. False confidence is worse. Not tried. |
+| **The asker rations itself by the number that it hears, and the hub says when it is full** | Chosen. |
+
+A second reading of a link takes its error only from 0.45 to 0.42 m, as most of it is the link's own bias. And a listener among 16 placed peers does nearly as
+well with eight. So most of what the backbone held was worth little.
+
+`python -m benchmarks.refills`, seed 1, readings lost when the listeners are wiped first. Each row adds to the one before.
+
+| change | plain | frames | collisions | budget |
+| --- | --- | --- | --- | --- |
+| as it was | 2,420 | 1,891 | 236 | 1,035 |
+| ration; a long refill before all else, in single frames; no check of an empty disk | 0 | 0 | 21 | 339 |
+| wait until the crowd is counted; capacity from 24 rounds, not 30; hush a colliding crowd | 0 | | 12 | 0 |
+| an offer to a restarted peer counts as a refill | | | 6 | |
+| hushed listeners say nothing but their answers; fewer links where frames collide | | | 1 | |
+
+What I had wrong on the way:
+
+- **The count.** On a scarce radio, stakes spent their first bytes on ranging, so few said hello, so each thought the crowd small and linked to all 16.
+  Seed 1 hid this once the wait was in; three of the next four seeds lost 31 to 353 readings. A stake now keeps a frame's bytes back until it has spoken.
+- **The wait** helps only where links are rationed. Over the first 20 rounds of six layouts, it raised the open share of 250 stakes from 0.73 to 0.79, since few
+  ranged a peer that was soon ousted. It lowered that of 140 stakes from 0.87 to 0.84, so it is not used there.
+- **An unanswered offer may be an acknowledged reading.** Hushing those lost 40 readings where 2 had been lost.
+- **The 17th stake.** A listener that had missed one of the backbone linked to the next lowest, which has a listener's share of the air. Of 16 runs with collisions,
+  6 lost 20 readings in all. Counting until the number grows by under 7% a round, not 25%, made that 2 and 2. Giving 20 stakes the backbone's share made it 4 and 8,
+  and giving it to any that is refilling, 4 and 4.
+- **A short range list means that nobody else is in range.** Stakes at a crowd's edge took their one-way links to rationed listeners for mutual ones. On one
+  layout that pushed the mesh about: the median error wandered between 0.5 and 1 m, against 0.3 m, and coverage fell to 93% in round 3. A listener now fills its list up.
+- **Giving up on a check** after 15 rounds, and sending the history, only adds to a full channel. Answers that ask for readings now go before those that do not.
+
+In the property test's 40-byte sections, the order of errands does matter after all, once refills may pass young offers. Of its seeds under 200, these many failed:
+
+| order | failed |
+| --- | --- |
+| offers, then repairs | 15 |
+| **offers ten rounds old, repairs, other offers** | 6 |
+| the same at 15 rounds | 10 |
+| as chosen, but checks last | 9 |
+| as chosen, but repairs last until they are overdue | 11 |
+
+On seeds 200 to 399, the old ledger failed 20 and left a reading on no disk in 11. The new one failed 10, and did that in 1. That harness ranges whatever the ledger says.
+
+### Result
+
+Seeds 41 and 42 played no part in any choice. Each row has six runs with wipes and two without. Before, then after:
+
+| case | readings lost | open share with wipes | missed `recovery` | open share without | rounds to map |
+| --- | --- | --- | --- | --- | --- |
+| `plain` | 5,344; 0 | 0.649, 0.814 | 4, 1 | 0.962, 0.974 | 8 and 8; 7 and 5 |
+| `frames` | 3,759; 0 | 0.451, 0.735 | 4, 1 | 0.944, 0.932 | 11 and 12; 12 and 14 |
+| `collisions` | 528; 1 | 0.234, 0.481 | 2, 3 | 0.569, 0.740 | 66 and 106; 44 and 53 |
+| `budget` | 2,111; 0 | 0.049, 0.313 | 4, 0 | 0.464, 0.723 | 107 and 131; 61 and 55 |
+
+On 16 fresh seeds of `clusters-small`, the open share was 0.917 and 0.916, and rounds to map 12.3 and 11.2. CPU fell by 9% with over 120 neighbours. It rose by 5% with
+up to 16, before the ledger learnt to skip an idle sync. State grew by 2 to 7 KiB. On one seed, the most restless stake moved 0.159 of its reach a round, against a
+limit of 0.1; before, another stake of that layout moved 0.093. Both flip between two places in alternate rounds.
+
+The price is in following a crowd that deforms. With 50 of 250 stakes surging a metre past the rest, `recovery` failed on four of five layouts, against none of
+four before. Coverage stayed over 99%. Four probes a period, not two, failed on one of three and took 40% more readings, which brings the backbone's limit as much nearer.

@@ -37,7 +37,8 @@ be a cheat.
 ## The first wake is not always empty
 
 On an overloaded host, two stakes with old disks missed their first wake, found frames waiting at the next, and published a region at once. Both were covered,
-but the promise is to start from the survey box. The first estimate of a later life is now the circle, whatever it has heard.
+but the promise is to start from the survey box. The first estimate of a later life is now the circle, whatever it has heard. A life counts as a later one
+from the time at which the ledger starts to stamp them.
 
 The same seed then broke `widening` after a pause, again on hosts that skipped rounds. The emulator leaves the first scheduled wake after a pause empty, and that
 was the wake skipped. A resumed stake is now marked as having been away, so its first real wake is the empty one.
