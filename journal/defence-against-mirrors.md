@@ -87,6 +87,12 @@ who picks one. That put one or two stakes on the wrong side for a few rounds in 
 Lone claims were muted only once a peer's two modes showed the axis. A peer's pose shows it some rounds earlier, and is now used too; all
 four are mended. Before any pose has arrived, in about the first ten rounds, a stake without a patch still has no defence.
 
+**That gap is real.** On seeds 8001 to 8015 the liar in each part was the stake whose lie misses some range by nearest to 4 m, not the
+benchmark's. No spur was bent after the planting. But on seeds 8002 and 8004 `honest` broke with a stake of the strip usable while it was
+ambiguous; on 8002 that was in round 6, 170 m off. Neither breaks without the liar. Seed 8004 broke before these changes too, and 8002
+breaks with both of them switched off. In three more runs the strip held both images at only 81 to 85% of its stakes in its worst round,
+and in two a stake or two stood on the wrong side for a while. None of this is mended.
+
 ## At 20,000 stakes
 
 One run of `ridge` at f8c7eba, seed 4711, with liars. All five promises hold, with an open share of 0.939.

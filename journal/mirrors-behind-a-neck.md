@@ -184,6 +184,7 @@ On seeds that no choice had seen, after 30 rounds and so before most later readi
 | --- | --- | --- | --- |
 | `ridge-small`, seeds from 7001 | 140 | 86% | 0 |
 | a neck whose stakes are 0.5 m off its line | 30 | 84% | 0 |
+| a spur of 300, after 60 rounds | 10 | 90% | 0 |
 | a neck of three (seeds as before; it was 60%) | 24 | 76% | 0 |
 
 I kept 3.6 σ. At 3.2 σ two runs in three would pass, the test's seed among them, and those 340 runs lost one spur, as the old lobes did in 200. But
@@ -194,6 +195,8 @@ the glacier's tip turns by 55 to 85 mrad in about 1 run of 170 (below), and the 
 - **Two runs in three miss the benchmark's 90%**, most by a few stakes.
 - **A patch in the glacier's tip blames the wrong link** for a blocked path, two hops from the neck. The tip's vectors then turn by 55 to
   85 mrad while claiming 10 to 20, and the spur turns with them (seeds 8, 6062 and 6143, of about 500). The neck's lists cannot show it.
+- **Seed 8013 loses the whole spur**, with no liar, and did before the hinge was solved. Its tip is turned by 85 mrad, but the spur is 120 m
+  out from round 8 and ends 97 m out while claiming 4 m, so something else is wrong too. I did not trace it.
 - **A blocked path that nothing checks turns the hinge.** Behind a neck of three, one stake sets the direction: with line on line, in 3 runs
   of 135 the spur was 10 to 30 σ out, which breaks `honest`. The solved hinge has had too few such runs to say that it is rid of that.
 - **A wild first vector** from a newly planted GPS stake refutes both hands for a few rounds. The spur falls back on discs and rings,
