@@ -93,6 +93,18 @@ The rest ran once, after the choices were made, against c491433.
 
 The four runs under 85% end at 81 to 85%, and the worst had 74% before. `recovery` broke more often: on 4 campaign seeds against 2, three of them by under 1 cm, and on
 `frostmark-small` 301, whose final error is now 1.20 m where it was 1.56 m. A check takes 0.45 ms of a GPS stake's round.
+On 24 seeds of the Michigan mesh the open share rose from 0.73 to 0.76. Two seasons kept theirs.
+
+Fifty more seeds, 441 to 490, ran after the vectors' headings and hop noise had changed too. None broke a promise, and three ended under 85%, at 65, 77 and 83%. Two came
+close to a breach, and both had more room before. I have not traced them. Tripling the looseness of checked anchors hardly helped.
+
+| lowest coverage / usable (%) | c491433 | with this entry's changes | and the new vectors |
+| --- | --- | --- | --- |
+| seed 450 | 98.2 / 98 | 96.8 / 98 | 90.5 / 98 |
+| seed 456 | 97.8 / 97 | 94.5 / 97 | 92.5 / 97 |
+| seed 200 (the first column at d726143) | 88.0 / 50 | 99.2 / 86 | 99.5 / 72 |
+
+**One link threshold would not do.** A sheet is thin under 7.5 links a stake and full from 9. Calling everything under 9 thin took the open share with 8 neighbours from 0.86 to 0.79.
 
 ## Dropped
 
