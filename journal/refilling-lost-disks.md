@@ -148,7 +148,7 @@ Seeds 41 and 42 played no part in any choice. Each row has six runs with wipes a
 | `budget` | 2,111; 0 | 0.049, 0.313 | 4, 0 | 0.464, 0.723 | 107 and 131; 61 and 55 |
 
 On 16 fresh seeds of `clusters-small`, the open share was 0.917 and 0.916, and rounds to map 12.3 and 11.2. CPU fell by 9% with over 120 neighbours. It rose by 5% with
-up to 16, before the ledger learnt to skip an idle sync. State grew by 2 to 7 KiB. On one seed, the most restless stake moved 0.159 of its reach a round, against a
+up to 16, until the ledger learnt to skip an idle sync; on eight more seeds it was then level, with an open share of 0.925 and 0.922. State grew by 2 to 7 KiB. On one seed, the most restless stake moved 0.159 of its reach a round, against a
 limit of 0.1; before, another stake of that layout moved 0.093. Both flip between two places in alternate rounds.
 
 The price is in following a crowd that deforms. With 50 of 250 stakes surging a metre past the rest, `recovery` failed on four of five layouts, against none of
