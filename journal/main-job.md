@@ -77,3 +77,5 @@ width as a beam, and the mesh needs some 150 rounds to swing such a beam back.
 | placed stakes at both edges as further landmarks | Not built. By a rough estimate it would halve the far images' error, for more bytes in the hour that has none to spare. |
 
 No such idea can pass every layout. In 8 of 28 random ones, a tenth of the stakes are over 1.15 m in the central solve itself, and in 2 they are over 1.47 m.
+
+That last conclusion was wrong: it rested on one fix from each receiver. [Vectors far from GPS](vectors-far-from-gps.md) takes it from here.
