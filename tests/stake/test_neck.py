@@ -79,6 +79,17 @@ def test_a_restarted_spur_finds_both_images_again():
     assert_two_tight_lobes(net.run(30), far)
 
 
+def test_two_vectors_whose_source_is_gone_do_not_overrule_the_pose():
+    net, far = spur_net(neck=7)
+    stake = net.run(25).stakes["spur 1,1"]
+    landmarks, peer = stake.landmarks, stake.neighbours.peers[address("spur 0,1")]
+    for slot, place in enumerate((400 + 0j, 430 + 90j)):  # as a folded patch once gave them, and never took back
+        landmarks.vectors._offers[slot, peer.slot] = place.real, place.imag, 1, 0, 0, 300, 0, peer.patch[0]
+        landmarks.vectors._dirty.add(slot)
+    assert_two_tight_lobes(net.run(40), far)
+    assert all(net.stakes[name].landmarks.count == 0 for name in far)
+
+
 def without(frames: list[Frame], lost: int) -> list[Frame]:
     return rewritten(frames, lambda kind, body: None if kind == lost else body)
 

@@ -1,10 +1,14 @@
 """The stake code as engines load it, with a rehearsal that compiles its kernels before any process is forked."""
 
 import cmath
+import struct
 from collections.abc import Callable
 
 from icestake.stake.disk import Disk
+from icestake.stake.hinge import solve_hinge
+from icestake.stake.model import model_of
 from icestake.stake.ports import DataSheet, Fix, Frame, StakeConfig
+from icestake.stake.pose import Pose
 from icestake.stake.stake import Stake
 from icestake.storage.memory import MemoryDisk
 
@@ -14,12 +18,14 @@ _PLACES = [0j, *(cmath.rect(42.0, 1.0472 * i) for i in range(6)), 110 + 20j]  # 
 _PLACES += [-80 + 0j, -125 + 25j, -125 - 25j]  # a neck, and two stakes behind it
 _WITH_GPS = (1, 3, 5)
 _ROUNDS = 24
+_BOX = (-1e3, -1e3, 1e3, 1e3)
+_HINGE = [-10 + 0j, 10 + 0j, 50 + 30j, 50 - 30j, -50 + 30j, -50 - 30j]  # a neck, its near side and its far side
 
 
 def warm_up(make_disk: Callable[[str], Disk] = MemoryDisk) -> None:
     """Lets a few imaginary stakes find themselves, which runs every kernel once."""
-    box = (-1e3, -1e3, 1e3, 1e3)
-    configs = [StakeConfig(f"rehearsal {i}", 0.0, box, 60.0, DataSheet()) for i in range(len(_PLACES))]
+    _solve_a_hinge()
+    configs = [StakeConfig(f"rehearsal {i}", 0.0, _BOX, 60.0, DataSheet()) for i in range(len(_PLACES))]
     stakes = [Stake(config, make_disk(config.id), 0.0) for config in configs]
     place_of = {stake.address: place for stake, place in zip(stakes, _PLACES, strict=True)}
     inboxes: list[list[Frame]] = [[] for _ in stakes]
@@ -32,3 +38,15 @@ def warm_up(make_disk: Callable[[str], Disk] = MemoryDisk) -> None:
         for j, there in enumerate(_PLACES):
             if j != i and abs(there - here) < 92.0:
                 inboxes[j] += [Frame(now_s, payload) for payload in payloads]
+
+
+def _solve_a_hinge() -> None:
+    """The rehearsal's neck has too few stakes around it for that."""
+    model, words = model_of(DataSheet(), _BOX, 60.0), []
+    for owner in (0, 1):
+        words += [owner, len(_HINGE) - 1]
+        for tag, place in enumerate(_HINGE):
+            words += [tag, round(abs(place - _HINGE[owner]) / model.range_unit_m)] * (tag != owner)
+    near, far = ({tag: (_HINGE[tag], 0.1) for tag in side} for side in ((0, 1, 2, 3), (0, 1, 4, 5)))
+    guess = Pose(0j, (0j, 0j), (1 + 0j, 1 + 0j), 1.0, 0.01, 0.0, 0.0)
+    solve_hinge(guess, near, far, struct.pack(f"<{len(words)}H", *words), 1.0, model)

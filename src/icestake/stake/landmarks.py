@@ -101,6 +101,9 @@ class Landmarks:
         if posed:
             images = len(posed)
             self.clouds[:images] = posed + own_error
+        elif self.neck.pose and self.count == 2:  # the pose refutes both images, and no third vector can check them
+            images = 0
+            self.vectors.renounce()
         elif self.count > 1 and self._awaits_more():
             images = 0
         self.images = [self._along_arc(as_gaussian(self.clouds[i])) for i in range(images)]

@@ -13,7 +13,7 @@ import numpy as np
 from icestake.stake import particles
 from icestake.stake.anchoring import Anchoring
 from icestake.stake.dissent import AGREES
-from icestake.stake.gaussian import dot, mahalanobis2, solve
+from icestake.stake.gaussian import mahalanobis2
 from icestake.stake.landmarks import Landmarks
 from icestake.stake.linalg import Floats
 from icestake.stake.mesh import LIAR_LOG
@@ -79,7 +79,7 @@ def weigh_links(guess: Cloud, guess_m2: float, links: Links, model: Model) -> tu
         places = np.array([place for place, _, _ in fits])
         misses_m, logs = along[:, 0] - (u.conj() * places[:, :1]).real, np.zeros(count + 1)
         for i, (direction, (_, v, b)) in enumerate(zip(u.tolist(), fits, strict=False)):
-            logs[i] = _log_odds(misses_m[i, i], links.variances[i] + dot(direction, solve(v, b, direction)), model)
+            logs[i] = _log_odds(misses_m[i, i], links.variances[i] + mahalanobis2(v, b, direction), model)
         chances = np.exp(logs - logs.max())
         chances /= chances.sum()
         mean = chances @ places

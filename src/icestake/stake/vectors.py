@@ -27,6 +27,7 @@ STRIP_THIN = 1.5  # ... as there are in a strip, however dense it is
 INNER_TURN, EDGE_TURN, EDGE_SHIFT = 0.35, 5.0, 2.5  # measured: further factors, inside a survey and at its edge
 INNER_GAP, EDGE_GAP = math.radians(90), math.radians(150)  # the widest empty angle around a stake at each
 STRIP_EDGE = 0.5  # the bend of a strip is allowed for apart, in the sighting
+THIN_EDGE = 0.2  # at least, in a thin sheet: its inside is no firmer for being wide
 WEAK_TIE_M2 = 1.2  # a GPS stake placed this loosely has links that could hide a long blocked path, and counts double
 NEARER = 0.1  # of the radio's range: how much shorter a parent's road is
 PARENT_GATE = 16.0
@@ -250,6 +251,12 @@ class Vectors:
         for records in self._records:
             records[peer.slot] = b""
 
+    def renounce(self) -> None:
+        """Forgets every offer. A vector whose source is gone can live on in one that a cut link keeps from its end."""
+        for peer in self._neighbours.peers.values():
+            self.forget(peer)
+        self._dirty.update(range(MAX_BEACONS))
+
     def _drop_replaced(self) -> None:
         while self._beacons.replaced:
             slot = self._beacons.replaced.pop()
@@ -269,6 +276,7 @@ class Vectors:
                 self._outbox.withdraw(wire.VECTORS, tag)
         frames = np.full(MAX_PEERS, -1)
         edge = STRIP_EDGE if frame.narrow or frame.patch is None else edgeness(frame.patch.points)
+        edge = max(edge, THIN_EDGE * frame.thin)
         for peer in neighbours.peers.values():
             frames[peer.slot] = peer.patch[0] if peer.patch else -1
         for beacon in self._beacons.held.values():
