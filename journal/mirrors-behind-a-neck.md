@@ -190,13 +190,21 @@ On seeds that no choice had seen, after 30 rounds and so before most later readi
 I kept 3.6 σ. At 3.2 σ two runs in three would pass, the test's seed among them, and those 340 runs lost one spur, as the old lobes did in 200. But
 the glacier's tip turns by 55 to 85 mrad in about 1 run of 170 (below), and the smaller lobe has no room for that. I expect it to double the losses.
 
+## A vector that outlived its source
+
+Seed 8013 lost its whole spur with no liar, and ended 97 m out while claiming 4 m. The spur was not turned but mirrored, in a line at 30° to the neck. In round 6
+two vectors had crossed the neck, which they can only do through a folded patch. Their source took them back a round later. They should then have counted
+up to their limit and died, but their road stood at 734 m from round 36 to the end. One stake still held an offer that its peer had long since raised, most likely
+across a link in an outage. The right pose was there from round 10, and the two vectors refuted it.
+
+I did not let offers expire, because a storm would then cost every stake behind it its landmarks. Two vectors cannot check each other, so a stake whose pose
+they refute now publishes neither, and forgets its offers. That seed keeps every promise, with a worst coverage of 97%. Three such vectors would still be believed.
+
 ## What still fails
 
 - **Two runs in three miss the benchmark's 90%**, most by a few stakes.
 - **A patch in the glacier's tip blames the wrong link** for a blocked path, two hops from the neck. The tip's vectors then turn by 55 to
   85 mrad while claiming 10 to 20, and the spur turns with them (seeds 8, 6062 and 6143, of about 500). The neck's lists cannot show it.
-- **Seed 8013 loses the whole spur**, with no liar, and did before the hinge was solved. Its tip is turned by 85 mrad, but the spur is 120 m
-  out from round 8 and ends 97 m out while claiming 4 m, so something else is wrong too. I did not trace it.
 - **A blocked path that nothing checks turns the hinge.** Behind a neck of three, one stake sets the direction: with line on line, in 3 runs
   of 135 the spur was 10 to 30 σ out, which breaks `honest`. The solved hinge has had too few such runs to say that it is rid of that.
 - **A wild first vector** from a newly planted GPS stake refutes both hands for a few rounds. The spur falls back on discs and rings,

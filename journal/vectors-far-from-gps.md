@@ -75,7 +75,13 @@ The third row opens more ground, but by claiming less without being more right. 
 | ribbon of 250 m | 16 | 1.29 / 1.25 | 0.472 / 0.432 | 95.9% / 95.2% |
 
 The narrow ribbon loses four points of open share. The real runs do not show what that buys; the 96 modelled ones do, and false confidence is the worse fault.
-@FRESH@
+
+On 16 fresh layouts of 2,000 with 6 random receivers, the first 61 rounds' open share went from 0.657 to 0.683. The same nine mapped in time, and the median error
+was 0.76 m before and 0.77 m after.
+
+**Thin sheets needed their old variance.** With 6 neighbours, two of 50 fresh runs now sank to a coverage of 91% and 92%. A thin mesh keeps its first bend for hours, and
+its inside is no firmer for being wide. With every stake there counted as at least a fifth of an edge, 16 runs that include those two had a worst coverage of 96.5%.
+Their open share fell from 0.465 to 0.425, and as many stakes ended usable.
 
 ## What this does not do
 

@@ -26,7 +26,7 @@ from icestake.stake.outbox import Outbox
 from icestake.stake.particles import CLOUD_BYTES, new_clouds, pack_cloud
 from icestake.stake.ports import Frame, address
 from icestake.stake.receiver import Track
-from icestake.stake.vectors import PX, PY, V
+from icestake.stake.roads import PX, PY, V
 from tests.stake.net import BOX, MODEL, ROUND_S, Net, grid, opened
 
 BOUND = MODEL.bound_m_per_s

@@ -9,7 +9,7 @@ import pytest
 from icestake.stake.beacons import beacon_tag
 from icestake.stake.neighbours import tag_of
 from icestake.stake.ports import address
-from icestake.stake.vectors import PX, PY, ROAD
+from icestake.stake.roads import PX, PY, ROAD
 from tests.stake.net import ROUND_S, SHEET, Net, grid
 
 

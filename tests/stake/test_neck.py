@@ -19,7 +19,8 @@ from icestake.stake.outbox import Outbox
 from icestake.stake.patch import FLIP, LINK_FIELDS, NOISE, PIVOT, ROTATION, SHIFT, Patch
 from icestake.stake.ports import Frame, address
 from icestake.stake.pose import HANDS, Pose, average, handed
-from icestake.stake.vectors import PX, PY, ROAD, STRIP_THIN, Vectors, hop_noise, thinness
+from icestake.stake.roads import PX, PY, ROAD, STRIP_THIN, hop_noise, thinness
+from icestake.stake.vectors import Vectors
 from tests.stake.net import MODEL, Net, grid, holds, opened, rewritten
 from tests.stake.test_stake_bad_input import mutated
 

@@ -8,7 +8,7 @@ import pytest
 from icestake.stake.beacons import PATH, TAG
 from icestake.stake.neighbours import COLUMNS, RANGE
 from icestake.stake.patch import LINK_FIELDS, NOISE, PIVOT, ROTATION, SHIFT
-from icestake.stake.vectors import BX, FRAME, PX, PY, ROAD, V, derive, edgeness
+from icestake.stake.roads import BX, FRAME, PX, PY, ROAD, V, derive, edgeness
 
 GPS = 1000 + 0j
 FAN = [60 * cmath.rect(1, angle) for angle in (-1.1, -0.5, 0.0, 0.5, 1.1)]

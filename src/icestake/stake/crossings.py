@@ -15,7 +15,8 @@ from icestake.stake.neighbours import Neighbours, Peer, tag_of
 from icestake.stake.particles import Cloud, spread
 from icestake.stake.patch import LINK_FIELDS, NOISE, ROTATION, Patch, align, moved_into, shared_line
 from icestake.stake.pose import HANDS, Pose, handed
-from icestake.stake.vectors import ROAD, Vectors
+from icestake.stake.roads import ROAD
+from icestake.stake.vectors import Vectors
 
 MOST_CROSSINGS = 4
 LOOSEST_RAD = 0.25  # a looser hinge says no more than the road does

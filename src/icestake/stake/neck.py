@@ -19,7 +19,8 @@ from icestake.stake.outbox import Outbox
 from icestake.stake.particles import SIGMA_OF_CODE, Cloud, new_clouds, sigma_code
 from icestake.stake.patch import NOISE
 from icestake.stake.pose import HANDS, Pose, average, refine
-from icestake.stake.vectors import PLACE_UNITS, ROAD_UNITS, STRIP_THIN, Vectors, hop_noise, thinness
+from icestake.stake.roads import ROAD_UNITS, STRIP_THIN, hop_noise, thinness
+from icestake.stake.vectors import PLACE_UNITS, Vectors
 
 WAIT_ROUNDS = 3  # for vectors, before a stake takes a failed alignment for a neck
 LONGEST_DETOUR = 1.4  # a crossing with this much more road than the best is left out

@@ -15,7 +15,7 @@ from icestake.stake.linalg import Floats, factor, substitute
 from icestake.stake.particles import PARTICLES, Cloud, draws
 from icestake.stake.patch import FLIP, PIVOT, ROTATION, SHIFT
 from icestake.stake.patch_graph import Points
-from icestake.stake.vectors import BX, BY, PX, PY, ROAD, V
+from icestake.stake.roads import BX, BY, PX, PY, ROAD, V
 
 HANDS = (0, 1)  # right and left
 AGREEING = 16.0  # chi-square within which two poses are averaged

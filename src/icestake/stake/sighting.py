@@ -16,7 +16,7 @@ from icestake.stake.linalg import Floats, factor, substitute
 from icestake.stake.particles import PARTICLES, Cloud, draws
 from icestake.stake.patch import procrustes
 from icestake.stake.patch_graph import Ints, Points
-from icestake.stake.vectors import BX, BY, PX, PY, ROAD, SURVEYED, V
+from icestake.stake.roads import BX, BY, PX, PY, ROAD, SURVEYED, V
 
 OUTLIER = 7.0  # chi-square above which a landmark loses weight
 MIRROR_GAP = 28.0  # chi-square by which an image must lose to be dropped
