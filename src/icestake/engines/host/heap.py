@@ -15,6 +15,7 @@ _POOL_BYTES, _POOL_HEAD_BYTES = 16384, 48  # Python keeps blocks of one size in 
 _MOST_BLOCKS = 200_000
 _IMMORTAL = 2**32 - 1  # the reference count that these versions of Python never change (PEP 683)
 _object_malloc, _malloc = ctypes.pythonapi["PyObject_Malloc"], ctypes.CDLL(None)["malloc"]  # a look-up leaves garbage
+_malloc_trim = getattr(ctypes.CDLL(None), "malloc_trim", int)  # only glibc has it
 
 
 def settle(rehearse: Callable[[], None]) -> None:
@@ -38,6 +39,11 @@ def fill_holes() -> None:
     gc.collect()
     _fill(_object_malloc, range(512, 0, -16), _POOL_BYTES)
     _fill(_malloc, range(1032, 8, -16))
+
+
+def give_back() -> None:
+    """Returns the pages that a patch's matrices, or a burst of frames, have left free."""
+    _malloc_trim(0)
 
 
 def _gather_code(rehearse: Callable[[], None]) -> None:

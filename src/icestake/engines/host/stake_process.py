@@ -9,7 +9,7 @@ from contextlib import ExitStack, closing, suppress
 from pathlib import Path
 from typing import Any
 
-from icestake.engines.host import channel, system
+from icestake.engines.host import channel, heap, system
 from icestake.errors import UserError
 from icestake.stake.disk import Disk, DiskError
 from icestake.stake.ports import DataSheet, Fix, Frame, Reading, StakeConfig
@@ -18,6 +18,7 @@ from icestake.storage.sqlite import SqliteDisk, disk_path
 Row = tuple[Any, ...]
 
 _REHEARSED_WAKES = 10
+_TRIM_WAKES = 8
 
 
 class StakeProcess:
@@ -30,6 +31,7 @@ class StakeProcess:
         self._make_stake, self._open_disk = make_stake, open_disk
         self._estimate: Row | None = None
         self._is_ranging = False
+        self._wakes = 0
         self._put_off: list[Row] = []
 
     def handle(self, message: Row) -> None:
@@ -59,6 +61,9 @@ class StakeProcess:
         payloads, estimate, acks, notes = self._stake.speak(ranges_m)
         self._estimate = (*estimate[:-1], tuple(map(tuple, estimate.region)))
         self._send("spoke", payloads, self._estimate, list(map(tuple, acks)), notes)
+        self._wakes += 1
+        if self._wakes % _TRIM_WAKES == 0:
+            heap.give_back()
 
     def ask(self, ticket: int) -> None:
         self._send("answered", ticket, self._estimate, os.getpid())
