@@ -60,10 +60,16 @@ Mean private KiB after 120 rounds of 300 stakes. Repeats differ by about 50.
 | and have the parent do less between forks, since a page that it writes leaves each child a copy | 3,580 to 3,633 | yes |
 | and rehearse three times | 3,624 to 3,642 | no |
 
+## A third look
+
+The hinge and the GPS stakes' check took the mean of 16 stakes from 3.72 to 4.22 MiB. One stake had 8 MiB: it had called a kernel from Python that no rehearsal
+had, and compiled it. The hinge's kernels were not rehearsed either, so on a fresh install every stake on a neck would have stalled to compile them. A test now
+runs two awkward surveys and fails on any new kernel. That left 4.02 MiB. `malloc_trim` every eighth wake gave 3.93, and rehearsing the hinge only once 3.91.
+
 ## Outcome
 
 Python 3.12 and 3.13 meet the aim. Under Python 3.11 these changes gave 3.87 MiB a process, but the stake's code then
-grew, and it is again just over the limit ([figures](../docs/running.md#measured)). Gathering all of the stake's functions,
+grew, and it stays near the limit ([figures](../docs/running.md#measured)). Gathering all of the stake's functions,
 run or not, made that 90 KiB worse. I know no safe way to stop 3.11 counting references.
 
 Forking them took about 45 s on 16 cores. At 2,000 stakes `fork` was 19% of the CPU of a 30-round run, most of it copying

@@ -3,6 +3,7 @@
 import cmath
 import struct
 from collections.abc import Callable
+from functools import cache
 
 from icestake.stake.disk import Disk
 from icestake.stake.hinge import solve_hinge
@@ -40,8 +41,9 @@ def warm_up(make_disk: Callable[[str], Disk] = MemoryDisk) -> None:
                 inboxes[j] += [Frame(now_s, payload) for payload in payloads]
 
 
+@cache
 def _solve_a_hinge() -> None:
-    """The rehearsal's neck has too few stakes around it for that."""
+    """The rehearsal's neck has too few stakes around it for that. Few stakes ever solve one, so once is enough."""
     model, words = model_of(DataSheet(), _BOX, 60.0), []
     for owner in (0, 1):
         words += [owner, len(_HINGE) - 1]
