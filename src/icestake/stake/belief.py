@@ -203,11 +203,16 @@ class Belief:
             return
         self._multiplied, self.lobes = (neighbours.round, neighbours.beliefs_heard), []
         mirror = self._landmarks.neck.mirror()
-        if mirror or self._hinged or len(images) == 2:
+        sideless = 1 not in (len(images), len(self._landmarks.images))
+        if mirror or sideless:
             messages.mute_lone_claims(mirror)
         if messages.count() < (QUORUM if self._hinged else 2):
             return
         peaks = messages.peaks()
+        if sideless and messages.rest_on_one():  # such a product may discredit the modes, but not choose them
+            if not any(abs(mode.rows[NOW][0] - peak.mean) < messages.basin_m for mode in self.modes for peak in peaks):
+                self._set([])
+            return
         if "modes" in self._without:
             del peaks[1:]
         elif self._hinged or (not images and 2 * messages.count(2) > messages.count() > 2):

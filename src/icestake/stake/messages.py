@@ -5,6 +5,7 @@ import math
 import numpy as np
 
 from icestake.stake import particles
+from icestake.stake.claims import rest_on_one
 from icestake.stake.dissent import dissent_m2
 from icestake.stake.gaussian import Gaussian, colour
 from icestake.stake.mesh import keep_pace, read_beliefs, relax, witnesses
@@ -77,16 +78,27 @@ class Messages:
         peaks = [(math.exp(max(w, -30.0)), Gaussian(complex(x, y), v, complex(bx, by))) for x, y, v, bx, by, w in rows]
         return [peak for _, peak in reduce_mixture(peaks, MAX_LOBES)]
 
+    def _claims(self) -> np.ndarray:
+        """The ranged peers that have one mode and no GPS to show for it."""
+        claims = self._placed(1)
+        claims[[peer.slot for peer in self._neighbours.peers.values() if peer.has_gps]] = False
+        return claims
+
     def mute_lone_claims(self, mirror: tuple[complex, complex] | None = None) -> None:
-        """Forgets the belief of a peer that claims one side, off the axis, of a mirror that the others leave open."""
-        table, places = self._neighbours.table, self._neighbours.clouds[:, 0, 0]
+        """Forgets the belief of the only peer that claims a place, or the only one that does so off a known axis."""
+        table, places, claims = self._neighbours.table, self._neighbours.clouds[:, 0, 0], self._claims()
         one, other = mirror or self._widest_pair()
-        if abs(one - other) < self.basin_m:
-            return
-        off_axis = np.abs(((places - (one + other) / 2) / (one - other)).real) * abs(one - other) > 2 * self.basin_m
-        claims = self._placed(1) & off_axis
+        if np.count_nonzero(claims) > 1 and abs(one - other) >= self.basin_m:
+            off_axis_m = np.abs(((places - (one + other) / 2) / (one - other)).real) * abs(one - other)
+            far = claims & (off_axis_m > 2 * self.basin_m)
+            claims = far if far.any() else claims & (off_axis_m > self.basin_m)
         if np.count_nonzero(claims) == 1:
             table[claims, MODES] = 0.0
+
+    def rest_on_one(self) -> bool:
+        """See `claims.rest_on_one`."""
+        places, claims = self._neighbours.clouds[:, 0, 0], self._claims()
+        return rest_on_one(places[claims].tolist(), places[self._placed(1) & ~claims].tolist(), self._model.range_m)
 
     def _widest_pair(self) -> tuple[complex, complex]:
         pairs = self._neighbours.clouds[self._placed(2), :, 0].tolist()
