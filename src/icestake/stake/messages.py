@@ -96,7 +96,9 @@ class Messages:
             table[claims, MODES] = 0.0
 
     def rest_on_one(self) -> bool:
-        """See `claims.rest_on_one`."""
+        """Whether one claim would decide a side while some peer has yet to take one. See `claims.rest_on_one`."""
+        if self.count(1) == len(self._neighbours.peers):
+            return False
         places, claims = self._neighbours.clouds[:, 0, 0], self._claims()
         return rest_on_one(places[claims].tolist(), places[self._placed(1) & ~claims].tolist(), self._model.range_m)
 
