@@ -85,13 +85,54 @@ near, and a sparse patch may be the one that is wrong.
 Those runs showed a second way in. A stake at the spur's root that has no patch yet hears the neck, which allows both sides, and the liar,
 who picks one. That put one or two stakes on the wrong side for a few rounds in 4 runs of the 43, and on seed 5448 one was usable there.
 Lone claims were muted only once a peer's two modes showed the axis. A peer's pose shows it some rounds earlier, and is now used too; all
-four are mended. Before any pose has arrived, in about the first ten rounds, a stake without a patch still has no defence.
+four are mended. Before any pose has arrived, in about the first ten rounds, a stake without a patch still had no defence.
 
-**That gap is real.** On seeds 8001 to 8015 the liar in each part was the stake whose lie misses some range by nearest to 4 m, not the
+**That gap was real.** On seeds 8001 to 8015 the liar in each part was the stake whose lie misses some range by nearest to 4 m, not the
 benchmark's. No spur was bent after the planting. But on seeds 8002 and 8004 `honest` broke with a stake of the strip usable while it was
 ambiguous; on 8002 that was in round 6, 170 m off. Neither breaks without the liar. Seed 8004 broke before these changes too, and 8002
 breaks with both of them switched off. In three more runs the strip held both images at only 81 to 85% of its stakes in its worst round,
-and in two a stake or two stood on the wrong side for a while. None of this is mended.
+and in two a stake or two stood on the wrong side for a while. The next section mends that.
+
+## A lie before any mirror shows
+
+On both seeds the liar stood beside the strip's GPS stake. In round 2 they were the only two stakes with a belief, and their neighbours
+multiplied those two rings. That gave two modes about a false axis, the line from the GPS stake to the lie, and neither was the truth.
+Further stakes built on these, until the landmarks came in round 7. Lone claims were muted only where a patch, two images or a pose had
+shown that there was a mirror, and the axis was taken from modes that the liar had already made. A liar beside the neck does the same to the spur.
+
+Two rules now hold for any stake whose landmarks have not chosen a side. Neither needs to know the axis.
+
+- The only peer that claims one place, and has no GPS, is not heard.
+- If all the claims and GPS stakes but one claim lie in a line, that one would choose the side. While some peer has yet to claim one place,
+  such a product may discredit the stake's modes but gives it none (`claims.py`).
+
+Runs of 25 rounds, with one liar in each part. *Beside the axis* is one of the four stakes nearest to the strip's GPS stakes or the neck's ends.
+
+| before, after | runs | `honest` broken | strip: runs under 90% with both images | the same, spur | stakes on the wrong side alone |
+| --- | --- | --- | --- | --- | --- |
+| seeds 8002 and 8004, liars as above | 2 | 2, 0 | 0, 0 | 0, 0 | 1, 0 |
+| seeds 9001 to 9010, beside the axis | 30 | 9, 0 | 11, 0 | 7, 0 | 4, 0 |
+| fresh seeds 9101 to 9108, both kinds of liar | 24 | 1, 0 | 6, 0 | 1, 0 | 5, 0 |
+
+On the fresh seeds no stake lacks either image in any round. On 9003 and 9009 one stake of the strip does for two to four rounds, and for two with no liar.
+
+| the second rule holds | open share: 4 plain, 6 sparse-8, 8 sparse-6, 80 rounds | |
+| --- | --- | --- |
+| never, and nor does the first | 0.597 | |
+| for ten rounds | 0.596 | A liar need only outlast it where no pose comes. |
+| always | 0.596 | A stake with two or three neighbours and no patch is never placed. |
+| while some peer has yet to claim one place (kept) | see below | |
+
+| fresh seeds from 401, 70 rounds: before, after | runs | open share | rounds to map |
+| --- | --- | --- | --- |
+| plain | 2 | 0.894, 0.894 | 11 and 9, the same |
+| sparse-8 | 4 | 0.700, 0.700 | 51, 26, 37 and 63; then 50, 26, 37 and **over 70** |
+| sparse-6 | 6 | 0.109, 0.109 | over 70 in both |
+| traverses | 3 | 0.162, 0.162 | over 70 in both |
+
+Single runs at six neighbours moved by up to 0.018 either way. What is left: a stake whose only peers are the liar and stakes on the axis, with no pose
+in earshot, believes the liar once all of them have spoken. It looks just like a stake with three honest neighbours. Two liars side by side pass
+both rules, and so does one that also claims to have GPS. None of these three was run.
 
 ## At 20,000 stakes
 
