@@ -61,3 +61,18 @@ The late acknowledgements were [taken up again](acknowledging-on-a-scarce-radio.
 
 At 900 bytes an hour a stake can pay for about eight of the shortest frames in 30 rounds. Without a crowd, collisions
 made no reading late. `durable` held in all these runs, since one end is enough; a second disk loss could have broken it.
+
+## Submissions that wait for a silent stake
+
+The outside audit left 20 submissions waiting for a silent stake, wiped their holder's neighbours, and then the holder 56 rounds later. It lost 24 acknowledged readings.
+Any errand over ten rounds old went ahead of repairs, and these were retried for good. Clients can submit without end, so no rule that favours age can be safe for them.
+
+| rule | rounds to refill with 20 / 100 waiting | rounds for a submission to a healthy peer, with 20 waiting |
+| --- | --- | --- |
+| as it was | over 56 | 12 to 33 |
+| every submission after repairs, and one probe for a silent peer | 10 / 11 | 13 to 20 |
+| only a peer's oldest may pass a repair, and one probe for a silent peer (kept) | 10 / 11 | 3 to 8 |
+
+The second rule also lost readings on one seed of `test_only_losing_both_disks_within_50_rounds_loses_a_reading`. I ran that test on 400 seeds. It loses readings on 3 to 6 of them under
+each of five orders of sending, the kept one included (6), and it did on 13 of 200 in 0.3.0. Its own seeds pass partly by luck. The two losses that I traced had one frame of 40 bytes a round,
+delays of 100 s and frequent restarts. Each restart begins the link's repair afresh, and sends again the keyed readings that had already arrived. A repair that resumes would mend that; it is not built.

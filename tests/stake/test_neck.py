@@ -124,7 +124,9 @@ def test_only_stakes_near_or_behind_the_neck_send_poses_and_they_fall_quiet():
     net.run(240)  # the hinge is solved anew until the links have their third readings
     assert {size for _, _, size in sent} == {28}
     heard = [when for when, name, _ in sent if name == far[0]]
-    assert 10 * sum(when >= 220 for when in heard) < sum(when < 20 for when in heard)
+    first = sum(when < 20 for when in heard)
+    assert 10 * sum(when >= 80 for when in heard) / 8 < first  # in each 20 rounds, on average
+    assert sum(when < 80 for when in heard) < 5 * first
     assert not any(name == "0,1" for _, name, _ in sent)
 
 

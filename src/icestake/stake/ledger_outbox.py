@@ -186,9 +186,20 @@ class Outbox:
         return section
 
     def _turn(self, errand: Errand, now_s: float) -> tuple[int, float]:
-        """Repairs go before new readings, until those have waited long. Among equals, the longest unsent lead."""
-        rank = 1 if errand.is_repair else 0 if now_s - errand.since_s >= YIELD_ROUNDS * self._round_s else 2
+        """Repairs go before new readings, until those have waited long. Among equals, the longest unsent lead.
+
+        Clients can submit without end, so only a peer's oldest submission passes a repair, and none if it is silent.
+        """
+        if errand.is_repair:
+            rank = 1
+        elif errand.kind is Kind.SUBMITTED and (errand.stalled or errand is not self._oldest_submission(errand.peer)):
+            rank = 3
+        else:
+            rank = 0 if now_s - errand.since_s >= YIELD_ROUNDS * self._round_s else 2
         return rank, errand.sent_s if errand.sent_s < math.inf else -math.inf
+
+    def _oldest_submission(self, peer: int) -> Errand:
+        return next(each for each in self.errands[peer] if each.kind is Kind.SUBMITTED and not each.is_repair)
 
     def _pack_answers(self, room: int) -> bytes:
         section, sent = b"", []
@@ -257,8 +268,9 @@ class Outbox:
             rounds += self._crossing_s // self._round_s
         if errand.snubs > STALLED_SNUBS:
             rounds = max(rounds, SNUBBED_ROUNDS)
-        if errand.is_repair and errand.tries >= REPAIR_TRIES and errand is not self.errands[errand.peer][0]:
-            rounds = math.inf
+        bulky = errand.is_repair or errand.kind is Kind.SUBMITTED
+        if bulky and errand.tries >= REPAIR_TRIES and errand is not self.errands[errand.peer][0]:
+            rounds = math.inf  # the first asks for all, until the peer is heard
         errand.ride_s = errand.due_s = self._after(now_s, rounds)
 
     def _after(self, start_s: float, rounds: float) -> float:
