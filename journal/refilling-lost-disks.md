@@ -153,3 +153,49 @@ limit of 0.1; before, another stake of that layout moved 0.093. Both flip betwee
 
 The price is in following a crowd that deforms. With 50 of 250 stakes surging a metre past the rest, `recovery` failed on four of five layouts, against none of
 four before. Coverage stayed over 99%. Four probes a period, not two, failed on one of three and took 40% more readings, which brings the backbone's limit as much nearer.
+
+## A surge within a crowd: not mended
+
+The survey is the `fast` crowd of `benchmarks.refills` without wipes, on ice that moves 12 m a day, for 282 rounds. Its first 50 stakes move twice as fast
+in rounds 100 to 220. Three things add up to the missed `recovery`, and the ration is only the first.
+
+- **Probes come round too slowly.** Sixty rounds after the surge, a surged listener's ranges have followed 77 to 79% of the change. The other listeners'
+  ranges to surged backbone stakes have followed 52 to 61%. With every stale link read again, both follow about 85%.
+- **Averaging lags.** A reading fades over 58 rounds on this ice, so even the backbone's own ranges have followed only about 70% after 20 rounds.
+- **The crowd's shared error wanders** by 0.2 to 0.3 m without any surge, and the promise allows 0.1 m. A run with a lucky ten rounds before the surge
+  fails whatever the links do. A tree from before the ration held on six layouts of six. But on seeds 1, 4, 5 and 6 its median error before the surge averaged
+  0.51 m, against 0.41 m now, and the episode's error in the last ten rounds 0.50 m, against 0.61 m.
+
+A listener can see, at no cost, how far the mesh has moved each peer relative to itself. I call a link *strained* when that distance has changed. *Own error* is the
+surged stakes' median error once the crowd's shared error is taken out, 50 to 60 rounds after the surge. It is about 0.26 m before. Seeds 1, 4, 5 and 6:
+
+| option | missed `recovery` | own error, m | readings |
+| --- | --- | --- | --- |
+| before the ration | 0 | 0.27 | 46,500 |
+| as it is | 4 | 0.36 | 11,700 |
+| read every stale link | 2 | 0.29 | 28,300 |
+| read a link strained by 0.22 m | 4 | 0.30 | 13,300 |
+| read all links when one is strained by 0.3 m | 3 | 0.27 | 17,100 |
+| the same, and forget the readings before that | 4 | 0.26 | 17,500 |
+| fade readings over 0.35 m of the fastest ice, not 1 m | 3 | 0.34 | 11,600 |
+| read a strained link, and fade over 0.35 m | 1 | 0.29 | 13,800 |
+
+The sixth row undoes the surge within the crowd and still misses every time, which shows how much the shared error decides. I took the last row to fresh seeds,
+with the quicker fading only for stakes that hear over 64 others:
+
+| | as it is | with the change |
+| --- | --- | --- |
+| surge, seeds 11 to 26: missed `recovery` | 7 of 16 | 4 of 16 |
+| own error before the surge, and 40 to 60 rounds after | 0.34, 0.42 m | 0.37, 0.34 m |
+| median error of all stakes, 40 to 60 rounds after | 0.632 m | 0.629 m |
+| readings | 11,700 | 14,300 |
+| readings without a surge, seeds 11 and 13 | 10,200 and 10,300 | 11,100 and 14,700 |
+| `fast` with wipes, seeds 51 to 55, nine runs: readings lost; missed `recovery` | 0; 0 | 0; 2 |
+| `clusters-small`, seeds 701 to 704: open share; final error | 0.899; 0.86 m | 0.899; 0.90 m |
+| the same for 150 rounds with a bound of 25 m a day | 0.931; 0.63 m | 0.931; 0.76 m |
+
+It was not kept. Seven against four could well be chance, and the map as a whole is no better. The extra readings are certain, and bring nearer the hour at which
+the backbone can no longer refill its listeners. A mesh that is still settling looks strained too, which is the likely cost on seed 13. The shared error is the thing to work on next.
+
+Seed 13 shows a worse fault, with no surge at all. Its median error is 2.2 m at round 40, and stays near 1.6 m, nearly all of it shared. Coverage falls under 90% in round 114, and to 59% at worst,
+which breaks `honest`. With the change it falls to 72%. The tree from before the ration has 0.9 to 1.3 m and keeps 97%, but differs in its anchors and vectors too. The cause is not traced.
