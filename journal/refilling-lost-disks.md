@@ -163,7 +163,7 @@ in rounds 100 to 220. Three things add up to the missed `recovery`, and the rati
   ranges to surged backbone stakes have followed 52 to 61%. With every stale link read again, both follow about 85%.
 - **Averaging lags.** A reading fades over 58 rounds on this ice, so even the backbone's own ranges have followed only about 70% after 20 rounds.
 - **The crowd's shared error wanders** by 0.2 to 0.3 m without any surge, and the promise allows 0.1 m. A run with a lucky ten rounds before the surge
-  fails whatever the links do. A tree from before the ration held on six layouts of six. But on seeds 1, 4, 5 and 6 its median error before the surge averaged
+  can fail whatever the links do. A tree from before the ration held on six layouts of six. But on seeds 1, 4, 5 and 6 its median error before the surge averaged
   0.51 m, against 0.41 m now, and the episode's error in the last ten rounds 0.50 m, against 0.61 m.
 
 A listener can see, at no cost, how far the mesh has moved each peer relative to itself. I call a link *strained* when that distance has changed. *Own error* is the
@@ -190,7 +190,7 @@ with the quicker fading only for stakes that hear over 64 others:
 | median error of all stakes, 40 to 60 rounds after | 0.632 m | 0.629 m |
 | readings | 11,700 | 14,300 |
 | readings without a surge, seeds 11 and 13 | 10,200 and 10,300 | 11,100 and 14,700 |
-| `fast` with wipes, seeds 51 to 55, nine runs: readings lost; missed `recovery` | 0; 0 | 0; 2 |
+| `fast` with wipes, seeds 51 to 56, 12 runs: readings lost; missed `recovery` | 0; 0 | 0; 2 |
 | `clusters-small`, seeds 701 to 704: open share; final error | 0.899; 0.86 m | 0.899; 0.90 m |
 | the same for 150 rounds with a bound of 25 m a day | 0.931; 0.63 m | 0.931; 0.76 m |
 
