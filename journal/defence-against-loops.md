@@ -74,3 +74,21 @@ and 66 m at round 1,000, so rounding never let it fall quiet. [The mesh's journa
 ## Choice
 
 Aligned particles, at the price of 2.3 to 2.8 times the textbook's reach. That is still half of what is usable.
+
+## A crowd that spun
+
+One of 16 lone crowds of 250, ringed by six GPS stakes, broke `honest` with no fault at all. I suspected the new ration of links, and then a blocked path to a GPS stake. The
+ranges were fine. The whole mesh had turned by 0.28 rad in 130 rounds, and by 0.18 rad in 0.3.0. Some of a crowd's links pull one way only, most likely those of GPS stakes that the
+backbone has no place for. A steady twist and a drag of 2% make a steady spin, and each anchor was then metres out of date.
+
+I could have sent anchors more often, or widened by the pace times an anchor's age. Both would cost every cold start, and leave the error. A crowded stake's pace is now
+at most 0.02 m a round, which is above the ice's shear.
+
+| without / with that limit | runs | final error (m) | worst coverage |
+| --- | --- | --- | --- |
+| that crowd | 1 | 1.70 / 0.64 | 71% / 99% |
+| four others | 4 | 0.62 / 0.49 | 99.6% / 99.6% |
+| `clusters-small` | 3 | 0.70 / 0.74 | 99.8% / 99.8% |
+| a sheet with 24 neighbours a stake | 3 | 0.55 / 0.57 | 99.3% / 99.5% |
+
+So a dense survey settles a little more slowly. The figures on [surges within a crowd](refilling-lost-disks.md#a-surge-within-a-crowd-not-mended) are from before this change.

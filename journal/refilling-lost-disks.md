@@ -198,4 +198,4 @@ It was not kept. Seven against four could well be chance, and the map as a whole
 the backbone can no longer refill its listeners. A mesh that is still settling looks strained too, which is the likely cost on seed 13. The shared error is the thing to work on next.
 
 Seed 13 shows a worse fault, with no surge at all. Its median error is 2.2 m at round 40, and stays near 1.6 m, nearly all of it shared. Coverage falls under 90% in round 114, and to 59% at worst,
-which breaks `honest`. With the change it falls to 72%. The tree from before the ration has 0.9 to 1.3 m and keeps 97%, but differs in its anchors and vectors too. The cause is not traced.
+which breaks `honest`. With the change it falls to 72%. The tree from before the ration has 0.9 to 1.3 m and keeps 97%, but differs in its anchors and vectors too. The crowd was [spinning](defence-against-loops.md#a-crowd-that-spun).
