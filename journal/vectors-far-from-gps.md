@@ -87,3 +87,6 @@ Their open share fell from 0.465 to 0.425, and as many stakes ended usable.
 
 It does not map every layout with 6 random receivers. In the model 72 of 120 map in time, and exact variances would make that about 76. Only 200 steps of the mesh
 give 103. Kriging with real 2 × 2 weights and a free turn took 1% off the error on random layouts and 5% on bunched ones; I did not build it.
+
+Twelve receivers are not always enough either. Two of four fresh random layouts missed with 12, and three of four with 6. Release 0.3.0 misses the same five, with 2 to 4 points
+fewer stakes usable at the end.
