@@ -73,6 +73,12 @@ Any errand over ten rounds old went ahead of repairs, and these were retried for
 | every submission after repairs, and one probe for a silent peer | 10 / 11 | 13 to 20 |
 | only a peer's oldest may pass a repair, and one probe for a silent peer (kept) | 10 / 11 | 3 to 8 |
 
+The next audit broke the kept rule with 240 submissions for eight live peers: each peer's oldest passed the repairs, and eight fill a frame. It lost three readings. Now none
+passes once a repair is ten rounds old, as that audit proposed.
+
 The second rule also lost readings on one seed of `test_only_losing_both_disks_within_50_rounds_loses_a_reading`. I ran that test on 400 seeds. It loses readings on 3 to 6 of them under
 each of five orders of sending, the kept one included (6), and it did on 13 of 200 in 0.3.0. Its own seeds pass partly by luck. The two losses that I traced had one frame of 40 bytes a round,
 delays of 100 s and frequent restarts. Each restart begins the link's repair afresh, and sends again the keyed readings that had already arrived. A repair that resumes would mend that; it is not built.
+
+The audit's rule left one of that test's seeds unsettled. It settles now that a submission, like a repair, waits for a slow answer before it is repeated, but that too is luck: over 800 seeds, 11 lose
+readings. Splitting a differing history sooner made it 19 or 28, splitting it later 9, and sending measured readings before keyed ones 10.

@@ -1,11 +1,37 @@
 """A crowd whose one-way links twist it must not spin ahead of its anchors."""
 
+import numpy as np
+import pytest
+
 from benchmarks.refills import crowd
 from benchmarks.trial import run_trial
+from icestake.engines.sim import run_sim
+from icestake.stake.mode import NOW
+from icestake.stake.stake import Stake
 from icestake.world.builtin import Survey
+from icestake.world.scenario import load_scenario
 
 
-def test_a_twisted_crowd_stays_within_a_metre():
+def twisted(rounds: int) -> Survey:
     drawn = crowd("fast", "none", 13, 30)
-    trial = run_trial("crowd", Survey(drawn.stakes, drawn.settings | {"duration_s": 80 * 60}))
+    return Survey(drawn.stakes, drawn.settings | {"duration_s": 60 * rounds})
+
+
+@pytest.mark.parametrize("rounds", [80, 170])
+def test_a_twisted_crowd_stays_honest_and_within_a_metre(rounds):
+    trial = run_trial("crowd", twisted(rounds))
     assert not trial.broken and trial.check["measures"]["final"]["median_error_m"] < 1.0
+
+
+@pytest.mark.xfail(strict=True, reason="it still turns by 0.06 rad in the hour: the one-way links are still there")
+def test_a_crowds_mesh_hardly_turns(tmp_path):
+    scenario, stakes = load_scenario(twisted(60).write(tmp_path)), {}
+
+    def make(config, *rest):
+        stakes[config.id] = Stake(config, *rest)
+        return stakes[config.id]
+
+    run_sim(scenario, tmp_path / "run", 1, make_stake=make)
+    mesh = np.array([stakes[name].belief.modes[0].rows[NOW][0] for name in scenario.stakes.ids])
+    truth = scenario.stakes.xy @ (1, 1j)
+    assert abs(np.angle(np.vdot(truth - truth.mean(), mesh - mesh.mean()))) < 0.05

@@ -1,4 +1,4 @@
-"""Submissions that wait for a silent peer must not keep a stake from its other duties."""
+"""Submissions that wait must not keep a stake from its other duties."""
 
 import random
 
@@ -44,3 +44,14 @@ def test_a_healthy_peer_is_served_and_the_backlog_goes_once_its_peer_is_back():
     net.silenced.clear()
     net.run(30)
     assert all(submit(net, str(key), SILENT) for key in range(10))
+
+
+def test_submissions_for_many_healthy_peers_do_not_hold_up_a_refill():
+    net = backlogged(0)
+    peers = [name for name in net.places if net.linked(BUSY, name) and name not in (SILENT, HEALTHY)]
+    for key in range(240):
+        submit(net, str(key), peers[key % len(peers)])
+    owed = set(net.run(12).disks[BUSY].link(address(HEALTHY), *ALL_TIME_S))
+    owed &= set(net.disks[HEALTHY].link(address(BUSY), *ALL_TIME_S))
+    net.boot(HEALTHY, wiped=True)
+    assert owed and owed <= set(net.run(30).disks[HEALTHY].link(address(BUSY), *ALL_TIME_S))

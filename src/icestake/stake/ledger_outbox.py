@@ -172,7 +172,9 @@ class Outbox:
         late = sum(errand.size for errand in self._late(now_s))
         kept = min(int(late) + _SLACK_BYTES, room // 2) if late else 0
         section = self._pack_answers(room - kept) if self._answers else b""
-        ready = sorted((each for each in self if each.ride_s <= now_s), key=lambda each: self._turn(each, now_s))
+        old_s = now_s - YIELD_ROUNDS * self._round_s
+        behind = any(each.is_repair and each.since_s <= old_s and not each.stalled for each in self)
+        ready = sorted((each for each in self if each.ride_s <= now_s), key=lambda e: self._turn(e, old_s, behind))
         for are_offers, errands in groupby(ready, lambda errand: errand.kind is Kind.OFFER):
             if are_offers:
                 section += self._pack_offers(list(errands), now_s, room - len(section))
@@ -185,17 +187,18 @@ class Outbox:
                         self._sent(errand, now_s)
         return section
 
-    def _turn(self, errand: Errand, now_s: float) -> tuple[int, float]:
+    def _turn(self, errand: Errand, old_s: float, behind: bool) -> tuple[int, float]:
         """Repairs go before new readings, until those have waited long. Among equals, the longest unsent lead.
 
-        Clients can submit without end, so only a peer's oldest submission passes a repair, and none if it is silent.
+        Clients can submit without end, so only a peer's oldest submission passes a repair. None does if the peer is
+        silent, or if the repairs are `behind`.
         """
         if errand.is_repair:
             rank = 1
         elif errand.kind is Kind.SUBMITTED and (errand.stalled or errand is not self._oldest_submission(errand.peer)):
             rank = 3
         else:
-            rank = 0 if now_s - errand.since_s >= YIELD_ROUNDS * self._round_s else 2
+            rank = 0 if errand.since_s <= old_s and not (behind and errand.kind is Kind.SUBMITTED) else 2
         return rank, errand.sent_s if errand.sent_s < math.inf else -math.inf
 
     def _oldest_submission(self, peer: int) -> Errand:
@@ -264,11 +267,11 @@ class Outbox:
         errand.sent_s = now_s
         if errand.size < LEAST_ROOM and errand.tries <= self._means.tries:  # the last few need every chance
             rounds = 1 if HASTE_ROUNDS < (now_s - errand.owed_s) / self._round_s < REFILL_ROUNDS else rounds
-        if errand.is_repair:  # a needless repeat would be long, so it also waits for a slow answer
+        bulky = errand.is_repair or errand.kind is Kind.SUBMITTED
+        if bulky:  # a needless repeat would be long, so it also waits for a slow answer
             rounds += self._crossing_s // self._round_s
         if errand.snubs > STALLED_SNUBS:
             rounds = max(rounds, SNUBBED_ROUNDS)
-        bulky = errand.is_repair or errand.kind is Kind.SUBMITTED
         if bulky and errand.tries >= REPAIR_TRIES and errand is not self.errands[errand.peer][0]:
             rounds = math.inf  # the first asks for all, until the peer is heard
         errand.ride_s = errand.due_s = self._after(now_s, rounds)
