@@ -6,6 +6,7 @@ from collections.abc import Callable
 from functools import cache
 
 from icestake.stake.disk import Disk
+from icestake.stake.gaussian import mahalanobis2
 from icestake.stake.hinge import solve_hinge
 from icestake.stake.model import model_of
 from icestake.stake.ports import DataSheet, Fix, Frame, StakeConfig
@@ -26,6 +27,7 @@ _HINGE = [-10 + 0j, 10 + 0j, 50 + 30j, 50 - 30j, -50 + 30j, -50 - 30j]  # a neck
 def warm_up(make_disk: Callable[[str], Disk] = MemoryDisk) -> None:
     """Lets a few imaginary stakes find themselves, which runs every kernel once."""
     _solve_a_hinge()
+    mahalanobis2(1.0, 0.0j, 0.0j)  # only stakes whose evidence disagrees call it from Python
     configs = [StakeConfig(f"rehearsal {i}", 0.0, _BOX, 60.0, DataSheet()) for i in range(len(_PLACES))]
     stakes = [Stake(config, make_disk(config.id), 0.0) for config in configs]
     place_of = {stake.address: place for stake, place in zip(stakes, _PLACES, strict=True)}
