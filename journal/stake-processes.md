@@ -66,6 +66,9 @@ The hinge and the GPS stakes' check took the mean of 16 stakes from 3.72 to 4.22
 had, and compiled it. The hinge's kernels were not rehearsed either, so on a fresh install every stake on a neck would have stalled to compile them. A test now
 runs two awkward surveys and fails on any new kernel. That left 4.02 MiB. `malloc_trim` every eighth wake gave 3.93, and rehearsing the hinge only once 3.91.
 
+A little more code took it back to 3.99. A smaller SQLite cache, a shorter rehearsal and sorting the code by use changed nothing, and `PYTHONMALLOC=malloc` gave 5.5. NumPy's cache of small
+buffers was the cause: it was full of the parent's, which lie all over the heap. Emptying it before the fork gave 3.86 and 3.89.
+
 ## Outcome
 
 Python 3.12 and 3.13 meet the aim. Under Python 3.11 these changes gave 3.87 MiB a process, but the stake's code then

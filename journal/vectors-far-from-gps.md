@@ -83,6 +83,9 @@ was 0.76 m before and 0.77 m after.
 its inside is no firmer for being wide. With every stake there counted as at least a fifth of an edge, 16 runs that include those two had a worst coverage of 96.5%.
 Their open share fell from 0.465 to 0.425, and as many stakes ended usable.
 
+**It cost 20% more CPU on `frostmark`**, of which a profile put about two thirds on the repeats: every vector was packed again whenever it was derived, and every repeat then
+made its hearers derive theirs. Only a vector's first 13 rounds need that, so it now stops there.
+
 ## What this does not do
 
 It does not map every layout with 6 random receivers. In the model 72 of 120 map in time, and exact variances would make that about 76. Only 200 steps of the mesh

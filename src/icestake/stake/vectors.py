@@ -19,6 +19,7 @@ from icestake.stake.roads import BX, BY, FRAME, PX, PY, ROAD, ROAD_UNITS, SURVEY
 STRIP_EDGE = 0.5  # in place of `edgeness`: a strip's bend is allowed for apart, in the sighting
 THIN_EDGE = 0.2  # at least, in a thin sheet: its inside is no firmer for being wide
 RECEDING = 4.0  # of rank: a long road that grows may have lost its source, and must count up to its limit quickly
+YOUNG_ROUNDS = 13  # a first vector rests on the first parent to be heard, so this long its repeats carry the newest
 RESEND = 0.25  # chi-square of a change that is worth sending
 
 _RECORD = wire.Fields(24, 6, 22, 22, 10, 10, 10, 14, 10)  # tag, frame, x, y, major, minor, angle, road, round
@@ -49,6 +50,7 @@ class Vectors:
         self._records: list[list[bytes]] = [[b""] * MAX_PEERS for _ in range(MAX_BEACONS)]
         self.own = np.full((MAX_BEACONS, 8), math.inf)
         self._sent = np.full((MAX_BEACONS, 8), math.inf)
+        self._young_until = [0] * MAX_BEACONS
         self._frame_id = -1
         self._dirty: set[int] = set()
 
@@ -131,7 +133,9 @@ class Vectors:
                 self._sent[slot] = own
                 rank = self._beacons.rank(beacon) + (0.0 if first else -RECEDING if receding else 1.0)
                 self._outbox.post(wire.VECTORS, beacon.tag, self._pack(beacon.tag, own), 2 if first else 1, rank)
-            else:  # a first vector rests on the first parent to be heard, and its repeats can say more
+                if first:
+                    self._young_until[slot] = neighbours.round + YOUNG_ROUNDS
+            elif neighbours.round <= self._young_until[slot]:
                 self._outbox.reword(wire.VECTORS, beacon.tag, self._pack(beacon.tag, own))
         self._dirty.clear()
         return True

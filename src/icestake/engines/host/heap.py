@@ -7,12 +7,16 @@ import sysconfig
 from collections.abc import Callable
 from types import CodeType, FunctionType
 
+import numpy as np
+
 HAS_IMMORTALS = (
     (3, 12) <= sys.version_info < (3, 14) and sys.maxsize > 2**32 and not sysconfig.get_config_var("Py_GIL_DISABLED")
 )
 _RUN_BYTES = 8192  # this much in one piece is fresh space, not a hole
 _POOL_BYTES, _POOL_HEAD_BYTES = 16384, 48  # Python keeps blocks of one size in a pool, and counts them in its head
 _MOST_BLOCKS = 200_000
+_CACHED_BYTES, _CACHED_DEPTH = 1024, 7  # NumPy keeps this many freed buffers of each size below this
+_kept: list[object] = []
 _IMMORTAL = 2**32 - 1  # the reference count that these versions of Python never change (PEP 683)
 _object_malloc, _malloc = ctypes.pythonapi["PyObject_Malloc"], ctypes.CDLL(None)["malloc"]  # a look-up leaves garbage
 _malloc_trim = getattr(ctypes.CDLL(None), "malloc_trim", int)  # only glibc has it
@@ -28,6 +32,8 @@ def settle(rehearse: Callable[[], None]) -> None:
     (getattr(sys, "_clear_internal_caches", None) or sys._clear_type_cache)()
     rehearse()
     gc.collect()
+    # Those buffers lie all over the heap, and a child would copy a page for each that it reused.
+    _kept.extend(np.empty(size, np.uint8) for size in range(1, _CACHED_BYTES) for _ in range(_CACHED_DEPTH))
     if HAS_IMMORTALS:
         _make_immortal()
     gc.freeze()
