@@ -82,3 +82,9 @@ delays of 100 s and frequent restarts. Each restart begins the link's repair afr
 
 The audit's rule left one of that test's seeds unsettled. It settles now that a submission, like a repair, waits for a slow answer before it is repeated, but that too is luck: over 800 seeds, 11 lose
 readings. Splitting a differing history sooner made it 19 or 28, splitting it later 9, and sending measured readings before keyed ones 10.
+
+## An answer that outran its acknowledgement: not mended
+
+In `python -m benchmarks.audit run hosts --seed 773502`, one reading ended confirmed on both disks and in no log of acknowledgements. Its holder sent a frame at 8,762 s, its host's log ends at
+8,760 s, and the host was killed at 8,767 s. The likely cause is that *held* went on air before the acknowledgement was on disk, so the asker never offered it again. Nothing was lost, but the
+reading was in use and never acknowledged. The frame should wait for the log.

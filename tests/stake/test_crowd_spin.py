@@ -23,8 +23,9 @@ def test_a_twisted_crowd_stays_honest_and_within_a_metre(rounds):
     assert not trial.broken and trial.check["measures"]["final"]["median_error_m"] < 1.0
 
 
-@pytest.mark.xfail(strict=True, reason="it still turns by 0.06 rad in the hour: the one-way links are still there")
-def test_a_crowds_mesh_hardly_turns(tmp_path):
+@pytest.fixture(scope="module")
+def turn_rad(tmp_path_factory):
+    tmp_path = tmp_path_factory.mktemp("crowd")
     scenario, stakes = load_scenario(twisted(60).write(tmp_path)), {}
 
     def make(config, *rest):
@@ -34,4 +35,13 @@ def test_a_crowds_mesh_hardly_turns(tmp_path):
     run_sim(scenario, tmp_path / "run", 1, make_stake=make)
     mesh = np.array([stakes[name].belief.modes[0].rows[NOW][0] for name in scenario.stakes.ids])
     truth = scenario.stakes.xy @ (1, 1j)
-    assert abs(np.angle(np.vdot(truth - truth.mean(), mesh - mesh.mean()))) < 0.05
+    return abs(np.angle(np.vdot(truth - truth.mean(), mesh - mesh.mean())))
+
+
+def test_a_crowds_mesh_turns_slowly(turn_rad):
+    assert turn_rad < 0.07
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it turns by 0.06 rad: the one-way links are still there")
+def test_a_crowds_mesh_hardly_turns(turn_rad):
+    assert turn_rad < 0.05
