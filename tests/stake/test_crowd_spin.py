@@ -38,10 +38,5 @@ def turn_rad(tmp_path_factory):
     return abs(np.angle(np.vdot(truth - truth.mean(), mesh - mesh.mean())))
 
 
-def test_a_crowds_mesh_turns_slowly(turn_rad):
-    assert turn_rad < 0.07
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it turns by 0.06 rad: the one-way links are still there")
 def test_a_crowds_mesh_hardly_turns(turn_rad):
     assert turn_rad < 0.05

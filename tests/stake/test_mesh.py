@@ -1,9 +1,22 @@
 import numpy as np
+import pytest
 
-from icestake.stake.mesh import IN_TOUCH, keep_pace, relax
+from icestake.stake.mesh import IN_TOUCH, keep_pace, read_beliefs, relax
 from icestake.stake.mode import ADRIFT_M, NOW, PACE, SHIFT, STEP, TOLD, Mode, adopt, advance, coast
-from icestake.stake.neighbours import COLUMNS, MAX_MODES, MAX_PEERS, MISSED, MODES, RANGE, VARIANCE
-from icestake.stake.particles import OWN, draws, new_clouds
+from icestake.stake.neighbours import (
+    COLUMNS,
+    CORE,
+    FLAGS,
+    MAX_MODES,
+    MAX_PEERS,
+    MISSED,
+    MODES,
+    MUTUAL,
+    RANGE,
+    TIER,
+    VARIANCE,
+)
+from icestake.stake.particles import CLOUD_BYTES, OWN, draws, new_clouds
 
 PEERS = 50 * np.exp(2j * np.pi * np.arange(8) / 8)
 SPEED = 0.02 + 0.01j  # a round
@@ -76,3 +89,24 @@ def test_one_peer_that_is_far_from_where_its_range_allows_does_not_pull():
     clouds[0, 0, 0] += 15.0
     relax(own, 2.0, False, False, 0j, table, clouds, new_clouds(MAX_PEERS), zero, 0.05, 3.0, zero, step)
     assert abs(step[0]) < 0.01
+
+
+@pytest.mark.parametrize(
+    ("tiers", "mutual", "own_tier", "links"),
+    [
+        ([3, 3, 3, 3, 3, 3, 3, 3], 8, 3, 8),
+        ([3, 3, 3, 3, 3, 3, 3, 3], 5, 3, 5),
+        ([3, 3, 3, 3, 3, 3, 3, 3], 4, 0, 8),
+        ([3, 3, 3, 3, 2, 1, 1, 0], 8, 3, 4),
+        ([3, 3, 3, 2, 1, 1, 0, 0], 8, 3, 4),
+        ([3, 3, 3, 1, 1, 0, 0, 0], 8, 2, 5),
+        ([3, 3, 3, 0, 0, 0, 0, 0], 8, 1, 8),
+    ],
+)
+def test_a_stake_leans_on_the_deepest_peers_that_can_hold_it_and_says_so(tiers, mutual, own_tier, links):
+    (table, clouds), zero = ring(), new_clouds()
+    table[:8, FLAGS], table[:mutual, MUTUAL] = TIER * np.array(tiers), 1
+    flags = read_beliefs(table, np.zeros((MAX_PEERS, MAX_MODES, CLOUD_BYTES), np.uint8), clouds, 0j, 0.01, 0.05, 3.0)
+    assert flags & CORE == TIER * own_tier
+    peers = table, clouds, new_clouds(MAX_PEERS), zero, 0.05, 3.0
+    assert relax(zero, 0.5, own_tier > 0, False, 0j, *peers, zero, new_clouds())[0] == links

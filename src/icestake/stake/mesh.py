@@ -26,6 +26,7 @@ from icestake.stake.neighbours import (
     MUTUAL,
     RANGE,
     SHAKE,
+    TIER,
     UNREAD,
     VARIANCE,
     WIDTH,
@@ -44,11 +45,32 @@ EXPOSURE = 2.0
 MOST_RUMOUR = 4.0  # one stake with a broken radio must not widen everyone around it
 
 
+@inner
+def _tier(row: Floats) -> int:
+    """A peer's depth in the core, as far as this stake can lean on it: 0 if the link pulls one way."""
+    return (int(row[FLAGS]) & CORE) // TIER if row[MUTUAL] > 0 else 0
+
+
+@inner
+def _footing(peers: Floats) -> tuple[int, int]:
+    """The deepest tier whose peers, with all deeper ones, can hold a stake. Also how many peers are placed."""
+    placed = first = second = third = 0
+    for slot in range(len(peers)):
+        if peers[slot, MODES] == 1 and peers[slot, RANGE] > 0:
+            tier = _tier(peers[slot])
+            placed, first, second, third = placed + 1, first + (tier >= 1), second + (tier >= 2), third + (tier >= 3)
+    enough = min(CORE_LINKS - 1, placed)
+    return (first >= enough) + (second >= enough) + (third >= enough), placed
+
+
 @kernel
 def read_beliefs(
     peers: Floats, raw: NDArray[np.uint8], clouds: Cloud, origin: complex, unit_m: float, share: float, mean_m: float
 ) -> int:
-    """Unpacks the clouds that have arrived. Returns this stake's flags: its links, and whether it is in the core."""
+    """Unpacks the clouds that have arrived. Returns this stake's flags: its links, and its tier in the core.
+
+    A stake with too few two-way links is in tier 0. Any other is one deeper than the peers that it leans on.
+    """
     linked = mutual = 0
     for slot in range(len(peers)):
         if peers[slot, RANGE] > 0:
@@ -61,7 +83,8 @@ def read_beliefs(
             redundancy = 1.0 - 2.0 / max(linked, 1) - 2.0 / max(row[FLAGS] // LINKS, 1.0)
             row[HIDDEN] = hidden_variance(max(0.8 * redundancy, 0.02), math.sqrt(row[VARIANCE]), share, mean_m)
         row[UNREAD], row[SHAKE] = 0.0, row[SHAKE] * SHAKE_DECAY
-    return LINKS * linked + CORE * (mutual >= min(CORE_LINKS, linked))
+    tier = min(_footing(peers)[0] + 1, CORE // TIER) if mutual >= min(CORE_LINKS, linked) else 0
+    return LINKS * linked + TIER * tier
 
 
 @kernel
@@ -181,7 +204,8 @@ def relax(
 ) -> tuple[int, float, float, float, float]:
     """Writes the Gauss-Newton step towards the product of the peers' messages.
 
-    A one-way link between core stakes would push the mesh without being pushed back, so the core uses none. Peers
+    A one-way link pushes without being pushed back, and would drive the mesh round if its push came back by any path.
+    So a `core` stake hears only the deepest tiers that can hold it, and not a peer that leans on shallower ones. Peers
     with several modes are heard only if `many_modes`. `twin` is the stake's other mode, or this one if it has none: a
     peer that claims one side of their mirror is not heard.
 
@@ -190,12 +214,7 @@ def relax(
     Returns the number of links used, how much worse they fit than the particles predict, the same averaged over the
     neighbourhood, and `_local_variance`.
     """
-    two_way = placed = 0
-    for slot in range(len(peers)):
-        if peers[slot, MODES] == 1 and peers[slot, RANGE] > 0:
-            placed += 1
-            two_way += peers[slot, MUTUAL] > 0 and int(peers[slot, FLAGS]) & CORE > 0
-    strict = core and two_way >= min(CORE_LINKS - 1, placed)
+    footing, placed = _footing(peers)
     residuals, pulls, used = np.zeros(PARTICLES + 1), np.zeros(len(peers), np.complex128), 0
     unrest = _unrest(own[0], peers, clouds)
     v = short = seen = expected = rumour = 0.0
@@ -211,7 +230,7 @@ def relax(
             and abs(length(twin - clouds[slot, 0, 0]) - length(own[0] - clouds[slot, 0, 0])) > OFF_AXIS_M
         ):
             continue
-        if strict and not (row[MUTUAL] > 0 and int(row[FLAGS]) & CORE):
+        if core and _tier(row) < footing:
             continue
         theirs = clouds[slot, _nearest_mode(own[0], clouds[slot], row)]
         u, predicted, variance = _link(own, theirs, row, noise[slot], scale, residuals)

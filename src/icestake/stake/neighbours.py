@@ -28,8 +28,9 @@ COLUMNS = 13
 # Columns of `Neighbours.table`, which the numerical kernels read.
 RANGE, VARIANCE, SHAKE, MODES, WIDTH, FLAGS, MUTUAL, UNREAD, BLOCKED, HIDDEN, MISFIT, HEARSAY, MISSED = range(COLUMNS)
 # MISSED counts the steps that this stake has taken since it heard the peer's belief.
-CONFIRMED, CORE = 1, 2  # FLAGS: the peer's landmarks agree with its belief; its links pull both ways
-LINKS = 4  # FLAGS, in these units: how many links the peer has
+CONFIRMED = 1  # FLAGS: the peer's landmarks agree with its belief
+CORE, TIER = 6, 2  # FLAGS, under this mask and in these units: how deep the peer is in the mesh's core, from 0 to 3
+LINKS = 8  # FLAGS, in these units: how many links the peer has
 BELIEF_HEAD = 3  # bytes: flags, width, and misfit (6 bits) with hearsay (2 bits)
 MISFIT_UNITS = 16
 
