@@ -1,6 +1,7 @@
 """Several hosts on one machine, which are killed, frozen and replaced."""
 
 import os
+import re
 import shutil
 import signal
 import socket
@@ -88,6 +89,25 @@ def test_readings_outlive_each_machine_in_turn(three):
     three.stop()
     assert_durable(three.runs, acknowledged + acks(*three.runs))
     assert {"on 0", "on 1"} <= {ack["reading"] for ack in acks(*three.runs)}
+
+
+@pytest.mark.parametrize("is_replaced", [False, True])
+def test_a_reading_that_was_answered_as_its_host_died_is_acknowledged(tmp_path, is_replaced):
+    radio = {"loss": 0, "edge_loss": 0, "outage_share": 0}
+    with fleet(
+        tmp_path, write(tmp_path / "scenario", line(12), duration_s=FOREVER_S, radio=radio), 3, SPEEDUP
+    ) as three:
+        three.hosts[1].kill()
+        three.start(1, module="tests.engines.host.doomed")
+        name = eventually(lambda: re.search(r"died holding (\S+)\n", three.hosts[1].output))[1]
+        three.hosts[1].kill()
+        if is_replaced:
+            shutil.rmtree(three.runs[1])
+            shutil.rmtree(three.data[1])
+        three.start(1)
+        answer(three.runs[1], "s5", after_s=answer(three.runs[1], "s5")["t_s"] + 15 * ROUND_S)
+        three.stop()
+    assert_durable(three.runs, [ack for ack in acks(*three.runs) if ack["reading"] == name])
 
 
 def test_a_replacement_and_the_folder_that_it_replaced_list_a_faults_stakes_once(tmp_path):

@@ -127,10 +127,10 @@ class Fleet:
         self.start_at = time.time() + 3
         self.hosts = {}
 
-    def start(self, index):
+    def start(self, index, **options):
         arguments = ["--out", self.runs[index], "--hosts", self._folder / "hosts.txt", "--index", index]
         arguments += ["--start-at", self.start_at, "--speedup", self._speedup, "--data", self.data[index]]
-        launched = Launched(self._folder / f"host{index}.txt", "host", self._scenario, *arguments)
+        launched = Launched(self._folder / f"host{index}.txt", "host", self._scenario, *arguments, **options)
         self.hosts[index] = self._stack.enter_context(launched)
 
     def now_s(self):

@@ -120,6 +120,15 @@ def test_dead_buddies_are_replaced_by_a_machine_further_off(world):
     assert replacement.restored == acks
 
 
+def test_a_host_that_is_cut_off_keeps_what_it_secured_through_a_power_cut(world, monkeypatch):
+    synced = []
+    monkeypatch.setattr(ack_log.os, "fdatasync", lambda fd: synced.append(ack_log.os.pread(fd, 1 << 20, 0)))
+    alone = world.machines[2].mirror
+    alone.add(acks := some_acks(2, 0, 10))
+    alone.secure()
+    assert [ack for _, ack in ack_log.decode(synced[-1])] == acks
+
+
 def test_a_buddy_is_on_another_machine_if_there_is_one():
     hosts = [Address(name, port) for name in "ab" for port in (1, 2, 3)]
     assert mirror.candidates(hosts, 1, [0, 2]) == [3, 4, 5]

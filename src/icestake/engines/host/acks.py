@@ -63,12 +63,17 @@ class Acknowledgements:
         self.work()
         return self._submitted[ack.reading]
 
+    def secure(self) -> None:
+        """Makes all that was added outlive this process."""
+        if self._mirror:
+            self._mirror.secure()
+        else:
+            self._commit()
+
     def work(self) -> None:
         if self._mirror:
             self._mirror.work()
-        if self._is_dirty:
-            self._is_dirty = False
-            self._record.commit()
+        self._commit()
         self._record.tidy()
 
     def dump_orphans(self) -> None:
@@ -90,6 +95,11 @@ class Acknowledgements:
         self._record.close()
         if self._mirror:
             self._mirror.close()
+
+    def _commit(self) -> None:
+        if self._is_dirty:
+            self._is_dirty = False
+            self._record.commit()
 
     def _record_faults(self) -> None:
         """A replacement must write these again. Under the same name, they are one part and not two."""

@@ -17,16 +17,14 @@ _ROOM_BYTES = WHOLE_BYTES - len(Transmissions.from_bytes([]).to_bytes())
 class Air:
     def __init__(self, share: Share, number: int, record: RecordWriter) -> None:
         self.world = Emulator(share.scenario, share.owners, number)
-        self._share, self._record = share, record
+        self._share, self._number, self._record = share, number, record
         self._ids = share.scenario.stakes.ids
         self._silent_hosts: Sequence[int] = ()
         self._unrouted: list[bytes] = []
-        self._own: list[bytes] = []
 
     def wake(self, step: int, heard: list[bytes], silent_hosts: Sequence[int]) -> Wakes:
         self._silent_hosts = silent_hosts
-        self.world.hear(Transmissions.from_bytes(self._own + heard))
-        self._own = []
+        self.world.hear(Transmissions.from_bytes(heard))
         return self.world.wake(step)
 
     def measure(self, rows: np.ndarray, t_s: np.ndarray, asked: list[list[int]]) -> list[list[float | None]]:
@@ -41,13 +39,12 @@ class Air:
     def send(
         self, rows: Sequence[int], t_s: Sequence[float], payloads: Sequence[list[bytes]]
     ) -> list[tuple[int, bytes]]:
-        """Logs and syncs the frames. Returns messages for other emulators and hosts, numbered as in `Share.owners`."""
+        """Logs and syncs the frames. Returns messages for hosts and emulators, this one too, as in `Share.owners`."""
         self._queue(np.array(rows), np.array(t_s), payloads)
         self._record.commit()
         sent = Transmissions.from_bytes(self._unrouted)
-        self._own += self._unrouted
-        self._unrouted = []
-        return [
+        own, self._unrouted = [(self._number, message) for message in self._unrouted], []
+        return own + [
             (owner, piece.to_bytes())
             for owner, part in self.world.route(sent).items()
             for piece in ([part] if owner < self._share.emulators else _packet_sized(part))

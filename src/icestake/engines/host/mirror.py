@@ -87,6 +87,16 @@ class Mirror:
     def add(self, acks: Sequence[Ack]) -> None:
         self._unwritten += acks
 
+    def secure(self) -> None:
+        """Sends what was added on its way to the buddies, and syncs it here. It waits for no other machine."""
+        try:
+            self._write()
+            for buddy in self._buddies():
+                self._offer(buddy, (self._own.host, self._own.life))
+            self._own.sync()
+        except OSError as error:
+            self._fail(error)
+
     def work(self) -> None:
         """Writes, syncs, answers and offers whatever is due."""
         try:

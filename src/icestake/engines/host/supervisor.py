@@ -59,8 +59,7 @@ class _Emulator:
 
     def sent(self, acks: list[Row], messages: list[tuple[int, bytes]]) -> None:
         self._boss.unsorted_acks += acks
-        for owner, message in messages:
-            self._boss.exchange.post(owner, message)
+        self._boss.unposted += messages
 
     def reported(self, counts: dict[str, int], usage: Usage) -> None:
         self._boss.health.reports[self._number] = counts, usage
@@ -87,6 +86,7 @@ class Supervisor:
         self._share, self._disks, self._check_signals = share, disks, check_signals
         self.health = Health(share)
         self.unsorted_acks: list[Row] = []
+        self.unposted: list[tuple[int, bytes]] = []  # frames, by the emulator or host that they are for
         self._pace = Pace(share, self.health.counts)
         self._emulators: list[_Emulator] = []
         self._addresses = share.scenario.addresses.tolist()
@@ -213,12 +213,17 @@ class Supervisor:
     def _serve(self, timeout_s: float) -> None:
         """Does the chores, then takes what has arrived. In that order, they overlap with the emulators' next step."""
         self._check_signals()
-        self.sort_acks()
         self._acks.work()
         if self._network:
             self._network.beat()
             timeout_s = min(timeout_s, self._network.beat_s)
         self.loop.poll(min(timeout_s, _POLL_S))
+        self.sort_acks()
+        if self.unposted:
+            self._acks.secure()  # first: an asker that hears an answer will never offer that reading again
+            for owner, message in self.unposted:
+                self.exchange.post(owner, message)
+            self.unposted.clear()
         self._pace.observe(time.time())
 
     def _send(self, emulator: int, *message: object) -> None:
