@@ -195,6 +195,21 @@ def test_two_ends_that_lost_different_readings_both_get_the_union():
     assert_settled(net)
 
 
+@pytest.mark.parametrize("end", [0, 1])
+@pytest.mark.parametrize("seed", range(5))
+def test_a_refill_goes_on_through_restarts_that_leave_no_time_to_send_it_all(end, seed):
+    net = with_history(PAIR, 100, room=40, seed=seed)
+    wiped, holder = net.nodes
+    for key in range(10):
+        assert submit(net, holder, f"k{key}", wiped, 45.0)
+    net.run(10)
+    net.wipe(wiped)
+    for _ in range(5):
+        net.run(10)
+        net.restart(net.nodes[end])
+    assert net.missing() == 0
+
+
 def test_a_peer_that_returns_hours_later_is_brought_up_to_date_and_costs_little_meanwhile():
     net = with_history(TRIANGLE, 20)
     wiped, away, asker = net.nodes

@@ -1,14 +1,24 @@
-"""Submissions that wait must not keep a stake from its other duties."""
+"""A stake takes only the submissions that it can deliver in time, and any that wait do not keep it from its duties."""
 
+import math
 import random
+from contextlib import suppress
 
 import pytest
 
+from icestake.errors import UserError
+from icestake.stake import ledger_exchange
 from icestake.stake.disk import ALL_TIME_S
 from icestake.stake.ports import address
 from tests.stake.net import ROUND_S, Net, grid
 
 BUSY, SILENT, HEALTHY = "2,2", "2,3", "2,1"
+
+
+@pytest.fixture
+def unlimited(monkeypatch):
+    """Longer queues can build up for several silent peers, or lie on a disk from an earlier version."""
+    monkeypatch.setattr(ledger_exchange, "QUEUE_ROUNDS", math.inf)
 
 
 def submit(net: Net, key: str, peer: str) -> bool:
@@ -25,7 +35,7 @@ def backlogged(count: int) -> Net:
 
 
 @pytest.mark.parametrize("count", [20, 100])
-def test_lost_disks_are_refilled_in_time(count):
+def test_lost_disks_are_refilled_in_time(count, unlimited):
     net = backlogged(count)
 
     def held(name, peer=BUSY):
@@ -46,7 +56,7 @@ def test_a_healthy_peer_is_served_and_the_backlog_goes_once_its_peer_is_back():
     assert all(submit(net, str(key), SILENT) for key in range(10))
 
 
-def test_submissions_for_many_healthy_peers_do_not_hold_up_a_refill():
+def test_submissions_for_many_healthy_peers_do_not_hold_up_a_refill(unlimited):
     net = backlogged(0)
     peers = [name for name in net.places if net.linked(BUSY, name) and name not in (SILENT, HEALTHY)]
     for key in range(240):
@@ -55,3 +65,34 @@ def test_submissions_for_many_healthy_peers_do_not_hold_up_a_refill():
     owed &= set(net.disks[HEALTHY].link(address(BUSY), *ALL_TIME_S))
     net.boot(HEALTHY, wiped=True)
     assert owed and owed <= set(net.run(30).disks[HEALTHY].link(address(BUSY), *ALL_TIME_S))
+
+
+@pytest.mark.parametrize(("peer_count", "wiped"), [(1, False), (8, False), (8, True)])
+def test_a_flood_of_submissions_is_refused_or_acknowledged_within_30_rounds(peer_count, wiped):
+    net = Net(grid(5), gps=("0,0", "0,4", "4,0", "4,4"))
+    rng = random.Random(peer_count)
+    net.tamper = lambda name, frames: [frame for frame in frames if rng.random() > 0.3]
+    peers = [name for name in net.places if net.linked(BUSY, name)]
+    net.run(20)
+    for name in peers * wiped:
+        net.boot(name, wiped=True)
+    for number in range(240 * 30):
+        with suppress(UserError):
+            submit(net, str(number), peers[number % peer_count])
+        net.run(number % 240 == 239)
+    net.run(30)
+    acknowledged = {}
+    for name in peers:
+        for number, output in enumerate(net.outputs[name]):
+            acknowledged = dict.fromkeys(output.acks, number) | acknowledged
+    taken = [reading for reading in net.disks[BUSY] if reading.key]
+    assert 30 < len(taken) < 100
+    assert all(acknowledged[reading] - reading.t_s / ROUND_S < 30 for reading in taken)
+
+
+def test_a_refused_submission_is_not_kept_and_a_silent_peer_takes_no_place_from_the_others():
+    net = backlogged(16)
+    with pytest.raises(UserError, match=r"not taken: \d+ readings are waiting"):
+        submit(net, "one more".zfill(100), SILENT)
+    assert net.run(1).disks[BUSY].find("one more".zfill(100)) is None
+    assert not any([submit(net, f"new {key}", HEALTHY) for key in range(15)])

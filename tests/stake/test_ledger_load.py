@@ -70,6 +70,14 @@ def test_one_lost_disk_presses_only_a_stake_with_few_bytes(round_bytes, pressed)
     assert ledger.load.pressed == pressed
 
 
+def test_a_refill_of_many_submitted_readings_presses_though_few_are_under_way_at_once():
+    ledger = hub(1)
+    ledger.restore([Reading(HUB, PEERS[0], float(t_s), 40.0, str(t_s).zfill(36)) for t_s in range(30)])
+    ledger.hear(PEERS[0], WIPED, 600.0)
+    ledger.sync(600.0)
+    assert ledger.load.pressed
+
+
 @pytest.mark.parametrize(
     ("section", "boot", "kind"), [(WIPED, 0, Kind.HISTORY), (KEPT, 0, Kind.CHECK), (b"", 1, Kind.CHECK)]
 )
@@ -116,3 +124,20 @@ def test_where_frames_collide_a_listener_can_promise_less_than_the_backbone():
     ranked = sorted(PEERS[:120])
     backbone, listener = (COLLIDING.capacity_bytes(each, ranked, ROUND_S) for each in (ranked[0], ranked[-1]))
     assert listener < 0.3 * backbone
+
+
+@pytest.mark.parametrize(
+    ("means", "heard", "presumed"), [(COLLIDING, 28, True), (COLLIDING, 15, False), (Means(), 28, False)]
+)
+def test_where_frames_collide_the_unheard_are_refilled_too_if_most_neighbours_restarted(means, heard, presumed):
+    ledger, (talker, unheard) = hub(30, means=means), PEERS[28:30]
+    ledger.sync(540.0)
+    for peer in PEERS[:heard]:
+        ledger.hear(peer, WIPED, 600.0)
+    sent = {}
+    for now_s in range(600, 2400, 60):
+        ledger.sync(now_s)
+        ledger.hear(talker, b"", now_s)
+        section = ledger.compose(now_s, 200)
+        sent = {peer: now_s for peer in (talker, unheard) if wire.tag(peer) in section} | sent
+    assert sent == ({unheard: 1500} if presumed else {})

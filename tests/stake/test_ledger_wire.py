@@ -78,9 +78,9 @@ def test_the_layout_is_as_documented():
 
 def test_a_group_of_answers_splits_into_its_codes():
     held, _ = wire.pack_answers(Kind.HELD, [b"aaaa", b"bbbb"], 200)
-    differs, _ = wire.pack_answers(Kind.DIFFERS, [b"ccccdddd"], 200)
+    differs, _ = wire.pack_answers(Kind.DIFFERS, [b"cccc" + b"d" * 18], 200)
     answers = [wire.split_answers(group) for group in wire.unpack(held + differs, A, B)]
-    assert answers == [[(b"aaaa", b""), (b"bbbb", b"")], [(b"cccc", b"dddd")]]
+    assert answers == [[(b"aaaa", b""), (b"bbbb", b"")], [(b"cccc", b"d" * 18)]]
     with pytest.raises(ValueError, match="ends early"):
         wire.unpack(held[:-1], A, B)
 

@@ -41,13 +41,15 @@ def test_the_simulated_disk_answers_as_sqlite_does(path, seed):
         drop = [held.pop(name) for name in new if isinstance(name, str) and name in held]
         add = [held.setdefault(name, reading) for name, reading in new.items() if name not in held]
         confirmed = rng.sample(list(held.values()), min(len(held), 1))
+        refills = bytes(len(held) % 3) if drop else None
         for disk in (real, simulated):
-            disk.commit(Changes(drop, add, add[:1], confirmed, len(held) * 0.5 if add else None))
+            disk.commit(Changes(drop, add, add[:1], confirmed, len(held) * 0.5 if add else None, refills=refills))
         real.close()
         span = sorted(rng.randrange(-5, 25) for _ in range(2))
         assert [real.link(peer, *span) for peer in PEERS] == [simulated.link(peer, *span) for peer in PEERS]
         assert sorted(real.unconfirmed()) == sorted(simulated.unconfirmed())
         assert (real.peers(), real.evidence_s()) == (simulated.peers(), simulated.evidence_s())
+        assert real.refills() == simulated.refills() == simulated.copy().refills()
         assert (real.find("éé"), real.find("")) == (simulated.find("éé"), None)
     assert sorted(read_disk(path)) == sorted(simulated) == sorted(held.values())
 

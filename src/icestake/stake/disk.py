@@ -37,6 +37,7 @@ class Changes(NamedTuple):
     confirmed: Sequence[Reading] = ()  # ... and now is
     evidence_s: float | None = None  # the time of the stake's newest evidence; None leaves it as it was
     memo: bytes | None = None  # what the estimator wants back after a restart; None leaves it as it was
+    refills: bytes | None = None  # what neighbours are known to lack; None leaves it as it was
 
 
 class Disk(Protocol):
@@ -62,6 +63,9 @@ class Disk(Protocol):
 
     def memo(self) -> bytes:
         """The newest `Changes.memo` committed; empty if there is none."""
+
+    def refills(self) -> bytes:
+        """The newest `Changes.refills` committed; empty if there is none."""
 
     def set_aside(self) -> None:
         """Moves damaged contents out of the way and starts empty."""

@@ -17,7 +17,7 @@ from icestake.stake.ledger_exchange import Exchange, Synced
 from icestake.stake.ledger_load import Load
 from icestake.stake.ledger_means import LEAST_ROOM, Means
 from icestake.stake.ledger_outbox import NOTHING, OWN_FRAME, RIDE_ALONG, Errand
-from icestake.stake.ledger_senders import Senders
+from icestake.stake.ledger_senders import RollCall, Senders
 from icestake.stake.ledger_wire import Notice
 from icestake.stake.ports import Reading
 
@@ -41,6 +41,7 @@ class Ledger:
         self.means = means = means or Means()
         self.senders = Senders()
         self.load = Load(own_address, means, self.senders, round_s)
+        self._roll_call = RollCall(self.senders, round_s)
         self._own, self._tag = own_address, wire.tag(own_address)
         self._disk, self._round_s, self._now_s = disk, round_s, now_s
         self._max_key_bytes = min(wire.MAX_KEY_BYTES, means.max_room - wire.STAMP_BYTES - wire.SUBMITTED_OVERHEAD_BYTES)
@@ -112,6 +113,8 @@ class Ledger:
         if self._taken or self._failing or self._inbox or self.senders.met or self.senders.restarted:
             self._taken = False
             self._attempt(self._sync)
+        if self._roll_call.is_due(now_s):
+            self._attempt(self._repair_unheard)
         if exchange := self._exchange:
             self._result.notes.extend(self.load.review(exchange.book, exchange.outbox, now_s))
         self._inbox.clear()
@@ -163,7 +166,7 @@ class Ledger:
     @property
     def backlog(self) -> int:
         """My readings that await an answer, leaving out those whose peer has stopped answering."""
-        return sum(not (each.is_repair or each.stalled) for errands in self._errands.values() for each in errands)
+        return sum(not each.is_repair for each in self._exchange.outbox.queue()) if self._exchange else 0
 
     def unconfirmed_with(self, peer: int) -> int:
         """My readings that await this peer's answer."""
@@ -189,6 +192,9 @@ class Ledger:
 
     def _sync(self, exchange: Exchange) -> None:
         senders, from_this_life = self.senders, []
+        links = exchange.book.link_bytes
+        if self.load.jammed and (peers := (senders.met | senders.restarted) & links.keys()):
+            self._roll_call.count(peers, links, self._now_s)
         for peer in sorted(senders.met):  # first, or what they have just sent would go back to them
             exchange.repair(peer, self._now_s)
         senders.met.clear()
@@ -210,6 +216,11 @@ class Ledger:
             senders.restarted.clear()
         for sender, records in from_this_life:
             exchange.take_as_proof(sender, records)
+
+    def _repair_unheard(self, exchange: Exchange) -> None:
+        begun_s = self._roll_call.begun_s
+        for peer in self._roll_call.close():
+            exchange.repair(peer, begun_s)
 
     def _commit(self, exchange: Exchange) -> None:
         fresh, acks, notes = exchange.commit(self._now_s, self.evidence_s)

@@ -1,6 +1,6 @@
 """A stake's readings: those on its disk, and those waiting for the next commit."""
 
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 
 from icestake.stake import ledger_wire as wire
 from icestake.stake.disk import ALL_TIME_S, Changes, Disk, peer_of
@@ -19,6 +19,7 @@ class Book:
 
     def __init__(self, own_address: int, disk: Disk) -> None:
         self.unconfirmed = set(disk.unconfirmed())  # mine, on disk, and not yet known to be at the other end
+        self.refills = disk.refills()
         self._own = own_address
         self._disk = disk
         self._confirmed: list[Reading] = []  # still marked on disk; a stale mark costs a resend, so they can wait
@@ -82,15 +83,17 @@ class Book:
         self._confirmed.append(held)
 
     @property
-    def offers_waiting(self) -> int:
-        return len(self._offer)
+    def offers_waiting(self) -> Sequence[Reading]:
+        return self._offer
 
-    def commit(self, evidence_s: float | None) -> Changes | None:
-        """Syncs the waiting changes, if any reading came or went. If the disk raises, call `discard`."""
-        if not (self._add or self._drop):
+    def commit(self, evidence_s: float | None, refills: bytes) -> Changes | None:
+        """Syncs the changes, if a reading came or went or a refill moved on. If the disk raises, call `discard`."""
+        if not (self._add or self._drop) and refills == self.refills:
             return None
-        changes = Changes(self._drop, list(self._add.values()), self._offer, self._confirmed, evidence_s)
+        added, moved = list(self._add.values()), None if refills == self.refills else refills
+        changes = Changes(self._drop, added, self._offer, self._confirmed, evidence_s, refills=moved)
         self._disk.commit(changes)
+        self.refills = refills
         self.unconfirmed.difference_update(changes.drop)
         self.unconfirmed.update(changes.unconfirmed)
         self._confirmed = []

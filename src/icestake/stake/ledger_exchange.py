@@ -15,7 +15,8 @@ from icestake.stake.ledger_wire import Kind, Record
 from icestake.stake.ports import Reading
 
 MAX_UNCONFIRMED_PER_PEER = 8  # measured readings; more are not taken
-MAX_UNCONFIRMED = 1024  # beyond this, submissions are refused
+MAX_UNCONFIRMED = 1024  # beyond this, submissions are refused, even if all those are for stakes that are silent
+QUEUE_ROUNDS = 11  # of the 30 for an acknowledgement; the rest is for repeats, and for the first hour's slow refill
 
 
 class Synced(NamedTuple):
@@ -33,11 +34,13 @@ class Exchange:
         self.outbox = Outbox(round_s, means, self.book)
         self._own, self._disk, self._round_s = own_address, disk, round_s
         self._unsure_before_s, self._supply = unsure_before_s, means.supply
+        self._queue_bytes = QUEUE_ROUNDS * means.delivered_bytes
         self._acked_early: set[Reading] = set()
         self._refused: dict[str, int] = {}  # key: the peer that holds it for another link
         self._released: list[Reading] = []  # mine, just confirmed, and kept from the estimator until now
         self.abandon()
         self._offer(sorted(self.book.unconfirmed, key=lambda reading: (reading.t_s, reading)))
+        self.outbox.add(repair.resume(self.book), unsure_before_s - round_s)
 
     def abandon(self) -> None:
         """Forgets all that waited for a commit. Peers and clients will repeat themselves."""
@@ -61,8 +64,7 @@ class Exchange:
         if held is None:
             if self._refused.get(reading.key) == reading.b:
                 raise UserError(f"the other stake already holds reading {reading.key!r}, for another pair of stakes")
-            if len(self.book.unconfirmed) + self.book.offers_waiting >= MAX_UNCONFIRMED:
-                raise UserError(f"the stake has {MAX_UNCONFIRMED} readings waiting for their other ends; try later")
+            self._refuse_if_late(reading)
             self.book.add(reading, confirmed=False)
             return False
         if peer_of(held, self._own) != reading.b:
@@ -90,20 +92,21 @@ class Exchange:
         self.outbox.heard(sender, heard_s, busy)
 
     def repair(self, peer: int, now_s: float, emptied: bool = False) -> None:
-        """Starts afresh on making sure that the peer holds every acknowledged reading of the link."""
+        """Makes sure that the peer holds every acknowledged reading of the link."""
         readings = self.book.confirmed(peer, ALL_TIME_S)
-        self.outbox.start_afresh(peer, (repair.send if emptied else repair.begin)(peer, readings), now_s)
+        self.outbox.take_restart(peer, (repair.send if emptied else repair.begin)(peer, readings), now_s)
 
     def take_as_proof(self, peer: int, records: list[Record]) -> None:
         """A peer that sends or asks about the very readings that I would holds them, so one errand serves both."""
         codes = [record.code for record in records if record.kind is Kind.CHECK or record.kind is Kind.HISTORY]
         if codes and peer in self.outbox.errands:
             readings = self.book.confirmed(peer, ALL_TIME_S)
-            whole = wire.code(readings) in codes or wire.check_codes(readings)[-1] in codes
+            whole = wire.code(readings) in codes or wire.check_code(readings) in codes
             self.outbox.remove(peer, lambda errand: errand.is_repair and (whole or errand.code in codes))
 
     def commit(self, now_s: float, evidence_s: float | None) -> Synced:
-        if changes := self.book.commit(evidence_s):
+        errands = self.outbox.errands
+        if changes := self.book.commit(evidence_s, repair.save(errands.values()) if errands else b""):
             for dropped in changes.drop:
                 self.outbox.remove(dropped.b, lambda errand: errand.reading in changes.drop)
             self._offer(changes.unconfirmed)
@@ -116,6 +119,20 @@ class Exchange:
         self._waiting, self._answers, self._released = Synced([], [], []), [], []
         return result
 
+    def _refuse_if_late(self, reading: Reading) -> None:
+        """One submission at a time is taken on any radio. Repairs can claim as many frames as new readings, no more."""
+        queue = self.outbox.queue(reading.b)
+        ahead = [*self.book.offers_waiting, *(each.reading for each in queue if each.reading and not each.is_repair)]
+        new_bytes = sum(map(wire.size_of, (*ahead, reading)))
+        repair_bytes = min(sum(each.size for each in queue if each.is_repair), new_bytes)
+        in_all = len(self.book.unconfirmed) + len(self.book.offers_waiting)
+        is_long = new_bytes + repair_bytes > self._queue_bytes and any(each.key for each in ahead)
+        if is_long or in_all >= MAX_UNCONFIRMED:
+            raise UserError(
+                f"reading {reading.key!r} was not taken: {in_all} readings are waiting for their other ends, "
+                "and the radio could not deliver more in time; submit it again later"
+            )
+
     def _offer(self, readings: Iterable[Reading]) -> None:
         for reading in readings:
             kind = Kind.SUBMITTED if reading.key else Kind.OFFER
@@ -124,10 +141,10 @@ class Exchange:
     def _take_check(self, check: Record, held: list[Reading]) -> None:
         if not held:
             self._answers.append((Kind.ABSENT, check.code, True, True))
-        elif (code := wire.check_codes(held)[-1]) == check.code:
+        elif wire.check_code(held) == check.code:
             self._answers.append((Kind.HELD, check.code, False, True))
         else:
-            self._answers.append((Kind.DIFFERS, check.code + code, True, True))
+            self._answers.append((Kind.DIFFERS, check.code + wire.sketch(held, check.span_s), True, True))
 
     def _take_readings(self, sender: int, record: Record, heard_s: float) -> None:
         # Only the answer to a first offer can wait for a ride. Other senders are about to repeat themselves.
@@ -146,7 +163,8 @@ class Exchange:
                 unsure = reading.t_s < self._unsure_before_s and reading not in self._acked_early
                 if unsure and reading not in self._waiting.acks:
                     self._waiting.acks.append(reading)
-        self._answers.append((Kind.HELD, record.code, hurry, record.confirmed or self._supply is Supply.LOSSY))
+        repeat = record.kind is not Kind.OFFER or self._supply is Supply.LOSSY
+        self._answers.append((Kind.HELD, record.code, hurry, repeat))
 
     def _gives_way(self, held: Reading, other: Reading, confirmed: bool) -> bool:
         """Of two submissions of one key on one link, an acknowledged one stands, or else the earlier."""
@@ -162,7 +180,7 @@ class Exchange:
     def _contest(self, sender: int, held: Reading, record: Record) -> None:
         """The sender has something else under a key that I am keeping."""
         if record.confirmed or peer_of(held, self._own) != sender:
-            self._answers.append((Kind.DIFFERS, record.code + wire.code([held]), True, False))
+            self._answers.append((Kind.DIFFERS, record.code + wire.sketch([held], ALL_TIME_S), True, False))
             self._waiting.notes.append(f"refused a second, different reading with the key {held.key!r}")
         elif self.book.is_confirmed(held) and not self.book.is_waiting(held):
             self.outbox.remove(sender, lambda errand: errand.reading == held)
@@ -172,23 +190,25 @@ class Exchange:
         """Answers name no addressee, and most are for other stakes."""
         errands = self.outbox.errands
         if sender in errands and any(errand.code in group.code for errand in errands[sender]):
-            for code, instead in wire.split_answers(group):
+            for code, sketch in wire.split_answers(group):
                 for errand in [errand for errand in errands.get(sender, ()) if errand.code == code]:
-                    self._take_answer(errand, Record(group.kind, code, instead=instead))
+                    self._take_answer(errand, group.kind, sketch)
 
-    def _take_answer(self, errand: Errand, answer: Record) -> None:
+    def _take_answer(self, errand: Errand, kind: Kind, sketch: bytes) -> None:
         offered = None if errand.is_repair else errand.reading
-        if offered and answer.kind is Kind.HELD:
+        if offered and kind is Kind.HELD:
             self.book.confirm(offered)
             if self.waits_for_answer(offered):
                 self._released.append(offered)
         elif offered:
-            if offered.key and answer.kind is Kind.DIFFERS:
+            if offered.key and kind is Kind.DIFFERS:
                 self._give_up(offered)
             return
-        elif errand.kind is Kind.CHECK and answer.kind is not Kind.HELD:
-            readings = self.book.confirmed(errand.peer, errand.span_s)
-            self.outbox.add(repair.follow_up(errand.peer, readings, answer), errand.since_s)
+        elif errand.kind is Kind.CHECK and kind is not Kind.HELD:
+            peer, span_s = errand.peer, errand.span_s
+            readings = self.book.confirmed(peer, span_s)
+            errands = repair.follow_up(peer, readings, span_s, sketch) if sketch else repair.send(peer, readings)
+            self.outbox.add(errands, errand.since_s)
         self.outbox.finish(errand)
 
     def _give_up(self, offered: Reading) -> None:

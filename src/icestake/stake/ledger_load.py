@@ -17,6 +17,7 @@ class Load:
     def __init__(self, own_address: int, means: Means, senders: Senders, round_s: float) -> None:
         self.pressed = False  # refills need all the stake's bytes, so it must send nothing else
         self.hushed = False  # a crowd's refills need the air
+        self.jammed = False  # it is in a crowd whose frames collide
         self.notice = b""
         self._own, self._means, self._senders, self._round_s = own_address, means, senders, round_s
         self._full = self._warned = False
@@ -26,7 +27,7 @@ class Load:
         """Returns any notes for the log."""
         if len(self._senders.lives) != self.census:
             self._take_census()
-        jammed = self.census > CROWD and self._means.shared_bps > 0
+        jammed = self.jammed = self.census > CROWD and self._means.shared_bps > 0
         self._full = book.debt_bytes >= self._capacity_bytes
         self.pressed = bool(outbox.errands) and outbox.pressed(now_s, jammed)
         self.hushed = jammed and (self.pressed or now_s < self._senders.refilling_s + HUSH_ROUNDS * self._round_s)

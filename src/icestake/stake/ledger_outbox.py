@@ -21,9 +21,9 @@ PATIENT_ROUNDS = ANSWER_HOLD_ROUNDS + 2  # the wait for an answer that may be he
 # (tries since the peer was last heard, rounds until the next). 14 tries in 30 rounds leave 5e-8 at 30% loss.
 RETRY_ROUNDS = ((14, 2), (75, 4), (math.inf, 9))
 OVERDUE_ROUNDS = 5  # of the 30 in which a reading must be acknowledged, or the 50 for a repair
-YIELD_ROUNDS = 10  # of those 30, in which a new reading gives way to repairs
+YIELD_ROUNDS = 10  # of those 30, in which a new reading gives way to repairs; after that they take turns
 HASTE_ROUNDS = 20  # of those 50, after which a short repair goes in every round
-REPAIR_TRIES = 6  # histories can be long, so after this many only a short part goes until the peer is heard
+WINDOW = 6  # of a peer's errands other than offers, which can be long and many, only this many are under way
 STALLED_TRIES = 4
 STALLED_SNUBS = 24  # a peer that talks but never answers has a failing disk ...
 SNUBBED_ROUNDS = 8  # ... and is asked this seldom
@@ -62,6 +62,10 @@ class Errand:
         return wire.HISTORY_BYTES + self.count * wire.READING_BYTES
 
     @property
+    def is_refill(self) -> bool:
+        return self.is_repair and self.kind is not Kind.CHECK
+
+    @property
     def stalled(self) -> bool:
         return self.tries > STALLED_TRIES or self.snubs > STALLED_SNUBS
 
@@ -77,13 +81,35 @@ class Outbox:
     def __init__(self, round_s: float, means: Means, book: Book) -> None:
         self.errands: dict[int, list[Errand]] = {}  # by peer; no empty lists
         self._answers: dict[bytes, _Answer] = {}  # by code, oldest first
+        self._repeats: dict[bytes, Kind] = {}  # answers of the last frame, for any room that is left in the next
+        self._is_repairs_turn = False
         self._round_s, self._means = round_s, means
         self._crossing_s = _CROSSING_TRIPS * means.trip_s
         self._book = book  # histories stay on disk until they are sent
 
     def __iter__(self) -> Iterator[Errand]:
+        """The errands under way. A peer that has stopped answering gets only its offers and one other.
+
+        A check waits for the link's refill, and then as a rule finds nothing missing.
+        """
         for errands in self.errands.values():
-            yield from errands
+            if len(errands) == 1:
+                yield errands[0]
+                continue
+            yield from (each for each in errands if each.kind is Kind.OFFER)
+            is_refilling = any(each.is_refill for each in errands)
+            skipped = (Kind.OFFER, Kind.CHECK) if is_refilling else (Kind.OFFER,)
+            others = sorted((each for each in errands if each.kind not in skipped), key=lambda each: not each.is_repair)
+            yield from others[: 1 if others and others[0].stalled else WINDOW]
+
+    def queue(self, peer: int | None = None) -> list[Errand]:
+        """All the errands for this peer, and for any other that has not stopped answering."""
+        return [
+            errand
+            for other, errands in self.errands.items()
+            if other == peer or not any(each.stalled for each in errands)
+            for errand in errands
+        ]
 
     def add(self, errands: Iterable[Errand], since_s: float) -> None:
         for errand in errands:
@@ -118,12 +144,12 @@ class Outbox:
                 errand.ride_s, errand.due_s = -math.inf, min(errand.due_s, heard_s + self._round_s)
 
     def urgency(self, now_s: float) -> int:
-        if not (self._answers or self.errands):
+        if not (self._answers or self._repeats or self.errands):
             return NOTHING
         if any(answer.due_s <= now_s for answer in self._answers.values()):
             return OWN_FRAME
         ready = [errand.due_s <= now_s for errand in self if errand.ride_s <= now_s]
-        return OWN_FRAME if any(ready) else RIDE_ALONG if ready or self._answers else NOTHING
+        return OWN_FRAME if any(ready) else RIDE_ALONG if ready or self._answers or self._repeats else NOTHING
 
     def overdue(self, now_s: float) -> bool:
         return any(self._late(now_s))
@@ -132,9 +158,13 @@ class Outbox:
         begun_by_s = now_s - OVERDUE_ROUNDS * self._round_s
         return (each for each in self if each.since_s <= begun_by_s and each.due_s <= now_s and not each.stalled)
 
-    def start_afresh(self, peer: int, repairs: Iterable[Errand], now_s: float) -> None:
-        """The peer has restarted. An offer to it is now as pressing as a repair: it may have been acknowledged."""
-        self.remove(peer, lambda errand: errand.is_repair)
+    def take_restart(self, peer: int, repairs: list[Errand], now_s: float) -> None:
+        """What the peer lacked, it lacks still, so a refill goes on unless the `repairs` send everything anyway.
+
+        An offer to the peer is now as pressing as a repair: it may have been acknowledged.
+        """
+        sends_all = any(each.is_refill for each in repairs)
+        self.remove(peer, lambda errand: errand.is_repair and (sends_all or not errand.is_refill))
         for errand in self.errands.get(peer, ()):
             errand.owed_s, errand.tries, errand.snubs = now_s, 0, 0
         self.add(repairs, now_s)
@@ -148,9 +178,9 @@ class Outbox:
     def pressed(self, now_s: float, jammed: bool) -> bool:
         """Whether the repairs under way may need all the stake's bytes to end in time."""
         means, begun_s = self._means, now_s - REFILL_ROUNDS * self._round_s
-        repairs = [each for each in self if each.owed_s > begun_s and each.due_s < math.inf]
-        if not repairs:
+        if not any(each.owed_s > begun_s for errands in self.errands.values() for each in errands):
             return False
+        repairs = [each for each in dict.fromkeys((*self, *self.queue())) if each.owed_s > begun_s]
         tries = means.tries
         owed = sum(each.size for each in repairs if each.tries < tries and each.snubs <= STALLED_SNUBS)
         last_tries = tries * (means.frame_bytes + wire.CHECK_BYTES) / means.round_bytes
@@ -160,21 +190,26 @@ class Outbox:
         """The room in which every waiting errand can make progress. With `most`, one for them all, up to that."""
         ready, room = [errand for errand in self if errand.ride_s <= now_s], LEAST_ROOM
         if most is not None:
-            size = sum(each.size for each in ready) + sum(wire.ANSWERS[each.kind] for each in self._answers.values())
+            answers = (*(each.kind for each in self._answers.values()), *self._repeats.values())
+            size = sum(each.size for each in ready) + sum(wire.ANSWERS[kind] for kind in answers)
             room = min(int(size) + _SLACK_BYTES * (size > 0), most)
         return max([room, *(int(errand.size) for errand in ready if errand.kind is Kind.SUBMITTED)])
 
     def compose(self, now_s: float, room: int) -> bytes:
-        """Answers first, as each one stops a resend; then the errands in their turn.
+        """Answers first, as each one stops a resend; then the errands in their turn; then the last answers again.
 
         In a crowd the answers may never end, so they leave up to half the room to late errands.
         """
-        late = sum(errand.size for errand in self._late(now_s))
-        kept = min(int(late) + _SLACK_BYTES, room // 2) if late else 0
-        section = self._pack_answers(room - kept) if self._answers else b""
-        old_s = now_s - YIELD_ROUNDS * self._round_s
-        behind = any(each.is_repair and each.since_s <= old_s and not each.stalled for each in self)
-        ready = sorted((each for each in self if each.ride_s <= now_s), key=lambda e: self._turn(e, old_s, behind))
+        repeats = {code: kind for code, kind in self._repeats.items() if code not in self._answers}
+        section, self._repeats = b"", {}
+        if self._answers:
+            late = sum(errand.size for errand in self._late(now_s))
+            kept = min(int(late) + _SLACK_BYTES, room // 2) if late else 0
+            longest = 2 + max(wire.ANSWERS[each.kind] for each in self._answers.values())
+            section = self._pack_answers(max(room - kept, min(longest, room)))
+        self._is_repairs_turn ^= True
+        old_s = -math.inf if self._is_repairs_turn else now_s - YIELD_ROUNDS * self._round_s
+        ready = sorted((each for each in self if each.ride_s <= now_s), key=lambda each: _turn(each, old_s))
         for are_offers, errands in groupby(ready, lambda errand: errand.kind is Kind.OFFER):
             if are_offers:
                 section += self._pack_offers(list(errands), now_s, room - len(section))
@@ -185,42 +220,15 @@ class Outbox:
                     if 0 < len(record) <= room - len(section):
                         section += record
                         self._sent(errand, now_s)
-        return section
-
-    def _turn(self, errand: Errand, old_s: float, behind: bool) -> tuple[int, float]:
-        """Repairs go before new readings, until those have waited long. Among equals, the longest unsent lead.
-
-        Clients can submit without end, so only a peer's oldest submission passes a repair. None does if the peer is
-        silent, or if the repairs are `behind`.
-        """
-        if errand.is_repair:
-            rank = 1
-        elif errand.kind is Kind.SUBMITTED and (errand.stalled or errand is not self._oldest_submission(errand.peer)):
-            rank = 3
-        else:
-            rank = 0 if errand.since_s <= old_s and not (behind and errand.kind is Kind.SUBMITTED) else 2
-        return rank, errand.sent_s if errand.sent_s < math.inf else -math.inf
-
-    def _oldest_submission(self, peer: int) -> Errand:
-        return next(each for each in self.errands[peer] if each.kind is Kind.SUBMITTED and not each.is_repair)
+        return section + _pack_groups(repeats, room - len(section))[0] if repeats else section
 
     def _pack_answers(self, room: int) -> bytes:
-        section, sent = b"", []
-        for kind in wire.ANSWERS:
-            codes = [code for code, answer in self._answers.items() if answer.kind is kind]
-            while codes:
-                record, count = wire.pack_answers(kind, codes, room - len(section) - 1)  # a byte is kept for BUSY
-                if not count:
-                    break
-                section += record
-                sent += codes[:count]
-                del codes[:count]
-        if busy := room > 0 and len(sent) < len(self._answers):
-            section += wire.pack_busy()
-        for code in sent:
-            answer = self._answers.pop(code)
-            if answer.repeat and not busy:
-                self._answers[code] = _Answer(answer.kind, math.inf, repeat=False)
+        kinds = {code: answer.kind for code, answer in self._answers.items()}
+        section, sent = _pack_groups(kinds, room - 1)  # a byte is kept for BUSY
+        answers = {code: self._answers.pop(code) for code in sent}
+        if self._answers:
+            return section + wire.pack_busy() * (room > 0)
+        self._repeats = {code: answer.kind for code, answer in answers.items() if answer.repeat}
         return section
 
     def _pack_offers(self, offers: list[Errand], now_s: float, room: int) -> bytes:
@@ -245,15 +253,12 @@ class Outbox:
         if not readings:
             self.finish(errand)
             return b""
-        unheard = errand.tries >= REPAIR_TRIES
-        record, count = wire.pack_history(errand.peer, readings, min(room, LEAST_ROOM) if unheard else room)
-        if count < (1 if is_first or unheard else min(len(readings), SMALLEST_PART)):
+        record, count = wire.pack_history(errand.peer, readings, min(room, LEAST_ROOM) if errand.stalled else room)
+        if count < (1 if is_first or errand.stalled else min(len(readings), SMALLEST_PART)):
             return b""
         if count < len(readings):
             rest_s = int(readings[count].t_s), errand.span_s[1]
             rest = replace(errand, code=b"", span_s=rest_s, count=len(readings) - count)
-            if unheard:
-                rest.ride_s = rest.due_s = math.inf
             self.add([rest], errand.since_s)
             errand.span_s = errand.span_s[0], rest_s[0] - 1
         errand.code, errand.count = wire.code(readings[:count]), count
@@ -267,14 +272,37 @@ class Outbox:
         errand.sent_s = now_s
         if errand.size < LEAST_ROOM and errand.tries <= self._means.tries:  # the last few need every chance
             rounds = 1 if HASTE_ROUNDS < (now_s - errand.owed_s) / self._round_s < REFILL_ROUNDS else rounds
-        bulky = errand.is_repair or errand.kind is Kind.SUBMITTED
-        if bulky:  # a needless repeat would be long, so it also waits for a slow answer
+        if errand.kind is not Kind.OFFER:  # a needless repeat would be long, so it also waits for a slow answer
             rounds += self._crossing_s // self._round_s
         if errand.snubs > STALLED_SNUBS:
             rounds = max(rounds, SNUBBED_ROUNDS)
-        if bulky and errand.tries >= REPAIR_TRIES and errand is not self.errands[errand.peer][0]:
-            rounds = math.inf  # the first asks for all, until the peer is heard
         errand.ride_s = errand.due_s = self._after(now_s, rounds)
 
     def _after(self, start_s: float, rounds: float) -> float:
         return start_s + (rounds - _EARLY_ROUNDS) * self._round_s
+
+
+def _turn(errand: Errand, old_s: float) -> tuple[int, bool, float]:
+    """Repairs go before new readings, but for those from before `old_s`. Among equals, the longest unsent lead.
+
+    Submissions come last, and oldest first: in a long queue, one that was lost cannot wait for all the others again.
+    """
+    rank = 1 if errand.is_repair else 0 if errand.since_s <= old_s else 2
+    if errand.kind is Kind.SUBMITTED and not errand.is_repair:
+        return rank, True, errand.since_s
+    return rank, False, errand.sent_s if errand.sent_s < math.inf else -math.inf
+
+
+def _pack_groups(answers: dict[bytes, Kind], room: int) -> tuple[bytes, list[bytes]]:
+    """As many of the answers as fit, and their codes."""
+    section, sent = b"", []
+    for kind in wire.ANSWERS:
+        codes = [code for code, its_kind in answers.items() if its_kind is kind]
+        while codes:
+            record, count = wire.pack_answers(kind, codes, room - len(section))
+            if not count:
+                break
+            section += record
+            sent += codes[:count]
+            del codes[:count]
+    return section, sent

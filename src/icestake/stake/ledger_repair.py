@@ -3,16 +3,18 @@
 Repair only pushes. If both ends restarted, each pushes what it has, and both end with the union.
 """
 
-from collections.abc import Sequence
+import struct
+from collections.abc import Iterable, Sequence
 
 from icestake.stake import ledger_wire as wire
-from icestake.stake.ledger_book import UNASKED_BYTES
+from icestake.stake.ledger_book import UNASKED_BYTES, Book
 from icestake.stake.ledger_outbox import Errand
-from icestake.stake.ledger_wire import Kind, Record
+from icestake.stake.ledger_wire import Kind
 from icestake.stake.ports import Reading
 
-SEND_UNSPLIT = 48  # below this, finding the difference costs more than sending the lot
-SPLIT_WAYS = 4
+SEND_UNSPLIT = 160  # bytes; below this, finding the difference costs more than sending the lot
+_SPAN = struct.Struct("<qqq?")  # peer, first and last second, and whether it is of the submitted readings
+_NOTHING = wire.code([])
 
 
 def begin(peer: int, readings: Sequence[Reading]) -> list[Errand]:
@@ -20,29 +22,46 @@ def begin(peer: int, readings: Sequence[Reading]) -> list[Errand]:
     return send(peer, readings) if sum(map(wire.size_of, readings)) <= UNASKED_BYTES else [_check(peer, readings)]
 
 
-def follow_up(peer: int, readings: Sequence[Reading], answer: Record) -> list[Errand]:
-    """The errands for a peer that gave this answer to a check of these readings."""
-    codes = wire.check_codes(readings)
-    if answer.instead in codes:  # a disk that was rolled back holds the start of the history
-        return send(peer, readings[codes.index(answer.instead) :])
-    cost = sum(1 + len(reading.key) for reading in readings)
-    seconds = sorted({reading.t_s for reading in readings})
-    if answer.kind is Kind.ABSENT or cost <= SEND_UNSPLIT or len(seconds) < SPLIT_WAYS:
-        return send(peer, readings)
-    part_of = {t_s: place * SPLIT_WAYS // len(seconds) for place, t_s in enumerate(seconds)}
-    parts = [[reading for reading in readings if part_of[reading.t_s] == part] for part in range(SPLIT_WAYS)]
-    return [errand for part in parts for errand in begin(peer, part)]
+def follow_up(peer: int, readings: Sequence[Reading], span_s: tuple[int, int], sketch: bytes) -> list[Errand]:
+    """The errands for a peer that answered a check of these readings with a sketch of what it holds."""
+    errands: list[Errand] = []
+    lacking: list[Reading] = []  # of slices side by side, which share a history
+    for place, part in enumerate(wire.slices(readings, span_s)):
+        theirs = sketch[place * wire.SLICE_BYTES : (place + 1) * wire.SLICE_BYTES]
+        is_held = bool(part) and wire.code(part).startswith(theirs)
+        is_long = sum(map(wire.size_of, part)) > SEND_UNSPLIT and part[0].t_s < part[-1].t_s
+        if is_held or (is_long and not _NOTHING.startswith(theirs)):
+            errands += send(peer, lacking) + ([] if is_held else [_check(peer, part)])
+            lacking = []
+        else:
+            lacking += part
+    return errands + send(peer, lacking)
 
 
 def send(peer: int, readings: Sequence[Reading]) -> list[Errand]:
-    errands = [Errand(Kind.SUBMITTED, peer, wire.code([each]), each, is_repair=True) for each in readings if each.key]
+    keyed = (each for each in readings if each.key)
+    errands = [Errand(Kind.SUBMITTED, peer, wire.code([each]), each, _span_s([each]), is_repair=True) for each in keyed]
     if count := len(readings) - len(errands):
         errands.append(Errand(Kind.HISTORY, peer, b"", span_s=_span_s(readings), is_repair=True, count=count))
     return errands
 
 
+def save(errands: Iterable[Iterable[Errand]]) -> bytes:
+    """The refills among these, for `resume`."""
+    refills = (each for link in errands for each in link if each.is_refill)
+    return b"".join(sorted({_SPAN.pack(each.peer, *each.span_s, each.kind is Kind.SUBMITTED) for each in refills}))
+
+
+def resume(book: Book) -> list[Errand]:
+    """The refills of an earlier life. If they are out of date, the check that follows them finds the rest."""
+    errands = []
+    for peer, first_s, last_s, keyed in _SPAN.iter_unpack(b"" if len(book.refills) % _SPAN.size else book.refills):
+        errands += send(peer, [each for each in book.confirmed(peer, (first_s, last_s)) if bool(each.key) == keyed])
+    return errands
+
+
 def _check(peer: int, readings: Sequence[Reading]) -> Errand:
-    return Errand(Kind.CHECK, peer, wire.check_codes(readings)[-1], span_s=_span_s(readings), is_repair=True)
+    return Errand(Kind.CHECK, peer, wire.check_code(readings), span_s=_span_s(readings), is_repair=True)
 
 
 def _span_s(readings: Sequence[Reading]) -> tuple[int, int]:

@@ -1,11 +1,14 @@
 """What the ledger knows of each stake that it has heard: which life it is in, and whether it takes more readings."""
 
 import math
+from collections.abc import Iterable
 
 from icestake.stake import ledger_wire as wire
 from icestake.stake.ledger_wire import Notice
 
 MAX_SENDERS = 4096
+ROLL_CALL_ROUNDS = 15  # of the 50 for a refill
+MOST = 2  # restarts for each of the unheard
 
 
 class Senders:
@@ -16,6 +19,7 @@ class Senders:
         self.notices: dict[int, Notice] = {}  # of those whose last frame had one
         self.met: set[int] = set()  # first heard with a stamp, and not yet checked
         self.restarted: set[int] = set()  # heard in another life than before, and not yet checked
+        self.unheard: set[int] = set()  # of those that a roll call is waiting for
         self.refilling_s = -math.inf  # when any last said so
 
     def hear(self, sender: int, boot: int, section: bytes, now_s: float) -> bool:
@@ -24,6 +28,8 @@ class Senders:
         A late frame from an earlier life counts as a change too: what it carries may be gone from the sender.
         """
         known = self.lives.get(sender)
+        if self.unheard:
+            self.unheard.discard(sender)
         if not section and known and known[0] == boot:
             if self.notices:
                 self.notices.pop(sender, None)
@@ -50,3 +56,29 @@ class Senders:
     def stamp_of(self, sender: int) -> bytes:
         """Empty if the stake has none, or has not been heard."""
         return self.lives.get(sender, b"")[1:]
+
+
+class RollCall:
+    """Where frames collide, a stake can go unheard for longer than its refill may take, though it hears well.
+
+    So when one neighbour restarts, all are counted. If most have restarted, then so, presumably, have the unheard.
+    """
+
+    def __init__(self, senders: Senders, round_s: float) -> None:
+        self.begun_s = math.inf
+        self._senders, self._round_s = senders, round_s
+        self._restarts = 0
+
+    def count(self, peers: set[int], links: Iterable[int], now_s: float) -> None:
+        """Takes neighbours that have been heard to restart."""
+        if self.begun_s == math.inf:
+            self.begun_s, self._restarts, self._senders.unheard = now_s, 0, set(links) - peers
+        self._restarts += len(peers)
+
+    def is_due(self, now_s: float) -> bool:
+        return now_s >= self.begun_s + ROLL_CALL_ROUNDS * self._round_s
+
+    def close(self) -> list[int]:
+        """The neighbours that are presumed to have restarted."""
+        unheard, self._senders.unheard, self.begun_s = self._senders.unheard, set(), math.inf
+        return sorted(unheard) if self._restarts > MOST * len(unheard) else []

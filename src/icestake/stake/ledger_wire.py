@@ -16,6 +16,7 @@ from icestake.stake.ports import Reading
 TAG_BYTES = 5
 CODE_BYTES = 4
 STAMP_BYTES = 2
+SLICES, SLICE_BYTES = 6, 3  # of a sketch; the longest answer must fit the least room
 STAMP_FLAG, _EMPTY_FLAG = 0x80, 0x40
 MAX_GROUP = 16  # entries under one record header
 MAX_HISTORY = 255
@@ -38,7 +39,7 @@ class Kind(IntEnum):
     OFFER = 0  # readings that the sender measured and synced: store them
     HELD = 1  # answer: I have synced exactly these readings
     ABSENT = 2  # answer to a check: I hold nothing in that span
-    DIFFERS = 3  # answer: I hold something else in that span, or under that key, and this is its code
+    DIFFERS = 3  # answer: I hold something else in that span, or under that key, and this is its sketch
     BUSY = 4  # more answers are waiting, so a missing one does not mean loss
     CHECK = 5  # do you hold the same readings as I do in this span?
     HISTORY = 6  # acknowledged readings of one link, packed
@@ -53,7 +54,7 @@ class Notice(IntEnum):
 
 
 NOTICES = {bytes((notice,)): notice for notice in Notice}
-ANSWERS = {Kind.ABSENT: CODE_BYTES, Kind.DIFFERS: 2 * CODE_BYTES, Kind.HELD: CODE_BYTES}  # the bytes of each
+ANSWERS = {Kind.ABSENT: CODE_BYTES, Kind.DIFFERS: CODE_BYTES + SLICES * SLICE_BYTES, Kind.HELD: CODE_BYTES}
 _KINDS = tuple(Kind)
 
 
@@ -68,7 +69,6 @@ class Record(NamedTuple):
     readings: Sequence[Reading] = ()
     confirmed: bool = False  # the readings were acknowledged before
     span_s: tuple[int, int] = (0, 0)
-    instead: bytes = b""  # the code of what the sender of DIFFERS holds
 
 
 def tag(address: int) -> bytes:
@@ -80,17 +80,22 @@ def code(readings: Iterable[Reading]) -> bytes:
     return hashlib.blake2b(b"".join(map(_hashed, readings)), digest_size=CODE_BYTES).digest()
 
 
-def check_codes(readings: Iterable[Reading]) -> list[bytes]:
-    """The codes for checks of the first 0, 1, 2, ... readings.
+def check_code(readings: Iterable[Reading]) -> bytes:
+    """It differs from `code`, or a late answer to a check could pass for the answer to the readings sent after it."""
+    return hashlib.blake2b(b"".join(map(_hashed, readings)), digest_size=CODE_BYTES, person=b"check").digest()
 
-    They differ from `code`, or a late answer to a check could pass for the answer to the readings sent after it.
-    """
-    digest = hashlib.blake2b(digest_size=CODE_BYTES, person=b"check")
-    codes = [digest.digest()]
+
+def slices(readings: Iterable[Reading], span_s: tuple[int, int]) -> list[list[Reading]]:
+    """The readings in each equal part of the span that holds them."""
+    parts: list[list[Reading]] = [[] for _ in range(SLICES)]
     for reading in readings:
-        digest.update(_hashed(reading))
-        codes.append(digest.digest())
-    return codes
+        parts[(int(reading.t_s) - span_s[0]) * SLICES // (span_s[1] - span_s[0] + 1)].append(reading)
+    return parts
+
+
+def sketch(readings: Iterable[Reading], span_s: tuple[int, int]) -> bytes:
+    """A shorter code for each slice, which shows the peer where the two differ."""
+    return b"".join(code(part)[:SLICE_BYTES] for part in slices(readings, span_s))
 
 
 def stamp(boot_s: float, round_s: float, empty: bool = False) -> bytes:
@@ -202,7 +207,7 @@ def unpack(section: bytes, sender: int, receiver: int) -> list[Record]:
 
 
 def split_answers(group: Record) -> list[tuple[bytes, bytes]]:
-    """Each answer's code, and for DIFFERS the code of what its sender holds instead."""
+    """Each answer's code, and for DIFFERS the sketch of what its sender holds instead."""
     codes, size = group.code, ANSWERS[group.kind]
     return [(codes[at : at + CODE_BYTES], codes[at + CODE_BYTES : at + size]) for at in range(0, len(codes), size)]
 

@@ -14,7 +14,7 @@ class MemoryDisk:
     To crash a stake, build a new one on the same disk; to wipe it, on a new disk; to roll it back, on a `copy`.
     """
 
-    __slots__ = ("_evidence_s", "_links", "_memo", "_submitted", "_unconfirmed", "owner")
+    __slots__ = ("_evidence_s", "_links", "_memo", "_refills", "_submitted", "_unconfirmed", "owner")
 
     def __init__(self, stake_id: str) -> None:
         self.owner = address(stake_id)
@@ -26,7 +26,7 @@ class MemoryDisk:
         self._submitted: dict[str, Reading] = {}
         self._unconfirmed: set[Reading] = set()
         self._evidence_s: float | None = None
-        self._memo = b""
+        self._memo = self._refills = b""
 
     def copy(self) -> "MemoryDisk":
         """The disk as it is now, untouched by later commits."""
@@ -35,7 +35,7 @@ class MemoryDisk:
         twin._links = {peer: pairs[:] for peer, pairs in self._links.items()}
         twin._submitted = dict(self._submitted)
         twin._unconfirmed = set(self._unconfirmed)
-        twin._evidence_s, twin._memo = self._evidence_s, self._memo
+        twin._evidence_s, twin._memo, twin._refills = self._evidence_s, self._memo, self._refills
         return twin
 
     def commit(self, changes: Changes) -> None:
@@ -56,6 +56,8 @@ class MemoryDisk:
             self._evidence_s = changes.evidence_s
         if changes.memo is not None:
             self._memo = changes.memo
+        if changes.refills is not None:
+            self._refills = changes.refills
 
     def link(self, peer: int, first_s: int, last_s: int) -> list[Reading]:
         found = []
@@ -85,6 +87,9 @@ class MemoryDisk:
 
     def memo(self) -> bytes:
         return self._memo
+
+    def refills(self) -> bytes:
+        return self._refills
 
     def evidence_s(self) -> float | None:
         return self._evidence_s

@@ -82,6 +82,9 @@ class SqliteDisk:
                 connection.execute("UPDATE stake SET evidence_s = ?", (changes.evidence_s,))
             if changes.memo is not None:
                 connection.execute("UPDATE stake SET memo = ?", (changes.memo,))
+            if changes.refills is not None:
+                connection.execute("CREATE TABLE IF NOT EXISTS refills (id INTEGER PRIMARY KEY, spans BLOB)")
+                connection.execute("REPLACE INTO refills VALUES (0, ?)", (changes.refills,))
             connection.execute("COMMIT")
 
     def link(self, peer: int, first_s: int, last_s: int) -> list[Reading]:
@@ -100,6 +103,15 @@ class SqliteDisk:
     def memo(self) -> bytes:
         with self._open() as connection:
             return connection.execute("SELECT max(memo) FROM stake WHERE typeof(memo) = 'blob'").fetchone()[0] or b""
+
+    def refills(self) -> bytes:
+        """Most disks never need the table."""
+        with self._open() as connection:
+            if not connection.execute("SELECT 1 FROM sqlite_master WHERE name = 'refills'").fetchone():
+                return b""
+            return (
+                connection.execute("SELECT max(spans) FROM refills WHERE typeof(spans) = 'blob'").fetchone()[0] or b""
+            )
 
     def evidence_s(self) -> float | None:
         with self._open() as connection:
