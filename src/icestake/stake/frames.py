@@ -20,6 +20,7 @@ from icestake.stake.patch import (
     pack_patch,
     unpack_patch,
 )
+from icestake.stake.roads import edgeness
 
 FRAME_IDS = 64
 MAX_LISTS = 40
@@ -41,6 +42,7 @@ class LocalFrame:
         self.patch: Patch | None = None
         self.built_s = 0.0
         self.narrow = False  # the patch is much longer than wide: the stakes here are in a strip, however dense
+        self.edge = 0.0  # see `edgeness`
         self._mean_links = 0.0  # of the stakes whose lists made the patch
         self.links = np.zeros((MAX_PEERS, LINK_FIELDS), np.complex128)
         self._relist_m = RELIST_M
@@ -199,7 +201,7 @@ class LocalFrame:
             whole, sent = moved_into(whole, link), moved_into(sent, link)
         else:
             self.id = (self.id + 1) % FRAME_IDS
-        self.patch, self.narrow = whole, is_narrow(whole.points, model.range_m)
+        self.patch, self.narrow, self.edge = whole, is_narrow(whole.points, model.range_m), edgeness(whole.points)
         head = struct.pack(f"<BB{len(self._blocked[:7])}H", self.id, len(self._blocked[:7]), *self._blocked[:7])
         self._outbox.post(wire.PATCH, None, head + pack_patch(sent, model), eager=2)
         return True

@@ -73,9 +73,11 @@ class Landmarks:
 
     def _tie_m(self) -> float:
         """How loosely its links tie a GPS stake to its peers. To everyone else that is an error in its fix."""
-        patch = self.frame.patch
-        tie_m2 = patch.variances[0] if patch and self.tie_m2 is None else self.tie_m2
-        return self._stamped_tie_m if tie_m2 is None else math.sqrt(max(tie_m2 - FIRM_M2, 0.0))
+        if (tie_m2 := self.tie_m2) is None:
+            if self.frame.patch is None:
+                return self._stamped_tie_m
+            tie_m2 = self.frame.patch.variances[0]
+        return math.sqrt(max(tie_m2 - FIRM_M2, 0.0))
 
     def update(self, now_s: float) -> bool:
         """Returns whether the images were made anew."""

@@ -14,9 +14,9 @@ from icestake.stake.linalg import Floats
 from icestake.stake.model import Model
 from icestake.stake.neighbours import MAX_PEERS, RANGE, Neighbours, Peer
 from icestake.stake.outbox import Outbox
-from icestake.stake.roads import BX, BY, FRAME, PX, PY, ROAD, ROAD_UNITS, SURVEYED, V, derive, edgeness
+from icestake.stake.roads import BX, BY, FRAME, PX, PY, ROAD, ROAD_UNITS, SURVEYED, V, derive
 
-STRIP_EDGE = 0.3  # in place of `edgeness`: a strip's bend is allowed for apart, in the sighting
+STRIP_EDGE = 0.3  # in place of `LocalFrame.edge`: a strip's bend is allowed for apart, in the sighting
 THIN_EDGE = 0.2  # at least, in a thin sheet: its inside is no firmer for being wide
 RECEDING = 4.0  # of rank: a long road that grows may have lost its source, and must count up to its limit quickly
 YOUNG_ROUNDS = 13  # a first vector rests on the first parent to be heard, so this long its repeats carry the newest
@@ -109,8 +109,7 @@ class Vectors:
             for tag in self._beacons.held:  # peers refuse those of the old frame by its id
                 self._outbox.withdraw(wire.VECTORS, tag)
         frames = np.full(MAX_PEERS, -1)
-        edge = STRIP_EDGE if frame.narrow or frame.patch is None else edgeness(frame.patch.points)
-        edge = max(edge, THIN_EDGE * frame.thin)
+        edge = max(STRIP_EDGE if frame.narrow else frame.edge, THIN_EDGE * frame.thin)
         for peer in neighbours.peers.values():
             frames[peer.slot] = peer.patch[0] if peer.patch else -1
         for beacon in self._beacons.held.values():
