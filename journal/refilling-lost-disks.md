@@ -154,6 +154,58 @@ limit of 0.1; before, another stake of that layout moved 0.093. Both flip betwee
 The price is in following a crowd that deforms. With 50 of 250 stakes surging a metre past the rest, `recovery` failed on four of five layouts, against none of
 four before. Coverage stayed over 99%. Four probes a period, not two, failed on one of three and took 40% more readings, which brings the backbone's limit as much nearer.
 
+## Refills that resume
+
+`test_only_losing_both_disks_within_50_rounds_loses_a_reading` passed its 12 seeds partly by luck: 13 of 800 lost readings, all with 40-byte sections. Losses are too rare to tune by, so I counted the links that still
+lacked something 50 rounds after a wipe, on the 209 such seeds under 400.
+
+Traces showed three wastes. A restart at either end threw the refill away. The next check then differed, so everything was sent again, from the same start. And the emptier end sent its all to the fuller one too.
+
+| | links late | runs that lost readings |
+| --- | --- | --- |
+| as it was | 218 | 7 |
+| an oracle tells the sender what is missing | 45 | 1 |
+| the answer to a check has a code for each sixth of the span | 276 | 7 |
+| and that long answer always gets its room | 140 | 4 |
+| and repeated answers get only what room is left | 117 | 1 |
+| and a refill goes on when the peer restarts, with the check after it | 59 | 0 |
+| **and the sender saves it on disk** | 25 | 0 |
+| going on when the peer restarts, without the sixths | 100 | 0 |
+| saved, without the sixths; no answer to a check while refilling its sender | 80 | 1 |
+
+Four slices did about as well as six. Two-byte codes would miss a difference once in 65,000 slices, which a large survey reaches. Repeating checks sooner, sending them first, smaller parts of histories and a wider window gave 51 to 86 against 57.
+
+On seeds 1,000 to 1,799, which played no part, the test failed on 32 before and 5 now; 11 lost readings, and now none. Links late went from 366 to 53. The five are still sending when the test ends. On seeds under 800, one
+still loses readings. That channel is full, and the oracle loses some too.
+
+The price: a disk that was rolled back gets up to a sixth of a history that it already holds, 321 bytes a stake against 257.
+
+## The last links of a crowd whose frames collide
+
+I had thought that these links lost all their tries. Traces of 28 runs showed that most had had no try until it was too late: a listener that wakes among many others can go unheard for 50 rounds, though it hears well.
+With that mended, most of the rest were links of a stake just outside the backbone, which holds 40 links on a listener's share of the air. Links still lacking readings 42 and 52 rounds after the wipe, seeds 41 to 54:
+
+| | listeners wiped | backbone wiped |
+| --- | --- | --- |
+| as it was | 23, 14 | 14, 1 |
+| with resumed refills | 23, 7 | 17, 6 |
+| and refill the unheard after 15 rounds, if most have restarted | 7, 3 | 14, 1 |
+| **and the backbone's share for any stake with over 20 links** | 4, 0 | 12, 1 |
+| the same, after 10 rounds | 5, 1 | 17, 9 |
+
+Hushing for even one link, and no haste at the end, changed nothing on 28 more seeds. What is left is a listener whose 25 frames all collide.
+
+On 96 double wipes with fresh seeds, 101 to 116 and 201 to 216:
+
+| | before | after |
+| --- | --- | --- |
+| runs that lost readings; readings | 13; 19 | 2; 3 |
+| open share | 0.411 | 0.394 |
+| missed `recovery` | 38 | 38 |
+| broke `honest`, both on seed 114 | 1 | 1 |
+
+Refilling the unheard costs most of that open share, probably since the crowd stays hushed for longer.
+
 ## A surge within a crowd: not mended
 
 The survey is the `fast` crowd of `benchmarks.refills` without wipes, on ice that moves 12 m a day, for 282 rounds. Its first 50 stakes move twice as fast

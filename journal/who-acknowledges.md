@@ -76,15 +76,39 @@ Any errand over ten rounds old went ahead of repairs, and these were retried for
 The next audit broke the kept rule with 240 submissions for eight live peers: each peer's oldest passed the repairs, and eight fill a frame. It lost three readings. Now none
 passes once a repair is ten rounds old, as that audit proposed.
 
-The second rule also lost readings on one seed of `test_only_losing_both_disks_within_50_rounds_loses_a_reading`. I ran that test on 400 seeds. It loses readings on 3 to 6 of them under
-each of five orders of sending, the kept one included (6), and it did on 13 of 200 in 0.3.0. Its own seeds pass partly by luck. The two losses that I traced had one frame of 40 bytes a round,
-delays of 100 s and frequent restarts. Each restart begins the link's repair afresh, and sends again the keyed readings that had already arrived. A repair that resumes would mend that; it is not built.
+That left three special cases for submissions. Two general rules replaced them: old readings and repairs take frames in turn, and a peer has a window of six records, or of one while it is silent.
+The tests of those two audits pass with their queues of 100 and 240, for which they lift the limit of the next section.
 
-The audit's rule left one of that test's seeds unsettled. It settles now that a submission, like a repair, waits for a slow answer before it is repeated, but that too is luck: over 800 seeds, 11 lose
-readings. Splitting a differing history sooner made it 19 or 28, splitting it later 9, and sending measured readings before keyed ones 10.
+## More submissions than the radio can carry
 
-## An answer that outran its acknowledgement: not mended
+Of 240 readings handed to one stake, 81 were acknowledged over 30 rounds later. None was in use meanwhile, but a queue of 1,024 promised hours of a radio that carries under two a round.
+The stake now refuses what does not fit in a number of rounds. Letting the client wait for a place would lose no throughput, but it would learn only at its timeout that nothing had been taken.
 
-In `python -m benchmarks.audit run hosts --seed 773502`, one reading ended confirmed on both disks and in no log of acknowledgements. Its holder sent a frame at 8,762 s, its host's log ends at
-8,760 s, and the host was killed at 8,767 s. The likely cause is that *held* went on air before the acknowledgement was on disk, so the asker never offered it again. Nothing was lost, but the
-reading was in use and never acknowledged. The frame should wait for the log.
+Whole stakes at 30% loss are offered 60 readings a round for 30 rounds, for one peer, for eight, and for eight that have just been wiped. Each cell gives those acknowledged after over 30 rounds, and those taken, in 12 runs.
+
+| queue | in the first hour's slow refill | later |
+| --- | --- | --- |
+| 16 rounds | 71 of 563 | 25 of 657 |
+| 12 rounds | 22 of 472 | 8 of 529 |
+| 9 rounds | 7 of 407 | 0 of 507 |
+| 12 rounds, oldest first | 13 of 485 | 2 of 569 |
+| **11 rounds, oldest first, and the answer repeated** | 0 of 521 | 0 of 626 |
+| the same, on fresh seeds | 0 of 490; the slowest took 30 | 0 of 626 |
+
+The length mattered less than I expected. A lost reading waited for the whole queue again, and a lost answer of 4 bytes cost a repeat of 56. With real processes, 204 of the 240 are now refused and none is late.
+
+## An answer that outran its acknowledgement
+
+In `python -m benchmarks.audit run hosts --seed 773502`, one reading ended on both disks and in no log of acknowledgements. Its holder answered at 8,762 s, and its host was killed at 8,767 s with a log that ends
+at 8,755 s. The supervisor passed frames on as they came, and wrote acknowledgements in its next turn. A test that kills a host as such a frame leaves fails with the disk kept and with it lost.
+
+That host came back with an old disk, so syncing the log, which I had thought the whole cure, would not have been enough. The log was in fact never synced on its own machine.
+
+| option | why not |
+| --- | --- |
+| Acknowledge again whatever a refill brings | It closes every such gap, but fills `acks/` with rows that look hours late. |
+| The asker acknowledges too | It doubles the rows and the copies for links between machines. |
+| Frames wait for a buddy's reply | It triples their delay, and a buddy with a full disk would stall the radio. |
+| **Send the log to the buddies and sync it, then let the frames go** | Chosen. Both copies and the machine must be lost together. |
+
+An emulator's frames to its own stakes now pass through the supervisor too, or they could still outrun the log. The gap in which `b` is killed before it reports, and `a` then loses its disk, stays open.

@@ -113,11 +113,11 @@ class Ledger:
         if self._taken or self._failing or self._inbox or self.senders.met or self.senders.restarted:
             self._taken = False
             self._attempt(self._sync)
-        if self._roll_call.is_due(now_s):
+            self._inbox.clear()
+        if now_s >= self._roll_call.due_s:
             self._attempt(self._repair_unheard)
         if exchange := self._exchange:
             self._result.notes.extend(self.load.review(exchange.book, exchange.outbox, now_s))
-        self._inbox.clear()
         result, self._result = self._result, Synced([], [], [])
         return result
 
@@ -128,11 +128,10 @@ class Ledger:
 
     def urgency(self, now_s: float) -> int:
         """0: nothing to say. 1: call `compose` if a frame goes anyway. 2: worth a frame of its own."""
-        rested = now_s >= self._composed_s + ANNOUNCE_ROUNDS * self._round_s
-        if self._announcements and rested:
+        if self._announcements and self._is_rested(now_s):
             return OWN_FRAME
         urgency = self._exchange.outbox.urgency(now_s) if self._exchange else NOTHING
-        if self.load.hushed and not (rested or self.load.pressed):
+        if self.load.hushed and not (self._is_rested(now_s) or self.load.pressed):
             urgency = min(urgency, RIDE_ALONG)
         return urgency or (RIDE_ALONG if self._stamp or self.load.notice else NOTHING)
 
@@ -185,6 +184,9 @@ class Ledger:
         """The newest readings of each link on the disk, oldest first, for an estimator that has just booted."""
         return self._attempt(lambda exchange: exchange.book.newest(per_link, exchange.waits_for_answer)) or []
 
+    def _is_rested(self, now_s: float) -> bool:
+        return now_s >= self._composed_s + ANNOUNCE_ROUNDS * self._round_s
+
     def _begin_life(self, empty: bool) -> None:
         self._stamp = wire.stamp(self._now_s, self._round_s, empty)
         self._announcements, self._composed = self.means.tries, 0
@@ -218,9 +220,8 @@ class Ledger:
             exchange.take_as_proof(sender, records)
 
     def _repair_unheard(self, exchange: Exchange) -> None:
-        begun_s = self._roll_call.begun_s
         for peer in self._roll_call.close():
-            exchange.repair(peer, begun_s)
+            exchange.repair(peer, self._roll_call.begun_s)
 
     def _commit(self, exchange: Exchange) -> None:
         fresh, acks, notes = exchange.commit(self._now_s, self.evidence_s)

@@ -17,7 +17,6 @@ class Load:
     def __init__(self, own_address: int, means: Means, senders: Senders, round_s: float) -> None:
         self.pressed = False  # refills need all the stake's bytes, so it must send nothing else
         self.hushed = False  # a crowd's refills need the air
-        self.jammed = False  # it is in a crowd whose frames collide
         self.notice = b""
         self._own, self._means, self._senders, self._round_s = own_address, means, senders, round_s
         self._full = self._warned = False
@@ -27,10 +26,12 @@ class Load:
         """Returns any notes for the log."""
         if len(self._senders.lives) != self.census:
             self._take_census()
-        jammed = self.jammed = self.census > CROWD and self._means.shared_bps > 0
         self._full = book.debt_bytes >= self._capacity_bytes
-        self.pressed = bool(outbox.errands) and outbox.pressed(now_s, jammed)
-        self.hushed = jammed and (self.pressed or now_s < self._senders.refilling_s + HUSH_ROUNDS * self._round_s)
+        if not (outbox.errands or self._full or self.notice or self.hushed or self.jammed):
+            return []
+        self.pressed = bool(outbox.errands) and outbox.pressed(now_s, self.jammed)
+        hushed_until_s = self._senders.refilling_s + HUSH_ROUNDS * self._round_s
+        self.hushed = self.jammed and (self.pressed or now_s < hushed_until_s)
         if self.hushed:
             outbox.postpone_offers(now_s + self._round_s / 2)
         if self.pressed:
@@ -54,4 +55,5 @@ class Load:
         """Where frames collide, a stake's capacity depends on its share of the air. The backbone's is the largest."""
         heard, capacity = self._senders.lives, self._means.capacity_bytes
         self.census = len(heard)
+        self.jammed = self.census > CROWD and self._means.shared_bps > 0  # it is in a crowd whose frames collide
         self._capacity_bytes, self._backbone_bytes = (capacity(each, heard, self._round_s) for each in (self._own, 0))

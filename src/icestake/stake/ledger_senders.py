@@ -65,20 +65,18 @@ class RollCall:
     """
 
     def __init__(self, senders: Senders, round_s: float) -> None:
-        self.begun_s = math.inf
+        self.begun_s = self.due_s = math.inf
         self._senders, self._round_s = senders, round_s
         self._restarts = 0
 
     def count(self, peers: set[int], links: Iterable[int], now_s: float) -> None:
         """Takes neighbours that have been heard to restart."""
-        if self.begun_s == math.inf:
-            self.begun_s, self._restarts, self._senders.unheard = now_s, 0, set(links) - peers
+        if self.due_s == math.inf:
+            self.begun_s, self.due_s = now_s, now_s + ROLL_CALL_ROUNDS * self._round_s
+            self._restarts, self._senders.unheard = 0, set(links) - peers
         self._restarts += len(peers)
-
-    def is_due(self, now_s: float) -> bool:
-        return now_s >= self.begun_s + ROLL_CALL_ROUNDS * self._round_s
 
     def close(self) -> list[int]:
         """The neighbours that are presumed to have restarted."""
-        unheard, self._senders.unheard, self.begun_s = self._senders.unheard, set(), math.inf
+        unheard, self._senders.unheard, self.due_s = self._senders.unheard, set(), math.inf
         return sorted(unheard) if self._restarts > MOST * len(unheard) else []
