@@ -253,10 +253,7 @@ class Belief:
         self._links, misfit, self.misfit, mode.local_m2, exposed = self._messages.relax(mode, not self.confirmed, twin)
         pull = self._anchoring.pull(self.age, mode.width_m) if self.confirmed and landmarks.receiver is None else -1.0
         slack = math.inf if self._woven else SLACK
-        fresh, mode.steps = self._messages.fresh_share(), mode.steps + 1
-        stepped = advance(
-            mode.clouds, brisk, self._waited, mode.steps - 1, fresh, landmarks.clouds[0], unseen, pull, slack
-        )
+        stepped = advance(mode.clouds, brisk, self._waited, landmarks.clouds[0], unseen, pull, slack)
         position, v, b, doubt, mode.moved_m = stepped
         if not math.isfinite(v + abs(position)):
             return False

@@ -38,7 +38,6 @@ from icestake.stake.patch_solve import hidden_variance
 LIAR_LOG = -9.0  # the log-likelihood of a range that fits no way at all: a wild reading, or a peer that is wrong
 SHAKE_DECAY = 0.95  # a round: a link that has jumped is not taken for blocked while the mesh follows it
 IN_TOUCH = 4  # steps: a peer that has been heard within this many still holds the stake
-LOST = 5  # steps: from then on its cloud would push one end of the link only
 CORE_LINKS = 5
 OFF_AXIS_M = 10.0
 WILD = 200.0  # chi-square of a range that is too short for its peer to be where it says
@@ -88,15 +87,6 @@ def read_beliefs(
     return LINKS * linked + TIER * tier
 
 
-@inner
-def _in_touch(peers: Floats) -> bool:
-    balance = 0
-    for slot in range(len(peers)):
-        if peers[slot, MODES] == 1 and peers[slot, RANGE] > 0:
-            balance += 1 if peers[slot, MISSED] < IN_TOUCH else -1
-    return balance > 0
-
-
 @kernel
 def keep_pace(peers: Floats, clouds: Cloud, pace: Cloud, stepped: bool) -> None:
     """Moves the peers' clouds on by a round at the stake's own pace.
@@ -104,10 +94,13 @@ def keep_pace(peers: Floats, clouds: Cloud, pace: Cloud, stepped: bool) -> None:
     Otherwise each lost frame is a brake on the mesh, and each link in an outage an anchor. A stake that has lost touch
     with most of its peers leaves them be, since nothing else would stop it.
     """
-    in_touch = _in_touch(peers)
+    in_touch = 0
+    for slot in range(len(peers)):
+        if peers[slot, MODES] == 1 and peers[slot, RANGE] > 0:
+            in_touch += 1 if peers[slot, MISSED] < IN_TOUCH else -1
     for slot in range(len(peers)):
         peers[slot, MISSED] += stepped
-        if in_touch and peers[slot, MODES] == 1:
+        if in_touch > 0 and peers[slot, MODES] == 1:
             for k in range(PARTICLES + 1):
                 clouds[slot, 0, k] += pace[k]
 
@@ -222,7 +215,6 @@ def relax(
     neighbourhood, and `_local_variance`.
     """
     footing, placed = _footing(peers)
-    in_touch = _in_touch(peers)
     residuals, pulls, used = np.zeros(PARTICLES + 1), np.zeros(len(peers), np.complex128), 0
     unrest = _unrest(own[0], peers, clouds)
     v = short = seen = expected = rumour = 0.0
@@ -238,7 +230,7 @@ def relax(
             and abs(length(twin - clouds[slot, 0, 0]) - length(own[0] - clouds[slot, 0, 0])) > OFF_AXIS_M
         ):
             continue
-        if (in_touch and row[MISSED] >= LOST) or (core and _tier(row) < footing):
+        if core and _tier(row) < footing:
             continue
         theirs = clouds[slot, _nearest_mode(own[0], clouds[slot], row)]
         u, predicted, variance = _link(own, theirs, row, noise[slot], scale, residuals)

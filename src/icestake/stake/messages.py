@@ -12,7 +12,7 @@ from icestake.stake.mesh import keep_pace, read_beliefs, relax, witnesses
 from icestake.stake.mixture import reduce_mixture
 from icestake.stake.mode import NOW, PACE, STEP, TOLD, Mode
 from icestake.stake.model import Model
-from icestake.stake.neighbours import CORE, HEARSAY, MISSED, MODES, RANGE, WIDTH, Neighbours
+from icestake.stake.neighbours import CORE, HEARSAY, MODES, RANGE, WIDTH, Neighbours
 from icestake.stake.particles import Cloud
 from icestake.stake.rings import multiply
 
@@ -57,11 +57,6 @@ class Messages:
     def count(self, modes: int | None = None) -> int:
         """The ranged peers with this many modes, or with any."""
         return int(np.count_nonzero(self._placed(modes)))
-
-    def fresh_share(self) -> float:
-        """Of the placed peers, those heard since this stake's last step."""
-        placed = self._placed(1)
-        return float((self._neighbours.table[placed, MISSED] == 0).sum() / max(placed.sum(), 1))
 
     def _placed(self, modes: int | None = None) -> np.ndarray:
         table = self._neighbours.table

@@ -7,13 +7,11 @@ from icestake.stake.kernel import inner, kernel
 from icestake.stake.particles import PARTICLES, Cloud, distance_between, new_clouds, spread
 
 PLAIN_GAIN = 0.9
-BRISK_GAIN = 1.8  # of a small step, which is part of a smooth motion of the whole mesh ...
-CARRIED = 0.9  # ... and of which this share is carried into every later round, as pace
+BRISK_GAIN = 1.6  # of a small step, which is part of a smooth motion of the whole mesh ...
+CARRIED = 0.6  # ... and of which this share is carried into every later round, as pace
 DRAG = 0.02  # the share of its pace that a stake loses in a round ...
 SETTLED_DRAG = 0.4  # ... and once it has nothing to say, or every new reading would leave the mesh ringing
 SMALL_STEP_M = 0.2
-SLOT_DRAG = 0.06  # what peers that wake in the stake's own slot add by being a whole round old
-YOUNG_DRAG, YOUNG_STEPS = 0.14, 3.0  # Nesterov's schedule: more drag at first, so that quick motions do not ring
 ADRIFT_M = 6.0  # a world's whole mesh may float this far ...
 TETHER, TETHER_PER_PULL = 3e-4, 0.08  # ... and is drawn back by this share of any more, in each step
 ROUND = 0.25  # share of a cloud's covariance that is made round: few particles can come out flat by chance
@@ -24,18 +22,7 @@ TOLD, PACE, STEP, NOW, NEXT_PACE, BEST, SHIFT = range(7)
 
 
 class Mode:
-    __slots__ = (
-        "age_s",
-        "clouds",
-        "local_m2",
-        "moved_m",
-        "rows",
-        "speed_variance",
-        "steps",
-        "velocity",
-        "width_m",
-        "world",
-    )
+    __slots__ = ("age_s", "clouds", "local_m2", "moved_m", "rows", "speed_variance", "velocity", "width_m", "world")
 
     def __init__(self, cloud: Cloud) -> None:
         self.clouds = new_clouds(SHIFT + 1)
@@ -44,7 +31,6 @@ class Mode:
         self.world = as_gaussian(cloud)
         self.width_m = self.world.major_m
         self.moved_m = math.inf
-        self.steps = 0
         self.local_m2 = 1.0  # its variance if the neighbours were exact
         self.age_s = -1.0  # of the GPS fixes behind `world`; negative while there are none
         self.velocity, self.speed_variance = 0.0j, math.inf
@@ -67,15 +53,7 @@ def _tether(cloud: Cloud, shift: Cloud, share: float) -> None:
 
 @kernel
 def advance(
-    clouds: Cloud,
-    brisk: bool,
-    waited: int,
-    steps: int,
-    fresh: float,
-    image: Cloud,
-    unseen: float,
-    least_pull: float,
-    slack: float,
+    clouds: Cloud, brisk: bool, waited: int, image: Cloud, unseen: float, least_pull: float, slack: float
 ) -> tuple[complex, float, complex, float, float]:
     """Takes the step, then pulls the mode towards the landmarks' image if that is sharper or the two disagree.
 
@@ -83,8 +61,6 @@ def advance(
     the variance that disagreement with the image adds, and how far the cloud is from what the neighbours have.
     """
     told, step, now, best, shift = clouds[TOLD], clouds[STEP], clouds[NOW], clouds[BEST], clouds[SHIFT]
-    for k in range(PARTICLES + 1):
-        step[k] -= (YOUNG_DRAG / (1.0 + steps / YOUNG_STEPS) - SLOT_DRAG) * clouds[PACE, k]
     small = 1.0 / (1.0 + (2.0 * spread(step, step, 0.0)[0] + norm2(step[0])) / SMALL_STEP_M**2)
     gain = 1.0 + (BRISK_GAIN - 1.0) * small if brisk else PLAIN_GAIN
     for k in range(PARTICLES + 1):
@@ -98,8 +74,7 @@ def advance(
         for k in range(PARTICLES + 1):
             now[k] += pull * (image[k] - shift[k] - now[k])
     _tether(now, shift, TETHER + TETHER_PER_PULL * pull)
-    carried = CARRIED * small * gain / max(waited - 2, 1)  # a step that took long to build up says less
-    carried *= (0.1 + 0.9 * fresh) * (steps + 1.0) / (steps + 1.0 + YOUNG_STEPS)
+    carried = CARRIED * small * gain / waited  # a step that took several rounds to build up says less
     for k in range(PARTICLES + 1):
         clouds[NEXT_PACE, k] = (1.0 - pull) * (clouds[PACE, k] + carried * step[k])
         best[k] = now[k] - (1.0 - pull) * max(gain - 1.0, 0.0) * step[k]

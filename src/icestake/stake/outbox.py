@@ -5,7 +5,6 @@ from collections.abc import Hashable
 from icestake.stake import wire
 
 REPEAT_GAPS = (1, 3, 9, 27, 81, 240)  # in rounds; as in Trickle (RFC 6206), repeats thin out while nothing changes
-KEPT_BYTES, RUSH_ROUNDS = 80, 16  # after the rush, a late repeat leaves the next belief its bytes
 _RANK = {
     wire.RANGES: 0.0,
     wire.PATCH: 1.0,
@@ -82,7 +81,7 @@ class Outbox:
         left = []
         for item in items:
             size = len(item.body) + (0 if item.kind in bodies else wire.SECTION_BYTES)
-            if size > room - KEPT_BYTES * (item.sends >= max(item.eager, 2) and self.round > RUSH_ROUNDS):
+            if size > room:
                 left.append(item)
                 continue
             room -= size

@@ -211,8 +211,6 @@ class Stake:
         cost = self._model.sheet.ranging.exchange_bytes
         share = 0.8 if wanted[0].link is None else 0.4
         spare = max(self._budget.available(self._now_s) - self._speaker.kept_bytes(self._now_s), 0)
-        if wanted[0].link is not None:  # a second reading leaves two beliefs their bytes
-            spare = max(spare - 150, 0)
         affordable = int(share * spare) // max(cost, 1)
         asked = [peer for peer in wanted if peer.address in free][:affordable]
         self._budget.spend(cost * len(asked))
