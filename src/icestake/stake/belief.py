@@ -27,6 +27,7 @@ HINGE = 4.0  # stakes nearly in a line buckle, and then seem stiffer than they a
 PROOF_ROUNDS = 20  # how long a thin mesh remembers its variance ...
 STEADY, MOST_UNPROVEN = 1.2, 1.7  # ... the factor of fall that is only noise, and the most that counts beyond that
 LONG_ROUNDS = 25  # a piece that had two sides for this long has no mesh yet when one side wins
+CROWD_PACE_M = 0.02  # at most: a backbone is light, and stakes that rejoin it would fling it ahead of its anchors
 SAVED_ROUNDS = 40  # after a restart, the saved cloud is of use for this long
 GPS_WAIT_ROUNDS = 4  # a GPS stake that joins late first listens for a mesh that is already there
 
@@ -249,6 +250,8 @@ class Belief:
         brisk = self._links >= 3 and len(self.modes) == 1
         if not brisk:
             rows[PACE][:] = 0.0
+        elif self._neighbours.crowded and (pace_m := abs(rows[PACE][0])) > CROWD_PACE_M:
+            rows[PACE][:] *= CROWD_PACE_M / pace_m
         twin = self.modes[-1] if mode is self.modes[0] else self.modes[0]
         self._links, misfit, self.misfit, mode.local_m2, exposed = self._messages.relax(mode, not self.confirmed, twin)
         pull = self._anchoring.pull(self.age, mode.width_m) if self.confirmed and landmarks.receiver is None else -1.0
