@@ -120,6 +120,12 @@ def test_nobody_is_slowed_where_the_air_has_room(stakes, collisions):
     assert min(crowd_round(stakes, collisions)) >= 139
 
 
+def test_a_hub_has_the_backbones_share_whatever_its_address():
+    budget = Budget(RadioSheet(collisions=True), 60, 7200.0, 119)
+    budget.hear(range(119), is_hub=True)
+    assert budget.available(7260.0) == pytest.approx(crowd_round(120)[0], abs=1)
+
+
 def test_the_refill_recovers_when_the_crowd_has_gone():
     budget, spent = Budget(RadioSheet(collisions=True), 60, 7200.0, 10**6), []
     for index in range(1, 131):

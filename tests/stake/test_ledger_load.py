@@ -141,3 +141,12 @@ def test_where_frames_collide_the_unheard_are_refilled_too_if_most_neighbours_re
         section = ledger.compose(now_s, 200)
         sent = {peer: now_s for peer in (talker, unheard) if wire.tag(peer) in section} | sent
     assert sent == ({unheard: 1500} if presumed else {})
+
+
+@pytest.mark.parametrize(("links", "is_hub"), [(12, False), (30, True)])
+def test_where_frames_collide_a_stake_that_refills_many_links_is_a_hub(links, is_hub):
+    ledger = hub(links, means=COLLIDING)
+    for peer in PEERS[:60]:
+        ledger.hear(peer, WIPED, 600.0)
+    ledger.sync(600.0)
+    assert ledger.load.pressed and ledger.load.is_hub == is_hub

@@ -47,9 +47,10 @@ class Budget:
         if self.bytes_per_s * round_s < POOR_BYTES_PER_ROUND:
             self.supply = Supply.POOR
 
-    def hear(self, senders: Iterable[int]) -> None:
+    def hear(self, senders: Iterable[int], is_hub: bool = False) -> None:
         """Takes the senders of a wake's frames. Where frames collide, a crowd slows the refill."""
         if self._air:
+            self._air.is_hub = is_hub
             self._air.hear(senders)
 
     def available(self, now_s: float) -> int:

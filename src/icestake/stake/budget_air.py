@@ -17,6 +17,7 @@ class Air:
     """Who shares the channel. Call `hear` once in every wake."""
 
     def __init__(self, own_address: int, bandwidth_bps: float) -> None:
+        self.is_hub = False  # it has a backbone stake's readings to give back, whatever its address
         self._own, self._bytes_per_s = own_address, LOAD * bandwidth_bps / 8
         self._heard: set[int] = set()
         self._heard_lately: set[int] = set()
@@ -39,6 +40,6 @@ class Air:
         backbone = min(len(self._heard) + 1, BACKBONE)
         listeners = len(self._heard) + 1 - backbone
         loud = min(wanted_bytes_per_s, self._bytes_per_s / (backbone + LISTENER_WEIGHT * listeners))
-        if self._lower < BACKBONE:
+        if self._lower < BACKBONE or self.is_hub:
             return loud
         return min(loud, (self._bytes_per_s - backbone * loud) / listeners)

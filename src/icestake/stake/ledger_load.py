@@ -17,6 +17,7 @@ class Load:
     def __init__(self, own_address: int, means: Means, senders: Senders, round_s: float) -> None:
         self.pressed = False  # refills need all the stake's bytes, so it must send nothing else
         self.hushed = False  # a crowd's refills need the air
+        self.is_hub = False  # it needs a backbone stake's share of that air
         self.notice = b""
         self._own, self._means, self._senders, self._round_s = own_address, means, senders, round_s
         self._full = self._warned = False
@@ -32,6 +33,7 @@ class Load:
         self.pressed = bool(outbox.errands) and outbox.pressed(now_s, self.jammed)
         hushed_until_s = self._senders.refilling_s + HUSH_ROUNDS * self._round_s
         self.hushed = self.jammed and (self.pressed or now_s < hushed_until_s)
+        self.is_hub = self.hushed and len(book.link_bytes) > CROWD
         if self.hushed:
             outbox.postpone_offers(now_s + self._round_s / 2)
         if self.pressed:

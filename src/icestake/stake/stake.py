@@ -83,7 +83,7 @@ class Stake:
         dropped = self.frames_dropped
         heard: list[tuple[Peer, list[tuple[int, bytes]]]] = []
         messages = self._deframer.messages(self._crowd.sift(frames, now_s))
-        self._budget.hear(message.sender for message in messages)
+        self._budget.hear((message.sender for message in messages), ledger.load.is_hub)
         for message in messages:
             body = message.body
             for_ledger = body[2 : 2 + body[1]] if len(body) > 1 and body[0] == wire.LEDGER else b""

@@ -8,7 +8,7 @@ from typing import NamedTuple
 
 from icestake.stake.ports import ADDRESS_BYTES, Frame
 
-VERSION = 4
+VERSION = 5
 _WHOLE, _FRAGMENT = VERSION << 1, VERSION << 1 | 1
 _HAS_GPS = 0x80  # in the format byte
 _HEADER = struct.Struct("<BIHBBH")  # format, address (low, high), boot, serial, altitude
