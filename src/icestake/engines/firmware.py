@@ -1,7 +1,6 @@
 """The stake code as engines load it, with a rehearsal that compiles its kernels before any process is forked."""
 
 import cmath
-import struct
 from collections.abc import Callable
 from functools import cache
 
@@ -9,6 +8,7 @@ from icestake.stake.disk import Disk
 from icestake.stake.gaussian import mahalanobis2
 from icestake.stake.hinge import solve_hinge
 from icestake.stake.model import model_of
+from icestake.stake.neighbours import Neighbours
 from icestake.stake.ports import DataSheet, Fix, Frame, StakeConfig
 from icestake.stake.pose import Pose
 from icestake.stake.stake import Stake
@@ -46,11 +46,10 @@ def warm_up(make_disk: Callable[[str], Disk] = MemoryDisk) -> None:
 @cache
 def _solve_a_hinge() -> None:
     """The rehearsal's neck has too few stakes around it for that. Few stakes ever solve one, so once is enough."""
-    model, words = model_of(DataSheet(), _BOX, 60.0), []
+    model, lists = model_of(DataSheet(), _BOX, 60.0), b""
     for owner in (0, 1):
-        words += [owner, len(_HINGE) - 1]
-        for tag, place in enumerate(_HINGE):
-            words += [tag, round(abs(place - _HINGE[owner]) / model.range_unit_m)] * (tag != owner)
+        ranges = {tag: abs(place - _HINGE[owner]) for tag, place in enumerate(_HINGE) if tag != owner}
+        lists += Neighbours(owner, 0, model).pack_list(ranges)
     near, far = ({tag: (_HINGE[tag], 0.1) for tag in side} for side in ((0, 1, 2, 3), (0, 1, 4, 5)))
     guess = Pose(0j, (0j, 0j), (1 + 0j, 1 + 0j), 1.0, 0.01, 0.0, 0.0)
-    solve_hinge(guess, near, far, struct.pack(f"<{len(words)}H", *words), 1.0, model)
+    solve_hinge(guess, near, far, lists, 1.0, model)
