@@ -100,7 +100,7 @@ A one-way link does no harm until its push comes back by some path. So I drew th
 
 With tiers alone, the first crowd turns by 0.021 rad in its first hour. I took the limit on pace out, and that was wrong. A backbone of 16 is light, and links cannot pull both ways while
 wiped stakes rejoin it. With `benchmarks.refills plain --order half --seed 61` it turned by 0.03 rad in ten rounds, and coverage fell to 73%. The limit is back, and that run keeps 98.5%.
-Without it, 13 clusters of 900 among 1,500 stakes also ended with a median error of 0.69 m, against 0.62 m.
+Without it, 13 clusters of 900 among 1,500 stakes ended with a median error of 0.70 m, against 0.63 m before all these changes. With it, seven of them end at 0.67 m, against 0.64 m.
 
 Two small imbalances remain. The ends of a link disagree until a new reading has crossed it, which at round 40 can be half of a backbone's links. And a new peer counts as two-way until its list is heard,
 which left up to 11 such links in a core of 660. Counting a stand-in for an absent peer as one-way changed nothing.
