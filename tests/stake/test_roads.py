@@ -57,3 +57,12 @@ def test_a_stake_is_at_an_edge_if_one_side_of_its_patch_is_empty():
     assert edgeness(np.r_[0, ring] + 500j) == 0.0
     assert edgeness(np.r_[0, ring[ring.real > 0]] + 500j) == 1.0
     assert edgeness(np.r_[0, ring[ring.real < 0]]) == 1.0
+
+
+@pytest.mark.parametrize(("road_m", "taken"), [(120.0, True), (200.0, False)])
+def test_a_point_with_a_gps_stakes_tag_is_that_stake_only_if_the_road_fits(road_m, taken):
+    beacon, out = np.zeros(10), np.zeros(8)
+    beacon[[PATH, TAG]] = road_m, 0x30007
+    nobody = np.zeros((1, 8)), np.zeros(1, np.int64), np.zeros((1, LINK_FIELDS), complex), np.zeros((1, COLUMNS))
+    derive(beacon, *nobody, np.array([1, 7]), np.array([0j, 100 + 0j]), np.ones(2), 90.0, 0.0, 0.0, out)
+    assert (out[ROAD] < np.inf) == taken

@@ -25,7 +25,7 @@ STAMP_M = 0.3  # ... and whenever the fastest ice could have moved this far
 RESURVEY_M = 0.5  # patches are rebuilt when the ice has moved this far, at most hourly
 FIRM_M2 = 0.5  # the vectors and the particles already allow for a tie as loose as this
 RESIGHT_ROUNDS = 8
-CHECKED, CHECK_ROUNDS = 4, 10  # landmarks that can outvote a wrong one, and how long a thin mesh waits for them
+CHECKED, CHECK_ROUNDS = 4, 10  # landmarks that can outvote a wrong one, and how long a stake waits for more
 
 
 class Landmarks:
@@ -106,20 +106,20 @@ class Landmarks:
         elif self.neck.pose and self.count == 2:  # the pose refutes both images, and no third vector can check them
             images = 0
             self.vectors.renounce()
-        elif self.count > 1 and self._awaits_more():
+        elif self.count > 1 and self._awaits(CHECKED) and self.frame.thin:
             images = 0
         self.images = [self._along_arc(as_gaussian(self.clouds[i])) for i in range(images)]
-        if images == 2:
+        if images == 2 and not (self.count == 2 and self._awaits(3)):
             possible = [i for i, image in enumerate(self.images) if not self.rule_out(image, now_s)]
             if len(possible) == 1:
                 self.clouds[0], self.images = self.clouds[possible[0]], [self.images[possible[0]]]
         return True
 
-    def _awaits_more(self) -> bool:
-        """Among few links a first vector may have come through a folded patch, and two or three cannot show it."""
+    def _awaits(self, count: int) -> bool:
+        """A first vector may have come through a folded patch. One other cannot show it, nor can two among few links."""
         self._first_sighted = min(self._first_sighted, self._sighted)
         early = self._sighted < self._first_sighted + CHECK_ROUNDS
-        return early and self.frame.thin and self.count < min(CHECKED, len(self.beacons.held))
+        return early and self.count < min(count, len(self.beacons.held))
 
     def _sight(self, vectors: Floats, point: complex, error: Cloud, now_s: float, out: Cloud) -> tuple[int, int]:
         """See `sighting.sight`."""
