@@ -14,7 +14,7 @@ from icestake.stake.landmarks import Landmarks
 from icestake.stake.messages import MAX_HEARSAY, Messages
 from icestake.stake.mode import NOW, PACE, SHIFT, TOLD, Mode, advance, coast
 from icestake.stake.model import Model
-from icestake.stake.neighbours import MAX_MODES, Neighbours
+from icestake.stake.neighbours import CORE, MAX_MODES, Neighbours
 from icestake.stake.particles import Cloud, new_clouds
 from icestake.stake.tie import Anchor, Tie
 
@@ -77,10 +77,20 @@ class Belief:
         """A patch that too few landmarks reach is a rigid piece on a doubtful hinge."""
         return self._landmarks.frame.patch is not None and not self._landmarks.images
 
+    @property
+    def _only_follows(self) -> bool:
+        """In a crowd, two kinds of stake stay out of the core: a GPS stake at its fringe, whose anchor needs every
+        link, and one that may mute a peer, whose link would then pull one way."""
+        if self._landmarks.receiver is not None:
+            return self._neighbours.at_fringe
+        return self._once_two_sided and not self.confirmed
+
     def update(self, now_s: float, new_images: bool) -> None:
         self._now_s = now_s
         self._anchoring.begin_round(now_s, bool(self.modes))
         self._messages.read()
+        if self._neighbours.crowded and self._only_follows:
+            self._messages.flags &= ~CORE
         if self._once_two_sided and (patch := self._landmarks.frame.patch):
             mute_misplaced(self._neighbours, patch, self._model.range_m)
         if new_images or not self.confirmed:
