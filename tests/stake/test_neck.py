@@ -16,9 +16,10 @@ from icestake.stake.beacons import PATH, Beacons
 from icestake.stake.neck import Neck
 from icestake.stake.neighbours import RANGE, Neighbours, Peer
 from icestake.stake.outbox import Outbox
+from icestake.stake.particles import new_clouds
 from icestake.stake.patch import FLIP, LINK_FIELDS, NOISE, PIVOT, ROTATION, SHIFT, Patch
 from icestake.stake.ports import Frame, address
-from icestake.stake.pose import HANDS, Pose, average, handed
+from icestake.stake.pose import HANDS, Pose, average, handed, refine
 from icestake.stake.roads import PX, PY, ROAD, STRIP_THIN, hop_noise, thinness
 from icestake.stake.vectors import Vectors
 from tests.stake.net import MODEL, Net, grid, holds, opened, rewritten
@@ -161,6 +162,15 @@ def test_stakes_on_the_neck_whose_patches_are_turned_do_not_turn_the_spur(monkey
     monkeypatch.setattr(Vectors, "offered_by", offered)
     net.run(30)
     assert turned and all(net.covered(name) and len(net.estimate(name).region) == 2 for name in far)
+
+
+@pytest.mark.parametrize("hand", HANDS)
+@pytest.mark.parametrize("bearing", range(6))
+def test_a_lobe_is_as_long_as_its_pose_says_on_any_bearing(hand, bearing):
+    beacons, cloud, heading = Beacons(1, Outbox(), MODEL), new_clouds(), cmath.rect(1, bearing)
+    known = beacons.table, beacons.clouds, np.full((len(beacons.table), 8), math.inf)
+    refine(hand, 0j, 0j, heading, 3.0**2, 0.02**2, *known, 200 + 0j, 0.0, MODEL.bound_m_per_s, cloud)
+    assert np.mean((cloud[1:] / heading).imag ** 2) == pytest.approx(3.0**2 + (200 * 0.02) ** 2)
 
 
 def pose_at(places: tuple[complex, complex], headings: tuple[complex, complex], turn_rad2: float = 1e-4) -> Pose:

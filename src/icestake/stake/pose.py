@@ -10,7 +10,7 @@ from icestake.stake import particles
 from icestake.stake.beacons import FIX_ERROR, PATH, VARIANCE, VECTOR_DRAWS
 from icestake.stake.correction import fix_at
 from icestake.stake.gaussian import colour, dot, mahalanobis2, solve, unit
-from icestake.stake.kernel import kernel
+from icestake.stake.kernel import inner, kernel
 from icestake.stake.linalg import Floats, factor, substitute
 from icestake.stake.particles import PARTICLES, Cloud, draws
 from icestake.stake.patch import FLIP, PIVOT, ROTATION, SHIFT
@@ -126,6 +126,20 @@ def _dissent_rad2(poses: list[Pose], headings: tuple[complex, ...]) -> float:
     return excess / sum(1.0 / pose.turn_rad2 for pose in poses)
 
 
+@inner
+def _errors() -> tuple[Cloud, Cloud]:
+    """Unit draws of the shift, and of the turn and its sag. So few particles are correlated by chance, which would make
+    a lobe's length depend on its compass bearing. So the shift's share in the turn is taken out."""
+    shifts, turns = draws(particles.SHARED_PATH, 0), draws(particles.SHARED_PATH, 1)
+    shared = 0.0j
+    for k in range(1, PARTICLES + 1):
+        shared += shifts[k] * turns[k].real / PARTICLES
+    for k in range(1, PARTICLES + 1):
+        turn = (turns[k].real - dot(shared, shifts[k])) / math.sqrt(1.0 - dot(shared, shared))
+        turns[k] = complex(turn, turns[k].imag)
+    return shifts, turns
+
+
 @kernel
 def refine(
     hand: int,
@@ -146,7 +160,7 @@ def refine(
 
     Returns the chi-square. Row 0 of `steps` moves the pose, and the other rows are its error in each world.
     """
-    shifts, turns = draws(particles.SHARED_PATH, 0), draws(particles.SHARED_PATH, 1)
+    shifts, turns = _errors()
     steps, normal = np.zeros((PARTICLES + 1, 3)), np.zeros((3, 3))
     moved, turned, chi = 0.0j, 0.0, 0.0
     for _ in range(4):
