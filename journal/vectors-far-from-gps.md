@@ -47,7 +47,7 @@ The factors came from a search on a proper scoring rule over 104 of these layout
 
 **A wrong simplification.** The search also said that a strip's extra bend could go. I tried a strip 70 m wide hanging off a sheet only because a ridge test had failed
 for another reason. Without the bend, 14 of 120 such layouts were too confident, against 4 before. With it, 1 is.
-A strip's stakes count as 0.3 of an edge. At 0.5, where that figure was taken, a ridge's lobes were 2.57 times the central solve's, over their limit of 2.5; at 0.3 they are 2.31.
+A strip's stakes count as half an edge. I cut that to 0.3 when one ridge's lobes passed their limit, and [that was the wrong mend](defence-against-mirrors.md#a-strips-lobes).
 
 ## The real stakes gained nothing at first
 

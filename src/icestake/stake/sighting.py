@@ -13,7 +13,7 @@ from icestake.stake.correction import SHEAR, fix_at
 from icestake.stake.gaussian import colour, dot, length, mahalanobis2, norm2, solve, unit
 from icestake.stake.kernel import inner, kernel
 from icestake.stake.linalg import Floats, factor, substitute
-from icestake.stake.particles import PARTICLES, Cloud, draws
+from icestake.stake.particles import PARTICLES, Cloud, draws, spread
 from icestake.stake.patch import procrustes
 from icestake.stake.patch_graph import Ints, Points
 from icestake.stake.roads import BX, BY, PX, PY, ROAD, SURVEYED, V
@@ -26,6 +26,7 @@ SHEET_GAIN = 0.35
 RIPPLED, RIPPLE = 0.5, 8.0  # the share of a vector's variance that varies, over this many radio ranges
 SHEET_BEND = 0.08  # of a shared road's bending, where it is one of many side by side ...
 STRIP_BEND = 2.0  # ... and where one blocked path can put a kink in it
+STRIP_EXCUSED = 3.0  # of the chi-square of a strip's only two landmarks: the fit undoes the bend that caused it
 SAME_ROAD_RAD = 0.45  # landmarks within this angle are reached through the same stakes, and share their errors
 
 
@@ -143,6 +144,15 @@ def _bend_variance(table: Floats, slots: Ints, fix: Points, vectors: Floats) -> 
     return (nearest[V] + math.hypot(nearest[BX], nearest[BY])) * share**3
 
 
+@inner
+def _even_out(twins: Cloud) -> None:
+    """Exact mirror images are equally wide. Chance correlations among the draws widen one and narrow the other."""
+    one, other = spread(twins[0], twins[0], 0.0)[0], spread(twins[1], twins[1], 0.0)[0]
+    for k in range(1, PARTICLES + 1):
+        twins[0, k] *= math.sqrt(0.5 * (one + other) / one)
+        twins[1, k] *= math.sqrt(0.5 * (one + other) / other)
+
+
 @kernel
 def sight(
     table: Floats,
@@ -189,7 +199,8 @@ def sight(
     chi, step = np.zeros(2), np.zeros(4)
     for image in range(2):
         position, rotation, chi[image] = _fit(vector, fix, v, b, 1.3 * scale_sigma, trust, normal)
-        worse = math.sqrt(max(1.0, (chi[image] + 1.0) / (2 * used - 2)))  # landmarks that disagree widen the image
+        misfit = chi[image] - (STRIP_EXCUSED if strip and n == 2 else 0.0)
+        worse = math.sqrt(max(1.0, (misfit + 1.0) / (2 * used - 2)))  # landmarks that disagree widen the image
         out[image, 0] = position
         for k in range(1, PARTICLES + 1):
             for p in range(4):
@@ -211,6 +222,8 @@ def sight(
             sideways = 1j * unit(fix[0] - position) * (bend_m * bend[k].real)
             out[image, k] = complex(step[0], step[1]) + sideways + own_error[k]
         _mirror(vector, b)
+    if n == 2:
+        _even_out(out)
     if not math.isfinite(chi[0] + chi[1] + norm2(out[0, 1] + out[1, 1] + out[0, 0] + out[1, 0])):
         return 0, n
     if chi[1] < chi[0]:

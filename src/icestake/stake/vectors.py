@@ -16,7 +16,7 @@ from icestake.stake.neighbours import MAX_PEERS, RANGE, Neighbours, Peer
 from icestake.stake.outbox import Outbox
 from icestake.stake.roads import BX, BY, FRAME, PX, PY, ROAD, ROAD_UNITS, SURVEYED, V, derive
 
-STRIP_EDGE = 0.3  # in place of `LocalFrame.edge`: a strip's bend is allowed for apart, in the sighting
+STRIP_EDGE = 0.5  # in place of `LocalFrame.edge`: a strip's bend is allowed for apart, in the sighting
 THIN_EDGE = 0.2  # at least, in a thin sheet: its inside is no firmer for being wide
 RECEDING = 4.0  # of rank: a long road that grows may have lost its source, and must count up to its limit quickly
 YOUNG_ROUNDS = 13  # a first vector rests on the first parent to be heard, so this long its repeats carry the newest
