@@ -101,6 +101,14 @@ def test_a_neck_stake_with_few_links_that_seems_off_the_line_decides_nothing():
     assert [doubtful >> i & 1 for i in range(14)] == [0] * 9 + [1] * 5
 
 
+def test_a_stake_on_a_neck_keeps_one_side_though_its_first_peer_is_just_off_the_line():
+    spur, glacier = [55 + 35j, 60 + 14j, 55 - 35j], [-50 + 35j, -50 - 35j]
+    z = np.array([0, -54 + 4j, *spur, *glacier, -30, -15, 15, 30])
+    used = (np.abs(z[:, None] - z) < 90) & ~np.eye(len(z), dtype=bool)
+    doubtful, _ = doubts(z, used.astype(float), np.zeros(len(z), np.int64))
+    assert [doubtful >> i & 1 for i in range(2, 7)] == [0, 0, 0, 1, 1]
+
+
 @njit
 def doubts(z, used, strangers):
     return settle_flips(z, used, strangers, 3.6, 81.0)

@@ -13,6 +13,7 @@ Points = NDArray[np.complex128]
 Ints = NDArray[np.int64]
 _CANDIDATES = 192
 SILENCES = 2  # missing links that it takes to decide a side
+NECK = 4  # stakes in a line
 FEW, PUSHED = 0.6, 3.5  # of the patch's mean number of links, and of the band that counts as a line
 
 
@@ -177,11 +178,12 @@ def _gain(z: Points, strangers: Ints, part: int, others: int, at: complex, mirro
 
 @inner
 def _flip_parts(
-    z: Points, links: Ints, strangers: Ints, off_line: int, at: complex, mirror: complex, near_m: float
+    z: Points, links: Ints, strangers: Ints, off_line: int, first: int, at: complex, mirror: complex, near_m: float
 ) -> tuple[int, bool]:
     """Mirrors each part that fits the missing links better so. Returns those that fit alike, and whether any moved."""
     left, doubtful, moved = off_line, 0, False
-    for start in range(len(z)):
+    for turn in range(-1, len(z)):
+        start = first if turn < 0 else turn
         if left >> start & 1:
             part = _reachable(links, start, left, -1)
             gain = _gain(z, strangers, part, ~part, at, mirror, near_m) if left != off_line else -SILENCES
@@ -198,18 +200,19 @@ def _flip_parts(
 
 @inner
 def _untied(
-    z: Points, links: Ints, firm: int, strangers: Ints, off_line: int, at: complex, mirror: complex, near_m: float
-) -> int:
+    z: Points, links: Ints, firm: int, strangers: Ints, off_line: int, first: int, at: complex, mirror: complex,
+    near_m: float,
+) -> int:  # fmt: skip
     """The stakes that nothing ties to the first part. Two halves of a spur keep each other apart, and can still be
     mirrored together."""
-    tied, before = 0, -1
+    tied, before = _reachable(links, first, off_line, firm), 0
     while tied != before:
         left, before = off_line & ~tied, tied
         for start in range(len(z)):
             if left >> start & 1:
                 part = _reachable(links, start, left, firm)
                 left &= ~part
-                if not tied or _gain(z, strangers, part, tied, at, mirror, near_m) <= -SILENCES:
+                if _gain(z, strangers, part, tied, at, mirror, near_m) <= -SILENCES:
                     tied |= part
     return off_line & ~tied
 
@@ -219,7 +222,10 @@ def settle_flips(z: Points, used: Floats, strangers: Ints, band_m: float, near_m
     """Finds the parts that hang on a line of stakes, and so fit the ranges equally well when mirrored in it.
 
     Such a part is mirrored in place if that explains missing links better; the one with the stake nearest the front of
-    the list stays put. Returns a bit for each stake whose side nothing decides, and whether anything moved.
+    the list stays put. A peer just off a neck does not count for that: it is on some of the lines through the neck and
+    off others, so that both sides would be given up.
+
+    Returns a bit for each stake whose side nothing decides, and whether anything moved.
     """
     n = len(z)
     links, held, mean_held = np.zeros(n, np.int64), np.zeros(n), 0.0
@@ -230,15 +236,17 @@ def settle_flips(z: Points, used: Floats, strangers: Ints, band_m: float, near_m
     doubtful, moved = 0, False
     for a in range(n):
         for b in range(a):
-            along, off_line, firm, first = unit(z[b] - z[a]), 0, 0, 0
+            along, off_line, firm, first, clear, on_line = unit(z[b] - z[a]), 0, 0, 0, -1, n
             for i in range(n - 1, -1, -1):
                 off_m = abs(((z[i] - z[a]) * along.conjugate()).imag)
                 if off_m > band_m:
-                    off_line, first = off_line | 1 << i, i
+                    off_line, first, on_line = off_line | 1 << i, i, on_line - 1
+                    clear = i if off_m > PUSHED * band_m or i == 0 else clear
                     # Two links fit wherever their ends are, and a blocked path can push a stake with few off the line.
                     firm |= int(held[i] > 2 and (held[i] > FEW * mean_held or off_m > PUSHED * band_m)) << i
+            first = clear if on_line >= NECK and clear >= 0 else first
             if off_line and _reachable(links, first, off_line, firm) != off_line:
-                alike, flipped = _flip_parts(z, links, strangers, off_line, z[a], along * along, near_m)
-                doubtful |= alike | _untied(z, links, firm, strangers, off_line, z[a], along * along, near_m)
+                alike, flipped = _flip_parts(z, links, strangers, off_line, first, z[a], along * along, near_m)
+                doubtful |= alike | _untied(z, links, firm, strangers, off_line, first, z[a], along * along, near_m)
                 moved |= flipped
     return doubtful, moved
