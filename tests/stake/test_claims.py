@@ -11,13 +11,20 @@ from benchmarks.defences.ridge import DISTINCT_M, parts_of
 from icestake.engines.firmware import Stake
 from icestake.engines.sim import run_sim
 from icestake.record.check import check_runs
-from icestake.stake.claims import rest_on_one
+from icestake.stake import wire
+from icestake.stake.claims import Claims, one_off_the_line
+from icestake.stake.messages import Messages
+from icestake.stake.neighbours import MODES, Neighbours
+from icestake.stake.particles import new_clouds
+from icestake.stake.patch import Patch
 from icestake.world.builtin.scenarios import BUILT_IN
 from icestake.world.scenario import load_scenario
+from tests.stake.net import MODEL
 
 RADIO_M = 90.0
 NECK = [0j, 20 + 1j, 40 - 1j, 60 + 0j]
 SQUARE = [0j, 50 + 0j, 50j, 50 + 50j]
+PLACES = [0j, 40 + 50j, -35 + 20j, 10 - 45j, 60 - 10j, -50 - 30j, -5 + 70j]  # the stake itself is on the axis
 
 
 @pytest.mark.parametrize(
@@ -35,7 +42,7 @@ SQUARE = [0j, 50 + 0j, 50j, 50 + 50j]
     ],
 )
 def test_a_side_rests_on_one_claim_if_the_rest_are_in_line(claims, fixes, expected):
-    assert rest_on_one(claims, fixes, RADIO_M) == expected
+    assert one_off_the_line(claims, fixes, RADIO_M) == expected
 
 
 @pytest.mark.parametrize("seed", [8002, 9007, 9009])
@@ -63,3 +70,28 @@ def test_a_liar_beside_the_axis_costs_no_stake_a_side_in_the_first_rounds(tmp_pa
     for t_s, now in outcome.published(rows):
         for side in (places[rows], np.array([images[row] for row in rows])):
             assert now.covers(side.real, side.imag).all(), t_s
+
+
+def heard(claims: dict[int, complex], peers: int = 6) -> list[int]:
+    """The peers that are still believed. The patch has a frame of its own, turned and mirrored."""
+    neighbours, places = Neighbours(1, 0, MODEL), np.array(PLACES[: peers + 1])
+    for number in range(1, peers + 1):
+        peer, _ = neighbours.admit(wire.Message(number + 1, 0, 0.0, 0, b""), 0.0)
+        neighbours.table[peer.slot, MODES] = 1
+        neighbours.clouds[peer.slot, 0, 0] = 500 + claims.get(number, places[number])
+    patch = Patch(np.arange(1, peers + 2), 1j * places.conj(), np.ones(peers + 1))
+    Claims(neighbours, Messages(neighbours, MODEL, new_clouds()), MODEL.range_m).mute_misplaced(patch)
+    return (1 + np.flatnonzero(neighbours.table[:, MODES])).tolist()
+
+
+def test_a_mirror_image_that_fits_its_range_exactly_is_not_heard():
+    assert heard({1: PLACES[1].conjugate()}) == [2, 3, 4, 5, 6]
+
+
+@pytest.mark.parametrize(
+    "claims, peers",
+    [({}, 6), ({1: PLACES[1] + 8}, 6), ({1: 40 - 50j, 2: -35 - 20j}, 6), ({1: 40 - 50j}, 3)],
+    ids=["honest", "a few metres out", "two, so the patch may be folded", "too few witnesses"],
+)
+def test_every_peer_is_heard_unless_the_rest_agree_against_one(claims, peers):
+    assert len(heard(claims, peers)) == peers

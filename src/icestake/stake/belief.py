@@ -7,7 +7,7 @@ wide mixture. This file decides which modes there are; mode.py and mesh.py move 
 import math
 
 from icestake.stake.anchoring import Anchoring
-from icestake.stake.bearings import mute_misplaced
+from icestake.stake.claims import Claims
 from icestake.stake.dissent import FEW_LINKS
 from icestake.stake.gaussian import Gaussian, mahalanobis2
 from icestake.stake.landmarks import Landmarks
@@ -38,6 +38,7 @@ class Belief:
     ) -> None:
         self._neighbours, self._landmarks, self._model, self._without = neighbours, landmarks, model, without
         self._messages = Messages(neighbours, model, landmarks.own_draws)
+        self._claims = Claims(neighbours, self._messages, model.range_m)
         self._anchoring = Anchoring(landmarks, model)
         self._tie = Tie(neighbours, landmarks, self._anchoring, model)
         self.modes: list[Mode] = []
@@ -92,7 +93,7 @@ class Belief:
         if self._neighbours.crowded and self._only_follows:
             self._messages.flags &= ~CORE
         if self._once_two_sided and (patch := self._landmarks.frame.patch):
-            mute_misplaced(self._neighbours, patch, self._model.range_m)
+            self._claims.mute_misplaced(patch)
         if new_images or not self.confirmed:
             self._review(new_images)
         self.just_decided = self.confirmed and self._two_sided_rounds >= LONG_ROUNDS
@@ -216,11 +217,11 @@ class Belief:
         mirror = self._landmarks.neck.mirror()
         sideless = 1 not in (len(images), len(self._landmarks.images))
         if mirror or sideless:
-            messages.mute_lone_claims(mirror)
+            self._claims.mute_lone(mirror)
         if messages.count() < (QUORUM if self._hinged else 2):
             return
         peaks = messages.peaks()
-        if sideless and messages.rest_on_one():  # such a product may discredit the modes, but not choose them
+        if sideless and self._claims.rest_on_one():  # such a product may discredit the modes, but not choose them
             if not any(abs(mode.rows[NOW][0] - peak.mean) < messages.basin_m for mode in self.modes for peak in peaks):
                 self._set([])
             return

@@ -5,7 +5,6 @@ import math
 import numpy as np
 
 from icestake.stake import particles
-from icestake.stake.claims import rest_on_one
 from icestake.stake.dissent import dissent_m2
 from icestake.stake.gaussian import Gaussian, colour
 from icestake.stake.mesh import keep_pace, read_beliefs, relax, witnesses
@@ -56,19 +55,19 @@ class Messages:
 
     def count(self, modes: int | None = None) -> int:
         """The ranged peers with this many modes, or with any."""
-        return int(np.count_nonzero(self._placed(modes)))
+        return int(np.count_nonzero(self.placed(modes)))
 
-    def _placed(self, modes: int | None = None) -> np.ndarray:
+    def placed(self, modes: int | None = None) -> np.ndarray:
         table = self._neighbours.table
         return (table[:, MODES] > 0 if modes is None else table[:, MODES] == modes) & (table[:, RANGE] > 0)
 
     def shared_variance(self) -> float:
         """The error that the peers have, which their product cannot see."""
-        return float((self._neighbours.table[self._placed(), WIDTH] ** 2).mean())
+        return float((self._neighbours.table[self.placed(), WIDTH] ** 2).mean())
 
     def hearsay(self, modes: int) -> int:
         """Hops to a stake whose own landmarks vouch for its modes, up to MAX_HEARSAY + 1. Two cannot vouch for one."""
-        vouching = self._placed(1 if modes == 1 else None)
+        vouching = self.placed(1 if modes == 1 else None)
         return 1 + int(self._neighbours.table[vouching, HEARSAY].min(initial=MAX_HEARSAY))
 
     def peaks(self) -> list[Gaussian]:
@@ -78,32 +77,9 @@ class Messages:
         peaks = [(math.exp(max(w, -30.0)), Gaussian(complex(x, y), v, complex(bx, by))) for x, y, v, bx, by, w in rows]
         return [peak for _, peak in reduce_mixture(peaks, MAX_LOBES)]
 
-    def _claims(self) -> np.ndarray:
-        """The ranged peers that have one mode and no GPS to show for it."""
-        claims = self._placed(1)
-        claims[[peer.slot for peer in self._neighbours.peers.values() if peer.has_gps]] = False
-        return claims
-
-    def mute_lone_claims(self, mirror: tuple[complex, complex] | None = None) -> None:
-        """Forgets the belief of the only peer that claims a place, or the only one that does so off a known axis."""
-        table, places, claims = self._neighbours.table, self._neighbours.clouds[:, 0, 0], self._claims()
-        one, other = mirror or self._widest_pair()
-        if np.count_nonzero(claims) > 1 and abs(one - other) >= self.basin_m:
-            off_axis_m = np.abs(((places - (one + other) / 2) / (one - other)).real) * abs(one - other)
-            far = claims & (off_axis_m > 2 * self.basin_m)
-            claims = far if far.any() else claims & (off_axis_m > self.basin_m)
-        if np.count_nonzero(claims) == 1:
-            table[claims, MODES] = 0.0
-
-    def rest_on_one(self) -> bool:
-        """Whether one claim would decide a side while some peer has yet to take one. See `claims.rest_on_one`."""
-        if self.count(1) == len(self._neighbours.peers):
-            return False
-        places, claims = self._neighbours.clouds[:, 0, 0], self._claims()
-        return rest_on_one(places[claims].tolist(), places[self._placed(1) & ~claims].tolist(), self._model.range_m)
-
-    def _widest_pair(self) -> tuple[complex, complex]:
-        pairs = self._neighbours.clouds[self._placed(2), :, 0].tolist()
+    def widest_pair(self) -> tuple[complex, complex]:
+        """The two modes, of any one peer, that lie furthest apart."""
+        pairs = self._neighbours.clouds[self.placed(2), :, 0].tolist()
         return max(pairs, key=lambda pair: abs(pair[0] - pair[1]), default=(0j, 0j))
 
     def with_mirror_image(self, peaks: list[Gaussian]) -> list[Gaussian]:
@@ -111,7 +87,7 @@ class Messages:
 
         The image is made and never weighed, so no peer's confidence, and no run of luck, can lose a side.
         """
-        one, other = self._widest_pair()
+        one, other = self.widest_pair()
         if not peaks or abs(one - other) < self.basin_m:
             return peaks
         best, middle, turn = peaks[0], (one + other) / 2, -(((one - other) / abs(one - other)) ** 2)
@@ -121,7 +97,7 @@ class Messages:
 
     def cloud_at(self, peak: Gaussian) -> Cloud:
         """A cloud that starts with the peers' errors, each from the mode at the right range, and the peak's own."""
-        placed = self._placed()
+        placed = self.placed()
         table, clouds = self._neighbours.table[placed], self._neighbours.clouds[placed]
         misses = np.abs(np.abs(clouds[:, :, 0] - peak.mean) - table[:, RANGE, None])
         fitting = ((misses[:, 1] < misses[:, 0]) & (table[:, MODES] > 1)).astype(int)
