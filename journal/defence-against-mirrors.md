@@ -74,7 +74,7 @@ miss by 3 to 6 m, like a blocked path, and none dips without its liar. Checking 
 On seed 3076 the error grew steadily from the planting on, from 0.6 to 1.7 m, while the regions shrank. The liar never moves, so its one
 link is a constant force on a mesh that floats. No test of that range can tell it from a short blocked path. But the liar's claim is tens of
 metres from where the patch has it among the other peers. A stake in a piece that was two-sided now forgets the belief of a peer that is
-in every pair whose distance misses the patch's by 12 m, if three others agree (`bearings.py`). Elsewhere it is not run: no mirror image is
+in every pair whose distance misses the patch's by 12 m, if three others agree. Elsewhere it is not run: no mirror image is
 near, and a sparse patch may be the one that is wrong.
 
 | with liars, before and after | runs | `honest` broken | spur under 90% after the planting | its worst round |
@@ -152,7 +152,7 @@ With rings, on seed 7, the spur broke `honest` until its margin grew with the ro
 
 ## Choice
 
-Honest before tight. The spur misses one criterion in two runs of three: 90% of tight lobes. The median run has 89%, and
+Honest before tight. The spur misses one criterion in three small runs of four: 90% of tight lobes. The median run has 87%, and
 smaller lobes would lose the whole spur more often ([the figures](mirrors-behind-a-neck.md#solving-the-hinge)). The test marks that as a known miss, and holds the lobes to 2.5 times the central solve's exact ones.
 
 The strip is not always clean. On ten seeds each, coverage dipped after the planting to 87% once in a strip of 62, and to 79% once
@@ -172,3 +172,33 @@ listed again only when it moves by 0.7 m.
 | by 10 cm, and only beside a loosely placed GPS stake (kept) | 2.25 | 4 |
 
 The third would rebuild every patch after every reading. The one that I kept changed only seed 1 of the 30. I did not trace the other four.
+
+## A strip's lobes
+
+The full ridge's strip had lobes of 2.95 times the central solve's. Cutting a strip's share of an edge from 0.5 to 0.3 passed the small test, but one full strip in five still
+missed. The strip hears no other stake, so its 300 stakes can be run alone. There were two causes, and the cut had made the second worse.
+
+- The two lobes differed by up to a third, from chance correlations among 16 particles. One was too wide and the other too sure. They now share their mean variance.
+- With two landmarks the only misfit is in the distance between them, and in a bowed strip that measures the bend. With too little variance across the vectors, the fit put it down
+  to the scale, left 0.4 m of sag for each metre of it, and then widened the lobes for the misfit.
+
+| 45 recorded full strips, fitted again | median, over the central solve's | runs over 2.5 | error, in central σ | worst run, in our σ |
+| --- | --- | --- | --- | --- |
+| as it was | 1.92 | 9 | 1.38 | 3.6 |
+| equal lobes | 1.79 | 6 | 1.38 | 3.2 |
+| and half an edge again | 2.04 | 7 | 1.15 | 2.7 |
+| **and no widening below a chi-square of 4** | 2.01 | 3 | 1.15 | 2.9 |
+| equal lobes and that threshold, at 0.3 of an edge | 1.76 | 2 | 1.38 | 4.4 |
+| equal lobes, and trust the data sheet's scale | 1.79 | 6 | 1.09 | 3.1 |
+
+The last is the most exact, but real radios have shared an offset of 0.23 m, which would move such a strip by some 35 m. I did not take it.
+
+| real stakes on fresh seeds, 60 rounds: before, after | runs | median | runs over 2.5 | worst | error, in central σ | runs under 90% tight | either image lost |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| strip of 300 | 54 | 1.93, 2.01 | 6, 3 | 4.2, 3.3 | 1.19, 1.04 | 2, 0 | 0, 0 |
+| strip of 62 | 140 | 1.97, 1.91 | 24, 10 | 3.8, 4.0 | 1.20, 1.08 | 0, 0 | 0, 0 |
+
+Seed 1501 went from 2.66 to 2.01. Four traverses kept their open share, 0.244 before and 0.242 after.
+
+The tables leave out 12 full strips of 111, which had no lobes at round 60, before or after. In two, the far GPS stake's vector was still on its way. In nine that stake has two links,
+because the strip's last row is short, and in one it has three. No patch can tell its side of them, so it is no landmark, and the strip publishes discs. I did not mend that.

@@ -190,6 +190,58 @@ On seeds that no choice had seen, after 30 rounds and so before most later readi
 I kept 3.6 σ. At 3.2 σ two runs in three would pass, the test's seed among them, and those 340 runs lost one spur, as the old lobes did in 200. But
 the glacier's tip turns by 55 to 85 mrad in about 1 run of 170 (below), and the smaller lobe has no room for that. I expect it to double the losses.
 
+## Whose lobes are not tight
+
+In 100 runs of `ridge-small`, 14.3% of the spur's stakes had no tight lobes at round 70. For 11.7% the central solve's lobe is not tight either, at the same
+3.6 σ. They lie within about a sixth of their distance from the axis. For 1.9% only ours is too long, and for 1.5% only the central solve's. The other 0.6% have no pose or not two lobes.
+Our σ is 0.99 of the central solve's, and our error 0.9 of our σ. Solving every link within 330 m of the neck at once, with the same averaging over blocked paths and
+bends, would shorten the lobes by 5%. The test's seed needs about a fifth.
+
+| central solve, 1,000 layouts | median tight | runs with 90% tight | spur lost | the test's seed |
+| --- | --- | --- | --- | --- |
+| exact 95%, 2.45 σ | 98% | 94% | 23 | 98% |
+| 2.8 σ | 95% | 86% | 9 | 93% |
+| 3 σ | 93% | 76% | 6 | 89% |
+| 3.3 σ | 89% | 49% | 4 | 85% |
+| 3.6 σ, as published | 87% | 23% | 3 | 85% |
+
+Only its error along the swing counts there, which favours it. So the central solve can meet the limit, but only by losing the spur three to eight times as often.
+The gap is the slack and not the estimate. The slack stays, and so does the test.
+
+One fault did show. The 16 draws of a pose's shift and turn had a correlation of 0.2, so a lobe was up to a tenth shorter or longer than its pose said, by its compass
+bearing. They are now uncorrelated. The median run stayed at 87% tight. Seed 96 held both images at 95% of its spur, and at 82% before.
+
+## Widening behind a loose tip
+
+To see rare turns, I put about five short spurs round each glacier. Of 619, two were lost, turned by about 300 mrad, and one more turned by 150. All three hung on tips that their own
+landmarks left looser than 20 mrad, where the median is 7. Only six tips were that loose.
+
+| the tip's variance, times | the two lost spurs, in σ | cost |
+| --- | --- | --- |
+| **1.5, as it was** | 5.7, 5.7 | |
+| 1 + (σ / 9 mrad)² | 6.2, 4.1 | the median lobe is 4% longer |
+| (σ / 10 mrad)⁴, at least 1.5 | 4.3, 3.5 | 3 runs of `ridge-small` in 100 fall from about 68% tight to 30% or less |
+
+On 753 fresh spurs the last rule had nothing to save: none was lost with it, nor without it among the doubtful ones that I ran again. I withdrew both. The loss is 2 in 1,372,
+and the central solve's 3 in 1,000. Seeds 8 and 6143 are still turned, but stay inside their lobes, at 3.0 and 3.4 σ.
+
+## A neck that kept neither side
+
+Every choice above was made on small surveys. With the full ridge's own ids, cut down to the glacier near the neck, 5 layouts of 12 gave the spur no pose at all. It published discs.
+
+A stake on the neck keeps the side that holds its first peer off the line, and peers are in the order of their tags. In the full ridge the first is the glacier's stake 4 m off the
+axis. That is off some of the lines through the neck, which gave up the spur, and on others, which gave up the glacier. A patch of only the line gets a pose, and cannot pass it on.
+A peer within 13 m of a line of four stakes or more no longer chooses the side that stays. Of 84 patches on those necks, 61 held only the line before and 11 after.
+
+| the full ridge's spur, 70 rounds | runs | no pose | median tight | runs with 90% tight | either image lost |
+| --- | --- | --- | --- | --- | --- |
+| before | 12 | 5 | 84% | 4 | 0 |
+| after: those five, and one more | 6 | 0 | 91% | 5 | 0 |
+| after: fresh seeds | 10 | 0 | 91% | 8 | 0 |
+
+Fifty runs of `ridge-small` were as tight as their central solves, at 86%. The runs after the change had the rule for lines of any number of stakes. That took the open share of
+22 sparse, traverse and plain runs from 0.391 to 0.390, but made one test's patch keep a lone tip and give up the rest. With four or more, the necks' patches are the same.
+
 ## A vector that outlived its source
 
 Seed 8013 lost its whole spur with no liar, and ended 97 m out while claiming 4 m. The spur was not turned but mirrored, in a line at 30° to the neck. In round 6
@@ -202,9 +254,10 @@ they refute now publishes neither, and forgets its offers. That seed keeps every
 
 ## What still fails
 
-- **Two runs in three miss the benchmark's 90%**, most by a few stakes.
+- **Three small runs in four miss the benchmark's 90%**, most by a few stakes. So does the central solve at the same slack.
 - **A patch in the glacier's tip blames the wrong link** for a blocked path, two hops from the neck. The tip's vectors then turn by 55 to
-  85 mrad while claiming 10 to 20, and the spur turns with them (seeds 8, 6062 and 6143, of about 500). The neck's lists cannot show it.
+  85 mrad while claiming 10 to 20, and the spur turns with them (seeds 8, 6062 and 6143, of about 500). The neck's lists cannot show it, and
+  [widening](#widening-behind-a-loose-tip) did not pay.
 - **A blocked path that nothing checks turns the hinge.** Behind a neck of three, one stake sets the direction: with line on line, in 3 runs
   of 135 the spur was 10 to 30 σ out, which breaks `honest`. The solved hinge has had too few such runs to say that it is rid of that.
 - **A wild first vector** from a newly planted GPS stake refutes both hands for a few rounds. The spur falls back on discs and rings,
