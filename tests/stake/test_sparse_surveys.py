@@ -1,4 +1,4 @@
-"""Layouts of six neighbours a stake on which a tenth of the stakes were once wrong together."""
+"""Layouts on which many stakes were once wrong together, most of them with six neighbours a stake."""
 
 import pytest
 
@@ -7,6 +7,7 @@ from icestake.record.check import check_runs
 from icestake.stake import particles, wire
 from icestake.stake.mode import NOW
 from icestake.world.builtin import Layout, survey
+from icestake.world.builtin.scenarios import FAST_BOUND
 from icestake.world.scenario import load_scenario
 from tests.stake.net import Net, grid, rewritten
 
@@ -24,6 +25,13 @@ def test_a_bad_start_leaves_the_regions_honest(tmp_path, seed, rounds):
     run_sim(load_scenario(survey(Layout(600, 6, seed, neighbours=6), rounds).write(tmp_path)), tmp_path / "run", 1)
     report = check_runs(tmp_path / "run", central=False)
     assert report.holds, report.text()
+
+
+def test_a_stake_with_a_gps_stakes_tag_misleads_nobody_at_the_start(tmp_path):
+    """On this layout the two are 133 m apart, and the first vectors to the one used to point at the other."""
+    layout = Layout(2000, 20, 64, gps_pattern="random")
+    run_sim(load_scenario(survey(layout, 7, terrain=FAST_BOUND).write(tmp_path)), tmp_path / "run", 1)
+    assert not check_runs(tmp_path / "run", central=False).scores.misleading.any()
 
 
 def thin_sheet() -> Net:
