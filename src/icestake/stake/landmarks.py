@@ -116,7 +116,7 @@ class Landmarks:
         return True
 
     def _awaits(self, count: int) -> bool:
-        """A first vector may have come through a folded patch. One other cannot show it, nor can two among few links."""
+        """A first vector may have come through a folded patch. One other cannot show it, nor two among few links."""
         self._first_sighted = min(self._first_sighted, self._sighted)
         early = self._sighted < self._first_sighted + CHECK_ROUNDS
         return early and self.count < min(count, len(self.beacons.held))
