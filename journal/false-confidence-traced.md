@@ -148,6 +148,18 @@ loss for 15 rounds. An anchor counts as off by its distance from where the mesh 
 So bad anchors were common and breaches are not: neither this nor 64 runs of two milder forms broke `honest`, before or after. Some of the anchors still counted as off
 differ from the stake's own place on purpose, since a checked anchor may blame another link.
 
+## 9. A GPS stake's twin
+
+**Seen:** one of 24 plain layouts of 2,000 with 20 random receivers broke `honest` in round 5, with no fault. Three stakes claimed under 5 m and were up to 97 m off.
+
+**Cause:** a stake 133 m from a GPS stake had its tag. Where no vector has arrived yet, a stake takes a GPS stake from its own patch if the road there is under 2.5 radio ranges.
+The twin's neighbours took the twin. Stakes further on then had two vectors, one of them 130 m wrong, and their roads ruled out the second image. That left one sharp image with nothing to check it.
+
+Both steps are now closed. The road must also be under 1.7 times the distance to the point. And for its first 10 rounds, a stake that knows of a third GPS stake keeps both images until that one's vector comes.
+The second rule also covers a first vector that is wrong for any other reason.
+
+On 48 such layouts for 16 rounds, that one included, the misleading stakes went from 4 to none, and the open share from 0.620 to 0.616: a sixteenth of a round for each stake.
+
 ## Still wrong
 
 Surveys with 6 neighbours a stake have [an entry of their own](sparse-surveys.md).

@@ -93,4 +93,5 @@ It does not map every layout with 6 random receivers. In the model 72 of 120 map
 give 103. Kriging with real 2 × 2 weights and a free turn took 1% off the error on random layouts and 5% on bunched ones; I did not build it.
 
 Twelve receivers are not always enough either. Two of four fresh random layouts missed with 12, and three of four with 6. Release 0.3.0 misses the same five, with 2 to 4 points
-fewer stakes usable at the end.
+fewer stakes usable at the end. Those four were unlucky: of 24 more random layouts with 12 receivers, all mapped within 51 rounds, with a median error of at most 0.73 m. With 20, all of 24
+mapped within 21. [A livelier mesh](a-livelier-mesh.md) does not mend the layouts with 6.
