@@ -88,3 +88,12 @@ filters may take the surge's displacement for a lasting speed, but `storm-partit
 [The cause was drag](pace-and-recovery.md#the-plateau-after-a-long-storm). With that mended, `storm` and `storm-partition` keep every promise on seed 811, and
 `storm` does on the fresh seed 903, where its stakes' median error is 0.49 m before and 0.51 m at the end. At this size switching censoring off does show: far
 stakes send 1.58 times their calm weather's bytes, against 1.06.
+
+## A short absence on slow ice
+
+The test that censoring resumes after a storm on slow ice failed at 1.254 times the calm bytes, against a limit of 1.25. Any peer that came back after 40 rounds set a stake stepping for
+60 rounds, though at 3 m a day the ice cannot have bent the mesh in that time. It now takes an absence in which the fastest ice could move 0.4 m.
+
+In the 20 rounds after the storm, beliefs fell from 31 to 18 bytes a round. In the last hour, all traffic fell from 51 to 46 bytes a round, over 12 layouts.
+But links also come back from outages in calm weather, so calm traffic fell as much, and the mean ratio only went from 1.15 to 1.14. The test's layout now has 1.13, and one of the twelve has 1.35.
+Most of what is left is anchors. I have not traced why they stay frequent for two hours.

@@ -45,11 +45,14 @@ class Censor:
         self._anchor_m2 = 1.0
         self._told_modes = 0
         self._offered = self._pressing = False
-        self.rejoined = False  # a peer is back after long enough for the ice to have bent the mesh
+
+    def rejoin(self, absent_s: float) -> None:
+        """A peer is back. That shakes the mesh if the ice may have bent it meanwhile."""
+        if absent_s * self._model.bound_m_per_s > SHAKEN_M:
+            self._shaken = self._outbox.round
 
     def offer(self) -> None:
         """Puts the belief in the outbox if it is due."""
-        rejoined, self.rejoined = self.rejoined, False
         belief, now = self._belief, self._outbox.round
         modes, self._offered = belief.modes, False
         if not modes or (belief.mirrored and belief.age < MIRRORED_ROUNDS):
@@ -58,7 +61,7 @@ class Censor:
                 self._outbox.post(wire.BELIEF, None, b"", eager=2)
             return
         moved_m = max(mode.moved_m for mode in modes)
-        if moved_m > SHAKEN_M or rejoined:
+        if moved_m > SHAKEN_M:
             self._shaken = now
         due = self._pressing = self._due(now, moved_m)
         if not due and now - self._sent < RIDE_ROUNDS:

@@ -153,7 +153,8 @@ class Stake:
             self._forget(peer)
             peer.boot, peer.met, peer.tries, self._newcomer = message.boot, neighbours.round, 0, True
         elif now_s - peer.heard_s > neighbours.absent_s:
-            peer.tries, self._newcomer, self._censor.rejoined = 0, True, True
+            peer.tries, self._newcomer = 0, True
+            self._censor.rejoin(now_s - peer.heard_s)
         if message.has_gps and not peer.has_gps:
             peer.has_gps = True
             neighbours.rank_peers()
