@@ -160,6 +160,16 @@ The second rule also covers a first vector that is wrong for any other reason.
 
 On 48 such layouts for 16 rounds, that one included, the misleading stakes went from 4 to none, and the open share from 0.620 to 0.616: a sixteenth of a round for each stake.
 
+## 10. Peers with two modes as witnesses
+
+**Seen:** `benchmarks.refills collisions --seed 114` broke `honest`. Two listeners claimed 5 m and were 13 to 15 m off.
+
+**Cause:** while a jammed crowd refills, few stakes have landmarks. Each of the two rested on two placed peers, one of them through a path 14 m too long, and on two peers with two modes each.
+Those made four links, so the blocked one seemed checked. One of them missed by 4 m, but only a peer with one mode could dissent.
+
+A stake that leans on such peers now widens when none of a peer's modes fits. On that seed and the next three, misleading stake-rounds fell from 23 to 8, and seed 114 keeps `honest`. So it is rarer, not gone.
+With 6 neighbours, 24 runs kept their usable share (95.9% and 95.8%).
+
 ## Still wrong
 
 Surveys with 6 neighbours a stake have [an entry of their own](sparse-surveys.md).

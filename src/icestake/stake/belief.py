@@ -273,7 +273,8 @@ class Belief:
             return False
         if landmarks.receiver is None:
             if self._links <= FEW_LINKS + 2 and len(self.modes) == 1:
-                exposed = max(exposed, self._messages.dissent_m2(mode), landmarks.frame.own_doubt_m2)
+                dissent_m2 = self._messages.dissent_m2(mode, not self.confirmed)
+                exposed = max(exposed, dissent_m2, landmarks.frame.own_doubt_m2)
             unseen += min(exposed, 25.0)
         else:  # its own fix makes up for a blocked path, but others must not take that for the mesh's error
             mode.local_m2 += 2.0 * exposed

@@ -1,5 +1,7 @@
 """What a stake that few links hold must make of a link that grossly disagrees with them."""
 
+import math
+
 from icestake.stake.gaussian import length
 from icestake.stake.kernel import kernel
 from icestake.stake.linalg import Floats
@@ -12,15 +14,20 @@ SHARE = 0.35  # of the miss, as a standard deviation
 
 
 @kernel
-def dissent_m2(place: complex, peers: Floats, clouds: Cloud) -> float:
-    """The variance to add, lest the link that misses be the right one. Each link that agrees excuses a larger miss."""
+def dissent_m2(place: complex, peers: Floats, clouds: Cloud, many_modes: bool) -> float:
+    """The variance to add, lest the link that misses be the right one. Each link that agrees excuses a larger miss.
+
+    If the stake leans on peers with `many_modes`, one dissents when none of its modes fits. It never excuses a miss.
+    """
     agreeing, excused_m, worst_m = 0, 0.0, 0.0
     for slot in range(len(peers)):
-        if peers[slot, MODES] == 1 and peers[slot, RANGE] > 0:
-            miss_m = abs(peers[slot, RANGE] - length(place - clouds[slot, 0, 0]))
-            band_m = AGREES * peers[slot, VARIANCE] ** 0.5
-            if miss_m < band_m:
-                agreeing, excused_m = agreeing + 1, excused_m + band_m
-            else:
+        modes = int(peers[slot, MODES])
+        if (modes == 1 or (modes and many_modes)) and peers[slot, RANGE] > 0:
+            miss_m, band_m = math.inf, AGREES * peers[slot, VARIANCE] ** 0.5
+            for mode in range(modes):
+                miss_m = min(miss_m, abs(peers[slot, RANGE] - length(place - clouds[slot, mode, 0])))
+            if miss_m >= band_m:
                 worst_m = max(worst_m, miss_m)
+            elif modes == 1:
+                agreeing, excused_m = agreeing + 1, excused_m + band_m
     return (SHARE * worst_m) ** 2 if agreeing <= FEW_LINKS and worst_m > excused_m else 0.0

@@ -49,9 +49,9 @@ class Messages:
         """The confirmed peers whose range fits a cloud, and those whose range cannot."""
         return witnesses(cloud, *self._links, self._lenient_m)
 
-    def dissent_m2(self, mode: Mode) -> float:
+    def dissent_m2(self, mode: Mode, many_modes: bool) -> float:
         """See `dissent.dissent_m2`."""
-        return dissent_m2(mode.rows[TOLD][0], self._neighbours.table, self._neighbours.clouds)
+        return dissent_m2(mode.rows[TOLD][0], self._neighbours.table, self._neighbours.clouds, many_modes)
 
     def count(self, modes: int | None = None) -> int:
         """The ranged peers with this many modes, or with any."""
