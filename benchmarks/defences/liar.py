@@ -32,6 +32,9 @@ class Lie:
     def settle(self, unheard: bool) -> None:
         """The stake does not go on from what it sent."""
 
+    def rejoin(self, absent_s: float) -> None:
+        """The lie goes out in every round anyway."""
+
     def anchor(self) -> None:
         """A liar has no GPS."""
 
