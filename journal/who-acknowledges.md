@@ -112,3 +112,22 @@ That host came back with an old disk, so syncing the log, which I had thought th
 | **Send the log to the buddies and sync it, then let the frames go** | Chosen. Both copies and the machine must be lost together. |
 
 An emulator's frames to its own stakes now pass through the supervisor too, or they could still outrun the log. The gap in which `b` is killed before it reports, and `a` then loses its disk, stays open.
+
+## What the outside audit found
+
+The audit of the limit on submissions found that it counted only bytes. With 8-byte keys for one peer, at 30% loss and with no fault, 59 of 1,792 submissions took over 30 rounds, because only six
+are under way at a time. A window of 12 left 9 late. Counting the windows as well leaves none of 1,754, and the worst takes 28 rounds. With every neighbour wiped, 7% are still late.
+
+Its runs on release 0.4.0 and just before it were these. The late acknowledgements led to securing an acknowledgement before its answer goes on air.
+
+| run | commit | worst coverage | broken |
+| --- | --- | --- | --- |
+| `processes --seed 551906`, `replaced --seed 551904`, `hosts --seed 551916`, `sim --seed 551926`, `crowd --seed 551908`, `scarce --seed 551910` | 444418e | | nothing |
+| `hosts --seed 551902` | 444418e | 73% | **`honest`** and late acknowledgements: the hosts published almost nothing for 60 rounds, most likely while compiling |
+| `crowd --seed 662408` | a0b1149 | 99.6% | nothing |
+| `hosts --seed 662404`, `replaced --seed 662406` | a0b1149 | 99.0% | **83 and 107 late acknowledgements**, beside a run of 20,000 processes; the hosts skipped over 200 rounds |
+| `processes --seed 662402` | a0b1149 | 99.7% | **a missing row** for a skipped wake, and **one submission lost** with both its disks, which the audit misdated as the run lagged |
+| `processes --seed 773506` | 0a22e0c | 99.4% | nothing |
+| `hosts --seed 773502` | 0a22e0c | 99.7% | **two late acknowledgements**: one never came, after a host was killed |
+| `replaced --seed 773504` | 0a22e0c | 97.0% | **`recovery`**: median error 1.16 m, limit 1.07 m |
+| `hosts --seed 773508` | 640b9c6 | 99.2% | nothing |

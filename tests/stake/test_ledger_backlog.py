@@ -96,3 +96,12 @@ def test_a_refused_submission_is_not_kept_and_a_silent_peer_takes_no_place_from_
         submit(net, "one more".zfill(100), SILENT)
     assert net.run(1).disks[BUSY].find("one more".zfill(100)) is None
     assert not any([submit(net, f"new {key}", HEALTHY) for key in range(15)])
+
+
+def test_short_keys_for_one_peer_are_refused_once_their_answers_would_come_too_late():
+    net, taken = Net(grid(5), gps=("0,0", "0,4", "4,0", "4,4")).run(30), 0
+    with pytest.raises(UserError, match="not taken"):
+        while taken < 100:
+            net.stakes[BUSY].submit(net.rounds * ROUND_S, f"k{taken}", address(HEALTHY), 50.0)
+            taken += 1
+    assert 12 <= taken <= 18

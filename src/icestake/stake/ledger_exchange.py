@@ -10,7 +10,7 @@ from icestake.stake.budget import Supply
 from icestake.stake.disk import ALL_TIME_S, Disk, peer_of
 from icestake.stake.ledger_book import Book
 from icestake.stake.ledger_means import Means
-from icestake.stake.ledger_outbox import Errand, Outbox
+from icestake.stake.ledger_outbox import PATIENT_ROUNDS, WINDOW, Errand, Outbox
 from icestake.stake.ledger_wire import Kind, Record
 from icestake.stake.ports import Reading
 
@@ -127,7 +127,8 @@ class Exchange:
         repair_bytes = min(sum(each.size for each in queue if each.is_repair), new_bytes)
         in_all = len(self.book.unconfirmed) + len(self.book.offers_waiting)
         is_long = new_bytes + repair_bytes > self._queue_bytes and any(each.key for each in ahead)
-        if is_long or in_all >= MAX_UNCONFIRMED:
+        turns = sum(bool(each.key) and each.b == reading.b for each in ahead) / WINDOW  # short keys wait for answers
+        if is_long or turns * PATIENT_ROUNDS > QUEUE_ROUNDS or in_all >= MAX_UNCONFIRMED:
             raise UserError(
                 f"reading {reading.key!r} was not taken: {in_all} readings are waiting for their other ends, "
                 "and the radio could not deliver more in time; submit it again later"
