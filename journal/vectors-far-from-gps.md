@@ -95,3 +95,6 @@ give 103. Kriging with real 2 × 2 weights and a free turn took 1% off the error
 Twelve receivers are not always enough either. Two of four fresh random layouts missed with 12, and three of four with 6. Release 0.3.0 misses the same five, with 2 to 4 points
 fewer stakes usable at the end. Those four were unlucky: of 24 more random layouts with 12 receivers, all mapped within 51 rounds, with a median error of at most 0.73 m. With 20, all of 24
 mapped within 21. [A livelier mesh](a-livelier-mesh.md) does not mend the layouts with 6.
+
+The four sets behind those misses were `benchmarks.small` with `--gps 12` on seeds 1401 and 1421, and `--gps 6` on 1411 and 1431, at 19fcfb1. All twelve spread layouts passed. The five that missed ended with 76% to 91% usable.
+The one set that I drew for each count on release 0.5.0 passed whole. With 6 receivers that happens about one time in four, and nothing in that release made it likelier.

@@ -116,7 +116,7 @@ An emulator's frames to its own stakes now pass through the supervisor too, or t
 ## What the outside audit found
 
 The audit of the limit on submissions found that it counted only bytes. With 8-byte keys for one peer, at 30% loss and with no fault, 59 of 1,792 submissions took over 30 rounds, because only six
-are under way at a time. A window of 12 left 9 late. Counting the windows as well leaves none of 1,754, and the worst takes 28 rounds. With every neighbour wiped, 7% are still late.
+are under way at a time. A window of 12 left 9 late. Counting the windows as well leaves none of 1,754, and the worst takes 28 rounds. With every neighbour wiped, 7% are still late, and so are up to 3% of long keys with no fault.
 
 Its runs on release 0.4.0 and just before it were these. The late acknowledgements led to securing an acknowledgement before its answer goes on air.
 
