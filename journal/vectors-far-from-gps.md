@@ -98,3 +98,17 @@ mapped within 21. [A livelier mesh](a-livelier-mesh.md) does not mend the layout
 
 The four sets behind those misses were `benchmarks.small` with `--gps 12` on seeds 1401 and 1421, and `--gps 6` on 1411 and 1431, at 19fcfb1. All twelve spread layouts passed. The five that missed ended with 76% to 91% usable.
 The one set that I drew for each count on release 0.5.0 passed whole. With 6 receivers that happens about one time in four, and nothing in that release made it likelier.
+
+## The timings behind the 20%
+
+`frostmark` in the sim on 32 cores, alternating the two commits.
+
+| seed 1301, three times | 0.3.0 (`d726143`) | `120ae0f` |
+| --- | --- | --- |
+| CPU a stake-round (µs) | 559 / 538 / 512 | 647 / 644 / 648 |
+| bytes a stake an hour | 5,776 | 5,810 |
+| open share; all promises held | 0.955 | 0.956 |
+| rounds to map / to reopen | 11 / 8 | 11 / 8 |
+| error / reach over the central bound | 1.19 / 2.03 | 1.19 / 2.01 |
+
+Most of that CPU is won back since. On 2,000 stakes with a cluster and the same storm (seed 1302, 16 workers), 0.3.0 took 703 / 669 / 699 µs, and `1bc20a9` 731 / 713 / 716.
