@@ -106,7 +106,9 @@ def test_one_peer_that_is_far_from_where_its_range_allows_does_not_pull():
 def test_a_stake_leans_on_the_deepest_peers_that_can_hold_it_and_says_so(tiers, mutual, own_tier, links):
     (table, clouds), zero = ring(), new_clouds()
     table[:8, FLAGS], table[:mutual, MUTUAL] = TIER * np.array(tiers), 1
-    flags = read_beliefs(table, np.zeros((MAX_PEERS, MAX_MODES, CLOUD_BYTES), np.uint8), clouds, 0j, 0.01, 0.05, 3.0)
+    raw = np.zeros((MAX_PEERS, MAX_MODES, CLOUD_BYTES), np.uint8)
+    flags = read_beliefs(table, raw, clouds, 0j, 0.01, 0.05, 3.0, 0)
+    assert read_beliefs(table, raw, clouds, 0j, 0.01, 0.05, 3.0, np.count_nonzero(tiers[:mutual]) + 1) & CORE == 0
     assert flags & CORE == TIER * own_tier
     peers = table, clouds, new_clouds(MAX_PEERS), zero, 0.05, 3.0
     assert relax(zero, 0.5, own_tier > 0, False, 0j, *peers, zero, new_clouds())[0] == links

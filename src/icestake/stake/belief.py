@@ -14,7 +14,7 @@ from icestake.stake.landmarks import Landmarks
 from icestake.stake.messages import MAX_HEARSAY, Messages
 from icestake.stake.mode import NOW, PACE, SHIFT, TOLD, Mode, advance, coast
 from icestake.stake.model import Model
-from icestake.stake.neighbours import CORE, MAX_MODES, Neighbours
+from icestake.stake.neighbours import MAX_MODES, MAX_PEERS, Neighbours
 from icestake.stake.particles import Cloud, new_clouds
 from icestake.stake.tie import Anchor, Tie
 
@@ -28,6 +28,7 @@ PROOF_ROUNDS = 20  # how long a thin mesh remembers its variance ...
 STEADY, MOST_UNPROVEN = 1.2, 1.7  # ... the factor of fall that is only noise, and the most that counts beyond that
 LONG_ROUNDS = 25  # a piece that had two sides for this long has no mesh yet when one side wins
 CROWD_PACE_M = 0.02  # at most: a backbone is light, and stakes that rejoin it would fling it ahead of its anchors
+CORE_PEERS = 12  # a crowded stake with fewer two-way links to the mesh's core is at its fringe
 SAVED_ROUNDS = 40  # after a restart, the saved cloud is of use for this long
 GPS_WAIT_ROUNDS = 4  # a GPS stake that joins late first listens for a mesh that is already there
 
@@ -79,19 +80,19 @@ class Belief:
         return self._landmarks.frame.patch is not None and not self._landmarks.images
 
     @property
-    def _only_follows(self) -> bool:
-        """In a crowd, two kinds of stake stay out of the core: a GPS stake at its fringe, whose anchor needs every
-        link, and one that may mute a peer, whose link would then pull one way."""
+    def _core_peers(self) -> int:
+        """The links to the core that this stake needs to be in it. In a crowd, two kinds stay out: a GPS stake at its
+        fringe, whose anchor needs every link, and one that may mute a peer, whose link would then pull one way."""
+        if not self._neighbours.crowded:
+            return 0
         if self._landmarks.receiver is not None:
-            return self._neighbours.at_fringe
-        return self._once_two_sided and not self.confirmed
+            return CORE_PEERS
+        return MAX_PEERS + 1 if self._once_two_sided and not self.confirmed else 0
 
     def update(self, now_s: float, new_images: bool) -> None:
         self._now_s = now_s
         self._anchoring.begin_round(now_s, bool(self.modes))
-        self._messages.read()
-        if self._neighbours.crowded and self._only_follows:
-            self._messages.flags &= ~CORE
+        self._messages.read(self._core_peers)
         if self._once_two_sided and (patch := self._landmarks.frame.patch):
             self._claims.mute_misplaced(patch)
         if new_images or not self.confirmed:

@@ -1,10 +1,9 @@
 """What a stake that few links hold must make of a link that grossly disagrees with them."""
 
-import math
-
 from icestake.stake.gaussian import length
 from icestake.stake.kernel import kernel
 from icestake.stake.linalg import Floats
+from icestake.stake.mesh import nearest_mode
 from icestake.stake.neighbours import MODES, RANGE, VARIANCE
 from icestake.stake.particles import Cloud
 
@@ -21,11 +20,10 @@ def dissent_m2(place: complex, peers: Floats, clouds: Cloud, many_modes: bool) -
     """
     agreeing, excused_m, worst_m = 0, 0.0, 0.0
     for slot in range(len(peers)):
-        modes = int(peers[slot, MODES])
-        if (modes == 1 or (modes and many_modes)) and peers[slot, RANGE] > 0:
-            miss_m, band_m = math.inf, AGREES * peers[slot, VARIANCE] ** 0.5
-            for mode in range(modes):
-                miss_m = min(miss_m, abs(peers[slot, RANGE] - length(place - clouds[slot, mode, 0])))
+        row, modes = peers[slot], int(peers[slot, MODES])
+        if (modes == 1 or (modes and many_modes)) and row[RANGE] > 0:
+            theirs = clouds[slot, nearest_mode(place, clouds[slot], row), 0]
+            miss_m, band_m = abs(row[RANGE] - length(place - theirs)), AGREES * row[VARIANCE] ** 0.5
             if miss_m >= band_m:
                 worst_m = max(worst_m, miss_m)
             elif modes == 1:

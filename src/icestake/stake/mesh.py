@@ -65,14 +65,23 @@ def _footing(peers: Floats) -> tuple[int, int]:
 
 @kernel
 def read_beliefs(
-    peers: Floats, raw: NDArray[np.uint8], clouds: Cloud, origin: complex, unit_m: float, share: float, mean_m: float
+    peers: Floats,
+    raw: NDArray[np.uint8],
+    clouds: Cloud,
+    origin: complex,
+    unit_m: float,
+    share: float,
+    mean_m: float,
+    core_peers: int,
 ) -> int:
     """Unpacks the clouds that have arrived. Returns this stake's flags: its links, and its tier in the core.
 
-    A stake with too few two-way links is in tier 0. Any other is one deeper than the peers that it leans on.
+    A stake with too few two-way links, or under `core_peers` of them to the core, is in tier 0. Any other is one deeper
+    than the peers that it leans on.
     """
-    linked = mutual = 0
+    linked = mutual = in_core = 0
     for slot in range(len(peers)):
+        in_core += _tier(peers[slot]) > 0
         if peers[slot, RANGE] > 0:
             linked, mutual = linked + (not peers[slot, BLOCKED]), mutual + (peers[slot, MUTUAL] > 0)
     for slot in range(len(peers)):
@@ -83,7 +92,8 @@ def read_beliefs(
             redundancy = 1.0 - 2.0 / max(linked, 1) - 2.0 / max(row[FLAGS] // LINKS, 1.0)
             row[HIDDEN] = hidden_variance(max(0.8 * redundancy, 0.02), math.sqrt(row[VARIANCE]), share, mean_m)
         row[UNREAD], row[SHAKE] = 0.0, row[SHAKE] * SHAKE_DECAY
-    tier = min(_footing(peers)[0] + 1, CORE // TIER) if mutual >= min(CORE_LINKS, linked) else 0
+    core = mutual >= min(CORE_LINKS, linked) and in_core >= core_peers
+    tier = min(_footing(peers)[0] + 1, CORE // TIER) if core else 0
     return LINKS * linked + TIER * tier
 
 
@@ -133,7 +143,8 @@ def _link(
 
 
 @inner
-def _nearest_mode(place: complex, clouds: Cloud, row: Floats) -> int:
+def nearest_mode(place: complex, clouds: Cloud, row: Floats) -> int:
+    """Which of a peer's modes better fits its range."""
     if row[MODES] < 2:
         return 0
     return int(abs(length(place - clouds[1, 0]) - row[RANGE]) < abs(length(place - clouds[0, 0]) - row[RANGE]))
@@ -214,7 +225,7 @@ def relax(
     Returns the number of links used, how much worse they fit than the particles predict, the same averaged over the
     neighbourhood, and `_local_variance`.
     """
-    footing, placed = _footing(peers)
+    footing, placed = _footing(peers)  # afresh, since a peer may have been muted after `read_beliefs`
     residuals, pulls, used = np.zeros(PARTICLES + 1), np.zeros(len(peers), np.complex128), 0
     unrest = _unrest(own[0], peers, clouds)
     v = short = seen = expected = rumour = 0.0
@@ -232,7 +243,7 @@ def relax(
             continue
         if core and _tier(row) < footing:
             continue
-        theirs = clouds[slot, _nearest_mode(own[0], clouds[slot], row)]
+        theirs = clouds[slot, nearest_mode(own[0], clouds[slot], row)]
         u, predicted, variance = _link(own, theirs, row, noise[slot], scale, residuals)
         square = residuals[0] ** 2 / variance
         if residuals[0] > 0:

@@ -28,12 +28,14 @@ class Messages:
         self.basin_m, self._lenient_m = BASIN * model.range_m, LENIENT * model.range_m
         self._nlos = model.nlos_share, model.nlos_mean_m
         self._own_draws = own_draws
+        self._sampled: tuple[int, list[Gaussian]] | None = None  # in this wake: how many peers, and their peaks
         scale = model.scale_sigma * particles.draws(particles.SCALE, 0)
         self._links = neighbours.table, neighbours.clouds, neighbours.noise, scale, *self._nlos
 
-    def read(self) -> None:
-        n, model = self._neighbours, self._model
-        self.flags = read_beliefs(n.table, n.raw, n.clouds, model.origin, model.position_unit_m, *self._nlos)
+    def read(self, core_peers: int) -> None:
+        """See `mesh.read_beliefs`."""
+        n, grid = self._neighbours, (self._model.origin, self._model.position_unit_m)
+        self.flags, self._sampled = read_beliefs(n.table, n.raw, n.clouds, *grid, *self._nlos, core_peers), None
 
     def keep_pace(self, pace: Cloud, stepped: bool) -> None:
         """See `mesh.keep_pace`."""
@@ -71,7 +73,12 @@ class Messages:
         return 1 + int(self._neighbours.table[vouching, HEARSAY].min(initial=MAX_HEARSAY))
 
     def peaks(self) -> list[Gaussian]:
-        """The modes of the messages' product, best first."""
+        """The modes of the messages' product, best first. Within a wake, only muting a peer can change them."""
+        if self._sampled is None or self._sampled[0] != self.count():
+            self._sampled = self.count(), self._sample()
+        return list(self._sampled[1])
+
+    def _sample(self) -> list[Gaussian]:
         n = self._neighbours
         rows = multiply(n.table, n.clouds, *self._nlos, self._lenient_m, self.basin_m).tolist()
         peaks = [(math.exp(max(w, -30.0)), Gaussian(complex(x, y), v, complex(bx, by))) for x, y, v, bx, by, w in rows]

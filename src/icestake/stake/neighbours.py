@@ -15,7 +15,6 @@ from icestake.stake.particles import CLOUD_BYTES, new_clouds
 MAX_PEERS = 16
 MAX_STRAYS = 32
 GPS_PEERS = 4  # places that GPS stakes get whatever their address, or in a crowd nobody would hear them
-CORE_PEERS = 12  # a crowded stake with fewer two-way links to the mesh's core is at its fringe
 MAX_MODES = 2
 SPARSE_PEERS = 8
 ABSENT_ROUNDS = 40  # several heartbeats
@@ -99,13 +98,6 @@ class Neighbours:
     def listens(self) -> bool:
         """Whether this stake is in a crowd, and outside its backbone."""
         return self.crowded and self.address > self._highest
-
-    @property
-    def at_fringe(self) -> bool:
-        """Whether this stake is in a crowd, and would give up many of its links by hearing only the core."""
-        rows = range(0, MAX_PEERS * COLUMNS, COLUMNS)
-        in_core = (self._cells[row + MUTUAL] > 0 and int(self._cells[row + FLAGS]) & CORE > 0 for row in rows)
-        return self.crowded and sum(in_core) < CORE_PEERS
 
     def admit(self, message: wire.Message, now_s: float) -> tuple[Peer | None, Peer | None]:
         """Considers a stake that is not a peer. Returns it as a peer if it is taken, and the peer that it ousted."""
