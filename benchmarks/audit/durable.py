@@ -4,7 +4,7 @@ import csv
 import re
 import subprocess
 from collections import Counter, defaultdict
-from collections.abc import Sequence
+from collections.abc import Mapping, Sequence
 from pathlib import Path
 from typing import NamedTuple
 
@@ -12,9 +12,10 @@ import numpy as np
 
 from benchmarks.audit.findings import Findings
 from benchmarks.audit.record import Record
-from benchmarks.audit.truth import Truth
+from benchmarks.audit.truth import Fault, Truth
 
 HEADER = ["stake", "reading", "a", "b", "t_s", "range_m"]
+CLOCK_SLACK_S = 5  # a disk dates a reading in whole seconds, by a stake's clock
 _GUARD = re.compile(r"^'(?='*\s*[=@+-])")
 
 
@@ -22,6 +23,13 @@ class Reading(NamedTuple):
     key: str
     ends: frozenset[str]
     range_m: float
+
+
+class Told(NamedTuple):
+    """The times between which `submit` last exited 0 for a reading."""
+
+    after_s: float = -np.inf
+    before_s: float = np.inf
 
 
 Disks = dict[Reading, dict[str, float]]  # who holds each reading, and its time there
@@ -78,40 +86,79 @@ def read_acks(record: Record, found: Findings) -> dict[Reading, float]:
     return acks
 
 
-def check_durable(truth: Truth, acks: dict[Reading, float], disks: Disks, found: Findings, promise: str) -> None:
+def disk_losses(truth: Truth, reading: Reading, acked_s: float, held: dict[str, float], told: Told) -> list[Fault]:
+    """The losses at either end that can have taken the reading.
+
+    Once one fault has emptied both disks, an exit 0 is for a new submission, which starts afresh. That is unless an old
+    disk, or the copy that another machine keeps, may have brought the reading back by then.
+    """
+    taken_s = min(held.values(), default=acked_s - 30 * truth.round_s) - CLOCK_SLACK_S
+    ends = [truth.index[end] for end in reading.ends]
+    losses = [f for f in truth.faults if f.loses_disk and f.end_s >= min(taken_s, acked_s) and f.stakes[ends].any()]
+    returns = [f for f in losses if (f.is_real or f.table["disk"] == "old") and f.start_s <= told.before_s]
+    for fault in sorted(losses, key=lambda fault: -fault.start_s):
+        is_over = fault.end_s < told.after_s
+        if is_over and fault.stakes[ends].all() and all(other.end_s < fault.start_s for other in returns):
+            return [other for other in losses if other.end_s > fault.end_s]
+    return losses
+
+
+def check_durable(
+    truth: Truth,
+    acks: dict[Reading, float],
+    disks: Disks,
+    found: Findings,
+    promise: str,
+    told: Mapping[Reading, Told] | None = None,
+) -> None:
     """Only a loss of a disk that can have held the reading excuses that end.
 
-    The record does not show outages, so the two clauses about 50 connected rounds are decided only without them.
+    Two losses that were both over before an exit 0 exempt nothing. An exempt reading that was submitted again is no
+    survivor, and is due at its other end as any new reading is.
+    The record does not show outages, so the clauses about connected rounds are decided only without them.
     """
     tally: Counter[str] = Counter()
     for reading, t_s in acks.items():
-        if not (lacking := reading.ends - set(disks.get(reading, ()))):
+        if not (lacking := reading.ends - set(held := disks.get(reading, {}))):
             continue
-        taken_s = min(disks.get(reading, {}).values(), default=t_s - 30 * truth.round_s) - 5
+        last = (told or {}).get(reading, Told())
         a, b = ends = [truth.index[end] for end in sorted(reading.ends)]
-        wipes = [fault for fault in truth.faults if fault.loses_disk and fault.end_s >= min(taken_s, t_s)]
+        wipes = disk_losses(truth, reading, t_s, held, last)
         losses = {end: [fault for fault in wipes if fault.stakes[end]] for end in ends}
         pairs = [(f, g) for f in losses[a] for g in losses[b] if not (f is g and f.is_real)]
-        gaps_s = np.sort([[f.start_s, g.start_s] for f, g in pairs]).reshape(-1, 2).T
+        pairs = [(f, g) for f, g in pairs if max(f.end_s, g.end_s) >= last.after_s]
         if len(lacking) == 1 and (own := losses[truth.index[min(lacking)]]):
-            tally["left at one end"] += 1
-            since = _connected(truth, a, b, np.array([max(fault.end_s for fault in own)]), np.array([np.inf]))[0]
-            if since >= 50 and not truth.radio["outage_share"]:
-                found.add("repair.refill", f"{reading} is not back at {min(lacking)!r} after {since} connected rounds")
-        elif pairs and _connected(truth, a, b, *gaps_s).min() < 50:
+            copy_s = min(held.values())
+            earlier = [(f, g) for f, g in pairs if max(f.start_s, g.start_s) < copy_s - CLOCK_SLACK_S]
+            is_new = max(t_s, *(fault.start_s for fault in own)) < copy_s - CLOCK_SLACK_S
+            if is_new and _is_exempt(truth, a, b, earlier):
+                tally["exempt, and submitted again at one end"] += 1
+                clause, from_s, most = "acks.late", copy_s, 30
+            else:
+                tally["left at one end"] += 1
+                clause, from_s, most = "repair.refill", max(fault.end_s for fault in own), 49
+            since = _connected(truth, a, b, np.array([from_s]), np.array([np.inf]))[0]
+            if since > most and not truth.radio["outage_share"]:
+                found.add(clause, f"{reading} is not back at {min(lacking)!r} after {since} connected rounds")
+        elif _is_exempt(truth, a, b, pairs):
             tally["exempt and gone"] += 1
         elif pairs and truth.radio["outage_share"]:
             tally["gone, and exempt only if the link was in an outage"] += 1
         else:
-            found.add(f"{promise}.lost", f"{reading}, acknowledged at {t_s:.0f} s, is not on {sorted(lacking)}")
+            when = f"at {t_s:.0f} s" + (f" and after {last.after_s:.0f} s" if last.after_s > t_s else "")
+            found.add(f"{promise}.lost", f"{reading}, acknowledged {when}, is not on {sorted(lacking)}")
     found.figures[f"{promise}: readings not at both ends"] = dict(tally)
 
 
-_counted: dict[tuple[int, int, int, bytes], np.ndarray] = {}
+def _is_exempt(truth: Truth, a: int, b: int, pairs: list[tuple[Fault, Fault]]) -> bool:
+    return bool(pairs and _connected(truth, a, b, *np.sort([[f.start_s, g.start_s] for f, g in pairs]).T).min() < 50)
+
+
+_counted: dict[tuple[Truth, int, int, bytes], np.ndarray] = {}
 
 
 def _connected(truth: Truth, a: int, b: int, from_s: np.ndarray, to_s: np.ndarray) -> np.ndarray:
-    if (key := (id(truth), a, b, from_s.tobytes() + to_s.tobytes())) not in _counted:
+    if (key := (truth, a, b, from_s.tobytes() + to_s.tobytes())) not in _counted:
         _counted[key] = truth.connected_rounds(np.full(len(from_s), a), np.full(len(from_s), b), from_s, to_s)
     return _counted[key]
 

@@ -3,18 +3,17 @@
 import json
 from collections import Counter, defaultdict
 from pathlib import Path
-from typing import Any
 
 import numpy as np
 
-from benchmarks.audit.durable import Disks, Reading, check_durable, read_disks
+from benchmarks.audit.clock import STALE_ROUNDS, Call, Clock
+from benchmarks.audit.durable import Disks, Reading, Told, check_durable, disk_losses, read_disks
 from benchmarks.audit.findings import Findings
 from benchmarks.audit.record import ELLIPSE, NUMBERS, Record
-from benchmarks.audit.truth import DOWN
+from benchmarks.audit.truth import DOWN, Truth
 
-STALE_ROUNDS = 12  # a stake wakes once a round, and a host may run up to 10 rounds late
-
-Call = dict[str, Any]
+Times = dict[Reading, float]
+Replies = dict[Reading, Told]
 
 
 def check_history(record: Record, path: Path, acks: dict[Reading, float], disks: Disks, found: Findings) -> None:
@@ -26,7 +25,7 @@ def check_history(record: Record, path: Path, acks: dict[Reading, float], disks:
     asks, submits, exports = (
         [call for call in calls if call["verb"] == verb and not call["exit"]] for verb in ("ask", "submit", "readings")
     )
-    _check_asks(record, asks, found)
+    _check_asks(record, asks, clock := Clock(record, asks), found)
     told: dict[Reading, Call] = {}
     for call in submits:
         told.setdefault(_reading(call), call)
@@ -36,14 +35,19 @@ def check_history(record: Record, path: Path, acks: dict[Reading, float], disks:
         is_recorded = all(record.lost_until_s[record.truth.index[end]] == 0 for end in reading.ends)
         if reading not in acks and is_recorded:
             found.add("submit.unrecorded", f"{reading} was acknowledged at {call['ended_s']:.0f} s, and is not in acks")
-    check_durable(record.truth, {reading: call["ended_s"] for reading, call in told.items()}, disks, found, "submit")
-    sent = {_reading(call) for call in calls if call["verb"] == "submit"}
+    sent: dict[Reading, list[Call]] = defaultdict(list)
+    for call in (call for call in calls if call["verb"] == "submit"):
+        sent[_reading(call)].append(call)
+    acked, last_told = _date(record.truth, sent, acks, disks, clock)
+    check_durable(record.truth, acked, disks, found, "submit", last_told)
     keys = {reading.key for reading in sent}
-    for reading in (acks.keys() | disks.keys()) - sent:
+    for reading in (acks.keys() | disks.keys()) - sent.keys():
         if reading.key in keys:
             found.add("submit.invented", f"nobody submitted {reading}")
     for call in exports:
-        _check_live_disks(record, told, call, read_disks(path.parent / call["file"], found), found)
+        live = read_disks(path.parent / call["file"], found)
+        dates = _date(record.truth, sent, acks, live, clock, call["began"], call["ended"])
+        _check_live_disks(record.truth, *dates, live, clock.latest_s(call), call["file"], found)
 
 
 def _reading(call: Call) -> Reading:
@@ -74,27 +78,56 @@ def _check_refusals(submits: list[Call], told: dict[Reading, Call], found: Findi
             found.add("submit.refused_again", f"{reading} was acknowledged, and refused at {call['ended_s']:.0f} s")
 
 
-def _check_live_disks(record: Record, told: dict[Reading, Call], export: Call, disks: Disks, found: Findings) -> None:
-    """Once `submit` has exited 0, both disks hold the reading, unless one has been lost."""
-    truth = record.truth
-    margin_s = STALE_ROUNDS * truth.round_s
-    wipes = [fault for fault in truth.faults if fault.loses_disk and fault.start_s <= export["ended_s"] + margin_s]
-    first_s: dict[str, float] = {}
-    for reading, holders in disks.items():
-        first_s[reading.key] = min(holders.values())
-    for reading, call in told.items():
-        if call["ended"] < export["began"]:
-            since_s = min(first_s.get(reading.key, 0), call["began_s"]) - margin_s
-            for end in reading.ends - set(disks.get(reading, ())):
-                if not any(fault.stakes[truth.index[end]] and fault.end_s > since_s for fault in wipes):
-                    found.add("submit.early", f"{reading} was acknowledged, but not on {end!r} in {export['file']}")
+def _date(
+    truth: Truth,
+    sent: dict[Reading, list[Call]],
+    acks: Times,
+    disks: Disks,
+    clock: Clock,
+    began: float = np.inf,
+    ended: float = np.inf,
+) -> tuple[Times, Replies]:
+    """When each reading was acknowledged, and when it last exited 0, for disks read from `began` to `ended`.
+
+    `acks/` need only have a key's first acknowledgement. A copy that is newer came from a submission after the loss
+    of a disk, and an exit 0 for that copy counts from its own time.
+    """
+    acked, told = {}, {}
+    for reading, calls in sent.items():
+        if not (done := [call for call in calls if not call["exit"] and call["ended"] < began]):
+            continue
+        last = max(done, key=lambda call: call["began"])
+        acked[reading] = acks.get(reading, done[0]["ended_s"])
+        told[reading] = Told(after_s := clock.earliest_s(last), clock.latest_s(last))
+        if len(held := disks.get(reading, {})) == 1:
+            [(holder, copy_s)] = held.items()
+            wipes = [fault for fault in truth.faults if fault.loses_disk and fault.stakes[truth.index[holder]]]
+            if all(call in done or call["ended"] < last["began"] or call["began"] > ended for call in calls):
+                acked[reading] = max(acked[reading], copy_s)  # no later call can have made the copy
+            elif not any(after_s <= fault.end_s and fault.start_s < copy_s for fault in wipes):
+                acked[reading] = max(acked[reading], min(copy_s, after_s))
+    return acked, told
 
 
-def _check_asks(record: Record, asks: list[Call], found: Findings) -> None:
+def _check_live_disks(
+    truth: Truth, acked: Times, told: Replies, disks: Disks, until_s: float, file: str, found: Findings
+) -> None:
+    """Once `submit` has exited 0, both disks hold the reading, unless one has been lost.
+
+    A repeat may exit 0 while one end waits for a refill, but not while both do.
+    """
+    for reading, acked_s in acked.items():
+        if lacking := reading.ends - set(held := disks.get(reading, {})):
+            losses = [f for f in disk_losses(truth, reading, acked_s, held, told[reading]) if f.start_s <= until_s]
+            is_explained = bool(held) or any(fault.end_s >= told[reading].after_s for fault in losses)
+            for end in lacking:
+                if not (is_explained and any(fault.stakes[truth.index[end]] for fault in losses)):
+                    found.add("submit.early", f"{reading} was acknowledged, but not on {end!r} in {file}")
+
+
+def _check_asks(record: Record, asks: list[Call], clock: Clock, found: Findings) -> None:
     """An answer is a row of the record, is recent, and is never older than one given before it was asked for."""
     truth, given, oldest = record.truth, defaultdict(list), 0.0
-    clock_s = np.maximum.accumulate([-np.inf, *(json.loads(call["stdout"])["t_s"] for call in asks)])
-    ended = [call["ended"] for call in asks]
     for call in asks:
         answer = json.loads(call["stdout"])
         stake, t_s, who = truth.index[call["stake"]], answer["t_s"], f"{call['stake'][:40]!r} at {answer['t_s']:.1f} s"
@@ -111,7 +144,7 @@ def _check_asks(record: Record, asks: list[Call], found: Findings) -> None:
         if any(at < call["began"] and (t_s < was_s or answer["epoch"] < epoch) for at, was_s, epoch in given[stake]):
             found.add("ask.backwards", f"the answer of {who} is older than an earlier answer")
         given[stake].append((call["ended"], t_s, answer["epoch"]))
-        known_s = clock_s[np.searchsorted(ended, call["began"])]
+        known_s = clock.newest_answer_s(call)
         oldest = max(oldest, (known_s - t_s) / truth.round_s)
         if known_s - t_s > STALE_ROUNDS * truth.round_s:
             found.add("ask.stale", f"the answer of {who} was given after another's of {known_s:.0f} s")

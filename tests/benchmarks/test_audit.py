@@ -1,6 +1,7 @@
 """The audit must stand apart from icestake, agree with its check, and notice what is planted."""
 
 import copy
+import csv
 import json
 import os
 import subprocess
@@ -122,3 +123,117 @@ def test_no_link_between_the_halves_of_the_crowd_is_exempt(tmp_path):
     apart = truth.connected_rounds(a, b, np.full(len(a), first.start_s), np.full(len(a), second.start_s))
     assert not (first.stakes & second.stakes).any()
     assert apart.tolist() == [56] * 400
+
+
+class Link:
+    """One submitted reading between two neighbours, under planted disk losses. Times are in rounds."""
+
+    def __init__(self, original, folder, losses, lag=0, hosts=1):
+        """Each loss is (round, ends) or (round, ends, disk). The clients' clock is `lag` rounds ahead of the survey."""
+        self.record = record = copy.copy(original[0])
+        record.truth, record.runs = copy.deepcopy(record.truth), record.runs * hosts
+        truth, self.folder, self.lag, self.calls = record.truth, folder, lag, []
+        nearest = np.argsort(np.linalg.norm(truth.xyz - truth.xyz[truth.index["T50"]], axis=1))
+        self.ids = dict(zip("ab", (truth.ids[n] for n in nearest if truth.ids[n].startswith("T")), strict=False))
+        self.reading = durable.Reading("k", frozenset(self.ids.values()), 5.0)
+        truth.faults = []
+        for start, ends, *disk in losses:
+            table = {"kind": "crash", "start_s": 60 * start, "duration_s": 60, "disk": disk[0] if disk else "empty"}
+            truth.add_fault(table, np.isin(truth.ids, [self.ids[end] for end in ends]))
+        for row in np.argsort(record.t_s)[::50]:
+            answer = {name: record.columns[name][row].item() for name in NUMBERS}
+            lobes = record.regions(np.array([row]), record.t_s[row])[0].tolist()
+            answer |= {"region": [dict(zip(ELLIPSE, lobe, strict=True)) for lobe in lobes]}
+            stake = truth.ids[record.stake[row]]
+            self._call("ask", answer["t_s"] / 60, stake=stake, stdout=json.dumps(answer | {"stake": stake}))
+
+    def _call(self, verb, at, **more):
+        call = {"verb": verb, "began": at, "ended": at + 0.5, "exit": 0, "stdout": "", "stderr": ""}
+        self.calls.append(call | {f"{edge}_s": 60 * (call[edge] + self.lag) for edge in ("began", "ended")} | more)
+
+    def submit(self, done, failed=()):
+        for at in (*done, *failed):
+            reply = {"exit": 2, "stderr": "not acknowledged"} if at in failed else {}
+            self._call("submit", at, key="k", range_m=5.0, **self.ids, **reply)
+        return self
+
+    def export(self, at, held):
+        with (self.folder / "live.csv").open("w", newline="", encoding="utf-8") as file:
+            rows = [[self.ids[end], "k", *self.ids.values(), 60 * taken, 5.0] for end, taken in held.items()]
+            csv.writer(file).writerows([durable.HEADER, *rows])
+        self._call("readings", at, file="live.csv")
+        return self
+
+    def broken(self, held):
+        """`held` has the time of each end's last copy. The reading is in `acks/` once, at round 20.4."""
+        acks, found = {self.reading: 60 * 20.4}, Findings()
+        disks = {self.reading: {self.ids[end]: 60 * taken for end, taken in held.items()}} if held else {}
+        (history := self.folder / "history.jsonl").write_text("\n".join(map(json.dumps, self.calls)))
+        durable.check_durable(self.record.truth, acks, disks, found, "durable")
+        check_history(self.record, history, acks, disks, found)
+        return set(found.counts)
+
+
+@pytest.mark.parametrize(
+    ("losses", "copy_round", "broken"),
+    [
+        pytest.param([(60, "ab")], 224, set(), id="in the last round"),
+        pytest.param([(60, "b"), (100, "a")], 195, set(), id="30 rounds before the end"),
+        pytest.param([(60, "ab")], 194, {"acks.late"}, id="31 rounds before the end"),
+        pytest.param([(60, "ab", "old")], 20, {"repair.refill"}, id="a true survivor"),
+        pytest.param([(60, "b"), (120, "a")], 224, {"repair.refill"}, id="it hides a loss that is not exempt"),
+        pytest.param([(60, "b")], 224, {"repair.refill"}, id="only the other end was wiped"),
+        pytest.param([(60, "a")], 224, {"durable.lost", "submit.lost"}, id="the other end was never wiped"),
+        pytest.param([(60, "ab"), (174, "b")], 100, {"repair.refill"}, id="it survives a later loss by 50 rounds"),
+        pytest.param([(60, "ab"), (175, "b")], 100, set(), id="it survives a later loss by 49 rounds"),
+    ],
+)
+def test_a_copy_that_was_submitted_again_is_due_from_its_own_time(original, tmp_path, losses, copy_round, broken):
+    link = Link(original, tmp_path, losses).submit([20], failed=[copy_round] * (copy_round > 20))
+    assert link.broken({"a": copy_round}) == broken
+
+
+PACES = pytest.mark.parametrize(("lag", "hosts"), [(0, 1), (70, 1), (0, 4)])
+
+
+@PACES
+@pytest.mark.parametrize(
+    ("losses", "done", "failed", "held", "is_lost"),
+    [
+        pytest.param([(30, "ab")], [20], [], {}, False, id="exempt"),
+        pytest.param([(5, "b"), (100, "b")], [20], [], {}, True, id="one end was never wiped"),
+        pytest.param([(60, "b"), (105, "a")], [100], [20], {}, False, id="a repeat between two close losses"),
+        pytest.param([(60, "ab")], [20, 80], [], {}, True, id="told again after the loss"),
+        pytest.param([(60, "ab")], [80], [20], {}, True, id="first told after the loss"),
+        pytest.param([(60, "a"), (65, "b")], [20, 85], [], {}, True, id="told again after two losses"),
+        pytest.param([(60, "ab"), (90, "a")], [20, 80], [], {}, True, id="told again, and one end wiped again"),
+        pytest.param([(60, "ab"), (100, "a", "old")], [20, 80], [], {}, True, id="told again, and then an old disk"),
+        pytest.param([(60, "ab"), (70, "a", "old"), (95, "a")], [20, 90], [], {}, False, id="told from an old disk"),
+        pytest.param([(60, "ab"), (90, "ab")], [20, 80], [], {}, False, id="told again, and exempt again"),
+        pytest.param([(200, "b"), (205, "a")], [20, 207], [], {"a": 207.1}, True, id="a new copy at one end"),
+        pytest.param([(195, "b"), (200, "a")], [20, 216], [220], {"a": 216.1}, True, id="and then a timeout"),
+        pytest.param([(180, "b"), (205, "a")], [20, 200], [220], {"a": 220.1}, False, id="a copy from the timeout"),
+    ],
+)
+def test_an_exit_0_is_dated_in_the_surveys_time(original, tmp_path, lag, hosts, losses, done, failed, held, is_lost):
+    broken = Link(original, tmp_path, losses, lag, hosts).submit(done, failed).broken(held)
+    assert broken - {"durable.lost"} == ({"submit.lost"} if is_lost else set())
+
+
+@PACES
+@pytest.mark.parametrize(
+    ("losses", "done", "failed", "held", "is_early"),
+    [
+        pytest.param([(60, "b")], [80], [20], {"a": 20}, False, id="a repeat while one end waits for a refill"),
+        pytest.param([(30, "ab")], [20], [95], {"a": 95.1}, False, id="a new copy on its way"),
+        pytest.param([(30, "ab")], [20], [], {}, False, id="both wiped"),
+        pytest.param([(60, "ab"), (90, "a", "old")], [20, 90.9], [], {"a": 20}, False, id="back with an old disk"),
+        pytest.param([], [20], [], {"a": 20}, True, id="no loss"),
+        pytest.param([(130, "b")], [20], [], {"a": 20}, True, id="a loss that is yet to come"),
+        pytest.param([(90, "ab")], [20, 95], [], {"a": 95.1}, True, id="told again with one copy"),
+        pytest.param([(60, "a"), (65, "b")], [20, 95], [], {}, True, id="told again with none"),
+    ],
+)
+def test_live_disks_are_dated_in_the_surveys_time(original, tmp_path, lag, hosts, losses, done, failed, held, is_early):
+    link = Link(original, tmp_path, losses, lag, hosts).submit(done, failed).export(100, held)
+    assert link.broken({"a": 20, "b": 20}) == ({"submit.early"} if is_early else set())
