@@ -138,3 +138,15 @@ def test_a_newer_format_is_refused_and_left_alone(path):
         with pytest.raises(UserError, match="upgrade icestake"):
             use()
     assert path.read_bytes() == before
+
+
+def test_a_file_from_before_refills_were_saved_opens_whole(path):
+    with closing(SqliteDisk(path)) as disk:
+        disk.commit(Changes(add=some(5), evidence_s=7.0, memo=b"memo"))
+    with closing(sqlite3.connect(path)) as connection:
+        connection.execute("DROP TABLE refills")
+    assert sorted(read_disk(path)) == sorted(some(5))
+    with closing(SqliteDisk(path)) as disk:
+        assert (disk.refills(), disk.evidence_s(), disk.memo()) == (b"", 7.0, b"memo")
+        disk.commit(Changes(refills=b"spans"))
+    assert (SqliteDisk(path).refills(), sorted(read_disk(path))) == (b"spans", sorted(some(5)))

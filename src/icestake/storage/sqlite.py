@@ -8,6 +8,7 @@ import zlib
 from collections.abc import Iterable, Iterator
 from contextlib import closing, contextmanager
 from pathlib import Path
+from typing import Any
 
 from icestake.errors import UserError
 from icestake.files import write_whole
@@ -24,6 +25,7 @@ PRAGMA synchronous = FULL;
 PRAGMA wal_autocheckpoint = 64;
 PRAGMA cache_size = 32;
 """
+_REFILLS = "CREATE TABLE IF NOT EXISTS refills (id INTEGER PRIMARY KEY, spans BLOB)"  # older files may lack it
 _SCHEMA = f"""
 BEGIN;
 CREATE TABLE readings (
@@ -33,6 +35,7 @@ CREATE TABLE readings (
 CREATE UNIQUE INDEX submitted ON readings (key) WHERE key != '';
 CREATE TABLE stake (evidence_s REAL, memo BLOB);
 INSERT INTO stake VALUES (NULL, NULL);
+{_REFILLS};
 PRAGMA user_version = {FORMAT_VERSION};
 COMMIT;
 """
@@ -83,7 +86,6 @@ class SqliteDisk:
             if changes.memo is not None:
                 connection.execute("UPDATE stake SET memo = ?", (changes.memo,))
             if changes.refills is not None:
-                connection.execute("CREATE TABLE IF NOT EXISTS refills (id INTEGER PRIMARY KEY, spans BLOB)")
                 connection.execute("REPLACE INTO refills VALUES (0, ?)", (changes.refills,))
             connection.execute("COMMIT")
 
@@ -101,23 +103,13 @@ class SqliteDisk:
             return [peer for (peer,) in connection.execute("SELECT DISTINCT peer FROM readings ORDER BY peer")]
 
     def memo(self) -> bytes:
-        with self._open() as connection:
-            return connection.execute("SELECT max(memo) FROM stake WHERE typeof(memo) = 'blob'").fetchone()[0] or b""
+        return self._cell("stake", "memo", "blob") or b""
 
     def refills(self) -> bytes:
-        """Most disks never need the table."""
-        with self._open() as connection:
-            if not connection.execute("SELECT 1 FROM sqlite_master WHERE name = 'refills'").fetchone():
-                return b""
-            return (
-                connection.execute("SELECT max(spans) FROM refills WHERE typeof(spans) = 'blob'").fetchone()[0] or b""
-            )
+        return self._cell("refills", "spans", "blob") or b""
 
     def evidence_s(self) -> float | None:
-        with self._open() as connection:
-            return connection.execute("SELECT max(evidence_s) FROM stake WHERE typeof(evidence_s) = 'real'").fetchone()[
-                0
-            ]
+        return self._cell("stake", "evidence_s", "real")
 
     def set_aside(self) -> None:
         self.close()
@@ -133,6 +125,12 @@ class SqliteDisk:
 
     def _row_key(self, reading: Reading) -> tuple[int, int, int, str]:
         return peer_of(reading, self.owner), int(reading.t_s), reading.a, reading.key
+
+    def _cell(self, table: str, column: str, kind: str) -> Any:
+        """From a table of one row. None if it is missing or of another kind."""
+        with self._open() as connection:
+            query = f"SELECT max({column}) FROM {table} WHERE typeof({column}) = '{kind}'"
+            return connection.execute(query).fetchone()[0]
 
     def _select(self, condition: str, *values: object) -> list[Reading]:
         with self._open() as connection:
@@ -160,6 +158,7 @@ class SqliteDisk:
             raise DiskDamagedError(f"{self.path} fails SQLite's integrity check")
         for _ in _verified(connection.execute(_SELECT), self._file):
             pass
+        connection.execute(_REFILLS)
 
 
 def read_disk(path: Path) -> list[Reading]:
