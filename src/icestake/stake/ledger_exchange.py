@@ -105,8 +105,10 @@ class Exchange:
             self.outbox.remove(peer, lambda errand: errand.is_repair and (whole or errand.code in codes))
 
     def commit(self, now_s: float, evidence_s: float | None) -> Synced:
-        errands = self.outbox.errands
-        if changes := self.book.commit(evidence_s, repair.save(errands.values()) if errands else b""):
+        refills = repair.save(self.outbox.errands.values()) if self.outbox.refills_moved else self.book.refills
+        changes = self.book.commit(evidence_s, refills)
+        self.outbox.refills_moved = False
+        if changes:
             for dropped in changes.drop:
                 self.outbox.remove(dropped.b, lambda errand: errand.reading in changes.drop)
             self._offer(changes.unconfirmed)

@@ -80,6 +80,7 @@ class _Answer:
 class Outbox:
     def __init__(self, round_s: float, means: Means, book: Book) -> None:
         self.errands: dict[int, list[Errand]] = {}  # by peer; no empty lists
+        self.refills_moved = True  # since they were last saved
         self._answers: dict[bytes, _Answer] = {}  # by code, oldest first
         self._repeats: dict[bytes, Kind] = {}  # answers of the last frame, for any room that is left in the next
         self._is_repairs_turn = False
@@ -115,12 +116,19 @@ class Outbox:
         for errand in errands:
             errand.since_s, errand.owed_s = since_s, since_s if errand.is_repair else -math.inf
             self.errands.setdefault(errand.peer, []).append(errand)
+            self.refills_moved |= errand.is_refill
 
     def finish(self, errand: Errand) -> None:
         self.remove(errand.peer, lambda other: other is errand)
 
     def remove(self, peer: int, which: Callable[[Errand], bool]) -> None:
-        if kept := [errand for errand in self.errands.get(peer, ()) if not which(errand)]:
+        kept = []
+        for errand in self.errands.get(peer, ()):
+            if which(errand):
+                self.refills_moved |= errand.is_refill
+            else:
+                kept.append(errand)
+        if kept:
             self.errands[peer] = kept
         else:
             self.errands.pop(peer, None)
