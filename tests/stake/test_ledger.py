@@ -28,7 +28,7 @@ def assert_settled(net):
     for node in net.nodes:
         assert max(Counter(map(reading_id, node.held())).values(), default=1) == 1
         assert max(node.fresh.values(), default=1) == 1
-        assert node.ledger.compose(net.t_s + 100 * ROUND_S, 200)[wire.STAMP_BYTES :] == b""
+        assert node.ledger.compose(net.t_s + 100 * ROUND_S, 200)[wire.STAMP_BYTES :] in (b"", *wire.NOTICES)
 
 
 def with_history(links, per_link, **options):
@@ -266,6 +266,23 @@ def test_an_acknowledgement_lost_in_a_crash_is_made_again():
     net.run(10)
     assert [reading for _, _, reading in net.acks] == [lost]
     assert not peer.fresh
+
+
+@pytest.mark.parametrize("key", ["", "k"])
+def test_an_acknowledgement_lost_in_a_crash_is_made_again_though_the_asker_lost_its_disk(key):
+    net = with_history(PAIR, 20, loss=0)
+    asker, peer = net.nodes
+    acks = len(net.acks)
+    if key:
+        net.submit(asker, key, peer, 50.0)
+    else:
+        asker.ledger.measured(peer.address, net.t_s, 50.0)
+    (lost,) = deliver(net, asker, peer).acks
+    net.restart(peer)
+    net.wipe(asker)
+    net.run(20)
+    assert [reading for _, _, reading in net.acks[acks:]] == [lost]
+    assert lost in asker.held()
 
 
 def test_a_hub_that_250_stakes_range_at_once_acknowledges_them_all():

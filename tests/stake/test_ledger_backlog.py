@@ -7,7 +7,7 @@ from contextlib import suppress
 import pytest
 
 from icestake.errors import UserError
-from icestake.stake import ledger_exchange
+from icestake.stake import ledger_exchange, ledger_load
 from icestake.stake.disk import ALL_TIME_S
 from icestake.stake.ports import address
 from tests.stake.net import ROUND_S, Net, grid
@@ -19,6 +19,7 @@ BUSY, SILENT, HEALTHY = "2,2", "2,3", "2,1"
 def unlimited(monkeypatch):
     """Longer queues can build up for several silent peers, or lie on a disk from an earlier version."""
     monkeypatch.setattr(ledger_exchange, "QUEUE_ROUNDS", math.inf)
+    monkeypatch.setattr(ledger_load, "CLOSED_ROUNDS", math.inf)
 
 
 def submit(net: Net, key: str, peer: str) -> bool:
@@ -105,3 +106,39 @@ def test_short_keys_for_one_peer_are_refused_once_their_answers_would_come_too_l
             net.stakes[BUSY].submit(net.rounds * ROUND_S, f"k{taken}", address(HEALTHY), 50.0)
             taken += 1
     assert 12 <= taken <= 18
+
+
+def flooded(asker: str, peers: list[str], key_bytes: int, seed: int) -> Net:
+    """At 30% loss, the asker has been offered a reading for each peer in each of 90 rounds."""
+    net, rng = Net(grid(5), gps=("0,0", "0,4", "4,0", "4,4"), seed=seed), random.Random(seed)
+    net.tamper = lambda name, frames: [frame for frame in frames if rng.random() > 0.3]
+    net.run(16)
+    for _ in range(90):
+        for peer in peers * 2:
+            with suppress(UserError):
+                net.stakes[asker].submit(net.rounds * ROUND_S, rng.randbytes(key_bytes // 2).hex(), address(peer), 42.0)
+        net.run(1)
+    return net
+
+
+@pytest.mark.parametrize("key_bytes", [8, 36, 128])
+@pytest.mark.parametrize("peers", [[HEALTHY], [HEALTHY, SILENT, "1,2", "3,2"]], ids=["one", "four"])
+def test_all_that_a_long_flood_leaves_is_given_back_within_50_rounds(peers, key_bytes):
+    net = flooded(BUSY, peers, key_bytes, seed=key_bytes)
+    owed = {name: set(net.disks[name].link(address(BUSY), *ALL_TIME_S)) for name in net.places if name != BUSY}
+    for name in owed:
+        net.boot(name, wiped=True)
+    net.run(50)
+    assert sum(len(each.key) + 20 for readings in owed.values() for each in readings if each.key) > 1800
+    assert all(readings <= set(net.disks[name]) for name, readings in owed.items())
+
+
+def test_a_stake_without_room_takes_only_the_first_submission_of_a_link_from_either_end():
+    net = flooded(BUSY, [HEALTHY], 36, seed=1)
+    for peer in ("1,2", "3,2"):  # the last readings that fit leave it just short of its limit
+        assert not submit(net, f"first {peer}", peer)
+    net.run(20)
+    assert submit(net, "first 1,2", "1,2")
+    for a, b in ((BUSY, "1,2"), ("1,2", BUSY)):
+        with pytest.raises(UserError, match="holds all that it could give back"):
+            net.stakes[a].submit(net.rounds * ROUND_S, "second", address(b), 42.0)

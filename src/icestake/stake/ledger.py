@@ -75,7 +75,7 @@ class Ledger:
             raise UserError("a reading needs two different stakes and a finite range")
         reading = Reading(self._own, peer, float(round(now_s)), range_m + 0.0, key)  # SQLite has no minus zero
         self._taken = True
-        return bool(self._attempt(lambda exchange: exchange.submit(reading)))
+        return bool(self._attempt(lambda exchange: exchange.submit(reading, self.load.room_bytes(exchange.book, peer))))
 
     def restore(self, readings: Sequence[Reading]) -> bool:
         """Takes acknowledged readings from a backup, between wakes. They are not fresh. True once they are synced."""

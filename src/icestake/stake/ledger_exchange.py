@@ -1,5 +1,6 @@
 """What a stake does with each record, on a disk that works. Nothing is said or reported before its commit."""
 
+import math
 from collections.abc import Iterable
 from typing import NamedTuple
 
@@ -10,13 +11,16 @@ from icestake.stake.budget import Supply
 from icestake.stake.disk import ALL_TIME_S, Disk, peer_of
 from icestake.stake.ledger_book import Book
 from icestake.stake.ledger_means import Means
-from icestake.stake.ledger_outbox import PATIENT_ROUNDS, WINDOW, Errand, Outbox
+from icestake.stake.ledger_outbox import Errand, Outbox
 from icestake.stake.ledger_wire import Kind, Record
 from icestake.stake.ports import Reading
 
 MAX_UNCONFIRMED_PER_PEER = 8  # measured readings; more are not taken
-MAX_UNCONFIRMED = 1024  # beyond this, submissions are refused, even if all those are for stakes that are silent
-QUEUE_ROUNDS = 11  # of the 30 for an acknowledgement; the rest is for repeats, and for the first hour's slow refill
+MAX_REFUSED = 1024  # keys that are remembered as being on another link
+ACK_ROUNDS = 30
+QUEUE_ROUNDS = 11  # of those; the rest is for repeats, and for the first hour's slow refill
+LEAST_CHARGE_BYTES = 56  # for each submission to the same peer: short ones are held up by their answers instead
+NO_ROOM = "one of the two stakes is refilling a lost disk, or holds all that it could give back in time after one"
 
 
 class Synced(NamedTuple):
@@ -34,7 +38,8 @@ class Exchange:
         self.outbox = Outbox(round_s, means, self.book)
         self._own, self._disk, self._round_s = own_address, disk, round_s
         self._unsure_before_s, self._supply = unsure_before_s, means.supply
-        self._queue_bytes = QUEUE_ROUNDS * means.delivered_bytes
+        self._round_bytes = means.delivered_bytes
+        self._last_offers_s = min(disk.evidence_s() or math.inf, unsure_before_s) - ACK_ROUNDS * round_s
         self._acked_early: set[Reading] = set()
         self._refused: dict[str, int] = {}  # key: the peer that holds it for another link
         self._released: list[Reading] = []  # mine, just confirmed, and kept from the estimator until now
@@ -59,11 +64,12 @@ class Exchange:
         """Whether the estimator may have a reading only once it is at both ends."""
         return bool(mine.key) or self._supply is not Supply.AMPLE
 
-    def submit(self, reading: Reading) -> bool:
+    def submit(self, reading: Reading, room_bytes: float) -> bool:
         held = self.book.find(reading.key)
         if held is None:
             if self._refused.get(reading.key) == reading.b:
                 raise UserError(f"the other stake already holds reading {reading.key!r}, for another pair of stakes")
+            self._refuse_if_unsafe(reading, room_bytes)
             self._refuse_if_late(reading)
             self.book.add(reading, confirmed=False)
             return False
@@ -121,18 +127,25 @@ class Exchange:
         self._waiting, self._answers, self._released = Synced([], [], []), [], []
         return result
 
+    def _refuse_if_unsafe(self, reading: Reading, room_bytes: float) -> None:
+        """A link's first submission is taken on any radio, as its first measured reading is."""
+        waiting = self.book.offers_waiting
+        if sum(map(wire.size_of, (*waiting, reading))) > room_bytes:
+            link = (*self._disk.link(reading.b, *ALL_TIME_S), *(each for each in waiting if each.b == reading.b))
+            if any(each.key for each in link):
+                raise UserError(f"reading {reading.key!r} was not taken: {NO_ROOM}")
+
     def _refuse_if_late(self, reading: Reading) -> None:
-        """One submission at a time is taken on any radio. Repairs can claim as many frames as new readings, no more."""
+        """Everything that the stake has to deliver may go first. One submission at a time is taken on any radio."""
         queue = self.outbox.queue(reading.b)
         ahead = [*self.book.offers_waiting, *(each.reading for each in queue if each.reading and not each.is_repair)]
-        new_bytes = sum(map(wire.size_of, (*ahead, reading)))
-        repair_bytes = min(sum(each.size for each in queue if each.is_repair), new_bytes)
-        in_all = len(self.book.unconfirmed) + len(self.book.offers_waiting)
-        is_long = new_bytes + repair_bytes > self._queue_bytes and any(each.key for each in ahead)
-        turns = sum(bool(each.key) and each.b == reading.b for each in ahead) / WINDOW  # short keys wait for answers
-        if is_long or turns * PATIENT_ROUNDS > QUEUE_ROUNDS or in_all >= MAX_UNCONFIRMED:
+        queue_bytes = sum(each.size for each in queue if each.is_repair) + sum(
+            max(wire.size_of(each), LEAST_CHARGE_BYTES * bool(each.key and each.b == reading.b))
+            for each in (*ahead, reading)
+        )
+        if queue_bytes > QUEUE_ROUNDS * self._round_bytes and any(each.key for each in ahead):
             raise UserError(
-                f"reading {reading.key!r} was not taken: {in_all} readings are waiting for their other ends, "
+                f"reading {reading.key!r} was not taken: {len(ahead)} readings are waiting for their other ends, "
                 "and the radio could not deliver more in time; submit it again later"
             )
 
@@ -163,11 +176,15 @@ class Exchange:
                 self._contest(sender, held, record)
                 return
             elif held == reading and not record.confirmed and not self.book.is_waiting(held):
-                unsure = reading.t_s < self._unsure_before_s and reading not in self._acked_early
-                if unsure and reading not in self._waiting.acks:
-                    self._waiting.acks.append(reading)
+                self._ack_if_unsure(reading)
         repeat = record.kind is not Kind.OFFER or self._supply is Supply.LOSSY
         self._answers.append((Kind.HELD, record.code, hurry, repeat))
+
+    def _ack_if_unsure(self, reading: Reading) -> None:
+        """Takes a reading that is now known to be at both ends."""
+        unsure = reading.t_s < self._unsure_before_s and reading not in self._acked_early
+        if unsure and reading not in self._waiting.acks:
+            self._waiting.acks.append(reading)
 
     def _gives_way(self, held: Reading, other: Reading, confirmed: bool) -> bool:
         """Of two submissions of one key on one link, an acknowledged one stands, or else the earlier."""
@@ -212,10 +229,20 @@ class Exchange:
             readings = self.book.confirmed(peer, span_s)
             errands = repair.follow_up(peer, readings, span_s, sketch) if sketch else repair.send(peer, readings)
             self.outbox.add(errands, errand.since_s)
+        elif errand.is_refill and kind is Kind.HELD:
+            self._ack_last_offers(errand)
         self.outbox.finish(errand)
+
+    def _ack_last_offers(self, refill: Errand) -> None:
+        """A peer that lost its disk will not repeat the offers that my earlier life may have died storing."""
+        if refill.span_s[0] < self._unsure_before_s and refill.span_s[1] >= self._last_offers_s:
+            for reading in self.book.confirmed(refill.peer, refill.span_s):
+                is_carried = reading == refill.reading if refill.reading else not reading.key
+                if is_carried and reading.b == self._own and reading.t_s >= self._last_offers_s:
+                    self._ack_if_unsure(reading)
 
     def _give_up(self, offered: Reading) -> None:
         self.book.drop(offered)
-        if len(self._refused) >= MAX_UNCONFIRMED:
+        if len(self._refused) >= MAX_REFUSED:
             del self._refused[next(iter(self._refused))]
         self._refused[offered.key] = offered.b

@@ -1,7 +1,7 @@
 """How much a stake owes its neighbours against what it could give back, and what it tells them about that."""
 
 from icestake.stake.ledger_book import Book, refill_bytes
-from icestake.stake.ledger_means import BULK_ROUNDS, REFILL_ROUNDS, Means
+from icestake.stake.ledger_means import BULK_ROUNDS, CLOSED_ROUNDS, REFILL_ROUNDS, Means
 from icestake.stake.ledger_outbox import Outbox
 from icestake.stake.ledger_senders import Senders
 from icestake.stake.ledger_wire import READING_BYTES, Notice
@@ -38,6 +38,8 @@ class Load:
             outbox.postpone_offers(now_s + self._round_s / 2)
         if self.pressed:
             self.notice = bytes((Notice.REFILLING,))
+        elif self.room_bytes(book) < 0:
+            self.notice = bytes((Notice.CLOSED,))
         else:
             self.notice = bytes((Notice.FULL,)) if self._full and len(book.link_bytes) > CROWD else b""
         if self._full and not self._warned and book.debt_bytes * BULK_ROUNDS > self._capacity_bytes * REFILL_ROUNDS:
@@ -52,6 +54,12 @@ class Load:
     def affords(self, peer: int, readings: int) -> bool:
         """Whether a link may grow to this many readings: both ends could still give back all that they hold."""
         return not (self._full or peer in self._senders.notices) and self.share(readings) >= 1.0
+
+    def room_bytes(self, book: Book, peer: int | None = None) -> float:
+        """By how much submissions may add to the debt. There is no room with a peer that has none, or is refilling."""
+        if peer is not None and self._senders.notices.get(peer) in (Notice.CLOSED, Notice.REFILLING):
+            return 0.0
+        return self._capacity_bytes * CLOSED_ROUNDS / BULK_ROUNDS - book.debt_bytes
 
     def _take_census(self) -> None:
         """Where frames collide, a stake's capacity depends on its share of the air. The backbone's is the largest."""

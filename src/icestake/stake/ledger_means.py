@@ -15,6 +15,7 @@ from icestake.stake.ports import RadioSheet
 
 REFILL_ROUNDS = 50
 BULK_ROUNDS = 24  # 36 in the first hour, whose later rounds have only two thirds of the usual bytes
+CLOSED_ROUNDS = 28  # submissions may take the debt this far
 BATCH_ROUNDS = 6  # a stake saves up for a fuller frame this long at most
 LEAST_ROOM = 32  # holds any record but a submitted reading with a long key
 ALL_LOST = 1e-5  # the accepted chance that every try is lost

@@ -23,7 +23,8 @@ RETRY_ROUNDS = ((14, 2), (75, 4), (math.inf, 9))
 OVERDUE_ROUNDS = 5  # of the 30 in which a reading must be acknowledged, or the 50 for a repair
 YIELD_ROUNDS = 10  # of those 30, in which a new reading gives way to repairs; after that they take turns
 HASTE_ROUNDS = 20  # of those 50, after which a short repair goes in every round
-WINDOW = 6  # of a peer's errands other than offers, which can be long and many, only this many are under way
+WINDOW = 6  # of a peer's errands other than offers, which can be long and many, only this many are under way ...
+WINDOW_BYTES = 42  # ... for each whole lot of this many bytes that a round delivers
 STALLED_TRIES = 4
 STALLED_SNUBS = 24  # a peer that talks but never answers has a failing disk ...
 SNUBBED_ROUNDS = 8  # ... and is asked this seldom
@@ -81,6 +82,7 @@ class Outbox:
     def __init__(self, round_s: float, means: Means, book: Book) -> None:
         self.errands: dict[int, list[Errand]] = {}  # by peer; no empty lists
         self.refills_moved = True  # since they were last saved
+        self._window = WINDOW * max(int(means.delivered_bytes / WINDOW_BYTES), 1)
         self._answers: dict[bytes, _Answer] = {}  # by code, oldest first
         self._repeats: dict[bytes, Kind] = {}  # answers of the last frame, for any room that is left in the next
         self._is_repairs_turn = False
@@ -101,7 +103,7 @@ class Outbox:
             is_refilling = any(each.is_refill for each in errands)
             skipped = (Kind.OFFER, Kind.CHECK) if is_refilling else (Kind.OFFER,)
             others = sorted((each for each in errands if each.kind not in skipped), key=lambda each: not each.is_repair)
-            yield from others[: 1 if others and others[0].stalled else WINDOW]
+            yield from others[: 1 if others and others[0].stalled else self._window]
 
     def queue(self, peer: int | None = None) -> list[Errand]:
         """All the errands for this peer, and for any other that has not stopped answering."""

@@ -51,6 +51,7 @@ class Notice(IntEnum):
 
     FULL = Kind.BUSY << 4 | 1  # I could give no more back in time: take only readings that you cannot do without
     REFILLING = Kind.BUSY << 4 | 2  # all my bytes go to lost disks: take none for now
+    CLOSED = Kind.BUSY << 4 | 3  # as FULL, and I take no submissions either
 
 
 NOTICES = {bytes((notice,)): notice for notice in Notice}
