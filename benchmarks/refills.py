@@ -6,8 +6,10 @@ Run from the repository root: python -m benchmarks.refills --help
 import itertools
 import tempfile
 import time
+from collections.abc import Iterable
 from functools import partial
 from pathlib import Path
+from typing import Any
 
 import click
 import numpy as np
@@ -48,17 +50,22 @@ def crowd(case: str, order: str, seed: int, wipe_round: int) -> Survey:
     ids = [f"{seed}-{index}" for index in range(len(places))]
     ranked = sorted(ids[:count], key=address)
     first = {"half": ids[: count // 2], "listeners": ranked[BACKBONE:], "backbone": ranked[:BACKBONE]}.get(order, [])
+    gps = np.array([index >= count and index % 2 == 0 for index in range(len(ids))])
+    zero = np.zeros(len(ids))
+    stakes = Stakes(ids, places.real, places.imag, zero, gps, zero, zero, zero, [()] * len(ids))
+    return wiped_twice(stakes, settings | {"seed": seed}, first, ranked, wipe_round)
+
+
+def wiped_twice(stakes: Stakes, settings: dict[str, Any], first: list[str], both: list[str], wipe_round: int) -> Survey:
+    """`first` lose their disks, and then the rest of `both`. There are no outages, so every round is connected."""
     rounds = wipe_round, wipe_round + REPAIR_ROUNDS + 2
     faults = [
         {"kind": "crash", "start_s": at * ROUND_S + 7, "duration_s": DOWN_S, "disk": "empty", "select": {"ids": part}}
-        for at, part in zip(rounds, (first, [each for each in ranked if each not in first]), strict=True)
+        for at, part in zip(rounds, (first, [each for each in both if each not in first]), strict=True)
         if first
     ]
-    gps = np.array([index >= count and index % 2 == 0 for index in range(len(ids))])
     settings = settings | {"radio": settings.get("radio", {}) | {"outage_share": 0}, "fault": faults}
-    zero = np.zeros(len(ids))
-    stakes = Stakes(ids, places.real, places.imag, zero, gps, zero, zero, zero, [()] * len(ids))
-    return Survey(stakes, settings | {"seed": seed, "duration_s": (rounds[1] + AFTER_ROUNDS) * ROUND_S})
+    return Survey(stakes, settings | {"duration_s": (rounds[1] + AFTER_ROUNDS) * ROUND_S})
 
 
 class Watched(Stake):
@@ -80,10 +87,14 @@ class Watched(Stake):
 
 
 def trial(item: tuple[str, str, int], wipe_round: int) -> Trial:
+    return run_wipes(" ".join(map(str, item)), crowd(*item, wipe_round))
+
+
+def run_wipes(name: str, survey: Survey) -> Trial:
     Watched.waits, started = [], time.monotonic()
     with tempfile.TemporaryDirectory() as scratch:
         out = Path(scratch) / "run"
-        run_sim(load_scenario(crowd(*item, wipe_round).write(scratch)), out, 1, frozenset(), Watched)
+        run_sim(load_scenario(survey.write(scratch)), out, 1, frozenset(), Watched)
         check = check_runs(out, central=False).to_json()
     durable, waits = check["promises"]["durable"], Watched.waits or [0.0]
     figures = {
@@ -93,7 +104,17 @@ def trial(item: tuple[str, str, int], wipe_round: int) -> Trial:
         "all": max(waits),
         "rounds to map": check["measures"]["rounds_to_map"] or np.inf,
     }
-    return Trial(" ".join(map(str, item)), check, time.monotonic() - started, figures)
+    return Trial(name, check, time.monotonic() - started, figures)
+
+
+def report(trials: Iterable[Trial]) -> None:
+    """Exits with 1 if any reading was lost."""
+    lost = 0.0
+    for each in trials:
+        figures = ", ".join(f"{name} {value:.0f}" for name, value in each.figures.items())
+        click.echo(f"{each.name:<26} {each.summary()}; {figures}")
+        lost += each.figures["lost"]
+    raise SystemExit(bool(lost))
 
 
 @click.command(help=__doc__)
@@ -103,14 +124,8 @@ def trial(item: tuple[str, str, int], wipe_round: int) -> Trial:
 @click.option("--wipe-round", type=click.IntRange(1), default=30, show_default=True)
 @click.option("--jobs", type=click.IntRange(1), default=8, show_default=True)
 def main(cases: tuple[str, ...], orders: tuple[str, ...], seeds: tuple[int, ...], wipe_round: int, jobs: int) -> None:
-    lost = 0.0
-    for each in in_parallel(
-        partial(trial, wipe_round=wipe_round), itertools.product(cases or CASES, orders, seeds), jobs
-    ):
-        figures = ", ".join(f"{name} {value:.0f}" for name, value in each.figures.items())
-        click.echo(f"{each.name:<26} {each.summary()}; {figures}")
-        lost += each.figures["lost"]
-    raise SystemExit(bool(lost))
+    items = itertools.product(cases or CASES, orders, seeds)
+    report(in_parallel(partial(trial, wipe_round=wipe_round), items, jobs))
 
 
 if __name__ == "__main__":
