@@ -3,14 +3,15 @@
 import math
 import random
 from contextlib import suppress
+from dataclasses import replace
 
 import pytest
 
 from icestake.errors import UserError
 from icestake.stake import ledger_exchange, ledger_load
 from icestake.stake.disk import ALL_TIME_S
-from icestake.stake.ports import address
-from tests.stake.net import ROUND_S, Net, grid
+from icestake.stake.ports import Reading, address
+from tests.stake.net import ROUND_S, SHEET, Net, grid
 
 BUSY, SILENT, HEALTHY = "2,2", "2,3", "2,1"
 
@@ -142,3 +143,18 @@ def test_a_stake_without_room_takes_only_the_first_submission_of_a_link_from_eit
     for a, b in ((BUSY, "1,2"), ("1,2", BUSY)):
         with pytest.raises(UserError, match="holds all that it could give back"):
             net.stakes[a].submit(net.rounds * ROUND_S, "second", address(b), 42.0)
+
+
+def test_a_radio_with_many_frames_a_round_gives_back_all_that_its_capacity_allows():
+    """Rounds of six hours have as many bytes."""
+    sheet = replace(SHEET, radio=replace(SHEET.radio, budget_bytes_per_hour=500_000, bandwidth_bps=20_000))
+    net, rng = Net(grid(3), gps=(), sheet=sheet), random.Random(1)
+    net.tamper = lambda name, frames: [frame for frame in frames if rng.random() > 0.3]
+    peers = [name for name in net.places if name != "1,1"]
+    times_s = range(-3000 * 10_800, 0, 10_800)
+    owed = {name: [Reading(address(name), address("1,1"), float(t_s), 42.0) for t_s in times_s] for name in peers}
+    assert net.run(70).stakes["1,1"].restore([each for readings in owed.values() for each in readings])
+    for name in peers:
+        net.boot(name, wiped=True)
+    net.run(50)
+    assert all(set(readings) <= set(net.disks[name]) for name, readings in owed.items())

@@ -9,7 +9,7 @@ from icestake.stake.outbox import Outbox
 HELLOS = 3
 HEARTBEAT_ROUNDS = 10
 UNHEARD_HEARTBEAT_ROUNDS = 60
-MAX_MESSAGES = 8  # in one wake
+MAX_MESSAGES = 8  # in one wake, unless the ledger is hurried
 LEDGER_SHARE = 0.6  # of a frame that has other things waiting
 
 
@@ -18,6 +18,8 @@ class Speaker:
         self._framer, self._budget, self._outbox, self._ledger = framer, budget, outbox, ledger
         self._spoke = self._messages = 0
         self._most_room = max(framer.room(int(budget.depth)), 0)
+        means = ledger.means
+        self._hurried_messages = max(int(means.round_bytes / (means.batch_room + means.frame_bytes)), MAX_MESSAGES)
 
     def kept_bytes(self, now_s: float) -> int:
         """What ranging must leave, or a stake that has just booted could stay unknown to its neighbours for rounds."""
@@ -32,13 +34,15 @@ class Speaker:
         silent = outbox.round - self._spoke
         pressing |= self._messages < HELLOS or silent >= (UNHEARD_HEARTBEAT_ROUNDS if unheard else HEARTBEAT_ROUNDS)
         payloads: list[bytes] = []
-        for _ in range(MAX_MESSAGES):
+        for sent in range(self._hurried_messages):
             urgency = ledger.urgency(now_s)
             if not pressing and urgency < OWN_FRAME:
                 break
             room = framer.room(self._budget.available(now_s))
             for_ledger = ledger.least_room(now_s) + wire.SECTION_BYTES if urgency else 0
             hurried = urgency == OWN_FRAME and ledger.hurried(now_s)
+            if sent >= MAX_MESSAGES and not hurried:
+                break
             first = len(items[0].body) + wire.SECTION_BYTES if items and not hurried else 0
             if room < min(for_ledger + first, self._most_room):
                 break  # save up, so that small records cannot starve a large one
