@@ -3,9 +3,12 @@ import cmath
 import numpy as np
 import pytest
 
+from icestake.stake import wire
 from icestake.stake.dissent import dissent_m2
 from icestake.stake.neighbours import COLUMNS, MODES, RANGE, VARIANCE
 from icestake.stake.particles import new_clouds
+from icestake.stake.ports import address
+from tests.stake.net import CORNERS, Net, grid, opened, reach_m, rewritten
 
 
 def added_m(misses_m: list[float], two_sided: int = 0, many_modes: bool = False) -> float:
@@ -31,3 +34,45 @@ def test_a_peer_with_two_modes_dissents_only_where_it_is_leant_on_and_neither_fi
     assert added_m([4, 0, 0, 0], two_sided=2, many_modes=True) > 1.0
     assert added_m([4, 0, 0, 0], two_sided=2, many_modes=False) == 0.0
     assert added_m([0.3, 0, 0, 0], two_sided=2, many_modes=True) == 0.0
+
+
+LONE, SPREAD, WITNESSES = "lone", ("1,0", "1,1", "2,1"), ("2,0", "1,2")
+LANDMARKS = wire.RANGES, wire.PATCH, wire.VECTORS
+
+
+class Hearsay(Net):
+    """A stake with no landmarks, which hears no belief from the `muted` peers."""
+
+    def __init__(self, peers: tuple[str, ...], muted: tuple[str, ...]) -> None:
+        super().__init__(grid() | {LONE: 63 + 20j}, gps=(*CORNERS, *SPREAD))
+        self.only[LONE], self.muted, self.tamper = set(peers), muted, self._withhold
+
+    def _withhold(self, name, frames):
+        if name != LONE:
+            return frames
+        muted, out = set(map(address, self.muted)), []
+        for frame in rewritten(frames, lambda kind, body: body if kind not in LANDMARKS else None):
+            hushed = opened([frame])[0].sender in muted
+            out += rewritten([frame], lambda kind, body, hushed=hushed: b"" if hushed and kind == wire.BELIEF else body)
+        return out
+
+
+def test_a_place_on_hearsay_from_three_peers_is_not_usable_while_others_have_yet_to_say():
+    net = Hearsay((*SPREAD, *WITNESSES), muted=WITNESSES).run(30)
+    assert len(net.stakes[LONE].belief.modes) == 1 and net.covered(LONE) and not net.is_open(LONE)
+    net.muted = ()
+    assert net.run(12).is_open(LONE)
+
+
+def test_three_peers_are_enough_for_a_stake_that_has_no_others():
+    assert Hearsay(SPREAD, muted=()).run(30).is_open(LONE)
+
+
+def test_a_stake_that_a_peer_has_contradicted_does_not_grow_sure_when_its_peers_lose_their_places():
+    net = Hearsay((*SPREAD, WITNESSES[0]), muted=()).run(30)
+    neighbours = net.stakes[LONE].neighbours
+    neighbours.table[neighbours.peers[address(WITNESSES[0])].slot, RANGE] += 12.0
+    assert reach_m(net.run(1).estimate(LONE)) > 10.0
+    net.muted = (*SPREAD, *WITNESSES)
+    assert len(net.run(15).stakes[LONE].belief.modes) == 1 and net.estimate(LONE).age_s == 0
+    assert reach_m(net.estimate(LONE)) > 10.0

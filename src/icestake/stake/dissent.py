@@ -1,23 +1,22 @@
-"""What a stake that few links hold must make of a link that grossly disagrees with them."""
+"""What a stake that few links hold must make of a link that grossly disagrees with them, or has yet to say."""
 
 from icestake.stake.gaussian import length
-from icestake.stake.kernel import kernel
+from icestake.stake.kernel import inner, kernel
 from icestake.stake.linalg import Floats
 from icestake.stake.mesh import nearest_mode
-from icestake.stake.neighbours import MODES, RANGE, VARIANCE
+from icestake.stake.neighbours import MODES, RANGE, VARIANCE, Neighbours
 from icestake.stake.particles import Cloud
 
 FEW_LINKS = 4  # among this many, a blocked path can pass for clear and put the blame on another
 AGREES = 3.3  # of a link's standard deviation
 SHARE = 0.35  # of the miss, as a standard deviation
+HEARSAY_M2 = 4.0  # the doubt with which a mode starts if no landmarks confirm it: too much to be usable
+FADE = 0.99  # a round, of a doubt that nothing has cleared: the peer that it waits for may be gone for good
 
 
-@kernel
-def dissent_m2(place: complex, peers: Floats, clouds: Cloud, many_modes: bool) -> float:
-    """The variance to add, lest the link that misses be the right one. Each link that agrees excuses a larger miss.
-
-    If the stake leans on peers with `many_modes`, one dissents when none of its modes fits. It never excuses a miss.
-    """
+@inner
+def _tally(place: complex, peers: Floats, clouds: Cloud, many_modes: bool) -> tuple[int, float, float]:
+    """How many links agree with a place, the miss that they excuse, and the worst miss."""
     agreeing, excused_m, worst_m = 0, 0.0, 0.0
     for slot in range(len(peers)):
         row, modes = peers[slot], int(peers[slot, MODES])
@@ -28,4 +27,40 @@ def dissent_m2(place: complex, peers: Floats, clouds: Cloud, many_modes: bool) -
                 worst_m = max(worst_m, miss_m)
             elif modes == 1:
                 agreeing, excused_m = agreeing + 1, excused_m + band_m
+    return agreeing, excused_m, worst_m
+
+
+@kernel
+def dissent_m2(place: complex, peers: Floats, clouds: Cloud, many_modes: bool) -> float:
+    """The variance to add, lest the link that misses be the right one. Each link that agrees excuses a larger miss.
+
+    If the stake leans on peers with `many_modes`, one dissents when none of its modes fits. It never excuses a miss.
+    """
+    agreeing, excused_m, worst_m = _tally(place, peers, clouds, many_modes)
     return (SHARE * worst_m) ** 2 if agreeing <= FEW_LINKS and worst_m > excused_m else 0.0
+
+
+@kernel
+def unchecked(place: complex, peers: Floats, clouds: Cloud) -> bool:
+    """Whether under FEW_LINKS links agree with a place, while a ranged peer that could dissent has no one place."""
+    for slot in range(len(peers)):
+        if peers[slot, RANGE] > 0 and peers[slot, MODES] != 1:
+            return _tally(place, peers, clouds, False)[0] < FEW_LINKS
+    return False
+
+
+class Doubt:
+    """The variance that a lone mode's particles do not show. Links can clear it, but the loss of links cannot."""
+
+    def __init__(self, neighbours: Neighbours) -> None:
+        self._neighbours, self._m2 = neighbours, 0.0
+
+    def begin(self, confirmed: bool) -> None:
+        """For a new mode."""
+        self._m2 = 0.0 if confirmed else HEARSAY_M2
+
+    def review(self, place: complex, shown_m2: float) -> float:
+        """Call it once in every wake, with the doubt that the links now show."""
+        waits = unchecked(place, self._neighbours.table, self._neighbours.clouds)
+        self._m2 = max(shown_m2, FADE * self._m2) if waits else shown_m2
+        return self._m2
