@@ -9,6 +9,8 @@ from icestake.stake.gaussian import mahalanobis2
 from icestake.stake.hinge import solve_hinge
 from icestake.stake.model import model_of
 from icestake.stake.neighbours import Neighbours
+from icestake.stake.outpost import place_outpost
+from icestake.stake.patch import unpack_patch
 from icestake.stake.ports import DataSheet, Fix, Frame, StakeConfig
 from icestake.stake.pose import Pose
 from icestake.stake.stake import Stake
@@ -27,6 +29,7 @@ _HINGE = [-10 + 0j, 10 + 0j, 50 + 30j, 50 - 30j, -50 + 30j, -50 - 30j]  # a neck
 def warm_up(make_disk: Callable[[str], Disk] = MemoryDisk) -> None:
     """Lets a few imaginary stakes find themselves, which runs every kernel once."""
     _solve_a_hinge()
+    _place_an_outpost()
     mahalanobis2(1.0, 0.0j, 0.0j)  # only stakes whose evidence disagrees call it from Python
     configs = [StakeConfig(f"rehearsal {i}", 0.0, _BOX, 60.0, DataSheet()) for i in range(len(_PLACES))]
     stakes = [Stake(config, make_disk(config.id), 0.0) for config in configs]
@@ -53,3 +56,10 @@ def _solve_a_hinge() -> None:
     near, far = ({tag: (_HINGE[tag], 0.1) for tag in side} for side in ((0, 1, 2, 3), (0, 1, 4, 5)))
     guess = Pose(0j, (0j, 0j), (1 + 0j, 1 + 0j), 1.0, 0.01, 0.0, 0.0)
     solve_hinge(guess, near, far, lists, 1.0, model)
+
+
+@cache
+def _place_an_outpost() -> None:
+    """Every GPS stake of the rehearsal is in a patch. Empty lists are enough to load the kernel."""
+    model = model_of(DataSheet(), _BOX, 60.0)
+    place_outpost(1, unpack_patch(b"", model), Neighbours(0, 0, model).pack_list({}), True, model)

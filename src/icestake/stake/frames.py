@@ -6,9 +6,11 @@ import struct
 import numpy as np
 
 from icestake.stake import wire
+from icestake.stake.gaussian import Gaussian
 from icestake.stake.model import Model
 from icestake.stake.neighbours import BLOCKED, MAX_PEERS, MUTUAL, Neighbours, Peer, tag_of
 from icestake.stake.outbox import Outbox
+from icestake.stake.outpost import place_outpost
 from icestake.stake.patch import (
     LINK_FIELDS,
     NOISE,
@@ -52,6 +54,8 @@ class LocalFrame:
         self._relayed: dict[int, bytes] = {}
         self._lists: dict[int, bytes] = {}
         self._blocked: list[int] = []
+        self._complete = True  # a link that the lists lack does not exist
+        self._outposts: dict[int, Gaussian | None] = {}
         self._stale = False
         self._builds = self._next_build = 0
         self._unaligned: set[Peer] = set()
@@ -151,6 +155,14 @@ class LocalFrame:
     def _lists_in_use(self) -> dict[int, bytes]:
         return self._lists if self._neighbours.sparse else {t: self._lists[t] for t in self._listed if t in self._lists}
 
+    def outpost(self, tag: int) -> Gaussian | None:
+        """Where the range lists put a stake that the patch lacks."""
+        if self.patch is None or tag in self.patch.tags:
+            return None
+        if tag not in self._outposts:
+            self._outposts[tag] = place_outpost(tag, self.patch, self.joined_lists(), self._complete, self._model)
+        return self._outposts[tag]
+
     def list_again(self) -> None:
         """Has the next update send the ranges as they are now, though none has moved far."""
         self._listed_s = -math.inf
@@ -184,8 +196,9 @@ class LocalFrame:
             self._relay_lists()
         self._mean_links = sum(len(body) // 4 - 1 for body in lists.values()) / max(len(lists), 1)
         # Where frames collide, a link can go unranged for hours, and its absence from a list says nothing.
-        complete = not (model.sheet.radio.collisions or neighbours.misses_some(now_s))
-        built = build_patch(self.joined_lists(), neighbours.sparse, complete, model)
+        self._complete = not (model.sheet.radio.collisions or neighbours.misses_some(now_s))
+        built = build_patch(self.joined_lists(), neighbours.sparse, self._complete, model)
+        self._outposts.clear()
         if built is None:
             lost, self.patch = self.patch is not None, None
             if lost:

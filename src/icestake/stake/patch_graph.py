@@ -12,6 +12,7 @@ from icestake.stake.linalg import Floats
 Points = NDArray[np.complex128]
 Ints = NDArray[np.int64]
 _CANDIDATES = 192
+EARSHOT = 0.9  # of the radio's range: nearer stakes than this should have a link
 SILENCES = 2  # missing links that it takes to decide a side
 NECK = 4  # stakes in a line
 FEW, PUSHED = 0.6, 3.5  # of the patch's mean number of links, and of the band that counts as a line
@@ -85,6 +86,17 @@ def gather(words: NDArray[np.uint16], unit_m: float, most: int, least_links: int
         for j in range(size):
             ranges[i, j] = known[chosen[i], chosen[j]]
     return out_tags, ranges, out_listed, ring
+
+
+@inner
+def strangers_of(ranges: Floats, listed: Ints, full_list: int) -> Ints:
+    """For each stake, a bit for every other that a complete list shows to be no neighbour of it."""
+    out = np.zeros(len(ranges), np.int64)
+    for i in range(len(ranges)):
+        for j in range(len(ranges)):
+            if i != j and ranges[i, j] == 0 and (0 < listed[i] < full_list or 0 < listed[j] < full_list):
+                out[i] |= 1 << j
+    return out
 
 
 @inner

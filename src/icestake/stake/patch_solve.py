@@ -8,7 +8,7 @@ from numpy.typing import NDArray
 from icestake.stake.gaussian import dot, length, norm2, unit
 from icestake.stake.kernel import inner, kernel
 from icestake.stake.linalg import Floats, factor, invert, substitute
-from icestake.stake.patch_graph import Ints, Points, first_layout, gather, settle_flips
+from icestake.stake.patch_graph import EARSHOT, Ints, Points, first_layout, gather, settle_flips, strangers_of
 
 SUSPECT = 2.7  # a studentised residual above this marks a blocked path, which only ever lengthens a range
 IMPOSSIBLE = -5.0  # one below this marks a wild reading or a folded layout
@@ -216,17 +216,6 @@ def _point_variances(z: Points, cov: Floats, ring: int) -> Floats:
     return variance
 
 
-@inner
-def _strangers(ranges: Floats, listed: Ints, full_list: int) -> Ints:
-    """For each stake, a bit for every other that a complete list shows to be no neighbour of it."""
-    out = np.zeros(len(ranges), np.int64)
-    for i in range(len(ranges)):
-        for j in range(len(ranges)):
-            if i != j and ranges[i, j] == 0 and (0 < listed[i] < full_list or 0 < listed[j] < full_list):
-                out[i] |= 1 << j
-    return out
-
-
 @kernel
 def solve_patch(
     words: NDArray[np.uint16],
@@ -243,13 +232,13 @@ def solve_patch(
     for each of its stakes whose link to the first was dropped."""
     tags, ranges, listed, ring = gather(words, unit_m, most, least_links)
     n, play = len(tags), (LAYOUT_SIGMA * radio_m) ** -2
-    z, weights, strangers = first_layout(ranges), np.zeros((n, n)), _strangers(ranges, listed, full_list)
+    z, weights, strangers = first_layout(ranges), np.zeros((n, n)), strangers_of(ranges, listed, full_list)
     links = 0
     for i in range(n):
         for j in range(n):
             weights[i, j] = sigma_m**-2 if ranges[i, j] > 0 else 0.0
             links += ranges[i, j] > 0 and j < i
-    band_m, near_m = 2.0 * sigma_m + 0.03 * radio_m, 0.9 * radio_m
+    band_m, near_m = 2.0 * sigma_m + 0.03 * radio_m, EARSHOT * radio_m
     _converge(z, ranges, weights, 3.0 * sigma_m, play)
     if settle_flips(z, weights, strangers, band_m, near_m)[1]:
         _converge(z, ranges, weights, 3.0 * sigma_m, play)

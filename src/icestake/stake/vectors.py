@@ -12,15 +12,17 @@ from icestake.stake.gaussian import mahalanobis2
 from icestake.stake.kernel import kernel
 from icestake.stake.linalg import Floats
 from icestake.stake.model import Model
-from icestake.stake.neighbours import MAX_PEERS, RANGE, Neighbours, Peer
+from icestake.stake.neighbours import MAX_PEERS, RANGE, Neighbours, Peer, tag_of
 from icestake.stake.outbox import Outbox
-from icestake.stake.roads import BX, BY, FRAME, PX, PY, ROAD, ROAD_UNITS, SURVEYED, V, derive
+from icestake.stake.roads import BX, BY, DETOUR, FRAME, PX, PY, ROAD, ROAD_UNITS, SURVEYED, V, derive
 
 STRIP_EDGE = 0.5  # in place of `LocalFrame.edge`: a strip's bend is allowed for apart, in the sighting
 THIN_EDGE = 0.2  # at least, in a thin sheet: its inside is no firmer for being wide
 RECEDING = 4.0  # of rank: a long road that grows may have lost its source, and must count up to its limit quickly
 YOUNG_ROUNDS = 13  # a first vector rests on the first parent to be heard, so this long its repeats carry the newest
 RESEND = 0.25  # chi-square of a change that is worth sending
+HOST_ROUNDS, HOST_RANGES = 10, 2.0  # a GPS stake that has been known this long, and is this near, may be an outpost
+LOOSE_ROAD, EXTRA_ROADS = 6.0, (1.0, 3.5)  # its road is longer by this many deviations, within these radio ranges
 
 _RECORD = wire.Fields(24, 6, 22, 22, 10, 10, 10, 14, 10)  # tag, frame, x, y, major, minor, angle, road, round
 PLACE_UNITS = 2048  # to the radio's range
@@ -51,6 +53,7 @@ class Vectors:
         self.own = np.full((MAX_BEACONS, 8), math.inf)
         self._sent = np.full((MAX_BEACONS, 8), math.inf)
         self._young_until = [0] * MAX_BEACONS
+        self._new_until: dict[int, int] = {}  # by slot, while the patches may still take its GPS stake in
         self._frame_id = -1
         self._dirty: set[int] = set()
 
@@ -96,11 +99,16 @@ class Vectors:
             slot = self._beacons.replaced.pop()
             self._offers[slot] = self.own[slot] = self._sent[slot] = math.inf
             self._records[slot] = [b""] * MAX_PEERS
+            self._new_until[slot] = self._neighbours.round + HOST_ROUNDS
             self._dirty.add(slot)
 
     def update(self, frame_changed: bool, refresh_s: float) -> bool:
         """Returns whether any vector may have changed."""
         self._drop_replaced()
+        for slot in [slot for slot, until in self._new_until.items() if until <= self._neighbours.round]:
+            del self._new_until[slot]
+            if self._may_host(slot):
+                self._dirty.add(slot)
         if not (self._dirty or frame_changed):
             return False
         frame, neighbours = self._frame, self._neighbours
@@ -122,6 +130,8 @@ class Vectors:
             else:
                 around = self._offers[slot], frames, frame.links, neighbours.table
                 derive(self._beacons.table[slot], *around, *frame.patch, self._model.range_m, frame.built_s, edge, own)
+                if self._may_host(slot):
+                    self._host(beacon, complex(frame.patch.points[0]))
             if own[ROAD] == math.inf:
                 self._withdraw(beacon)
             elif _worth_sending(own, self._sent[slot], neighbours.table, refresh_s):
@@ -138,6 +148,22 @@ class Vectors:
                 self._outbox.reword(wire.VECTORS, beacon.tag, self._pack(beacon.tag, own))
         self._dirty.clear()
         return True
+
+    def _may_host(self, slot: int) -> bool:
+        path_m, radio_m = self._beacons.table[slot, PATH], self._model.range_m
+        near = slot not in self._new_until and 0 < path_m < HOST_RANGES * radio_m
+        return bool(near and self.own[slot, ROAD] > path_m + EXTRA_ROADS[0] * radio_m)
+
+    def _host(self, beacon: Beacon, me: complex) -> None:
+        """Takes an outpost's vector from the range lists. Its road counts as longer, so a peer's firmer one wins."""
+        path_m, own, radio_m = self._beacons.table[beacon.slot, PATH], self.own[beacon.slot], self._model.range_m
+        place = self._frame.outpost(tag_of(int.from_bytes(beacon.tag, "little")))
+        if place is None or path_m > max(DETOUR * abs(place.mean - me), radio_m):
+            return
+        least_m, most_m = (ranges * radio_m for ranges in EXTRA_ROADS)
+        if (road_m := path_m + min(least_m + LOOSE_ROAD * place.major_m, most_m)) < own[ROAD]:
+            own[[PX, PY, V, BX, BY]] = place.mean.real, place.mean.imag, place.v, place.b.real, place.b.imag
+            own[ROAD], own[SURVEYED] = road_m, self._frame.built_s
 
     def _withdraw(self, beacon: Beacon) -> None:
         """Peers keep an offer until they hear another, so a vector that is lost must be taken back on air."""
