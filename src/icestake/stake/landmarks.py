@@ -45,7 +45,7 @@ class Landmarks:
         self._stamped = -(2**40)
         self._stamped_tie_m = 0.0
         self._sighted = 0
-        self._first_sighted = math.inf
+        self._first_sighted = math.inf  # the round in which vectors first gave an image
 
     @property
     def speed_m_per_s(self) -> float:
@@ -97,6 +97,8 @@ class Landmarks:
             self.clouds[0, 0], images = position, 1
         elif patch := self.frame.patch:
             images, self.count = self._sight(self.vectors.own, complex(patch.points[0]), own_error, now_s, self.clouds)
+        if self.count > 1:
+            self._first_sighted = min(self._first_sighted, self._sighted)
         self.neck.update(now_s, bool(own) or images != 1, self.speed_m_per_s)
         posed = [] if own else self.neck.images(now_s, self.speed_m_per_s)
         self.behind_neck = bool(posed)
@@ -117,7 +119,6 @@ class Landmarks:
 
     def _awaits(self, count: int) -> bool:
         """A first vector may have come through a folded patch. One other cannot show it, nor two among few links."""
-        self._first_sighted = min(self._first_sighted, self._sighted)
         early = self._sighted < self._first_sighted + CHECK_ROUNDS
         return early and self.count < min(count, len(self.beacons.held))
 
