@@ -65,8 +65,9 @@ def test_a_patch_in_a_crowd_is_kept_when_a_peer_swaps_a_link_but_not_when_a_rang
     assert rebuilds(ranges | {12345: ranges[12345] + 2.0})
 
 
-def test_a_vector_whose_source_is_gone_does_not_circle_for_ever():
+def test_a_vector_whose_source_is_gone_does_not_circle_for_ever(monkeypatch):
     """The GPS stake is left on one link, so no patch holds it. Each stake could still take its vector from another."""
+    monkeypatch.setattr("icestake.stake.vectors.HOST_RANGES", 0.0)  # or its peer would be a new source
     net = Net(grid(5)).run(15)
     others = [name for name in net.places if name != "0,0"]
     assert all(vector_length_m(net, name, "0,0") for name in others)

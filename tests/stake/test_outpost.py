@@ -13,6 +13,7 @@ from icestake.stake.patch import Patch
 from icestake.stake.ports import address
 from icestake.stake.roads import ROAD, V
 from tests.stake.net import MODEL, Net, holds
+from tests.stake.test_neck import spur_net
 
 ROWS = 8
 STRIP = {
@@ -72,7 +73,7 @@ def test_a_strip_that_ends_in_an_outpost_has_two_lobes(end):
 def test_every_host_allows_for_the_outposts_true_place(end):
     """The end of an arc can be 2.5 standard deviations out along both axes."""
     net = strip(end, 20)
-    assert HOST in outposts(net)
+    assert "last" in outposts(net)
     for name, place in outposts(net).items():
         assert mahalanobis2(place.v, place.b, place.mean - in_frame(net, name, net.places["end"])) < 3.5**2, name
 
@@ -96,3 +97,9 @@ def test_a_firm_vector_replaces_a_hosted_one_when_another_link_comes_up():
         assert vector[ROAD] < math.inf
         variances.append(vector[V])
     assert variances[0] > 100.0 and variances[1] < 10.0
+
+
+def test_a_gps_stake_on_many_links_is_no_outpost_to_the_stakes_across_a_neck():
+    net, far = spur_net()
+    net.run(30)
+    assert not any(net.stakes[name].landmarks.count for name in far)

@@ -18,6 +18,7 @@ from icestake.stake.neighbours import MAX_PEERS
 from icestake.stake.patch import Patch
 from icestake.stake.patch_graph import EARSHOT, Ints, Points, gather, strangers_of
 
+MOST_LINKS = 4  # a stake with more is in some patch, and one that lacks it is across a neck
 MOST_STAKES = 62  # each has a bit in one word
 STEPS = 128  # of the grid, to the radio's range
 LONGEST_EXCESS = 6.0  # of a blocked path's mean
@@ -99,7 +100,7 @@ def _places(
     patch_variances: Floats, noise: Noise,
 ) -> tuple[Points, Floats]:  # fmt: skip
     """The outpost's places and their shares. Those of its peers that the patch lacks too are placed first."""
-    tags, ranges, listed, _ = gather(words, unit_m, MOST_STAKES, 1)
+    tags, ranges, listed, ring = gather(words, unit_m, MOST_STAKES, 1)
     n, outpost = len(tags), -1
     ends, shares, variances = np.zeros((n, KEPT), np.complex128), np.zeros((n, KEPT)), np.zeros(n)
     for i in range(n):
@@ -107,7 +108,8 @@ def _places(
         for j in range(len(patch_tags)):
             if tags[i] == patch_tags[j]:
                 ends[i, 0], shares[i, 0], variances[i] = points[j], 1.0, patch_variances[j]
-    if outpost < 0:
+    lone = outpost < ring and not listed[outpost]  # a peer on one link sends no list
+    if outpost < 0 or not (lone or 0 < listed[outpost] <= MOST_LINKS):
         return np.zeros(0, np.complex128), np.zeros(0)
     strangers = strangers_of(ranges, listed, full_list)
     for i in range(n):
@@ -127,7 +129,7 @@ def _variance(offsets_m: Floats, weights: Floats) -> float:
 
 
 def place_outpost(tag: int, patch: Patch, lists: bytes, complete: bool, model: Model) -> Gaussian | None:
-    """In the frame of a patch that lacks it. None if the range lists link it to no stake of that patch."""
+    """In the frame of a patch that lacks it. None unless the lists show few links, one of them to that patch."""
     link_m2 = model.link_sigma_m**2 + (0.5 * model.range_m / STEPS) ** 2
     noise = link_m2, model.nlos_share, model.nlos_mean_m, model.range_m
     words = np.frombuffer(lists, np.uint16)
