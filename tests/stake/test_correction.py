@@ -9,12 +9,13 @@ from icestake.stake.particles import new_clouds
 from tests.stake.net import MODEL
 
 
-def corrected(mesh_of, gps: list[complex], place: complex) -> tuple[complex, float]:
+def corrected(mesh_of, gps: list[complex], place: complex, doubted: complex | None = None) -> tuple[complex, float]:
     """The place in the world, and the variance that the particles do not show."""
     table, clouds, own, shift = np.zeros((MAX_BEACONS, 10)), new_clouds(MAX_BEACONS, 3), new_clouds(), new_clouds()
     table[:, PATH] = np.inf
     for slot, fix in enumerate(gps):
         table[slot, [X, Y, VARIANCE, PATH, ANCHORED]] = fix.real, fix.imag, 0.02, abs(fix - place), 0.02
+        table[slot, ANCHORED] += 50.0 * (fix == doubted)
         clouds[slot, ANCHOR, 0] = mesh_of(fix)
     own[0] = mesh_of(place)
     unseen = correct(table, clouds, own, 0.0, MODEL.bound_m_per_s, 0.0, shift)[0]
@@ -43,3 +44,14 @@ def test_a_mesh_that_the_flow_has_turned_is_put_back_and_not_widened(turn):
 
 def test_a_mesh_that_is_out_of_shape_is_still_widened():
     assert corrected(lambda z: z + 0.01 * z.conjugate(), FIVE, 1500 + 200j)[1] > 10.0
+
+
+def test_a_doubted_anchor_does_not_move_the_stakes_near_it_but_widens_them():
+    def dented(z):
+        return z + 10j * (z == 900)
+
+    place, unseen = corrected(dented, FIVE, 800 + 0j, doubted=900 + 0j)
+    assert abs(place - 800) < 0.1
+    assert unseen > 0.03
+    assert corrected(dented, FIVE, -100 + 200j, doubted=900 + 0j)[1] < 0.1 * unseen
+    assert corrected(lambda z: z, FIVE, 800 + 0j, doubted=900 + 0j)[1] < 1e-6

@@ -12,7 +12,7 @@ from icestake.stake.dissent import FEW_LINKS, Doubt
 from icestake.stake.gaussian import Gaussian, mahalanobis2
 from icestake.stake.landmarks import Landmarks
 from icestake.stake.messages import MAX_HEARSAY, Messages
-from icestake.stake.mode import NOW, PACE, SHIFT, TOLD, Mode, advance, coast
+from icestake.stake.mode import NOW, PACE, SHIFT, TOLD, Mode, advance, coast, steadied
 from icestake.stake.model import Model
 from icestake.stake.neighbours import MAX_MODES, MAX_PEERS, Neighbours
 from icestake.stake.particles import Cloud, new_clouds
@@ -257,7 +257,8 @@ class Belief:
     def _advance(self, mode: Mode) -> bool:
         """Returns False if the arithmetic broke down."""
         landmarks, rows = self._landmarks, mode.rows
-        unseen, gps, mode.age_s, mode.velocity, mode.speed_variance = self._anchoring.correct(rows[TOLD], rows[SHIFT])
+        correction = self._anchoring.correct(rows[TOLD], rows[SHIFT])
+        unseen, expected, mode.age_s, mode.velocity, mode.speed_variance = correction
         if self.mirrored:
             mode.width_m = mode.world.major_m
             return True
@@ -283,7 +284,8 @@ class Belief:
             worse *= HINGE
         if landmarks.frame.thin and len(self.modes) == 1:
             worse *= self._unproven(v)
-        mode.world = Gaussian(position, max(v, gps + 0.03) * worse + unseen + doubt, b * worse)
+        v, b = steadied(v, b, expected, mode.local_m2)
+        mode.world = Gaussian(position, v * worse + unseen + doubt, b * worse)
         if "alignment" in self._without:
             mode.world = Gaussian(position, mode.local_m2, 0.0j)
         mode.width_m = mode.world.major_m

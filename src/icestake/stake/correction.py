@@ -21,6 +21,8 @@ STEPPED = 0.35  # of an unexplained slope: part of it is a step, as at a surge's
 SIMILAR = 0.001  # how far the whole mesh may be turned, in radians, or off in scale
 TURN_CHI2 = 3.0  # over days the flow turns it much further, which shows as a fit this far beyond chance
 STALE_M2 = 0.05  # the mesh has moved a little since an anchor was sent
+DOUBTED_M2 = 1.0  # an anchor this much looser than the best is doubted, and may be right after all ...
+OVERRULED = 0.2  # ... so this share of the square of the move that it was denied is added to the variance
 SHEAR = 0.25  # of the ice's speed: how much it differs a kilometre away
 
 
@@ -90,8 +92,9 @@ def _slope_unexplained(shape: Floats, sampled: Points, residual: Points, nugget:
 
 
 @inner
-def _weights(system: Points) -> Points:
-    """The weights of least variance that add up to 1. Being complex, they can undo a turn or a scale error."""
+def _weights(system: Points) -> tuple[Points, float]:
+    """The weights of least variance that add up to 1, and that variance. Being complex, they can undo a turn or a
+    scale error."""
     n = len(system)
     real, solved, weights = np.zeros((2 * n, 2 * n)), np.zeros(2 * n), np.zeros(n, np.complex128)
     for a in range(n):
@@ -106,7 +109,24 @@ def _weights(system: Points) -> Points:
         total += solved[a]
     for a in range(n):
         weights[a] = complex(solved[a] / total, -solved[n + a] / total)
-    return weights
+    return weights, 1.0 / total
+
+
+@inner
+def _denied(system: Points, loose_m2: Floats, residual: Points, shift: complex) -> float:
+    """How much further the doubted anchors would move the stake if they were believed, squared. Spoils `system`."""
+    most_m2, doubted = math.inf, False
+    for a in range(len(system)):
+        most_m2 = min(most_m2, loose_m2[a] + DOUBTED_M2)
+    for a in range(len(system)):
+        system[a, a] -= max(loose_m2[a] - most_m2, 0.0)
+        doubted |= loose_m2[a] > most_m2
+    if not doubted:
+        return 0.0
+    weights = _weights(system)[0]
+    for a in range(len(system)):
+        shift -= weights[a] * residual[a]
+    return norm2(shift)
 
 
 @kernel
@@ -116,8 +136,8 @@ def correct(
     """Writes to `shift` what turns the mesh cloud `own` into a world cloud.
 
     `bent_m` is how far the ice may have sheared, over a kilometre, without the mesh following. Returns the variance
-    that the particles do not show, the variance owed to GPS alone, the fixes' mean age (negative if no GPS stake is
-    in the mesh yet), and the interpolated velocity with its variance.
+    that the particles do not show, the variance that they are expected to show, the fixes' mean age (negative if no
+    GPS stake is in the mesh yet), and the interpolated velocity with its variance.
     """
     slots, n = np.zeros(len(table), np.int64), 0
     for slot in range(len(table)):
@@ -126,14 +146,15 @@ def correct(
     for k in range(PARTICLES + 1):
         shift[k] = 0.0
     if n == 0:
-        return 0.0, 0.0, -1.0, 0.0j, bound_m_per_s**2
+        return 0.0, math.inf, -1.0, 0.0j, bound_m_per_s**2
     slots, residual, nugget, carried = slots[:n], np.zeros(n, np.complex128), np.zeros(n), np.zeros(n)
-    arms = np.zeros(n, np.complex128)
+    arms, loose = np.zeros(n, np.complex128), np.zeros(n)
     for a in range(n):
         row, arms[a] = table[slots[a]], clouds[slots[a], ANCHOR, 0] - own[0]
         position, carried[a] = fix_at(row, now_s, bound_m_per_s)
         residual[a] = position - clouds[slots[a], ANCHOR, 0]
-        nugget[a] = row[VARIANCE] + carried[a] ** 2 + row[ANCHORED]
+        loose[a] = row[VARIANCE] + row[ANCHORED]
+        nugget[a] = loose[a] + carried[a] ** 2
     shape, system, slope = _shapes(clouds, slots, own)
     turn, sure = _turn(arms, residual, nugget)
     unturned, sine = np.zeros(n, np.complex128), turn * min(2.0 * sure, 1.0)
@@ -147,8 +168,8 @@ def correct(
             system[a, b] = 0.5 * system[a, b] + (unmodelled + 0.35 * slope + 0.02) * shape[a, b]
             system[a, b] += arm * arms[b].conjugate()
         system[a, a] += nugget[a] + STALE_M2
-    weights = _weights(system)
-    gap = gps = age_s = mass = stale_m = speed_variance = fastest = 0.0
+    weights, variance = _weights(system)
+    gap = age_s = mass = stale_m = speed_variance = fastest = 0.0
     velocity = 0.0j
     for a in range(n):
         row, weight = table[slots[a]], weights[a]
@@ -157,11 +178,13 @@ def correct(
             shift[k] += weight * (clouds[slots[a], FIX_ERROR, k] - clouds[slots[a], ANCHOR, k])
         for b in range(n):
             gap += dot(weight, weights[b]) * shape[a, b]
-        gps, stale_m = gps + norm2(weight) * row[VARIANCE], stale_m + weight.real * carried[a]
+        variance, stale_m = variance - norm2(weight) * carried[a] ** 2, stale_m + weight.real * carried[a]
         age_s, mass = age_s + length(weight) * max(now_s - row[TIME], 0.0), mass + length(weight)
         velocity += weight.real * complex(row[VX], row[VY])
         speed_variance += (weight.real * row[SPEED_SIGMA]) ** 2
         fastest = max(fastest, math.hypot(row[VX], row[VY]))
     gap = max(gap, 0.0)
     speed_variance += 0.5 * gap * (SHEAR * fastest) ** 2
-    return (unmodelled - STEPPED * unexplained) * gap + stale_m**2, gps, age_s / mass, velocity, speed_variance
+    unseen = (unmodelled - STEPPED * unexplained) * gap + stale_m**2
+    unseen += OVERRULED * _denied(system, loose, residual, shift[0])
+    return unseen, variance - unmodelled * gap, age_s / mass, velocity, speed_variance

@@ -14,7 +14,9 @@ SETTLED_DRAG = 0.4  # ... and once it has nothing to say, or every new reading w
 SMALL_STEP_M = 0.2
 ADRIFT_M = 6.0  # a world's whole mesh may float this far ...
 TETHER, TETHER_PER_PULL = 3e-4, 0.08  # ... and is drawn back by this share of any more, in each step
-ROUND = 0.25  # share of a cloud's covariance that is made round: few particles can come out flat by chance
+ROUND, ROUND_IF_FLAT = 0.6, 0.15  # share of a covariance that is made round: few particles come out oval by chance
+SAMPLED, EXPECTED, LOCAL = 0.3, 0.6, 0.5  # weights in a mode's variance; see `steadied`
+MOST_EXPECTED = 1.3  # of the particles' variance: any more, and it is the landmarks that hold the stake
 
 # Rows of `Mode.clouds`: as the neighbours have it, its pace then, this round's step, the cloud and the pace after
 # it, the cloud without the step's overshoot, and the shift from the mesh to the world.
@@ -38,7 +40,22 @@ class Mode:
 
 def as_gaussian(cloud: Cloud) -> Gaussian:
     v, b = spread(cloud, cloud, 0.0)
-    return Gaussian(complex(cloud[0]), v, b * (1.0 - ROUND))
+    return Gaussian(complex(cloud[0]), v, v * _shape(v, b))
+
+
+def steadied(v: float, b: complex, expected_m2: float, local_m2: float) -> tuple[float, complex]:
+    """A better covariance than the particles' own, which is a third off by chance, and for a whole district at once.
+
+    It is mixed with what the kriging expects at this distance from GPS, and with what the stake's own links leave.
+    """
+    mixed = SAMPLED * v + EXPECTED * min(expected_m2, MOST_EXPECTED * v)
+    return mixed + LOCAL * min(local_m2, v), mixed * _shape(v, b)
+
+
+def _shape(v: float, b: complex) -> complex:
+    """`b` for a unit variance. A very flat cloud is no chance, and keeps more of its shape."""
+    shape = b / (v + 1e-12)
+    return shape * (1.0 - ROUND + (ROUND - ROUND_IF_FLAT) * abs(shape))
 
 
 @inner
@@ -79,7 +96,7 @@ def advance(
         clouds[NEXT_PACE, k] = (1.0 - pull) * (clouds[PACE, k] + carried * step[k])
         best[k] = now[k] - (1.0 - pull) * max(gain - 1.0, 0.0) * step[k]
     v, b = spread(best, shift, 1.0)
-    return best[0] + shift[0], v, b * (1.0 - ROUND), doubt, distance_between(best, told)
+    return best[0] + shift[0], v, b, doubt, distance_between(best, told)
 
 
 @kernel
