@@ -6,13 +6,14 @@ wide mixture. This file decides which modes there are; mode.py and mesh.py move 
 
 import math
 
+from icestake.stake import spring
 from icestake.stake.anchoring import Anchoring
 from icestake.stake.claims import Claims
 from icestake.stake.dissent import FEW_LINKS
 from icestake.stake.gaussian import Gaussian, mahalanobis2
 from icestake.stake.landmarks import Landmarks
 from icestake.stake.messages import MAX_HEARSAY, Messages
-from icestake.stake.mode import NOW, PACE, SHIFT, TOLD, Mode, advance, coast
+from icestake.stake.mode import NOW, PACE, SHIFT, STEP, TOLD, Mode, advance, coast
 from icestake.stake.model import Model
 from icestake.stake.neighbours import CORE, MAX_MODES, Neighbours
 from icestake.stake.particles import Cloud, new_clouds
@@ -264,7 +265,27 @@ class Belief:
         elif self._neighbours.crowded and (pace_m := abs(rows[PACE][0])) > CROWD_PACE_M:
             rows[PACE][:] *= CROWD_PACE_M / pace_m
         twin = self.modes[-1] if mode is self.modes[0] else self.modes[0]
-        self._links, misfit, self.misfit, mode.local_m2, exposed = self._messages.relax(mode, not self.confirmed, twin)
+        pulls = 0.0
+        if (
+            landmarks.receiver is not None
+            and len(self.modes) == 1
+            and self.age > spring.AGE
+            and self._links >= spring.LINKS
+        ):
+            beacons = landmarks.beacons
+            if own := beacons.held.get(beacons.own_tag):
+                pulls = spring.spring(
+                    beacons.table,
+                    beacons.clouds,
+                    own.slot,
+                    rows[TOLD],
+                    self._now_s,
+                    self._model.bound_m_per_s,
+                    rows[STEP],
+                )
+        self._links, misfit, self.misfit, mode.local_m2, exposed = self._messages.relax(
+            mode, not self.confirmed, twin, pulls
+        )
         pull = self._anchoring.pull(self.age, mode.width_m) if self.confirmed and landmarks.receiver is None else -1.0
         slack = math.inf if self._woven else SLACK
         stepped = advance(mode.clouds, brisk, self._waited, landmarks.clouds[0], unseen, pull, slack)

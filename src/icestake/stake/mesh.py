@@ -200,6 +200,7 @@ def relax(
     share: float,
     mean_m: float,
     pace: Cloud,
+    spring: float,
     step: Cloud,
 ) -> tuple[int, float, float, float, float]:
     """Writes the Gauss-Newton step towards the product of the peers' messages.
@@ -220,7 +221,7 @@ def relax(
     v = short = seen = expected = rumour = 0.0
     b = 0.0j
     for k in range(PARTICLES + 1):
-        step[k] = 0.0
+        step[k] = step[k] if spring else 0.0
     for slot in range(len(peers)):
         row = peers[slot]
         if row[MODES] == 0 or row[RANGE] == 0 or (row[MODES] > 1 and not many_modes):
@@ -260,7 +261,7 @@ def relax(
             seen += min(square, 5.0 if residuals[0] > 0 else 9.0)
             expected += predicted / variance
             short += row[VARIANCE] / (1.0 + row[RANGE] ** 2 / (150.0 * row[VARIANCE]))
-    stiffness = 1.06 * v + 0.3
+    stiffness = 1.06 * v + 0.3 + spring
     for k in range(PARTICLES + 1):  # the peers were heard half a round ago, and the pace is a whole one
         step[k] = solve(stiffness, b, step[k] - ((0.5 + DRAG) * v + 0.15) * pace[k] - 0.5 * b * pace[k].conjugate())
     misfit = (seen + 1.0) / (expected + 1.0)

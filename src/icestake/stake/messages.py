@@ -39,11 +39,13 @@ class Messages:
         """See `mesh.keep_pace`."""
         keep_pace(self._neighbours.table, self._neighbours.clouds, pace, stepped)
 
-    def relax(self, mode: Mode, many_modes: bool, twin: Mode) -> tuple[int, float, float, float, float]:
+    def relax(
+        self, mode: Mode, many_modes: bool, twin: Mode, spring: float = 0.0
+    ) -> tuple[int, float, float, float, float]:
         """See `mesh.relax`."""
         core, rows = bool(self.flags & CORE), mode.rows
         other = twin.rows[TOLD][0]
-        return relax(rows[TOLD], mode.width_m, core, many_modes, other, *self._links, rows[PACE], rows[STEP])
+        return relax(rows[TOLD], mode.width_m, core, many_modes, other, *self._links, rows[PACE], spring, rows[STEP])
 
     def witnesses(self, cloud: Cloud) -> tuple[int, int]:
         """The confirmed peers whose range fits a cloud, and those whose range cannot."""
