@@ -201,4 +201,4 @@ The last is the most exact, but real radios have shared an offset of 0.23 m, whi
 Seed 1501 went from 2.66 to 2.01. Four traverses kept their open share, 0.244 before and 0.242 after.
 
 The tables leave out 12 full strips of 111, which had no lobes at round 60, before or after. In two, the far GPS stake's vector was still on its way. In nine that stake has two links,
-because the strip's last row is short, and in one it has three. No patch can tell its side of them, so it is no landmark, and the strip publishes discs. I did not mend that.
+because the strip's last row is short, and in one it has three. No patch can tell its side of them, so it was no landmark, and the strip published discs. [Outposts](outposts.md) mend that.
