@@ -130,9 +130,9 @@ def test_where_frames_collide_a_listener_can_promise_less_than_the_backbone():
     ("means", "heard", "presumed"), [(COLLIDING, 28, True), (COLLIDING, 15, False), (Means(), 28, False)]
 )
 def test_where_frames_collide_the_unheard_are_refilled_too_if_most_neighbours_restarted(means, heard, presumed):
-    ledger, (talker, unheard) = hub(30, means=means), PEERS[28:30]
+    ledger, (*others, talker, unheard) = hub(30, means=means), sorted(PEERS[:30])
     ledger.sync(540.0)
-    for peer in PEERS[:heard]:
+    for peer in others[:heard]:
         ledger.hear(peer, WIPED, 600.0)
     sent = {}
     for now_s in range(600, 2400, 60):
@@ -150,3 +150,15 @@ def test_where_frames_collide_a_stake_that_refills_many_links_is_a_hub(links, is
         ledger.hear(peer, WIPED, 600.0)
     ledger.sync(600.0)
     assert ledger.load.pressed and ledger.load.is_hub == is_hub
+
+
+def test_where_frames_collide_an_unheard_stake_of_the_backbone_is_refilled_after_any_restart():
+    ledger, ranked = hub(30, means=COLLIDING), sorted(PEERS[:30])
+    ledger.sync(540.0)
+    ledger.hear(ranked[0], WIPED, 600.0)
+    for now_s in range(600, 1560, 60):
+        ledger.sync(now_s)
+        for talker in ranked[2:16]:
+            ledger.hear(talker, b"", now_s)
+    section = ledger.compose(1500.0, 200)
+    assert [peer for peer in ranked if wire.tag(peer) in section] == ranked[:2]

@@ -1,9 +1,11 @@
 """What the ledger knows of each stake that it has heard: which life it is in, and whether it takes more readings."""
 
+import heapq
 import math
 from collections.abc import Iterable
 
 from icestake.stake import ledger_wire as wire
+from icestake.stake.budget_air import BACKBONE
 from icestake.stake.ledger_wire import Notice
 
 MAX_SENDERS = 4096
@@ -62,6 +64,7 @@ class RollCall:
     """Where frames collide, a stake can go unheard for longer than its refill may take, though it hears well.
 
     So when one neighbour restarts, all are counted. If most have restarted, then so, presumably, have the unheard.
+    The backbone is never quiet by choice, so any of it that went unheard is presumed to have restarted regardless.
     """
 
     def __init__(self, senders: Senders, round_s: float) -> None:
@@ -79,4 +82,6 @@ class RollCall:
     def close(self) -> list[int]:
         """The neighbours that are presumed to have restarted."""
         unheard, self._senders.unheard, self.due_s = self._senders.unheard, set(), math.inf
-        return sorted(unheard) if self._restarts > MOST * len(unheard) else []
+        if self._restarts <= MOST * len(unheard):
+            unheard.intersection_update(heapq.nsmallest(BACKBONE, self._senders.lives))
+        return sorted(unheard)
