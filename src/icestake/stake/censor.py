@@ -13,10 +13,10 @@ from icestake.stake.neighbours import CONFIRMED, MAX_MODES, MISFIT_UNITS
 from icestake.stake.outbox import Outbox
 from icestake.stake.particles import (
     CLOUD_BYTES,
-    distance_between,
     new_clouds,
     pack_cloud,
     sigma_code,
+    spread,
     unpack_cloud,
 )
 
@@ -112,7 +112,8 @@ class Censor:
         model, now, anchor = self._model, self._outbox.round, self._belief.anchor()
         if anchor is None:
             return
-        moved_m = distance_between(anchor.cloud, self._anchor)
+        stale_m2 = spread(anchor.cloud, self._anchor, -1.0)[0]  # old particles only widen regions, by this much
+        moved_m = max(abs(anchor.cloud[0] - self._anchor[0]), math.sqrt(stale_m2))
         if not 0.4 < anchor.loose_m2 / self._anchor_m2 < 2.5:
             moved_m += ANCHOR_M
         hurried = model.round_s * model.bound_m_per_s > ANCHOR_M
