@@ -14,7 +14,7 @@ def published(width_m, round_s):
     """The estimate of a stake with one mode this wide, and its reach as its round ends."""
     mode = SimpleNamespace(world=Gaussian(0j, width_m**2, 0j), age_s=0.0, velocity=0j, speed_variance=1.0)
     belief = SimpleNamespace(modes=[mode], mirrored=False, just_decided=False, reseated=0)
-    landmarks = SimpleNamespace(beacons=SimpleNamespace(news_s=0.0), receiver=None)
+    landmarks = SimpleNamespace(beacons=SimpleNamespace(news_s=0.0), own_fix=None)
     estimate = Publisher(belief, landmarks, model_of(SHEET, BOX, round_s), 0.0, True).publish(0.0, True)
     return estimate.region[0], estimate.region[0].a + estimate.growth_m_per_s * round_s
 
@@ -37,6 +37,8 @@ def test_slack_is_kept_where_it_is_free_and_never_falls_below_its_least(round_s)
 def test_twin_lobes_give_up_slack_only_along_the_swing_of_a_hinge(behind_neck, along):
     modes = [SimpleNamespace(world=Gaussian(place, 13.0, 12 + 0j)) for place in (0j, 200j)]
     belief = SimpleNamespace(modes=modes, mirrored=True, confirmed=False, just_decided=False, lobes=[], age=30)
-    landmarks = SimpleNamespace(beacons=SimpleNamespace(news_s=0.0, disc=lambda now_s: None), behind_neck=behind_neck)
+    landmarks = SimpleNamespace(
+        beacons=SimpleNamespace(news_s=0.0, disc=lambda now_s: None), behind_neck=behind_neck, own_fix=None
+    )
     region = Publisher(belief, landmarks, model_of(SHEET, BOX, 60.0), 0.0, True).publish(0.0, True).region
     assert [(each.a, each.b) for each in region] == [pytest.approx((5.0 * along, SMALL_RADIUS), abs=0.01)] * 2

@@ -122,9 +122,9 @@ class Publisher:
 
     def _lone_ellipse(self, lobe: Gaussian, margin_m: float, growth_m_per_s: float) -> Ellipse:
         """Slack is given up only along the longer axis, and only where that keeps the stake usable for the round."""
-        landmarks, width_m = self._landmarks, lobe.major_m
-        if landmarks.receiver is not None and landmarks.images and landmarks.images[0].major_m < OWN_FIX * width_m:
-            lobe, width_m = landmarks.images[0], landmarks.images[0].major_m
+        fix, width_m = self._landmarks.own_fix, lobe.major_m
+        if fix and fix.major_m < OWN_FIX * width_m:
+            lobe, width_m = fix, fix.major_m
         if LEAST_RADIUS * width_m + margin_m > USABLE_M:
             return _ellipse(lobe, margin_m, self._radius * _tail(width_m))
         radius = (USABLE_M - margin_m - growth_m_per_s * self._model.round_s) / width_m
@@ -139,6 +139,8 @@ class Publisher:
         options = [self._lobes(lobes) for lobes in (images, belief.lobes) if lobes]
         if belief.lobes and not belief.confirmed and not belief.mirrored and len(options) == 2:
             del options[0]
+        if landmarks.own_fix:
+            options.append(self._lobes([landmarks.own_fix]))
         if disc := landmarks.beacons.disc(now_s):
             options.append((Ellipse(_snap(disc[0].real), _snap(disc[0].imag), _snap(disc[1]), _snap(disc[1]), 0.0),))
         return min(options, key=lambda region: sum(each.a * each.b for each in region), default=())

@@ -39,11 +39,12 @@ class Landmarks:
         self.tie_m2: float | None = None  # a GPS stake's doubt about its links, once other GPS stakes have checked them
         self.clouds = new_clouds(2)
         self.images: list[Gaussian] = []
+        self.own_fix: Gaussian | None = None  # a GPS stake's image, without the doubt about its links
         self.count = 0  # of the landmarks behind the images
         self.behind_neck = False  # the images come from a pose
         self.own_draws = particles.draws(particles.OWN, neighbours.address)
         self._stamped = -(2**40)
-        self._stamped_tie_m = 0.0
+        self._stamped_tie_m = self._stamped_noise_m = 0.0
         self._sighted = 0
         self._first_sighted = math.inf  # the round in which vectors first gave an image
 
@@ -69,6 +70,7 @@ class Landmarks:
         if waited > STAMP_ROUNDS or hurried or loosened or (fixes and waited >= STAMP_ROUNDS - 3):
             self._stamped, self._stamped_tie_m = tick, tie_m
             track = self.receiver.track(tick * model.round_s)
+            self._stamped_noise_m = track.noise_m
             self.beacons.announce(track._replace(noise_m=math.hypot(track.noise_m, tie_m)))
 
     def _tie_m(self) -> float:
@@ -89,12 +91,14 @@ class Landmarks:
         if not changed and self._neighbours.round < self._sighted + RESIGHT_ROUNDS:
             return False
         beacons.changed, self._sighted = False, self._neighbours.round
-        images = self.count = 0
+        images, self.count, self.own_fix = 0, 0, None
         own_error = math.sqrt(self.frame.patch.variances[0] if self.frame.patch else 0.0) * self.own_draws
         if own := beacons.held.get(beacons.own_tag):
             position, carried_m = fix_at(beacons.table[own.slot], now_s, model.bound_m_per_s)
             self.clouds[0] = beacons.clouds[own.slot, FIX_ERROR] + carried_m * self.own_draws
             self.clouds[0, 0], images = position, 1
+            sigma_m = math.hypot(self._stamped_noise_m, model.sheet.gps.bias_sigma_m, carried_m)
+            self.own_fix = Gaussian(position, sigma_m**2, 0j)
         elif patch := self.frame.patch:
             images, self.count = self._sight(self.vectors.own, complex(patch.points[0]), own_error, now_s, self.clouds)
         if self.count > 1:
