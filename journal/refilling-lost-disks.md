@@ -206,6 +206,21 @@ On 96 double wipes with fresh seeds, 101 to 116 and 201 to 216:
 
 Refilling the unheard costs most of that open share, probably since the crowd stays hushed for longer.
 
+## A backbone stake that nobody heard
+
+I still took the last losses for frames that all collide, and gave a refill in its last 30 rounds the backbone's share of the air, and then a second copy of each frame. Seeds 45 and 47 lost readings whatever I did.
+A trace showed no errand at all. The listener had not heard one stake of the backbone since its wipe, and had heard too few of its other peers restart to presume anything. Seeds 41 to 48, with the listeners or the backbone wiped first:
+
+| | readings lost | back after 36 rounds | open share | missed `recovery`, of 16 |
+| --- | --- | --- | --- | --- |
+| as it was | 3 | 33 | 0.367 | 2 |
+| the backbone's share for a late refill | 5 | 10 | 0.344 | 7 |
+| and each frame twice | 3 | 23 | 0.336 | 6 |
+| **only: refill any unheard stake of the backbone** | 0 | 34 | 0.367 | 3 |
+
+On seeds 101 to 116 and 201 to 216, with the backbone or a half wiped first, 3 of 64 runs lost readings before and 1 after. That could be chance, though the traced cause is gone. `recovery` missed
+11 and 12 times. With the listeners first, none of 32 runs lost any. The run that still does, seed 210 with the backbone first, was not traced.
+
 ## A surge within a crowd: not mended
 
 The survey is the `fast` crowd of `benchmarks.refills` without wipes, on ice that moves 12 m a day, for 282 rounds. Its first 50 stakes move twice as fast

@@ -97,6 +97,29 @@ Whole stakes at 30% loss are offered 60 readings a round for 30 rounds, for one 
 
 The length mattered less than I expected. A lost reading waited for the whole queue again, and a lost answer of 4 bytes cost a repeat of 56. With real processes, 204 of the 240 are now refused and none is late.
 
+## More submissions than can be given back
+
+The queue was bounded, but not the pile behind it. An audit found refills of over 50 rounds under a flood, with the wipe in its 20th round. I had read that as submissions taking the refill's frames. With the wipe in the 70th
+round it was far worse, so the pile was the cause, and no order of errands could help. A stake now refuses a submission that would take its debt past a number of rounds.
+
+The flood is 12 readings a round for 90 rounds at 30% loss, with keys of 8, 36 or 128 bytes, for one peer or eight. All the stake's neighbours are wiped in its 20th or 70th round.
+
+| | refills over 50 rounds | slowest | submissions late |
+| --- | --- | --- | --- |
+| 32 rounds, seeds 100 to 105 | 2 of 72 | 56 | 262 of about 3,600 |
+| 28 rounds and a window of 12; the same seeds, without the 36-byte keys | 0 of 48 | 47 | 101 of 2,179 |
+| as it was, fresh seeds 700 to 705 | 26 of 72 | over 80 | 684 of 7,096 |
+| **28 rounds and a window of 12**, fresh seeds | 0 of 72 | 43 | 185 of about 3,100 |
+
+The window matters for one peer with short keys, whose answers set the pace. It grows only in whole steps of six, so slow radios keep theirs: on the property test's 40-byte sections, windows of eight and six failed
+two and three of some 200 seeds, and eight happened to fail one of the suite's own. The three limits on the queue are now one sum of bytes, in which refills count in full; the debt replaces the limit of 1,024.
+
+Two things are not mended.
+
+- **Submissions that a wipe overtakes are still late,** since the refill goes first. No estimate uses them until they are acknowledged.
+- **Eight neighbours that flood one stake** have each taken a queue before they hear that it has no room. It ended with 1.5 to 5 times its limit, and 24 of 36 refills took over 50 rounds. The receiver could refuse
+  exactly, but the sender could not safely drop the reading: an earlier life of the receiver may have acknowledged it. A queue small enough for all the neighbours at once would be four readings.
+
 ## An answer that outran its acknowledgement
 
 In `python -m benchmarks.audit run hosts --seed 773502`, one reading ended on both disks and in no log of acknowledgements. Its holder answered at 8,762 s, and its host was killed at 8,767 s with a log that ends
@@ -111,7 +134,10 @@ That host came back with an old disk, so syncing the log, which I had thought th
 | Frames wait for a buddy's reply | It triples their delay, and a buddy with a full disk would stall the radio. |
 | **Send the log to the buddies and sync it, then let the frames go** | Chosen. Both copies and the machine must be lost together. |
 
-An emulator's frames to its own stakes now pass through the supervisor too, or they could still outrun the log. The gap in which `b` is killed before it reports, and `a` then loses its disk, stays open.
+An emulator's frames to its own stakes now pass through the supervisor too, or they could still outrun the log.
+
+That left the gap in which `b` is killed before it reports, and `a` then loses its disk. The first option, cut down, closes it: when `a` answers the refill, `b` acknowledges again only the readings that it was offered in
+the 30 rounds before it went down. A mark on disk would be exact through any number of restarts, but would change what the column `unconfirmed` means to an older release.
 
 ## What the outside audit found
 
