@@ -9,6 +9,7 @@ from icestake.stake.neighbours import COLUMNS, MODES, RANGE, VARIANCE
 from icestake.stake.particles import new_clouds
 from icestake.stake.ports import address
 from tests.stake.net import CORNERS, Net, grid, opened, reach_m, rewritten
+from tests.stake.test_sparse_surveys import MIDDLE, show_images
 
 
 def added_m(misses_m: list[float], two_sided: int = 0, many_modes: bool = False) -> float:
@@ -76,3 +77,16 @@ def test_a_stake_that_a_peer_has_contradicted_does_not_grow_sure_when_its_peers_
     net.muted = (*SPREAD, *WITNESSES)
     assert len(net.run(15).stakes[LONE].belief.modes) == 1 and net.estimate(LONE).age_s == 0
     assert reach_m(net.estimate(LONE)) > 10.0
+
+
+def test_an_image_that_moves_a_stake_far_does_not_make_it_usable_until_its_peers_agree():
+    net = Net(grid(6), gps=("0,0", "0,5", "5,0", "5,5")).run(30)
+
+    def unplaced(kind: int, body: bytes) -> bytes:
+        return b"" if kind == wire.BELIEF else body
+
+    net.tamper = lambda name, frames: rewritten(frames, unplaced) if name == MIDDLE else frames
+    assert net.run(12).is_open(MIDDLE)
+    show_images(net, [50.0], sigma_m=0.8)
+    assert not net.run(20).covered(MIDDLE)
+    assert reach_m(net.estimate(MIDDLE)) > 5.0

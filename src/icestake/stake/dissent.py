@@ -10,7 +10,7 @@ from icestake.stake.particles import Cloud
 FEW_LINKS = 4  # among this many, a blocked path can pass for clear and put the blame on another
 AGREES = 3.3  # of a link's standard deviation
 SHARE = 0.35  # of the miss, as a standard deviation
-HEARSAY_M2 = 4.0  # the doubt with which a mode starts if no landmarks confirm it: too much to be usable
+UNVOUCHED_M2 = 4.0  # the doubt with which a mode starts if nothing vouches for it: too much to be usable
 FADE = 0.99  # a round, of a doubt that nothing has cleared: the peer that it waits for may be gone for good
 
 
@@ -53,11 +53,11 @@ class Doubt:
     """The variance that a lone mode's particles do not show. Links can clear it, but the loss of links cannot."""
 
     def __init__(self, neighbours: Neighbours) -> None:
-        self._neighbours, self._m2 = neighbours, 0.0
+        self._neighbours, self._m2, self._first = neighbours, 0.0, True
 
     def begin(self, confirmed: bool) -> None:
-        """For a new mode."""
-        self._m2 = 0.0 if confirmed else HEARSAY_M2
+        """For a new mode. Landmarks vouch only for the first: one that overturns another may rest on a fold."""
+        self._m2, self._first = 0.0 if confirmed and self._first else UNVOUCHED_M2, False
 
     def review(self, place: complex, shown_m2: float) -> float:
         """Call it once in every wake, with the doubt that the links now show."""
