@@ -4,11 +4,12 @@ import numpy as np
 import pytest
 
 from icestake.stake import wire
-from icestake.stake.dissent import dissent_m2
-from icestake.stake.neighbours import COLUMNS, MODES, RANGE, VARIANCE
+from icestake.stake.dissent import Doubt, dissent_m2
+from icestake.stake.messages import Messages
+from icestake.stake.neighbours import COLUMNS, MODES, RANGE, VARIANCE, Neighbours
 from icestake.stake.particles import new_clouds
 from icestake.stake.ports import address
-from tests.stake.net import CORNERS, Net, grid, opened, reach_m, rewritten
+from tests.stake.net import CORNERS, MODEL, Net, grid, opened, reach_m, rewritten
 from tests.stake.test_sparse_surveys import MIDDLE, show_images
 
 
@@ -90,3 +91,17 @@ def test_an_image_that_moves_a_stake_far_does_not_make_it_usable_until_its_peers
     show_images(net, [50.0], sigma_m=0.8)
     assert not net.run(20).covered(MIDDLE)
     assert reach_m(net.estimate(MIDDLE)) > 5.0
+
+
+def doubt_m2(agreeing: list[complex]) -> float:
+    """Of a stake that has settled at 12j. One more peer's range says -12j."""
+    neighbours = Neighbours(1, 0, MODEL)
+    table, places = neighbours.table[: len(agreeing) + 1], np.array([*agreeing, 5 + 60j])
+    table[:, MODES], table[:, VARIANCE], table[:, RANGE] = 1, 0.2, np.abs(places - 12j)
+    table[-1, RANGE], neighbours.clouds[: len(places), 0, 0] = abs(places[-1] + 12j), places
+    return Doubt(neighbours, Messages(neighbours, MODEL, new_clouds()).peaks).review(12j, 0.0)
+
+
+def test_five_links_outvote_a_gross_miss_unless_their_peers_are_in_a_line():
+    assert doubt_m2([-50, -20 - 30j, 10 + 50j, 30 - 20j, 60]) == 0.0
+    assert 4.0 * doubt_m2([-50, -20, 10, 30, 60]) ** 0.5 >= 20.0

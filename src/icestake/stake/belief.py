@@ -8,7 +8,7 @@ import math
 
 from icestake.stake.anchoring import Anchoring
 from icestake.stake.claims import Claims
-from icestake.stake.dissent import FEW_LINKS, Doubt
+from icestake.stake.dissent import FEW_LINKS, MOST_DOUBT_M2, Doubt
 from icestake.stake.gaussian import Gaussian, mahalanobis2
 from icestake.stake.landmarks import Landmarks
 from icestake.stake.messages import MAX_HEARSAY, Messages
@@ -29,7 +29,6 @@ STEADY, MOST_UNPROVEN = 1.2, 1.7  # ... the factor of fall that is only noise, a
 LONG_ROUNDS = 25  # a piece that had two sides for this long has no mesh yet when one side wins
 CROWD_PACE_M = 0.02  # at most: a backbone is light, and stakes that rejoin it would fling it ahead of its anchors
 CORE_PEERS = 12  # a crowded stake with fewer two-way links to the mesh's core is at its fringe
-MOST_DOUBT_M2 = 25.0
 SAVED_ROUNDS = 40  # after a restart, the saved cloud is of use for this long
 GPS_WAIT_ROUNDS = 4  # a GPS stake that joins late first listens for a mesh that is already there
 
@@ -43,7 +42,7 @@ class Belief:
         self._claims = Claims(neighbours, self._messages, model.range_m)
         self._anchoring = Anchoring(landmarks, model)
         self._tie = Tie(neighbours, landmarks, self._anchoring, model)
-        self._doubt = Doubt(neighbours)
+        self._doubt = Doubt(neighbours, self._messages.peaks)
         self.modes: list[Mode] = []
         self.lobes: list[Gaussian] = []  # the neighbours' product in the world, when it is not compact
         self.confirmed = False  # one mode, and the landmarks agree
@@ -297,7 +296,7 @@ class Belief:
             self._doubt.begin(self.confirmed)
         rivals_m2 = self._landmarks.frame.own_doubt_m2 if self._links <= FEW_LINKS + 2 else 0.0
         shown_m2 = max(exposed_m2, rivals_m2, self._messages.dissent_m2(mode, not self.confirmed))
-        return self._doubt.review(mode.rows[TOLD][0], min(shown_m2, MOST_DOUBT_M2))
+        return self._doubt.review(mode.rows[TOLD][0], shown_m2)
 
     def _unproven(self, v: float) -> float:
         """Among few links the first error has a heavy tail, and a bad one outlasts the particles'. So the standard

@@ -1,6 +1,8 @@
 """What a stake that few links hold must make of a link that grossly disagrees with them, or has yet to say."""
 
-from icestake.stake.gaussian import length
+from collections.abc import Callable
+
+from icestake.stake.gaussian import Gaussian, length
 from icestake.stake.kernel import inner, kernel
 from icestake.stake.linalg import Floats
 from icestake.stake.mesh import nearest_mode
@@ -11,6 +13,8 @@ FEW_LINKS = 4  # among this many, a blocked path can pass for clear and put the 
 AGREES = 3.3  # of a link's standard deviation
 SHARE = 0.35  # of the miss, as a standard deviation
 UNVOUCHED_M2 = 4.0  # the doubt with which a mode starts if nothing vouches for it: too much to be usable
+RIVAL_M = 5.0  # a peak of the rings that is nearer than this is the place itself
+MOST_DOUBT_M2 = 25.0
 FADE = 0.99  # a round, of a doubt that nothing has cleared: the peer that it waits for may be gone for good
 
 
@@ -41,19 +45,21 @@ def dissent_m2(place: complex, peers: Floats, clouds: Cloud, many_modes: bool) -
 
 
 @kernel
-def unchecked(place: complex, peers: Floats, clouds: Cloud) -> bool:
-    """Whether under FEW_LINKS links agree with a place, while a ranged peer that could dissent has no one place."""
+def standing(place: complex, peers: Floats, clouds: Cloud) -> tuple[bool, bool]:
+    """Whether too few links agree with a place while a ranged peer has no one place, and whether a gross miss is
+    outvoted."""
+    agreeing, excused_m, worst_m = _tally(place, peers, clouds, False)
+    unplaced = False
     for slot in range(len(peers)):
-        if peers[slot, RANGE] > 0 and peers[slot, MODES] != 1:
-            return _tally(place, peers, clouds, False)[0] < FEW_LINKS
-    return False
+        unplaced |= peers[slot, RANGE] > 0 and peers[slot, MODES] != 1
+    return unplaced and agreeing < FEW_LINKS, agreeing > FEW_LINKS and worst_m > excused_m
 
 
 class Doubt:
     """The variance that a lone mode's particles do not show. Links can clear it, but the loss of links cannot."""
 
-    def __init__(self, neighbours: Neighbours) -> None:
-        self._neighbours, self._m2, self._first = neighbours, 0.0, True
+    def __init__(self, neighbours: Neighbours, peaks: Callable[[], list[Gaussian]]) -> None:
+        self._neighbours, self._peaks, self._m2, self._first = neighbours, peaks, 0.0, True
 
     def begin(self, confirmed: bool) -> None:
         """For a new mode. Landmarks vouch only for the first: one that overturns another may rest on a fold."""
@@ -61,6 +67,9 @@ class Doubt:
 
     def review(self, place: complex, shown_m2: float) -> float:
         """Call it once in every wake, with the doubt that the links now show."""
-        waits = unchecked(place, self._neighbours.table, self._neighbours.clouds)
-        self._m2 = max(shown_m2, FADE * self._m2) if waits else shown_m2
+        unchecked, outvoted = standing(place, self._neighbours.table, self._neighbours.clouds)
+        if outvoted:  # peers in a line are no majority: their rings also meet on its other side
+            rival_m = max((abs(peak.mean - place) for peak in self._peaks()), default=0.0)
+            shown_m2 = max(shown_m2, (SHARE * rival_m) ** 2 * (rival_m > RIVAL_M))
+        self._m2 = min(max(shown_m2, FADE * self._m2 * unchecked), MOST_DOUBT_M2)
         return self._m2
