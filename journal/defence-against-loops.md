@@ -123,3 +123,38 @@ On the 28 seeds they took the own error from 0.31 to 0.29 m. But the surged stak
 
 After wipes, the own error comes back to where it was, and the rest was the wandering anchors. In 21 `plain` runs of `benchmarks.refills` on seeds 31 to 37, the error about 50 rounds after the second wipe fell from 0.42 m to 0.32 m.
 Without any wipe it is 0.36 m. Misses fell from 2 to none.
+
+Since then the ledger has learnt to throw away results that show no change, so a listener could range every stale link at no cost in readings. On seeds 31 to 38 that
+missed `recovery` three times, as the probes do, and left an own error of 0.285 m against 0.277 m. So the probes stay. Replaying the recorded errors with the surged stakes'
+own error held at what it was before leaves one miss of the three. Holding the shared error leaves three. The lag is still the larger cause, and it is not mended.
+
+## Why a crowd whose frames collide misses `recovery`
+
+`benchmarks.refills collisions` judges the second wipe. On seeds 111 to 126, 11 of 48 runs missed: eight on median error, two on reach and one on coverage. I split each
+round's error into the receivers' own, the GPS stakes' places in the mesh, the age of their anchors, and each stake's own. There are two causes.
+
+- **A wiped backbone starts late.** Its links to itself are lost with both ends, and nobody may range while the crowd refills. So it has two links a stake for 25 to 30 rounds,
+  and is still settling when the 50 are up. Six of the 11 misses are in the third of the runs that wipe the backbone second.
+- **Anchors are old.** A GPS stake on a few links moves by 1 to 2 m, and the anchors that the crowd holds are often 15 to 40 rounds old. The shared error then wanders by
+  0.3 m or more, and the promise allows 0.1 m.
+
+Each row has 36 runs on seeds 111 to 122. The error is the median at the end, and its standard error between rows is about 0.03 m. The two parts have different ledgers.
+
+| | missed `recovery` | error (m) | reach (m) | readings lost |
+| --- | --- | --- | --- | --- |
+| as it was | 10 | 0.69 | 3.32 | 0 |
+| an oracle gives everyone every anchor at once | 6 | 0.53 | 2.92 | 2 |
+| a first form of [the doubt](doubt-that-only-links-clear.md) | 9 | 0.63 | 3.31 | 0 |
+| and anchors every 4 rounds | 6 | 0.59 | 3.23 | 3 |
+| and instead, a GPS peer's belief stands for its anchor | 8 | 0.58 | 3.18 | 0 |
+| and instead, a listener takes a link for two-way only if it is listed | 11 | 0.63 | 3.08 | 10 |
+| with the later ledger and the doubt | 5 | 0.58 | 3.26 | 3 |
+| and no pace in a crowd | 8 | 0.59 | 3.08 | 3 |
+| and instead, a GPS peer's belief stands for its anchor | 9 | 0.60 | 3.17 | 2 |
+| and instead, a hub that owes no refill may range during one | 3 | 0.54 | 2.99 | 10 |
+
+I kept none. The peer's belief looked like a gain twice, and on the full second set was none. Ranging during a refill does what it should: on the two runs that I read,
+the backbone had its links back within 20 rounds. But it lost 10 readings against 3, and `durable` matters more. It is the one to try again when refills have room to spare.
+
+One finding is unused. Only 31% of the listeners are anybody's peer, yet all of them talk, because an unheard or short range list makes a link count as two-way. Requiring
+the listing silenced half of them and took the error before the second wipe from 0.85 to 0.70 m. The error after it stayed, so more runs missed, and 10 readings were lost.
