@@ -1,6 +1,7 @@
 """Ties a stake's mesh to the world, allowing for how far the mesh lags behind the ice."""
 
 from icestake.stake.correction import SHEAR, correct
+from icestake.stake.heading import turn_back
 from icestake.stake.landmarks import Landmarks
 from icestake.stake.model import Model
 from icestake.stake.particles import Cloud
@@ -8,6 +9,7 @@ from icestake.stake.particles import Cloud
 PULL_M = 0.35  # ice that moves this far in a round pulls a mode half way to the landmarks' image
 HELD_ROUNDS = 15  # vectors improve for this long, and the mesh would keep the long bend of the first ones ...
 HELD_M, HELD_PULL = 1.8, 0.15  # ... so a mode wider than this, which is unusable anyway, stays tied to its image
+LIVE_ROUNDS = 50  # a GPS stake that has been heard of within this many helps to hold the mesh's heading
 FOLLOW_ROUNDS = 100  # how long the mesh takes to follow a shear of the ice
 
 
@@ -27,6 +29,12 @@ class Anchoring:
         lag_s = min(self._now_s - self._seated_s, min(FOLLOW_ROUNDS, 1.0 / self._least_pull()) * model.round_s)
         bent_m = SHEAR * self._landmarks.speed_m_per_s * lag_s
         return correct(beacons.table, beacons.clouds, cloud, self._now_s, model.bound_m_per_s, bent_m, shift)
+
+    def turn_back(self, place: complex) -> complex:
+        """See `heading.turn_back`."""
+        beacons, model, now_s = self._landmarks.beacons, self._model, self._now_s
+        since_s = now_s - LIVE_ROUNDS * model.round_s
+        return turn_back(beacons.table, beacons.clouds, place, now_s, since_s, model.bound_m_per_s)
 
     def pull(self, age_rounds: int, width_m: float) -> float:
         """The least share by which a mode moves to the landmarks' image in a round."""

@@ -12,7 +12,7 @@ from icestake.stake.dissent import FEW_LINKS, MOST_DOUBT_M2, Doubt
 from icestake.stake.gaussian import Gaussian, mahalanobis2
 from icestake.stake.landmarks import Landmarks
 from icestake.stake.messages import MAX_HEARSAY, Messages
-from icestake.stake.mode import NOW, PACE, SHIFT, TOLD, Mode, advance, coast, steadied
+from icestake.stake.mode import NOW, PACE, SHIFT, STEP, TOLD, Mode, advance, coast, steadied
 from icestake.stake.model import Model
 from icestake.stake.neighbours import MAX_MODES, MAX_PEERS, Neighbours
 from icestake.stake.particles import Cloud, new_clouds
@@ -268,6 +268,8 @@ class Belief:
             rows[PACE][:] *= CROWD_PACE_M / pace_m
         twin = self.modes[-1] if mode is self.modes[0] else self.modes[0]
         self._links, misfit, self.misfit, mode.local_m2, exposed = self._messages.relax(mode, not self.confirmed, twin)
+        if brisk:
+            rows[STEP][0] += self._anchoring.turn_back(rows[TOLD][0])
         pull = self._anchoring.pull(self.age, mode.width_m) if self.confirmed and landmarks.receiver is None else -1.0
         slack = math.inf if self._woven else SLACK
         stepped = advance(mode.clouds, brisk, self._waited, landmarks.clouds[0], unseen, pull, slack)

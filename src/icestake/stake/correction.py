@@ -65,7 +65,7 @@ def _shapes(clouds: Cloud, slots: Ints, own: Cloud) -> tuple[Floats, Points, flo
 
 
 @inner
-def _turn(places: Points, residual: Points, nugget: Floats) -> tuple[float, float]:
+def fitted_turn(places: Points, residual: Points, nugget: Floats) -> tuple[float, float]:
     """The sine of the turn that fits the residuals, and the share of its square that is beyond chance."""
     n, mass, centre = len(places), 0.0, 0.0j
     for a in range(n):
@@ -156,7 +156,7 @@ def correct(
         loose[a] = row[VARIANCE] + row[ANCHORED]
         nugget[a] = loose[a] + carried[a] ** 2
     shape, system, slope = _shapes(clouds, slots, own)
-    turn, sure = _turn(arms, residual, nugget)
+    turn, sure = fitted_turn(arms, residual, nugget)
     unturned, sine = np.zeros(n, np.complex128), turn * min(2.0 * sure, 1.0)
     for a in range(n):
         unturned[a] = residual[a] - complex(math.sqrt(max(1.0 - sine * sine, 0.0)) - 1.0, sine) * arms[a]
