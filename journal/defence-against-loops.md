@@ -61,6 +61,23 @@ round's coverage is 99.8%, and 99.8% of cluster stakes end usable. Two limits ar
 moves 0.139 of its reach a round, where the median cluster stake moves 0.005. CPU with over 120 neighbours was 2.34 times that
 with up to 16, before the two changes above; memory is 1.39 times.
 
+## The most restless stake
+
+Seed 1901 missed the same limit, at 0.123. I had expected a crowd's loops, and recorded every stake's last 40 rounds to see. The stake was in no cluster. It had ten links
+that fitted, and an image that was 2.2 m off and claimed 0.5 m. Disagreement pulled it towards the image, the links pulled it back, and so on for as long as the vector stayed wrong.
+A crowd's listener was dragged 3 m in the same way, against 13 links. The next worst stake moved 0.044.
+
+| a mode that three links have held for 10 rounds; 12 campaign seeds | median error (m) | median reach (m) | `storm-small` error, 6 seeds (m) |
+| --- | --- | --- | --- |
+| is pulled, as it was | 0.500 | 2.14 | 0.573 |
+| is never pulled, as in a thin sheet | 0.495 | 2.24 | 0.587 |
+| **is pulled by a sharper image, but not by disagreement** | 0.498 | 2.13 | 0.570 |
+
+The last two rows also have [the doubt](doubt-that-only-links-clear.md), cleared by five links and by four, and each missed `recovery` in three storms against two. On seed 1901 the worst stake now moves 0.042,
+and four of 20,000 pass 0.03. Those are single jumps, when a link or a tier changes. On eight fresh seeds of `clusters-small` the worst moves 0.042, against 0.037 before.
+
+Usable stake-rounds that are not covered rose on 24 campaign seeds, from 279 to 488, nearly all in three runs. I did not trace them. The lowest coverage went from 98.9% to 98.6%.
+
 ## What the built-in hid
 
 Its clusters are far from GPS on purpose, so it never tried a GPS stake *inside* a crowd. Peers were the 16 lowest addresses,

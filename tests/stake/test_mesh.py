@@ -38,7 +38,7 @@ def follow(heard, rounds=30):
         fresh = list(range(8) if number == 0 else heard)
         clouds[fresh, 0, 0], table[fresh, MISSED] = PEERS[fresh] + (number + 0.5) * SPEED, 0
         relax(rows[TOLD], 0.5, False, False, rows[TOLD][0], *links, rows[PACE], rows[STEP])
-        advance(mode.clouds, True, 1, zero, 0.0, -1.0, 1.2)
+        advance(mode.clouds, True, 1, zero, 0.0, -1.0, 1.2, False)
         adopt(mode.clouds, rows[NOW])
         keep_pace(table, clouds, rows[PACE], True)
     return abs(rows[TOLD][0] - rounds * SPEED)
@@ -70,7 +70,7 @@ def after_steps(particle_m, shifted):
     mode, zero = Mode(new_clouds() + particle_m), new_clouds()
     for _ in range(10_000):
         mode.rows[SHIFT][:] = -mode.rows[TOLD] * shifted
-        advance(mode.clouds, False, 1, zero, 0.0, -1.0, 1.2)
+        advance(mode.clouds, False, 1, zero, 0.0, -1.0, 1.2, False)
         adopt(mode.clouds, mode.rows[NOW])
     return mode.rows[TOLD][:2].real.tolist()
 

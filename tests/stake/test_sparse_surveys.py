@@ -1,5 +1,6 @@
 """Layouts on which many stakes were once wrong together, most of them with six neighbours a stake."""
 
+import numpy as np
 import pytest
 
 from icestake.engines.sim import run_sim
@@ -9,7 +10,7 @@ from icestake.stake.mode import NOW
 from icestake.world.builtin import Layout, survey
 from icestake.world.builtin.scenarios import FAST_BOUND
 from icestake.world.scenario import load_scenario
-from tests.stake.net import Net, grid, rewritten
+from tests.stake.net import Net, grid, reach_m, rewritten
 
 MIDDLE = "2,2"
 
@@ -60,6 +61,16 @@ def test_an_image_that_goes_wrong_widens_its_stake_and_leaves_a_thin_mesh_alone(
     net.run(30)
     assert abs(net.stakes[MIDDLE].belief.modes[0].rows[NOW][0] - before) < 0.7
     assert net.covered(MIDDLE) and not net.is_open(MIDDLE)
+
+
+def test_an_image_that_goes_wrong_starts_no_tug_of_war_in_a_full_mesh():
+    net = Net(grid(6), gps=("0,0", "0,5", "5,0", "5,5")).run(60)
+    assert not net.stakes[MIDDLE].landmarks.frame.thin
+    show_images(net, [4.0], sigma_m=0.5)
+    estimates = [output.estimate for output in net.run(40).outputs[MIDDLE][-31:]]
+    points = np.array([complex(each.x, each.y) for each in estimates])
+    assert np.abs(np.diff(points)).mean() < 0.02 * reach_m(estimates[-1])
+    assert abs(points[-1] - net.places[MIDDLE]) < 1.0
 
 
 def no_beliefs(kind: int, body: bytes) -> bytes | None:

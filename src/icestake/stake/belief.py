@@ -71,9 +71,14 @@ class Belief:
         return self._neighbours.round - self.reseated
 
     @property
+    def _held(self) -> bool:
+        """Whether the links have held the mode for so long that an image which disagrees is as likely to be wrong."""
+        return self.age > WOVEN_ROUNDS and self._links >= 3 and len(self.modes) == 1
+
+    @property
     def _woven(self) -> bool:
         """In a thin sheet a vector can go metres wrong at any time, and one stake that follows it bends the mesh."""
-        return self._landmarks.frame.thin and self.age > WOVEN_ROUNDS and self._links >= 3 and len(self.modes) == 1
+        return self._landmarks.frame.thin and self._held
 
     @property
     def _hinged(self) -> bool:
@@ -272,7 +277,7 @@ class Belief:
             rows[STEP][0] += self._anchoring.turn_back(rows[TOLD][0])
         pull = self._anchoring.pull(self.age, mode.width_m) if self.confirmed and landmarks.receiver is None else -1.0
         slack = math.inf if self._woven else SLACK
-        stepped = advance(mode.clouds, brisk, self._waited, landmarks.clouds[0], unseen, pull, slack)
+        stepped = advance(mode.clouds, brisk, self._waited, landmarks.clouds[0], unseen, pull, slack, self._held)
         position, v, b, doubt, mode.moved_m = stepped
         if not math.isfinite(v + abs(position)):
             return False

@@ -70,10 +70,11 @@ def _tether(cloud: Cloud, shift: Cloud, share: float) -> None:
 
 @kernel
 def advance(
-    clouds: Cloud, brisk: bool, waited: int, image: Cloud, unseen: float, least_pull: float, slack: float
+    clouds: Cloud, brisk: bool, waited: int, image: Cloud, unseen: float, least_pull: float, slack: float, held: bool
 ) -> tuple[complex, float, complex, float, float]:
     """Takes the step, then pulls the mode towards the landmarks' image if that is sharper or the two disagree.
 
+    A mode that is `held` does not yield to disagreement: its links would pull it back, round after round.
     A negative `least_pull` means that there is no image. Returns the world position and its particles' covariance,
     the variance that disagreement with the image adds, and how far the cloud is from what the neighbours have.
     """
@@ -87,7 +88,7 @@ def advance(
         own, theirs = spread(now, shift, 1.0)[0], spread(image, image, 0.0)
         apart = norm2(now[0] + shift[0] - image[0])
         doubt = max(apart - 9.0 * (own + unseen + theirs[0] + abs(theirs[1])), 0.0) / 6.0
-        pull = min(max(0.5 * ((own + doubt) / theirs[0] - slack), least_pull), 0.8)
+        pull = min(max(0.5 * ((own if held else own + doubt) / theirs[0] - slack), least_pull), 0.8)
         for k in range(PARTICLES + 1):
             now[k] += pull * (image[k] - shift[k] - now[k])
     _tether(now, shift, TETHER + TETHER_PER_PULL * pull)
