@@ -26,7 +26,7 @@ CHANGE_M = 0.05  # later, a smaller move than this waits for the heartbeat; noth
 SHAKEN_M = 0.4
 HEARTBEAT_ROUNDS = 10
 RIDE_ROUNDS = 7  # from then on the heartbeat takes any frame that is going anyway
-HEARTBEAT_M = 0.009  # the heartbeat quickens so that the ice moves no further than this between two
+HEARTBEAT_M = 0.012  # the heartbeat quickens so that the ice moves this far between two, on average
 MIRRORED_ROUNDS = 6  # two modes that last less than this are only the landmarks arriving one by one
 ESTABLISHED_ROUNDS, AHEAD = 15, 4.0  # a belief this old goes ahead of landmark records, by this much rank
 ANCHOR_M = 0.2
@@ -43,6 +43,7 @@ class Censor:
         self._sent = self._shaken = 0
         self._anchored = -ANCHOR_ROUNDS
         self._anchor_m2 = 1.0
+        self._drift_m = 0.0  # carried over, or traffic would double at the speed that first fills a round
         self._told_modes = 0
         self._offered = self._pressing = False
 
@@ -63,6 +64,7 @@ class Censor:
         moved_m = max(mode.moved_m for mode in modes)
         if moved_m > SHAKEN_M:
             self._shaken = now
+        self._drift_m += self._model.round_s * self._landmarks.beacons.speed_m_per_s
         due = self._pressing = self._due(now, moved_m)
         if not due and now - self._sent < RIDE_ROUNDS:
             self._outbox.withdraw(wire.BELIEF, None)
@@ -91,8 +93,7 @@ class Censor:
         young = now - max(belief.reseated, self._shaken) < (
             YOUNG_ROUNDS if belief.modes[0].width_m < WIDE_M else WIDE_ROUNDS
         )
-        drift_m = silent * self._model.round_s * self._landmarks.beacons.speed_m_per_s
-        return young or moved_m > CHANGE_M or drift_m > HEARTBEAT_M
+        return young or moved_m > CHANGE_M or self._drift_m > HEARTBEAT_M
 
     def settle(self, unheard: bool) -> None:
         """After sending: goes on from what was sent. A stake that nobody listens to goes on as if it had."""
@@ -100,6 +101,7 @@ class Censor:
         stepped = self._offered and (unheard or outbox.was_sent(wire.BELIEF, None))
         if stepped:
             outbox.withdraw(wire.BELIEF, None)
+            self._drift_m = min(max(self._drift_m - HEARTBEAT_M, 0.0), HEARTBEAT_M)
             modes = self._belief.modes
             self._sent, self._told_modes = outbox.round, len(modes)
             for mode, packed in zip(modes, self._packed, strict=False):
