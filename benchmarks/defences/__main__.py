@@ -30,13 +30,14 @@ def table(columns: Columns) -> Iterator[str]:
 @click.option("--seed", type=int, help="Default: a fresh one.")
 @click.option("--workers", type=click.IntRange(1), help="Default: all cores.")
 @click.option("--keep", type=click.Path(file_okay=False, path_type=Path), help="Leave the records in this folder.")
-def main(names: tuple[str, ...], seed: int | None, workers: int | None, keep: Path | None) -> None:
+@click.option("--only-on", is_flag=True, help="Skip the runs with a defence off.")
+def main(names: tuple[str, ...], seed: int | None, workers: int | None, keep: Path | None, only_on: bool) -> None:
     seed, missed = random.randrange(10**6) if seed is None else seed, False
     for name in names or [name for name in SCENARIOS if name.endswith("-small")]:
         with tempfile.TemporaryDirectory(prefix="icestake-defences-") as scratch:
             folder = (keep or Path(scratch)) / name
             folder.mkdir(parents=True, exist_ok=True)
-            columns = BENCHMARKS[name.split("-")[0]](load_scenario(name, seed), folder, workers)
+            columns = BENCHMARKS[name.split("-")[0]](load_scenario(name, seed), folder, workers, not only_on)
         click.echo("\n".join([f"\n{name}, seed {seed}\n", *table(columns)]))
         for variant, criteria in columns.items():
             passes = all(each.met for each in criteria)

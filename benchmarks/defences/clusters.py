@@ -14,8 +14,8 @@ BANDS = {"up to 16": (0, 16), "17 to 50": (17, 50), "51 to 120": (51, 120), "ove
 MOST_COST_RATIO = 2.0  # of any band to the first; the last has about fifteen times the neighbours
 
 
-def compare(scenario: Scenario, folder: Path, workers: int | None) -> Columns:
-    variants = {"no alignment": ["alignment"], "on": []}
+def compare(scenario: Scenario, folder: Path, workers: int | None, undefended: bool = True) -> Columns:
+    variants = ({"no alignment": ["alignment"]} if undefended else {}) | {"on": []}
     return {name: list(judge(run(scenario, folder / name, workers, off))) for name, off in variants.items()}
 
 

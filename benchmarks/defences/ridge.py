@@ -60,13 +60,12 @@ def run_with_liars(scenario: Scenario, out: Path, workers: int | None) -> Outcom
     return run(scenario, out, workers, prepare=inject)
 
 
-def compare(scenario: Scenario, folder: Path, workers: int | None) -> Columns:
+def compare(scenario: Scenario, folder: Path, workers: int | None, undefended: bool = True) -> Columns:
     parts = parts_of(scenario)
-    off = list(judge(run(scenario, folder / "no modes", workers, ["modes"]), parts))
+    off = {"no modes": list(judge(run(scenario, folder / "no modes", workers, ["modes"]), parts))} if undefended else {}
     honest = run(scenario, folder / "on", workers)
     lied_to = run_with_liars(scenario, folder / "liars", workers)
-    return {
-        "no modes": off,
+    return off | {
         "on": list(judge(honest, parts)),
         "on, with liars": [*judge(lied_to, parts), *_harm(lied_to, honest)],
     }

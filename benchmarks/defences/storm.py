@@ -14,21 +14,28 @@ from icestake.world.builtin import Survey
 from icestake.world.scenario import Scenario, load_scenario
 
 FAR_M = 1000.0  # or, on a small glacier, the furthest quarter of the stakes outside the storm
+EXTRA_ROUNDS = 90  # a scenario's own last hour is the mesh's repair, in which stakes are meant to send every round
+LATER_RATIO, SETTLED_RATIO = 1.25, 1.1  # of calm weather's bytes: at a scenario's end, and after the extra rounds
 SPAN = 10  # rounds in each mean, as in the recovery promise
 
 
-def compare(scenario: Scenario, folder: Path, workers: int | None) -> Columns:
+def compare(scenario: Scenario, folder: Path, workers: int | None, undefended: bool = True) -> Columns:
+    scenario = _changed(scenario, folder / "scenario", duration_s=scenario.duration_s + EXTRA_ROUNDS * scenario.round_s)
     calm = run(without_faults(scenario, folder), folder / "calm", workers)
-    variants = {"no widening": ["widening"], "no censoring": ["censoring"], "on": []}
+    variants = ({"no widening": ["widening"], "no censoring": ["censoring"]} if undefended else {}) | {"on": []}
     outcomes = ((name, run(scenario, folder / name, workers, off)) for name, off in variants.items())
-    return {name: [*judge(outcome), *against_calm(outcome, calm)] for name, outcome in outcomes}
+    return {name: [*judge(outcome), *against_calm(outcome, calm, SETTLED_RATIO)] for name, outcome in outcomes}
 
 
 def without_faults(scenario: Scenario, folder: Path) -> Scenario:
     """The control. The rounds before a storm would not do, because the cold start still shapes their traffic."""
+    return _changed(scenario, folder / "calm scenario", fault=[])
+
+
+def _changed(scenario: Scenario, folder: Path, **changes: object) -> Scenario:
     keys = tomllib.loads(scenario.files["scenario.toml"].decode())
-    del keys["stakes"], keys["fault"]
-    return load_scenario(Survey(scenario.stakes, keys).write(folder / "calm scenario"))
+    del keys["stakes"]
+    return load_scenario(Survey(scenario.stakes, keys | changes).write(folder))
 
 
 def judge(outcome: Outcome) -> Iterator[Criterion]:
@@ -48,18 +55,23 @@ def judge(outcome: Outcome) -> Iterator[Criterion]:
     yield from _backlog(outcome, start, end)
 
 
-def against_calm(outcome: Outcome, calm: Outcome) -> list[Criterion]:
-    return [later_traffic(outcome, calm), *_far_stakes(outcome, calm)]
+def against_calm(outcome: Outcome, calm: Outcome, most: float = LATER_RATIO) -> list[Criterion]:
+    first = outcome.report.run.rounds_by(outcome.report.run.episodes[0].end_s) + SPAN
+    repair = Criterion("bytes in the hour of repair, over calm weather's", _hour_over_calm(outcome, calm, first))
+    return [repair, later_traffic(outcome, calm, most), *_far_stakes(outcome, calm)]
 
 
-def later_traffic(outcome: Outcome, calm: Outcome) -> Criterion:
-    """If thresholds collapsed, the storm's stakes would go on sending more than they do in calm weather.
+def later_traffic(outcome: Outcome, calm: Outcome, most: float = LATER_RATIO) -> Criterion:
+    """If thresholds collapsed, the storm's stakes would go on sending more than they do in calm weather."""
+    first = -round(3600 / outcome.scenario.round_s)
+    return Criterion("bytes in the last hour, over calm weather's", _hour_over_calm(outcome, calm, first), most=most)
 
-    Ranging and patches come round about hourly, and a storm shifts their phase, so only a whole hour compares.
-    """
-    hour = round(3600 / outcome.scenario.round_s)
-    sent, usual = (each.bytes_per_hour[-hour:, outcome.group("storm")].mean() for each in (outcome, calm))
-    return Criterion("bytes in the last hour, over calm weather's", ratio(sent, usual), most=1.25)
+
+def _hour_over_calm(outcome: Outcome, calm: Outcome, first: int) -> float:
+    """Ranging and patches come round about hourly, and a storm shifts their phase, so only a whole hour compares."""
+    hour, rows = round(3600 / outcome.scenario.round_s), outcome.group("storm")
+    sent, usual = (each.bytes_per_hour[first:][:hour, rows].mean() for each in (outcome, calm))
+    return ratio(sent, usual)
 
 
 def _bytes(outcome: Outcome, rows: np.ndarray, start: int, end: int) -> Iterator[Criterion]:
