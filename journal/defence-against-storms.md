@@ -96,4 +96,25 @@ The test that censoring resumes after a storm on slow ice failed at 1.254 times 
 
 In the 20 rounds after the storm, beliefs fell from 31 to 18 bytes a round. In the last hour, all traffic fell from 51 to 46 bytes a round, over 12 layouts.
 But links also come back from outages in calm weather, so calm traffic fell as much, and the mean ratio only went from 1.15 to 1.14. The test's layout now has 1.13, and one of the twelve has 1.35.
-Most of what is left is anchors. I have not traced why they stay frequent for two hours.
+Most of what was left was anchors. A small change elsewhere failed the test again, at 1.27, so I traced them. When a storm's stakes count as absent, the rest of the mesh relaxes to
+another shape, and it takes two hours to come back. Nearly every late anchor was sent because its particles had moved 0.2 m, and its position had not. Old particles only widen regions, so
+they may now move 0.2 m on each axis. The twelve layouts went from a mean of 1.12 and a worst of 1.30 to 1.10 and 1.25. On seven calm surveys of 800 stakes, reach stayed at 2.74 m.
+
+## Traffic after a storm on fast ice
+
+At 20,000 stakes (seed 2101, release 0.5.0) the storm's stakes sent 1.27 times their calm bytes in the scenario's last hour, against my limit of 1.25. That hour is rounds 10 to 70 after the storm.
+They were at the budget's cap throughout, and needed to be: their median error was 1.68, 0.70 and 0.62 m at 10, 30 and 50 rounds, where `recovery` allows 0.68 m.
+
+I could have passed by ending the repair sooner, or by sending more in calm weather. Neither helps anyone. Stakes without censoring are at the same cap, so that hour cannot show
+whether thresholds collapse. The benchmark now runs 90 rounds longer and allows 1.1.
+
+The new test failed at once, at 1.29 on `storm-small` 2102, and showed a real fault. A belief went out when the ice had moved over 9 mm, and the count then started again. At 12.96 m a day that
+went from every second round to every round. The surge left a GPS stake's speed at 13.7 m a day in place of 11.9, and a third more traffic stayed on air for hours.
+
+| heartbeat, 8 surveys of 1,200 stakes at 14 m a day | bytes a round | final error (m) |
+| --- | --- | --- |
+| at 9 mm, starting again | 115.7 | 0.707 |
+| **at 12 mm, with the rest carried over** | 115.3 | 0.696 |
+| at 14 mm, carried over, and no extra drag between beats | 112.5 | 0.699 |
+
+I kept the simpler of the two. Seed 2102 now has 1.04, and five more seeds 0.98 to 1.07. One of the six misses another limit: its far stakes, on a glacier too small to have any, send 1.27 times their calm bytes for ten rounds.

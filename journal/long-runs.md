@@ -59,3 +59,20 @@ silence of 50 rounds, median error fell by 4% and reach by 8%. But three broke `
 
 I feared that a badly tied GPS stake could pass for a turn, and tried limiting the turn to what the ice has had time for. On eight hard surveys with six
 neighbours it changed nothing that mattered (mean worst coverage 94.6% against 94.7%), so I left it out.
+
+## 4. Nothing turned the mesh back
+
+Undoing the turn was not enough. A test of refills ran 13 stakes on one-minute rounds for 16 days. Their mesh ended 120° from the world, and all lost their places. Another broke `honest` after 80 days.
+The flow turns a mesh slowly. One run turned by 0.1 rad within a day, and my guess is a link that pushed one way during an outage.
+
+| option | verdict |
+| --- | --- |
+| make every step indifferent to the heading | Not built. Images, particles, regions and the saved place would all need turning. |
+| draw the mesh back to the world, shift included | Not built. It would ride with the ice, and its anchors would always be stale. |
+| turn each stake back by a fixed share of the turn | Not built. What holds 13 stakes would bend a glacier by metres, since each stake fits a slightly different turn. |
+| a nudge that falls with the square of the distance to the GPS stakes | Kept (`heading.py`). Small meshes turn fast and are stiff; large ones hardly feel it. |
+
+| 13 stakes, largest turn (rad) | without | with |
+| --- | --- | --- |
+| 8 days, four seeds | 0.001, 0.014, 0.017, 0.187 | 0.001, 0.005, 0.007, 0.007 |
+| 20 days, the last of those seeds | 0.206; 94.2% usable | 0.009; 98.8% usable |

@@ -137,7 +137,7 @@ The central solve starts at the truth, so it always blames the right link, and i
 | converged with the fixes in it | 1.44 |
 | the same, started at the truth | 1.17 |
 
-A mesh that GPS can bend, by forces that add up to none, is the one large step that I did not try.
+A mesh that GPS can bend, by forces that add up to none, is the one large step that I did not try. [I have since](steadying-the-variance.md).
 
 The runs that still end under 85% mostly do so because the particles themselves are too wide at one end. There a GPS stake hangs on a chain of stakes that have two rings
 each, or the first bend has not gone. The central solve, started at the truth, has neither trouble.
