@@ -50,8 +50,7 @@ class Budget:
     def hear(self, senders: Iterable[int], is_hub: bool = False) -> None:
         """Takes the senders of a wake's frames. Where frames collide, a crowd slows the refill."""
         if self._air:
-            self._air.is_hub = is_hub
-            self._air.hear(senders)
+            self._air.hear(senders, is_hub)
 
     def available(self, now_s: float) -> int:
         """The bytes that may be spent now."""

@@ -17,14 +17,15 @@ class Air:
     """Who shares the channel. Call `hear` once in every wake."""
 
     def __init__(self, own_address: int, bandwidth_bps: float) -> None:
-        self.is_hub = False  # it has a backbone stake's readings to give back, whatever its address
+        self._is_hub = False
         self._own, self._bytes_per_s = own_address, LOAD * bandwidth_bps / 8
         self._heard: set[int] = set()
         self._heard_lately: set[int] = set()
         self._lower = self._wakes = 0
 
-    def hear(self, senders: Iterable[int]) -> None:
-        self._wakes += 1
+    def hear(self, senders: Iterable[int], is_hub: bool) -> None:
+        """A hub has a backbone stake's readings to give back, whatever its address."""
+        self._wakes, self._is_hub = self._wakes + 1, is_hub
         if self._wakes % CENSUS_ROUNDS == 0:
             self._heard, self._heard_lately = self._heard_lately, set()
             self._lower = sum(sender < self._own for sender in self._heard)
@@ -40,6 +41,6 @@ class Air:
         backbone = min(len(self._heard) + 1, BACKBONE)
         listeners = len(self._heard) + 1 - backbone
         loud = min(wanted_bytes_per_s, self._bytes_per_s / (backbone + LISTENER_WEIGHT * listeners))
-        if self._lower < BACKBONE or self.is_hub:
+        if self._lower < BACKBONE or self._is_hub:
             return loud
         return min(loud, (self._bytes_per_s - backbone * loud) / listeners)
