@@ -8,28 +8,34 @@ import pytest
 
 from icestake.stake import particles
 from icestake.stake.beacons import PATH, TAG, VARIANCE, VECTOR_DRAWS, X
+from icestake.stake.gaussian import mahalanobis2
 from icestake.stake.mode import as_gaussian
 from icestake.stake.particles import new_clouds
 from icestake.stake.roads import BX, BY, PX, PY, ROAD, V
-from icestake.stake.sighting import sight
+from icestake.stake.sighting import STRIP_SCALE, sight
 from tests.stake.net import MODEL
 
 ENDS, HERE = (0j, 4000 + 0j), 1500 + 370j
 
 
-def widths_m(seed: int, bend_rad: float = 0.0, strip: bool = True) -> list[float]:
-    """Of both images. `bend_rad` turns one vector against the other."""
+def images(seed: int, bend_rad: float = 0.0, strip: bool = True, stretch: float = 1.0, sigmas: float = 1.0):
+    """`bend_rad` turns one vector against the other, `stretch` lengthens both, and `sigmas` scales their doubt."""
     table, clouds, vectors, out = np.zeros((2, 10)), new_clouds(2, 3), np.zeros((2, 8)), new_clouds(2)
     for slot, end in enumerate(ENDS):
-        vector = (end - HERE) * cmath.rect(1, slot * bend_rad)
+        vector = (end - HERE) * cmath.rect(stretch, slot * bend_rad)
         across = 0.5 * (0.02j * vector) ** 2
         table[slot, [X, VARIANCE, PATH, TAG]] = end.real, 0.1, abs(vector), slot
         vectors[slot, [PX, PY, ROAD]] = vector.real, vector.imag, abs(vector)
         vectors[slot, [V, BX, BY]] = 1.0 + abs(across), across.real, across.imag
         clouds[slot, VECTOR_DRAWS] = particles.draws(particles.VECTOR, 2 * seed + slot)
-    ice = 0.0, 0.0, MODEL.bound_m_per_s, MODEL.scale_sigma, MODEL.range_m
+    ice = 0.0, 0.0, MODEL.bound_m_per_s, sigmas * MODEL.scale_sigma, MODEL.range_m
     assert sight(table, clouds, vectors, 0j, new_clouds(), *ice, False, strip, out) == (2, 2)
-    return [math.sqrt(as_gaussian(cloud).v) for cloud in out]
+    return [as_gaussian(cloud) for cloud in out]
+
+
+def widths_m(seed: int, bend_rad: float = 0.0, strip: bool = True) -> list[float]:
+    """Of both images, with the same allowance for the radios' scale in a strip as elsewhere."""
+    return [math.sqrt(image.v) for image in images(seed, bend_rad, strip, sigmas=1 / STRIP_SCALE if strip else 1.0)]
 
 
 @pytest.mark.parametrize("seed", range(5))
@@ -42,3 +48,11 @@ def test_a_strip_is_widened_only_by_a_bend_that_its_vectors_do_not_allow_for():
     assert widths_m(0)[0] == pytest.approx(widths_m(0, strip=False)[0], rel=0.01)
     assert widths_m(0, 0.05)[0] < 0.9 * widths_m(0, 0.05, strip=False)[0]
     assert widths_m(0, 0.15)[0] > 2 * widths_m(0)[0]
+
+
+@pytest.mark.parametrize("seed", range(5))
+@pytest.mark.parametrize("stretch", [0.996, 1.004])
+def test_an_antenna_delay_of_a_quarter_metre_leaves_a_strip_half_its_slack(seed, stretch):
+    """The ends cannot tell long ranges from a deeper bow. The other half of 4.5 deviations is for chance."""
+    squares = [mahalanobis2(image.v, image.b, image.mean - HERE) for image in images(seed, stretch=stretch)]
+    assert min(squares) < 2.25**2

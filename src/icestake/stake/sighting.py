@@ -27,6 +27,7 @@ RIPPLED, RIPPLE = 0.5, 8.0  # the share of a vector's variance that varies, over
 SHEET_BEND = 0.08  # of a shared road's bending, where it is one of many side by side ...
 STRIP_BEND = 2.0  # ... and where one blocked path can put a kink in it
 STRIP_EXCUSED = 3.0  # of the chi-square of a strip's only two landmarks: the fit undoes the bend that caused it
+STRIP_SCALE = 1.5  # of the radios' scale error: those two cannot tell it from a deeper bow, so nothing checks it
 SAME_ROAD_RAD = 0.45  # landmarks within this angle are reached through the same stakes, and share their errors
 
 
@@ -179,7 +180,8 @@ def sight(
             order[at] = slot
     if n < 2:
         return 0, n
-    slots = order[:n]
+    slots, unchecked = order[:n], strip and n == 2
+    scale_sigma *= STRIP_SCALE if unchecked else 1.0
     vector, fix, b = np.zeros(n, np.complex128), np.zeros(n, np.complex128), np.zeros(n, np.complex128)
     own_v, v, trust, normal = np.zeros(n), np.zeros(n), np.zeros(n), np.zeros((4, 4))
     for i in range(n):
@@ -199,7 +201,7 @@ def sight(
     chi, step = np.zeros(2), np.zeros(4)
     for image in range(2):
         position, rotation, chi[image] = _fit(vector, fix, v, b, 1.3 * scale_sigma, trust, normal)
-        misfit = chi[image] - (STRIP_EXCUSED if strip and n == 2 else 0.0)
+        misfit = chi[image] - (STRIP_EXCUSED if unchecked else 0.0)
         worse = math.sqrt(max(1.0, (misfit + 1.0) / (2 * used - 2)))  # landmarks that disagree widen the image
         out[image, 0] = position
         for k in range(1, PARTICLES + 1):
