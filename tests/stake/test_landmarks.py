@@ -3,8 +3,11 @@
 import pytest
 
 from icestake.stake import particles
+from icestake.stake.beacons import VARIANCE
 from icestake.stake.landmarks import CHECK_ROUNDS, RESIGHT_ROUNDS
-from tests.stake.net import CORNERS, Net, grid
+from icestake.stake.ports import Fix
+from icestake.stake.vectors import HOST_ROUNDS
+from tests.stake.net import CORNERS, ROUND_S, Net, grid
 
 INNER = "1,1"
 
@@ -38,3 +41,26 @@ def test_doubt_about_a_gps_stakes_links_does_not_widen_its_own_region(tie_m):
     landmarks._tie_m = lambda: tie_m
     net.run(4)
     assert landmarks.images[0].major_m > 10.0 and net.is_open("0,0")
+
+
+def test_a_third_gps_stake_gives_no_vector_while_its_first_patches_may_be_folded():
+    """Its first links are few, and a wrong place would move every stake that has only two other vectors."""
+    late = "3,3"
+    net = Net(grid(), gps=(*CORNERS[:2], late))
+    net.silenced = {late}
+    net.run(3 * HOST_ROUNDS).silenced = set()
+    net.boot(late, wiped=True)
+    counts = [net.run(1).stakes[INNER].landmarks.count for _ in range(2 * HOST_ROUNDS)]
+    assert counts[:HOST_ROUNDS] == [2] * HOST_ROUNDS
+    assert counts[-1] == 3
+
+
+def test_a_gps_stake_adds_no_more_doubt_to_its_fix_than_a_patch_could_hold():
+    """A looser one is an outpost. Its vectors carry that doubt, and would count it twice."""
+    net = Net(grid()).run(5)
+    landmarks = net.stakes[CORNERS[0]].landmarks
+    beacons, place = landmarks.beacons, net.places[CORNERS[0]]
+    for loose_m2, least_m2, most_m2 in (9.0, 8.0, 11.0), (900.0, 20.0, 30.0):
+        landmarks.tie_m2, now_s = loose_m2, (net.rounds + loose_m2) * ROUND_S
+        landmarks.take_fixes([Fix(now_s, place.real, place.imag)], now_s)
+        assert least_m2 < beacons.table[beacons.held[beacons.own_tag].slot, VARIANCE] < most_m2

@@ -24,6 +24,7 @@ STAMP_ROUNDS = 10  # a working GPS stake says so at least this often ...
 STAMP_M = 0.3  # ... and whenever the fastest ice could have moved this far
 RESURVEY_M = 0.5  # patches are rebuilt when the ice has moved this far, at most hourly
 FIRM_M2 = 0.5  # the vectors and the particles already allow for a tie as loose as this
+LOOSEST_M2 = 25.0  # no patch holds a looser stake: it is an outpost, and its vectors carry that doubt
 RESIGHT_ROUNDS = 8
 CHECKED, CHECK_ROUNDS = 4, 10  # landmarks that can outvote a wrong one, and how long a stake waits for more
 
@@ -79,7 +80,7 @@ class Landmarks:
             if self.frame.patch is None:
                 return self._stamped_tie_m
             tie_m2 = self.frame.patch.variances[0]
-        return math.sqrt(max(tie_m2 - FIRM_M2, 0.0))
+        return math.sqrt(max(min(tie_m2, LOOSEST_M2) - FIRM_M2, 0.0))
 
     def update(self, now_s: float) -> bool:
         """Returns whether the images were made anew."""
@@ -87,7 +88,8 @@ class Landmarks:
         refresh_s = max(RESURVEY_M / self.speed_m_per_s, 3600.0, 0.5 * model.round_s)
         beacons.thorough = self._neighbours.sparse
         patch_changed = self.frame.update(now_s, refresh_s, self.receiver is not None)
-        changed = self.vectors.update(patch_changed, refresh_s) or beacons.changed or self.neck.changed
+        changed = self.vectors.update(patch_changed, refresh_s, third=self.count == 2)
+        changed = changed or beacons.changed or self.neck.changed
         if not changed and self._neighbours.round < self._sighted + RESIGHT_ROUNDS:
             return False
         beacons.changed, self._sighted = False, self._neighbours.round

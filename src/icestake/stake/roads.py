@@ -24,6 +24,7 @@ INNER_GAP, EDGE_GAP = math.radians(90), math.radians(150)  # the widest empty an
 WEAK_TIE_M2 = 1.2  # a GPS stake placed this loosely has links that could hide a long blocked path, and counts double
 NEARER = 0.1  # of the radio's range: how much shorter a parent's road is
 DETOUR = 1.7  # a point whose road is this much longer than the straight line only shares the GPS stake's tag
+PATCH_RANGES = 2.5  # a GPS stake with a longer road than this many radio ranges is never taken from the stake's patch
 PARENT_GATE = 16.0
 BASELINE = 0.6  # of the radio's range: one parent this far to the side says as much of a heading as all their frames
 
@@ -166,7 +167,7 @@ def derive(
         if links[slot, NOISE].real > 0 and offers[slot, FRAME] == frames[slot] and offers[slot, ROAD] < math.inf:
             usable[slot], road = 1.0, min(road, offers[slot, ROAD] + peers[slot, RANGE] + radio_m / ROAD_UNITS)
     for i in range(len(tags)):
-        fitting_m = min(DETOUR * length(points[i] - points[0]), 2.5 * radio_m)
+        fitting_m = min(DETOUR * length(points[i] - points[0]), PATCH_RANGES * radio_m)
         near = beacon[PATH] < 1.1 * radio_m or (road == math.inf and beacon[PATH] < fitting_m)
         if tags[i] == int(beacon[TAG]) & 0xFFFF and near and (i > 0 or beacon[PATH] == 0):
             variance = variances[i] + min(variances[i] ** 2 / WEAK_TIE_M2, 10.0)

@@ -14,7 +14,7 @@ from icestake.stake.linalg import Floats
 from icestake.stake.model import Model
 from icestake.stake.neighbours import MAX_PEERS, RANGE, Neighbours, Peer, tag_of
 from icestake.stake.outbox import Outbox
-from icestake.stake.roads import BX, BY, DETOUR, FRAME, PX, PY, ROAD, ROAD_UNITS, SURVEYED, V, derive
+from icestake.stake.roads import BX, BY, DETOUR, FRAME, PATCH_RANGES, PX, PY, ROAD, ROAD_UNITS, SURVEYED, V, derive
 
 STRIP_EDGE = 0.5  # in place of `LocalFrame.edge`: a strip's bend is allowed for apart, in the sighting
 THIN_EDGE = 0.2  # at least, in a thin sheet: its inside is no firmer for being wide
@@ -102,12 +102,12 @@ class Vectors:
             self._new_until[slot] = self._neighbours.round + HOST_ROUNDS
             self._dirty.add(slot)
 
-    def update(self, frame_changed: bool, refresh_s: float) -> bool:
-        """Returns whether any vector may have changed."""
+    def update(self, frame_changed: bool, refresh_s: float, third: bool) -> bool:
+        """Returns whether any vector may have changed. `third` says that a new vector would be the stake's third."""
         self._drop_replaced()
         for slot in [slot for slot, until in self._new_until.items() if until <= self._neighbours.round]:
             del self._new_until[slot]
-            if self._may_host(slot):
+            if self._may_host(slot) or self._unstarted(slot):
                 self._dirty.add(slot)
         if not (self._dirty or frame_changed):
             return False
@@ -125,7 +125,7 @@ class Vectors:
             if not (frame_changed or slot in self._dirty):
                 continue
             own = self.own[slot]
-            if frame.patch is None:
+            if frame.patch is None or (third and self._just_planted(slot) and self._unstarted(slot)):
                 own[ROAD] = math.inf
             else:
                 around = self._offers[slot], frames, frame.links, neighbours.table
@@ -148,6 +148,18 @@ class Vectors:
                 self._outbox.reword(wire.VECTORS, beacon.tag, self._pack(beacon.tag, own))
         self._dirty.clear()
         return True
+
+    def _just_planted(self, slot: int) -> bool:
+        """The first patches to hold a new stake have only some of its links, and can fold it to the wrong place.
+
+        Two other vectors cannot outvote that one, so it waits. In a cold start `Landmarks` does the waiting.
+        """
+        return self._new_until.get(slot, 0) > 2 * HOST_ROUNDS
+
+    def _unstarted(self, slot: int) -> bool:
+        """Whether there is no vector yet to a GPS stake that the patch could hold."""
+        near = self._beacons.table[slot, PATH] < PATCH_RANGES * self._model.range_m
+        return bool(near and self.own[slot, ROAD] == math.inf)
 
     def _may_host(self, slot: int) -> bool:
         path_m, radio_m = self._beacons.table[slot, PATH], self._model.range_m
