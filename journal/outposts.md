@@ -71,6 +71,6 @@ Placing an outpost takes 1 to 4 ms, once for each patch of the few stakes around
 - **A strip whose length misses by about 30 m or more**, at least 1 in 25, has lobes of 2.5 to 4 times the central solve's. The fit blames the radios' scale, and the misfit widens the lobes.
   Fitted again offline, 193 strips had 18 over the limit, outposts included. Trusting the data sheet's scale left 18, and excusing a chi-square of 8 as well left 11. With every range 1% long,
   those lost an image in 146 and 161 runs against 119, so I changed nothing.
-- **An offset that the data sheet does not admit** bends a strip that has only two landmarks. With every range 0.4% long, as an offset of 0.23 m makes them, 19 of those 193 lost an image at a tenth of their stakes.
+- **An offset that the data sheet does not admit** bends a strip that has only two landmarks. With every range 0.4% long, as an offset of 0.23 m makes them, 19 of those 193 lost an image at a tenth of their stakes. [A wider allowance](strip-honesty.md) followed.
 - **Hidden blocked paths** broke `honest` in 1 full strip of 200, and in 1 small strip of 100, before and after. On full seed 2000 several of 1 to 2 m bend one end by 80 mrad: 83% are covered, and the central solve is 3.8 σ out too.
   On small seed 2104 two on one stake agree with each other and move its neighbours by 6 m: 82% are covered at the end.
