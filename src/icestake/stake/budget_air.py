@@ -23,7 +23,7 @@ class Air:
         self._heard_lately: set[int] = set()
         self._lower = self._wakes = 0
 
-    def hear(self, senders: Iterable[int], is_hub: bool) -> None:
+    def hear(self, senders: Iterable[int], is_hub: bool = False) -> None:
         """A hub has a backbone stake's readings to give back, whatever its address."""
         self._wakes, self._is_hub = self._wakes + 1, is_hub
         if self._wakes % CENSUS_ROUNDS == 0:
