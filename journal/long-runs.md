@@ -76,3 +76,6 @@ The flow turns a mesh slowly. One run turned by 0.1 rad within a day, and my gue
 | --- | --- | --- |
 | 8 days, four seeds | 0.001, 0.014, 0.017, 0.187 | 0.001, 0.005, 0.007, 0.007 |
 | 20 days, the last of those seeds | 0.206; 94.2% usable | 0.009; 98.8% usable |
+| 100 days, two seeds | not run | 0.001, 0.010; every promise held |
+
+All but the first seed ran with [a rule that kept fewer readings](readings-that-pile-up.md), since taken out.

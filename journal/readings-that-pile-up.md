@@ -18,7 +18,7 @@ with their times free. At 60 a day that is 90 days, and on fast ice 11. The only
 | A copy on a third stake, or help from bystanders | The third stake can be among those wiped. It would help against likelier losses, but not keep the promise. Not tried. |
 | Read a link less and less often | A crevasse could open unseen for as long as the gap. Not tried. |
 | Carry a link's range forward at its own rate | It would serve steady shear with few readings and no lag, but both ends must change one range in step, in every round. Not tried. |
-| **Range as often as needed, and keep a result only if the link has changed** | Chosen. |
+| **Range as often as needed, and keep a result only if the link has changed** | Built (commit 764d5dc), and [taken out again](#taken-out-again). |
 
 The contract asks for an acknowledgement of each reading that an estimate uses. A result that is thrown away never reaches the estimator, whose ranges come from acknowledged readings
 alone. It does decide when the next reading is kept, so it is not without effect; a result that is not plausible already had that much.
@@ -75,9 +75,28 @@ The backbone of 250 stakes on fast ice had lost readings to a wipe at 13 hours. 
 
 The run of 120 days kept its readings, but broke `honest` (two of its 13 stakes at worst) and had an open share of 0.67. I suspected the watch. With rounds of 20 minutes, and so the same ice and checks in
 a twentieth of the rounds, both rules kept every stake covered, with the same errors. With rounds of a minute and every result kept, all 13 stakes fell back to the survey's circle between days 16 and 18, and were still there on day 22.
-Just before, their mesh lay turned by about 120 degrees against the world: nothing holds its heading. The watched run lost all its places between days 80 and 82, probably in the same way; it was not traced. This is not mended.
+Just before, their mesh lay turned by about 120 degrees against the world: nothing holds its heading. The watched run lost all its places between days 80 and 82, probably in the same way; it was not traced. [The heading is now held](long-runs.md#4-nothing-turned-the-mesh-back).
 
 ## Long rounds
 
 A stake sent eight messages a wake at most, but its capacity counted all the bytes of a round: 30 frames, when rounds last six hours. A test with such a radio and 3,000 readings a link was not refilled in 50 rounds.
 A ledger in a hurry may now use all that its round pays for.
+
+## Taken out again
+
+Every figure above is about positions and refills. An independent check asked what the rule does to `icestake crevasses`, which fits rates to the acknowledged readings. The season's benchmark
+could not show it, since six-hour rounds pay for so many bytes that no link was ever watched.
+
+| 300 stakes, 15 days, a crevasse of 2 cm a day, about the default's bytes in a round | every result kept | watched |
+| --- | --- | --- |
+| found | on days 7, 9, 10 and 15 | never |
+| a link's rate, half-width (cm a day) | 0.9 | 6.3 |
+| the median link's readings, and the age of its newest | 110; 0.1 days | 22; 8.8 days |
+
+A week of field readings from a file also shrank from 2,408 rows to 874. The rule guarded against all of a stake's neighbours losing their disks at once, and the stake its own an hour later. It cost
+the survey's purpose in every long run. I took it out.
+
+Readings at growing gaps would lie between the two. By arithmetic, a gap of 8% of the link's age leaves 45 readings at 15 days and 71 at 120, with rates about 1.6 times as loose at 15 days. I did not build it:
+it too weakens a feature that people use, and which of the two matters more is for those who run the survey to say.
+
+The limit on submissions stays. It had counted the whole debt, which would have refused every submission from about the ninth day. Measured readings now count for 12 rounds at most.

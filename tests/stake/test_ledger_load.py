@@ -6,6 +6,7 @@ from icestake.stake import ledger_wire as wire
 from icestake.stake.budget import Supply
 from icestake.stake.disk import Changes
 from icestake.stake.ledger import Ledger
+from icestake.stake.ledger_book import Book
 from icestake.stake.ledger_load import OVERLOADED
 from icestake.stake.ledger_means import Means
 from icestake.stake.ledger_wire import Kind, Notice
@@ -162,3 +163,13 @@ def test_where_frames_collide_an_unheard_stake_of_the_backbone_is_refilled_after
             ledger.hear(talker, b"", now_s)
     section = ledger.compose(1500.0, 200)
     assert [peer for peer in ranked if wire.tag(peer) in section] == ranked[:2]
+
+
+def test_a_pile_of_measured_readings_leaves_room_for_submissions_but_those_on_disk_use_it_up():
+    disk, means = MemoryDisk("hub"), Means()
+    disk.commit(Changes(add=[Reading(peer, HUB, float(t_s), 40.0) for peer in PEERS[:12] for t_s in range(200)]))
+    rooms = []
+    for first in (0, 10, 110):
+        disk.commit(Changes(add=[Reading(HUB, PEERS[0], 9.0, 40.0, f"{first}-{key:030}") for key in range(first)]))
+        rooms.append(Ledger(HUB, disk, ROUND_S, 0.0, means).load.room_bytes(Book(HUB, disk)))
+    assert rooms[0] > 500 + rooms[1] > 500 > 0 > rooms[2]

@@ -13,7 +13,6 @@ from icestake.errors import UserError
 from icestake.stake import ledger_wire as wire
 from icestake.stake.budget import Supply
 from icestake.stake.disk import DERIVED_ID, Disk, DiskDamagedError, DiskError, peer_of
-from icestake.stake.ledger_book import refill_bytes
 from icestake.stake.ledger_exchange import Exchange, Synced
 from icestake.stake.ledger_load import Load
 from icestake.stake.ledger_means import LEAST_ROOM, Means
@@ -171,11 +170,6 @@ class Ledger:
     def unconfirmed_with(self, peer: int) -> int:
         """My readings that await this peer's answer."""
         return sum(not errand.is_repair for errand in self._errands.get(peer, ()))
-
-    def has_share(self, peer: int) -> bool:
-        """Whether the link would take a round to give back. The rest of the capacity is for change and submissions."""
-        link_bytes = self._exchange.book.link_bytes.get(peer, 0.0) if self._exchange else 0.0
-        return refill_bytes(link_bytes) >= self.means.delivered_bytes
 
     def may_range(self, peers: Iterable[int], now_s: float) -> set[int]:
         """Those of the peers with which a new reading would hold up no acknowledgement and no refill."""

@@ -8,6 +8,7 @@ from icestake.stake.ledger_wire import READING_BYTES, Notice
 
 CROWD = 20  # with fewer links, a stake's neighbours fill up as it does; with fewer in earshot, the air has room
 HUSH_ROUNDS = 5  # where a crowd's frames collide, new readings wait this long after any word of a refill
+MEASURED_SHARE = 0.5  # of the capacity: measured readings pile up for ever, and take no more room from submissions
 OVERLOADED = f"holds more readings than it could give back to all its neighbours in {REFILL_ROUNDS} rounds"
 
 
@@ -59,7 +60,8 @@ class Load:
         """By how much submissions may add to the debt. There is no room with a peer that has none, or is refilling."""
         if peer is not None and self._senders.notices.get(peer) in (Notice.CLOSED, Notice.REFILLING):
             return 0.0
-        return self._capacity_bytes * CLOSED_ROUNDS / BULK_ROUNDS - book.debt_bytes
+        counted_bytes = min(book.debt_bytes, book.submitted_bytes + MEASURED_SHARE * self._capacity_bytes)
+        return self._capacity_bytes * CLOSED_ROUNDS / BULK_ROUNDS - counted_bytes
 
     def _take_census(self) -> None:
         """Where frames collide, a stake's capacity depends on its share of the air. The backbone's is the largest."""

@@ -21,7 +21,6 @@ from icestake.stake.outbox import Outbox
 from icestake.stake.ports import Fix, Frame, Output, Reading, StakeConfig, address
 from icestake.stake.ration import Ration
 from icestake.stake.speaker import Speaker
-from icestake.stake.watch import Watch
 
 LISTENER_ROUNDS = 300
 REPEAT_ROUNDS = 4  # however many neighbours come back at once, everything is said again at most this often
@@ -51,7 +50,6 @@ class Stake:
         self.neighbours = Neighbours(own, altitude, model)
         self._crowd = Crowd(self.neighbours, self._ledger)
         self._ration = Ration(self.neighbours, self._ledger, model)
-        self._watch = Watch(self.neighbours, self._ledger, model)
         self.landmarks = Landmarks(self.neighbours, self._outbox, model, first_frame_id)
         self._disk, memo = disk, load_memo(disk, now_s, model)
         self.landmarks.beacons.own_echo = memo.track
@@ -109,7 +107,7 @@ class Stake:
     def speak(self, ranges_m: Sequence[float | None]) -> Output:
         now_s, neighbours = self._now_s, self.neighbours
         for peer, range_m in zip(self._asked, ranges_m, strict=True):
-            if range_m is not None and neighbours.plausible(range_m) and self._watch.keeps(peer, now_s, range_m):
+            if range_m is not None and neighbours.plausible(range_m):
                 self._ledger.measured(peer.address, now_s, range_m)
         if self._asked:
             self._sync()
@@ -165,7 +163,6 @@ class Stake:
 
     def _forget(self, peer: Peer | None) -> None:
         if peer is not None:
-            self._watch.forget(peer)
             self.landmarks.frame.forget(peer)
             self.landmarks.vectors.forget(peer)
             self.landmarks.neck.forget(peer)
@@ -210,7 +207,7 @@ class Stake:
         wanted = self.neighbours.to_range(self._now_s)
         if not (wanted and (free := self._ledger.may_range((peer.address for peer in wanted), self._now_s))):
             return []
-        if not (wanted := self._ration.allow(self._watch.due(wanted, self._now_s), self._now_s, self._framer.has_gps)):
+        if not (wanted := self._ration.allow(wanted, self._now_s, self._framer.has_gps)):
             return []
         cost = self._model.sheet.ranging.exchange_bytes
         share = 0.8 if wanted[0].link is None else 0.4
