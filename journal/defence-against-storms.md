@@ -106,7 +106,8 @@ At 20,000 stakes (seed 2101, release 0.5.0) the storm's stakes sent 1.27 times t
 They were at the budget's cap throughout, and needed to be: their median error was 1.68, 0.70 and 0.62 m at 10, 30 and 50 rounds, where `recovery` allows 0.68 m.
 
 I could have passed by ending the repair sooner, or by sending more in calm weather. Neither helps anyone. Stakes without censoring are at the same cap, so that hour cannot show
-whether thresholds collapse. The benchmark now runs 90 rounds longer and allows 1.1.
+whether thresholds collapse. So the benchmark also runs 90 rounds longer, and allows 1.1 in that last hour.
+I first dropped the old limit. An independent check found the new one better at catching a collapse, but not as strict, since nothing but the budget then bounded the repair. Both now apply.
 
 The new test failed at once, at 1.29 on `storm-small` 2102, and showed a real fault. A belief went out when the ice had moved over 9 mm, and the count then started again. At 12.96 m a day that
 went from every second round to every round. The surge left a GPS stake's speed at 13.7 m a day in place of 11.9, and a third more traffic stayed on air for hours.
@@ -118,3 +119,7 @@ went from every second round to every round. The surge left a GPS stake's speed 
 | at 14 mm, carried over, and no extra drag between beats | 112.5 | 0.699 |
 
 I kept the simpler of the two. Seed 2102 now has 1.04, and five more seeds 0.98 to 1.07. One of the six misses another limit: its far stakes, on a glacier too small to have any, send 1.27 times their calm bytes for ten rounds.
+
+At 20,000 stakes (seed 2101) both limits are missed: 1.33 in the hour of repair, and 1.19 later. Two hours after the storm its stakes publish a median speed of 12.8 m a day, against 8.3 in calm weather.
+My reading is that a buried receiver finds itself a couple of metres on, which is too little for a surprise, and takes the surge for a lasting speed. The heartbeat then follows that speed.
+A filter that allows for a surge during any long gap would end this, but where there was no surge it would throw away the best measure of speed that the receiver has. I have not built it.

@@ -14,7 +14,7 @@ from icestake.world.builtin import Survey
 from icestake.world.scenario import Scenario, load_scenario
 
 FAR_M = 1000.0  # or, on a small glacier, the furthest quarter of the stakes outside the storm
-EXTRA_ROUNDS = 90  # a scenario's own last hour is the mesh's repair, in which stakes are meant to send every round
+EXTRA_ROUNDS = 90  # a scenario's own last hour is the mesh's repair, when stakes without censoring send no more
 LATER_RATIO, SETTLED_RATIO = 1.25, 1.1  # of calm weather's bytes: at a scenario's end, and after the extra rounds
 SPAN = 10  # rounds in each mean, as in the recovery promise
 
@@ -57,7 +57,8 @@ def judge(outcome: Outcome) -> Iterator[Criterion]:
 
 def against_calm(outcome: Outcome, calm: Outcome, most: float = LATER_RATIO) -> list[Criterion]:
     first = outcome.report.run.rounds_by(outcome.report.run.episodes[0].end_s) + SPAN
-    repair = Criterion("bytes in the hour of repair, over calm weather's", _hour_over_calm(outcome, calm, first))
+    sent = _hour_over_calm(outcome, calm, first)
+    repair = Criterion("bytes in the hour of repair, over calm weather's", sent, most=LATER_RATIO)
     return [repair, later_traffic(outcome, calm, most), *_far_stakes(outcome, calm)]
 
 

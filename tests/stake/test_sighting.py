@@ -56,3 +56,9 @@ def test_an_antenna_delay_of_a_quarter_metre_leaves_a_strip_half_its_slack(seed,
     """The ends cannot tell long ranges from a deeper bow. The other half of 4.5 deviations is for chance."""
     squares = [mahalanobis2(image.v, image.b, image.mean - HERE) for image in images(seed, stretch=stretch)]
     assert min(squares) < 2.25**2
+
+
+@pytest.mark.parametrize("seed", range(5))
+def test_the_allowance_for_scale_widens_a_strip_by_under_a_half(seed):
+    strip, sheet = (images(seed, strip=each)[0].v for each in (True, False))
+    assert sheet < strip < 1.45**2 * sheet

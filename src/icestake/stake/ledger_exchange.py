@@ -20,7 +20,10 @@ MAX_REFUSED = 1024  # keys that are remembered as being on another link
 ACK_ROUNDS = 30
 QUEUE_ROUNDS = 11  # of those; the rest is for repeats, and for the first hour's slow refill
 LEAST_CHARGE_BYTES = 56  # for each submission to the same peer: short ones are held up by their answers instead
-NO_ROOM = "one of the two stakes is refilling a lost disk, or holds all that it could give back in time after one"
+NO_ROOM = (
+    "one of the two stakes is refilling a lost disk, or holds all that it could give back in time after one. "
+    "If a disk was lost lately, submit it again in 50 rounds; if not, that stake is full for good"
+)
 
 
 class Synced(NamedTuple):
