@@ -1,3 +1,5 @@
+import os
+
 import pyarrow.parquet as pq
 import pytest
 
@@ -78,3 +80,11 @@ def test_a_newer_or_broken_dump_is_refused(tmp_path):
     path.write_bytes(b"junk")
     with pytest.raises(UserError, match="cannot be read"):
         read_holdings([tmp_path], ["a"])
+
+
+def test_the_pointer_to_a_data_folder_is_synced_so_that_a_power_cut_cannot_hide_the_disks(tmp_path, monkeypatch):
+    synced = []
+    monkeypatch.setattr("os.fsync", lambda descriptor: synced.append(os.fstat(descriptor)))
+    disk_folder(tmp_path / "run", "host0", tmp_path / "data")
+    pointer = (tmp_path / "run/disks/host0.folder").stat()
+    assert (pointer.st_ino, pointer.st_size) in [(each.st_ino, each.st_size) for each in synced]

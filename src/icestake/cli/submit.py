@@ -24,8 +24,7 @@ def command(run: Path, a: str, b: str, range_m: float, reading: str, timeout: fl
     """Hand running stake A a range to B, in metres.
 
     Exits 0 only once the reading is on the disks of both stakes, and with several machines on two machines. After a
-    timeout it may still get there: submit the same KEY again to find out. Never reuse a KEY for another reading: with
-    several machines, only those that handled the first can refuse it.
+    timeout it may still get there: submit the same KEY again to find out. A KEY that names another reading is refused.
     """
     client.submit(run, a, b, range_m, reading, timeout)
     click.echo(f"acknowledged {reading}")

@@ -18,6 +18,7 @@ import pyarrow.compute as pc
 import pyarrow.parquet as pq
 
 from icestake.errors import UserError
+from icestake.files import write_whole
 from icestake.stake.disk import DiskError
 from icestake.stake.ports import Reading, address
 from icestake.storage.memory import MemoryDisk
@@ -51,7 +52,7 @@ def disk_folder(run: Path, name: str = "host", data: Path | None = None) -> Path
     if data is None:
         return inside
     data.mkdir(parents=True, exist_ok=True)
-    (inside / f"{name}.folder").write_bytes(os.fsencode(data.absolute()))
+    write_whole(inside / f"{name}.folder", os.fsencode(data.absolute()))
     return data
 
 

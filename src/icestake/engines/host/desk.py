@@ -27,6 +27,7 @@ from icestake.engines.host.pace import STALE_ROUNDS
 from icestake.engines.host.packets import Kind
 from icestake.engines.host.share import Share
 from icestake.errors import UserError
+from icestake.files import write_whole
 from icestake.stake.ports import Ellipse, Estimate, Reading
 
 _MAX_TICKETS = 10_000
@@ -74,10 +75,8 @@ class Desk:
         if network:
             network.handlers |= {Kind.REQUEST: self._relayed_here, Kind.REPLY: self._relayed_back}
         self._control = share.out / client.CONTROL_FILE
-        partial_file = self._control.with_suffix(".partial")
-        with open(partial_file, "w", opener=partial(os.open, mode=0o600)) as file:
-            json.dump({"version": client.VERSION, "socket": name, "token": self._token, "pid": os.getpid()}, file)
-        partial_file.replace(self._control)
+        control = {"version": client.VERSION, "socket": name, "token": self._token, "pid": os.getpid()}
+        write_whole(self._control, json.dumps(control).encode(), mode=0o600)
 
     def close(self) -> None:
         self._control.unlink(missing_ok=True)
