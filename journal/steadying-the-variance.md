@@ -53,3 +53,12 @@ The snapshots began at round 25, and missed something. In rounds 6 to 12 few anc
 that cost 0.6 of a round of open ground. Limited to 1.3 times, it costs 0.1.
 
 Seed 438 now has 97% coverage at worst, and the six other hard seeds that I ran end 87% to 98% usable. [The benchmarks](../docs/benchmarks.md#the-world-as-it-is) have the fresh seeds.
+
+| seeds 801 to 856, with all else that changed in the release | 0.5.0 | 0.6.0 |
+| --- | --- | --- |
+| usable of the centrally placed / runs under 85% | 94.3% / 3 | 96.3% / 1 |
+| open share | 0.458 | 0.511 |
+| usable but uncovered stake-rounds, a run | 145 | 119 |
+| break `honest` | 0 | 1 |
+
+The breach is seed 854, whose worst coverage went from 90.2% to 89.7%. So the worst tail is no better, and I have not traced it.

@@ -66,3 +66,8 @@ Elsewhere nothing moved. The open share was 0.515 before and after on `sparse-6`
 - Seed 2000 still breaks `honest`, with 85% covered. Its kink moves stakes by about a tenth of their distance from the first GPS stake. A tight lobe there may reach only about 0.15 of it,
   so an allowance for such kinks in every strip would leave little of the tight lobes near the ends.
 - I did not trace small seed 2104 again.
+
+## Two older tests
+
+Both now hold only with the new behaviour switched off, so they are weaker than they were for the stake as shipped. One had a strip as wide as a sheet; it is now 1.3 to 1.4 times as wide, and a new test bounds that.
+The other had the vectors of a GPS stake on one link die out; that stake is now an [outpost](outposts.md), and a new test cuts it off altogether.

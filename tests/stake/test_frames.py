@@ -81,6 +81,7 @@ def test_a_vector_whose_source_is_gone_does_not_circle_for_ever(monkeypatch):
 def test_the_vectors_of_a_gps_stake_that_is_cut_off_die_out_though_outposts_are_hosted():
     net = Net(grid(5)).run(15)
     others = [name for name in net.places if name != "0,0"]
+    assert all(vector_length_m(net, name, "0,0") for name in others)
     for name in [name for name in others if net.linked(name, "0,0")]:
         net.boot(name, wiped=True)
     net.silenced.add("0,0")

@@ -28,10 +28,7 @@ def assert_settled(net):
     for node in net.nodes:
         assert max(Counter(map(reading_id, node.held())).values(), default=1) == 1
         assert max(node.fresh.values(), default=1) == 1
-        assert node.ledger.compose(net.t_s + 100 * ROUND_S, 200)[wire.STAMP_BYTES :] in (
-            b"",
-            bytes([wire.Notice.CLOSED]),
-        )
+        assert node.ledger.compose(net.t_s + 100 * ROUND_S, 200)[wire.STAMP_BYTES :] == b""
 
 
 def with_history(links, per_link, **options):
