@@ -1,5 +1,6 @@
 """Ties a stake's mesh to the world, allowing for how far the mesh lags behind the ice."""
 
+from icestake.stake.beacons import STALE_ROUNDS
 from icestake.stake.correction import SHEAR, correct
 from icestake.stake.heading import turn_back
 from icestake.stake.landmarks import Landmarks
@@ -9,7 +10,6 @@ from icestake.stake.particles import Cloud
 PULL_M = 0.35  # ice that moves this far in a round pulls a mode half way to the landmarks' image
 HELD_ROUNDS = 15  # vectors improve for this long, and the mesh would keep the long bend of the first ones ...
 HELD_M, HELD_PULL = 1.8, 0.15  # ... so a mode wider than this, which is unusable anyway, stays tied to its image
-LIVE_ROUNDS = 50  # a GPS stake that has been heard of within this many helps to hold the mesh's heading
 FOLLOW_ROUNDS = 100  # how long the mesh takes to follow a shear of the ice
 
 
@@ -33,7 +33,7 @@ class Anchoring:
     def turn_back(self, place: complex) -> complex:
         """See `heading.turn_back`."""
         beacons, model, now_s = self._landmarks.beacons, self._model, self._now_s
-        since_s = now_s - LIVE_ROUNDS * model.round_s
+        since_s = now_s - STALE_ROUNDS * model.round_s
         return turn_back(beacons.table, beacons.clouds, place, now_s, since_s, model.bound_m_per_s)
 
     def pull(self, age_rounds: int, width_m: float) -> float:

@@ -30,8 +30,7 @@ class Book:
         self.debt_bytes = 0.0  # what it would take to refill every peer
         self.submitted_bytes = 0.0  # the part of that which is submitted readings
         for peer in disk.peers():
-            for reading in disk.link(peer, *ALL_TIME_S):
-                self._count(reading, 1)
+            self._count(peer, disk.link(peer, *ALL_TIME_S), 1)
 
     def find(self, key: str) -> Reading | None:
         held = self._add.get(key) or self._disk.find(key)
@@ -101,16 +100,16 @@ class Book:
         self._confirmed = []
         for sign, readings in ((-1, changes.drop), (1, changes.add)):
             for reading in readings:
-                self._count(reading, sign)
+                self._count(peer_of(reading, self._own), [reading], sign)
         self.discard()
         return changes
 
     def discard(self) -> None:
         self._add, self._offer, self._drop = {}, [], []
 
-    def _count(self, reading: Reading, sign: int) -> None:
-        peer, more_bytes = peer_of(reading, self._own), sign * wire.size_of(reading)
-        self.submitted_bytes += more_bytes * bool(reading.key)
+    def _count(self, peer: int, readings: Sequence[Reading], sign: int) -> None:
+        more_bytes = sign * sum(map(wire.size_of, readings))
+        self.submitted_bytes += sign * sum(wire.size_of(each) for each in readings if each.key)
         before = self.link_bytes.get(peer)
         after = self.link_bytes[peer] = (before or 0.0) + more_bytes
         self.debt_bytes += refill_bytes(after) - (0.0 if before is None else refill_bytes(before))

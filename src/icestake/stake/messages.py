@@ -74,8 +74,9 @@ class Messages:
 
     def peaks(self) -> list[Gaussian]:
         """The modes of the messages' product, best first. Within a wake, only muting a peer can change them."""
-        if self._sampled is None or self._sampled[0] != self.count():
-            self._sampled = self.count(), self._sample()
+        count = self.count()
+        if self._sampled is None or self._sampled[0] != count:
+            self._sampled = count, self._sample()
         return list(self._sampled[1])
 
     def _sample(self) -> list[Gaussian]:
