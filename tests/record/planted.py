@@ -61,7 +61,9 @@ class Planted:
     settings: dict = field(default_factory=lambda: {"radio": {"outage_share": 0.0}})
     machines: int = 1  # stakes are dealt to them in equal blocks
     lag_s: float = 0.0  # how late machine 0 ran
+    health: dict = field(default_factory=dict)  # what else each machine reports
     has_truth: bool = True
+    mute: tuple = ()  # stakes with no traffic; each other has a row of 0 bytes
     traffic: list = field(default_factory=list)  # (t_s, i, bytes)
     acks: list = field(default_factory=list)
     held: list = field(default_factory=list)  # (i, Reading)
@@ -78,6 +80,7 @@ class Planted:
         if collected_m is not None:
             self.collected.append((f"s{a}", [reading._replace(range_m=collected_m)]))
         self.used.append((a, reading))
+        self.traffic += [(t_s, a, 16)] * (reading.count == 1)
         self.held += [(holder, reading) for holder in holders]
         return self
 
@@ -98,7 +101,7 @@ class Planted:
             (run / "hosts").mkdir()
             (run / "hosts" / f"{machine}.stakes.json").write_text(json.dumps([f"s{i}" for i in own]))
             health = {"host": machine, "hosts": self.machines, "packets_lost": 3, "late_rounds": 1}
-            health |= {"speedup": 30.0, "worst_lag_wall_s": (machine == 0) * self.lag_s / 30}
+            health |= {"speedup": 30.0, "worst_lag_wall_s": (machine == 0) * self.lag_s / 30} | self.health
             (run / "hosts" / f"{machine}-0.json").write_text(json.dumps(health))
             disks = {i: Disk(f"s{i}") for i in own}
             with RecordWriter(run, "planted") as writer:
@@ -107,7 +110,7 @@ class Planted:
                 for number, (_, selected) in enumerate(scenario.faults):
                     for i in set(selected) & set(own):
                         writer.fault(number, f"s{i}")
-                for t_s, i, size in self.traffic:
+                for t_s, i, size in self.traffic + [(30.0, i, 0) for i in own if i not in self.mute]:
                     if i in disks:
                         writer.traffic(t_s, f"s{i}", size)
                 for i, ack in self.acks:

@@ -109,7 +109,7 @@ def test_commands_finish_a_killed_hosts_folder_if_they_can(tmp_path, monkeypatch
     def refuse(*_):
         raise PermissionError
 
-    (run,) = Planted(tmp_path).write()
+    (run,) = Planted(tmp_path, mute=range(40)).write()
     with RecordWriter(tmp_path / "live", "w") as writer:
         writer.traffic(1, "s0", 77)
         writer.commit()

@@ -15,13 +15,17 @@ import click
 def command(runs: tuple[Path, ...], as_json: bool, faults: Path | None) -> None:
     """Judge a run's five promises and print its measures.
 
-    Give the folders of all machines of one run together. Exits 0 if no promise is broken, and 1 if one is.
+    Give the folders of all machines of one run together. Exits 0 if no promise is broken and no handheld is unsafe,
+    1 otherwise, and 2 if the record is damaged, lacks a part or holds no round.
     The last rows of a killed host, which are in its journal, are saved as Parquet if its folder is writable.
     """
+    from icestake.errors import UserError
     from icestake.record.check import check_runs
     from icestake.record.journal import recover_where_possible
 
     report = check_runs(runs, faults, progress=True)
     recover_where_possible(runs)
+    if not report.run.rounds:
+        raise UserError(f"{runs[0]} holds no whole round, so there is nothing to judge")
     click.echo(json.dumps(report.to_json(), allow_nan=False) if as_json else report.text())
     raise SystemExit(0 if report.holds else 1)

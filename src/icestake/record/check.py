@@ -7,9 +7,11 @@ from pathlib import Path
 import numpy as np
 from tqdm import tqdm
 
+from icestake.record.attendance import Attendance, check_attendance
 from icestake.record.central import central_bound
 from icestake.record.clear_ground import judge_handhelds
 from icestake.record.estimates import Estimates
+from icestake.record.parts import refuse_missing_parts
 from icestake.record.promises.budget import check_budget, read_traffic
 from icestake.record.promises.durable import check_durable
 from icestake.record.promises.honest import check_form, check_honest
@@ -33,26 +35,28 @@ def check_runs(
     """
     folders = [Path(runs)] if isinstance(runs, Path | str) else [Path(folder) for folder in runs]
     run = open_run(folders, None if faults is None else Path(faults))
+    refuse_missing_parts(folders)
     settled = settled_round(run)
     with ThreadPoolExecutor(1) as pool:
         solving = None
         if central and run.has_truth:
             solving = pool.submit(central_bound, run.scenario, settled * run.round_s)
-        honest, widening = Verdict(), Widening(run)
-        scores = _scan(run, honest, widening, progress)
-        budget, sent_bytes = _traffic(run)
+        honest, widening, attendance = Verdict(), Widening(run), Attendance(run)
+        scores = _scan(run, honest, widening, attendance, progress)
+        check_attendance(run, attendance, honest)
+        budget, sent_bytes = _traffic(run, attendance)
         bound = solving.result() if solving else None
     promises = {
         "honest": check_honest(run, scores, honest),
         "budget": budget,
-        "durable": check_durable(run),
+        "durable": check_durable(run, attendance),
         "widening": widening.finish(scores),
         "recovery": check_recovery(run, scores),
     }
     return Report(run, promises, scores, sent_bytes, settled, bound, judge_handhelds(run, scores))
 
 
-def _scan(run: Run, honest: Verdict, widening: Widening, progress: bool) -> Scores:
+def _scan(run: Run, honest: Verdict, widening: Widening, attendance: Attendance, progress: bool) -> Scores:
     scores = Scores.blank(run.rounds, len(run.ids))
     newest = Estimates.empty(run.record.names)
     ends_s = np.append(run.ends_s, np.finfo(float).max)  # estimates after the last whole round must widen too
@@ -62,6 +66,7 @@ def _scan(run: Run, honest: Verdict, widening: Widening, progress: bool) -> Scor
         for index, rows, done in run.record.windows(ends_s):
             run.refuse_strangers()
             check_form(run, rows, honest)
+            attendance.see(rows)
             for turn in _turns(rows):
                 widening.see(turn, newest)
                 newest = Estimates.concatenate([newest, turn]).newest()
@@ -82,9 +87,9 @@ def _turns(rows: Estimates) -> Iterator[Estimates]:
         yield rows
 
 
-def _traffic(run: Run) -> tuple[Verdict, np.ndarray]:
+def _traffic(run: Run, attendance: Attendance) -> tuple[Verdict, np.ndarray]:
     """The verdict on the budget, and the bytes sent in each round."""
     traffic = read_traffic(run)
     rounds = np.maximum(traffic.t_s // run.round_s, 0).astype(np.int64)
     sent_bytes = np.bincount(rounds, traffic.size_bytes, minlength=run.rounds)[: run.rounds]
-    return check_budget(run, traffic), sent_bytes.astype(np.int64)
+    return check_budget(run, traffic, attendance), sent_bytes.astype(np.int64)

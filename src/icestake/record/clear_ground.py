@@ -9,6 +9,7 @@ from icestake.record.handhelds import read_handhelds
 from icestake.record.promises.budget import WINDOW_S
 from icestake.record.run import Run
 from icestake.record.scores import Scores
+from icestake.world.settings import HandheldTable
 
 MOST_UNUSABLE = 1e-3
 NEARBY_M = 2000.0
@@ -16,22 +17,33 @@ _COUNTS = ("stake_rounds", "unusable", "restarted", "outside_region", "usable_ne
 
 
 def judge_handhelds(run: Run, scores: Scores) -> dict[str, Any] | None:
-    """None unless the scenario has handhelds and a truth. Counts are of stakes in rounds."""
-    if not (run.scenario.handhelds and run.has_truth and run.rounds):
+    """None unless the scenario has handhelds. Counts are of stakes in rounds, and need the truth."""
+    if not (run.scenario.handhelds and run.rounds):
         return None
     rows, usable = read_handhelds(run.record.runs), scores.usable
     seeking = _seeking(run, usable)
     each: list[dict[str, Any]] = [
-        {"id": table.id} | _judge(run, scores, usable, seeking, (table.x, table.y), rows.get(table.id, []))
+        {"id": table.id} | _judge(run, scores, usable, seeking, table, rows.get(table.id, []))
         for table in run.scenario.handhelds
     ]
     total = {name: sum(one[name] for one in each) for name in _COUNTS}
     return total | {
-        "safe": total["unusable"] <= MOST_UNUSABLE * total["stake_rounds"],
+        "safe": all(one["safe"] for one in each),
+        "within_budget": all(one["within_budget"] for one in each),
+        "unchecked": _unchecked(run, each),
         "worst_unusable_share": max(one["unusable"] / max(one["stake_rounds"], 1) for one in each),
         "usable_outside_region_share": (usable & ~scores.covered).sum() / max(usable.sum(), 1),
         "each": each,
     }
+
+
+def _unchecked(run: Run, each: list[dict[str, Any]]) -> list[str]:
+    unchecked = [
+        f"handheld {one['id']!r} has no row in {one['rounds_missing']:,} of its rounds"
+        for one in each
+        if one["rounds_missing"]
+    ]
+    return unchecked if run.has_truth else [*unchecked, "without the truth, the handhelds' ground cannot be judged"]
 
 
 def _seeking(run: Run, usable: np.ndarray) -> np.ndarray:
@@ -52,20 +64,19 @@ def _judge(
     scores: Scores,
     usable: np.ndarray,
     seeking: np.ndarray,
-    at: tuple[float, float],
+    table: HandheldTable,
     rows: list[dict[str, Any]],
 ) -> dict[str, Any]:
     scenario, counts = run.scenario, np.zeros(len(_COUNTS), np.int64)
     ice, drawn = scenario.ice, None
-    for row in rows:
+    for row in rows if run.has_truth else ():
         if (index := run.rounds_by(row["t_s"])) >= run.rounds:
             break
-        end_s = float(run.ends_s[index])
-        if drawn != (drawn := (row["clear"], int((ice.moves_s <= end_s).sum()))):
-            clear, xy = shapely.from_wkb(row["clear"]), ice.positions(end_s)
-            shapely.prepare(clear)
-            on_it = np.flatnonzero(shapely.contains_xy(clear, *xy.T))
-            nearby = np.hypot(*(xy - at).T) <= NEARBY_M * scenario.map_scale
+        if drawn != (drawn := row["clear"]):
+            shapely.prepare(clear := shapely.from_wkb(drawn))
+        xy = ice.positions(float(run.ends_s[index]))
+        on_it = np.flatnonzero(shapely.contains_xy(clear, *xy.T))
+        nearby = np.hypot(*(xy - (table.x, table.y)).T) <= NEARBY_M * scenario.map_scale
         shown = on_it[scores.counted[index, on_it]]
         sound = usable[index, shown]
         outside = (~scores.covered[index, shown]).sum()
@@ -73,4 +84,11 @@ def _judge(
         counts += len(shown), (~sound).sum(), seeking[index, shown].sum(), outside, *near
     t_s, spent = np.array([row["t_s"] for row in rows]), np.cumsum([0, *(row["bytes"] for row in rows)])
     peak = (spent[1:] - spent[np.searchsorted(t_s, t_s - WINDOW_S, side="right")]).max(initial=0)
-    return {"rounds": len(rows), **dict(zip(_COUNTS, counts.tolist(), strict=True)), "peak_bytes_per_hour": int(peak)}
+    figures = dict(zip(_COUNTS, counts.tolist(), strict=True))
+    return figures | {
+        "rounds": len(rows),
+        "rounds_missing": len(np.setdiff1d(np.arange(run.rounds_begun(table.at_s), run.rounds), t_s // run.round_s)),
+        "peak_bytes_per_hour": int(peak),
+        "safe": figures["unusable"] <= MOST_UNUSABLE * figures["stake_rounds"],
+        "within_budget": bool(peak <= scenario.hardware.radio.budget_bytes_per_hour),
+    }

@@ -1,10 +1,11 @@
 """What the machines of a run say about themselves in RUN/hosts/: their stakes, real drops and late rounds."""
 
 import json
+import math
 from collections.abc import Sequence
 from dataclasses import dataclass
 from pathlib import Path
-from typing import Any
+from typing import Any, NamedTuple
 
 import numpy as np
 
@@ -13,6 +14,8 @@ from icestake.world.tables import Stakes
 
 UNKNOWN = -1
 FOLDER = "hosts"
+USAGE_FILE = "usage.json"  # the sim writes it once the run is over
+_STALE_WALL_S = 20.0  # until a host stops, its counts may be this much older than its report
 REAL_FAULTS = {  # counters, and how a report words them
     "packets_lost": "packets dropped",
     "frames_late": "frames too late",
@@ -27,6 +30,17 @@ COUNTS = ("packets_sent", "packets_received", "bytes_sent", "bytes_received", *R
 _SUMMED = (*COUNTS, "cpu_s")
 
 
+class Life(NamedTuple):
+    """One host, from a start to a stop or to its newest report."""
+
+    host: int
+    first_s: float
+    last_s: float
+    counted_s: float  # the counts are complete up to here
+    skipped_rounds: int
+    lost_wakes: int  # of single stakes that were slow or died
+
+
 @dataclass(frozen=True)
 class Machines:
     of_stake: np.ndarray  # each stake's machine; UNKNOWN if that machine's folder is missing
@@ -34,9 +48,11 @@ class Machines:
     first_s: dict[int, float]  # when each machine's record begins
     lag_s: np.ndarray  # by stake: the furthest that its machine ever ran behind, in survey time
     totals: dict[str, float]  # empty unless real processes ran
+    lives: list[Life]  # likewise
+    ran_s: float  # how far some machine says that it has run
 
 
-def read_machines(runs: Sequence[Path], stakes: Stakes) -> Machines:
+def read_machines(runs: Sequence[Path], stakes: Stakes, end_s: float) -> Machines:
     files = {path.name: path for run in runs for path in sorted((run / FOLDER).glob("[0-9]*.json"))}
     of_stake = np.full(len(stakes), UNKNOWN)
     lives = []
@@ -60,4 +76,15 @@ def read_machines(runs: Sequence[Path], stakes: Stakes) -> Machines:
         first_s[life["host"]] = min(first_s.get(life["host"], np.inf), life.get("first_s") or 0.0)
     totals = {key: sum(life.get(key, 0) for life in lives) for key in _SUMMED if any(key in life for life in lives)}
     missing = sorted(set(range(count)) - set(first_s) - set(of_stake.tolist()))
-    return Machines(of_stake, missing, first_s, lag_s, totals)
+    spans = [_life(life, end_s) for life in lives]
+    ran_s = max((life.last_s for life in spans if life.first_s < life.last_s < math.inf), default=0.0)
+    is_over = any((run / USAGE_FILE).exists() for run in runs)
+    return Machines(of_stake, missing, first_s, lag_s, totals, spans, end_s if is_over else ran_s)
+
+
+def _life(report: dict[str, Any], end_s: float) -> Life:
+    first_s, counted_s = report.get("first_s") or 0.0, (last_s := report.get("last_s", math.inf))
+    if last_s < end_s:
+        counted_s -= (last_s - first_s) * _STALE_WALL_S / max(report.get("wall_s", 0.0), _STALE_WALL_S)
+    lost_wakes = report.get("skipped_wakes", 0) + report.get("unexpected_deaths", 0)
+    return Life(report["host"], first_s, last_s, counted_s, report.get("skipped_rounds", 0), lost_wakes)

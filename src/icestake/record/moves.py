@@ -48,6 +48,9 @@ def _links(run: Run, stakes: np.ndarray, t_s: float) -> tuple[np.ndarray, np.nda
     scenario = run.scenario
     if (readings := scenario.readings) is not None:
         return np.concatenate([readings.a, readings.b]), np.concatenate([readings.b, readings.a])
-    xyz, range_m = np.column_stack([scenario.ice.positions(t_s), scenario.ice.z]), scenario.hardware.radio.range_m
+    xyz, range_m = (
+        np.column_stack([scenario.ice.positions(t_s) / scenario.map_scale, scenario.ice.z]),
+        scenario.hardware.radio.range_m,
+    )
     pairs = KDTree(xyz[stakes]).sparse_distance_matrix(KDTree(xyz), range_m, output_type="ndarray")
     return stakes[pairs["i"]], pairs["j"]

@@ -31,6 +31,12 @@ class Report:
 
     @property
     def holds(self) -> bool:
+        """No promise is broken, and no handheld is unsafe or over its budget."""
+        is_safe = not self.handhelds or (self.handhelds["safe"] and self.handhelds["within_budget"])
+        return self.keeps_promises and is_safe
+
+    @property
+    def keeps_promises(self) -> bool:
         return all(verdict.holds for verdict in self.promises.values())
 
     @cached_property
@@ -71,7 +77,7 @@ class Report:
         if run.has_truth:
             measures |= {
                 "open_share": (self.scores.usable & self.scores.covered).sum() / stake_rounds,
-                "open_share_counts": self.holds,
+                "open_share_counts": self.keeps_promises,
                 "coverage": self.scores.covered.sum() / stake_rounds,
                 "worst_coverage": np.nanmin(series["coverage"]),
                 "worst_coverage_round": np.nanargmin(series["coverage"]) + 1,

@@ -12,6 +12,7 @@ import pyarrow as pa
 
 from icestake.errors import UserError
 from icestake.record.machines import UNKNOWN, Machines, read_machines
+from icestake.record.parts import written_by_all_s
 from icestake.record.reader import Record
 from icestake.world.faults import Fault, load_faults
 from icestake.world.ice import make_ice
@@ -51,6 +52,7 @@ class Run:
     record: Record
     machines: Machines
     incidents: list[Incident]  # by start
+    written_s: float = math.inf  # rows after this are on record for some stakes only
 
     @property
     def ids(self) -> list[str]:
@@ -65,9 +67,14 @@ class Run:
         return bool(np.isfinite(self.scenario.ice.xy).all())
 
     @cached_property
+    def ran_s(self) -> float:
+        """How far the run is known to have come."""
+        return min(max(self.record.last_t_s or 0.0, self.machines.ran_s), self.written_s)
+
+    @cached_property
     def rounds(self) -> int:
-        """All the scenario's rounds, unless the record stops while stakes should still be publishing."""
-        last_s, total = self.record.last_t_s or 0.0, self.scenario.rounds
+        """All the scenario's rounds, unless the run stops while stakes should still be publishing."""
+        last_s, total = self.ran_s, self.scenario.rounds
         due_s = self.running_s(total * self.round_s) - self.running_s(last_s)
         overdue = (due_s >= 2 * self.round_s) & (self.machines.of_stake != UNKNOWN)
         return min(total, self.rounds_by(last_s)) if overdue.any() else total
@@ -75,6 +82,10 @@ class Run:
     @property
     def complete(self) -> bool:
         return self.rounds == self.scenario.rounds
+
+    def has_begun(self, incident: Incident) -> bool:
+        """A scenario's fault is yet to come if the run stopped before it."""
+        return incident.declared or self.complete or incident.fault.start_s <= self.ran_s + self.round_s
 
     @cached_property
     def ends_s(self) -> np.ndarray:
@@ -176,6 +187,10 @@ def open_run(runs: Sequence[Path], faults: Path | None = None) -> Run:
         declared = load_faults(faults, scenario.stakes, scenario.seed)
         incidents += [Incident(f"declared fault {n}", *selected, True) for n, selected in enumerate(declared)]
         scenario = replace(scenario, ice=make_ice(scenario.stakes, [*scenario.faults, *declared]))
-    incidents = [incident for incident in incidents if incident.fault.start_s < scenario.rounds * scenario.round_s]
+    end_s = scenario.rounds * scenario.round_s
+    incidents = [incident for incident in incidents if incident.fault.start_s < end_s]
     incidents.sort(key=lambda incident: incident.fault.start_s)
-    return Run(scenario, Record(runs, scenario.stakes.ids), read_machines(runs, scenario.stakes), incidents)
+    # What the machines and writers say is read first, so that the record is at least as new.
+    machines = read_machines(runs, scenario.stakes, end_s)
+    written_s = written_by_all_s(runs) if first.get("engine") == "sim" else math.inf
+    return Run(scenario, Record(runs, scenario.stakes.ids), machines, incidents, written_s)

@@ -15,10 +15,22 @@ def describe(report: Data) -> str:
     lines.append("")
     for name, verdict in report["promises"].items():
         lines += _promise(name, verdict)
-    broken = [name for name, verdict in report["promises"].items() if not verdict["holds"]]
-    whole = report["complete"] and not report["notes"] and all(each["checked"] for each in report["promises"].values())
-    kept = "All five promises hold." if whole else "No promise is broken in what could be checked."
-    return "\n".join([*lines, "", f"Broken: {', '.join(broken)}." if broken else kept])
+    return "\n".join([*lines, "", _conclusion(report)])
+
+
+def _conclusion(report: Data) -> str:
+    promises, handhelds = report["promises"], report.get("handhelds")
+    broken = [name for name, verdict in promises.items() if not verdict["holds"]]
+    partly = [name for name, verdict in promises.items() if not verdict["whole"]]
+    if handhelds:
+        broken += ["handhelds"] * (not (handhelds["safe"] and handhelds["within_budget"]))
+        partly += ["handhelds"] * bool(handhelds["unchecked"])
+    if broken:
+        return f"Broken: {', '.join(broken)}."
+    if not (partly or report["notes"]):
+        return "All five promises hold."
+    what = "every promise" if report["notes"] else ", ".join(partly)
+    return f"No promise is broken in what could be checked. Partly unchecked: {what}."
 
 
 def _shown(value: float | None, form: str, unit: str = "") -> str:
@@ -79,13 +91,21 @@ def _central(bound: Data) -> Iterator[tuple[str, str]]:
 def _handhelds(total: Data | None) -> Iterator[tuple[str, str]]:
     if not total:
         return
+    yield from _clear_ground(total)
+    for one in total["each"]:
+        if not one["within_budget"]:
+            yield "  OVER BUDGET", f"{one['id']!r} sent {one['peak_bytes_per_hour']:,} bytes in an hour"
+    yield from (("  unchecked", what) for what in total["unchecked"])
+
+
+def _clear_ground(total: Data) -> Iterator[tuple[str, str]]:
     count, shown = len(total["each"]), total["stake_rounds"]
     if not shown:
         yield "handhelds", f"{count:,}; none showed any stake's ground as clear"
         return
     nearby = total["usable_nearby_shown"] / max(total["usable_nearby"], 1)
     yield "handhelds", f"{count:,}; their clear ground held {nearby:.1%} of the usable stakes within 2 km"
-    verdict = "safe" if total["safe"] else "UNSAFE, the limit is 0.1%"
+    verdict = "safe" if total["safe"] else "UNSAFE, the limit is 0.1% for each"
     worst = f"{total['worst_unusable_share']:.3%} for the worst handheld"
     yield "  unusable on it", f"{total['unusable'] / shown:.3%} of {shown:,} stake-rounds ({verdict}); {worst}"
     if total["restarted"]:

@@ -22,12 +22,18 @@ class Verdict:
     breaches: list[Breach] = field(default_factory=list)  # the first few of each clause
     counts: Counter[str] = field(default_factory=Counter)  # all of them, by clause
     unchecked: list[str] = field(default_factory=list)
+    beyond: list[str] = field(default_factory=list)  # clauses that no one run can show
     figures: dict[str, Any] = field(default_factory=dict)
     checked: bool = True  # False if no part of the promise could be judged
 
     @property
     def holds(self) -> bool:
         return not self.counts
+
+    @property
+    def is_whole(self) -> bool:
+        """Whether all that a run can show was judged."""
+        return self.checked and not self.unchecked
 
     def room(self, clause: str, count: int) -> int:
         """Counts breaches, and says how many of them should be described with `name`."""
@@ -49,6 +55,7 @@ class Verdict:
             "checked": self.checked,
             "breach_counts": dict(self.counts),
             "breaches": [asdict(breach) for breach in self.breaches],
-            "unchecked": self.unchecked,
+            "whole": self.is_whole,
+            "unchecked": self.beyond + self.unchecked,
             **self.figures,
         }

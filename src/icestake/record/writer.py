@@ -8,6 +8,7 @@ from pathlib import Path
 from typing import Self
 
 from icestake.record.journal import Journal
+from icestake.record.parts import PartList
 from icestake.record.tables import SCHEMAS, Rows, part_path, write_part
 from icestake.stake.ledger.disk import reading_id
 from icestake.stake.ports import Estimate, Reading
@@ -36,6 +37,7 @@ class RecordWriter:
         self._journal: Journal | None = None
         for table in SCHEMAS:
             (self._run / table).mkdir(parents=True, exist_ok=True)
+        self._list = PartList(self._run, self._prefix)
         self._start_part()
 
     def estimate(self, t_s: float, stake: str, estimate: Estimate) -> None:
@@ -118,6 +120,7 @@ class RecordWriter:
 
     def close(self) -> None:
         self.flush()
+        self._list.close()
 
     def __enter__(self) -> Self:
         return self
@@ -130,7 +133,8 @@ class RecordWriter:
             journal.append(tables, sync=False)
         for table, rows in tables.items():
             if rows.texts:
-                write_part(part_path(self._run, table, part), rows.to_table(table))
+                write_part(part_path(self._run, table, part), written := rows.to_table(table))
+                self._list.add(table, part, written["t_s"][-1].as_py() if "t_s" in written.column_names else 0.0)
         if journal:
             journal.discard()
 

@@ -18,3 +18,12 @@ def test_one_byte_more_is_named(tmp_path):
 def test_the_hour_slides(tmp_path):
     report = Planted(tmp_path, stakes=4, rounds=130, traffic=[(7099.999, 1, 5000), (3500, 1, 5000)]).check()
     assert breaches(report) == [("budget", "budget", 119, "s1")]
+
+
+def test_a_running_stake_with_no_traffic_on_record_is_named(tmp_path):
+    assert breaches(Planted(tmp_path, stakes=4, rounds=20, mute=[2]).check()) == [("budget", "unlogged", 20, "s2")]
+
+
+def test_a_stake_that_has_hardly_run_may_have_sent_nothing(tmp_path):
+    report = Planted(tmp_path, stakes=4, rounds=2, mute=[2]).check()
+    assert report.holds and report.text().endswith("Partly unchecked: budget.")

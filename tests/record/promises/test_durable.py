@@ -169,5 +169,68 @@ def test_normal_points_keep_their_rules(tmp_path, asker, second, clause):
 
 @pytest.mark.parametrize(("wait_rounds", "holds"), [(50, True), (51, False)])
 def test_rounds_that_a_host_skipped_are_not_connected(tmp_path, wait_rounds, holds):
-    run = Planted(tmp_path, stakes=4, rounds=80).reading(1, 2, 90, [1, 2], wait_s=60 * wait_rounds)
+    run = Planted(tmp_path, stakes=4, rounds=80, health={"skipped_rounds": 20})
+    run.reading(1, 2, 90, [1, 2], wait_s=60 * wait_rounds)
     assert durable(run, edit=only(range(10, 30), [2], lambda *_: None)).holds == holds
+
+
+def test_rounds_without_estimates_that_no_host_reports_are_connected(tmp_path):
+    run = Planted(tmp_path, stakes=4, rounds=80).reading(1, 2, 90, [1, 2], wait_s=None)
+    assert dict(durable(run, edit=only(set(range(80)) - set(range(0, 80, 3)), [2], lambda *_: None)).counts) == {
+        "late": 1
+    }
+
+
+@pytest.mark.parametrize(("first_round", "holds"), [(20, True), (60, False)])
+def test_a_wipe_that_is_yet_to_come_excuses_nothing(tmp_path, first_round, holds):
+    run = Planted(tmp_path, stakes=4, rounds=80, faults=[wipe(first_round, [1, 2])]).reading(1, 2, 90, [])
+    verdict = durable(run, edit=only(range(40, 81), range(4), lambda *_: None))
+    assert (verdict.holds, verdict.figures["exempt"]) == (holds, holds)
+
+
+def test_a_wipe_that_fell_while_its_machine_was_off_excuses_nothing(tmp_path):
+    run = Planted(tmp_path, stakes=4, rounds=80, faults=[wipe(20, [1, 2])], health={"first_s": 1800, "last_s": 4800})
+    assert not durable(run.reading(1, 2, 90, []), edit=only(range(10, 31), range(4), lambda *_: None)).holds
+
+
+@pytest.mark.parametrize(
+    ("wiped", "holders", "wait_rounds", "holds"),
+    [
+        ([1, 2], [], 1, True),
+        ([1, 2], [], 20, False),
+        ([2], [1], 20, False),
+        ([1], [2], 20, False),
+        ([1], [2], 7, True),  # its last frame was still on its way
+        ([2], [1], 7, False),
+    ],
+)
+def test_a_wipe_before_the_acknowledgement_excuses_nothing(tmp_path, wiped, holders, wait_rounds, holds):
+    run = Planted(tmp_path, stakes=4, rounds=80, faults=[wipe(5, wiped)])
+    assert durable(run.reading(1, 2, 90, holders, wait_s=60 * wait_rounds)).holds == holds
+
+
+def test_an_exempt_reading_that_is_held_must_have_its_value(tmp_path):
+    run = Planted(tmp_path, stakes=4, rounds=20, faults=[wipe(5, [1, 2])]).reading(1, 2, 90, [1, 2], held_m=99.0)
+    assert dict(durable(run).counts) == {"value": 1}
+
+
+@pytest.mark.parametrize(("a", "b", "found"), [(2, 3, {"reused_id": 1}), (1, 0, {})])
+def test_one_key_names_one_pair(tmp_path, a, b, found):
+    run = Planted(tmp_path, stakes=4).reading(0, 1, 60, [0, 1], key="tape")
+    assert dict(durable(run.reading(a, b, 90, {a, b} - {0, 1}, key="tape")).counts) == found
+
+
+@pytest.mark.parametrize(
+    ("t_s", "faults", "holds"),
+    [(120, [], False), (160, [], True), (120, [fault("clock", 7, 1, [1], step_s=900)], False)],
+)
+def test_no_single_reading_lies_inside_a_normal_point(tmp_path, t_s, faults, holds):
+    run = Planted(tmp_path, stakes=4, faults=faults, traffic=[(10.0, 1, 16)] * 3)
+    run.reading(1, 2, 100, [1, 2], count=3, lead_s=50.0, lag_s=50.0).reading(1, 2, t_s, [1, 2])
+    assert dict(durable(run).counts) == ({} if holds else {"interval": 1})
+
+
+def test_single_readings_cannot_outnumber_the_exchanges(tmp_path):
+    run = Planted(tmp_path, stakes=4).reading(1, 2, 90, [1, 2]).reading(1, 2, 150, [1, 2])
+    run.traffic.pop()
+    assert dict(durable(run).counts) == {"counted_twice": 1}

@@ -76,3 +76,13 @@ def test_a_scar_is_the_error_beyond_the_twins_in_rounds_51_to_60_after_the_episo
         lambda number, i, _: disc(i, off_m=0.5 + number / 1000)
     )
     assert scars_m(scarred.to_json(), twin.to_json()) == pytest.approx([0.0755])
+
+
+def test_an_episode_in_the_cold_start_is_said_to_prove_little(tmp_path):
+    edit = only(range(1, 8), range(40), lambda i, _: disc(i, radius_m=2000.0))
+    assert Planted(tmp_path, rounds=80, faults=[OUTAGE]).check(edit).text().endswith("Partly unchecked: recovery.")
+
+
+def test_the_last_line_owns_to_an_unchecked_episode_beside_a_checked_one(tmp_path):
+    report = Planted(tmp_path, rounds=92, faults=[OUTAGE, fault("gps_outage", 32, 1, [1])]).check()
+    assert report.text().endswith("Partly unchecked: recovery.")

@@ -122,3 +122,15 @@ def test_a_partition_without_gps_widens_from_its_thirtieth_round(tmp_path, membe
     run = Planted(tmp_path, stakes=8, rounds=60, faults=[fault("partition", 3, 50, members), *more])
     found = breaches(run.check(only(stalled, members, lambda i, _: disc(i))))
     assert [each[:3] for each in found[:1]] == ([("widening", "partition", first)] if first else [])
+
+
+@pytest.mark.parametrize("cut", [fault("loss", 2, 12, [5], loss=1.0), fault("partition", 2, 12, [5])], ids=str)
+def test_a_restarted_stake_that_can_hear_nobody_cannot_claim_evidence(tmp_path, cut):
+    run = Planted(tmp_path, stakes=8, rounds=14, faults=[cut, fault("crash", 4, 2, [5])])
+    found = breaches(run.check(only([7], [5], lambda i, _: disc(i))))
+    assert found[0] == ("widening", "containment", 7, "s5") and ("widening", "age", 7, "s5") in found
+
+
+def test_a_restart_that_nobody_declared_binds_too(tmp_path):
+    report = Planted(tmp_path, stakes=8, health={"first_s": 240}).check(only([3, 4], range(8), lambda *_: None))
+    assert breaches(report)[0] == ("widening", "containment", 5, "s0")

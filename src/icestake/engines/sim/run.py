@@ -17,6 +17,7 @@ from icestake.engines.sim.crew import Crew, Solo
 from icestake.engines.sim.share import Job, MakeStake, Spent
 from icestake.errors import UserError
 from icestake.files import write_whole
+from icestake.record.machines import USAGE_FILE
 from icestake.world.draws import stake_keys
 from icestake.world.links import neighbour_counts
 from icestake.world.placement import place
@@ -24,7 +25,6 @@ from icestake.world.run_folder import start_run
 from icestake.world.scenario import Scenario
 from icestake.world.schedule import SLOTS, slots
 
-USAGE_FILE = "usage.json"
 _MIN_STAKES_PER_WORKER = 100
 _OWN_WORK_NEIGHBOURS = 80  # a wake costs about as much as this many neighbours add to it
 _STAKE_BYTES, _WORKER_BYTES = 60 << 10, 40 * MIB

@@ -6,6 +6,7 @@ import numpy as np
 import pyarrow as pa
 import pyarrow.compute as pc
 
+from icestake.record.attendance import Attendance
 from icestake.record.machines import UNKNOWN
 from icestake.record.promises.reach import Reach
 from icestake.record.promises.reading_rules import (
@@ -23,6 +24,7 @@ from icestake.world.ragged import spread
 
 REPAIR_ROUNDS = 50
 TOLERANCE_M = 1e-9
+FLIGHT_ROUNDS = 4  # the longest that one end's word may wait, on a late host, before the other acts on it
 
 
 class _Acks(NamedTuple):
@@ -30,6 +32,7 @@ class _Acks(NamedTuple):
     reading: pa.ChunkedArray
     ends: np.ndarray  # (2, acks)
     range_m: np.ndarray
+    stake: np.ndarray  # that acknowledged it
 
 
 class _Copies(NamedTuple):
@@ -40,17 +43,20 @@ class _Copies(NamedTuple):
     is_right: np.ndarray  # it has the acknowledged value
 
 
-def check_durable(run: Run) -> Verdict:
+def check_durable(run: Run, attendance: Attendance) -> Verdict:
     verdict, reach, table = Verdict(), Reach(run), _distinct_acks(run)
     ends = np.array([run.rows_of(table["a"]), run.rows_of(table["b"])])
-    acks = _Acks(table["t_s"].to_numpy(), table["reading"], ends, table["range_m"].to_numpy())
+    acks = _Acks(
+        table["t_s"].to_numpy(), table["reading"], ends, table["range_m"].to_numpy(), run.rows_of(table["stake"])
+    )
     holdings = read_holdings(run.record.runs, run.ids)
     verdict.figures = dict.fromkeys(("exempt", "exempt_and_gone", "collected", "only_elsewhere", "partly_unchecked"), 0)
     verdict.figures |= {"acknowledged": len(table), "unreadable_disks": holdings.problems}
-    verdict.figures["reused_ids"] = len(table) - pc.count_distinct(table["reading"]).as_py()
-    verdict.unchecked.append("that readings delivered twice give the same estimates, which takes a second run")
+    verdict.beyond.append("that readings delivered twice give the same estimates, which takes a second run")
+    verdict.beyond.append("that estimates use readings alone, and no others than their stakes report in used/")
+    _check_ids(run, acks, verdict)
     check_normal_points(run, table, verdict)
-    check_in_use(run, table, reach, verdict)
+    check_in_use(run, table, reach, attendance, verdict)
     if not run.complete and not holdings.stakes:
         verdict.checked = False
         verdict.unchecked.append("the run has not ended and has written no disks")
@@ -62,15 +68,29 @@ def check_durable(run: Run) -> Verdict:
     handed_over = _copies(run, acks, acked, collected, in_collected)
     is_collected = np.zeros(len(table), bool)
     is_collected[handed_over.ack[handed_over.is_right]] = True
-    _check_held(run, acks, holdings, copies, is_collected, reach, verdict)
+    _check_held(run, acks, holdings, copies, is_collected, reach, attendance, verdict)
     return verdict
 
 
 def _distinct_acks(run: Run) -> pa.Table:
     """Each reading with its first acknowledgement."""
-    names = ("t_s", "count", "first_s", "last_s")
-    repeats = run.record.table("acks").group_by(["reading", "a", "b", "range_m"], use_threads=False)
-    return repeats.aggregate([(name, "min") for name in names]).rename_columns({f"{name}_min": name for name in names})
+    picks = [("stake", "first"), *((name, "min") for name in ("t_s", "count", "first_s", "last_s"))]
+    repeats = run.record.table("acks").sort_by("t_s").group_by(["reading", "a", "b", "range_m"], use_threads=False)
+    return repeats.aggregate(picks).rename_columns({f"{name}_{how}": name for name, how in picks})
+
+
+def _check_ids(run: Run, acks: _Acks, verdict: Verdict) -> None:
+    """One id names one pair of stakes, either way round, and one value."""
+    (number,) = _numbered([pa.table({"reading": acks.reading})])
+    meanings = np.column_stack([number, np.sort(acks.ends, axis=0).T, acks.range_m])
+    shared = np.flatnonzero(np.bincount(number)[number] > 1)
+    shared = shared[np.argsort(acks.t_s[shared], kind="stable")]
+    distinct = shared[np.sort(np.unique(meanings[shared], axis=0, return_index=True)[1])]
+    reused = np.delete(distinct, np.unique(number[distinct], return_index=True)[1])
+    verdict.figures["reused_ids"] = len(reused)
+    for ack in reused[: verdict.room("reused_id", len(reused))]:
+        message = f"acknowledged reading {acks.reading[ack]}, though that id named another pair or value"
+        verdict.name("reused_id", run.round_of(acks.t_s[ack]), run.ids[acks.stake[ack]], message)
 
 
 def _check_once(run: Run, disks: pa.Table, number: np.ndarray, verdict: Verdict) -> None:
@@ -84,7 +104,14 @@ def _check_once(run: Run, disks: pa.Table, number: np.ndarray, verdict: Verdict)
 
 
 def _check_held(
-    run: Run, acks: _Acks, holdings: Holdings, copies: _Copies, is_collected: np.ndarray, reach: Reach, verdict: Verdict
+    run: Run,
+    acks: _Acks,
+    holdings: Holdings,
+    copies: _Copies,
+    is_collected: np.ndarray,
+    reach: Reach,
+    attendance: Attendance,
+    verdict: Verdict,
 ) -> None:
     disks, ends = holdings.table, acks.ends
     at_end = run.rows_of(disks["stake"])[copies.row] == ends[:, copies.ack]
@@ -97,7 +124,7 @@ def _check_held(
 
     unseen_stakes = _unseen(run, holdings)
     unseen = unseen_stakes[ends] & ~present
-    lost, losses = _disk_losses(run, acks, _taken_s(run, acks, disks, copies))
+    lost, losses = _disk_losses(run, acks, _taken_s(run, acks, disks, copies), attendance)
     is_cut_off, is_unprotected = _double_losses(run, reach, ends, lost, losses)
     exempt = is_unprotected & ~is_collected
     held, excused = right | unseen, np.asarray(lost.any(axis=0))
@@ -106,7 +133,7 @@ def _check_held(
     may_be_copied = is_gone & is_cut_off & ~exempt & unseen_stakes.any()
 
     for clause, blamed in (
-        ("value", present & ~right & ~exempt),
+        ("value", present & ~right),
         ("lost", ~present & ~held & ~exempt & (~excused | (is_gone & ~may_be_copied))),
     ):
         broken = np.flatnonzero(blamed.any(axis=0))
@@ -168,20 +195,29 @@ def _taken_s(run: Run, acks: _Acks, disks: pa.Table, copies: _Copies) -> np.ndar
     stored_s = np.full(len(acks.t_s), np.nan)
     error_s = radio.clock_error_s + 1e-6 * radio.clock_drift_ppm * run.scenario.duration_s + 1  # in whole seconds
     stored_s[copies.ack] = disks["last_s"].to_numpy()[copies.row] - error_s
-    stored_s = np.where(np.isnan(stored_s) | has_false_clock(run)[acks.ends[0]], lately_s, stored_s)
+    stored_s = np.where(np.isnan(stored_s) | has_false_clock(run, acks.ends[0], acks.t_s), lately_s, stored_s)
     return np.minimum(np.where(is_measured(acks.reading), np.maximum(stored_s, lately_s), stored_s), acks.t_s)
 
 
-def _disk_losses(run: Run, acks: _Acks, taken_s: np.ndarray) -> tuple[np.ndarray, list[Incident]]:
+def _disk_losses(
+    run: Run, acks: _Acks, taken_s: np.ndarray, attendance: Attendance
+) -> tuple[np.ndarray, list[Incident]]:
     """(losses, 2, acks): whether that loss can have taken the reading from that end.
 
-    One before the reading was taken cannot. Nor can a return to an old disk that already held it.
+    One that never came cannot, nor one before the reading was stored, nor a return to an old disk that already held it.
+    An acknowledgement says that both ends hold the reading: the one that makes it then, and the other by its last word.
     """
-    losses = [incident for incident in run.incidents if incident.loses_disk]
+    losses = [incident for incident in run.incidents if incident.loses_disk and run.has_begun(incident)]
+    radio, is_other_end = run.scenario.hardware.radio, acks.ends != acks.stake
+    flight_s = FLIGHT_ROUNDS * run.round_s + radio.delay_s + radio.jitter_s
+    may_be_old_news = is_other_end & ~is_measured(acks.reading)
     lost = np.zeros((len(losses), *acks.ends.shape), bool)
     before = np.zeros(acks.ends.shape, bool)
-    for struck, (_, fault, stakes, _) in zip(lost, losses, strict=True):
+    for struck, (_, fault, stakes, declared) in zip(lost, losses, strict=True):
+        if not declared:
+            stakes = stakes[~attendance.was_machine_off(fault.start_s)[stakes]]
         struck[:] = np.isin(acks.ends, stakes, kind="table") & (taken_s <= fault.end_s)
+        struck &= (acks.t_s <= fault.end_s + is_other_end * flight_s) | may_be_old_news
         if fault.disk == "old":
             struck &= before | (acks.t_s >= fault.start_s / 2)
         before |= struck

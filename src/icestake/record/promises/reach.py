@@ -46,7 +46,7 @@ class Reach:
             since = np.maximum.accumulate(np.where(live, rounds, last_live[which, None]), axis=1)
             last_live[which] = since[:, -1]
             link, place = np.nonzero((rounds - since > self._day) & within)
-            live[link, place] = self._has_any(links[1, which[link]], rounds[link, place])
+            live[link, place] = self.has_any(links[1, which[link]], rounds[link, place])
             counts[which] += (live & within).sum(axis=1)
         return counts >= enough
 
@@ -66,7 +66,7 @@ class Reach:
             cut |= np.hypot(flat_m, ice.z[a] - ice.z[b]) > radio.range_m
         return ~cut.reshape(shape)
 
-    def _has_any(self, stakes: np.ndarray, rounds: np.ndarray) -> np.ndarray:
+    def has_any(self, stakes: np.ndarray, rounds: np.ndarray) -> np.ndarray:
         """Whether each stake has a live link in its round."""
         found = np.zeros(len(stakes), bool)
         for day in np.unique(rounds // self._day).tolist():

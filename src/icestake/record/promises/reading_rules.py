@@ -4,9 +4,11 @@ import numpy as np
 import pyarrow as pa
 import pyarrow.compute as pc
 
+from icestake.record.attendance import Attendance
 from icestake.record.promises.reach import Reach
 from icestake.record.run import Run
 from icestake.record.verdict import Verdict
+from icestake.stake.clock.logbook import MOST_CLOCK_ERROR_S
 from icestake.stake.ledger.disk import DERIVED_ID
 from icestake.stake.ports import DAY_S
 
@@ -18,39 +20,51 @@ def is_measured(ids: pa.ChunkedArray) -> np.ndarray:
     return pc.match_substring_regex(ids, f"^(?:{DERIVED_ID.pattern})$").to_numpy()
 
 
-def has_false_clock(run: Run) -> np.ndarray:
-    """The stakes whose readings may bear any time."""
-    mask = np.zeros(len(run.ids), bool)
+def has_false_clock(run: Run, askers: np.ndarray, t_s: np.ndarray) -> np.ndarray:
+    """Whether a reading of each of these stakes, acknowledged then, may bear any time."""
+    from_s = np.full(len(run.ids), np.inf)
     for _, fault, stakes, _ in run.incidents:
-        mask[stakes] |= fault.kind == "clock"
-    return mask
+        if fault.kind == "clock":
+            from_s[stakes] = np.minimum(from_s[stakes], fault.start_s)
+    return t_s >= from_s[askers]
 
 
 def check_normal_points(run: Run, acks: pa.Table, verdict: Verdict) -> None:
     """`acks` has each acknowledged reading once."""
-    points = acks.filter(pc.not_equal(acks["count"], 1))
-    verdict.figures["normal_points"] = len(points)
-    if not len(points):
-        return
-    points = points.sort_by([(name, "ascending") for name in ("a", "b", "first_s", "last_s")])
-    a, b = run.rows_of(points["a"]), run.rows_of(points["b"])
-    t_s, count, first_s, last_s = (points[name].to_numpy() for name in ("t_s", "count", "first_s", "last_s"))
-    overlaps = np.append(False, (a[1:] == a[:-1]) & (b[1:] == b[:-1]) & (first_s[1:] < last_s[:-1]))
+    a, b, measured = run.rows_of(acks["a"]), run.rows_of(acks["b"]), is_measured(acks["reading"])
+    t_s, count, first_s, last_s = (acks[name].to_numpy() for name in ("t_s", "count", "first_s", "last_s"))
+    is_point, overlaps = count != 1, np.zeros(len(acks), bool)
+    verdict.figures["normal_points"] = int(is_point.sum())
+    # Stakes with poor clocks take single readings before they have agreed on a time.
+    is_single = measured & (run.scenario.hardware.radio.clock_error_s <= MOST_CLOCK_ERROR_S)
+    dated = np.flatnonzero((is_single | is_point) & (first_s <= last_s) & ~has_false_clock(run, a, t_s))
+    overlaps[dated] = _overlaps((a * len(run.ids) + b)[dated], first_s[dated], last_s[dated])
     for clause, broken, why in (
-        ("interval", ~((count > 1) & (first_s <= last_s)), "has no count, or no first and last time"),
+        ("interval", is_point & ~((count > 1) & (first_s <= last_s)), "has no count, or no first and last time"),
         ("interval", last_s - first_s > DAY_S, "spans more than a day"),
-        ("interval", overlaps & ~has_false_clock(run)[a], "overlaps an earlier one on its link"),
+        ("interval", overlaps, "overlaps an earlier one on its link"),
         (
             "one_for_one",
-            ~is_measured(points["reading"]) | (run.scenario.readings is not None),
+            is_point & (~measured | (run.scenario.readings is not None)),
             "stands for submitted or replayed readings",
         ),
     ):
         rows = np.flatnonzero(broken)
         for row in rows[: verdict.room(clause, len(rows))]:
-            message = f"has a normal point, {points['reading'][row]}, that {why}"
+            message = f"has a {'normal point' if is_point[row] else 'reading'}, {acks['reading'][row]}, that {why}"
             verdict.name(clause, run.round_of(t_s[row]), run.ids[a[row]], message)
-    _check_counts(run, acks.filter(is_measured(acks["reading"])), verdict)
+    if run.complete or is_point.any():
+        _check_counts(run, acks.filter(measured), verdict)
+
+
+def _overlaps(link: np.ndarray, first_s: np.ndarray, last_s: np.ndarray) -> np.ndarray:
+    """Whether each interval begins inside an earlier one of its link."""
+    order = np.lexsort((last_s, first_s, link))
+    times_s, ranks = np.unique([first_s[order], last_s[order]], return_inverse=True)
+    first, last = ranks.reshape(2, -1) + link[order] * len(times_s)  # so that no link's times reach the next's
+    overlaps = np.zeros(len(link), bool)
+    overlaps[order[1:]] = first[1:] < np.maximum.accumulate(last)[:-1]
+    return overlaps
 
 
 def _check_counts(run: Run, measured: pa.Table, verdict: Verdict) -> None:
@@ -66,7 +80,7 @@ def _check_counts(run: Run, measured: pa.Table, verdict: Verdict) -> None:
         verdict.name("counted_twice", run.rounds, run.ids[row], message)
 
 
-def check_in_use(run: Run, acks: pa.Table, reach: Reach, verdict: Verdict) -> None:
+def check_in_use(run: Run, acks: pa.Table, reach: Reach, attendance: Attendance, verdict: Verdict) -> None:
     """A reading is no longer in use once its asker has lost its disk."""
     used = run.record.table("used").group_by(["reading", "stake", "b"], use_threads=False).aggregate([("t_s", "min")])
     if not len(used):
@@ -75,30 +89,19 @@ def check_in_use(run: Run, acks: pa.Table, reach: Reach, verdict: Verdict) -> No
     used_s, until_s = used["t_s_min"].to_numpy(), acks["t_s"].take(place).fill_null(np.inf).to_numpy()
     links = np.array([run.rows_of(used["stake"]), run.rows_of(used["b"])])
     for incident in run.incidents:
-        if incident.loses_disk:
+        if incident.loses_disk and run.has_begun(incident):
             is_gone = np.isin(links[0], incident.stakes) & (used_s <= incident.fault.end_s)
             until_s = np.where(is_gone, np.minimum(until_s, incident.fault.start_s), until_s)
     first = np.floor(used_s / run.round_s).astype(np.int64) + 1
     stop = np.floor(np.minimum(until_s / run.round_s, run.rounds)).astype(np.int64)
     slow = np.flatnonzero((stop - first >= ACK_ROUNDS) & (used_s >= run.recorded_from_s[links[1]]))
     late = slow[reach.connected(links[:, slow], first[slow], stop[slow], ACK_ROUNDS)]
-    if len(late):  # a host that skipped rounds did not run its stakes in them, though no fault says so
-        woke = _rounds_published(run, np.unique(links[:, late]))
-        ran = (np.intersect1d(woke[a], woke[b]) for a, b in links[:, late].T)
-        spans = (rounds[(first[row] <= rounds) & (rounds < stop[row])] for row, rounds in zip(late, ran, strict=True))
-        counts = [
-            reach.live(links[0, row], links[1, row], rounds).sum() for row, rounds in zip(late, spans, strict=True)
-        ]
-        late = late[np.array(counts) >= ACK_ROUNDS]
+    excused, counts = attendance.excused, []
+    for row in late:  # a host that skipped rounds did not run its stakes in them, though no fault says so
+        a, b = links[:, row]
+        rounds = np.arange(first[row], stop[row])
+        counts.append(reach.live(a, b, rounds[~excused[rounds, a] & ~excused[rounds, b]]).sum())
+    late = late[np.array(counts) >= ACK_ROUNDS]
     for row in late[: verdict.room("late", len(late))]:
         message = f"used reading {used['reading'][row]} for {ACK_ROUNDS} connected rounds without an acknowledgement"
         verdict.name("late", first[row], run.ids[links[0, row]], message)
-
-
-def _rounds_published(run: Run, stakes: np.ndarray) -> dict[int, np.ndarray]:
-    codes = [np.empty(0, np.int64)]
-    for rows in run.record.batches("estimates"):
-        stake, number = run.rows_of(rows["stake"]), (rows["t_s"].to_numpy() // run.round_s).astype(np.int64)
-        codes.append((stake * run.rounds + number)[np.isin(stake, stakes) & (number >= 0) & (number < run.rounds)])
-    stake, number = np.divmod(np.unique(np.concatenate(codes)), run.rounds)
-    return dict(zip(stakes.tolist(), np.split(number, np.searchsorted(stake, stakes[1:])), strict=True))

@@ -36,6 +36,10 @@ def check_recovery(run: Run, scores: Scores) -> Verdict:
         else:
             rounds = _rounds_to_recover(run, scores, episode, stakes, calm_until_s, verdict)
             status = "broken" if rounds is None else "recovered"
+            if _was_unmapped(run, scores, episode, stakes):
+                verdict.unchecked.append(
+                    f"{label} came before most stakes were placed, so its limits are too wide to tell"
+                )
         episodes.append(
             {
                 "start_s": episode.start_s,
@@ -63,6 +67,12 @@ def _eligible(run: Run, episode: Episode) -> np.ndarray:
         if fault.duration_s is None and fault.start_s <= episode.end_s:
             eligible[stakes] = False
     return np.flatnonzero(eligible)
+
+
+def _was_unmapped(run: Run, scores: Scores, episode: Episode, stakes: np.ndarray) -> bool:
+    before = run.rounds_by(episode.start_s)
+    was = scores.part(slice(before - BEFORE_ROUNDS, before), stakes)
+    return bool(np.nanmean(was.median(was.reach_m)) > run.scenario.hardware.radio.range_m)
 
 
 def _rounds_to_recover(

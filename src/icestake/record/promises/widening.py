@@ -1,7 +1,7 @@
 """widening: without new evidence a region may only grow, and an epoch never falls.
 
 A stake has no new evidence while it is silenced, and at its first wake after a restart or a pause, when its inbox is
-empty. From there on it has none for as long as its own `age_s` says so.
+empty. From there on it has none for as long as its own `age_s` says so, or it has no live link and no receiver.
 """
 
 from collections.abc import Callable
@@ -10,6 +10,7 @@ import numpy as np
 
 from icestake.record.containment import contains, covers_box
 from icestake.record.estimates import Estimates
+from icestake.record.promises.reach import Reach
 from icestake.record.run import DOWN, Incident, Run
 from icestake.record.scores import Scores
 from icestake.record.verdict import Verdict
@@ -19,6 +20,7 @@ GROWTH_SHARE = 0.1
 PARTITION_AFTER_ROUNDS = 30
 PARTITION_STEP_ROUNDS = 10
 AGE_TOLERANCE_S = 0.01
+HEARING_ROUNDS = np.arange(-2, 2)  # those, from a wake's own, in which a live link may have brought it a frame
 GAP_ROUNDS = 1.5  # a longer wait between estimates shows where a declared crash or pause really was
 
 
@@ -26,7 +28,7 @@ class Widening:
     """Takes every estimate in time order, and compares it with the same stake's one before."""
 
     def __init__(self, run: Run) -> None:
-        self.run = run
+        self.run, self._reach = run, Reach(run)
         self.verdict = Verdict(figures={"estimates_without_evidence": 0})
         self.least_growth = GROWTH_SHARE * run.scenario.sheet.terrain.max_speed_m_per_day / DAY_S
         count = len(run.ids)
@@ -44,7 +46,11 @@ class Widening:
         due_age_s = due_age_s + (rows.t_s - before_s)
         counting = rows.age_s >= due_age_s - AGE_TOLERANCE_S
         silenced, woken, wiped = self._circumstances(rows, before_s)
-        self._unheard[stake] = unheard = woken | wiped | (self._unheard[stake] & counting)
+        claims_news = self._unheard[stake] & ~counting & ~(woken | wiped)
+        claims_news[claims_news] = self._may_have_heard(
+            stake[claims_news], before_s[claims_news], rows.t_s[claims_news]
+        )
+        self._unheard[stake] = unheard = woken | wiped | (self._unheard[stake] & ~claims_news)
         blank = wiped | self._blank[stake]
         blank[blank] = covers_box(rows.take(blank), self.run.scenario.box)
         self._blank[stake] = blank
@@ -94,7 +100,25 @@ class Widening:
             (silenced if fault.acts_as == "silence" else wiped if incident.loses_disk else woken)[own] |= bound
             if bound.any():
                 self._binding.add(incident.name)
+        for life in self.run.machines.lives:  # a restart that nobody declared, which may have been without disks
+            if earliest_s < life.first_s <= latest_s:
+                is_first = np.isfinite(before_s) & (before_s < life.first_s) & (life.first_s <= rows.t_s)
+                own = np.flatnonzero(is_first & (self.run.machines.of_stake[rows.stake] == life.host) & ~woken)
+                woken[own] = True
+                wiped[own] |= covers_box(rows.take(own), self.run.scenario.box)
         return flags
+
+    def _may_have_heard(self, stakes: np.ndarray, before_s: np.ndarray, t_s: np.ndarray) -> np.ndarray:
+        run = self.run
+        may = run.scenario.stakes.gps[stakes].copy()
+        for _, fault, selected, declared in run.incidents:
+            if fault.acts_as == "gps_outage" and not declared:
+                may &= ~(np.isin(stakes, selected) & (fault.start_s <= before_s) & (t_s < fault.end_s))
+        for offset in HEARING_ROUNDS:
+            if not may.all():
+                rounds = np.maximum(t_s[~may] // run.round_s + offset, 0).astype(np.int64)
+                may[~may] = self._reach.has_any(stakes[~may], rounds)
+        return may
 
     def _binds(self, incident: Incident, stakes: np.ndarray, t_s: np.ndarray, last_s: np.ndarray) -> np.ndarray:
         """Decided from times alone: nothing that a stake claims can excuse it."""

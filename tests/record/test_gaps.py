@@ -1,0 +1,86 @@
+"""A record with gaps never passes as whole."""
+
+import shutil
+
+import pytest
+
+from icestake.record.check import check_runs
+from icestake.record.machines import USAGE_FILE
+from icestake.record.writer import RecordWriter
+from tests.record.planted import Planted, breaches, disc, only
+from tests.record.test_check import run_check
+
+
+def without(numbers, stakes):
+    return only(numbers, stakes, lambda *_: None)
+
+
+@pytest.mark.parametrize("engine", ["sim", "processes"])
+@pytest.mark.parametrize(("numbers", "stakes"), [(range(3, 21), range(1, 40)), ([7], [1]), (range(5, 15), range(40))])
+def test_a_running_stake_without_a_row_is_a_breach(tmp_path, engine, numbers, stakes):
+    (run,) = Planted(tmp_path, rounds=20).write(without(numbers, stakes))
+    if engine == "sim":
+        shutil.rmtree(run / "hosts")
+    assert breaches(check_runs(run, central=False))[0] == ("honest", "silent", numbers[0], f"s{stakes[0]}")
+
+
+@pytest.mark.parametrize("first", [1, 3])
+@pytest.mark.parametrize("engine", ["sim", "processes"])
+def test_a_finished_run_whose_stakes_all_stopped_is_not_one_in_progress(tmp_path, engine, first):
+    (run,) = Planted(tmp_path, rounds=20, health={"last_s": 1200}).write(without(range(first, 21), range(40)))
+    if engine == "sim":
+        shutil.rmtree(run / "hosts")
+        (run / USAGE_FILE).write_text("{}")
+    assert check_runs(run, central=False).promises["honest"].counts["silent"] == 40
+
+
+def test_a_record_with_no_round_is_refused(tmp_path):
+    result = run_check(*Planted(tmp_path).write(without(range(9), range(40))))
+    assert (result.exit_code, "no whole round" in result.output) == (2, True)
+
+
+@pytest.mark.parametrize(
+    ("health", "stakes", "holds"),
+    [
+        ({"skipped_rounds": 5}, range(40), True),
+        ({"skipped_rounds": 3}, range(40), False),
+        ({"skipped_wakes": 5}, [3], True),
+        ({"skipped_wakes": 4, "unexpected_deaths": 1}, [3], True),
+        ({"skipped_wakes": 5}, [3, 4], False),
+        ({"last_s": 240}, range(40), True),  # it was killed then
+    ],
+)
+def test_only_as_many_rounds_as_a_host_reports_lost_are_excused_and_they_are_counted(tmp_path, health, stakes, holds):
+    report = Planted(tmp_path, rounds=20, health=health).check(without(range(5, 10), stakes))
+    assert report.holds == holds
+    assert report.promises["honest"].figures["stake_rounds_not_run"] == holds * 5 * len(stakes)
+    assert report.text().endswith("Partly unchecked: honest." if holds else "Broken: honest.")
+
+
+@pytest.mark.parametrize(
+    ("is_closed", "part", "is_refused"), [(True, 1, True), (True, 2, True), (False, 1, True), (False, 2, False)]
+)
+def test_a_missing_part_is_refused_unless_a_running_folder_was_copied_before_it(tmp_path, is_closed, part, is_refused):
+    (run,) = Planted(tmp_path).write()
+    writer = RecordWriter(run, "other", flush_rows=1)
+    for t_s in (10.0, 20.0, 30.0):
+        writer.traffic(t_s, "s1", 20)
+    if is_closed:
+        writer.close()
+    (path := sorted((run / "traffic").glob("other-*"))[part]).unlink()
+    result = run_check(run)
+    assert (result.exit_code, path.name in result.output) == (2 * is_refused, is_refused)
+
+
+def test_a_sim_in_progress_is_judged_as_far_as_all_its_workers_have_written(tmp_path):
+    (run,) = Planted(tmp_path, rounds=40).write(without(range(41), range(40)))
+    shutil.rmtree(run / "hosts")
+    (run / "run.json").write_text((run / "run.json").read_text().replace("{", '{"engine": "sim",', 1))
+    for rounds, stakes in ((12, range(20)), (30, range(20, 40))):
+        writer = RecordWriter(run, "worker")
+        for number in range(rounds):
+            for i in stakes:
+                writer.estimate(60.0 * number + 30, f"s{i}", disc(i))
+        writer.flush()
+    report = check_runs(run, central=False)
+    assert (report.run.rounds, report.holds) == (11, True)
