@@ -86,7 +86,7 @@ With the default radio, four layouts gave the same figures before and after.
 - At 900 bytes an hour, 158 rounds do not refill a fifth of the disks: 69 and 119 readings were at one end only
   when two runs ended, against 85 and 152 before.
 
-## A reading in use when extreme loss begins: not mended
+## A reading in use when extreme loss begins
 
 In about 3 campaign seeds of 1,000, such as 307 and 412, a first reading is used at once, and a fault that loses about nine frames in ten begins before it is delivered. Nothing that the
 stake has seen could tell it so.
@@ -101,6 +101,6 @@ On 16 layouts of 300 stakes, a stake was closed for 5.9 rounds as it is, and for
 
 Only the last option keeps the promise, and it deletes three rules. It was taken out again because it changes every seeded run, and eight tests of the estimator and the alarms then fail. Those
 that were traced are tails of their own parts: a crowd's coverage of 84% in its tenth round, one stake misleading for a round beside a bad receiver, and a false `lost` at a storm's edge. Whether waiting makes
-such tails likelier was not measured. They should be mended, and the wait put back.
+such tails likelier was not measured. The wait has since been [put back](using-a-reading-before-its-answer.md).
 
 A flood of submissions at 30% loss was late in 1 seed of 16. Since every answer of a frame is repeated, and not only its last, 48 fresh floods have none late; the slowest took 29 rounds.

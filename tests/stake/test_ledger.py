@@ -88,9 +88,9 @@ def test_a_reading_starved_of_frames_is_overdue_but_one_for_a_dead_peer_is_not()
     assert (ledger.urgency(40 * ROUND_S), ledger.overdue(40 * ROUND_S)) == (2, False)
 
 
-@pytest.mark.parametrize("supply", [Supply.LOSSY, Supply.POOR])
+@pytest.mark.parametrize("supply", list(Supply))
 @pytest.mark.parametrize("restart", [False, True])
-def test_without_an_ample_supply_a_reading_is_used_only_once_it_is_acknowledged(supply, restart):
+def test_a_reading_is_used_only_once_it_is_acknowledged(supply, restart):
     a, b, disk = address("a"), address("b"), MemoryDisk("a")
     asker, peer = (
         Ledger(a, disk, ROUND_S, 0.0, Means(supply=supply)),
@@ -113,7 +113,7 @@ def test_without_an_ample_supply_a_reading_is_used_only_once_it_is_acknowledged(
     assert asker.may_range([b], 140.0) == {b}
 
 
-@pytest.mark.parametrize(("supply", "free"), [(Supply.AMPLE, {2, 3}), (Supply.LOSSY, {3}), (Supply.POOR, set())])
+@pytest.mark.parametrize(("supply", "free"), [(Supply.AMPLE, {3}), (Supply.LOSSY, {3}), (Supply.POOR, set())])
 def test_an_unanswered_reading_holds_up_more_ranging_the_scarcer_the_supply(supply, free):
     ledger = Ledger(1, MemoryDisk("a"), ROUND_S, 0.0, Means(supply=supply))
     ledger.measured(2, 0.0, 50.0)

@@ -175,3 +175,13 @@ def test_every_answer_of_a_frame_is_repeated_in_the_next():
     for now_s in (0.0, ROUND_S, 2 * ROUND_S):
         section = outbox.compose(now_s, 200)
         assert all(code in section for code in codes)
+
+
+@pytest.mark.parametrize("seed", range(4))
+def test_readings_in_use_are_acknowledged_in_time_though_nine_frames_in_ten_are_then_lost(seed):
+    net, rng = Net(grid(5), gps=("0,0", "0,4", "4,0", "4,4"), seed=seed).run(1), random.Random(seed)
+    net.tamper = lambda name, frames: [frame for frame in frames if rng.random() > 0.9]
+    peers = (peer for stake in net.run(31).stakes.values() for peer in stake.neighbours.peers.values())
+    used = {reading for peer in peers for reading in peer.readings}
+    acks = {reading for outputs in net.outputs.values() for output in outputs for reading in output.acks}
+    assert len(used) > 50 and used <= acks

@@ -44,7 +44,6 @@ class Exchange:
         self._own, self._round_s, self._supply, self._admission = own, round_s, means.supply, admission
         self._unsure_before_s = unsure_s
         self._last_offers_s = min(disk.evidence_s() or math.inf, unsure_s) - ACK_ROUNDS * round_s
-        self.held_back: set[Reading] = set()  # measured here, and kept from the estimator until they are answered
         self._acked_early: set[Reading] = set()
         self._released: list[Reading] = []  # mine, just confirmed, and kept from the estimator until now
         self.abandon()
@@ -57,23 +56,17 @@ class Exchange:
 
     def abandon(self) -> None:
         """Forgets all that waited for a commit. Peers and clients will repeat themselves."""
-        self.held_back.difference_update(entry.reading for entry in self.book.waiting)
         self.book.discard()
         self._waiting = Synced([], [], [])
         self._answers: list[tuple[Reply, bytes, bool, int]] = []
 
-    def measured(self, reading: Reading, at_once: bool) -> None:
+    def measured(self, reading: Reading) -> None:
         entry, link = Entry(reading.b, reading, unconfirmed=True), self.outbox.links.get(reading.b)
         offers = sum(not each.key for each in link.offers.owed) if link else 0
         if offers < MAX_UNCONFIRMED_PER_PEER and self.book.version_of(entry) is None:
             self.book.add(entry)
-            if at_once and not self.waits_for_answer(reading):
-                self._waiting.fresh.append(reading)
-            else:
-                self.held_back.add(reading)
 
-    def waits_for_answer(self, reading: Reading) -> bool:
-        """Whether the asker's estimator may have a reading only once it is at both ends. Then it can be refused."""
+    def can_be_refused(self, reading: Reading) -> bool:
         return bool(reading.key) or self._supply is not Supply.AMPLE
 
     def submit(self, reading: Reading, now_s: float) -> bool:
@@ -171,7 +164,7 @@ class Exchange:
             if entry.is_copy(self._own):
                 copies.setdefault(entry.peer, []).append(entry)
             else:
-                self.outbox.offer(entry, now_s, is_used=entry.reading not in self.held_back and not entry.reading.key)
+                self.outbox.offer(entry, now_s)
         for peer, lodged in copies.items():
             self.outbox.owe(peer, sorted(lodged, key=lambda entry: sorted(entry.reading[:2])), now_s)
 
@@ -195,7 +188,7 @@ class Exchange:
     def _take_offer(self, entry: Entry, batch: Batch, heard_s: float) -> None:
         reading, held = entry.reading, self.book.version_of(entry)
         reply: Reply | None = Reply.HELD
-        if held is None and self.waits_for_answer(reading):
+        if held is None and self.can_be_refused(reading):
             may_be_acked = (
                 batch.cargo is Cargo.REOFFER and not reading.key and reading.t_s < self._unsure_before_s + self._round_s
             )
@@ -212,7 +205,7 @@ class Exchange:
             # Only the answer to a first offer can wait for a ride. Other senders are about to repeat themselves.
             self.outbox.is_answer_urgent |= bool(reading.key)
             hurry = bool(reading.key) or reading.last_s < heard_s - self._round_s / 2
-            self._answers.append((reply, batch.code, hurry, 2 if reading.key else int(self._supply is Supply.LOSSY)))
+            self._answers.append((reply, batch.code, hurry, 2 if reading.key else int(self._supply is not Supply.POOR)))
 
     def _ack_if_unsure(self, reading: Reading) -> None:
         """Takes a reading that is now known to be at both ends."""
@@ -257,9 +250,8 @@ class Exchange:
                     self._ack_if_unsure(reading)
             elif reply is Reply.HELD:
                 self.book.confirm(entry)
-                if reading in self.held_back or (self.waits_for_answer(reading) and not entry.is_copy(self._own)):
+                if not entry.is_copy(self._own):
                     self._released.append(reading)
-            elif self.waits_for_answer(reading) and not entry.is_copy(self._own):
+            elif self.can_be_refused(reading) and not entry.is_copy(self._own):
                 self.book.drop(entry)
                 self._admission.note_refusal(reading, reply, now_s)
-            self.held_back.discard(reading)

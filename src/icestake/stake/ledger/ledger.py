@@ -44,7 +44,6 @@ class Ledger:
     """
 
     def __init__(self, own_address: int, disk: Disk, round_s: float, now_s: float, means: Means | None = None) -> None:
-        """Unless the supply is ample, a reading measured here is kept from the estimator until it is answered."""
         self.evidence_s: float | None = None  # the stake keeps it current; it is saved along with other commits
         self.malformed = 0  # sections dropped
         self.idle_until_s = -math.inf
@@ -78,15 +77,15 @@ class Ledger:
         """Takes one ranging result as a reading."""
         self.record(Reading(self._own, peer, float(round(now_s)), range_m))
 
-    def record(self, reading: Reading, at_once: bool = True) -> None:
+    def record(self, reading: Reading) -> None:
         """Takes a measured reading, rounded to a centimetre. It counts once `sync` returns it.
 
-        That is when it is answered, unless it is wanted `at_once`, the supply is ample and this is the first life.
+        That is when it is answered. No radio can promise to deliver it in time, so it is not used on trust.
         """
         if reading.b != self._own and 0 <= reading.range_m <= packing.MAX_RANGE_M:
             self._taken, self.idle_until_s = True, -math.inf
             rounded = reading._replace(range_m=round(reading.range_m * 100) / 100)
-            self._attempt(lambda exchange: exchange.measured(rounded, at_once and not self._stamp))
+            self._attempt(lambda exchange: exchange.measured(rounded))
 
     def submit(self, now_s: float, key: str, peer: int, range_m: float) -> bool:
         """Takes a reading from outside, to be synced in the next wake. True once it is at both ends."""
@@ -251,10 +250,7 @@ class Ledger:
         supply, senders = self.means.supply, self.senders
         if self.load.saving or self.backlog > (0 if supply is Supply.POOR else MAX_BACKLOG) or self.overdue(now_s):
             return set()
-        most = 1 if supply is Supply.AMPLE else 0
-        held = {reading.b for reading in self._exchange.held_back} if self._exchange else ()
-        free = (each for each in peers if self.unconfirmed_with(each) <= most and each not in held)
-        return {each for each in free if not senders.is_refilling(each)}
+        return {each for each in peers if not (self.unconfirmed_with(each) or senders.is_refilling(each))}
 
     def recall(self, per_link: int) -> list[Reading]:
         """The newest readings of each link on the disk, oldest first, for an estimator that has just booted."""
@@ -263,7 +259,7 @@ class Ledger:
             book, newest = exchange.book, []
             for peer in sorted(book.tallies):
                 own = (entry for entry in book.log(peer) if not entry.is_copy(self._own))
-                usable = [e.reading for e in own if book.is_confirmed(e) or not exchange.waits_for_answer(e.reading)]
+                usable = [entry.reading for entry in own if book.is_confirmed(entry)]
                 newest += usable[max(len(usable) - per_link, 0) :]
             return sorted(newest, key=lambda reading: reading.t_s)
 
@@ -319,7 +315,7 @@ class Ledger:
         return exchange.spares.entries + [
             entry
             for entry in entries
-            if book.is_confirmed(entry) or entry.is_copy(self._own) or not exchange.waits_for_answer(entry.reading)
+            if book.is_confirmed(entry) or entry.is_copy(self._own) or not exchange.can_be_refused(entry.reading)
         ]
 
     def _sync(self, exchange: Exchange) -> None:

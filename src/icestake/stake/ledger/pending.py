@@ -17,6 +17,7 @@ from icestake.stake.ledger.log import LOG_BYTES
 from icestake.stake.ledger.packing import rough_bytes
 from icestake.stake.ledger.records import Cargo, Reply
 from icestake.stake.ports import Reading
+from icestake.stake.radio.budget import Supply
 
 NEVER = -math.inf
 NOTHING, RIDE_ALONG, OWN_FRAME = 0, 1, 2
@@ -30,7 +31,7 @@ OVERDUE_ROUNDS = 5  # of the 30 in which a reading must be acknowledged
 YIELD_ROUNDS = 10  # of those 30, in which a new reading gives way to repairs; after that they take turns
 FIRST_ROUNDS = 12, 30  # a submission of this age goes before repairs, if several peers wait
 HASTE_ROUNDS = 24  # of the 50 for a repair, after which a short one goes in every round
-USED_ROUNDS = 8, 32  # so does an offer of a reading that has been in use for this long
+SINGLE_ROUNDS = 8, 32  # so does an offer of a single result of this age, if the supply is ample
 LEISURE_ROUNDS = 4  # between batches of collected readings
 STALLED_TRIES = 4
 STALLED_SNUBS = 24  # a peer that talks but never answers has a failing disk ...
@@ -81,10 +82,10 @@ class Link:
         "offers",
         "peer",
         "repairs",
+        "single_s",
         "snubs",
         "tries",
         "unknown_s",
-        "used_s",
     )
 
     def __init__(self, peer: int) -> None:
@@ -95,7 +96,7 @@ class Link:
         self.doubted_s = NEVER  # when the peer was found to have restarted, or was given copies to keep
         self.unknown_s = 0.0  # for how long before that its restart had gone unheard
         self.offered_s: dict[Reading, float] = {}  # since when each offer has waited
-        self.used_s = -math.inf  # when the estimator last got one of them ahead of its answer
+        self.single_s = -math.inf  # when the last of them that is a single result was taken
         self.tries = 0  # since the peer was last heard
         self.snubs = 0  # times in a row that it was heard without an answer
 
@@ -153,12 +154,13 @@ class Outbox:
         self._changed()
         return self.links.get(peer) or self.links.setdefault(peer, Link(peer))
 
-    def offer(self, entry: Entry, now_s: float, is_used: bool) -> None:
+    def offer(self, entry: Entry, now_s: float) -> None:
         link = self.link(entry.peer)
         link.offers.put(entry.reading, Cargo.OFFER)
         link.offered_s[entry.reading] = now_s
         self._has_submissions |= bool(entry.reading.key)
-        link.used_s = now_s if is_used else link.used_s
+        if entry.reading.count == 1 and not entry.reading.key and self._means.supply is Supply.AMPLE:
+            link.single_s = now_s
 
     def owe(self, peer: int, entries: Iterable[Entry], now_s: float, instead: bool = False) -> None:
         """Takes entries in the order of the log. They go newest first, and the collected last."""
@@ -435,7 +437,7 @@ class Outbox:
             rounds = PATIENT_ROUNDS
         if size < LEAST_ROOM and link.tries <= 2 * self._means.tries and link.is_late(now_s, self._round_s):
             rounds = 1  # the last few need every chance
-        if lane is link.offers and USED_ROUNDS[0] <= (now_s - link.used_s) / self._round_s < USED_ROUNDS[1]:
+        if lane is link.offers and SINGLE_ROUNDS[0] <= (now_s - link.single_s) / self._round_s < SINGLE_ROUNDS[1]:
             rounds = 1
         if size > LEAST_ROOM or lane is link.repairs:  # a needless repeat would be long, so it waits for a slow answer
             rounds += self._crossing_s // self._round_s

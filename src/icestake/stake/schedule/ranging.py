@@ -12,7 +12,7 @@ from icestake.stake.ledger.packing import TICK_S
 from icestake.stake.model import Model
 from icestake.stake.ports import DAY_S, Reading
 from icestake.stake.radio.budget import Budget
-from icestake.stake.radio.link import RANGE_AGAIN_S, SINGLE_SIGMAS, LinkRange, noise_m
+from icestake.stake.radio.link import RANGE_AGAIN_S, LinkRange, noise_m
 from icestake.stake.radio.neighbours import CHECKED, MODES, MUTUAL, Neighbours, Peer
 from icestake.stake.schedule.interval import Interval, Result
 from icestake.stake.schedule.ration import Ration
@@ -29,7 +29,6 @@ TREND_SIGMAS = 1.5  # ... or by so many of the trend's own deviations, or each f
 BLURRED = 0.4  # of a link's whole error, bias included: a trend that is this sure needs no early reading
 SUSPECT, MAX_PROBES, PROBE_ROUNDS = 0.55, 4, 2  # results this near to being off the trend are soon followed by more
 NOISE_RESULTS = 30  # the radio's own noise is learnt over about so many
-SUCCESS_TRIES, LEAST_SUCCESS = 8, 0.45  # if fewer exchanges work, no reading can count on a timely answer
 REPLAN_ROUNDS = 60
 PRESSING_CHECKS = 3  # after a boot
 
@@ -50,8 +49,6 @@ class Ranger:
         self._watch_s = math.inf if replayed else max((WATCH_ROUNDS - 0.5) * model.round_s, affordable_s)
         self._noise_m2 = self._least_noise_m2 = noise_m(model) ** 2
         self._blurred_m2 = max(noise_m(model), BLURRED * model.link_sigma_m) ** 2
-        self._jump_m = SINGLE_SIGMAS * noise_m(model)
-        self._success = 1.0  # the share of the last exchanges that worked
         self._terms: object = None  # that the intervals' `due_s` were worked out on
         self._booted_s = self._result_s = math.inf
         self._stirred_s = -math.inf
@@ -80,15 +77,14 @@ class Ranger:
         """Takes one result for each address chosen. Returns whether the ledger has new readings to sync."""
         self.results, is_new = [], False
         for peer, range_m in zip(self._asked, ranges_m, strict=True):
-            self._success += ((range_m is not None) - self._success) / SUCCESS_TRIES
             if range_m is not None and self._neighbours.plausible(range_m):
                 self.results.append((peer, range_m))
                 peer.tries, self._result_s, self._checks = 0, now_s, self._checks + 1
         for peer, range_m in self.results:
-            readings, is_news = self._digest(peer, now_s, range_m)
+            readings = self._digest(peer, now_s, range_m)
             self._intervals[peer].due_s = None
             for reading in readings:
-                self._ledger.record(reading, at_once=is_news and self._success > LEAST_SUCCESS)
+                self._ledger.record(reading)
                 is_new = True
         return is_new
 
@@ -187,33 +183,33 @@ class Ranger:
         slot_s = interval.slot_s if self._replayed else max(interval.slot_s, link.t_s + gap_s - DAY_S)
         return min(interval.probe_s, link.t_s + wait_s, slot_s)
 
-    def _digest(self, peer: Peer, now_s: float, range_m: float) -> tuple[list[Reading], bool]:
-        """The readings that a result completes, and whether they are too important to wait for their answer."""
+    def _digest(self, peer: Peer, now_s: float, range_m: float) -> list[Reading]:
+        """The readings that a result completes."""
         link, interval, gap_s = peer.link, self._interval(peer, now_s), self._ration.gap_s(peer)
         is_mine, is_slot = self._is_mine(peer), now_s >= interval.slot_s
         interval.probe_s = math.inf
         if is_slot:
             interval.slot_s = self._next_slot_s(peer, now_s)
         if gap_s == math.inf:
-            return [], False
+            return []
         interval.add(Result(now_s, range_m, is_slot or not is_mine))
         if not interval.results:
-            return [], False
+            return []
         is_young = link and link.results < YOUNG_RESULTS and self._ration.affords_single(peer)
         if link is None or link.disputed or is_young or self._replayed:
-            return interval.close(1), link is None or link.disputed or abs(range_m - link.at(now_s)) > self._jump_m
+            return interval.close(1)
         tolerance_m = min(TOLERANCE_M * max(gap_s / DAY_S, 1.0), MOST_TOLERANCE_M)
         tolerance_m = max(tolerance_m, min(TREND_SIGMAS * math.sqrt(link.variance_m2(now_s)), MOST_TOLERANCE_M))
         departure, newest = interval.departure(link, self._learn_noise_m(interval, link), tolerance_m)
         if departure > 1.0:
-            return interval.close(newest), True
+            return interval.close(newest)
         interval.probes = interval.probes + 1 if departure > SUSPECT else 0
         if 0 < interval.probes <= MAX_PROBES:
             interval.probe_s = now_s + (PROBE_ROUNDS - 0.5) * self._model.round_s
         self._neighbours.table[peer.slot, CHECKED] = now_s
         if self._is_blurred(peer, interval, link, gap_s):
-            return interval.close(int(interval.pause_s > 2 * self._period_s)), False
-        return interval.close() if self._is_over(interval, link, gap_s, is_mine) else [], False
+            return interval.close(int(interval.pause_s > 2 * self._period_s))
+        return interval.close() if self._is_over(interval, link, gap_s, is_mine) else []
 
     def _is_blurred(self, peer: Peer, interval: Interval, link: LinkRange, gap_s: float) -> bool:
         """Whether a young trend has been carried so far that the newest result alone would give the range better."""
