@@ -165,6 +165,7 @@ class Life:
         """Updates the belief. Returns the frames to send, and the estimate."""
         neighbours = self.neighbours
         self.footing.review()
+        self._framer.spacing = neighbours.review_spacing()
         self.belief.errors.radio_jump_m = self.footing.radio_jump_m(now_s)
         self.belief.update(now_s, self.anchors.update(now_s))
         self._alarms.set(self._address, "ranging", self.belief.errors.radio_faulty)

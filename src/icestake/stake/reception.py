@@ -57,7 +57,7 @@ class Reception:
         neighbours, hear, bodies = self._neighbours, self._ledger.hear, self._bodies
         peers, absent_s = neighbours.peers, now_s - neighbours.absent_s
         for message in messages:
-            sender, boot, t_s, _, body, has_gps, _, _ = message
+            sender, boot, t_s, _, body, has_gps, _, _, spacing = message
             for_ledger = body[2 : 2 + body[1]] if len(body) > 1 and body[0] == wire.LEDGER else b""
             is_new_life, peer = hear(sender, for_ledger, t_s, boot), peers.get(sender)
             if peer is None or peer.boot != boot or peer.heard_s < absent_s:
@@ -66,8 +66,8 @@ class Reception:
                     continue
             if is_new_life:  # a restart that keeps its boot number shows only in this
                 self.missed = 0
-            if has_gps and not peer.has_gps:
-                peer.has_gps = True
+            if has_gps > peer.has_gps or (spacing and spacing != peer.spacing):
+                peer.has_gps, peer.spacing = has_gps or peer.has_gps, spacing or peer.spacing
                 neighbours.rank_peers()
             peer.heard_s = neighbours.heard_s = now_s
             bodies.append((peer, body, t_s))
@@ -99,7 +99,7 @@ class Reception:
         if peer is None:
             peer, ousted = neighbours.admit(message, now_s)
             if peer is None:
-                self._crowd.pass_over(message.sender)
+                self._crowd.pass_over(message.sender, message.spacing)
                 return None
             if ousted:
                 self._forget(ousted)

@@ -13,10 +13,12 @@ from icestake.stake.model import Model
 from icestake.stake.ports import Reading
 from icestake.stake.radio import wire
 from icestake.stake.radio.link import KEPT_READINGS, RANGE_AGAIN_M, RANGE_AGAIN_S, LinkRange, link_range
+from icestake.stake.radio.spacing import CLEAR, PACKED, UNTOLD, spacing_of
 
 MAX_PEERS = 16
 MAX_STRAYS = 32
 GPS_PEERS = 4  # places that GPS stakes get whatever their address, or in a crowd nobody would hear them
+CROWD_PEERS = 5  # places that a tight crowd keeps, however many stakes stand clear of it
 MAX_MODES = 2
 SPARSE_PEERS = 8
 ABSENT_ROUNDS = 40  # several heartbeats
@@ -51,7 +53,7 @@ class Peer:
     __slots__ = (
         "address", "altitude", "asked",
         "asked_s", "boot", "flat_m", "has_gps", "heard_s", "link", "listed_m", "met", "patch", "readings",
-        "slant_m", "slot", "tries",
+        "slant_m", "slot", "spacing", "tries",
     )  # fmt: skip
 
     def __init__(self, address: int, slot: int, met: int, message: wire.Message) -> None:
@@ -64,11 +66,14 @@ class Peer:
         self.listed_m = 0.0  # what the stake's range list has for it
         self.asked = self.tries = 0
         self.patch = b""
-        self.has_gps = False
+        self.has_gps, self.spacing = message.has_gps, message.spacing
 
 
 class Neighbours:
-    """Peers are the audible stakes of lowest address, so that the stakes of a crowd agree on one backbone."""
+    """Peers are the audible stakes of lowest address, so that the stakes of a crowd agree on one backbone.
+
+    GPS stakes come first. So do stakes that stand clear, where a tight crowd would take more than its places.
+    """
 
     def __init__(self, address: int, altitude: int, model: Model) -> None:
         self.address, self._altitude, self._model = address, altitude, model
@@ -88,6 +93,9 @@ class Neighbours:
         self.beliefs_heard = 0
         self._highest = -1  # the peer that is the first to be ousted
         self._gps_below = math.inf  # a GPS stake below this address has a place
+        self._clear_below: float = -1  # and so has one that stands clear
+        self.spacing = UNTOLD  # its own
+        self._spaced = True  # nothing has changed that it follows from
         self.review_round = 0  # when to look for links that want ranging; 0 after any change
         self._deaf_round = 0
         self.heard_s = self._noted_s = 0.0  # when any peer was last heard; the same as of the wake before
@@ -104,14 +112,19 @@ class Neighbours:
     @property
     def listens(self) -> bool:
         """Whether this stake is in a crowd, and outside its backbone."""
-        return self.crowded and self.address > self._highest
+        return self.crowded and not self._outranks(self.address, False, self.spacing)
+
+    def _outranks(self, address: int, has_gps: bool, spacing: int) -> bool:
+        """Whether such a stake comes before the last of the peers."""
+        is_favoured = (has_gps and address < self._gps_below) or (spacing == CLEAR and address < self._clear_below)
+        return is_favoured or address < self._highest
 
     def admit(self, message: wire.Message, now_s: float) -> tuple[Peer | None, Peer | None]:
         """Considers a stake that is not a peer. Returns it as a peer if it is taken, and the peer that it ousted."""
         ousted = None
         if len(self.peers) == MAX_PEERS:
             self.crowded = True
-            wanted = message.sender < self._highest or (message.has_gps and message.sender < self._gps_below)
+            wanted = self._outranks(message.sender, message.has_gps, message.spacing)
             if not (wanted or (message.t_s > self.slept_s and self.vacancy(now_s))):
                 return None, None
             ousted = self._first_absent(now_s) or self.peers[self._highest]
@@ -141,10 +154,28 @@ class Neighbours:
         return next((peer for peer in self.peers.values() if self.absent(peer, now_s)), None)
 
     def rank_peers(self) -> None:
-        favoured = sorted(peer.address for peer in self.peers.values() if peer.has_gps)[:GPS_PEERS]
+        peers, bars = self.peers.values(), (self._highest, self._clear_below)
+        favoured = sorted(peer.address for peer in peers if peer.has_gps)[:GPS_PEERS]
         self._gps_below = favoured[-1] if len(favoured) == GPS_PEERS else math.inf
-        highest, self._highest = self._highest, max(self.peers.keys() - favoured, default=-1)
-        self.rankings += self._highest > highest
+        if self._beside_crowd or sum(peer.spacing == PACKED for peer in peers) > CROWD_PEERS:
+            places = MAX_PEERS - CROWD_PEERS - len(favoured)
+            clear = sorted({peer.address for peer in peers if peer.spacing == CLEAR}.difference(favoured))[:places]
+            self._clear_below = clear[-1] if len(clear) == places else math.inf
+            favoured += clear
+        self._highest, self._spaced = max(self.peers.keys() - favoured, default=-1), False
+        self.rankings += self._highest > bars[0] or self._clear_below > bars[1]
+
+    @property
+    def _beside_crowd(self) -> bool:
+        return self._clear_below >= 0
+
+    def review_spacing(self) -> int:
+        """Returns the stake's own."""
+        if not self._spaced:
+            radio_m, peers = self._model.range_m, self.peers.values()
+            links = [(peer.flat_m / radio_m, peer.spacing) for peer in peers if peer.link]
+            self.spacing, self._spaced = max(self.spacing, spacing_of(links, len(peers), self.crowded)), True
+        return self.spacing
 
     def absent(self, peer: Peer, now_s: float) -> bool:
         return now_s - peer.heard_s > self.absent_s
@@ -183,6 +214,7 @@ class Neighbours:
     def _measure(self, peer: Peer) -> None:
         link = peer.link = link_range(peer.readings, self._model)
         row, peer.tries, self.review_round = self.table[peer.slot], 0, 0
+        self._spaced = False
         row[CHECKED], row[SHAKE] = max(row[CHECKED], link.t_s), max(row[SHAKE], link.jump_m**2)
         self._set_range(peer, link)
 
@@ -254,9 +286,9 @@ class Neighbours:
         }
 
     def pack_list(self, ranges: dict[int, float]) -> bytes:
-        """A short list says that nobody else is in range. So a listener fills its own up with links to itself."""
-        own = tag_of(self.address)
-        filling = [(own, self._model.range_m)] * (MAX_PEERS - len(ranges)) * self.listens
+        """A short list says that nobody else is in range. So one from a crowd is filled up with links to its owner."""
+        own, is_partial = tag_of(self.address), self.listens or (self.crowded and self._beside_crowd)
+        filling = [(own, self._model.range_m)] * (MAX_PEERS - len(ranges)) * is_partial
         words = [own, len(ranges) + len(filling)]
         for tag, range_m in sorted(ranges.items()) + filling:
             words += (tag, min(round(range_m / self._model.range_unit_m), 0xFFFF))

@@ -7,9 +7,9 @@ from typing import NamedTuple
 
 from icestake.stake.ports import ADDRESS_BYTES, Frame
 
-VERSION = 6
+VERSION = 7
 _WHOLE, _FRAGMENT = VERSION << 1, VERSION << 1 | 1
-_HAS_GPS = 0x80  # in the format byte
+_VERSION_BITS, _SPACING_AT, _HAS_GPS = 0x1E, 5, 0x80  # in the format byte
 _CALM = 0x80  # in the serial byte
 _HEADER = struct.Struct("<BIHBBHH")  # format, address (low, high), boot, serial, altitude, tick
 TICKS = 0x5555  # ticks go round from 1 to this, plus this times the sender's standing; 0 claims no time
@@ -39,6 +39,7 @@ class Message(NamedTuple):
     has_gps: bool = False
     tick: int = 0
     calm: bool = False  # it need not wake a stake that sleeps
+    spacing: int = 0  # see `spacing`
 
 
 def altitude_code(altitude_m: float) -> int:
@@ -66,9 +67,9 @@ def sections(body: bytes) -> list[tuple[int, bytes]]:
     return out
 
 
-def plain_head(sender: int) -> bytes:
+def plain_format(spacing: int) -> bytes:
     """How every whole frame of a stake without GPS begins."""
-    return (sender << 8 | _WHOLE).to_bytes(1 + ADDRESS_BYTES, "little")
+    return bytes((_WHOLE | spacing << _SPACING_AT,))
 
 
 def survey_seed(box: tuple[float, float, float, float]) -> int:
@@ -84,7 +85,7 @@ class Framer:
         self._room = max_payload - FRAMING_BYTES
         self._frame_cost = FRAMING_BYTES + overhead
         self._serial = 0
-        self.has_gps, self.calm, self.tick = False, False, 0
+        self.has_gps, self.calm, self.tick, self.spacing = False, False, 0, 0
         self.max_body = max(min(self._room, MAX_SECTION_BODY), MIN_MESSAGE_BYTES)
 
     def cost(self, body_bytes: int) -> int:
@@ -110,7 +111,7 @@ class Framer:
 
     def _seal(self, form: int, body: bytes) -> bytes:
         low, high = self._sender & 0xFFFFFFFF, self._sender >> 32
-        form |= _HAS_GPS * self.has_gps
+        form |= _HAS_GPS * self.has_gps | self.spacing << _SPACING_AT
         data = _HEADER.pack(form, low, high, self._boot, self._serial, self._altitude, self.tick) + body
         return data + zlib.crc32(data, self._seed).to_bytes(_CHECKSUM_BYTES, "little")
 
@@ -129,7 +130,8 @@ class Deframer:
         seed = self._seed
         out: list[Message] = []
         for t_s, payload in frames:
-            if len(payload) < FRAMING_BYTES or payload[0] & 0x7E != _WHOLE or zlib.crc32(payload, seed) != RESIDUE:
+            is_ours = len(payload) >= FRAMING_BYTES and payload[0] & _VERSION_BITS == _WHOLE
+            if not is_ours or zlib.crc32(payload, seed) != RESIDUE:
                 self.dropped += 1
                 continue
             form, low, high, boot, serial, altitude, tick = _HEADER.unpack_from(payload)
@@ -139,7 +141,8 @@ class Deframer:
             if form & 1:
                 body = self._join((sender, boot, serial), t_s, payload[_BODY])
             if body is not None:
-                out.append(_new(Message, (sender, boot, t_s, altitude, body, form >= _HAS_GPS, tick, serial >= _CALM)))
+                has_gps, calm, spacing = form >= _HAS_GPS, serial >= _CALM, form >> _SPACING_AT & 3
+                out.append(_new(Message, (sender, boot, t_s, altitude, body, has_gps, tick, calm, spacing)))
         return out
 
     def _join(self, key: tuple[int, int, int], t_s: float, fragment: bytes) -> bytes | None:

@@ -4,39 +4,43 @@ from collections.abc import Sequence
 
 from icestake.stake.ledger.ledger import Ledger
 from icestake.stake.ledger.records import EVERYONE, STAMP_BYTES, STAMP_FLAG, tag
-from icestake.stake.ports import Frame
+from icestake.stake.ports import ADDRESS_BYTES, Frame
 from icestake.stake.radio import wire
 from icestake.stake.radio.air import CENSUS_ROUNDS, MAX_COUNTED
 from icestake.stake.radio.neighbours import Neighbours
 
-_HEAD = slice(len(wire.plain_head(0)))
-_BOOT = slice(_HEAD.stop, _HEAD.stop + 1)
+_SENDER = slice(1, 1 + ADDRESS_BYTES)
+_FORMAT_AND_BOOT = slice(0, _SENDER.stop + 1, _SENDER.stop)
 _KIND_AT = wire.BODY_AT  # a ledger section comes first, and opens with the stamp if there is one
 _STAMP_AT = _KIND_AT + wire.SECTION_BYTES
 _STAMP = slice(_STAMP_AT, _STAMP_AT + STAMP_BYTES)
 
 
+def _on_air(sender: int) -> bytes:
+    return sender.to_bytes(ADDRESS_BYTES, "little")
+
+
 class Crowd:
     """A bystander is a stake that was refused as a peer and owes the ledger no answer or sign of life.
 
-    Its frames are opened only if they name this stake, carry spares or show a new life. Every bystander is heard afresh
-    when a place among the peers may be open, and once in each census of the air.
+    Its frames are opened only if they name this stake, carry spares or show a new life or spacing. Every bystander is
+    heard afresh when a place among the peers may be open, and once in each census of the air.
     """
 
     def __init__(self, neighbours: Neighbours, ledger: Ledger) -> None:
         self._neighbours, self._ledger, self._tag = neighbours, ledger, tag(neighbours.address)
-        self._lives: dict[bytes, bytes] = {}  # of the bystanders, by the head of their frames
+        self._lives: dict[bytes, bytes] = {}  # of the bystanders, after their format byte, by their addresses
         self._rankings = 0
 
-    def pass_over(self, sender: int) -> None:
+    def pass_over(self, sender: int, spacing: int) -> None:
         """Takes a stake that was refused as a peer, once the ledger has heard its frame.
 
         Each frame of one that is refilling prolongs a jammed crowd's hush, so those are all opened.
         """
         if self._ledger.load.jammed and self._ledger.senders.is_refilling(sender):
-            self._lives.pop(wire.plain_head(sender), None)
+            self._lives.pop(_on_air(sender), None)
         elif len(self._lives) < MAX_COUNTED:
-            self._lives[wire.plain_head(sender)] = self._ledger.senders.lives[sender]
+            self._lives[_on_air(sender)] = wire.plain_format(spacing) + self._ledger.senders.lives[sender]
 
     def sift(self, frames: Sequence[Frame], now_s: float) -> Sequence[Frame]:
         """The frames that are worth opening. Call it once in every wake."""
@@ -47,13 +51,14 @@ class Crowd:
             self._rankings = neighbours.rankings
             lives.clear()
         for sender in (*self._ledger.awaited, *self._ledger.senders.unheard):
-            lives.pop(wire.plain_head(sender), None)
+            lives.pop(_on_air(sender), None)
         return [
             frame
             for frame in frames
             if len(data := frame[1]) < wire.FRAMING_BYTES
-            or lives.get(data[_HEAD])
-            != data[_BOOT] + (data[_STAMP] if data[_STAMP_AT] >= STAMP_FLAG and data[_KIND_AT] == wire.LEDGER else b"")
+            or lives.get(data[_SENDER])
+            != data[_FORMAT_AND_BOOT]
+            + (data[_STAMP] if data[_STAMP_AT] >= STAMP_FLAG and data[_KIND_AT] == wire.LEDGER else b"")
             or data.find(own_tag) >= 0
             or data.find(EVERYONE) >= 0
         ]

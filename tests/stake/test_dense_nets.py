@@ -1,0 +1,52 @@
+"""A tight net of stakes must not fill every place among the peers of the stakes around it."""
+
+import cmath
+
+import pytest
+
+from icestake.stake.ports import address
+from icestake.stake.radio.spacing import CLEAR, HEMMED, PACKED, UNTOLD, spacing_of
+from tests.stake.net import Net, grid
+
+GRID = grid(4, 50.0)
+# Its addresses are all below the grid's, as those of a few in any large net are.
+NAMES = sorted((f"net {i}" for i in range(2000)), key=address)[:20]
+NET = {name: 70 + 80j + 3 * cmath.rect(1, 0.3) * complex(i % 5, i // 5) for i, name in enumerate(NAMES)}
+
+
+@pytest.fixture(scope="module")
+def net():
+    return Net(GRID | NET).run(30)
+
+
+def test_stakes_beside_a_tight_net_keep_their_other_neighbours(net):
+    clear = [name for name, place in GRID.items() if min(abs(place - each) for each in NET.values()) > 30]
+    assert len(clear) >= 12
+    for name in GRID | NET:
+        peers = net.stakes[name].neighbours.peers
+        heard = [address(other) for other in clear if net.linked(name, other)]
+        assert sum(each in peers for each in heard) >= min(len(heard), 11), name
+
+
+def test_a_survey_with_a_tight_net_maps_and_comes_back_after_a_restart(net):
+    assert all(map(net.is_open, net.places))
+    for name in net.places:
+        net.boot(name)
+    net.run(25)
+    assert all(map(net.is_open, net.places))
+
+
+@pytest.mark.parametrize(
+    ("links", "peers", "crowded", "spacing"),
+    [
+        ([(0.1, UNTOLD)] * 4, 16, True, PACKED),
+        ([(0.2, PACKED)] + [(0.6, PACKED)] * 15, 16, True, HEMMED),
+        ([(0.4, PACKED)] * 16, 16, True, CLEAR),
+        ([(0.4, PACKED)] * 6, 16, True, UNTOLD),
+        ([(0.9, PACKED)] * 3, 16, True, UNTOLD),
+        ([(0.1, UNTOLD)] + [(0.6, CLEAR)] * 7, 8, False, CLEAR),
+        ([], 0, False, UNTOLD),
+    ],
+)
+def test_a_stake_claims_to_stand_clear_only_if_enough_ranges_show_it(links, peers, crowded, spacing):
+    assert spacing_of(links, peers, crowded) == spacing
