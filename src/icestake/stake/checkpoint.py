@@ -10,58 +10,67 @@ from typing import NamedTuple
 
 import numpy as np
 
-from icestake.stake.core.particles import PARTICLES, Cloud
+from icestake.stake.bp.meshes import Saved
+from icestake.stake.core.particles import PARTICLES
 from icestake.stake.gnss.receiver import Track
 from icestake.stake.gnss.station import Station
 from icestake.stake.ledger.disk import Changes, Disk, DiskError
 from icestake.stake.model import Model
 
-VERSION = 1
+VERSION = 2
 SAVE_ROUNDS = 15
 TRACK_VALID_M = 30.0  # a track expires when the fastest ice could have moved this far ...
 CLOUD_VALID_M = 1.2  # ... and a cloud much sooner, because the ice shears the mesh out of its saved shape
-_HEAD = struct.Struct("<B?8d")  # version, whether there is a track, time, and the track
+_HEAD = struct.Struct("<BH?8d")  # version, the era of the mesh, whether there is a track, time, and the track
 _CLOUD_BYTES = 16 * (PARTICLES + 1)
 _ALARM_SLOT = "gps alarm"
 
 
 class Checkpoint(NamedTuple):
-    cloud: Cloud | None
-    track: Track | None
+    saved: Saved | None = None
+    track: Track | None = None
     beacons: bytes = b""  # as `Beacons.remember` gave them, with the cloud
 
 
+_EMPTY = Checkpoint()
+
+
+def _seal(body: bytes, model: Model) -> bytes:
+    """The records are in units that follow from the box, the round and the data sheet. Under others they fail this."""
+    return zlib.crc32(body, zlib.crc32(repr(model).encode())).to_bytes(4, "little")
+
+
 def save_checkpoint(
-    disk: Disk, now_s: float, evidence_s: float | None, cloud: Cloud | None, track: Track | None, beacons: bytes = b""
+    disk: Disk, now_s: float, evidence_s: float | None, model: Model, memo: Checkpoint = _EMPTY
 ) -> None:
+    saved, track, beacons = memo
     t_s, position, velocity, noise_m, speed_sigma = track or Track(0.0, 0.0j, 0.0j, 0.0, 0.0)
     parts = position.real, position.imag, velocity.real, velocity.imag
-    data = _HEAD.pack(VERSION, track is not None, now_s, t_s, *parts, noise_m, speed_sigma)
-    if cloud is not None:
-        data += cloud.astype("<c16").tobytes() + beacons
+    data = _HEAD.pack(VERSION, saved.era if saved else 0, track is not None, now_s, t_s, *parts, noise_m, speed_sigma)
+    if saved:
+        data += saved.cloud.astype("<c16").tobytes() + beacons
     with contextlib.suppress(DiskError):  # the ledger reports a failing disk
-        disk.commit(Changes(evidence_s=evidence_s, memo=data + zlib.crc32(data).to_bytes(4, "little")))
+        disk.commit(Changes(evidence_s=evidence_s, memo=data + _seal(data, model)))
 
 
 def load_checkpoint(disk: Disk, now_s: float, model: Model) -> Checkpoint:
-    """An empty one if there is none, or it is damaged or too old."""
+    """An empty one if there is none, or it is damaged, too old, or from other settings."""
     try:
         data = disk.memo()
     except DiskError:
         data = b""
     body = data[:-4]
-    if len(body) < _HEAD.size or zlib.crc32(body).to_bytes(4, "little") != data[-4:] or body[0] != VERSION:
-        return Checkpoint(None, None)
-    _, has_track, saved_s, t_s, x, y, vx, vy, noise_m, speed_sigma = _HEAD.unpack_from(body)
+    if len(body) < _HEAD.size or _seal(body, model) != data[-4:] or body[0] != VERSION:
+        return _EMPTY
+    _, era, has_track, saved_s, t_s, x, y, vx, vy, noise_m, speed_sigma = _HEAD.unpack_from(body)
     moved_m = (now_s - saved_s) * model.bound_m_per_s
     if not 0 <= moved_m <= TRACK_VALID_M:
-        return Checkpoint(None, None)
-    has_cloud = len(body) >= _HEAD.size + _CLOUD_BYTES and moved_m <= CLOUD_VALID_M
-    return Checkpoint(
-        np.frombuffer(body, "<c16", PARTICLES + 1, offset=_HEAD.size).astype(np.complex128) if has_cloud else None,
-        Track(t_s, complex(x, y), complex(vx, vy), noise_m, speed_sigma) if has_track else None,
-        body[_HEAD.size + _CLOUD_BYTES :],
-    )
+        return _EMPTY
+    saved = None
+    if len(body) >= _HEAD.size + _CLOUD_BYTES and moved_m <= CLOUD_VALID_M:
+        saved = Saved(np.frombuffer(body, "<c16", PARTICLES + 1, offset=_HEAD.size).astype(np.complex128), era)
+    track = Track(t_s, complex(x, y), complex(vx, vy), noise_m, speed_sigma) if has_track else None
+    return Checkpoint(saved, track, body[_HEAD.size + _CLOUD_BYTES :])
 
 
 class ReceiverAlarm:

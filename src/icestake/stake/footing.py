@@ -71,6 +71,7 @@ class Footing:
         self._opened_s, self._opened, self._doubted = 0.0, 0, math.inf
         self._former_m: dict[Peer, float] = {}  # these links' ranges before they all jumped alike ...
         self._jumped_s = -math.inf  # ... at this time
+        self._era = choice.era  # of the mesh that the meetings are in
         self._noise_m = WILD_SIGMAS * noise_m(model)
 
     @property
@@ -124,6 +125,8 @@ class Footing:
 
     def move(self) -> Move | None:
         """Whether the stake has been moved. Call it at the start of a wake."""
+        if self._era != self._choice.era:
+            self._era, self._strangers, self._misplaced = self._choice.era, {}, set()
         if not self._is_open:
             return None
         self._meet_strangers()

@@ -6,6 +6,7 @@ from icestake.stake.atlas.atlas import Atlas
 from icestake.stake.bootstrap.anchors import Anchors
 from icestake.stake.bp.belief import Belief
 from icestake.stake.bp.censor import Censor
+from icestake.stake.bp.meshes import Saved
 from icestake.stake.bp.mode import NOW
 from icestake.stake.checkpoint import SAVE_ROUNDS, Checkpoint, ReceiverAlarm, load_checkpoint, save_checkpoint
 from icestake.stake.clock.timekeeper import Timekeeper
@@ -76,16 +77,16 @@ class Life:
         self.anchors = anchors = Anchors(neighbours, outbox, model, first_frame_id)
         self._receiver_alarm = ReceiverAlarm(anchors.station, disk)
         alarms.set(own, "gps", self._receiver_alarm.raised)
-        memo = Checkpoint(None, None) if move else load_checkpoint(disk, now_s, model)
+        memo = Checkpoint() if move else load_checkpoint(disk, now_s, model)
         anchors.beacons.own_echo, anchors.beacons.remembered = memo.track, memo.beacons
         self._use(ledger.recall(KEPT_READINGS))
         ledger.copies.hears = anchors.frame.is_listed
-        self.belief = belief = Belief(neighbours, anchors, model, without, memo.cloud)
+        self.belief = belief = Belief(neighbours, anchors, outbox, model, without, memo.saved)
         restarted_s = now_s if now_s >= FIRST_BOOT_ROUNDS * model.round_s else None
         self.footing = Footing(neighbours, anchors.frame, belief.choice, outbox, model, restarted_s, move)
         self._censor = Censor(belief, anchors, outbox, model, own, always="censoring" in without)
         if ledger.evidence_s is None:  # so that age keeps counting even if this life stores nothing else
-            save_checkpoint(disk, now_s, now_s, None, None)
+            save_checkpoint(disk, now_s, now_s, model)
         evidence_s = now_s if ledger.evidence_s is None else min(ledger.evidence_s, now_s)
         self._publisher = Publisher(belief.choice, belief.errors.slip, anchors, model, evidence_s, without)
         self._atlas = Atlas(neighbours, alarms, budget, model, seed, "atlas" not in without)
@@ -182,7 +183,7 @@ class Life:
         if neighbours.every(SAVE_ROUNDS, self._address) and self._heard:
             self._save()
         if self._publisher.evidence_s < (self.ledger.evidence_s or 0.0):  # or a restart would make its age fall
-            save_checkpoint(self._disk, now_s, self._publisher.evidence_s, None, None)
+            save_checkpoint(self._disk, now_s, self._publisher.evidence_s, self._model)
         self.ledger.evidence_s = self._publisher.evidence_s  # only now: this wake's estimate may never get out
         neighbours.woke_round = neighbours.round
         return payloads, estimate
@@ -222,8 +223,9 @@ class Life:
         modes, receiver = self.belief.modes, self.anchors.receiver
         if len(modes) == 1:
             track = receiver.track(receiver.fixed_s) if receiver else None
-            saved = modes[0].rows[NOW], track, self.anchors.beacons.remember()
-            save_checkpoint(self._disk, self._now_s, self.ledger.evidence_s, *saved)
+            saved = Saved(modes[0].rows[NOW], self.belief.choice.era)
+            memo = Checkpoint(saved, track, self.anchors.beacons.remember())
+            save_checkpoint(self._disk, self._now_s, self.ledger.evidence_s, self._model, memo)
 
     def _unheard(self) -> bool:
         """In a crowd most stakes are nobody's peer. They listen, and leave the air to the backbone."""

@@ -76,7 +76,10 @@ class Reception:
         peers, readers = self._neighbours.peers, self._readers
         for peer, body, t_s in self._bodies:
             if peers.get(peer.address) is peer:
-                for kind, section in wire.sections(body):
+                sections = dict(wire.sections(body))
+                if not self._belief.choice.shares_mesh(peer, sections, now_s, t_s):
+                    sections = {kind: each for kind, each in sections.items() if kind not in wire.OF_A_MESH}
+                for kind, section in sections.items():
                     if kind == wire.BELIEF and self._hears_beliefs:
                         self._neighbours.take_belief(peer, section, now_s - t_s)
                     elif kind in readers:

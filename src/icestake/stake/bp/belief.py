@@ -11,13 +11,15 @@ from icestake.stake.bp.choice import Choice
 from icestake.stake.bp.datum import Datum
 from icestake.stake.bp.error_model import ErrorModel
 from icestake.stake.bp.gait import PLAIN, SETTLING, Gait, gait_of
+from icestake.stake.bp.meshes import Meshes, Saved
 from icestake.stake.bp.messages import Messages
 from icestake.stake.bp.mode import MOMENTUM, SHIFT, STEP, TOLD, Mode, advance, coast
 from icestake.stake.bp.tie_point import Tie, TiePoint
 from icestake.stake.core.gaussian import Gaussian
-from icestake.stake.core.particles import Cloud, new_clouds
+from icestake.stake.core.particles import new_clouds
 from icestake.stake.model import Model
 from icestake.stake.radio.neighbours import MAX_PEERS, Neighbours
+from icestake.stake.radio.outbox import Outbox
 
 SLACK = 1.2  # a mode is pulled to the anchors' image only if its variance is this many times theirs
 CROWD_MOMENTUM_M = (
@@ -29,13 +31,20 @@ CORE_PEERS = 12  # a crowded stake with fewer two-way links to the mesh's core i
 
 class Belief:
     def __init__(
-        self, neighbours: Neighbours, anchors: Anchors, model: Model, without: frozenset[str], saved: Cloud | None
+        self,
+        neighbours: Neighbours,
+        anchors: Anchors,
+        outbox: Outbox,
+        model: Model,
+        without: frozenset[str],
+        saved: Saved | None,
     ) -> None:
         self._neighbours, self._anchors, self._model, self._without = neighbours, anchors, model, without
         self._messages = Messages(neighbours, model, anchors.own_draws)
         self._datum = Datum(anchors, model)
         self._tie = Tie(neighbours, anchors, self._datum, model)
-        self.choice = Choice(neighbours, anchors, self._messages, self._datum, model, without, saved)
+        self.meshes = Meshes(neighbours, anchors, self._datum, outbox, model)
+        self.choice = Choice(neighbours, anchors, self._messages, self._datum, self.meshes, model, without, saved)
         self.errors = ErrorModel(neighbours, anchors, self.choice, model)
         self.misfit = 1.0  # how much worse than predicted the links around here fit
         self._now_s = 0.0
@@ -84,7 +93,8 @@ class Belief:
                 mode.width_m = mode.world.major_m
             elif not self._advance(mode, may_stand):
                 choice.clear()
-                return
+                break
+        self.meshes.invite(choice.modes)
 
     def _catch_up(self) -> None:
         """Coasts through the rounds that the stake slept, and reads the peers' beliefs."""

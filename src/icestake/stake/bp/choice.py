@@ -5,12 +5,13 @@ import math
 from icestake.stake.bootstrap.anchors import Anchors
 from icestake.stake.bp.claims import Claims
 from icestake.stake.bp.datum import Datum
+from icestake.stake.bp.meshes import Meshes, Saved
 from icestake.stake.bp.messages import MAX_HEARSAY, Messages
 from icestake.stake.bp.mode import NOW, TOLD, Mode
 from icestake.stake.core.gaussian import Gaussian, mahalanobis2
 from icestake.stake.core.particles import Cloud, new_clouds
 from icestake.stake.model import Model
-from icestake.stake.radio.neighbours import MAX_MODES, Neighbours
+from icestake.stake.radio.neighbours import MAX_MODES, Neighbours, Peer
 
 COMPACT = 0.25  # of the radio's range: the widest standard deviation that still linearises
 SWAP_ROUNDS = 4
@@ -30,12 +31,13 @@ class Choice:
         anchors: Anchors,
         messages: Messages,
         datum: Datum,
+        meshes: Meshes,
         model: Model,
         without: frozenset[str],
-        saved: Cloud | None,
+        saved: Saved | None,
     ) -> None:
         self._neighbours, self._anchors, self._model, self._without = neighbours, anchors, model, without
-        self._messages, self._datum = messages, datum
+        self._messages, self._datum, self._meshes = messages, datum, meshes
         self._claims = Claims(neighbours, messages, model.range_m)
         self.modes: list[Mode] = []
         self.lobes: list[Gaussian] = []  # the neighbours' product in the world, when it is not compact
@@ -47,7 +49,8 @@ class Choice:
         self.once_two_sided = False  # a mirror's axis may be near, so a peer's range does not show its side
         self._resumed = False  # the one mode is the saved one, and no image has come yet
         self._resumed_round = -AWAITED_ROUNDS
-        self._saved = saved  # where the mesh had this stake before a restart
+        self._saved = saved
+        meshes.enter(saved.era if saved else 0)
         self._now_s = 0.0
         self._doubled = math.inf  # the round since which the anchors have left two images
         self._multiplied = (0, 0)  # the round, and the count of beliefs heard by then
@@ -80,6 +83,17 @@ class Choice:
         """Whether peers that restarted with this stake can resume only once they hear its belief."""
         return self._neighbours.round < self._resumed_round + AWAITED_ROUNDS
 
+    @property
+    def era(self) -> int:
+        return self._meshes.era
+
+    def shares_mesh(self, peer: Peer, sections: dict[int, bytes], now_s: float, t_s: float) -> bool:
+        """See `Meshes.hear`."""
+        era, is_shared = self.era, self._meshes.hear(peer, sections, self.modes, now_s, t_s)
+        if era != self.era:
+            self.reseated, self.confirmed, self.mirrored, self.lobes = self._neighbours.round, False, False, []
+        return is_shared
+
     def update(self, now_s: float, new_images: bool) -> None:
         self._now_s = now_s
         if self.once_two_sided and (patch := self._anchors.frame.patch):
@@ -96,22 +110,27 @@ class Choice:
     def clear(self) -> None:
         self.modes, self.confirmed = [], False
 
-    def _set(self, modes: list[Mode]) -> None:
+    def _set(self, modes: list[Mode], is_seated: bool = False) -> None:
+        """Modes that were seated on images, with no tie point to show the drift, are in a mesh of their own."""
         if len(modes) != len(self.modes) or (not self.mirrored and any(mode not in self.modes for mode in modes)):
             self.reseated = self._neighbours.round
-        if self._saved is not None and len(modes) == 1 and modes[0] not in self.modes:
+        saved, meshes, founds = self._saved, self._meshes, is_seated and not self._meshes.tied
+        if saved and len(modes) == 1 and modes[0] not in self.modes and (founds or saved.era == meshes.era):
             # With no GPS stake known to be in the mesh yet, the new mode is off by all the drift there has been.
-            tied = self._datum.correct(self._saved, self._shift)[2] >= 0
-            near_m = 2.0 + 4.0 * modes[0].width_m + (0.0 if tied else self._model.bound_m_per_s * self._now_s)
-            if self._neighbours.round < SAVED_ROUNDS and abs(modes[0].rows[NOW][0] - self._saved[0]) < near_m:
-                modes[0].clouds[TOLD] = modes[0].clouds[NOW] = self._saved
+            near_m = 2.0 + 4.0 * modes[0].width_m + (0.0 if meshes.tied else self._model.bound_m_per_s * self._now_s)
+            if self._neighbours.round < SAVED_ROUNDS and abs(modes[0].rows[NOW][0] - saved.cloud[0]) < near_m:
+                modes[0].clouds[TOLD] = modes[0].clouds[NOW] = saved.cloud
+                meshes.enter(saved.era)
+                founds = False
+        if founds:
+            meshes.found(self._now_s)
         self.modes = modes
 
     def _review(self, new_images: bool) -> None:
         images = self._anchors.images[:1] if "modes" in self._without else self._anchors.images
         was_mirrored, self.confirmed, self.mirrored = self.mirrored, False, False
         compact = any(image.major_m < COMPACT * self._model.range_m for image in images)
-        if self._saved is not None and self._resume(self._saved, placed=compact and len(images) == 1):
+        if self._saved and self._resume(self._saved, placed=compact and len(images) == 1):
             return
         self._doubled = min(self._doubled, self._neighbours.round) if len(images) == 2 else math.inf
         if len(images) == 2 and not was_mirrored and self._awaits_baselines():
@@ -119,7 +138,7 @@ class Choice:
         elif len(images) == 2 and (compact or self._anchors.behind_neck or self._anchors.unchecked):
             self.mirrored, self.hearsay = True, 0
             if new_images or not was_mirrored:
-                self._set([self._seat(0), self._seat(1)])
+                self._set([self._seat(0), self._seat(1)], is_seated=True)
         elif not (compact and self._follow(images[0], keep=not was_mirrored)):
             if was_mirrored:
                 self._set([])
@@ -130,19 +149,19 @@ class Choice:
         neighbours = self._neighbours
         return neighbours.crowded and self.held and neighbours.round < self._doubled + SWAP_ROUNDS
 
-    def _resume(self, saved: Cloud, placed: bool) -> bool:
+    def _resume(self, saved: Saved, placed: bool) -> bool:
         """After a restart, the saved cloud stands in for the anchors' image while placed peers' fresh ranges fit it.
 
         So a group that restarts together comes back from its rim inwards, and not at all if it was moved.
         """
         was_resumed, self._resumed = self._resumed and bool(self.modes), False
-        if placed or self._neighbours.round >= SAVED_ROUNDS:
+        if placed or self._neighbours.round >= SAVED_ROUNDS or saved.era != self.era:
             return False
-        if not self._messages.pin(self.modes[0].rows[NOW][0] if was_resumed else saved[0]):
+        if not self._messages.pin(self.modes[0].rows[NOW][0] if was_resumed else saved.cloud[0]):
             return False
         if not was_resumed:
             self._anchors.beacons.recall()
-            self.modes, self.lobes, self.reseated = [Mode(saved)], [], -SAVED_ROUNDS
+            self.modes, self.lobes, self.reseated = [Mode(saved.cloud)], [], -SAVED_ROUNDS
             self._resumed_round = self._neighbours.round
         self._resumed, self.hearsay = True, 1
         return True
@@ -156,13 +175,14 @@ class Choice:
         elif anchors.receiver is not None:
             if self._neighbours.round <= GPS_WAIT_ROUNDS and self._now_s > (GPS_WAIT_ROUNDS + 1) * self._model.round_s:
                 return True
-            self._set(self._among_peers(image) or [self._seat(0)])
+            joined = self._among_peers(image)
+            self._set(joined or [self._seat(0)], is_seated=not joined)
         else:
             mode = self._seat(0)
             backing, against = self._messages.witnesses(mode.rows[NOW])
             if against >= QUORUM and against > backing:
                 return False
-            self._set([mode])
+            self._set([mode], is_seated=True)
         self.confirmed, self.hearsay = True, 0
         return True
 

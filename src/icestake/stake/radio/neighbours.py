@@ -52,7 +52,7 @@ def tag_of(address: int) -> int:
 class Peer:
     __slots__ = (
         "address", "altitude", "asked",
-        "asked_s", "boot", "flat_m", "has_gps", "heard_s", "link", "listed_m", "met", "patch", "readings",
+        "asked_s", "boot", "era", "flat_m", "has_gps", "heard_s", "link", "listed_m", "met", "patch", "readings",
         "slant_m", "slot", "spacing", "tries",
     )  # fmt: skip
 
@@ -65,7 +65,7 @@ class Peer:
         self.slant_m = self.flat_m = 0.0  # the range in use, and its horizontal part; 0 while unknown
         self.listed_m = 0.0  # what the stake's range list has for it
         self.asked = self.tries = 0
-        self.patch = b""
+        self.patch, self.era = b"", 0
         self.has_gps, self.spacing = message.has_gps, message.spacing
 
 

@@ -1,6 +1,6 @@
 """What a stake has to say. It queues state, not messages: a newer record replaces the one that waits."""
 
-from collections.abc import Hashable
+from collections.abc import Container, Hashable
 
 from icestake.stake.radio import wire
 
@@ -8,6 +8,7 @@ REPEAT_GAPS = (1, 3, 9, 240, 480)  # in rounds; as in Trickle (RFC 6206), repeat
 _QUICK_REPEATS = 2
 _RANK = {
     wire.MOVED: -9.0,  # two bytes, and worth repeating ahead of anything
+    wire.INVITATION: -1.0,
     wire.RANGES: 0.0,
     wire.PATCH: 1.0,
     wire.HAND: 1.5,
@@ -36,6 +37,7 @@ class Outbox:
     def __init__(self) -> None:
         self._items: dict[tuple[int, Hashable], Item] = {}
         self.round = 0
+        self.era = b""  # names the stake's mesh in every message that has coordinates in it, unless it is the first
         self._next_due = 0
 
     def post(self, kind: int, key: Hashable, body: bytes, eager: int, rank: float = 0.0) -> None:
@@ -91,17 +93,25 @@ class Outbox:
     def _urgency(self, item: Item) -> float:
         return item.rank + _RANK_PER_REPEAT * item.sends - _RANK_PER_ROUND_WAITED * (self.round - item.due)
 
+    def size(self, item: Item, taken: Container[int] = ()) -> int:
+        """What a record adds to a message that has sections of these kinds."""
+        is_named = self.era and item.kind in wire.OF_A_MESH and wire.ERA not in taken
+        name_bytes = len(self.era) + wire.SECTION_BYTES if is_named else 0
+        return len(item.body) + (0 if item.kind in taken else wire.SECTION_BYTES) + name_bytes
+
     def take(self, items: list[Item], room: int) -> tuple[bytes, list[Item]]:
         """Sections that fit in `room`, from the front of `items`, and the items left over."""
         bodies: dict[int, bytes] = {}
         left = []
         for item in items:
-            size = len(item.body) + (0 if item.kind in bodies else wire.SECTION_BYTES)
+            size = self.size(item, bodies)
             if size > room:
                 left.append(item)
                 continue
             room -= size
             bodies[item.kind] = bodies.get(item.kind, b"") + item.body
+            if self.era and item.kind in wire.OF_A_MESH:
+                bodies[wire.ERA] = self.era
             item.due = self.round + REPEAT_GAPS[min(item.sends, len(REPEAT_GAPS) - 1)]
             item.sends += 1
         return b"".join([wire.section(kind, bodies[kind]) for kind in sorted(bodies)]), left

@@ -41,7 +41,7 @@ class Speaker:
         """Just after a boot, the bytes of a belief that rides with the ledger's handshakes. It goes first."""
         if self._outbox.round < RESUMING_ROUNDS and any(item.kind == wire.BELIEF for item in items):
             items.sort(key=lambda item: item.kind != wire.BELIEF)
-            return len(items[0].body) + wire.SECTION_BYTES
+            return self._outbox.size(items[0])
         return 0
 
     def speak(self, now_s: float, unheard: bool) -> list[bytes]:
@@ -65,7 +65,7 @@ class Speaker:
             if sent >= MAX_MESSAGES and not hurried:
                 break
             rider = self._rider(items) if hurried else 0
-            first = len(items[0].body) + wire.SECTION_BYTES if items and not hurried else rider
+            first = outbox.size(items[0]) if items and not hurried else rider
             if room < min(for_ledger + first, self._most_room):
                 break  # save up, so that small records cannot starve a large one
             if hurried:
