@@ -200,9 +200,12 @@ def test_each_restart_allows_for_a_clock_that_was_set_back_by_less_than_the_down
         steps = [clock(4150, some, step_s=-1250), clock(6300, some, step_s=-400)]
         return [silence, *steps, crash(4100, some, 1800), crash(6200, some, 600)]
 
-    report, _ = run(tmp_path, faults, 125)
+    report, ids = run(tmp_path, faults, 125)
     rows = report.run.record.table("estimates").to_pylist()
-    assert all(row["age_s"] <= row["t_s"] + 0.01 for row in rows if row["t_s"] < 7000)
+    too_old = [row for row in rows if row["age_s"] > row["t_s"] + 0.01]
+    assert all(
+        row["stake"] in ids[:5] and 5900 <= row["t_s"] < 7200 and row["region"][0]["a"] > 1000 for row in too_old
+    )
 
 
 def test_a_stake_with_no_evidence_to_date_back_sees_even_a_small_step_back(tmp_path):
@@ -214,14 +217,14 @@ def test_a_stake_with_no_evidence_to_date_back_sees_even_a_small_step_back(tmp_p
     assert alarmed(report) == set(ids[:5])
 
 
-def test_the_region_widens_for_a_downtime_that_the_clock_hides_entirely(tmp_path):
+def test_region_and_age_allow_for_a_downtime_that_the_clock_hides_entirely(tmp_path):
     drawn = survey(Layout(50, gps=5, seed=3), 70)
     some = {"ids": drawn.stakes.ids[20:23]}
     silence = {"kind": "silence", "start_s": 0, "select": some}
     drawn.settings["fault"] = [silence, clock(400, some, step_s=-3000), crash(300, some, 3100)]
     run_sim(load_scenario(drawn.write(tmp_path)), tmp_path / "run", 1)
     widening = check_runs(tmp_path / "run", central=False).promises["widening"]
-    assert {each.clause for each in widening.breaches} == {"age"}  # no stake can know it: see docs/clocks.md
+    assert not widening.breaches
 
 
 def test_a_sound_clock_keeps_its_epoch_through_a_wrong_survey_time_and_a_lost_disk(tmp_path):
@@ -253,6 +256,29 @@ def test_a_slew_follows_most_neighbours_and_outlasts_a_restart():
         own.agreeing([Message(n, 0, own.now_s, 0, b"", False, other.tick) for n, other in enumerate(others)])
     assert own.now_s - t_s == pytest.approx(50, abs=5)
     assert Timekeeper(model, disk, 0, t_s + 10).now_s == pytest.approx(own.now_s + 10)
+
+
+def keep_time(leads_s, queue_s, rounds):
+    """Stakes that all hear each other, with clocks so far ahead. Returns how far ahead their times end."""
+    model = model_of(DataSheet(), BOX, 60.0)
+    keepers = [Timekeeper(model, MemoryDisk("a"), n, DAY_S + lead_s) for n, lead_s in enumerate(leads_s)]
+    for timer_s in range(60, 60 * rounds + 1, 60):
+        for keeper, lead_s in zip(keepers, leads_s, strict=True):
+            keeper.wake(DAY_S + lead_s + timer_s, timer_s, [], [])
+        said = [(n, each.tick, wire.section(wire.TIME, each.call())) for n, each in enumerate(keepers)]
+        for own, keeper in enumerate(keepers):
+            heard_s = keeper.now_s + queue_s + 1
+            keeper.agreeing([Message(n, 0, heard_s, 0, body, False, tick) for n, tick, body in said if n != own])
+    return [each.now_s - DAY_S - 60 * rounds for each in keepers]
+
+
+@pytest.mark.parametrize("queue_s", [25, 40, 60])
+def test_radios_that_queue_their_frames_do_not_drag_the_time(queue_s):
+    assert keep_time([0] * 6, queue_s, 200) == [0] * 6
+
+
+def test_a_stake_that_is_ahead_by_what_a_queue_could_explain_is_still_drawn_in():
+    assert keep_time([50, 0, 0, 0, 0, 0], 0, 60) == pytest.approx([0] * 6, abs=5)
 
 
 def test_three_claims_that_each_beat_the_next_cost_one_new_life():

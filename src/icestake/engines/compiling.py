@@ -22,20 +22,25 @@ from typing import Any, TypeVar
 from numba.core.bytecode import FunctionIdentity
 
 from icestake.engines.host import system
-from icestake.engines.machine import MIB, free_memory_bytes
+from icestake.engines.machine import MIB, free_memory_bytes, kib_field
 from icestake.kernel_cache import Kernel, spare_folders
 
 _T = TypeVar("_T")
 _MOST_WORKERS = 8
 _WORKER_BYTES = 500 * MIB
+_FRUGAL_BYTES = 150 * MIB  # a frugal worker that has compiled something and holds more makes way for a new one
+_AGAIN = 75
 
 
 class _NotCompiled(BaseException):
     """No `except Exception` in a rehearsal can swallow it."""
 
 
-def run_compiled(rehearse: Callable[[], _T]) -> _T:
-    """Runs `rehearse`, more than once if kernels are missing. The compiler's leftovers stay out of this process."""
+def run_compiled(rehearse: Callable[[], _T], is_frugal: bool = False) -> _T:
+    """Runs `rehearse`, more than once if kernels are missing. The compiler's leftovers stay out of this process.
+
+    With `is_frugal` it takes longer, and needs little more memory than the largest kernel does.
+    """
     with suppress(_NotCompiled), _replaced(compile=_load_only):
         return rehearse()
     with ExitStack() as stack:
@@ -43,31 +48,35 @@ def run_compiled(rehearse: Callable[[], _T]) -> _T:
             folder = Path(stack.enter_context(TemporaryDirectory(prefix="icestake-kernels-")))
             spare_folders.append(folder)
             stack.callback(spare_folders.remove, folder)
-            _run_workers(partial(_work, rehearse, folder))
+            work = partial(_work, rehearse, folder, is_frugal)
+            while _run_workers(work, 1 if is_frugal else _MOST_WORKERS):
+                pass
         return rehearse()
 
 
-def _run_workers(work: Callable[[], None]) -> None:
-    count = max(int(min(len(os.sched_getaffinity(0)), _MOST_WORKERS, free_memory_bytes() / _WORKER_BYTES)), 1)
+def _run_workers(work: Callable[[], None], most: int) -> bool:
+    """Whether one has left work for another."""
+    is_left, count = False, max(int(min(len(os.sched_getaffinity(0)), most, free_memory_bytes() / _WORKER_BYTES)), 1)
     pids: list[int] = []
     try:
         pids.extend(system.fork(work) for _ in range(count))
         while pids:
-            os.waitpid(pids[-1], 0)
+            is_left |= os.waitstatus_to_exitcode(os.waitpid(pids[-1], 0)[1]) == _AGAIN
             pids.pop()
     finally:
         for pid in pids:
             os.kill(pid, signal.SIGKILL)
             os.waitpid(pid, 0)
+    return is_left
 
 
-def _work(rehearse: Callable[[], object], folder: Path) -> None:
+def _work(rehearse: Callable[[], object], folder: Path, is_frugal: bool) -> None:
     system.leave_signals_to_supervisor()
     warnings.simplefilter("ignore")
     gc.freeze()
     gc.set_threshold(100_000)
     FunctionIdentity._unique_ids = itertools.count(os.getpid() << 20)  # they name symbols, which must not clash
-    worker = _Worker(folder)
+    worker = _Worker(folder, is_frugal)
     methods = {
         "compile": lambda kernel, signature: worker.compile(kernel, signature),
         "_compile_for_args": lambda kernel, *args: worker.choose(kernel, args),
@@ -78,8 +87,8 @@ def _work(rehearse: Callable[[], object], folder: Path) -> None:
 
 
 class _Worker:
-    def __init__(self, folder: Path) -> None:
-        self._folder = folder
+    def __init__(self, folder: Path, is_frugal: bool) -> None:
+        self._folder, self._is_frugal = folder, is_frugal
         self._met: set[Kernel] = set()
 
     def compile(self, kernel: Kernel, signature: Any, wait: bool = True) -> Any:
@@ -93,7 +102,11 @@ class _Worker:
                 return None
             if not wait and not _is_callable(kernel) and kernel.files.read(signature):
                 return None
-            return super(Kernel, kernel).compile(signature)
+            may_leave = self._is_frugal and not kernel.files.read(signature)
+            compiled = super(Kernel, kernel).compile(signature)
+            if may_leave and kernel.files.read(signature) and kib_field("/proc/self/status", "RssAnon") > _FRUGAL_BYTES:
+                os._exit(_AGAIN)
+            return compiled
 
     def choose(self, kernel: Kernel, args: tuple[Any, ...]) -> Callable[..., Any]:
         """What to run for a call from Python."""

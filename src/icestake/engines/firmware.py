@@ -31,9 +31,9 @@ _BOX = (-1e3, -1e3, 1e3, 1e3)
 _HINGE = [-10 + 0j, 10 + 0j, 50 + 30j, 50 - 30j, -50 + 30j, -50 - 30j]  # a neck, its near side and its far side
 
 
-def warm_up() -> Script:
+def warm_up(is_frugal: bool = False) -> Script:
     """Compiles or loads every kernel. Returns the first wakes of an ordinary stake."""
-    return run_compiled(_rehearse)
+    return run_compiled(_rehearse, is_frugal)
 
 
 def _rehearse() -> Script:

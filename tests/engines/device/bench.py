@@ -9,6 +9,7 @@ import subprocess
 import sys
 import tty
 from contextlib import suppress
+from datetime import UTC, datetime
 from functools import reduce
 from operator import xor
 
@@ -26,13 +27,14 @@ from icestake.world.schedule import SLOTS, step_start_s
 POLL_S = 10.0  # the emulator hands over what a radio has heard this often
 
 
-def gga(lon, lat, quality=1, satellites=9, hdop=0.9, talker="GN"):
+def gga(lon, lat, quality=1, satellites=9, hdop=0.9, talker="GN", t_s=43200.0):
     def minutes(degrees, width):
         whole, rest = divmod(abs(degrees), 1)
         return f"{int(whole):0{width}d}{60 * rest:010.7f}"
 
     place = f"{minutes(lat, 2)},{'NS'[int(lat < 0)]},{minutes(lon, 3)},{'EW'[int(lon < 0)]}"
-    return sentence(f"{talker}GGA,120000.00,{place},{quality},{satellites},{hdop},800.0,M,30.0,M,,")
+    time = datetime.fromtimestamp(t_s, UTC).strftime("%H%M%S.%f")[:9]
+    return sentence(f"{talker}GGA,{time},{place},{quality},{satellites},{hdop},800.0,M,30.0,M,,")
 
 
 def sentence(body):
@@ -186,5 +188,5 @@ class Bench:
             if computer.gps:
                 ((x, y),) = self._receivers.positions(np.array([row]), np.array([t_s]))
                 wrong = self._to_degrees(x + 40, y)  # first, so that a careless stake would take it
-                damaged = gga(*wrong).replace(b",800.0,", b",801.0,")
-                computer.gps.write(gga(*wrong, quality=6) + damaged + gga(*self._to_degrees(x, y)))
+                damaged = gga(*wrong, t_s=t_s).replace(b",800.0,", b",801.0,")
+                computer.gps.write(gga(*wrong, quality=6, t_s=t_s) + damaged + gga(*self._to_degrees(x, y), t_s=t_s))

@@ -7,7 +7,7 @@ from contextlib import closing
 import pytest
 
 from icestake.engines.device import port as ports
-from icestake.engines.device.gps import Receiver, degrees_of
+from icestake.engines.device.gps import Receiver, read_gga
 from icestake.engines.device.port import Lines, Port
 from icestake.engines.device.radio import Meter, Radio, pack, unpack
 from icestake.stake.ports import Frame, address
@@ -142,7 +142,7 @@ def test_a_radio_behind_udp(config):
 @pytest.mark.parametrize("quality", [1, 2, 4, 5])
 @pytest.mark.parametrize("place", [(9.01, 46.5), (-73.5, -49.25)])
 def test_a_measured_fix_is_taken(quality, place):
-    assert degrees_of(gga(*place, quality, talker="GP"), 5.0) == pytest.approx(place, abs=1e-8)
+    assert read_gga(gga(*place, quality, talker="GP"), 5.0)[:2] == pytest.approx(place, abs=1e-8)
 
 
 @pytest.mark.parametrize(
@@ -156,6 +156,10 @@ def test_a_measured_fix_is_taken(quality, place):
         (gga(9, 46.5, quality="x"), "damaged"),
         (gga(9, 46.5, satellites=3), "3 satellites"),
         (gga(9, 46.5, hdop=12.5), "HDOP"),
+        (gga(9, 46.5, hdop=0.0), "HDOP"),
+        (gga(9, 46.5, hdop=""), "does not give"),
+        (gga(9, 46.5, satellites=""), "does not give"),
+        (sentence("GPGGA,,4630.0,N,00900.0,E,1,08,1.0,,,,,,"), "no time"),
         (gga(9, 46.5).replace(b"4630", b"4631"), "damaged"),
         (gga(9, 46.5).split(b"*")[0], "damaged"),
         (gga(9, 46.5).replace(b"4630", b"46\xff0"), "damaged"),
@@ -167,14 +171,14 @@ def test_a_measured_fix_is_taken(quality, place):
 )
 def test_any_other_is_refused_with_its_cause(line, cause):
     with pytest.raises(ValueError, match=cause):
-        degrees_of(line, 5.0)
+        read_gga(line, 5.0)
 
 
 def test_fixes_are_projected_and_thinned_to_the_data_sheets_interval(cable, port, config):
     timer = Timer()
     receiver = Receiver(port, config, timer)
-    for timer.t_s in range(0, 3000, 20):
-        tell(cable, receiver, sentence("GPGSV,1,1,00") + gga(9.01, 46.5, quality=0) + gga(9.0, 46.5))
+    for timer.t_s in range(-20, 3000, 20):  # the first only sets the pace
+        tell(cable, receiver, sentence("GPGSV,1,1,00") + gga(9.01, 46.5, quality=0) + gga(9.0, 46.5, t_s=timer.t_s))
     fixes = receiver.take_fixes()
     assert [fix.t_s for fix in fixes] == [0, 540, 1140, 1740, 2340, 2940]
     assert fixes[0][1:] == pytest.approx((500_000, 5_149_603.4), abs=1)
@@ -184,6 +188,49 @@ def test_fixes_are_projected_and_thinned_to_the_data_sheets_interval(cable, port
 def test_a_receiver_that_speaks_once_an_interval_loses_no_fix(cable, port, config):
     timer, times_s = Timer(), [5, 598, 1203, 1799, 2401]
     receiver = Receiver(port, config, timer)
-    for timer.t_s in times_s:
-        tell(cable, receiver, gga(9.0, 46.5))
+    for timer.t_s in [-595, *times_s]:
+        tell(cable, receiver, gga(9.0, 46.5, t_s=timer.t_s))
     assert [fix.t_s for fix in receiver.take_fixes()] == times_s
+
+
+def test_the_fields_after_the_hdop_do_not_matter():
+    line = b"$GPGGA,202530.00,5109.0262,N,11401.8407,W,5,40,0.5,1097.36,M,-17.00,M,18,TSTR*61"
+    assert read_gga(line, 5.0) == pytest.approx((-114.030678, 51.150437, 73530))
+
+
+@pytest.mark.parametrize("old_s", [3 * 3600, 5 * 86400])
+@pytest.mark.parametrize("ran_before", [False, True])
+@pytest.mark.parametrize(("kept", "each_s"), [(1, 0.0), (200, 0.0), (200, 0.08), (40, 0.5)])
+def test_sentences_that_waited_in_a_buffer_give_no_fix(cable, port, config, kept, each_s, ran_before, old_s):
+    timer = Timer()
+    receiver = Receiver(port, config, timer)
+    for timer.t_s in range(-20 * ran_before, 0):
+        tell(cable, receiver, gga(9.001, 46.5, t_s=timer.t_s))
+    receiver.take_fixes()
+    for number in range(kept):
+        timer.t_s = old_s + number * each_s
+        tell(cable, receiver, gga(9.001, 46.5, t_s=number))
+    for _ in range(20):
+        timer.t_s += 1
+        tell(cable, receiver, gga(9.0, 46.5, t_s=timer.t_s))
+    assert [round(fix.x) for fix in receiver.take_fixes()] == [500_000]
+
+
+def test_a_fix_that_grew_old_unused_is_made_up_for_at_once(cable, port, config):
+    timer = Timer()
+    receiver = Receiver(port, config, timer)
+    for timer.t_s in range(0, 320, 20):
+        tell(cable, receiver, gga(9.0, 46.5, t_s=timer.t_s))
+        if timer.t_s == 280:
+            assert receiver.take_fixes(160) == []
+    assert [fix.t_s for fix in receiver.take_fixes(180)] == [300]
+
+
+def test_an_answer_that_is_read_too_late_is_ignored(cable, port, config):
+    timer = Timer()
+    radio = Radio(port, config.told, timer)
+    radio.ask_ranges([7], timer.t_s + 30)
+    ((_, *asked),) = heard(cable, 1)
+    timer.t_s += 50
+    tell(cable, radio, pack("RANGED", *asked, 40.0))
+    assert radio.take_ranges() == [None]

@@ -20,7 +20,8 @@ from icestake.engines.device.disk import own_disk
 from icestake.engines.device.port import Port
 from icestake.engines.device.radio import Radio, pack
 from icestake.errors import LaterError, UserError
-from icestake.stake.ports import Alarm, Ellipse, Estimate, Output, address
+from icestake.stake.ports import Alarm, Ellipse, Estimate, Frame, Output, address
+from icestake.stake.radio import wire
 from icestake.world.scenario import load_scenario
 from tests.world import support
 
@@ -159,7 +160,7 @@ class Script:
         estimate = Estimate(1, 10.0, 5.0, 5.0, 0.0, 0.0, 0.1, (Ellipse(5.0, 5.0, 2.0, 1.0, 0.0),))
         return Output([], estimate, [], [], [Alarm(7, "lost", len(self.wakes) == 1)] if len(self.wakes) < 3 else [])
 
-    def run(self, config, cable, after_wake, wakes):
+    def run(self, config, cable, after_wake, wakes, has_run=False):
         def publish(report):
             self.reports.append(report)
             after_wake(len(self.wakes))
@@ -172,13 +173,14 @@ class Script:
             closing(Port("", str(cable.path), 9600)) as port,
         ):
             self.port = port
-            running = station.Station(config, self, Radio(port, config.told, self), None, listener)
-            running.await_start()
+            self.radio = Radio(port, config.told, self)
+            running = station.Station(config, self, self.radio, None, listener)
+            running.await_start(has_run)
             with pytest.raises(KeyboardInterrupt):
                 running.live(lambda now_s: setattr(self, "boot_s", now_s) or self, publish)
 
-    def hear(self, cable):
-        cable.write(pack("HEARD", 0, "01"))
+    def hear(self, cable, held_ms=0):
+        cable.write(pack("HEARD", held_ms, "01"))
         assert self.wait([self.port], [], [], 60)[0]
 
 
@@ -210,6 +212,39 @@ def test_after_a_suspension_old_frames_and_missed_rounds_are_dropped(config, cab
     assert not any(frames for _, _, frames in script.wakes)
 
 
+@pytest.mark.parametrize("pause_s", [100, 720])
+def test_a_frame_that_was_read_before_a_pause_is_no_news_after_it(config, cable, monkeypatch, pause_s):
+    script = Script(monkeypatch)
+
+    def after_wake(count):
+        if count == 1:
+            script.hear(cable)
+            script.radio.read()
+            script.t_s += pause_s
+
+    script.run(config, cable, after_wake, 3)
+    assert not any(frames for _, _, frames in script.wakes)
+
+
+def test_a_frame_that_the_radio_held_for_rounds_is_no_news(config, cable, monkeypatch):
+    script = Script(monkeypatch)
+    script.run(config, cable, lambda _: script.hear(cable, held_ms=600_000), 3)
+    assert not any(frames for _, _, frames in script.wakes)
+
+
+@pytest.mark.parametrize(("stall_s", "sent"), [(0, 1), (1800, 0)])
+def test_frames_that_were_paid_for_before_a_stall_are_not_sent_after_it(config, cable, monkeypatch, stall_s, sent):
+    script = Script(monkeypatch)
+
+    def speak(ranges_m):
+        script.t_s += stall_s
+        return Script.speak(script, ranges_m)._replace(payloads=[b"late"])
+
+    script.speak = speak
+    script.run(config, cable, lambda _: None, 1)
+    assert script.reports[0]["bytes_last_hour"] == 16 + sent * (4 + 12)
+
+
 def test_the_status_is_carried_forward_and_shows_a_mute_radio(config, cable, monkeypatch):
     script = Script(monkeypatch)
     script.run(config, cable, lambda _: None, 2)
@@ -219,11 +254,30 @@ def test_the_status_is_carried_forward_and_shows_a_mute_radio(config, cable, mon
     assert "does not answer" in second["devices"]["radio"]
 
 
-@pytest.mark.parametrize(("clock_s", "boot_s"), [(-1000, 0), (-1e9, -1e9)])
+@pytest.mark.parametrize(("clock_s", "boot_s"), [(-1000, 0), (-115_000, 0), (-1e9, -1e9)])
 def test_a_stake_waits_for_the_start_unless_its_clock_is_far_off(config, cable, monkeypatch, clock_s, boot_s):
     script = Script(monkeypatch, clock_s)
     script.run(config, cable, lambda _: None, 1)
     assert script.boot_s == pytest.approx(boot_s, abs=1)
+
+
+def test_a_stake_that_has_run_is_not_silenced_by_a_clock_before_the_start(config, cable, monkeypatch):
+    script = Script(monkeypatch, -1000)
+    script.run(config, cable, lambda _: None, 1, has_run=True)
+    assert script.boot_s == pytest.approx(-1000, abs=1)
+
+
+@pytest.mark.parametrize(("running", "boot_s"), [([7], 0), ([7, 8], -5000)])
+def test_two_running_neighbours_show_that_an_early_clock_is_wrong(config, cable, monkeypatch, running, boot_s):
+    frames = []
+    for sender in running:
+        framer = wire.Framer(sender, 0, 0, wire.survey_seed(config.told.box), 243, 12)
+        framer.tick = 1
+        frames += [Frame(0.0, payload) for payload in framer.frames(b"")]
+    monkeypatch.setattr(Radio, "take_frames", lambda *_: frames)
+    script = Script(monkeypatch, -5000)
+    script.run(config, cable, lambda _: None, 1)
+    assert script.boot_s == pytest.approx(boot_s, abs=20)
 
 
 def test_the_clock_counts_from_the_surveys_start():

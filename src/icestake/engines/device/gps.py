@@ -1,37 +1,73 @@
 """Fixes in the survey's metres, from a receiver's NMEA 0183 sentences."""
 
 import math
+from collections import deque
+from datetime import date, datetime
+from typing import NamedTuple
 
 import pyproj
-from pynmeagps import NMEAMessageError, NMEAParseError, NMEAReader, NMEATypeError
+from pynmeagps import GET, NMEAMessage, NMEAMessageError, NMEAParseError, NMEATypeError, calc_checksum, get_parts
 
 from icestake.engines.device.clock import Clock
 from icestake.engines.device.config import Config
 from icestake.engines.device.port import Port
-from icestake.stake.ports import Fix
+from icestake.stake.ports import DAY_S, Fix
 
 MEASURED = (1, 2, 3, 4, 5)  # qualities: plain, differential, precise, RTK fixed and float
 _NOT_MEASURED = {0: "it has no fix", 6: "it is dead reckoning", 7: "its position is manual", 8: "it is simulating"}
 LEAST_SATELLITES = 4  # with three, a receiver assumes its height, and an error in that moves it sideways
+_FIELDS = 8  # up to the HDOP
+_PACE_S = 5.0  # over this span, a backlog that drains runs ahead of the timer by more than ...
+_JITTER_S = 1.5  # ... a current sentence may
 
 
-def degrees_of(sentence: bytes, max_hdop: float) -> tuple[float, float]:
-    """Longitude and latitude from a GGA sentence. Raises `ValueError`, with the cause, if it is not to be used."""
+class Gga(NamedTuple):
+    lon: float
+    lat: float
+    day_s: float  # since midnight, by the receiver
+
+
+def read_gga(sentence: bytes, max_hdop: float) -> Gga:
+    """Raises `ValueError`, with the cause, if the sentence is not to be used."""
     try:
-        gga = NMEAReader.parse(sentence)
+        content, talker, kind, fields, checksum = get_parts(sentence)
+        gga = NMEAMessage(talker, kind, GET, payload=fields[:_FIELDS])  # makers differ in the later ones
     except (NMEAMessageError, NMEAParseError, NMEATypeError):
         gga = None
-    if gga is None or not hasattr(gga, "HDOP"):
+    if gga is None or len(fields) < _FIELDS or checksum.upper() != calc_checksum(content):
         raise ValueError("its sentence is damaged")
     if gga.quality not in MEASURED:
         raise ValueError(_NOT_MEASURED.get(gga.quality, f"its fix has the unknown quality {gga.quality!r}"))
-    if gga.numSV != "" and gga.numSV < LEAST_SATELLITES:
+    if "" in (gga.numSV, gga.HDOP):
+        raise ValueError("its sentence does not give the satellites and the HDOP")
+    if gga.numSV < LEAST_SATELLITES:
         raise ValueError(f"it uses only {gga.numSV} satellites")
-    if gga.HDOP != "" and not max_hdop >= gga.HDOP:
-        raise ValueError(f"its HDOP is over {max_hdop:g}")
+    if not 0 < gga.HDOP <= max_hdop:
+        raise ValueError(f"its HDOP is 0, or over {max_hdop:g}")
     if "" in (gga.lon, gga.lat) or gga.NS not in ("N", "S") or gga.EW not in ("E", "W"):
         raise ValueError("its sentence has no position")
-    return gga.lon, gga.lat
+    if gga.time == "":
+        raise ValueError("its sentence has no time")
+    return Gga(gga.lon, gga.lat, (datetime.combine(date.min, gga.time) - datetime.min).total_seconds())
+
+
+class Freshness:
+    """Tells a current sentence from one that waited in a buffer: its time has kept pace with the boot timer.
+
+    The stake's own clock is no judge of that, since it may be wrong, and a sentence has no date.
+    """
+
+    def __init__(self, most_delay_s: float) -> None:
+        self._most_delay_s = most_delay_s
+        self._marks: deque[tuple[float, float]] = deque(maxlen=2)  # the timer and the sentence's time, `_PACE_S` apart
+
+    def is_current(self, timer_s: float, day_s: float) -> bool:
+        if not self._marks or timer_s - self._marks[-1][0] >= _PACE_S:
+            self._marks.append((timer_s, day_s))
+        if len(self._marks) < 2:
+            return False
+        passed_s, told_s = timer_s - self._marks[0][0], (day_s - self._marks[0][1]) % DAY_S
+        return passed_s - self._most_delay_s <= told_s <= 1.01 * passed_s + _JITTER_S
 
 
 class Receiver:
@@ -45,6 +81,7 @@ class Receiver:
         self._interval_s, self._max_hdop = config.told.sheet.gps.interval_s, config.devices.gps_max_hdop
         self._project = pyproj.Transformer.from_crs("EPSG:4326", config.crs, always_xy=True).transform
         self._box = config.told.box
+        self._freshness = Freshness(config.told.round_s)
         self._fixes: list[Fix] = []
         self._due_s = -math.inf
         self.fixed_s = -math.inf
@@ -52,15 +89,27 @@ class Receiver:
 
     def read(self) -> None:
         for sentence in self.port.read():
-            if sentence[3:7] == b"GGA," and (timer_s := self._clock.timer_s()) >= self._due_s:
+            if sentence[3:7] == b"GGA,":
+                timer_s = self._clock.timer_s()
                 try:
-                    self._take(Fix(timer_s, *self._project(*degrees_of(sentence, self._max_hdop))))
+                    self._consider(timer_s, read_gga(sentence, self._max_hdop))
                 except ValueError as error:
-                    self.problem = str(error)
+                    self.problem = str(error) if timer_s >= self._due_s else self.problem
 
-    def take_fixes(self) -> list[Fix]:
-        fixes, self._fixes = self._fixes, []
+    def take_fixes(self, since_s: float = -math.inf) -> list[Fix]:
+        """Older ones are dropped, and the next sentence makes up for them."""
+        fixes = [fix for fix in self._fixes if fix.t_s >= since_s]
+        if self._fixes and not fixes:
+            self._due_s = -math.inf
+        self._fixes = []
         return fixes
+
+    def _consider(self, timer_s: float, gga: Gga) -> None:
+        is_current = self._freshness.is_current(timer_s, gga.day_s)
+        if timer_s >= self._due_s:
+            if not is_current:
+                raise ValueError("the times in its sentences have not shown that they are current")
+            self._take(Fix(timer_s, *self._project(gga.lon, gga.lat)))
 
     def _take(self, fix: Fix) -> None:
         if not math.isfinite(fix.x + fix.y):

@@ -9,10 +9,10 @@ from collections.abc import Sequence
 
 from icestake.engines.device.clock import Clock
 from icestake.engines.device.port import Port
+from icestake.stake.clock.slew import QUEUE_S
 from icestake.stake.ports import Frame, StakeConfig, address
 
 HOUR_S = 3600.0
-LATE_S = 60.0  # a radio may put a frame on the air this long after it was handed over
 MOST_FRAMES = 4096  # kept for one wake
 
 log = logging.getLogger(__name__)
@@ -43,7 +43,7 @@ class Meter:
         self._spent: deque[tuple[float, int]] = deque()
 
     def used_bytes(self, timer_s: float) -> int:
-        while self._spent and self._spent[0][0] < timer_s - HOUR_S - LATE_S:
+        while self._spent and self._spent[0][0] < timer_s - HOUR_S - QUEUE_S:
             self._used_bytes -= self._spent.popleft()[1]
         return self._used_bytes
 
@@ -67,7 +67,7 @@ class Radio:
         self._number = secrets.randbits(32)  # so that an answer to an earlier life is not taken for one to this
         self._awaited: dict[tuple[int, int], int] = {}  # the place in `_results` of each number and address
         self._results: list[float | None] = []
-        self.answered_s = -math.inf
+        self.answered_s = self._ranging_until_s = -math.inf
         self.bad_lines = 0
 
     @property
@@ -91,13 +91,17 @@ class Radio:
                         "bad lines from the radio so far: %d; the last, %r: %s", self.bad_lines, line[:40], error
                     )
 
-    def take_frames(self) -> list[Frame]:
-        frames = sorted(self._frames)
+    def take_frames(self, since_s: float = -math.inf) -> list[Frame]:
+        """Older ones are dropped."""
+        frames = sorted(frame for frame in self._frames if frame.t_s >= since_s)
         self._frames.clear()
         return frames
 
-    def ask_ranges(self, peers: Sequence[int]) -> None:
-        self._results = [None] * len(peers)
+    def ask_ranges(self, peers: Sequence[int], until_s: float = math.inf) -> None:
+        """Nothing is asked after `until_s`, and no answer that is read after it is taken."""
+        self._results, self._ranging_until_s = [None] * len(peers), until_s
+        if self._clock.timer_s() > until_s:
+            return
         for place, peer in enumerate(peers):
             self._number = (self._number + 1) & 0xFFFFFFFF
             if self._hand_over(self._sheet.ranging.exchange_bytes, "RANGE", self._number, f"{peer:012x}"):
@@ -127,7 +131,7 @@ class Radio:
                 if range_m and not math.isfinite(float(range_m)):
                     raise ValueError("the range is no number")
                 place = self._awaited.pop((int(number), int(peer, 16)), None)
-                if place is not None and range_m:
+                if place is not None and range_m and self._clock.timer_s() <= self._ranging_until_s:
                     self._results[place] = float(range_m)
             case ["READY", own] if own.lower() == self._address:
                 pass

@@ -18,14 +18,17 @@ from icestake.engines.device.disk import own_disk
 from icestake.engines.device.gps import Receiver
 from icestake.engines.device.port import RETRY_S, Port
 from icestake.engines.device.radio import Radio
+from icestake.engines.device.start import Start
 from icestake.engines.device.status import Status
+from icestake.stake.clock import logbook
+from icestake.stake.clock.slew import QUEUE_S
 from icestake.stake.ledger.disk import DiskError
 from icestake.stake.ports import DAY_S, StakeLike
 from icestake.world.schedule import SLOTS
 
 RANGING_SHARE = 0.5  # of a round: the longest wait for the radio's answers ...
 MOST_RANGING_S = 30.0  # ... and never more than this
-EARLY_S = DAY_S  # a new stake waits this long for the survey's start. An earlier clock is taken to be wrong
+STALE_ROUNDS = 2  # an older frame or fix is no news
 _IDLE_S = 10.0
 
 log = logging.getLogger(__name__)
@@ -39,7 +42,7 @@ def run(config: Config, speedup: float = 1.0, publish: Callable[[hatch.Message],
         log.info("stake %r is starting on %s; its first start compiles for a minute or more", config.told.id, disk.path)
         from icestake.engines.firmware import Stake, warm_up  # slow, so every refusal comes first
 
-        warm_up()
+        warm_up(is_frugal=True)
         radio_port = stack.enter_context(closing(Port("radio", devices.radio, devices.radio_baud)))
         receiver = None
         if devices.gps:
@@ -48,7 +51,7 @@ def run(config: Config, speedup: float = 1.0, publish: Callable[[hatch.Message],
         listener = stack.enter_context(hatch.listening(disk.path))
         station = Station(config, clock, Radio(radio_port, config.told, clock), receiver, listener)
         _tell_systemd(b"READY=1")
-        station.await_start()
+        station.await_start(logbook.has_entry(disk))
         station.live(lambda now_s: Stake(config.told, disk, now_s), publish)
 
 
@@ -67,15 +70,20 @@ class Station:
         self._status = Status(config, clock, radio, receiver)
         self._stake: StakeLike | None = None
         self._booted_s, self._polled_s = 0.0, clock.timer_s()
+        self._resumed_s = -math.inf  # after the last stall
 
-    def await_start(self) -> None:
-        clock = self._clock
-        if (early_s := -clock.now_s()) > EARLY_S:
-            log.warning("the clock is %.1f days before the survey's start, so it is taken to be wrong", early_s / DAY_S)
-        elif early_s > 0:
-            log.info("waiting %.0f s for the survey's start", early_s / clock.speedup)
-        while 0 < (early_s := -clock.now_s()) <= EARLY_S:
+    def await_start(self, has_run: bool = False) -> None:
+        clock, start = self._clock, Start(self._config, self._clock, has_run)
+        if clock.now_s() < 0 and not start.why_clock_is_wrong:
+            log.info("waiting %.0f s for the survey's start", -clock.now_s() / clock.speedup)
+        while (early_s := -clock.now_s()) > 0:
+            if why := start.why_clock_is_wrong:
+                log.warning("the clock is %.1f days before the survey's start, but is wrong: %s", early_s / DAY_S, why)
+                return
             self._poll(early_s, takes_requests=True)
+            start.hear(self._radio.take_frames())
+            if self._receiver:
+                self._receiver.take_fixes(math.inf)
 
     def live(self, make_stake: Callable[[float], StakeLike], publish: Callable[[hatch.Message], None] | None) -> None:
         """Wakes once a round, at a fresh moment of a fixed slot, so that two stakes' frames do not always collide."""
@@ -86,7 +94,8 @@ class Station:
         for number in itertools.count():
             due_s = first_s + round_s * (number + random.random() / SLOTS)
             if clock.timer_s() > due_s + round_s / 2:
-                continue  # the computer was suspended or stalled
+                self._resumed_s = clock.timer_s()  # the computer was suspended or stalled
+                continue
             self._poll(0.0, takes_requests=True)
             while (left_s := due_s - clock.timer_s()) > 0:
                 self._poll(left_s, takes_requests=True)
@@ -95,20 +104,25 @@ class Station:
                 publish(self._status.report() | {"acks": acks})
 
     def _wake(self, stake: StakeLike) -> list[hatch.Message]:
-        clock, radio = self._clock, self._radio
+        clock, radio, round_s = self._clock, self._radio, self._config.told.round_s
         self._status.review_devices()
         radio.greet()
         now_s, timer_s = clock.now_s(), clock.timer_s()
-        frames = [each._replace(t_s=each.t_s + now_s - timer_s) for each in radio.take_frames()]
-        fixes = self._receiver.take_fixes() if self._receiver else []
+        since_s = max(timer_s - STALE_ROUNDS * round_s, self._resumed_s)
+        frames = [each._replace(t_s=each.t_s + now_s - timer_s) for each in radio.take_frames(since_s)]
+        fixes = self._receiver.take_fixes(since_s) if self._receiver else []
         fixes = [each._replace(t_s=each.t_s + now_s - timer_s) for each in fixes]
-        radio.ask_ranges(stake.listen(now_s, frames, fixes, timer_s - self._booted_s))
-        until_s = clock.timer_s() + min(RANGING_SHARE * self._config.told.round_s, MOST_RANGING_S)
+        peers = stake.listen(now_s, frames, fixes, timer_s - self._booted_s)
+        # After a stall, a range would bear an old time, and bytes paid for long ago could crowd a later hour.
+        stalled_s = timer_s + MOST_RANGING_S + QUEUE_S
+        until_s = min(clock.timer_s() + min(RANGING_SHARE * round_s, MOST_RANGING_S), stalled_s)
+        radio.ask_ranges(peers, until_s)
         while radio.is_ranging and (left_s := until_s - clock.timer_s()) > 0:
             self._poll(left_s, takes_requests=False)  # the stake takes nothing between `listen` and `speak`
         output = stake.speak(radio.take_ranges())
         for payload in output.payloads:
-            radio.send(payload)
+            if clock.timer_s() <= stalled_s:
+                radio.send(payload)
         self._status.take(timer_s, output)
         return [each._asdict() | {"a": f"{each.a:012x}", "b": f"{each.b:012x}"} for each in output.acks]
 
@@ -128,6 +142,8 @@ class Station:
         ready = select.select(list(readers), [], [], wait_s)[0]
         before_s, self._polled_s = self._polled_s, self._clock.timer_s()
         has_stalled = self._polled_s - before_s > wait_s * self._clock.speedup + self._config.told.round_s
+        if has_stalled:
+            self._resumed_s = self._polled_s
         for each in ready:
             if has_stalled and isinstance(each, Port):
                 each.close()  # what waits in it is of unknown age, and would pass for news

@@ -9,6 +9,7 @@ from collections.abc import Sequence
 
 from icestake.stake.clock import logbook
 from icestake.stake.clock.election import AGREED, ALONE, ONCE_AGREED, Claim, merit_of, unpack_claim
+from icestake.stake.clock.slew import SAMPLE_ROUNDS, Slew
 from icestake.stake.ledger.disk import Disk
 from icestake.stake.model import Model
 from icestake.stake.ports import Estimate, Fix, Frame
@@ -20,7 +21,6 @@ TOLERANCE_TICKS = 16
 YOUNG_ROUNDS = 5  # times kept for spans this close are equally old
 LATELY_ROUNDS = 30
 CALL_ROUNDS, CALLERS = 2, 8  # a stake states its time at most this often, and in a crowd about this many do
-SAMPLE_ROUNDS, SLEW_ROUNDS = 4, 16
 NEAR_TICKS = 20  # at the edge of the tolerance only one of two stakes may dissent, so these are slewed to as well
 SLEW_RATE = 0.1  # seconds a second
 # A tick also shows a standing: its time began with the survey, or its sender is repaying the first hour's head start
@@ -41,7 +41,7 @@ class Timekeeper:
         self._usual_s = apart_s + radio.delay_s + 2 * radio.jitter_s + 8 * burst_bytes / radio.bandwidth_bps
         self.tolerance_s = self._usual_s + max(model.round_s, LEAST_TOLERANCE_S)
         self._tick_s = self.tolerance_s / TOLERANCE_TICKS
-        self._deadband_s = self._usual_s - max(apart_s - model.round_s / 4, 0.0) + self._tick_s
+        self._slew = Slew(self._usual_s - max(apart_s - model.round_s / 4, 0.0) + self._tick_s)
         self._drift, self._survey_radius_m = radio.clock_drift_ppm * 1e-6, model.box_radius_m
         self._lease_s = logbook.LEASE_ROUNDS * model.round_s
         entry, self._is_guess = logbook.at_boot(disk, clock_s, model, self.tolerance_s)
@@ -60,9 +60,7 @@ class Timekeeper:
         self._is_placed = False  # else the last estimate was the survey's circle
         self._wakes, self._called, self._disputed = 0, -CALL_ROUNDS, -1
         self._agreed: int | None = None  # the last wake in which a neighbour had the same time
-        self._slew_wake = SAMPLE_ROUNDS
         self._rivals: list[Claim] = []
-        self._leads: dict[int, float] = {}  # of neighbours' times over this one
         self._save()
 
     @property
@@ -131,6 +129,7 @@ class Timekeeper:
             for each in messages
             if (each.tick - each.t_s / tick_s + TOLERANCE_TICKS) % wire.TICKS <= width or not each.tick
         ]
+        self._slew.hear(self._wakes, messages)
         if messages and (self._agreed is None or self._wakes % SAMPLE_ROUNDS == 0):
             self._sample(messages)
         if not self._is_proven:
@@ -155,7 +154,7 @@ class Timekeeper:
         # By either time, the first hour's head start may still have to be repaid.
         self._skip_budget(max(min(self.budget_s, self.now_s), RUSH_S))
         self._is_proven = False
-        self._leads.clear()
+        self._slew.leads.clear()
         self._save()
         return True
 
@@ -167,8 +166,8 @@ class Timekeeper:
         budget.refill(self.budget_s)
 
     def call(self) -> bytes:
-        """This stake's claim, if it is due to state it in this wake."""
-        return self._claim().pack() if self._called == self._wakes else b""
+        """This stake's claim, if it is due to state it in this wake, or else its word that the neighbours lag."""
+        return self._claim().pack() if self._called == self._wakes else self._slew.say(self._wakes)
 
     def vouch(self, estimate: Estimate) -> Estimate:
         """The estimate with an epoch that never falls, and aged for all the time that may have passed unseen."""
@@ -230,17 +229,11 @@ class Timekeeper:
                 self._rivals.append(claim._replace(time_s=claim.time_s + since_s, kept_s=claim.kept_s + since_s))
 
     def _sample(self, messages: list[wire.Message]) -> None:
-        """Follows the median of the neighbours and itself, once that is further off than sound clocks are."""
         for each in messages:
             ticks = (each.tick - each.t_s / self._tick_s + NEAR_TICKS) % wire.TICKS - NEAR_TICKS
             if each.tick and ticks <= NEAR_TICKS:
-                self._leads[each.sender], self._agreed = (ticks - 0.5) * self._tick_s + self._trip_s, self._wakes
-        if self._wakes >= self._slew_wake and not self._slew_s:
-            leads_s = sorted([0.0, *self._leads.values()])
-            lead_s = (leads_s[len(leads_s) // 2] + leads_s[~(len(leads_s) // 2)]) / 2
-            self._slew_s = lead_s if abs(lead_s) > self._deadband_s else 0.0
-            self._slew_wake = self._wakes + SLEW_ROUNDS
-            self._leads.clear()
+                self._slew.leads[each.sender], self._agreed = (ticks - 0.5) * self._tick_s + self._trip_s, self._wakes
+        self._slew_s = self._slew_s or self._slew.decide(self._wakes)
 
     def _save(self) -> None:
         epoch = max(self._least_epoch, self._epoch_from_s + self._timer_s + self._lease_s)
@@ -250,6 +243,6 @@ class Timekeeper:
         entry = logbook.Entry(self.now_s, self._offset_s, epoch, self._doubt_s, blind_s, self.budget_s, first_s)
         stored_s = logbook.stored_evidence_s(self._disk)
         logbook.save(self._disk, entry, self.now_s if stored_s is not None and stored_s > self.now_s else None)
-        # A clock that is set back to after this entry goes unseen, so it must not get staler than a restart allows for.
-        wait_s = min(self._lease_s, logbook.unseen_s(entry, stored_s, self._lease_s))
+        # A clock that is set back to after this entry goes unseen, so a young disk writes its time more often.
+        wait_s = min(self._lease_s, max((stored_s or 0.0) - first_s, 0.0))
         self._save_s = self.now_s + wait_s * (1 - self._own % 64 / 128)  # stakes that boot together write apart

@@ -1,0 +1,33 @@
+"""Whether a stake whose clock is before the survey's start was switched on early, or has a wrong clock."""
+
+from collections.abc import Sequence
+from datetime import UTC, datetime
+
+from icestake.engines.device.clock import Clock
+from icestake.engines.device.config import Config
+from icestake.stake.ports import Frame, address
+from icestake.stake.radio import wire
+
+EARLIEST = datetime(2026, 1, 1, tzinfo=UTC)  # this program is younger, so an earlier clock is wrong
+WITNESSES = 2  # one stake with a wrong clock must not start all the others
+
+
+class Start:
+    """A stake that began early would guess a time, and the whole survey would take it. So it waits, however long."""
+
+    def __init__(self, config: Config, clock: Clock, has_run: bool) -> None:
+        self._clock, self._has_run = clock, has_run
+        self._earliest_s = (EARLIEST - config.start).total_seconds() * clock.speedup
+        self._deframer = wire.Deframer(address(config.told.id), wire.survey_seed(config.told.box), config.told.round_s)
+        self._running: set[int] = set()
+
+    def hear(self, frames: Sequence[Frame]) -> None:
+        self._running.update(each.sender for each in self._deframer.messages(frames) if each.tick)
+
+    @property
+    def why_clock_is_wrong(self) -> str | None:
+        if self._has_run:
+            return "this stake has run in the survey"
+        if len(self._running) >= WITNESSES:
+            return "its neighbours are running"
+        return f"it is before {EARLIEST.year}" if self._clock.now_s() < self._earliest_s else None

@@ -1,0 +1,53 @@
+"""How far to move a stake's time towards its neighbours', once they have drifted apart.
+
+A frame that waited in its radio's queue makes its sender look slow. If every stake followed that, all would step back
+together for ever. So a stake that finds its neighbours a little behind says so, and waits: if those say the same,
+the lag is the queue's.
+"""
+
+from collections.abc import Sequence
+
+from icestake.stake.radio import wire
+
+SAMPLE_ROUNDS, SLEW_ROUNDS = 4, 16
+QUEUE_S = 60.0  # the longest that a radio may hold a frame
+ECHO_SHARE, ECHO_ROUNDS = 0.25, 64  # of the lagging neighbours, that must have said the same within this time
+LAGGING = b"\0"  # as the body of a time section
+
+
+class Slew:
+    def __init__(self, deadband_s: float) -> None:
+        self._deadband_s = deadband_s
+        self.leads: dict[int, float] = {}  # of neighbours' times over this one
+        self._due = SAMPLE_ROUNDS
+        self._says_at: int | None = None  # the wake from which it says that the neighbours lag, if they do
+        self._echoes: dict[int, int] = {}  # the last wake in which each said so too
+
+    def hear(self, wake: int, messages: Sequence[wire.Message]) -> None:
+        if self._says_at is not None:
+            for each in messages:
+                if (wire.TIME, LAGGING) in wire.sections(each.body):
+                    self._echoes[each.sender] = wake
+
+    def say(self, wake: int) -> bytes:
+        if self._says_at is None or wake < self._says_at:
+            return b""
+        self._says_at = wake + SAMPLE_ROUNDS
+        return LAGGING
+
+    def decide(self, wake: int) -> float:
+        """Follows the median of the neighbours and itself, once that is further off than sound clocks are."""
+        if wake < self._due:
+            return 0.0
+        leads_s, self._due = sorted([0.0, *self.leads.values()]), wake + SLEW_ROUNDS
+        lead_s = (leads_s[len(leads_s) // 2] + leads_s[~(len(leads_s) // 2)]) / 2
+        lagging, self.leads = {sender for sender, each_s in self.leads.items() if each_s < -self._deadband_s}, {}
+        self._echoes = {sender: at for sender, at in self._echoes.items() if wake - at <= ECHO_ROUNDS}
+        if -QUEUE_S - self._deadband_s <= lead_s < -self._deadband_s:
+            if self._says_at is None:
+                self._says_at, self._due = wake, wake + 2 * SAMPLE_ROUNDS
+                return 0.0
+            if len(lagging.intersection(self._echoes)) >= ECHO_SHARE * len(lagging):
+                return 0.0
+        self._says_at = None
+        return lead_s if abs(lead_s) > self._deadband_s else 0.0
