@@ -19,7 +19,7 @@ from typing import Any
 import click
 import numpy as np
 
-from benchmarks.instrument_faults import Draw
+from benchmarks.instrument_faults import WIDE_SEEDS, Draw
 from benchmarks.trial import Trial, in_parallel, keep_option, parse_seeds, run_trial
 from icestake.record.scars import scars_m, twin_faults
 from icestake.world.builtin import Layout, Survey, survey
@@ -35,18 +35,19 @@ Table = dict[str, Any]
 def draw(seed: int, stakes: int | None = None, instruments: bool = True) -> Survey:
     """A layout with one or two episodes of overlapping faults. The first may fall in the cold start.
 
-    Without `instruments`, receivers, radios and clocks are sound, and no stake is moved or lost.
+    Without `instruments`, receivers, radios and clocks are sound, and no stake is moved or lost. Seeds from
+    `WIDE_SEEDS` on also draw three or four receivers, sparse layouts, collisions, a collection and a handheld.
     """
-    rng = np.random.default_rng([seed, 1])
+    rng, is_wide = np.random.default_rng([seed, 1]), seed >= WIDE_SEEDS
     count = int(rng.integers(150, 401))
     count = stakes or count
     speed = float(rng.choice([0.0, 1.0, 14.0]))
     layout = Layout(
         stakes=count,
-        gps=int(rng.integers(5, 9)) + count // 500,
+        gps=int(rng.integers(3 if is_wide else 5, 9)) + count // 500,
         seed=seed,
         gps_pattern="spread" if rng.random() < 0.6 else "random",
-        neighbours=rng.uniform(10, 14),
+        neighbours=rng.uniform(7 if is_wide else 10, 14),
         speed_m_per_day=speed,
     )
     calm = survey(layout, 1, terrain={"max_speed_m_per_day": max(3.0, SPEED_BOUND_OVER_SPEED * speed)})
@@ -62,10 +63,22 @@ def draw(seed: int, stakes: int | None = None, instruments: bool = True) -> Surv
         faults.append(_fault("surge", faults[0]["start_s"], faults[0]["duration_s"], {"all": True}, factor=1.9))
     duration_s = int(np.ceil(end_s / ROUND_S) + QUIET_ROUNDS) * ROUND_S
     settings = calm.settings | {"duration_s": duration_s, "fault": faults}
+    if is_wide:
+        settings |= _extras(calm.stakes, duration_s, rng)
     if instruments:
         rng = np.random.default_rng([seed, 2])
         Draw(calm.stakes, faults, seed, rng).add(episodes_s)
     return Survey(calm.stakes, settings)
+
+
+def _extras(stakes: Stakes, duration_s: float, rng: np.random.Generator) -> Table:
+    x, y = stakes.xy[rng.integers(len(stakes))].tolist()
+    extras = {
+        "radio": {"collisions": True},
+        "collection": [{"at_s": round(rng.uniform(0, duration_s)), "select": _selection(stakes, rng)}],
+        "handheld": [{"id": "team", "at_s": round(rng.uniform(0, duration_s / 2)), "x": x, "y": y}],
+    }
+    return {key: value for key, value in extras.items() if rng.random() < 0.25}
 
 
 def _episode(stakes: Stakes, start_s: float, rng: np.random.Generator) -> list[Table]:

@@ -1,7 +1,8 @@
 """The campaign's faults of receivers, radios and clocks, and stakes that are moved or lost.
 
 They are drawn only where a stake could detect them: one wrong instrument in a run, with enough sound ones in reach to
-outvote it, and no clock set back on a stake that loses its disk.
+outvote it, and no clock set back on a stake that loses its disk. Seeds from `WIDE_SEEDS` on draw all that the contract
+allows. Lower ones leave out the hardest faults, and are kept so that they replay.
 """
 
 from dataclasses import dataclass
@@ -21,6 +22,8 @@ KINDS = ("gps_error", "range_error", "ranging_outage", "move", "clock", "lost")
 SOUND_RECEIVERS, SOUND_LINKS = 3, 6
 HINDRANCES = ("crash", "pause", "silence", "partition", "loss", "ranging_outage", "move")
 GPS_ERA_S = 1024 * 7 * DAY_S
+WIDE_SEEDS = 100_000
+MOST_MOVED = 0.07  # of the stakes: coverage counts them before they could know
 
 
 @dataclass
@@ -32,27 +35,32 @@ class Draw:
     seed: int
     rng: np.random.Generator
 
+    @property
+    def _is_wide(self) -> bool:
+        return self.seed >= WIDE_SEEDS
+
     def add(self, episodes_s: list[tuple[float, float]]) -> None:
-        wrong = None
+        wrong: dict[str, Table] = {}
         for span_s in episodes_s:
             for kind in self.rng.choice(KINDS, self.rng.integers(0, 4), replace=False).tolist():
                 start_s = round(self.rng.uniform(span_s[0], min(span_s[0] + 20 * ROUND_S, span_s[1])))
                 lasts_s = round(min(ROUND_S * self._spread(5, 45), max(span_s[1] - start_s, 1)))
                 times = {"start_s": start_s, "duration_s": lasts_s}
                 if kind in ("gps_error", "range_error"):
-                    wrong = wrong or (kind, times)
+                    if self._is_wide or not wrong:
+                        wrong.setdefault(kind, times)
                 else:
                     self.faults += getattr(self, f"_{kind}")(times)
-        if wrong:  # last, since it depends on all that could hide it
-            self.faults += getattr(self, f"_{wrong[0]}")(wrong[1])
+        for kind, times in wrong.items():  # last, since they depend on all that could hide them
+            self.faults += getattr(self, f"_{kind}")(times)
 
     def _gps_error(self, times: Table) -> list[Table]:
         receivers, rng = np.flatnonzero(self.stakes.gps), self.rng
         row = rng.choice(receivers)
-        if self._in_reach(row, times)[receivers].sum() < SOUND_RECEIVERS:
+        if self._in_reach(row, times)[receivers].sum() < SOUND_RECEIVERS - self._is_wide:
             return []
         errors: list[Table] = [
-            {"offset_m": self._offset(8, 200)},
+            {"offset_m": self._offset(4 if self._is_wide else 8, 200)},
             {"offset_m": self._offset(30, 5000), "share_of_fixes": round(rng.uniform(0.2, 0.6), 2)},
             {"offset_m": (-self.stakes.xy[row]).round().tolist(), "share_of_fixes": 0.5},
             {"frozen": True},
@@ -64,7 +72,11 @@ class Draw:
         row = self.rng.integers(len(self.stakes))
         if (self._in_reach(row, times) & self._near(self.stakes.xy[row])).sum() < SOUND_LINKS:
             return []
-        return [self._on([row], "range_error", times | {"extra_m": round(self._spread(2, 40), 1)})]
+        extra_m = round(self._spread(2, 40), 1)
+        if self._is_wide and self.rng.random() < 0.3:
+            extra_m = -min(extra_m, 10.0)
+        rows = self._patch(row, self.rng.integers(2, 6)) if self._is_wide and self.rng.random() < 0.3 else [row]
+        return [self._on(rows, "range_error", times | {"extra_m": extra_m})]
 
     def _ranging_outage(self, times: Table) -> list[Table]:
         return [self._on(self._some(), "ranging_outage", times)]
@@ -75,21 +87,27 @@ class Draw:
             by_m, duration_s = self._offset(3, 80), times["duration_s"] * int(self.rng.integers(2))
             if self._near(self.stakes.xy[row] + by_m).sum() > SOUND_LINKS:
                 moves.append(self._on([row], "move", times | {"duration_s": duration_s, "by_m": by_m}))
+                if self._is_wide and self.rng.random() < 0.4 and not any(f["kind"] == "move" for f in self.faults):
+                    group = self._patch(row, self.rng.integers(2, int(MOST_MOVED * len(self.stakes)) + 1))
+                    return [self._on(group, "move", times | {"duration_s": duration_s, "by_m": by_m})]
         return moves
 
     def _lost(self, times: Table) -> list[Table]:
-        rows = self.rng.choice(np.flatnonzero(~self.stakes.gps), self.rng.integers(1, 4), replace=False)
+        rows = self.rng.choice(np.flatnonzero(~self.stakes.gps | self._is_wide), self.rng.integers(1, 4), replace=False)
         return [self._on(rows, "crash", {"start_s": times["start_s"]})]
 
     def _clock(self, times: Table) -> list[Table]:
-        """A step is too short to matter or longer than any downtime, for one between looks like a shorter downtime."""
+        """On the lower seeds, a step is too short to matter or longer than any downtime."""
         rng, start_s = self.rng, times["start_s"]
         size_s = self._spread(30, 15 * ROUND_S) if rng.random() < 0.3 else self._spread(7200, GPS_ERA_S)
+        size_s = self._spread(30, 7200) if self._is_wide and rng.random() < 0.4 else size_s
         error: Table = {"step_s": round(size_s * rng.choice([-1, 1]))}
-        if rng.random() < 0.3 and start_s > 50 * ROUND_S:
+        if rng.random() < 0.3 and (self._is_wide or start_s > 50 * ROUND_S):
             error = {"reset": True}
         is_endless = rng.random() < 0.5
-        harmless = ("keep", "empty") if is_endless and error.get("step_s", 0) > 0 else ("keep",)
+        harmless = ["keep"]
+        if is_endless and error.get("step_s", 0) > 0:
+            harmless += ["empty", "old"] if self._is_wide else ["empty"]
         rows = self._some()
         for fault, selected in self._selected():
             if fault.disk not in harmless:
@@ -127,9 +145,12 @@ class Draw:
     def _some(self) -> np.ndarray:
         """One stake, a patch, a scatter, or all."""
         count, form = len(self.stakes), self.rng.choice(4, p=[0.25, 0.4, 0.25, 0.1])
-        nearest = np.argsort(np.hypot(*(self.stakes.xy - self.stakes.xy[self.rng.integers(count)]).T))
+        nearest = self._patch(self.rng.integers(count), count)
         some = round(count * self.rng.uniform(0.03, 0.5))
         return [nearest[:1], nearest[:some], self.rng.permutation(count)[:some], nearest][form]
+
+    def _patch(self, row: int, count: int) -> np.ndarray:
+        return np.argsort(np.hypot(*(self.stakes.xy - self.stakes.xy[row]).T))[:count]
 
     def _near(self, xy: np.ndarray) -> np.ndarray:
         return np.hypot(*(self.stakes.xy - xy).T) < 0.95 * RadioSheet.range_m

@@ -44,7 +44,8 @@ class Trial:
     def broken(self) -> list[str]:
         if self.check is None or not self.check["complete"]:
             return ["run"]
-        return [name for name, verdict in self.check["promises"].items() if not verdict["holds"]]
+        broken = [name for name, verdict in self.check["promises"].items() if not verdict["holds"]]
+        return broken or ["handhelds"] * (not self.check["holds"])
 
     def summary(self) -> str:
         verdict = f"BROKEN {','.join(self.broken)}" if self.broken else "holds"

@@ -7,6 +7,7 @@ import pytest
 from click.testing import CliRunner
 
 from benchmarks.campaign import draw, main, replay_command, run_seed
+from benchmarks.instrument_faults import WIDE_SEEDS
 from benchmarks.trial import run_trial
 from icestake.world.builtin import Layout, survey
 from icestake.world.scenario import load_scenario
@@ -18,6 +19,32 @@ STAKES = 120
 def test_random_faults_break_no_promise(seed):
     trial = run_seed(seed, STAKES, instruments=False)
     assert not trial.broken, f"{trial.breaches()}\nreplay: {replay_command(seed, STAKES, instruments=False)}"
+
+
+@pytest.mark.parametrize("seed", [1, 2, 3, WIDE_SEEDS + 1, WIDE_SEEDS + 2, WIDE_SEEDS + 3])
+def test_random_faults_of_instruments_too_break_no_promise(seed):
+    trial = run_seed(seed, STAKES)
+    assert not trial.broken, f"{trial.breaches()}\nreplay: {replay_command(seed, STAKES)}"
+
+
+def test_wide_seeds_draw_what_the_lower_ones_leave_out(tmp_path):
+    seen = set()
+    for seed in range(WIDE_SEEDS, WIDE_SEEDS + 120):
+        scenario = load_scenario(draw(seed, STAKES).write(tmp_path))
+        gps = scenario.stakes.gps
+        marks = {"few receivers": gps.sum() < 5, "collisions": scenario.hardware.radio.collisions}
+        seen |= {
+            name for name, is_so in (marks | {"visit": scenario.visits, "team": scenario.handhelds}).items() if is_so
+        }
+        for fault, rows in scenario.faults:
+            marks = {
+                "middling step": fault.kind == "clock" and -7200 < fault.step_s < -900,
+                "group move": fault.kind == "move" and len(rows) > 1,
+                "short ranges": fault.kind == "range_error" and fault.extra_m < 0,
+                "lost receiver": fault.kind == "crash" and fault.duration_s is None and gps[rows].any(),
+            }
+            seen |= {name for name, is_so in marks.items() if is_so}
+    assert len(seen) == 8, seen
 
 
 def test_the_campaign_mixes_every_fault_in_and_after_the_cold_start(tmp_path):

@@ -1,5 +1,6 @@
 """A kernel that the rehearsal misses would be compiled by every stake process that needs it, in the middle of a run."""
 
+import os
 import subprocess
 import sys
 
@@ -57,3 +58,26 @@ assert len(called) > 40 and not missed, f"call these in the rehearsal, in engine
 
 def test_the_rehearsal_calls_every_kernel_that_a_stakes_python_names():
     subprocess.run([sys.executable, "-c", CALLED_FROM_PYTHON], check=True)
+
+
+FRUGAL = """
+from numba.core.compiler import CompilerBase
+from icestake.engines import compiling
+from icestake.stake.core.gaussian import mahalanobis2
+from icestake.stake.core.range_model import fault_log_odds
+import os
+
+def noted(self, *arguments, compile_extra=CompilerBase.compile_extra):
+    print(os.getpid(), flush=True)
+    return compile_extra(self, *arguments)
+
+CompilerBase.compile_extra, compiling._FRUGAL_BYTES = noted, 0
+compiling.run_compiled(lambda: (mahalanobis2(1.0, 0.0j, 0.0j), fault_log_odds(0.0, 1.0, 0.05, 3.0)), is_frugal=True)
+print(os.getpid())
+"""
+
+
+def test_a_frugal_worker_that_has_grown_makes_way_for_a_new_one(tmp_path):
+    environment = os.environ | {"NUMBA_CACHE_DIR": str(tmp_path)}
+    *workers, stake = subprocess.check_output([sys.executable, "-c", FRUGAL], env=environment).split()
+    assert len(set(workers)) >= 2 and stake not in workers

@@ -1,4 +1,7 @@
+import json
+
 import pyarrow.parquet as pq
+import pytest
 
 from icestake.record.alarms import AlarmLog, standing_alarms
 from icestake.record.journal import recover
@@ -41,3 +44,16 @@ def test_a_record_without_the_table_has_no_alarms(tmp_path):
     RecordWriter(tmp_path, "w").close()
     (tmp_path / "alarms").rmdir()
     assert standing_alarms(Record(tmp_path)) == []
+
+
+@pytest.mark.parametrize("order", [1, -1])
+def test_a_replaced_machine_takes_its_alarms_with_it(tmp_path, order):
+    for name, host, first_s, stake in (("old", 0, 0, "a"), ("other", 1, 0, "b"), ("new", 0, 600, "c")):
+        with RecordWriter(tmp_path / name, name) as writer:
+            writer.alarm(first_s + 100.0, stake, stake, "gps", True)
+        (tmp_path / name / "hosts").mkdir()
+        report = {"host": host, "hosts": 2, "first_s": first_s}
+        (tmp_path / name / "hosts" / f"{host}-{first_s}.json").write_text(json.dumps(report))
+    record = Record([tmp_path / name for name in ("old", "other", "new")][::order])
+    assert {each.stake for each in standing_alarms(record, 500)} == {"a", "b"}
+    assert {each.stake for each in standing_alarms(record)} == {"b", "c"}

@@ -13,7 +13,7 @@ CASES = Path(__file__).parents[1] / "cases"
 
 def test_a_pile_on_fast_ice_outlives_two_wipes_and_the_map_reopens():
     trial = run_wipes("pile", pile(1.5, 0.02, 1, 25.0))
-    assert "durable" not in trial.broken and "honest" not in trial.broken
+    assert not trial.broken, trial.breaches()
     assert trial.figures["readings"] > 300 and trial.figures["fullest %"] < 40
     assert trial.figures["all"] < 35 and trial.figures["rounds to reopen"] <= 20
 

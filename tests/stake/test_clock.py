@@ -30,7 +30,7 @@ ALL = {"all": True}
 def checked(path, folder):
     run_sim(load_scenario(path), folder / "run", 1)
     report = check_runs(folder / "run", central=False)
-    broken = {name: each.breaches for name, each in report.promises.items() if name != "recovery" and not each.holds}
+    broken = {name: each.breaches for name, each in report.promises.items() if not each.holds}
     assert not broken
     return report
 
@@ -307,3 +307,22 @@ def test_claims_are_in_one_order_and_junk_is_none():
     assert all(a.beats(b, 300) == (i > j) for i, a in enumerate(ranked) for j, b in enumerate(ranked))
     assert unpack_claim(elder.pack()) == elder
     assert unpack_claim(elder._replace(time_s=np.nan).pack()) is unpack_claim(b"short") is None
+
+
+def lose_disk_and_clock(folder, first_round):
+    drawn = survey(Layout(50, gps=5, seed=3), first_round + 70, radio={"budget_bytes_per_hour": 5000})
+    drawn.settings["fault"] = [clock(60 * first_round, ALL, reset=True), crash(60 * first_round, ALL, 20, disk="empty")]
+    run_sim(load_scenario(drawn.write(folder)), folder / "run", 1)
+    return check_runs(folder / "run", central=False).promises
+
+
+@pytest.mark.xfail(
+    strict=True, reason="with no disk and a clock at zero, a restart is a first boot, so the epoch falls"
+)
+def test_the_epoch_outlasts_the_loss_of_both_disk_and_clock(tmp_path):
+    assert "epoch" not in lose_disk_and_clock(tmp_path, 40)["widening"].counts
+
+
+@pytest.mark.xfail(reason="with no disk and a clock at zero, a stake takes the first hour's head start again")
+def test_the_budget_outlasts_the_loss_of_both_disk_and_clock(tmp_path):
+    assert lose_disk_and_clock(tmp_path, 16)["budget"].holds

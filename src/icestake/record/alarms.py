@@ -4,6 +4,7 @@ import math
 from collections.abc import Iterable, Mapping, Sequence
 from typing import NamedTuple
 
+from icestake.record.machines import current_folders
 from icestake.record.reader import Record
 from icestake.record.writer import RecordWriter, name_of
 from icestake.stake.ports import Alarm
@@ -18,7 +19,8 @@ class Standing(NamedTuple):
 
 def standing_alarms(record: Record, t_s: float = math.inf) -> list[Standing]:
     """The alarms that were raised by `t_s` and not cleared by then, oldest first."""
-    rows = record.table("alarms").sort_by("t_s")
+    current = current_folders(record.runs, t_s)  # a replacement cannot clear an alarm that it never knew of
+    rows = (record if len(current) == len(record.runs) else Record(current)).table("alarms").sort_by("t_s")
     standing: dict[tuple[str, str, str], Standing] = {}
     for at_s, stake, about, kind, raised in zip(*(column.to_pylist() for column in rows.columns), strict=True):
         if at_s > t_s:

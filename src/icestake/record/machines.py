@@ -2,7 +2,8 @@
 
 import json
 import math
-from collections.abc import Sequence
+from collections.abc import Iterator, Sequence
+from contextlib import contextmanager
 from dataclasses import dataclass
 from pathlib import Path
 from typing import Any, NamedTuple
@@ -53,18 +54,16 @@ class Machines:
 
 
 def read_machines(runs: Sequence[Path], stakes: Stakes, end_s: float) -> Machines:
-    files = {path.name: path for run in runs for path in sorted((run / FOLDER).glob("[0-9]*.json"))}
+    paths = [path for run in runs for path in sorted((run / FOLDER).glob("[0-9]*.json"))]
+    files = {path.name: path for path in sorted(paths, key=_reported_s)}  # of a life's copies, the newest
     of_stake = np.full(len(stakes), UNKNOWN)
     lives = []
     for name, path in files.items():
-        try:
-            content: Any = json.loads(path.read_bytes())
-            if name.endswith(".stakes.json"):
-                of_stake[[stakes.index[stake_id] for stake_id in content]] = int(name.partition(".")[0])
-            else:
-                lives.append(content | {"host": int(content["host"]), "hosts": int(content["hosts"])})
-        except (ValueError, KeyError, TypeError, OSError) as error:
-            raise UserError(f"{path} is damaged: {error}") from error
+        if name.endswith(".stakes.json"):
+            with _refusing(path):
+                of_stake[[stakes.index[each] for each in json.loads(path.read_bytes())]] = int(name.partition(".")[0])
+        else:
+            lives.append(_read(path))
     if (of_stake == UNKNOWN).all():
         of_stake[:] = 0
     count = max((life["hosts"] for life in lives), default=1)
@@ -80,6 +79,39 @@ def read_machines(runs: Sequence[Path], stakes: Stakes, end_s: float) -> Machine
     ran_s = max((life.last_s for life in spans if life.first_s < life.last_s < math.inf), default=0.0)
     is_over = any((run / USAGE_FILE).exists() for run in runs)
     return Machines(of_stake, missing, first_s, lag_s, totals, spans, end_s if is_over else ran_s)
+
+
+def current_folders(runs: Sequence[Path], t_s: float) -> list[Path]:
+    """Leaves out each folder whose host had, by then, begun a later life in another."""
+    if len(runs) == 1:
+        return list(runs)
+    newest: dict[Path, tuple[int, float]] = {}
+    for run in runs:
+        reports = (_read(path) for path in (run / FOLDER).glob("[0-9]*-*.json"))
+        if begun := [
+            (each["host"], each.get("first_s") or 0.0) for each in reports if (each.get("first_s") or 0.0) <= t_s
+        ]:
+            newest[run] = max(begun)
+    latest = dict(sorted(newest.values()))
+    return [run for run in runs if run not in newest or newest[run][1] == latest[newest[run][0]]]
+
+
+def _reported_s(path: Path) -> float:
+    return 0.0 if path.name.endswith(".stakes.json") else _read(path).get("last_s", 0.0)
+
+
+def _read(path: Path) -> Any:
+    with _refusing(path):
+        report = json.loads(path.read_bytes())
+        return report | {"host": int(report["host"]), "hosts": int(report["hosts"])}
+
+
+@contextmanager
+def _refusing(path: Path) -> Iterator[None]:
+    try:
+        yield
+    except (ValueError, KeyError, TypeError, OSError) as error:
+        raise UserError(f"{path} is damaged: {error}") from error
 
 
 def _life(report: dict[str, Any], end_s: float) -> Life:

@@ -7,7 +7,9 @@ import re
 import select
 import subprocess
 import sys
+import threading
 import tty
+from collections import deque
 from contextlib import suppress
 from datetime import UTC, datetime
 from functools import reduce
@@ -45,22 +47,24 @@ class Cable:
     """The device's end of a serial port that the stake knows by a fixed name, as under /dev/serial/by-id."""
 
     def __init__(self, path):
-        self.path, self.fd = path, None
+        self.path, self.fd, self.cut_lines = path, None, 0
+        self._lock = threading.Lock()
         self.plug()
 
     def plug(self):
-        self.fd, self._far = os.openpty()
-        self._lines = Lines()
+        fd, self._far = os.openpty()
         tty.setraw(self._far)
-        os.set_blocking(self.fd, False)
+        os.set_blocking(fd, False)
+        self._lines, self.fd = Lines(), fd
         self.path.symlink_to(os.ttyname(self._far))
 
     def unplug(self):
-        if self.fd is not None:
-            self.path.unlink()
-            os.close(self.fd)
-            os.close(self._far)
-            self.fd = None
+        with self._lock:
+            if (fd := self.fd) is not None:
+                self.fd = None
+                self.path.unlink()
+                os.close(fd)
+                os.close(self._far)
 
     def write(self, data):
         if self.fd is not None:
@@ -70,10 +74,36 @@ class Cable:
     def read(self):
         """All that waits. A stake discards what a stalled radio has not taken, which may cut a line short."""
         lines = []
-        with suppress(BlockingIOError):
-            while True:
+        with self._lock, suppress(BlockingIOError):
+            while self.fd is not None:
                 lines += self._lines.feed(os.read(self.fd, 65536))
-        return [unpack(line) for line in lines if re.search(rb"\*\w{8}$", line)]
+        whole = [unpack(line) for line in lines if re.search(rb"\*\w{8}$", line)]
+        self.cut_lines += len(lines) - len(whole)
+        return whole
+
+
+class Drain(threading.Thread):
+    """Reads the radios' cables and does nothing else, so that a line's time is that of its handing over."""
+
+    def __init__(self, cables, clock):
+        super().__init__(daemon=True)
+        self._cables, self._clock, self.is_wanted = cables, clock, True
+        self.taken = deque()  # the row, the time and the lines
+        self.stalls = 0  # of half a round or more
+        self.failure = None
+
+    def run(self):
+        try:
+            while self.is_wanted:
+                began_s = self._clock.now_s()
+                with suppress(OSError):  # one was unplugged meanwhile
+                    select.select([fd for each in self._cables if (fd := each.fd) is not None], [], [], 0.02)
+                for row, cable in enumerate(self._cables):
+                    if lines := cable.read():
+                        self.taken.append((row, self._clock.now_s(), lines))
+                self.stalls += self._clock.now_s() - began_s >= 30
+        except Exception as error:
+            self.failure = error
 
 
 class Computer:
@@ -129,11 +159,14 @@ class Bench:
         self._to_degrees = pyproj.Transformer.from_crs(scenario.crs, 4326, always_xy=True).transform
         self._noise = np.random.default_rng(1)
         self._step = int(self.clock.now_s() / POLL_S * SLOTS)
-        self._drained_s = self.clock.now_s()  # whatever now waits in a cable was written after this
-        self.traffic = [[] for _ in rows]  # of all that each radio was handed: after when, by when, and the size
+        self.traffic = [[] for _ in rows]  # the time and size of all that each radio was handed
         self.computers = [Computer(folder, scenario, row, speedup) for row in rows]
+        self.drain = Drain([each.radio for each in self.computers], self.clock)
+        self.drain.start()
 
     def close(self):
+        self.drain.is_wanted = False
+        self.drain.join()
         for computer in self.computers:
             computer.kill()
             for cable in computer.cables:
@@ -147,22 +180,19 @@ class Bench:
             self.turn()
 
     def turn(self):
-        radios = {each.radio.fd: row for row, each in enumerate(self.computers) if each.radio.fd is not None}
+        assert self.drain.failure is None
         outputs = {each.process.stdout.fileno(): each for each in self.computers if each.process}
-        began_s = self.clock.now_s()
-        for fd in select.select([*radios, *outputs], [], [], 0.02)[0]:
-            if fd in radios:
-                self._obey(radios[fd])
-            else:
-                outputs[fd].read()
-        self._drained_s = began_s
+        for fd in select.select(list(outputs), [], [], 0.005)[0]:
+            outputs[fd].read()
+        while self.drain.taken:
+            self._obey(*self.drain.taken.popleft())
         while step_start_s(self._step + 1, POLL_S) <= self.clock.now_s():
             self._deliver(self._emulator.wake(self._step))
             self._step += 1
 
-    def _obey(self, row):
+    def _obey(self, row, handed_s, lines):
         radio, rows = self.computers[row].radio, np.array([row])
-        lines, t_s = radio.read(), np.array([self.clock.now_s()])
+        t_s = np.array([self.clock.now_s()])
         for _, address in (line for line in lines if line[0] == "ADDR"):
             assert int(address, 16) == self.scenario.addresses[row]
             radio.write(pack("READY", address))
@@ -175,7 +205,7 @@ class Bench:
         traffic, sent = self._emulator.send(
             rows, t_s, [[bytes.fromhex(each[1]) for each in lines if each[0] == "SEND"]]
         )
-        self.traffic[row] += [(self._drained_s, t_s[0], size) for size in traffic.size_bytes.tolist()]
+        self.traffic[row] += [(handed_s, size) for size in traffic.size_bytes.tolist()]
         self._emulator.hear(sent)
 
     def _deliver(self, wakes):

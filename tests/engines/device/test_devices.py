@@ -1,5 +1,7 @@
 """The radio and the receiver, over a real pseudo-terminal or socket."""
 
+import dataclasses
+import math
 import select
 import socket
 from contextlib import closing
@@ -234,3 +236,13 @@ def test_an_answer_that_is_read_too_late_is_ignored(cable, port, config):
     timer.t_s += 50
     tell(cable, radio, pack("RANGED", *asked, 40.0))
     assert radio.take_ranges() == [None]
+
+
+def test_one_datum_transformation_serves_the_whole_survey(cable, port, config):
+    """That of Monte Mario ends at 47.1 degrees north, and the next is 81 m away."""
+    told = dataclasses.replace(config.told, box=(1_612_000, 5_215_000, 1_616_000, 5_219_000))
+    receiver = Receiver(port, config._replace(crs="EPSG:3003", told=told), timer := Timer())
+    for timer.t_s, lat in ((0, 47.0999), (600, 47.0999), (1200, 47.1001)):
+        tell(cable, receiver, gga(10.5, lat, t_s=timer.t_s))
+    south, north = receiver.take_fixes()
+    assert math.dist(south[1:], north[1:]) == pytest.approx(22.2, abs=0.1)

@@ -5,13 +5,13 @@ from collections import deque
 from datetime import date, datetime
 from typing import NamedTuple
 
-import pyproj
 from pynmeagps import GET, NMEAMessage, NMEAMessageError, NMEAParseError, NMEATypeError, calc_checksum, get_parts
 
 from icestake.engines.device.clock import Clock
 from icestake.engines.device.config import Config
 from icestake.engines.device.port import Port
 from icestake.stake.ports import DAY_S, Fix
+from icestake.world.datum import from_degrees
 
 MEASURED = (1, 2, 3, 4, 5)  # qualities: plain, differential, precise, RTK fixed and float
 _NOT_MEASURED = {0: "it has no fix", 6: "it is dead reckoning", 7: "its position is manual", 8: "it is simulating"}
@@ -79,7 +79,7 @@ class Receiver:
     def __init__(self, port: Port, config: Config, clock: Clock) -> None:
         self.port, self._clock = port, clock
         self._interval_s, self._max_hdop = config.told.sheet.gps.interval_s, config.devices.gps_max_hdop
-        self._project = pyproj.Transformer.from_crs("EPSG:4326", config.crs, always_xy=True).transform
+        self._project = from_degrees(config.crs, config.told.box).transform
         self._box = config.told.box
         self._freshness = Freshness(config.told.round_s)
         self._fixes: list[Fix] = []
