@@ -66,5 +66,6 @@ def test_a_gps_stake_adds_no_more_doubt_to_its_fix_than_a_patch_could_hold():
     beacons, place = anchors.beacons, net.places[CORNERS[0]]
     for loose_m2, least_m2, most_m2 in (9.0, 8.0, 11.0), (900.0, 20.0, 30.0):
         anchors.station.tie_m2, now_s = loose_m2, (net.rounds + loose_m2) * ROUND_S
+        beacons.begin_round(now_s)
         anchors.take_fixes([Fix(now_s, place.real + 1e-4 * loose_m2, place.imag)], now_s)
         assert least_m2 < beacons.table[beacons.held[beacons.own_tag].slot, VARIANCE] < most_m2

@@ -84,6 +84,18 @@ def test_a_replayed_or_older_track_is_no_news():
     assert (radio.beacons.news_s, radio.beacons.table[0, TIME]) == (600.0, 600.0)
 
 
+@pytest.mark.parametrize("rounds", [0.0, 0.4, 7.0, 1440.0])
+def test_a_new_stamp_does_not_make_an_old_fix_younger(rounds):
+    now_s = 600.0 + rounds * ROUND_S
+    gps, radio = Radio(1, now_s), Radio(2, now_s)
+    gps.beacons.announce(Track(600.0, 0j, 0.5 * BOUND + 0j, 0.3, 0.1 * BOUND))
+    radio.beacons.hear(gps.said(), 50.0)
+    row = radio.beacons.table[0]
+    assert 600.0 - 0.05 * (rounds + 2) * ROUND_S < row[TIME] <= 600.0
+    assert row[X] == pytest.approx(0.5 * BOUND * (row[TIME] - 600.0), abs=1e-3)
+    assert radio.beacons.news_s == now_s and radio.beacons.fixed_s < 600.0 + 6 * ROUND_S
+
+
 @pytest.mark.parametrize("step", [240, 2**16], ids=["awake", "paused"])
 def test_a_dead_receivers_track_expires_before_its_stamp_comes_round(step):
     """Two stakes go on repeating it to each other for 50 days."""
@@ -161,13 +173,13 @@ def test_sections_have_the_documented_sizes_and_order(wide):
     sizes = {  # a fixed part, and a unit
         wire.RANGES: (0, 4),
         wire.PATCH: (0, 2),
-        wire.BEACONS: (0, 19),
+        wire.BEACONS: (0, 20),
         wire.BASELINES: (0, 16),
         wire.TIE_POINT: (0, 45),
         wire.BELIEF: (3, 39),
         wire.HAND: (0, 7),
     }
-    assert (BEACON_BYTES, TIE_POINT_BYTES) == (19, 45)
+    assert (BEACON_BYTES, TIE_POINT_BYTES) == (20, 45)
     met = set()
     outputs = [output for each in wide.outputs.values() for output in each]
     for message in opened([Frame(0.0, payload) for output in outputs for payload in output.payloads]):

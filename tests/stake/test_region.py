@@ -16,9 +16,10 @@ from tests.stake.net import MODEL, SHEET
 LARGE = model_of(SHEET, (-9e4, -9e4, 9e4, 9e4), 60.0)
 
 
-def publisher(modes, model=MODEL, mirrored=False, behind_neck=False):
+def publisher(modes, model=MODEL, mirrored=False, behind_neck=False, fixed_s=math.inf):
     belief = SimpleNamespace(modes=modes, mirrored=mirrored, confirmed=not mirrored, reseated=0, lobes=[])
-    beacons, station = SimpleNamespace(news_s=math.inf, disc=lambda now_s: None), SimpleNamespace(unchecked=False)
+    beacons = SimpleNamespace(news_s=math.inf, fixed_s=fixed_s, held={}, disc=lambda now_s: None)
+    station = SimpleNamespace(unchecked=False)
     anchors = SimpleNamespace(beacons=beacons, station=station, behind_neck=behind_neck, own_fix=None, receiver=None)
     slip = SimpleNamespace(ranged_s=None, m2=0.0)
     return Publisher(belief, slip, anchors, model, 0.0, frozenset()), slip
@@ -90,11 +91,24 @@ def test_a_long_silence_slows_a_regions_growth_and_each_region_holds_the_last():
     estimates = [each.publish(60.0 * number, heard=not number) for number in range(2 * CUT_OFF_ROUNDS)]
     first, last = estimates[0], estimates[-1]
     assert estimates[CUT_OFF_ROUNDS][4:7] == first[4:7]
-    assert last.vx == pytest.approx(0.45 * bound, rel=0.01) and last.growth_m_per_s < 0.92 * first.growth_m_per_s
+    assert last.vx == 0 and bound <= last.growth_m_per_s < 0.92 * first.growth_m_per_s  # its heading was borrowed
     for before, after in itertools.pairwise(estimates):
         assert after.region[0].x == pytest.approx(before.region[0].x + 60.0 * before.vx)
         assert after.region[0].a > before.region[0].a + 60.0 * before.growth_m_per_s
     assert each.publish(60.0 * len(estimates), heard=True).vx == pytest.approx(first.vx, rel=0.01)
+
+
+@pytest.mark.parametrize(
+    ("world", "is_news"),
+    [((0j, 0.9), False), ((0.2j, 1.0), False), ((0j, 0.4), True), ((0j, 1.5), True), ((3j, 1.0), True)],
+    ids=["sharper", "aside", "much sharper", "wider", "far aside"],
+)
+def test_between_rare_fixes_only_a_real_change_ends_a_regions_growth(world, is_news):
+    mode = lone(1.0)
+    each = publisher([mode], LARGE, fixed_s=0.0)[0]
+    each.publish(0.0, True)
+    mode.world = Gaussian(*world, 0j)
+    assert each.publish(3600.0, True).age_s == (0.0 if is_news else 3600.0)
 
 
 @pytest.mark.parametrize("other", [200j, -200j])

@@ -5,7 +5,7 @@ import pytest
 from hypothesis import given
 from hypothesis import strategies as st
 
-from icestake.stake.publish.velocity import PLAUSIBLE, TURN, VelocityFit
+from icestake.stake.publish.velocity import VelocityFit
 from tests.stake.net import MODEL, ROUND_S
 
 BOUND = MODEL.bound_m_per_s
@@ -41,10 +41,31 @@ def test_growth_covers_any_surge_or_halt_along_the_flow(speed, heading, sigma, n
     assert abs(cmath.rect(next_speed * BOUND, heading) - velocity) <= growth * (1 + 1e-9)
 
 
-@given(st.floats(0.01, 1), st.floats(0.01, 0.45), st.floats(-1, 1), st.floats(0, 1))
-def test_in_silence_a_region_grows_no_faster_and_still_covers_them(speed, doubt, veer, next_speed):
-    fit, sigma = VelocityFit(MODEL), doubt * speed * BOUND
-    estimate, growth = fit.velocity(1j * speed * BOUND, sigma**2)
-    velocity, silent_growth = fit.for_silence(estimate, sigma)
-    assert silent_growth <= growth * (1 + 1e-9) and abs(velocity - estimate) <= PLAUSIBLE * sigma * (1 + 1e-9)
-    assert abs(cmath.rect(next_speed * BOUND, math.pi / 2 + veer * TURN * doubt) - velocity) <= silent_growth * 1.000001
+def followed(speed, variance):
+    """A stake that has seen itself move north."""
+    fit = VelocityFit(MODEL)
+    for number in range(300):
+        fit.take(10 * ROUND_S * number, 10j * ROUND_S * number * speed * BOUND, variance)
+    return fit
+
+
+@given(st.floats(0, 1), st.floats(1e-4, 10), st.floats(0, math.tau), st.floats(1e-3, 2), st.floats(0, 1))
+def test_growth_covers_the_stakes_own_ice_whatever_the_receivers_do(speed, variance, heading, sigma, next_speed):
+    fit = followed(speed, variance)
+    estimate, growth = fit.velocity(cmath.rect(0.7 * BOUND, heading), (sigma * BOUND) ** 2)
+    velocity, silent_growth = fit.for_silence(estimate) if estimate else (estimate, growth)
+    assert silent_growth <= min(growth, BOUND) * (1 + 1e-9)
+    assert abs(1j * next_speed * BOUND - estimate) <= growth * (1 + 1e-9)
+    assert abs(1j * next_speed * BOUND - velocity) <= silent_growth * (1 + 1e-9)
+
+
+def test_a_heading_from_the_receivers_alone_rules_out_no_other():
+    fit = VelocityFit(MODEL)
+    estimate, growth = fit.velocity(0.7 * BOUND + 0j, (0.01 * BOUND) ** 2)
+    assert growth == pytest.approx(1.7 * BOUND) and fit.for_silence(estimate) == (0, BOUND)
+
+
+def test_a_stake_that_has_seen_its_own_heading_is_carried_along_it_and_grows_slower():
+    fit = followed(0.5, 1e-3)
+    velocity, growth = fit.for_silence(fit.velocity(0j, BOUND**2)[0])
+    assert velocity == pytest.approx(0.5j * BOUND, rel=0.1) and growth < 0.6 * BOUND

@@ -40,7 +40,7 @@ class Datum:
     def turn_back(self, place: complex) -> complex:
         """See `heading.turn_back`."""
         beacons, model, now_s = self._anchors.beacons, self._model, self._now_s
-        since_s = now_s - STALE_ROUNDS * model.round_s
+        since_s = now_s - STALE_ROUNDS * model.round_s - model.sheet.gps.interval_s
         return turn_back(beacons.table, beacons.clouds, place, now_s, since_s, model.bound_m_per_s)
 
     def pull(self, age_rounds: int, width_m: float) -> float:

@@ -4,14 +4,15 @@ import math
 
 from icestake.stake.core.arrays import Floats
 from icestake.stake.core.jit import kernel
-from icestake.stake.gnss.beacons import PATH, TIED, TIME
+from icestake.stake.gnss.beacons import PATH, TIED, TIME, X, Y
+from icestake.stake.gnss.kriging import BOUND_DEVIATIONS
 from icestake.stake.model import Model
 from icestake.stake.radio.neighbours import CHECKED, JOLT, MODES, RANGE, Neighbours
 
-TURN_ARM_M = 500.0  # the ice may turn so fast that places this far apart differ by the speed bound
-FLOOD_ROUNDS = 25  # a fix of this age is merely on its way
+TURN_ARM, LONGEST_ARM_M = 0.6, 500.0  # ice turns by the speed bound over this share of its known span, or this length
+FLOOD_ROUNDS, FLOOD_M = 25, 0.5  # a fix is merely on its way for so long, unless the fastest ice could move further
+LEAST_FLOOD_ROUNDS = 4  # but news of the anchors may always pause for this long
 DUE_M, DUE_ROUNDS = 0.8, 2.2  # links are overdue once the fastest ice could have moved this far, and after these rounds
-SLIP_DEVIATIONS = 2.5  # a slip at the speed bound is this many standard deviations
 MEND_ROUNDS = 45  # once ranges are back, the mesh has regained its shape after this long ...
 UNSHOWN = 0.82  # ... and until then a slip that no range has shown keeps this share of its variance in a round
 JOLT_SHARE = 0.45  # of the largest jump in a range, as a standard deviation of the slip
@@ -22,13 +23,21 @@ def unseen_turn(anchors: Floats, now_s: float, seated_s: float, round_s: float, 
     """The standard deviation, in radians, of a turn of the ice that the mesh has not followed.
 
     No range shows a turn, so it grows from the time when every anchor last had a fix. One anchor never showed it.
+    The speed bound limits it only as far as the ice is known to reach: a small survey can turn much faster.
     """
-    oldest_s, tied = now_s, 0
+    oldest_s, tied, span_m = now_s, 0, 1.0
     for slot in range(len(anchors)):
-        if anchors[slot, PATH] < math.inf and anchors[slot, TIED]:
-            oldest_s, tied = min(oldest_s, anchors[slot, TIME]), tied + 1
-    blind_s = now_s - (oldest_s if tied > 1 else seated_s) - FLOOD_ROUNDS * round_s
-    return min(max(blind_s, 0.0) * bound_m_per_s / TURN_ARM_M, 1.0)
+        row = anchors[slot]
+        if row[PATH] < math.inf:
+            span_m = max(span_m, 0.5 * row[PATH])  # a road winds
+            for other in anchors[:slot]:
+                if other[PATH] < math.inf:
+                    span_m = max(span_m, math.hypot(row[X] - other[X], row[Y] - other[Y]))
+            if row[TIED]:
+                oldest_s, tied = min(oldest_s, row[TIME]), tied + 1
+    blind_s = now_s - (oldest_s if tied > 1 else min(oldest_s, seated_s))
+    blind_m = blind_s * bound_m_per_s - min(FLOOD_ROUNDS * round_s * bound_m_per_s, FLOOD_M)
+    return min(max(blind_m, 0.0) / min(TURN_ARM * span_m, LONGEST_ARM_M), 1.0)
 
 
 @kernel
@@ -61,7 +70,8 @@ class Slip:
     def __init__(self, neighbours: Neighbours, model: Model) -> None:
         self._table, self._bound_m_per_s = neighbours.table, model.bound_m_per_s
         self._due_s = max(DUE_M / model.bound_m_per_s, DUE_ROUNDS * model.round_s)
-        self._cut_off_s = max(self._due_s, FLOOD_ROUNDS * model.round_s)
+        flood_s = min(FLOOD_ROUNDS * model.round_s, FLOOD_M / model.bound_m_per_s)
+        self._cut_off_s = max(self._due_s, flood_s, LEAST_FLOOD_ROUNDS * model.round_s)
         self._neighbours, self._round = neighbours, 0
         self.m2 = self.jolt_m = 0.0
         self.ranged_s: float | None = None  # when a link was last checked, if they are all overdue
@@ -82,7 +92,7 @@ class Slip:
             return
         self._rounds = min(self._rounds + waited, MEND_ROUNDS)
         left = 1.0 - (self._rounds / MEND_ROUNDS) ** 2
-        if (most_m := overdue_s * self._bound_m_per_s / SLIP_DEVIATIONS) > left * self._most_m:
+        if (most_m := overdue_s * self._bound_m_per_s / BOUND_DEVIATIONS) > left * self._most_m:
             self._most_m, self._rounds, left = most_m, 0, 1.0
         self.jolt_m = min(_jolt_m(self._table, self._former_m), self._most_m / JOLT_SHARE) if left else 0.0
         self.m2 = left**2 * max(self._most_m**2 * UNSHOWN**self._rounds, (JOLT_SHARE * self.jolt_m) ** 2)

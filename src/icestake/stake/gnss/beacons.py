@@ -1,6 +1,7 @@
 """What a stake knows of its nearest GPS stakes: their tracks, how far they are by road, and their place in the mesh.
 
-Each record carries the time at which the GPS stake itself made it, so replaying one makes nothing look fresh.
+Each record carries the time at which the GPS stake itself made it, so replaying one makes nothing look fresh. Its
+track holds at the time of the newest fix, however much later the record was made.
 """
 
 import math
@@ -41,13 +42,14 @@ X, Y, VX, VY, TIME, VARIANCE, SPEED_SIGMA, PATH, TIED, TAG = range(10)
 FIX_ERROR, TIE_POINT, BASELINE_DRAWS = range(3)
 
 TAG_BYTES = 3
-_TRACK = wire.Fields(24, 16, 24, 24, 12, 12, 8, 8, 8)  # tag, stamp, x, y, vx, vy, noise, speed sigma, verdict
+_TRACK = wire.Fields(24, 16, 8, 24, 24, 12, 12, 8, 8, 8)  # tag, stamp, age, x, y, vx, vy, noise, speed sigma, verdict
 _BEACON = struct.Struct(f"<{_TRACK.size}sH")  # and the path
 BEACON_BYTES = _BEACON.size
 TIE_POINT_BYTES = TAG_BYTES + 3 + CLOUD_BYTES
 _ROW = struct.Struct(f"{TIED}d")  # the columns that a track sets
 _SPEED_UNITS = 1024  # to the speed bound
 _PATH_UNITS = 64  # to the radio's range
+_AGE_STEPS = 16  # to a doubling of the rounds from a fix to the end of the stamp's round, plus one
 
 
 def beacon_tag(address: int) -> bytes:
@@ -60,6 +62,7 @@ class Beacon:
         "last",
         "overdue",
         "passed",
+        "passed_stamp",
         "path",
         "slot",
         "stamp",
@@ -76,7 +79,7 @@ class Beacon:
     def __init__(self, tag: bytes, slot: int) -> None:
         self.tag, self.slot = tag, slot
         self.track = self.tie_point = b""
-        self.stamp = self.tie_point_stamp = -(2**40)
+        self.stamp = self.tie_point_stamp = self.passed_stamp = -(2**40)
         self.path = self.told = 0xFFFF
         self.copies = self.tie_point_copies = 0
         self.variance = 0.0  # that its error in each world was drawn for
@@ -97,7 +100,8 @@ class Beacons:
         self.table[:, PATH] = math.inf
         self.plain_m2 = np.zeros(MAX_BEACONS)  # the table's VARIANCE without the verdict's doubt
         self.clouds = new_clouds(MAX_BEACONS, 3)
-        self.news_s = -math.inf  # when a stamp last advanced
+        self.news_s = -math.inf  # when a stamp last advanced ...
+        self.fixed_s = -math.inf  # ... and when one last brought a new fix
         self.changed = False
         self.replaced: list[int] = []  # slots that now hold another GPS stake
         self._lined: tuple[bytes, bool] | None = None  # the furthest beacon, and whether the others are in a line
@@ -111,6 +115,7 @@ class Beacons:
         self._path_unit_m = model.range_m / _PATH_UNITS
         self._now_s = 0.0
         self._tick = 0
+        self._newest_fix_s = -math.inf
         self._newest_stamp = self._deaf_tick = self._swept_tick = -(2**40)
         self._hop_s = max(model.round_s, 3600.0 * 150 / max(model.sheet.radio.budget_bytes_per_hour, 1))
         self._ahead_rounds = 2 + math.ceil(2 * model.sheet.radio.clock_error_s / model.round_s)
@@ -189,8 +194,9 @@ class Beacons:
         if stamp < self._tick - EXPIRED_ROUNDS:
             return
         if tag == self.own_tag:
-            if self.own_echo is None or self.own_echo.t_s < stamp * self._model.round_s:
-                self.own_echo = self._unpack(track, stamp)
+            echo = self._unpack(track, stamp)
+            if self.own_echo is None or self.own_echo.t_s < echo.t_s:
+                self.own_echo = echo
         elif beacon is not None and stamp <= beacon.stamp:
             if path < beacon.path:
                 self._shorten(beacon, path)
@@ -235,10 +241,11 @@ class Beacons:
         t_s, position, velocity, noise_m, speed_sigma = track = self._unpack(data, stamp)
         verdict, is_own = VERDICT_OF_CODE[data[-1]], not path
         if last:
-            path = min(path, beacon.path + round(2 * model.bound_m_per_s * (t_s - last.t_s) / self._path_unit_m))
+            stretched_m = 2 * model.bound_m_per_s * (stamp - beacon.stamp) * model.round_s
+            path = min(path, beacon.path + round(stretched_m / self._path_unit_m))
         beacon.track, beacon.stamp, beacon.path, beacon.copies = data, stamp, path, 1
         if last:
-            jump_m = abs(position - last.position) - model.bound_m_per_s * (t_s - last.t_s)
+            jump_m = abs(position - last.position) - model.bound_m_per_s * abs(t_s - last.t_s)
             if jump_m > 0 or verdict != SOUND:
                 verdict = self._sequel(beacon, verdict, jump_m, noise_m)
         beacon.last, beacon.verdict, beacon.overdue, self.changed = track, verdict, False, True
@@ -257,16 +264,25 @@ class Beacons:
         speed_m_per_s = 0.0 if verdict.excluded else abs(velocity)
         self._speeds[slot], self._sure_speeds[slot] = speed_m_per_s, max(speed_m_per_s - speed_sigma, 0.0)
         self.speed_m_per_s, self.sure_m_per_s = max(self._speeds), max(self._sure_speeds)
-        if stamp > self._newest_stamp and not verdict.excluded:  # no fresher than its hops allow
-            self._newest_stamp = stamp
-            self.news_s = max(self.news_s, min(self._now_s, t_s + (4 + path / _PATH_UNITS) * self._hop_s))
-            self._mark_overdue()
+        if not verdict.excluded:
+            self._note_news(stamp, t_s, path)
         revised = verdict is not told and self.revises(verdict, told)
         if revised or self._worth_passing(beacon, track):
-            beacon.passed = track
+            beacon.passed, beacon.passed_stamp = track, stamp
             self._post(beacon, eager=2 if not last or revised or self.thorough or is_own else 1)
         else:
             self._reword(beacon)
+
+    def _note_news(self, stamp: int, fixed_s: float, path: int) -> None:
+        """News dates from its arrival, but is no fresher than its hops allow."""
+        round_s, trip_s = self._model.round_s, (4 + path / _PATH_UNITS) * self._hop_s
+        if fixed_s > self._newest_fix_s:
+            self._newest_fix_s = fixed_s
+            self.fixed_s = max(self.fixed_s, min(self._now_s, fixed_s + trip_s))
+        if stamp > self._newest_stamp:
+            self._newest_stamp = stamp
+            self.news_s = max(self.news_s, min(self._now_s, stamp * round_s + trip_s))
+            self._mark_overdue()
 
     def _add_doubt(self, beacon: Beacon) -> None:
         """Gives a fix its variance and its error in each world."""
@@ -313,6 +329,8 @@ class Beacons:
 
     def _worth_passing(self, beacon: Beacon, track: Track) -> bool:
         passed = beacon.passed
+        if (beacon.stamp - beacon.passed_stamp) * self._model.round_s >= self._gap_s:
+            return True
         if passed is None or (gap_s := track.t_s - passed.t_s) >= self._gap_s or track.noise_m > 1.5 * passed.noise_m:
             return True
         live, nearer = self._tick - GAP_ROUNDS, 0
@@ -341,22 +359,27 @@ class Beacons:
 
     def _unpack(self, data: bytes, stamp: int) -> Track:
         model = self._model
-        _, _, x, y, vx, vy, noise, speed_sigma, _ = _TRACK.unpack(data)
+        _, _, age, x, y, vx, vy, noise, speed_sigma, _ = _TRACK.unpack(data)
         return Track(
-            stamp * model.round_s,
+            self._dated_s(stamp, age),
             model.origin + model.position_unit_m * complex(x, y),
             complex(vx - 2048, vy - 2048) * (model.bound_m_per_s / _SPEED_UNITS),
             SIGMA_OF_CODE[noise],
             SIGMA_OF_CODE[speed_sigma] * model.bound_m_per_s / 10,
         )
 
+    def _dated_s(self, stamp: int, age: int) -> float:
+        return (stamp + 2 - 2.0 ** (age / _AGE_STEPS)) * self._model.round_s
+
     def announce(self, track: Track, verdict: Verdict = SOUND) -> None:
-        """Takes this stake's own track, at the start of a round."""
-        model, stamp = self._model, round(track.t_s / self._model.round_s)
-        place = (track.position - model.origin) / model.position_unit_m
+        """Takes this stake's own track, as of its newest fix. On air that time is rounded to an earlier one."""
+        model, stamp = self._model, self._tick
+        age = min(math.ceil(_AGE_STEPS * math.log2(max(stamp + 2 - track.t_s / model.round_s, 1.0))), 255)
+        position = track.position + track.velocity * (self._dated_s(stamp, age) - track.t_s)
+        place = (position - model.origin) / model.position_unit_m
         speed = track.velocity * _SPEED_UNITS / model.bound_m_per_s
         data = _TRACK.pack(
-            *(int.from_bytes(self.own_tag, "little"), stamp & 0xFFFF, place.real, place.imag),
+            *(int.from_bytes(self.own_tag, "little"), stamp & 0xFFFF, age, place.real, place.imag),
             *(speed.real + 2048, speed.imag + 2048),
             *(sigma_code(track.noise_m), sigma_code(10 * track.speed_sigma / model.bound_m_per_s), verdict.code),
         )

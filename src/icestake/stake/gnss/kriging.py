@@ -14,11 +14,11 @@ from icestake.stake.core.gaussian import dot, length, norm2
 from icestake.stake.core.jit import inner, kernel
 from icestake.stake.core.linalg import factor, substitute
 from icestake.stake.core.particles import PARTICLES, Cloud
-from icestake.stake.gnss.beacons import FIX_ERROR, PATH, SPEED_SIGMA, TIE_POINT, TIED, TIME, VARIANCE, VX, VY, X, Y
+from icestake.stake.gnss.beacons import FIX_ERROR, PATH, TIE_POINT, TIED, TIME, VARIANCE, VX, VY, X, Y
 from icestake.stake.gnss.flow import flow
 from icestake.stake.gnss.integrity import FEW
 
-UNSEEN_SPEED = 0.05  # of the speed bound: a change of momentum since the last fix
+BOUND_DEVIATIONS = 2.5  # the most that ice within the speed bound can do unseen is this many standard deviations
 STEPPED = 0.35  # of an unexplained slope: part of it is a step, as at a surge's edge, and far from most stakes
 SIMILAR = 0.001  # how far the whole mesh may be turned, in radians, or off in scale
 TURN_CHI2 = 3.0  # over days the flow turns it much further, which shows as a fit this far beyond chance
@@ -33,9 +33,12 @@ PRIOR_FREEDOM = 1.0  # what the data sheet counts for in the variance factor, in
 
 @kernel
 def fix_at(row: Floats, now_s: float, bound_m_per_s: float) -> tuple[complex, float]:
-    """A GPS stake's position carried to now, and the standard deviation that carrying it adds."""
+    """A GPS stake's position carried to now, and the standard deviation that carrying it adds.
+
+    However well its velocity was known, the ice may have halted, surged or turned aside since the fix.
+    """
     dt = now_s - row[TIME]
-    speed_sigma = math.sqrt(row[SPEED_SIGMA] ** 2 + (UNSEEN_SPEED * bound_m_per_s) ** 2)
+    speed_sigma = math.sqrt(bound_m_per_s**2 + row[VX] ** 2 + row[VY] ** 2) / BOUND_DEVIATIONS
     return complex(row[X] + row[VX] * dt, row[Y] + row[VY] * dt), speed_sigma * abs(dt)
 
 

@@ -9,7 +9,7 @@ from icestake.stake.ports import Fix
 SPEED_PRIOR = 0.45  # of the speed bound, per axis
 WANDER = 0.06  # of the speed bound: how far a steady velocity drifts ...
 WANDER_ROUNDS = 240  # ... in this many rounds
-UNNOTICED_FIXES = 8  # a surge can run this long before it shows
+UNNOTICED_FIXES = 8  # a surge can run this long before it shows, or until it has gained `LAG`
 UNSEEN_SURGE = 0.35  # of the speed bound: a longer gap may hide a whole surge, which says nothing of the speed since
 SURPRISE = 15.0  # chi-square of the recent innovations that marks a surge
 LAG = 2.0  # standard deviations of a fix: a track that lags a surge by more has noticed it
@@ -31,7 +31,8 @@ class Receiver:
         self._fix_variance = self._worst_variance = max(model.sheet.gps.sigma_m, 0.01) ** 2
         self._speed_variance = (SPEED_PRIOR * model.bound_m_per_s) ** 2
         self._wander = (WANDER * model.bound_m_per_s) ** 2 / (WANDER_ROUNDS * model.round_s)
-        self._bound_m_per_s, self._unnoticed_s = model.bound_m_per_s, UNNOTICED_FIXES * model.sheet.gps.interval_s
+        self._bound_m_per_s, lag_s = model.bound_m_per_s, LAG * math.sqrt(self._fix_variance) / model.bound_m_per_s
+        self._unnoticed_s = min(UNNOTICED_FIXES * model.sheet.gps.interval_s, lag_s)
         self.fixed_s = -math.inf
         self._position = self._velocity = self._drift = 0.0j
         self._pp = self._pv = self._vv = 0.0
@@ -55,8 +56,7 @@ class Receiver:
     def miss(self, fix: Fix, doubt_m2: float = 0.0) -> float:
         """How far a fix is from anywhere that the ice could have taken this track, in standard deviations."""
         dt = max(fix.t_s - self.fixed_s, 0.0)
-        lag_m = min(self._bound_m_per_s * self._unnoticed_s, LAG * math.sqrt(self._fix_variance))
-        beyond_m = abs(complex(fix.x, fix.y) - self._position) - self._bound_m_per_s * dt - lag_m
+        beyond_m = abs(complex(fix.x, fix.y) - self._position) - self._bound_m_per_s * (dt + self._unnoticed_s)
         return beyond_m / math.sqrt(self._pp + self._fix_variance + doubt_m2)
 
     def resume(self, track: Track, gate: float) -> None:

@@ -60,7 +60,7 @@ class Station:
         self._rounds = 0  # since the first track began
         self._stamped = self._judged = -(2**40)
         self._out_s = self._dead_s = math.inf  # since when it has been left out, and dead
-        self._stamped_tie_m = 0.0
+        self._stamped_tie_m, self._told_s = 0.0, -math.inf  # the time is that of the fix last announced
 
     @property
     def receiver(self) -> Receiver | None:
@@ -103,8 +103,8 @@ class Station:
         persists = receiver.fixes >= CONFIRMED and receiver.fixed_s >= self._out_s - model.round_s
         self._named = persists and now_s >= self._out_s + ALARM_ROUNDS * model.round_s
         live = now_s - receiver.fixed_s <= model.sheet.gps.interval_s + model.round_s
-        if live or self.verdict.excluded > self._told.excluded:  # no other verdict may make an old fix look fresh
-            self._stamp(receiver, now_s, bool(fixes), self._tie_m(fellows))
+        if live or self.verdict.excluded > self._told.excluded:  # a stamp says that the receiver still works
+            self._stamp(receiver, now_s, self._tie_m(fellows))
         self._dead_s = math.inf if live else min(self._dead_s, now_s if self._dead else math.inf)
         self._named |= now_s > self._dead_s + DEAD_FIXES * model.sheet.gps.interval_s
         witnessed = len(fellows.slots) >= WITNESSES or self._rounds > UNWITNESSED_ROUNDS
@@ -155,16 +155,17 @@ class Station:
         beyond_m = [apart_m for centre, radius_m in discs if (apart_m := abs(position - centre)) > radius_m]
         return min(0.5 * len(beyond_m), 1.0), (0.5 * min(beyond_m, default=0.0)) ** 2
 
-    def _stamp(self, receiver: Receiver, now_s: float, fixed: bool, tie_m: float) -> None:
+    def _stamp(self, receiver: Receiver, now_s: float, tie_m: float) -> None:
         model, verdict = self._model, self.verdict
         tick = math.floor(now_s / model.round_s)
         waited = tick - self._stamped
         hurried = waited * model.round_s * model.bound_m_per_s >= STAMP_M
         news = receiver is not self._announced or self._beacons.revises(verdict, self._told)
+        is_fixed = receiver.fixed_s >= self._told_s + (STAMP_ROUNDS - 3) * model.round_s
         news |= tie_m > 1.5 * self._stamped_tie_m + 0.5
-        if waited > STAMP_ROUNDS or hurried or (news and waited > 0) or (fixed and waited >= STAMP_ROUNDS - 3):
+        if waited > STAMP_ROUNDS or hurried or (news and waited > 0) or (is_fixed and waited > 0):
             self._stamped, self._stamped_tie_m, self._announced, self._told = tick, tie_m, receiver, verdict
-            track = receiver.track(tick * model.round_s)
+            track, self._told_s = receiver.track(receiver.fixed_s), receiver.fixed_s
             self.noise_m = math.hypot(track.noise_m, min(verdict.doubt_m, self.suspected_m))
             self._beacons.announce(track._replace(noise_m=math.hypot(track.noise_m, tie_m)), verdict)
 

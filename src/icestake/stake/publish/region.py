@@ -8,6 +8,7 @@ from icestake.stake.bp.choice import Choice
 from icestake.stake.bp.mode import Mode
 from icestake.stake.bp.process_noise import Slip
 from icestake.stake.core.gaussian import Gaussian
+from icestake.stake.gnss.kriging import fix_at
 from icestake.stake.model import Model
 from icestake.stake.ports import Ellipse, Estimate
 from icestake.stake.publish import slack
@@ -16,9 +17,13 @@ from icestake.stake.publish.velocity import VelocityFit
 TWIN_RADIUS = 4.5  # an ambiguous piece is a small survey of its own
 HINGE_RADIUS = 3.6  # along twin lobes behind a neck: their error is one turn, and the hinge allows for NLOS paths
 FIX_FREEDOM = 15.0  # of a receiver's own track
-BETTER = 0.8  # once the links are overdue, the belief is news only if it cuts the reach to this share
+BETTER = 0.8  # once the links or the fixes are overdue, the belief is news only if it cuts the reach to this share ...
+ASIDE = 0.5  # ... or, between fixes, if it is wider or lies this share of the reach aside
 OWN_FIX = 0.8  # a GPS stake publishes its own track if that is this much sharper than its place in the mesh
 CUT_OFF_ROUNDS = 18  # without news of any GPS stake for this long, the neighbours' word is only an echo
+SILENT_M = (
+    0.3  # a region is carried as for a silence after that long, or once the fastest ice could have moved this far
+)
 BOX_GROWTH = 3.0  # speed bounds: faster than any region can move and grow
 _GRID = 1024  # published lengths are multiples of 1/1024 m, which keeps the record small
 _SPEED_GRID = 2**30
@@ -61,7 +66,9 @@ class Publisher:
         self._velocity_fit = VelocityFit(model)
         self._last: Estimate | None = None  # None while it is the survey's circle
         self._last_s = 0.0
-        self._speed_sigma = 0.0  # of `_last`, until a silence has used it
+        self._fresh_reach_m = math.inf  # of `_last`, before it was carried
+        self._silent_s = min(CUT_OFF_ROUNDS * model.round_s, SILENT_M / model.bound_m_per_s)
+        self._is_silent = False  # `_last` moves and grows as for a silence
         self._reseated = -1
         self._bias_m = 0.0 if "alignment" in without else slack.bias_m(model)
 
@@ -69,15 +76,18 @@ class Publisher:
         model, modes, epoch = self._model, self._belief.modes, max(math.floor(now_s), 0)
         if self._widen and self._last and modes and modes[0].assessed_s <= self.evidence_s:  # published already
             return self.carry(now_s)
-        live = heard and (now_s - self._anchors.beacons.news_s <= CUT_OFF_ROUNDS * model.round_s or not self._widen)
+        beacons, lately_s = self._anchors.beacons, now_s - CUT_OFF_ROUNDS * model.round_s if self._widen else -math.inf
+        live = heard and beacons.news_s >= lately_s
         fresh = self._fresh(now_s, epoch) if live else None
+        live = live and (beacons.fixed_s >= lately_s or self._is_news(fresh, now_s))
         ranged_s = self._slip.ranged_s if self._widen and self._anchors.receiver is None else None
         if live and ranged_s is not None and not self._better(fresh):
             live = False
             if self._last is not None:
                 self.evidence_s = min(self.evidence_s, ranged_s)
         if live:
-            self._last, self.evidence_s, self._speed_sigma = fresh, now_s, self._velocity_fit.sigma
+            self._last, self.evidence_s, self._is_silent = fresh, now_s, False
+            self._fresh_reach_m = _reach_m(fresh.region, fresh.x, fresh.y) if fresh else math.inf
         elif self._last is not None:
             self._last = self._carried(self._last, now_s - self._last_s, epoch, now_s - self.evidence_s)
         self._last_s = now_s
@@ -92,6 +102,15 @@ class Publisher:
         if fresh is None or last is None:
             return fresh is not None
         return _reach_m(fresh.region, fresh.x, fresh.y) < BETTER * _reach_m(last.region, last.x, last.y)
+
+    def _is_news(self, fresh: Estimate | None, now_s: float) -> bool:
+        """Between rare fixes, whether the neighbours say more than an echo. The receivers may have failed meanwhile."""
+        if fresh is None or (last := self._last) is None:
+            return True
+        dt, reach_m = now_s - self._last_s, _reach_m(fresh.region, fresh.x, fresh.y)
+        carried_m = _reach_m(last.region, last.x, last.y) + last.growth_m_per_s * dt
+        aside_m = math.hypot(fresh.x - last.x - last.vx * dt, fresh.y - last.y - last.vy * dt)
+        return not BETTER * self._fresh_reach_m <= reach_m <= carried_m or aside_m > ASIDE * carried_m
 
     def carry(self, now_s: float) -> Estimate:
         """The last estimate carried forward, by a stake that has not looked at its news."""
@@ -111,9 +130,9 @@ class Publisher:
         region: tuple[Ellipse, ...] = ()
         for lobe_x, lobe_y, a, b, theta in lobes:
             region += (_new(Ellipse, (lobe_x + dx, lobe_y + dy, a + grown_m, b + grown_m, theta)),)
-        if (vx or vy) and self._speed_sigma and age_s > CUT_OFF_ROUNDS * self._model.round_s:
-            vx, vy, growth = _motion(*self._velocity_fit.for_silence(complex(vx, vy), self._speed_sigma))
-            self._speed_sigma = 0.0
+        if (vx or vy) and not self._is_silent and age_s > self._silent_s:
+            vx, vy, growth = _motion(*self._velocity_fit.for_silence(complex(vx, vy)))
+            self._is_silent = True
         return _new(Estimate, (epoch, age_s, x + dx, y + dy, vx, vy, growth, region))
 
     def _fresh(self, now_s: float, epoch: int) -> Estimate | None:
@@ -165,7 +184,7 @@ class Publisher:
         images = [mode.world for mode in belief.modes] if belief.mirrored or belief.confirmed else anchors.images
         if belief.confirmed:
             images = anchors.images[:1]
-        options = [self._lobes(lobes) for lobes in (images, belief.lobes) if lobes]
+        options = [self._lobes(lobes, now_s) for lobes in (images, belief.lobes) if lobes]
         if belief.lobes and not belief.confirmed and not belief.mirrored and len(options) == 2:
             del options[0]
         if anchors.own_fix:
@@ -174,8 +193,11 @@ class Publisher:
             options.append((Ellipse(_snap(disc[0].real), _snap(disc[0].imag), _snap(disc[1]), _snap(disc[1]), 0.0),))
         return min(options, key=lambda region: sum(each.a * each.b for each in region), default=())
 
-    def _lobes(self, lobes: list[Gaussian]) -> tuple[Ellipse, ...]:
-        lobes = [lobe._replace(v=lobe.v + self._slip.m2) for lobe in lobes] if self._slip.m2 else lobes
+    def _lobes(self, lobes: list[Gaussian], now_s: float) -> tuple[Ellipse, ...]:
+        """A surge since the newest fix would move every anchor alike, so it does not average out among them."""
+        beacons, bound = self._anchors.beacons, self._model.bound_m_per_s
+        surged_m = min((fix_at(beacons.table[each.slot], now_s, bound)[1] for each in beacons.held.values()), default=0)
+        lobes = [lobe._replace(v=lobe.v + self._slip.m2 + surged_m**2) for lobe in lobes]
         if len(lobes) == 1:
             return (self._lobe(lobes[0], 1.0 + 2.0 * max(self._anchors.count, 2)),)  # only anchors have checked it
         along = HINGE_RADIUS if self._belief.mirrored and self._anchors.behind_neck else TWIN_RADIUS

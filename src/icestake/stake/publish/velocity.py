@@ -1,5 +1,6 @@
 """A stake's velocity, and how fast its region must grow to hold whatever the ice does next."""
 
+import cmath
 import math
 
 from icestake.stake.model import Model
@@ -7,7 +8,7 @@ from icestake.stake.model import Model
 INDEPENDENT_ROUNDS = 25  # a stake's position errors stay much the same for this long
 FORGET_ROUNDS = 120  # in which the stake was awake
 MOST_ROUNDS = 8  # that one position can stand for
-SIGNIFICANT, TURN = 2.0, 2.0  # standard deviations, of the speed and of the heading
+SIGNIFICANT, TURN = 2.0, 3.0  # standard deviations, of the speed and of the heading
 PLAUSIBLE = 1.5  # standard deviations by which a silent stake may be carried faster than its estimate
 
 
@@ -18,7 +19,7 @@ class VelocityFit:
         self._model = model
         self._weight = self._t_s = self._taken_s = self._tt = 0.0
         self._place = self._tp = 0.0j
-        self.sigma = math.inf  # of the last velocity
+        self._sigma = math.inf  # of the last velocity
 
     def reset(self) -> None:
         self._weight = self._tt = 0.0
@@ -37,31 +38,37 @@ class VelocityFit:
     def velocity(self, of_gps: complex, variance: float) -> tuple[complex, float]:
         """Blends the fit with the GPS stakes' velocity. Returns the velocity to publish and the growth with it.
 
-        A surge or a halt can come unseen, so the growth covers any speed up to the bound in the direction of flow.
+        A surge or a halt can come unseen, so the growth covers any speed up to the bound, on any heading that the
+        stake's own positions leave open. The GPS stakes' heading was measured elsewhere, and rules out none.
         """
         bound = self._model.bound_m_per_s
         precision = self._tt + 1.0 / variance
         velocity = (self._tp + of_gps / variance) / precision
-        speed = abs(velocity)
-        self.sigma = sigma = math.sqrt(1.0 / precision)
-        if speed < SIGNIFICANT * sigma:
+        speed, self._sigma = abs(velocity), math.sqrt(1.0 / precision)
+        if speed < SIGNIFICANT * self._sigma:
             return 0.0j, bound
-        if speed > bound:
-            velocity, speed = velocity * (bound / speed), bound
-        return velocity, self._growth(speed, math.cos(TURN * sigma / speed))
+        velocity *= min(bound / speed, 1.0)
+        return velocity, self._growth(velocity)
 
-    def for_silence(self, velocity: complex, sigma: float) -> tuple[complex, float]:
-        """Of the speeds that a published velocity leaves plausible, the one that needs least growth, and that growth.
+    def for_silence(self, velocity: complex) -> tuple[complex, float]:
+        """The velocity at which to carry a region for long, and the growth with it.
 
         The region must hold a halt and a surge to the bound alike, so it is smallest with its centre between them.
+        A stake that does not know its own heading stays put.
         """
-        bound, speed = self._model.bound_m_per_s, abs(velocity)
-        turn = math.cos(TURN * sigma / speed)
-        between = min((bound**2 - sigma**2) / (2.0 * (sigma + bound * turn)), bound * turn)
-        carried = max(min(between, speed + PLAUSIBLE * sigma), speed)
-        return velocity * (carried / speed), self._growth(carried, turn)
+        bound, speed, turn = self._model.bound_m_per_s, abs(velocity), math.cos(self._veer(velocity))
+        if turn <= 0.0:
+            return 0.0j, bound
+        between = min(0.5 * bound / turn, bound * turn)
+        velocity *= max(min(between, speed + PLAUSIBLE * self._sigma), min(speed, bound * turn)) / speed
+        return velocity, self._growth(velocity)
 
-    def _growth(self, speed: float, turn: float) -> float:
-        """`turn` is the cosine of the most that the heading may be off."""
-        bound = self._model.bound_m_per_s
-        return max(speed, math.sqrt(bound * bound + speed * speed - 2.0 * bound * speed * turn))
+    def _veer(self, velocity: complex) -> float:
+        """The widest angle between a velocity and the heading of the ice here."""
+        if (doubt := TURN * math.sqrt(self._tt)) >= abs(self._tp):
+            return math.pi
+        return min(abs(cmath.phase(self._tp / velocity)) + math.asin(doubt / abs(self._tp)), math.pi)
+
+    def _growth(self, velocity: complex) -> float:
+        speed = abs(velocity)
+        return max(speed, abs(cmath.rect(self._model.bound_m_per_s, self._veer(velocity)) - speed))

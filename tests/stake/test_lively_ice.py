@@ -1,0 +1,52 @@
+"""Ice that does all that its speed bound allows, where no receiver or range shows it in time."""
+
+import numpy as np
+
+from icestake.engines.sim import run_sim
+from icestake.record.check import check_runs
+from tests.stake.plots import Plot
+
+EVERYONE = {"all": True}
+
+
+def judged(tmp_path, plot, **settings):
+    run_sim(plot.scenario(tmp_path, **settings), tmp_path / "run", 1)
+    report = check_runs(tmp_path / "run", central=False)
+    assert all(report.to_json()["promises"][name]["holds"] for name in ("honest", "widening")), report.text()
+    assert not report.scores.misleading.any()
+    return report.scores
+
+
+def test_regions_allow_for_a_surge_between_rare_fixes_and_shrink_with_the_next(tmp_path):
+    plot = Plot(5, 5, lambda z: 2.8 + 0 * z, round_s=1800, bound=14)
+    surge = plot.fault("surge", 98, None, EVERYONE, factor=4.9)
+    scores = judged(tmp_path, plot, rounds=150, gps={"interval_s": 86400}, fault=[surge])
+    assert scores.usable[[100, 148]].mean() > 0.8 and not scores.usable[140].any()
+
+
+def test_a_partition_widens_though_its_receivers_next_fix_is_not_yet_due(tmp_path):
+    plot = Plot(8, 4, lambda z: 0.8 + 0.3j + 0 * z)
+    east = plot.select(plot.places.real > 0)
+    cuts = [plot.fault(kind, 62, 58, east) for kind in ("partition", "gps_outage")]
+    assert judged(tmp_path, plot, rounds=120, gps={"interval_s": 3600}, fault=cuts).usable[20:].mean() > 0.9
+
+
+def test_with_long_rounds_regions_widen_as_soon_as_the_fixes_end(tmp_path):
+    plot = Plot(6, 5, lambda z: 2.8 + 0 * z, round_s=3600, bound=14)
+    faults = [plot.fault("gps_outage", 30, None, EVERYONE), plot.fault("surge", 30, None, EVERYONE, factor=4.9)]
+    assert judged(tmp_path, plot, rounds=60, fault=faults).usable[29].mean() > 0.8
+
+
+def test_a_small_survey_may_turn_at_the_bound_round_its_last_receiver(tmp_path):
+    plot = Plot(4, 4, lambda z: 2.9j * z / np.abs(z).max(), round_s=900)
+    outage = plot.fault("gps_outage", 16, None, plot.select(plot.gps & (np.arange(16) != 0)))
+    assert judged(tmp_path, plot, rounds=400, fault=[outage]).usable[15].mean() > 0.8
+
+
+def test_silent_stakes_do_not_trust_a_heading_that_was_measured_above_a_bend(tmp_path):
+    def bend(z):
+        return 2.0 * np.exp(0.5j * np.pi * np.clip((z.real + 60) / 120, 0, 1))
+
+    plot = Plot(10, 4, bend, round_s=900, among=lambda z: z.real < -50)
+    silence = plot.fault("silence", 100, None, plot.select(plot.places.real > 50))
+    assert judged(tmp_path, plot, rounds=480, fault=[silence]).covered[-1].all()
