@@ -56,3 +56,12 @@ def test_a_storm_loses_only_the_stake_that_does_not_come_back(tmp_path, kind):
 def test_dead_links_lose_nobody(tmp_path):
     record, _ = run(tmp_path, lambda ids: [], 400, radio={"outage_share": 0.1})
     assert not ever_lost(record)
+
+
+@pytest.mark.parametrize("restarts", [[40], [20], [40, 70]])
+def test_a_vanished_stake_is_missed_by_neighbours_that_restart_before_the_alarm(tmp_path, restarts):
+    def faults(ids):
+        return [fault("crash", 20, None, ids[:1]), *(fault("crash", first, 1, ids[1:]) for first in restarts)]
+
+    record, ids = run(tmp_path, faults, restarts[-1] + 80)
+    assert lost(record, restarts[-1] + 80) == ever_lost(record) == {ids[0]}

@@ -71,7 +71,7 @@ class Life:
         )
         self._speaker = Speaker(framer, budget, outbox, ledger)
         self.neighbours = neighbours = Neighbours(own, altitude, model)
-        self._lookout = Lookout(neighbours, outbox, alarms, disk, model)
+        self._lookout = Lookout(neighbours, outbox, alarms, disk, model, None if move else now_s)
         self._crowd = Crowd(neighbours, ledger)
         self._ranger = Ranger(neighbours, ledger, budget, self._speaker, model, config.replayed)
         self.anchors = anchors = Anchors(neighbours, outbox, model, first_frame_id)

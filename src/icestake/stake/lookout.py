@@ -10,6 +10,7 @@ import math
 import struct
 from collections.abc import Sequence
 from dataclasses import dataclass, field
+from typing import NamedTuple
 
 from icestake.stake.core.alarms import Alarms
 from icestake.stake.ledger.disk import Changes, Disk, DiskError
@@ -28,7 +29,18 @@ MOST_RUMOURS = 64
 _HEARD, _HEARSAY = 0, 255  # in place of a count of missing stakes
 _TAG = 0xFFFFFF
 _RECORD = wire.Fields(24, 8)
-_SLOT = "lost"
+_SLOT, _WATCH_SLOT = "lost", "watched"
+_WATCH = struct.Struct("<QdIdd")
+
+
+class _Watch(NamedTuple):
+    """A ranged neighbour. These are kept on the disk, or a new life would never miss one that it has not heard."""
+
+    address: int
+    heard_s: float
+    links: int  # that it last said it had
+    flat_m: float
+    ranged_s: float
 
 
 @dataclass(slots=True)
@@ -47,7 +59,10 @@ def _grade(missing: int) -> int:
 
 
 class Lookout:
-    def __init__(self, neighbours: Neighbours, outbox: Outbox, alarms: Alarms, disk: Disk, model: Model) -> None:
+    def __init__(
+        self, neighbours: Neighbours, outbox: Outbox, alarms: Alarms, disk: Disk, model: Model, since_s: float | None
+    ) -> None:
+        """The neighbours of earlier lives are waited for from `since_s`, or not at all by a stake that was moved."""
         self._neighbours, self._outbox, self._alarms, self._disk, self._model = neighbours, outbox, alarms, disk, model
         self._cases: dict[int, _Case] = {}  # this and the rest are by tag
         self._rumours: dict[int, float] = {}  # when each stake was last said to be missing
@@ -60,12 +75,20 @@ class Lookout:
             self._lost = {each & _TAG: each for (each,) in struct.iter_unpack("<Q", disk.slot(_SLOT))}
         for address in self._lost.values():
             alarms.set(address, "lost", True)
+        self._awaited: dict[int, _Watch] = {}  # those that this life has had no word of
+        self._saved: set[int] | None = None
+        with contextlib.suppress(DiskError, struct.error):
+            watches = list(map(_Watch._make, _WATCH.iter_unpack(disk.slot(_WATCH_SLOT))))
+            self._saved = {each.address for each in watches}
+            if since_s is not None:
+                self._awaited = {each.address & _TAG: each._replace(heard_s=since_s) for each in watches}
 
     def look(self, now_s: float, messages: Sequence[wire.Message]) -> None:
         """Call it in every wake, before the neighbours have taken the messages."""
         neighbours, self._now_s = self._neighbours, now_s
-        if self._cases or self._lost:
+        if self._cases or self._lost or self._awaited:
             for message in messages:
+                self._awaited.pop(message.sender & _TAG, None)
                 if (tag := message.sender & _TAG) in self._cases or tag in self._lost:
                     self._found(tag)
                     self._say(tag, _HEARD, eager=1)
@@ -75,9 +98,11 @@ class Lookout:
                 self._close(tag)
         elif neighbours.every(LOOK_ROUNDS):
             absent_s = now_s - neighbours.absent_s
-            for peer in neighbours.peers.values():
-                if peer.heard_s < absent_s and all(each.sender != peer.address for each in messages):
-                    self._suspect(peer, absent_s)
+            watches = [*filter(None, map(self._watch, neighbours.peers.values())), *self._awaited.values()]
+            for watch in watches:
+                if watch.heard_s < absent_s and all(each.sender != watch.address for each in messages):
+                    self._suspect(watch, absent_s)
+            self._remember(watches)
             if self._cases or self._said or self._rumours:
                 self._review()
 
@@ -102,20 +127,29 @@ class Lookout:
                     self._take_witness(sender, tag, missing, peer)
 
     def _take_witness(self, sender: int, tag: int, missing: int, peer: Peer | None) -> None:
-        if peer:
-            self._suspect(peer, self._now_s - HEARING * self._neighbours.absent_s)
+        if watch := self._watch(peer) if peer else self._awaited.get(tag):
+            self._suspect(watch, self._now_s - HEARING * self._neighbours.absent_s)
         if case := self._cases.get(tag):
             case.witnesses[sender] = missing
         elif tag in self._rumours:
             self._untold.add(tag)
 
-    def _suspect(self, peer: Peer, listening_since_s: float) -> None:
-        tag, model = peer.address & _TAG, self._model
-        is_known = tag in self._cases or tag in self._lost or self._vouched.get(tag) == peer.heard_s
-        if peer.link and not is_known and self._hearing_s <= listening_since_s:
-            drift_m = 2 * model.bound_m_per_s * (self._now_s - peer.link.t_s) + 3 * model.link_sigma_m
-            links = int(self._neighbours.table[peer.slot, FLAGS]) // LINKS
-            self._cases[tag] = _Case(peer.address, peer.heard_s, links, peer.flat_m + drift_m > model.range_m)
+    def _watch(self, peer: Peer) -> _Watch | None:
+        links = int(self._neighbours.table[peer.slot, FLAGS]) // LINKS
+        return _Watch(peer.address, peer.heard_s, links, peer.flat_m, peer.link.t_s) if peer.link else None
+
+    def _remember(self, watches: list[_Watch]) -> None:
+        if (addresses := {each.address for each in watches}) != self._saved:
+            with contextlib.suppress(DiskError):
+                self._disk.commit(Changes(slots=[(_WATCH_SLOT, b"".join(_WATCH.pack(*each) for each in watches))]))
+                self._saved = addresses
+
+    def _suspect(self, watch: _Watch, listening_since_s: float) -> None:
+        tag, model = watch.address & _TAG, self._model
+        is_known = tag in self._cases or tag in self._lost or self._vouched.get(tag) == watch.heard_s
+        if not is_known and self._hearing_s <= listening_since_s:
+            drift_m = 2 * model.bound_m_per_s * (self._now_s - watch.ranged_s) + 3 * model.link_sigma_m
+            self._cases[tag] = _Case(watch.address, watch.heard_s, watch.links, watch.flat_m + drift_m > model.range_m)
 
     def _review(self) -> None:
         now_s, absent_s = self._now_s, self._neighbours.absent_s
@@ -156,6 +190,7 @@ class Lookout:
 
     def _found(self, tag: int) -> None:
         self._rumours.pop(tag, None)
+        self._awaited.pop(tag, None)
         if tag in self._cases:
             self._close(tag)
         if address := self._lost.pop(tag, None):
