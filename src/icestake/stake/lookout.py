@@ -70,6 +70,7 @@ class Lookout:
         self._said: dict[int, float] = {}  # when this stake said that each is heard, or passed on that it is not
         self._vouched: dict[int, float] = {}  # when each peer, whom others still hear, was last heard here
         self._hearing_s = self._now_s = -math.inf  # since when this stake has heard anyone without a long gap
+        self._storm_s = -math.inf  # when a neighbour last missed a whole crowd
         self._lost: dict[int, int] = {}
         with contextlib.suppress(DiskError, struct.error):
             self._lost = {each & _TAG: each for (each,) in struct.iter_unpack("<Q", disk.slot(_SLOT))}
@@ -124,6 +125,7 @@ class Lookout:
                 if tag in self._rumours or len(self._rumours) < MOST_RUMOURS:
                     self._rumours[tag] = now_s
                 if missing != _HEARSAY:
+                    self._storm_s = now_s if missing > MOST_LOST else self._storm_s
                     self._take_witness(sender, tag, missing, peer)
 
     def _take_witness(self, sender: int, tag: int, missing: int, peer: Peer | None) -> None:
@@ -178,7 +180,8 @@ class Lookout:
         """Each other witness is a second dead link at the same time, and outages that last long are rare."""
         radio, witnesses = self._model.sheet.radio, len(case.witnesses)
         missing = max([missing, *case.witnesses.values()])
-        if missing > MOST_LOST or (missing > FEW_LOST and witnesses + 1 < CARRY_ON * case.links):
+        is_beside_storm = self._now_s - self._storm_s < REMEMBERING * self._neighbours.absent_s
+        if missing > MOST_LOST or (missing > FEW_LOST and (is_beside_storm or witnesses + 1 < CARRY_ON * case.links)):
             return False
         outage_s = max(radio.outage_mean_s * (radio.outage_share > 0), self._neighbours.absent_s)
         lasts = 1.0 if case.may_have_left else math.exp((case.heard_s - self._now_s) / outage_s)
