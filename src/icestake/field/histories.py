@@ -1,5 +1,6 @@
 """Each link's acknowledged readings, in time order."""
 
+from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass
 
@@ -38,6 +39,13 @@ class Histories:
             more = np.minimum(counts + 2**bit, sizes)
             counts = np.where(self.known_s[self.offsets[:-1] + more - 1] <= t_s, more, counts)
         return counts
+
+    def usual_gap_s(self) -> float:
+        """The median of each link's longest time between readings. That of a link with one reading has no end."""
+        gaps_s, sizes = np.append(np.diff(self.t_s), 0.0), np.diff(self.offsets)
+        gaps_s[self.offsets[1:] - 1] = 0.0
+        longest_s = np.where(sizes > 1, np.maximum.reduceat(gaps_s, self.offsets[:-1]), np.inf) if len(self) else [0.0]
+        return float(np.quantile(longest_s, 0.5, method="higher"))
 
     def without(self, readings: np.ndarray) -> "Histories":
         """Less the readings under this mask. Links stay, even if that empties them."""
@@ -99,12 +107,12 @@ def _earliest_from_here_on(times_s: np.ndarray, first: np.ndarray) -> np.ndarray
     return (np.minimum.accumulate((whole + lift)[::-1])[::-1] - lift).astype(float)
 
 
-def read_histories(record: Record) -> Histories:
-    """From the `acks` table: every reading in it is on the disks at both ends of its link."""
+def read_histories(record: Record, held: pa.Table | None = None) -> Histories:
+    """From the `acks` table, and the radios' readings in `held`, a table of what disks hold, that it lacks."""
     parts = [[np.zeros(0, kind) for kind in (np.int32, np.int32, float, float, bool, np.float32, float)]]
     submitted: set[str] = set()
     with ThreadPoolExecutor(1) as pool:
-        for acks in record.batches("acks"):
+        for acks in _with_held(record, held):
             timing = pool.submit(_times_taken, acks["reading"])
             a, b = (record.places(acks[end]).astype(np.int32) for end in "ab")
             t_s, range_m = timing.result(), acks["range_m"].to_numpy()
@@ -119,6 +127,17 @@ def read_histories(record: Record) -> Histories:
     columns = [np.concatenate(column) for column in zip(*parts, strict=True)]
     parts.clear()
     return gather(*columns)
+
+
+def _with_held(record: Record, held: pa.Table | None) -> Iterator[pa.Table]:
+    for acks in record.batches("acks"):
+        if held is not None:
+            held = held.filter(pc.invert(pc.is_in(held["reading"], acks["reading"].combine_chunks())))
+        yield acks
+    if held is not None:
+        is_known = [pc.is_in(held[end], pa.array(record.names, pa.string())).to_numpy() for end in "ab"]
+        held = held.filter(~np.isnan(_times_taken(held["reading"])) & is_known[0] & is_known[1])
+        yield held.drop_columns("t_s").rename_columns({"last_s": "t_s"})
 
 
 def _times_taken(ids: pa.ChunkedArray) -> np.ndarray:

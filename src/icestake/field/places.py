@@ -22,6 +22,7 @@ from icestake.stake.ports import DAY_S, DataSheet
 TIGHT_M = 30.0  # a longer lobe than this says too little
 REGION_SCALE = 1.5  # takes a Gaussian's 95% ellipse to 99.9%
 PAD_M = 8.0
+_CARRIERS = 5
 _BEARINGS, _RINGS, _SECTORS = 72, 5, 8
 _ANCHORS = 6
 _RANGE_SLACK_M = 6.0  # the anchor's own error, the link's bias and half the step between candidates
@@ -180,3 +181,16 @@ def _octagons(points: np.ndarray, piece: np.ndarray, pad_m: float) -> np.ndarray
     sideways_m = np.roll(extent_m, -1, axis=1) * np.sqrt(2) - extent_m
     corners = extent_m[..., None] * normals + sideways_m[..., None] * np.roll(normals, -2, axis=0)
     return shapely.polygons(origin[:, None] + corners)
+
+
+def fill_places(then: np.ndarray, later: np.ndarray) -> None:
+    """Gives stakes that had no place `then` their `later` one, less what the nearest that had both have moved since.
+
+    Their readings hold, though a storm hid their places then, or their machine's estimates were lost with it.
+    """
+    had, has = np.isfinite(then[:, 0]), np.isfinite(later[: len(then), 0])
+    missing, both = np.flatnonzero(has & ~had), np.flatnonzero(has & had)
+    then[missing] = later[missing]
+    if len(missing) and len(both):
+        nearest = cKDTree(later[both]).query(later[missing], range(1, min(_CARRIERS, len(both)) + 1))[1]
+        then[missing] -= np.median((later[both] - then[both])[nearest], axis=1)

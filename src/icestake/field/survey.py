@@ -15,7 +15,7 @@ from icestake.field.crevasses import places_of, slowest_shown
 from icestake.field.ground import Ground, Hazard
 from icestake.field.histories import Histories, read_histories
 from icestake.field.inventory import Crevasse, Inventory, search_times
-from icestake.field.places import longest_axis_m
+from icestake.field.places import fill_places, longest_axis_m
 from icestake.field.plan.terrain import Terrain, read_terrain
 from icestake.field.rates import Ranging, Rates, link_rates, tame
 from icestake.field.vanished import GRACE_ROUNDS, find_vanished, reported_lost, vanished_hazards
@@ -23,10 +23,13 @@ from icestake.field.zones import find_zones, is_silent
 from icestake.record.alarms import standing_alarms
 from icestake.record.estimates import Estimates
 from icestake.record.run import open_run
+from icestake.stake.ports import DAY_S
+from icestake.storage.holdings import read_holdings
 from icestake.world.run_folder import SCENARIO_FOLDER, read_run
 
 STATES = ("usable", "silent", "ambiguous", "wide", "lost", "vanished")
 _SAMPLE_LINKS = 1000
+_STEP_M, _LEAST_TIMES = 500.0, 12
 
 
 class Survey:
@@ -38,21 +41,49 @@ class Survey:
         self.runs = list(runs)
         source = Path(read_run(runs[0]).get("scenario", "scenario"))
         self.name = source.stem if source.stem != "scenario" else source.parent.name or runs[0].resolve().name
-        self.crs, self.box, self.sheet = scenario.crs, scenario.box, scenario.sheet
+        self.crs, self._first_box, self.sheet = scenario.crs, scenario.box, scenario.sheet
         self.round_s, self.map_scale = scenario.round_s, scenario.map_scale
         self.range_m, self.start = scenario.map_range_m, scenario.start
         self.gps, self.planted_s = scenario.stakes.gps, scenario.stakes.planted_s
         self._ground = scenario.ground
         self.max_slope_deg = scenario.ground.max_slope_deg if max_slope_deg is None else max_slope_deg
-        self.record = run.record
+        self.record, self._is_replayed = run.record, scenario.readings is not None
+        self._holds_acks_back = bool(run.machines.totals.get("acks_held_back"))
         self._places: dict[float, np.ndarray] = {}  # at the inventory's search times
         if self.record.last_t_s is None:
             raise UserError(f"{runs[0]} holds no estimates yet; try again after its first round")
         self.latest_s = max(math.ceil(self.record.last_t_s / self.round_s), 1) * self.round_s
 
     @cached_property
+    def box(self) -> tuple[float, float, float, float]:
+        """The scenario's, grown to hold all the ground that stakes have vouched for."""
+        if self._travel_m < _STEP_M and not self._is_replayed:
+            return self._first_box
+        xy = np.vstack([np.reshape(self._first_box, (2, 2)), self._trodden - _STEP_M, self._trodden + _STEP_M])
+        x0, y0, x1, y1 = np.append(np.floor(xy.min(axis=0) / 1000), np.ceil(xy.max(axis=0) / 1000)) * 1000
+        return float(x0), float(y0), float(x1), float(y1)
+
+    @property
+    def _travel_m(self) -> float:
+        return self.sheet.terrain.max_speed_m_per_day * self.latest_s / DAY_S
+
+    @cached_property
+    def _trodden(self) -> np.ndarray:
+        """The places of placed stakes, at times so close that the ice has moved little between them."""
+        times_s = np.linspace(0.0, self.latest_s, max(math.ceil(2 * self._travel_m / _STEP_M), _LEAST_TIMES) + 1)[1:]
+        xy = np.vstack([places_of(stakes, self.range_m) for stakes in self.record.snapshots(times_s)])
+        return xy[np.isfinite(xy[:, 0])]
+
+    @cached_property
     def links(self) -> Histories:
-        return read_histories(self.record)
+        """A host with no second machine acknowledges nothing, though its stakes go on ranging."""
+        held = read_holdings(self.runs, self.record.names).table if self._holds_acks_back else None
+        return read_histories(self.record, held)
+
+    @cached_property
+    def apart_s(self) -> float:
+        """With a field log, a stake that is heard has no evidence until its links' next rows."""
+        return 1.5 * self.links.usual_gap_s() if self._is_replayed else 0.0
 
     @cached_property
     def ranging(self) -> Ranging:
@@ -72,7 +103,7 @@ class Survey:
     def terrain(self) -> Terrain:
         names = self._ground.outline, self._ground.elevation
         outline, elevation = (self.runs[0] / SCENARIO_FOLDER / name if name else None for name in names)
-        return read_terrain(outline, elevation, self.crs)
+        return read_terrain(outline, elevation, self.crs, lambda: self._trodden)
 
     @cached_property
     def fixed_hazards(self) -> list[Hazard]:
@@ -94,8 +125,12 @@ class Survey:
         every_s = sorted({*times_s, *waiting, *searches_s})
         before: dict[float, Estimates] = {}
         for t_s, stakes in zip(every_s, self.record.snapshots(every_s), strict=True):
+            xy = places_of(stakes, self.range_m)
+            for search_s, then in self._places.items():
+                if search_s < t_s:
+                    fill_places(then, xy)
             if t_s in searches_s:
-                self._places[t_s] = places_of(stakes, self.range_m)
+                self._places[t_s] = xy
             if t_s in before:
                 yield Moment(self, t_s, stakes, before.pop(t_s))
             if t_s in waiting:
@@ -115,7 +150,9 @@ class Moment:
     def vanished(self) -> np.ndarray:
         survey = self.survey
         reported = reported_lost(self.stakes, standing_alarms(survey.record, self.t_s), survey.round_s)
-        return reported | find_vanished(self.stakes, self.before, survey.links, self.t_s, survey.round_s)
+        return reported | find_vanished(
+            self.stakes, self.before, survey.links, self.t_s, survey.round_s, survey.apart_s
+        )
 
     @property
     def usable(self) -> np.ndarray:

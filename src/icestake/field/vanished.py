@@ -19,24 +19,28 @@ _FRINGE_HOPS = 2
 _RADIUS = 0.4  # in radio ranges, like the strip beside a crevasse
 
 
-def find_vanished(stakes: Estimates, before: Estimates, links: Histories, t_s: float, round_s: float) -> np.ndarray:
+def find_vanished(
+    stakes: Estimates, before: Estimates, links: Histories, t_s: float, round_s: float, apart_s: float = 0.0
+) -> np.ndarray:
     """A mask over `stakes`, which are carried to `t_s`. `before` is the survey `GRACE_ROUNDS` earlier.
 
+    Sound stakes' newest evidence may lie `apart_s` apart.
     A storm silences a whole patch, whose stakes go on running. A stake that stops running is never excused by it.
     """
-    quiet_s = _quiet_s(round_s)
+    stop_s = _quiet_s(round_s)
+    apart_s = max(apart_s, stop_s)
     heard_s = np.full(len(stakes.names), np.nan)
     heard_s[before.stake] = t_s - GRACE_ROUNDS * round_s - before.age_s
     known = links.counts_until(t_s) > 0
     own, peer = np.append(links.a[known], links.b[known]), np.append(links.b[known], links.a[known])
     later_s = heard_s[peer] - heard_s[own]
-    together = np.abs(later_s) <= quiet_s
-    outlived, shared = (np.bincount(own[mask], minlength=len(heard_s)) for mask in (later_s > quiet_s, together))
+    together = np.abs(later_s) <= apart_s
+    outlived, shared = (np.bincount(own[mask], minlength=len(heard_s)) for mask in (later_s > apart_s, together))
     storm = (shared >= _STORM_NEIGHBOURS) & (shared >= _STORM_SHARE * (shared + outlived))
     for _ in range(_FRINGE_HOPS):
         storm[own[together & storm[peer]]] = True
-    unheard_since = t_s - stakes.age_s <= heard_s[stakes.stake] + quiet_s
-    stopped = stakes.t_s < stakes.t_s.max(initial=0) - quiet_s - GRACE_ROUNDS * round_s
+    unheard_since = t_s - stakes.age_s <= heard_s[stakes.stake] + stop_s
+    stopped = stakes.t_s < stakes.t_s.max(initial=0) - stop_s - GRACE_ROUNDS * round_s
     return stopped | (((outlived > 0) & ~storm)[stakes.stake] & unheard_since)
 
 

@@ -20,6 +20,7 @@ from icestake.world.faults import Selected, select_all
 from icestake.world.ice import Ice, make_ice
 from icestake.world.map_scale import TRUE_TO_SCALE, survey_scale
 from icestake.world.settings import GroundFiles, HandheldTable, Settings
+from icestake.world.sidecars import sidecars
 from icestake.world.tables import Readings, Stakes, read_errors, read_readings, read_stakes, stakes_csv, without_padding
 from icestake.world.visits import Visit, visits
 
@@ -60,6 +61,7 @@ class Scenario:
     ground: GroundFiles
     start: datetime | None
     files: dict[str, bytes]  # a self-contained copy, by file name
+    sidecars: dict[str, bytes]  # the rest of the ground's files. Viewers add and remove them, so the digest has none
 
     @property
     def rounds(self) -> int:
@@ -146,6 +148,7 @@ def _load(name: str, path: Path, seed: int | None, as_run: bool) -> Scenario:
         ground=settings.ground,
         start=settings.start,
         files=_copy(settings, tables) | ({} if stakes is written else {"stakes.csv": stakes_csv(stakes)}),
+        sidecars={} if as_run else _sidecars(tables),
     )
     _check_speeds(scenario, path)
     _check_crowding(scenario, path)
@@ -229,6 +232,14 @@ def _check_crowding(scenario: Scenario, path: Path) -> None:
             f"{path}: radio.range_m of {range_m:g} gives about {links:,.0f} links, and the limit is {MAX_LINKS:,}; "
             "are x and y in metres?"
         )
+
+
+def _sidecars(tables: dict[str, Path]) -> dict[str, bytes]:
+    files: dict[str, bytes] = {}
+    for key in ("outline", "elevation"):
+        if path := tables.get(f"ground.{key}"):
+            files |= sidecars(path, key + path.suffix, is_raster=key == "elevation")
+    return files
 
 
 def _copy(settings: Settings, tables: dict[str, Path]) -> dict[str, bytes]:

@@ -1,5 +1,6 @@
 """A glacier's outline, read from any vector file and put into a CRS in which map metres are ground metres."""
 
+import re
 import warnings
 from dataclasses import dataclass
 from pathlib import Path
@@ -18,6 +19,11 @@ MAX_EXTENT_M = 500_000.0
 NOT_ICE = {"intrnl_rock", "pro_lake", "supra_lake"}  # as GLIMS calls them
 NOT_ICE |= {"rock", "internal_rock", "rock_outcrop", "bedrock", "nunatak", "lake"}
 DEBRIS = {"debris_cov", "debris"}
+ICE = {"ice", "glacier", "glac_bound"}
+_HINTS = re.compile(
+    r"(?<![a-z])(rock(s|y|face|wall)?|bedrock|outcrops?|nunataks?|lakes?|ponds?|tarns?|water|moraines?)(?![a-z])"
+)
+_NAMED_ICE = re.compile(r"(?<!^rock_)(glacier|icefield|ice_field|ice_cap)$")  # as in "Lake Glacier"
 _NEARLY = 0.99
 _POLYGON = 3  # shapely's type id
 
@@ -80,6 +86,13 @@ def _read_polygons(path: Path | str) -> tuple[np.ndarray, np.ndarray, str | None
         raise UserError(f"{path}: feature {row + 1} has no geometry that can be read; mend it or remove it")
     words = [{str(field[row]).strip().lower().replace(" ", "_") for field in fields} for row in feature[member][areas]]
     kinds = ["rock" if each & NOT_ICE else "debris" if each & DEBRIS else "ice" for each in words]
+    for row, each, kind in zip(feature[member][areas], words, kinds, strict=True):
+        hints = sorted(word for word in each if _HINTS.search(word) and not _NAMED_ICE.search(word))
+        if hints and kind == "ice" and not each & ICE and len(shapes) > 1:
+            raise UserError(
+                f"{path}: feature {row + 1} is called {hints[0].replace('_', ' ')!r}, so it may not be ice. "
+                'Give it an attribute that is just "lake", "rock" or "ice", or remove it'
+            )
     return parts[areas], np.array(kinds), meta["crs"]
 
 

@@ -17,7 +17,8 @@ from icestake.field.plan import advice, surface
 from icestake.field.plan.margins import Margins, Outcome, margins
 from icestake.field.plan.outline import Outline
 from icestake.field.plan.receivers import least_variance
-from icestake.field.plan.terrain import Terrain, sample_elevation, steep_ground, write_terrain
+from icestake.field.plan.slope import sample_tiles
+from icestake.field.plan.terrain import Terrain, write_terrain
 from icestake.record.central import Central, central_bound
 from icestake.stake.ports import RadioSheet, TerrainSheet
 from icestake.world.builtin import Survey, sites
@@ -46,8 +47,7 @@ class Plan:
 
     @cached_property
     def steep(self) -> shapely.Geometry:
-        grid = self.terrain.elevation
-        return steep_ground(grid, self.max_slope_deg).intersection(self.outline.ice) if grid else shapely.Polygon()
+        return self.terrain.steep(self.max_slope_deg)
 
     def write(self, folder: Path) -> Path:
         """The scenario, with the outline and the elevations that routes will need. Returns its path."""
@@ -125,7 +125,7 @@ def plan_survey(
     for name, members in risks.items():
         stakes = with_group(stakes, name, members)
     warnings += advice.warnings(stakes, central, risks)
-    terrain = Terrain(outline.ice, sample_elevation(elevation, outline) if elevation else None)
+    terrain = Terrain(outline.ice, sample_tiles(elevation, outline, xy) if elevation else None)
     return Plan(outline, Survey(stakes, settings), central, warnings, terrain, max_slope_deg, margins(central, rng))
 
 

@@ -22,6 +22,10 @@ _TYPE_LIMITS = (-(2**31), -(2**31) + 1, -(2**15), -(2**15) + 1, 2**15 - 1, 2**16
 _CLIFF_M = 200.0  # higher than any ice front
 
 
+class NoOverlapError(UserError):
+    pass
+
+
 class Grid(NamedTuple):
     x: np.ndarray
     y: np.ndarray
@@ -58,7 +62,8 @@ def split_variable(path: Path) -> tuple[Path, str]:
     return Path(file), variable
 
 
-def read_raster(path: Path, columns: tuple[str, ...], outline: Outline) -> Grid:
+def read_raster(path: Path, columns: tuple[str, ...], outline: Outline, side: int = MAX_RASTER_SIDE) -> Grid:
+    """At most `side` cells across, inside a rim of cells with no value."""
     import rasterio  # slow to load
 
     file, variable = split_variable(path)
@@ -69,7 +74,8 @@ def read_raster(path: Path, columns: tuple[str, ...], outline: Outline) -> Grid:
             bands = _choose(file, [_Band(part, n) for part in parts for n in part.indexes], columns, variable)
             crs = _crs_of(bands[0], outline)
             cells = [
-                _cells(file, band, column, crs.to_2d(), outline) for band, column in zip(bands, columns, strict=True)
+                _cells(file, band, column, crs.to_2d(), outline, side)
+                for band, column in zip(bands, columns, strict=True)
             ]
             height_unit = crs.axis_info[2].unit_name if len(crs.axis_info) > 2 and columns == ("z",) else ""
             units = [band.unit or height_unit for band in bands]
@@ -127,7 +133,7 @@ def _crs_of(band: _Band, outline: Outline) -> CRS:
     return CRS.from_epsg(4326) if "degrees_east" in band.raster.tags().values() else outline.source_crs
 
 
-def _cells(file: Path, band: _Band, column: str, crs: CRS, outline: Outline) -> np.ndarray:
+def _cells(file: Path, band: _Band, column: str, crs: CRS, outline: Outline, side: int) -> np.ndarray:
     """Rows of x, y and value. In degrees, the outline may lie a turn to either side, or at both edges."""
     from rasterio.windows import Window
 
@@ -140,13 +146,13 @@ def _cells(file: Path, band: _Band, column: str, crs: CRS, outline: Outline) -> 
         low = np.clip(np.floor(corners.min(axis=1)) - 2, 0, size)
         span = np.clip(np.ceil(corners.max(axis=1)) + 2, 0, size) - low
         if (span > 0).all():
-            width, height = np.minimum(span, MAX_RASTER_SIDE).astype(int)
+            width, height = np.minimum(span, side).astype(int)
             cells = raster.read(band.number, window=Window(*low, *span), out_shape=(height, width), masked=True)
-            down, along = np.mgrid[:height, :width].reshape(2, -1) + 0.5
+            down, along = np.mgrid[-1 : height + 1, -1 : width + 1].reshape(2, -1) + 0.5
             x, y = raster.transform * (low[0] + along * span[0] / width, low[1] + down * span[1] / height)
-            pieces.append([x, y, cells.astype(float).filled(np.nan).ravel()])
+            pieces.append([x, y, np.pad(cells.astype(float).filled(np.nan), 1, constant_values=np.nan).ravel()])
     if not pieces:
-        raise UserError(f"{file}: read as {crs.name}, the raster does not overlap the outline")
+        raise NoOverlapError(f"{file}: read as {crs.name}, the raster does not overlap the outline")
     x, y, stored = np.hstack(pieces)
     scale, offset = raster.scales[band.number - 1], raster.offsets[band.number - 1]
     if (scale, offset) == (1, 0):  # a GeoTIFF made from NetCDF may keep its packing only as tags

@@ -13,12 +13,13 @@ from scipy.spatial import cKDTree
 from icestake.errors import UserError
 from icestake.field.plan import units
 from icestake.field.plan.outline import Outline
-from icestake.field.plan.raster import Grid, read_raster, without_fill
+from icestake.field.plan.raster import Grid, NoOverlapError, read_raster, without_fill
 from icestake.world.sheet import read_sheet
 from icestake.world.slips import ALTITUDES_M, DEGREE_M
 
 TABLE_SUFFIXES = (".csv", ".tsv", ".txt")
 NEAREST = 8
+DOUBTFUL_SPEED = 20.0  # ice that is no faster than this in metres a year could as well be in metres a day
 GAP_SPACINGS = 2.0  # a stake this many sample spacings from the data is in a gap
 
 
@@ -32,7 +33,36 @@ class Sampled:
 def elevation_m(path: Path | str, outline: Outline, xy: np.ndarray) -> tuple[np.ndarray, np.ndarray]:
     """Each stake's altitude, and a mask of those in gaps of the data."""
     z = _sample(Path(path), ("z",), outline, xy)
-    (unit,), crs = z.grid.units, z.grid.crs
+    return _in_metres(path, z.grid, z.values[:, 0]), z.in_gap
+
+
+def measured_elevation_m(path: Path, outline: Outline, xy: np.ndarray, side: int) -> np.ndarray:
+    """NaN wherever the file's nearest cell has no value. At most `side` of a raster's cells are read across."""
+    z_m = np.full(len(xy), np.nan)
+    try:
+        grid = _read_table(path, ("z",), outline) if is_table(path) else read_raster(path, ("z",), outline, side)
+    except NoOverlapError:
+        return z_m
+    points, known = _placed(grid, outline)
+    if known.any():
+        values, in_gap = _values_at(grid, points, known, xy)
+        empty = points[~known & np.isfinite(points).all(axis=1)]
+        in_gap |= _nearest_m(empty, xy) + 1e-3 < _nearest_m(points[known], xy)
+        if not in_gap.all():
+            z_m[~in_gap] = _in_metres(path, grid, values[~in_gap, 0])
+    return z_m
+
+
+def is_table(path: Path) -> bool:
+    return path.suffix.lower() in TABLE_SUFFIXES
+
+
+def _nearest_m(points: np.ndarray, xy: np.ndarray) -> np.ndarray:
+    return cKDTree(points, balanced_tree=False).query(xy)[0]
+
+
+def _in_metres(path: Path | str, grid: Grid, z: np.ndarray) -> np.ndarray:
+    (unit,), crs = grid.units, grid.crs
     if not unit and crs.is_projected and crs.axis_info[0].unit_conversion_factor != 1:
         raise UserError(
             f"{path}: the unit of x and y is the {crs.axis_info[0].unit_name}, and that of the heights is not stated; "
@@ -40,13 +70,13 @@ def elevation_m(path: Path | str, outline: Outline, xy: np.ndarray) -> tuple[np.
         )
     if (size_m := units.metres(unit or "m")) is None:
         raise UserError(f"{path}: its values are in {unit!r}, which is not a known unit of height such as m or ft")
-    z_m = z.values[:, 0] * size_m
+    z_m = z * size_m
     if not ALTITUDES_M[0] <= z_m.min() <= z_m.max() <= ALTITUDES_M[1]:
         raise UserError(
             f"{path}: elevations run from {z_m.min():.0f} to {z_m.max():.0f} m; "
             "give metres, and mark missing cells as empty or as the raster's no-data value"
         )
-    return z_m, z.in_gap
+    return z_m
 
 
 def velocity(
@@ -54,7 +84,7 @@ def velocity(
 ) -> tuple[np.ndarray, np.ndarray]:
     """Each stake's velocity in metres a day along the survey's axes, from one file with vx and vy or one for each.
 
-    A file that states no unit is in metres per `days`, by default a year.
+    A file that states no unit is in metres per `days`, by default a year, unless it could as well be a day.
     """
     files = [Path(path) for path in paths]
     if len(files) > 2 or len(set(files)) < len(files):
@@ -65,6 +95,12 @@ def velocity(
     parts = [_sample(file, names, outline, xy) for file, names in zip(files, columns, strict=True)]
     sizes = [_speed_unit(file, unit, days) for file, part in zip(files, parts, strict=True) for unit in part.grid.units]
     vx, vy = (np.hstack([part.values for part in parts]) * sizes).T
+    fastest = np.hypot(vx, vy).max() * units.DAYS_PER_YEAR
+    if not days and not all(unit for part in parts for unit in part.grid.units) and 0 < fastest <= DOUBTFUL_SPEED:
+        raise UserError(
+            f"{files[0]} states no unit, and its fastest ice, {fastest:.3g}, could be in metres a year or a day; "
+            "give --velocity-unit m/yr or m/day"
+        )
     grid = parts[0].grid
     north_x, north_y = _grid_north(CRS.from_epsg(4326) if grid.true_north else grid.crs, outline.crs, xy)
     turned = np.column_stack([vx * north_y + vy * north_x, vy * north_y - vx * north_x])
@@ -89,18 +125,25 @@ def _grid_north(source: CRS, target: CRS, xy: np.ndarray) -> np.ndarray:
 
 
 def _sample(path: Path, columns: tuple[str, ...], outline: Outline, xy: np.ndarray) -> Sampled:
-    read = _read_table if path.suffix.lower() in TABLE_SUFFIXES else read_raster
-    grid = read(path, columns, outline)
-    x, y, values, crs = grid[:4]
-    points = np.column_stack(Transformer.from_crs(crs, outline.crs, always_xy=True).transform(x, y))
-    known = np.isfinite(points).all(axis=1) & np.isfinite(values).all(axis=1)
+    grid = _read_table(path, columns, outline) if is_table(path) else read_raster(path, columns, outline)
+    points, known = _placed(grid, outline)
     in_gap = np.ones(len(xy), dtype=bool)
     if known.any():
-        rows_m = np.diff(np.unique(y)) * DEGREE_M if crs.is_geographic else ()  # far apart, beside polar columns
-        at_stakes, in_gap = _interpolate(points[known], values[known], xy, min(rows_m, default=0.0))
+        at_stakes, in_gap = _values_at(grid, points, known, xy)
     if in_gap.mean() > 0.5:
-        raise UserError(f"{path}: read as {crs.name}, its data lie near fewer than half of the stakes")
+        raise UserError(f"{path}: read as {grid.crs.name}, its data lie near fewer than half of the stakes")
     return Sampled(at_stakes, in_gap, grid)
+
+
+def _placed(grid: Grid, outline: Outline) -> tuple[np.ndarray, np.ndarray]:
+    """Each cell's x and y in the survey, and whether it has those and its values."""
+    points = np.column_stack(Transformer.from_crs(grid.crs, outline.crs, always_xy=True).transform(grid.x, grid.y))
+    return points, np.isfinite(points).all(axis=1) & np.isfinite(grid.values).all(axis=1)
+
+
+def _values_at(grid: Grid, points: np.ndarray, known: np.ndarray, xy: np.ndarray) -> tuple[np.ndarray, np.ndarray]:
+    rows_m = np.diff(np.unique(grid.y)) * DEGREE_M if grid.crs.is_geographic else ()  # far apart, beside polar columns
+    return _interpolate(points[known], grid.values[known], xy, min(rows_m, default=0.0))
 
 
 def _interpolate(

@@ -1,0 +1,145 @@
+"""What routes know of the ground, read as a run keeps it."""
+
+import json
+import sqlite3
+from contextlib import closing
+
+import numpy as np
+import pyogrio
+import pyproj
+import pytest
+import rasterio
+import shapely
+from rasterio.transform import from_origin
+
+from icestake.errors import UserError
+from icestake.field.plan import read_outline
+from icestake.field.plan.surface import velocity
+from icestake.field.plan.terrain import read_terrain, write_terrain
+from icestake.world.run_folder import start_run
+from tests.world import support
+
+CRS, EAST, NORTH = "EPSG:32632", 425_000, 5_150_000
+STAKES = np.array([[EAST + 200.0, NORTH + 200.0], [EAST + 400.0, NORTH + 400.0]])
+SMALL, HUGE = (shapely.box(EAST, NORTH, EAST + side, NORTH + side) for side in (600, 40_000))
+ROCK = shapely.box(EAST + 250, NORTH + 250, EAST + 350, NORTH + 350)
+
+
+def save(path, *shapes, crs=CRS, **fields):
+    values = [np.array(each, object) for each in fields.values()]
+    pyogrio.raw.write(path, shapely.to_wkb(np.array(shapes)), values, list(fields), geometry_type="Polygon", crs=crs)
+    return path
+
+
+def raster(path, z_of, cell_m, mask=None, **layout):
+    """It covers the stakes and little more."""
+    x, y = np.meshgrid(np.arange(-90, 690, cell_m) + cell_m / 2, np.arange(690, -90, -cell_m) - cell_m / 2)
+    layout |= {"width": x.shape[1], "height": x.shape[0], "count": 1, "dtype": "float32", "crs": CRS}
+    place = from_origin(EAST - 90, NORTH + 690, cell_m, cell_m)
+    with rasterio.Env(GDAL_TIFF_INTERNAL_MASK=False), rasterio.open(path, "w", transform=place, **layout) as file:
+        file.write(z_of(x, y).astype("float32"), 1)
+        if mask:
+            file.write_mask(mask(x, y))
+    return path
+
+
+def steep(outline, elevation):
+    return read_terrain(outline, elevation, CRS, lambda: STAKES).steep(25.0)
+
+
+@pytest.mark.parametrize("ice", [SMALL, HUGE], ids=["small", "huge"])
+@pytest.mark.parametrize(("from_m", "turn"), [(300, 0.0), (304, 0.0), (307, 0.4), (411, 0.8)])
+@pytest.mark.parametrize(("degrees", "is_barred"), [(28, True), (22, False)])
+def test_a_slope_of_20_m_is_judged_on_any_outline(tmp_path, ice, from_m, turn, degrees, is_barred):
+    def z_of(x, y):
+        return 2000 + np.clip(x * np.cos(turn) + y * np.sin(turn) - from_m, 0, 20) * np.tan(np.radians(degrees))
+
+    barred = steep(save(tmp_path / "ice.gpkg", ice), raster(tmp_path / "z.tif", z_of, 2))
+    ways = shapely.linestrings([[(EAST + 30, NORTH + y), (EAST + 570, NORTH + y)] for y in range(200, 400, 7)])
+    assert (shapely.intersects(barred, ways) == is_barred).all()
+
+
+@pytest.mark.parametrize(("cell_m", "cells"), [(2, 10), (10, 1), (10, 4), (30, 1), (30, 4), (90, 2)])
+def test_a_declared_gap_is_not_clear_and_a_plan_keeps_it_so(tmp_path, cell_m, cells):
+    low = 270, 690 - cell_m * (400 // cell_m)
+    void = shapely.box(*low, low[0] + cells * cell_m, low[1] + cells * cell_m)
+    path = raster(
+        tmp_path / "z.tif", lambda x, y: np.where(shapely.contains_xy(void, x, y), -9999, 2000), cell_m, nodata=-9999
+    )
+    terrain = read_terrain(save(tmp_path / "ice.gpkg", SMALL), path, CRS, lambda: STAKES)
+    barred = terrain.steep(25.0)
+    assert (
+        barred.contains(shapely.transform(void, lambda xy: xy + np.array([EAST, NORTH])))
+        and barred.area < SMALL.area / 4
+    )
+    names = write_terrain(tmp_path, terrain, pyproj.CRS(CRS))
+    assert (steep(tmp_path / names["outline"], tmp_path / names["elevation"]) ^ barred).area < 1
+
+
+def test_ice_beyond_the_elevations_is_not_clear(tmp_path):
+    barred = steep(save(tmp_path / "ice.gpkg", HUGE), raster(tmp_path / "z.tif", lambda x, _: 0 * x + 2000, 30))
+    assert shapely.intersects_xy(barred, EAST + np.array([660, 692, 9000]), NORTH + 300).tolist() == [False, True, True]
+
+
+def kept(folder, **ground):
+    stakes = [{"x": x, "y": y, "gps": 1} for x, y in STAKES.tolist()]
+    start_run(support.make(folder, stakes, {}, crs=CRS, ground=ground), folder / "run", {})
+    return folder / "run" / "scenario"
+
+
+def test_a_run_keeps_a_rasters_mask(tmp_path):
+    save(tmp_path / "ice.gpkg", SMALL)
+    raster(
+        tmp_path / "z.tif", lambda x, _: 0 * x + 2000, 10, lambda x, y: ~shapely.contains_xy(ROCK, x + EAST, y + NORTH)
+    )
+    copy = kept(tmp_path, outline="ice.gpkg", elevation="z.tif")
+    assert (tmp_path / "z.tif.msk").exists() and steep(copy / "outline.gpkg", copy / "elevation.tif").contains(ROCK)
+
+
+def test_a_run_keeps_what_an_open_editor_has_committed(tmp_path):
+    path = save(tmp_path / "ice.gpkg", SMALL, ROCK, kind=["ice", "debris"])
+    with closing(sqlite3.connect(path, isolation_level=None)) as editor:
+        editor.execute("PRAGMA journal_mode=WAL")
+        for (trigger,) in editor.execute("SELECT name FROM sqlite_master WHERE type = 'trigger'").fetchall():
+            editor.execute(f'DROP TRIGGER "{trigger}"')  # they need GDAL's functions
+        editor.execute("UPDATE ice SET kind = 'rock' WHERE kind = 'debris'")
+        copy = kept(tmp_path, outline="ice.gpkg")
+    assert read_outline(copy / "outline.gpkg").ice.equals(SMALL - ROCK)
+
+
+@pytest.mark.parametrize("name", ["proglacial lake", "Lake 1", "ice-dammed lake", "rock wall", "Rock glacier", "pond"])
+def test_a_polygon_that_may_not_be_ice_is_refused_by_its_name(tmp_path, name):
+    beside = shapely.box(EAST + 600, NORTH, EAST + 900, NORTH + 600)
+    with pytest.raises(UserError, match=f"feature 2 is called '{name.lower()}'"):
+        read_outline(save(tmp_path / "ice.gpkg", SMALL, beside, name=["Lake Glacier", name]))
+    marked = save(tmp_path / "marked.gpkg", SMALL, beside, name=["Blakeley", name], kind=["", "ice"])
+    assert read_outline(marked).ice.area == 900 * 600
+
+
+def test_basins_that_touch_leave_no_hairline(tmp_path):
+    basins = [
+        shapely.box(8.0, 46.5, 8.02, 46.51),
+        shapely.box(8.0, 46.49, 8.01, 46.5),
+        shapely.box(8.01, 46.49, 8.02, 46.5),
+    ]
+    (path := tmp_path / "ice.geojson").write_text(json.dumps(shapely.GeometryCollection(basins).__geo_interface__))
+    ice = read_terrain(path, None, CRS, list).ice
+    assert ice.geom_type == "Polygon" and ice.length < 1.001 * ice.convex_hull.length
+
+
+def test_slow_ice_with_no_unit_is_refused_until_it_has_one(tmp_path):
+    rows = [f"{EAST + x},{NORTH + y},4,0" for x in range(0, 601, 100) for y in range(0, 601, 100)]
+    (path := tmp_path / "flow.csv").write_text("\n".join(["x,y,vx,vy", *rows]))
+    outline = read_outline(save(tmp_path / "ice.gpkg", SMALL))
+    with pytest.raises(UserError, match="metres a year or a day"):
+        velocity([path], outline, STAKES)
+    assert velocity([path], outline, STAKES, 1.0)[0][0] == pytest.approx([4, 0], abs=1e-6)
+
+
+@pytest.mark.xfail(strict=True, reason="a position that is mistyped by a few km passes for a lone stake")
+def test_a_position_mistyped_by_a_few_kilometres_is_refused(tmp_path):
+    stakes = [
+        {"x": EAST + 45 * (n % 6) + 3000 * (n == 7), "y": NORTH + 45 * (n // 6), "gps": int(n < 3)} for n in range(36)
+    ]
+    with pytest.raises(UserError, match="check its x and y"):
+        support.make(tmp_path, stakes, {}, crs=CRS)

@@ -1,0 +1,45 @@
+"""What the field tools make of records that are written by hand."""
+
+import numpy as np
+import pytest
+import shapely
+
+from icestake.field.survey import Survey
+from icestake.stake.ports import DAY_S
+from tests.field.plan.test_terrain import CRS, save
+from tests.record.planted import X0, Y0, Planted, disc
+
+
+def test_hazards_go_on_where_the_ice_has_carried_stakes_out_of_the_box(tmp_path):
+    def carried(number, i, estimate):
+        (lobe,), by_m = estimate.region, 400.0 * number
+        return estimate._replace(x=estimate.x + by_m, region=(lobe._replace(x=lobe.x + by_m),))
+
+    rock = shapely.box(X0 + 3500, Y0 - 100, X0 + 3510, Y0 + 200)
+    save(tmp_path / "ice.gpkg", shapely.box(X0 - 200, Y0 - 200, X0 + 9000, Y0 + 300) - rock)
+    settings = {"crs": CRS, "ground": {"outline": "ice.gpkg"}, "terrain": {"max_speed_m_per_day": 600_000}}
+    ground = Survey(Planted(tmp_path, settings=settings).write(carried)).at().ground()
+    assert ground.vouched.intersects(rock) and ground.clear.intersection(rock).area < 1e-3
+
+
+def test_a_stake_that_had_no_place_at_an_earlier_search_gets_one(tmp_path):
+    planted = Planted(tmp_path, rounds=400)
+    survey = Survey(planted.write(lambda number, i, estimate: None if number < 380 and i >= 30 else estimate))
+    survey.at()
+    assert survey._places[DAY_S / 4] == pytest.approx(np.array([disc(i)[2:4] for i in range(40)]))
+
+
+def test_readings_whose_acknowledgements_are_held_back_count(tmp_path):
+    planted = Planted(tmp_path, health={"acks_held_back": 1})
+    planted.reading(1, 2, 60, [1, 2]).reading(1, 2, 300, [1, 2], held_m=43.0, wait_s=None)
+    assert Survey(planted.write()).links.range_m.tolist() == [40.0, 43.0]
+
+
+def test_with_a_daily_log_a_stake_beside_a_receiver_has_not_vanished(tmp_path):
+    def aged(number, i, estimate):
+        return estimate._replace(age_s=0.0 if i in (0, 19, 25) else 60.0 * number)
+
+    planted = Planted(tmp_path, rounds=60, has_truth=False)
+    for a, b in ((0, 1), (1, 2), (18, 19)):
+        planted.reading(a, b, 0, [a, b])
+    assert not Survey(planted.write(aged)).at().vanished.any()
