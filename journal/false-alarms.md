@@ -11,5 +11,9 @@ All were found by independent testers (models), but the last row, which the camp
 | `ranging` on hosts that skip most rounds | not traced. The mesh never settles there, and a wrong mode is probably blamed on the stake's own radio | open |
 | `moved` in about 4 campaign runs of 100, and `lost` at the edge of a storm in a sparse survey | see [moved stakes](moved-stakes.md) and [lost stakes](lost-stakes.md) | open |
 
+At a storm's corner a stake missed exactly six, one short of a storm, and raised `lost`. A stake that misses more than three now also takes any
+neighbour's word that it misses over six. That mended the case, but not sparse surveys: `benchmarks.lost --seeds 101-106 --neighbours 7` still
+names 10 of 240 stakes in a storm, and finds as many real losses as before.
+
 **Tests:** `test_a_fix_that_grew_old_unused_is_made_up_for_at_once` in `tests/engines/device/test_devices.py`, and
 `test_a_replaced_machine_takes_its_alarms_with_it` in `tests/record/test_alarms.py`.

@@ -41,7 +41,8 @@ class Screen:
         misdated_s = abs(fix.t_s - t_s)
         frozen = last is not None and fix[1:] == last[1:] and model.sheet.gps.sigma_m > 0
         strayed_m = abs(complex(fix.x, fix.y) - model.centre) - model.box_radius_m
-        if frozen or not strayed_m <= model.bound_m_per_s * now_s or not math.isfinite(misdated_s):
+        most_m = min(model.bound_m_per_s * now_s, model.room_m - model.box_radius_m)
+        if frozen or not strayed_m <= most_m or not math.isfinite(misdated_s):
             self.faulty = True
             return
         doubt_m = model.bound_m_per_s * misdated_s  # in case it is the stamp that is right

@@ -159,7 +159,10 @@ class Publisher:
         if len(region) > 1:  # the point stays on one side, rather than hopping to whichever fits a shade better
             region = tuple(sorted(region, key=self._precedence))
         centre = model.centre
-        if not region or not _reach_m(region, centre.real, centre.imag) < self._circle_m(now_s) - 1.0:
+        if (
+            not region
+            or not _reach_m(region, centre.real, centre.imag) < min(self._circle_m(now_s), model.room_m) - 1.0
+        ):
             return None
         return _new(Estimate, (epoch, 0.0, *region[0][:2], *_motion(velocity, growth), region))
 
