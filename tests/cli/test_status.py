@@ -1,4 +1,5 @@
 import json
+import time
 
 import pytest
 from click.testing import CliRunner
@@ -62,3 +63,15 @@ def test_a_run_in_progress_on_one_of_two_machines_needs_no_truth(tmp_path):
     assert (found["round"], len(found["stakes"]), found["missing_hosts"], found["silent"]) == (3, 20, [1], [])
     assert "1 other hosts are left out" in ask(runs[0])
     assert len(ask(*runs, "--json")["stakes"]) == 40
+
+
+def test_a_network_whose_hosts_have_all_died_is_not_shown_as_sound(tmp_path):
+    (run,) = Planted(tmp_path, rounds=80).write(only(range(21, 81), range(40), lambda *_: None))
+    about = json.loads((run / "run.json").read_text()) | {"speedup": 1.0}
+    for ago_s, is_behind in ((1250, False), (4000, True)):
+        (run / "run.json").write_text(json.dumps(about | {"start_at": time.time() - ago_s}))
+        assert ("STOPPED" in ask(run), "usable now" in ask(run)) == (is_behind, not is_behind)
+
+
+def test_rounds_that_hosts_skipped_are_said(tmp_path):
+    assert "skipped 14 rounds" in ask(*Planted(tmp_path, machines=2, health={"skipped_rounds": 7}).write())

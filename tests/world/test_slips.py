@@ -7,6 +7,7 @@ import pytest
 
 from icestake.errors import UserError
 from icestake.world.run_folder import load_run_scenario, start_run
+from icestake.world.scenario import load_scenario
 from tests.world.support import DEFAULTS, make
 
 GRID = [{"x": 420_000 + 45 * (n % 4), "y": 5_140_000 + 45 * (n // 4), "gps": int(n % 5 == 0)} for n in range(16)]
@@ -133,3 +134,19 @@ def test_glitches_unplaced_stakes_and_a_log_longer_than_the_run_load(tmp_path):
     log = [*LOG, (5, "s0", "s1", -161641.2), (6, "s0", "s1", 98765.4), *((t_s + 9000, *rest) for t_s, *rest in LOG)]
     for stakes in (GRID, UNPLACED):
         assert len(replay(tmp_path, log, stakes).readings.t_s) == len(log)
+
+
+@pytest.mark.parametrize("name", ["altitude", "Elevation (m)", "height_m", "ELE", "H"])
+def test_heights_under_another_name_are_refused(tmp_path, name):
+    (tmp_path / "stakes.csv").write_text(f"id,x,y,gps,{name}\na,0,0,1,2900\nb,40,0,0,2910\n")
+    (tmp_path / "survey.toml").write_text('stakes = "stakes.csv"')
+    with pytest.raises(UserError, match="name it z"):
+        load_scenario(tmp_path / "survey.toml")
+    assert len(load_scenario(tmp_path / "survey.toml", as_run=True).stakes) == 2
+
+
+def test_swiss_coordinates_with_x_as_the_northing_are_refused(tmp_path):
+    (tmp_path / "stakes.csv").write_text("id,x,y,gps\na,1150000,2646000,1\nb,1150040,2646000,0\n")
+    (tmp_path / "survey.toml").write_text('stakes = "stakes.csv"\ncrs = "EPSG:2056"')
+    with pytest.raises(UserError, match="inside it when swapped"):
+        load_scenario(tmp_path / "survey.toml")

@@ -1,6 +1,7 @@
 """The health of a network, from what its stakes publish. It reads only the end of a long record."""
 
 import math
+import time
 from collections import Counter
 from collections.abc import Iterator, Sequence
 from pathlib import Path
@@ -14,18 +15,20 @@ from icestake.record.alarms import standing_alarms
 from icestake.record.estimates import Estimates
 from icestake.record.promises.budget import WINDOW_S
 from icestake.record.run import Run, open_run
+from icestake.world.run_folder import read_run
 
 MOST_STAKE_ROUNDS = 1_500_000  # that the mean share is taken over, though it always has `_LEAST_ROUNDS`
 _LEAST_ROUNDS, _MOST_ROUNDS = 2 * SILENT_ROUNDS, 1440
 NEARLY_FULL = 0.8
 _NAMED = 5
+_LATE_WALL_S = 2.0  # a running host may be this late
 
 Data = dict[str, Any]
 
 
 def read_status(runs: Sequence[Path]) -> Data:
     """As `icestake status --json` prints it. It covers the stakes that are planted and in these folders."""
-    run = open_run(runs)
+    now_s, run = time.time(), open_run(runs)
     if not run.rounds:
         raise UserError(f"{runs[0]} holds no whole round yet; try again after its first")
     t_s = run.rounds * run.round_s
@@ -45,6 +48,8 @@ def read_status(runs: Sequence[Path]) -> Data:
         "t_s": t_s,
         "round": run.rounds,
         "rounds": run.scenario.rounds,
+        "behind_s": _behind_s(run, runs[0], now_s),
+        "skipped_rounds": int(run.machines.totals.get("skipped_rounds", 0)),
         "missing_hosts": run.machines.missing,
         "open_share": {"now": _mean(usable[rows]), "mean": mean_usable, "from_round": first_round},
         "silent": names[rows[silent[rows]]].tolist(),
@@ -63,6 +68,16 @@ def read_status(runs: Sequence[Path]) -> Data:
             {"id": name, **dict(zip(columns, row, strict=True))} for name, row in zip(names[rows], cells, strict=True)
         ],
     }
+
+
+def _behind_s(run: Run, folder: Path, now_s: float) -> float:
+    """How much older the record is than the present, which hosts take from the wall clock."""
+    about = read_run(folder)
+    if run.complete or not about.get("start_at"):
+        return 0.0
+    present_s = min((now_s - about["start_at"]) * about["speedup"], run.scenario.duration_s)
+    behind_s = present_s - run.rounds * run.round_s
+    return behind_s if behind_s > max(SILENT_ROUNDS * run.round_s, _LATE_WALL_S * about["speedup"]) else 0.0
 
 
 def _counted(run: Run, t_s: float) -> np.ndarray:
@@ -113,6 +128,10 @@ def describe(status: Data) -> str:
     """The status, worded for a terminal."""
     stage = "the run is over" if status["round"] == status["rounds"] else f"of {status['rounds']:,}"
     lines = [f"{len(status['stakes']):,} stakes at {status['t_s']:,.0f} s, round {status['round']:,} ({stage})"]
+    if status["behind_s"]:
+        lines.append(f"STOPPED {status['behind_s']:,.0f} s ago: no host has published since. All below is as of then.")
+    if skipped := status["skipped_rounds"]:
+        lines.append(f"Hosts that were frozen or overloaded have skipped {skipped:,} rounds in all.")
     if missing := status["missing_hosts"]:
         lines.append(f"The stakes of {len(missing):,} other hosts are left out; give their folders too.")
     if status["stakes"]:
@@ -122,7 +141,11 @@ def describe(status: Data) -> str:
 
 def _rows(status: Data) -> Iterator[tuple[str, str]]:
     share, stakes, budget = status["open_share"], status["stakes"], status["budget"]
-    yield "open share", f"{share['now']:.1%} usable now; {share['mean']:.1%} since round {share['from_round']:,}"
+    when = "then" if status["behind_s"] else "now"
+    yield (
+        "open share",
+        f"{share['now']:.1%} usable {when}; {share['mean']:.1%} since round {share['from_round']:,}",
+    )
     yield "", "by the stakes' own regions; `icestake check` holds those against the truth"
     silent = sorted((each for each in stakes if each["silent"]), key=lambda each: -(each["age_s"] or math.inf))
     yield "silent", f"{len(silent):,} with no evidence for {SILENT_ROUNDS} rounds" if silent else "none"

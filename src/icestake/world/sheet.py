@@ -29,6 +29,7 @@ class Sheet:
     separator: str
     lines: list[int]  # the line on which each row starts
     cells: dict[str, list[str]]  # by column; an optional column that the file lacks is all empty
+    ignored: Sequence[str] = ()  # the names of the file's other columns
 
     def refusal(self, row: int, cause: str) -> UserError:
         return UserError(f"{self.path}, line {self.lines[row]}: {cause}")
@@ -128,7 +129,8 @@ def read_sheet(path: Path, required: Sequence[str], optional: Sequence[str] = ()
     if all(name != name.strip() for name in header[1:]) and len(header) > 1:  # typed as "id, x, y": spaces are layout
         rows = [[cell.strip() for cell in row] for row in rows]
     cells = {name: [row[place] for row in rows] for name, place in places.items()}
-    return Sheet(path, separator, lines, {name: [""] * len(rows) for name in optional} | cells)
+    ignored = [name for name in map(_column_name, header) if name not in places]
+    return Sheet(path, separator, lines, {name: [""] * len(rows) for name in optional} | cells, ignored)
 
 
 def _read_text(path: Path) -> str:

@@ -1,5 +1,6 @@
 """Refusals of tables that parse but cannot mean what they say: a wrong unit, a mistyped position, another calendar."""
 
+import re
 from datetime import UTC, datetime
 from pathlib import Path
 
@@ -19,10 +20,15 @@ _SERIAL_DAYS = (36_526, 62_093)  # 2000 to 2070, as spreadsheets count
 DEGREE_M = 111_000.0
 _LEAST_SPACING_M = 0.25
 _WILD_RANGES, _WILD_SHARE = 10, 0.1
+_HEIGHT = re.compile(r"(h|alt(itude)?|ele(v(ation)?)?|height|(ortho|ellipsoidal)_height)s?([_(\[].*)?")
 _UNITS = {"millimetres": 1000.0, "centimetres": 100.0, "inches": 39.37, "feet": 3.281, "kilometres": 0.001}
 
 
 def check_stakes(stakes: Stakes, path: Path, settings: Settings) -> None:
+    if not stakes.z.any() and (heights := list(filter(_HEIGHT.fullmatch, stakes.ignored))):
+        raise UserError(
+            f"{path}: the column {heights[0]!r} is unknown, so the ice would be level; name it z or remove it"
+        )
     rows = np.flatnonzero(~np.isnan(stakes.x))
     xy = stakes.xy[rows]
     far_m = np.hypot(*(xy - np.median(xy, axis=0)).T)

@@ -37,6 +37,7 @@ class Stakes:
     planted_s: np.ndarray
     groups: list[tuple[str, ...]]
     lines: Sequence[int] = ()  # in the file, if there is one
+    ignored: Sequence[str] = ()  # the file's other columns
 
     def __len__(self) -> int:
         return len(self.ids)
@@ -85,7 +86,7 @@ def read_stakes(path: Path | str) -> Stakes:
     _refuse_any(sheet, np.isnan(z) & np.nan_to_num(z).any(), "z is empty, but other stakes have an altitude")
     _refuse_any(sheet, planted_s < 0, "planted_s is negative")
     groups = [tuple(dict.fromkeys(filter(None, map(str.strip, cell.split("|"))))) for cell in sheet.cells["group"]]
-    return Stakes(ids, x, y, np.nan_to_num(z), gps, vx, vy, planted_s, groups, sheet.lines)
+    return Stakes(ids, x, y, np.nan_to_num(z), gps, vx, vy, planted_s, groups, sheet.lines, sheet.ignored)
 
 
 def without_padding(stakes: Stakes, path: Path) -> Stakes:

@@ -143,3 +143,26 @@ def test_a_position_mistyped_by_a_few_kilometres_is_refused(tmp_path):
     ]
     with pytest.raises(UserError, match="check its x and y"):
         support.make(tmp_path, stakes, {}, crs=CRS)
+
+
+def test_rock_that_is_drawn_as_a_line_is_refused_and_a_glacier_may_end_in_a_lake(tmp_path):
+    def outline(*features):
+        shapes = [
+            {"type": "Feature", "geometry": shape.__geo_interface__, "properties": about} for shape, about in features
+        ]
+        (tmp_path / "ice.geojson").write_text(json.dumps({"type": "FeatureCollection", "features": shapes}))
+        return read_outline(tmp_path / "ice.geojson", CRS).ice
+
+    with pytest.raises(UserError, match="feature 2 is marked 'rock', but is no polygon"):
+        outline((SMALL, {}), (shapely.LineString(ROCK.exterior), {"kind": "rock"}))
+    assert outline((SMALL, {"terminus": "lake"})).equals(SMALL)
+
+
+@pytest.mark.parametrize("names", [("speed", "direction"), ("v_north", "v_east"), ("v", "u")])
+def test_bands_whose_names_are_not_vx_then_vy_are_refused(tmp_path, names):
+    layout = {"width": 9, "height": 9, "count": 2, "dtype": "float32", "crs": CRS}
+    with rasterio.open(tmp_path / "v.tif", "w", transform=from_origin(EAST, NORTH + 600, 70, 70), **layout) as file:
+        file.write(np.full((2, 9, 9), 90, "float32"))
+        file.descriptions = names
+    with pytest.raises(UserError, match="cannot tell what to take"):
+        velocity([tmp_path / "v.tif"], read_outline(save(tmp_path / "ice.gpkg", SMALL)), STAKES)

@@ -3,6 +3,7 @@
 import re
 import warnings
 from dataclasses import dataclass
+from itertools import compress
 from pathlib import Path
 
 import numpy as np
@@ -24,6 +25,7 @@ _HINTS = re.compile(
     r"(?<![a-z])(rock(s|y|face|wall)?|bedrock|outcrops?|nunataks?|lakes?|ponds?|tarns?|water|moraines?)(?![a-z])"
 )
 _NAMED_ICE = re.compile(r"(?<!^rock_)(glacier|icefield|ice_field|ice_cap)$")  # as in "Lake Glacier"
+_OF_SNOUT = re.compile("term|front|snout", re.IGNORECASE)  # attributes that say what a glacier ends in
 _NEARLY = 0.99
 _POLYGON = 3  # shapely's type id
 
@@ -84,7 +86,14 @@ def _read_polygons(path: Path | str) -> tuple[np.ndarray, np.ndarray, str | None
         raise UserError(f"{path}: there is no polygon in the file; an outline must enclose an area")
     for row in np.flatnonzero(shapely.is_missing(shapes) | shapely.is_empty(shapes)):
         raise UserError(f"{path}: feature {row + 1} has no geometry that can be read; mend it or remove it")
-    words = [{str(field[row]).strip().lower().replace(" ", "_") for field in fields} for row in feature[member][areas]]
+    fields = [field for name, field in zip(meta["fields"], fields, strict=True) if not _OF_SNOUT.match(name)]
+    words = [{str(field[row]).strip().lower().replace(" ", "_") for field in fields} for row in feature[member]]
+    for row, each, is_area in zip(feature[member], words, areas, strict=True):
+        if not is_area and (marks := sorted(each & NOT_ICE)) and row not in feature[member][areas]:
+            raise UserError(
+                f"{path}: feature {row + 1} is marked {marks[0]!r}, but is no polygon; make it one or remove it"
+            )
+    words = list(compress(words, areas))
     kinds = ["rock" if each & NOT_ICE else "debris" if each & DEBRIS else "ice" for each in words]
     for row, each, kind in zip(feature[member][areas], words, kinds, strict=True):
         hints = sorted(word for word in each if _HINTS.search(word) and not _NAMED_ICE.search(word))

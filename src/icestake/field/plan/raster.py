@@ -18,6 +18,8 @@ NAMES = {  # of variables and bands: ITS_LIVE, MEaSUREs, PROMICE, BedMachine, ic
     "vx": "vx|uvelsurf(obs)?|land_ice_surface_(x|easting|eastward)_velocity",
     "vy": "vy|vvelsurf(obs)?|land_ice_surface_(y|northing|northward)_velocity",
 }
+_NO_COMPONENT = re.compile("speed|dir|angle|azimuth|magnitude", re.IGNORECASE)
+_SECOND = re.compile("north|(?<![a-z])[yv]$", re.IGNORECASE)  # a first band of this name is vy
 _TYPE_LIMITS = (-(2**31), -(2**31) + 1, -(2**15), -(2**15) + 1, 2**15 - 1, 2**16 - 1, 2**31 - 1)
 _CLIFF_M = 200.0  # higher than any ice front
 
@@ -116,7 +118,8 @@ def _choose(file: Path, bands: list[_Band], columns: tuple[str, ...], variable: 
         return chosen
     wanted = " and for ".join(columns)
     netcdf = any(band.tag("netcdf_varname") for band in bands) and len(bands) * len(columns) > 1
-    if variable or netcdf or any(_is(band, other) for band in bands for other in NAMES):
+    is_named_otherwise = len(columns) > 1 and (_NO_COMPONENT.search(names) or _SECOND.search(bands[0].name))
+    if variable or netcdf or is_named_otherwise or any(_is(band, other) for band in bands for other in NAMES):
         raise UserError(f"{file}: cannot tell what to take for {wanted}; it has {names}. Name one as {file}:NAME")
     if len(bands) != len(columns):
         raise UserError(f"{file}: expected a band for {wanted}, but there are {len(bands)}")
