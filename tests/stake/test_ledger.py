@@ -9,6 +9,7 @@ from contextlib import contextmanager, suppress
 import pytest
 
 from icestake.errors import CollectFirstError, LaterError, UserError
+from icestake.stake.ledger import backlog
 from icestake.stake.ledger import records as wire
 from icestake.stake.ledger.capacity import Means
 from icestake.stake.ledger.disk import Changes, reading_id
@@ -293,7 +294,8 @@ def test_an_acknowledgement_lost_in_a_crash_is_made_again_though_the_asker_lost_
         net.submit(asker, key, peer, 50.0)
     else:
         asker.ledger.measured(peer.address, net.t_s, 50.0)
-    (lost,) = deliver(net, asker, peer).fresh
+    deliver(net, asker, peer)
+    lost = peer.held()[-1]
     if restart:
         net.restart(peer)
     net.wipe(asker)
@@ -302,14 +304,19 @@ def test_an_acknowledgement_lost_in_a_crash_is_made_again_though_the_asker_lost_
     assert lost in asker.held()
 
 
-def test_a_hub_that_250_stakes_range_at_once_acknowledges_them_all():
+@pytest.mark.parametrize("has_room", [True, False])
+def test_a_hub_that_250_stakes_range_at_once_acknowledges_all_that_it_could_give_back(has_room, monkeypatch):
+    if has_room:
+        monkeypatch.setattr(backlog, "FIRST_HOUR_SHARE", 2.0)
     net = Net([(0, spoke) for spoke in range(1, 251)])
+    hub, *spokes = net.nodes
     net.run(20)
-    for spoke in net.nodes[1:]:
-        spoke.ledger.measured(net.nodes[0].address, net.t_s, 50.0)
+    for spoke in spokes:
+        spoke.ledger.measured(hub.address, net.t_s, 50.0)
     net.run(30)
-    assert len(net.acks) == 250
-    assert sum(spoke.ledger.backlog for spoke in net.nodes) == 0
+    assert len(net.acks) == 250 if has_room else 1.0 <= hub.ledger.load.fill < 1.01
+    assert len(net.acks) == len(net.used) == sum(len(spoke.held()) for spoke in spokes)
+    assert sum(spoke.ledger.backlog for spoke in spokes) == 0
     assert net.section_bytes < 250 * 70
 
 

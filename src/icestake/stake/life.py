@@ -190,7 +190,8 @@ class Life:
 
     def submit(self, now_s: float, key: str, peer: int, range_m: float) -> bool:
         self._rest.stir(ON_ERRAND)
-        return self.ledger.submit(self._clock.between_wakes(now_s), key, peer, range_m)
+        may_date = self._clock.may_date and bool(self.ledger.senders.lives)  # which are heard only if their time agrees
+        return self.ledger.submit(self._clock.between_wakes(now_s), key, peer, range_m, may_date)
 
     def _sync(self) -> None:
         fresh, acks, notes = self.ledger.sync(self._now_s)

@@ -86,6 +86,9 @@ class MemoryDisk:
     def evidence_s(self) -> float | None:
         return self._evidence_s
 
+    def is_synced(self) -> bool:
+        return True
+
     def __iter__(self) -> Iterator[Reading]:
         """Every reading held, once."""
         return iter(each_once((entry for peer in self.peers() for entry in self.log(peer)), self.owner))
@@ -100,11 +103,14 @@ class MemoryDisk:
         rows, stamp = self._links.setdefault(peer, array("d")), reading.t_s + 0.5 * (reading.a == peer)
         rest = reading.count << _COUNT_AT | int(reading.lead_s) << _LEAD_AT | int(reading.lag_s) << _LAG_AT
         at = _place(rows, stamp)
-        rows[at:at] = array("d", (stamp, reading.range_m, rest | _UNCONFIRMED * unconfirmed | _COLLECTED * collected))
+        rows[at : at + _ROW * (at < len(rows) and rows[at] == stamp)] = array(
+            "d", (stamp, reading.range_m, rest | _UNCONFIRMED * unconfirmed | _COLLECTED * collected)
+        )
 
     def _drop(self, entry: Entry) -> None:
         if self._others.get(entry.peer, {}).pop(entry.reading, None):
-            self._submitted.pop(entry.reading.key, None)
+            if not entry.is_copy(self.owner):
+                self._submitted.pop(entry.reading.key, None)
         elif (at := self._row_of(entry)) is not None:
             del self._links[entry.peer][at : at + _ROW]
 
@@ -118,7 +124,8 @@ class MemoryDisk:
 
     def _row_of(self, entry: Entry) -> int | None:
         rows, stamp = self._links.get(entry.peer), entry.reading.t_s + 0.5 * (entry.reading.a == entry.peer)
-        if rows and not entry.reading.key and (at := _place(rows, stamp)) < len(rows) and rows[at] == stamp:
+        is_row = rows and not (entry.reading.key or entry.is_copy(self.owner))
+        if rows and is_row and (at := _place(rows, stamp)) < len(rows) and rows[at] == stamp:
             return at
         return None
 

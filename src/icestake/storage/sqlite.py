@@ -1,5 +1,6 @@
 """A real stake's disk: one SQLite file, synced on every commit, that other programs can read while it runs."""
 
+import itertools
 import os
 import re
 import sqlite3
@@ -11,12 +12,13 @@ from pathlib import Path
 from typing import Any
 
 from icestake.errors import UserError
-from icestake.files import write_whole
+from icestake.files import sync_folder, write_whole
 from icestake.stake.ledger.disk import ALL_TIME_S, Changes, DiskDamagedError, DiskError, Entry, each_once
 from icestake.stake.ports import Reading, address
 
 FORMAT_VERSION = 2
 SUFFIX = ".sqlite"
+_SALVAGED = ".salvaged"  # the file that is about to replace a damaged one
 
 _SETTINGS = """
 PRAGMA page_size = 1024;
@@ -40,11 +42,15 @@ DROP TABLE IF EXISTS refills"""
 _HEADER = "SELECT *, (SELECT count(*) FROM sqlite_master) FROM pragma_user_version, pragma_application_id"
 _WRITE_VERSION_AT = 18
 _SELECT = "SELECT * FROM logs"
-_SELECT_FORMAT_1 = "SELECT peer, t_s, a, key, range_m, crc, unconfirmed FROM readings"
-_INSERT = f"INSERT INTO logs VALUES ({', '.join('?' * 12)})"
+_COLUMNS = "peer, t_s, a, b, key, range_m, count, lead_s, lag_s, unconfirmed, collected, crc"
+_COLUMNS_FORMAT_1 = "peer, t_s, a, key, range_m, crc, unconfirmed"
+_SELECT_FORMAT_1 = f"SELECT {_COLUMNS_FORMAT_1} FROM readings"
+_INSERT = f"REPLACE INTO logs VALUES ({', '.join('?' * 12)})"
 _ONE_ROW = "WHERE peer = ? AND t_s = ? AND a = ? AND b = ? AND key = ?"
 _CHECKED, _CHECKED_FORMAT_1 = struct.Struct("<QqQQdQQQBB"), struct.Struct("<QQdd")
-_DAMAGE_CODES = (sqlite3.SQLITE_CORRUPT, sqlite3.SQLITE_NOTADB, sqlite3.SQLITE_ERROR, sqlite3.SQLITE_CONSTRAINT)
+_ROW_ERRORS = (TypeError, ValueError, AttributeError, struct.error)
+_WRITE_CODES = (sqlite3.SQLITE_FULL, sqlite3.SQLITE_IOERR_WRITE, sqlite3.SQLITE_IOERR_FSYNC)
+_DAMAGE_CODES = (sqlite3.SQLITE_CORRUPT, sqlite3.SQLITE_NOTADB, sqlite3.SQLITE_ERROR)
 
 
 def disk_path(folder: Path, stake_id: str) -> Path:
@@ -59,19 +65,25 @@ def owner_of(path: Path | str) -> int:
 
 
 class SqliteDisk:
-    """A `Disk` in the file that `disk_path` names. The file is opened on first use, and again after any error."""
+    """A `Disk` in the file that `disk_path` names. The file is opened on first use, and again after most errors.
+
+    A commit whose sync failed is whole in the log, where the next connection would find it. So this one stays open
+    after such a failure, and writes over it; and a new connection syncs what it finds before it shows any of it.
+    If it cannot, as on a full disk, the file is opened only to be read, and `is_synced` says so.
+    """
 
     def __init__(self, path: Path | str) -> None:
         self._file = str(path)  # the use of `pathlib` would cost each stake's process twenty pages
         self.owner = owner_of(path)
         self._connection: sqlite3.Connection | None = None
+        self._is_read_only = False
 
     @property
     def path(self) -> Path:
         return Path(self._file)
 
     def commit(self, changes: Changes) -> None:
-        with self._open() as connection:
+        with self._open(to_write=True) as connection:
             connection.execute("BEGIN IMMEDIATE")
             for entry in changes.drop:
                 connection.execute(f"DELETE FROM logs {_ONE_ROW}", _row_key(entry))
@@ -110,17 +122,20 @@ class SqliteDisk:
     def evidence_s(self) -> float | None:
         return self._cell("stake", "evidence_s", "real")
 
+    def is_synced(self) -> bool:
+        with self._open():
+            return not self._is_read_only
+
     def set_aside(self) -> None:
         self.close()
         with _disk_errors(self.path):
-            for part in _parts(self.path):
-                if part.exists():
-                    part.replace(part.with_name(f"{part.name}.damaged"))
+            write_whole(Path(self._file + _SALVAGED), _salvage(self.path))
+            _finish_setting_aside(self.path)
 
     def close(self) -> None:
         if self._connection is not None:
             self._connection.close()
-            self._connection = None
+            self._connection, self._is_read_only = None, False
 
     def _mark(self, connection: sqlite3.Connection, entry: Entry, **marks: bool) -> None:
         for held in list(_verified(connection.execute(f"{_SELECT} {_ONE_ROW}", _row_key(entry)), self._file)):
@@ -138,18 +153,46 @@ class SqliteDisk:
             return list(_verified(connection.execute(f"{_SELECT} WHERE {condition}", values), self._file))
 
     @contextmanager
-    def _open(self) -> Iterator[sqlite3.Connection]:
+    def _open(self, to_write: bool = False) -> Iterator[sqlite3.Connection]:
+        if to_write and self._is_read_only:
+            self.close()
+        connection = self._connection or self._connect(to_write)
         try:
             with _disk_errors(self._file):
-                if self._connection is None:
-                    _check_write_version(self._file)
-                    self._connection = sqlite3.connect(self._file, isolation_level=None, cached_statements=16)
-                    self._prepare(self._connection)
-                    _lengthen_log(self._file)
-                yield self._connection
-        except (DiskError, UserError):
-            self.close()  # which also rolls back a half-made commit
+                yield connection
+        except DiskError as error:
+            if not self._rolls_back(error):
+                self.close()  # which also rolls back a half-made commit
             raise
+
+    def _connect(self, to_write: bool) -> sqlite3.Connection:
+        try:
+            with _disk_errors(self._file):
+                if os.path.exists(self._file + _SALVAGED):
+                    _finish_setting_aside(self.path)
+                _check_write_version(self._file)
+                self._connection = sqlite3.connect(self._file, isolation_level=None, cached_statements=16)
+                self._prepare(self._connection)
+                _lengthen_log(self._file)
+                return self._connection
+        except (DiskError, UserError) as error:
+            self.close()
+            if to_write or type(error) is not DiskError:
+                raise
+            with suppress(sqlite3.Error, DiskError):
+                self._connection, self._is_read_only = _connect_to_read(self.path), True
+                if _version(self._connection, self._file) == FORMAT_VERSION:
+                    return self._connection
+            self.close()
+            raise
+
+    def _rolls_back(self, error: Exception) -> bool:
+        """Whether it was a write that failed, and the connection can go on reading."""
+        with suppress(sqlite3.Error):
+            if self._connection and getattr(error.__cause__, "sqlite_errorcode", None) in _WRITE_CODES:
+                self._connection.rollback()
+                return bool(self._connection.execute(_HEADER).fetchone())
+        return False
 
     def _prepare(self, connection: sqlite3.Connection) -> None:
         """Verifies the file. One of an earlier format is rewritten, in a single transaction."""
@@ -157,18 +200,17 @@ class SqliteDisk:
         connection.executescript(_SETTINGS)
         if version and connection.execute("PRAGMA integrity_check(1)").fetchone() != ("ok",):
             raise DiskDamagedError(f"{self.path} fails SQLite's integrity check")
-        if version == FORMAT_VERSION:
-            for _ in _entries(connection, version, self._file):
-                pass
-            return
-        rows = [_row(entry) for entry in _entries(connection, version, self._file)]
-        connection.execute("BEGIN IMMEDIATE")
-        for statement in _TABLES.split(";"):
-            connection.execute(statement)
-        connection.executemany(_INSERT, rows)
-        connection.execute(f"PRAGMA user_version = {FORMAT_VERSION}")
-        connection.execute(f"PRAGMA application_id = {seal(FORMAT_VERSION)}")
-        connection.execute("COMMIT")
+        rows = [_row(entry) for entry in _entries(connection, version, self._file) if version != FORMAT_VERSION]
+        # The log's pages are written again and synced. Then it must start over, since a failed sync may have left a
+        # hole in it, at which a power cut would end it.
+        is_busy, logged, _ = connection.execute("PRAGMA wal_checkpoint(RESTART)").fetchone()
+        if is_busy:
+            raise DiskError(f"{self._file}: another program is holding it open")
+        if version != FORMAT_VERSION:
+            connection.execute("BEGIN IMMEDIATE")
+            _create(connection, rows)
+        elif logged > 0:
+            connection.execute(f"PRAGMA user_version = {FORMAT_VERSION}")
 
 
 def read_disk(path: Path) -> list[Reading]:
@@ -176,6 +218,27 @@ def read_disk(path: Path) -> list[Reading]:
     with _disk_errors(path), closing(_connect_to_read(path)) as connection:
         connection.execute("BEGIN")  # the stake may be rewriting an earlier format
         return each_once(_entries(connection, _version(connection, path), path), owner_of(path))
+
+
+def sound_entries(path: Path, owner: int) -> list[Entry]:
+    """The rows of a damaged file that pass their checksums, from each end of its table as far as that can be read."""
+    found: dict[tuple, Entry] = {}
+
+    def keep(*row: Any) -> None:
+        with suppress(*_ROW_ERRORS):
+            row = tuple(value.decode() if isinstance(value, bytes) else value for value in row)
+            if entry := (_from_row if len(row) == len(_COLUMNS.split()) else _from_format_1)(row, owner):
+                found[_row_key(entry)] = entry
+
+    with suppress(sqlite3.Error), closing(_connect_to_read(path)) as connection:
+        connection.create_function("keep", -1, keep)  # a cursor would lose the row before an error
+        connection.execute("PRAGMA writable_schema = ON")  # or a file that is cut short is refused whole
+        for table, columns in (("logs", _COLUMNS), ("readings", _COLUMNS_FORMAT_1)):
+            for order in ("peer, t_s", "peer DESC, t_s DESC"):
+                with suppress(sqlite3.Error, UnicodeDecodeError):
+                    values = columns.replace("key", "CAST(key AS BLOB)")
+                    connection.execute(f"SELECT keep({values}) FROM {table} ORDER BY {order}").fetchall()
+    return list(found.values())
 
 
 def snapshot_disk(path: Path, snapshot: Path) -> None:
@@ -191,7 +254,7 @@ def snapshot_disk(path: Path, snapshot: Path) -> None:
 
 def replace_disk(path: Path, snapshot: Path | None = None) -> None:
     """Wipes the disk of a stake that is not running, and puts the snapshot in its place if there is one."""
-    for part in _parts(path):
+    for part in (Path(f"{path}{_SALVAGED}"), *_parts(path)):
         part.unlink(missing_ok=True)
     if snapshot is not None and snapshot.exists():
         write_whole(path, snapshot.read_bytes())  # later commits sync only the log
@@ -202,10 +265,51 @@ def _parts(path: Path) -> list[Path]:
     return [path.with_name(path.name + ending) for ending in ("-wal", "-shm", "-journal", "")]
 
 
+def _create(connection: sqlite3.Connection, rows: Iterable[tuple]) -> None:
+    """Ends the transaction, with a file of today's format."""
+    for statement in _TABLES.split(";"):
+        connection.execute(statement)
+    connection.executemany(_INSERT, rows)
+    connection.execute(f"PRAGMA user_version = {FORMAT_VERSION}")
+    connection.execute(f"PRAGMA application_id = {seal(FORMAT_VERSION)}")
+    connection.execute("COMMIT")
+
+
+def _salvage(path: Path) -> bytes:
+    """A sound file with what can be trusted of a damaged one. The slots' readers check those themselves."""
+    with closing(sqlite3.connect(":memory:", isolation_level=None)) as new:
+        new.executescript(f"{_SETTINGS} BEGIN")
+        _create(new, map(_row, sound_entries(path, owner_of(path))))
+        with suppress(sqlite3.Error, UnicodeDecodeError), closing(_connect_to_read(path)) as old:
+            new.executemany("REPLACE INTO slots VALUES (?, ?)", old.execute("SELECT name, state FROM slots"))
+            new.executemany("UPDATE stake SET evidence_s = ?", old.execute("SELECT evidence_s FROM stake"))
+        return new.serialize()
+
+
+def _finish_setting_aside(path: Path) -> None:
+    """It is safe to interrupt and repeat. No earlier damaged file is written over."""
+    endings = (f".{number}.damaged" if number > 1 else ".damaged" for number in itertools.count(1))
+    ending = next(each for each in endings if not os.path.exists(f"{path}{each}"))
+    for part in _parts(path):
+        if part.exists():
+            part.replace(f"{part}{ending}")
+    sync_folder(path.parent)
+    Path(f"{path}{_SALVAGED}").replace(path)
+    sync_folder(path.parent)
+
+
 def _connect_to_read(path: Path) -> sqlite3.Connection:
+    uri = path.absolute().as_uri()
     # With no log beside it the file is complete, and SQLite need not create one in a folder that may be read-only.
-    mode = "mode=ro" if os.path.exists(f"{path}-wal") else "immutable=1"
-    return sqlite3.connect(f"{path.absolute().as_uri()}?{mode}", uri=True)
+    if not os.path.exists(f"{path}-wal"):
+        return sqlite3.connect(f"{uri}?immutable=1", uri=True)
+    connection = sqlite3.connect(f"{uri}?mode=ro", uri=True)
+    try:
+        connection.execute("PRAGMA schema_version").fetchone()
+    except sqlite3.Error:  # a full disk has no room for the log's index, which is then kept in memory
+        connection.close()
+        return sqlite3.connect(f"{uri}?mode=ro&readonly_shm=1", uri=True)
+    return connection
 
 
 def seal(version: int) -> int:
@@ -279,7 +383,7 @@ def _verified(
     for row in rows:
         try:
             entry = decode(row, owner)
-        except (TypeError, ValueError, AttributeError, struct.error):
+        except _ROW_ERRORS:
             entry = None
         if entry is None:
             raise DiskDamagedError(f"{path} holds a reading that fails its checksum")

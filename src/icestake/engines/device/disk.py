@@ -31,23 +31,39 @@ def own_disk(config: Config) -> Iterator[SqliteDisk]:
             raise LaterError(f"stake {config.told.id!r} is already running on {path}") from error
         except OSError as error:
             raise UserError(f"devices.data: cannot write in {path.parent}: {error.strerror}") from error
-        disk = stack.enter_context(closing(SqliteDisk(path)))
+        disk = stack.enter_context(closing(_SurveyDisk(config)))
         with suppress(DiskError):  # the stake reports a failing disk, and sets a damaged one aside
-            _check_survey(disk, config)
+            if disk.is_unmarked():
+                disk.commit(Changes())
         yield disk
 
 
-def _check_survey(disk: SqliteDisk, config: Config) -> None:
-    """The times and places on a disk would be silently wrong under another start or CRS."""
-    start = config.start.astimezone(UTC).isoformat()
-    try:
-        old_start, old_crs = json.loads(disk.slot(_SLOT))
-        is_same = old_start == start and (old_crs == config.crs or pyproj.CRS(old_crs) == pyproj.CRS(config.crs))
-    except (ValueError, TypeError, pyproj.exceptions.CRSError):
-        disk.commit(Changes(slots=[(_SLOT, json.dumps([start, config.crs]).encode())]))
-        return
-    if not is_same:
+class _SurveyDisk(SqliteDisk):
+    """Its times and places would be silently wrong under another start or CRS, so its first commit names them."""
+
+    def __init__(self, config: Config) -> None:
+        super().__init__(config.disk)
+        self._start, self._crs, self._is_marked = config.start.astimezone(UTC).isoformat(), config.crs, False
+
+    def commit(self, changes: Changes) -> None:
+        if not self._is_marked and self.is_unmarked():
+            changes = changes._replace(slots=[*changes.slots, (_SLOT, json.dumps([self._start, self._crs]).encode())])
+        super().commit(changes)
+        self._is_marked = True
+
+    def set_aside(self) -> None:
+        self._is_marked = False
+        super().set_aside()
+
+    def is_unmarked(self) -> bool:
+        """Raises `UserError` if it is another survey's."""
+        try:
+            start, crs = json.loads(self.slot(_SLOT))
+            if start == self._start and (crs == self._crs or pyproj.CRS(crs) == pyproj.CRS(self._crs)):
+                return False
+        except (ValueError, TypeError, pyproj.exceptions.CRSError):
+            return True
         raise UserError(
-            f"{disk.path} is from a survey with start = {old_start} and crs = {old_crs}. "
+            f"{self.path} is from a survey with start = {start} and crs = {crs}. "
             "Put those back, or give the new survey another folder in devices.data"
         )

@@ -4,23 +4,26 @@ The end that is asked decides for itself as each offer arrives, so no number of 
 """
 
 import math
+from collections.abc import Iterable
+from itertools import accumulate
 
 from icestake.errors import CollectFirstError, LaterError, UserError
 from icestake.stake.ledger.backlog import Load
 from icestake.stake.ledger.capacity import FIRST_HOUR_S, REFILL_ROUNDS, Means
-from icestake.stake.ledger.disk import Entry
+from icestake.stake.ledger.disk import Entry, log_order
 from icestake.stake.ledger.log import LOG_BYTES, Book
 from icestake.stake.ledger.packing import rough_bytes
 from icestake.stake.ledger.pending import Outbox
 from icestake.stake.ledger.records import Reply
 from icestake.stake.ledger.senders import CLOSED, Senders
-from icestake.stake.ports import Reading
+from icestake.stake.ports import ADDRESS_BYTES, Reading
 
 QUEUE_ROUNDS = 11  # of the 30 for an acknowledgement; the rest is for repeats
 REFILL_SHARE = 0.8  # of those during a refill, which brings cursors and answers that no queue shows yet
 FIRST_HOUR_DEARER = 1.5  # its later rounds have only two thirds of the usual bytes
 LEAST_CHARGE_BYTES = 56  # for each submission to the same peer: short ones are held up by their answers instead
 CATCH_UP_ROUNDS = 10  # after a boot or the last part of a refill, more of its history may yet come back
+STRANDED_SHARE = 0.3  # of the room for submissions, at most, for those whose other ends do not answer
 REFUSAL_ROUNDS = 10  # for which a client can still learn that the other end refused
 MAX_REMEMBERED = 1024
 
@@ -66,7 +69,8 @@ class Admission:
         self._refused_there.pop(reading.key, None)
         if peer == reading.b and now_s < refused_s + REFUSAL_ROUNDS * self._round_s:
             raise _refusal(reading, "the other stake", reply)
-        if LOG_BYTES + rough_bytes(reading) > CLOSED * self._load.lasting_limit_bytes:
+        is_too_large = LOG_BYTES + rough_bytes(reading) > CLOSED * self._load.lasting_limit_bytes
+        if is_too_large or not self._means.carries(reading):
             raise UserError(f"reading {reading.key!r} was not taken: this radio could not protect so long a key")
         if (reply := self._judge(reading, book, now_s)) is not Reply.HELD:
             raise _refusal(reading, "this stake", reply)
@@ -75,6 +79,13 @@ class Admission:
         if self._senders.was_closed(reading.b, now_s):
             raise _refusal(reading, "the other stake", Reply.LATER)
         self._refuse_if_late(reading, book, outbox, now_s)
+        link = outbox.links.get(reading.b)
+        is_silent = link.stalled if link else reading.b not in self._senders.lives
+        if is_silent and self.stranded(outbox, [entry.reading for entry in book.waiting if self.is_stranger(entry)]):
+            raise LaterError(
+                f"reading {reading.key!r} was not taken: the other stake does not answer, and too many readings "
+                "are waiting for stakes that do not; submit it again later"
+            )
         self._taken_bytes += rough_bytes(reading)
 
     def take_offer(self, entry: Entry, code: bytes, book: Book, now_s: float, may_be_acked: bool) -> Reply:
@@ -86,11 +97,28 @@ class Admission:
         _remember(self._refused_here, code, reply)
         return reply
 
+    def has_room_for_copies(self, readings: list[Reading], book: Book) -> bool:
+        """They leave the room that submissions leave, for following the ice."""
+        size = LOG_BYTES + 2 * ADDRESS_BYTES + sum(map(rough_bytes, readings))
+        return book.debt_bytes + book.waiting_bytes + size <= CLOSED * self._load.lasting_limit_bytes
+
+    def is_stranger(self, entry: Entry) -> bool:
+        """Whether it is a submission for a stake that this life has not heard, which may be far out of range."""
+        return bool(entry.reading.key) and entry.peer not in self._senders.lives
+
+    def stranded(self, outbox: Outbox, new: Iterable[Reading] = ()) -> list[Reading]:
+        """The oldest submissions for peers that do not answer, as far as they take more than their share."""
+        owed = (each for link in outbox.links.values() if link.stalled for each in link.offers.owed if each.key)
+        readings = sorted((*owed, *new), key=log_order, reverse=True)
+        most_bytes = STRANDED_SHARE * CLOSED * self._load.lasting_limit_bytes
+        sizes = accumulate(map(rough_bytes, readings))
+        return [reading for reading, size in zip(readings, sizes, strict=True) if size > most_bytes]
+
     def _judge(self, reading: Reading, book: Book, now_s: float) -> Reply:
         size, limit = rough_bytes(reading), self._load.limit_bytes
         after = book.debt_bytes + book.waiting_bytes + size
         if not reading.key:
-            return Reply.HELD if after <= limit else Reply.FULL
+            return Reply.HELD if after - size < limit and self._load.fill < 1.0 else Reply.FULL  # it then says so
         if after > CLOSED * limit:
             return Reply.FULL if after > CLOSED * self._load.lasting_limit_bytes else Reply.LATER
         is_over = self._taken_bytes and self._taken_bytes + size > (1 - CLOSED) * limit

@@ -9,8 +9,8 @@ from collections.abc import Iterable
 from dataclasses import dataclass
 from functools import cached_property
 
-from icestake.stake.ledger.records import CURSOR_BYTES
-from icestake.stake.ports import RadioSheet
+from icestake.stake.ledger.records import CURSOR_BYTES, HEAD_BYTES, pack_spare
+from icestake.stake.ports import RadioSheet, Reading
 from icestake.stake.radio import wire
 from icestake.stake.radio.air import Air
 from icestake.stake.radio.budget import Budget, Supply
@@ -64,6 +64,10 @@ class Means:
         """Of histories, in a round in which the stake sends nothing else."""
         return self.round_bytes * (1.0 - self.loss) * self.batch_room / (self.batch_room + self.frame_bytes)
 
+    def carries(self, reading: Reading) -> bool:
+        """Whether a message holds the reading in its longest form, as a copy that names both ends."""
+        return not reading.key or pack_spare(0, [reading], self.max_room - HEAD_BYTES - 1)[1] > 0
+
     def limit_bytes(self, address: int, senders: Iterable[int], round_s: float) -> float:
         """The histories that a stake among these can give back in time, even if all of them need theirs at once."""
         allowed = 1.0
@@ -75,7 +79,8 @@ class Means:
 
 
 def means_of(radio: RadioSheet, budget: Budget, framer: wire.Framer, round_s: float, trip_s: float) -> Means:
-    frame_bytes, max_room = framer.cost(wire.SECTION_BYTES), framer.max_body - wire.SECTION_BYTES
+    frame_bytes = framer.cost(wire.SECTION_BYTES)
+    max_room = max(framer.room(int(budget.depth)) - wire.SECTION_BYTES, LEAST_ROOM)
     round_bytes = max(min(budget.bytes_per_s, radio.bandwidth_bps / 8) * round_s, 0.01)
     whole = min(radio.max_frame_bytes, BATCH_ROUNDS * round_bytes)  # a message in fragments is lost with any of them
     passes = max(1.0 - max(radio.loss, radio.edge_loss), 0.01)

@@ -25,7 +25,7 @@ def peer_of(reading: Reading, own_address: int) -> int:
 
 
 class DiskError(Exception):
-    """The disk could not be read or written, as when it is full. A commit that raises counts as not made."""
+    """The disk could not be read or written, as when it is full. A commit that raises may yet show later."""
 
 
 class DiskDamagedError(DiskError):
@@ -44,6 +44,10 @@ class Entry(NamedTuple):
         """Whether the reading is of some other link than the one to this peer."""
         ends = self.reading[:2]
         return ends != (own_address, self.peer) and ends != (self.peer, own_address)
+
+    def is_asked_by(self, own_address: int) -> bool:
+        """Whether this stake measured the reading to this peer, or was handed it."""
+        return self.reading[:2] == (own_address, self.peer)
 
 
 def log_order(reading: Reading) -> tuple[float, int, int, str]:
@@ -67,8 +71,8 @@ def each_once(entries: Iterable[Entry], own_address: int) -> list[Reading]:
 class Changes(NamedTuple):
     """One commit, applied in the order of the fields. Entries are known by their peer and reading."""
 
-    drop: Sequence[Entry] = ()  # never acknowledged, and refused by the other end or displaced by its key
-    add: Sequence[Reading] = ()  # for the log of the other end, confirmed; none of them held yet; whole seconds
+    drop: Sequence[Entry] = ()  # never acknowledged, or a copy that is refused or released
+    add: Sequence[Reading] = ()  # for the log of the other end, confirmed; whole seconds
     enter: Sequence[Entry] = ()  # the same, with the log and the marks spelt out
     confirmed: Sequence[Entry] = ()
     collected: Sequence[Entry] = ()
@@ -84,7 +88,7 @@ class Disk(Protocol):
     """One stake's readings. Every method may raise `DiskError`."""
 
     def commit(self, changes: Changes) -> None:
-        """Applies all the changes or none, and returns once they are synced."""
+        """Applies all the changes or none, and returns once they are synced. It is safe to make them again."""
 
     def log(self, peer: int, first_s: int = ALL_TIME_S[0], last_s: int = ALL_TIME_S[1]) -> list[Entry]:
         """The peer's log from `first_s` to `last_s` inclusive, in `log_order`."""
@@ -104,5 +108,8 @@ class Disk(Protocol):
     def slot(self, name: str) -> bytes:
         """The newest of `Changes.slots` committed under this name; empty if there is none."""
 
+    def is_synced(self) -> bool:
+        """False if what it shows may have been written without a sync. The next commit that works mends that."""
+
     def set_aside(self) -> None:
-        """Moves damaged contents out of the way and starts empty."""
+        """Moves damaged contents out of the way, and starts again with what is sound of them."""

@@ -1,7 +1,9 @@
-"""What a stake does with each record, on a disk that works. Nothing is said or reported before its commit.
+"""What a stake does with each record. Nothing is said or reported before its commit.
 
-A measured reading is acknowledged by the end that is offered it, which is sooner. A submitted one is acknowledged by
-its asker, on the answer. So one that has no answer yet was promised to nobody, and the other end can always refuse it.
+A measured reading is acknowledged by the end that is offered it, which is sooner. That end never refuses one that an
+earlier life may have stored. A submitted one is acknowledged by its asker, once the answer is synced. The other end
+echoes it, and neither uses it nor calls it saved until the echo is answered. So a submission that its asker holds
+unconfirmed was promised to nobody, and no other reading is ever refused or given up.
 """
 
 import math
@@ -13,17 +15,18 @@ from icestake.stake.ledger import cursor
 from icestake.stake.ledger import records as wire
 from icestake.stake.ledger.admission import Admission
 from icestake.stake.ledger.capacity import LEAST_ROOM, Means
-from icestake.stake.ledger.disk import Disk, Entry, log_order, peer_of
+from icestake.stake.ledger.copies import Copies
+from icestake.stake.ledger.disk import Disk, DiskError, Entry, log_order, peer_of
 from icestake.stake.ledger.log import UNASKED_BYTES, Book
 from icestake.stake.ledger.packing import rough_bytes
 from icestake.stake.ledger.pending import Flight, Link, Outbox
 from icestake.stake.ledger.records import Answers, Batch, Cargo, Cursor, Reply
 from icestake.stake.ledger.spares import Spares
+from icestake.stake.ledger.unreported import Unreported
 from icestake.stake.ports import Reading
 from icestake.stake.radio.budget import Supply
 
 MAX_UNCONFIRMED_PER_PEER = 8  # measured readings; more are not taken
-ACK_ROUNDS = 30
 
 
 class Synced(NamedTuple):
@@ -33,79 +36,80 @@ class Synced(NamedTuple):
 
 
 class Exchange:
-    """Every method may raise `DiskError`, after which the caller calls `abandon`."""
+    """Every method may raise `DiskError`. What waits for a commit then goes on waiting, and `is_stuck` may be set."""
 
     def __init__(
-        self, own: int, disk: Disk, round_s: float, means: Means, admission: Admission, spares: Spares, unsure_s: float
+        self,
+        own: int,
+        disk: Disk,
+        round_s: float,
+        means: Means,
+        admission: Admission,
+        copies: Copies,
+        spares: Spares,
+        unsure_s: float,
     ):
         """An earlier life may have synced readings from before `unsure_s` and died before acknowledging them."""
-        self.book = Book(own, disk, means)
+        self.book = book = Book(own, disk, means)
         self.outbox, self.spares = Outbox(own, round_s, means), spares
-        self._own, self._round_s, self._supply, self._admission = own, round_s, means.supply, admission
-        self._unsure_before_s = unsure_s
-        self._last_offers_s = min(disk.evidence_s() or math.inf, unsure_s) - ACK_ROUNDS * round_s
+        self.is_stuck = not book.is_synced  # a commit has failed and may yet show: take nothing until it is made again
+        self._own, self._round_s, self._means, self._admission, self._copies = own, round_s, means, admission, copies
+        self._unsure_before_s, self._unreported = unsure_s, Unreported(disk, round_s)
         self._acked_early: set[Reading] = set()
-        self._released: list[Reading] = []  # mine, just confirmed, and kept from the estimator until now
-        self.abandon()
-        if unsure_s > -math.inf:  # the earlier life may have died between confirming one and acknowledging it
-            self._waiting.acks.extend(self.book.submitted_since(self._last_offers_s))
-        unconfirmed = sorted(self.book.unconfirmed, key=lambda each: log_order(each[1]))
-        self._send_new([Entry(peer, reading, True) for peer, reading in unconfirmed], unsure_s - round_s)
-        for link in self.outbox.links.values():
-            self.outbox.insist(link)
-
-    def abandon(self) -> None:
-        """Forgets all that waited for a commit. Peers and clients will repeat themselves."""
-        self.book.discard()
-        self._waiting = Synced([], [], [])
+        self._waiting = Synced([], [reading for reading in book.submitted() if reading in self._unreported], [])
         self._answers: list[tuple[Reply, bytes, bool, int]] = []
+        if book.is_synced:
+            self._resume()
 
     def measured(self, reading: Reading) -> None:
         entry, link = Entry(reading.b, reading, unconfirmed=True), self.outbox.links.get(reading.b)
         offers = sum(not each.key for each in link.offers.owed) if link else 0
-        if offers < MAX_UNCONFIRMED_PER_PEER and self.book.version_of(entry) is None:
+        if offers < MAX_UNCONFIRMED_PER_PEER and not self.is_stuck and self.book.version_of(entry) is None:
             self.book.add(entry)
 
-    def can_be_refused(self, reading: Reading) -> bool:
-        return bool(reading.key) or self._supply is not Supply.AMPLE
-
-    def submit(self, reading: Reading, now_s: float) -> bool:
+    def submit(self, reading: Reading, now_s: float, may_date: bool) -> bool:
         held = self.book.find(reading.key)
         if held is None:
-            self._admission.take_submission(reading, self.book, self.outbox, now_s)
-            self.book.add(Entry(reading.b, reading, unconfirmed=True))
+            if may_date and not self.is_stuck:
+                self._admission.take_submission(reading, self.book, self.outbox, now_s)
+                self.book.add(Entry(reading.b, reading, unconfirmed=True))
             return False
         if peer_of(held, self._own) != reading.b:
             raise UserError(f"reading {reading.key!r} already exists, for another pair of stakes")
         if held.range_m != reading.range_m:
             raise UserError(f"reading {reading.key!r} already exists, with range {held.range_m!r} m")
-        return self.book.is_confirmed(Entry(reading.b, held))
+        if (link := self.outbox.links.get(reading.b)) and link.repairs.owed.get(held) is Cargo.ECHO:
+            self.outbox.owe(reading.b, {held: Cargo.REFILL}, now_s)
+        entry = Entry(reading.b, held)
+        return self.book.is_confirmed(entry) and not self.book.is_waiting(entry) and self.book.is_synced
 
     def restore(self, reading: Reading) -> None:
-        entry = Entry(peer_of(reading, self._own), reading)
-        held = self.book.version_of(entry)
-        if held is None or self._gives_way(held, entry, confirmed=True):
-            self._store(entry, instead_of=held)
+        self._take_acknowledged(Entry(peer_of(reading, self._own), reading))
+
+    def shed(self) -> None:
+        """Gives up the oldest submissions that wait for silent peers, if they take more than their share."""
+        for reading in self._admission.stranded(self.outbox):
+            self.book.drop(Entry(reading.b, reading))
 
     def take_batch(self, sender: int, batch: Batch, heard_s: float) -> None:
+        if self.is_stuck:
+            return
         if batch.cargo in (Cargo.OFFER, Cargo.REOFFER):
             for reading in batch.readings[:1]:
-                self._take_offer(Entry(sender, reading), batch, heard_s)
+                self._take_offer(Entry(sender, reading, unconfirmed=bool(reading.key)), batch, heard_s)
             return
-        for reading in reversed(batch.readings):
-            entry = Entry(sender, reading, collected=batch.cargo is Cargo.COLLECTED)
-            held = self.book.version_of(entry)
-            if held is None or self._gives_way(held, entry, confirmed=True):
-                self._store(entry, instead_of=held)
-                if not entry.is_copy(self._own):
-                    self._waiting.fresh.append(reading)
-                    self._admission.note_refill(entry, heard_s)
-                    if reading.key and reading.a == self._own:  # I may have lost it before I could acknowledge it
-                        self._waiting.acks.append(reading)
-            elif held != reading and reading.key:
-                self._waiting.notes.append(f"refused a second, different reading with the key {reading.key!r}")
-        is_long = sum(map(rough_bytes, batch.readings)) > LEAST_ROOM
-        self._answers.append((Reply.HELD, batch.code, True, 1 + is_long))
+        entries = [Entry(sender, each, collected=batch.cargo is Cargo.COLLECTED) for each in reversed(batch.readings)]
+        reply = Reply.HELD
+        if batch.cargo is Cargo.RELEASE:
+            self._release(entries)
+        elif batch.cargo is Cargo.COPY and not self._has_room(entries):
+            self.spares.keep(batch.readings)
+            reply = Reply.FULL
+        else:
+            for entry in entries:
+                self._take_back(entry, heard_s)
+        is_long = sum(map(rough_bytes, batch.readings)) > LEAST_ROOM and batch.cargo is not Cargo.ECHO
+        self._answers.append((reply, batch.code, True, 1 + is_long))
 
     def take_answers(self, link: Link, answers: Answers, now_s: float) -> None:
         """Answers name no addressee, and most are for other stakes."""
@@ -114,64 +118,114 @@ class Exchange:
                 self._take_answer(link, flight, answers.reply, now_s)
 
     def doubt(self, peer: int, now_s: float, emptied: bool = False, restarted_s: float | None = None) -> None:
-        """Makes sure that the peer holds its log. Call it only when nothing waits for a commit."""
-        entries = self._confirmed_log(peer)
+        """Makes sure that the peer holds what is on this disk of its log."""
+        entries = self._shared_log(peer)
         link = self.outbox.link(peer)
         link.doubted_s, link.asking = now_s, b""
         link.unknown_s = 0.0 if restarted_s is None else now_s - restarted_s
         if emptied or wire.BATCH_BYTES + sum(rough_bytes(entry.reading) for entry in entries) <= UNASKED_BYTES:
-            self.outbox.owe(peer, entries, now_s, instead=True)
+            self._owe_only(link, entries, now_s)
         else:
             self._ask(link, entries, is_reply=False)
 
+    def compare(self, peer: int) -> None:
+        """The same in no hurry, when nothing is known to be amiss."""
+        if peer not in self.outbox.links and (entries := self._shared_log(peer)):
+            self._ask(self.outbox.link(peer), entries, is_reply=False)
+
     def take_cursor(self, peer: int, theirs: Cursor, now_s: float) -> None:
-        """Call it only when nothing waits for a commit."""
-        log = self.book.log(peer)
+        log, shared = self.book.log(peer), self._shared_log(peer)
         lacking = cursor.lacking([entry.reading for entry in log], theirs.length, theirs.total)
+        if lacking is None and len(shared) < len(log):
+            lacking = cursor.lacking([entry.reading for entry in shared], theirs.length, theirs.total)
         link = self.outbox.link(peer)
         if lacking is not None:
             missing, link.asking = set(lacking), b""
-            owed = [entry for entry in self._confirmed_log(peer) if entry.reading in missing]
-            self.outbox.owe(peer, owed, now_s, instead=True)
+            owed = [entry for entry in shared if entry.reading in missing]
+            self._owe_only(link, owed, now_s)
             self.outbox.answer(Reply.HELD, theirs.code, now_s, hurry=bool(owed), repeats=1)
         elif theirs.is_reply:
             self._send_all(link, now_s)
             self.outbox.answer(Reply.FORKED, theirs.code, now_s, hurry=True, repeats=1)
         else:
             link.doubted_s = link.doubted_s if link.repair_bytes else now_s
-            self._ask(link, self._confirmed_log(peer), is_reply=True)
+            self._ask(link, shared, is_reply=True)
 
     def commit(self, now_s: float, evidence_s: float | None) -> Synced:
-        if changes := self.book.commit(evidence_s):
-            for entry in changes.drop:
-                link = self.outbox.link(entry.peer)
-                self.outbox.withdraw(link, [entry.reading])
-                self.outbox.tidy(link)
-            self._send_new([entry for entry in changes.enter if entry.unconfirmed], now_s)
+        result, was_synced = self._waiting, self.book.is_synced
+        slots = [self._unreported.slot(result.acks, now_s)] if result.acks and self.book.is_due else []
+        try:
+            changes = self.book.commit(evidence_s, slots)
+        except DiskError:
+            # By the time that this commit is made, their askers may have lost them. Those will offer them again.
+            result.acks[:] = [reading for reading in result.acks if reading.key]
+            self.is_stuck, self._answers = True, []
+            raise
+        if changes:
+            for entry in (*changes.drop, *(each for each in changes.confirmed if each.reading.key)):
+                if link := self.outbox.links.get(entry.peer):
+                    self.outbox.withdraw(link, [entry.reading])
+                    self.outbox.tidy(link)
+            if was_synced:
+                self._send_new([entry for entry in changes.enter if entry.unconfirmed], now_s)
+            else:
+                self._resume()
         for reply, code, hurry, repeats in self._answers:
             self.outbox.answer(reply, code, now_s, hurry, repeats)
-        result = self._waiting
         if result.acks:
             self._acked_early.update(reading for reading in result.acks if reading.t_s < self._unsure_before_s)
-        result.fresh.extend(self._released)
-        result.acks.extend(reading for reading in self._released if reading.key)
-        self._waiting, self._answers, self._released = Synced([], [], []), [], []
+            self._unreported.reported(result.acks, now_s)
+        self._waiting, self._answers, self.is_stuck = Synced([], [], []), [], False
         return result
 
-    def _send_new(self, entries: Iterable[Entry], now_s: float) -> None:
-        copies: dict[int, list[Entry]] = {}
-        for entry in entries:
-            if entry.is_copy(self._own):
-                copies.setdefault(entry.peer, []).append(entry)
-            else:
-                self.outbox.offer(entry, now_s)
-        for peer, lodged in copies.items():
-            self.outbox.owe(peer, sorted(lodged, key=lambda entry: sorted(entry.reading[:2])), now_s)
+    def _resume(self) -> None:
+        """Takes up what an earlier life had yet to deliver."""
+        self._send_new(self._unconfirmed(), self._unsure_before_s - self._round_s)
+        for link in self.outbox.links.values():
+            self.outbox.insist(link)
 
-    def _confirmed_log(self, peer: int) -> list[Entry]:
-        """All of the log but my offers, which go by themselves."""
-        offers = link.offers.owed if (link := self.outbox.links.get(peer)) else {}
-        return [entry for entry in self.book.log(peer) if entry.reading not in offers]
+    def _unconfirmed(self, peer: int | None = None) -> list[Entry]:
+        entries = [Entry(*each, unconfirmed=True) for each in self.book.unconfirmed if peer in (None, each[0])]
+        return sorted(entries, key=lambda entry: (log_order(entry.reading), entry.peer))
+
+    def _send_new(self, entries: Iterable[Entry], now_s: float) -> None:
+        others: dict[int, list[Entry]] = {}
+        for entry in entries:
+            if entry.is_asked_by(self._own):
+                self.outbox.offer(entry, now_s, self._admission.is_stranger(entry))
+            else:
+                others.setdefault(entry.peer, []).append(entry)
+        for peer, new in others.items():
+            self.outbox.owe(peer, self._cargoes(sorted(new, key=lambda each: sorted(each.reading[:2]))), now_s)
+
+    def _cargoes(self, entries: list[Entry], offered: Cargo = Cargo.ECHO) -> dict[Reading, Cargo]:
+        """How entries in the order of the log travel, newest first. `offered` is for submissions offered to me."""
+
+        def cargo(entry: Entry) -> Cargo:
+            if entry.collected:
+                return Cargo.COLLECTED
+            if entry[:2] not in self.book.unconfirmed:
+                return Cargo.REFILL
+            return Cargo.COPY if entry.is_copy(self._own) else offered
+
+        return {entry.reading: cargo(entry) for entry in reversed(entries)}
+
+    def _owe_only(self, link: Link, lacking: list[Entry], now_s: float) -> None:
+        """Takes all that the peer lacks. What it has never confirmed stays owed."""
+        unconfirmed = [entry for entry in self._unconfirmed(link.peer) if self._may_share(entry)]
+        unconfirmed.sort(key=lambda entry: sorted(entry.reading[:2]))
+        owed = self._cargoes(unconfirmed) | self._cargoes(lacking, Cargo.REFILL)
+        self.outbox.owe(link.peer, owed, now_s, instead=True)
+
+    def _shared_log(self, peer: int) -> list[Entry]:
+        return [entry for entry in self.book.log(peer) if self._may_share(entry)]
+
+    def _may_share(self, entry: Entry) -> bool:
+        """My offers go by themselves. And an echo brings an acknowledgement, so it must be of a synced reading."""
+        book = self.book
+        return book.is_confirmed(entry) or not (
+            entry.is_asked_by(self._own) or book.is_waiting(entry) or not book.is_synced
+        )
 
     def _ask(self, link: Link, entries: list[Entry], is_reply: bool) -> None:
         total = cursor.total_of([entry.reading for entry in entries])
@@ -180,42 +234,80 @@ class Exchange:
         link.repairs.ride_s = link.repairs.due_s = -math.inf
 
     def _send_all(self, link: Link, now_s: float) -> None:
-        was_asking, link.asking = link.asking, b""
-        if was_asking or not link.forked:
-            link.forked = True
-            self.outbox.owe(link.peer, self._confirmed_log(link.peer), now_s)  # what was known to be missing goes first
+        if link.asking or not link.forked:
+            owed = self._cargoes(self._shared_log(link.peer), Cargo.REFILL)
+            link.asking, link.forked = b"", True
+            self.outbox.owe(link.peer, owed, now_s)  # what was known to be missing goes first
 
     def _take_offer(self, entry: Entry, batch: Batch, heard_s: float) -> None:
         reading, held = entry.reading, self.book.version_of(entry)
         reply: Reply | None = Reply.HELD
-        if held is None and self.can_be_refused(reading):
+        if held is None:
             may_be_acked = (
                 batch.cargo is Cargo.REOFFER and not reading.key and reading.t_s < self._unsure_before_s + self._round_s
             )
             reply = self._admission.take_offer(entry, batch.code, self.book, heard_s, may_be_acked)
         if reply is Reply.HELD and (held is None or self._gives_way(held, entry, confirmed=False)):
             self._store(entry, instead_of=held)
-            self._waiting.fresh.append(reading)
-            self._waiting.acks.extend([reading] * (not reading.key))
-        elif held is not None and held != reading and reading.key:
+            if not reading.key:
+                self._waiting.fresh.append(reading)
+                self._waiting.acks.append(reading)
+        elif held is not None and held != reading:
             reply = self._contest(entry.peer, held, heard_s)
         elif held == reading and not (reading.key or self.book.is_waiting(entry)):
-            self._ack_if_unsure(reading)
+            self._ack_again(reading, reading.t_s < self._unsure_before_s and reading not in self._acked_early)
         if reply is not None:
             # Only the answer to a first offer can wait for a ride. Other senders are about to repeat themselves.
             self.outbox.is_answer_urgent |= bool(reading.key)
             hurry = bool(reading.key) or reading.last_s < heard_s - self._round_s / 2
-            self._answers.append((reply, batch.code, hurry, 2 if reading.key else int(self._supply is not Supply.POOR)))
+            repeats = 2 if reading.key else int(self._means.supply is not Supply.POOR)
+            self._answers.append((reply, batch.code, hurry, repeats))
 
-    def _ack_if_unsure(self, reading: Reading) -> None:
-        """Takes a reading that is now known to be at both ends."""
-        unsure = reading.t_s < self._unsure_before_s and reading not in self._acked_early
-        if unsure and reading not in self._waiting.acks:
+    def _take_back(self, entry: Entry, heard_s: float) -> None:
+        """Takes a reading that the peer holds for good."""
+        reading = entry.reading
+        if self._take_acknowledged(entry) and not entry.is_copy(self._own):
+            self._waiting.fresh.append(reading)
+            self._admission.note_refill(entry, heard_s)
+            if reading.key and reading.a == self._own:  # I may have lost it before I could acknowledge it
+                self._waiting.acks.append(reading)
+
+    def _take_acknowledged(self, entry: Entry) -> bool:
+        """Returns whether it is new."""
+        held = self.book.version_of(entry)
+        if held is None or self._gives_way(held, entry, confirmed=True):
+            self._store(entry, instead_of=held)
+            return True
+        if held.key and held != entry.reading:
+            self._waiting.notes.append(f"refused a second, different reading with the key {held.key!r}")
+        elif held.key:
+            self._confirm(entry)
+        return False
+
+    def _confirm(self, entry: Entry) -> None:
+        if self.book.confirm(entry) and not entry.is_copy(self._own):
+            self._waiting.fresh.append(entry.reading)
+            if entry.reading.key and entry.reading.a == self._own:
+                self._waiting.acks.append(entry.reading)
+
+    def _ack_again(self, reading: Reading, is_unsure: bool = False) -> None:
+        """Takes a measured reading that is now known to be at both ends."""
+        if (is_unsure or reading in self._unreported) and reading not in self._waiting.acks:
             self._waiting.acks.append(reading)
 
+    def _has_room(self, copies: list[Entry]) -> bool:
+        new = [entry.reading for entry in copies if self.book.version_of(entry) is None]
+        return not new or self._admission.has_room_for_copies(new, self.book)
+
+    def _release(self, entries: list[Entry]) -> None:
+        for entry in entries:
+            if entry.is_copy(self._own) and self.book.version_of(entry) == entry.reading:
+                self.book.drop(entry)
+                self._copies.note_release(entry)
+
     def _gives_way(self, held: Reading, other: Entry, confirmed: bool) -> bool:
-        """Of two submissions of one key on one link, an acknowledged one stands, or else the earlier."""
-        if held == other.reading or not held.key or held[:2] != (self._own, other.peer):
+        """Of two readings of one name on one link, an acknowledged one stands, or else the earlier submission."""
+        if held == other.reading or held[:2] != (self._own, other.peer):
             return False
         is_earlier = (other.reading.t_s, other.reading.a) < (held.t_s, held.a)
         return not self.book.is_confirmed(Entry(other.peer, held)) and (confirmed or is_earlier)
@@ -226,13 +318,14 @@ class Exchange:
         self.book.add(entry)
 
     def _contest(self, sender: int, held: Reading, now_s: float) -> Reply | None:
-        """The sender offers something else under a key that I am keeping. On our own link, it will give way."""
+        """The sender offers something else under a name that I am keeping. On our own link, it will give way."""
         if peer_of(held, self._own) != sender:
             self._waiting.notes.append(f"refused a second, different reading with the key {held.key!r}")
             return Reply.TAKEN
         entry, link = Entry(sender, held), self.outbox.links.get(sender)
-        if self.book.is_confirmed(entry) and not (self.book.is_waiting(entry) or (link and held in link.repairs.owed)):
-            self.outbox.owe(sender, [entry], now_s)
+        is_offer = entry.is_asked_by(self._own) and not self.book.is_confirmed(entry)
+        if not (is_offer or self.book.is_waiting(entry) or (link and link.repairs.owed.get(held) is Cargo.REFILL)):
+            self.outbox.owe(sender, {held: Cargo.REFILL}, now_s)
         return None
 
     def _take_answer(self, link: Link, flight: Flight, reply: Reply, now_s: float) -> None:
@@ -241,17 +334,27 @@ class Exchange:
                 self._send_all(link, now_s)
             else:
                 link.asking = b""
-                self.outbox.owe(link.peer, (), now_s, instead=True)
+                self._owe_only(link, [], now_s)
+        if flight.cargo is Cargo.COPY and reply is Reply.FULL:
+            self._take_refused_copies(link, flight.readings, now_s)
+            return
         for reading in flight.readings:
             entry = Entry(link.peer, reading)
-            if entry[:2] not in self.book.unconfirmed:
-                # A peer that lost its disk will not repeat the offers that my earlier life may have died storing.
-                if not reading.key and reading[:2] == (link.peer, self._own) and reading.last_s >= self._last_offers_s:
-                    self._ack_if_unsure(reading)
-            elif reply is Reply.HELD:
-                self.book.confirm(entry)
-                if not entry.is_copy(self._own):
-                    self._released.append(reading)
-            elif self.can_be_refused(reading) and not entry.is_copy(self._own):
+            if reply is not Reply.HELD:
+                if entry.is_asked_by(self._own) and not self.book.is_confirmed(entry):
+                    self.book.drop(entry)
+                    self._admission.note_refusal(reading, reply, now_s)
+            elif flight.cargo is Cargo.RELEASE:
                 self.book.drop(entry)
-                self._admission.note_refusal(reading, reply, now_s)
+            elif entry[:2] in self.book.unconfirmed:
+                self._confirm(entry)
+            elif not reading.key and reading[:2] == (link.peer, self._own):
+                self._ack_again(reading)  # a peer that lost its disk will not repeat its offers
+
+    def _take_refused_copies(self, link: Link, spared: list[Reading], now_s: float) -> None:
+        """The keeper has these as spares. The first time, the rest are taken back too, for one with room."""
+        is_first = self._copies.note_refusal(link.peer, spared, now_s)
+        rest = [reading for reading, cargo in link.repairs.owed.items() if cargo is Cargo.COPY and is_first]
+        for reading in (*spared, *rest):
+            if (link.peer, reading) in self.book.unconfirmed:
+                self.book.drop(Entry(link.peer, reading))

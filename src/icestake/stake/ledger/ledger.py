@@ -52,7 +52,7 @@ class Ledger:
         self.means = means = means or Means()
         self.senders = Senders(round_s)
         self.load = Load(own_address, means, self.senders, round_s)
-        self.copies = Copies(own_address, self.senders, round_s, now_s)
+        self.copies = Copies(own_address, self.senders, self.load, means, round_s, now_s)
         self._admission = Admission(self.load, self.senders, means, round_s)
         self._roll_call = RollCall(self.senders, round_s)
         self._own, self._tag = own_address, wire.tag(own_address)
@@ -61,6 +61,7 @@ class Ledger:
         self._exchange: Exchange | None = None  # None until the disk has been opened
         self._links: dict[int, Link] = {}  # the exchange's
         self._inbox: list[tuple[int, bytes, float, News | None]] = []
+        self._doubts: dict[int, bool] = {}  # peers whose logs are yet to be checked, and whether they began empty
         self._result = Synced([], [], [])
         self._lone: Sequence[Reading] = ()
         self._failing = False
@@ -87,8 +88,11 @@ class Ledger:
             rounded = reading._replace(range_m=round(reading.range_m * 100) / 100)
             self._attempt(lambda exchange: exchange.measured(rounded))
 
-    def submit(self, now_s: float, key: str, peer: int, range_m: float) -> bool:
-        """Takes a reading from outside, to be synced in the next wake. True once it is at both ends."""
+    def submit(self, now_s: float, key: str, peer: int, range_m: float, may_date: bool = True) -> bool:
+        """Takes a reading from outside, to be synced in the next wake. True once it is acknowledged.
+
+        A new one is passed over unless the time is sure enough to date it.
+        """
         if not packing.is_key(key) or len(key.encode()) > self._max_key_bytes:
             raise UserError(f"a reading's key must be 1 to {self._max_key_bytes} bytes of printable text")
         if DERIVED_ID.fullmatch(key):
@@ -97,7 +101,7 @@ class Ledger:
             raise UserError("a reading needs two different stakes and a possible range")
         reading = Reading(self._own, peer, float(round(now_s)), range_m + 0.0, key)  # SQLite has no minus zero
         self._taken, self.idle_until_s = True, -math.inf
-        return bool(self._attempt(lambda exchange: exchange.submit(reading, now_s)))
+        return bool(self._attempt(lambda exchange: exchange.submit(reading, now_s, may_date)))
 
     def restore(self, readings: Sequence[Reading]) -> bool:
         """Takes acknowledged readings from a backup, between wakes. They are not fresh. True once they are synced."""
@@ -105,10 +109,9 @@ class Ledger:
         def act(exchange: Exchange) -> bool:
             for reading in readings:
                 exchange.restore(reading)
+            self._doubt(filter(self.senders.stamp_of, {peer_of(reading, self._own) for reading in readings}))
             self._commit(exchange)
-            for peer in sorted({peer_of(reading, self._own) for reading in readings}):
-                if self.senders.stamp_of(peer):
-                    exchange.doubt(peer, self._now_s)
+            self._pay_doubts(exchange)
             return True
 
         return self._between_wakes(act)
@@ -128,10 +131,12 @@ class Ledger:
             self._commit(exchange)
             entries = [entry for entry in self._collectable(exchange) if _mark(entry) in marks]
             exchange.book.collect([entry for entry in entries if entry.peer != self._own])
+            exchange.shed()
             self._commit(exchange)
             exchange.outbox.relax(entries)
             exchange.spares.drop([entry for entry in entries if entry.peer == self._own])
             self._admission.note_collection()
+            self.copies.note_collection()
             return True
 
         return self._between_wakes(act)
@@ -151,6 +156,9 @@ class Ledger:
             self.usual.clear()
         news = self.senders.hear(sender, boot, section, now_s)
         self.copies.note_frame(now_s)
+        if news in (News.MET, News.RESTARTED):
+            self._doubts[sender] = news is News.RESTARTED and wire.began_empty(wire.stamp_of(section))
+            self.copies.note_restart(sender, now_s)
         if news and self._stamp:
             self._announcements = self.means.tries  # the sender has not seen my stamp yet, or has forgotten it
         if self.senders.is_refilling(sender):
@@ -170,7 +178,7 @@ class Ledger:
     def sync(self, now_s: float) -> Synced:
         """Acts on everything taken since the last call, in at most one commit."""
         self._now_s = now_s
-        if self._taken or self._failing or self._inbox:
+        if self._taken or self._failing or self._inbox or self._doubts:
             self._taken = False
             self._attempt(self._sync)
             self._inbox.clear()
@@ -296,7 +304,7 @@ class Ledger:
         if self.means.is_scarce and wire.began_empty(self._stamp) and self._composed < self.means.tries:
             load.needs_air = True  # or the map would take half of the frames that ask for the refill and answer it
         self.head, self.idle_until_s = self._stamp + load.notice, -math.inf
-        is_busy = self._announcements or self._failing or self._taken or load.saving
+        is_busy = self._announcements or self._failing or self._taken or self._doubts or load.saving
         is_busy = is_busy or any(link.tries <= self.means.tries for link in self._links.values())
         if exchange and not is_busy and exchange.outbox.urgency(now_s) == NOTHING:
             first_hour_s = FIRST_HOUR_S if now_s < FIRST_HOUR_S else math.inf
@@ -312,36 +320,48 @@ class Ledger:
     def _collectable(self, exchange: Exchange) -> list[Entry]:
         book = exchange.book
         entries = (entry for peer in sorted(book.tallies) for entry in book.log(peer) if not entry.collected)
-        return exchange.spares.entries + [
-            entry
-            for entry in entries
-            if book.is_confirmed(entry) or entry.is_copy(self._own) or not exchange.can_be_refused(entry.reading)
-        ]
+        return exchange.spares.entries + [entry for entry in entries if not book.is_open(entry)]
 
     def _sync(self, exchange: Exchange) -> None:
         """Readings and answers go into one commit. Repairs are then planned from the disk, in the order heard."""
-        repairs: list[tuple[int, wire.Cursor | bool]] = []  # a peer's cursor, or whether its new life began empty
+        cursors: dict[int, wire.Cursor] = {}
         spares: list[wire.Spare] = []
+        if exchange.is_stuck:
+            self._attempt(self._commit)
+            if exchange is not self._exchange:
+                return
         try:
             for sender, section, heard_s, news in self._inbox:
                 if news in (News.MET, News.RESTARTED):
                     self._call_roll(exchange, sender, news)
+                    exchange.outbox.restart(sender, self._now_s)
                     if exchange.book.knows(sender):
-                        exchange.outbox.restart(sender, self._now_s)
-                        repairs.append((sender, news is News.RESTARTED and wire.began_empty(wire.stamp_of(section))))
+                        self._doubts.setdefault(sender, False)
+                    else:  # all that it sends from here on is from this life
+                        self._doubts.pop(sender, None)
+                    cursors.pop(sender, None)
                 records = self._take(exchange, sender, section, heard_s)
-                repairs += [(sender, record) for record in records if isinstance(record, wire.Cursor)]
+                cursors.update((sender, record) for record in records if isinstance(record, wire.Cursor))
                 spares += [record for record in records if isinstance(record, wire.Spare)]
             if any(news in (News.MET, News.RESTARTED) for *_, news in self._inbox):
                 exchange.spares.say_again(self._now_s)
-            self._commit(exchange)
-            exchange.spares.hear(spares, self._now_s)
-        finally:  # a full disk can still be read
-            for peer, repair in repairs:
-                if isinstance(repair, wire.Cursor):
-                    exchange.take_cursor(peer, repair, self._now_s)
-                else:
-                    exchange.doubt(peer, self._now_s, repair, self.senders.restarted_s(peer, self._now_s))
+            if not exchange.is_stuck:
+                self._commit(exchange)
+                exchange.spares.hear(spares, self._now_s)
+        finally:  # a disk that takes no writes may still be read
+            self._pay_doubts(exchange)
+            for peer, theirs in cursors.items():
+                exchange.take_cursor(peer, theirs, self._now_s)
+
+    def _doubt(self, peers: Iterable[int]) -> None:
+        self._doubts = dict.fromkeys(sorted(peers), False) | self._doubts
+
+    def _pay_doubts(self, exchange: Exchange) -> None:
+        """Each stays until its log has been read."""
+        for peer, emptied in list(self._doubts.items()):
+            if exchange.book.knows(peer):
+                exchange.doubt(peer, self._now_s, emptied, self.senders.restarted_s(peer, self._now_s))
+            del self._doubts[peer]
 
     def _take(self, exchange: Exchange, sender: int, section: bytes, heard_s: float) -> list[wire.Record]:
         """Acts on a section's batches and answers. Returns all its records."""
@@ -358,6 +378,8 @@ class Ledger:
                 exchange.take_answers(link, record, self._now_s)
                 busy |= record.busy
         if link := self._links.get(sender):
+            if len(section) > 2 * LEAST_ROOM:
+                exchange.outbox.put_off_echoes(link, heard_s)
             exchange.outbox.heard(link, heard_s, busy)
             exchange.outbox.tidy(link)
         return records
@@ -370,22 +392,28 @@ class Ledger:
             self._roll_call.count(exchange.book.tallies.keys() - peers, self._now_s)
 
     def _repair_unheard(self, exchange: Exchange) -> None:
-        for peer in self._roll_call.close():
+        unheard = [peer for peer in self._roll_call.close() if peer not in self._doubts]
+        self._doubt(unheard)
+        for peer in unheard:
             exchange.outbox.restart(peer, self._roll_call.begun_s)
             exchange.doubt(peer, self._roll_call.begun_s)
+            del self._doubts[peer]
 
     def _copy(self, exchange: Exchange) -> None:
-        if (away := self.copies.review(exchange.book, self._now_s)) is not None:
-            self._commit(exchange)
-            book = exchange.book
-            entries = [entry for peer in sorted(away - book.covered) for entry in book.log(peer)]
-            promised = (entry for entry in entries if book.is_confirmed(entry) or not entry.reading.key)
-            exchange.spares.spread([entry.reading for entry in promised if not entry.collected], self._now_s)
-            self._lone = (*self._lone, *(entry.reading for entry in entries if book.is_confirmed(entry)))
-            book.cover(away)
+        book, now_s = exchange.book, self._now_s
+        if exchange.is_stuck or (away := self.copies.review(book, exchange.outbox, now_s)) is None:
+            return
+        keepers = {entry.peer for entry in book.waiting}
+        self._commit(exchange)
+        for keeper in keepers & self._links.keys():
+            self._links[keeper].unknown_s = max(self._links[keeper].unknown_s, self.copies.late_by_s(now_s))
+        entries = [entry for peer in sorted(away - book.covered) for entry in book.log(peer) if not book.is_open(entry)]
+        exchange.spares.spread([entry.reading for entry in entries if not entry.collected], now_s)
+        self._lone = (*self._lone, *(each.reading for each in entries if each.reading.key or book.is_confirmed(each)))
+        book.cover(away)
 
     def _commit(self, exchange: Exchange) -> None:
-        is_write = bool(exchange.book.waiting)
+        is_write, late = exchange.book.is_due, {entry.peer for entry in exchange.book.waiting if exchange.is_stuck}
         fresh, acks, notes = exchange.commit(self._now_s, self.evidence_s)
         self._result.fresh.extend(reading for reading in fresh if reading.last_s >= self._fresh_from_s)
         if self._failing and is_write:
@@ -393,16 +421,18 @@ class Ledger:
             notes.append("the disk works again")
         self._result.acks.extend(acks)
         self._result.notes.extend(notes)
+        if late:  # they may have lost their disks while this commit was failing
+            self._doubt(filter(self.senders.stamp_of, late))
+        exchange.book.recount()
 
     def _attempt(self, act: Callable[[Exchange], _T]) -> _T | None:
         """Acts on the exchange. If the disk fails, nothing that waited for it is acknowledged, and None is returned."""
         try:
             if self._exchange is None:
-                unsure_s = self._unsure_before_s
                 spares = Spares(self._own, self._disk, self.senders, self.means, self._round_s)
-                self._exchange = Exchange(
-                    self._own, self._disk, self._round_s, self.means, self._admission, spares, unsure_s
-                )
+                parts = self.means, self._admission, self.copies, spares
+                self._exchange = Exchange(self._own, self._disk, self._round_s, *parts, self._unsure_before_s)
+                self._doubt(filter(self.senders.stamp_of, self._exchange.book.tallies))
                 self._links = self._exchange.outbox.links
                 if self.evidence_s is None:
                     self.evidence_s = self._disk.evidence_s()
@@ -425,12 +455,16 @@ class Ledger:
             self._fail(error)
             return
         self._result.notes.append(f"the disk is damaged ({damage}); it was set aside and neighbours will refill it")
-        self._begin_life(empty=True)
+        self._begin_life(empty=self._is_empty())
         self.head = self._stamp
 
+    def _is_empty(self) -> bool:
+        try:
+            return not set(self._disk.peers()) - {self._own}
+        except DiskError:
+            return True
+
     def _fail(self, error: DiskError) -> None:
-        if self._exchange is not None:
-            self._exchange.abandon()
         if not self._failing:
             self._result.notes.append(f"the disk failed ({error}); no reading is stored or acknowledged until it works")
         self._failing = True

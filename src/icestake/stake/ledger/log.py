@@ -5,7 +5,7 @@ from dataclasses import dataclass
 
 from icestake.stake.ledger import records as wire
 from icestake.stake.ledger.capacity import BULK_ROUNDS, Means
-from icestake.stake.ledger.disk import Changes, Disk, Entry
+from icestake.stake.ledger.disk import Changes, Disk, Entry, peer_of
 from icestake.stake.ledger.packing import rough_bytes
 from icestake.stake.ports import Reading
 
@@ -25,26 +25,34 @@ class Tally:
 
     size_bytes: float = 0.0  # on air
     guessed_bytes: float = 0.0  # the part of that which is not counted yet
-    newest_s: float = 0.0  # of any reading
+    newest_s: float = 0.0  # of any reading that the peer is known to have had
 
 
 class Book:
-    """Looks readings up as if the waiting changes were made, and makes them in one commit."""
+    """Looks readings up as if the waiting changes were made, and makes them in one commit, tried until it works."""
 
     def __init__(self, own_address: int, disk: Disk, means: Means) -> None:
         self._own, self._disk, self._batch_room = own_address, disk, means.batch_room
         self._most_guessed_bytes = max(GUESSED_SHARE * BULK_ROUNDS * means.delivered_bytes, wire.CURSOR_BYTES)
         self.unconfirmed: set[tuple[int, Reading]] = set()  # on disk, and never yet known to be at that peer
         self.tallies: dict[int, Tally] = {}
-        self.copies_changed = 0  # counts the second copies that have been found, entered or collected
+        self.copies_changed = 0  # counts the second copies that have been found, entered, dropped or collected
         self.covered: frozenset[int] = frozenset()  # peers out of reach, whose logs have a second copy
+        self.unkept: frozenset[int] = frozenset()  # those of them for some of whose readings no keeper had room
+        self.surplus: set[tuple[int, Reading]] = set()  # copies that are about to be released
         self.debt_bytes = 0.0  # what it would take to refill every other peer with what is not collected
         self._confirmed: list[Entry] = []  # still marked on disk; a stale mark costs a resend, so they can wait
-        self.discard()
+        self._uncounted: set[int] = set()  # peers whose tallies are out of date
+        self._submitted: list[Reading] = []
+        self._begin()
+        self.is_synced = disk.is_synced()  # all that was on the disk when it was opened
         for peer in sorted(set(disk.peers()) - {own_address}):  # that log holds the spares
-            entries = self._recount(peer)
+            entries = self.log(peer)
             self.unconfirmed.update(entry[:2] for entry in entries if entry.unconfirmed)
             self.copies_changed += sum(entry.is_copy(own_address) for entry in entries)
+            keyed = (entry for entry in entries if entry.reading.key and not entry.unconfirmed)
+            self._submitted += [entry.reading for entry in keyed if entry.is_asked_by(own_address)]
+            self._count(peer, entries)
         self.cover(self.covered)
 
     def log(self, peer: int) -> list[Entry]:
@@ -53,12 +61,10 @@ class Book:
         entries.sort(key=lambda entry: (0, *sorted(entry.reading[:2])) if entry.is_copy(self._own) else (1,))
         return entries
 
-    def submitted_since(self, t_s: float) -> list[Reading]:
-        """The stake's own submissions that are confirmed."""
-        entries = (entry for peer in self.tallies for entry in self._disk.log(peer, int(t_s)))
-        return [
-            e.reading for e in entries if e.reading.key and e.reading[:2] == (self._own, e.peer) and not e.unconfirmed
-        ]
+    def submitted(self) -> list[Reading]:
+        """The stake's own submissions that were confirmed when the disk was opened. It tells them once."""
+        submitted, self._submitted = self._submitted, []
+        return submitted
 
     def knows(self, peer: int) -> bool:
         return peer in self.tallies or any(entry.peer == peer for entry in self._enter.values())
@@ -67,7 +73,7 @@ class Book:
         if waiting := self._enter.get(key):
             return waiting.reading
         held = self._disk.find(key)
-        return None if any(entry.reading == held for entry in self._drop) else held
+        return None if held and (peer_of(held, self._own), held) in self._drop else held
 
     def version_of(self, entry: Entry) -> Reading | None:
         """The reading held in its place, whatever its value."""
@@ -77,7 +83,8 @@ class Book:
         if waiting := self._enter.get(name):
             return waiting.reading
         t_s = int(reading.t_s)
-        return next((held.reading for held in self._disk.log(entry.peer, t_s, t_s) if self._name(held) == name), None)
+        held = next((each.reading for each in self._disk.log(entry.peer, t_s, t_s) if self._name(each) == name), None)
+        return None if (entry.peer, held) in self._drop else held
 
     def is_waiting(self, entry: Entry) -> bool:
         return self._name(entry) in self._enter
@@ -86,9 +93,19 @@ class Book:
         waiting = self._enter.get(self._name(entry))
         return not (waiting.unconfirmed if waiting else entry[:2] in self.unconfirmed)
 
+    def is_open(self, entry: Entry) -> bool:
+        """Whether it is a submission of this stake's that is promised to nobody yet."""
+        is_mine = bool(entry.reading.key) and entry.is_asked_by(self._own)
+        return is_mine and not self.is_confirmed(entry) and entry[:2] not in self._settled
+
     @property
     def waiting(self) -> Iterable[Entry]:
         return self._enter.values()
+
+    @property
+    def is_due(self) -> bool:
+        """Whether there are changes that cannot wait."""
+        return bool(self._enter or self._drop or self._collected or self._settled) or not self.is_synced
 
     def add(self, entry: Entry) -> None:
         self._enter[self._name(entry)] = entry
@@ -96,39 +113,54 @@ class Book:
             self.waiting_bytes += rough_bytes(entry.reading) + LOG_BYTES * (entry.peer not in self.tallies)
 
     def drop(self, entry: Entry) -> None:
-        """Gives up an unconfirmed reading."""
-        if not self._enter.pop(self._name(entry), None) and entry not in self._drop:
-            self._drop.append(entry)
+        """Gives up an unconfirmed reading, or a copy. A submission whose answer waits for the commit is neither."""
+        if entry[:2] not in self._settled:
+            self._enter.pop(self._name(entry), None)
+            self._drop[entry[:2]] = entry
 
-    def confirm(self, entry: Entry) -> None:
-        """A submission's mark is not left to wait, since an unconfirmed one may be dropped."""
-        self.unconfirmed.discard(entry[:2])
-        self._confirmed.append(entry)
-        self._is_urgent |= bool(entry.reading.key)
+    def confirm(self, entry: Entry) -> bool:
+        """Returns whether that is news. A submission is confirmed only by the commit, as it could be dropped."""
+        pair = entry[:2]
+        if pair not in self.unconfirmed or pair in self._settled or pair in self._drop:
+            return False
+        if entry.reading.key and not entry.is_copy(self._own):
+            self._settled[pair] = entry
+        else:
+            self.unconfirmed.discard(pair)
+            self._confirmed.append(entry)
+        self._date(entry)
+        return True
 
     def collect(self, entries: Sequence[Entry]) -> None:
         self._collected += entries
 
-    def cover(self, peers: frozenset[int]) -> None:
-        self.covered = peers
-        self.debt_bytes = sum(refill_bytes(each.size_bytes) for peer, each in self.tallies.items() if peer not in peers)
+    def set_surplus(self, surplus: set[tuple[int, Reading]]) -> None:
+        self._uncounted.update(peer for peer, _ in surplus ^ self.surplus)
+        self.surplus = surplus
 
-    def commit(self, evidence_s: float | None) -> Changes | None:
-        """Syncs the changes, if there are any that cannot wait. If the disk raises, call `discard`."""
-        if not (self._enter or self._drop or self._collected or self._is_urgent):
+    def cover(self, peers: frozenset[int]) -> None:
+        self.covered, moved = peers, peers - self.unkept
+        self.debt_bytes = sum(refill_bytes(each.size_bytes) for peer, each in self.tallies.items() if peer not in moved)
+
+    def commit(self, evidence_s: float | None, slots: Sequence[tuple[str, bytes]] = ()) -> Changes | None:
+        """Syncs the changes, if they are due. If the disk raises, they go on waiting. Call `recount` afterwards."""
+        if not self.is_due:
             return None
-        changes = Changes(self._drop, (), list(self._enter.values()), self._confirmed, self._collected, evidence_s)
+        confirmed = [*(each for each in self._confirmed if each[:2] not in self._drop), *self._settled.values()]
+        drop, enter = list(self._drop.values()), list(self._enter.values())
+        changes = Changes(drop, (), enter, confirmed, self._collected, evidence_s, None, slots)
         self._disk.commit(changes)
-        self._confirmed = []
-        self.discard()
-        self.unconfirmed.difference_update(entry[:2] for entry in changes.drop)
-        self.copies_changed += sum(entry.is_copy(self._own) for entry in (*changes.enter, *changes.collected))
-        recounted = {entry.peer for entry in (*changes.drop, *changes.collected)}
-        for entry in changes.enter:
+        self.unconfirmed.difference_update(self._drop, self._settled)
+        self.surplus.difference_update(self._drop)
+        self._confirmed, self.is_synced = [], True
+        self._begin()
+        self.copies_changed += sum(entry.is_copy(self._own) for entry in (*drop, *enter, *changes.collected))
+        self._uncounted.update(entry.peer for entry in (*drop, *changes.collected))
+        for entry in enter:
             tally = self.tallies.setdefault(entry.peer, Tally())
-            tally.newest_s = max(tally.newest_s, entry.reading.last_s)
             if entry.unconfirmed:
                 self.unconfirmed.add(entry[:2])
+            self._date(entry)
             if not entry.collected:
                 size = rough_bytes(entry.reading)
                 tally.size_bytes, tally.guessed_bytes = (
@@ -136,32 +168,44 @@ class Book:
                     tally.guessed_bytes + size,
                 )
                 if tally.guessed_bytes > self._most_guessed_bytes:
-                    recounted.add(entry.peer)
-        for peer in recounted:
-            self._recount(peer)
+                    self._uncounted.add(entry.peer)
         self.cover(self.covered)
         return changes
 
-    def discard(self) -> None:
+    def recount(self) -> None:
+        for peer in sorted(self._uncounted):
+            self._count(peer, self.log(peer))
+            self._uncounted.remove(peer)
+            self.cover(self.covered)
+
+    def _begin(self) -> None:
         self._enter: dict[str | tuple, Entry] = {}
-        self._drop: list[Entry] = []
+        self._drop: dict[tuple, Entry] = {}  # by peer and reading, as are ...
+        self._settled: dict[tuple, Entry] = {}  # ... the submissions to confirm
         self._collected: list[Entry] = []
-        self._is_urgent = False
         self.waiting_bytes = 0.0
+
+    def _date(self, entry: Entry) -> None:
+        """An offer without an answer does not show that the peer was there."""
+        if entry[:2] not in self.unconfirmed or entry[:2] in self._settled or entry.reading.a == entry.peer:
+            tally = self.tallies[entry.peer]
+            tally.newest_s = max(tally.newest_s, entry.reading.last_s)
 
     def _name(self, entry: Entry) -> str | tuple:
         """Two entries of one name cannot both be held."""
         reading = entry.reading
         return reading.key if reading.key and not entry.is_copy(self._own) else (entry.peer, *reading[:3], reading.key)
 
-    def _recount(self, peer: int) -> list[Entry]:
-        """Packs the log as a refill would. Returns it."""
-        entries = self.log(peer)
-        readings = [entry.reading for entry in reversed(entries) if not entry.collected]
-        newest_s = max((entry.reading.last_s for entry in entries), default=0.0)
-        tally = self.tallies[peer] = Tally(newest_s=newest_s)
+    def _count(self, peer: int, entries: list[Entry]) -> None:
+        """Packs the log as a refill would."""
+        if not entries:
+            self.tallies.pop(peer, None)
+            return
+        tally = self.tallies[peer] = Tally()
+        for entry in entries if self.unconfirmed else [max(entries, key=lambda entry: entry.reading.last_s)]:
+            self._date(entry)
+        readings = [each.reading for each in reversed(entries) if not (each.collected or each[:2] in self.surplus)]
         while readings:
             record, count = wire.pack_batch(self._own, peer, wire.Cargo.REFILL, readings, self._batch_room)
             tally.size_bytes += len(record) or LOG_BYTES + rough_bytes(readings[0])
             del readings[: max(count, 1)]
-        return entries

@@ -32,12 +32,15 @@ YIELD_ROUNDS = 10  # of those 30, in which a new reading gives way to repairs; a
 FIRST_ROUNDS = 12, 30  # a submission of this age goes before repairs, if several peers wait
 HASTE_ROUNDS = 24  # of the 50 for a repair, after which a short one goes in every round
 SINGLE_ROUNDS = 8, 32  # so does an offer of a single result of this age, if the supply is ample
-LEISURE_ROUNDS = 4  # between batches of collected readings
-STALLED_TRIES = 4
+LEISURE_ROUNDS = 4  # between batches of the cargoes that can wait
+ECHO_ROUNDS = 6  # an echo waits until its asker has had no queue for so long, since it needs an answer
+STALLED_TRIES, SILENT_TRIES = 4, 10
 STALLED_SNUBS = 24  # a peer that talks but never answers has a failing disk ...
 SNUBBED_ROUNDS = 8  # ... and is asked this seldom
 COLLIDING_REPEATS = 2  # of an answer, which is far cheaper than the repeats that its loss would bring
 LATE_FLIGHTS = 16  # records of a link that are given up for lost, but whose answer would still count
+_LEISURELY = Cargo.ECHO, Cargo.RELEASE, Cargo.COLLECTED
+_ORDER = Cargo.REFILL, Cargo.COPY, *_LEISURELY
 _MOST_IN_BATCH = 300
 _EARLY_ROUNDS = 0.5  # wakes are not exactly a round apart
 _CROSSING_TRIPS = 1.5  # a frame heard within this many longest one-way trips of mine probably left before mine arrived
@@ -48,6 +51,7 @@ class Flight(NamedTuple):
 
     readings: list[Reading]
     size: int
+    cargo: Cargo | None
 
 
 class Lane:
@@ -57,16 +61,17 @@ class Lane:
 
     def __init__(self) -> None:
         self.owed: dict[Reading, Cargo] = {}
-        self.size = 0.0  # about, in bytes, of all but the collected
+        self.size = 0.0  # about, in bytes, of all that cannot wait
         self.flights: dict[bytes, Flight] = {}  # by code
         self.ride_s = self.due_s = self.sent_s = -math.inf
 
     def put(self, reading: Reading, cargo: Cargo) -> None:
-        self.size += rough_bytes(reading) * (reading not in self.owed and cargo is not Cargo.COLLECTED)
+        """Takes one that it does not have."""
+        self.size += rough_bytes(reading) * (cargo not in _LEISURELY)
         self.owed[reading] = cargo
 
     def remove(self, reading: Reading) -> None:
-        if self.owed.pop(reading, Cargo.COLLECTED) is not Cargo.COLLECTED:
+        if self.owed.pop(reading, Cargo.COLLECTED) not in _LEISURELY:
             self.size = max(round(self.size - rough_bytes(reading), 3), 0.0)
 
 
@@ -76,6 +81,7 @@ class Link:
     __slots__ = (
         "asking",
         "doubted_s",
+        "echo_s",
         "forked",
         "late",
         "offered_s",
@@ -97,12 +103,17 @@ class Link:
         self.unknown_s = 0.0  # for how long before that its restart had gone unheard
         self.offered_s: dict[Reading, float] = {}  # since when each offer has waited
         self.single_s = -math.inf  # when the last of them that is a single result was taken
+        self.echo_s = -math.inf  # no echo goes before this
         self.tries = 0  # since the peer was last heard
         self.snubs = 0  # times in a row that it was heard without an answer
 
     @property
     def stalled(self) -> bool:
         return self.tries > STALLED_TRIES or self.snubs > STALLED_SNUBS
+
+    @property
+    def silent(self) -> bool:
+        return self.tries > SILENT_TRIES
 
     @property
     def repair_bytes(self) -> float:
@@ -154,38 +165,54 @@ class Outbox:
         self._changed()
         return self.links.get(peer) or self.links.setdefault(peer, Link(peer))
 
-    def offer(self, entry: Entry, now_s: float) -> None:
+    def offer(self, entry: Entry, now_s: float, is_stranger: bool = False) -> None:
+        """A stranger counts as silent until it is heard."""
         link = self.link(entry.peer)
+        link.tries = max(link.tries, (SILENT_TRIES + 1) * is_stranger)
         link.offers.put(entry.reading, Cargo.OFFER)
         link.offered_s[entry.reading] = now_s
         self._has_submissions |= bool(entry.reading.key)
         if entry.reading.count == 1 and not entry.reading.key and self._means.supply is Supply.AMPLE:
             link.single_s = now_s
 
-    def owe(self, peer: int, entries: Iterable[Entry], now_s: float, instead: bool = False) -> None:
-        """Takes entries in the order of the log. They go newest first, and the collected last."""
+    def owe(self, peer: int, new: dict[Reading, Cargo], now_s: float, instead: bool = False) -> None:
+        """They go after those of their cargo that are owed already, or `instead` of them. Releases stand."""
         lane = (link := self.link(peer)).repairs
-        owed = {entry.reading: Cargo.COLLECTED if entry.collected else Cargo.REFILL for entry in entries}
-        ordered = [*(() if instead else link.repairs.owed.items()), *reversed(owed.items())]
-        if not link.repair_bytes:
+        releases = {reading: cargo for reading, cargo in lane.owed.items() if cargo is Cargo.RELEASE}
+        owed = (new if instead else lane.owed | new) | releases
+        if not link.repair_bytes and any(cargo in (Cargo.REFILL, Cargo.COPY) for cargo in new.values()):
             link.doubted_s = now_s
+        if Cargo.ECHO in new.values():
+            self.put_off_echoes(link, now_s)
         lane.owed, lane.size = {}, 0.0
-        for reading, cargo in sorted(ordered, key=lambda item: item[1]):
-            lane.put(reading, cargo)
+        for reading, cargo in sorted(owed.items(), key=lambda item: _ORDER.index(item[1])):
+            if not reading.key or self._record(peer, cargo, reading):  # one that no message holds would block the rest
+                lane.put(reading, cargo)
         lane.flights = {code: flight for code, flight in lane.flights.items() if flight.readings or link.asking}
         if not lane.flights:
             lane.ride_s = lane.due_s = -math.inf
         self.tidy(link)
 
+    def put_off_echoes(self, link: Link, now_s: float) -> None:
+        link.echo_s = self._after(now_s, ECHO_ROUNDS)
+
+    def release(self, peer: int, copies: dict[Reading, Cargo], now_s: float) -> None:
+        """Takes all that the peer is to be released from, in place of any before."""
+        owed = self.links[peer].repairs.owed if peer in self.links else {}
+        needed = [reading for reading, cargo in owed.items() if cargo is Cargo.RELEASE and reading not in copies]
+        owed.update(dict.fromkeys(needed, Cargo.COPY))
+        if needed or any(owed.get(reading) is not Cargo.RELEASE for reading in copies):
+            self.owe(peer, dict.fromkeys(needed, Cargo.COPY) | copies, now_s)
+
     def relax(self, collected: Iterable[Entry]) -> None:
         """These need no longer be given back in a hurry."""
         peers = set()
         for peer, reading, _, _ in collected:
-            if (link := self.links.get(peer)) and reading in link.repairs.owed:
+            if (link := self.links.get(peer)) and link.repairs.owed.get(reading) in (Cargo.REFILL, Cargo.COPY):
                 link.repairs.owed[reading] = Cargo.COLLECTED
                 peers.add(peer)
         for peer in sorted(peers):
-            self.owe(peer, (), self.links[peer].doubted_s)
+            self.owe(peer, {}, self.links[peer].doubted_s)
 
     def restart(self, peer: int, now_s: float) -> None:
         """All is sent again, and the peer's earlier life may have acknowledged what was offered."""
@@ -326,15 +353,15 @@ class Outbox:
         if self._has_submissions and all(link.doubted_s > young_s for link, lane in ready if lane is link.repairs):
             old_s = now_s  # a queue that was taken before the loss was known has less time than the refill
         parts = [(link, lane, each) for link, lane in ready for each in self._parts(link, lane, now_s)]
-        parts.sort(key=lambda part: _turn(part, old_s))
+        parts.sort(key=lambda part: _turn(part, self._own, old_s))
         if self.is_spread:
-            parts.sort(key=lambda part: _turn(part, old_s)[0] > 0 and not self._goes_first(part, now_s))
+            parts.sort(key=lambda part: _turn(part, self._own, old_s)[0] > 0 and not self._goes_first(part, now_s))
         for link, lane, readings in parts:
             if room - len(section) > wire.BATCH_BYTES + 2:
                 record, readings = self._pack(link, lane, readings, room - len(section), is_first=not section)
                 if record:
-                    section += record
-                    self._sent(link, lane, Flight(readings, len(record)), record, now_s)
+                    section, cargo = section + record, lane.owed[readings[0]] if readings else None
+                    self._sent(link, lane, Flight(readings, len(record), cargo), record, now_s)
         return section + self._pack_answers(repeats, now_s, room - len(section)) if repeats else section
 
     def _goes_first(self, part: _Part, now_s: float) -> bool:
@@ -359,7 +386,8 @@ class Outbox:
                 is_open = not link.stalled and len(lane.owed) > 1 and any(self._unsent(link, lane, -math.inf))
                 yield (link, lane, -math.inf, -math.inf) if is_open else (link, lane, lane.ride_s, lane.due_s)
             if (lane := link.repairs).owed or link.asking:
-                start_s = self._leisure_s if link.is_leisurely else -math.inf
+                is_echo = next(iter(lane.owed.values()), None) is Cargo.ECHO and not link.asking
+                start_s = max(self._leisure_s, link.echo_s if is_echo else NEVER) if link.is_leisurely else NEVER
                 flying = sum(flight.size for flight in lane.flights.values())
                 is_open = flying + self._means.batch_room <= self._window_bytes and not link.asking and not link.stalled
                 if is_open and any(self._unsent(link, lane, -math.inf)):
@@ -387,7 +415,11 @@ class Outbox:
     def _room_for(self, link: Link, reading: Reading) -> int:
         if not reading.key and link.peer in reading[:2] and self._own in reading[:2]:
             return LEAST_ROOM
-        return len(wire.pack_batch(self._own, link.peer, Cargo.REOFFER, [reading], 255)[0]) + 1
+        return len(self._record(link.peer, Cargo.RELEASE, reading)) + 1
+
+    def _record(self, peer: int, cargo: Cargo, reading: Reading) -> bytes:
+        """Empty if no message holds it."""
+        return wire.pack_batch(self._own, peer, cargo, [reading], self._means.max_room - wire.HEAD_BYTES)[0]
 
     def _pack_answers(self, answers: dict[bytes, _Answer], now_s: float, room: int) -> bytes:
         section, sent = wire.pack_answers({code: answer.reply for code, answer in answers.items()}, room)
@@ -439,6 +471,8 @@ class Outbox:
             rounds = 1  # the last few need every chance
         if lane is link.offers and SINGLE_ROUNDS[0] <= (now_s - link.single_s) / self._round_s < SINGLE_ROUNDS[1]:
             rounds = 1
+        if lane is link.offers and link.silent and flight.readings[0].key:  # silent peers share one try in two rounds
+            rounds = max(rounds, 2 * sum(each.silent for each in self.links.values() if each.offers.owed))
         if size > LEAST_ROOM or lane is link.repairs:  # a needless repeat would be long, so it waits for a slow answer
             rounds += self._crossing_s // self._round_s
         is_snubbed = link.snubs > STALLED_SNUBS and not link.is_late(now_s, self._round_s)
@@ -449,13 +483,16 @@ class Outbox:
         return start_s + (rounds - _EARLY_ROUNDS) * self._round_s
 
 
-def _turn(part: _Part, old_s: float) -> tuple[int, bool, float]:
+def _turn(part: _Part, own: int, old_s: float) -> tuple[int, bool, float]:
     """Repairs go before new readings, but for those from before `old_s`. Among equals, the longest unsent leads.
 
-    Submissions come after measured readings, and oldest first, so one that was lost need not wait for all the others.
+    Copies come after the link's own readings. Submissions come after measured readings, and oldest first, so one
+    that was lost need not wait for all the others; but last if their peer is silent.
     """
     link, lane, readings = part
     if lane is link.repairs:
-        return 3 if link.is_leisurely else 1, False, lane.sent_s
+        is_copy = bool(readings) and not {own, link.peer}.issuperset(readings[0][:2])
+        return 3 if link.is_leisurely else 1, is_copy, lane.sent_s
     since_s, is_submitted = link.offered_s[readings[0]], bool(readings[0].key)
-    return 0 if since_s <= old_s else 2, is_submitted, since_s if is_submitted else lane.sent_s
+    rank = 3 if is_submitted and link.silent else 0 if since_s <= old_s else 2
+    return rank, is_submitted, since_s if is_submitted else lane.sent_s

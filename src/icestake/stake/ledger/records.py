@@ -14,6 +14,7 @@ from icestake.stake.ledger import packing
 from icestake.stake.ports import ADDRESS_BYTES, Reading
 
 TAG_BYTES, CODE_BYTES, STAMP_BYTES = 5, 4, 2
+HEAD_BYTES = STAMP_BYTES + 1  # with a notice
 COUNT_BYTES, SUM_BYTES = 3, 5
 CURSOR_BYTES = 1 + TAG_BYTES + COUNT_BYTES + SUM_BYTES
 BATCH_BYTES = 1 + TAG_BYTES  # and one more for a long batch
@@ -33,10 +34,13 @@ class Cargo(IntEnum):
     OFFER = 1  # new: acknowledge them
     COLLECTED = 2
     REOFFER = 3  # new, unless an earlier life of yours has acknowledged them
+    COPY = 4  # of another link, for you to keep if you have room
+    ECHO = 5  # submissions that you offered: answer once you hold them for good
+    RELEASE = 6  # copies that you need keep no longer
 
 
 class Reply(IntEnum):
-    FULL = 0  # I take no such reading before a collection
+    FULL = 0  # I take no such reading before a collection. Copies I have synced as spares
     LATER = 1
     TAKEN = 2  # I hold that key for another link
     FORKED = 3  # to a cursor: each of us has readings that the other lacks

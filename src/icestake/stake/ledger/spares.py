@@ -53,6 +53,10 @@ class Spares:
         self._store(readings)
         self._plan(readings, RELAYS, SAYINGS, now_s)
 
+    def keep(self, readings: list[Reading]) -> None:
+        """Takes copies for which the stake's own limit has no room."""
+        self._store(readings)
+
     def hear(self, batches: Iterable[wire.Spare], now_s: float) -> None:
         new: dict[Reading, int] = {}
         for relays, readings in batches:

@@ -1,0 +1,145 @@
+"""What anyone was told is saved stays saved, and what nobody was told holds nothing else up."""
+
+from contextlib import suppress
+
+import pytest
+
+from icestake.errors import CollectFirstError, LaterError, UserError
+from icestake.stake.ledger.capacity import Means
+from icestake.stake.ledger.disk import Changes, Entry
+from icestake.stake.ledger.ledger import Ledger
+from icestake.stake.ports import Reading, StakeConfig, address
+from icestake.stake.stake import Stake
+from icestake.storage.memory import MemoryDisk
+from tests.stake import net as bench
+from tests.stake.ledger_net import ROUND_S, Net
+from tests.stake.test_ledger import PAIR, TRIANGLE, assert_settled, deliver, submit, with_history
+from tests.stake.test_ledger_disks import Flaky
+from tests.stake.test_ledger_season import DAY_ROUNDS, collect
+
+
+def fill_up(net, node, peer):
+    """Submits until a collection is needed."""
+    with pytest.raises(CollectFirstError):
+        for number in range(10_000):
+            with suppress(LaterError):
+                net.submit(node, f"{node.name} {number}".zfill(36), peer, 45.0)
+            net.run(number % 2)
+    net.run(30)
+
+
+@pytest.mark.parametrize("is_answer_heard", [False, True])
+def test_a_submission_that_either_end_called_saved_outlives_a_wipe_and_a_refusal(is_answer_heard):
+    net = with_history(TRIANGLE, 2, loss=0)
+    (asker, peer, third), key = net.nodes, "tape".zfill(100)
+    net.submit(asker, key, peer, 50.0)
+    deliver(net, asker, peer)
+    net.run(15 * is_answer_heard)
+    asker.silent = True
+    is_saved = submit(net, peer, key, asker, 50.0)
+    net.wipe(peer)
+    fill_up(net, peer, third)
+    asker.silent = False
+    net.restart(asker)
+    net.run(50)
+    assert not is_saved or (asker.disk.find(key) and peer.disk.find(key))
+    assert is_saved == is_answer_heard
+
+
+def test_a_submission_is_not_called_saved_until_its_answer_is_synced():
+    net = with_history(PAIR, 2, loss=0, new_disk=Flaky)
+    asker, peer = net.nodes
+    net.submit(asker, "k", peer, 50.0)
+    deliver(net, asker, peer)
+    asker.disk.commit = asker.disk.log  # so that it can still be read
+    asker.disk.is_failing = True
+    assert not (deliver(net, peer, asker).acks or submit(net, asker, "k", peer, 50.0))
+    del asker.disk.commit
+    asker.disk.is_failing = False
+    assert submit(net, asker, "k", peer, 50.0) and submit(net, peer, "k", asker, 50.0)
+
+
+def test_the_offered_end_does_not_use_a_submission_before_it_is_acknowledged():
+    net = Net(PAIR, loss=0)
+    asker, peer = net.nodes
+    net.run(20)
+    net.submit(asker, "k", peer, 50.0)
+    assert deliver(net, asker, peer).fresh == [] == peer.ledger.recall(per_link=8)
+    net.run(12)
+    assert_settled(net)
+    assert peer.fresh == asker.fresh == {"k": 1}
+
+
+@pytest.mark.parametrize("were_heard", [False, True])
+def test_submissions_that_time_out_do_not_keep_a_collected_stake_full(were_heard):
+    net = Net([(0, spoke) for spoke in range(1, 9)])
+    node, live, *gone = net.nodes
+    net.run(30 * were_heard)
+    for each in gone:
+        each.silent = True
+    net.run(70)
+    for number in range(300):
+        with suppress(LaterError, CollectFirstError):
+            net.submit(node, str(number).zfill(36), gone[number // 20 % len(gone)], 45.0)
+        net.run(1)
+    collect(node)
+    assert 0.1 < node.ledger.load.fill < 0.3
+    since = net.round
+    assert all(submit(net, node, f"live {number}".zfill(36), live, 45.0) for number in range(10))
+    assert net.round - since < 40
+
+
+def test_an_acknowledgement_lost_in_a_crash_is_made_again_after_any_number_of_restarts():
+    net = with_history(PAIR, 3, loss=0)
+    (asker, peer), acks = net.nodes, len(net.acks)
+    asker.ledger.measured(peer.address, net.t_s, 50.0)
+    (lost,) = deliver(net, asker, peer).acks
+    asker.silent = True
+    for _ in range(3):
+        net.restart(peer)
+        net.run(100)
+        peer.disk.commit(Changes(evidence_s=net.t_s))
+    asker.silent = False
+    net.wipe(asker)
+    net.run(20)
+    assert [reading for _, _, reading in net.acks[acks:]] == [lost]
+
+
+def test_a_reading_whose_name_the_other_end_holds_with_another_value_gives_way():
+    """A stake whose clock ran ahead comes to the same second again, on an empty disk."""
+    net = Net(PAIR, loss=0)
+    asker, peer = net.nodes
+    net.run(5)
+    peer.disk.commit(Changes(add=[first := Reading(asker.address, peer.address, net.t_s, 50.0)]))
+    asker.ledger.measured(peer.address, net.t_s, 51.0)
+    net.run(20)
+    assert asker.held() == peer.held() == [first] and net.used == {first}
+
+
+def test_a_key_is_taken_only_if_a_message_holds_its_second_copy():
+    means, key = Means(max_room=118, batch_room=100), "я" * 46
+    with pytest.raises(UserError, match="so long a key"):
+        Ledger(1, MemoryDisk("a"), ROUND_S, 0.0, means).submit(0.0, key, 2, 35.3568)
+    assert not Ledger(1, MemoryDisk("a"), ROUND_S, 0.0, means).submit(0.0, "k" * 94, 2, 35.3568)
+
+
+def test_a_copy_that_no_message_holds_does_not_silence_its_stake():
+    net = with_history(PAIR, 2, room=118)
+    node, keeper = net.nodes
+    reading = Reading(node.address, address("gone"), 0.0, 35.3568, "я" * 46)
+    node.disk.commit(Changes(add=[reading], enter=[Entry(keeper.address, reading, unconfirmed=True)]))
+    net.restart(node)
+    net.run(DAY_ROUNDS)
+    assert not node.ledger.load.saving and node.ledger.urgency(net.t_s) < 2
+
+
+def test_a_submission_is_dated_only_once_the_neighbours_have_agreed_on_the_time():
+    net, name, year_s = bench.Net(bench.grid(3), gps=("0,0", "0,2", "2,0")).run(30), "1,1", 365 * 86400.0
+    stake = Stake(StakeConfig(name, 0.0, bench.BOX, ROUND_S, bench.SHEET), net.disks[name], 30 * ROUND_S + year_s)
+    listen, net.stakes[name] = stake.listen, stake
+    stake.listen = lambda now_s, frames, fixes: listen(
+        now_s + year_s, [frame._replace(t_s=frame.t_s + year_s) for frame in frames], fixes
+    )
+    while not stake.submit(net.rounds * ROUND_S + year_s, "k", address("1,2"), 42.0):
+        assert net.run(1).rounds < 60
+    assert 29 * ROUND_S < net.disks["1,2"].find("k").t_s < 60 * ROUND_S
