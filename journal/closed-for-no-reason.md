@@ -10,4 +10,4 @@ take a crack under 0.5 m for ice. Joining the basins before projecting would lea
 **A daily log** made 40 of 100 sound stakes "vanished". The rule took `age_s` for the time since a stake was heard, and between the log's rows only receivers get
 evidence. With a log, a stake now counts as outlived only beyond one and a half times the log's usual gap. One that stops running, or has a `lost` alarm, is named as before.
 
-**Tests:** `test_basins_that_touch_leave_no_hairline` in `tests/field/plan/test_terrain.py`, and the last of `tests/field/test_survey.py`.
+**Tests:** `test_basins_that_touch_leave_no_hairline` in `tests/field/plan/test_terrain.py`, and the fourth of `tests/field/test_survey.py`.

@@ -9,4 +9,7 @@ no place in earlier searches, and their links were dropped. A storm at the time 
 
 **Fix.** A stake with no place at a search takes its next known one, less what its five nearest placed neighbours moved in between.
 
-**Test:** the second of `tests/field/test_survey.py`.
+The same tester then found that a vanished stake lost its hazard in a replacement, since it has no estimate in the new folder. A stake with readings and no
+estimate, on a machine that runs, now counts as vanished, and is placed by its ranges.
+
+**Tests:** the second and the fifth of `tests/field/test_survey.py`.

@@ -1,5 +1,7 @@
 """What the field tools make of records that are written by hand."""
 
+import math
+
 import numpy as np
 import pytest
 import shapely
@@ -7,7 +9,7 @@ import shapely
 from icestake.field.survey import Survey
 from icestake.stake.ports import DAY_S
 from tests.field.plan.test_terrain import CRS, save
-from tests.record.planted import X0, Y0, Planted, disc
+from tests.record.planted import X0, Y0, Planted, disc, place
 
 
 def test_hazards_go_on_where_the_ice_has_carried_stakes_out_of_the_box(tmp_path):
@@ -43,3 +45,13 @@ def test_with_a_daily_log_a_stake_beside_a_receiver_has_not_vanished(tmp_path):
     for a, b in ((0, 1), (1, 2), (18, 19)):
         planted.reading(a, b, 0, [a, b])
     assert not Survey(planted.write(aged)).at().vanished.any()
+
+
+def test_a_stake_that_vanished_before_its_machine_was_replaced_is_still_a_hazard(tmp_path):
+    planted = Planted(tmp_path, rounds=40, health={"first_s": 1200})
+    for other in (4, 6, 24, 26):
+        range_m = math.dist(place(5), place(other))
+        planted.reading(5, other, 60, [5, other], range_m, range_m)
+    moment = Survey(planted.write(lambda number, i, estimate: estimate if number > 20 and i != 5 else None)).at()
+    assert moment.stakes.take(moment.vanished).ids == ["s5"]
+    assert moment.ground().clear.distance(shapely.Point(place(5))) > 35

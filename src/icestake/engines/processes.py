@@ -14,6 +14,7 @@ from icestake.engines.host import packets
 from icestake.engines.host.addresses import Address
 from icestake.engines.host.capacity import check_capacity
 from icestake.engines.host.channel import Loop
+from icestake.engines.host.client import FINISHED_FILE
 from icestake.engines.host.console import operator_log, signal_check
 from icestake.engines.host.health import Health
 from icestake.engines.host.network import Network
@@ -29,7 +30,6 @@ from icestake.world.schedule import SLOTS
 
 log = logging.getLogger(__name__)
 
-FINISHED_FILE = "finished"
 _BEAT_S = (0.02, 1.0)
 _LOCK_PATIENCE_S = 3.0  # the processes of a killed host take a moment to go
 

@@ -48,6 +48,8 @@ class Survey:
         self._ground = scenario.ground
         self.max_slope_deg = scenario.ground.max_slope_deg if max_slope_deg is None else max_slope_deg
         self.record, self._is_replayed = run.record, scenario.readings is not None
+        hosts = run.machines.of_stake.tolist()
+        self._due_s = np.array([run.machines.first_s.get(host, np.inf) for host in hosts]) + GRACE_ROUNDS * self.round_s
         self._holds_acks_back = bool(run.machines.totals.get("acks_held_back"))
         self._places: dict[float, np.ndarray] = {}  # at the inventory's search times
         if self.record.last_t_s is None:
@@ -132,9 +134,25 @@ class Survey:
             if t_s in searches_s:
                 self._places[t_s] = xy
             if t_s in before:
-                yield Moment(self, t_s, stakes, before.pop(t_s))
+                yield Moment(self, t_s, self._with_the_unheard(stakes, t_s), before.pop(t_s))
             if t_s in waiting:
                 before[waiting[t_s]] = stakes
+
+    def _with_the_unheard(self, stakes: Estimates, t_s: float) -> Estimates:
+        """A stake with readings and no estimate had stopped before its machine was replaced. It may be anywhere."""
+        rows = np.setdiff1d(np.flatnonzero(np.maximum(self._due_s, self.planted_s) < t_s), stakes.stake)
+        if len(rows):
+            known = self.links.counts_until(t_s) > 0
+            rows = np.intersect1d(rows, np.append(self.links.a[known], self.links.b[known]))
+        if not len(rows):
+            return stakes
+        x0, y0, x1, y1 = self.box
+        x, y, radius_m = (x0 + x1) / 2, (y0 + y1) / 2, math.hypot(x1 - x0, y1 - y0) / 2
+        numbers = {"t_s": 0.0, "epoch": 0, "age_s": t_s, "x": x, "y": y, "lobes": 1}
+        numbers |= dict.fromkeys(("vx", "vy", "growth_m_per_s"), 0.0)
+        columns = {name: np.full(len(rows), number) for name, number in numbers.items()}
+        circles = np.tile([x, y, radius_m, radius_m, 0.0], (len(rows), 1))
+        return Estimates.concatenate([stakes, Estimates(stakes.names, rows, ellipses=circles, **columns)]).newest()
 
 
 @dataclass(frozen=True, eq=False)

@@ -4,7 +4,10 @@ import uuid
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 
+import pytest
+
 from icestake.engines.host import client
+from icestake.errors import UserError
 
 
 def test_a_run_may_be_named_by_text(tmp_path):
@@ -21,3 +24,15 @@ def test_a_run_may_be_named_by_text(tmp_path):
                 desk.sendto(b'{"done": {"x": 7}}', sender)
             verb = json.loads(request)["verb"]
         assert [call.result() for call in calls] == [{"stake": "a", "x": 7}, None]
+
+
+@pytest.mark.parametrize(
+    ("about", "is_over", "code"), [({"hosts": 3}, False, 75), ({"hosts": 3}, True, 2), ({}, False, 2)]
+)
+def test_a_submission_is_refused_only_if_the_host_cannot_come_back(tmp_path, about, is_over, code):
+    (tmp_path / "run.json").write_text(json.dumps(about))
+    if is_over:
+        (tmp_path / "finished").touch()
+    with pytest.raises(UserError) as refusal:
+        client.submit(tmp_path, "a", "b", 4, "k")
+    assert refusal.value.exit_code == code

@@ -34,10 +34,10 @@ class World:
         if not {sender, host} & self.down:
             self.in_flight += [(host, sender, kind, body)] * self.random.choice((0, 1, 1, 1, 1, 2))
 
-    def claim(self, key, *claims):
+    def claim(self, key, *claims, steps=100):
         """Each claim is a host and a reading. Returns what each is told within five seconds."""
         told = dict.fromkeys(claims)
-        for _ in range(100):
+        for _ in range(steps):
             self.now_s += 0.05
             for host, reading in claims:
                 if told[host, reading] is None:
@@ -99,6 +99,39 @@ def test_a_home_that_was_down_and_one_that_was_replaced_do_not_outvote_one_that_
     world.start(0, is_empty=True)
     assert world.claim("k", (2, "second")) == [False]
     assert world.claim("k", (0, "first")) == [True]
+
+
+def test_a_claim_that_is_made_again_waits_anew_for_the_home_that_remembers(make):
+    world = make(3)
+    world.down = {2}
+    assert world.claim("k", (0, "first"), (2, "second")) == [True, None]
+    world.start(0, is_empty=True)
+    world.down = {1}  # for half a second
+    assert world.claim("k", (2, "second"), steps=10) == [None]
+    world.down = set()
+    assert world.claim("k", (2, "second")) == [False]
+
+
+@pytest.mark.xfail(strict=True, reason="homes that have lost their disks vote as if they had never granted the key")
+def test_a_key_outlives_all_the_homes_that_recorded_it(make):
+    world = make(3)
+    world.down = {2}
+    assert world.claim("k", (0, "first")) == [True]
+    world.start(0, is_empty=True)
+    world.start(1, is_empty=True)
+    world.down = set()
+    assert world.claim("k", (2, "second")) != [True]
+
+
+def test_a_failure_to_open_the_votes_leaves_no_lock_to_wait_for(make, monkeypatch):
+    def fail(_):
+        raise OSError("no space")
+
+    world = make(1)
+    with monkeypatch.context() as patch:
+        patch.setattr(keys, "sync_folder", fail)
+        assert world.keys[0].claim("k", "a") is None  # the log's record of the error keeps the connection alive
+    assert world.keys[0].claim("k", "a")
 
 
 def test_a_home_whose_disk_fails_does_not_vote(make, caplog):

@@ -28,6 +28,7 @@ from icestake.storage.holdings import MIRRORED, dump_disks
 RELEASED_FILE = "released.json"  # how much of the mirror's logs this folder's record holds, at least
 _NOBODY = 0  # the stake of a log's entry that is no acknowledgement
 _SAVE_EVERY_S = 1.0
+_RETURNING_S = 2.0  # other machines offer a host its logs within this time of its start, and of their last piece
 _RECENT_ROUNDS = 60  # a restart may acknowledge again what its last life did in this time, or in three saves
 
 
@@ -49,6 +50,7 @@ class Acknowledgements:
         self._ids = share.scenario.stakes.ids
         self._record = Recorder(share.out, f"host{share.index}", 1)
         self._is_dirty = False
+        self._restored_s = time.monotonic()
         self._submitted: dict[Reading, bool] = {}  # in this life, and whether each is released
         self.on_submitted: Callable[[Reading, Meaning], None] = lambda *_: None  # when either end first acknowledges it
         self._meanings = Meanings()
@@ -65,6 +67,11 @@ class Acknowledgements:
     @property
     def held_back(self) -> int:
         return self._mirror.held_back if self._mirror else 0
+
+    @property
+    def is_catching_up(self) -> bool:
+        """Whether the readings of an earlier life may still be on their way back."""
+        return self._mirror is not None and time.monotonic() - self._restored_s < _RETURNING_S
 
     def add(self, acks: Sequence[Ack]) -> None:
         acks = [ack for ack in acks if not ack.reading.key or self._is_news(ack)]
@@ -191,6 +198,7 @@ class Acknowledgements:
 
     def _restore(self, acks: Sequence[Ack]) -> None:
         share, owed, rows = self._share, defaultdict(list), defaultdict(list)
+        self._restored_s = time.monotonic()
         for ack in acks:
             if ack.reading.key:
                 self._meanings.learn(ack.t_s, ack.reading.key, self._meaning(ack.reading))

@@ -10,12 +10,14 @@ import json
 import os
 import socket
 import time
+from contextlib import suppress
 from pathlib import Path
 from typing import Any
 
 from icestake.errors import CollectFirstError, LaterError, UserError
 
 CONTROL_FILE = "control.json"
+FINISHED_FILE = "finished"
 VERSION = 1
 DATAGRAM_BYTES = 4096
 REPLY_BYTES = 1 << 17
@@ -65,11 +67,12 @@ def checked(key: object) -> str:
 
 
 def _call(run: Path, request: Message, timeout_s: float | None, patience: tuple[float, float], miss: str) -> Message:
-    control = _read_control(run)
+    unsettled = UserError if request["verb"] == "ask" else LaterError
+    if (control := _read_control(run)) is None:
+        raise (unsettled if _may_return(run) else UserError)(_not_running(run))
     datagram = json.dumps(request | {"token": control["token"], "call": os.urandom(8).hex()}).encode()
     if len(datagram) > DATAGRAM_BYTES:
         raise UserError("that stake id is too long to send")
-    unsettled = UserError if request["verb"] == "ask" else LaterError
     started_s = repeat_s = time.monotonic()
     pause_s, limit_s = _REPEAT_S[0], patience[0] if timeout_s is None else timeout_s
     reason = "the host does not answer; it may be paused or overloaded"
@@ -90,8 +93,9 @@ def _call(run: Path, request: Message, timeout_s: float | None, patience: tuple[
             except TimeoutError:
                 continue
             except ConnectionError:
-                may_return = (run / CONTROL_FILE).exists()  # a killed host leaves it behind
-                raise (unsettled if may_return or was_sent else UserError)(f"{miss}: {_not_running(run)}") from None
+                raise (unsettled if was_sent or _may_return(run) else UserError)(
+                    f"{miss}: {_not_running(run)}"
+                ) from None
             if "done" in reply:
                 return reply["done"]
             if "refused" in reply:
@@ -104,11 +108,11 @@ def _call(run: Path, request: Message, timeout_s: float | None, patience: tuple[
     raise unsettled(f"{miss} after {limit_s:.3g} s{advice}: {reason}")
 
 
-def _read_control(run: Path) -> Message:
+def _read_control(run: Path) -> Message | None:
     try:
         control = json.loads((run / CONTROL_FILE).read_bytes())
     except (FileNotFoundError, NotADirectoryError):
-        raise UserError(_not_running(run)) from None
+        return None
     except (OSError, ValueError) as error:
         raise UserError(f"{run / CONTROL_FILE} cannot be read: {error}") from None
     if control["version"] != VERSION:
@@ -116,9 +120,19 @@ def _read_control(run: Path) -> Message:
     return control
 
 
+def _may_return(run: Path) -> bool:
+    """Whether the folder's host was killed, or is one that rejoins and has not finished."""
+    with suppress(OSError, ValueError, TypeError):
+        if "hosts" in json.loads((run / "run.json").read_bytes()) and not (run / FINISHED_FILE).exists():
+            return True
+    return (run / CONTROL_FILE).exists()
+
+
 def _not_running(run: Path) -> str:
     if (run / CONTROL_FILE).exists():
         return f"the host of {run} is not running on this machine; it was killed, or runs elsewhere"
+    if _may_return(run):
+        return f"no stakes are running in {run}: its host is starting, or has stopped before the end of the run"
     if (run / "run.json").exists():
         return f"no stakes are running in {run}: the run has ended, or uses --engine sim"
     return f"{run} is not a run folder"

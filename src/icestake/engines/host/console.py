@@ -1,17 +1,43 @@
 """The operator's side of a host: its log, and the signals that stop it."""
 
 import logging
+import os
+import select
 import signal
 import sys
 import threading
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager, suppress
 from pathlib import Path
+from typing import Any
 
 from tqdm import tqdm
 
 LOG_FILE = "host.log"
 _MOST_ON_SCREEN = 20
+
+
+class _Stderr:
+    """Drops what cannot be written at once: a launcher that has gone or hangs must not take the host with it."""
+
+    def write(self, text: str) -> None:
+        try:
+            fd = sys.stderr.fileno()
+        except (OSError, ValueError):  # it is captured in memory
+            sys.stderr.write(text)
+            return
+        with suppress(OSError):
+            if select.select([], [fd], [], 0)[1]:
+                os.write(fd, text.encode(sys.stderr.encoding, "replace")[: select.PIPE_BUF])
+
+    def flush(self) -> None:
+        pass
+
+    def __getattr__(self, name: str) -> Any:
+        return getattr(sys.stderr, name)
+
+
+STDERR: Any = _Stderr()
 
 
 class _Screen(logging.Handler):
@@ -25,8 +51,7 @@ class _Screen(logging.Handler):
         self._shown += 1
         if self._shown <= _MOST_ON_SCREEN:
             more = f"\nfurther messages are in {self._path}" if self._shown == _MOST_ON_SCREEN else ""
-            with suppress(OSError):  # a launcher that has gone must not take the host with it
-                tqdm.write(record.getMessage() + more, sys.stderr)
+            tqdm.write(record.getMessage() + more, STDERR)
 
 
 @contextmanager

@@ -24,6 +24,8 @@ class _Visit:
     t_s: float
     ahead: deque[Member]
     report: Callable[[dict[str, int]], None]
+    behind: list[Member] = field(default_factory=list)  # that are still getting readings back from the mirror
+    waited_s: float = 0.0  # since when none of those has caught up
     counts: Counter[str] = field(default_factory=Counter)  # readings; stakes that were told, absent, or failed
 
 
@@ -55,19 +57,31 @@ class Crew:
         while self._visits:
             visit = self._visits[0]
             self._give_up(visit)
+            self._wait_for_mirror(visit)
             while visit.ahead and len(self._awaited) < _AT_ONCE:
                 member = visit.ahead.popleft()
-                if _is_running(member):
+                if not _is_running(member):
+                    visit.counts["absent"] += 1
+                elif member.catch_up():
                     self._ask(member, "hand_over")
                 else:
-                    visit.counts["absent"] += 1
+                    visit.behind.append(member)
+                    visit.waited_s = time.monotonic()
             is_all_in = not (visit.ahead or self._awaited)
             if self._taken and (is_all_in or sum(len(readings) for _, _, readings, _ in self._taken) >= PART_ROWS):
                 self._save(visit)
-            if visit.ahead or self._awaited:
+            if visit.ahead or visit.behind or self._awaited:
                 return
             self._number += 1
             self._visits.popleft().report(dict(visit.counts))
+
+    def _wait_for_mirror(self, visit: _Visit) -> None:
+        if ready := [member for member in visit.behind if not _is_running(member) or member.catch_up()]:
+            visit.ahead += ready
+            visit.behind, visit.waited_s = [each for each in visit.behind if each not in ready], time.monotonic()
+        elif visit.behind and time.monotonic() - visit.waited_s > _PATIENCE_S:
+            visit.counts["failed"] += len(visit.behind)
+            visit.behind = []
 
     def _save(self, visit: _Visit) -> None:
         taken, self._taken = self._taken, []

@@ -78,7 +78,7 @@ class Desk:
         self._unmirrored: dict[int, Reading] = {}  # by ticket
         acks.on_submitted = self._acknowledged
         self._keys = Keys(network, disks)
-        self.dispatch = Dispatch(share, network, send, lambda: not self.closed_because)
+        self.dispatch = Dispatch(share, network, send, lambda: not (self.closed_because or acks.is_catching_up))
         self.visitors = Visitors(share, send)
         self._token, name = secrets.token_hex(16), f"icestake-{secrets.token_hex(8)}"
         self._socket = socket.socket(socket.AF_UNIX, socket.SOCK_DGRAM | socket.SOCK_NONBLOCK)

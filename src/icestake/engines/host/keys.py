@@ -14,6 +14,7 @@ import struct
 import time
 from collections import defaultdict
 from collections.abc import Callable, Sequence
+from contextlib import ExitStack, closing
 from dataclasses import dataclass, field
 from pathlib import Path
 from typing import NamedTuple
@@ -41,7 +42,8 @@ class Vote(NamedTuple):
 @dataclass
 class _Claim:
     homes: list[int]
-    made_s: float
+    asked_s: float  # when a client last did
+    majority_s: float | None = None  # since when its votes would settle it, while a client has kept asking
     votes: dict[int, Vote] = field(default_factory=dict)
     is_announced: bool = False  # the homes have been sent word that it has won
     waiters: set[Waiter] = field(default_factory=set)
@@ -83,6 +85,9 @@ class Keys:
                 del self._claims[next(iter(self._claims))]
             self._claims[name] = _Claim(homes(self._machines, name[0]), self._clock())
         claim = self._claims[name]
+        if self._clock() - claim.asked_s > GRACE_S:  # nobody was asking the other homes meanwhile
+            claim.majority_s = None
+        claim.asked_s = self._clock()
         has_won = self._has_won(claim, name[1])
         self._canvass(claim, *name, has_won)
         if not has_won and self._has_won(claim, name[1]):
@@ -97,17 +102,24 @@ class Keys:
 
     def _verdict(self, claim: _Claim, reading: bytes) -> bool | None:
         rivals = [vote for vote in claim.votes.values() if vote.reading != reading]
-        if 2 * list(claim.votes.values()).count(Vote(reading, True)) > len(claim.homes):
-            return True
         if any(vote.has_won for vote in rivals):
             return False
-        return False if 2 * len(rivals) >= len(claim.homes) and not self._has_won(claim, reading) else None
+        if 2 * list(claim.votes.values()).count(Vote(reading, True)) > len(claim.homes):
+            return True
+        is_outvoted = 2 * len(rivals) >= len(claim.homes) and self._has_waited(claim)
+        return False if is_outvoted and not self._has_won(claim, reading) else None
 
     def _has_won(self, claim: _Claim, reading: bytes) -> bool:
         if winners := {vote.reading for vote in claim.votes.values() if vote.has_won}:
             return winners == {reading}
-        is_patient = len(claim.votes) < len(claim.homes) and self._clock() - claim.made_s < GRACE_S
-        return not is_patient and 2 * sum(vote.reading == reading for vote in claim.votes.values()) > len(claim.homes)
+        has_majority = 2 * sum(vote.reading == reading for vote in claim.votes.values()) > len(claim.homes)
+        return has_majority and self._has_waited(claim)
+
+    def _has_waited(self, claim: _Claim) -> bool:
+        """Call it once the votes so far would settle the claim. Whether the other homes have had their time."""
+        if claim.majority_s is None:
+            claim.majority_s = self._clock()
+        return len(claim.votes) == len(claim.homes) or claim.asked_s - claim.majority_s >= GRACE_S
 
     def _canvass(self, claim: _Claim, key: bytes, reading: bytes, has_won: bool) -> None:
         claim.is_announced |= has_won
@@ -153,12 +165,15 @@ class Keys:
             return None
 
     def _open(self) -> sqlite3.Connection:
-        db = sqlite3.connect(self._path, isolation_level=None)
-        db.executescript(
-            "PRAGMA locking_mode = EXCLUSIVE; PRAGMA journal_mode = WAL; PRAGMA synchronous = FULL;"
-            "CREATE TABLE IF NOT EXISTS votes (key BLOB PRIMARY KEY, reading BLOB, has_won INTEGER) WITHOUT ROWID"
-        )
-        sync_folder(self._path.parent)
+        """It never waits for a lock, since this is the host's only thread, and leaves none behind if it fails."""
+        with ExitStack() as stack:
+            db = stack.enter_context(closing(sqlite3.connect(self._path, timeout=0, isolation_level=None)))
+            db.executescript(
+                "PRAGMA locking_mode = EXCLUSIVE; PRAGMA journal_mode = WAL; PRAGMA synchronous = FULL;"
+                "CREATE TABLE IF NOT EXISTS votes (key BLOB PRIMARY KEY, reading BLOB, has_won INTEGER) WITHOUT ROWID"
+            )
+            sync_folder(self._path.parent)
+            stack.pop_all()
         self._db = db
         return db
 

@@ -100,10 +100,15 @@ class Member:
         """The stake has missed a wake, so its next one finds nothing waiting."""
         self.was_away, self.published_s = True, None
 
-    def wake(self, t_s: float, arrivals_s: list[float], payloads: list[bytes], fixes: list[Row]) -> None:
+    def catch_up(self) -> bool:
+        """Hands the stake the next of the readings that the mirror owes it. Whether it has them all."""
         if self.owed.is_due and not self._is_restoring and (readings := self.owed.peek()):
             self._is_restoring = True
             self.send("restore", list(map(tuple, readings)))
+        return not self.owed.is_due
+
+    def wake(self, t_s: float, arrivals_s: list[float], payloads: list[bytes], fixes: list[Row]) -> None:
+        self.catch_up()
         self.is_awake, self.was_away, self.wake_s = True, False, t_s
         now_s = self._tell(t_s)
         self.send("wake", now_s, arrivals_s, payloads, fixes, self._clock.timer_s(self._booted_s, self._told_s))

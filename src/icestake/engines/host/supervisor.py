@@ -20,6 +20,7 @@ from icestake.engines.host import emulator_process, system
 from icestake.engines.host.ack_log import Ack
 from icestake.engines.host.acks import Acknowledgements
 from icestake.engines.host.channel import Channel, Loop
+from icestake.engines.host.console import STDERR
 from icestake.engines.host.desk import Desk
 from icestake.engines.host.exchange import Exchange
 from icestake.engines.host.health import Health, Usage
@@ -195,7 +196,15 @@ class Supervisor:
         report_s = started_s + 1.0
         every_s = 0.2 if sys.stderr.isatty() else 10.0
         rounds, first_round = self._share.scenario.rounds, self._first_step // SLOTS
-        with tqdm(total=rounds, initial=first_round, unit="round", mininterval=every_s, miniters=1) as progress:
+        with tqdm(
+            total=rounds,
+            initial=first_round,
+            unit="round",
+            mininterval=every_s,
+            miniters=1,
+            file=STDERR,
+            dynamic_ncols=True,
+        ) as progress:
             while not pace.is_over:
                 if not (due := pace.take(time.time())):
                     self._serve(pace.wait_s(time.time()))
