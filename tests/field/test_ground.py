@@ -82,7 +82,8 @@ def test_a_route_goes_round_the_teams_own_areas(run, tmp_path, drawn):
 @pytest.mark.parametrize(
     ("text", "cause"),
     [
-        (json.dumps(shapely.box(46.49, 8.02, 46.5, 8.03).__geo_interface__), "none of its features lies in the survey"),
+        (json.dumps(shapely.box(46.49, 8.02, 46.5, 8.03).__geo_interface__), "is longitude first"),
+        (json.dumps(shapely.box(9.02, 46.49, 9.03, 46.5).__geo_interface__), "none of its features lies in the survey"),
         (json.dumps(ROCK.__geo_interface__), "not valid in EPSG:4326"),
         ('{"type": "FeatureCollection", "features": []}', "no feature"),
         ("rock", "cannot be read"),
@@ -107,3 +108,9 @@ def test_a_vanished_stake_is_not_counted_and_is_given_a_wide_berth(run, tmp_path
 def test_the_picture_shows_the_outline_and_the_steep_ice(run, tmp_path):
     icestake("map", run, "--out", tmp_path / "map.png")
     assert all(share_of(tmp_path / "map.png", colour) > 1e-4 for colour in ("outline", "off_ice", "steep"))
+
+
+@pytest.mark.parametrize("suffix", ["gpx", "geojson", "gpkg", "csv"])
+def test_a_route_of_no_length_is_written(run, tmp_path, suffix):
+    assert "Route: 0 m" in icestake("route", run, *ends(60, 60, 60, 60), "--out", tmp_path / f"way.{suffix}")
+    assert (tmp_path / f"way.{suffix}").stat().st_size

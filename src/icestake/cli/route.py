@@ -73,11 +73,15 @@ def command(
         )
     if max_slope_deg is not None and isinstance(survey, Survey) and survey.terrain.elevation is None:
         raise UserError("--max-slope needs elevations, and the run's scenario has no ground.elevation")
-    avoided = [hazard for path in avoid for hazard in read_avoided(path, survey.crs, survey.box)]
+    files = [read_avoided(path, survey.crs, survey.box) for path in avoid]
+    avoided = [file.hazard for file in files]
     suffix = check_destination(out, SUFFIXES, survey.crs) if out else None
     first = parse_point(start, "--from", survey.crs, survey.box, latlon)
     last = parse_point(end, "--to", survey.crs, survey.box, latlon)
     ground, remarks = _of_run(survey, at_s, avoided) if isinstance(survey, Survey) else _of_saved(survey, at_s, avoided)
+    for path, file in zip(avoid, files, strict=True):
+        outside = f"; {file.outside:,} more lie wholly outside the survey" * bool(file.outside)
+        click.echo(f"Avoiding {file.features - file.outside:,} features of {path}{outside}.")
     try:
         way = find_route(ground, first, last, margin_m)
     except NoRouteError as reason:

@@ -1,55 +1,179 @@
-"""A team's own no-go areas, from any vector file."""
+"""A team's own no-go areas, from any vector file. Each feature is avoided whole, or the file is refused by its name."""
 
+import struct
 import warnings
+from collections.abc import Iterator
 from pathlib import Path
+from typing import NamedTuple
 
 import numpy as np
 import pyogrio
 import shapely
 from pyogrio.errors import DataLayerError, DataSourceError
-from pyproj import Transformer
+from pyproj import CRS, Transformer
 
 from icestake.errors import UserError
+from icestake.field.coordinates import require_crs
+from icestake.field.enclosure import barred_by, outlines_of
 from icestake.field.ground import Hazard
+from icestake.field.shapes import densified
 
-_THIN_M = 1.0  # a line or a point is avoided too, as this much ground around it
-_PIECES = 20  # a side that is straight in the file's CRS is curved in the survey's
+_SIDE_DEGREES, _SIDE_M = 0.01, 1000.0  # a side that is straight in the file's CRS is curved in the survey's
+_MOST_PIECES = 100_000
+_FAR_M = 50_000.0  # a corner this far off, which some slip would put in the survey, is taken for that slip
+_COPIES_IN_GPX = ("route_points", "track_points")  # GDAL lists each line's points again
+_WKB_LINE, _WKB_LINES = 2, 5
+
+_Box = tuple[float, float, float, float]
 
 
-def read_avoided(path: Path, crs: str | None, box: tuple[float, float, float, float]) -> list[Hazard]:
+class Avoided(NamedTuple):
+    hazard: Hazard
+    features: int
+    outside: int  # of them, which lie wholly outside the survey
+
+
+class _Layer(NamedTuple):
+    path: Path
+    name: str
+    driver: str
+    crs: str | None
+    shapes: np.ndarray
+
+    def refuse(self, features: np.ndarray, cause: str) -> None:
+        """Names the first of these features, if there is any."""
+        for row in features[:1].tolist():
+            with warnings.catch_warnings(action="ignore"):
+                table = pyogrio.read_arrow(self.path, self.name, read_geometry=False)[1]
+            names = [table[column][row].as_py() for column in table.column_names if column.lower() == "name"]
+            called = f" ({names[0]!r})" if names and names[0] else ""
+            raise UserError(f"{self.path}: feature {row + 1}{called} of the layer {self.name!r} {cause}")
+
+
+def read_avoided(path: Path, crs: str | None, box: _Box) -> Avoided:
     """Every feature of every layer. Where the survey or the layer has no CRS, coordinates are the survey's metres."""
-    try:
-        with warnings.catch_warnings(action="ignore"):  # GDAL's remarks on open rings and the like, which are mended
-            layers = [
-                pyogrio.raw.read(path, name, columns=[], force_2d=True)
-                for name, kind in pyogrio.list_layers(path)
-                if kind
-            ]
-    except (DataSourceError, DataLayerError) as error:
-        raise UserError(f"{path}: cannot be read as GeoJSON, GeoPackage, Shapefile, KML or GPX ({error})") from error
-    areas = [area for meta, _, shapes, _ in layers for area in _areas(path, shapes, meta["crs"], crs)]
-    if not areas:
+    areas = np.array([area for layer in _read_layers(path) for area in _areas(layer, crs, box)], object)
+    if not len(areas):
         raise UserError(f"{path}: there is no feature in the file, so nothing would be avoided")
-    area = shapely.union_all(areas).intersection(shapely.box(*box))
-    if area.is_empty:
+    if (outside := shapely.is_empty(areas)).all():
         needs = "is longitude first, and its CRS right?" if crs else "with no `crs`, it must be in the survey's metres"
         raise UserError(f"{path}: none of its features lies in the survey; {needs}")
-    return [Hazard("avoid", path.name, area)]
+    return Avoided(Hazard("avoid", path.name, shapely.union_all(areas)), len(areas), int(outside.sum()))
 
 
-def _areas(path: Path, wkb: np.ndarray, stated: str | None, crs: str | None) -> np.ndarray:
-    shapes = shapely.from_wkb(wkb, on_invalid="fix")
-    if (missing := shapely.is_missing(shapes)).any():
-        raise UserError(f"{path}: feature {missing.argmax() + 1} has no geometry that can be read; mend or remove it")
-    shapes = shapely.get_parts(shapely.get_parts(shapes))
-    if stated and crs:
-        shapes = shapely.segmentize(shapes, np.maximum(shapely.length(shapes) / _PIECES, 1e-6))
-        move = Transformer.from_crs(stated, crs, always_xy=True).transform
-        shapes = shapely.transform(shapes, move, interleaved=False)
-    if not np.isfinite(shapely.get_coordinates(shapes)).all():
-        raise UserError(f"{path}: its coordinates are not valid in {stated}; save it with the CRS that they are in")
-    shapes = shapely.make_valid(shapes, method="structure")
-    # A track that returns to its start is how GPX, which has no polygons, draws an area.
-    rings = shapely.is_closed(shapes) & (shapely.get_num_points(shapes) > 3)
-    shapes[rings] = [shapely.make_valid(shapely.Polygon(ring), method="structure") for ring in shapes[rings]]
-    return np.where(shapely.area(shapes) > 0, shapes, shapely.buffer(shapes, _THIN_M, quad_segs=2))
+def _read_layers(path: Path) -> list[_Layer]:
+    layers = []
+    try:
+        with warnings.catch_warnings(action="ignore"):  # GDAL's remarks on open rings and the like, which are mended
+            for name, kind in pyogrio.list_layers(path):
+                driver = pyogrio.read_info(path, name)["driver"]
+                if kind and not (driver == "GPX" and name in _COPIES_IN_GPX):
+                    meta, _, wkb, _ = pyogrio.raw.read(path, name, columns=[], force_2d=True)
+                    layers.append(_Layer(path, name, driver, meta["crs"], np.array([*map(_shape, wkb)], object)))
+    except (DataSourceError, DataLayerError) as error:
+        raise UserError(f"{path}: cannot be read as GeoJSON, GeoPackage, Shapefile, KML or GPX ({error})") from error
+    return [layer for layer in layers if len(layer.shapes)]
+
+
+def _shape(wkb: bytes | None) -> shapely.Geometry | None:
+    """GEOS has no line of one point, which a receiver writes whenever it gets a single fix."""
+    shape = shapely.from_wkb(wkb, on_invalid="fix")
+    if shape is not None or wkb is None or (kind := struct.unpack_from("<I", wkb, 1)[0]) not in (_WKB_LINE, _WKB_LINES):
+        return shape
+    lines, at = [], 9 * (kind == _WKB_LINES)
+    while at < len(wkb):
+        (count,) = struct.unpack_from("<I", wkb, at + 5)
+        points = np.frombuffer(wkb, "<f8", 2 * count, at + 9).reshape(-1, 2)
+        lines += [np.vstack([points, points[-1:]])] * bool(count)
+        at += 9 + points.nbytes
+    return shapely.MultiLineString(lines)
+
+
+def _areas(layer: _Layer, crs: str | None, box: _Box) -> Iterator[shapely.Geometry]:
+    """What each feature bars of the box. One without any point is no feature."""
+    shapes = layer.shapes
+    layer.refuse(np.flatnonzero(shapely.is_missing(shapes)), "has no geometry that can be read; mend or remove it")
+    stated = CRS(layer.crs) if layer.crs else None
+    in_degrees = bool(stated and stated.is_geographic)
+    if not crs:
+        _refuse_degrees(layer, in_degrees)
+    move = Transformer.from_crs(stated, crs, always_xy=True) if stated and crs else None
+    corners, owner = shapely.get_coordinates(shapes, return_index=True)
+    placed = np.column_stack(move.transform(*corners.T)) if move else corners
+    if crs:
+        _refuse_slips(layer, corners, placed, owner, move, crs, box)
+    layer.refuse(
+        owner[~np.isfinite(placed).all(axis=1)],
+        f"has coordinates that are not valid in {layer.crs}; save it with the CRS that they are in",
+    )
+    survey = shapely.box(*box)
+    for shape, own in zip(shapes, np.split(placed, np.searchsorted(owner, np.arange(1, len(shapes)))), strict=True):
+        if not len(own):
+            continue
+        if _outside_m(own, box).min() > 2 * np.ptp(own, axis=0).max() + _SIDE_M:
+            yield shapely.Polygon()
+            continue
+        outlines = outlines_of(shape)
+        if move:
+            outlines = [
+                each._replace(rings=[_moved(ring, move, in_degrees) for ring in each.rings]) for each in outlines
+            ]
+        yield barred_by(outlines).intersection(survey)
+
+
+def _moved(corners: np.ndarray, move: Transformer, in_degrees: bool) -> np.ndarray:
+    """A side goes the short way round the Earth, unless the shape would then have no width, as a polar cap's box."""
+    if in_degrees and np.mod(corners[:, 0] - corners[0, 0], 360).any():
+        corners = np.column_stack([np.unwrap(corners[:, 0], period=360), corners[:, 1]])
+    if len(corners) > 1:
+        line = shapely.LineString(corners)
+        side = max(_SIDE_DEGREES if in_degrees else _SIDE_M, line.length / _MOST_PIECES)
+        corners = shapely.get_coordinates(densified(np.array([line]), side))
+    if in_degrees:
+        corners[:, 0] = (corners[:, 0] + 180) % 360 - 180
+    return np.column_stack(move.transform(*corners.T))
+
+
+def _refuse_degrees(layer: _Layer, in_degrees: bool) -> None:
+    """A survey with no CRS cannot place them. GeoJSON claims degrees whatever it holds, so its shapes must tell."""
+    if in_degrees and layer.driver != "GeoJSON":
+        require_crs(None, f"{layer.path}, which is in degrees,", "give a file in the survey's metres")
+    if in_degrees:
+        west, south, east, north = bounds = shapely.bounds(layer.shapes).T
+        specks = (np.abs(bounds.T) <= (180, 90, 180, 90)).all(axis=1) & (np.hypot(east - west, north - south) < 1)
+        layer.refuse(
+            np.flatnonzero(specks & (specks.all() | (shapely.length(layer.shapes) > 0))),
+            "seems to be in degrees, but the run's scenario has no `crs`; add one to scenario/scenario.toml in the "
+            "run folder, or give the survey's metres in a GeoPackage or Shapefile",
+        )
+
+
+def _refuse_slips(
+    layer: _Layer,
+    corners: np.ndarray,
+    placed: np.ndarray,
+    owner: np.ndarray,
+    move: Transformer | None,
+    crs: str,
+    box: _Box,
+) -> None:
+    """Other features far away are no fault: a file may hold the no-go areas of a whole region."""
+    from_degrees = Transformer.from_crs(4326, crs, always_xy=True)
+    far = ~(_outside_m(placed, box) < _FAR_M)
+    x, y = corners[far].T
+    same = Transformer.from_crs(crs, crs, always_xy=True)
+    readings = {
+        "if its axes were swapped; is longitude first, and its CRS right?": (move or same).transform(y, x),
+        "if it were west for east, or east for west; is a sign missing?": (move or same).transform(-x, y),
+        "if it were south for north, or north for south; is a sign missing?": (move or same).transform(x, -y),
+        "if it were in degrees; is longitude first, and its CRS right?": from_degrees.transform(x, y),
+        "if it were in degrees, latitude first; is longitude first, and its CRS right?": from_degrees.transform(y, x),
+    }
+    for cause, xy in readings.items():
+        layer.refuse(
+            owner[far][_outside_m(np.column_stack(xy), box) == 0], f"is far away, but lies in the survey {cause}"
+        )
+
+
+def _outside_m(xy: np.ndarray, box: _Box) -> np.ndarray:
+    return np.maximum(np.maximum(box[:2] - xy, xy - box[2:]), 0).max(axis=1)

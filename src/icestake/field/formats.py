@@ -17,6 +17,7 @@ import shapely
 from icestake.errors import UserError
 from icestake.field.coordinates import require_crs, to_degrees
 from icestake.field.globe import on_globe
+from icestake.field.shapes import densified
 from icestake.storage.csv_file import write_csv
 
 SUFFIXES = (".gpkg", ".geojson", ".gpx", ".csv")
@@ -98,7 +99,7 @@ def _write_gpx(path: Path, layers: Sequence[Layer], crs: str) -> None:
     root = ElementTree.Element("gpx", version="1.1", creator="icestake", xmlns="http://www.topografix.com/GPX/1/1")
     for layer in layers:
         for row, shape in zip(
-            layer.table.to_pylist(), to_degrees(shapely.segmentize(layer.geometry, _STRAIGHT_M), crs), strict=True
+            layer.table.to_pylist(), to_degrees(densified(layer.geometry, _STRAIGHT_M), crs), strict=True
         ):
             if layer.kind == "Point":
                 _describe(ElementTree.SubElement(root, "wpt", _place(shape.x, shape.y)), row, layer.name)

@@ -9,7 +9,7 @@ import shapely
 from shapely.affinity import translate
 
 from icestake.field.coordinates import to_degrees
-from icestake.field.shapes import polygons_of
+from icestake.field.shapes import densified, polygons_of
 
 _BOW_M = 0.05  # a side that is straight in degrees strays about this far from its line on the map, at most
 _SIDE_M = (0.5, 200.0)
@@ -23,7 +23,7 @@ def on_globe(shapes: np.ndarray, crs: str) -> np.ndarray:
     poles = shapely.multipoints(np.nan_to_num(poles, nan=1e9, posinf=1e9, neginf=1e9))
     edges = np.where(shapely.get_dimensions(shapes) == 2, shapely.boundary(shapes), shapes)
     side_m = np.clip(np.sqrt(4 * _BOW_M * np.nan_to_num(shapely.distance(edges, poles))), *_SIDE_M)
-    shapes = to_degrees(shapely.segmentize(shapes, side_m), crs)
+    shapes = to_degrees(densified(shapes, side_m), crs)
     west, _, east, _ = shapely.bounds(shapes).T
     for at in np.flatnonzero(east - west > 180):
         shapes[at] = _cut(shapes[at])

@@ -37,7 +37,11 @@ def find_route(
     corners = shortest_way(walkable[first], first_steps[-1], last_steps[-1])
     if corners is None:
         raise NoRouteError("the clear ground between the two narrows to nothing")
-    return shapely.LineString([*first_steps[:-1], *corners, *last_steps[:-1]])
+    way = shapely.LineString([*first_steps[:-1], *corners, *last_steps[:-1]])
+    for hazard in ground.hazards:  # as they were given, whatever the overlays and buffers above made of them
+        if hazard.area.intersects(way):
+            raise NoRouteError(f"the only way that was found touches {KINDS[hazard.kind]} ({hazard.name!r})")
+    return way
 
 
 def _what_separates(ground: Ground, ends: shapely.MultiPoint, margin_m: float) -> str:

@@ -31,3 +31,8 @@ def polygons_of(geometry: shapely.Geometry) -> np.ndarray:
     """The polygons in any geometry."""
     parts = shapely.get_parts(shapely.get_parts(geometry))
     return parts[(shapely.get_type_id(parts) == shapely.GeometryType.POLYGON) & ~shapely.is_empty(parts)]
+
+
+def densified(shapes: np.ndarray, side: np.ndarray | float) -> np.ndarray:
+    """With no side longer than this. GEOS fails on a line of no length, so such a line stays as it is."""
+    return shapely.segmentize(shapes, side, out=shapes.copy(), where=shapely.length(shapes) > 0)

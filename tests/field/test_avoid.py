@@ -1,0 +1,134 @@
+import json
+from contextlib import nullcontext
+
+import numpy as np
+import pyogrio
+import pyproj
+import pytest
+import shapely
+from matplotlib.path import Path as Drawn
+
+from icestake.errors import UserError
+from icestake.field.avoid import read_avoided
+from icestake.field.ground import Ground
+from icestake.field.route import find_route
+
+PLACES = {"alps": ("EPSG:32632", 8.03, 46.5), "180 degrees": ("EPSG:3031", 180, -80), "west": ("EPSG:32606", -147, 63)}
+SQUARE = np.array([(-50, -60), (50, -60), (50, 60), (-50, 60), (-50, -60)], float)
+
+
+class Site:
+    """Points are given in metres from its middle."""
+
+    def __init__(self, name="alps"):
+        self.crs, *middle = PLACES[name]
+        self.to_degrees = pyproj.Transformer.from_crs(self.crs, 4326, always_xy=True)
+        self.middle = np.array(self.to_degrees.transform(*middle, direction="INVERSE"))
+        self.box = (*(self.middle - 2000), *(self.middle + 2000))
+
+    def degrees(self, xy):
+        return np.column_stack(self.to_degrees.transform(*(xy + self.middle).T)).tolist()
+
+    def read(self, path):
+        return read_avoided(path, self.crs, self.box)
+
+    def area(self, path):
+        return shapely.transform(self.read(path).hazard.area, lambda xy: xy - self.middle)
+
+
+def geojson(path, **geometries):
+    features = [
+        {"type": "Feature", "properties": {"name": name}, "geometry": each} for name, each in geometries.items()
+    ]
+    (path := path / "avoid.geojson").write_text(json.dumps({"type": "FeatureCollection", "features": features}))
+    return path
+
+
+def polygon(*rings):
+    return {"type": "Polygon", "coordinates": rings}
+
+
+def gpx(path, *segments):
+    points = ("".join(f'<trkpt lat="{lat}" lon="{lon}"/>' for lon, lat in segment) for segment in segments)
+    track = "".join(f"<trkseg>{each}</trkseg>" for each in points)
+    (path := path / "avoid.gpx").write_text(f'<gpx version="1.1" creator="test"><trk>{track}</trk></gpx>')
+    return path
+
+
+@pytest.mark.parametrize("place", PLACES)
+@pytest.mark.parametrize("seed", range(20))
+def test_no_route_enters_a_crossed_collapsed_or_wrapped_shape(tmp_path, place, seed):
+    rng, site = np.random.default_rng(seed), Site(place)
+    corners = rng.uniform(-100, 100, (rng.integers(3, 9), 2))
+    if seed % 3 == 0:  # out, and back through some of the same points
+        corners = np.vstack([corners, corners[rng.integers(1, len(corners) - 1) : 0 : -1]])
+    ring = np.vstack([corners, corners[:1]])
+    path = gpx(tmp_path, site.degrees(ring)) if seed % 2 else geojson(tmp_path, a=polygon(site.degrees(ring)))
+    area = site.area(path)
+    points = rng.uniform(-100, 100, (2000, 2))
+    assert shapely.intersects_xy(area, *points[Drawn(ring).contains_points(points)].T).all()
+    assert area.covers(shapely.LineString(ring)) and shapely.MultiPoint(ring).convex_hull.buffer(1.1).covers(area)
+    ground = Ground(0, None, (-300, -300, 300, 300), shapely.box(-300, -300, 300, 300))
+    ground = ground.avoiding([site.read(path).hazard._replace(area=area)])
+    assert find_route(ground, (-200, 0), (200, 0)).distance(shapely.LineString(ring)) >= 5
+
+
+def test_a_true_hole_stays_clear_and_a_second_area_typed_as_a_ring_does_not(tmp_path):
+    site = Site()
+    area = site.area(geojson(tmp_path, a=polygon(*map(site.degrees, (SQUARE, SQUARE / 2, SQUARE + 300)))))
+    assert area.covers(shapely.Polygon(SQUARE + 300)) and area.covers(shapely.Point(40, 0))
+    assert not area.intersects(shapely.Point(0, 0))
+
+
+def test_a_cap_round_the_pole_is_avoided(tmp_path):
+    round_it = [(lon, -89.999) for lon in (-135, -45, 45, 135, -135)]
+    for shape in (polygon(round_it), shapely.box(-180, -90, 180, -89.999).__geo_interface__):
+        area = read_avoided(geojson(tmp_path, a=shape), "EPSG:3031", (-1000, -1000, 1000, 1000)).hazard.area
+        assert area.covers(shapely.Point(0, 0).buffer(108)) and area.area < np.pi * 110**2
+
+
+def test_a_log_with_still_single_and_empty_segments_is_read_whole(tmp_path):
+    site = Site()
+    still, single = site.degrees(np.array([(300, 0), (400, 0)]))
+    area = site.area(gpx(tmp_path, site.degrees(SQUARE), [still] * 3, [], [single]))
+    assert area.covers(shapely.Polygon(SQUARE)) and area.covers(shapely.MultiPoint([(300, 0), (400, 0)]))
+    assert site.area(gpx(tmp_path, site.degrees(SQUARE[:2]), site.degrees(SQUARE[2:]))).covers(shapely.Polygon(SQUARE))
+
+
+@pytest.mark.parametrize(
+    "slip",
+    [lambda ring: ring[:, ::-1], np.abs, lambda ring: np.vstack([ring[:2], ring[2, ::-1], ring[3:]])],
+    ids=["latitude first", "no sign", "one corner latitude first"],
+)
+def test_a_misread_feature_beside_a_good_one_is_refused_by_name(tmp_path, slip):
+    site = Site("west")
+    path = geojson(
+        tmp_path, good=polygon(site.degrees(SQUARE)), hut=polygon(slip(np.array(site.degrees(SQUARE))).tolist())
+    )
+    with pytest.raises(UserError, match=r"feature 2 \('hut'\)"):
+        site.read(path)
+
+
+def test_a_layer_in_degrees_with_no_crs_is_refused_beside_a_good_one(tmp_path):
+    site = Site()
+    wkb = np.array([shapely.Polygon(site.degrees(SQUARE)).wkb], object)
+    for layer, crs in (("good", "EPSG:4326"), ("new", None)):
+        with pytest.warns() if crs is None else nullcontext():
+            pyogrio.raw.write(tmp_path / "a.gpkg", wkb, [], [], layer=layer, geometry_type="Polygon", crs=crs)
+    with pytest.raises(UserError, match=r"layer 'new' .* if it were in degrees"):
+        site.read(tmp_path / "a.gpkg")
+
+
+def test_a_feature_on_another_glacier_is_counted_and_is_no_fault(tmp_path):
+    site = Site()
+    read = site.read(geojson(tmp_path, a=polygon(site.degrees(SQUARE)), b=polygon(site.degrees(SQUARE + 80_000))))
+    assert (read.features, read.outside) == (2, 1)
+
+
+def test_a_survey_with_no_crs_takes_metres_and_refuses_degrees(tmp_path):
+    box, degrees = (-1000, -1000, 1000, 1000), Site().degrees(SQUARE)
+    for path in (gpx(tmp_path, degrees), geojson(tmp_path, a=polygon(degrees))):
+        with pytest.raises(UserError, match="has no `crs`"):
+            read_avoided(path, None, box)
+    path = geojson(tmp_path, a=polygon(SQUARE.tolist()), b={"type": "Point", "coordinates": (70, 80)})
+    assert read_avoided(path, None, box).hazard.area.covers(shapely.Polygon(SQUARE))
