@@ -4,6 +4,7 @@ import errno
 import os
 from pathlib import Path
 
+FINISHED_FILE = "finished"  # in a run's folder, once its host has saved everything
 _SPARE_BYTES = 128 << 10
 
 

@@ -49,7 +49,7 @@ def test_two_machines_give_one_file_with_exact_values_and_no_formulas(tmp_path):
 
     result = readings(first, second, "--out", tmp_path / "out.csv")
 
-    assert result.exit_code == 0
+    assert result.exit_code == 1
     assert "2 of 4 stakes" in result.output
     assert "cannot be read" in result.stderr
     with (tmp_path / "out.csv").open(newline="", encoding="utf-8") as file:
@@ -90,3 +90,20 @@ def test_refusals_name_the_cause(tmp_path, folders, out, cause):
     result = readings(*(tmp_path / folder for folder in folders), "--out", tmp_path / out)
     assert result.exit_code == 2
     assert cause in result.stderr
+
+
+@pytest.mark.parametrize("name", ["stakes.csv", "run/scenario/stakes.csv", "log.csv"])
+def test_it_replaces_no_input_and_no_other_table(tmp_path, name):
+    run = new_run(tmp_path / "a")
+    (tmp_path / "a" / "log.csv").write_text("t_s,a,b,range_m\n")
+    before = (tmp_path / "a" / name).read_bytes()
+    assert readings(run, "--out", tmp_path / "a" / name).exit_code == 2
+    assert (tmp_path / "a" / name).read_bytes() == before
+
+
+def test_an_earlier_list_is_replaced_only_by_a_whole_one(tmp_path):
+    run = new_run(tmp_path / "a")
+    data = disk_folder(run, "host0", tmp_path / "data")
+    assert [readings(run, "--out", tmp_path / "out.csv").exit_code for _ in range(2)] == [0, 0]
+    data.rmdir()
+    assert [readings(run, "--out", tmp_path / name).exit_code for name in ("out.csv", "new.csv")] == [2, 1]

@@ -52,7 +52,7 @@ def test_a_disk_counts_once_and_its_dump_wins(tmp_path):
     assert found.table["stake"].to_pylist() == ["b"] * 3
 
 
-def test_the_fullest_backup_stands_in_for_a_disk_that_is_gone(tmp_path):
+def test_backups_stand_in_for_a_disk_that_is_gone_and_add_to_one_that_is_old(tmp_path):
     for count in (1, 3, 2):
         backups = [MemoryDisk("a"), MemoryDisk("b")]
         for backup in backups:
@@ -60,7 +60,7 @@ def test_the_fullest_backup_stands_in_for_a_disk_that_is_gone(tmp_path):
         dump_disks(tmp_path / holdings.MIRRORED, f"buddy{count}", backups)
     sqlite_disk(disk_folder(tmp_path), "b", READINGS[:1])
     found = read_holdings([tmp_path], ["a", "b", "c"])
-    assert found.table["stake"].to_pylist() == ["a", "a", "a", "b"]
+    assert found.table["stake"].to_pylist() == ["a", "a", "a", "b", "b", "b"]
     assert found.from_backup == ["a"]
 
 

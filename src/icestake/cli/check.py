@@ -23,8 +23,10 @@ def command(runs: tuple[Path, ...], as_json: bool, faults: Path | None) -> None:
     from icestake.record.check import check_runs
     from icestake.record.journal import recover_where_possible
 
-    report = check_runs(runs, faults, progress=True)
-    recover_where_possible(runs)
+    try:
+        report = check_runs(runs, faults, progress=True)
+    finally:
+        recover_where_possible(runs)
     if not report.run.rounds:
         raise UserError(f"{runs[0]} holds no whole round, so there is nothing to judge")
     click.echo(json.dumps(report.to_json(), allow_nan=False) if as_json else report.text())

@@ -25,9 +25,11 @@ def command(runs: tuple[Path, ...], out: Path | None, as_json: bool, at_s: float
     from icestake.field.formats import check_destination
     from icestake.field.survey import Survey, sensitivity_text
     from icestake.storage.csv_file import write_csv
+    from icestake.world.run_folder import refuse_own_file
 
     survey = Survey(runs)
     if out:
+        refuse_own_file(out, runs)
         check_destination(out, [".csv"])
     with progress(survey, 3) as step:
         step("reading estimates")

@@ -28,8 +28,10 @@ def command(runs: tuple[Path, ...], out: Path, tracks: bool, at_s: float | None)
     from icestake.field import export
     from icestake.field.formats import SUFFIXES, check_destination, write_layers
     from icestake.field.survey import Survey
+    from icestake.world.run_folder import refuse_own_file
 
     survey = Survey(runs)
+    refuse_own_file(out, runs)
     suffix = check_destination(out, SUFFIXES, survey.crs)
     if tracks:
         _export_tracks(survey, out, suffix, survey.latest_s if at_s is None else at_s)

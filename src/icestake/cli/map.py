@@ -29,7 +29,9 @@ def command(runs: tuple[Path, ...], out: Path, truth: bool | None, at_s: float |
     from icestake.field.formats import check_destination
     from icestake.field.map.frames import draw_frames, frame_times, true_positions
     from icestake.field.survey import Survey
+    from icestake.world.run_folder import refuse_own_file
 
+    refuse_own_file(out, runs)
     is_page = check_destination(out, [".html", ".htm", ".png"]) != ".png"
     if saved := saved_map(runs):
         _draw_saved(saved, out, is_page, truth, at_s)

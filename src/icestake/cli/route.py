@@ -63,6 +63,7 @@ def command(
     from icestake.field.route import NoRouteError, find_route
     from icestake.field.survey import Survey
     from icestake.storage.csv_file import write_csv
+    from icestake.world.run_folder import refuse_own_file
 
     if not 0 <= margin_m <= 10_000:
         raise UserError(f"--margin must be from 0 to 10,000 metres, not {margin_m:g}")
@@ -75,6 +76,8 @@ def command(
         raise UserError("--max-slope needs elevations, and the run's scenario has no ground.elevation")
     files = [read_avoided(path, survey.crs, survey.box) for path in avoid]
     avoided = [file.hazard for file in files]
+    if out:
+        refuse_own_file(out, runs)
     suffix = check_destination(out, SUFFIXES, survey.crs) if out else None
     first = parse_point(start, "--from", survey.crs, survey.box, latlon)
     last = parse_point(end, "--to", survey.crs, survey.box, latlon)

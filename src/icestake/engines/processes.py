@@ -7,6 +7,7 @@ import sys
 import time
 from collections.abc import Iterator, Sequence
 from contextlib import contextmanager
+from dataclasses import replace
 from functools import partial
 from pathlib import Path
 
@@ -14,15 +15,16 @@ from icestake.engines.host import packets
 from icestake.engines.host.addresses import Address
 from icestake.engines.host.capacity import check_capacity
 from icestake.engines.host.channel import Loop
-from icestake.engines.host.client import FINISHED_FILE
 from icestake.engines.host.console import operator_log, signal_check
 from icestake.engines.host.health import Health
 from icestake.engines.host.network import Network
 from icestake.engines.host.share import STAKE_MODULE, Share
 from icestake.engines.host.supervisor import Supervisor
 from icestake.errors import UserError
-from icestake.files import write_whole
+from icestake.files import FINISHED_FILE, write_whole
 from icestake.record.journal import recover
+from icestake.storage.ack_log import copy_logs
+from icestake.storage.copies import DISKS, LOGS
 from icestake.storage.holdings import disk_folder
 from icestake.world.run_folder import start_run
 from icestake.world.scenario import Scenario
@@ -76,21 +78,25 @@ def _run(share: Share) -> None:
     if share.speedup is not None and not 0 < share.speedup < math.inf:
         raise UserError("--speedup must be a positive number")
     check_capacity(share)
-    out, key = share.out, _key(share)
+    out = share.out
     try:
-        start_run(share.scenario, out, _details(share), rejoin=bool(share.hosts))
+        share = replace(share, scenario=start_run(share.scenario, out, _details(share), rejoin=bool(share.hosts)))
         with _sole_use(out), operator_log(out), signal_check() as check_signals:
             if (out / FINISHED_FILE).exists():
                 log.warning("this host has already finished the run in %s", out)
                 return
             recover(out)
-            data = share.data and share.data / f"icestake-{key.hex()[:12]}-host{share.index}"
+            data = share.data and share.data / f"icestake-{_key(share).hex()[:12]}-host{share.index}"
             disks = disk_folder(out, f"host{share.index}", data)
             log.warning("starting %s stake processes; the first run also compiles their code", f"{len(share.rows):,}")
             try:
-                Supervisor(share, disks, check_signals).run(partial(_connect, share, key))
+                Supervisor(share, disks, check_signals).run(
+                    partial(_connect, share, _key(share, *map(str, share.hosts)))
+                )
             finally:
                 recover(out)
+                if disks != out / DISKS:  # `--data` may be cleaned, and other machines' readings would go with it
+                    copy_logs(disks / LOGS, out / DISKS / LOGS)
             write_whole(out / FINISHED_FILE, b"")
     except OSError as error:
         raise UserError(f"the run cannot go on: {error}") from error
@@ -105,9 +111,9 @@ def _details(share: Share) -> dict[str, object]:
     return details
 
 
-def _key(share: Share) -> bytes:
+def _key(share: Share, *more: str) -> bytes:
     times = [float(number or 0) for number in (share.start_at, share.speedup)]
-    return packets.run_key(share.scenario.digest, times, list(map(str, share.hosts)))
+    return packets.run_key(share.scenario.key, times, *more)
 
 
 def _connect(share: Share, key: bytes, loop: Loop, health: Health) -> Network | None:

@@ -11,6 +11,7 @@ from icestake.record.attendance import Attendance, check_attendance
 from icestake.record.central import central_bound
 from icestake.record.clear_ground import judge_handhelds
 from icestake.record.estimates import Estimates
+from icestake.record.journal import refuse_damaged_journals
 from icestake.record.parts import refuse_missing_parts
 from icestake.record.promises.budget import check_budget, read_traffic
 from icestake.record.promises.durable import check_durable
@@ -35,6 +36,7 @@ def check_runs(
     """
     folders = [Path(runs)] if isinstance(runs, Path | str) else [Path(folder) for folder in runs]
     run = open_run(folders, None if faults is None else Path(faults))
+    refuse_damaged_journals(folders)
     refuse_missing_parts(folders)
     settled = settled_round(run)
     with ThreadPoolExecutor(1) as pool:

@@ -67,7 +67,7 @@ class HandheldLog:
 def read_handhelds(runs: Iterable[Path]) -> dict[str, list[dict[str, Any]]]:
     """Each handheld's rows, oldest first. A part that is in two folders is read once."""
     rows: dict[str, list[dict[str, Any]]] = {}
-    for path in {path.name: path for run in runs for path in (run / TABLE).glob("*.parquet")}.values():
+    for path in {path.name: path for run in runs for path in (run / TABLE).glob("[!.]*.parquet")}.values():
         with parquet.reading(path) as file:
             for row in parquet.read_all(file, SCHEMA, {}).to_pylist():
                 rows.setdefault(row["handheld"], []).append(row)

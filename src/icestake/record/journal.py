@@ -11,7 +11,7 @@ import os
 import struct
 import zlib
 from array import array
-from collections.abc import Iterable, Mapping
+from collections.abc import Iterable, Iterator, Mapping
 from contextlib import suppress
 from pathlib import Path
 
@@ -23,6 +23,8 @@ from icestake.storage import parquet
 FOLDER = "journal"
 MAGIC = b"icewal"
 VERSION = 2  # 1 had no count, first_s and last_s in acks
+DAMAGED = ".damaged"
+_SECTOR_BYTES = 512
 _ENTRY = struct.Struct("<II")  # length and CRC-32 of what follows: a line of JSON, then the raw numbers
 
 
@@ -68,23 +70,18 @@ class Journal:
 
 
 def journals(run: Path) -> list[Path]:
-    return sorted((run / FOLDER).glob("*.wal"))
+    return sorted((run / FOLDER).glob("[!.]*.wal"))
 
 
 def replay(path: Path) -> dict[str, Rows]:
-    """A journal's rows, up to the first entry that a crash cut short."""
+    """The rows of a journal's whole entries."""
     data = path.read_bytes()
     at = len(MAGIC) + 1
     if data.startswith(MAGIC) and data[at - 1 : at] > bytes([VERSION]):
         raise UserError(f"{path} was written by a newer icestake (journal version {data[at - 1]}); upgrade to read it")
     tables: dict[str, Rows] = {}
-    while at + _ENTRY.size <= len(data):
-        length, crc = _ENTRY.unpack_from(data, at)
-        at += _ENTRY.size + length
-        body = data[at - length : at]
-        if not body or len(body) < length or zlib.crc32(body) != crc:
-            break
-        head, _, numbers = body.partition(b"\n")
+    for start, end in _entries(data):
+        head, _, numbers = data[start + _ENTRY.size : end].partition(b"\n")
         table, texts, sizes = json.loads(head)
         rows = tables.setdefault(table, Rows())
         rows.texts += texts
@@ -98,8 +95,45 @@ def replay(path: Path) -> dict[str, Rows]:
     return tables
 
 
+def is_damaged(path: Path) -> bool:
+    """Whether it has bytes that are no whole entry, and that no crash explains: a crash leaves zeros, or nothing."""
+    data, at = path.read_bytes(), len(MAGIC) + 1
+    for start, end in _entries(data):
+        if start > at and bytes(min(start - at, _SECTOR_BYTES)) not in data[at:start]:
+            return path.read_bytes()[at:start] == data[at:start]  # else its writer is at work
+        at = end
+    last = data[at:].rstrip(b"\0")
+    (length, crc), body = _ENTRY.unpack_from(last.ljust(_ENTRY.size)), last[_ENTRY.size :]
+    is_complete = bool(body) and (len(body) >= length or zlib.crc32(body) == crc)
+    return is_complete and bytes(_SECTOR_BYTES) not in last and path.read_bytes()[at:].startswith(last)
+
+
+def refuse_damaged_journals(runs: Iterable[Path]) -> None:
+    for run in runs:
+        for path in sorted((run / FOLDER).glob("[!.]*.wal*")):
+            with suppress(FileNotFoundError):
+                if path.suffix == DAMAGED or is_damaged(path):
+                    raise UserError(
+                        f"{path} is damaged, so rows of the record are lost. Its sound rows are kept; "
+                        f"to judge those alone, move {path.name.removesuffix(DAMAGED)}{DAMAGED} out of the run"
+                    )
+
+
+def _entries(data: bytes) -> Iterator[tuple[int, int]]:
+    """Where each whole entry starts and ends. One that is not whole is passed over."""
+    at = len(MAGIC) + 1
+    while at + _ENTRY.size <= len(data):
+        length, crc = _ENTRY.unpack_from(data, at)
+        end = at + _ENTRY.size + length
+        if length and end <= len(data) and zlib.crc32(data[end - length : end]) == crc:
+            yield at, end
+            at = end
+        elif (at := data.find(b'["', at + _ENTRY.size + 1) - _ENTRY.size) < 0:
+            return
+
+
 def recover(run: Path) -> None:
-    """Turns the journals of dead writers into Parquet parts, so that any Parquet reader sees their rows."""
+    """Turns the journals of dead writers into Parquet parts, for any Parquet reader. A damaged one is kept."""
     for path in journals(run):
         try:
             with path.open("r+b") as file:  # NFS gives an exclusive lock only to a writer
@@ -111,7 +145,10 @@ def recover(run: Path) -> None:
                     if not part.exists() or _rows_in(part) < rows.count(table):
                         part.parent.mkdir(exist_ok=True)
                         write_part(part, rows.to_table(table))
-                path.unlink()
+                if is_damaged(path):
+                    path.replace(f"{path}{DAMAGED}")
+                else:
+                    path.unlink()
         except (BlockingIOError, FileNotFoundError):
             continue  # its writer is alive, or has just finished the part
 

@@ -68,7 +68,7 @@ def written_by_all_s(runs: Sequence[Path]) -> float:
 def _lists(runs: Sequence[Path]) -> Iterator[_Listed]:
     """Of a list that is in several folders, the longest."""
     paths = sorted(
-        (path for run in runs for path in (run / FOLDER).glob("*.txt")), key=lambda path: path.stat().st_size
+        (path for run in runs for path in (run / FOLDER).glob("[!.]*.txt")), key=lambda path: path.stat().st_size
     )
     for path in {path.name: path for path in paths}.values():
         lines = path.read_text(encoding="utf-8", errors="replace").split("\n")[:-1]

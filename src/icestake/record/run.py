@@ -11,6 +11,7 @@ import numpy as np
 import pyarrow as pa
 
 from icestake.errors import UserError
+from icestake.record.folders import refuse_other_runs
 from icestake.record.machines import UNKNOWN, Machines, read_machines
 from icestake.record.parts import written_by_all_s
 from icestake.record.reader import Record
@@ -174,13 +175,7 @@ class Run:
 
 
 def open_run(runs: Sequence[Path], faults: Path | None = None) -> Run:
-    first = read_run(runs[0])
-    for folder in runs[1:]:
-        other = read_run(folder)
-        for key in ("digest", "engine", "start_at", "hosts"):
-            if other.get(key) != first.get(key):
-                what = "scenario" if key == "digest" else key
-                raise UserError(f"{runs[0]} and {folder} are not parts of one run: their {what} differs")
+    refuse_other_runs(runs)
     scenario = load_run_scenario(runs[0])
     incidents = [Incident(f"fault {n}", *selected, False) for n, selected in enumerate(scenario.faults)]
     if faults is not None:
@@ -192,5 +187,5 @@ def open_run(runs: Sequence[Path], faults: Path | None = None) -> Run:
     incidents.sort(key=lambda incident: incident.fault.start_s)
     # What the machines and writers say is read first, so that the record is at least as new.
     machines = read_machines(runs, scenario.stakes, end_s)
-    written_s = written_by_all_s(runs) if first.get("engine") == "sim" else math.inf
+    written_s = written_by_all_s(runs) if read_run(runs[0]).get("engine") == "sim" else math.inf
     return Run(scenario, Record(runs, scenario.stakes.ids), machines, incidents, written_s)

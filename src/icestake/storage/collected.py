@@ -30,7 +30,9 @@ def save_collected(run: Path, writer: str, t_s: float, held: pa.Table) -> None:
 def read_collected(runs: Sequence[Path]) -> pa.Table:
     """As `HELD`, by stake and time. What a stake handed over again, as it does after a kill, counts once."""
     parts = [HELD.empty_table()]
-    for path in sorted((path for run in runs for path in (run / FOLDER).glob("*.parquet")), key=lambda path: path.name):
+    for path in sorted(
+        (path for run in runs for path in (run / FOLDER).glob("[!.]*.parquet")), key=lambda path: path.name
+    ):
         with parquet.reading(path) as file:
             parts.append(parquet.read_all(file, HELD, {}))
     rows = pa.concat_tables(parts)

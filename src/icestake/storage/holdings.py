@@ -1,12 +1,14 @@
 """What the stakes' disks hold, as one table, for any engine, any number of machines, finished or not.
 
 Under RUN/disks/ are the stakes' SQLite files, or a NAME.folder file saying where they are, and NAME.parquet dumps.
-A dump stands for its stakes' disks as they were at the end, and is read in their place. Dumps under RUN/mirrored/
-are backups of another machine's disks, read only for stakes whose own disk is in none of the folders.
+A dump stands for its folder's disks as they were at the end. Dumps under RUN/mirrored/, and the mirrors' logs, are
+backups of other machines' disks. No copy of a disk need hold all that another does, so all are united.
 """
 
+import itertools
 import multiprocessing
 import os
+from collections import defaultdict
 from collections.abc import Iterable, Iterator, Mapping, Sequence
 from concurrent.futures import ProcessPoolExecutor
 from pathlib import Path
@@ -17,11 +19,13 @@ import pyarrow as pa
 import pyarrow.compute as pc
 
 from icestake.errors import UserError
-from icestake.files import write_whole
-from icestake.stake.ledger.disk import DiskError
+from icestake.files import FINISHED_FILE, write_whole
+from icestake.stake.ledger.disk import reading_id
 from icestake.stake.ports import Reading, address
 from icestake.storage import parquet
-from icestake.storage.sqlite import SUFFIX, owner_of, read_disk
+from icestake.storage.ack_log import Ack
+from icestake.storage.copies import DISKS, POINTER, Found, find_files, logged, pointed_to, read_file
+from icestake.storage.sqlite import owner_of
 
 DUMP_VERSION = 1
 MIRRORED = "mirrored"
@@ -67,46 +71,71 @@ class Contents(Protocol):
 class Holdings(NamedTuple):
     table: pa.Table  # `HELD`, ordered by stake, then time
     stakes: list[str]  # those whose disk was read, even if it is empty
-    problems: list[str]  # one line for each disk that was found but could not be read
+    problems: list[str]  # one line for each file or folder that could not be read whole
     from_backup: list[str]  # those of `stakes` for which a backup stands in
 
 
 def disk_folder(run: Path, name: str = "host", data: Path | None = None) -> Path:
-    """Creates the folder for a machine's SQLite files: `data` if given, else inside the run, which can find either."""
-    inside = run / "disks"
+    """Creates the folder for a machine's SQLite files: `data` if given, else inside the run, which can find either.
+
+    Wherever the run already has disks, they stay in use, under any name that they were given.
+    """
+    inside = run / DISKS
     inside.mkdir(parents=True, exist_ok=True)
+    pointer = inside / f"{name}{POINTER}"
+    if pointer.exists():
+        known = pointed_to(pointer)
+        places = [known, data.with_name(known.name)] if data else [known]
+        data = next(filter(Path.is_dir, places), data)
+    elif find_files(run).disks:
+        data = None
     if data is None:
+        pointer.unlink(missing_ok=True)
         return inside
     data.mkdir(parents=True, exist_ok=True)
-    write_whole(inside / f"{name}.folder", os.fsencode(data.absolute()))
+    write_whole(pointer, os.fsencode(data.absolute()))
     return data
 
 
 def dump_disks(run: Path, name: str, disks: Iterable[Contents | Path]) -> None:
-    """Writes the final contents of some disks into the run. `name` is unique to the calling worker or machine."""
-    with parquet.writing(disk_folder(run) / f"{name}.parquet", _DUMP) as writer:
+    """Writes the final contents of some disks into the run. `name` is unique to the calling worker or machine.
+
+    An earlier dump of that name stays, since the disks may have been lost since.
+    """
+    (run / DISKS).mkdir(parents=True, exist_ok=True)
+    paths = (run / DISKS / f"{name}{f'.{number}' * (number > 1)}.parquet" for number in itertools.count(1))
+    with parquet.writing(next(path for path in paths if not path.exists()), _DUMP) as writer:
         for batch in _batches(list(disks)):
             writer.write_table(_disk_rows(batch))
 
 
-def read_holdings(runs: Sequence[Path], ids: Sequence[str]) -> Holdings:
-    """Reads the disks of the stakes `ids` in these run folders. Of several copies of one disk, the first counts."""
-    addresses = pa.array([address(stake_id) for stake_id in ids], pa.int64())
-    dumps = _read_dumps(runs)
-    wanted = set(addresses.to_pylist()) - set(dumps["owner"].to_pylist())
-    files = [path for run in runs for path in _sqlite_files(run) if owner_of(path) in wanted] if wanted else []
-    backups = _read_dumps([run / MIRRORED for run in runs])
-    fullest_first = backups.take(pc.array_sort_indices(pc.list_value_length(backups["readings"]), order="descending"))
-    disks = pa.concat_tables([dumps, *_read_files(files), fullest_first])
-    first_copy = pc.index_in(addresses, disks["owner"].combine_chunks())
-    is_backup = pc.greater_equal(first_copy, len(disks) - len(backups))
-    names = pa.array(ids, pa.string())
-    found, disks = names.filter(first_copy.is_valid()), disks.take(first_copy.drop_null())
+def read_holdings(
+    runs: Sequence[Path], ids: Sequence[str], hosts: Sequence[int | None] = (), salvage: bool = False
+) -> Holdings:
+    """Unites every copy of the disks of the stakes `ids` in these run folders, which are those of `hosts`.
+
+    A mirror's log adds what its host's own folder lacks. With `salvage`, so does all that has been on a disk and is
+    on none now: the rest of the logs, and the sound rows of files that were set aside.
+    """
+    names = {address(stake_id): stake_id for stake_id in ids}
+    folders = list(itertools.zip_longest(hosts, map(find_files, runs)))
+    problems: list[str] = []
+    own = [_DUMP.empty_table()]
+    for run, (_, found) in zip(runs, folders, strict=True):
+        own.append(_own_disks(run, found, problems, salvage))
+    disks, backups = pa.concat_tables(own), _read_dumps([run / MIRRORED for run in runs])
+    problems += disks["problem"].drop_null().to_pylist()
+    sound = _owners(disks.filter(disks["problem"].is_null()))
+    if strangers := _owners(disks) - names.keys():
+        problems.append(f"{len(strangers):,} disks are of stakes that {runs[0]}'s table of stakes lacks")
+    entries = logged(folders, salvage or bool(names.keys() - sound), problems)
+    backups = pa.concat_tables([backups, _from_logs(entries, pa.concat_tables([disks, backups]), sound, salvage)])
+    backed = _owners(backups) - sound
     return Holdings(
-        _as_text(disks["readings"].combine_chunks(), found, dict(zip(addresses.to_pylist(), ids, strict=True))),
-        found.filter(disks["problem"].combine_chunks().is_null()).to_pylist(),
-        disks["problem"].drop_null().to_pylist(),
-        names.filter(is_backup).to_pylist(),
+        _united(pa.concat_tables([disks, backups]), names),
+        [name for owner, name in names.items() if owner in sound or owner in backed],
+        problems,
+        [name for owner, name in names.items() if owner in backed],
     )
 
 
@@ -126,15 +155,64 @@ def _disk_rows(disks: Sequence[Contents | Path]) -> pa.Table:
         if not isinstance(disk, Path):
             rows.append((disk.owner, list(disk), None))
         elif disk.exists():
-            try:
-                rows.append((owner_of(disk), read_disk(disk), None))
-            except DiskError as error:
-                rows.append((owner_of(disk), [], str(error)))
+            rows.append(read_file(disk))
+    return _table(rows)
+
+
+def _table(rows: Sequence[tuple[int, list[Reading], str | None]]) -> pa.Table:
     return pa.table([[row[column] for row in rows] for column in range(len(_DUMP))], schema=_DUMP)
 
 
+def _owners(disks: pa.Table) -> set[int]:
+    return set(disks["owner"].to_pylist())
+
+
+def _own_disks(run: Path, found: Found, problems: list[str], salvage: bool) -> pa.Table:
+    """One folder's dumps, and the files for which it has no sound one. A fault that has passed is no problem."""
+    dumps = _read_dumps([run])
+    dumped = _owners(dumps.filter(dumps["problem"].is_null()))
+    files = pa.concat_tables([dumps[:0], *_read_files([path for path in found.disks if owner_of(path) not in dumped])])
+    is_mended = pc.is_in(dumps["owner"], pa.array(dumped | _owners(files), pa.int64()))
+    dumps = dumps.set_column(2, "problem", pc.if_else(is_mended, None, dumps["problem"]))
+    if not ((run / FINISHED_FILE).exists() and dumped):
+        problems += found.problems
+    return pa.concat_tables([dumps, files, *_read_files(found.damaged if salvage else [])])
+
+
+def _from_logs(entries: Iterable[tuple[Ack, bool]], disks: pa.Table, sound: set[int], salvage: bool) -> pa.Table:
+    """Each reading goes to those of its ends that have no disk, and to one anyway if it may be on none."""
+    backups: defaultdict[int, dict[str, Reading]] = defaultdict(dict)
+    held: set[str] | None = None
+    for (_, stake, reading), is_lacking in entries:
+        if salvage and held is None:
+            names = pa.repeat("", len(disks))
+            held = set(_as_text(disks["readings"].combine_chunks(), names, {})["reading"].to_pylist())
+        name, ends = reading_id(reading), [end for end in reading[:2] if end not in sound]
+        if is_lacking or (held is not None and not ends and name not in held):
+            ends.append(stake or reading.a)
+        for end in ends:
+            backups[end][name] = reading
+    return _table([(owner, list(readings.values()), None) for owner, readings in backups.items()])
+
+
+def _united(disks: pa.Table, names: Mapping[int, str]) -> pa.Table:
+    """What several copies of a disk hold counts once. What one copy holds twice stays twice."""
+    place = pc.index_in(disks["owner"], pa.array(names, pa.int64()))
+    disks = disks.filter(place.is_valid()).take(pc.array_sort_indices(place.drop_null().combine_chunks()))
+    per_disk, owners = disks["readings"].combine_chunks(), disks["owner"].to_pylist()
+    rows = _as_text(per_disk, pa.array([names[owner] for owner in owners], pa.string()), names)
+    if len(set(owners)) == len(owners):
+        return rows
+    same, copy = ["stake", "reading", "range_m"], pc.list_parent_indices(per_disk)
+    keys = rows.select(same).append_column("copy", copy).append_column("row", pa.array(np.arange(len(rows))))
+    firsts = keys.join(keys.group_by(same).aggregate([("copy", "min")]), same)
+    rows = rows.take(np.sort(firsts.filter(pc.equal(firsts["copy"], firsts["copy_min"]))["row"].to_numpy()))
+    stake = pc.index_in(rows["stake"], pa.array(names.values(), pa.string()))
+    return rows.take(np.lexsort((rows["t_s"].to_numpy(), stake.to_numpy())))
+
+
 def _read_dumps(runs: Sequence[Path]) -> pa.Table:
-    paths = [path for run in runs for path in sorted((run / "disks").glob("*.parquet"))]
+    paths = [path for run in runs for path in sorted((run / DISKS).glob("[!.]*.parquet"))]
     return pa.concat_tables([_DUMP.empty_table(), *map(_read_dump, paths)])
 
 
@@ -144,13 +222,6 @@ def _read_dump(path: Path) -> pa.Table:
         if version != DUMP_VERSION:
             raise UserError(f"{path} has disk dump format {version}, but this icestake reads {DUMP_VERSION}")
         return parquet.read_all(file, _DUMP, _SINGLE)
-
-
-def _sqlite_files(run: Path) -> list[Path]:
-    inside = run / "disks"
-    folders = [inside, *(Path(os.fsdecode(pointer.read_bytes())) for pointer in sorted(inside.glob("*.folder")))]
-    pattern = f"*-{'[0-9a-f]' * 12}{SUFFIX}"
-    return [path for folder in dict.fromkeys(folders) for path in sorted(folder.glob(pattern))]
 
 
 def _read_files(files: Sequence[Path]) -> list[pa.Table]:

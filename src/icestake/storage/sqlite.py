@@ -198,8 +198,8 @@ class SqliteDisk:
         """Verifies the file. One of an earlier format is rewritten, in a single transaction."""
         version = _version(connection, self._file)
         connection.executescript(_SETTINGS)
-        if version and connection.execute("PRAGMA integrity_check(1)").fetchone() != ("ok",):
-            raise DiskDamagedError(f"{self.path} fails SQLite's integrity check")
+        if version:
+            _check_integrity(connection, self._file)
         rows = [_row(entry) for entry in _entries(connection, version, self._file) if version != FORMAT_VERSION]
         # The log's pages are written again and synced. Then it must start over, since a failed sync may have left a
         # hole in it, at which a power cut would end it.
@@ -217,7 +217,9 @@ def read_disk(path: Path) -> list[Reading]:
     """Every reading in a stake's file, once, whether the stake is running, paused, killed or finished."""
     with _disk_errors(path), closing(_connect_to_read(path)) as connection:
         connection.execute("BEGIN")  # the stake may be rewriting an earlier format
-        return each_once(_entries(connection, _version(connection, path), path), owner_of(path))
+        readings = each_once(_entries(connection, _version(connection, path), path), owner_of(path))
+        _check_integrity(connection, path)
+        return readings
 
 
 def sound_entries(path: Path, owner: int) -> list[Entry]:
@@ -325,6 +327,11 @@ def _version(connection: sqlite3.Connection, path: Path | str) -> int:
     if version > FORMAT_VERSION:
         raise UserError(f"{path} has disk format {version}, but this icestake reads {FORMAT_VERSION}: upgrade icestake")
     return version
+
+
+def _check_integrity(connection: sqlite3.Connection, path: Path | str) -> None:
+    if connection.execute("PRAGMA integrity_check(1)").fetchone() != ("ok",):
+        raise DiskDamagedError(f"{path} fails SQLite's integrity check")
 
 
 def _check_write_version(path: str) -> None:

@@ -1,6 +1,8 @@
 """What makes a folder a run: a copy of its scenario, and `run.json`, which is written last."""
 
+import filecmp
 import json
+from collections.abc import Sequence
 from pathlib import Path
 from typing import Any
 
@@ -15,18 +17,25 @@ SCENARIO_FOLDER = "scenario"
 _PARTS = (RUN_FILE, SCENARIO_FOLDER, "estimates", "traffic", "acks", "faults")
 
 
-def start_run(scenario: Scenario, out: Path, details: dict[str, Any], rejoin: bool = False) -> None:
-    """Claims `out` for a run. With `rejoin`, it may already hold this same run: same scenario, same `details`."""
+def start_run(scenario: Scenario, out: Path, details: dict[str, Any], rejoin: bool = False) -> Scenario:
+    """Claims `out` for a run. With `rejoin`, it may already hold this same run: same scenario, same `details`.
+
+    Returns the scenario to run, which for a run in progress has the map's scale that it began with.
+    """
     description = {"version": VERSION, "scenario": scenario.name, "digest": scenario.digest, **details}
     if rejoin and (out / RUN_FILE).exists():
         held = read_run(out)
-        differing = [key for key in ("digest", *details) if held.get(key) != description[key]]
+        begun = scenario if held.get("digest") == scenario.digest else load_run_scenario(out)
+        differing = ["scenario"] * (begun.essence != scenario.essence)
+        differing += [key for key in details if held.get(key) != description[key]]
         if not differing:
-            return
-        what = "scenario" if "digest" in differing else differing[0]
-        raise UserError(f"{out} holds another run, with a different {what}; choose another --out or remove it")
+            return begun
+        raise UserError(
+            f"{out} holds another run, with a different {differing[0]}. To go on with that run, give what it was "
+            f"begun with, as in {out / RUN_FILE}; for a new run, choose another --out"
+        )
     if not rejoin and (taken := [part for part in _PARTS if (out / part).exists()]):
-        raise UserError(f"{out} already holds a run ({taken[0]} is there); choose another --out or remove it")
+        raise UserError(f"{out} already holds a run ({taken[0]} is there); choose another --out")
     try:
         (out / SCENARIO_FOLDER).mkdir(parents=True, exist_ok=True)
         for name, content in (scenario.files | scenario.sidecars).items():
@@ -34,6 +43,16 @@ def start_run(scenario: Scenario, out: Path, details: dict[str, Any], rejoin: bo
         write_whole(out / RUN_FILE, json.dumps(description, indent=2).encode() + b"\n")
     except OSError as error:
         raise UserError(f"cannot write the run to {out}: {error.strerror}") from error
+    return scenario
+
+
+def refuse_own_file(out: Path, runs: Sequence[Path]) -> None:
+    """An output may not take the place of a part of a run, or of a file that the run was given."""
+    for run in (each for each in runs if (each / RUN_FILE).is_file()):
+        if out.resolve().is_relative_to((run / SCENARIO_FOLDER).resolve()):
+            raise UserError(f"{out} is in the run's own copy of its scenario; choose another --out")
+        if out.is_file() and any(filecmp.cmp(out, each, shallow=False) for each in (run / SCENARIO_FOLDER).iterdir()):
+            raise UserError(f"{out} is one of the files that {run} was made from; choose another --out")
 
 
 def read_run(run: Path) -> dict[str, Any]:

@@ -1,8 +1,10 @@
 """A scenario, loaded and checked: its settings, its tables, and what follows from them."""
 
 import hashlib
+import json
 import math
 import tempfile
+import tomllib
 from dataclasses import dataclass
 from datetime import datetime
 from functools import cached_property
@@ -89,6 +91,23 @@ class Scenario:
         """The same for the same scenario and seed, wherever its files lie."""
         parts = (hashlib.blake2b(self.files[name]).digest() for name in sorted(self.files))
         return hashlib.blake2b(b"".join(parts), digest_size=16).hexdigest()
+
+    @cached_property
+    def essence(self) -> str:
+        """As `digest`, but however its tables were saved, and without the map's scale, which a release may derive."""
+        document = tomllib.loads(self.files[SCENARIO_FILE].decode())
+        terrain = {key: value for key, value in document.pop("terrain", {}).items() if key != "map_scale"}
+        parts = [json.dumps([document, terrain], sort_keys=True, default=str).encode(), stakes_csv(self.stakes)]
+        parts += [
+            np.asarray(column).tobytes() for column in (*(self.readings or ()), self.errors_m) if column is not None
+        ]
+        parts += [self.files[name] for name in sorted(self.files) if name.startswith(("outline.", "elevation."))]
+        return hashlib.blake2b(b"".join(hashlib.blake2b(part).digest() for part in parts), digest_size=16).hexdigest()
+
+    @property
+    def key(self) -> tuple[str, float]:
+        """The same on all hosts that can run one survey together."""
+        return self.essence, self.map_scale
 
 
 def load_scenario(name_or_path: str | Path, seed: int | None = None, as_run: bool = False) -> Scenario:

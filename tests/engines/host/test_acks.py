@@ -6,8 +6,7 @@ from types import SimpleNamespace
 
 import pytest
 
-from icestake.engines.host import ack_log, mirror
-from icestake.engines.host.ack_log import Ack
+from icestake.engines.host import mirror
 from icestake.engines.host.acks import RELEASED_FILE, Acknowledgements
 from icestake.engines.host.addresses import Address
 from icestake.engines.host.owed import Owed
@@ -15,6 +14,8 @@ from icestake.engines.host.packets import Kind
 from icestake.engines.host.share import Share
 from icestake.record.reader import Record
 from icestake.stake.ports import Reading, address
+from icestake.storage import ack_log
+from icestake.storage.ack_log import Ack
 from tests.engines.host.support import line
 from tests.world.support import make
 

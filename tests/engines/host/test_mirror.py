@@ -6,11 +6,12 @@ from types import SimpleNamespace
 
 import pytest
 
-from icestake.engines.host import ack_log, mirror
-from icestake.engines.host.ack_log import Ack
+from icestake.engines.host import mirror
 from icestake.engines.host.addresses import Address
 from icestake.engines.host.packets import BODY_BYTES
 from icestake.stake.ports import Reading
+from icestake.storage import ack_log
+from icestake.storage.ack_log import Ack
 
 HOSTS = [Address(f"machine{n}", 1) for n in range(6)]
 
@@ -147,3 +148,30 @@ def test_a_log_cut_at_any_byte_keeps_its_whole_entries(tmp_path):
         log.append(whole[log.size :])
         assert [ack for _, ack in ack_log.decode(log.read(0, log.size))] == some_acks(0, 0, 3)
         log.close()
+
+
+def test_a_lost_machines_log_outlives_the_replacement_of_every_other_in_turn(world):
+    world.machines[0].mirror.add(acks := some_acks(0, 0, 50))
+    world.run(10)
+    world.lose(0)
+    for index in (1, 2, 3, 4, 5, 1, 2):
+        world.run(10)
+        world.lose(index)
+        world.start(index)
+    world.run(10)
+    assert sum(list(machine.mirror.logged()) == acks for machine in world.machines.values()) >= 2
+
+
+def test_buddies_that_are_heard_and_store_nothing_are_passed_over(world, monkeypatch):
+    def full(*_):
+        raise OSError("no space")
+
+    for index in (1, 3):
+        monkeypatch.setattr(world.machines[index].mirror, "_log", full)
+    world.machines[2].mirror.add(acks := some_acks(2, 0, 20))
+    world.run(20)
+    assert world.machines[2].released == acks
+
+
+def test_the_first_buddies_are_on_different_machines():
+    assert mirror.candidates([Address(name, port) for name in "abc" for port in (1, 2)], 1, [0, 2])[:2] == [2, 4]

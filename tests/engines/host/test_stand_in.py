@@ -6,8 +6,8 @@ from types import SimpleNamespace
 import numpy as np
 
 from icestake.engines.host import acks
-from icestake.engines.host.ack_log import Ack
 from icestake.stake.ports import Reading, address
+from icestake.storage.ack_log import Ack
 
 
 def test_a_lost_stakes_stand_in_has_the_readings_that_a_surviving_neighbour_acknowledged(monkeypatch, tmp_path):

@@ -10,22 +10,24 @@ from icestake.engines.device import hatch
 from icestake.engines.device.config import Config
 from icestake.errors import UserError
 from icestake.files import sync_folder
-from icestake.stake.ledger.disk import DiskError
-from icestake.storage.csv_file import write_csv
+from icestake.storage.copies import read_file
+from icestake.storage.csv_file import refuse_other_table, write_csv
 from icestake.storage.holdings import held_table
-from icestake.storage.sqlite import read_disk
 
 
 def copy_readings(config: Config, out: Path, ids: Mapping[int, str]) -> int:
-    """All that the disk holds, whether or not the stake runs. The stake is not told."""
+    """All that is sound on the disk, whether or not the stake runs. The stake is not told."""
     try:
         config.disk.stat()
-        readings = read_disk(config.disk)
     except OSError as error:
         raise UserError(f"cannot read the stake's disk {config.disk}: {error.strerror}") from error
-    except DiskError as error:
-        raise UserError(f"cannot read the stake's disk: {error}") from error
+    _, readings, problem = read_file(config.disk)
+    refuse_other_table(out, is_partial=bool(problem))
     write_csv(held_table([(config.told.id, readings)], ids), out)
+    if problem:
+        raise UserError(
+            f"cannot read the stake's disk whole: {problem}. {out} has its {len(readings):,} sound readings"
+        )
     return len(readings)
 
 

@@ -12,7 +12,6 @@ from pathlib import Path
 import pyarrow as pa
 import pyarrow.compute as pc
 
-from icestake.engines.host.ack_log import Ack, encode
 from icestake.engines.host.meanings import Meaning, Meanings, meaning
 from icestake.engines.host.mirror import Mirror, Name
 from icestake.engines.host.network import Network
@@ -23,6 +22,8 @@ from icestake.record.reader import Record
 from icestake.record.writer import SAME_ROWS, RecordWriter, name_of
 from icestake.stake.ledger.disk import DERIVED_ID, reading_id
 from icestake.stake.ports import Reading
+from icestake.storage.ack_log import Ack, encode
+from icestake.storage.copies import LOGS
 from icestake.storage.holdings import MIRRORED, dump_disks
 
 RELEASED_FILE = "released.json"  # how much of the mirror's logs this folder's record holds, at least
@@ -61,7 +62,7 @@ class Acknowledgements:
         clear_owed(disks)
         self._saved, self._saved_s = self._load_released(), time.monotonic()
         self._mirror = network and Mirror(
-            network, disks / "mirror", share.neighbours, self._release, self._restore, dict(self._saved)
+            network, disks / LOGS, share.neighbours, self._release, self._restore, dict(self._saved)
         )
 
     @property

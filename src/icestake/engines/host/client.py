@@ -15,9 +15,9 @@ from pathlib import Path
 from typing import Any
 
 from icestake.errors import CollectFirstError, LaterError, UserError
+from icestake.files import FINISHED_FILE
 
 CONTROL_FILE = "control.json"
-FINISHED_FILE = "finished"
 VERSION = 1
 DATAGRAM_BYTES = 4096
 REPLY_BYTES = 1 << 17

@@ -20,7 +20,6 @@ from pathlib import Path
 from typing import Any, NamedTuple
 
 from icestake.engines.host import client
-from icestake.engines.host.ack_log import Ack
 from icestake.engines.host.acks import Acknowledgements
 from icestake.engines.host.channel import Loop
 from icestake.engines.host.client import Message
@@ -35,6 +34,7 @@ from icestake.engines.host.visitors import Visitors
 from icestake.errors import LaterError, UserError
 from icestake.files import write_whole
 from icestake.stake.ports import Ellipse, Estimate, Reading
+from icestake.storage.ack_log import Ack
 
 _MAX_TICKETS = 10_000
 _READS_AT_ONCE = 64

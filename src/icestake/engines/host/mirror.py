@@ -3,20 +3,23 @@
 A host appends what its stakes acknowledge to a log, and offers that log to two buddies that it can hear. An
 acknowledgement is released, to the record and to clients, once either buddy has synced it. When a host starts a new
 life, whoever holds the logs of its earlier lives offers them back, and their readings return to the stakes' disks.
+While a host is not heard, whoever holds its logs keeps them on other machines in its stead.
 Logs are read a piece at a time, so memory does not grow with them.
 """
 
 import logging
+import math
 import struct
 import time
+from collections import Counter
 from collections.abc import Callable, Iterator, Sequence
 from dataclasses import dataclass
 from pathlib import Path
 
-from icestake.engines.host import ack_log
-from icestake.engines.host.ack_log import Ack, AckLog
 from icestake.engines.host.network import Network
 from icestake.engines.host.packets import BODY_BYTES, Kind
+from icestake.storage import ack_log
+from icestake.storage.ack_log import Ack, AckLog
 
 log = logging.getLogger(__name__)
 
@@ -41,11 +44,19 @@ class _Stream:
 
 
 def candidates(hosts: Sequence[tuple[str, int]], index: int, neighbours: Sequence[int]) -> list[int]:
-    """Possible buddies, best first: on another machine, already a neighbour, near in the list."""
+    """Possible buddies, best first: on another machine, one of each machine, already a neighbour, near in the list."""
     near = {(index + step) % len(hosts) for step in range(-MAX_CANDIDATES, MAX_CANDIDATES + 1)}
     elsewhere = [host for host in range(len(hosts)) if hosts[host][0] != hosts[index][0]]
     pool = elsewhere or sorted((near | set(neighbours)) - {index})
-    return sorted(pool, key=lambda host: (host not in neighbours, abs(host - index), -host))[:MAX_CANDIDATES]
+    ranked, taken, turns = (
+        sorted(pool, key=lambda host: (host not in neighbours, abs(host - index), -host)),
+        Counter[str](),
+        {},
+    )
+    for host in ranked:
+        turns[host] = taken[hosts[host][0]]
+        taken[hosts[host][0]] += 1
+    return sorted(ranked, key=turns.__getitem__)[:MAX_CANDIDATES]
 
 
 class Mirror:
@@ -69,6 +80,8 @@ class Mirror:
         self._streams: dict[tuple[int, Name], _Stream] = {}
         self._owed_replies: set[tuple[int, Name]] = set()
         self._safe: dict[Name, int] = {}  # how much of each of this host's logs another machine is known to hold
+        self._waiting_s: dict[int, float] = {}  # since when each machine has taken nothing that it was offered
+        self._heirs: dict[int, list[int]] = {}  # the candidates for the logs of each host that is not heard
         self._is_failing = False
         for found in self._logs.values():
             if found.host == network.index:
@@ -124,7 +137,10 @@ class Mirror:
             if held.host == self._network.index:
                 for buddy in buddies:
                     self._offer(buddy, name)
-            elif self._is_heard(held.host) and self._is_owed_back(held):
+            elif not self._is_heard(held.host):
+                for heir in self._heirs_of(held.host):
+                    self._offer(heir, name)
+            elif self._is_owed_back(held):
                 self._offer(held.host, name)
 
     def lost_hosts(self) -> set[int]:
@@ -153,14 +169,33 @@ class Mirror:
         return [(held, start) for held, start in own if start < held.size]
 
     def _buddies(self) -> list[int]:
-        """The best candidates that can be heard. While none can, one more is tried from time to time."""
-        heard = [host for host in self._candidates[: self._tried] if self._is_heard(host)]
-        if heard or not (self._unwritten or self._unreleased()):
+        """The best candidates that take copies. While too few do, one more is tried from time to time."""
+        chosen = self._first_keepers(self._candidates[: self._tried], COPIES)
+        if sum(map(self._is_taking, chosen)) == COPIES or not (self._unwritten or self._own.size or self._unreleased()):
             self._widened_s = time.monotonic()
         elif time.monotonic() - self._widened_s > self._silent_s:
             self._widened_s, self._tried = time.monotonic(), self._tried + 1
             self._network.watched.update(self._candidates[: self._tried])
-        return heard[:COPIES]
+        return chosen
+
+    def _heirs_of(self, owner: int) -> list[int]:
+        """All who hold its logs choose alike, so that those spread to a few machines only."""
+        if owner not in self._heirs:
+            self._heirs[owner] = candidates(self._network.hosts, owner, ())
+            self._network.watched.update(set(self._heirs[owner]) - {self._network.index})
+        return self._first_keepers([host for host in self._heirs[owner] if host != self._network.index], COPIES)
+
+    def _first_keepers(self, hosts: Sequence[int], count: int) -> list[int]:
+        """Those that are heard, up to the one with which so many take what they are offered."""
+        chosen: list[int] = []
+        for host in filter(self._is_heard, hosts):
+            if sum(map(self._is_taking, chosen)) < count:
+                chosen.append(host)
+        return chosen
+
+    def _is_taking(self, host: int) -> bool:
+        """A machine with a full disk is heard, and stores nothing."""
+        return time.monotonic() - self._waiting_s.get(host, math.inf) < self._silent_s
 
     def _is_heard(self, host: int) -> bool:
         return self._network.silent_s(host) < self._silent_s
@@ -179,14 +214,16 @@ class Mirror:
                 return  # damaged since it was written
             self._network.send(host, Kind.OFFER, _PLACE.pack(*name, stream.sent) + entries)
             stream.sent += len(entries)
+            self._waiting_s.setdefault(host, now_s)
 
     def _offered(self, host: int, body: bytes) -> None:
         owner, life, start = _PLACE.unpack_from(body)
         name, entries = (owner, life), body[_PLACE.size :]
-        if owner not in (host, self._network.index) or max(ack_log.entry_ends(entries), default=0) != len(entries):
+        if owner >= len(self._network.hosts) or max(ack_log.entry_ends(entries), default=0) != len(entries):
             raise ValueError("malformed offer")
         try:
             held = self._log(name)
+            self._network.watched.update({owner} - {self._network.index})
             if start <= held.size < start + len(entries):
                 entries = entries[held.size - start :]
                 if owner == self._network.index:
@@ -202,6 +239,7 @@ class Mirror:
         stream = self._streams.get((host, (owner, life)))
         if stream and size > stream.held:
             stream.held, stream.moved_s, stream.is_known = size, time.monotonic(), True
+            self._waiting_s.pop(host, None)
         self._safe[owner, life] = max(self._safe.get((owner, life), 0), size)
 
     def _forget(self, host: int) -> None:

@@ -110,6 +110,7 @@ class Network:
             packet = packets.unseal(self._key, self.index, datagram)
             if not packet or packet.sender >= len(self.hosts) or packet.kind not in self.handlers:
                 self._counts["packets_foreign"] += 1
+                self._note_stranger(*source)
             elif self._is_from(packet.sender, *source) and self._note(packet):
                 self._counts["packets_received"] += 1
                 self._counts["bytes_received"] += len(datagram) + _IP_UDP_BYTES
@@ -119,6 +120,16 @@ class Network:
                     self.handlers[packet.kind](packet.sender, packet.body)
                 except (ValueError, struct.error, zlib.error):
                     self._counts["packets_foreign"] += 1
+
+    def _note_stranger(self, ip: str, port: int) -> None:
+        for host, peer in self._peers.items():
+            if ip in peer.ips and port == self.hosts[host].port and not peer.is_suspect:
+                peer.is_suspect = True
+                log.warning(
+                    "host %d (%s) is ignored: its scenario, hosts file, --start-at, --speedup or release differs",
+                    host,
+                    self.hosts[host],
+                )
 
     def _is_from(self, host: int, ip: str, port: int) -> bool:
         peer = self._peer(host)

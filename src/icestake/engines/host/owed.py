@@ -5,8 +5,8 @@ import shutil
 from contextlib import suppress
 from pathlib import Path
 
-from icestake.engines.host import ack_log
 from icestake.stake.ports import Reading
+from icestake.storage import ack_log
 
 _FOLDER = "owed"
 _AT_ONCE_BYTES = 100_000

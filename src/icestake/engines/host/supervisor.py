@@ -17,7 +17,6 @@ from pathlib import Path
 from tqdm import tqdm
 
 from icestake.engines.host import emulator_process, system
-from icestake.engines.host.ack_log import Ack
 from icestake.engines.host.acks import Acknowledgements
 from icestake.engines.host.channel import Channel, Loop
 from icestake.engines.host.console import STDERR
@@ -33,6 +32,7 @@ from icestake.errors import UserError
 from icestake.record.reader import Record
 from icestake.stake.atlas.grid import Chart
 from icestake.stake.ports import Reading
+from icestake.storage.ack_log import Ack
 from icestake.world.schedule import SLOTS, step_start_s
 
 log = logging.getLogger(__name__)

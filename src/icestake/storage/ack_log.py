@@ -7,7 +7,7 @@ from collections.abc import Iterator, Sequence
 from pathlib import Path
 from typing import NamedTuple
 
-from icestake.files import sync_folder, write_at
+from icestake.files import sync_folder, write_at, write_whole
 from icestake.stake.ports import Reading
 
 SUFFIX = ".acks1"  # the digit is the format's version
@@ -16,6 +16,7 @@ _NORMAL_POINT = 255  # in place of that length: what follows is `_SPAN`
 _SPAN = struct.Struct("<Idd")  # count, lead, lag
 _CHUNK_BYTES = 1 << 18
 _CRC = struct.Struct("<I")
+_LONGEST_BYTES = _FIELDS.size + _NORMAL_POINT + _CRC.size
 
 
 class Ack(NamedTuple):
@@ -95,7 +96,29 @@ class AckLog:
         os.close(self._fd)
 
 
+def log_files(folder: Path) -> list[Path]:
+    return sorted(folder.glob(f"[0-9]*{SUFFIX}"))
+
+
 def open_logs(folder: Path) -> Sequence[AckLog]:
     folder.mkdir(exist_ok=True)
     sync_folder(folder.parent)
-    return [AckLog(folder, *map(int, path.stem.split("-"))) for path in sorted(folder.glob(f"*{SUFFIX}"))]
+    return [AckLog(folder, *map(int, path.stem.split("-"))) for path in log_files(folder)]
+
+
+def read_whole(path: Path) -> tuple[bytes, bool]:
+    """A log's whole entries, and whether they end at damage, which has more behind it. Its host may be running."""
+    data = path.read_bytes()
+    end = max(entry_ends(data), default=0)
+    behind = data[end + 1 : end + 3 * _LONGEST_BYTES]
+    has_more = any(any(entry_ends(behind[at:])) for at in range(_LONGEST_BYTES))
+    return data[:end], has_more and path.read_bytes()[end : end + _LONGEST_BYTES] == data[end : end + _LONGEST_BYTES]
+
+
+def copy_logs(source: Path, target: Path) -> None:
+    """Those of which `target` has less."""
+    for path in log_files(source):
+        data, copy = read_whole(path)[0], target / path.name
+        if len(data) > (len(read_whole(copy)[0]) if copy.exists() else 0):
+            target.mkdir(exist_ok=True)
+            write_whole(copy, data)

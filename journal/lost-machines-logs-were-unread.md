@@ -1,0 +1,14 @@
+# A lost machine's readings could be read only at the end
+
+Entry: L3
+
+**Found by** an independent tester (a model), twice: 118 of 139 confirmed readings were in no output while the other hosts ran, or after Ctrl-C.
+
+**Cause.** The mirror's logs were turned into dumps only after the last round, and only for hosts unheard then. No reader knew the logs.
+
+**Fix.** Readers read the logs, and a host with `--data` copies them into its run folder whenever it stops.
+
+**A trap.** If any log stood in for any disk, `check` could never find a loss on several hosts. So for `check` a log adds only what its host's own
+folder never got, or the readings of stakes with no disk. `readings` takes everything.
+
+**Cost.** A run folder holds up to three hosts' logs, with `--data` too. **Tests:** the second and third of `tests/storage/test_copies.py`.

@@ -1,0 +1,11 @@
+# `--out` overwrote the field log
+
+Entry: L21
+
+**Found by** an independent tester (a model), by typing the manual's two commands in one folder.
+
+**Cause.** Any file at the path was replaced.
+
+**Fix.** No command writes into a run's `scenario/`, or over a file that equals one there. A list of readings replaces only an earlier list.
+
+**Test:** `test_it_replaces_no_input_and_no_other_table` in `tests/cli/test_readings.py`.

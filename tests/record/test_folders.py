@@ -1,0 +1,76 @@
+"""Which folders are one run, and what a damaged journal does."""
+
+import json
+
+import pytest
+
+from icestake.errors import UserError
+from icestake.record.folders import refuse_other_runs
+from icestake.record.reader import Record
+from icestake.record.writer import RecordWriter
+from icestake.world import scenario as scenarios
+from icestake.world.run_folder import start_run
+from icestake.world.scenario import load_scenario
+from tests.record.planted import Planted, disc
+from tests.record.test_check import run_check
+
+HOST = {"engine": "processes", "start_at": 5.0, "hosts": 2}
+TABLE = "id,x,y,gps\na,300000,-1100000,1\nb,300040,-1100000,0\n"
+
+
+def load(folder, table=TABLE):
+    (folder / "stakes.csv").write_bytes(table.encode())
+    (folder / "survey.toml").write_text('stakes = "stakes.csv"\ncrs = "EPSG:3413"')
+    return load_scenario(folder / "survey.toml")
+
+
+def test_two_runs_of_one_scenario_are_refused_and_a_copy_is_not(tmp_path):
+    for name in ("monday", "tuesday"):
+        start_run(load(tmp_path), tmp_path / name, {"engine": "processes"})
+        with RecordWriter(tmp_path / name, "host0-0") as writer:
+            writer.estimate(1.0, "a", disc(0))
+    refuse_other_runs([tmp_path / "monday", tmp_path / "monday"])
+    with pytest.raises(UserError, match="two runs of one scenario"):
+        refuse_other_runs([tmp_path / "monday", tmp_path / "tuesday"])
+
+
+def test_hosts_agree_however_their_tables_were_saved(tmp_path):
+    plain, saved = load(tmp_path), load(tmp_path, "\ufeff" + TABLE.replace("\n", "\r\n").replace(",", ";"))
+    assert plain.key == saved.key != load(tmp_path, TABLE.replace("300040", "300041")).key
+    start_run(plain, tmp_path / "0", HOST)
+    start_run(saved, tmp_path / "1", HOST)
+    start_run(saved, tmp_path / "0", HOST, rejoin=True)
+    refuse_other_runs([tmp_path / "0", tmp_path / "1"])
+
+
+def test_a_run_from_before_the_maps_scale_was_derived_goes_on_as_it_began(tmp_path, monkeypatch):
+    with monkeypatch.context() as patch:
+        patch.setattr(scenarios, "_with_map_scale", lambda settings, *_: settings)
+        start_run(load(tmp_path), tmp_path / "run", HOST)
+    now = load(tmp_path)
+    assert start_run(now, tmp_path / "run", HOST, rejoin=True).map_scale == 1 != now.map_scale
+    with pytest.raises(UserError, match="different start_at") as refusal:
+        start_run(now, tmp_path / "run", HOST | {"start_at": 6.0}, rejoin=True)
+    assert (
+        "remove" not in str(refusal.value) and json.loads((tmp_path / "run" / "run.json").read_text())["start_at"] == 5
+    )
+
+
+@pytest.mark.parametrize("entry", [0, 2, 4])
+@pytest.mark.parametrize("offset", [1, 5, 14])
+def test_one_bad_bit_costs_one_entry_and_check_names_the_journal(tmp_path, entry, offset):
+    (run,) = Planted(tmp_path, mute=range(40)).write()
+    writer = RecordWriter(tmp_path / "live", "w")
+    for number in range(5):
+        writer.traffic(1.0, "s0", -1 - number)  # so that no entry ends in zeros
+        writer.commit()
+    (live,) = (tmp_path / "live" / "journal").iterdir()
+    data = bytearray(live.read_bytes())
+    at = 7 + entry * (8 + int.from_bytes(data[7:11], "little")) + offset
+    data[at] ^= 1
+    (run / "journal").mkdir(exist_ok=True)
+    (run / "journal" / live.name).write_bytes(data)
+    for _ in range(2):
+        result = run_check(run)
+        assert (result.exit_code, live.name in result.output) == (2, True)
+    assert len(Record(run).table("traffic")) == 4 and (run / "journal" / f"{live.name}.damaged").exists()
