@@ -39,12 +39,12 @@ def _motion(velocity: complex, growth: float) -> tuple[float, float, float]:
     return vx, vy, math.ceil(growth * _SPEED_GRID) / _SPEED_GRID
 
 
-def _ellipse(lobe: Gaussian, along: float, across: float, least_m: float = 0.0) -> Ellipse:
+def _ellipse(lobe: Gaussian, along: float, across: float, bias_m: float = 0.0, least_m: float = 0.0) -> Ellipse:
     """`along` and `across` are in standard deviations."""
     mean, v, shape = lobe
     skew, angle = cmath.polar(shape)
-    a = max(along * math.sqrt(v + skew), least_m)
-    b = min(max(across * math.sqrt(max(v - skew, 0.0)), least_m), a)
+    a = max(math.hypot(along * math.sqrt(v + skew), bias_m), least_m)
+    b = min(max(math.hypot(across * math.sqrt(max(v - skew, 0.0)), bias_m), least_m), a)
     return _new(Ellipse, (_snap(mean.real), _snap(mean.imag), _snap(a), _snap(b), _snap(angle / 2)))
 
 
@@ -179,7 +179,8 @@ class Publisher:
 
     def _lobe(self, lobe: Gaussian, freedom: float, least_m: float = 0.0) -> Ellipse:
         radius = slack.radius(freedom)
-        return _ellipse(lobe, radius, radius, max(self._bias_m + slack.BESIDE_BIAS * lobe.major_m, least_m))
+        least_m = max(self._bias_m + slack.BESIDE_BIAS * lobe.major_m, least_m)
+        return _ellipse(lobe, radius, radius, self._bias_m, least_m)
 
     def _wide_region(self, now_s: float) -> tuple[Ellipse, ...]:
         """The smallest of what the anchors, the neighbours and the road to the nearest GPS stake each allow."""

@@ -1,8 +1,8 @@
 """From a covariance to a region. The slack depends on the evidence, and never on what teams can use.
 
 An exact 95% ellipse spans 2.45 standard deviations. But neighbours share their error, and would leave such ellipses
-together. The smaller the survey, the larger the share of it that one such district is. As with a protection level in
-aviation, a region holds the worse of two cases: a rare error with sound evidence, and a common one beside a bias.
+together. The smaller the survey, the larger the share of it that one such district is. So a region holds a rare
+error and such a bias in quadrature, and at least a common error beside the whole bias.
 """
 
 import math
