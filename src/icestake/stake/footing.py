@@ -21,10 +21,13 @@ from icestake.stake.radio.neighbours import CHECKED, MODES, RANGE, WIDTH, Neighb
 from icestake.stake.radio.outbox import Outbox
 
 FOOTHOLDS = 3  # checked links that it takes to fix a place, and broken ones to show a move
-WARNINGS, WARNING_ROUNDS = 2, 6  # peers over sound links that must warn a stake, and for how long each does
+WARNING_ROUNDS = 6  # for which a stake warns its peers
+COMPANIONS = 2  # sound links that show a moved stake to be one of a group
+RIM_SIGNS, RIM_ROUNDS = 2, 6  # lost links beside a broken one mark a rim, if its peer owns to nothing in this time
 WARNING_HOPS = 2  # each reaches deeper into a group, and restarts another ring of stakes outside it
 WARY_ROUNDS = 60  # after a restart, old readings may come back from the neighbours' disks for this long
 SILENT_ROUNDS, OPEN_ROUNDS = 12, 25  # a peer that has missed a heartbeat is silent. A vote lapses after this long
+OVERDUE = 0.4  # of the time that makes a peer absent: no heartbeat is this late
 FRESH_ROUNDS = 4  # another stake's reading arrives within this time, unless it is an old one coming back
 STRANGER_MISS = 0.12  # of the radio's range: few NLOS paths put a new peer this far from where it says it is
 
@@ -57,18 +60,21 @@ class Footing:
         self._neighbours, self._frame, self._choice, self._model = neighbours, frame, choice, model
         self._restarted_s = restarted_s  # None while all stored links are trusted
         self._last, self._home = last, last.left if last else None
-        self._outbox, self._warns = outbox, bool(last and last.hops)
-        if last and last.hops:
+        self._outbox, self._warns = outbox, last is not None
+        if last:
             outbox.post(wire.MOVED, None, bytes((last.hops,)), eager=3)
         self._warned: dict[Peer, int] = {}  # by these peers in the open vote, with the hops that each asks for
         self._sound: set[Peer] = set()  # links that results have shown to hold, in the open vote
+        self._excused: set[Peer] = set()  # broken links that fit the peer's new place
+        self._silent = 0  # peers, as of the last review
+        self._unchecked = False  # there are signs of a move that the links have not been checked for
         self._checked: set[Peer] = set()
         self._withheld: list[Peer] = []
         self._broken_m: dict[Peer, tuple[float, float]] = {}  # the open vote: these links' new ranges, and the change
         self._strangers: dict[Peer, _Meeting] = {}  # peers that have yet to say where they are
         self._acquaintances: set[Peer] = set()  # those with a say in it
         self._misplaced: set[Peer] = set()  # new peers whose beliefs are not heard until they begin a new life
-        self._opened_s, self._opened, self._doubted = 0.0, 0, math.inf
+        self._opened_s, self._opened, self._broke, self._doubted = 0.0, 0, 0, math.inf
         self._former_m: dict[Peer, float] = {}  # these links' ranges before they all jumped alike ...
         self._jumped_s = -math.inf  # ... at this time
         self._era = choice.era  # of the mesh that the meetings are in
@@ -107,12 +113,16 @@ class Footing:
 
     def hear_warning(self, peer: Peer, body: bytes) -> None:
         """Inside a group that was moved whole, no link breaks. Only its rim can tell the stakes there."""
+        self._frame.doubt_silence()
         if any(body[:1]) and peer.link and self._neighbours.round > OPEN_ROUNDS:
             self._open_vote(self._neighbours.heard_s)
             self._warned[peer] = min(body[0], WARNING_HOPS)
 
-    def review(self) -> None:
-        """Call it when the links are up to date, and before anything is derived from them."""
+    def review(self) -> bool:
+        """Call it when the links are up to date, and before anything is derived from them.
+
+        Returns whether they should all be checked. Most links across the rim of a move fall silent, and few break.
+        """
         if self._restarted_s is not None:
             self._withhold_links(self._restarted_s)
         if self._warns and self._neighbours.round > WARNING_ROUNDS:
@@ -120,8 +130,23 @@ class Footing:
             self._outbox.withdraw(wire.MOVED, None)
         table = self._neighbours.table
         outvoted = len(self._broken_m) < FOOTHOLDS <= len(self._acquaintances) - len(self._broken_m)
-        for peer in self._misplaced.union(self._broken_m if outvoted else ()):  # the fault is then at the other end
+        blamed = self._broken_m.keys() - self._strangers.keys() if outvoted else ()  # a new life is heard once
+        for peer in self._misplaced.union(blamed):
             table[peer.slot, MODES] = 0.0
+        neighbours = self._neighbours
+        missed = [neighbours.missed_s(peer) / neighbours.absent_s for peer in neighbours.peers.values()]
+        silent = sum(OVERDUE < share <= 1.0 for share in missed)
+        is_due = self._unchecked or silent > max(self._silent, RIM_SIGNS - 1)
+        self._silent, self._unchecked = silent, False
+        return is_due
+
+    def _is_silent(self, peer: Peer) -> bool:
+        return self._neighbours.missed_s(peer) > SILENT_ROUNDS * self._model.round_s
+
+    def _break(self, peer: Peer, range_m: float, change_m: float) -> None:
+        """The first change stands, for a radio's fault may end in a vote."""
+        if peer not in self._broken_m:
+            self._broken_m[peer], self._broke, self._unchecked = (range_m, change_m), self._neighbours.round, True
 
     def move(self) -> Move | None:
         """Whether the stake has been moved. Call it at the start of a wake."""
@@ -130,7 +155,7 @@ class Footing:
         if not self._is_open:
             return None
         self._meet_strangers()
-        if self._neighbours.round <= self._opened + OPEN_ROUNDS:
+        if self._neighbours.round <= max(self._opened, self._broke) + OPEN_ROUNDS:
             return self._count_votes()
         self._broken_m, self._strangers, self._misplaced, self._warned = {}, {}, set(), {}
         return None
@@ -161,7 +186,7 @@ class Footing:
         held_s = min(self._neighbours.table[peer.slot, CHECKED], link.at_s if link.disputed else math.inf)
         if abs(change_m) > self._noise_m + 2 * self._model.bound_m_per_s * (now_s - held_s):
             self._open_vote(now_s)
-            self._broken_m.setdefault(peer, (range_m, change_m))  # the first, for a radio's fault may end in a vote
+            self._break(peer, range_m, change_m)
         elif abs(change_m) < self._noise_m:
             if peer in self._broken_m and link.disputed:  # it is back on its old trend
                 self._misplaced.discard(peer)
@@ -176,6 +201,7 @@ class Footing:
             self._opened_s, self._opened, self._doubted = now_s, self._neighbours.round, math.inf
             self._home = self._choice.modes[0].world if self._choice.held else self._home
             self._sound.clear()
+            self._excused.clear()
             self._acquaintances = {peer for peer in self._neighbours.present(now_s) if peer.link}
 
     def _meet_strangers(self) -> None:
@@ -191,20 +217,17 @@ class Footing:
                 if misfits and not was_at:
                     self._misplaced.add(peer)
                 if misfits or (was_at and abs(place - was_at) > slack_m):
-                    self._broken_m.setdefault(peer, (row[RANGE], miss_m))
+                    self._break(peer, peer.slant_m, miss_m)
+                if not misfits:
+                    self._excused.add(peer)
 
     def _count_votes(self) -> Move | None:
         """Broken links decide, or silence: of most old peers if a link is broken, or else of all of them."""
         neighbours, broken = self._neighbours, self._broken_m
-        silent = sum(
-            neighbours.missed_s(peer) > SILENT_ROUNDS * self._model.round_s
-            for peer in self._acquaintances - broken.keys()
-        )
+        silent = sum(map(self._is_silent, self._acquaintances - broken.keys()))
         holding = len(self._acquaintances) - silent - len(broken)
-        warnings = sorted(hops for peer, hops in self._warned.items() if peer not in broken)
-        needed = 1 if silent >= FOOTHOLDS else WARNINGS  # at a rim, the outer peers may have gone out of range
-        if len(warnings) >= needed:  # hops only fall, or one move would restart a whole survey that has silent stakes
-            return Move(self._opened_s, False, warnings[-needed] - 1, self._home)
+        if warnings := [hops for peer, hops in self._warned.items() if peer not in broken]:
+            return Move(self._opened_s, False, max(warnings) - 1, self._home)  # hops fall, or it would never end
         if len(broken) >= FOOTHOLDS or len(broken) > max(holding, 1):
             ranges_m, changes_m = zip(*broken.values(), strict=True)
             is_stuck = 2 * max(map(ranges_m.count, ranges_m)) > len(ranges_m)  # two alike may be chance
@@ -217,13 +240,32 @@ class Footing:
             ripe = neighbours.round >= self._opened + FRESH_ROUNDS
             is_confirmed = any(peer.link and not peer.link.disputed for peer in broken)  # one result may be wild
             if not (ripe and silent >= FOOTHOLDS and (silent > 2 * holding if is_confirmed else not holding)):
-                return None
+                return self._at_rim()
         self._doubted = min(self._doubted, neighbours.round)
         if len(broken) + silent > holding:
-            return Move(self._opened_s, True, WARNING_HOPS * (len(self._sound - broken.keys()) >= WARNINGS), self._home)
+            return Move(
+                self._opened_s, True, WARNING_HOPS * (len(self._sound - broken.keys()) >= COMPANIONS), self._home
+            )
         if 3 * len(broken) >= holding and neighbours.round >= self._doubted + FRESH_ROUNDS:
             return Move(self._opened_s, False, WARNING_HOPS, self._home)
-        return None
+        return self._at_rim()
+
+    def _at_rim(self) -> Move | None:
+        """One end of a broken link has moved. If the other end does not own to it, both must begin again."""
+        neighbours, broken = self._neighbours, self._broken_m
+        sure_m = STRANGER_MISS * self._model.range_m  # a peer that doubts its radio is wider
+        changes_m = [
+            change_m
+            for peer, (range_m, change_m) in broken.items()
+            if abs(change_m) > 2 * self._noise_m and peer not in self._excused and peer not in self._strangers
+            if peer.link and peer.link.results > 1 and abs(peer.slant_m - range_m) < self._noise_m
+            if neighbours.table[peer.slot, WIDTH] < sure_m
+        ]
+        if not changes_m or neighbours.round < self._broke + RIM_ROUNDS:
+            return None
+        lost = sum(self._is_silent(peer) and peer.tries > 1 for peer in self._acquaintances - broken.keys())
+        is_rim = lost >= RIM_SIGNS or max(changes_m) - min(changes_m) > 2 * self._noise_m  # radios err alike
+        return Move(self._opened_s, False, WARNING_HOPS, self._home) if is_rim else None
 
     def _withhold_links(self, restarted_s: float) -> None:
         """A link without a range in the table passes on no belief, baseline or pose. The patch still has it."""

@@ -165,7 +165,8 @@ class Life:
     def _think(self, now_s: float) -> tuple[list[bytes], Estimate]:
         """Updates the belief. Returns the frames to send, and the estimate."""
         neighbours = self.neighbours
-        self.footing.review()
+        if self.footing.review():
+            self._ranger.stir(now_s)
         self._framer.spacing = neighbours.review_spacing()
         self.belief.errors.radio_jump_m = self.footing.radio_jump_m(now_s)
         self.belief.update(now_s, self.anchors.update(now_s))

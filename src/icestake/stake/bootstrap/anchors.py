@@ -14,7 +14,7 @@ from icestake.stake.core import particles
 from icestake.stake.core.arrays import Floats
 from icestake.stake.core.gaussian import Gaussian
 from icestake.stake.core.particles import Cloud, as_gaussian, new_clouds
-from icestake.stake.gnss.beacons import FIX_ERROR, Beacons
+from icestake.stake.gnss.beacons import FIX_ERROR, PATH, Beacons
 from icestake.stake.gnss.kriging import fix_at
 from icestake.stake.gnss.receiver import Receiver
 from icestake.stake.gnss.station import Station
@@ -27,6 +27,7 @@ RESURVEY_M = 2.5  # patches are rebuilt when the ice has moved this far, at most
 RESECT_ROUNDS = 8
 FIRM_ROUNDS, FIRM_M = 60, 0.3  # without news, a firm image stands for this long, or until the ice has moved this far
 ALIKE = 0.09  # of the radio's range: images this near are one place, whichever hand is right
+FLAT_TRUST = 0.3  # of the log-odds of a hand, if the patch is flat
 CHECKED, CHECK_ROUNDS = 4, 10  # anchors that can outvote a wrong one, and how long a stake waits for more
 
 
@@ -67,6 +68,14 @@ class Anchors:
     def disputed(self) -> bool:
         """A lone baseline fits neither hand of the pose. One of them is wrong, and nothing shows which."""
         return self.count == 1 and self.neck.pose is not None and not self.images
+
+    @property
+    def stretch_m2(self) -> float:
+        """What radios that all read long may add up to, on the road from the nearest GPS stake that is believed."""
+        if not (stretch := self.frame.stretch):
+            return 0.0
+        slots = [each.slot for each in self.beacons.held.values() if not each.verdict.excluded]
+        return (stretch * min(self.beacons.table[slots, PATH].tolist(), default=0.0)) ** 2
 
     def take_fixes(self, fixes: Sequence[Fix], now_s: float) -> None:
         self.station.take_fixes(fixes, now_s, self.baselines.to_fellows(now_s), alone=not self._neighbours.peers)
@@ -115,6 +124,7 @@ class Anchors:
         if patch:
             me = complex(patch.points[0])
             log_odds, self.count = self._resect(self.baselines.own, me, own_error, now_s, self.clouds)
+            log_odds *= FLAT_TRUST if self.frame.band_m else 1.0
         if self.count > 1:
             self._first_resected = min(self._first_resected, self._resected)
         self.neck.update(now_s, has_gps or len(hands_left(log_odds)) > 1, self.speed_m_per_s)
@@ -176,6 +186,7 @@ class Anchors:
 
     def _along_arc(self, image: Gaussian) -> Gaussian:
         """A long image is really an arc around the nearest GPS stake, so it must be wider than its tangent."""
+        image = image._replace(v=image.v + self.stretch_m2)
         if image.v < 4.0:
             return image
         sag_m = 1.5 * image.major_m**2 / (self.beacons.nearest_m + 1.0)

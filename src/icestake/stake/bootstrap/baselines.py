@@ -139,7 +139,8 @@ class Baselines:
         rows = rows[slots]
         places = rows[:, PX] + 1j * rows[:, PY] - place
         sheared_m = SHEAR * self._model.bound_m_per_s * (now_s - rows[:, SURVEYED]) * np.minimum(abs(places) / 500, 1)
-        covariances = np.r_[v, rows[:, V] + sheared_m**2], np.r_[b, rows[:, BX] + 1j * rows[:, BY]]
+        unsure_m2 = sheared_m**2 + (self._frame.stretch * abs(places)) ** 2
+        covariances = np.r_[v, rows[:, V] + unsure_m2], np.r_[b, rows[:, BX] + 1j * rows[:, BY]]
         return Fellows(slots, Figure(np.r_[0j, places], *covariances), v if patch else None)
 
     def offered_by(self, peer: Peer) -> Floats:
@@ -194,6 +195,7 @@ class Baselines:
             else:
                 around = self._offers[slot], frame.peer_ids, frame.links, neighbours.table
                 derive(self._beacons.table[slot], *around, *frame.patch, self._model.range_m, frame.built_s, edge, own)
+                own[V] += frame.excess_m**2 * (0 < own[ROAD] < math.inf)  # for the stakes beyond such radios
                 if self._may_host(slot):
                     self._host(beacon, complex(frame.patch.points[0]))
             if own[ROAD] == math.inf:

@@ -12,6 +12,7 @@ from icestake.stake.bootstrap.patch import (
     Patch,
     align,
     build_patch,
+    flat_band_m,
     is_narrow,
     moved_into,
     pack_patch,
@@ -21,7 +22,7 @@ from icestake.stake.bootstrap.roads import edgeness
 from icestake.stake.core.gaussian import Gaussian
 from icestake.stake.model import Model
 from icestake.stake.radio import wire
-from icestake.stake.radio.neighbours import MAX_PEERS, MUTUAL, NLOS, Neighbours, Peer, tag_of
+from icestake.stake.radio.neighbours import MAX_PEERS, MODES, MUTUAL, NLOS, Neighbours, Peer, tag_of
 from icestake.stake.radio.outbox import Outbox
 
 FRAME_IDS = 64
@@ -33,6 +34,7 @@ SHIFTED_M, GONE_ROUNDS = 4.0, 12  # a peer whose other links jump this far, and 
 CROWD_SWAPS = 4  # links that a list may gain or lose in a crowd without a new patch
 SMALL_SWAPS, SMALL_M = 2, 2.0  # such changes in a peer's list mean little to a stake whose anchors are firm ...
 PATIENT_ROUNDS = 120  # ... so they wait until its patch is this old, or up to thrice: a storm puts all patches in step
+STRETCHED = 0.75  # a hop is two thirds of the range, and the sum of the excesses is two deviations
 EXPIRY_ROUNDS = 40  # how often a stake looks for links that have left its list by age alone
 _LIST_HEAD = struct.Struct("<HH")
 
@@ -47,6 +49,8 @@ class LocalFrame:
         self.patch: Patch | None = None
         self.built_s = 0.0
         self.narrow = False  # the patch is much longer than wide: the stakes here are in a strip, however dense
+        self.band_m = 0.0  # see `flat_band_m`
+        self.excess_m = 0.0  # see `Built`
         self.footed = True  # the patch does not rest on stored links that have yet to be checked
         self._refooted = False
         self.edge = 0.0  # see `edgeness`
@@ -73,6 +77,11 @@ class LocalFrame:
     def aligned(self) -> int:
         """The peers whose frames map into this one."""
         return int(np.count_nonzero(self.links[:, NOISE]))
+
+    @property
+    def stretch(self) -> float:
+        """The standard deviation of the error in a distance around here, as its share, if the radios read long."""
+        return STRETCHED * abs(self.excess_m) / self._model.range_m
 
     def take_lists(self, peer: Peer, data: bytes) -> None:
         while len(data) >= _LIST_HEAD.size:
@@ -119,6 +128,10 @@ class LocalFrame:
             peers = self._neighbours.peers.values()
             self._shifted |= {peer: peer.heard_s for peer in peers if tag_of(peer.address) in tags}
 
+    def doubt_silence(self) -> None:
+        """A peer has been moved, so any that stays silent may be out of earshot for the same reason."""
+        self._shifted |= {peer: peer.heard_s for peer in self._neighbours.peers.values()}
+
     def _review_shifts(self, now_s: float) -> None:
         """The old range to a peer that was carried out of earshot would fold every patch that has it elsewhere."""
         peers, since_s = self._neighbours.peers, now_s - GONE_ROUNDS * self._model.round_s
@@ -129,6 +142,9 @@ class LocalFrame:
         if gone != self._gone:
             self._gone, self._neighbours.links_changed = gone, True
             self._lists = {owner: body for owner, body in self._lists.items() if owner not in gone}
+            self._unaligned.update(peer for peer in peers.values() if peer.patch)
+            for peer in (peer for peer in peers.values() if tag_of(peer.address) in gone):
+                self._neighbours.table[peer.slot, MODES] = 0.0
 
     def _has_own_word(self, owner: int) -> bool:
         return owner in self._listed and owner in self._lists
@@ -183,6 +199,7 @@ class LocalFrame:
             return rebuilt or refooted
         for peer in self._unaligned:
             align(*self.patch_of(peer), *self.patch, self.links[peer.slot])
+            self.links[peer.slot, NOISE] *= tag_of(peer.address) not in self._gone
         self._unaligned.clear()
         return True
 
@@ -243,6 +260,7 @@ class LocalFrame:
         built = build_patch(self.joined_lists(), neighbours.sparse, self._complete, model)
         self._outposts.clear()
         self.narrow = is_narrow(built[0].points, model.range_m) if built else self.narrow
+        self.band_m = flat_band_m(built[0].points, model.link_sigma_m) if built else self.band_m
         links = sum(len(body) // 4 - 1 for body in lists.values()) / max(len(lists), 1)
         self.thin, self.full = links < THIN_LINKS and not self.narrow, links >= FULL_LINKS and not self.narrow
         if built is None:
@@ -252,7 +270,7 @@ class LocalFrame:
                 self._outbox.withdraw(wire.PATCH, None)
             return lost
         nlos, former_id = self._nlos, self.id
-        whole, sent, self._nlos = built
+        whole, sent, self._nlos, self.excess_m = built
         for peer in neighbours.peers.values() if self._nlos != nlos else ():
             self._mark_nlos(peer)
         link = np.zeros(LINK_FIELDS, np.complex128)

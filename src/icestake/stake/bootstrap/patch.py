@@ -1,6 +1,7 @@
 """Local frames: building and sending a stake's own patch, and laying its peers' patches over it."""
 
 import math
+from functools import partial
 from typing import NamedTuple
 
 import numpy as np
@@ -23,6 +24,10 @@ _VARIANCE_STEP = 1.6
 MAX_VARIANCE_M2 = _LEAST_VARIANCE_M2 * _VARIANCE_STEP**15
 LINE_M, LINE_SHARE = 2.5, 0.14  # points this near a line may be a straight row that both patches buckled alike
 NARROW, ELONGATED = 0.38, 0.55  # a strip's standard deviation across, in radio ranges and over that along it
+# An excess on all links is tried at this chi-square, and this far beyond the data sheet's. It stands if it saves this
+# much chi-square, and leaves this share.
+EXCESS_HINT, EXCESS_SIGMAS, EXCESS_GAIN, EXCESS_SHARE = 12.0, 4.0, 25.0, 0.8
+FLAT_SIGMAS = 4.0  # of a link
 MIRROR_GAP = 60.0  # by this much chi-square the other reflection must fit worse
 LINE_TURN, PAIR_TURN = 3.7, 5.5  # measured: a line's points err together, so it turns this much more than they suggest
 LINE_MISFIT = 6.0  # chi-square for each degree of freedom
@@ -66,10 +71,17 @@ def pack_patch(patch: Patch, model: Model) -> bytes:
     return bytes(out)
 
 
-def build_patch(lists: bytes, sparse: bool, complete: bool, model: Model) -> tuple[Patch, Patch, list[int]] | None:
-    """From range lists: the trusted points, the stake itself first, those of them that are worth sending, and
-    the tags of the peers whose path looks NLOS. Only `complete` lists show that two stakes are far apart."""
-    tags, points, variances, ring, dropped = solve_patch(
+class Built(NamedTuple):
+    whole: Patch  # the trusted points, the stake itself first
+    sent: Patch  # those of them that are worth sending
+    nlos: list[int]  # the tags of the peers whose path looks NLOS
+    excess_m: float  # by which all ranges here read long, if they plainly do. The points are without it
+
+
+def build_patch(lists: bytes, sparse: bool, complete: bool, model: Model) -> Built | None:
+    """From range lists. Only `complete` ones show that two stakes are far apart."""
+    solve = partial(
+        solve_patch,
         np.frombuffer(lists, np.uint16),
         model.range_unit_m,
         36 if sparse else 24,
@@ -80,6 +92,12 @@ def build_patch(lists: bytes, sparse: bool, complete: bool, model: Model) -> tup
         model.nlos_share,
         model.nlos_mean_m,
     )
+    solved, excess_m = solve(0.0), 0.0
+    cost, left_m, precision = solved[5:]
+    is_hinted = left_m**2 * precision > EXCESS_HINT and abs(left_m) > EXCESS_SIGMAS * model.sheet.ranging.offset_sigma_m
+    if is_hinted and (shortened := solve(left_m))[5] < min(cost - EXCESS_GAIN, EXCESS_SHARE * cost):
+        solved, excess_m = shortened, left_m
+    tags, points, variances, ring, dropped = solved[:5]
     values = variances.tolist()
     trusted = [i for i, variance in enumerate(values) if variance < MAX_VARIANCE_M2]
     if len(trusted) < 4 or trusted[0] != 0:
@@ -89,7 +107,7 @@ def build_patch(lists: bytes, sparse: bool, complete: bool, model: Model) -> tup
         sent += sorted(trusted[len(sent) :], key=values.__getitem__)[: max(SPARSE_POINTS - len(sent), 0)]
     points = points - points[0]
     whole, part = (Patch(tags[rows], points[rows], variances[rows]) for rows in (trusted, sent))
-    return whole, part, [int(tags[i]) for i in range(ring) if dropped >> i & 1]
+    return Built(whole, part, [int(tags[i]) for i in range(ring) if dropped >> i & 1], excess_m)
 
 
 @inner
@@ -195,6 +213,18 @@ def is_narrow(points: Points, radio_m: float) -> bool:
     for point in points:
         centre += point * (1.0 / len(points))
     return _extent(points, np.ones(len(points)), centre, NARROW * radio_m, ELONGATED)[2]
+
+
+def flat_band_m(points: Points, sigma_m: float) -> float:
+    """The width of the points' band, if changing sides in it would alter ranges by little more than noise; else 0.
+
+    Such a patch is often twisted, by far more than its variances show.
+    """
+    arms = points - points.mean()
+    square_m2 = float(np.mean(np.abs(arms) ** 2))
+    across_m2 = max(square_m2 - float(abs(np.mean(arms**2))), 0.0) / 2
+    change_m = 2 * across_m2 / math.sqrt(2 * square_m2 + 1e-9)  # of a range of the usual length
+    return 2 * math.sqrt(across_m2) if change_m < FLAT_SIGMAS * sigma_m else 0.0
 
 
 def moved_into(patch: Patch, link: Points) -> Patch:

@@ -18,6 +18,7 @@ MOST_SUSPECTS = 4
 MOST_RADIOS = 6  # corrections of a radio's error, in one patch
 NLOS_LOG = -4.0  # the prior term that the links' log-odds leave out, as they all share it
 MOST_DOUBT_M2 = 20.0  # a point that is given up on leaves its peers with what they last heard of it
+DROPPED_CHI2 = 10.0  # what it costs to blame a link, and twice that for a radio
 TEMPER = 0.7  # of the log-odds between suspects, which come from a linear picture
 LAYOUT_SIGMA = 0.2  # of the radio's range: how far the first layout is trusted where the ranges leave play
 
@@ -165,6 +166,26 @@ def _likeliest_radio(z: Points, step: Floats, cov: Floats, ranges: Floats, weigh
 
 
 @inner
+def _common_excess(z: Points, ranges: Floats, weights: Floats, normal: Floats, soft_m: float) -> tuple[float, float]:
+    """The length that all the links seem to have too much, and its precision. The layout can stretch, so it shows only
+    in short links beside long ones."""
+    pulls, surplus, stiffness = np.zeros(2 * len(z)), 0.0, 1e-9
+    for i in range(len(z)):
+        for j in range(i):
+            residual, u = ranges[i, j] - length(z[i] - z[j]), unit(z[i] - z[j])
+            weight = weights[i, j] * min(1.0, soft_m / (abs(residual) + 1e-9))
+            surplus, stiffness = surplus + weight * residual, stiffness + weight
+            for p, axis in ((0, u.real), (1, u.imag)):
+                pulls[2 * i + p] += weight * axis
+                pulls[2 * j + p] -= weight * axis
+    moves = pulls.copy()
+    substitute(normal, moves)
+    for p in range(len(pulls)):
+        stiffness -= pulls[p] * moves[p]
+    return surplus / max(stiffness, 1e-9), stiffness
+
+
+@inner
 def _snoop(
     z: Points, step: Floats, cov: Floats, ranges: Floats, weights: Floats, mean_m: float, doubt: Floats
 ) -> tuple[int, int, int]:
@@ -278,11 +299,19 @@ def solve_patch(
     sigma_m: float,
     nlos_share: float,
     nlos_mean_m: float,
-) -> tuple[Ints, Points, Floats, int, int]:
+    excess_m: float,
+) -> tuple[Ints, Points, Floats, int, int, float, float, float]:
     """Returns tags, points and their variances (infinite if not to be trusted), the size of the inner ring, and a bit
-    for each of its stakes whose link to the first was dropped, or whose radio is faulty."""
+    for each of its stakes whose link to the first was dropped, or whose radio is faulty.
+
+    `excess_m` is taken off every range. Also returns a chi-square that counts what was dropped, and what
+    `_common_excess` shows to be left.
+    """
     tags, ranges, listed, ring = gather(words, unit_m, most, least_links)
     n, play = len(tags), (LAYOUT_SIGMA * radio_m) ** -2
+    for i in range(n):
+        for j in range(n):
+            ranges[i, j] = max(ranges[i, j] - excess_m, 0.01) if ranges[i, j] > 0 else 0.0
     z, weights, strangers = first_layout(ranges), np.zeros((n, n)), strangers_of(ranges, listed, full_list)
     links = 0
     for i in range(n):
@@ -290,9 +319,12 @@ def solve_patch(
             weights[i, j] = sigma_m**-2 if ranges[i, j] > 0 else 0.0
             links += ranges[i, j] > 0 and j < i
     band_m, near_m = 2.0 * sigma_m + 0.03 * radio_m, EARSHOT * radio_m
-    _converge(z, ranges, weights, 3.0 * sigma_m, play)
+    normal, step = _converge(z, ranges, weights, 3.0 * sigma_m, play)
     if settle_flips(z, weights, strangers, band_m, near_m)[1]:
-        _converge(z, ranges, weights, 3.0 * sigma_m, play)
+        normal, step = _converge(z, ranges, weights, 3.0 * sigma_m, play)
+    settled = z.copy()
+    _take(settled, step)
+    left_m, precision = _common_excess(settled, ranges, weights, normal, 3.0 * sigma_m)
     weights, step, cov, doubt, too_long, too_short, radios = _screen(z, ranges, weights, play, nlos_mean_m)
     _allow_for_hidden_paths(z, cov, weights, sigma_m, nlos_share, nlos_mean_m)
     _take(z, step)
@@ -307,11 +339,12 @@ def solve_patch(
     spare = max(links - too_long - too_short - (2 * n - 3), 0)
     folded = moved or not misfit < 1e6 or too_short > 1 or too_long > 3 + (0.12 + nlos_share) * links
     worse = max((misfit + 4.0) / (spare + 4.0), 1.0)  # hardware that is worse than its data sheet
-    dropped = 0
+    dropped, cost = 0, misfit + DROPPED_CHI2 * (too_long + too_short)
     for i in range(n):
+        cost += 2 * DROPPED_CHI2 * (radios >> i & 1)
         dropped |= (0 < i < ring and (weights[0, i] == 0 or radios >> i & 1 > 0)) << i
         held = 0
         for j in range(n):
             held += weights[i, j] > 0
         variance[i] = math.inf if folded or (doubtful | radios) >> i & 1 or held < 2 else variance[i] * worse
-    return tags, z, variance, ring, dropped
+    return tags, z, variance, ring, dropped, cost, left_m, precision

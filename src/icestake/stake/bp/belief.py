@@ -161,7 +161,7 @@ class Belief:
             return False
         if stands and not doubt and errors.stands(mode, misfit):
             return True
-        former, unseen = mode.world, self._unseen_m2 + doubt + curved_m2 + choice.flip_m2
+        former, unseen = mode.world, self._unseen_m2 + doubt + curved_m2 + choice.rival_m2
         errors.assess(mode, Gaussian(position, v, b), max(self.misfit, 0.5 * misfit), self._anchors_misfit, unseen)
         if "alignment" in self._without:
             mode.world = Gaussian(position, mode.local_m2, 0.0j)

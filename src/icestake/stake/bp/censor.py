@@ -79,7 +79,7 @@ class Censor:
             pack_cloud(mode.rows[NOW], model.origin, model.position_unit_m, self._address + now, self._packed[i])
         rank = -AWAITED if belief.choice.awaited else -AHEAD if belief.choice.age > ESTABLISHED_ROUNDS else 0.0
         # Peers would heed a wider stake less than it heeds them, and a wrong side would then drive the mesh along.
-        width_m = math.sqrt(max(max(mode.width_m for mode in modes) ** 2 - belief.choice.flip_m2, 0.0))
+        width_m = math.sqrt(max(max(mode.width_m for mode in modes) ** 2 - belief.choice.rival_m2, 0.0))
         flags = CONFIRMED * belief.choice.confirmed | belief.flags
         head = bytes(
             (

@@ -5,6 +5,7 @@ import math
 from icestake.stake.bootstrap.anchors import Anchors
 from icestake.stake.bp.claims import Claims
 from icestake.stake.bp.datum import Datum
+from icestake.stake.bp.flip import DEVIATIONS
 from icestake.stake.bp.meshes import Meshes, Saved
 from icestake.stake.bp.messages import MAX_HEARSAY, Messages
 from icestake.stake.bp.mode import NOW, TOLD, Mode
@@ -55,7 +56,8 @@ class Choice:
         self._doubled = math.inf  # the round since which the anchors have left two images
         self._multiplied = (0, 0)  # the round, and the count of beliefs heard by then
         self._shift = new_clouds()
-        self.flip_m2 = 0.0  # what a lone mode must allow for its own reflection
+        self.rival_m2 = 0.0  # what a lone mode must allow for its own reflection, or for ...
+        self._overruled: Gaussian | None = None  # ... an image that its peers deny
         self.links = 0  # that held a mode in its last step
 
     @property
@@ -101,11 +103,17 @@ class Choice:
         is_due = new_images or self._neighbours.every(REVIEW_ROUNDS)
         if is_due or not self.confirmed:
             self._review(new_images)
-        if is_due or self.age < WOVEN_ROUNDS:
+        if is_due or self.age < WOVEN_ROUNDS or self._overruled:
             lone = len(self.modes) == 1 and self._anchors.receiver is None
-            self.flip_m2 = max(self._messages.flip_m2(self.modes[0]), self._anchors.twin_m2) if lone else 0.0
+            self.rival_m2 = self._rival_m2(self.modes[0]) if lone else 0.0
         self.once_two_sided |= self._anchors.behind_neck or (self.confirmed and self._two_sided_rounds >= LONG_ROUNDS)
         self._two_sided_rounds = 0 if self.confirmed else self._two_sided_rounds + (len(self.modes) > 1)
+
+    def _rival_m2(self, mode: Mode) -> float:
+        """Peers may overrule an image, but they may be wrong together. So the region holds both."""
+        image = self._overruled
+        image_m2 = (abs(image.mean - mode.world.mean) / DEVIATIONS) ** 2 + image.v if image else 0.0
+        return max(self._messages.flip_m2(mode), self._anchors.twin_m2, image_m2)
 
     def clear(self) -> None:
         self.modes, self.confirmed = [], False
@@ -129,6 +137,7 @@ class Choice:
     def _review(self, new_images: bool) -> None:
         images = self._anchors.images[:1] if "modes" in self._without else self._anchors.images
         was_mirrored, self.confirmed, self.mirrored = self.mirrored, False, False
+        self._overruled = None
         compact = any(image.major_m < COMPACT * self._model.range_m for image in images)
         if self._saved and self._resume(self._saved, placed=compact and len(images) == 1):
             return
@@ -181,6 +190,7 @@ class Choice:
             mode = self._seat(0)
             backing, against = self._messages.witnesses(mode.rows[NOW])
             if against >= QUORUM and against > backing:
+                self._overruled = image
                 return False
             self._set([mode], is_seated=True)
         self.confirmed, self.hearsay = True, 0

@@ -26,6 +26,7 @@ DILUTION = 3.6  # an error of this many times a link's is a few errors magnified
 HINGE = 4.0  # stakes nearly in a line buckle, and then seem stiffer than they are by about this much
 FADE = 0.99  # a round, of a doubt that nothing has cleared: the peer that it waits for may be gone for good
 MOST_DOUBT_M2 = 25.0
+BAND_BOUND = 2.2  # a region is at least half its bound, and must reach across a flat band
 MUTED = 0.33  # of the radio's range
 STANDS_ROUNDS, STANDS_M = 4, 0.1  # the longest that an assessment stands, and the most that the ice may move meanwhile
 WIDENED, MOVED, REFITTED = 0.03, 0.2, 0.25  # changes that end it: as shares of the width, the width, and the misfit
@@ -87,6 +88,7 @@ class ErrorModel:
             model.nlos_mean_m,
         )
         doubt_m2, mode.bound_m, radio, unchecked, mean_links = faults
+        mode.bound_m = max(mode.bound_m, BAND_BOUND * self._anchors.frame.band_m)
         if self.radio_jump_m:
             doubt_m2, radio = max(doubt_m2, self.radio_jump_m**2), 1.0
         if len(choice.modes) == 1:
@@ -104,7 +106,7 @@ class ErrorModel:
                 mode.bound_m = 2.0 * min(mode.bound_m, abs(position - fix.mean) + RIVAL_DEVIATIONS * fix.major_m)
         image_m2 = min(self._anchors.images[0].v, MOST_IMAGE * v) if choice.confirmed else v
         variance = factor * (SAMPLED * v + LOCAL * local_m2) + IMAGE * image_m2
-        variance += unseen_m2 + doubt_m2 + self.slip.m2
+        variance += unseen_m2 + doubt_m2 + self.slip.m2 + self._anchors.stretch_m2
         mode.world = Gaussian(position, variance, factor * SAMPLED * v * shape_of(v, b))
         mode.width_m = mode.world.major_m
         spare_links = min(0.5 * mean_links - 1.0, MOST_SPARE) / (1.0 + (mode.width_m / self._diluted_m) ** 4)

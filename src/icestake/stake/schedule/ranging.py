@@ -164,7 +164,7 @@ class Ranger:
         elif link and link is not interval.link:
             interval.forget_before(link.since_s)
             if link.t_s > self._booted_s and (link.jump_m or link.disputed):
-                self._stir(now_s)
+                self.stir(now_s)
         interval.link, interval.due_s = link, None
         return interval
 
@@ -239,9 +239,10 @@ class Ranger:
             self._noise_m2 += (min((newest - before) ** 2 / 2, 9 * self._noise_m2) - self._noise_m2) / NOISE_RESULTS
         return math.sqrt(max(0.8 * self._noise_m2, self._least_noise_m2))
 
-    def _stir(self, now_s: float) -> None:
+    def stir(self, now_s: float) -> None:
+        """Has all the links checked soon."""
         if now_s >= self._stirred_s + STIR_ROUNDS * self._model.round_s and not self._replayed:
-            self._stirred_s = now_s
+            self._stirred_s, self._neighbours.review_round = now_s, 0
             for peer, interval in self._intervals.items():
                 if peer.asked_s < now_s - PROBE_ROUNDS * self._model.round_s:
                     interval.probe_s, interval.due_s = min(interval.probe_s, now_s), None
