@@ -9,6 +9,7 @@ Entry: L3
 **Fix.** Readers read the logs, and a host with `--data` copies them into its run folder whenever it stops.
 
 **A trap.** If any log stood in for any disk, `check` could never find a loss on several hosts. So for `check` a log adds only what its host's own
-folder never got, or the readings of stakes with no disk. `readings` takes everything.
+folder never got, or the readings of hosts whose disks are in no folder. A first attempt said "stakes with no disk", and so credited a stake that the
+scenario had wiped for good. `readings` adds whatever else is in a log and on no disk, under the stake that acknowledged it.
 
 **Cost.** A run folder holds up to three hosts' logs, with `--data` too. **Tests:** the second and third of `tests/storage/test_copies.py`.

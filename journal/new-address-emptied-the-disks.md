@@ -7,6 +7,7 @@ Entry: L2
 **Cause.** The folder's name was a hash of the hosts' addresses, and the pointer to the old one was written over.
 
 **Fix.** The pointer in the run's folder decides, so folders of earlier releases are found too. That also covers a `--data` that is added, dropped or
-mounted elsewhere. A new folder's name no longer depends on addresses.
+mounted elsewhere. A new folder's name still depends on the addresses: without them two runs could share one, and a folder of 0.7.0 would not be
+found once RUN was lost. After a change of address, the new name is a link to the old folder.
 
 **Tests:** `test_a_run_goes_on_with_the_disks_that_it_has` and the one after it in `tests/storage/test_copies.py`.

@@ -7,6 +7,12 @@ Entry: L8
 **Cause.** The first bad checksum was taken for the end that a crash had cut short.
 
 **Fix.** Readers pass over a bad entry to the next whole one. Bad bytes that no crash explains are damage: the sound rows are saved, the file is kept as
-`.damaged`, and `check` refuses the record by its name. A host still rejoins. Damage to the last entry that leaves it looking cut short cannot be told from a crash.
+`.damaged`, and `check` refuses the record by its name. A host still rejoins.
 
-**Test:** the last of `tests/record/test_folders.py`.
+**A first attempt** took any last entry that ends in a zero for one cut short, and every acknowledgement ends in seven. It also passed a blank sector in
+the middle. So each entry now says how much of the journal was synced before it, and a hole there is damage. Only a last entry that ends in eight zeros, or
+has a blank sector, is still taken for a crash.
+
+**Cost.** Journal format 3, with about 7 bytes more an entry. Formats 1 and 2 are read.
+
+**Tests:** `tests/record/test_journal_damage.py`, and the last of `tests/record/test_folders.py`.

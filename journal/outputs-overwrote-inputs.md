@@ -6,6 +6,6 @@ Entry: L21
 
 **Cause.** Any file at the path was replaced.
 
-**Fix.** No command writes into a run's `scenario/`, or over a file that equals one there. A list of readings replaces only an earlier list.
+**Fix.** No command writes among a run's own files, or over a file that equals one in its `scenario/`. A list of readings replaces only an earlier list.
 
 **Test:** `test_it_replaces_no_input_and_no_other_table` in `tests/cli/test_readings.py`.

@@ -6,6 +6,8 @@ Entry: L19
 
 **Cause.** A folder that cannot be listed looked empty, and disks of unlisted stakes were passed over.
 
-**Fix.** Both are named, and `readings` exits 1 whenever something could not be read whole. Such a list does not replace an earlier one.
+**Fix.** Both are named, and `readings` exits 1 whenever something could not be read whole. It also exits 1 if an acknowledged
+reading is in no row, or if absent hosts may have held its only copies. An earlier list is then renamed, not replaced. Refusing to write was tried first,
+but left a script that polls with a stale file.
 
-**Tests:** `test_a_missing_folder_unlisted_disks_...` in `tests/storage/test_copies.py`, and the last of `tests/cli/test_readings.py`.
+**Tests:** `tests/cli/test_readings_copies.py`, and the last of `tests/cli/test_readings.py`.

@@ -1,5 +1,8 @@
 """The errors that users are meant to see."""
 
+from collections.abc import Iterator
+from contextlib import contextmanager
+
 
 class UserError(Exception):
     """A refusal whose message names the cause. The command line prints it without a traceback."""
@@ -17,3 +20,20 @@ class CollectFirstError(UserError):
     """A stake holds all the uncollected readings that it can protect, and takes more only after a collection."""
 
     exit_code = 3
+
+
+class IncompleteError(UserError):
+    """The output was written, but confirmed readings may be missing from it."""
+
+    exit_code = 1
+
+
+@contextmanager
+def noted_in(problems: list[str] | None) -> Iterator[None]:
+    """With a list, a refusal is added to it, and the caller goes on to its next file."""
+    try:
+        yield
+    except UserError as error:
+        if problems is None:
+            raise
+        problems.append(str(error))

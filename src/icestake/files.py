@@ -1,11 +1,31 @@
 """Files that survive a power cut."""
 
 import errno
+import fnmatch
 import os
+from collections.abc import Iterator
+from contextlib import contextmanager, suppress
 from pathlib import Path
+from typing import BinaryIO
+
+from icestake.errors import UserError
 
 FINISHED_FILE = "finished"  # in a run's folder, once its host has saved everything
 _SPARE_BYTES = 128 << 10
+
+
+def listed(folder: Path, pattern: str) -> list[Path]:
+    """The folder's matching files in order, without hidden ones, such as the `._NAME` that macOS adds to a copy.
+
+    A folder that is not there has none. One that cannot be read is refused.
+    """
+    try:
+        names = os.listdir(folder)
+    except (FileNotFoundError, NotADirectoryError):
+        return []
+    except OSError as error:
+        raise UserError(f"{folder} cannot be read: {error.strerror}") from error
+    return [folder / name for name in sorted(fnmatch.filter(names, pattern)) if not name.startswith(".")]
 
 
 def sync_folder(folder: Path) -> None:
@@ -16,15 +36,27 @@ def sync_folder(folder: Path) -> None:
         os.close(descriptor)
 
 
+@contextmanager
+def replacing(path: Path, mode: int = 0o666) -> Iterator[BinaryIO]:
+    """A file that takes the place of `path` once it is complete and synced. If it fails, what was there stays."""
+    partial = path.with_name(f".{path.name[:48]}.{os.urandom(6).hex()}")
+    try:
+        with open(partial, "wb", opener=lambda name, flags: os.open(name, flags, mode)) as file:
+            yield file
+            file.flush()
+            os.fsync(file.fileno())
+        partial.replace(path)
+    except BaseException:
+        with suppress(OSError):
+            partial.unlink()
+        raise
+    sync_folder(path.parent)
+
+
 def write_whole(path: Path, content: bytes, mode: int = 0o666) -> None:
     """Writes a file that is either absent or complete, even after a power cut."""
-    partial = path.with_name(f".{path.name}.{os.urandom(6).hex()}")
-    with open(partial, "wb", opener=lambda name, flags: os.open(name, flags, mode)) as file:
+    with replacing(path, mode) as file:
         file.write(content)
-        file.flush()
-        os.fsync(file.fileno())
-    partial.replace(path)
-    sync_folder(path.parent)
 
 
 def write_at(fd: int, data: bytes, at: int) -> None:

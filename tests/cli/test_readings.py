@@ -101,9 +101,10 @@ def test_it_replaces_no_input_and_no_other_table(tmp_path, name):
     assert (tmp_path / "a" / name).read_bytes() == before
 
 
-def test_an_earlier_list_is_replaced_only_by_a_whole_one(tmp_path):
+def test_an_earlier_list_is_kept_beside_one_that_may_lack_readings(tmp_path):
     run = new_run(tmp_path / "a")
     data = disk_folder(run, "host0", tmp_path / "data")
     assert [readings(run, "--out", tmp_path / "out.csv").exit_code for _ in range(2)] == [0, 0]
     data.rmdir()
-    assert [readings(run, "--out", tmp_path / name).exit_code for name in ("out.csv", "new.csv")] == [2, 1]
+    assert [readings(run, "--out", tmp_path / name).exit_code for name in ("out.csv", "new.csv")] == [1, 1]
+    assert [path.name for path in tmp_path.glob("*earlier*")] == ["out.earlier-1.csv"]

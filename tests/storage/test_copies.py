@@ -51,18 +51,22 @@ def test_old_new_and_backed_up_copies_are_united_in_any_order(tmp_path):
 def test_a_lost_machines_readings_are_read_from_the_logs_of_a_running_host(tmp_path):
     keep_log(tmp_path / "one", 0, TAPES[:4])
     keep_log(tmp_path / "two", 0, TAPES)
-    found = read_holdings([tmp_path / "one", tmp_path / "two"], ["a", "b"], [1, 2])
+    found = read_holdings([tmp_path / "one", tmp_path / "two"], ["a", "b"])
     assert (len(found.table), keys(found), found.from_backup) == (12, KEYS, ["a", "b"])
 
 
 def test_a_log_stands_in_for_what_its_host_never_got_back_and_for_no_other_loss(tmp_path):
     runs = [tmp_path / "own", tmp_path / "buddy"]
+    for host, run in enumerate(runs):
+        (run / "hosts").mkdir(parents=True)
+        (run / "run.json").write_text(f'{{"host": {host}}}')
+    (runs[0] / "hosts" / "0.stakes.json").write_text('["a", "b"]')
     for stake in "ab":
         sqlite_disk(disk_folder(runs[0]), stake, TAPES[:1])
     keep_log(runs[0], 0, TAPES[:3])
     keep_log(runs[1], 0, TAPES)
-    assert keys(read_holdings(runs, ["a", "b"], [0, 1])) == KEYS[:1] + KEYS[3:]
-    assert keys(read_holdings(runs, ["a", "b"], [0, 1], salvage=True)) == KEYS
+    found = read_holdings(runs, ["a", "b"])
+    assert (keys(found), found.only_logged["reading"].to_pylist()) == (KEYS[:1] + KEYS[3:], KEYS[1:3])
 
 
 def test_a_second_dump_takes_nothing_from_the_first(tmp_path):
@@ -90,18 +94,34 @@ def test_a_run_goes_on_with_the_disks_that_it_has(tmp_path, asked):
     assert disk_folder(tmp_path / "run", "host0", tmp_path / "mounted" / "renamed") == tmp_path / "mounted" / "first"
 
 
+def test_disks_that_were_moved_are_preferred_to_the_folder_that_they_left(tmp_path):
+    disk_folder(tmp_path / "run", "host0", tmp_path / "old" / "first")
+    (moved := tmp_path / "new" / "first").mkdir(parents=True)
+    sqlite_disk(moved, "a", TAPES)
+    assert disk_folder(tmp_path / "run", "host0", moved.with_name("renamed")) == moved
+    assert disk_folder(tmp_path / "another", "host0", moved.with_name("renamed")).samefile(moved)  # if RUN is lost
+
+
+def test_a_copied_log_keeps_what_damage_took_from_the_original(tmp_path):
+    path, copy = keep_log(tmp_path, 0, TAPES[:4]), tmp_path / "copy"
+    ack_log.copy_logs(path.parent, copy)
+    whole = keep_log(tmp_path, 0, TAPES).read_bytes()
+    path.write_bytes(b"\1" + whole[1:])
+    ack_log.copy_logs(path.parent, copy)
+    assert (copy / path.name).read_bytes() == whole[:-500]
+
+
 def test_disks_inside_the_run_stay_in_use_when_data_is_added(tmp_path):
     sqlite_disk(inside := disk_folder(tmp_path), "a", TAPES)
     assert disk_folder(tmp_path, "host0", tmp_path / "data") == inside
 
 
-def test_a_missing_folder_unlisted_disks_and_a_damaged_log_are_named(tmp_path):
+def test_a_missing_folder_and_a_damaged_log_are_named(tmp_path):
     disk_folder(tmp_path, "host0", tmp_path / "data").rmdir()
-    sqlite_disk(tmp_path / "disks", "unlisted", [])
     path = keep_log(tmp_path, 1, TAPES)
     path.write_bytes(b"\1" + path.read_bytes()[1:])
-    said = "".join(read_holdings([tmp_path], ["a"], [0]).problems)
-    assert str(tmp_path / "data") in said and "table of stakes lacks" in said and path.name in said
+    said = "".join(read_holdings([tmp_path], ["a"]).problems)
+    assert str(tmp_path / "data") in said and path.name in said
 
 
 def test_damage_inside_a_disks_log_is_named_and_a_torn_end_is_not(tmp_path):
@@ -133,7 +153,7 @@ def test_the_hidden_files_of_a_mac_are_passed_over(tmp_path):
     keep_log(tmp_path, 0, [])
     for path in list(tmp_path.rglob("*.*")):
         path.with_name(f"._{path.name}").write_bytes(b"\0\5\x16\7" + bytes(200))
-    found = read_holdings([tmp_path], ["a"], [0])
+    found = read_holdings([tmp_path], ["a"])
     assert (keys(found), found.problems) == (KEYS, [])
 
 

@@ -43,13 +43,13 @@ def test_live_files_and_dumps_of_either_disk_read_alike(tmp_path):
         }
 
 
-def test_a_disk_counts_once_and_its_dump_wins(tmp_path):
+def test_a_disk_counts_once_and_its_dump_hides_nothing(tmp_path):
     sqlite_disk(disk_folder(tmp_path), "a", READINGS)
     sqlite_disk(disk_folder(tmp_path), "b", READINGS)
     dump_disks(tmp_path, "host0", [MemoryDisk("a")])
     found = read_holdings([tmp_path, tmp_path], ["a", "b"])
     assert found.stakes == ["a", "b"]
-    assert found.table["stake"].to_pylist() == ["b"] * 3
+    assert found.table["stake"].to_pylist() == ["a"] * 3 + ["b"] * 3
 
 
 def test_backups_stand_in_for_a_disk_that_is_gone_and_add_to_one_that_is_old(tmp_path):
@@ -61,7 +61,7 @@ def test_backups_stand_in_for_a_disk_that_is_gone_and_add_to_one_that_is_old(tmp
     sqlite_disk(disk_folder(tmp_path), "b", READINGS[:1])
     found = read_holdings([tmp_path], ["a", "b", "c"])
     assert found.table["stake"].to_pylist() == ["a", "a", "a", "b", "b", "b"]
-    assert found.from_backup == ["a"]
+    assert found.from_backup == ["a", "b"]
 
 
 def test_many_files_are_read_in_parallel_with_the_same_result(tmp_path, monkeypatch):

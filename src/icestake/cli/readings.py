@@ -4,6 +4,8 @@ from pathlib import Path
 
 import click
 
+from icestake.errors import IncompleteError
+
 
 @click.command("readings")
 @click.argument("runs", metavar="RUN [RUN ...]", nargs=-1, required=True, type=click.Path(path_type=Path))
@@ -15,31 +17,27 @@ def command(runs: tuple[Path, ...], out: Path) -> None:
     holds it (source disk), and one for each stake that it was collected from (source collected). The run may be
     finished, killed or in progress. Give the folders of several machines together, and any old or restored ones too.
 
-    Exits 1 if some file or folder could not be read, so that readings may be missing from what it wrote.
+    Exits 1, with the file written, if confirmed readings may be missing from it.
     """
     import pyarrow as pa
 
-    from icestake.record.folders import holdings_of, refuse_other_runs
-    from icestake.record.journal import recover_where_possible
-    from icestake.storage.collected import read_collected
-    from icestake.storage.csv_file import refuse_other_table, write_csv
-    from icestake.world.run_folder import load_run_scenario, refuse_own_file
+    from icestake.record.gathering import gather
+    from icestake.storage.csv_file import keep_earlier, refuse_other_table, write_csv
+    from icestake.world.run_folder import refuse_own_file
 
-    refuse_other_runs(runs)
     refuse_own_file(out, runs)
-    recover_where_possible(runs)
-    ids = load_run_scenario(runs[0]).stakes.ids
-    holdings = holdings_of(runs, ids, salvage=True)
-    sources = {"disk": holdings.table, "collected": read_collected(runs)}
-    at = holdings.table.column_names.index("range_m") + 1
+    refuse_other_table(out)
+    found = gather(runs)
+    sources = {"disk": found.on_disks, "collected": found.collected}
+    at = found.on_disks.column_names.index("range_m") + 1
     tables = [rows.add_column(at, "source", pa.repeat(name, len(rows))) for name, rows in sources.items()]
-    for problem in holdings.problems:
-        click.echo(f"Readings may be missing, since this cannot be read whole: {problem}", err=True)
-    refuse_other_table(out, is_partial=bool(holdings.problems))
+    for note in found.notes:
+        click.echo(note, err=True)
+    if found.doubts and (earlier := keep_earlier(out)):
+        click.echo(f"The file that was there is now {earlier}.", err=True)
     write_csv(pa.concat_tables(tables), out)
-    if holdings.from_backup:
-        click.echo(f"{len(holdings.from_backup):,} disks are gone; another machine's backups stand in.", err=True)
-    disks = f"the disks of {len(holdings.stakes):,} of {len(ids):,} stakes"
-    more = f", and {count:,} from collections" if (count := len(sources["collected"])) else ""
-    click.echo(f"Wrote {len(holdings.table):,} rows to {out}, from {disks}{more}.")
-    raise SystemExit(1 if holdings.problems else 0)
+    disks = f"the disks of {found.stakes_read:,} of {found.stakes:,} stakes"
+    more = f", and {count:,} from collections" if (count := len(found.collected)) else ""
+    click.echo(f"Wrote {len(found.on_disks):,} rows to {out}, from {disks}{more}.")
+    if found.doubts:
+        raise IncompleteError(f"confirmed readings may be missing: {'; '.join(found.doubts)}")

@@ -86,13 +86,16 @@ def _run(share: Share) -> None:
                 log.warning("this host has already finished the run in %s", out)
                 return
             recover(out)
-            data = share.data and share.data / f"icestake-{_key(share).hex()[:12]}-host{share.index}"
+            data = (
+                share.data
+                and share.data / f"icestake-{_key(share, share.scenario.digest).hex()[:12]}-host{share.index}"
+            )
             disks = disk_folder(out, f"host{share.index}", data)
+            if disks.absolute().parent != (share.data or out).absolute():
+                log.warning("the stakes' disks are in %s, and stay there", disks)
             log.warning("starting %s stake processes; the first run also compiles their code", f"{len(share.rows):,}")
             try:
-                Supervisor(share, disks, check_signals).run(
-                    partial(_connect, share, _key(share, *map(str, share.hosts)))
-                )
+                Supervisor(share, disks, check_signals).run(partial(_connect, share, _key(share, share.scenario.key)))
             finally:
                 recover(out)
                 if disks != out / DISKS:  # `--data` may be cleaned, and other machines' readings would go with it
@@ -111,9 +114,9 @@ def _details(share: Share) -> dict[str, object]:
     return details
 
 
-def _key(share: Share, *more: str) -> bytes:
+def _key(share: Share, scenario: object) -> bytes:
     times = [float(number or 0) for number in (share.start_at, share.speedup)]
-    return packets.run_key(share.scenario.key, times, *more)
+    return packets.run_key(scenario, times, list(map(str, share.hosts)))
 
 
 def _connect(share: Share, key: bytes, loop: Loop, health: Health) -> Network | None:

@@ -22,9 +22,9 @@ from icestake.field.vanished import GRACE_ROUNDS, find_vanished, reported_lost, 
 from icestake.field.zones import find_zones, is_silent
 from icestake.record.alarms import standing_alarms
 from icestake.record.estimates import Estimates
-from icestake.record.folders import holdings_of
 from icestake.record.run import open_run
 from icestake.stake.ports import DAY_S
+from icestake.storage.holdings import read_holdings
 from icestake.world.run_folder import SCENARIO_FOLDER, read_run
 
 STATES = ("usable", "silent", "ambiguous", "wide", "lost", "vanished")
@@ -79,7 +79,7 @@ class Survey:
     @cached_property
     def links(self) -> Histories:
         """A host with no second machine acknowledges nothing, though its stakes go on ranging."""
-        held = holdings_of(self.runs, self.record.names).table if self._holds_acks_back else None
+        held = read_holdings(self.runs, self.record.names).table if self._holds_acks_back else None
         return read_histories(self.record, held)
 
     @cached_property

@@ -1,4 +1,4 @@
-"""Whether folders are parts of one run, and what the disks in them hold."""
+"""Whether folders are parts of one run."""
 
 from collections.abc import Sequence
 from pathlib import Path
@@ -6,7 +6,6 @@ from pathlib import Path
 from icestake.errors import UserError
 from icestake.record.journal import journals
 from icestake.record.writer import PART_NAME
-from icestake.storage.holdings import Holdings, read_holdings
 from icestake.world.run_folder import load_run_scenario, read_run
 
 
@@ -24,10 +23,6 @@ def refuse_other_runs(runs: Sequence[Path]) -> None:
             ours, theirs = _writers(runs[0]), _writers(folder)
             if any(ours[name] != theirs[name] for name in ours.keys() & theirs.keys()):
                 raise UserError(f"{runs[0]} and {folder} are not parts of one run, but two runs of one scenario")
-
-
-def holdings_of(runs: Sequence[Path], ids: Sequence[str], salvage: bool = False) -> Holdings:
-    return read_holdings(runs, ids, [read_run(run).get("host") for run in runs], salvage)
 
 
 def _writers(run: Path) -> dict[str, str]:

@@ -1,31 +1,45 @@
 """The write-ahead journal: rows that are safe on disk before their Parquet part is written.
 
 RUN/journal/PART.wal holds the rows that will become RUN/TABLE/PART.parquet. Of the two, only the one with more
-rows counts, so a kill at any moment neither loses nor repeats a row.
+rows counts, so a kill at any moment neither loses nor repeats a row. A damaged journal is never deleted.
 """
 
 import fcntl
 import json
 import math
 import os
+import re
 import struct
 import zlib
 from array import array
 from collections.abc import Iterable, Iterator, Mapping
 from contextlib import suppress
+from itertools import accumulate, pairwise
 from pathlib import Path
+from typing import NamedTuple
 
-from icestake.errors import UserError
-from icestake.files import sync_folder, write_at
-from icestake.record.tables import SCHEMAS, Rows, part_path, write_part
+from icestake.errors import UserError, noted_in
+from icestake.files import listed, sync_folder, write_at
+from icestake.record.tables import SCHEMAS, SINGLE, Rows, part_path, write_part
 from icestake.storage import parquet
 
 FOLDER = "journal"
 MAGIC = b"icewal"
-VERSION = 2  # 1 had no count, first_s and last_s in acks
+VERSION = 3  # 1 had no count, first_s and last_s in acks; the entries of 1 and 2 do not say how much was synced
 DAMAGED = ".damaged"
-_SECTOR_BYTES = 512
 _ENTRY = struct.Struct("<II")  # length and CRC-32 of what follows: a line of JSON, then the raw numbers
+_HEAD = re.compile(rb'\["(?:%b)", \[[^\n]*\n' % "|".join(SCHEMAS).encode())
+_SECTOR_BYTES = 512
+_CUT_BYTES = 8  # a write that stopped short leaves at least so many of the zeros that were there
+
+
+class _Entry(NamedTuple):
+    start: int
+    end: int
+    table: str
+    texts: list[str]
+    numbers: list[bytes]
+    synced: int  # how much of the journal was known to be on disk when this was written
 
 
 class Journal:
@@ -36,6 +50,7 @@ class Journal:
         self.path.parent.mkdir(exist_ok=True)
         self._file = self.path.open("xb", buffering=0)
         fcntl.flock(self._file, fcntl.LOCK_EX)
+        self._synced = 0
         self.size = 0  # without the zeros that follow
         self._write(MAGIC + bytes([VERSION]))
         self._written = {table: [0] * 5 for table in SCHEMAS}  # lengths of the texts and of each array of numbers
@@ -48,7 +63,7 @@ class Journal:
             if texts_done == len(rows.texts):
                 continue
             chunks = [flat[done:].tobytes() for flat, done in zip(rows.numbers(), numbers_done, strict=True)]
-            head = json.dumps([table, rows.texts[texts_done:], [len(chunk) for chunk in chunks]])
+            head = json.dumps([table, rows.texts[texts_done:], [len(chunk) for chunk in chunks], self._synced])
             body = b"".join([head.encode(), b"\n", *chunks])
             self._write(_ENTRY.pack(len(body), zlib.crc32(body)) + body)
             self._written[table] = [len(rows.texts), *map(len, rows.numbers())]
@@ -58,7 +73,7 @@ class Journal:
             if not self._named:
                 sync_folder(self.path.parent)
                 sync_folder(self.path.parent.parent)
-            self._named, self._dirty = True, False
+            self._named, self._dirty, self._synced = True, False, self.size
 
     def discard(self) -> None:
         self.path.unlink(missing_ok=True)
@@ -70,25 +85,18 @@ class Journal:
 
 
 def journals(run: Path) -> list[Path]:
-    return sorted((run / FOLDER).glob("[!.]*.wal"))
+    return listed(run / FOLDER, "*.wal")
 
 
 def replay(path: Path) -> dict[str, Rows]:
-    """The rows of a journal's whole entries."""
-    data = path.read_bytes()
-    at = len(MAGIC) + 1
-    if data.startswith(MAGIC) and data[at - 1 : at] > bytes([VERSION]):
-        raise UserError(f"{path} was written by a newer icestake (journal version {data[at - 1]}); upgrade to read it")
+    """A journal's rows, up to the first entry that a crash cut short. A damaged one gives all that are sound."""
     tables: dict[str, Rows] = {}
-    for start, end in _entries(data):
-        head, _, numbers = data[start + _ENTRY.size : end].partition(b"\n")
-        table, texts, sizes = json.loads(head)
-        rows = tables.setdefault(table, Rows())
-        rows.texts += texts
-        for flat, size in zip(rows.numbers(), sizes, strict=True):
-            flat.frombytes(numbers[:size])
-            numbers = numbers[size:]
-    if data.startswith(MAGIC + b"\1") and (acks := tables.get("acks")):
+    for entry in _read(path)[0]:
+        rows = tables.setdefault(entry.table, Rows())
+        rows.texts += entry.texts
+        for flat, numbers in zip(rows.numbers(), entry.numbers, strict=True):
+            flat.frombytes(numbers)
+    if (acks := tables.get("acks")) and not acks.ints:  # version 1
         pairs = zip(acks.floats[::2], acks.floats[1::2], strict=True)
         acks.floats = array("d", [number for pair in pairs for number in (*pair, math.nan, math.nan)])
         acks.ints = array("q", [1] * acks.count("acks"))
@@ -96,21 +104,12 @@ def replay(path: Path) -> dict[str, Rows]:
 
 
 def is_damaged(path: Path) -> bool:
-    """Whether it has bytes that are no whole entry, and that no crash explains: a crash leaves zeros, or nothing."""
-    data, at = path.read_bytes(), len(MAGIC) + 1
-    for start, end in _entries(data):
-        if start > at and bytes(min(start - at, _SECTOR_BYTES)) not in data[at:start]:
-            return path.read_bytes()[at:start] == data[at:start]  # else its writer is at work
-        at = end
-    last = data[at:].rstrip(b"\0")
-    (length, crc), body = _ENTRY.unpack_from(last.ljust(_ENTRY.size)), last[_ENTRY.size :]
-    is_complete = bool(body) and (len(body) >= length or zlib.crc32(body) == crc)
-    return is_complete and bytes(_SECTOR_BYTES) not in last and path.read_bytes()[at:].startswith(last)
+    return _read(path)[1] and _read(path)[1]  # the first time, its writer may have been in the middle of an entry
 
 
 def refuse_damaged_journals(runs: Iterable[Path]) -> None:
     for run in runs:
-        for path in sorted((run / FOLDER).glob("[!.]*.wal*")):
+        for path in listed(run / FOLDER, "*.wal*"):
             with suppress(FileNotFoundError):
                 if path.suffix == DAMAGED or is_damaged(path):
                     raise UserError(
@@ -119,43 +118,71 @@ def refuse_damaged_journals(runs: Iterable[Path]) -> None:
                     )
 
 
-def _entries(data: bytes) -> Iterator[tuple[int, int]]:
-    """Where each whole entry starts and ends. One that is not whole is passed over."""
+def _read(path: Path) -> tuple[list[_Entry], bool]:
+    """The entries that count, and whether any is damaged."""
+    data = path.read_bytes()
     at = len(MAGIC) + 1
-    while at + _ENTRY.size <= len(data):
-        length, crc = _ENTRY.unpack_from(data, at)
-        end = at + _ENTRY.size + length
-        if length and end <= len(data) and zlib.crc32(data[end - length : end]) == crc:
-            yield at, end
-            at = end
-        elif (at := data.find(b'["', at + _ENTRY.size + 1) - _ENTRY.size) < 0:
-            return
+    if data.startswith(MAGIC) and data[at - 1 : at] > bytes([VERSION]):
+        raise UserError(f"{path} was written by a newer icestake (journal version {data[at - 1]}); upgrade to read it")
+    entries, unbroken = list(_sound_entries(data)), 0
+    while unbroken < len(entries) and entries[unbroken].start == at:
+        at, unbroken = entries[unbroken].end, unbroken + 1
+    if _is_torn(data, at) and all(entry.synced <= at for entry in entries[unbroken:]):
+        return entries[:unbroken], False
+    return entries, True
+
+
+def _sound_entries(data: bytes) -> Iterator[_Entry]:
+    """Each is found by its line of JSON, which also gives its length, so damage to one hides no other."""
+    at = len(MAGIC) + 1 + _ENTRY.size
+    while head := _HEAD.search(data, at):
+        start, at = head.start() - _ENTRY.size, head.start() + 1
+        with suppress(ValueError, TypeError):
+            table, texts, sizes, *synced = json.loads(head[0])
+            ends = list(accumulate(sizes, initial=head.end()))
+            if zlib.crc32(data[head.start() : ends[-1]]) == _ENTRY.unpack_from(data, start)[1]:
+                numbers = [data[first:last] for first, last in pairwise(ends)]
+                yield _Entry(start, ends[-1], table, texts, numbers, synced[0] if synced else start)
+                at = ends[-1]
+
+
+def _is_torn(data: bytes, at: int) -> bool:
+    """Whether a write that never finished explains the entry here: the file ends, or has kept some of its zeros."""
+    if at + _ENTRY.size > len(data):
+        return True
+    end = at + _ENTRY.size + _ENTRY.unpack_from(data, at)[0]
+    cuts = [at, *range(at - at % _SECTOR_BYTES + _SECTOR_BYTES, min(end, len(data)), _SECTOR_BYTES), end]
+    pieces = [data[end - _CUT_BYTES : end], *(data[first:last] for first, last in pairwise(cuts))]
+    return end > len(data) or not all(map(any, pieces))
 
 
 def recover(run: Path) -> None:
-    """Turns the journals of dead writers into Parquet parts, for any Parquet reader. A damaged one is kept."""
+    """Turns the journals of dead writers into Parquet parts, so that any Parquet reader sees their rows."""
     for path in journals(run):
         try:
             with path.open("r+b") as file:  # NFS gives an exclusive lock only to a writer
                 fcntl.flock(file, fcntl.LOCK_EX | fcntl.LOCK_NB)
                 if not os.fstat(file.fileno()).st_size:
                     continue  # nothing to save, and its writer may be about to lock it
+                bad_parts: list[str] = []
                 for table, rows in replay(path).items():
                     part = part_path(run, table, path.stem)
-                    if not part.exists() or _rows_in(part) < rows.count(table):
-                        part.parent.mkdir(exist_ok=True)
-                        write_part(part, rows.to_table(table))
+                    with noted_in(bad_parts):
+                        if not part.exists() or _rows_in(part, table) < rows.count(table):
+                            part.parent.mkdir(exist_ok=True)
+                            write_part(part, rows.to_table(table))
                 if is_damaged(path):
                     path.replace(f"{path}{DAMAGED}")
-                else:
+                elif not bad_parts:
                     path.unlink()
         except (BlockingIOError, FileNotFoundError):
             continue  # its writer is alive, or has just finished the part
 
 
-def _rows_in(part: Path) -> int:
+def _rows_in(part: Path, table: str) -> int:
+    """Every page is read, since the journal is about to be deleted on this part's word."""
     with parquet.reading(part) as file:
-        return file.metadata.num_rows
+        return len(parquet.read_all(file, SCHEMAS[table], SINGLE))
 
 
 def recover_where_possible(runs: Iterable[Path]) -> None:

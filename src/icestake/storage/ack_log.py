@@ -1,13 +1,14 @@
 """An append-only file of acknowledged readings, which other machines copy byte for byte."""
 
 import os
+import re
 import struct
 import zlib
 from collections.abc import Iterator, Sequence
 from pathlib import Path
 from typing import NamedTuple
 
-from icestake.files import sync_folder, write_at, write_whole
+from icestake.files import listed, sync_folder, write_at, write_whole
 from icestake.stake.ports import Reading
 
 SUFFIX = ".acks1"  # the digit is the format's version
@@ -97,28 +98,43 @@ class AckLog:
 
 
 def log_files(folder: Path) -> list[Path]:
-    return sorted(folder.glob(f"[0-9]*{SUFFIX}"))
+    return [path for path in listed(folder, f"*{SUFFIX}") if re.fullmatch(r"\d+-\d+", path.stem)]
+
+
+def name_of(path: Path) -> tuple[int, int]:
+    """The host and life whose log this is."""
+    host, life = path.stem.split("-")
+    return int(host), int(life)
 
 
 def open_logs(folder: Path) -> Sequence[AckLog]:
     folder.mkdir(exist_ok=True)
     sync_folder(folder.parent)
-    return [AckLog(folder, *map(int, path.stem.split("-"))) for path in log_files(folder)]
+    return [AckLog(folder, *name_of(path)) for path in log_files(folder)]
 
 
-def read_whole(path: Path) -> tuple[bytes, bool]:
-    """A log's whole entries, and whether they end at damage, which has more behind it. Its host may be running."""
-    data = path.read_bytes()
-    end = max(entry_ends(data), default=0)
-    behind = data[end + 1 : end + 3 * _LONGEST_BYTES]
-    has_more = any(any(entry_ends(behind[at:])) for at in range(_LONGEST_BYTES))
-    return data[:end], has_more and path.read_bytes()[end : end + _LONGEST_BYTES] == data[end : end + _LONGEST_BYTES]
+def stretches(data: bytes, start: int = 0) -> Iterator[tuple[int, list[tuple[int, Ack]]]]:
+    """Where each run of sound entries starts, and what `decode` gives from there. Damage lies between two runs."""
+    used = len(data.rstrip(b"\0"))
+    while True:
+        acks = list(decode(data[start:]))
+        yield start, acks
+        later = range(start + (acks[-1][0] if acks else 0) + 1, used)
+        if not (start := next((at for at in later if any(entry_ends(data[at : at + _LONGEST_BYTES]))), 0)):
+            return
 
 
 def copy_logs(source: Path, target: Path) -> None:
-    """Those of which `target` has less."""
+    """Lays the sound entries of each log over those of its copy, so that neither's damage costs the other anything."""
     for path in log_files(source):
-        data, copy = read_whole(path)[0], target / path.name
-        if len(data) > (len(read_whole(copy)[0]) if copy.exists() else 0):
+        copy = target / path.name
+        held, data = copy.read_bytes() if copy.exists() else b"", path.read_bytes()
+        united = bytearray(held)
+        for start, acks in stretches(data, len(held) if data.startswith(held) else 0):
+            if acks:
+                end = start + acks[-1][0]
+                united = united.ljust(end, b"\0")
+                united[start:end] = data[start:end]
+        if united != held:
             target.mkdir(exist_ok=True)
-            write_whole(copy, data)
+            write_whole(copy, bytes(united))

@@ -7,7 +7,8 @@ from pathlib import Path
 import numpy as np
 import pyarrow as pa
 
-from icestake.files import sync_folder
+from icestake.errors import noted_in
+from icestake.files import listed, sync_folder
 from icestake.storage import parquet
 from icestake.storage.holdings import HELD
 
@@ -27,13 +28,16 @@ def save_collected(run: Path, writer: str, t_s: float, held: pa.Table) -> None:
         file.write_table(held.append_column(_PART.field(-1), pa.repeat(float(t_s), len(held))))
 
 
-def read_collected(runs: Sequence[Path]) -> pa.Table:
-    """As `HELD`, by stake and time. What a stake handed over again, as it does after a kill, counts once."""
+def read_collected(runs: Sequence[Path], problems: list[str] | None = None) -> pa.Table:
+    """As `HELD`, by stake and time. What a stake handed over again, as it does after a kill, counts once.
+
+    A damaged part is refused, or else named in `problems`.
+    """
     parts = [HELD.empty_table()]
     for path in sorted(
-        (path for run in runs for path in (run / FOLDER).glob("[!.]*.parquet")), key=lambda path: path.name
+        (path for run in runs for path in listed(run / FOLDER, "*.parquet")), key=lambda path: path.name
     ):
-        with parquet.reading(path) as file:
+        with noted_in(problems), parquet.reading(path) as file:
             parts.append(parquet.read_all(file, HELD, {}))
     rows = pa.concat_tables(parts)
     firsts = rows.append_column("row", pa.array(np.arange(len(rows)))).group_by(_SAME).aggregate([("row", "min")])

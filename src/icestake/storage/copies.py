@@ -1,79 +1,119 @@
-"""Finds the files of a run's folders that hold stakes' readings, and reads all that is sound in them."""
+"""Where a run folder's copies of the stakes' disks are.
 
+RUN/disks/ has the stakes' SQLite files, or a NAME.folder file that says where they are, and NAME.parquet dumps of them.
+The hosts' logs are in mirror/ beside either. Dumps under RUN/mirrored/ are backups of another machine's disks.
+"""
+
+import json
 import os
-from collections import defaultdict
-from collections.abc import Iterator, Sequence
-from fnmatch import fnmatch
+from contextlib import suppress
+from itertools import chain
 from pathlib import Path
-from typing import NamedTuple
+from typing import Any, NamedTuple
 
-from icestake.stake.ledger.disk import DiskError, each_once
-from icestake.stake.ports import Reading
-from icestake.storage import ack_log
-from icestake.storage.sqlite import SUFFIX, owner_of, read_disk, sound_entries
-from icestake.storage.wal import hides_commits
+from icestake.errors import UserError, noted_in
+from icestake.files import FINISHED_FILE, listed, sync_folder, write_whole
+from icestake.storage.ack_log import log_files
+from icestake.storage.salvage import named_owner
+from icestake.storage.sqlite import SUFFIX
 
 DISKS, LOGS = "disks", "mirror"
-POINTER = ".folder"
-_DISK = f"[!.]*-{'[0-9a-f]' * 12}{SUFFIX}"
+MIRRORED = "mirrored"
 
 
-class Found(NamedTuple):
-    """In one run folder, and the `--data` folders that it names."""
-
-    disks: list[Path]
-    damaged: list[Path]  # set aside by their stakes
+class Copies(NamedTuple):
+    run: Path
+    host: int
+    hosts: int  # of the whole run; 0 if `icestake host` did not write this folder
+    stakes: list[str]  # the host's
+    dumps: list[Path]
+    files: list[Path]
+    set_aside: list[Path]
     logs: list[Path]
-    problems: list[str]  # of folders that could not be listed
+    backups: list[Path]
+    missing: list[Path]  # folders that it names, and that are not there
+    is_finished: bool
+
+    @property
+    def has_disks(self) -> bool:
+        return bool(self.dumps or self.files or not self.missing)
 
 
-def pointed_to(pointer: Path) -> Path:
-    return Path(os.fsdecode(pointer.read_bytes()))
+def find_copies(run: Path, problems: list[str] | None) -> Copies:
+    """A folder that cannot be read is refused, or else named in `problems`."""
+
+    def inside(folder: Path, pattern: str) -> list[Path]:
+        with noted_in(problems):
+            return listed(folder, pattern)
+        return []
+
+    named = []
+    for pointer in inside(run / DISKS, "*.folder"):
+        with noted_in(problems):
+            named.append(_named_by(pointer))
+    folders = list(dict.fromkeys([run / DISKS, *named]))
+    disks = [path for folder in folders for path in inside(folder, f"*{SUFFIX}*") if named_owner(path) is not None]
+    held = []
+    for folder in folders:
+        with noted_in(problems):
+            held += log_files(folder / LOGS)
+    about = _json(run / "run.json", dict)
+    host = about.get("host", 0)
+    return Copies(
+        run,
+        host,
+        about.get("hosts", 0),
+        _json(run / "hosts" / f"{host}.stakes.json", list),
+        inside(run / DISKS, "*.parquet"),
+        [path for path in disks if path.suffix == SUFFIX],
+        [path for path in disks if path.suffix != SUFFIX],
+        held,
+        inside(run / MIRRORED / DISKS, "*.parquet"),
+        [folder for folder in named if not os.path.isdir(folder)],
+        (run / FINISHED_FILE).exists(),
+    )
 
 
-def find_files(run: Path) -> Found:
-    found, inside = Found([], [], [], []), run / DISKS
-    folders = [inside, *map(pointed_to, sorted(inside.glob(f"[!.]*{POINTER}")))] if inside.exists() else []
-    for folder in dict.fromkeys(folders):
-        try:
-            names = sorted(os.listdir(folder))
-        except OSError as error:
-            found.problems.append(f"{folder}, the folder of {run}'s disks: {error.strerror}")
-            continue
-        found.disks.extend(folder / name for name in names if fnmatch(name, _DISK))
-        found.damaged.extend(folder / name for name in names if fnmatch(name, f"{_DISK}.*damaged"))
-        found.logs.extend(ack_log.log_files(folder / LOGS))
-    return found
+def disk_folder(run: Path, name: str = "host", data: Path | None = None) -> Path:
+    """Creates the folder for a machine's SQLite files: `data` if given, else inside the run, which can find either.
 
-
-def read_file(path: Path) -> tuple[int, list[Reading], str | None]:
-    """A disk's owner, its readings as far as they are sound, and why some may be missing."""
-    owner = owner_of(path.name.partition(SUFFIX)[0])
-    if path.suffix != SUFFIX:
-        return owner, each_once(sound_entries(path, owner), owner), None
-    try:
-        problem = f"{path}-wal is damaged before its last commits" if hides_commits(path) else None
-        return owner, read_disk(path), problem
-    except (DiskError, OSError) as error:
-        return owner, each_once(sound_entries(path, owner), owner), str(error)
-
-
-def logged(
-    folders: Sequence[tuple[int | None, Found]], is_all: bool, problems: list[str]
-) -> Iterator[tuple[ack_log.Ack, bool]]:
-    """Each entry of the mirrors' logs, and whether its host's own folder lacks it. Folders come with their hosts.
-
-    Without `is_all`, only the entries that the own folder lacks.
+    Disks that the run has stay in use. They are looked for under their old name beside `data`, and where they were.
     """
-    copies = defaultdict(list)
-    for host, found in folders:
-        for path in found.logs:
-            copies[path.name].append((path.name.startswith(f"{host}-"), path))
-    for paths in copies.values():
-        read = [(*ack_log.read_whole(path), is_own, path) for is_own, path in paths]
-        data, is_damaged, _, path = max(read, key=lambda copy: (len(copy[0]), not copy[1]))
-        if is_damaged:
-            problems.append(f"{path} is damaged after {len(data):,} bytes")
-        own = max((len(each) for each, _, is_own, _ in read if is_own), default=0)
-        start = 0 if is_all else own
-        yield from ((ack, start + end > own) for end, ack in ack_log.decode(data[start:]))
+    inside = run / DISKS
+    inside.mkdir(parents=True, exist_ok=True)
+    pointer, folder = inside / f"{name}.folder", data
+    if pointer.exists():
+        known = _named_by(pointer)
+        places = [data.with_name(known.name), known] if data else [known]
+        folder = next(chain(filter(_has_disks, places), filter(Path.is_dir, places)), data)
+    elif _has_disks(inside):
+        folder = None
+    if folder is None:
+        pointer.unlink(missing_ok=True)
+        return inside
+    folder.mkdir(parents=True, exist_ok=True)
+    sync_folder(folder.parent)
+    if data and data.parent == folder.parent:
+        with suppress(OSError):  # by this name they are found if the run's folder is lost
+            data.symlink_to(folder.name)
+    write_whole(pointer, os.fsencode(folder.absolute()))
+    return folder
+
+
+def _has_disks(folder: Path) -> bool:
+    return bool(listed(folder, f"*{SUFFIX}"))
+
+
+def _named_by(pointer: Path) -> Path:
+    try:
+        return Path(os.fsdecode(pointer.read_bytes().rstrip(b"\n").replace(b"\0", b"")))
+    except OSError as error:
+        raise UserError(f"{pointer} cannot be read: {error.strerror}") from error
+
+
+def _json(path: Path, kind: type) -> Any:
+    """Empty if it cannot be read. The logs then stand in for more disks, which loses nothing."""
+    with suppress(OSError, ValueError):
+        if isinstance(content := json.loads(path.read_bytes()), kind):
+            return content
+    return kind()

@@ -1,5 +1,7 @@
 """CSV that programs read back exactly and that a spreadsheet never runs."""
 
+import itertools
+import os
 from contextlib import suppress
 from pathlib import Path
 
@@ -8,8 +10,10 @@ import pyarrow.compute as pc
 from pyarrow import csv
 
 from icestake.errors import UserError
+from icestake.files import replacing
 
 _READINGS = b"stake,reading,a,b,"
+_DEVICES = Path("/dev")
 _FORMULA = r"^'*\s*[=@+\-]"  # text that only looks guarded is guarded too, so that the guard can always be undone
 _SIGNED_NUMBER = r"^[+\-](([0-9]+\.?[0-9]*|\.[0-9]+)([eE][+\-]?[0-9]+)?|\.?)$"
 
@@ -18,22 +22,32 @@ def write_csv(table: pa.Table, path: Path) -> None:
     """Writes UTF-8 with all text quoted. Text that a spreadsheet would take for a formula gets an apostrophe first."""
     columns = [_as_text(column) if pa.types.is_string(column.type) else column for column in table.columns]
     try:
-        with path.open("wb") as file:
+        is_file = path.is_file() or not os.path.lexists(path)  # or a pipe, such as /dev/stdout
+        with replacing(path.resolve()) if is_file and path.parent != _DEVICES else path.open("wb") as file:
             file.write(f"{','.join(table.column_names)}\n".encode())
             csv.write_csv(pa.table(columns, table.column_names), file, csv.WriteOptions(include_header=False))
     except OSError as error:
         raise UserError(f"cannot write {path}: {error.strerror or error}") from error
 
 
-def refuse_other_table(path: Path, is_partial: bool) -> None:
-    """A list of readings may replace only an earlier one, and only if it is whole itself."""
+def refuse_other_table(path: Path) -> None:
+    """A list of readings may replace only an earlier one."""
     with suppress(OSError):
-        if path.is_file() and path.stat().st_size:
+        if path.is_file() and path.stat().st_size and path.parent != _DEVICES:
             with path.open("rb") as file:
-                is_list = file.read(len(_READINGS)) == _READINGS
-            if is_partial or not is_list:
-                why = "may hold readings that cannot be read now" if is_list else "is no list of readings from icestake"
-                raise UserError(f"{path} {why}, so it is left as it is; choose another name")
+                if file.read(len(_READINGS)) != _READINGS:
+                    raise UserError(f"{path} is no list of readings from icestake, so it is left; choose another name")
+
+
+def keep_earlier(path: Path) -> Path | None:
+    """Renames a file that is about to be replaced by one that may hold less, and gives its new name."""
+    if path.is_symlink() or not path.is_file() or not path.stat().st_size:
+        return None
+    names = (path.with_stem(f"{path.stem}.earlier-{number}") for number in itertools.count(1))
+    try:
+        return path.rename(next(name for name in names if not name.exists()))
+    except OSError as error:
+        raise UserError(f"cannot write {path}: {error.strerror}") from error
 
 
 def _as_text(column: pa.ChunkedArray) -> pa.ChunkedArray:

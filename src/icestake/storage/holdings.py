@@ -1,14 +1,12 @@
 """What the stakes' disks hold, as one table, for any engine, any number of machines, finished or not.
 
-Under RUN/disks/ are the stakes' SQLite files, or a NAME.folder file saying where they are, and NAME.parquet dumps.
-A dump stands for its folder's disks as they were at the end. Dumps under RUN/mirrored/, and the mirrors' logs, are
-backups of other machines' disks. No copy of a disk need hold all that another does, so all are united.
+Every copy counts, in any order: dumps, SQLite files, the sound rows of damaged ones, and the hosts' logs. A log stands
+in for a disk only as far as that disk's own machine lacks the log, so it cannot hide what a stake has lost.
 """
 
 import itertools
 import multiprocessing
 import os
-from collections import defaultdict
 from collections.abc import Iterable, Iterator, Mapping, Sequence
 from concurrent.futures import ProcessPoolExecutor
 from pathlib import Path
@@ -18,17 +16,16 @@ import numpy as np
 import pyarrow as pa
 import pyarrow.compute as pc
 
-from icestake.errors import UserError
-from icestake.files import FINISHED_FILE, write_whole
-from icestake.stake.ledger.disk import reading_id
+from icestake.errors import UserError, noted_in
 from icestake.stake.ports import Reading, address
 from icestake.storage import parquet
-from icestake.storage.ack_log import Ack
-from icestake.storage.copies import DISKS, POINTER, Found, find_files, logged, pointed_to, read_file
-from icestake.storage.sqlite import owner_of
+from icestake.storage.copies import MIRRORED, Copies, disk_folder, find_copies
+from icestake.storage.logs import read_logs
+from icestake.storage.salvage import named_owner, salvage
+
+__all__ = ["HELD", "MIRRORED", "Holdings", "disk_folder", "dump_disks", "held_table", "not_in", "read_holdings"]
 
 DUMP_VERSION = 1
-MIRRORED = "mirrored"
 _READING = pa.struct(
     [
         *((name, pa.int64()) for name in ("a", "b")),
@@ -39,11 +36,12 @@ _READING = pa.struct(
     ]
 )
 _SINGLE = {"count": 1, "lead_s": 0.0, "lag_s": 0.0}  # for a dump that has no such fields
-# A row for each disk, empty ones too. `problem` says why a disk could not be read.
+# A row for each disk, empty ones too. `problem` says why a disk could not be read whole.
 _DUMP = pa.schema(
     [("owner", pa.int64()), ("readings", pa.list_(_READING)), ("problem", pa.string())],
     metadata={"icestake_disks": str(DUMP_VERSION)},
 )
+_SAME = ["reading", "low", "high", "range_m"]
 _DISKS_PER_BATCH = 500
 _MAX_READERS = 8
 
@@ -70,150 +68,166 @@ class Contents(Protocol):
 
 class Holdings(NamedTuple):
     table: pa.Table  # `HELD`, ordered by stake, then time
-    stakes: list[str]  # those whose disk was read, even if it is empty
-    problems: list[str]  # one line for each file or folder that could not be read whole
-    from_backup: list[str]  # those of `stakes` for which a backup stands in
-
-
-def disk_folder(run: Path, name: str = "host", data: Path | None = None) -> Path:
-    """Creates the folder for a machine's SQLite files: `data` if given, else inside the run, which can find either.
-
-    Wherever the run already has disks, they stay in use, under any name that they were given.
-    """
-    inside = run / DISKS
-    inside.mkdir(parents=True, exist_ok=True)
-    pointer = inside / f"{name}{POINTER}"
-    if pointer.exists():
-        known = pointed_to(pointer)
-        places = [known, data.with_name(known.name)] if data else [known]
-        data = next(filter(Path.is_dir, places), data)
-    elif find_files(run).disks:
-        data = None
-    if data is None:
-        pointer.unlink(missing_ok=True)
-        return inside
-    data.mkdir(parents=True, exist_ok=True)
-    write_whole(pointer, os.fsencode(data.absolute()))
-    return data
+    stakes: list[str]  # those whose disk was read whole, even if it is empty, or has a backup
+    problems: list[str]  # one line for each file or folder that should be there and could not be read whole
+    set_aside: list[Path]  # the damaged files whose sound rows count too
+    from_backup: list[str]  # those of `stakes` for which a backup stands in, in whole or in part
+    only_logged: pa.Table  # `HELD`: acknowledged readings that are in a host's log, and in no row of `table`
+    strangers: pa.Table  # `HELD`: what is on the disks of stakes that were not asked for, by their addresses
+    absent_hosts: list[int]  # those of the run whose disks are in none of the folders
+    logged_hosts: list[int]  # those of which some log was found
 
 
 def dump_disks(run: Path, name: str, disks: Iterable[Contents | Path]) -> None:
-    """Writes the final contents of some disks into the run. `name` is unique to the calling worker or machine.
-
-    An earlier dump of that name stays, since the disks may have been lost since.
-    """
-    (run / DISKS).mkdir(parents=True, exist_ok=True)
-    paths = (run / DISKS / f"{name}{f'.{number}' * (number > 1)}.parquet" for number in itertools.count(1))
+    """Writes the final contents of some disks into the run, beside any earlier dump of this worker or machine."""
+    folder = disk_folder(run)
+    paths = (
+        folder / (f"{name}.{number}.parquet" if number > 1 else f"{name}.parquet") for number in itertools.count(1)
+    )
     with parquet.writing(next(path for path in paths if not path.exists()), _DUMP) as writer:
         for batch in _batches(list(disks)):
             writer.write_table(_disk_rows(batch))
 
 
-def read_holdings(
-    runs: Sequence[Path], ids: Sequence[str], hosts: Sequence[int | None] = (), salvage: bool = False
-) -> Holdings:
-    """Unites every copy of the disks of the stakes `ids` in these run folders, which are those of `hosts`.
-
-    A mirror's log adds what its host's own folder lacks. With `salvage`, so does all that has been on a disk and is
-    on none now: the rest of the logs, and the sound rows of files that were set aside.
-    """
-    names = {address(stake_id): stake_id for stake_id in ids}
-    folders = list(itertools.zip_longest(hosts, map(find_files, runs)))
-    problems: list[str] = []
-    own = [_DUMP.empty_table()]
-    for run, (_, found) in zip(runs, folders, strict=True):
-        own.append(_own_disks(run, found, problems, salvage))
-    disks, backups = pa.concat_tables(own), _read_dumps([run / MIRRORED for run in runs])
-    problems += disks["problem"].drop_null().to_pylist()
-    sound = _owners(disks.filter(disks["problem"].is_null()))
-    if strangers := _owners(disks) - names.keys():
-        problems.append(f"{len(strangers):,} disks are of stakes that {runs[0]}'s table of stakes lacks")
-    entries = logged(folders, salvage or bool(names.keys() - sound), problems)
-    backups = pa.concat_tables([backups, _from_logs(entries, pa.concat_tables([disks, backups]), sound, salvage)])
-    backed = _owners(backups) - sound
+def read_holdings(runs: Sequence[Path], ids: Sequence[str], damage: list[str] | None = None) -> Holdings:
+    """Unites every copy of the disks of the stakes `ids`. A damaged dump is refused, or else named in `damage`."""
+    names, problems = {address(stake_id): stake_id for stake_id in ids}, list[str]()
+    found = [find_copies(run, damage) for run in dict.fromkeys(runs)]
+    backups, logged, logged_hosts = _from_logs(found, names, problems)  # first, so that running stakes' disks are newer
+    own = _own_disks(found, problems, damage)
+    backups = pa.concat_tables([_read_dumps([path for each in found for path in each.backups], damage), backups])
+    is_whole = set(own.filter(own["problem"].is_null())["owner"].to_pylist())
+    known = pa.array(names, pa.int64())
+    disks = pa.concat_tables([own, backups])
+    table, copy = _united(disks.filter(pc.is_in(disks["owner"], known)), names)
+    is_backup = copy >= pc.sum(pc.is_in(own["owner"], known), min_count=0).as_py()
+    added = set(pc.unique(table["stake"].filter(is_backup)).to_pylist())
+    added |= {names[owner] for owner in backups["owner"].to_pylist() if owner in names and owner not in is_whole}
+    others = own.filter(pc.invert(pc.is_in(own["owner"], known)))
+    present = {each.host for each in found if each.has_disks}
     return Holdings(
-        _united(pa.concat_tables([disks, backups]), names),
-        [name for owner, name in names.items() if owner in sound or owner in backed],
-        problems,
-        [name for owner, name in names.items() if owner in backed],
+        table,
+        [name for owner, name in names.items() if owner in is_whole or name in added],
+        list(dict.fromkeys(problems)),
+        [path for each in found for path in each.set_aside],
+        [name for name in ids if name in added],
+        not_in(_united(logged, names)[0], table),
+        _united(others, names | {owner: f"{owner:012x}" for owner in others["owner"].to_pylist()})[0],
+        [host for host in range(max(each.hosts for each in found)) if host not in present],
+        logged_hosts,
     )
+
+
+def not_in(rows: pa.Table, others: pa.Table) -> pa.Table:
+    """The rows whose reading, by its id, link and value, is in no row of the others."""
+    if not len(rows):
+        return rows
+    same = _sameness(rows).append_column("row", pa.array(np.arange(len(rows))))
+    return rows.take(np.sort(same.join(_sameness(others), _SAME, join_type="left anti")["row"].to_numpy()))
 
 
 def held_table(held: Sequence[tuple[str, Sequence[Sequence[object]]]], ids: Mapping[int, str]) -> pa.Table:
     """`HELD` from pairs of a stake's id and its readings, which may be plain tuples. `ids` is by address."""
     per_disk = pa.array([readings for _, readings in held], pa.list_(_READING))
-    return _as_text(per_disk, pa.array([stake for stake, _ in held], pa.string()), ids)
+    return _as_text(per_disk, pa.array([stake for stake, _ in held], pa.string()), ids, np.arange(len(held)))[0]
 
 
 def _batches(disks: Sequence[Contents | Path]) -> list[Sequence[Contents | Path]]:
     return [disks[start : start + _DISKS_PER_BATCH] for start in range(0, len(disks), _DISKS_PER_BATCH)]
 
 
+def _own_disks(found: Sequence[Copies], problems: list[str], damage: list[str] | None) -> pa.Table:
+    """What is wrong with a file, or with its dump, is no problem if the other of the two is whole."""
+    parts = [_DUMP.empty_table()]
+    for each in found:
+        dumps = _read_dumps(each.dumps, damage)
+        disks = pa.concat_tables([dumps, *_read_files(each.files)])
+        is_whole = disks["problem"].is_null()
+        owners = disks["owner"].filter(is_whole).combine_chunks()
+        problems += disks["problem"].filter(pc.invert(pc.is_in(disks["owner"], owners))).to_pylist()
+        aside = pa.concat_tables([_DUMP.empty_table(), *_read_files(each.set_aside)])
+        if not each.is_finished:
+            problems += [f"{folder}, which holds the disks of {each.run}, is not there" for folder in each.missing]
+        parts += [disks, aside]
+    return pa.concat_tables(parts)
+
+
+def _from_logs(
+    found: Sequence[Copies], names: Mapping[int, str], problems: list[str]
+) -> tuple[pa.Table, pa.Table, list[int]]:
+    """As dumps: the entries that stand in for disks, and the others, by who acknowledged them. Also the logs' hosts."""
+    homes: dict[int, set[Path]] = {}
+    host_of: dict[int, int] = {}
+    for each in found:
+        if each.has_disks:
+            homes.setdefault(each.host, set()).update(each.logs)
+            host_of |= dict.fromkeys(map(address, each.stakes), each.host)
+    backups: dict[int, dict[Reading, None]] = {}
+    others: dict[int, dict[Reading, None]] = {}
+    hosts = set()
+    for host, is_home, (_, stake, reading) in read_logs((log for each in found for log in each.logs), homes, problems):
+        hosts.add(host)
+        for end in (reading.a, reading.b):
+            if end not in host_of or (host_of[end] == host and not is_home):
+                backups.setdefault(end, {})[reading] = None
+        if stake in names:
+            others.setdefault(stake, {})[reading] = None
+    return _as_dump(backups), _as_dump(others), sorted(hosts)
+
+
+def _as_dump(held: Mapping[int, Iterable[Reading]]) -> pa.Table:
+    """A submitted reading may have been logged with several times, and counts once."""
+    once = [list({_meant(each): each for each in readings}.values()) for readings in held.values()]
+    return pa.table([list(held), once, [None] * len(held)], schema=_DUMP)
+
+
+def _meant(reading: Reading) -> object:
+    return (reading.key, frozenset(reading[:2]), reading.range_m) if reading.key else reading
+
+
+def _united(disks: pa.Table, names: Mapping[int, str]) -> tuple[pa.Table, np.ndarray]:
+    """`HELD`, and the place among `disks` of the copy that gave each row.
+
+    A stake holds a reading as often as the copy that holds it most often, so that one held twice still shows.
+    """
+    place = pc.index_in(disks["owner"], pa.array(names, pa.int64())).to_numpy()
+    stakes = pa.array(names.values(), pa.string()).take(place)
+    rows, copy = _as_text(disks["readings"].combine_chunks(), stakes, names, place)
+    if len(np.unique(place)) == len(place) or not len(rows):
+        return rows, copy
+    keys = ["stake", *_SAME]
+    numbered = _sameness(rows).append_column("stake", rows["stake"]).append_column("copy", pa.array(copy))
+    numbered = numbered.append_column("row", pa.array(np.arange(len(rows))))
+    copies = numbered.group_by([*keys, "copy"], use_threads=False).aggregate([("row", "list"), ("row", "count")])
+    copies = copies.sort_by([("row_count", "descending"), ("copy", "ascending")])
+    copies = copies.append_column("rank", pa.array(np.arange(len(copies))))
+    best = copies.group_by(keys).aggregate([("rank", "min")])["rank_min"]
+    kept = np.sort(pc.list_flatten(copies["row_list"].take(best)).to_numpy())
+    return rows.take(kept), copy[kept]
+
+
+def _sameness(rows: pa.Table) -> pa.Table:
+    is_rising = pc.less_equal(rows["a"], rows["b"])
+    ends = [pc.if_else(is_rising, rows[first], rows[second]) for first, second in ("ab", "ba")]
+    return pa.table([rows["reading"], *ends, pc.add(rows["range_m"], 0.0)], _SAME)  # minus zero is zero
+
+
 def _disk_rows(disks: Sequence[Contents | Path]) -> pa.Table:
-    rows: list[tuple[int, list[Reading], str | None]] = []
+    rows: list[tuple[int | None, list[Reading], str | None]] = []
     for disk in disks:
         if not isinstance(disk, Path):
             rows.append((disk.owner, list(disk), None))
-        elif disk.exists():
-            rows.append(read_file(disk))
-    return _table(rows)
-
-
-def _table(rows: Sequence[tuple[int, list[Reading], str | None]]) -> pa.Table:
+        elif os.path.lexists(disk):
+            rows.append((named_owner(disk), *salvage(disk)))
     return pa.table([[row[column] for row in rows] for column in range(len(_DUMP))], schema=_DUMP)
 
 
-def _owners(disks: pa.Table) -> set[int]:
-    return set(disks["owner"].to_pylist())
-
-
-def _own_disks(run: Path, found: Found, problems: list[str], salvage: bool) -> pa.Table:
-    """One folder's dumps, and the files for which it has no sound one. A fault that has passed is no problem."""
-    dumps = _read_dumps([run])
-    dumped = _owners(dumps.filter(dumps["problem"].is_null()))
-    files = pa.concat_tables([dumps[:0], *_read_files([path for path in found.disks if owner_of(path) not in dumped])])
-    is_mended = pc.is_in(dumps["owner"], pa.array(dumped | _owners(files), pa.int64()))
-    dumps = dumps.set_column(2, "problem", pc.if_else(is_mended, None, dumps["problem"]))
-    if not ((run / FINISHED_FILE).exists() and dumped):
-        problems += found.problems
-    return pa.concat_tables([dumps, files, *_read_files(found.damaged if salvage else [])])
-
-
-def _from_logs(entries: Iterable[tuple[Ack, bool]], disks: pa.Table, sound: set[int], salvage: bool) -> pa.Table:
-    """Each reading goes to those of its ends that have no disk, and to one anyway if it may be on none."""
-    backups: defaultdict[int, dict[str, Reading]] = defaultdict(dict)
-    held: set[str] | None = None
-    for (_, stake, reading), is_lacking in entries:
-        if salvage and held is None:
-            names = pa.repeat("", len(disks))
-            held = set(_as_text(disks["readings"].combine_chunks(), names, {})["reading"].to_pylist())
-        name, ends = reading_id(reading), [end for end in reading[:2] if end not in sound]
-        if is_lacking or (held is not None and not ends and name not in held):
-            ends.append(stake or reading.a)
-        for end in ends:
-            backups[end][name] = reading
-    return _table([(owner, list(readings.values()), None) for owner, readings in backups.items()])
-
-
-def _united(disks: pa.Table, names: Mapping[int, str]) -> pa.Table:
-    """What several copies of a disk hold counts once. What one copy holds twice stays twice."""
-    place = pc.index_in(disks["owner"], pa.array(names, pa.int64()))
-    disks = disks.filter(place.is_valid()).take(pc.array_sort_indices(place.drop_null().combine_chunks()))
-    per_disk, owners = disks["readings"].combine_chunks(), disks["owner"].to_pylist()
-    rows = _as_text(per_disk, pa.array([names[owner] for owner in owners], pa.string()), names)
-    if len(set(owners)) == len(owners):
-        return rows
-    same, copy = ["stake", "reading", "range_m"], pc.list_parent_indices(per_disk)
-    keys = rows.select(same).append_column("copy", copy).append_column("row", pa.array(np.arange(len(rows))))
-    firsts = keys.join(keys.group_by(same).aggregate([("copy", "min")]), same)
-    rows = rows.take(np.sort(firsts.filter(pc.equal(firsts["copy"], firsts["copy_min"]))["row"].to_numpy()))
-    stake = pc.index_in(rows["stake"], pa.array(names.values(), pa.string()))
-    return rows.take(np.lexsort((rows["t_s"].to_numpy(), stake.to_numpy())))
-
-
-def _read_dumps(runs: Sequence[Path]) -> pa.Table:
-    paths = [path for run in runs for path in sorted((run / DISKS).glob("[!.]*.parquet"))]
-    return pa.concat_tables([_DUMP.empty_table(), *map(_read_dump, paths)])
+def _read_dumps(paths: Sequence[Path], damage: list[str] | None) -> pa.Table:
+    dumps = [_DUMP.empty_table()]
+    for path in paths:
+        with noted_in(damage):
+            dumps.append(_read_dump(path))
+    return pa.concat_tables(dumps)
 
 
 def _read_dump(path: Path) -> pa.Table:
@@ -233,10 +247,15 @@ def _read_files(files: Sequence[Path]) -> list[pa.Table]:
         return list(pool.map(_disk_rows, batches))
 
 
-def _as_text(per_disk: pa.ListArray, stakes: pa.Array, ids: Mapping[int, str]) -> pa.Table:
-    """Flattens the disks, with ids for addresses. The `reading` column is `reading_id`, a column at a time."""
+def _as_text(
+    per_disk: pa.ListArray, stakes: pa.Array, ids: Mapping[int, str], rank: np.ndarray
+) -> tuple[pa.Table, np.ndarray]:
+    """Flattens the disks in the order of `rank`, with ids for addresses, and gives each row's disk.
+
+    The `reading` column is `reading_id`, a column at a time.
+    """
     rows, disk = pc.list_flatten(per_disk), pc.list_parent_indices(per_disk)
-    order = np.lexsort((rows.field("t_s").to_numpy(), disk.to_numpy()))
+    order = np.lexsort((rows.field("t_s").to_numpy(), rank[disk.to_numpy()]))
     rows, disk = rows.take(order), disk.take(order)
     ends = pc.unique(pa.chunked_array([rows.field("a"), rows.field("b")]))
     hexes = pa.array([f"{end:012x}" for end in ends.to_pylist()], pa.string())
@@ -244,7 +263,7 @@ def _as_text(per_disk: pa.ListArray, stakes: pa.Array, ids: Mapping[int, str]) -
     a, b = (pc.index_in(rows.field(end), ends) for end in "ab")
     seconds = rows.field("t_s").cast(pa.int64()).cast(pa.string())
     derived = pc.binary_join_element_wise("r", hexes.take(a), hexes.take(b), seconds, "-")
-    return pa.table(
+    table = pa.table(
         {
             "stake": stakes.take(disk),
             "reading": pc.if_else(pc.equal(rows.field("key"), ""), derived, rows.field("key")),
@@ -258,3 +277,4 @@ def _as_text(per_disk: pa.ListArray, stakes: pa.Array, ids: Mapping[int, str]) -
         },
         schema=HELD,
     )
+    return table, disk.to_numpy()

@@ -1,45 +1,108 @@
-"""Finds damage inside a SQLite write-ahead log, which SQLite itself takes for the end of the log."""
+"""Finds damage in a SQLite file's write-ahead log. SQLite takes a bad frame for the log's end, and says nothing."""
 
+import struct
+import time
+from collections.abc import Iterator
 from contextlib import suppress
+from itertools import dropwhile
 from pathlib import Path
+from typing import NamedTuple
 
-import numpy as np
+_HEADER_BYTES = 32
+_FRAME = struct.Struct(">II8sII")  # the page's number, the file's pages if this ends a commit, salt, checksum
+_INDEX = struct.Struct("=16xI12x8s")  # the start of the `-shm` file: the frames committed, and their salt
+_PAGE_BYTES = 1024
+_SECOND_LOOK_S = 0.05
 
-_HEADER_WORDS, _FRAME_WORDS = 8, 6
-_PAGE_WORDS = 256  # a stake's pages
+
+class _Frame(NamedTuple):
+    number: int
+    is_commit: bool
+    salt: bytes
+    is_sound: bool  # its checksum follows from the one stored before it
+    page: bytes
 
 
-def hides_commits(path: Path) -> bool:
-    """Whether a bad frame in this database's log has whole commits after its own. A power cut tears only the last."""
+def hides_commits(path: Path, log: Path) -> bool:
+    """Whether damage to the log cuts off a commit that was complete. Ask before SQLite opens the file."""
+    if (cut := _first_hidden(path, log)) is None:
+        return False
+    time.sleep(_SECOND_LOOK_S)  # a running stake may have written while it was read
+    return _first_hidden(path, log) == cut
+
+
+def with_whole_log(path: Path, log: Path) -> bytes:
+    """The file as every commit in its log leaves it, whatever their checksums say."""
+    image, committed = bytearray(path.read_bytes()), b""
+    frames = _current(_read(log))
+    for frame in frames:
+        if 0 < frame.number <= len(image) // _PAGE_BYTES + len(frames):
+            end = frame.number * _PAGE_BYTES
+            image += bytes(max(end - len(image), 0))
+            image[end - _PAGE_BYTES : end] = frame.page
+        if frame.is_commit:
+            committed = bytes(image)
+    return committed or bytes(image)
+
+
+def _first_hidden(path: Path, log: Path) -> bytes | None:
+    """The page at which SQLite stops, if that is too soon.
+
+    A write that a crash cut short is in the last transaction, and the index does not count it.
+    """
+    index, data = _read(Path(f"{path}-shm")).ljust(_INDEX.size, b"\0"), _read(log)
+    if not (frames := _current(data)):
+        return None
+    salt = data[16:24]
+    is_header_sound = _checksum(data[:24], (0, 0)) == struct.unpack_from(">II", data, 24)
+    rest = list(dropwhile(lambda frame: is_header_sound and frame.is_sound and frame.salt == salt, frames))
+    if not rest:
+        return None
+    indexed, indexed_salt = _INDEX.unpack_from(index)
+    is_indexed = indexed_salt == _salt(data) and indexed > len(frames) - len(rest)
+    return rest[0].page if is_indexed or any(frame.is_commit for frame in rest[:-1]) else None
+
+
+def _current(data: bytes) -> list[_Frame]:
+    """The frames since the log last started over. Those of earlier laps follow them, with other salts."""
+    frames, salt = list(_frames(data)), _salt(data)
+    while frames and _bits_apart(frames[-1].salt, salt) > 1:
+        frames.pop()
+    return frames
+
+
+def _salt(data: bytes) -> bytes:
+    """The header's, unless the first frame's differs from it by a bad bit."""
+    own, first = data[16:24], data[_HEADER_BYTES + 8 : _HEADER_BYTES + 16]
+    is_header_sound = len(data) >= _HEADER_BYTES and _checksum(data[:24], (0, 0)) == struct.unpack(">II", data[24:32])
+    return own if is_header_sound else first
+
+
+def _frames(data: bytes) -> Iterator[_Frame]:
+    before = struct.unpack(">II", data[24:_HEADER_BYTES].ljust(8, b"\0"))
+    for at in range(_HEADER_BYTES, len(data) - _FRAME.size - _PAGE_BYTES + 1, _FRAME.size + _PAGE_BYTES):
+        number, size, salt, *stored = _FRAME.unpack_from(data, at)
+        page = data[at + _FRAME.size : at + _FRAME.size + _PAGE_BYTES]
+        if not (number or any(salt)):
+            return  # the zeros that a log is lengthened with
+        yield _Frame(number, size > 0, salt, _checksum(data[at : at + 8] + page, before) == tuple(stored), page)
+        before = tuple(stored)
+
+
+def _checksum(data: bytes, start: tuple[int, ...]) -> tuple[int, int]:
+    """As in section 4.2 of SQLite's file format, for a log that a little-endian machine wrote."""
+    low, high = start
+    for first, second in struct.iter_unpack("<II", data):
+        low = (low + first + high) & 0xFFFFFFFF
+        high = (high + second + low) & 0xFFFFFFFF
+    return low, high
+
+
+def _bits_apart(one: bytes, other: bytes) -> int:
+    return (int.from_bytes(one) ^ int.from_bytes(other)).bit_count()
+
+
+def _read(path: Path) -> bytes:
     with suppress(FileNotFoundError):
-        log = Path(f"{path}-wal")
-        data = log.read_bytes()
-        return _hides_commits(data) and log.read_bytes() == data  # else its stake is writing it
-    return False
-
-
-def _hides_commits(data: bytes) -> bool:
-    size = _FRAME_WORDS + _PAGE_WORDS
-    count = (len(data) // 4 - _HEADER_WORDS) // size
-    if count < 2:
-        return False
-    stated = np.frombuffer(data, ">u4", _HEADER_WORDS + count * size)
-    summed = stated if stated[0] & 1 else stated.view("<u4")
-    header, frames = stated[:_HEADER_WORDS], stated[_HEADER_WORDS:].reshape(count, size)
-    covered = np.delete(summed[_HEADER_WORDS:].reshape(count, size), np.s_[2:_FRAME_WORDS], axis=1)
-    is_whole = (_sums(np.vstack([header[6:], frames[:-1, 4:6]]), covered) == frames[:, 4:6]).all(axis=1)
-    has_header = (_sums(np.zeros((1, 2)), summed[None, :6]) == header[6:]).all()
-    is_whole &= (frames[:, 2:4] == (header[4:6] if has_header else frames[0, 2:4])).all(axis=1) & (frames[:, 0] > 0)
-    if has_header and is_whole.all():
-        return False
-    commits = np.flatnonzero(frames[:, 1] > 0)
-    return bool(is_whole[commits[commits >= (is_whole.argmin() if has_header else 0)][1:]].any())
-
-
-def _sums(before: np.ndarray, words: np.ndarray) -> np.ndarray:
-    """Each row's checksum, carried on from its row of `before`."""
-    first, second = before.astype(np.uint32).T
-    for even, odd in words.astype(np.uint32).T.reshape(-1, 2, len(words)):
-        first = first + even + second
-        second = second + odd + first
-    return np.column_stack([first, second])
+        return path.read_bytes()
+    return b""

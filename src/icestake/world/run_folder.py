@@ -2,6 +2,7 @@
 
 import filecmp
 import json
+import os
 from collections.abc import Sequence
 from pathlib import Path
 from typing import Any
@@ -14,7 +15,8 @@ from icestake.world.scenario import SCENARIO_FILE, Scenario, load_scenario
 VERSION = 1
 RUN_FILE = "run.json"
 SCENARIO_FOLDER = "scenario"
-_PARTS = (RUN_FILE, SCENARIO_FOLDER, "estimates", "traffic", "acks", "faults")
+_PARTS = (RUN_FILE, SCENARIO_FOLDER, "estimates", "traffic", "acks", "faults", "disks", "collected", "journal")
+_OWN = (*_PARTS, "mirrored", "hosts", "parts", "alarms", "used", "uncollected", "handhelds", "control.json", "host.log")
 
 
 def start_run(scenario: Scenario, out: Path, details: dict[str, Any], rejoin: bool = False) -> Scenario:
@@ -48,9 +50,11 @@ def start_run(scenario: Scenario, out: Path, details: dict[str, Any], rejoin: bo
 
 def refuse_own_file(out: Path, runs: Sequence[Path]) -> None:
     """An output may not take the place of a part of a run, or of a file that the run was given."""
+    place = Path(os.path.realpath(out))
+    for folder in place.parents:
+        if place.relative_to(folder).parts[0] in _OWN and os.path.isfile(folder / RUN_FILE):
+            raise UserError(f"{out} would be among the own files of the run in {folder}; choose another --out")
     for run in (each for each in runs if (each / RUN_FILE).is_file()):
-        if out.resolve().is_relative_to((run / SCENARIO_FOLDER).resolve()):
-            raise UserError(f"{out} is in the run's own copy of its scenario; choose another --out")
         if out.is_file() and any(filecmp.cmp(out, each, shallow=False) for each in (run / SCENARIO_FOLDER).iterdir()):
             raise UserError(f"{out} is one of the files that {run} was made from; choose another --out")
 

@@ -1,6 +1,5 @@
 """Gets a real stake's readings off it."""
 
-import os
 import secrets
 from collections.abc import Mapping
 from datetime import UTC, datetime
@@ -9,10 +8,9 @@ from pathlib import Path
 from icestake.engines.device import hatch
 from icestake.engines.device.config import Config
 from icestake.errors import UserError
-from icestake.files import sync_folder
-from icestake.storage.copies import read_file
-from icestake.storage.csv_file import refuse_other_table, write_csv
+from icestake.storage.csv_file import keep_earlier, refuse_other_table, write_csv
 from icestake.storage.holdings import held_table
+from icestake.storage.salvage import salvage
 
 
 def copy_readings(config: Config, out: Path, ids: Mapping[int, str]) -> int:
@@ -21,8 +19,10 @@ def copy_readings(config: Config, out: Path, ids: Mapping[int, str]) -> int:
         config.disk.stat()
     except OSError as error:
         raise UserError(f"cannot read the stake's disk {config.disk}: {error.strerror}") from error
-    _, readings, problem = read_file(config.disk)
-    refuse_other_table(out, is_partial=bool(problem))
+    refuse_other_table(out)
+    readings, problem = salvage(config.disk)
+    if problem:
+        keep_earlier(out)
     write_csv(held_table([(config.told.id, readings)], ids), out)
     if problem:
         raise UserError(
@@ -37,14 +37,6 @@ def collect(config: Config, folder: Path, ids: Mapping[int, str]) -> tuple[int, 
         raise UserError(f"there is no folder {folder}")
     handed = hatch.request(config.disk, do="hand_over")
     path = folder / f"{config.disk.stem}-{datetime.now(UTC):%Y%m%dT%H%M%SZ}-{secrets.token_hex(3)}.csv"
-    partial = path.with_name(f".{path.name}.part")
-    write_csv(held_table([(config.told.id, list(map(tuple, handed["readings"])))], ids), partial)
-    try:
-        with partial.open("rb") as file:
-            os.fsync(file.fileno())
-        partial.replace(path)
-        sync_folder(folder)
-    except OSError as error:
-        raise UserError(f"cannot write {path}: {error.strerror}") from error
+    write_csv(held_table([(config.told.id, list(map(tuple, handed["readings"])))], ids), path)
     hatch.request(config.disk, do="collected", mark=handed["mark"])
     return len(handed["readings"]), path

@@ -7,7 +7,6 @@ import pyarrow as pa
 import pyarrow.compute as pc
 
 from icestake.record.attendance import Attendance
-from icestake.record.folders import holdings_of
 from icestake.record.machines import UNKNOWN
 from icestake.record.promises.reach import Reach
 from icestake.record.promises.reading_rules import (
@@ -20,7 +19,7 @@ from icestake.record.promises.reading_rules import (
 from icestake.record.run import DOWN, Incident, Run
 from icestake.record.verdict import Verdict
 from icestake.storage.collected import read_collected
-from icestake.storage.holdings import Holdings
+from icestake.storage.holdings import Holdings, read_holdings
 from icestake.world.ragged import spread
 
 REPAIR_ROUNDS = 50
@@ -50,7 +49,7 @@ def check_durable(run: Run, attendance: Attendance) -> Verdict:
     acks = _Acks(
         table["t_s"].to_numpy(), table["reading"], ends, table["range_m"].to_numpy(), run.rows_of(table["stake"])
     )
-    holdings = holdings_of(run.record.runs, run.ids)
+    holdings = read_holdings(run.record.runs, run.ids)
     verdict.figures = dict.fromkeys(("exempt", "exempt_and_gone", "collected", "only_elsewhere", "partly_unchecked"), 0)
     verdict.figures |= {"acknowledged": len(table), "unreadable_disks": holdings.problems}
     verdict.beyond.append("that readings delivered twice give the same estimates, which takes a second run")

@@ -1,0 +1,75 @@
+"""Every reading that a run's folders hold, with what could not be read, and whether a confirmed one may be missing."""
+
+from collections.abc import Sequence
+from pathlib import Path
+from typing import NamedTuple
+
+import pyarrow as pa
+import pyarrow.compute as pc
+
+from icestake.errors import noted_in
+from icestake.record.folders import refuse_other_runs
+from icestake.record.journal import recover_where_possible, refuse_damaged_journals
+from icestake.record.reader import Record
+from icestake.record.tables import SCHEMAS
+from icestake.storage.collected import read_collected
+from icestake.storage.holdings import Holdings, not_in, read_holdings
+from icestake.world.run_folder import load_run_scenario
+from icestake.world.scenario import Scenario
+
+_HOSTS_NAMED = 20
+
+
+class Gathered(NamedTuple):
+    on_disks: pa.Table  # `HELD`
+    collected: pa.Table  # `HELD`
+    stakes_read: int
+    stakes: int
+    notes: list[str]
+    doubts: list[str]  # why confirmed readings may be missing
+
+
+def gather(runs: Sequence[Path]) -> Gathered:
+    refuse_other_runs(runs)
+    recover_where_possible(runs)
+    scenario = load_run_scenario(runs[0])
+    acks, in_record, damage = SCHEMAS["acks"].empty_table(), list[str](), list[str]()
+    with noted_in(in_record):
+        acks = Record(runs).table("acks")  # first, so that running stakes' disks are newer
+        refuse_damaged_journals(runs)
+    holdings = read_holdings(runs, scenario.stakes.ids, damage)
+    collected = read_collected(runs, damage)
+    logged = not_in(holdings.only_logged, collected)
+    on_disks = pa.concat_tables([holdings.table, logged, holdings.strangers])
+
+    notes = [f"This cannot be read whole: {problem}" for problem in (*holdings.problems, *damage, *in_record)]
+    notes += [f"{path} was set aside as damaged; its sound rows count." for path in holdings.set_aside]
+    if holdings.from_backup:
+        notes.append(f"{len(holdings.from_backup):,} disks are gone or out of date; the hosts' copies stand in.")
+    if len(logged):
+        notes.append(f"{len(logged):,} rows are from the hosts' logs alone: no stake's disk has those readings now.")
+    if strangers := pc.count_distinct(holdings.strangers["stake"]).as_py():
+        notes.append(f"{strangers:,} disks are of stakes that {runs[0]}/scenario lacks; they go by their addresses.")
+    doubts = _absences(holdings)
+    if damage or holdings.problems:
+        doubts.append("the files named above cannot be read whole")
+    if not strangers and (lost := _lost(scenario, not_in(not_in(acks, on_disks), collected))):
+        doubts.append(f"{lost:,} acknowledged readings are on no disk that was read")
+    return Gathered(on_disks, collected, len(holdings.stakes), len(scenario.stakes), notes, doubts)
+
+
+def _absences(holdings: Holdings) -> list[str]:
+    """What one host acknowledged is on some other. That other may be a second that is absent."""
+    absent = holdings.absent_hosts
+    if len(absent) <= 1 and set(absent) <= set(holdings.logged_hosts):
+        return []
+    names = ", ".join(map(str, absent[:_HOSTS_NAMED])) + ", ..." * (len(absent) > _HOSTS_NAMED)
+    return [f"the disks of host{'s' * (len(absent) > 1)} {names} are in none of these folders"]
+
+
+def _lost(scenario: Scenario, unheld: pa.Table) -> int:
+    """How many of these the scenario's own faults cannot have taken from both ends. `check` judges the others."""
+    rows = [row for fault, rows in scenario.faults if fault.kind == "crash" and fault.disk != "keep" for row in rows]
+    wiped = pa.array([scenario.stakes.ids[row] for row in rows], pa.string())
+    is_wiped = pc.and_(pc.is_in(unheld["a"], wiped), pc.is_in(unheld["b"], wiped))
+    return pc.count_distinct(unheld["reading"].filter(pc.invert(is_wiped))).as_py()

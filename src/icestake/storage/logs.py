@@ -1,0 +1,52 @@
+"""The hosts' logs of acknowledged readings, as a reader finds them: in several copies, some short and some damaged."""
+
+from collections import defaultdict
+from collections.abc import Iterable, Iterator, Mapping, Sequence
+from pathlib import Path
+from typing import NamedTuple
+
+from icestake.storage import ack_log
+from icestake.storage.ack_log import Ack
+
+
+class Logged(NamedTuple):
+    host: int
+    is_home: bool  # a copy is beside that host's own disks, so its stakes have been given it or are about to be
+    ack: Ack
+
+
+def read_logs(files: Iterable[Path], homes: Mapping[int, set[Path]], problems: list[str]) -> Iterator[Logged]:
+    """Each entry once. `homes` has, for each host, the files that lie with its own disks."""
+    copies: dict[tuple[int, int], list[Path]] = defaultdict(list)
+    for path in files:
+        copies[ack_log.name_of(path)].append(path)
+    for (host, _), paths in copies.items():
+        at_home = [path for path in paths if path in homes.get(host, ())]
+        entries: dict[int, Ack] = {}
+        flaws: list[str] = []
+        sound = _unite(at_home, b"", entries, flaws)
+        home_count = len(entries)
+        _unite([path for path in paths if path not in at_home], sound, entries, flaws)
+        if flaws and not (sound and sum(len(ack_log.encode(ack)) for ack in entries.values()) == max(entries)):
+            problems += flaws  # no other copy makes up for them
+        yield from (Logged(host, place < home_count, ack) for place, ack in enumerate(entries.values()))
+
+
+def _unite(paths: Sequence[Path], sound: bytes, entries: dict[int, Ack], problems: list[str]) -> bytes:
+    """Adds entries by where they end. Takes and returns the longest start of the log that is known to be sound."""
+    for path in paths:
+        try:
+            data = path.read_bytes()
+        except OSError as error:
+            problems.append(f"{path}: {error.strerror}")
+            continue
+        if sound.startswith(data.rstrip(b"\0")):
+            continue
+        start = len(sound) if data.startswith(sound) else 0
+        for stretch, (first, acks) in enumerate(ack_log.stretches(data, start)):
+            entries.update((first + end, ack) for end, ack in acks)
+            if stretch == 1:
+                problems.append(f"{path} is damaged")
+            elif not stretch and acks:
+                sound = max(sound, data[: first + acks[-1][0]], key=len)
+    return sound

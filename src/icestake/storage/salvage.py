@@ -1,0 +1,53 @@
+"""Reads all that can be trusted of a stake's file, sound, damaged or set aside, and says what is wrong with it."""
+
+import re
+import tempfile
+from contextlib import suppress
+from pathlib import Path
+
+from icestake.errors import UserError
+from icestake.stake.ledger.disk import DiskDamagedError, DiskError, Entry, each_once
+from icestake.stake.ports import Reading
+from icestake.storage import wal
+from icestake.storage.sqlite import SUFFIX, owner_of, read_disk, sound_entries
+
+DISK_NAME = re.compile(rf"(?P<disk>.*-[0-9a-f]{{12}}{re.escape(SUFFIX)})(?P<aside>(\.\d+)?\.damaged)?")
+
+
+def named_owner(path: Path) -> int | None:
+    """The stake's address, if this is the name of a disk or of one that was set aside."""
+    return owner_of(match["disk"]) if (match := DISK_NAME.fullmatch(path.name)) else None
+
+
+def salvage(path: Path) -> tuple[list[Reading], str | None]:
+    """The readings, and why there may have been more."""
+    match = DISK_NAME.fullmatch(path.name)
+    assert match
+    owner, log = owner_of(match["disk"]), path.with_name(f"{match['disk']}-wal{match['aside'] or ''}")
+    try:
+        if match["aside"]:
+            raise DiskDamagedError(f"{path} was set aside as damaged")
+        if wal.hides_commits(path, log):
+            raise DiskDamagedError(f"{log} is damaged")
+        return read_disk(path), None
+    except UserError as error:  # a newer format
+        return [], str(error)
+    except OSError as error:
+        return [], f"{error.filename or path}: {error.strerror}"
+    except DiskError as error:
+        return _sound_rows(path, log, owner), str(error)
+
+
+def _sound_rows(path: Path, log: Path, owner: int) -> list[Reading]:
+    """From copies, since SQLite would rebuild the log's index: with the whole log, with its sound start, and alone."""
+    entries: dict[object, Entry] = {}
+    with suppress(OSError), tempfile.TemporaryDirectory(prefix="icestake-") as folder:
+        whole, usual, alone = (Path(folder) / name for name in ("whole", "usual", "alone"))
+        whole.write_bytes(wal.with_whole_log(path, log))
+        for copy in (usual, alone):
+            copy.write_bytes(path.read_bytes())
+        if log.exists():
+            Path(f"{usual}-wal").write_bytes(log.read_bytes())
+        for copy in (alone, usual, whole):
+            entries |= {(each.peer, each.reading.key or each.reading): each for each in sound_entries(copy, owner)}
+    return each_once(entries.values(), owner)
