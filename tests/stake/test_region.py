@@ -39,7 +39,7 @@ def reach_m(mode, model=MODEL):
 @pytest.mark.parametrize("model", [MODEL, LARGE])
 def test_a_region_follows_the_belief_alike_on_both_sides_of_what_teams_can_use(model):
     widths_m = np.arange(0.3, 6.0, 0.05)
-    sound_m, biased_m = radius(20.0) * widths_m, bias_m(model) + BESIDE_BIAS * widths_m
+    sound_m, biased_m = np.hypot(radius(20.0) * widths_m, bias_m(model)), bias_m(model) + BESIDE_BIAS * widths_m
     reaches_m = [reach_m(lone(width_m), model) for width_m in widths_m]
     assert reaches_m == pytest.approx(np.maximum(sound_m, biased_m), abs=0.002)
 
@@ -48,7 +48,7 @@ def test_a_bias_may_lie_in_any_direction():
     mode = lone(0.5)
     mode.world = Gaussian(0j, 0.25, 0.2 + 0j)
     (ellipse,) = publisher([mode])[0].publish(0.0, True).region
-    assert ellipse.b == ellipse.a > bias_m(MODEL)
+    assert ellipse.a >= ellipse.b == pytest.approx(bias_m(MODEL) + BESIDE_BIAS * mode.world.major_m, abs=0.002)
 
 
 @pytest.mark.parametrize("freedom", [5.0, 40.0])
