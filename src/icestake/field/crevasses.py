@@ -12,7 +12,7 @@ from scipy.spatial import cKDTree
 
 from icestake.field.cracks import Window, find_cracks
 from icestake.field.gape import Banks, banks_of, links_on, relocate, settle
-from icestake.field.opening import OUT_OF_DATE_S, Interval
+from icestake.field.opening import OUT_OF_DATE_S, Interval, Jump
 from icestake.field.rates import Rates, Slopes
 from icestake.record.estimates import Estimates
 from icestake.stake.ports import DAY_S
@@ -43,6 +43,7 @@ class Sighting(NamedTuple):
     banks: Banks
     m_per_day: Interval  # how fast they part at the widest, beyond the stretching of the ice around
     strength: float  # as a multiple of what the test asks
+    jump: Jump | None = None  # if it opened wide at once
 
 
 class _Candidate(NamedTuple):
@@ -74,7 +75,7 @@ def places_of(stakes: Estimates, range_m: float) -> np.ndarray:
 
 def find_crevasses(rates: Rates, xy: np.ndarray, range_m: float, around: np.ndarray | None = None) -> list[Sighting]:
     """Fastest first. `around` narrows the search to the surroundings of these links."""
-    spans = [*rates.latest, rates.net]
+    spans = [*rates.latest, rates.net, rates.young]
     a, b = xy[rates.a], xy[rates.b]
     length_m = np.hypot(*(b - a).T)
     known = (
@@ -97,8 +98,10 @@ def find_crevasses(rates: Rates, xy: np.ndarray, range_m: float, around: np.ndar
     for centre in centres:
         near = rows[tree.query_ball_point(centre, _WINDOW * scale_m)]
         near = near[:: len(near) // _MOST_LINKS + 1]
-        for span, slopes in enumerate(spans if rates.changed[near].sum() >= 3 else rates.latest):
+        for span, slopes in enumerate(spans):
             own = near[np.isfinite(slopes.m_per_day[near])]
+            if len(own) < 6 or (slopes is rates.net and rates.changed[near].sum() < 3):
+                continue
             found = _pieces(a[own], b[own], own, slopes, centre, scale_m, span)
             pieces += [piece for piece in found if piece.passes(_FOLLOW * sigmas, _FOLLOW * MIN_RATE_M_PER_DAY)]
     candidates = list(_join(pieces, sigmas, scale_m))
@@ -151,14 +154,19 @@ def _sighted(
     if candidate.line.length <= _SHORT * scale_m and best.strength < 2 * _REDRAWN:
         links = links_on(best.banks, xy, rates.a, rates.b, slopes.m_per_day, slopes.sigma)
         line = relocate(candidate.line, best.banks, links)
-        hazard = _prolonged(line, 2 * _TIP * scale_m).buffer(_HALF_WIDTH * scale_m, quad_segs=2)
+        hazard = strip_along(line, scale_m)
         apart = [other for other in others if not other.intersects(hazard)]
         redrawn = tested(candidate._replace(line=line, hazard=hazard), apart)
         if redrawn.strength > _REDRAWN * max(best.strength, 1) and _has_two_banks(redrawn, rates):
             best = redrawn._replace(hazard=hazard.union(best.hazard) if best.strength >= 1 else hazard)
     rate, days = best.m_per_day, np.nanmedian(slopes.days[candidate.links])
-    fleeting = days < _SUSTAINED_DAYS and rate.low * days < _SUDDEN_M
+    width_m = days * (rate.value if slopes is rates.young else rate.low)  # a fitted slope overstates a step
+    fleeting = days < _SUSTAINED_DAYS and width_m < _SUDDEN_M
     return None if best.strength < 1 or rate.value < MIN_RATE_M_PER_DAY or fleeting else best
+
+
+def strip_along(line: shapely.LineString, scale_m: float) -> shapely.Polygon:
+    return _prolonged(line, 2 * _TIP * scale_m).buffer(_HALF_WIDTH * scale_m, quad_segs=2)
 
 
 def _has_two_banks(sighting: Sighting, rates: Rates) -> bool:

@@ -40,6 +40,19 @@ class Histories:
             counts = np.where(self.known_s[self.offsets[:-1] + more - 1] <= t_s, more, counts)
         return counts
 
+    def newest_s(self, t_s: float) -> np.ndarray:
+        """When each link was last read, as known by then; minus infinity if it never was."""
+        counts = self.counts_until(t_s)
+        newest_s = np.full(len(self), -np.inf)
+        newest_s[counts > 0] = self.t_s[(self.offsets[:-1] + counts - 1)[counts > 0]]
+        return newest_s
+
+    def last_gap_s(self, t_s: float) -> float:
+        """The time between a link's two newest readings by then, that three in four keep within."""
+        counts = self.counts_until(t_s)
+        rows = (self.offsets[:-1] + counts - 1)[counts > 1]
+        return float(np.quantile(self.t_s[rows] - self.t_s[rows - 1], 0.75)) if len(rows) else 0.0
+
     def usual_gap_s(self) -> float:
         """The median of each link's longest time between readings. That of a link with one reading has no end."""
         gaps_s, sizes = np.append(np.diff(self.t_s), 0.0), np.diff(self.offsets)

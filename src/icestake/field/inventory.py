@@ -12,9 +12,10 @@ import numpy as np
 import shapely
 from scipy.spatial import cKDTree
 
+from icestake.field.breaks import find_gaps
 from icestake.field.cores import on_cores
 from icestake.field.crevasses import Sighting, find_crevasses
-from icestake.field.opening import Gauge, Interval
+from icestake.field.opening import Gauge, Interval, Jump
 from icestake.field.rates import Ranging, link_rates
 from icestake.stake.ports import DAY_S
 
@@ -48,6 +49,7 @@ class _Entry(NamedTuple):
     first_seen_s: float
     last_seen_s: float
     sightings: list[Sighting]  # the clearest and longest, then those that reach other ground
+    jump: Jump | None  # its first
 
     def line(self, xy: np.ndarray) -> shapely.LineString:
         return _carried(self.sightings[0].line, self.sightings[0], xy)
@@ -97,7 +99,10 @@ class Inventory:
         entries: list[_Entry] = []
         for last_s, search_s in pairwise([0.0, *places]):
             if search_s in found:
-                self._entries[search_s] = self._entered(entries, found[search_s], last_s, search_s, places[search_s])
+                gaps = find_gaps(self._ranging, last_s, search_s, places[search_s], self._range_m)
+                for sightings in (found[search_s], gaps):
+                    entries = self._entered(entries, sightings, last_s, search_s, places[search_s])
+                self._entries[search_s] = entries
             entries = self._entries[search_s]
         return entries
 
@@ -114,14 +119,21 @@ class Inventory:
             numbers = sorted(number for entry in same for number in entry.numbers)
             sightings = _telling([*(each for entry in same for each in entry.sightings), sighting], xy)
             entries = [entry for entry in entries if entry.numbers[0] not in numbers]
-            entries.append(_Entry(numbers, same[0].first_seen_s, t_s, sightings))
+            jumps = filter(None, [sighting.jump, *(entry.jump for entry in same)])
+            jump = min(jumps, key=lambda jump: jump.t_s, default=None)
+            first_seen_s = min(same[0].first_seen_s, jump.known_s if jump else t_s)
+            entries.append(_Entry(numbers, first_seen_s, t_s, sightings, jump))
             entries.sort(key=lambda entry: entry.numbers)
         dates_s = on_cores(lambda sighting: self._first_seen_s(sighting, last_s, t_s, xy), new, _DATING_S)
         dated = sorted(zip(dates_s, new, strict=True), key=lambda seen: (seen[0], seen[1].line.centroid.x))
-        return entries + [_Entry([at], seen_s, t_s, [each]) for at, (seen_s, each) in enumerate(dated, next_number)]
+        return entries + [
+            _Entry([at], seen_s, t_s, [each], each.jump) for at, (seen_s, each) in enumerate(dated, next_number)
+        ]
 
     def _first_seen_s(self, sighting: Sighting, last_s: float, t_s: float, xy: np.ndarray) -> float:
         """Looks around it at even steps since the last search."""
+        if sighting.jump:
+            return sighting.jump.known_s
         links = self._ranging.links
         placed = np.isfinite(xy[:, 0])
         near = placed & shapely.dwithin(sighting.line, shapely.points(np.nan_to_num(xy)), 4 * sighting.banks.scale_m)
@@ -137,7 +149,7 @@ class Inventory:
     def _described(self, entries: list[_Entry], t_s: float, xy: np.ndarray, history_points: int) -> list[Crevasse]:
         def describe(entry: _Entry) -> Crevasse:
             others = [other.sightings[0] for other in entries if other is not entry]
-            gauges = [self._gauge(sighting, others, t_s, xy) for sighting in entry.sightings]
+            gauges = [self._gauge(sighting, others, t_s, xy, entry.jump) for sighting in entry.sightings]
             measured = [(gauge.total_m(t_s), gauge.rate_m_per_day(t_s)) for gauge in gauges]
             (opening_m, m_per_day), gauge = measured[0], gauges[0]
             times_s = np.linspace(gauge.first_s, t_s, history_points + 1)[1:-1].round().tolist()
@@ -155,7 +167,9 @@ class Inventory:
 
         return on_cores(describe, entries, _MEASURE_S * (history_points + 1))
 
-    def _gauge(self, sighting: Sighting, others: list[Sighting], t_s: float, xy: np.ndarray) -> Gauge:
+    def _gauge(
+        self, sighting: Sighting, others: list[Sighting], t_s: float, xy: np.ndarray, jump: Jump | None
+    ) -> Gauge:
         times_s = [*search_times(t_s), t_s]
         places = [*(self._places[search_s] for search_s in times_s[:-1]), xy]
 
@@ -169,7 +183,7 @@ class Inventory:
         then[sighting.banks.stakes] = sighting.banks.xy
         beside = [other for other in others if np.isin(other.banks.stakes, sighting.banks.stakes).any()]
         lines = [_carried(other.line, other, then) for other in beside]
-        return Gauge(sighting.banks, lines, self._ranging, t_s, places_at)
+        return Gauge(sighting.banks, lines, self._ranging, t_s, places_at, jump)
 
 
 def _state(measured: list[tuple[Interval, Interval]], just_seen: bool) -> str:

@@ -12,10 +12,11 @@ RECENT_DAYS = 10.0
 MONTH_DAYS = 40.0
 NET_DAYS = 20.0
 PRIOR_READINGS = 20  # the survey's noise counts as this many of a link's own readings
-FIT_COLUMNS = 12
+FIT_COLUMNS = 13
 WORK_ROWS = 6
 _CHANGE_GAIN = 18.0  # in noise variances: what a change of pace must explain
 _CURVE_SIGMAS = 2.5
+_PAUSE_DAYS = 3.0  # a longer pause counts as this many of the `NET_DAYS`, so that the readings before it are compared
 _DAYS, _METRES, _LEFT, _CURVE, _SPARE, _RESULTS = range(WORK_ROWS)  # rows of the work space
 
 _compiled = cached_kernel(nogil=True, error_model="numpy")
@@ -58,7 +59,7 @@ def fit_links(
     work: np.ndarray,
     fits: np.ndarray,
 ) -> None:
-    """Fills a row of `fits` for each link: readings, from, to, rate, its error and swing, then three slopes.
+    """Fills a row of `fits` for each link: readings, from, to, rate, its error and swing, three slopes, and a span.
 
     `sigma_m` is the noise of one ranging result, and a reading weighs as many as it is the mean of.
     """
@@ -91,12 +92,15 @@ def fit_links(
         fit[0], fit[1], fit[2] = stop - first, t_s[start + first], t_s[newest]
         fit[3], fit[4], fit[5] = rate, noise_m / math.sqrt(weight), abs(bend * days[first]) * curved
 
-        lately = first * 0
-        while days[lately] < -NET_DAYS:
-            lately += 1
+        lately, counted = stop - 1, 0.0
+        while lately > 0:
+            counted += min(days[lately] - days[lately - 1], _PAUSE_DAYS)
+            if counted > NET_DAYS:
+                break
+            lately -= 1
         if stop - lately >= 3 and days[lately] < 0:
             rate, weight, _ = _regress(days, metres, mass, lately, stop, left)
-            fit[10], fit[11] = rate, noise_m / math.sqrt(weight)
+            fit[10], fit[11], fit[12] = rate, noise_m / math.sqrt(weight), -days[lately]
 
         while days[first] < -MONTH_DAYS:
             first += 1

@@ -9,6 +9,7 @@ import shapely
 
 from icestake.field.gape import Banks, Gape, links_on, measure
 from icestake.field.rates import Ranging
+from icestake.field.steps import Steps
 from icestake.stake.ports import DAY_S
 
 OUT_OF_DATE_S = 5 * DAY_S  # older readings say nothing of now
@@ -19,6 +20,8 @@ _RATE_S, _CHANGE_SIGMAS = 10 * DAY_S, 2.5
 _LEAST_SPREAD = 0.03  # of the times of a line's readings, as a share of its span
 _BENT = 2.0
 _LEAST_LINKS = 2
+_OFF_SIGMAS = 3.0  # by which the readings nearest to a time may together lie off the lines through that time
+_BACK_M = 1.0  # a jump is undone once its links are this near their old lengths
 
 
 class Interval(NamedTuple):
@@ -32,6 +35,26 @@ class Interval(NamedTuple):
         return Interval(gape.opening, gape.opening - half, gape.opening + half)
 
 
+class Jump(NamedTuple):
+    """An opening so wide and sudden that it turned or tore the links across it."""
+
+    t_s: float
+    width_m: Interval
+    steps: Steps
+
+    @property
+    def known_s(self) -> float:
+        """One step alone shows no gap."""
+        return float(np.sort(self.steps.known_s)[1])
+
+    def is_undone(self, ranging: Ranging, t_s: float) -> bool:
+        links = ranging.links.take(self.steps.link)
+        if not (links.newest_s(t_s) > self.steps.to_s).all():
+            return False
+        now_m = links.range_m[links.offsets[:-1] + links.counts_until(t_s) - 1]
+        return bool(np.median(now_m - self.steps.before_m) < _BACK_M)
+
+
 class _Lines(NamedTuple):
     """Through each link's readings near one time. NaN without enough of them."""
 
@@ -43,7 +66,10 @@ class _Lines(NamedTuple):
 
 
 class Gauge:
-    """The links on one crevasse's banks, as known at `t_s`. `places` gives every stake's x and y at a time."""
+    """The links on one crevasse's banks, as known at `t_s`. `places` gives every stake's x and y at a time.
+
+    After a `jump`, the links measure only what has been added to it.
+    """
 
     def __init__(
         self,
@@ -52,10 +78,13 @@ class Gauge:
         ranging: Ranging,
         t_s: float,
         places: Callable[[float], np.ndarray],
+        jump: Jump | None = None,
     ) -> None:
         self._banks, self._others, self._places = banks, others, places
         rows = np.flatnonzero(banks.holds(ranging.links.a, ranging.links.b))
-        self._links = links = ranging.links.take(rows).until(t_s)
+        self._jump = jump = None if jump is None or jump.is_undone(ranging, t_s) else jump
+        links = ranging.links.take(rows).until(t_s)
+        self._links = links = links.without(links.t_s < jump.t_s) if jump else links
         self._owner = np.repeat(np.arange(len(links)), np.diff(links.offsets))
         self._weight = links.results / ranging.sigma_m**2
         self._across = banks.crossed_by(links.a, links.b)
@@ -64,6 +93,8 @@ class Gauge:
         read = self._across & (sizes > 1)
         first_s, last_s = links.t_s[links.offsets[:-1][read]], links.t_s[links.offsets[1:][read] - 1]
         self.first_s, self.last_s, self._near_s = t_s, t_s, _LEVEL_S
+        if jump:
+            self.first_s = self.last_s = jump.t_s
         if read.any():
             self.first_s, self.last_s = float(np.quantile(first_s, 0.25)), float(np.quantile(last_s, 0.75))
             gap_s = float(np.median((last_s - first_s) / (sizes[read] - 1)))
@@ -72,14 +103,20 @@ class Gauge:
     def total_m(self, t_s: float) -> Interval:
         """Since the first readings across it, and never below 0. After the last, it may have gone on as it was."""
         value, low, high = Interval.around(self._change(self.first_s, min(t_s, self.last_s)))
-        if t_s > self.last_s and (rate := self._last_rate):
+        if self._jump:
+            value, low, high = np.add((value, low, high), self._jump.width_m).tolist()
+        if t_s > self.last_s and (rate := self._last_rate or (self._jump and self._any_rate)):
             days = (t_s - self.last_s) / DAY_S
             low, high = low + (rate.high < 0) * rate.low * days, high + max(rate.high, 0) * days
         return Interval(max(value, 0.0), max(low, 0.0), max(high, 0.0))
 
     def rate_m_per_day(self, t_s: float) -> Interval:
         fresh = t_s - self.last_s <= OUT_OF_DATE_S + self._near_s
-        return (fresh and self._last_rate) or Interval(0.0, -self._fastest_m_per_day, self._fastest_m_per_day)
+        return (fresh and self._last_rate) or self._any_rate
+
+    @property
+    def _any_rate(self) -> Interval:
+        return Interval(0.0, -self._fastest_m_per_day, self._fastest_m_per_day)
 
     @cached_property
     def _last_rate(self) -> Interval | None:
@@ -93,7 +130,8 @@ class Gauge:
         lines = self._lines(self.last_s, span_s)
         if self._crossing(lines).sum() < _LEAST_LINKS:
             return None
-        return self._measured(self._where(self.last_s), lines.m_per_day, lines.rate_variance)
+        rate = self._measured(self._where(self.last_s), lines.m_per_day, lines.rate_variance)
+        return None if self._jump and rate.sigma > self._fastest_m_per_day / 2 else rate
 
     def _measured(self, xy: np.ndarray, change: np.ndarray, variance: np.ndarray) -> Gape:
         sigma = np.sqrt(variance + _DIRECTION_ERROR**2 * np.nanmean(change**2))
@@ -109,18 +147,25 @@ class Gauge:
         if both < max(_LEAST_LINKS, max(at_first.sum(), at_last.sum()) / 2) and to_s - from_s > self._near_s:
             early, late = self._change(from_s, (from_s + to_s) / 2), self._change((from_s + to_s) / 2, to_s)
             return Gape(early.opening + late.opening, *np.hypot(early[1:], late[1:]).tolist())
+        unknown = Gape(0.0, self._fastest_m_per_day * max(to_s - from_s, 0) / DAY_S / 2, 0.0)
         if both < _LEAST_LINKS:
-            return Gape(0.0, self._fastest_m_per_day * max(to_s - from_s, 0) / DAY_S / 2, 0.0)
+            return unknown
         xy = (self._where(from_s) + self._where(to_s)) / 2  # exact: a length changes along its mean direction
-        return self._measured(xy, last.length_m - first.length_m, first.length_variance + last.length_variance)
+        change = self._measured(xy, last.length_m - first.length_m, first.length_variance + last.length_variance)
+        return unknown if self._jump and change.sigma > max(unknown.sigma, abs(change.opening) / 4) else change
 
     def _crossing(self, lines: _Lines) -> np.ndarray:
         return np.isfinite(lines.length_m) & self._across
 
     def _levels(self, t_s: float) -> _Lines:
-        """From ever nearer readings, while a sudden change bends those of the links across."""
+        """From the nearest readings alone if they lie off the lines across, or from ever nearer ones while those bend.
+
+        A few readings from before an opening are outvoted by all those after it, so they are asked by themselves.
+        """
         near_s = self._near_s
         lines = self._lines(t_s, near_s)
+        if self._crossing(lines).any() and len(off := self._off_their_lines(lines, nearest := self._nearest(t_s), t_s)):
+            return self._by_themselves(lines, nearest, off, t_s)
         while self._crossing(lines).any() and np.median(lines.misfit[self._crossing(lines)]) > _BENT:
             near_s *= 0.7
             nearer = self._lines(t_s, near_s)
@@ -128,6 +173,35 @@ class Gauge:
                 break
             lines = nearer
         return lines
+
+    def _nearest(self, t_s: float) -> np.ndarray:
+        """Each link's reading nearest to a time; at either end of the record, its first or last. Any, if none."""
+        offsets = self._links.offsets
+        rows = offsets[:-1] if t_s <= self.first_s else offsets[1:] - 1
+        if self.first_s < t_s < self.last_s:
+            order = np.lexsort((np.abs(self._links.t_s - t_s), self._owner))
+            rows = np.append(order, 0)[offsets[:-1]]
+        return np.clip(rows, 0, len(self._owner) - 1)
+
+    def _off_their_lines(self, lines: _Lines, nearest: np.ndarray, t_s: float) -> np.ndarray:
+        """The links across whose nearest readings, from the very nearest on, most surely lie to one side. Or none."""
+        across = np.flatnonzero(self._crossing(lines) & (np.abs(self._links.t_s[nearest] - t_s) <= self._near_s))
+        days = (self._links.t_s[nearest[across]] - t_s) / DAY_S
+        order = np.argsort(days if t_s <= self.first_s else -days if t_s >= self.last_s else np.abs(days))
+        across, days = across[order], days[order]
+        off_m = self._links.range_m[nearest[across]] - lines.length_m[across] - lines.m_per_day[across] * days
+        weight = self._weight[nearest[across]]
+        sigmas = np.abs(np.cumsum(weight * off_m)) / np.sqrt(np.cumsum(weight))
+        sigmas[: 2 * _LEAST_LINKS - 1] = 0
+        return across[: sigmas.argmax() + 1] if sigmas.max(initial=0) > _OFF_SIGMAS else across[:0]
+
+    def _by_themselves(self, lines: _Lines, nearest: np.ndarray, off: np.ndarray, t_s: float) -> _Lines:
+        """These links' nearest readings as their lengths. The other links across were read too far from that time."""
+        length_m, variance = np.where(self._across, np.nan, lines.length_m), lines.length_variance.copy()
+        days = (self._links.t_s[nearest[off]] - t_s) / DAY_S
+        length_m[off] = self._links.range_m[nearest[off]]
+        variance[off] = 1 / self._weight[nearest[off]] + (lines.m_per_day[off] * days) ** 2
+        return lines._replace(length_m=length_m, length_variance=variance)
 
     def _lines(self, t_s: float, near_s: float) -> _Lines:
         links = self._links

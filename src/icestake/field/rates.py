@@ -16,12 +16,15 @@ from icestake.field.link_fit import (
     fit_links,
     mark_sound,
 )
+from icestake.field.steps import Steps, find_steps
 from icestake.record.estimates import Estimates
 from icestake.stake.ports import DAY_S, DataSheet
 
+YOUNG_DAYS = 2.0
 _WILD_SIGMAS = 5.0
 _TURNING_SLACK = 1.3  # for the error of the published velocities
 _NOISE_SAMPLE = 500_000
+_LONGEST = 1.5  # in radio ranges: any longer reading is wild
 
 
 class Slopes(NamedTuple):
@@ -44,8 +47,9 @@ class Rates(NamedTuple):
     low: np.ndarray
     high: np.ndarray
     latest: list[Slopes]  # over the newest days only: what crevasses are sought in
-    net: Slopes  # over `NET_DAYS`, across any change of pace: it shows an opening that has stopped
-    changed: np.ndarray  # whether the pace changed in those days
+    net: Slopes  # over `NET_DAYS`, across any change of pace or pause: it shows an opening that has stopped
+    changed: np.ndarray  # whether the pace changed in those days, or the readings paused
+    young: Slopes  # from the first reading to the newest, while those are under `YOUNG_DAYS` apart
 
 
 class Ranging(NamedTuple):
@@ -54,6 +58,7 @@ class Ranging(NamedTuple):
     links: Histories
     sigma_m: float  # of one ranging result
     fastest_m_per_day: float  # at which two stakes can part
+    steps: Steps
 
 
 def tame(links: Histories, sheet: DataSheet) -> Ranging:
@@ -62,7 +67,8 @@ def tame(links: Histories, sheet: DataSheet) -> Ranging:
     slack_m = _WILD_SIGMAS * max(sigma_m, sheet.ranging.sigma_m)
     sound = np.zeros(len(links.t_s), bool)
     mark_sound(links.offsets, links.t_s, links.range_m, slack_m, speed_m_per_s, sound)
-    return Ranging(links.without(~sound), sigma_m, speed_m_per_s * DAY_S)
+    steps = find_steps(links, speed_m_per_s, _LONGEST * sheet.radio.range_m)
+    return Ranging(links.without(~sound), sigma_m, speed_m_per_s * DAY_S, steps)
 
 
 def link_rates(
@@ -73,7 +79,9 @@ def link_rates(
     counts = links.counts_until(t_s) * wanted
     fits, work = np.full((len(links), FIT_COLUMNS), np.nan), np.empty((WORK_ROWS, counts.max(initial=0)))
     fit_links(links.offsets, counts, links.t_s, links.range_m, links.results, ranging.sigma_m, work, fits)
-    readings, from_s, to_s, rate, sigma, swing, recent, recent_sigma, month, month_sigma, net, net_sigma = fits.T
+    readings, from_s, to_s, rate, sigma, swing, recent, recent_sigma, month, month_sigma, net, net_sigma, net_days = (
+        fits.T
+    )
     readings = np.nan_to_num(readings).astype(np.int64)
     spread = special.stdtrit(np.arange(readings.max(initial=0) + 1) + PRIOR_READINGS - 2, 0.975)
     if stakes is not None and len(links.range_m):
@@ -88,9 +96,20 @@ def link_rates(
     if np.any(recent_sigma != month_sigma, where=np.isfinite(recent_sigma)):
         latest.append(Slopes(recent, recent_sigma, np.minimum(days, RECENT_DAYS)))
     across = Slopes(net, net_sigma, np.minimum(all_days, NET_DAYS))
-    return Rates(
-        links.a, links.b, readings, from_s, to_s, rate, rate - half, rate + half, latest, across, days < across.days
-    )
+    changed = (days < across.days) | (net_days > NET_DAYS)
+    means = readings, from_s, to_s, rate, rate - half, rate + half
+    return Rates(links.a, links.b, *means, latest, across, changed, _end_to_end(ranging, counts, all_days < YOUNG_DAYS))
+
+
+def _end_to_end(ranging: Ranging, counts: np.ndarray, wanted: np.ndarray) -> Slopes:
+    """A fitted slope hardly shows an opening that came just after a link's first reading."""
+    links, slopes = ranging.links, Slopes(*np.full((3, len(counts)), np.nan))
+    first = links.offsets[:-1][wanted]
+    last = first + counts[wanted] - 1
+    slopes.days[wanted] = days = (links.t_s[last] - links.t_s[first]) / DAY_S
+    slopes.m_per_day[wanted] = (links.range_m[last] - links.range_m[first]) / days
+    slopes.sigma[wanted] = ranging.sigma_m * np.sqrt(1 / links.results[first] + 1 / links.results[last]) / days
+    return slopes
 
 
 def _turning(stakes: Estimates, links: Histories, rate: np.ndarray, length_m: np.ndarray) -> np.ndarray:

@@ -18,6 +18,7 @@ from icestake.field.inventory import Crevasse, Inventory, search_times
 from icestake.field.places import fill_places, longest_axis_m
 from icestake.field.plan.terrain import Terrain, read_terrain
 from icestake.field.rates import Ranging, Rates, link_rates, tame
+from icestake.field.torn import torn_ground
 from icestake.field.vanished import GRACE_ROUNDS, find_vanished, reported_lost, vanished_hazards
 from icestake.field.zones import find_zones, is_silent
 from icestake.record.alarms import standing_alarms
@@ -229,8 +230,10 @@ class Moment:
         zones = find_zones(self.stakes, links, t_s, survey.round_s, sheet, len(self.unpublished), self.vanished)
         hazards = [Hazard("crevasse", each.id, each.hazard) for each in crevasses if each.state != "closed"]
         hazards += vanished_hazards(self.stakes, self.vanished, links, t_s, sheet) + survey.fixed_hazards
+        torn = torn_ground(survey.ranging, t_s, self.places, survey.range_m)
+        vouched = zones.clear if torn.is_empty else zones.clear.difference(torn)
         return Ground(
-            t_s, survey.crs, survey.box, zones.clear, hazards, survey.terrain.ice, zones.unplaced, survey.map_scale
+            t_s, survey.crs, survey.box, vouched, hazards, survey.terrain.ice, zones.unplaced, survey.map_scale
         )
 
     def crevasse_count(self, crevasses: Sequence[Crevasse]) -> str:

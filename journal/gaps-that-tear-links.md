@@ -1,0 +1,33 @@
+# A gap that tore most links was not listed
+
+Entry: G2
+
+**Found by** an independent tester (a model), with 96 real processes.
+
+**How it showed.** Half a survey broke away by 48 m. Six of 32 links were read again, 32 to 37 m longer. Nothing was listed for hours, and the route
+crossed the gap. A 40 m gap with rounds of 30 minutes was listed as 5.2 m, or not at all.
+
+**Cause.** Torn links kept their old rate of 0, and voted against the line. A link's only reading from before the gap was dropped as wild.
+The fit of widths is linear, which does not hold when a link turns by 30 degrees.
+
+**Fix.** Three parts, none of which uses rates.
+
+- `steps.py` finds leaps of over 5 m beyond the speed bound, among all plausible readings.
+- `breaks.py` groups those of one place and time. A group that mostly lengthens, with two banks, is a crevasse. A stake that keeps none of its links
+  was moved, or reads long, and is left out. The width is solved from the lengths for every direction of motion, so it holds whether or not the
+  stakes have found their new places. Later readings add to it.
+- `torn.py` makes ground uncertain round links that no chain of three newer links stands in for: near a break at once, and elsewhere when four or
+  more in a row are overdue while their stakes range on. A partition looks the same, so nothing is listed for that alone.
+
+| gap at 2 h; 96 stakes, sim | result |
+| --- | --- |
+| 48 m | listed at 2.1 h, 47.9 m (35.5 to 56.6) |
+| 40 m, rounds of 30 minutes | listed at 2.7 h, 40.0 m (33.8 to 46.2) |
+| 55 m | uncertain by 3 h |
+| 100 m | uncertain by 5 h; before that, no reading says anything |
+
+Calling a link overdue only after a whole usual gap took until 10 h for the last row.
+
+**Tests.** `tests/field/test_sudden_gaps.py`.
+
+**Cost.** The line of a partition is uncertain ground from about three hours on, until links across it are read again.

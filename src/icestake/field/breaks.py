@@ -1,0 +1,100 @@
+"""Gaps that opened wide at once. They tear most links across them, so the few that are left must show them."""
+
+from collections.abc import Iterator
+
+import numpy as np
+import shapely
+from scipy.sparse import coo_array
+from scipy.sparse.csgraph import connected_components
+from scipy.spatial import cKDTree
+
+from icestake.field.crevasses import Sighting, strip_along
+from icestake.field.gape import Gape, banks_of
+from icestake.field.histories import Histories
+from icestake.field.opening import Interval, Jump
+from icestake.field.rates import Ranging
+from icestake.field.steps import Steps
+
+_TOGETHER = 2.0  # in radio ranges: steps this near each other, at one time, have one cause
+_MOSTLY = 0.75  # of a gap's steps lengthen their links; a slide shortens as many
+_OWN_STEPS = 4
+_PLACE_ERROR_M, _STEP_ERROR_M = 3.0, 0.5
+_DIRECTIONS = np.exp(1j * np.pi * np.arange(180) / 180)
+_STRENGTH = 1000.0
+
+
+def breaks(ranging: Ranging, t_s: float, xy: np.ndarray, range_m: float) -> Iterator[Steps]:
+    """The steps known by `t_s` that lengthened links at one place and time, but for those of a stake that was moved."""
+    links, steps = ranging.links, ranging.steps
+    middles = (xy[links.a[steps.link]] + xy[links.b[steps.link]]) / 2
+    known = (steps.known_s <= t_s) & np.isfinite(middles[:, 0])
+    steps, middles = steps.take(known), middles[known]
+    if not known.any():
+        return
+    i, j = cKDTree(middles).query_pairs(_TOGETHER * range_m, output_type="ndarray").T
+    at_once = (steps.from_s[i] < steps.to_s[j]) & (steps.from_s[j] < steps.to_s[i])
+    count, group = connected_components(coo_array((at_once[at_once], (i[at_once], j[at_once])), (len(middles),) * 2))
+    newest_s = links.newest_s(t_s)
+    for label in range(count):
+        own = _between_banks(steps.take(group == label), links, newest_s, len(xy))
+        grew = own.after_m > own.before_m
+        if grew.any() and grew.mean() >= _MOSTLY:
+            yield own.take(grew)
+
+
+def _between_banks(steps: Steps, links: Histories, newest_s: np.ndarray, stakes: int) -> Steps:
+    """A stake on a bank keeps its other links. One that was moved, or whose radio began to read long, keeps none."""
+    kept = newest_s >= steps.to_s.min()
+    kept[steps.link] = False
+    a, b = links.a[steps.link], links.b[steps.link]
+    is_alone = np.bincount(np.append(a, b), minlength=stakes) >= _OWN_STEPS
+    is_alone[links.a[kept]] = is_alone[links.b[kept]] = False
+    return steps.take(~is_alone[a] & ~is_alone[b])
+
+
+def find_gaps(ranging: Ranging, since_s: float, t_s: float, xy: np.ndarray, range_m: float) -> list[Sighting]:
+    """Those of which something has become known since `since_s`."""
+    found = []
+    for steps in breaks(ranging, t_s, xy, range_m):
+        a, b = ranging.links.a[steps.link], ranging.links.b[steps.link]
+        if steps.known_s.max() <= since_s or np.bincount(np.append(a, b)).max() == len(a):
+            continue
+        spans = (xy[b] - xy[a]) @ (1, 1j)
+        line = _line((xy[a] + xy[b]) @ (0.5, 0.5j), spans, range_m)
+        across = shapely.multilinestrings(np.stack([xy[a], xy[b]], axis=1))
+        hazard = strip_along(line, range_m).union(across.buffer(_PLACE_ERROR_M, quad_segs=2))
+        jump = Jump(float(steps.to_s.min()), _width_m(steps, spans), steps)
+        found.append(Sighting(line, hazard, steps.link, banks_of(line, xy, range_m), jump.width_m, _STRENGTH, jump))
+    return found
+
+
+def _line(middles: np.ndarray, spans: np.ndarray, range_m: float) -> shapely.LineString:
+    """Through the links' middles; or, if those lie close together, square to the links."""
+    centre = middles.mean()
+    spread = ((middles - centre) ** 2).mean() - (range_m / 4) ** 2 * ((spans / (np.abs(spans) + 1e-9)) ** 2).mean()
+    along = np.exp(0.5j * np.angle(spread))
+    local = (middles - centre) / along
+    stretch = np.unique((local.real - local.real.min()) // (2 * range_m), return_inverse=True)[1]
+    corners = [local[stretch == each].mean() for each in range(stretch.max() + 1)]
+    tips = local.real.min() - range_m / 4 + 1j * corners[0].imag, local.real.max() + range_m / 4 + 1j * corners[-1].imag
+    points = centre + along * np.array([tips[0], *corners, tips[1]])
+    return shapely.LineString(np.column_stack([points.real, points.imag]))
+
+
+def _width_m(steps: Steps, spans: np.ndarray) -> Interval:
+    """How far one bank has moved, by every direction that fits.
+
+    Only a link's extent square to that direction is taken from the map: it is the same in the old places and the new.
+    """
+    aside_m = np.abs((spans / _DIRECTIONS[:, None]).imag)
+    fitting_m = np.minimum(aside_m, 0.98 * steps.before_m)
+    before_m, after_m = (np.sqrt(length_m**2 - fitting_m**2) for length_m in (steps.before_m, steps.after_m))
+    widths_m = after_m - before_m
+    weight = 1 / (_STEP_ERROR_M**2 + (_PLACE_ERROR_M * fitting_m * (1 / before_m - 1 / after_m)) ** 2)
+    width_m, variance = np.average(widths_m, 1, weight), 1 / weight.sum(axis=1)
+    misfit = (weight * (widths_m - width_m[:, None]) ** 2 + ((aside_m - fitting_m) / _PLACE_ERROR_M) ** 2).sum(axis=1)
+    noise = max(misfit.min() / max(len(spans) - 2, 1), 1.0)
+    fits = np.flatnonzero(misfit <= misfit.min() + 4 * noise)
+    each = [Interval.around(Gape(float(width_m[at]), float(noise * variance[at]) ** 0.5, 0.0)) for at in fits]
+    value, longest_m = float(width_m[misfit.argmin()]), float((steps.after_m - steps.before_m).max())
+    return Interval(value, min(one.low for one in each), max(longest_m, *(one.high for one in each)))

@@ -1,0 +1,40 @@
+"""Links whose length changed at once by more than ice can flow. A slope through such a link means nothing."""
+
+from typing import NamedTuple
+
+import numpy as np
+
+from icestake.field.histories import Histories
+
+WIDE_M = 5.0  # narrower gaps tear few links, and show in the rates
+
+
+class Steps(NamedTuple):
+    """Each lies between two successive readings of its link."""
+
+    link: np.ndarray
+    from_s: np.ndarray
+    to_s: np.ndarray
+    known_s: np.ndarray
+    before_m: np.ndarray
+    after_m: np.ndarray
+    is_sure: np.ndarray  # a second reading on each side agrees
+
+    def take(self, rows: np.ndarray) -> "Steps":
+        return Steps(*(column[rows] for column in self))
+
+
+def find_steps(links: Histories, speed_m_per_s: float, longest_m: float) -> Steps:
+    """`links` still hold their wild readings: a link's only reading before a step looks like one."""
+    rows = np.flatnonzero((links.range_m > 0) & (links.range_m < longest_m))
+    t_s, range_m = links.t_s[rows], links.range_m[rows]
+    leaps = np.abs(np.diff(range_m)) > WIDE_M + speed_m_per_s * np.diff(t_s)
+    at = np.flatnonzero(leaps)
+    owners = links.link_of(rows[np.clip(at[:, None] + np.arange(-1, 3), 0, len(rows) - 1)])
+    has_before, has_after = (
+        (owners[:, 0] == owners[:, 1]) & (at > 0),
+        (owners[:, 3] == owners[:, 2]) & (at < len(rows) - 2),
+    )
+    is_spike = (has_before & leaps[at - 1]) | (has_after & leaps[(at + 1) % max(len(leaps), 1)])
+    ends = t_s[at], t_s[at + 1], links.known_s[rows[at + 1]], range_m[at], range_m[at + 1]
+    return Steps(owners[:, 1], *ends, has_before & has_after).take((owners[:, 1] == owners[:, 2]) & ~is_spike)

@@ -1,0 +1,77 @@
+"""Ground across which no range has been taken of late, though stakes range on beside it. A gap may have torn its links.
+
+A wall that only radio cannot pass looks the same, so such ground is uncertain, and no crevasse is listed.
+"""
+
+from collections import defaultdict
+
+import numpy as np
+import shapely
+from scipy.sparse.csgraph import connected_components
+from scipy.spatial import cKDTree
+
+from icestake.field.breaks import breaks
+from icestake.field.histories import Histories
+from icestake.field.rates import Ranging
+from icestake.stake.radio.link import RANGE_AGAIN_S
+
+# Lengths, in radio ranges:
+_IN_EARSHOT = 0.9  # a longer link may have drifted out of range
+_BESIDE_A_BREAK = 4.0
+_ALONG, _HALF_WIDTH = 1.0, 0.4
+_FEWEST_TORN, _FEWEST_FRESH = 4, 3
+
+
+def torn_ground(ranging: Ranging, t_s: float, xy: np.ndarray, range_m: float) -> shapely.Geometry:
+    """Around links that no chain of three newer ones stands in for: long overdue, or unread since a break nearby."""
+    links = ranging.links
+    newest_s, ends = links.newest_s(t_s), np.stack([xy[links.a], xy[links.b]], axis=1)
+    middles = ends.mean(axis=1)
+    is_near = np.isfinite(newest_s) & (np.hypot(*(ends[:, 0] - ends[:, 1]).T) <= _IN_EARSHOT * range_m)
+    if not is_near.any():
+        return shapely.Polygon()
+    broke_s, sound_s = np.full(len(links), -np.inf), newest_s.copy()
+    for steps in breaks(ranging, t_s, xy, range_m):
+        if len(steps.link) > 1 or steps.is_sure.any():
+            rows = np.flatnonzero(is_near)
+            rows = rows[cKDTree(middles[steps.link]).query(middles[rows])[0] <= _BESIDE_A_BREAK * range_m]
+            broke_s[rows], sound_s[steps.link] = np.maximum(broke_s[rows], steps.to_s.min()), -np.inf
+    gap_s, busy_s = max(links.last_gap_s(t_s), RANGE_AGAIN_S), _ranged_on_s(links, sound_s, len(xy))
+    busy_s = np.minimum(busy_s[links.a], busy_s[links.b])
+    overdue = np.flatnonzero(is_near & (newest_s < busy_s - gap_s / 2))
+    unread = np.flatnonzero(is_near & (newest_s < broke_s))
+    if not len(overdue) + len(unread):
+        return shapely.Polygon()
+    around = _Around(links, sound_s)
+    due_s = np.maximum(newest_s[overdue] + gap_s / 2, busy_s[overdue] - gap_s)
+    overdue = overdue[[not around.joins(link, since_s) for link, since_s in zip(overdue, due_s, strict=True)]]
+    unread = unread[[not around.joins(link, broke_s[link]) for link in unread]]
+    company = cKDTree(middles[overdue])
+    _, line = connected_components(company.sparse_distance_matrix(company, _ALONG * range_m))
+    torn = np.union1d(overdue[np.bincount(line)[line] >= _FEWEST_TORN], unread)
+    inner = middles[torn, None] + (ends[torn] - middles[torn, None]) / 2
+    return shapely.union_all(shapely.buffer(shapely.linestrings(inner), _HALF_WIDTH * range_m, quad_segs=2))
+
+
+def _ranged_on_s(links: Histories, newest_s: np.ndarray, stakes: int) -> np.ndarray:
+    """For each stake, the time since which a few of its links have been read."""
+    own, times_s = np.append(links.a, links.b), np.tile(newest_s, 2)
+    order, sizes = np.lexsort((times_s, own)), np.bincount(own, minlength=stakes)
+    return np.where(sizes >= _FEWEST_FRESH, times_s[order][np.maximum(np.cumsum(sizes) - _FEWEST_FRESH, 0)], -np.inf)
+
+
+class _Around:
+    def __init__(self, links: Histories, newest_s: np.ndarray) -> None:
+        self._links = links
+        self._peers: dict[int, list[tuple[int, float]]] = defaultdict(list)
+        for a, b, t_s in zip(links.a.tolist(), links.b.tolist(), newest_s.tolist(), strict=True):
+            self._peers[a].append((b, t_s))
+            self._peers[b].append((a, t_s))
+
+    def joins(self, link: np.integer, since_s: float) -> bool:
+        """Whether up to three links that have been read since then join this one's ends."""
+        near, far = (self._read(int(end[link]), since_s) for end in (self._links.a, self._links.b))
+        return bool(near & far) or any(self._read(stake, since_s) & far for stake in near)
+
+    def _read(self, stake: int, since_s: float) -> set[int]:
+        return {peer for peer, t_s in self._peers[stake] if t_s >= since_s}

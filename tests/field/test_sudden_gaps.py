@@ -1,0 +1,87 @@
+"""Crevasses that a slope through a link's readings does not show, or shows wrongly."""
+
+import numpy as np
+import pytest
+import shapely
+
+from benchmarks import staged
+from icestake.field.inventory import Inventory, search_times
+from icestake.field.rates import tame
+from icestake.field.torn import torn_ground
+from icestake.stake.ports import DataSheet
+
+HOUR_S = 3600.0
+GAP = shapely.LineString([(247, 10), (247, 350)])
+
+
+class Split:
+    """The ice east of `GAP` is `moved(hours)` metres from where it began. Unless `follows`, the map does not know."""
+
+    def __init__(self, moved, hours, seed, follows=True, part=lambda xy: xy[:, 0] > 247):
+        self.rng = rng = np.random.default_rng(seed)
+        xy = staged.grid(12, 9, rng, 0.2)
+
+        def track(t_s):
+            return xy + np.outer(part(xy), np.array(moved(t_s / HOUR_S)) * (1.0, 1.0))
+
+        self.mapped = track if follows else lambda _: xy
+        self.ranging = tame(staged.readings(track, np.array(hours) * HOUR_S, rng, heard=0.95), DataSheet())
+        places = {t_s: staged.places(self.mapped, t_s, rng) for t_s in search_times(hours[-1] * HOUR_S)}
+        self.inventory = Inventory(self.ranging, places, staged.RANGE_M)
+
+    def crevasses(self, hour):
+        return self.inventory.at(hour * HOUR_S, staged.places(self.mapped, hour * HOUR_S, self.rng))
+
+    def torn(self, hour):
+        t_s = hour * HOUR_S
+        return torn_ground(self.ranging, t_s, staged.places(self.mapped, t_s, self.rng), staged.RANGE_M)
+
+
+@pytest.mark.parametrize("seed", range(3))
+@pytest.mark.parametrize("width_m", [0.7, 1.0])
+def test_a_crevasse_from_the_first_hours_keeps_its_width(width_m, seed):
+    def moved(hour):
+        return width_m * (hour > 1) - 0.2 * (hour > 96), 0
+
+    split = Split(moved, np.arange(0.5, 230, 2), seed)
+    for hour in (24, 72, 228):
+        (crevasse,) = split.crevasses(hour)
+        assert crevasse.state != "closed" and crevasse.opening_m.low <= moved(hour)[0] <= crevasse.opening_m.high
+
+
+@pytest.mark.parametrize("follows", [False, True])
+@pytest.mark.parametrize("by_m", [(10, 0), (30, 0), (40, 0), (25, 10)])
+@pytest.mark.parametrize("first", [0, 2], ids=["three readings before", "one"])
+def test_a_gap_that_tears_most_links_is_listed_with_its_width(by_m, follows, first):
+    hours = [0, 0.3, 0.6, *range(3, 30, 2)][first:]
+    split = Split(lambda hour: np.multiply(by_m, hour > 2), hours, sum(by_m), follows)
+    for hour in (5, 29):
+        (crevasse,) = split.crevasses(hour)
+        assert crevasse.state != "closed" and by_m[0] / 3 < crevasse.opening_m.low <= np.hypot(*by_m)
+        assert by_m[0] <= crevasse.opening_m.high < 2 * by_m[0] + 6
+        assert crevasse.hazard.union(split.torn(hour)).buffer(5).covers(GAP)
+
+
+def test_a_wide_gap_that_shuts_again_is_closed():
+    split = Split(lambda hour: (10 * (2 < hour < 30), 0), np.arange(0.5, 400, 3), 1)
+    assert [[each.state == "closed" for each in split.crevasses(hour)] for hour in (25, 390)] == [[False], [True]]
+
+
+@pytest.mark.parametrize("width_m", [55, 100])
+def test_ground_is_not_clear_where_every_link_has_torn(width_m):
+    split = Split(lambda hour: (width_m * (hour > 2), 0), np.arange(0.5, 12, 1), 2, follows=False)
+    assert split.torn(2).is_empty
+    assert split.torn(6).union(shapely.union_all([each.hazard for each in split.crevasses(6)])).covers(GAP)
+    assert split.torn(6).difference(GAP.buffer(80)).is_empty
+
+
+def test_one_stake_that_was_moved_is_no_gap():
+    split = Split(lambda hour: (20 * (hour > 2), 0), np.arange(0.5, 12), 3, part=lambda xy: np.arange(len(xy)) == 4)
+    assert split.crevasses(11) == [] and split.torn(11).is_empty
+
+
+@pytest.mark.parametrize("days_off", [25, 45, 200])
+def test_a_crevasse_that_opened_while_the_stakes_were_off_is_listed(days_off):
+    hours = [*range(3, 8 * 24, 6), *range((8 + days_off) * 24, (11 + days_off) * 24, 6)]
+    (crevasse,) = Split(lambda hour: (3 * (hour > 240), 0), hours, 4).crevasses(hours[-1])
+    assert crevasse.state != "closed" and 2 < crevasse.opening_m.low <= 3 <= crevasse.opening_m.high
