@@ -5,6 +5,7 @@ from contextlib import suppress
 import pytest
 
 from icestake.errors import LaterError
+from icestake.stake.ledger.records import FIRST_NOTICED
 from icestake.stake.ledger.senders import CLOSED
 from tests.stake.test_ledger import TRIANGLE, with_history
 from tests.stake.test_ledger_disks import Flaky
@@ -40,12 +41,13 @@ def test_a_keeper_takes_no_more_copies_than_it_could_give_back_and_holds_the_res
 
 
 def test_copies_that_one_keeper_refuses_go_to_another():
-    net = with_history([(0, 1), (0, 2), (0, 3), (2, 4), (2, 5)], 230)
+    net = with_history([(0, 1), (0, 2), (0, 3), (2, 4), (2, 5), (2, 6), (2, 7)], 240)
     node, lost, full, free = net.nodes[:4]
     node.ledger.copies.hears = lambda neighbour, other: neighbour == full.address
     lost.silent = True
+    assert full.ledger.load.fill < FIRST_NOTICED  # so it has not said how full it is
     net.run(DAY_ROUNDS)
-    assert copies_on(full) and copies_on(full) | copies_on(free) == set(lost.held())
+    assert copies_on(free) and copies_on(full) | copies_on(free) == set(lost.held())
     assert full.ledger.load.fill < CLOSED + 0.02
 
 

@@ -42,7 +42,7 @@ def kinds_for(peer: int, ledger: Ledger, now_s: float) -> list:
     return [getattr(record, "cargo", getattr(record, "reply", Cursor)) for record in records]
 
 
-@pytest.mark.parametrize(("links", "fill", "notes"), [(150, 0.0, []), (190, 0.8, [FILLING]), (250, 1.0, [FULL])])
+@pytest.mark.parametrize(("links", "fill", "notes"), [(138, 0.0, []), (174, 0.8, [FILLING]), (250, 1.0, [FULL])])
 def test_a_hub_tells_its_neighbours_how_full_it_is_and_asks_once_for_a_collection(links, fill, notes):
     ledger = hub(links)
     assert [ledger.sync(t_s).notes for t_s in (60.0, 120.0)] == [notes, []]
@@ -204,7 +204,7 @@ def test_in_a_hushed_crowd_a_hub_answers_in_every_round_and_the_others_pause(lin
     assert ledger.load.saving and spoke == list(range(10, 20, gap_rounds))
 
 
-@pytest.mark.parametrize(("round_bytes", "share"), [(140.0, 1.0), (30.0, 1.0), (10.0, 0.63), (5.0, 0.0)])
+@pytest.mark.parametrize(("round_bytes", "share"), [(140.0, 1.0), (30.0, 1.0), (10.0, 0.6), (5.0, 0.0)])
 def test_the_scarcer_the_radio_the_more_of_a_refill_is_kept_for_repeats(round_bytes, share):
     means = Means(round_bytes=round_bytes)
     assert means.limit_bytes(HUB, [], ROUND_S) / (30 * means.delivered_bytes) == pytest.approx(share, abs=0.02)

@@ -143,3 +143,37 @@ def test_a_submission_is_dated_only_once_the_neighbours_have_agreed_on_the_time(
     while not stake.submit(net.rounds * ROUND_S + year_s, "k", address("1,2"), 42.0):
         assert net.run(1).rounds < 60
     assert 29 * ROUND_S < net.disks["1,2"].find("k").t_s < 60 * ROUND_S
+
+
+def test_a_stake_whose_address_is_nearly_the_addressees_takes_none_of_its_readings():
+    asker, addressee = Ledger(1, MemoryDisk("a"), ROUND_S, 0.0), address("b")
+    asker.measured(addressee, 0.0, 50.0)
+    asker.sync(0.0)
+    offer = asker.compose(0.0, 200)
+    for bit in range(48):
+        disk = MemoryDisk("c")
+        disk.owner = addressee ^ 1 << bit
+        (other := Ledger(disk.owner, disk, ROUND_S, 0.0)).hear(1, offer, 1.0)
+        assert other.sync(1.0) == ([], [], [])
+
+
+@pytest.mark.parametrize("end", [0, 1])
+def test_logs_are_compared_within_a_day_or_two_though_nothing_has_happened(end):
+    net = with_history(TRIANGLE, 20)
+    node = net.nodes[end]
+    node.disk.commit(Changes(drop=node.disk.log(net.nodes[2].address)[3:9]))
+    net.run(2 * DAY_ROUNDS + 50)
+    assert net.missing() == 0 and net.section_bytes < 500
+
+
+@pytest.mark.parametrize("seed", range(3))
+def test_two_ends_that_each_hold_the_others_submission_of_one_key_settle_on_one(seed):
+    net = Net(PAIR, seed)
+    net.run(10)
+    for t_s, (node, peer) in enumerate((net.nodes, net.nodes[::-1])):
+        reading = Reading(peer.address, node.address, float(t_s), 40.0 + t_s, "k")
+        node.disk.commit(Changes(enter=[Entry(peer.address, reading, unconfirmed=True)]))
+        net.restart(node)
+    net.run(50)
+    assert_settled(net)
+    assert len({reading for _, _, reading in net.acks}) == 1

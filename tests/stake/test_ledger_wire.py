@@ -78,7 +78,7 @@ def test_a_cut_record_is_malformed_whoever_it_is_for():
 
 def test_the_layout_is_as_documented():
     offer, _ = wire.pack_batch(A, B, Cargo.OFFER, [Reading(A, B, 600.0, 45.67)], 200)
-    assert (wire.stamp(600.0, 60.0) + offer).hex(" ") == "80 14 4a 11 12 13 14 15 da 57 e3 ae"
+    assert (wire.stamp(600.0, 60.0) + offer).hex(" ") == "80 14 4a 11 12 13 14 15 16 da 57 e3 ae"
 
 
 def test_answers_that_do_not_all_fit_say_so():

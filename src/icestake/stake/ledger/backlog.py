@@ -98,6 +98,7 @@ class Load:
         """Where frames collide, a stake's limit depends on its share of the air. The backbone's is the largest."""
         heard, limit = self._senders.lives, self._means.limit_bytes
         self.census = len(heard)
-        self.jammed = self.census > CROWD and self._means.shared_bps > 0  # it is in a crowd whose frames collide
         if self._means.shared_bps or not self._hub_bytes:
             self._own_bytes, self._hub_bytes = (limit(each, heard, self._round_s) for each in (self._own, 0))
+        is_crowd = self.census > CROWD or self._hub_bytes < limit(0, (), self._round_s)  # few can fill a slow channel
+        self.jammed = is_crowd and self._means.shared_bps > 0  # it is in a crowd whose frames collide

@@ -37,6 +37,7 @@ class Copies:
         self._away_s = max(AWAY_S, AWAY_ROUNDS * round_s)
         self._lately_s = max(2 * REVIEW_S, SETTLE_ROUNDS[1] * round_s)
         self._heard_s, self._listening_s = -math.inf, now_s  # the last frame, and the first after a silence
+        self._near: list[int] = []  # as of the last review
         self._keepers: set[int] = set()  # of uncollected readings of this stake's own links
         self._spared: dict[int, set[Reading]] = {}  # by keeper that has refused them in its present life
         self._released: set[tuple[int, Reading]] = set()  # so they are not passed on to that end again
@@ -55,10 +56,10 @@ class Copies:
             self.due_s = min(self.due_s, now_s + WATCH_ROUNDS * self._round_s)
 
     def note_refusal(self, keeper: int, spared: Iterable[Reading], now_s: float) -> bool:
-        """Returns whether it is the keeper's first."""
+        """Returns whether the rest that is meant for that keeper should go to another."""
         is_first, self.due_s, self._is_unfinished = keeper not in self._spared, min(self.due_s, now_s), True
         self._spared.setdefault(keeper, set()).update(spared)
-        return is_first
+        return is_first and bool(self._roomy(self._near))
 
     def note_restart(self, keeper: int, now_s: float) -> None:
         if self._spared.pop(keeper, None):
@@ -81,7 +82,7 @@ class Copies:
         silent_s = now_s - SILENT_ROUNDS * self._round_s
         silent = frozenset(each for each in self._keepers if heard_s.get(each, -math.inf) < silent_s)
         since_s = silent_s if self._keepers else now_s - self._lately_s
-        near = [each for each, at_s in heard_s.items() if at_s >= since_s and each not in away]
+        self._near = near = [each for each, at_s in heard_s.items() if at_s >= since_s and each not in away]
         is_news = self._is_unfinished or (away, silent, book.copies_changed) != self._seen or away != book.covered
         if is_news and near:
             logs = {
@@ -96,9 +97,9 @@ class Copies:
         return away if is_news and near else None
 
     def late_by_s(self, now_s: float) -> float:
-        """How much of the time for the copies that are made now has gone in listening."""
+        """How much of the time for the copies that are made now has gone, if they are due since a silence."""
         spent_s = now_s - self._listening_s
-        return spent_s + LEARNING_ROUNDS * self._round_s if spent_s < 2 * SETTLE_ROUNDS[1] * self._round_s else 0.0
+        return spent_s + LEARNING_ROUNDS * self._round_s if spent_s < 2 * REFILL_ROUNDS * self._round_s else 0.0
 
     def _settled_s(self, book: Book, away: frozenset[int]) -> float:
         size_bytes = sum(book.tallies[peer].size_bytes for peer in away - book.covered)
@@ -118,8 +119,7 @@ class Copies:
         new = self._to_pass_on(book, logs, near)
         shared.update(entry.reading for entry in new)
         spared = set().union(*(self._spared.get(keeper, ()) for keeper in near))
-        roomy = [each for each in near if each not in self._spared and self._senders.fill_of(each) < CLOSED]
-        unkept = set()
+        roomy, unkept = self._roomy(near), set()
         for peer in sorted(logs.keys() & {*away, *silent}):
             bare = [each.reading for each in logs[peer] if each.reading not in shared]
             shared.update(bare)
@@ -138,6 +138,9 @@ class Copies:
         entries = chain(new, *logs.values())
         self._keepers = {each.peer for each in entries if each.is_copy(own) and own in each.reading[:2]} - set(away)
         self._keepers.update(self._spared.keys() & set(near))
+
+    def _roomy(self, near: list[int]) -> list[int]:
+        return [each for each in near if each not in self._spared and self._senders.fill_of(each) < CLOSED]
 
     def _to_pass_on(self, book: Book, logs: _Logs, near: list[int]) -> list[Entry]:
         """Copies for the other ends of their links, as far as this stake could give those back too."""

@@ -79,7 +79,7 @@ class Exchange:
         if held.range_m != reading.range_m:
             raise UserError(f"reading {reading.key!r} already exists, with range {held.range_m!r} m")
         if (link := self.outbox.links.get(reading.b)) and link.repairs.owed.get(held) is Cargo.ECHO:
-            self.outbox.owe(reading.b, {held: Cargo.REFILL}, now_s)
+            self.outbox.owe(reading.b, {held: Cargo.PROMPT_ECHO}, now_s)
         entry = Entry(reading.b, held)
         return self.book.is_confirmed(entry) and not self.book.is_waiting(entry) and self.book.is_synced
 
@@ -89,7 +89,8 @@ class Exchange:
     def shed(self) -> None:
         """Gives up the oldest submissions that wait for silent peers, if they take more than their share."""
         for reading in self._admission.stranded(self.outbox):
-            self.book.drop(Entry(reading.b, reading))
+            if self.book.is_open(entry := Entry(reading.b, reading)):
+                self.book.drop(entry)
 
     def take_batch(self, sender: int, batch: Batch, heard_s: float) -> None:
         if self.is_stuck:
@@ -106,8 +107,9 @@ class Exchange:
             self.spares.keep(batch.readings)
             reply = Reply.FULL
         else:
-            for entry in entries:
-                self._take_back(entry, heard_s)
+            is_echo = batch.cargo in (Cargo.ECHO, Cargo.PROMPT_ECHO)
+            if not all([self._take_back(entry, heard_s, is_echo) for entry in entries]):
+                return
         is_long = sum(map(rough_bytes, batch.readings)) > LEAST_ROOM and batch.cargo is not Cargo.ECHO
         self._answers.append((reply, batch.code, True, 1 + is_long))
 
@@ -214,7 +216,7 @@ class Exchange:
         """Takes all that the peer lacks. What it has never confirmed stays owed."""
         unconfirmed = [entry for entry in self._unconfirmed(link.peer) if self._may_share(entry)]
         unconfirmed.sort(key=lambda entry: sorted(entry.reading[:2]))
-        owed = self._cargoes(unconfirmed) | self._cargoes(lacking, Cargo.REFILL)
+        owed = self._cargoes(unconfirmed) | self._cargoes(lacking, Cargo.PROMPT_ECHO)
         self.outbox.owe(link.peer, owed, now_s, instead=True)
 
     def _shared_log(self, peer: int) -> list[Entry]:
@@ -235,7 +237,7 @@ class Exchange:
 
     def _send_all(self, link: Link, now_s: float) -> None:
         if link.asking or not link.forked:
-            owed = self._cargoes(self._shared_log(link.peer), Cargo.REFILL)
+            owed = self._cargoes(self._shared_log(link.peer), Cargo.PROMPT_ECHO)
             link.asking, link.forked = b"", True
             self.outbox.owe(link.peer, owed, now_s)  # what was known to be missing goes first
 
@@ -247,7 +249,7 @@ class Exchange:
                 batch.cargo is Cargo.REOFFER and not reading.key and reading.t_s < self._unsure_before_s + self._round_s
             )
             reply = self._admission.take_offer(entry, batch.code, self.book, heard_s, may_be_acked)
-        if reply is Reply.HELD and (held is None or self._gives_way(held, entry, confirmed=False)):
+        if reply is Reply.HELD and (held is None or (held.a == self._own and self._gives_way(held, entry, False))):
             self._store(entry, instead_of=held)
             if not reading.key:
                 self._waiting.fresh.append(reading)
@@ -263,14 +265,20 @@ class Exchange:
             repeats = 2 if reading.key else int(self._means.supply is not Supply.POOR)
             self._answers.append((reply, batch.code, hurry, repeats))
 
-    def _take_back(self, entry: Entry, heard_s: float) -> None:
-        """Takes a reading that the peer holds for good."""
-        reading = entry.reading
+    def _take_back(self, entry: Entry, heard_s: float, is_echo: bool) -> bool:
+        """Takes a reading that the peer holds. False if it echoes a submission that has lost its key to another."""
+        reading, held = entry.reading, self.book.version_of(entry) if is_echo else None
+        if held and held != reading and peer_of(held, self._own) == entry.peer:
+            is_open = self.book.is_open(Entry(entry.peer, held))
+            if not self._gives_way(held, entry, confirmed=is_open):
+                self._contest(entry.peer, held, heard_s)
+                return False
         if self._take_acknowledged(entry) and not entry.is_copy(self._own):
             self._waiting.fresh.append(reading)
             self._admission.note_refill(entry, heard_s)
             if reading.key and reading.a == self._own:  # I may have lost it before I could acknowledge it
                 self._waiting.acks.append(reading)
+        return True
 
     def _take_acknowledged(self, entry: Entry) -> bool:
         """Returns whether it is new."""
@@ -307,10 +315,10 @@ class Exchange:
 
     def _gives_way(self, held: Reading, other: Entry, confirmed: bool) -> bool:
         """Of two readings of one name on one link, an acknowledged one stands, or else the earlier submission."""
-        if held == other.reading or held[:2] != (self._own, other.peer):
+        if held == other.reading or other.is_copy(self._own) or peer_of(held, self._own) != other.peer:
             return False
         is_earlier = (other.reading.t_s, other.reading.a) < (held.t_s, held.a)
-        return not self.book.is_confirmed(Entry(other.peer, held)) and (confirmed or is_earlier)
+        return not self.book.is_firm(Entry(other.peer, held)) and (confirmed or is_earlier)
 
     def _store(self, entry: Entry, instead_of: Reading | None) -> None:
         if instead_of:
@@ -323,9 +331,11 @@ class Exchange:
             self._waiting.notes.append(f"refused a second, different reading with the key {held.key!r}")
             return Reply.TAKEN
         entry, link = Entry(sender, held), self.outbox.links.get(sender)
-        is_offer = entry.is_asked_by(self._own) and not self.book.is_confirmed(entry)
-        if not (is_offer or self.book.is_waiting(entry) or (link and link.repairs.owed.get(held) is Cargo.REFILL)):
-            self.outbox.owe(sender, {held: Cargo.REFILL}, now_s)
+        owed = self._cargoes([entry], Cargo.PROMPT_ECHO)
+        if self._may_share(entry) and not (
+            self.book.is_waiting(entry) or (link and owed.items() <= link.repairs.owed.items())
+        ):
+            self.outbox.owe(sender, owed, now_s)
         return None
 
     def _take_answer(self, link: Link, flight: Flight, reply: Reply, now_s: float) -> None:
@@ -341,7 +351,7 @@ class Exchange:
         for reading in flight.readings:
             entry = Entry(link.peer, reading)
             if reply is not Reply.HELD:
-                if entry.is_asked_by(self._own) and not self.book.is_confirmed(entry):
+                if entry.is_asked_by(self._own) and not self.book.is_firm(entry):
                     self.book.drop(entry)
                     self._admission.note_refusal(reading, reply, now_s)
             elif flight.cargo is Cargo.RELEASE:
@@ -352,9 +362,9 @@ class Exchange:
                 self._ack_again(reading)  # a peer that lost its disk will not repeat its offers
 
     def _take_refused_copies(self, link: Link, spared: list[Reading], now_s: float) -> None:
-        """The keeper has these as spares. The first time, the rest are taken back too, for one with room."""
-        is_first = self._copies.note_refusal(link.peer, spared, now_s)
-        rest = [reading for reading, cargo in link.repairs.owed.items() if cargo is Cargo.COPY and is_first]
+        """The keeper has these as spares. The rest are taken back too, if another may have room."""
+        goes_on = self._copies.note_refusal(link.peer, spared, now_s)
+        rest = [reading for reading, cargo in link.repairs.owed.items() if cargo is Cargo.COPY and goes_on]
         for reading in (*spared, *rest):
             if (link.peer, reading) in self.book.unconfirmed:
                 self.book.drop(Entry(link.peer, reading))

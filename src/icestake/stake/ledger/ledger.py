@@ -20,7 +20,7 @@ from icestake.stake.ledger.cursor import hash_of
 from icestake.stake.ledger.disk import DERIVED_ID, Disk, DiskDamagedError, DiskError, Entry, each_once, peer_of
 from icestake.stake.ledger.exchange import Exchange, Synced
 from icestake.stake.ledger.pending import NOTHING, OWN_FRAME, RIDE_ALONG, Link
-from icestake.stake.ledger.senders import MAX_SENDERS, News, RollCall, Senders
+from icestake.stake.ledger.senders import MAX_SENDERS, News, RollCall, Rota, Senders
 from icestake.stake.ledger.spares import Spares
 from icestake.stake.ports import Reading
 from icestake.stake.radio.budget import Supply
@@ -55,6 +55,7 @@ class Ledger:
         self.copies = Copies(own_address, self.senders, self.load, means, round_s, now_s)
         self._admission = Admission(self.load, self.senders, means, round_s)
         self._roll_call = RollCall(self.senders, round_s)
+        self._rota = Rota(own_address, self.senders, round_s, now_s)
         self._own, self._tag = own_address, wire.tag(own_address)
         self._disk, self._round_s, self._now_s = disk, round_s, now_s
         self._max_key_bytes = min(packing.MAX_KEY_BYTES, means.max_room - wire.STAMP_BYTES - KEY_OVERHEAD_BYTES)
@@ -184,6 +185,8 @@ class Ledger:
             self._inbox.clear()
         if now_s >= self._roll_call.due_s:
             self._attempt(self._repair_unheard)
+        if now_s >= self._rota.due_s and not self.load.saving:
+            self._attempt(self._compare)
         if now_s >= self.copies.due_s:
             self.usual.clear()  # so that each sender is noted as heard now and then
             self._attempt(self._copy)
@@ -308,7 +311,7 @@ class Ledger:
         is_busy = is_busy or any(link.tries <= self.means.tries for link in self._links.values())
         if exchange and not is_busy and exchange.outbox.urgency(now_s) == NOTHING:
             first_hour_s = FIRST_HOUR_S if now_s < FIRST_HOUR_S else math.inf
-            quiet_s = min(exchange.outbox.quiet_until_s, exchange.spares.due_s)
+            quiet_s = min(exchange.outbox.quiet_until_s, exchange.spares.due_s, self._rota.due_s)
             self.idle_until_s = min(quiet_s, self.copies.due_s, self._roll_call.due_s, first_hour_s)
 
     def _between_wakes(self, act: Callable[[Exchange], bool]) -> bool:
@@ -398,6 +401,10 @@ class Ledger:
             exchange.outbox.restart(peer, self._roll_call.begun_s)
             exchange.doubt(peer, self._roll_call.begun_s)
             del self._doubts[peer]
+
+    def _compare(self, exchange: Exchange) -> None:
+        if (peer := self._rota.take_turn(exchange.book.tallies, self._now_s)) is not None:
+            exchange.compare(peer)
 
     def _copy(self, exchange: Exchange) -> None:
         book, now_s = exchange.book, self._now_s

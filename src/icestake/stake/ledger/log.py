@@ -93,10 +93,14 @@ class Book:
         waiting = self._enter.get(self._name(entry))
         return not (waiting.unconfirmed if waiting else entry[:2] in self.unconfirmed)
 
+    def is_firm(self, entry: Entry) -> bool:
+        """Whether it is confirmed, or will be by the next commit."""
+        return self.is_confirmed(entry) or entry[:2] in self._settled
+
     def is_open(self, entry: Entry) -> bool:
         """Whether it is a submission of this stake's that is promised to nobody yet."""
         is_mine = bool(entry.reading.key) and entry.is_asked_by(self._own)
-        return is_mine and not self.is_confirmed(entry) and entry[:2] not in self._settled
+        return is_mine and not self.is_firm(entry)
 
     @property
     def waiting(self) -> Iterable[Entry]:
@@ -113,10 +117,9 @@ class Book:
             self.waiting_bytes += rough_bytes(entry.reading) + LOG_BYTES * (entry.peer not in self.tallies)
 
     def drop(self, entry: Entry) -> None:
-        """Gives up an unconfirmed reading, or a copy. A submission whose answer waits for the commit is neither."""
-        if entry[:2] not in self._settled:
-            self._enter.pop(self._name(entry), None)
-            self._drop[entry[:2]] = entry
+        """Gives up a reading that is not firm, or a copy."""
+        self._enter.pop(self._name(entry), None)
+        self._drop[entry[:2]] = entry
 
     def confirm(self, entry: Entry) -> bool:
         """Returns whether that is news. A submission is confirmed only by the commit, as it could be dropped."""

@@ -37,10 +37,12 @@ ECHO_ROUNDS = 6  # an echo waits until its asker has had no queue for so long, s
 STALLED_TRIES, SILENT_TRIES = 4, 10
 STALLED_SNUBS = 24  # a peer that talks but never answers has a failing disk ...
 SNUBBED_ROUNDS = 8  # ... and is asked this seldom
+SLOW_ROUNDS = 3  # a repeat waits so long at most for a slow answer, or 50 rounds would hold too few tries
 COLLIDING_REPEATS = 2  # of an answer, which is far cheaper than the repeats that its loss would bring
 LATE_FLIGHTS = 16  # records of a link that are given up for lost, but whose answer would still count
 _LEISURELY = Cargo.ECHO, Cargo.RELEASE, Cargo.COLLECTED
-_ORDER = Cargo.REFILL, Cargo.COPY, *_LEISURELY
+_PRESSING = Cargo.PROMPT_ECHO, Cargo.REFILL, Cargo.COPY
+_ORDER = *_PRESSING, *_LEISURELY
 _MOST_IN_BATCH = 300
 _EARLY_ROUNDS = 0.5  # wakes are not exactly a round apart
 _CROSSING_TRIPS = 1.5  # a frame heard within this many longest one-way trips of mine probably left before mine arrived
@@ -180,7 +182,7 @@ class Outbox:
         lane = (link := self.link(peer)).repairs
         releases = {reading: cargo for reading, cargo in lane.owed.items() if cargo is Cargo.RELEASE}
         owed = (new if instead else lane.owed | new) | releases
-        if not link.repair_bytes and any(cargo in (Cargo.REFILL, Cargo.COPY) for cargo in new.values()):
+        if not link.repair_bytes and any(cargo in _PRESSING for cargo in new.values()):
             link.doubted_s = now_s
         if Cargo.ECHO in new.values():
             self.put_off_echoes(link, now_s)
@@ -462,6 +464,9 @@ class Outbox:
         lane.sent_s, size = now_s, flight.size
         if lane is link.repairs and link.is_leisurely:
             self._leisure_s = self._after(now_s, LEISURE_ROUNDS * min(size / self._means.round_bytes, 4.0))
+        if not flight.readings and link.doubted_s == NEVER and link.silent:  # a comparison can wait for its next turn
+            link.asking = b""
+            self.tidy(link)
         if not is_fresh_start:
             return
         rounds: float = next(rounds for tries, rounds in RETRY_ROUNDS if link.tries <= tries)
@@ -474,7 +479,7 @@ class Outbox:
         if lane is link.offers and link.silent and flight.readings[0].key:  # silent peers share one try in two rounds
             rounds = max(rounds, 2 * sum(each.silent for each in self.links.values() if each.offers.owed))
         if size > LEAST_ROOM or lane is link.repairs:  # a needless repeat would be long, so it waits for a slow answer
-            rounds += self._crossing_s // self._round_s
+            rounds += min(self._crossing_s // self._round_s, SLOW_ROUNDS)
         is_snubbed = link.snubs > STALLED_SNUBS and not link.is_late(now_s, self._round_s)
         lane.ride_s = self._after(now_s, max(rounds, SNUBBED_ROUNDS) if is_snubbed else rounds)
         lane.due_s = lane.ride_s if link.tries < GIVE_UP_TRIES else math.inf

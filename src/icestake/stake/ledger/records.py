@@ -13,13 +13,13 @@ from typing import NamedTuple
 from icestake.stake.ledger import packing
 from icestake.stake.ports import ADDRESS_BYTES, Reading
 
-TAG_BYTES, CODE_BYTES, STAMP_BYTES = 5, 4, 2
+TAG_BYTES, CODE_BYTES, STAMP_BYTES = ADDRESS_BYTES, 4, 2
 HEAD_BYTES = STAMP_BYTES + 1  # with a notice
 COUNT_BYTES, SUM_BYTES = 3, 5
 CURSOR_BYTES = 1 + TAG_BYTES + COUNT_BYTES + SUM_BYTES
 BATCH_BYTES = 1 + TAG_BYTES  # and one more for a long batch
 STAMP_FLAG, _EMPTY_FLAG = 0x80, 0x40
-EVERYONE = b"\xa5\xc3\x96\xe1"  # the tag of spares, after a byte that counts the relays left
+EVERYONE = b"\xa5\xc3\x96\xe1\x5a"  # the tag of spares, after a byte that counts the relays left
 MAX_GROUP = 16  # answers under one header
 FIRST_NOTICED, NOTICE_STEP = 0.75, 1 / 40  # of a stake's limit
 # Header bytes. Each kind takes the values up to the next.
@@ -37,6 +37,7 @@ class Cargo(IntEnum):
     COPY = 4  # of another link, for you to keep if you have room
     ECHO = 5  # submissions that you offered: answer once you hold them for good
     RELEASE = 6  # copies that you need keep no longer
+    PROMPT_ECHO = 7  # one for which a client or a refill is waiting
 
 
 class Reply(IntEnum):
@@ -82,11 +83,12 @@ Record = Answers | Cursor | Batch | Spare
 
 
 def tag(address: int) -> bytes:
-    return (address & (256**TAG_BYTES - 1)).to_bytes(TAG_BYTES, "little")
+    """The whole address: a stake that shared a shorter one would store and acknowledge another's readings."""
+    return address.to_bytes(TAG_BYTES, "little")
 
 
 def code(record: bytes, sender: int, receiver: int) -> bytes:
-    """What an answer quotes. It covers both full addresses, of which the record has only a tag."""
+    """What an answer quotes. It covers both addresses."""
     ends = (sender << 8 * ADDRESS_BYTES | receiver).to_bytes(2 * ADDRESS_BYTES)
     return hashlib.blake2b(ends + record, digest_size=CODE_BYTES).digest()
 

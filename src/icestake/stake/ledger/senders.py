@@ -8,11 +8,13 @@ from enum import Enum
 from icestake.stake.ledger import records as wire
 from icestake.stake.ledger.capacity import REFILL_ROUNDS
 from icestake.stake.ledger.records import Notice
+from icestake.stake.ports import DAY_S
 from icestake.stake.radio.air import BACKBONE
 
 CLOSED = 0.85  # of its limit: a fuller stake takes no submissions, and keeps the rest for following the ice
 MAX_SENDERS = 4096
 ROLL_CALL_ROUNDS = 15  # of the 50 for a refill
+LEAST_CHECK_ROUNDS = 20
 MANY = 0.1  # of a crowd
 
 
@@ -101,3 +103,25 @@ class RollCall:
         if self._restarts <= MANY * len(self._senders.lives):
             unheard.intersection_update(heapq.nsmallest(BACKBONE, self._senders.lives))
         return sorted(unheard)
+
+
+class Rota:
+    """Logs are compared about once a day though nothing has happened, by the end with the lower address.
+
+    That mends whatever a missed event has left, and has both ends read their rows, which shows up any that have rotted.
+    """
+
+    def __init__(self, own_address: int, senders: Senders, round_s: float, now_s: float) -> None:
+        self.due_s = now_s + DAY_S / 2 * (1 + own_address % 256 / 256)
+        self._own, self._senders, self._round_s = own_address, senders, round_s
+        self._last = own_address
+
+    def take_turn(self, peers: Iterable[int], now_s: float) -> int | None:
+        """The next of the peers with a log, if it was heard lately."""
+        heard_s, lately_s = self._senders.heard_s, now_s - DAY_S / 4
+        mine = [peer for peer in peers if peer > self._own and heard_s.get(peer, -math.inf) > lately_s]
+        self.due_s = now_s + max(DAY_S / max(len(mine), 1), LEAST_CHECK_ROUNDS * self._round_s)
+        if not mine:
+            return None
+        self._last = min(mine, key=lambda peer: (peer <= self._last, peer))
+        return self._last
