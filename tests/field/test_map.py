@@ -11,10 +11,12 @@ from matplotlib.colors import to_rgb
 from matplotlib.image import imread
 
 from icestake.field.ground import Ground
+from icestake.field.handheld_map import Word
 from icestake.field.map.frames import COLOURS
 from icestake.field.map.page import _globe, write_ground_page
 from icestake.field.route import MARGIN_M, NoRouteError, find_route
 from icestake.field.shortest import shortest_way
+from icestake.field.survey import Survey
 from tests.field.browser import CHROMIUM, browser
 from tests.field.test_commands import icestake
 
@@ -91,6 +93,17 @@ def test_a_crevasse_appears_when_it_becomes_known(page, glacier):
     assert all(fact in page.text("info-facts") for fact in ("State\nopening", "Opened\n", "cm/day", "First seen\n"))
     slide_to(page, 0)
     assert page.text("count-crevasses") == "too few readings to tell"
+
+
+@pytest.mark.parametrize("frame", [6, 9, 12, 21, 30])
+def test_each_frame_shows_the_crevasses_that_the_command_lists_then(page, glacier, frame):
+    slide_to(page, frame)
+    shown, about = page.run("[view.survey.crevassesAt(view.frame), view.survey.frames[view.frame]]")
+    moment = Survey([glacier.run]).at(about["t"])
+    assert [(each["id"], each["state"]) for each in shown] == [(each.id, each.state) for each in moment.crevasses]
+    widths_m = [each.opening_m.value for each in moment.crevasses]
+    assert [each["opening_m"] for each in shown] == pytest.approx(widths_m, abs=0.001)
+    assert about["clearKm2"] == pytest.approx(moment.ground().clear_km2)
 
 
 def test_the_truth_is_off_until_switched_on(page):
@@ -176,6 +189,54 @@ def test_the_pages_way_among_many_holes_is_the_shortest(page, seed):
     way = shapely.LineString(page.run(f"shortestWay({rings}, ...{ends})"))
     assert ground.contains(way)
     assert way.length == pytest.approx(shapely.LineString(shortest_way(ground, *np.array(ends))).length, abs=1)
+
+
+def test_a_long_way_among_thousands_of_holes_is_no_longer_than_the_commands_and_takes_few_tests_of_sight(page):
+    rng = np.random.default_rng(3)
+    holes = shapely.buffer(shapely.points(rng.uniform(60, 5940, (5000, 2))), 14, quad_segs=2)
+    walls = shapely.box(1900, 0, 2000, 4200), shapely.box(3900, 1800, 4000, 6000)
+    ground = shapely.box(0, 0, 6000, 6000).difference(shapely.union_all([*holes, *walls]))
+    ground = shapely.orient_polygons(max(shapely.get_parts(ground), key=shapely.area))
+    rings, ends = [shapely.get_coordinates(ring).tolist() for ring in shapely.get_rings(ground)], [[5, 5], [5995, 5900]]
+    page.run("var pairs = 0, plain = grazes; grazes = (a, b, c) => (pairs++, plain(a, b, c))")
+    way = shapely.LineString(page.run(f"shortestWay({rings}, ...{ends})"))
+    assert ground.contains(way) and page.run("pairs") < 3e8
+    assert way.length < shapely.LineString(shortest_way(ground, *np.array(ends))).length + 2
+
+
+@pytest.mark.parametrize("size", [(1400, 860), (390, 720)], ids=["desk", "phone"])
+def test_a_handhelds_page_opens_on_its_ground_and_a_route_says_how_long_it_lasts(page, tmp_path, size):
+    words = [
+        Word(until_s=3600 * (3 - at), area=shapely.box(1000 + 200 * at, 1000, 1200 + 200 * at, 1300)) for at in (0, 1)
+    ]
+    ground = Ground(0, None, (0, 0, 2000, 2000), shapely.union_all([word.area for word in words]))
+    write_ground_page(tmp_path / "team.html", ground, "team", "", (1100, 1100), words)
+    page.resize(*size)
+    page.open(tmp_path / "team.html")
+    assert shows(page, (1000, 1000)) and shows(page, (1400, 1300)) and page.run("view.scale") > 0.5
+    for x, until in ((1150, "3 h 00 min"), (1350, "2 h 00 min")):
+        route(page, (1050, 1250), (x, 1250))
+        assert f"until {until}" in page.text("info-facts") and "only crevasses that open fast" in page.text(
+            "info-facts"
+        )
+        page.run("$('close').click(); $('zoom-fit').click()")
+
+
+def test_a_start_just_inside_uncertain_ground_has_no_route(page, tmp_path):
+    ground = Ground(0, None, (0, 0, 2000, 2000), shapely.box(1000.1, 1000, 1200, 1200))
+    write_ground_page(tmp_path / "team.html", ground, "team", "", (1100, 1100))
+    page.open(tmp_path / "team.html")
+    found = [page.run(f"findRoute(view.survey, [[{x}, 1100], [1100, 1100]])") for x in (1000.04, 1000.098, 1000.14)]
+    assert ["way" in each for each in found] == [False, False, True]
+
+
+def test_a_routes_card_has_the_commands_cautions(page, glacier):
+    page.run("view.survey.state[view.frame * view.survey.count + 100] = 1 + view.survey.states.indexOf('silent')")
+    ends = glacier.flow(glacier.end_s)[[100, 102]]
+    route(page, *ends)
+    said = icestake("route", glacier.run, "--from", "{},{}".format(*ends[0]), "--to", "{},{}".format(*ends[1]))
+    assert re.search("Open crevasses.*", said)[0] in page.text("info-facts")
+    assert "passes 1 silent stakes" in page.text("info-facts")
 
 
 def test_the_page_finds_a_route_wherever_the_command_does_from_the_margin_too(page, tmp_path):

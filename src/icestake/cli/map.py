@@ -64,6 +64,9 @@ def _draw_saved(saved: "HandheldMap", out: Path, is_page: bool, truth: bool | No
     if truth:
         raise UserError("--truth needs the run: a handheld's map holds no truth")
     ground = saved.ground(at_s)
-    (write_ground_page if is_page else write_ground_picture)(out, ground, saved.survey, saved.summary(ground), saved.at)
+    if is_page:
+        write_ground_page(out, ground, saved.survey, saved.summary(ground), saved.at, saved.clear)
+    else:
+        write_ground_picture(out, ground, saved.survey, saved.summary(ground), saved.at)
     describe_saved(saved, ground)
     click.echo(f"Wrote {out} ({out.stat().st_size / 1e6:.1f} MB).")

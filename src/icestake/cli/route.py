@@ -111,19 +111,17 @@ def command(
 
 
 def _of_run(survey: "Survey", at_s: float | None, avoided: "list[Hazard]") -> "tuple[Ground, Remarks]":
-    from icestake.field.survey import sensitivity_text
-
     with progress(survey, 3) as step:
         step("reading estimates")
         moment = survey.at(at_s)
         step("looking for crevasses")
-        count = moment.crevasse_count(moment.crevasses)
+        caution = moment.caution(moment.crevasses)
         step("drawing zones")
         ground = moment.ground().avoiding(avoided)
     describe(moment, ground)
 
     def remarks(way: "LineString") -> Iterator[str]:
-        yield f"Open crevasses: {count}. {sensitivity_text(moment.slowest_shown)}"
+        yield caution
         if silent := moment.silent_near(way):
             yield f"The way passes {silent:,} silent stakes, which would not report a new crevasse."
 
@@ -131,12 +129,13 @@ def _of_run(survey: "Survey", at_s: float | None, avoided: "list[Hazard]") -> "t
 
 
 def _of_saved(saved: "HandheldMap", at_s: float | None, avoided: "list[Hazard]") -> "tuple[Ground, Remarks]":
+    from icestake.field.handheld_map import CAUTION
     from icestake.field.survey import time_text
 
     describe_saved(saved, ground := saved.ground(at_s).avoiding(avoided))
 
     def remarks(way: "LineString") -> Iterator[str]:
         yield f"Stakes vouch for this way until {time_text(saved.lasts_until_s(way, ground.t_s))}."
-        yield "A handheld shows only crevasses that open fast. The central map finds slower ones."
+        yield CAUTION
 
     return ground, remarks

@@ -16,6 +16,8 @@ from icestake.record.handhelds import shape_of
 from icestake.stake.atlas.grid import Chart
 from icestake.world.document import read_bytes
 
+CAUTION = "A handheld shows only crevasses that open fast. The central map finds slower ones."
+
 
 def _parsed(value: object) -> shapely.Geometry:
     shape = shapely.from_wkt(value, on_invalid="ignore") if isinstance(value, str) else value

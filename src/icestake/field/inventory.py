@@ -24,7 +24,6 @@ _EARLY_DAYS = (0.25, 1.0, 2.5, 5.0)
 _EVERY_DAYS = 10.0
 _DATING_STEPS = 10  # between two searches, in which a new crevasse's first day is sought
 _HISTORY_POINTS = 12
-_REPLAY_MEASURES = 20
 _LINK_S, _DATING_S, _MEASURE_S = 1 / 8000, 1.0, 0.1  # rough times: of a search for each link, and for one crevasse
 _CARRIERS = 5  # a point moves with the median of its nearest stakes
 _NEW_SHARE = 0.3  # of a sighting's line: with so much outside the known strip, it adds to the crevasse
@@ -73,20 +72,13 @@ class Inventory:
         return self._described(entries, t_s, xy, _HISTORY_POINTS)
 
     def replay(self, times_s: Sequence[float], places: Sequence[np.ndarray]) -> list[list[Crevasse]]:
-        """The last time's crevasses at each time from their first sighting on. Only the last has their history."""
-        entries = self._entries_at(times_s[-1], places[-1])
-        every = -(-len(times_s) // _REPLAY_MEASURES)
-        replayed: list[list[Crevasse]] = []
-        crevasses: list[Crevasse] = []
-        for at, (t_s, xy) in enumerate(zip(times_s[:-1], places[:-1], strict=True)):
-            known = [entry for entry in entries if entry.first_seen_s <= t_s]
-            if len(known) > len(crevasses) or at % every == 0:
-                crevasses = self._described(known, t_s, xy, 1)
-            pairs = zip(crevasses, known, strict=True)
-            replayed.append(
-                [each._replace(line=entry.line(xy), hazard=_strip(entry.sightings, xy)) for each, entry in pairs]
-            )
-        return [*replayed, self._described(entries, times_s[-1], places[-1], _HISTORY_POINTS)]
+        """What `at` gives at each of these rising times. Only the last has their history."""
+        newest = self.at(times_s[-1], places[-1])
+
+        def frame(at: int) -> list[Crevasse]:
+            return self._described(self._entries_at(times_s[at], places[at]), times_s[at], places[at], 1)
+
+        return [*on_cores(frame, range(len(times_s) - 1), _MEASURE_S + _LINK_S * len(self._ranging.links)), newest]
 
     def _entries_at(self, t_s: float, xy: np.ndarray) -> list[_Entry]:
         places = {search_s: self._places[search_s] for search_s in search_times(t_s)} | {t_s: xy}

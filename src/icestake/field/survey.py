@@ -236,6 +236,10 @@ class Moment:
             t_s, survey.crs, survey.box, vouched, hazards, survey.terrain.ice, zones.unplaced, survey.map_scale
         )
 
+    def caution(self, crevasses: Sequence[Crevasse]) -> str:
+        """What goes with every route."""
+        return f"Open crevasses: {self.crevasse_count(crevasses)}. {sensitivity_text(self.slowest_shown)}"
+
     def crevasse_count(self, crevasses: Sequence[Crevasse]) -> str:
         """Of those that are open. Finding none counts only if the readings could have shown one."""
         count = sum(crevasse.state != "closed" for crevasse in crevasses)

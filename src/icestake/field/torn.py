@@ -20,10 +20,11 @@ _IN_EARSHOT = 0.9  # a longer link may have drifted out of range
 _BESIDE_A_BREAK = 4.0
 _ALONG, _HALF_WIDTH = 1.0, 0.4
 _FEWEST_TORN, _FEWEST_FRESH = 4, 3
+_OVERDUE_HOPS, _BREAK_HOPS = 5, 3
 
 
 def torn_ground(ranging: Ranging, t_s: float, xy: np.ndarray, range_m: float) -> shapely.Geometry:
-    """Around links that no chain of three newer ones stands in for: long overdue, or unread since a break nearby."""
+    """Around links that no short chain of newer ones stands in for: long overdue, or unread since a break nearby."""
     links = ranging.links
     newest_s, ends = links.newest_s(t_s), np.stack([xy[links.a], xy[links.b]], axis=1)
     middles = ends.mean(axis=1)
@@ -44,8 +45,10 @@ def torn_ground(ranging: Ranging, t_s: float, xy: np.ndarray, range_m: float) ->
         return shapely.Polygon()
     around = _Around(links, sound_s)
     due_s = np.maximum(newest_s[overdue] + gap_s / 2, busy_s[overdue] - gap_s)
-    overdue = overdue[[not around.joins(link, since_s) for link, since_s in zip(overdue, due_s, strict=True)]]
-    unread = unread[[not around.joins(link, broke_s[link]) for link in unread]]
+    overdue = overdue[
+        [not around.joins(link, since_s, _OVERDUE_HOPS) for link, since_s in zip(overdue, due_s, strict=True)]
+    ]
+    unread = unread[[not around.joins(link, broke_s[link], _BREAK_HOPS) for link in unread]]
     company = cKDTree(middles[overdue])
     _, line = connected_components(company.sparse_distance_matrix(company, _ALONG * range_m))
     torn = np.union1d(overdue[np.bincount(line)[line] >= _FEWEST_TORN], unread)
@@ -68,10 +71,11 @@ class _Around:
             self._peers[a].append((b, t_s))
             self._peers[b].append((a, t_s))
 
-    def joins(self, link: np.integer, since_s: float) -> bool:
-        """Whether up to three links that have been read since then join this one's ends."""
-        near, far = (self._read(int(end[link]), since_s) for end in (self._links.a, self._links.b))
-        return bool(near & far) or any(self._read(stake, since_s) & far for stake in near)
-
-    def _read(self, stake: int, since_s: float) -> set[int]:
-        return {peer for peer, t_s in self._peers[stake] if t_s >= since_s}
+    def joins(self, link: np.integer, since_s: float, hops: int) -> bool:
+        """Whether so many links that have been read since then join this one's ends."""
+        near, far = {int(self._links.a[link])}, {int(self._links.b[link])}
+        for _ in range(hops):
+            near, far = far, near | {peer for stake in near for peer, t_s in self._peers[stake] if t_s >= since_s}
+            if near & far:
+                return True
+        return False

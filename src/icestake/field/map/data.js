@@ -52,6 +52,8 @@ class Survey {
     this.firstLobe = runningTotal(this.lobes);
     this.clearRings = ringsOf(columns, "clear");
     this.walkable = Array.from(this.walkableCounts, (_, i) => i).map(ringsOf(columns, "walkable"));
+    this.firm = ringsOf(columns, "firm")(0); // the newest clear ground, rounded inward
+    this.words = (this.wordsUntil ?? []).map((until, i) => ({ until, rings: ringsOf(columns, "word")(i) }));
     this.outline = ringsOf(columns, "outline")(0);
     const hazardRings = ringsOf(columns, "hazard");
     this.hazards.forEach((hazard, i) => (hazard.rings = hazardRings(i)));

@@ -23,8 +23,9 @@ function pathOf(rings) {
 // The part of the window that no card hides, as left, top, right and bottom.
 function freeSpace() {
   const [side, info, footer] = [$("side"), $("info"), $("time-bar")].map((card) => card.getBoundingClientRect());
-  if (innerWidth > 700) return [side.right, 0, info.width ? info.left : innerWidth, footer.top];
-  return [0, side.bottom, innerWidth, info.height ? info.top : footer.top];
+  const bottom = footer.height ? footer.top : innerHeight;
+  if (innerWidth > 700) return [side.right, 0, info.width ? info.left : innerWidth, bottom];
+  return [0, side.bottom, innerWidth, info.height ? info.top : bottom];
 }
 
 function cornersAround({ x, y, a, b, theta }) {
@@ -256,9 +257,9 @@ class MapView {
       const within = gap < Math.max(12 / scale, Math.min(survey.lobeA[k], survey.lobeB[k]));
       if (within && gap < nearest) [picked, nearest] = [{ stake: row % survey.count }, gap];
     });
-    for (const { line, number } of $("show-crevasses").checked ? survey.crevassesAt(this.frame) : []) {
+    for (const { line, id } of $("show-crevasses").checked ? survey.crevassesAt(this.frame) : []) {
       const gap = Math.min(...line.slice(1).map((end, i) => gapToSegment(x, y, line[i], end)));
-      if (gap * scale < 8 && gap < nearest + 2 / scale) [picked, nearest] = [{ crevasse: number }, gap];
+      if (gap * scale < 8 && gap < nearest + 2 / scale) [picked, nearest] = [{ crevasse: id }, gap];
     }
     return picked;
   }

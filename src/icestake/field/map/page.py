@@ -17,6 +17,7 @@ from icestake.field.coordinates import to_degrees
 from icestake.field.export import crevasse_facts
 from icestake.field.formats import replacing
 from icestake.field.ground import KINDS, Ground
+from icestake.field.handheld_map import CAUTION, Word
 from icestake.field.map.frames import COLOURS, LARGEST_DRAWN_M, Frame, ground_bounds, view_bounds
 from icestake.field.route import MARGIN_M, longest_step_m, walkable_ground
 from icestake.field.shapes import polygons_of
@@ -37,6 +38,8 @@ def write_page(path: Path, frames: list[Frame], truth: np.ndarray | None, show_t
         "ids": survey.record.names,
         "gps": np.flatnonzero(survey.gps).tolist(),
         "showTruth": show_truth,
+        "caution": frames[-1].moment.caution(frames[-1].crevasses),
+        "silentWithin": survey.sheet.radio.range_m / 2,
         "frames": [_about_frame(frame) for frame in frames],
         "crevasses": [_crevasses(frame, origin) for frame in frames],
     }
@@ -45,12 +48,17 @@ def write_page(path: Path, frames: list[Frame], truth: np.ndarray | None, show_t
     _write(path, survey.name, [frame.ground for frame in frames], view, about, columns)
 
 
-def write_ground_page(path: Path, ground: Ground, name: str, summary: str, at: tuple[float, float]) -> None:
-    """A handheld's map, which has zones and hazards but no stakes."""
+def write_ground_page(
+    path: Path, ground: Ground, name: str, summary: str, at: tuple[float, float], words: Sequence[Word] = ()
+) -> None:
+    """A handheld's map, which has zones and hazards but no stakes. `words` say how long its clear ground lasts."""
     frame = {"t": ground.t_s, "time": time_text(ground.t_s), "summary": summary}
-    here = np.subtract(at, ground.box[:2]).tolist()
-    about = {"ids": [], "gps": [], "frames": [frame], "crevasses": [[]], "handheld": here}
-    _write(path, name, [ground], ground_bounds(ground, at), about, {"lobes": (np.empty(0), 1, 0)})
+    origin = np.array(ground.box[:2])
+    words = sorted((word for word in words if word.until_s > ground.t_s), key=lambda word: word.until_s)
+    about = {"ids": [], "gps": [], "frames": [frame], "crevasses": [[]], "handheld": (at - origin).tolist()}
+    about |= {"caution": CAUTION, "wordsUntil": [time_text(word.until_s) for word in words]}
+    columns = _ring_columns("word", [word.area for word in words], origin, _FINE_STEP_M)
+    _write(path, name, [ground], ground_bounds(ground, at), about, columns | {"lobes": (np.empty(0), 1, 0)})
 
 
 def _write(
@@ -61,7 +69,8 @@ def _write(
     walkable = shapely.orient_polygons(walkable_ground(newest))
     columns |= _ring_columns("clear", [ground.clear for ground in grounds], origin, _ZONE_STEP_M)
     columns |= _ring_columns("walkable", list(walkable), origin, _FINE_STEP_M)
-    columns |= _ring_columns("hazard", [hazard.area for hazard in newest.hazards], origin, _ZONE_STEP_M)
+    columns |= _ring_columns("firm", [newest.clear.buffer(-_FINE_STEP_M, join_style="mitre")], origin, _FINE_STEP_M)
+    columns |= _ring_columns("hazard", [hazard.area for hazard in newest.hazards], origin, _FINE_STEP_M)
     columns |= _ring_columns("outline", [newest.outline], origin, _ZONE_STEP_M)
     packed = {name: _pack(*column) for name, column in columns.items()}
     about |= {
@@ -190,10 +199,9 @@ def _crevasses(frame: Frame, origin: np.ndarray) -> list[dict[str, Any]]:
     return [
         crevasse_facts(crevasse, survey)
         | {
-            "number": number,
             "first_seen": survey.date(crevasse.first_seen_s) or time_text(crevasse.first_seen_s),
             "line": corners(crevasse.line),
             "strips": [corners(strip.exterior) for strip in polygons_of(crevasse.hazard) if crevasse.state != "closed"],
         }
-        for number, crevasse in enumerate(frame.crevasses, 1)
+        for crevasse in frame.crevasses
     ]

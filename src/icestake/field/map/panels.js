@@ -93,23 +93,12 @@ function describeStake(survey, frame, stake) {
   return { ...about, facts };
 }
 
-// Its opening at each frame, read from the newest history, whose rows start with a time and a width.
-function openings(survey, number) {
-  const points = [[0, 0], ...survey.crevasses.at(-1)[number - 1].history];
-  return survey.frames.map(({ t }) => {
-    const next = points.findIndex(([time], at) => at && time >= t);
-    if (next < 0) return points.at(-1)[1];
-    const [[t0, width0], [t1, width1]] = [points[next - 1], points[next]];
-    return width0 + ((width1 - width0) * (t - t0)) / (t1 - t0 || 1);
-  });
-}
-
-function describeCrevasse(survey, frame, number) {
-  const values = openings(survey, number);
+function describeCrevasse(survey, frame, id) {
+  const inFrames = survey.crevasses.map((crevasses) => crevasses.find((each) => each.id === id));
+  const [known, values] = [inFrames[frame], inFrames.map((each) => each?.opening_m ?? 0)];
   const chart = `Opening over time, up to ${metres(Math.max(...values))}`;
-  const about = { title: survey.crevasses.at(-1)[number - 1].id, chart, values, colour: survey.colours.crevasse };
-  const known = survey.crevassesAt(frame)[number - 1];
-  if (!known) return { ...about, facts: [["State", "not yet seen at this time"]] };
+  const about = { title: id, chart, values, colour: survey.colours.crevasse };
+  if (!known) return { ...about, facts: [["State", "not listed at this time"]] };
   const cm = (rate) => (100 * rate).toFixed(1);
   const facts = [
     ["State", known.state],

@@ -2,7 +2,7 @@
 
 // Returns {way}, or {why} there is none.
 function findRoute(survey, ends) {
-  const [clear, entries] = [survey.clearRings(survey.frames.length - 1), []];
+  const [clear, entries] = [survey.firm, []];
   for (const [i, point] of ends.entries()) {
     const name = ["the start", "the destination"][i];
     const hazard = survey.hazards.find(({ rings }) => inside(rings, point));
@@ -45,12 +45,31 @@ function gpxOf(survey, way) {
   return ['<?xml version="1.0" encoding="UTF-8"?>', head, "<rte>", name, ...rows, "</rte>", "</gpx>", ""].join("\n");
 }
 
+// What the command says of a way.
+function cautions(survey, way) {
+  const points = way.map(([x, y]) => ({ x, y }));
+  const word = survey.words.find(({ rings }) => {
+    const fence = new Fence(rings);
+    return inside(rings, way[0]) || points.slice(1).some((point, i) => fence.blocks(points[i], point));
+  });
+  let silent = 0;
+  for (let row = (survey.frames.length - 1) * survey.count; row < survey.frames.length * survey.count; row++) {
+    silent += survey.stateOf(row) === "silent" && distanceTo(way, survey.x[row], survey.y[row]) <= survey.silentWithin;
+  }
+  return [
+    word && `Stakes vouch for this way until ${word.until}.`,
+    survey.caution,
+    silent && `The way passes ${whole(silent)} silent stakes, which would not report a new crevasse.`,
+  ].filter(Boolean);
+}
+
 function describeRoute(survey, { ends, way, why }) {
   const facts = ends.map((point, i) => [["From", "To"][i], place(survey, ...point)]);
   if (why) return { title: "No route", facts: [["Why", why], ...facts] };
   if (!way) return { title: ends.length ? "Tap the destination" : "Tap the start", facts };
   const length = way.slice(1).reduce((sum, [x, y], i) => sum + Math.hypot(x - way[i][0], y - way[i][1]), 0);
   facts.push(["Margin", `${survey.margin} m, on the ground as it was at ${survey.frames.at(-1).time}`]);
+  facts.push(...cautions(survey, way).map((text) => ["Caution", text]));
   if (!survey.globe) facts.push(["GPX", "none: the survey has no CRS"]);
   return { title: `Route: ${whole(length / survey.mapScale)} m`, facts, gpx: survey.globe && gpxOf(survey, way) };
 }

@@ -2,8 +2,8 @@
 // the best left, and no leg touches an edge, so a way that starts inside stays inside.
 
 const NUDGE_M = 0.05; // a way passes a corner this far off
-const [MANY_CORNERS, STRIDES_M] = [5000, [400, 1600]];
-const RUN = 16; // edges that share one bounding box
+const CELL_M = 50; // of the grid that edges are filed in
+const [SMALL_HOLE_M, CORRIDOR_M, WIDENING] = [150, 40, 1.5];
 
 const cross = (ax, ay, bx, by) => ax * by - ay * bx;
 
@@ -23,31 +23,39 @@ function boundsOf(points) {
   return points.reduce(grow, [Infinity, Infinity, -Infinity, -Infinity]);
 }
 
-class Fence {
-  constructor(rings) {
-    this.runs = [];
-    for (const ring of rings) {
-      for (let i = 0; i < ring.length - 1; i += RUN) {
-        const points = ring.slice(i, i + RUN + 1);
-        const [x0, y0, x1, y1] = boundsOf(points);
-        this.runs.push({ points, x: (x0 + x1) / 2, y: (y0 + y1) / 2, w: (x1 - x0) / 2, h: (y1 - y0) / 2 });
-      }
+// Calls visit(cell) for every cell that a leg touches, from its start on, until one call returns true.
+function someCell(ax, ay, bx, by, visit) {
+  const [first, last, slope] = [Math.floor(ax / CELL_M), Math.floor(bx / CELL_M), (by - ay) / (bx - ax)];
+  const [east, north] = [bx >= ax ? 1 : -1, by >= ay ? 1 : -1];
+  for (let column = first, y = ay; ; column += east) {
+    const leaving = column === last ? by : ay + slope * ((column + (east > 0)) * CELL_M - ax);
+    const stop = Math.floor(leaving / CELL_M + north * 1e-6);
+    for (let row = Math.floor(y / CELL_M - north * 1e-6); (stop - row) * north >= 0; row += north) {
+      if (visit(column * 65536 + row)) return true;
     }
+    if (column === last) return false;
+    y = leaving;
+  }
+}
+
+class Fence {
+  cells = new Map();
+
+  constructor(rings) {
+    rings.forEach((ring) =>
+      ring.slice(1).forEach(([qx, qy], i) => {
+        const edge = { px: ring[i][0], py: ring[i][1], qx, qy };
+        someCell(edge.px, edge.py, qx, qy, (cell) => void (this.cells.get(cell)?.push(edge) ?? this.cells.set(cell, [edge])));
+      }),
+    );
   }
 
   blocks({ x: ax, y: ay }, { x: bx, y: by }) {
-    const [dx, dy, mx, my] = [bx - ax, by - ay, (ax + bx) / 2, (ay + by) / 2];
-    const [wide, high] = [Math.abs(dx), Math.abs(dy)];
-    for (const { points, x, y, w, h } of this.runs) {
-      if (Math.abs(x - mx) > w + wide / 2 || Math.abs(y - my) > h + high / 2) continue;
-      if (Math.abs(cross(dx, dy, x - ax, y - ay)) > wide * h + high * w + 1e-6) continue;
-      for (let i = 1; i < points.length; i++) {
-        const [[px, py], [qx, qy]] = [points[i - 1], points[i]];
-        if (cross(dx, dy, px - ax, py - ay) * cross(dx, dy, qx - ax, qy - ay) > 0) continue;
-        if (cross(qx - px, qy - py, ax - px, ay - py) * cross(qx - px, qy - py, bx - px, by - py) <= 0) return true;
-      }
-    }
-    return false;
+    const [dx, dy] = [bx - ax, by - ay];
+    const meets = ({ px, py, qx, qy }) =>
+      cross(dx, dy, px - ax, py - ay) * cross(dx, dy, qx - ax, qy - ay) <= 0 &&
+      cross(qx - px, qy - py, ax - px, ay - py) * cross(qx - px, qy - py, bx - px, by - py) <= 0;
+    return someCell(ax, ay, bx, by, (cell) => this.cells.get(cell)?.some(meets));
   }
 }
 
@@ -110,23 +118,19 @@ function footholds(rings, from, reach) {
   );
 }
 
-// The corners of a way that is no longer than `longest`, in legs no longer than `stride`, or null.
-function search(fence, corners, from, to, longest, stride) {
-  const waiting = new Set([to, ...corners].filter((corner) => gap(from, corner) + gap(corner, to) <= longest));
-  const heap = new Heap();
+// The last leg of the shortest way that is no longer than `longest`, or null.
+function search(fence, corners, from, to, longest) {
+  const waiting = [to, ...corners].filter((corner) => gap(from, corner) + gap(corner, to) <= longest);
+  const [heap, done] = [new Heap(), new Set()];
   for (let leg = { corner: from, walked: 0 }; leg; leg = heap.pop()) {
     const { corner: here, before, walked } = leg;
-    if (before && (!waiting.has(here) || fence.blocks(before.corner, here))) continue;
-    if (here === to) {
-      const way = [];
-      for (; leg; leg = leg.before) way.unshift(leg.corner);
-      return way;
-    }
-    waiting.delete(here);
+    if (before && (done.has(here) || fence.blocks(before.corner, here))) continue;
+    if (here === to) return leg;
+    done.add(here);
+    if (before) waiting.splice(waiting.indexOf(here), 1);
     for (const corner of waiting) {
       const dx = corner.x - here.x;
       const dy = corner.y - here.y;
-      if (before && corner !== to && dx * dx + dy * dy > stride * stride) continue;
       if (!grazes(here, dx, dy) || !grazes(corner, dx, dy)) continue;
       const reached = walked + gap(here, corner);
       const cost = reached + gap(corner, to);
@@ -136,21 +140,37 @@ function search(fence, corners, from, to, longest, stride) {
   return null;
 }
 
-// Short detours are tried first, which leaves most corners out. Among thousands of corners short legs are tried first,
-// and the way is then nearly the shortest.
+function distanceTo(way, x, y) {
+  return way.slice(1).reduce((least, [x1, y1], i) => {
+    const [dx, dy, px, py] = [x1 - way[i][0], y1 - way[i][1], x - way[i][0], y - way[i][1]];
+    const along = Math.min(Math.max((px * dx + py * dy) / (dx * dx + dy * dy || 1), 0), 1);
+    return Math.min(least, Math.hypot(px - along * dx, py - along * dy));
+  }, Infinity);
+}
+
+// Small holes are ignored until a way comes near them: a shortest way that misses them all is shortest with them.
+// Short detours are tried first, which leaves most corners out.
 function shortestWay(rings, start, end) {
   const [from, to] = [start, end].map(([x, y]) => ({ x, y, ux: 0, uy: 0, vx: 0, vy: 0 }));
-  const [fence, corners] = [new Fence(rings), juttingCorners(rings)];
-  const tries = [0.01, 0.05, 0.3, 1, Infinity].map((detour) => [(1 + detour) * (gap(from, to) + 1), Infinity]);
-  if (corners.length > MANY_CORNERS) tries.unshift(...STRIDES_M.map((stride) => [Infinity, stride]));
-  for (const [longest, stride] of tries) {
-    const way = search(fence, corners, from, to, longest, stride);
-    if (!way) continue;
-    for (let i = 0; i < way.length - 2; i++) {
-      const furthest = way.findLastIndex((corner, k) => k === i + 1 || !fence.blocks(way[i], corner));
-      way.splice(i + 1, furthest - i - 1);
+  const whole = new Fence(rings);
+  const holes = rings.map((ring, i) => {
+    const [x0, y0, x1, y1] = boundsOf(ring);
+    const radius = Math.hypot(x1 - x0, y1 - y0) / 2;
+    return { ring, x: (x0 + x1) / 2, y: (y0 + y1) / 2, radius, heeded: !i || 2 * radius > SMALL_HOLE_M };
+  });
+  for (let corridor = CORRIDOR_M, least = gap(from, to) + 1; ; corridor *= WIDENING) {
+    const heeded = holes.filter((hole) => hole.heeded).map((hole) => hole.ring);
+    const [fence, corners] = [new Fence(heeded), juttingCorners(heeded)];
+    let last = null;
+    for (const detour of [0.002, 0.01, 0.05, 0.3, 1, Infinity]) last ??= search(fence, corners, from, to, (1 + detour) * least);
+    if (!last) return null;
+    let [way, isFree] = [[], true];
+    for (let leg = last; leg; leg = leg.before) {
+      way.unshift([leg.corner.x, leg.corner.y]);
+      isFree &&= !leg.before || !whole.blocks(leg.before.corner, leg.corner);
     }
-    return way.map(({ x, y }) => [x, y]);
+    if (isFree) return way;
+    for (const hole of holes) hole.heeded ||= distanceTo(way, hole.x, hole.y) <= corridor + hole.radius;
+    least = last.walked + 1;
   }
-  return null;
 }
