@@ -10,6 +10,7 @@ from icestake.engines.sim import run_sim
 from icestake.record.check import check_runs
 from icestake.world.builtin import Survey
 from icestake.world.scenario import load_scenario
+from tests.stake.plots import Plot
 
 CASES = Path(__file__).parents[1] / "cases"
 G5_TO_G6_M = [36.42, 176.72]
@@ -98,6 +99,25 @@ def test_a_receiver_that_recovers_is_cleared_and_used_again(tmp_path, start_s, s
     corner = list(report.run.ids).index("G3")
     excess = report.scores.reach_m[:, corner] / sound.scores.reach_m[:80, corner]
     assert excess[-1] < 1.1 < excess[48]
+
+
+@pytest.mark.parametrize(("wrong", "fixes"), [(4, 1), (5, 1), (6, 1), (5, 3)])
+def test_receivers_that_all_left_each_other_out_come_back_once_they_agree(tmp_path, wrong, fixes):
+    """Nothing shows the first fixes to be wrong, so only the rounds after them are judged."""
+    scores = shared_error(tmp_path, wrong, fixes).scores
+    assert scores.covered[-30:].mean(axis=1).min() >= 0.9 and scores.usable[-30:].mean() > 0.9
+
+
+def test_where_all_receivers_jump_alike_regions_come_to_hold_both_places(tmp_path):
+    assert shared_error(tmp_path, 6, 3).scores.covered[-30:].mean(axis=1).min() >= 0.9
+
+
+def shared_error(folder, wrong, fixes):
+    plot = Plot(7, 6, lambda z: 0.5 + 0 * z, receivers=6)
+    select = {"ids": plot.ids[plot.gps][:wrong].tolist()}
+    fault = plot.fault("gps_error", 0, 10 * fixes - 1, select, offset_m=[12, 0])
+    run_sim(plot.scenario(folder, 10 * fixes + 100, fault=[fault]), folder / "run", 1)
+    return check_runs(folder / "run", central=False)
 
 
 @pytest.mark.parametrize("duration_s", [0, 600], ids=["while running", "while off"])

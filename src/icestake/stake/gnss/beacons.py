@@ -141,8 +141,12 @@ class Beacons:
         return bool(own and own.tie_point)
 
     def witnesses(self) -> list[Beacon]:
-        """The other GPS stakes that a receiver can be checked against."""
-        return [each for each in self.held.values() if each.tag != self.own_tag and not each.verdict.excluded]
+        """The other GPS stakes, which a receiver can be checked against."""
+        return [each for each in self.held.values() if each.tag != self.own_tag]
+
+    def trusted(self) -> list[Beacon]:
+        """Those of them that can convict it."""
+        return [each for each in self.witnesses() if not each.verdict.excluded]
 
     def begin_round(self, now_s: float) -> None:
         self._now_s, self._tick = now_s, math.floor(now_s / self._model.round_s)

@@ -6,12 +6,13 @@ each GPS stake gives the verdict on its own receiver, and everyone else goes by 
 
 import math
 from collections.abc import Sequence
-from typing import NamedTuple
+from itertools import compress
+from typing import NamedTuple, Self
 
 import numpy as np
 
 from icestake.stake.core.arrays import Points
-from icestake.stake.gnss.beacons import PATH, Beacons
+from icestake.stake.gnss.beacons import PATH, Beacon, Beacons
 from icestake.stake.gnss.integrity import FEW, SMALL_SURVEY_M, Figure, examine, protection_m2, with_shared_road
 from icestake.stake.gnss.kriging import fix_at
 from icestake.stake.gnss.receiver import Receiver
@@ -31,6 +32,7 @@ UNWITNESSED_ROUNDS = 100  # a receiver that was named before a restart waits thi
 JUDGE_ROUNDS = 3  # a verdict of no doubt stands for this long
 JUMP_ODDS = 30.0  # that a jump is the receiver going wrong, rather than coming right or being moved
 OUT, IN = 0.95, 0.5  # the probability of being wrong at which a receiver is left out, and let in again
+CLEARED = 0.1  # or this, by all the others: receivers that were left out one after another may be right together
 SETTLED = 0.01  # a former track that is less probable than this is forgotten
 ALARM_ROUNDS = 8  # baselines that came through a folded patch are mended within this time
 DEAD_FIXES = 3  # after a storm, the others' fixes may come this much sooner than its own
@@ -42,6 +44,11 @@ class Fellows(NamedTuple):
     slots: list[int]  # the others', in `Beacons.table`
     figure: Figure
     patch_m2: float | None  # this stake's variance in its own patch, if it has one
+
+    def among(self, beacons: list[Beacon]) -> Self:
+        kept = np.isin(self.slots, [each.slot for each in beacons])
+        figure = Figure(*(part[np.r_[True, kept]] for part in self.figure))
+        return self._replace(slots=list(compress(self.slots, kept)), figure=figure)
 
 
 class Station:
@@ -110,22 +117,30 @@ class Station:
         witnessed = len(fellows.slots) >= WITNESSES or self._rounds > UNWITNESSED_ROUNDS
         self.cleared = witnessed and receiver.fixes >= CONFIRMED and not (self.alarm or self.verdict.excluded)
 
-    def _judge(self, receiver: Receiver, now_s: float, fellows: Fellows, alone: bool) -> Verdict:
+    def _judge(self, receiver: Receiver, now_s: float, everyone: Fellows, alone: bool) -> Verdict:
+        """Receivers that are left out cannot convict this one, but they can help to clear it."""
+        fellows = everyone.among(self._beacons.trusted())
         screen, witnesses = self._screen, len(fellows.slots)
         waited = self._rounds > (ALONE_ROUNDS if alone else PATIENCE_ROUNDS)
         wrong, error_m2, log_fit = self._examine(receiver, now_s, fellows)
         if waited and not witnesses:
             wrong, error_m2 = self._outrun(receiver.track(now_s).position, now_s)
+        by_all = self._examine(receiver, now_s, everyone) if len(everyone.slots) > witnesses else (wrong, error_m2)
+        is_cleared = by_all[0] < CLEARED and len(everyone.slots) >= max(self._witnesses, 1)
+        if is_cleared:
+            wrong, error_m2 = min((wrong, error_m2), by_all[:2])
         if (former := screen.former) is not None:
             log_odds = self._examine(former, now_s, fellows)[2] - log_fit
             log_odds += math.log(JUMP_ODDS) if former.fixes >= CONFIRMED else 0.0
             jump_wrong = 0.5 + 0.5 * math.tanh(0.5 * log_odds)
-            if jump_wrong < SETTLED or (waited and len(self._beacons.held) < 2):
+            jump_m = abs(receiver.track(now_s).position - former.track(now_s).position)
+            if is_cleared and receiver.fixes > former.fixes >= CONFIRMED and self._all_jumped(jump_m):
+                wrong, error_m2 = IN, jump_m**2
+            elif jump_wrong < SETTLED or (waited and len(self._beacons.held) < 2):
                 screen.former = None
             else:
-                jump_m = abs(receiver.track(now_s).position - former.track(now_s).position)
                 wrong, error_m2 = max(wrong, jump_wrong), max(error_m2, jump_wrong * jump_m**2)
-        blinded = witnesses < self._witnesses and receiver is self._announced
+        blinded = witnesses < self._witnesses and receiver is self._announced and not is_cleared
         if blinded and self.verdict.worse_than(Verdict(True, wrong > IN, math.sqrt(error_m2))):
             return self.verdict  # witnesses can clear a doubt, but the loss of them cannot
         self.suspected_m, self._witnesses = math.sqrt(error_m2), min(witnesses, WITNESSES)
@@ -134,6 +149,10 @@ class Station:
             error_m2 = max(error_m2, protection_m2(*self._evidence(receiver, now_s, fellows)))
         checked = waited or witnesses >= WITNESSES or self.verdict.checked
         return Verdict.of(checked, wrong > (IN if self.verdict.excluded else OUT), math.sqrt(error_m2))
+
+    def _all_jumped(self, jump_m: float) -> bool:
+        """Then nothing says whether they went wrong together or came right, and regions must hold both accounts."""
+        return all(each.verdict.doubt_m > 0.5 * jump_m for each in self._beacons.trusted())
 
     def _examine(self, receiver: Receiver, now_s: float, fellows: Fellows) -> tuple[float, float, float]:
         """See `integrity.Finding`."""
@@ -151,7 +170,7 @@ class Station:
 
     def _outrun(self, position: complex, now_s: float) -> tuple[float, float]:
         """As `_examine`, where no baseline reaches: a fix is at least no further from another than the road is long."""
-        discs = [self._beacons.disc_around(each, now_s) for each in self._beacons.witnesses()]
+        discs = [self._beacons.disc_around(each, now_s) for each in self._beacons.trusted()]
         beyond_m = [apart_m for centre, radius_m in discs if (apart_m := abs(position - centre)) > radius_m]
         return min(0.5 * len(beyond_m), 1.0), (0.5 * min(beyond_m, default=0.0)) ** 2
 
