@@ -53,7 +53,7 @@ def test_when_ranges_end_regions_widen_and_tell_the_age_of_the_last(tmp_path):
     stakes, ages_s = report.run.scenario.stakes, last_ages_s(report)
     assert report.scores.usable[15].mean() > 0.8 and not report.scores.usable[-1, ~stakes.gps].any()
     for name, gps in zip(stakes.ids, stakes.gps, strict=True):
-        assert ages_s[name] == (pytest.approx(0.0, abs=1200) if gps else pytest.approx(90 * 3600, abs=3 * 3600))
+        assert ages_s[name] == (pytest.approx(0.0, abs=1200) if gps else pytest.approx(93 * 3600, abs=1200))
 
 
 def test_stakes_that_surged_unseen_and_return_without_gps_stay_covered(tmp_path):

@@ -13,10 +13,12 @@ def surveyed(folder, count, readings, **keys):
     return make(folder, [{"gps": 1}] + [{"x": "", "y": ""}] * (count - 1), readings="field.csv", **keys)
 
 
-def test_ranging_returns_the_newest_unused_reading_so_far(tmp_path):
+def test_ranging_returns_the_newest_reading_so_far_once_and_with_its_age(tmp_path):
     readings = [(0, 0, 1, 10), (0, 1, 0, 10), (-5, 1, 0, 9), (-9, 0, 1, -8), (60, 0, 1, 11), (300, 1, 0, 5000)]
     wakes = drive(surveyed(tmp_path, 2, readings, duration_s=420), ask=lambda row: [] if row else [1])
-    assert [wake.ranges_m[0] for wake in wakes if wake.row == 0] == [10, 11, 9, -8, None, 5000, None]
+    assert [wake.ranges_m[0] for wake in wakes if wake.row == 0] == [10, 11, None, None, None, 5000, None]
+    taken = [wake for wake in wakes if wake.row == 0 and wake.ranges_m[0]]
+    assert [wake.t_s - wake.ranges_m[0].age_s for wake in taken] == pytest.approx([0, 60, 300])
 
 
 def test_the_links_are_the_pairs_in_the_file(tmp_path):
@@ -26,8 +28,8 @@ def test_the_links_are_the_pairs_in_the_file(tmp_path):
 
 @pytest.mark.parametrize("shares", [1, 80])
 def test_each_reading_is_used_once_though_both_ends_ask_and_some_exchanges_fail(tmp_path, shares):
-    readings = [(0, row, row + 1, row + n / 8) for row in range(0, 80, 2) for n in range(3)]
-    scenario = surveyed(tmp_path, 80, readings, duration_s=480, radio={"loss": 0.1})
+    readings = [(480 * n, row, row + 1, row + n / 8) for row in range(0, 80, 2) for n in range(3)]
+    scenario = surveyed(tmp_path, 80, readings, duration_s=1440, radio={"loss": 0.1})
     wakes = drive(scenario, lambda *_: [], partner, shares)
     assert sorted(wake.ranges_m[0] for wake in wakes if wake.ranges_m != [None]) == [row[3] for row in readings]
 

@@ -7,7 +7,7 @@ import hashlib
 from collections.abc import Iterable, Sequence
 from dataclasses import dataclass, field
 from itertools import repeat
-from typing import NamedTuple, Protocol
+from typing import NamedTuple, Protocol, Self
 
 DAY_S = 86400.0
 ADDRESS_BYTES = 6
@@ -91,6 +91,17 @@ class Fix(NamedTuple):
     t_s: float
     x: float
     y: float
+
+
+class Logged(float):
+    """A range from a field log, which was measured `age_s` before the wake that asked for it."""
+
+    age_s: float
+
+    def __new__(cls, range_m: float, age_s: float = 0.0) -> Self:
+        logged = super().__new__(cls, range_m)
+        logged.age_s = float(age_s)
+        return logged
 
 
 class Frame(NamedTuple):

@@ -10,7 +10,7 @@ from typing import NamedTuple
 
 import numpy as np
 
-from icestake.stake.ports import ADDRESS_BYTES, Fix, Frame, frames_of
+from icestake.stake.ports import ADDRESS_BYTES, Fix, Frame, Logged, frames_of
 from icestake.world import schedule
 from icestake.world.channel import Channel
 from icestake.world.clocks import Clocks
@@ -141,7 +141,8 @@ class Emulator:
             turn = (self._slots[a] != self._slots[b]) | ((a < b) == (t_s // self._round_s % 2 == 0))
             for n in np.flatnonzero(answered & turn):
                 if taken := self._links.take(a[n], b[n], t_s[n]):
-                    self._readings_taken[a[n], nth[n]], results[n] = taken[0], taken[1] + float(extra_m[n])
+                    self._readings_taken[a[n], nth[n]], logged = taken
+                    results[n] = Logged(logged + extra_m[n], logged.age_s)
         return split(results.tolist(), counts)
 
     def send(

@@ -9,6 +9,7 @@ from itertools import pairwise
 import numpy as np
 from scipy.spatial import KDTree
 
+from icestake.stake.ports import Logged
 from icestake.world.ice import Ice
 from icestake.world.ragged import find, spread
 from icestake.world.scenario import FieldReadings, Scenario
@@ -116,12 +117,10 @@ class FieldLinks:
         self._numbers = ours[np.argsort(codes, kind="stable")]  # places in the file, by pair and then by time
         self._t_s, self._ranges_m = readings.t_s[self._numbers], readings.range_m[self._numbers]
         self._pairs, counts = np.unique(codes, return_counts=True)
-        self._ends = np.cumsum(counts)
-        self._next = self._ends - counts
+        self._starts = np.concatenate([[0], np.cumsum(counts)])
         self._distances_m = readings.range_m[ours][np.lexsort([readings.range_m[ours], codes])][
-            self._next + counts // 2
+            self._starts[:-1] + counts // 2
         ]
-        self._waiting: dict[int, list[int]] = {}
         self._used: set[int] = set()
         senders, listeners = _both_ways(*np.divmod(self._pairs, self._known))
         heard = np.isin(listeners, own)
@@ -136,17 +135,15 @@ class FieldLinks:
         distances_m[linked] = self._distances_m[pair[linked]]
         return distances_m, linked
 
-    def take(self, a: int, b: int, t_s: float) -> tuple[int, float] | None:
-        """Uses up a linked pair's newest unused reading up to `t_s`. Returns its place in the file, and its range."""
+    def take(self, a: int, b: int, t_s: float) -> tuple[int, Logged] | None:
+        """Uses up a linked pair's newest reading up to `t_s`, if it is unused. Returns it with its place in the file."""
         pair = int(np.searchsorted(self._pairs, self._codes(np.array(a), np.array(b))))
-        waiting, first = self._waiting.setdefault(pair, []), int(self._next[pair])
-        self._next[pair] += np.searchsorted(self._t_s[first : self._ends[pair]], t_s, side="right")
-        waiting.extend(range(first, self._next[pair]))
-        while waiting:
-            place = waiting.pop()
-            if (number := int(self._numbers[place])) not in self._used:
-                return number, float(self._ranges_m[place])
-        return None
+        first = self._starts[pair]
+        place = first + int(np.searchsorted(self._t_s[first : self._starts[pair + 1]], t_s, side="right")) - 1
+        if place < first or (number := int(self._numbers[place])) in self._used:
+            return None
+        self._used.add(number)
+        return number, Logged(self._ranges_m[place], t_s - self._t_s[place])
 
     def mark_used(self, numbers: np.ndarray) -> None:
         self._used.update(numbers.tolist())

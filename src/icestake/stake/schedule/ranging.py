@@ -10,7 +10,7 @@ from collections.abc import Sequence
 from icestake.stake.ledger.ledger import Ledger
 from icestake.stake.ledger.packing import TICK_S
 from icestake.stake.model import Model
-from icestake.stake.ports import DAY_S, Reading
+from icestake.stake.ports import DAY_S, Logged, Reading
 from icestake.stake.radio.budget import Budget
 from icestake.stake.radio.link import RANGE_AGAIN_S, LinkRange, noise_m
 from icestake.stake.radio.neighbours import CHECKED, MODES, MUTUAL, Neighbours, Peer
@@ -30,6 +30,8 @@ BLURRED = 0.4  # of a link's whole error, bias included: a trend that is this su
 SUSPECT, MAX_PROBES, PROBE_ROUNDS = 0.55, 4, 2  # results this near to being off the trend are soon followed by more
 NOISE_RESULTS = 30  # the radio's own noise is learnt over about so many
 REPLAN_ROUNDS = 60
+MOST_REST_ROUNDS = 30  # between tries of a link that keeps failing
+CLOCKS_S = 30.0  # two stakes may date one row of a log this far apart, beyond their clocks' stated errors
 PRESSING_CHECKS = 3  # after a boot
 
 
@@ -77,16 +79,31 @@ class Ranger:
         """Takes one result for each address chosen. Returns whether the ledger has new readings to sync."""
         self.results, is_new = [], False
         for peer, range_m in zip(self._asked, ranges_m, strict=True):
-            if range_m is not None and self._neighbours.plausible(range_m):
+            if isinstance(range_m, Logged):
+                is_new |= self._take_logged(peer, now_s, range_m)
+            elif range_m is not None and self._neighbours.plausible(range_m):
                 self.results.append((peer, range_m))
                 peer.tries, self._result_s, self._checks = 0, now_s, self._checks + 1
-        for peer, range_m in self.results:
-            readings = self._digest(peer, now_s, range_m)
-            self._intervals[peer].due_s = None
-            for reading in readings:
-                self._ledger.record(reading)
-                is_new = True
+                for reading in self._digest(peer, now_s, range_m):
+                    self._ledger.record(reading)
+                    is_new = True
+                self._intervals[peer].due_s = None
         return is_new
+
+    def _take_logged(self, peer: Peer, now_s: float, logged: Logged) -> bool:
+        """A row of a field log is a reading of its own time. A restarted host may hand it out again, to either end."""
+        model, t_s, range_m = self._model, now_s - logged.age_s, float(logged)
+        near_s = 2 * model.sheet.radio.clock_error_s + CLOCKS_S + 2e-6 * model.sheet.radio.clock_drift_ppm * now_s
+        is_held = any(abs(each.t_s - t_s) <= near_s and abs(each.range_m - range_m) < 0.01 for each in peer.readings)
+        if is_held or not self._neighbours.plausible(range_m):
+            return False
+        if t_s >= self._booted_s:  # an earlier one cannot show where the stake stands now
+            self.results.append((peer, range_m))
+        interval = self._interval(peer, now_s)
+        interval.probe_s, interval.due_s, interval.slot_s = math.inf, None, self._next_slot_s(peer, now_s)
+        peer.tries, self._result_s, self._checks = 0, now_s, self._checks + 1
+        self._ledger.record(Reading(self._neighbours.address, peer.address, float(round(t_s)), range_m))
+        return True
 
     def _checks_anyway(self, wanted: list[Peer], now_s: float) -> set[int]:
         """Refills hold up new readings, but not the few results that show whether the stake was moved."""
@@ -196,7 +213,7 @@ class Ranger:
         if not interval.results:
             return []
         is_young = link and link.results < YOUNG_RESULTS and self._ration.affords_single(peer)
-        if link is None or link.disputed or is_young or self._replayed:
+        if link is None or link.disputed or is_young:
             return interval.close(1)
         tolerance_m = min(TOLERANCE_M * max(gap_s / DAY_S, 1.0), MOST_TOLERANCE_M)
         tolerance_m = max(tolerance_m, min(TREND_SIGMAS * math.sqrt(link.variance_m2(now_s)), MOST_TOLERANCE_M))
@@ -254,7 +271,19 @@ class Ranger:
         return (after_s + period_s / 4 - phase_s) // period_s * period_s + period_s + phase_s
 
     def _may_try(self, peer: Peer) -> bool:
-        return peer.tries < 3 or self._neighbours.round >= peer.asked + min(2 ** (peer.tries - 2), 30)
+        """A log has no new row at most tries, but must be asked as often as a link is ranged.
+
+        Just after a restart, the other end may hold the newest row in a reading that has yet to arrive.
+        """
+        rounds, round_s, most = self._neighbours.round, self._model.round_s, MOST_REST_ROUNDS
+        if self._replayed:
+            is_resuming = rounds < RESUMING_ROUNDS < self._booted_s / round_s
+            if self._ledger.unconfirmed_with(peer.address) or (
+                is_resuming and peer.link and not self._asks_first(peer)
+            ):
+                return False
+            most = min(int(self._period_s / round_s), most)
+        return peer.tries < 3 or rounds >= peer.asked + min(2 ** (peer.tries - 2), most)
 
     def _is_mine(self, peer: Peer) -> bool:
         """Whether this end keeps the link's regular times. Long rounds leave bytes for both ends."""

@@ -1,0 +1,54 @@
+"""Surveys whose ranges come from a field log, in which every row is right for the time that it states."""
+
+import itertools
+
+import numpy as np
+import pyarrow.dataset as ds
+import pytest
+
+from icestake.engines.sim import run_sim
+from icestake.record.check import check_runs
+from icestake.stake.ports import DAY_S, Logged
+from tests.stake.net import Net, grid
+from tests.stake.plots import Plot
+
+HOUR_S = 3600
+
+
+def valley(z):
+    return 2.5 * np.maximum(1 - (z.imag / 125) ** 2, 0)
+
+
+def replay(folder, plot, times_of, rounds, **settings):
+    """`times_of` takes the way from one stake to another, and gives the times at which they were ranged."""
+    rng, lines = np.random.default_rng(1), ["t_s,a,b,range_m"]
+    for a, b in itertools.combinations(range(len(plot.ids)), 2):
+        way, parting = plot.places[b] - plot.places[a], (plot.velocities[b] - plot.velocities[a]) / DAY_S
+        bias_m = rng.normal(0, 0.4)
+        for t_s in times_of(way) if abs(way) < 88 else ():
+            lines.append(f"{t_s},s{a},s{b},{abs(way + parting * t_s) + bias_m + rng.normal(0, 0.2):.3f}")
+    (folder / "log.csv").write_text("\n".join(lines))
+    run_sim(plot.scenario(folder, rounds, readings="log.csv", **settings), folder / "run", 1)
+    report = check_runs(folder / "run", central=False)
+    assert report.holds, report.text()
+    return report.scores
+
+
+def test_a_burst_of_rows_is_not_replayed_as_new_once_the_log_thins(tmp_path):
+    times_s = [*range(0, 2 * HOUR_S, 60), 24 * HOUR_S, 48 * HOUR_S]
+    scores = replay(tmp_path, Plot(6, 6, valley, round_s=HOUR_S), lambda _: times_s, 70)
+    assert scores.usable[10].mean() > 0.9
+    acks = ds.dataset(tmp_path / "run" / "acks").to_table()
+    dated_s = np.array([int(name.rsplit("-", 1)[1]) for name in acks["reading"].to_pylist()])
+    assert np.abs(dated_s[:, None] - times_s).min(axis=1).max() <= 5
+
+
+def test_a_row_that_is_handed_out_again_is_stored_once():
+    """As by a restarted host, which does not know what it has handed out."""
+    net = Net(grid(2))
+    for stake in net.stakes.values():
+        stake.speak = lambda asked, stake=stake, speak=stake.speak: speak(
+            [Logged(50.0, stake.life._now_s) for _ in asked]
+        )
+    net.run(150)
+    assert {len(peer.readings) for stake in net.stakes.values() for peer in stake.neighbours.peers.values()} == {1}
