@@ -4,7 +4,6 @@ import itertools
 
 import numpy as np
 import pyarrow.dataset as ds
-import pytest
 
 from icestake.engines.sim import run_sim
 from icestake.record.check import check_runs
@@ -52,3 +51,10 @@ def test_a_row_that_is_handed_out_again_is_stored_once():
         )
     net.run(150)
     assert {len(peer.readings) for stake in net.stakes.values() for peer in stake.neighbours.peers.values()} == {1}
+
+
+def test_links_that_a_log_keeps_up_do_not_vouch_for_those_that_it_leaves_out(tmp_path):
+    def times_of(way):
+        return range(0, 4 * 24 * HOUR_S, 2 * HOUR_S) if abs(way.imag) < 20 else [0]
+
+    assert replay(tmp_path, Plot(6, 6, valley, round_s=HOUR_S), times_of, 96).usable[10].mean() > 0.9

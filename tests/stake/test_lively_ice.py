@@ -37,12 +37,6 @@ def test_with_long_rounds_regions_widen_as_soon_as_the_fixes_end(tmp_path):
     assert judged(tmp_path, plot, rounds=60, fault=faults).usable[29].mean() > 0.8
 
 
-def test_a_small_survey_may_turn_at_the_bound_round_its_last_receiver(tmp_path):
-    plot = Plot(4, 4, lambda z: 2.9j * z / np.abs(z).max(), round_s=900)
-    outage = plot.fault("gps_outage", 16, None, plot.select(plot.gps & (np.arange(16) != 0)))
-    assert judged(tmp_path, plot, rounds=400, fault=[outage]).usable[15].mean() > 0.8
-
-
 def test_silent_stakes_do_not_trust_a_heading_that_was_measured_above_a_bend(tmp_path):
     def bend(z):
         return 2.0 * np.exp(0.5j * np.pi * np.clip((z.real + 60) / 120, 0, 1))
@@ -50,3 +44,10 @@ def test_silent_stakes_do_not_trust_a_heading_that_was_measured_above_a_bend(tmp
     plot = Plot(10, 4, bend, round_s=900, among=lambda z: z.real < -50)
     silence = plot.fault("silence", 100, None, plot.select(plot.places.real > 50))
     assert judged(tmp_path, plot, rounds=480, fault=[silence]).covered[-1].all()
+
+
+def test_stakes_that_restart_after_their_ice_slipped_do_not_claim_their_old_place(tmp_path):
+    plot = Plot(9, 5, lambda z: 1.4j + 0 * z, round_s=1800, bound=14.1, among=lambda z: z.real < -30)
+    east = plot.select(plot.places.real > -20)
+    faults = [plot.fault("crash", 30, 46, east, disk="keep"), plot.fault("surge", 30, 46, east, factor=10)]
+    assert judged(tmp_path, plot, rounds=130, fault=faults).usable[-1].mean() > 0.9

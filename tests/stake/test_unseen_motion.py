@@ -48,6 +48,10 @@ def test_regions_widen_with_the_turn_that_one_receiver_cannot_see(tmp_path, name
     assert scores.covered[-1].all() and scores.usable[-1].mean() < 0.2
 
 
+def test_a_small_survey_may_turn_at_the_speed_bound_round_its_last_receiver(tmp_path):
+    assert case(tmp_path, "turning-ice").scores.usable[40].mean() > 0.9
+
+
 def test_when_ranges_end_regions_widen_and_tell_the_age_of_the_last(tmp_path):
     report = case(tmp_path, "ranges-end")
     stakes, ages_s = report.run.scenario.stakes, last_ages_s(report)

@@ -26,10 +26,11 @@ class Model:
     origin: complex  # positions on air count from here ...
     position_unit_m: float  # ... in 24 bits of this
     range_unit_m: float
+    replayed: bool  # see `StakeConfig`
 
 
 @lru_cache(maxsize=4)
-def model_of(sheet: DataSheet, box: tuple[float, float, float, float], round_s: float) -> Model:
+def model_of(sheet: DataSheet, box: tuple[float, float, float, float], round_s: float, replayed: bool = False) -> Model:
     x0, y0, x1, y1 = box
     centre, radius_m = complex(x0 + x1, y0 + y1) / 2, math.hypot(x1 - x0, y1 - y0) / 2
     ranging, range_m = sheet.ranging, sheet.radio.range_m * sheet.terrain.map_scale
@@ -50,4 +51,5 @@ def model_of(sheet: DataSheet, box: tuple[float, float, float, float], round_s: 
         origin=centre - complex(room_m, room_m),
         position_unit_m=2 * room_m / 2**24,
         range_unit_m=range_m / 2**13,
+        replayed=replayed,
     )

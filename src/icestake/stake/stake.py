@@ -26,7 +26,7 @@ class Stake:
     """
 
     def __init__(self, config: StakeConfig, disk: Disk, now_s: float) -> None:
-        model = model_of(config.sheet, config.box, config.round_s)
+        model = model_of(config.sheet, config.box, config.round_s, config.replayed)
         self.address, self.alarms = address(config.id), Alarms()
         self._clock = Timekeeper(model, disk, self.address, now_s)
         self._budget = Budget(config.sheet.radio, config.round_s, self._clock.budget_s, self.address)

@@ -136,7 +136,7 @@ class FieldLinks:
         return distances_m, linked
 
     def take(self, a: int, b: int, t_s: float) -> tuple[int, Logged] | None:
-        """Uses up a linked pair's newest reading up to `t_s`, if it is unused. Returns it with its place in the file."""
+        """Uses up a linked pair's newest reading up to `t_s`, if unused. Returns it with its place in the file."""
         pair = int(np.searchsorted(self._pairs, self._codes(np.array(a), np.array(b))))
         first = self._starts[pair]
         place = first + int(np.searchsorted(self._t_s[first : self._starts[pair + 1]], t_s, side="right")) - 1

@@ -2,6 +2,8 @@
 
 import math
 
+import numpy as np
+
 from icestake.stake.core.arrays import Floats
 from icestake.stake.core.jit import kernel
 from icestake.stake.gnss.beacons import PATH, TIED, TIME, X, Y
@@ -15,6 +17,7 @@ LEAST_FLOOD_ROUNDS = 4  # but news of the anchors may always pause for this long
 DUE_M, DUE_ROUNDS = 0.8, 2.2  # links are overdue once the fastest ice could have moved this far, and after these rounds
 MEND_ROUNDS = 45  # once ranges are back, the mesh has regained its shape after this long ...
 UNSHOWN = 0.82  # ... and until then a slip that no range has shown keeps this share of its variance in a round
+STALE_SHARE = 0.2  # of its links, a field log may leave out so many before a stake counts as unranged
 JOLT_SHARE = 0.45  # of the largest jump in a range, as a standard deviation of the slip
 
 
@@ -50,6 +53,12 @@ def _newest_checks(peers: Floats) -> tuple[float, float]:
     return newest_s, second_s if second_s > -math.inf else newest_s
 
 
+def _logged_s(peers: Floats) -> float:
+    """When a log last had most links. Those that it keeps up may all lie along the flow, and show none of its shear."""
+    checked_s = np.sort(peers[peers[:, RANGE] > 0, CHECKED])
+    return checked_s.item(int(STALE_SHARE * len(checked_s))) if len(checked_s) else -math.inf
+
+
 @kernel
 def _jolt_m(peers: Floats, former_m: Floats) -> float:
     """The largest change of a range from `former_m`, or any larger that a peer tells of."""
@@ -72,7 +81,8 @@ class Slip:
         self._due_s = max(DUE_M / model.bound_m_per_s, DUE_ROUNDS * model.round_s)
         flood_s = min(FLOOD_ROUNDS * model.round_s, FLOOD_M / model.bound_m_per_s)
         self._cut_off_s = max(self._due_s, flood_s, LEAST_FLOOD_ROUNDS * model.round_s)
-        self._neighbours, self._round = neighbours, 0
+        self._neighbours, self._round, self._replayed = neighbours, 0, model.replayed
+        self._off_s = -math.inf  # when an earlier life last had evidence
         self.m2 = self.jolt_m = 0.0
         self.ranged_s: float | None = None  # when a link was last checked, if they are all overdue
         self._most_m, self._rounds = 0.0, MEND_ROUNDS  # as a standard deviation, and the rounds since it last grew
@@ -80,16 +90,29 @@ class Slip:
         self._ranges_m = neighbours.table[:, RANGE]
         self._former_m = self._ranges_m.copy()  # from before the slip
 
+    def resume(self, evidence_s: float) -> None:
+        """The ice did not stop while the stake was off, and the links on its disk are from before."""
+        self._off_s, self._expiry_s = evidence_s, evidence_s + self._due_s
+
+    def _recall_ranges(self) -> None:
+        """A stored link comes back only once its peer is heard."""
+        for peer in self._neighbours.peers.values():
+            if not self._former_m[peer.slot] and (old := [each for each in peer.readings if each.t_s <= self._off_s]):
+                self._former_m[peer.slot] = peer.flat_m + old[-1].range_m - peer.slant_m
+
     def update(self, now_s: float, news_s: float) -> None:
         """`news_s` is when it last heard from any anchor."""
         newest_s, second_s = _newest_checks(self._table)
-        self.ranged_s = newest_s if self._due_s < now_s - newest_s < math.inf else None
+        second_s = min(second_s, _logged_s(self._table)) if self._replayed else second_s
+        is_overdue = self._due_s < now_s - (second_s if self._replayed else newest_s) < math.inf
+        self.ranged_s = newest_s if is_overdue else None
         overdue_s, expiry_s = now_s - self._expiry_s, min(second_s + self._due_s, news_s + self._cut_off_s)
         self._expiry_s = expiry_s if expiry_s > -math.inf else math.inf
         waited, self._round = self._neighbours.round - self._round, self._neighbours.round  # it may have slept
         if overdue_s <= 0 and self._rounds == MEND_ROUNDS:
             self._former_m[:] = self._ranges_m
             return
+        self._recall_ranges()
         self._rounds = min(self._rounds + waited, MEND_ROUNDS)
         left = 1.0 - (self._rounds / MEND_ROUNDS) ** 2
         if (most_m := overdue_s * self._bound_m_per_s / BOUND_DEVIATIONS) > left * self._most_m:

@@ -47,8 +47,8 @@ class Fellows(NamedTuple):
 
     def among(self, beacons: list[Beacon]) -> Self:
         kept = np.isin(self.slots, [each.slot for each in beacons])
-        figure = Figure(*(part[np.r_[True, kept]] for part in self.figure))
-        return self._replace(slots=list(compress(self.slots, kept)), figure=figure)
+        (places, v, b), rows = self.figure, np.r_[True, kept]
+        return self._replace(slots=list(compress(self.slots, kept)), figure=Figure(places[rows], v[rows], b[rows]))
 
 
 class Station:

@@ -25,6 +25,7 @@ ABSENT_ROUNDS = 40  # several heartbeats
 VACANCY_ROUNDS = 8  # how often a crowded stake looks for absent peers to replace
 REJOIN_ROUNDS = 8  # a stake that heard nobody keeps their beliefs this long after it hears again
 LULL_SHARE = 0.2  # of the time that makes a peer absent: after so long without a frame, the stake itself was cut off
+FRESH_M, AGED = 1.2, 0.4  # nothing watches a logged link: of what the ice can do beyond this, this share is its doubt
 CARRIED_M = 0.01  # a range that is carried forward moves in steps of this much or more
 
 COLUMNS = 16
@@ -208,7 +209,8 @@ class Neighbours:
         if to_s != self._carried_s:
             self._carried_s = to_s
             for peer in self.peers.values():
-                if (link := peer.link) and abs(link.at(max(to_s, link.at_s)) - peer.slant_m) > CARRIED_M:
+                link = peer.link
+                if link and (self._model.replayed or abs(link.at(max(to_s, link.at_s)) - peer.slant_m) > CARRIED_M):
                     self._set_range(peer, link)
 
     def _measure(self, peer: Peer) -> None:
@@ -227,7 +229,10 @@ class Neighbours:
         from_height = height_variance * (height_m**2 + 0.5 * height_variance) / (flat_m**2 + 2 * height_variance + 0.1)
         row, scale = self.table[peer.slot], model.sheet.terrain.map_scale
         flat_m *= scale
-        row[RANGE], row[VARIANCE] = flat_m, (model.link_sigma_m**2 + from_height) * scale**2
+        aged_m = (
+            AGED * max(model.bound_m_per_s * (self._carried_s - link.t_s) - FRESH_M, 0.0) if model.replayed else 0.0
+        )
+        row[RANGE], row[VARIANCE] = flat_m, (model.link_sigma_m**2 + from_height) * scale**2 + aged_m**2
         peer.flat_m = flat_m
         self.links_changed |= abs(flat_m - peer.listed_m) > self.relist_m
 
