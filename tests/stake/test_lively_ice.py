@@ -1,6 +1,7 @@
 """Ice that does all that its speed bound allows, where no receiver or range shows it in time."""
 
 import numpy as np
+import pytest
 
 from icestake.engines.sim import run_sim
 from icestake.record.check import check_runs
@@ -51,3 +52,17 @@ def test_stakes_that_restart_after_their_ice_slipped_do_not_claim_their_old_plac
     east = plot.select(plot.places.real > -20)
     faults = [plot.fault("crash", 30, 46, east, disk="keep"), plot.fault("surge", 30, 46, east, factor=10)]
     assert judged(tmp_path, plot, rounds=130, fault=faults).usable[-1].mean() > 0.9
+
+
+@pytest.mark.parametrize(("round_s", "speed"), [(86400, 0.5), (600, 24.0)], ids=["daily", "fast"])
+def test_regions_hold_ice_that_flows_between_receivers_on_its_still_banks(tmp_path, round_s, speed):
+    def valley(z):
+        return speed * np.maximum(1 - (z.imag / 240) ** 4, 0)
+
+    plot = Plot(5, 12, valley, round_s, 1.05 * speed, receivers=6, among=lambda z: np.abs(z.imag) > 230)
+    judged(tmp_path, plot, rounds=50)
+
+
+def test_slow_ice_stays_open_though_the_bound_lets_it_move_far_in_a_round(tmp_path):
+    plot = Plot(7, 7, lambda z: 0.1 + 0 * z, round_s=4 * 3600)
+    assert judged(tmp_path, plot, rounds=40).usable[15:].mean() > 0.9

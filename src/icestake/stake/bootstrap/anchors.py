@@ -23,7 +23,8 @@ from icestake.stake.ports import Fix
 from icestake.stake.radio.neighbours import Neighbours
 from icestake.stake.radio.outbox import Outbox
 
-RESURVEY_M = 2.5  # patches are rebuilt when the ice has moved this far, at most hourly
+RESURVEY_M = 2.5  # patches are rebuilt when the fastest ice could have moved this far, at most hourly ...
+CHEAP_S = 3 * 3600.0  # ... or half as far, if that takes so long that it costs few bytes
 RESECT_ROUNDS = 8
 FIRM_ROUNDS, FIRM_M = 60, 0.3  # without news, a firm image stands for this long, or until the ice has moved this far
 ALIKE = 0.09  # of the radio's range: images this near are one place, whichever hand is right
@@ -41,7 +42,7 @@ class Anchors:
         self.hand = Hand(neighbours, self.frame, outbox)
         self.station = Station(self.beacons, model)
         self.receiver: Receiver | None = None  # the station's, while it may be used
-        self.speed_m_per_s = self._least_m_per_s = 0.05 * model.bound_m_per_s  # a working figure for the ice here
+        self.speed_m_per_s = model.bound_m_per_s  # of the ice here: the anchors may all stand on still ground
         self.clouds = new_clouds(2)
         self.images: list[Gaussian] = []
         self.own_fix: Gaussian | None = None  # a GPS stake's image, without the doubt about its links
@@ -84,9 +85,9 @@ class Anchors:
     def update(self, now_s: float) -> bool:
         """Returns whether the images were made anew."""
         model, beacons, frame, now = self._model, self.beacons, self.frame, self._neighbours.round
-        speed_m_per_s = self.speed_m_per_s = max(beacons.speed_m_per_s, self._least_m_per_s)
+        speed_m_per_s, resurvey_s = self.speed_m_per_s, RESURVEY_M / self.speed_m_per_s
         is_firm, patch = self._firm_until > self._resected, frame.patch
-        refresh_s = max(RESURVEY_M / speed_m_per_s, 3600.0, 0.5 * model.round_s)
+        refresh_s = max(min(resurvey_s, CHEAP_S), 0.5 * resurvey_s, 3600.0, 0.5 * model.round_s)
         beacons.thorough = self._neighbours.sparse
         frame_changed = frame.update(now_s, refresh_s, self.station.fitted, is_firm)
         changed = self.baselines.update(frame_changed, refresh_s, third=self.count == 2) or beacons.changed

@@ -18,6 +18,7 @@ WIDE_M, WIDE_ROUNDS = 0.9, 120  # ... and for longer while the belief is still t
 CHANGE_M = 0.1  # later, a smaller move than this waits for the heartbeat; nothing lowers this floor
 GREETING_ROUNDS = 4
 SHAKEN_M = 0.4
+SHEARED_M = 2.0  # ice that has lately sheared this far would outrun a settled mesh
 HEARTBEAT_ROUNDS = 10
 RIDE_ROUNDS = 7  # from then on the heartbeat takes any frame that is going anyway
 HEARTBEAT_M = 0.06  # the heartbeat quickens so that the ice moves this far between two, on average
@@ -67,7 +68,7 @@ class Censor:
                 self._outbox.post(wire.BELIEF, None, b"", eager=2)
             return
         moved_m = max(mode.moved_m for mode in modes)
-        if moved_m > SHAKEN_M:
+        if moved_m > SHAKEN_M or belief.errors.lag.sheared_m > SHEARED_M:
             self._shaken = now
         self._drift_m += rounds * self._model.round_s * self._anchors.beacons.sure_m_per_s
         due = self._due(now, moved_m)
@@ -88,10 +89,8 @@ class Censor:
                 min(int(belief.misfit * MISFIT_UNITS + 0.618 * now % 1), 63) | belief.choice.hearsay << 6,
             )
         )
-        jolt_m = belief.errors.slip.jolt_m
-        tail = (
-            bytes((sigma_code(jolt_m) - 1,)) if jolt_m > 2 * SHAKEN_M else b""
-        )  # rounded down, or loops would feed it
+        news_m = belief.errors.slip.jolt_m, belief.errors.lag.sheared_m  # rounded down, or loops would feed them
+        tail = bytes(sigma_code(each) - 1 if each > 2 * SHAKEN_M else 0 for each in news_m).rstrip(b"\0")
         self._outbox.post(wire.BELIEF, None, head + self._packed[: len(modes)].tobytes() + tail, int(due), rank)
         self._offered = True
 

@@ -9,6 +9,7 @@ import math
 
 from icestake.stake.bootstrap.anchors import Anchors
 from icestake.stake.bp.choice import Choice
+from icestake.stake.bp.lag import Lag
 from icestake.stake.bp.mode import BEST, Mode
 from icestake.stake.bp.process_noise import Slip
 from icestake.stake.bp.separation import RIVAL_DEVIATIONS, link_faults
@@ -36,7 +37,7 @@ RAISE, CLEAR, ALARM_ROUNDS = 0.99, 0.5, 5  # probabilities of a faulty radio, an
 class ErrorModel:
     def __init__(self, neighbours: Neighbours, anchors: Anchors, choice: Choice, model: Model) -> None:
         self._neighbours, self._anchors, self._choice, self._model = neighbours, anchors, choice, model
-        self.slip = Slip(neighbours, model)
+        self.slip, self.lag = Slip(neighbours, model), Lag(neighbours, model)
         self._doubt_m2, self._first = 0.0, True
         self._faulty_rounds = 0
         self.radio_jump_m = 0.0  # see `Footing.radio_jump_m`
@@ -106,7 +107,9 @@ class ErrorModel:
                 mode.bound_m = 2.0 * min(mode.bound_m, abs(position - fix.mean) + RIVAL_DEVIATIONS * fix.major_m)
         image_m2 = min(self._anchors.images[0].v, MOST_IMAGE * v) if choice.confirmed else v
         variance = factor * (SAMPLED * v + LOCAL * local_m2) + IMAGE * image_m2
-        variance += unseen_m2 + doubt_m2 + self.slip.m2 + self._anchors.stretch_m2
+        if mode is choice.modes[0]:
+            self.lag.update(mode.rows[BEST][0], self._anchors.beacons.nearest_m)
+        variance += unseen_m2 + doubt_m2 + self.slip.m2 + self.lag.m2 + self._anchors.stretch_m2
         mode.world = Gaussian(position, variance, factor * SAMPLED * v * shape_of(v, b))
         mode.width_m = mode.world.major_m
         spare_links = min(0.5 * mean_links - 1.0, MOST_SPARE) / (1.0 + (mode.width_m / self._diluted_m) ** 4)

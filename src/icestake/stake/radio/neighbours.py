@@ -28,11 +28,12 @@ LULL_SHARE = 0.2  # of the time that makes a peer absent: after so long without 
 FRESH_M, AGED = 1.2, 0.4  # nothing watches a logged link: of what the ice can do beyond this, this share is its doubt
 CARRIED_M = 0.01  # a range that is carried forward moves in steps of this much or more
 
-COLUMNS = 16
+COLUMNS = 17
 # Columns of `Neighbours.table`, which the numerical kernels read.
 RANGE, VARIANCE, SHAKE, MODES, WIDTH, FLAGS, MUTUAL, UNREAD, NLOS, HIDDEN, MISFIT, HEARSAY, MISSED = range(13)
 CHECKED = 13  # when the link was last known to be on its trend
 JOLT = 14  # the largest change of a range that the peer has heard of, since it was cut off
+SHEARED = 16  # how far the peer has heard that the ice near by has lately moved past itself
 AGE = 15  # of a belief that is UNREAD, in rounds
 # MISSED counts the steps that this stake has taken since it heard the peer's belief.
 CONFIRMED = 1  # FLAGS: the peer's anchors agree with its belief
@@ -252,6 +253,7 @@ class Neighbours:
             at, end = slot * MAX_MODES * CLOUD_BYTES, BELIEF_HEAD + modes * CLOUD_BYTES
             self._raw[at : at + modes * CLOUD_BYTES] = body[BELIEF_HEAD:end]
             cells[row + JOLT] = particles.SIGMA_OF_CODE[body[end]] if len(body) > end else 0.0
+            cells[row + SHEARED] = particles.SIGMA_OF_CODE[body[end + 1]] if len(body) > end + 1 else 0.0
         self.beliefs_heard += 1
 
     def present(self, now_s: float) -> list[Peer]:
