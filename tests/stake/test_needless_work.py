@@ -43,8 +43,8 @@ def test_a_firm_stake_resects_in_the_wake_in_which_a_fix_jumps():
 @pytest.mark.parametrize(
     ("of_fix", "column", "value", "is_news"),
     [
-        (True, X, 10.2, False),
-        (True, X, 12.0, True),
+        (True, X, 0.21, False),
+        (True, X, 2.01, True),
         (True, VARIANCE, 25.0, True),
         (True, TAG, 8, True),
         (True, PATH, np.inf, True),
@@ -56,9 +56,9 @@ def test_a_firm_stake_resects_in_the_wake_in_which_a_fix_jumps():
 )
 def test_a_fix_that_continues_its_track_is_no_news(of_fix, column, value, is_news):
     old_table, old_baselines = np.zeros((1, 10)), np.zeros((1, 8))
-    old_table[0, [VX, VARIANCE, TAG]], old_baselines[0, V] = (0.01, 0.5, 7), 1.0
+    old_table[0, [VX, VARIANCE, TAG]], old_baselines[0, V] = (1e-5, 0.5, 7), 1.0
     table, baselines = old_table.copy(), old_baselines.copy()
-    table[0, [X, TIME]] = 10.0, 1000.0
+    table[0, [X, TIME]] = 0.01, 1000.0
     (table if of_fix else baselines)[0, column] = value
     assert has_news(table, baselines, old_table, old_baselines, 1000.0, MODEL.bound_m_per_s) == is_news
 
@@ -72,5 +72,4 @@ def test_an_assessment_stands_for_a_few_rounds_and_no_longer_once_links_jump():
     before_m, neighbours = reach_m(net.estimate(MIDDLE)), net.stakes[MIDDLE].neighbours
     for name in ("1,1", "1,2", "1,3"):
         neighbours.table[neighbours.peers[address(name)].slot, RANGE] -= 4.0
-    carried_m = before_m + 2 * MODEL.bound_m_per_s * ROUND_S
-    assert net.run(1).estimate(MIDDLE).age_s == 0 and reach_m(net.estimate(MIDDLE)) > carried_m
+    assert net.run(1).estimate(MIDDLE).age_s == 0 and reach_m(net.estimate(MIDDLE)) > 1.1 * before_m

@@ -63,6 +63,7 @@ class Publisher:
     ) -> None:
         self._belief, self._anchors, self._model, self._widen = belief, anchors, model, "widening" not in without
         self._slip, self.evidence_s = slip, evidence_s
+        slip.resume(evidence_s)
         self._velocity_fit = VelocityFit(model)
         self._last: Estimate | None = None  # None while it is the survey's circle
         self._last_s = 0.0
