@@ -61,8 +61,10 @@ def test_links_that_a_log_keeps_up_do_not_vouch_for_those_that_it_leaves_out(tmp
     assert replay(tmp_path, Plot(6, 6, valley, round_s=HOUR_S), times_of, 96).usable[10].mean() > 0.9
 
 
-@pytest.mark.parametrize("disk", ["keep", "empty"])
-def test_a_restart_does_not_close_the_survey_until_the_logs_next_rows(tmp_path, disk):
+@pytest.mark.parametrize(
+    ("disk", "select"), [("keep", lambda plot: plot.places.real > 0), ("empty", lambda plot: [7, 22])]
+)
+def test_a_restart_does_not_close_the_survey_until_the_logs_next_rows(tmp_path, disk, select):
     plot = Plot(6, 5, lambda z: 0.1 + 0 * z, bound=0.3)
-    crash = plot.fault("crash", 50, 1, plot.select(plot.places.real > 0), disk=disk)
+    crash = plot.fault("crash", 50, 1, plot.select(select(plot)), disk=disk)
     assert replay(tmp_path, plot, lambda _: [0], 115, fault=[crash]).usable[-10:].mean() > 0.9

@@ -72,4 +72,5 @@ def test_an_assessment_stands_for_a_few_rounds_and_no_longer_once_links_jump():
     before_m, neighbours = reach_m(net.estimate(MIDDLE)), net.stakes[MIDDLE].neighbours
     for name in ("1,1", "1,2", "1,3"):
         neighbours.table[neighbours.peers[address(name)].slot, RANGE] -= 4.0
-    assert net.run(1).estimate(MIDDLE).age_s == 0 and reach_m(net.estimate(MIDDLE)) > 1.1 * before_m
+    carried_m = before_m + 2 * MODEL.bound_m_per_s * ROUND_S
+    assert net.run(1).estimate(MIDDLE).age_s == 0 and reach_m(net.estimate(MIDDLE)) > carried_m

@@ -84,7 +84,7 @@ class Belief:
         choice, self._now_s = self.choice, now_s
         self._datum.begin_round(now_s, bool(choice.modes))
         self.errors.slip.update(now_s, self._anchors.beacons.news_s)
-        self.errors.lag.look()
+        self.errors.lag.look(now_s)
         self._catch_up()
         choice.update(now_s, new_images)
         may_stand = choice.confirmed and not new_images and choice.age > 0

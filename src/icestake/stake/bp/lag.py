@@ -11,7 +11,7 @@ import numpy as np
 from icestake.stake.bootstrap.anchors import RESURVEY_M
 from icestake.stake.bp.datum import FOLLOW_ROUNDS
 from icestake.stake.core.arrays import Floats
-from icestake.stake.core.gaussian import length, unit
+from icestake.stake.core.gaussian import norm2, unit
 from icestake.stake.core.jit import kernel
 from icestake.stake.core.particles import Cloud
 from icestake.stake.model import Model
@@ -20,7 +20,13 @@ from icestake.stake.radio.neighbours import MODES, RANGE, SHEARED, Neighbours
 
 HOP_ROUNDS = 2.5  # an image is behind by the age of its patches, and by this long for each hop of its baselines
 LOOKS, LOOK_ROUNDS = 4, (3, 10)  # ranges are compared with those of so many looks ago, about as old as an image
-UNSEEN_ROUNDS, UNSEEN_M = 25, 2.2  # the ice may shear at the bound for so long, or so far, before the links show it
+UNSEEN_ROUNDS, UNSEEN_M = 25, 1.2  # the ice may shear at the bound for so long, or so far, before the links show it ...
+UNTRIED_M, TRIED_M = (
+    2.2,
+    6.0,
+)  # ... or so far in a new survey, whose links have no trends until it could have moved this
+UNTRIED_SHARE = 0.6  # of that move, at most: its first ranges were read some way into it
+UNSEEN_HOPS = 2.5  # nearer to an anchor there is less room for that
 CHANCE = 2.0  # times the root mean square that noise gives a strain
 MARGIN_RANGES = 3.0  # a strain is taken to reach across so many radio ranges
 PASSED_ON = 0.85  # of a peer's word, so that loops let it fade
@@ -42,7 +48,7 @@ def _strain(place: complex, peers: Floats, clouds: Cloud, former_m: Floats, sigm
             pull += (range_m - former_m[slot]) * range_m * unit(clouds[slot, 0, 0] - place) ** 2
     if links < LEAST_LINKS:
         return 0.0
-    return 4.0 * max(length(pull) - CHANCE * sigma_m * math.sqrt(weight), 0.0) / weight
+    return 4.0 * math.sqrt(max(norm2(pull) - (CHANCE * sigma_m) ** 2 * weight, 0.0)) / weight
 
 
 @kernel
@@ -72,6 +78,7 @@ class Lag:
         self._step_m = step_m = model.bound_m_per_s * model.round_s
         self._look_rounds = min(max(RESURVEY_M / step_m / 2, LOOK_ROUNDS[0]), LOOK_ROUNDS[1])
         self._looked = -math.inf
+        self._could_m = 0.0  # how far the fastest ice has moved since the survey began
         self.sheared_m = 0.0  # how far the ice near by has lately moved past itself, for the peers
         self.m2 = 0.0
 
@@ -84,12 +91,15 @@ class Lag:
         shown_m = _second_m(neighbours.table, own_m)
         behind_m = min(RESURVEY_M + HOP_ROUNDS * hops * step_m, FOLLOW_ROUNDS * step_m)
         self.sheared_m = min(max(own_m, shown_m), 3.0 * behind_m)
-        lag_m = min(shown_m + min(UNSEEN_ROUNDS * step_m, UNSEEN_M), behind_m)
-        self.m2 = (lag_m * min(hops, 1.0) / LAG_DEVIATIONS) ** 2
+        unseen_m = UNSEEN_M if self._could_m > TRIED_M else min(UNTRIED_M, UNTRIED_SHARE * self._could_m)
+        unseen_m = min(unseen_m, UNSEEN_ROUNDS * step_m)
+        lag_m = min(shown_m * min(hops, 1.0) + unseen_m * min(hops / UNSEEN_HOPS, 1.0), behind_m)
+        self.m2 = (lag_m / LAG_DEVIATIONS) ** 2
 
-    def look(self) -> None:
-        """Call it in every wake. A link that is newer than the oldest look has the first range that it was seen with."""
+    def look(self, now_s: float) -> None:
+        """Call it in every wake. A link newer than the oldest look has the first range that it was seen with."""
         neighbours, ranges_m = self._neighbours, self._neighbours.table[:, RANGE]
         if neighbours.round >= self._looked + self._look_rounds:
             self._looks[:-1], self._looks[-1], self._looked = self._looks[1:].copy(), 0.0, neighbours.round
         _fill(self._looks, ranges_m)
+        self._could_m = self._model.bound_m_per_s * now_s
