@@ -190,3 +190,9 @@ def test_a_second_machine_that_is_still_running_is_read_too(glacier, tmp_path):
 )
 def test_bad_options_are_refused_with_the_cause(glacier, words, cause):
     assert cause in icestake(words[0], glacier.run, *words[1:], status=2)
+
+
+def test_a_time_far_past_the_record_is_refused(glacier, tmp_path):
+    words = "--out", tmp_path / "all.geojson", "--at"
+    assert "at most 3,650 days past" in icestake("export", glacier.run, *words, "9999999999d", status=2)
+    icestake("export", glacier.run, *words, "3650d")

@@ -119,3 +119,17 @@ def test_a_short_fast_crevasse_is_not_taken_for_rough_flow(seed, length_m, m_per
     line = flow.line_at(20 * DAY_S)
     strips = shapely.union_all([crevasse.hazard for crevasse in search(flow, 20, rng)])
     assert line.intersection(strips).length > 0.9 * line.length
+
+
+@pytest.mark.xfail(reason="ten days of readings are too noisy to show most crevasses of 150 m at 2 cm a day")
+def test_a_short_slow_crevasse_is_found_within_ten_days():
+    for rng in map(np.random.default_rng, range(5)):
+        flow = staged.Flow(staged.grid(16, 16, rng), 0.4, 0.02, length_m=150)
+        assert staged.on_line(search(flow, 10, rng), flow.line_at(10 * DAY_S)).any()
+
+
+@pytest.mark.xfail(reason="crevasses between every two columns of stakes look like ice that stretches evenly")
+def test_a_field_of_crevasses_is_found():
+    rng = np.random.default_rng(8)
+    xy = staged.grid(16, 12, rng)
+    assert search(moving(xy, np.outer(0.1 * ((xy[:, 0] + 22.5) // 45), (1, 0))), 15, rng)

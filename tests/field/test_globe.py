@@ -6,7 +6,9 @@ import pyproj
 import pytest
 import shapely
 
+from icestake.field.coordinates import parse_point, to_degrees
 from icestake.field.formats import Layer, write_layers
+from icestake.world.datum import from_degrees
 
 FIJI = pyproj.Transformer.from_crs(4326, 32760, always_xy=True).transform(180, -17)
 PLACES = {
@@ -21,7 +23,12 @@ PLACES = {
 
 
 def written(path, kind, shapes, crs):
-    write_layers(path, [Layer("zones", kind, np.array(shapes, object), pa.table({"id": ["a"] * len(shapes)}))], crs)
+    write_layers(
+        path,
+        [Layer("zones", kind, np.array(shapes, object), pa.table({"id": ["a"] * len(shapes)}))],
+        crs,
+        shapely.total_bounds(shapes),
+    )
     document = json.loads(path.read_text())
     assert "crs" not in document
     return [shapely.geometry.shape(feature["geometry"]) for feature in document["features"]]
@@ -46,3 +53,14 @@ def test_a_line_is_cut_at_180_degrees_and_does_not_circle_the_earth(tmp_path):
     (read,) = written(tmp_path / "a.geojson", "LineString", [line], "EPSG:32760")
     assert len(read.geoms) == 2 and pyproj.Geod(ellps="WGS84").geometry_length(read) == pytest.approx(1005, abs=2)
     assert read.length < 0.02
+
+
+def test_one_datum_transformation_holds_for_the_whole_survey():
+    """PROJ's own choice for this CRS changes at 47.1 degrees north, by 81 m."""
+    crs = "EPSG:3003"
+    x, y = pyproj.Transformer.from_crs(4326, crs, always_xy=True).transform(11.5, 47.095)
+    box, ys = (x - 2000, y - 2000, x + 2000, y + 2000), y + np.arange(-1000, 1500, 100)
+    degrees = shapely.get_coordinates(to_degrees(shapely.points(np.full(len(ys), x), ys), crs, box))
+    assert np.column_stack(from_degrees(crs, box).transform(*degrees.T))[:, 1] == pytest.approx(ys, abs=0.01)
+    for (lon, lat), each in zip(degrees, ys, strict=True):
+        assert parse_point(f"{lat}N,{lon}E", "--from", crs, box) == pytest.approx((x, each), abs=0.01)

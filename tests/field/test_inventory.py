@@ -100,3 +100,18 @@ def test_the_interval_holds_after_a_sudden_opening_and_once_no_link_reaches_acro
 
     (crevasse,) = staged.season(lambda t_s: xy + np.outer(xy[:, 0] > 247, (opened_m(t_s / DAY_S), 0)), day, rng)(day)
     assert 0 < crevasse.opening_m.low <= opened_m(day) <= crevasse.opening_m.high
+
+
+@pytest.mark.xfail(reason="a crevasse that only the time asked shows takes the next id, which another may get later")
+def test_an_id_is_never_given_to_another_crevasse():
+    rng = np.random.default_rng(6)
+    xy = staged.grid(18, 12, rng)
+
+    def track(t_s):
+        day = t_s / DAY_S
+        return xy + np.outer(1.5 * (14 < day < 16) * (xy[:, 0] > 247) + 2 * (day > 17) * (xy[:, 0] > 517), (1, 0))
+
+    inventory = staged.season(track, 24, rng)
+    places = {}
+    for crevasse in (*inventory(15.5), *inventory(24)):
+        assert places.setdefault(crevasse.id, crevasse.line).distance(crevasse.line) < 100

@@ -5,6 +5,7 @@ import pytest
 import shapely
 
 from benchmarks import staged
+from icestake.field.breaks import find_gaps
 from icestake.field.inventory import Inventory, search_times
 from icestake.field.rates import tame
 from icestake.field.torn import torn_ground
@@ -85,3 +86,10 @@ def test_a_crevasse_that_opened_while_the_stakes_were_off_is_listed(days_off):
     hours = [*range(3, 8 * 24, 6), *range((8 + days_off) * 24, (11 + days_off) * 24, 6)]
     (crevasse,) = Split(lambda hour: (3 * (hour > 240), 0), hours, 4).crevasses(hours[-1])
     assert crevasse.state != "closed" and 2 < crevasse.opening_m.low <= 3 <= crevasse.opening_m.high
+
+
+def test_a_radio_that_often_glitches_shows_no_gap():
+    rng = np.random.default_rng(5)
+    xy = staged.grid(40, 40, rng)
+    ranging = tame(staged.readings(lambda _: xy, np.arange(6) * HOUR_S, rng, wild=0.05), DataSheet())
+    assert find_gaps(ranging, 0, 6 * HOUR_S, xy, staged.RANGE_M) == []

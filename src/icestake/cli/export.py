@@ -50,7 +50,7 @@ def command(runs: tuple[Path, ...], out: Path, tracks: bool, at_s: float | None)
             ground = moment.ground()
             layers += [export.zone_layer(ground), export.crevasse_layer(crevasses, survey)]
         step("writing")
-        write_layers(out, layers, survey.crs)
+        write_layers(out, layers, survey.crs, survey.box)
     describe(moment, ground)
     if ground:
         click.echo(f"Open crevasses: {moment.crevasse_count(moment.crevasses)}.")
@@ -70,7 +70,9 @@ def _export_tracks(survey: "Survey", out: Path, suffix: str, end_s: float) -> No
         step("reading estimates")
         positions, tracks = track_layers(read_tracks(survey, end_s), survey)
         step("writing")
-        write_layers(out, {".csv": [positions], ".gpkg": [tracks, positions]}.get(suffix, [tracks]), survey.crs)
+        write_layers(
+            out, {".csv": [positions], ".gpkg": [tracks, positions]}.get(suffix, [tracks]), survey.crs, survey.box
+        )
     click.echo(f"Wrote {out}: the tracks of {len(tracks.table):,} stakes.")
     if missing := len(survey.planted_s) - len(tracks.table):
         click.echo(f"{missing:,} stakes have none, since they were not placed and heard twice.")

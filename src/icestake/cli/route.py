@@ -106,7 +106,7 @@ def command(
     if suffix == ".csv":
         write_csv(corners, out)
     else:
-        write_layers(out, [route_layer(way, ground, margin_m)], survey.crs)
+        write_layers(out, [route_layer(way, ground, margin_m)], survey.crs, survey.box)
     click.echo(f"Wrote {out}.")
 
 

@@ -13,18 +13,17 @@ from pyogrio.errors import DataLayerError, DataSourceError
 from pyproj import CRS, Transformer
 
 from icestake.errors import UserError
-from icestake.field.coordinates import require_crs
+from icestake.field.coordinates import Box, require_crs
 from icestake.field.enclosure import barred_by, outlines_of
 from icestake.field.ground import Hazard
 from icestake.field.shapes import densified
+from icestake.world.datum import from_degrees
 
 _SIDE_DEGREES, _SIDE_M = 0.01, 1000.0  # a side that is straight in the file's CRS is curved in the survey's
 _MOST_PIECES = 100_000
 _FAR_M = 50_000.0  # a corner this far off, which some slip would put in the survey, is taken for that slip
 _COPIES_IN_GPX = ("route_points", "track_points")  # GDAL lists each line's points again
 _WKB_LINE, _WKB_LINES = 2, 5
-
-_Box = tuple[float, float, float, float]
 
 
 class Avoided(NamedTuple):
@@ -50,7 +49,7 @@ class _Layer(NamedTuple):
             raise UserError(f"{self.path}: feature {row + 1}{called} of the layer {self.name!r} {cause}")
 
 
-def read_avoided(path: Path, crs: str | None, box: _Box) -> Avoided:
+def read_avoided(path: Path, crs: str | None, box: Box) -> Avoided:
     """Every feature of every layer. Where the survey or the layer has no CRS, coordinates are the survey's metres."""
     areas = np.array([area for layer in _read_layers(path) for area in _areas(layer, crs, box)], object)
     if not len(areas):
@@ -89,7 +88,7 @@ def _shape(wkb: bytes | None) -> shapely.Geometry | None:
     return shapely.MultiLineString(lines)
 
 
-def _areas(layer: _Layer, crs: str | None, box: _Box) -> Iterator[shapely.Geometry]:
+def _areas(layer: _Layer, crs: str | None, box: Box) -> Iterator[shapely.Geometry]:
     """What each feature bars of the box. One without any point is no feature."""
     shapes = layer.shapes
     layer.refuse(np.flatnonzero(shapely.is_missing(shapes)), "has no geometry that can be read; mend or remove it")
@@ -98,6 +97,8 @@ def _areas(layer: _Layer, crs: str | None, box: _Box) -> Iterator[shapely.Geomet
     if not crs:
         _refuse_degrees(layer, in_degrees)
     move = Transformer.from_crs(stated, crs, always_xy=True) if stated and crs else None
+    if stated and crs and stated.to_2d().equals(4326, ignore_axis_order=True):
+        move = from_degrees(crs, box)
     corners, owner = shapely.get_coordinates(shapes, return_index=True)
     placed = np.column_stack(move.transform(*corners.T)) if move else corners
     if crs:
@@ -155,10 +156,10 @@ def _refuse_slips(
     owner: np.ndarray,
     move: Transformer | None,
     crs: str,
-    box: _Box,
+    box: Box,
 ) -> None:
     """Other features far away are no fault: a file may hold the no-go areas of a whole region."""
-    from_degrees = Transformer.from_crs(4326, crs, always_xy=True)
+    as_degrees = from_degrees(crs, box).transform
     far = ~(_outside_m(placed, box) < _FAR_M)
     x, y = corners[far].T
     same = Transformer.from_crs(crs, crs, always_xy=True)
@@ -166,8 +167,8 @@ def _refuse_slips(
         "if its axes were swapped; is longitude first, and its CRS right?": (move or same).transform(y, x),
         "if it were west for east, or east for west; is a sign missing?": (move or same).transform(-x, y),
         "if it were south for north, or north for south; is a sign missing?": (move or same).transform(x, -y),
-        "if it were in degrees; is longitude first, and its CRS right?": from_degrees.transform(x, y),
-        "if it were in degrees, latitude first; is longitude first, and its CRS right?": from_degrees.transform(y, x),
+        "if it were in degrees; is longitude first, and its CRS right?": as_degrees(x, y),
+        "if it were in degrees, latitude first; is longitude first, and its CRS right?": as_degrees(y, x),
     }
     for cause, xy in readings.items():
         layer.refuse(
@@ -175,5 +176,5 @@ def _refuse_slips(
         )
 
 
-def _outside_m(xy: np.ndarray, box: _Box) -> np.ndarray:
+def _outside_m(xy: np.ndarray, box: Box) -> np.ndarray:
     return np.maximum(np.maximum(box[:2] - xy, xy - box[2:]), 0).max(axis=1)

@@ -18,6 +18,7 @@ from icestake.field.steps import Steps
 _TOGETHER = 2.0  # in radio ranges: steps this near each other, at one time, have one cause
 _MOSTLY = 0.75  # of a gap's steps lengthen their links; a slide shortens as many
 _OWN_STEPS = 4
+_LISTED_WEIGHT = 4
 _PLACE_ERROR_M, _STEP_ERROR_M = 3.0, 0.5
 _DIRECTIONS = np.exp(1j * np.pi * np.arange(180) / 180)
 _STRENGTH = 1000.0
@@ -57,7 +58,8 @@ def find_gaps(ranging: Ranging, since_s: float, t_s: float, xy: np.ndarray, rang
     found = []
     for steps in breaks(ranging, t_s, xy, range_m):
         a, b = ranging.links.a[steps.link], ranging.links.b[steps.link]
-        if steps.known_s.max() <= since_s or np.bincount(np.append(a, b)).max() == len(a):
+        has_two_banks = np.bincount(np.append(a, b)).max() < len(a)
+        if steps.known_s.max() <= since_s or not has_two_banks or steps.weight < _LISTED_WEIGHT:
             continue
         spans = (xy[b] - xy[a]) @ (1, 1j)
         line = _line((xy[a] + xy[b]) @ (0.5, 0.5j), spans, range_m)

@@ -1,12 +1,15 @@
 """Between the survey's metres and latitude and longitude."""
 
 import re
+from functools import partial
 
 import numpy as np
-import pyproj
 import shapely
 
 from icestake.errors import UserError
+from icestake.world.datum import from_degrees
+
+Box = tuple[float, float, float, float]
 
 _NUMBER = r"\s*([-+]?(?:\d+\.?\d*|\.\d+)(?:e[-+]?\d+)?)\s*°?\s*"
 _POINT = re.compile(rf"{_NUMBER}([NS]?)\s*,{_NUMBER}([EW]?)\s*", re.IGNORECASE)
@@ -21,18 +24,17 @@ def require_crs(crs: str | None, purpose: str, instead: str) -> str:
     return crs
 
 
-def to_degrees(geometry: np.ndarray, crs: str) -> np.ndarray:
+def to_degrees(geometry: np.ndarray, crs: str, box: Box) -> np.ndarray:
     """Longitude, then latitude, in WGS84."""
-    transformer = pyproj.Transformer.from_crs(crs, "EPSG:4326", always_xy=True)
-    moved = shapely.transform(geometry, transformer.transform, interleaved=False)
+    moved = shapely.transform(
+        geometry, partial(from_degrees(crs, box).transform, direction="INVERSE"), interleaved=False
+    )
     if not np.isfinite(shapely.get_coordinates(moved)).all():
         raise UserError(f"the survey lies outside what its crs, {crs}, can turn into latitude and longitude")
     return moved
 
 
-def parse_point(
-    text: str, option: str, crs: str | None, box: tuple[float, float, float, float], degrees: bool = False
-) -> tuple[float, float]:
+def parse_point(text: str, option: str, crs: str | None, box: Box, degrees: bool = False) -> tuple[float, float]:
     """`X,Y` in the survey's metres, or `LAT,LON`: by `degrees`, by N/S and E/W, or because only that is in the box."""
     match = _POINT.fullmatch(text)
     if match is None:
@@ -45,7 +47,7 @@ def parse_point(
     if not degrees and (not could_be_degrees or shapely.intersects_xy(survey, first, second)):
         return first, second
     crs = require_crs(crs, f"{option} {text}", "give X,Y in the survey's metres")
-    transformer = pyproj.Transformer.from_crs("EPSG:4326", crs, always_xy=True)
+    transformer = from_degrees(crs, box)
     x, y = transformer.transform(second, first)
     if not shapely.intersects_xy(survey, x, y) and shapely.intersects_xy(survey, *transformer.transform(first, second)):
         raise UserError(f"{option} {text} is far from the survey: latitude comes first, as in {second:g},{first:g}")

@@ -8,7 +8,7 @@ import numpy as np
 import pyarrow as pa
 import shapely
 
-from icestake.field.coordinates import to_degrees
+from icestake.field.coordinates import Box, to_degrees
 from icestake.field.formats import Layer
 from icestake.field.ground import Ground
 from icestake.field.inventory import Crevasse
@@ -34,7 +34,7 @@ def stake_layer(moment: Moment) -> Layer:
         "t_s": np.full(len(stakes), float(moment.t_s)),
         "x": stakes.x.round(3),
         "y": stakes.y.round(3),
-        **_degree_columns(points, moment.survey.crs),
+        **_degree_columns(points, moment.survey.crs, moment.survey.box),
         "state": _texts([STATES[state] for state in moment.states]),
         "usable": moment.usable,
         "reach_m": np.ceil(stakes.reach_m * 1000) / 1000,
@@ -99,7 +99,7 @@ def track_layers(tracks: Tracks, survey: Survey) -> list[Layer]:
     stake, at = np.nonzero(np.isfinite(tracks.t_s).T)
     t_s, xy, reach_m, from_s, m_per_day, error = (column[at, stake] for column in tracks)
     points = shapely.points(xy)
-    place = {"x": xy[:, 0].round(3), "y": xy[:, 1].round(3), **_degree_columns(points, survey.crs)}
+    place = {"x": xy[:, 0].round(3), "y": xy[:, 1].round(3), **_degree_columns(points, survey.crs, survey.box)}
     place["reach_m"] = np.ceil(reach_m * 1000) / 1000
     velocity = {"from_s": from_s}
     for name, mean in {"vx": m_per_day[:, 0], "vy": m_per_day[:, 1], "speed": np.hypot(*m_per_day.T)}.items():
@@ -143,14 +143,18 @@ def route_layer(way: shapely.LineString, ground: Ground, margin_m: float) -> Lay
 def corner_table(way: shapely.LineString, ground: Ground) -> pa.Table:
     xy = shapely.get_coordinates(way)
     walked_m = np.concatenate([[0], np.cumsum(np.hypot(*np.diff(xy, axis=0).T))]) / ground.map_scale
-    columns = {"x": xy[:, 0].round(3), "y": xy[:, 1].round(3), **_degree_columns(shapely.points(xy), ground.crs)}
+    columns = {
+        "x": xy[:, 0].round(3),
+        "y": xy[:, 1].round(3),
+        **_degree_columns(shapely.points(xy), ground.crs, ground.box),
+    }
     return pa.table({**columns, "walked_m": walked_m.round(1)})
 
 
-def _degree_columns(points: np.ndarray, crs: str | None) -> dict[str, np.ndarray]:
+def _degree_columns(points: np.ndarray, crs: str | None, box: Box) -> dict[str, np.ndarray]:
     if crs is None:
         return {}
-    longitude, latitude = shapely.get_coordinates(to_degrees(points, crs)).round(8).T
+    longitude, latitude = shapely.get_coordinates(to_degrees(points, crs, box)).round(8).T
     return {"lat": latitude, "lon": longitude}
 
 

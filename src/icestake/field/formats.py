@@ -15,7 +15,7 @@ import pyogrio
 import shapely
 
 from icestake.errors import UserError
-from icestake.field.coordinates import require_crs, to_degrees
+from icestake.field.coordinates import Box, require_crs, to_degrees
 from icestake.field.globe import on_globe
 from icestake.field.shapes import densified
 from icestake.storage.csv_file import write_csv
@@ -56,7 +56,7 @@ def replacing(path: Path) -> Iterator[Path]:
         raise UserError(f"cannot write {path}: {getattr(error, 'strerror', None) or error}") from error
 
 
-def write_layers(path: Path, layers: Sequence[Layer], crs: str | None) -> None:
+def write_layers(path: Path, layers: Sequence[Layer], crs: str | None, box: Box) -> None:
     """A CSV file takes the first layer's table alone."""
     suffix = check_destination(path, SUFFIXES, crs)
     with replacing(path) as scratch:
@@ -66,9 +66,9 @@ def write_layers(path: Path, layers: Sequence[Layer], crs: str | None) -> None:
             for layer in layers:
                 _write_ogr(scratch, layer, "GPKG", crs, {})
         elif suffix == ".geojson" and crs is not None:
-            _write_ogr(scratch, _merged(layers, crs), "GeoJSON", None, {"COORDINATE_PRECISION": "8"})
+            _write_ogr(scratch, _merged(layers, crs, box), "GeoJSON", None, {"COORDINATE_PRECISION": "8"})
         elif crs is not None:
-            _write_gpx(scratch, layers, crs)
+            _write_gpx(scratch, layers, crs, box)
 
 
 def _write_ogr(path: Path, layer: Layer, driver: str, crs: str | None, options: dict[str, str]) -> None:
@@ -87,19 +87,19 @@ def _write_ogr(path: Path, layer: Layer, driver: str, crs: str | None, options: 
         )
 
 
-def _merged(layers: Sequence[Layer], crs: str) -> Layer:
+def _merged(layers: Sequence[Layer], crs: str, box: Box) -> Layer:
     """GeoJSON holds one layer, so each feature says which it came from."""
     tables = [layer.table.add_column(0, "layer", pa.repeat(layer.name, len(layer.table))) for layer in layers]
-    geometry = on_globe(np.concatenate([layer.geometry for layer in layers]), crs)
+    geometry = on_globe(np.concatenate([layer.geometry for layer in layers]), crs, box)
     return Layer("icestake", "Unknown", geometry, pa.concat_tables(tables, promote_options="default"))
 
 
-def _write_gpx(path: Path, layers: Sequence[Layer], crs: str) -> None:
+def _write_gpx(path: Path, layers: Sequence[Layer], crs: str, box: Box) -> None:
     """Points become waypoints. GPX has no polygons, so they become closed tracks, like lines."""
     root = ElementTree.Element("gpx", version="1.1", creator="icestake", xmlns="http://www.topografix.com/GPX/1/1")
     for layer in layers:
         for row, shape in zip(
-            layer.table.to_pylist(), to_degrees(densified(layer.geometry, _STRAIGHT_M), crs), strict=True
+            layer.table.to_pylist(), to_degrees(densified(layer.geometry, _STRAIGHT_M), crs, box), strict=True
         ):
             if layer.kind == "Point":
                 _describe(ElementTree.SubElement(root, "wpt", _place(shape.x, shape.y)), row, layer.name)

@@ -8,7 +8,7 @@ import pyproj
 import shapely
 from shapely.affinity import translate
 
-from icestake.field.coordinates import to_degrees
+from icestake.field.coordinates import Box, to_degrees
 from icestake.field.shapes import densified, polygons_of
 
 _BOW_M = 0.05  # a side that is straight in degrees strays about this far from its line on the map, at most
@@ -17,13 +17,13 @@ _GRID = 1e-8  # degrees
 _WORLD = shapely.box(-180, -90, 180, 90)
 
 
-def on_globe(shapes: np.ndarray, crs: str) -> np.ndarray:
+def on_globe(shapes: np.ndarray, crs: str, box: Box) -> np.ndarray:
     """Polygons run anticlockwise, and are cut at 180 degrees."""
     poles = np.column_stack(pyproj.Transformer.from_crs(4326, crs, always_xy=True).transform([0, 0], [-90, 90]))
     poles = shapely.multipoints(np.nan_to_num(poles, nan=1e9, posinf=1e9, neginf=1e9))
     edges = np.where(shapely.get_dimensions(shapes) == 2, shapely.boundary(shapes), shapes)
     side_m = np.clip(np.sqrt(4 * _BOW_M * np.nan_to_num(shapely.distance(edges, poles))), *_SIDE_M)
-    shapes = to_degrees(densified(shapes, side_m), crs)
+    shapes = to_degrees(densified(shapes, side_m), crs, box)
     west, _, east, _ = shapely.bounds(shapes).T
     for at in np.flatnonzero(east - west > 180):
         shapes[at] = _cut(shapes[at])

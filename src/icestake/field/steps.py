@@ -20,6 +20,11 @@ class Steps(NamedTuple):
     after_m: np.ndarray
     is_sure: np.ndarray  # a second reading on each side agrees
 
+    @property
+    def weight(self) -> int:
+        """As evidence. A step that rests on a link's first or newest reading may be a glitch, and counts half."""
+        return len(self.link) + int(self.is_sure.sum())
+
     def take(self, rows: np.ndarray) -> "Steps":
         return Steps(*(column[rows] for column in self))
 

@@ -30,6 +30,7 @@ from icestake.world.run_folder import SCENARIO_FOLDER, read_run
 
 STATES = ("usable", "silent", "ambiguous", "wide", "lost", "vanished")
 _SAMPLE_LINKS = 1000
+_MOST_DAYS_ON = 3650  # regions then grow too large to draw
 _STEP_M, _LEAST_TIMES = 500.0, 12
 
 
@@ -122,6 +123,10 @@ class Survey:
 
     def moments(self, times_s: Sequence[float]) -> Iterator["Moment"]:
         """At each of these rising times, in one pass over the record."""
+        if times_s[-1] > self.latest_s + _MOST_DAYS_ON * DAY_S:
+            raise UserError(
+                f"--at may be at most {_MOST_DAYS_ON:,} days past the record, which ends at {time_text(self.latest_s)}"
+            )
         grace_s = GRACE_ROUNDS * self.round_s
         waiting = {t_s - grace_s: t_s for t_s in times_s}
         searches_s = {*search_times(min(times_s[-1], self.latest_s))} - {*self._places}

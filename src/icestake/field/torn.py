@@ -33,7 +33,7 @@ def torn_ground(ranging: Ranging, t_s: float, xy: np.ndarray, range_m: float) ->
         return shapely.Polygon()
     broke_s, sound_s = np.full(len(links), -np.inf), newest_s.copy()
     for steps in breaks(ranging, t_s, xy, range_m):
-        if len(steps.link) > 1 or steps.is_sure.any():
+        if steps.weight > 1:
             rows = np.flatnonzero(is_near)
             rows = rows[cKDTree(middles[steps.link]).query(middles[rows])[0] <= _BESIDE_A_BREAK * range_m]
             broke_s[rows], sound_s[steps.link] = np.maximum(broke_s[rows], steps.to_s.min()), -np.inf

@@ -167,7 +167,7 @@ def _globe(ground: Ground) -> dict[str, Any]:
     """The vertical as a polynomial over the survey's box. Unlike longitude it is smooth at poles and at 180 degrees."""
     corner, size = np.array(ground.box[:2]), np.subtract(ground.box[2:], ground.box[:2])
     shares = np.mgrid[0:1:15j, 0:1:15j].reshape(2, -1)
-    places = to_degrees(shapely.points(corner + size * shares.T), str(ground.crs))
+    places = to_degrees(shapely.points(corner + size * shares.T), str(ground.crs), ground.box)
     lon, lat = np.radians(shapely.get_coordinates(places)).T
     vertical = np.column_stack([np.cos(lat) * np.cos(lon), np.cos(lat) * np.sin(lon), np.sin(lat)])
     terms = np.polynomial.polynomial.polyvander2d(shares[0], shares[1], [_GLOBE_TERMS - 1] * 2)
