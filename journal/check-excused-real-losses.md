@@ -24,6 +24,8 @@ and a frame's delay before. Beside that:
 the stakes agreed on a time bore a time inside a later normal point. The two did not overlap in true time. So single readings
 count where clocks are within 150 s, the limit up to which stakes trust them.
 
+A tester then showed that counting in every run blamed a host that was restored from a backup, whose traffic has a hole. That is now printed as unchecked.
+
 **Left as it is.** The 30 rounds stop when the asker loses its disk, because its estimate then no longer uses the reading. A disk
 that is not in the given folders is printed as unchecked.
 

@@ -8,6 +8,8 @@ Entry: G16
 take a crack under 0.5 m for ice. Joining the basins before projecting would leave slivers on slanted edges, and would not mend outlines that are saved already.
 
 **A daily log** made 40 of 100 sound stakes "vanished". The rule took `age_s` for the time since a stake was heard, and between the log's rows only receivers get
-evidence. With a log, a stake now counts as outlived only beyond one and a half times the log's usual gap. One that stops running, or has a `lost` alarm, is named as before.
+evidence. With a log, a stake is now outlived only by a neighbour that has rows from later, by more than one and a half of the log's median gaps.
 
-**Tests:** `test_basins_that_touch_leave_no_hairline` in `tests/field/plan/test_terrain.py`, and the fourth of `tests/field/test_survey.py`.
+The first fix took each link's longest gap between acknowledged readings. A tester showed that one old break in a log then hid a vanished stake for hours, with a route 9 m from it.
+
+**Tests:** `test_basins_that_touch_leave_no_hairline` in `tests/field/plan/test_terrain.py`, and the fourth and the sixth of `tests/field/test_survey.py`.

@@ -55,3 +55,14 @@ def test_a_stake_that_vanished_before_its_machine_was_replaced_is_still_a_hazard
     moment = Survey(planted.write(lambda number, i, estimate: estimate if number > 20 and i != 5 else None)).at()
     assert moment.stakes.take(moment.vanished).ids == ["s5"]
     assert moment.ground().clear.distance(shapely.Point(place(5))) > 35
+
+
+def test_an_old_break_in_a_log_hides_no_vanished_stake(tmp_path):
+    planted = Planted(tmp_path, rounds=200, settings={"readings": "log.csv"})
+    rows = [(t_s, *pair) for t_s in [0, *range(9000, 12000, 300)] for pair in ((4, 5), (5, 6), (4, 24), (6, 26))]
+    rows = [f"{t_s},s{a},s{b},{math.dist(place(a), place(b))}" for t_s, a, b in rows if t_s < 10200 or 5 not in (a, b)]
+    (tmp_path / "log.csv").write_text("\n".join(["t_s,a,b,range_m", *rows]))
+    planted.reading(4, 5, 60, [4, 5]).reading(5, 6, 60, [5, 6])
+    runs = planted.write(lambda number, i, each: each._replace(age_s=60.0 * max(number - 170, 0) * (i == 5)))
+    moment = Survey(runs).at()
+    assert moment.stakes.take(moment.vanished).ids == ["s5"]

@@ -53,13 +53,6 @@ class Histories:
         rows = (self.offsets[:-1] + counts - 1)[counts > 1]
         return float(np.quantile(self.t_s[rows] - self.t_s[rows - 1], 0.75)) if len(rows) else 0.0
 
-    def usual_gap_s(self) -> float:
-        """The median of each link's longest time between readings. That of a link with one reading has no end."""
-        gaps_s, sizes = np.append(np.diff(self.t_s), 0.0), np.diff(self.offsets)
-        gaps_s[self.offsets[1:] - 1] = 0.0
-        longest_s = np.where(sizes > 1, np.maximum.reduceat(gaps_s, self.offsets[:-1]), np.inf) if len(self) else [0.0]
-        return float(np.quantile(longest_s, 0.5, method="higher"))
-
     def without(self, readings: np.ndarray) -> "Histories":
         """Less the readings under this mask. Links stay, even if that empties them."""
         if not readings.any():

@@ -49,7 +49,7 @@ class Survey:
         self.gps, self.planted_s = scenario.stakes.gps, scenario.stakes.planted_s
         self._ground = scenario.ground
         self.max_slope_deg = scenario.ground.max_slope_deg if max_slope_deg is None else max_slope_deg
-        self.record, self._is_replayed = run.record, scenario.readings is not None
+        self.record, self.log = run.record, scenario.readings
         hosts = run.machines.of_stake.tolist()
         self._due_s = np.array([run.machines.first_s.get(host, np.inf) for host in hosts]) + GRACE_ROUNDS * self.round_s
         self._holds_acks_back = bool(run.machines.totals.get("acks_held_back"))
@@ -61,7 +61,7 @@ class Survey:
     @cached_property
     def box(self) -> tuple[float, float, float, float]:
         """The scenario's, grown to hold all the ground that stakes have vouched for."""
-        if self._travel_m < _STEP_M and not self._is_replayed:
+        if self._travel_m < _STEP_M and self.log is None:
             return self._first_box
         xy = np.vstack([np.reshape(self._first_box, (2, 2)), self._trodden - _STEP_M, self._trodden + _STEP_M])
         x0, y0, x1, y1 = np.append(np.floor(xy.min(axis=0) / 1000), np.ceil(xy.max(axis=0) / 1000)) * 1000
@@ -83,11 +83,6 @@ class Survey:
         """A host with no second machine acknowledges nothing, though its stakes go on ranging."""
         held = read_holdings(self.runs, self.record.names).table if self._holds_acks_back else None
         return read_histories(self.record, held)
-
-    @cached_property
-    def apart_s(self) -> float:
-        """With a field log, a stake that is heard has no evidence until its links' next rows."""
-        return 1.5 * self.links.usual_gap_s() if self._is_replayed else 0.0
 
     @cached_property
     def ranging(self) -> Ranging:
@@ -174,9 +169,7 @@ class Moment:
     def vanished(self) -> np.ndarray:
         survey = self.survey
         reported = reported_lost(self.stakes, standing_alarms(survey.record, self.t_s), survey.round_s)
-        return reported | find_vanished(
-            self.stakes, self.before, survey.links, self.t_s, survey.round_s, survey.apart_s
-        )
+        return reported | find_vanished(self.stakes, self.before, survey.links, self.t_s, survey.round_s, survey.log)
 
     @property
     def usable(self) -> np.ndarray:

@@ -10,6 +10,7 @@ from icestake.field.places import likely_places
 from icestake.record.alarms import Standing
 from icestake.record.estimates import Estimates
 from icestake.stake.ports import DataSheet
+from icestake.world.scenario import FieldReadings
 
 GRACE_ROUNDS = 2  # after a storm, stakes are not all heard again in the same round
 _QUIET_S, _QUIET_ROUNDS = 3600.0, (2, 8)  # an hour, but within so many rounds; the grace comes on top
@@ -20,22 +21,24 @@ _RADIUS = 0.4  # in radio ranges, like the strip beside a crevasse
 
 
 def find_vanished(
-    stakes: Estimates, before: Estimates, links: Histories, t_s: float, round_s: float, apart_s: float = 0.0
+    stakes: Estimates, before: Estimates, links: Histories, t_s: float, round_s: float, log: FieldReadings | None = None
 ) -> np.ndarray:
     """A mask over `stakes`, which are carried to `t_s`. `before` is the survey `GRACE_ROUNDS` earlier.
 
-    Sound stakes' newest evidence may lie `apart_s` apart.
+    With a field `log`, a stake has evidence only as often as it has rows, so a neighbour must have rows since.
     A storm silences a whole patch, whose stakes go on running. A stake that stops running is never excused by it.
     """
     stop_s = _quiet_s(round_s)
-    apart_s = max(apart_s, stop_s)
+    ranged_s, gap_s = (np.inf, 0.0) if log is None else _pace(log, t_s, len(stakes.names))
+    apart_s = max(1.5 * gap_s, stop_s)
     heard_s = np.full(len(stakes.names), np.nan)
     heard_s[before.stake] = t_s - GRACE_ROUNDS * round_s - before.age_s
     known = links.counts_until(t_s) > 0
     own, peer = np.append(links.a[known], links.b[known]), np.append(links.b[known], links.a[known])
     later_s = heard_s[peer] - heard_s[own]
+    ranged_later_s = np.minimum(heard_s, ranged_s)[peer] - heard_s[own]
     together = np.abs(later_s) <= apart_s
-    outlived, shared = (np.bincount(own[mask], minlength=len(heard_s)) for mask in (later_s > apart_s, together))
+    outlived, shared = (np.bincount(own[mask], minlength=len(heard_s)) for mask in (ranged_later_s > apart_s, together))
     storm = (shared >= _STORM_NEIGHBOURS) & (shared >= _STORM_SHARE * (shared + outlived))
     for _ in range(_FRINGE_HOPS):
         storm[own[together & storm[peer]]] = True
@@ -67,6 +70,16 @@ def vanished_hazards(
         Hazard("vanished", stakes.names[stakes.stake[row]], place.buffer(radius_m, quad_segs=3))
         for row, place in places.items()
     ]
+
+
+def _pace(log: FieldReadings, t_s: float, stakes: int) -> tuple[np.ndarray, float]:
+    """Up to `t_s`: each stake's newest row, and the median time between a pair's rows."""
+    times_s, a, b, _ = (column[log.t_s <= t_s] for column in log)
+    newest_s = np.full(stakes, -np.inf)
+    np.maximum.at(newest_s, np.append(a, b), np.tile(times_s, 2))
+    order = np.argsort(pairs := a * stakes + b, kind="stable")
+    gaps_s = np.diff(times_s[order])[np.diff(pairs[order]) == 0]
+    return newest_s, float(np.median(gaps_s)) if len(gaps_s) else 0.0
 
 
 def _quiet_s(round_s: float) -> float:

@@ -179,7 +179,7 @@ def test_any_other_is_refused_with_its_cause(line, cause):
 def test_fixes_are_projected_and_thinned_to_the_data_sheets_interval(cable, port, config):
     timer = Timer()
     receiver = Receiver(port, config, timer)
-    for timer.t_s in range(-20, 3000, 20):  # the first only sets the pace
+    for timer.t_s in range(-40, 3000, 20):  # the first two only set the pace
         tell(cable, receiver, sentence("GPGSV,1,1,00") + gga(9.01, 46.5, quality=0) + gga(9.0, 46.5, t_s=timer.t_s))
     fixes = receiver.take_fixes()
     assert [fix.t_s for fix in fixes] == [0, 540, 1140, 1740, 2340, 2940]
@@ -202,17 +202,17 @@ def test_the_fields_after_the_hdop_do_not_matter():
 
 @pytest.mark.parametrize("old_s", [3 * 3600, 5 * 86400])
 @pytest.mark.parametrize("ran_before", [False, True])
-@pytest.mark.parametrize(("kept", "each_s"), [(1, 0.0), (200, 0.0), (200, 0.08), (40, 0.5)])
+@pytest.mark.parametrize(("kept", "each_s"), [(1, 0.0), (200, 0.0), (200, 0.08), (40, 0.5), (10, 0.83), (200, 0.83)])
 def test_sentences_that_waited_in_a_buffer_give_no_fix(cable, port, config, kept, each_s, ran_before, old_s):
     timer = Timer()
     receiver = Receiver(port, config, timer)
-    for timer.t_s in range(-20 * ran_before, 0):
+    for timer.t_s in range(-40 * ran_before, 0):
         tell(cable, receiver, gga(9.001, 46.5, t_s=timer.t_s))
     receiver.take_fixes()
     for number in range(kept):
         timer.t_s = old_s + number * each_s
         tell(cable, receiver, gga(9.001, 46.5, t_s=number))
-    for _ in range(20):
+    for _ in range(70):
         timer.t_s += 1
         tell(cable, receiver, gga(9.0, 46.5, t_s=timer.t_s))
     assert [round(fix.x) for fix in receiver.take_fixes()] == [500_000]

@@ -107,7 +107,10 @@ def test_a_run_keeps_what_an_open_editor_has_committed(tmp_path):
     assert read_outline(copy / "outline.gpkg").ice.equals(SMALL - ROCK)
 
 
-@pytest.mark.parametrize("name", ["proglacial lake", "Lake 1", "ice-dammed lake", "rock wall", "Rock glacier", "pond"])
+@pytest.mark.parametrize(
+    "name",
+    ["proglacial lake", "Lake 1", "ice-dammed lake", "rock wall", "Rock glacier", "pond", "lake of Rhone Glacier"],
+)
 def test_a_polygon_that_may_not_be_ice_is_refused_by_its_name(tmp_path, name):
     beside = shapely.box(EAST + 600, NORTH, EAST + 900, NORTH + 600)
     with pytest.raises(UserError, match=f"feature 2 is called '{name.lower()}'"):
@@ -166,3 +169,30 @@ def test_bands_whose_names_are_not_vx_then_vy_are_refused(tmp_path, names):
         file.descriptions = names
     with pytest.raises(UserError, match="cannot tell what to take"):
         velocity([tmp_path / "v.tif"], read_outline(save(tmp_path / "ice.gpkg", SMALL)), STAKES)
+
+
+@pytest.mark.parametrize(
+    "fields", [{"class": ["", "ProglacialLake"]}, {"name": ["", "dammed lake"], "dam_type": ["", "ice"]}]
+)
+def test_a_lake_in_other_words_is_refused_too(tmp_path, fields):
+    with pytest.raises(UserError, match="may not be ice"):
+        read_outline(
+            save(tmp_path / "ice.gpkg", SMALL, shapely.box(EAST + 600, NORTH, EAST + 900, NORTH + 600), **fields)
+        )
+
+
+@pytest.mark.parametrize("rows_m", [30, 90])
+def test_rows_that_a_grid_of_points_leaves_out_are_a_gap(tmp_path, rows_m):
+    void = shapely.box(255, 225, 375, 405)
+    points = [
+        (x, y) for x in range(-90, 700, 30) for y in range(-90, 730, rows_m) if not shapely.contains_xy(void, x, y)
+    ]
+    (path := tmp_path / "z.csv").write_text("\n".join(["x,y,z", *(f"{EAST + x},{NORTH + y},2000" for x, y in points)]))
+    barred = steep(save(tmp_path / "ice.gpkg", SMALL), path)
+    assert shapely.contains_xy(barred, EAST + 315, NORTH + 315) and barred.area < 2 * void.area
+
+
+def test_a_tile_of_undeclared_zeros_is_no_level_ice(tmp_path):
+    ice = save(tmp_path / "ice.gpkg", shapely.box(EAST - 80, NORTH + 100, EAST + 600, NORTH + 500))
+    barred = steep(ice, raster(tmp_path / "z.tif", lambda x, _: 2500.0 * (x > 150), 10))
+    assert shapely.contains_xy(barred, EAST + np.array([-50, 100, 300]), NORTH + 300).tolist() == [True, True, False]

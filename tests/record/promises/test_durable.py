@@ -234,3 +234,10 @@ def test_single_readings_cannot_outnumber_the_exchanges(tmp_path):
     run = Planted(tmp_path, stakes=4).reading(1, 2, 90, [1, 2]).reading(1, 2, 150, [1, 2])
     run.traffic.pop()
     assert dict(durable(run).counts) == {"counted_twice": 1}
+
+
+def test_traffic_that_a_restored_backup_lacks_is_said_and_is_no_breach(tmp_path):
+    run = Planted(tmp_path, stakes=4, declared=[wipe(5, [1], "old")]).reading(1, 2, 90, [1, 2])
+    run.traffic.pop()
+    verdict = durable(run)
+    assert verdict.holds and not verdict.is_whole

@@ -17,7 +17,7 @@ MEASURED = (1, 2, 3, 4, 5)  # qualities: plain, differential, precise, RTK fixed
 _NOT_MEASURED = {0: "it has no fix", 6: "it is dead reckoning", 7: "its position is manual", 8: "it is simulating"}
 LEAST_SATELLITES = 4  # with three, a receiver assumes its height, and an error in that moves it sideways
 _FIELDS = 8  # up to the HDOP
-_PACE_S = 5.0  # over this span, a backlog that drains runs ahead of the timer by more than ...
+_PACE_S = 30.0  # within this span a backlog has drained, or has run ahead of the timer by more than ...
 _JITTER_S = 1.5  # ... a current sentence may
 
 

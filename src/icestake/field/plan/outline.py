@@ -24,8 +24,11 @@ ICE = {"ice", "glacier", "glac_bound"}
 _HINTS = re.compile(
     r"(?<![a-z])(rock(s|y|face|wall)?|bedrock|outcrops?|nunataks?|lakes?|ponds?|tarns?|water|moraines?)(?![a-z])"
 )
-_NAMED_ICE = re.compile(r"(?<!^rock_)(glacier|icefield|ice_field|ice_cap)$")  # as in "Lake Glacier"
+_NAMED_ICE = re.compile(
+    r"(?!rock_glacier$|.*_(of|at|on|by|near|below)_).*(glacier|ice_?field|ice_cap)$"
+)  # as in "Lake Glacier"
 _OF_SNOUT = re.compile("term|front|snout", re.IGNORECASE)  # attributes that say what a glacier ends in
+_OF_KIND = re.compile("(line_|feature_?|surface_?)?(type|kind|class)|surface|natural", re.IGNORECASE)
 _NEARLY = 0.99
 _POLYGON = 3  # shapely's type id
 
@@ -86,8 +89,9 @@ def _read_polygons(path: Path | str) -> tuple[np.ndarray, np.ndarray, str | None
         raise UserError(f"{path}: there is no polygon in the file; an outline must enclose an area")
     for row in np.flatnonzero(shapely.is_missing(shapes) | shapely.is_empty(shapes)):
         raise UserError(f"{path}: feature {row + 1} has no geometry that can be read; mend it or remove it")
+    of_kind = [field for name, field in zip(meta["fields"], fields, strict=True) if _OF_KIND.fullmatch(name)]
     fields = [field for name, field in zip(meta["fields"], fields, strict=True) if not _OF_SNOUT.match(name)]
-    words = [{str(field[row]).strip().lower().replace(" ", "_") for field in fields} for row in feature[member]]
+    words = [{_word(field[row]) for field in fields} for row in feature[member]]
     for row, each, is_area in zip(feature[member], words, areas, strict=True):
         if not is_area and (marks := sorted(each & NOT_ICE)) and row not in feature[member][areas]:
             raise UserError(
@@ -96,13 +100,17 @@ def _read_polygons(path: Path | str) -> tuple[np.ndarray, np.ndarray, str | None
     words = list(compress(words, areas))
     kinds = ["rock" if each & NOT_ICE else "debris" if each & DEBRIS else "ice" for each in words]
     for row, each, kind in zip(feature[member][areas], words, kinds, strict=True):
-        hints = sorted(word for word in each if _HINTS.search(word) and not _NAMED_ICE.search(word))
-        if hints and kind == "ice" and not each & ICE and len(shapes) > 1:
+        hints = sorted(word for word in each if _HINTS.search(word) and not _NAMED_ICE.match(word))
+        if hints and kind == "ice" and not any(_word(field[row]) in ICE for field in of_kind) and len(shapes) > 1:
             raise UserError(
                 f"{path}: feature {row + 1} is called {hints[0].replace('_', ' ')!r}, so it may not be ice. "
-                'Give it an attribute that is just "lake", "rock" or "ice", or remove it'
+                'Give it an attribute "type" that is just "lake", "rock" or "ice", or remove it'
             )
     return parts[areas], np.array(kinds), meta["crs"]
+
+
+def _word(value: object) -> str:
+    return re.sub(r" |(?<=[a-z])(?=[A-Z])", "_", str(value).strip()).lower()
 
 
 def _ice(path: Path | str, polygons: np.ndarray, kinds: np.ndarray) -> shapely.Geometry:

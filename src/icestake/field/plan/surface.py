@@ -44,8 +44,9 @@ def measured_elevation_m(path: Path, outline: Outline, xy: np.ndarray, side: int
     except NoOverlapError:
         return z_m
     points, known = _placed(grid, outline)
-    if known.any():
+    if grid.values[known].any():  # nothing but zeros is a fill that has no neighbour to stand out from
         values, in_gap = _values_at(grid, points, known, xy)
+        in_gap |= is_table(path) and _beside_no_row(points[known], xy)
         empty = points[~known & np.isfinite(points).all(axis=1)]
         in_gap |= _nearest_m(empty, xy) + 1e-3 < _nearest_m(points[known], xy)
         if not in_gap.all():
@@ -55,6 +56,15 @@ def measured_elevation_m(path: Path, outline: Outline, xy: np.ndarray, side: int
 
 def is_table(path: Path) -> bool:
     return path.suffix.lower() in TABLE_SUFFIXES
+
+
+def _beside_no_row(points: np.ndarray, xy: np.ndarray) -> np.ndarray:
+    """Where a table that is a regular grid leaves out the row that should be nearest."""
+    tree = cKDTree(points, balanced_tree=False)
+    low_m, usual_m = np.quantile(tree.query(points, [5])[0], [0.1, 0.6], method="lower")
+    nearest_m = tree.query(xy)[0]
+    # The second limit serves a grid whose rows are much further apart than its columns.
+    return (usual_m < 1.02 * low_m) & (nearest_m > max(0.75 * usual_m, 1.4 * np.quantile(nearest_m, 0.8)))
 
 
 def _nearest_m(points: np.ndarray, xy: np.ndarray) -> np.ndarray:

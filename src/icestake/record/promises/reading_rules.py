@@ -74,7 +74,12 @@ def _check_counts(run: Run, measured: pa.Table, verdict: Verdict) -> None:
     for rows in run.record.batches("traffic"):
         askers = rows["stake"].filter(pc.equal(rows["bytes"], run.scenario.hardware.ranging.exchange_bytes))
         exchanges += np.bincount(run.rows_of(askers), minlength=len(run.ids))
-    over = np.flatnonzero((counted > exchanges) & (run.recorded_from_s == 0))
+    is_over, is_whole = (counted > exchanges) & (run.recorded_from_s == 0), np.ones(len(run.ids), bool)
+    for incident in run.incidents:  # a folder from a backup lacks the later traffic, but gets its acknowledgements back
+        is_whole[incident.stakes] &= not (incident.declared and incident.fault.disk == "old")
+    if count := int((is_over & ~is_whole).sum()):
+        verdict.unchecked.append(f"{count:,} restored stakes have more results than the traffic that is left on record")
+    over = np.flatnonzero(is_over & is_whole)
     for row in over[: verdict.room("counted_twice", len(over))]:
         message = f"has readings made of {counted[row]:.0f} results, but ranged {exchanges[row]} times"
         verdict.name("counted_twice", run.rounds, run.ids[row], message)
