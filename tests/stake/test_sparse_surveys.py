@@ -11,7 +11,7 @@ from icestake.stake.radio import wire
 from icestake.world.builtin import Layout, survey
 from icestake.world.builtin.scenarios import FAST_BOUND
 from icestake.world.scenario import load_scenario
-from tests.stake.net import Net, grid, reach_m, rewritten
+from tests.stake.net import Net, grid, holds, reach_m, rewritten
 
 MIDDLE = "2,2"
 
@@ -89,3 +89,11 @@ def test_two_vague_images_do_not_keep_a_stake_out_of_a_thin_mesh(seed):
     net.tamper = lambda name, frames: frames
     net.run(40)
     assert len(net.estimate(MIDDLE).region) == 1 and net.is_open(MIDDLE)
+
+
+def test_an_image_that_the_peers_overrule_stays_in_the_region():
+    """They may be wrong together, as inside a group that was moved."""
+    net = thin_sheet()
+    show_images(net, [60.0], sigma_m=1.5)
+    assert net.run(5).covered(MIDDLE)
+    assert any(holds(each, net.places[MIDDLE] + 60.0) for each in net.estimate(MIDDLE).region)

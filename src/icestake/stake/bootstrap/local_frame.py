@@ -35,6 +35,7 @@ CROWD_SWAPS = 4  # links that a list may gain or lose in a crowd without a new p
 SMALL_SWAPS, SMALL_M = 2, 2.0  # such changes in a peer's list mean little to a stake whose anchors are firm ...
 PATIENT_ROUNDS = 120  # ... so they wait until its patch is this old, or up to thrice: a storm puts all patches in step
 STRETCHED = 0.75  # a hop is two thirds of the range, and the sum of the excesses is two deviations
+STEEP = 0.4  # a patch knows no heights, and would blame only those links of such steepness that err on the long side
 EXPIRY_ROUNDS = 40  # how often a stake looks for links that have left its list by age alone
 _LIST_HEAD = struct.Struct("<HH")
 
@@ -159,7 +160,8 @@ class LocalFrame:
         """A link counts as NLOS at both ends if either end's patch says so."""
         listed = peer.patch[2 : 2 + 2 * peer.patch[1]] if peer.patch else b""
         theirs = self._tag in struct.unpack_from(f"<{len(listed) // 2}H", listed)
-        self._neighbours.table[peer.slot, NLOS] = theirs or tag_of(peer.address) in self._nlos
+        is_blamed = theirs or tag_of(peer.address) in self._nlos
+        self._neighbours.table[peer.slot, NLOS] = is_blamed and peer.steep < STEEP
 
     def patch_of(self, peer: Peer) -> Patch:
         return unpack_patch(peer.patch[2 + 2 * peer.patch[1] :], self._model)
@@ -257,7 +259,7 @@ class LocalFrame:
             self._relay_lists()
         # Where frames collide, a link can go unranged for hours, and its absence from a list says nothing.
         self._complete = not (model.sheet.radio.collisions or neighbours.misses_some(now_s))
-        built = build_patch(self.joined_lists(), neighbours.sparse, self._complete, model)
+        built = build_patch(self.joined_lists(), neighbours.sparse, self._complete, model, neighbours.patch_sigma_m())
         self._outposts.clear()
         self.narrow = is_narrow(built[0].points, model.range_m) if built else self.narrow
         self.band_m = flat_band_m(built[0].points, model.link_sigma_m) if built else self.band_m

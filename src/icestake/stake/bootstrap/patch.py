@@ -78,8 +78,8 @@ class Built(NamedTuple):
     excess_m: float  # by which all ranges here read long, if they plainly do. The points are without it
 
 
-def build_patch(lists: bytes, sparse: bool, complete: bool, model: Model) -> Built | None:
-    """From range lists. Only `complete` ones show that two stakes are far apart."""
+def build_patch(lists: bytes, sparse: bool, complete: bool, model: Model, sigma_m: float = 0.0) -> Built | None:
+    """From range lists. Only `complete` ones show that two stakes are far apart. Steep links have a `sigma_m`."""
     solve = partial(
         solve_patch,
         np.frombuffer(lists, np.uint16),
@@ -88,7 +88,7 @@ def build_patch(lists: bytes, sparse: bool, complete: bool, model: Model) -> Bui
         2 if sparse else 3,
         MAX_PEERS if complete else 0,
         model.range_m,
-        model.link_sigma_m,
+        max(model.link_sigma_m, sigma_m),
         model.nlos_share,
         model.nlos_mean_m,
     )

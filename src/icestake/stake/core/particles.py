@@ -19,7 +19,7 @@ CLOUD_BYTES = 7 + 2 * PARTICLES  # 24 bits an axis, a scale, and 8 bits an axis 
 Cloud = NDArray[np.complex128]
 
 # Kinds of error. A key is `kind + KINDS * identity`.
-SCALE, LINK, GPS_BIAS, GPS_NOISE, BASELINE, SHARED_PATH, OWN = range(7)
+SCALE, LINK, GPS_BIAS, GPS_NOISE, BASELINE, SHARED_PATH, OWN, ALTITUDE = range(8)
 KINDS = 8
 
 _SMALLEST_STEP_M = 1e-3

@@ -11,7 +11,7 @@ from icestake.stake.core import particles
 from icestake.stake.core.particles import CLOUD_BYTES, new_clouds
 from icestake.stake.model import Model
 from icestake.stake.ports import Reading
-from icestake.stake.radio import wire
+from icestake.stake.radio import slope, wire
 from icestake.stake.radio.link import KEPT_READINGS, RANGE_AGAIN_M, RANGE_AGAIN_S, LinkRange, link_range
 from icestake.stake.radio.spacing import CLEAR, PACKED, UNTOLD, spacing_of
 
@@ -55,7 +55,7 @@ class Peer:
     __slots__ = (
         "address", "altitude", "asked",
         "asked_s", "boot", "era", "flat_m", "has_gps", "heard_s", "link", "listed_m", "met", "patch", "readings",
-        "slant_m", "slot", "spacing", "tries",
+        "slant_m", "slot", "spacing", "steep", "tries",
     )  # fmt: skip
 
     def __init__(self, address: int, slot: int, met: int, message: wire.Message) -> None:
@@ -66,6 +66,7 @@ class Peer:
         self.link: LinkRange | None = None
         self.slant_m = self.flat_m = 0.0  # the range in use, and its horizontal part; 0 while unknown
         self.listed_m = 0.0  # what the stake's range list has for it
+        self.steep = 0.0  # see `slope.steepness`
         self.asked = self.tries = 0
         self.patch, self.era = b"", 0
         self.has_gps, self.spacing = message.has_gps, message.spacing
@@ -236,6 +237,16 @@ class Neighbours:
         row[RANGE], row[VARIANCE] = flat_m, (model.link_sigma_m**2 + from_height) * scale**2 + aged_m**2
         peer.flat_m = flat_m
         self.links_changed |= abs(flat_m - peer.listed_m) > self.relist_m
+        peer.steep = slope.steepness(height_m**2, (flat_m / scale) ** 2, model)
+        if peer.steep:
+            row[VARIANCE] += peer.steep * (model.link_sigma_m * scale) ** 2
+            shared = peer.steep * height_variance * scale**2 / row[VARIANCE]
+            self.noise[peer.slot] = slope.link_noise(self.address, peer.address, height_m, shared)
+
+    def patch_sigma_m(self) -> float:
+        linked = [peer for peer in self.peers.values() if peer.link]
+        heights_m = [wire.height_between(self._altitude, peer.altitude) for peer in linked]
+        return slope.patch_sigma_m(heights_m, [peer.flat_m for peer in linked], self._model)
 
     def plausible(self, range_m: float) -> bool:
         """Exactly zero is a stuck radio, not a distance."""
