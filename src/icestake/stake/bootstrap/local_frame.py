@@ -257,8 +257,8 @@ class LocalFrame:
         lists = self._lists_in_use()
         if neighbours.sparse:
             self._relay_lists()
-        # Where frames collide, a link can go unranged for hours, and its absence from a list says nothing.
-        self._complete = not (model.sheet.radio.collisions or neighbours.misses_some(now_s))
+        # Where frames collide, or ranges come from a log, a link can go unranged, and its absence says nothing.
+        self._complete = not (model.sheet.radio.collisions or model.replayed or neighbours.misses_some(now_s))
         built = build_patch(self.joined_lists(), neighbours.sparse, self._complete, model, neighbours.patch_sigma_m())
         self._outposts.clear()
         self.narrow = is_narrow(built[0].points, model.range_m) if built else self.narrow
