@@ -16,17 +16,17 @@ from icestake.stake.core.jit import kernel
 from icestake.stake.core.particles import Cloud
 from icestake.stake.model import Model
 from icestake.stake.radio.link import noise_m
-from icestake.stake.radio.neighbours import MODES, RANGE, SHEARED, Neighbours
+from icestake.stake.radio.neighbours import MODES, RANGE, SHAKE, SHEARED, Neighbours
 
 HOP_ROUNDS = 2.5  # an image is behind by the age of its patches, and by this long for each hop of its baselines
 LOOKS, LOOK_ROUNDS = 4, (3, 10)  # ranges are compared with those of so many looks ago, about as old as an image
-UNSEEN_ROUNDS, UNSEEN_M = 25, 1.2  # the ice may shear at the bound for so long, or so far, before the links show it ...
+UNSEEN_ROUNDS, UNSEEN_M = 25, 1.6  # the ice may shear at the bound for so long, or so far, before the links show it ...
 UNTRIED_M, TRIED_M = (
     2.2,
     6.0,
 )  # ... or so far in a new survey, whose links have no trends until it could have moved this
 UNTRIED_SHARE = 0.6  # of that move, at most: its first ranges were read some way into it
-UNSEEN_HOPS = 2.5  # nearer to an anchor there is less room for that
+UNSEEN_HOPS = 1.6  # nearer to an anchor there is less room for that
 CHANCE = 2.0  # times the root mean square that noise gives a strain
 MARGIN_RANGES = 3.0  # a strain is taken to reach across so many radio ranges
 PASSED_ON = 0.85  # of a peer's word, so that loops let it fade
@@ -49,6 +49,15 @@ def _strain(place: complex, peers: Floats, clouds: Cloud, former_m: Floats, sigm
     if links < LEAST_LINKS:
         return 0.0
     return 4.0 * math.sqrt(max(norm2(pull) - (CHANCE * sigma_m) ** 2 * weight, 0.0)) / weight
+
+
+@kernel
+def _jump_m(peers: Floats) -> float:
+    """The second largest of the links' recent jumps. A range keeps to its old trend until it has clearly left it."""
+    first_m2 = second_m2 = 0.0
+    for slot in range(len(peers)):
+        first_m2, second_m2 = max(first_m2, peers[slot, SHAKE]), max(second_m2, min(first_m2, peers[slot, SHAKE]))
+    return math.sqrt(second_m2)
 
 
 @kernel
@@ -87,7 +96,8 @@ class Lag:
         neighbours, radio_m, step_m = self._neighbours, self._model.range_m, self._step_m
         most_m = 2.0 * step_m * LOOKS * self._look_rounds + CHANCE * self._sigma_m
         strain = _strain(place, neighbours.table, neighbours.clouds, self._looks[0], self._sigma_m, most_m)
-        own_m, hops = strain * MARGIN_RANGES * radio_m, min(nearest_m / radio_m, FOLLOW_ROUNDS)
+        own_m = MARGIN_RANGES * max(strain * radio_m, min(_jump_m(neighbours.table), most_m))
+        hops = min(nearest_m / radio_m, FOLLOW_ROUNDS)
         shown_m = _second_m(neighbours.table, own_m)
         behind_m = min(RESURVEY_M + HOP_ROUNDS * hops * step_m, FOLLOW_ROUNDS * step_m)
         self.sheared_m = min(max(own_m, shown_m), 3.0 * behind_m)
