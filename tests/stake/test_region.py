@@ -106,9 +106,11 @@ def test_a_long_silence_slows_a_regions_growth_and_each_region_holds_the_last():
 def test_between_rare_fixes_only_a_real_change_ends_a_regions_growth(world, is_news):
     mode = lone(1.0)
     each = publisher([mode], LARGE, fixed_s=0.0)[0]
-    each.publish(0.0, True)
+    before = each.publish(0.0, True)
     mode.world = Gaussian(*world, 0j)
-    assert each.publish(3600.0, True).age_s == (0.0 if is_news else 3600.0)
+    after, carried_m = each.publish(3600.0, True), before.region[0].a + 3600.0 * before.growth_m_per_s
+    assert (after.x == after.y == 0 and after.region[0].a == pytest.approx(carried_m, abs=0.001)) != is_news
+    assert after.age_s == 0  # or it would pass for a stake that has heard nothing
 
 
 @pytest.mark.parametrize("other", [200j, -200j])

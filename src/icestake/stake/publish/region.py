@@ -67,7 +67,7 @@ class Publisher:
         self._velocity_fit = VelocityFit(model)
         self._last: Estimate | None = None  # None while it is the survey's circle
         self._last_s = 0.0
-        self._fresh_reach_m = math.inf  # of `_last`, before it was carried
+        self._fresh_reach_m, self._carried_s = math.inf, 0.0  # of `_last`: before it was carried, and for how long
         self._silent_s = min(CUT_OFF_ROUNDS * model.round_s, SILENT_M / model.bound_m_per_s)
         self._is_silent = False  # `_last` moves and grows as for a silence
         self._reseated = -1
@@ -80,14 +80,15 @@ class Publisher:
         beacons, lately_s = self._anchors.beacons, now_s - CUT_OFF_ROUNDS * model.round_s if self._widen else -math.inf
         live = heard and beacons.news_s >= lately_s
         fresh = self._fresh(now_s, epoch) if live else None
-        live = live and (beacons.fixed_s >= lately_s or self._is_news(fresh, now_s))
         ranged_s = self._slip.ranged_s if self._widen and self._anchors.receiver is None else None
         if live and ranged_s is not None and not self._better(fresh):
             live = False
             if self._last is not None:
                 self.evidence_s = min(self.evidence_s, ranged_s)
         if live:
-            self._last, self.evidence_s, self._is_silent = fresh, now_s, False
+            self.evidence_s = now_s  # between fixes too, when the neighbours only confirm the last region
+        if live and (beacons.fixed_s >= lately_s or self._is_news(fresh, now_s)):
+            self._last, self._carried_s, self._is_silent = fresh, 0.0, False
             self._fresh_reach_m = _reach_m(fresh.region, fresh.x, fresh.y) if fresh else math.inf
         elif self._last is not None:
             self._last = self._carried(self._last, now_s - self._last_s, epoch, now_s - self.evidence_s)
@@ -131,7 +132,8 @@ class Publisher:
         region: tuple[Ellipse, ...] = ()
         for lobe_x, lobe_y, a, b, theta in lobes:
             region += (_new(Ellipse, (lobe_x + dx, lobe_y + dy, a + grown_m, b + grown_m, theta)),)
-        if (vx or vy) and not self._is_silent and age_s > self._silent_s:
+        self._carried_s += dt
+        if (vx or vy) and not self._is_silent and self._carried_s > self._silent_s:
             vx, vy, growth = _motion(*self._velocity_fit.for_silence(complex(vx, vy)))
             self._is_silent = True
         return _new(Estimate, (epoch, age_s, x + dx, y + dy, vx, vy, growth, region))
