@@ -12,7 +12,13 @@ same keys for other pairs, and 8 of 8 were granted, though the host that remembe
 That changed the order of packets in an old test, which then showed the same fault the other way round: the rightful reading was refused when two homes
 that had forgotten it answered before the one that remembered. A refusal by votes now waits as long as a grant.
 
-**Still open.** A key is granted twice if every home that recorded it has lost its disk or stays out of reach. A replaced home would have to abstain until it had
-read the other homes' votes, which is left to try. Three readings that race for one key can all be refused.
+**Votes were never copied again.** Machines that were replaced one at a time, however far apart, ended by forgetting every key. A host that starts now asks
+all others for their winners. After a lost disk it abstains on a key until most of that key's other homes have answered, so a home that is out of reach
+cannot be outvoted by one that has forgotten. If all homes have voted and nobody has a majority, the most votes win, so a race no longer wastes the key.
 
-**Tests:** `test_a_claim_that_is_made_again_...` in `tests/engines/host/test_keys.py`, and the one after it, which is expected to fail.
+**Cost.** With three or four machines, one lost and another replaced, new keys whose homes they both are wait until the lost one is replaced too. Two new kinds of packet.
+
+**Still open.** If all the homes that recorded a key lose their disks before any has recalled it, nothing tells the key from a new one, so no fix exists. A home
+restored from an old copy cannot know that, and votes at once: making every restart abstain would stop `submit` whenever one of three hosts is down and another restarts.
+
+**Tests:** `test_a_claim_that_is_made_again_...` in `tests/engines/host/test_keys.py`, and the three after it, of which the last is expected to fail.

@@ -1,7 +1,6 @@
 """The handhelds that one share runs: the scenario's that stand nearest its stakes, and any that a client adds."""
 
 import math
-from pathlib import Path
 from typing import TYPE_CHECKING
 
 import numpy as np
@@ -34,8 +33,8 @@ class _Team:
 class Handhelds:
     """A handheld wakes when it is switched on, and then in the last slot of every round."""
 
-    def __init__(self, scenario: Scenario, owners: np.ndarray, share: int, world: Emulator, log: tuple[Path, str]):
-        self._scenario, self._guests, self._log = scenario, Guests(scenario, owners, share, world), HandheldLog(*log)
+    def __init__(self, scenario: Scenario, owners: np.ndarray, share: int, world: Emulator, log: HandheldLog):
+        self._scenario, self._guests, self._log = scenario, Guests(scenario, owners, share, world), log
         own = (each for each in scenario.handhelds if owners[nearest_stake(scenario, each.x, each.y)] == share)
         self._teams = [_Team(table, math.inf) for table in own]
         self._visitors: dict[str, _Team] = {}

@@ -18,6 +18,7 @@ from icestake.engines.host.channel import Loop
 from icestake.engines.host.console import operator_log, signal_check
 from icestake.engines.host.health import Health
 from icestake.engines.host.network import Network
+from icestake.engines.host.room import with_room
 from icestake.engines.host.share import STAKE_MODULE, Share
 from icestake.engines.host.supervisor import Supervisor
 from icestake.errors import UserError
@@ -97,10 +98,10 @@ def _run(share: Share) -> None:
             try:
                 Supervisor(share, disks, check_signals).run(partial(_connect, share, _key(share, share.scenario.key)))
             finally:
-                recover(out)
+                with_room(partial(recover, out))
                 if disks != out / DISKS:  # `--data` may be cleaned, and other machines' readings would go with it
-                    copy_logs(disks / LOGS, out / DISKS / LOGS)
-            write_whole(out / FINISHED_FILE, b"")
+                    with_room(partial(copy_logs, disks / LOGS, out / DISKS / LOGS))
+            with_room(partial(write_whole, out / FINISHED_FILE, b""))
     except OSError as error:
         raise UserError(f"the run cannot go on: {error}") from error
 

@@ -1,7 +1,8 @@
 """The table handhelds/: the ground that each handheld would show as clear in each round."""
 
+import operator
 import secrets
-from collections.abc import Iterable
+from collections.abc import Callable, Iterable
 from pathlib import Path
 from typing import TYPE_CHECKING, Any
 
@@ -40,7 +41,9 @@ def shape_of(chart: Chart, cells: np.ndarray) -> "shapely.MultiPolygon":
 
 
 class HandheldLog:
-    def __init__(self, run: Path, name: str) -> None:
+    def __init__(self, run: Path, name: str, attempt: Callable[..., object] = operator.call) -> None:
+        """Each write goes through `attempt`, which may repeat it."""
+        self._attempt = attempt
         self._folder, self._prefix = run / TABLE, f"{name}-{secrets.token_hex(5)}"
         self._rows: list[dict[str, Any]] = []
         self._drawn: dict[str, tuple[object, dict[str, bytes]]] = {}
@@ -58,10 +61,13 @@ class HandheldLog:
 
     def flush(self) -> None:
         if self._rows:
-            self._folder.mkdir(exist_ok=True)
-            with parquet.writing(self._folder / f"{self._prefix}-{self._parts:06d}.parquet", SCHEMA) as writer:
-                writer.write_table(pa.Table.from_pylist(self._rows, SCHEMA))
+            self._attempt(self._write)
             self._parts, self._written, self._rows = self._parts + 1, self._written + len(self._rows), []
+
+    def _write(self) -> None:
+        self._folder.mkdir(exist_ok=True)
+        with parquet.writing(self._folder / f"{self._prefix}-{self._parts:06d}.parquet", SCHEMA) as writer:
+            writer.write_table(pa.Table.from_pylist(self._rows, SCHEMA))
 
 
 def read_handhelds(runs: Iterable[Path]) -> dict[str, list[dict[str, Any]]]:

@@ -7,16 +7,17 @@ rows counts, so a kill at any moment neither loses nor repeats a row. A damaged 
 import fcntl
 import json
 import math
+import operator
 import os
 import re
 import struct
 import zlib
 from array import array
-from collections.abc import Iterable, Iterator, Mapping
+from collections.abc import Callable, Iterable, Iterator, Mapping
 from contextlib import suppress
 from itertools import accumulate, pairwise
 from pathlib import Path
-from typing import NamedTuple
+from typing import Any, NamedTuple
 
 from icestake.errors import UserError, noted_in
 from icestake.files import listed, sync_folder, write_at
@@ -45,10 +46,11 @@ class _Entry(NamedTuple):
 class Journal:
     """One part's journal, locked for as long as its writer lives."""
 
-    def __init__(self, run: Path, part: str) -> None:
-        self.path = run / FOLDER / f"{part}.wal"
-        self.path.parent.mkdir(exist_ok=True)
-        self._file = self.path.open("xb", buffering=0)
+    def __init__(self, run: Path, part: str, attempt: Callable[..., Any] = operator.call) -> None:
+        """Each write that is safe to repeat goes through `attempt`. A failed sync is not."""
+        self.path, self._attempt = run / FOLDER / f"{part}.wal", attempt
+        attempt(lambda: self.path.parent.mkdir(exist_ok=True))
+        self._file = attempt(lambda: self.path.open("xb", buffering=0))
         fcntl.flock(self._file, fcntl.LOCK_EX)
         self._synced = 0
         self.size = 0  # without the zeros that follow
@@ -80,7 +82,7 @@ class Journal:
         self._file.close()
 
     def _write(self, data: bytes) -> None:
-        write_at(self._file.fileno(), data, self.size)
+        self._attempt(lambda: write_at(self._file.fileno(), data, self.size))
         self.size += len(data)
 
 

@@ -3,7 +3,8 @@
 import math
 import re
 import secrets
-from collections.abc import Mapping, Sequence
+from collections.abc import Callable, Mapping, Sequence
+from functools import partial
 from pathlib import Path
 from typing import Self
 
@@ -110,7 +111,7 @@ class RecordWriter:
     def commit(self, sync: bool = True) -> None:
         """Journals the waiting rows, so that they survive a kill and, with `sync`, a power cut."""
         if self._waiting:
-            self._journal = self._journal or Journal(self._run, self._part)
+            self._journal = self._journal or Journal(self._run, self._part, self._attempt)
             self._journal.append(self._rows, sync)
 
     def flush(self) -> None:
@@ -128,12 +129,15 @@ class RecordWriter:
     def __exit__(self, *_: object) -> None:
         self.close()
 
+    def _attempt(self, write: Callable[[], object]) -> object:
+        return write()
+
     def _write_part(self, part: str, tables: Mapping[str, Rows], journal: Journal | None) -> None:
         if journal:
             journal.append(tables, sync=False)
         for table, rows in tables.items():
             if rows.texts:
-                write_part(part_path(self._run, table, part), written := rows.to_table(table))
+                self._attempt(partial(write_part, part_path(self._run, table, part), written := rows.to_table(table)))
                 self._list.add(table, part, written["t_s"][-1].as_py() if "t_s" in written.column_names else 0.0)
         if journal:
             journal.discard()

@@ -85,8 +85,8 @@ def disk_folder(run: Path, name: str = "host", data: Path | None = None) -> Path
     if pointer.exists():
         known = _named_by(pointer)
         places = [data.with_name(known.name), known] if data else [known]
-        folder = next(chain(filter(_has_disks, places), filter(Path.is_dir, places)), data)
-    elif _has_disks(inside):
+        folder = next(chain(filter(has_disks, places), filter(Path.is_dir, places)), data)
+    elif has_disks(inside):
         folder = None
     if folder is None:
         pointer.unlink(missing_ok=True)
@@ -100,7 +100,7 @@ def disk_folder(run: Path, name: str = "host", data: Path | None = None) -> Path
     return folder
 
 
-def _has_disks(folder: Path) -> bool:
+def has_disks(folder: Path) -> bool:
     return bool(listed(folder, f"*{SUFFIX}"))
 
 

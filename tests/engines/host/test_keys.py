@@ -10,6 +10,7 @@ import pytest
 
 from icestake.engines.host import keys
 from icestake.engines.host.addresses import Address
+from icestake.engines.host.recall import PAGE
 
 
 class World:
@@ -28,7 +29,7 @@ class World:
         (self.folder / str(index)).mkdir(exist_ok=True)
         network = SimpleNamespace(hosts=self.hosts, index=index, handlers={}, send=partial(self._send, index))
         self.networks[index] = network
-        self.keys[index] = keys.Keys(network, self.folder / str(index), lambda: self.now_s)
+        self.keys[index] = keys.Keys(network, self.folder / str(index), is_empty, lambda: self.now_s)
 
     def _send(self, sender, host, kind, body):
         if not {sender, host} & self.down:
@@ -39,6 +40,8 @@ class World:
         told = dict.fromkeys(claims)
         for _ in range(steps):
             self.now_s += 0.05
+            for each in self.keys.values():
+                each.work()
             for host, reading in claims:
                 if told[host, reading] is None:
                     told[host, reading] = self.keys[host].claim(key, reading)
@@ -67,13 +70,13 @@ def test_the_first_reading_keeps_its_key_from_any_host_and_across_restarts(make,
         assert world.claim("k", (index, "first")) == [True]
 
 
-def test_of_two_rivals_exactly_one_wins_and_of_three_at_most_one(make):
+def test_of_two_or_three_rivals_exactly_one_wins(make):
     world = make(7)
     for number in range(20):
         assert sorted(world.claim(f"two {number}", (0, "a"), (5, "b"))) == [False, True]
         told = world.claim(f"three {number}", (0, "a"), (3, "b"), (5, "c"))
         assert None not in told
-        assert sum(told) <= 1
+        assert sum(told) == 1
 
 
 @pytest.mark.parametrize(("count", "dead"), [(3, {1}), (8, {1, 2})])
@@ -112,7 +115,32 @@ def test_a_claim_that_is_made_again_waits_anew_for_the_home_that_remembers(make)
     assert world.claim("k", (2, "second")) == [False]
 
 
-@pytest.mark.xfail(strict=True, reason="homes that have lost their disks vote as if they had never granted the key")
+@pytest.mark.parametrize("count", [3, 6])
+def test_keys_outlive_the_replacement_of_every_machine_in_turn(make, count):
+    world, names = make(count), [f"k{number}" for number in range(2 * PAGE)]
+    assert all(world.claim(name, (0, "first")) == [True] for name in names)
+    for index in range(count):
+        world.start(index, is_empty=True)
+        world.claim("none", steps=300)
+    assert all(world.claim(name, (1, "second")) == [False] for name in names)
+    assert not list(world.folder.glob("*/*.recalling"))
+
+
+def test_a_replaced_home_abstains_while_the_only_one_that_remembers_is_out_of_reach(make):
+    world = make(3)
+    world.down = {2}
+    assert world.claim("k", (0, "first")) == [True]
+    world.down = {1}
+    for is_empty in (True, False):
+        world.start(0, is_empty)
+        assert world.claim("k", (2, "second")) == [None]
+    world.down = set()
+    assert world.claim("k", (2, "second")) == [False]
+    world.down = {1}
+    assert world.claim("new", (2, "second")) == [True]
+
+
+@pytest.mark.xfail(strict=True, reason="a key is forgotten if all the homes that recorded it lose their disks at once")
 def test_a_key_outlives_all_the_homes_that_recorded_it(make):
     world = make(3)
     world.down = {2}

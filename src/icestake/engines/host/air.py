@@ -6,7 +6,9 @@ import numpy as np
 
 from icestake.engines.handhelds import Handhelds
 from icestake.engines.host.packets import WHOLE_BYTES
+from icestake.engines.host.room import with_room
 from icestake.engines.host.share import Share
+from icestake.record.handhelds import HandheldLog
 from icestake.record.writer import RecordWriter
 from icestake.world.emulator import Emulator, Wakes
 from icestake.world.transmissions import HEADER, Transmissions
@@ -18,7 +20,9 @@ _ROOM_BYTES = WHOLE_BYTES - len(Transmissions.from_bytes([]).to_bytes())
 class Air:
     def __init__(self, share: Share, number: int, record: RecordWriter, name: str) -> None:
         self.world = Emulator(share.scenario, share.owners, number)
-        self.handhelds = Handhelds(share.scenario, share.owners, number, self.world, (share.out, name))
+        self.handhelds = Handhelds(
+            share.scenario, share.owners, number, self.world, HandheldLog(share.out, name, with_room)
+        )
         self._share, self._number, self._record = share, number, record
         self._ids = share.scenario.stakes.ids
         self._silent_hosts: Sequence[int] = ()

@@ -40,6 +40,11 @@ class _Stderr:
 STDERR: Any = _Stderr()
 
 
+class _LogFile(logging.FileHandler):
+    def handleError(self, record: logging.LogRecord) -> None:
+        """A line that a full disk has no room for earns no traceback."""
+
+
 class _Screen(logging.Handler):
     """Shows the first warnings above the progress bar."""
 
@@ -58,7 +63,7 @@ class _Screen(logging.Handler):
 def operator_log(out: Path) -> Iterator[None]:
     """Sends the engine's messages and the stakes' notes to RUN/host.log."""
     logger = logging.getLogger("icestake.engines")
-    file = logging.FileHandler(out / LOG_FILE, encoding="utf-8")
+    file = _LogFile(out / LOG_FILE, encoding="utf-8")
     file.setFormatter(logging.Formatter("%(asctime)s %(message)s"))
     handlers = (file, _Screen(out / LOG_FILE))
     logger.setLevel(logging.INFO)
@@ -69,7 +74,8 @@ def operator_log(out: Path) -> Iterator[None]:
     finally:
         for handler in handlers:
             logger.removeHandler(handler)
-            handler.close()
+            with suppress(OSError):
+                handler.close()
 
 
 @contextmanager

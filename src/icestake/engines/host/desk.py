@@ -35,6 +35,7 @@ from icestake.errors import LaterError, UserError
 from icestake.files import write_whole
 from icestake.stake.ports import Ellipse, Estimate, Reading
 from icestake.storage.ack_log import Ack
+from icestake.storage.copies import has_disks
 
 _MAX_TICKETS = 10_000
 _READS_AT_ONCE = 64
@@ -77,7 +78,8 @@ class Desk:
         self._tickets: dict[int, tuple[Request, Reply]] = {}
         self._unmirrored: dict[int, Reading] = {}  # by ticket
         acks.on_submitted = self._acknowledged
-        self._keys = Keys(network, disks)
+        is_rejoining = share.launched_at > (share.start_at or math.inf)
+        self._keys = Keys(network, disks, is_rejoining and not has_disks(disks))
         self.dispatch = Dispatch(share, network, send, lambda: not (self.closed_because or acks.is_catching_up))
         self.visitors = Visitors(share, send)
         self._token, name = secrets.token_hex(16), f"icestake-{secrets.token_hex(8)}"
@@ -118,7 +120,10 @@ class Desk:
             return
         request, reply = held
         stake, peer = self._name(request.stake), self._name(request.peer)
-        if isinstance(refusal, LaterError):
+        # A full stake that has lost an acknowledged reading gets it back from the other end, so that is no refusal.
+        if isinstance(refusal, LaterError) or (
+            refusal and self._acks.meaning_of(request.key) == self._meaning(request)
+        ):
             reply({"waiting": f"stake {stake}: {refusal}"})
         elif refusal:
             self._settle(ticket, {"refused": f"stake {stake}: {refusal}", "exit_code": refusal.exit_code})
@@ -132,6 +137,7 @@ class Desk:
 
     def work(self) -> None:
         """Answers the submissions that are now in the record. Call it once the record is synced."""
+        self._keys.work()
         for ticket in [ticket for ticket, reading in self._unmirrored.items() if self._acks.is_released(reading)]:
             self._settle(ticket, {"done": {}})
 

@@ -22,6 +22,7 @@ from icestake.engines.host.health import Usage
 from icestake.engines.host.member import Member, Row
 from icestake.engines.host.pace import STALE_ROUNDS
 from icestake.engines.host.recorder import Recorder
+from icestake.engines.host.room import with_room
 from icestake.engines.host.share import Share
 from icestake.engines.host.turns import GLANCE_S, Turns
 from icestake.engines.host.zygote import Nursery
@@ -280,7 +281,7 @@ class EmulatorProcess:
     def _dump(self) -> None:
         for member in self._members.values():
             member.settle()
-        dump_disks(self._share.out, self._name, [member.path for member in self._members.values()])
+        with_room(partial(dump_disks, self._share.out, self._name, [member.path for member in self._members.values()]))
 
 
 def serve(share: Share, number: int, disks: Path, supervisor: socket.socket, nursery: socket.socket) -> None:

@@ -9,6 +9,7 @@ from typing import NamedTuple
 
 from icestake.engines.host import system
 from icestake.engines.host.background import Background
+from icestake.engines.host.room import with_room
 from icestake.engines.host.share import Share
 from icestake.files import write_whole
 from icestake.record.machines import COUNTS, FOLDER
@@ -81,4 +82,4 @@ class Health:
         self._peak_bytes = max(self._peak_bytes, stake_bytes * len(stakes) + engine_bytes)
         self._peak_stake_bytes = max(self._peak_stake_bytes, stake_bytes)
         report |= {"peak_memory_bytes": self._peak_bytes, "peak_bytes_per_stake_process": self._peak_stake_bytes}
-        write_whole(self._path, json.dumps(report, indent=2).encode() + b"\n")
+        with_room(partial(write_whole, self._path, json.dumps(report, indent=2).encode() + b"\n"))

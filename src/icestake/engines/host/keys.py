@@ -2,8 +2,9 @@
 
 A hash of the key picks its homes: up to five machines. Each votes for the first reading that it hears of under that
 key. A reading that a majority voted for has won, and goes to its stake once a majority has also synced that it has.
-So the dead among a key's homes delay it only while they are half or more, and a home that has lost its disk is
-overruled by any that remembers the winner. The client's repeated requests drive the retries.
+If all have voted and none has a majority, the most votes win. So the dead among a key's homes delay it only while they
+are half or more. A home that has lost its disk abstains until it has learnt the others' winners, and one with an old
+disk is overruled by any that remembers. The client's repeated requests drive the retries.
 """
 
 import hashlib
@@ -12,9 +13,9 @@ import logging
 import sqlite3
 import struct
 import time
-from collections import defaultdict
-from collections.abc import Callable, Sequence
-from contextlib import ExitStack, closing
+from collections import Counter, defaultdict
+from collections.abc import Callable, Iterator, Sequence
+from contextlib import ExitStack, closing, contextmanager
 from dataclasses import dataclass, field
 from pathlib import Path
 from typing import NamedTuple
@@ -22,11 +23,13 @@ from typing import NamedTuple
 from icestake.engines.host.addresses import Address
 from icestake.engines.host.network import Network
 from icestake.engines.host.packets import Kind
-from icestake.files import sync_folder
+from icestake.engines.host.recall import END, PAGE, Recall, Winners
+from icestake.files import sync_folder, write_whole
 
 log = logging.getLogger(__name__)
 
 FILE = "keys.votes1"  # the digit is the format's version
+_FORGETFUL_FILE = "keys.recalling"  # there from a lost disk until every other host has told its winners
 GRACE_S = 1.0  # how long a majority waits for the other homes, one of which may know an earlier winner
 _MOST_CLAIMS = 10_000
 _MESSAGE = struct.Struct("<16s16s16s?")  # digests of the key, the claimed reading and the one voted for; whether it won
@@ -65,12 +68,25 @@ def group(hosts: Sequence[Address]) -> list[list[int]]:
 
 
 class Keys:
-    def __init__(self, network: Network | None, folder: Path, clock: Callable[[], float] = time.monotonic) -> None:
+    def __init__(
+        self,
+        network: Network | None,
+        folder: Path,
+        is_replaced: bool = False,
+        clock: Callable[[], float] = time.monotonic,
+    ) -> None:
+        """`is_replaced` if the host joins a run in progress with an empty disk."""
         self._network, self._path, self._clock = network, folder / FILE, clock
         self._index, self._machines = (network.index, group(network.hosts)) if network else (0, [[0]])
         self._claims: dict[tuple[bytes, bytes], _Claim] = {}
         self._db: sqlite3.Connection | None = None
         self._is_failing = False
+        self._mark = folder / _FORGETFUL_FILE
+        self._may_have_forgotten = network is not None and (is_replaced or self._mark.exists())
+        if self._may_have_forgotten:
+            with self._votes():
+                write_whole(self._mark, b"")
+        self._recall = network and Recall(network, self._winners_for, self._learn, clock)
         if network:
             network.handlers |= {Kind.CLAIM: self._claimed, Kind.VOTE: self._voted}
 
@@ -96,6 +112,14 @@ class Keys:
             claim.waiters.add(waiter)
         return verdict
 
+    def work(self) -> None:
+        if self._recall:
+            self._recall.work()
+            if self._may_have_forgotten and self._recall.is_done:
+                self._may_have_forgotten = False
+                with self._votes():
+                    self._mark.unlink(missing_ok=True)
+
     def close(self) -> None:
         if self._db:
             self._db.close()
@@ -106,14 +130,13 @@ class Keys:
             return False
         if 2 * list(claim.votes.values()).count(Vote(reading, True)) > len(claim.homes):
             return True
-        is_outvoted = 2 * len(rivals) >= len(claim.homes) and self._has_waited(claim)
+        is_outvoted = _leader(claim) not in (None, reading) and self._has_waited(claim)
         return False if is_outvoted and not self._has_won(claim, reading) else None
 
     def _has_won(self, claim: _Claim, reading: bytes) -> bool:
         if winners := {vote.reading for vote in claim.votes.values() if vote.has_won}:
             return winners == {reading}
-        has_majority = 2 * sum(vote.reading == reading for vote in claim.votes.values()) > len(claim.homes)
-        return has_majority and self._has_waited(claim)
+        return _leader(claim) == reading and self._has_waited(claim)
 
     def _has_waited(self, claim: _Claim) -> bool:
         """Call it once the votes so far would settle the claim. Whether the other homes have had their time."""
@@ -150,19 +173,54 @@ class Keys:
                     wake(argument)
 
     def _vote(self, key: bytes, wanted: Vote) -> Vote | None:
-        """This home's synced vote, which only news of a winner changes. None if its disk fails."""
-        try:
-            db = self._db or self._open()
+        """This home's synced vote, which only news of a winner changes. None if its disk fails, or it abstains."""
+        with self._votes() as opened:
+            db = opened()
             held = db.execute("SELECT reading, has_won FROM votes WHERE key = ?", (key,)).fetchone()
             if held and held[1] >= wanted.has_won:
                 return Vote(held[0], bool(held[1]))
+            if not (wanted.has_won or self._may_vote_on(key)):
+                return None
             db.execute("REPLACE INTO votes VALUES (?, ?, ?)", (key, *wanted))
             return wanted
+        return None
+
+    def _may_vote_on(self, key: bytes) -> bool:
+        """After a lost disk, only once it has the winners of some other member of every majority."""
+        if not (self._recall and self._may_have_forgotten):
+            return True
+        others = set(homes(self._machines, key)) - {self._index}
+        return sum(map(self._recall.has_all_of, others)) > len(others) // 2
+
+    def _winners_for(self, host: int, after: bytes) -> tuple[Winners, bytes] | None:
+        if not (self._db or self._path.exists()):
+            return [], END
+        with self._votes() as opened:
+            query = "SELECT key, reading FROM votes WHERE has_won AND key > ? ORDER BY key LIMIT ?"
+            page = opened().execute(query, (after, PAGE)).fetchall()
+            wanted = [winner for winner in page if host in homes(self._machines, winner[0])]
+            return wanted, page[-1][0] if len(page) == PAGE else END
+        return None
+
+    def _learn(self, winners: Winners) -> bool:
+        if not winners:
+            return True
+        with self._votes() as opened:
+            rows = ", ".join(["(?, ?, 1)"] * len(winners))  # one statement, and so one sync
+            news = "ON CONFLICT DO UPDATE SET reading = excluded.reading, has_won = 1 WHERE NOT has_won"
+            opened().execute(f"INSERT INTO votes VALUES {rows} {news}", [part for each in winners for part in each])
+            return True
+        return False
+
+    @contextmanager
+    def _votes(self) -> Iterator[Callable[[], sqlite3.Connection]]:
+        """Yields a function that opens them. If the disk fails, the rest of the block is skipped."""
+        try:
+            yield lambda: self._db or self._open()
         except (sqlite3.Error, OSError) as error:
             if not self._is_failing:
                 self._is_failing = True
                 log.warning("cannot write to %s (%s); submitted keys that need it wait", self._path, error)
-            return None
 
     def _open(self) -> sqlite3.Connection:
         """It never waits for a lock, since this is the host's only thread, and leaves none behind if it fails."""
@@ -176,6 +234,13 @@ class Keys:
             stack.pop_all()
         self._db = db
         return db
+
+
+def _leader(claim: _Claim) -> bytes | None:
+    """The reading that these votes choose, whatever the other homes say."""
+    counts = Counter(vote.reading for vote in claim.votes.values())
+    most, reading = max(((count, reading) for reading, count in counts.items()), default=(0, None))
+    return reading if 2 * most > len(claim.homes) or len(claim.votes) == len(claim.homes) else None
 
 
 def _digest(value: object) -> bytes:

@@ -25,7 +25,16 @@ _READS_AT_ONCE = 512  # so that a flood cannot hold up the clock
 _LOOK_UP_EVERY_S = 5.0
 _IP_UDP_BYTES = 28
 # These may come from any host, and earn no beats.
-_FOR_CLIENTS = (Kind.REQUEST, Kind.REPLY, Kind.CLAIM, Kind.VOTE, Kind.COLLECT, Kind.COLLECTED)
+_FOR_CLIENTS = (
+    Kind.REQUEST,
+    Kind.REPLY,
+    Kind.CLAIM,
+    Kind.VOTE,
+    Kind.COLLECT,
+    Kind.COLLECTED,
+    Kind.RECALL,
+    Kind.WINNERS,
+)
 
 
 @dataclass

@@ -27,6 +27,8 @@ class Kind(IntEnum):
     VOTE = 7
     COLLECT = 8
     COLLECTED = 9
+    RECALL = 10
+    WINNERS = 11
 
 
 class Packet(NamedTuple):

@@ -1,10 +1,12 @@
 """A record writer that turns its journal into Parquet often enough for readers, and seldom enough to make few files."""
 
 import time
+from collections.abc import Callable
 from functools import partial
 from pathlib import Path
 
 from icestake.engines.host.background import Background
+from icestake.engines.host.room import with_room
 from icestake.record.writer import RecordWriter
 
 _LEAST_PERIOD_S = 3.0  # for each writer of its kind on the machine
@@ -30,3 +32,6 @@ class Recorder(RecordWriter):
     def close(self) -> None:
         self._background.finish()
         super().close()
+
+    def _attempt(self, write: Callable[[], object]) -> object:
+        return with_room(write)

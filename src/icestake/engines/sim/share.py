@@ -13,6 +13,7 @@ import numpy as np
 from icestake.engines.handhelds import Handhelds
 from icestake.engines.sim.huge_pages import HugePages
 from icestake.record.alarms import AlarmLog
+from icestake.record.handhelds import HandheldLog
 from icestake.record.writer import RecordWriter
 from icestake.stake.ports import Fix, Frame, Output, Reading, StakeConfig, StakeLike
 from icestake.storage.collected import PART_ROWS, save_collected
@@ -120,7 +121,7 @@ class Share:
         for fault, selected in enumerate(scenario.faults):
             for row in np.intersect1d(selected.stakes, rows).tolist():
                 self._record.fault(fault, scenario.stakes.ids[row])
-        self._handhelds = Handhelds(scenario, job.owners, number, self._emulator, (job.out, self._name))
+        self._handhelds = Handhelds(scenario, job.owners, number, self._emulator, HandheldLog(job.out, self._name))
         self._visits = deque(scenario.visits)
         self._sent = Transmissions.from_bytes([])
         self._steps, self._stake_rounds, self._stake_cpu_s = 0, 0, 0.0

@@ -1,0 +1,42 @@
+"""A full disk holds up a host's record, and so the host, until there is room again."""
+
+import errno
+import logging
+import time
+from collections.abc import Callable
+from typing import TypeVar
+
+log = logging.getLogger(__name__)
+
+MOST_WAIT_S = 60.0
+_RETRY_S = 0.1
+
+_Result = TypeVar("_Result")
+
+
+class _Patience:
+    """One for each process, so that once it has run out, the writes that end the process do not each wait again."""
+
+    def __init__(self) -> None:
+        self._full_since_s: float | None = None
+
+    def __call__(self, write: Callable[[], _Result]) -> _Result:
+        """`write` must be safe to repeat."""
+        while True:
+            try:
+                result = write()
+            except OSError as error:
+                if error.errno not in (errno.ENOSPC, errno.EDQUOT):
+                    raise
+                if (since_s := self._full_since_s) is None:
+                    since_s = self._full_since_s = time.monotonic()
+                    log.warning("the run's disk is full; waiting up to %.0f s for room", MOST_WAIT_S)
+                if time.monotonic() - since_s > MOST_WAIT_S:
+                    raise
+                time.sleep(_RETRY_S)
+            else:
+                self._full_since_s = None
+                return result
+
+
+with_room = _Patience()
