@@ -79,6 +79,7 @@ class Life:
         alarms.set(own, "gps", self._receiver_alarm.raised)
         memo = Checkpoint() if move else load_checkpoint(disk, now_s, model)
         anchors.beacons.own_echo, anchors.beacons.remembered = memo.track, memo.beacons
+        self._atlas = Atlas(neighbours, alarms, budget, disk, model, seed, "atlas" not in without)
         self._use(ledger.recall(KEPT_READINGS))
         ledger.copies.hears = anchors.frame.is_listed
         self.belief = belief = Belief(neighbours, anchors, outbox, model, without, memo.saved)
@@ -89,7 +90,6 @@ class Life:
             save_checkpoint(disk, now_s, now_s, model)
         evidence_s = now_s if ledger.evidence_s is None else min(ledger.evidence_s, now_s)
         self._publisher = Publisher(belief.choice, belief.errors.slip, anchors, model, evidence_s, without)
-        self._atlas = Atlas(neighbours, alarms, budget, model, seed, "atlas" not in without)
         self._rest = Rest(neighbours, tag(own), model)
         parts = neighbours, ledger, self._crowd, anchors, belief, self._censor, self._lookout, self.footing
         self._reception = Reception(*parts, model, hears_beliefs="particles" not in without)
@@ -210,6 +210,7 @@ class Life:
 
     def _use(self, readings: list[Reading]) -> None:
         newest_s = self._clock.now_s + self._clock.tolerance_s  # any later was dated by a wrong clock
+        self._atlas.take([each for each in readings if each.last_s <= newest_s], self._clock.now_s)
         if move := self._move:
             readings = [each for each in readings if each.first_s >= move.t_s - 0.5 * self._model.round_s]
         self.neighbours.take_readings(each for each in readings if each.last_s <= newest_s)

@@ -58,7 +58,8 @@ class _Stake:
         model, own = model_of(config.sheet, config.box, config.round_s), address(config.id)
         self._bench, self._cell, self._boot_s = bench, bench.cells[int(config.id[1:])], now_s
         self._budget, self._alarms = Budget(config.sheet.radio, config.round_s, now_s, own), Alarms()
-        self._atlas = Atlas(Neighbours(own, 0, model), self._alarms, self._budget, model, wire.survey_seed(config.box))
+        parts = Neighbours(own, 0, model), self._alarms, self._budget, disk
+        self._atlas = Atlas(*parts, model, wire.survey_seed(config.box))
         self._own, self._duplicates = own, Duplicates(config.sheet.radio)
 
     def listen(self, now_s, frames, fixes, timer_s):

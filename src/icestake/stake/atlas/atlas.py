@@ -6,15 +6,16 @@ from collections.abc import Sequence
 from icestake.stake.atlas import drawing, frames, tiles, vicinity
 from icestake.stake.atlas.alert import ONE, Alerts
 from icestake.stake.atlas.calendar import DRAW, MENDS, RELEASE, Calendar
+from icestake.stake.atlas.cracks import CrackWatch
 from icestake.stake.atlas.frames import ALERT, ASK, FIRST, MEND, RECANT, RECRUIT, RUMOUR, TILES, WORD, Editions
 from icestake.stake.atlas.grid import RANGE_CELLS, Grid
-from icestake.stake.atlas.opening import CrackWatch
 from icestake.stake.atlas.purse import Purse
 from icestake.stake.atlas.sheet import Sheet
 from icestake.stake.atlas.vicinity import NO_PLACE, PAD_M, TAG, VOUCHES, Vicinity
 from icestake.stake.core.alarms import Alarms
+from icestake.stake.ledger.disk import Disk
 from icestake.stake.model import Model
-from icestake.stake.ports import DAY_S, USABLE_REACH_M, Estimate, Frame
+from icestake.stake.ports import DAY_S, USABLE_REACH_M, Estimate, Frame, Reading
 from icestake.stake.radio.budget import Budget
 from icestake.stake.radio.neighbours import Neighbours
 
@@ -81,12 +82,19 @@ class Atlas:
     )  # fmt: skip
 
     def __init__(
-        self, neighbours: Neighbours, alarms: Alarms, budget: Budget, model: Model, survey: int, is_on: bool = True
+        self,
+        neighbours: Neighbours,
+        alarms: Alarms,
+        budget: Budget,
+        disk: Disk,
+        model: Model,
+        survey: int,
+        is_on: bool = True,
     ) -> None:
         self._standing, self._survey, self._is_on = alarms.standing, survey, is_on
         self._grid, self._calendar, self._round_s = Grid(model), Calendar(model), model.round_s
         self._vicinity = Vicinity(neighbours.address, neighbours, self._grid, model)
-        self._cracks = CrackWatch(neighbours, self._vicinity, alarms, model)
+        self._cracks = CrackWatch(neighbours, self._vicinity, alarms, disk, model)
         self._alerts = Alerts(model.round_s)
         radio = model.sheet.radio
         self._frame_cost = radio.frame_overhead_bytes + frames.FRAMING_BYTES
@@ -120,6 +128,11 @@ class Atlas:
             elif data >= self._first_wanted:
                 self._inbox.append(data)
         return rest
+
+    def take(self, readings: Sequence[Reading], now_s: float) -> None:
+        """Takes the stake's readings, in which it looks for cracks."""
+        self._cracks.take(readings, now_s)
+        self._due_s = min(self._due_s, self._cracks.due_s)
 
     def speak(self, now_s: float, estimate: Estimate) -> list[bytes]:
         """The frames to send, which are paid for."""
@@ -174,7 +187,7 @@ class Atlas:
         if now_s >= self._cracks.due_s:
             speed = math.hypot(self._estimate.vx, self._estimate.vy) or self._estimate.growth_m_per_s / 2
             self._cracks.look(now_s, self._place, speed)
-        if self._standing != self._marked:
+        if self._standing != self._marked and self._whereabouts() is not None:
             news, self._marked = self._standing - self._marked, set(self._standing)
             self._mark_hazards(news, is_new=True)
         next_s = min(
@@ -269,6 +282,9 @@ class Atlas:
     def _hear_words(self, now_s: float, kind: int, edition: int, body: bytes) -> None:
         """Bars the place for which a stake that recants had vouched."""
         known = self._vicinity.hear(edition, body)
+        if len(body) > vicinity.WORD.size:
+            self._cracks.hear(now_s, body)
+            self._due_s = min(self._due_s, self._cracks.due_s)
         if kind == WORD or not known or known.vouched_at is None or now_s >= self._calendar.expiry_s(known.vouched):
             return
         if known.doubt == NO_PLACE and not known.is_rumoured:
@@ -305,9 +321,12 @@ class Atlas:
         if step < DRAW or self._recants:
             doubt = NO_PLACE if place is None else VOUCHES if vouches else vicinity.doubt_of(radius)
             body = vicinity.word(around.tag, doubt, place or 0j)
-            if step == DRAW - 1 and place is not None:
-                room = min(self._frame_room, self._purse.spare_bytes()[0] - self._frame_cost)
-                body += around.reports(edition, place, now_s, min(MOST_REPORTS, max(room // len(body) - 1, 0)))
+            room = min(self._frame_room, self._purse.spare_bytes()[0] - self._frame_cost)
+            most = min(MOST_REPORTS, max(room // len(body) - 1, 0))
+            if step == 0:
+                body += self._cracks.gaps(most)
+            elif step == DRAW - 1 and place is not None:
+                body += around.reports(edition, place, now_s, most)
             if self._recants:
                 self._recants -= self._send(RECANT, edition, body)
             elif vouches or around.has_voucher(edition):  # or nobody here will draw anything
@@ -347,6 +366,8 @@ class Atlas:
                 sheet.bar(plane, own, RANGE_CELLS, is_new)
             elif kind == "lost":
                 sheet.bar(plane, known.place, known.radius + HAZARD_CELLS - PAD_M / self._grid.cell_m, is_new)
+            elif self._place is None:
+                sheet.bar(plane, known.place, RANGE_CELLS, is_new)
             else:
                 half = Vicinity.offset(known.place, own) / 2
                 sheet.bar(plane, own + half, abs(half), is_new)

@@ -26,6 +26,17 @@ def word(tag: int, doubt: int, place: complex) -> bytes:
     return (tag << 8 | doubt).to_bytes(4, "little") + pack_place(place)
 
 
+def gap(tag: int, closed: float) -> bytes:
+    """After a word, a record with no doubt says that the link to that stake has opened, and from what range."""
+    return WORD.pack(tag << 8, int(min(max(closed, 0), _WRAP - 1)), 0)
+
+
+def gap_in(body: bytes, own_tag: int) -> tuple[int, int] | None:
+    """The sender's tag and that range, if it says so of its link to this stake."""
+    (head, _, _), *records = WORD.iter_unpack(body)
+    return next(((head >> 8, closed) for about, closed, _ in records if about == own_tag << 8), None)
+
+
 def pack_place(place: complex) -> bytes:
     return PLACE.pack(round(place.real * UNITS) % _WRAP, round(place.imag * UNITS) % _WRAP)
 
@@ -89,7 +100,7 @@ class Vicinity:
         if len(body) > WORD.size:
             for head, x, y in WORD.iter_unpack(body[WORD.size :]):
                 radius = (head & 0xFF) / UNITS
-                if (old := self._reported.get(head >> 8)) is None or radius < old[1]:
+                if radius and ((old := self._reported.get(head >> 8)) is None or radius < old[1]):
                     self._reported[head >> 8] = complex(x, y) / UNITS, radius
         return known
 

@@ -1,0 +1,168 @@
+"""Raises `opening` about the neighbours across a crack, and keeps it until the link's range shows that it has closed.
+
+A crack that stops widening is still there. So the alarms are kept on the disk, and each end of a link tells the other,
+which may have lost its own. A new life also goes through the logs again, for the links' slow trends.
+"""
+
+import contextlib
+import math
+import struct
+from collections.abc import Iterable
+from itertools import groupby
+
+import numpy as np
+
+from icestake.stake.atlas import tears
+from icestake.stake.atlas.history import History
+from icestake.stake.atlas.opening import FEWEST_ACROSS, crack
+from icestake.stake.atlas.vicinity import TAG, Vicinity, gap, gap_in
+from icestake.stake.core.alarms import Alarms
+from icestake.stake.ledger.disk import Changes, Disk, DiskError, peer_of
+from icestake.stake.model import Model
+from icestake.stake.ports import DAY_S, Reading
+from icestake.stake.radio.link import noise_m
+from icestake.stake.radio.neighbours import ABSENT_ROUNDS, MAX_PEERS, MAX_STRAYS, Neighbours
+
+LOOK_S = 7200.0
+LEAST_M_PER_S = 0.02 / DAY_S
+ROUGH_SHARE = 0.05  # of the ice's speed: sound ice bends enough to mimic a slower opening
+EASED = 0.5  # of the least rate: a link that surely grows faster has not closed
+CLOSED_M, CLOSED_SIGMAS = 0.5, 2.5  # nor has one that is longer than before by more than both
+FEWEST_LINKS = 7
+MOST_LINKS = MAX_PEERS + MAX_STRAYS
+SOON_ROUNDS = 12  # until it looks through readings that came late
+VOTING_ROUNDS = 5 * tears.VOTE_ROUNDS  # after a step, the links are counted in every wake for so long
+STRANGERS = 3  # with so many peers, and none that it knew when it raised them, a stake has been carried elsewhere
+_SLOT, _COMPANY_SLOT = "opening", "opening company"
+_GAP, _ADDRESS = struct.Struct("<Qd"), struct.Struct("<Q")
+
+
+class CrackWatch:
+    """It looks at the links' steps, at their own rates for a crack that has just begun, and at their slow trends."""
+
+    def __init__(self, neighbours: Neighbours, vicinity: Vicinity, alarms: Alarms, disk: Disk, model: Model) -> None:
+        self._neighbours, self._vicinity, self._alarms = neighbours, vicinity, alarms
+        self._disk, self._model = disk, model
+        self._histories: dict[int, History] = {}  # this and the next are by address
+        self._closed_m: dict[int, float] = {}  # the standing alarms: each link's range before it opened
+        self._company: set[int] = set()
+        with contextlib.suppress(DiskError, struct.error):
+            self._closed_m = dict(_GAP.iter_unpack(disk.slot(_SLOT)))
+            self._company = {each for (each,) in _ADDRESS.iter_unpack(disk.slot(_COMPANY_SLOT))}
+        for address in self._closed_m:
+            alarms.set(address, "opening", True)
+        self._saved = dict(self._closed_m)
+        self._told_m: dict[int, float] = {}  # the same, from the other ends since the last look
+        self._has_past = False  # the logs may hold readings that no look has seen
+        self._look_s = self._voting_s = self.due_s = 0.0
+
+    def take(self, readings: Iterable[Reading], now_s: float) -> None:
+        """All that the ledger gives, whether or not the stake has been moved since."""
+        for reading in sorted(readings, key=lambda each: each.t_s):
+            address = peer_of(reading, self._neighbours.address)
+            steps = history.steps if (history := self._histories.get(address)) else None
+            if not self._add(address, reading) or not self._neighbours.round:  # or it is from an earlier life
+                self._has_past, self._look_s = True, min(self._look_s, now_s + SOON_ROUNDS * self._model.round_s)
+            if history and history.steps is not steps:
+                self._voting_s = now_s + VOTING_ROUNDS * self._model.round_s
+            is_news = now_s < self._voting_s or address in self._closed_m
+            self.due_s = min(self.due_s, now_s if is_news else self._look_s)
+        while len(self._histories) > MOST_LINKS:
+            del self._histories[min(self._histories, key=lambda each: self._histories[each].newest_s)]
+
+    def gaps(self, most: int) -> bytes:
+        """The records that follow its word, for the other ends of the links that have opened."""
+        present = [address for address in self._closed_m if address in self._neighbours.peers]
+        return b"".join(gap(each & TAG, self._closed_m[each] / self._model.range_unit_m) for each in present[:most])
+
+    def hear(self, now_s: float, body: bytes) -> None:
+        """Takes a neighbour's word, and the records that follow it."""
+        if told := gap_in(body, self._vicinity.tag):
+            for address in self._neighbours.peers.keys() - self._closed_m.keys():
+                if address & TAG == told[0]:
+                    self._told_m[address], self.due_s = told[1] * self._model.range_unit_m, now_s
+
+    def look(self, now_s: float, own: complex | None, speed_m_per_s: float) -> None:
+        """Call it from `due_s` on."""
+        least, peers = max(LEAST_M_PER_S, ROUGH_SHARE * speed_m_per_s), self._neighbours.peers
+        found, self._told_m = self._told_m, {}
+        if now_s >= self._look_s:
+            if 2 * len(offsets := self._offsets(own)) > len(peers) and self._has_past:
+                found |= self._look_back(now_s, offsets, least)
+            found = self._widening(offsets, least) | found
+            self._look_s = now_s + (SOON_ROUNDS * self._model.round_s if self._has_past else LOOK_S)
+        found |= tears.torn(self._histories, self._neighbours, self._model, now_s)
+        before = set(self._closed_m)
+        if len(peers) >= STRANGERS and self._neighbours.round > ABSENT_ROUNDS and self._company.isdisjoint(peers):
+            self._closed_m, self._company = {}, set()
+        standing = {address: from_m for address, from_m in found.items() if address in peers} | self._closed_m
+        self._closed_m = {
+            each: from_m for each, from_m in standing.items() if not self._has_closed(each, from_m, least)
+        }
+        for address in sorted(before | standing.keys()):
+            self._alarms.set(address, "opening", address in self._closed_m)
+        self._save()
+        self.due_s = now_s if now_s < self._voting_s else self._look_s
+
+    def _add(self, address: int, reading: Reading) -> bool:
+        if not self._neighbours.plausible(reading.range_m):
+            return True
+        if history := self._histories.get(address):
+            return history.take(reading)
+        self._histories[address] = History(self._model, reading)
+        return True
+
+    def _offsets(self, own: complex | None) -> dict[int, complex]:
+        known = {address: self._vicinity.known.get(address & TAG) for address in self._neighbours.peers}
+        return {
+            address: offset
+            for address, each in known.items()
+            if own is not None and each and each.place and (offset := Vicinity.offset(each.place, own))
+        }
+
+    def _widening(self, offsets: dict[int, complex], least: float) -> dict[int, float]:
+        """The links across a crack that widens now, each with the shortest range that it has had."""
+        spans: tuple[list, list] = [], []
+        for address, history in self._histories.items():
+            for links, (rate, sigma) in zip(spans, history.rates(), strict=False):
+                if address in offsets:
+                    links.append((address, offsets[address], rate, math.hypot(sigma, least / 10)))
+        across: list[int] = []
+        for links in spans:
+            fast = sum(rate > max(least / 2, 3 * sigma) for _, _, rate, sigma in links)
+            if fast >= FEWEST_ACROSS and len(links) >= FEWEST_LINKS:
+                addresses, *columns = map(np.array, zip(*links, strict=True))
+                across += addresses[crack(columns[0], columns[1], columns[2], least)].tolist()
+        return {address: self._histories[address].least_m for address in across}
+
+    def _look_back(self, now_s: float, offsets: dict[int, complex], least: float) -> dict[int, float]:
+        """Builds the histories anew from the logs, and looks as often as a stake that had been running would have."""
+        own, found = self._neighbours.address, dict[int, float]()
+        try:
+            entries = [entry for address in self._histories for entry in self._disk.log(address, last_s=int(now_s))]
+        except DiskError:  # the ledger reports a failing disk
+            return found
+        past = sorted((each for each in entries if not each.is_copy(own)), key=lambda each: each.reading.t_s)
+        self._histories, self._has_past = {}, False
+        for _, batch in groupby(past, lambda each: each.reading.t_s // LOOK_S):
+            for entry in batch:
+                self._add(entry.peer, entry.reading)
+            found = self._widening(offsets, least) | found
+        return found
+
+    def _has_closed(self, address: int, from_m: float, least: float) -> bool:
+        if (history := self._histories.get(address)) is None or history.link.disputed:
+            return False
+        is_back = history.link.slant_m - from_m < max(CLOSED_M, CLOSED_SIGMAS * noise_m(self._model))
+        return is_back and all(rate - 2 * sigma < EASED * least for rate, sigma in history.rates())
+
+    def _save(self) -> None:
+        if self._closed_m != self._saved:
+            self._company = (
+                set(self._neighbours.peers).union(self._closed_m, self._company) if self._closed_m else set()
+            )
+            gaps = b"".join(_GAP.pack(*each) for each in self._closed_m.items())
+            company = b"".join(map(_ADDRESS.pack, sorted(self._company)))
+            with contextlib.suppress(DiskError):  # the ledger reports a failing disk
+                self._disk.commit(Changes(slots=[(_SLOT, gaps), (_COMPANY_SLOT, company)]))
+                self._saved = dict(self._closed_m)

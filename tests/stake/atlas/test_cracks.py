@@ -1,0 +1,88 @@
+"""Real stakes on ice that parts along x = 187, and what a handheld shows of that line."""
+
+import numpy as np
+import pyarrow.dataset
+import pytest
+import shapely
+
+from icestake.engines.sim import run_sim
+from icestake.record.handhelds import read_handhelds
+from tests.world.support import make
+
+HOUR_S, COLUMNS, ROWS = 3600, 8, 6
+WEST, EAST = {"box": [-99, -99, 187, 999]}, {"box": [187, -99, 999, 999]}
+LINE = shapely.LineString([(189, 0), (189, 220)])
+GPS = {(0, 0), (0, 5), (7, 0), (7, 5), (2, 3), (5, 2)}
+MIDDLE = {"ids": ["s19"]}
+
+
+class Glacier:
+    def __init__(self, folder, hours, faults, speed=0, **keys):
+        rng = np.random.default_rng(1)
+        stakes = [
+            {"x": 50 * i + 25 * (j % 2) + rng.uniform(-5, 5), "y": 43.3 * j + rng.uniform(-5, 5)}
+            | {"gps": int((i, j) in GPS), "vx_m_per_day": speed}
+            for j in range(ROWS)
+            for i in range(COLUMNS)
+        ]
+        team = [{"id": "team", "at_s": HOUR_S, "x": 90, "y": 110}]
+        scenario = make(folder, stakes, {}, duration_s=hours * HOUR_S, fault=faults, handheld=team, **keys)
+        run_sim(scenario, folder / "run", 1)
+        self._rows = read_handhelds([folder / "run"])["team"]
+        alarms = pyarrow.dataset.dataset(folder / "run" / "alarms").to_table().to_pylist()
+        self.raised = [each for each in alarms if each["kind"] == "opening" and each["raised"]]
+
+    def clear(self, first_h, last_h=np.inf):
+        rows = [row for row in self._rows if first_h <= row["t_s"] / HOUR_S <= last_h]
+        return [shapely.from_wkb(row["clear"]) for row in rows]
+
+    def assert_barred_from(self, hour):
+        """And not by closing all the ground."""
+        assert not any(clear.intersection(LINE).length for clear in self.clear(hour))
+        assert self.clear(hour)[-1].area > 10_000
+
+
+def move(by_m, hour=2, select=EAST, duration_s=0):
+    return {"kind": "move", "start_s": hour * HOUR_S, "duration_s": duration_s, "by_m": by_m, "select": select}
+
+
+def crash(hour, disk, select):
+    return {"kind": "crash", "start_s": hour * HOUR_S, "duration_s": 600, "disk": disk, "select": select}
+
+
+@pytest.mark.parametrize(
+    ("by_m", "off_s"), [([1.5, 0], 0), ([3, 0], 0), ([10, 0], 0), ([25, 0], 0), ([6, 10], 0), ([8, 0], 600)]
+)
+def test_a_sudden_gap_is_barred_within_the_hour_and_stays_barred(tmp_path, by_m, off_s):
+    glacier = Glacier(tmp_path, 6, [move(by_m, duration_s=off_s)])
+    assert glacier.clear(1, 2)[-1].intersection(LINE).length > 100
+    glacier.assert_barred_from(3)
+
+
+def test_a_gap_that_closes_is_clear_again(tmp_path):
+    glacier = Glacier(tmp_path, 9, [move([3, 0]), move([-3, 0], hour=4)])
+    assert not any(clear.intersection(LINE).length for clear in glacier.clear(3, 4))
+    assert glacier.clear(8)[-1].intersection(LINE).length > 100
+
+
+@pytest.mark.parametrize(
+    "restarts",
+    [[crash(72, "keep", {"all": True})], [crash(60, "empty", EAST), crash(72, "empty", WEST)]],
+    ids=["with their disks", "each side in turn without"],
+)
+def test_a_crevasse_that_has_stopped_opening_stays_barred_after_restarts(tmp_path, restarts):
+    surge = {"kind": "surge", "start_s": 6 * HOUR_S, "duration_s": 24 * HOUR_S, "factor": 3, "select": EAST}
+    Glacier(tmp_path, 96, [surge, *restarts], speed=1, round_s=600).assert_barred_from(48)
+
+
+@pytest.mark.parametrize(
+    "fault",
+    [
+        move([2, 0], select=MIDDLE),
+        move([5, 6], select=MIDDLE),
+        move([-20, 0], select=MIDDLE, duration_s=300),
+        {"kind": "range_error", "start_s": 2 * HOUR_S, "duration_s": HOUR_S, "extra_m": 4, "select": MIDDLE},
+    ],
+)
+def test_one_stake_that_is_moved_or_misreads_is_no_crevasse(tmp_path, fault):
+    assert not Glacier(tmp_path, 5, [fault]).raised
