@@ -78,15 +78,15 @@ def test_only_the_two_newest_editions_of_this_survey_are_sound():
     assert not EDITIONS.is_sound(sealed(8, 5)) and not EDITIONS.is_sound(sealed(7, 5)[:-1])
 
 
-def test_a_few_more_clear_cells_in_a_far_tile_are_kept_but_not_passed_on():
+def test_a_far_tile_is_passed_on_if_it_gains_any_clear_ground():
     name, most = 9, [0xFFFF] * 12 + [0] * (tiles.LEAVES - 12)
-    for more, is_news in ([0xFFFF], False), ([0xFFFF] * 3, True):
+    for more, is_news in ([0], False), ([0xF], True), ([0xFFFF] * 3, True):
         sheet = Sheet(HERE)
         sheet.marks[tiles.NEARNESS] = tiles.FAR
         sheet.hear(said({name: most}))
         sheet.forgive()
         sheet.hear(said({name: most[:12] + more + most[12 + len(more) :]}))
-        assert sheet.tiles[name, 12] == 0xFFFF and bool(sheet.compose(tiles.FAR, 600, 600, 17, 238)) == is_news
+        assert sheet.tiles[name, 12] == more[0] and bool(sheet.compose(tiles.FAR, 600, 600, 17, 238)) == is_news
 
 
 def test_a_shrunk_tile_is_sent_again_only_by_a_radio_that_holds_more_of_it():

@@ -21,7 +21,7 @@ SOME, BARS = 1, 2  # HELD
 BEYOND, FAR, NEAR, HOME = range(4)  # NEARNESS ...
 FAR_CELLS, _NEAR_CELLS, _HOME_CELLS = 88.0, 20.0, 2.0  # ... by the distance to the tile's edge
 COPIES = 3  # a tile's news is owed until it has been heard or sent this often, as in Trickle (RFC 6206)
-SLIGHT_QUADS = 4  # a tile that gains no more clear ground is no news, except at home
+SLIGHT_QUADS = 4  # a tile that has lost no more clear ground since the last edition is not asked for again
 _SHRUNK, _HAZARD_QUADS = 0.8, 64
 LONGEST_BYTES = 66
 
@@ -127,14 +127,6 @@ def _count_copy(marks: np.ndarray, name: int) -> None:
         marks[URGENT, name] = 0
 
 
-@inner
-def _ones(bits: int) -> int:
-    count = 0
-    for place in range(16):
-        count += bits >> place & 1
-    return count
-
-
 @kernel
 def weight(tiles: np.ndarray, name: int) -> int:
     """The quads that are clear throughout, and more for a hazard."""
@@ -172,17 +164,10 @@ def hear(tiles: np.ndarray, marks: np.ndarray, data: np.ndarray) -> None:
             _from_quads(tile)
         if at > end or marks[NEARNESS, name] == BEYOND:
             continue
-        gained = missed = 0  # clear cells
-        for leaf in range(CLEAR_LEAVES):
-            if tile[leaf] != tiles[name, leaf]:
-                gained += _ones(tile[leaf] & ~tiles[name, leaf])
-                missed += _ones(tiles[name, leaf] & ~tile[leaf])
-                tiles[name, leaf] |= tile[leaf]
-        slight = 4 * SLIGHT_QUADS if marks[HELD, name] and marks[NEARNESS, name] < HOME else 0
-        news, lacks = SOME * (gained > slight), missed > slight or (marks[HELD, name] >= BARS and leaves < LEAVES)
-        for leaf in range(CLEAR_LEAVES, leaves):
+        news, lacks = 0, marks[HELD, name] >= BARS and leaves < LEAVES
+        for leaf in range(leaves):
             if tile[leaf] & ~tiles[name, leaf]:
-                news |= BARS
+                news |= SOME if leaf < CLEAR_LEAVES else BARS
             lacks |= tiles[name, leaf] & ~tile[leaf] != 0
             tiles[name, leaf] |= tile[leaf]
         if news:
