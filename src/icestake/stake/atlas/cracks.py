@@ -91,7 +91,8 @@ class CrackWatch:
                 found |= self._look_back(now_s, offsets, least)
             found = self._widening(offsets, least) | found
             self._look_s = now_s + (SOON_ROUNDS * self._model.round_s if self._has_past else LOOK_S)
-        found |= tears.torn(self._histories, self._neighbours, self._model, now_s)
+        torn = tears.torn(self._histories, self._neighbours, self._model, now_s)
+        found |= {address: from_m for address, from_m in torn.items() if not self._is_back(address, from_m)}
         before = set(self._closed_m)
         if len(peers) >= STRANGERS and self._neighbours.round > ABSENT_ROUNDS and self._company.isdisjoint(peers):
             self._closed_m, self._company = {}, set()
@@ -150,11 +151,15 @@ class CrackWatch:
             found = self._widening(offsets, least) | found
         return found
 
-    def _has_closed(self, address: int, from_m: float, least: float) -> bool:
-        if (history := self._histories.get(address)) is None or history.link.disputed:
+    def _is_back(self, address: int, from_m: float) -> bool:
+        if (history := self._histories.get(address)) is None:
             return False
-        is_back = history.link.slant_m - from_m < max(CLOSED_M, CLOSED_SIGMAS * noise_m(self._model))
-        return is_back and all(rate - 2 * sigma < EASED * least for rate, sigma in history.rates())
+        return history.link.slant_m - from_m < max(CLOSED_M, CLOSED_SIGMAS * noise_m(self._model))
+
+    def _has_closed(self, address: int, from_m: float, least: float) -> bool:
+        if not self._is_back(address, from_m) or (history := self._histories[address]).link.disputed:
+            return False
+        return all(rate - 2 * sigma < EASED * least for rate, sigma in history.rates())
 
     def _save(self) -> None:
         if self._closed_m != self._saved:

@@ -92,7 +92,7 @@ class History:
     @property
     def link(self) -> LinkRange:
         if self._link is None:
-            self._link = link_range(self._readings[-KEPT_READINGS:], self._model)
+            self._link = link_range(self._since_step(self._readings), self._model)
         return self._link
 
     def take(self, reading: Reading) -> bool:
@@ -108,10 +108,15 @@ class History:
         self._link, self.first_s = None, min(self.first_s, reading.t_s)
         ranged = [each for each in readings if not each.key]  # one from outside lacks the link's own bias
         for place in range(max(ranged.index(reading) - 1, 1), len(ranged)) if not reading.key else ():
-            step = step_between(ranged[max(place - KEPT_READINGS, 0) : place], ranged[place:], self._model)
+            step = step_between(self._since_step(ranged[:place]), ranged[place:], self._model)
             if step and not (self.steps and _repeats(step, self.steps[-1])):
                 self.steps = [*self.steps[1 - MOST_STEPS :], step]
         return True
+
+    def _since_step(self, readings: list[Reading]) -> list[Reading]:
+        """The newest of them. The filter would take part of a small step for a rate."""
+        by_s, newest = self.steps[-1].by_s if self.steps else -math.inf, readings[-KEPT_READINGS:]
+        return [each for each in newest if each.last_s >= by_s] or newest
 
     def rates(self) -> list[tuple[float, float]]:
         """The latest rate and the trend's, with their errors, as far as there are any."""
