@@ -109,9 +109,9 @@ def test_an_id_is_never_given_to_another_crevasse():
 
     def track(t_s):
         day = t_s / DAY_S
-        return xy + np.outer(1.5 * (14 < day < 16) * (xy[:, 0] > 247) + 2 * (day > 17) * (xy[:, 0] > 517), (1, 0))
+        return xy + np.outer(1.5 * (14.6 < day < 15.4) * (xy[:, 0] > 247) + 2 * (day > 17) * (xy[:, 0] > 517), (1, 0))
 
     inventory = staged.season(track, 24, rng)
     places = {}
-    for crevasse in (*inventory(15.5), *inventory(24)):
+    for crevasse in (*inventory(15.3), *inventory(24)):
         assert places.setdefault(crevasse.id, crevasse.line).distance(crevasse.line) < 100

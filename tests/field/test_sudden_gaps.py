@@ -93,3 +93,17 @@ def test_a_radio_that_often_glitches_shows_no_gap():
     xy = staged.grid(40, 40, rng)
     ranging = tame(staged.readings(lambda _: xy, np.arange(6) * HOUR_S, rng, wild=0.05), DataSheet())
     assert find_gaps(ranging, 0, 6 * HOUR_S, xy, staged.RANGE_M) == []
+
+
+@pytest.mark.parametrize("width_m", [2.5, 3.5, 4.5])
+@pytest.mark.parametrize("opens", [1, 3], ids=["one reading before", "two"])
+def test_the_few_readings_before_a_step_are_not_taken_for_wild_ones(width_m, opens):
+    split = Split(lambda hour: (width_m * (hour > opens), 0), np.arange(0.5, 30, 2), 6)
+    for hour in (7, 28):
+        (crevasse,) = split.crevasses(hour)
+        assert crevasse.hazard.covers(GAP) and crevasse.opening_m.low <= width_m <= crevasse.opening_m.high
+
+
+def test_a_step_late_in_a_season_is_listed_from_the_first_readings_after_it():
+    (crevasse,) = Split(lambda hour: (1.4 * (hour > 260), 0), np.arange(0.5, 261, 2), 7).crevasses(261)
+    assert crevasse.hazard.covers(GAP) and crevasse.opening_m.low <= 1.4 <= crevasse.opening_m.high

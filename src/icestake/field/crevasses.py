@@ -13,7 +13,7 @@ from scipy.spatial import cKDTree
 from icestake.field.cracks import Window, find_cracks
 from icestake.field.gape import Banks, banks_of, links_on, relocate, settle
 from icestake.field.opening import OUT_OF_DATE_S, Interval, Jump
-from icestake.field.rates import Rates, Slopes
+from icestake.field.rates import SUDDEN_DAYS, Rates, Slopes
 from icestake.record.estimates import Estimates
 from icestake.stake.ports import DAY_S
 
@@ -22,7 +22,7 @@ FALSE_PER_KM2_MONTH = 0.3  # an upper bound from seasons on the Aletsch Glacier'
 _NOISE_LINES = 0.05  # that ranging noise alone should send to the test against rough flow, whatever the survey's size
 _NOISE_SIGMAS, _ROUGH_SIGMAS = 4.0, 8.0  # that test; the roughness of real ice has long tails
 _REDRAWN = 1.5  # times that test: what a line must pass once the best of thousands has replaced it
-_SUSTAINED_DAYS, _SUDDEN_M = 2.0, 0.5  # ice moves in jerks, so a briefer opening must be this wide
+_SUDDEN_M = 0.5  # ice moves in jerks, so an opening of under `SUDDEN_DAYS` must be this wide
 _TRIES_PER_WINDOW = 1000  # in effect independent; set from surveys without a crevasse
 _MODEL_ERROR_M_PER_DAY = 0.002
 _FOLLOW = 0.65  # share of the full test that a piece must pass to prolong a crevasse
@@ -75,7 +75,7 @@ def places_of(stakes: Estimates, range_m: float) -> np.ndarray:
 
 def find_crevasses(rates: Rates, xy: np.ndarray, range_m: float, around: np.ndarray | None = None) -> list[Sighting]:
     """Fastest first. `around` narrows the search to the surroundings of these links."""
-    spans = [*rates.latest, rates.net, rates.young]
+    spans = [*rates.latest, rates.net, rates.sudden]
     a, b = xy[rates.a], xy[rates.b]
     length_m = np.hypot(*(b - a).T)
     known = (
@@ -117,7 +117,7 @@ def slowest_shown(rates: Rates, xy: np.ndarray, t_s: float) -> float | None:
     """How slow a crevasse of 300 m these readings could show, in m/day. None if they are too few to tell."""
     slopes = rates.latest[-1]
     placed = np.isfinite(xy[rates.a, 0] + xy[rates.b, 0])
-    telling = placed & np.isfinite(slopes.m_per_day) & (slopes.days >= _SUSTAINED_DAYS)
+    telling = placed & np.isfinite(slopes.m_per_day) & (slopes.days >= SUDDEN_DAYS)
     telling &= rates.to_s >= t_s - OUT_OF_DATE_S
     if telling.sum() < max(6, len(rates.a) / 4):
         return None
@@ -160,8 +160,8 @@ def _sighted(
         if redrawn.strength > _REDRAWN * max(best.strength, 1) and _has_two_banks(redrawn, rates):
             best = redrawn._replace(hazard=hazard.union(best.hazard) if best.strength >= 1 else hazard)
     rate, days = best.m_per_day, np.nanmedian(slopes.days[candidate.links])
-    width_m = days * (rate.value if slopes is rates.young else rate.low)  # a fitted slope overstates a step
-    fleeting = days < _SUSTAINED_DAYS and width_m < _SUDDEN_M
+    width_m = days * (rate.value if slopes is rates.sudden else rate.low)  # a fitted slope overstates a step
+    fleeting = days < SUDDEN_DAYS and width_m < _SUDDEN_M
     return None if best.strength < 1 or rate.value < MIN_RATE_M_PER_DAY or fleeting else best
 
 

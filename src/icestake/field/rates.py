@@ -16,11 +16,11 @@ from icestake.field.link_fit import (
     fit_links,
     mark_sound,
 )
-from icestake.field.steps import Steps, find_steps
+from icestake.field.steps import WIDE_M, Steps, find_steps
 from icestake.record.estimates import Estimates
 from icestake.stake.ports import DAY_S, DataSheet
 
-YOUNG_DAYS = 2.0
+SUDDEN_DAYS = 2.0
 _WILD_SIGMAS = 5.0
 _TURNING_SLACK = 1.3  # for the error of the published velocities
 _NOISE_SAMPLE = 500_000
@@ -49,7 +49,7 @@ class Rates(NamedTuple):
     latest: list[Slopes]  # over the newest days only: what crevasses are sought in
     net: Slopes  # over `NET_DAYS`, across any change of pace or pause: it shows an opening that has stopped
     changed: np.ndarray  # whether the pace changed in those days, or the readings paused
-    young: Slopes  # from the first reading to the newest, while those are under `YOUNG_DAYS` apart
+    sudden: Slopes  # from the first reading of the newest `SUDDEN_DAYS` to the last
 
 
 class Ranging(NamedTuple):
@@ -67,7 +67,9 @@ def tame(links: Histories, sheet: DataSheet) -> Ranging:
     slack_m = _WILD_SIGMAS * max(sigma_m, sheet.ranging.sigma_m)
     sound = np.zeros(len(links.t_s), bool)
     mark_sound(links.offsets, links.t_s, links.range_m, slack_m, speed_m_per_s, sound)
-    steps = find_steps(links, speed_m_per_s, _LONGEST * sheet.radio.range_m)
+    longest_m = _LONGEST * sheet.radio.range_m
+    sound[find_steps(links, slack_m, speed_m_per_s, longest_m).in_company(links).readings] = True
+    steps = find_steps(links, max(WIDE_M, slack_m), speed_m_per_s, longest_m)
     return Ranging(links.without(~sound), sigma_m, speed_m_per_s * DAY_S, steps)
 
 
@@ -97,15 +99,24 @@ def link_rates(
         latest.append(Slopes(recent, recent_sigma, np.minimum(days, RECENT_DAYS)))
     across = Slopes(net, net_sigma, np.minimum(all_days, NET_DAYS))
     changed = (days < across.days) | (net_days > NET_DAYS)
+    sudden = _end_to_end(ranging, counts)
+    sudden.m_per_day[stale] = np.nan
     means = readings, from_s, to_s, rate, rate - half, rate + half
-    return Rates(links.a, links.b, *means, latest, across, changed, _end_to_end(ranging, counts, all_days < YOUNG_DAYS))
+    return Rates(links.a, links.b, *means, latest, across, changed, sudden)
 
 
-def _end_to_end(ranging: Ranging, counts: np.ndarray, wanted: np.ndarray) -> Slopes:
-    """A fitted slope hardly shows an opening that came just after a link's first reading."""
+def _end_to_end(ranging: Ranging, counts: np.ndarray) -> Slopes:
+    """A fitted slope hardly shows an opening that came just after a link's first reading, or just before its newest."""
     links, slopes = ranging.links, Slopes(*np.full((3, len(counts)), np.nan))
-    first = links.offsets[:-1][wanted]
-    last = first + counts[wanted] - 1
+    read = np.flatnonzero(counts > 1)
+    first, last = links.offsets[read], links.offsets[read] + counts[read] - 1
+    since_s, beyond = links.t_s[last] - SUDDEN_DAYS * DAY_S, last
+    while (first < beyond).any():  # a binary search in every link at once
+        middle = (first + beyond) // 2
+        is_early = links.t_s[middle] <= since_s
+        first, beyond = np.where(is_early, middle + 1, first), np.where(is_early, beyond, middle)
+    spanned = links.t_s[first] < links.t_s[last]
+    wanted, first, last = read[spanned], first[spanned], last[spanned]
     slopes.days[wanted] = days = (links.t_s[last] - links.t_s[first]) / DAY_S
     slopes.m_per_day[wanted] = (links.range_m[last] - links.range_m[first]) / days
     slopes.sigma[wanted] = ranging.sigma_m * np.sqrt(1 / links.results[first] + 1 / links.results[last]) / days

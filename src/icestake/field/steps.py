@@ -19,6 +19,7 @@ class Steps(NamedTuple):
     before_m: np.ndarray
     after_m: np.ndarray
     is_sure: np.ndarray  # a second reading on each side agrees
+    readings: np.ndarray  # (steps, 4): the rows of those on both sides
 
     @property
     def weight(self) -> int:
@@ -28,18 +29,28 @@ class Steps(NamedTuple):
     def take(self, rows: np.ndarray) -> "Steps":
         return Steps(*(column[rows] for column in self))
 
+    def in_company(self, links: Histories) -> "Steps":
+        """Those with an end at which another link stepped at the same time, as glitches seldom do."""
+        stake, step = np.append(links.a[self.link], links.b[self.link]), np.tile(np.arange(len(self.link)), 2)
+        order = np.lexsort((self.from_s[step], stake))
+        stake, step = stake[order], step[order]
+        pairs = (stake[1:] == stake[:-1]) & (self.from_s[step[1:]] < self.to_s[step[:-1]])
+        return self.take(np.union1d(step[1:][pairs], step[:-1][pairs]))
 
-def find_steps(links: Histories, speed_m_per_s: float, longest_m: float) -> Steps:
+
+def find_steps(links: Histories, least_m: float, speed_m_per_s: float, longest_m: float) -> Steps:
     """`links` still hold their wild readings: a link's only reading before a step looks like one."""
     rows = np.flatnonzero((links.range_m > 0) & (links.range_m < longest_m))
     t_s, range_m = links.t_s[rows], links.range_m[rows]
-    leaps = np.abs(np.diff(range_m)) > WIDE_M + speed_m_per_s * np.diff(t_s)
+    leaps = np.abs(np.diff(range_m)) > least_m + speed_m_per_s * np.diff(t_s)
     at = np.flatnonzero(leaps)
-    owners = links.link_of(rows[np.clip(at[:, None] + np.arange(-1, 3), 0, len(rows) - 1)])
-    has_before, has_after = (
-        (owners[:, 0] == owners[:, 1]) & (at > 0),
-        (owners[:, 3] == owners[:, 2]) & (at < len(rows) - 2),
-    )
+    around = rows[np.clip(at[:, None] + np.arange(-1, 3), 0, len(rows) - 1)]
+    owners = links.link_of(around)
+    has_before = (owners[:, 0] == owners[:, 1]) & (at > 0)
+    has_after = (owners[:, 3] == owners[:, 2]) & (at < len(rows) - 2)
     is_spike = (has_before & leaps[at - 1]) | (has_after & leaps[(at + 1) % max(len(leaps), 1)])
     ends = t_s[at], t_s[at + 1], links.known_s[rows[at + 1]], range_m[at], range_m[at + 1]
-    return Steps(owners[:, 1], *ends, has_before & has_after).take((owners[:, 1] == owners[:, 2]) & ~is_spike)
+    steps = Steps(
+        owners[:, 1], *ends, has_before & has_after, np.where(owners == owners[:, 1:2], around, around[:, 1:2])
+    )
+    return steps.take((owners[:, 1] == owners[:, 2]) & ~is_spike)

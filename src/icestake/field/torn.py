@@ -17,7 +17,7 @@ from icestake.stake.radio.link import RANGE_AGAIN_S
 
 # Lengths, in radio ranges:
 _IN_EARSHOT = 0.9  # a longer link may have drifted out of range
-_BESIDE_A_BREAK = 4.0
+_BESIDE_A_BREAK, _PARTED = 4.0, 2.0
 _ALONG, _HALF_WIDTH = 1.0, 0.4
 _FEWEST_TORN, _FEWEST_FRESH = 4, 3
 _OVERDUE_HOPS, _BREAK_HOPS = 5, 3
@@ -28,7 +28,8 @@ def torn_ground(ranging: Ranging, t_s: float, xy: np.ndarray, range_m: float) ->
     links = ranging.links
     newest_s, ends = links.newest_s(t_s), np.stack([xy[links.a], xy[links.b]], axis=1)
     middles = ends.mean(axis=1)
-    is_near = np.isfinite(newest_s) & (np.hypot(*(ends[:, 0] - ends[:, 1]).T) <= _IN_EARSHOT * range_m)
+    length_m = np.where(np.isfinite(newest_s), np.hypot(*(ends[:, 0] - ends[:, 1]).T), np.inf)
+    is_near = length_m <= _PARTED * range_m
     if not is_near.any():
         return shapely.Polygon()
     broke_s, sound_s = np.full(len(links), -np.inf), newest_s.copy()
@@ -39,7 +40,7 @@ def torn_ground(ranging: Ranging, t_s: float, xy: np.ndarray, range_m: float) ->
             broke_s[rows], sound_s[steps.link] = np.maximum(broke_s[rows], steps.to_s.min()), -np.inf
     gap_s, busy_s = max(links.last_gap_s(t_s), RANGE_AGAIN_S), _ranged_on_s(links, sound_s, len(xy))
     busy_s = np.minimum(busy_s[links.a], busy_s[links.b])
-    overdue = np.flatnonzero(is_near & (newest_s < busy_s - gap_s / 2))
+    overdue = np.flatnonzero((length_m <= _IN_EARSHOT * range_m) & (newest_s < busy_s - gap_s / 2))
     unread = np.flatnonzero(is_near & (newest_s < broke_s))
     if not len(overdue) + len(unread):
         return shapely.Polygon()
