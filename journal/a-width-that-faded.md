@@ -18,7 +18,7 @@ Shrinking the window until the nearest readings agreed was tried first. A line t
 stopped too early: 0.35 m (0.20 to 0.50) for 0.7 m.
 
 That run also showed that a step of 0.7 m at 1.5 h was not listed until 53 h: a slope dilutes it, and the slope's lower bound had to pass 0.5 m.
-While a link's readings span under two days, the change from its first to its newest is now searched too, and its best value must be 0.5 m.
+The change from end to end of a link's newest two days is now searched too, and its best value must be 0.5 m.
 
 | 96 stakes, sim | true width | before | now |
 | --- | --- | --- | --- |
@@ -27,4 +27,4 @@ While a link's readings span under two days, the change from its first to its ne
 
 **Test.** `test_a_crevasse_from_the_first_hours_keeps_its_width`.
 
-**Cost.** One more scan of each window in a link's first two days.
+**Cost.** One more scan of each window.

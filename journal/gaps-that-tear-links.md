@@ -16,7 +16,7 @@ The fit of widths is linear, which does not hold when a link turns by 30 degrees
 - `breaks.py` groups those of one place and time. A group that mostly lengthens, with two banks, is a crevasse. A stake that keeps none of its links
   was moved, or reads long, and is left out. The width is solved from the lengths for every direction of motion, so it holds whether or not the
   stakes have found their new places. Later readings add to it.
-- `torn.py` makes ground uncertain round links that no chain of three newer links stands in for: near a break at once, and elsewhere when four or
+- `torn.py` makes ground uncertain round links that no short chain of newer links stands in for: near a break at once, and elsewhere when four or
   more in a row are overdue while their stakes range on. A partition looks the same, so nothing is listed for that alone.
 
 | gap at 2 h; 96 stakes, sim | result |
@@ -26,7 +26,8 @@ The fit of widths is linear, which does not hold when a link turns by 30 degrees
 | 55 m | uncertain by 3 h |
 | 100 m | uncertain by 5 h; before that, no reading says anything |
 
-Calling a link overdue only after a whole usual gap took until 10 h for the last row.
+Calling a link overdue only after a whole usual gap took until 10 h for the last row. Chains of three links closed up to 7% of a calm crowd's ground for an hour;
+with five, none was closed in 20 hours of six kinds of survey.
 
 **Tests.** `tests/field/test_sudden_gaps.py`.
 

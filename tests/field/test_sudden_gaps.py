@@ -107,3 +107,15 @@ def test_the_few_readings_before_a_step_are_not_taken_for_wild_ones(width_m, ope
 def test_a_step_late_in_a_season_is_listed_from_the_first_readings_after_it():
     (crevasse,) = Split(lambda hour: (1.4 * (hour > 260), 0), np.arange(0.5, 261, 2), 7).crevasses(261)
     assert crevasse.hazard.covers(GAP) and crevasse.opening_m.low <= 1.4 <= crevasse.opening_m.high
+
+
+def test_neighbouring_radios_that_begin_to_read_long_are_no_gap():
+    """One link of each is first read afterwards, so it has no step."""
+    rng = np.random.default_rng(8)
+    xy = staged.grid(12, 9, rng, 0.2)
+    links = staged.readings(lambda _: xy, np.arange(8) * HOUR_S, rng, heard=1, wild=0)
+    owner, late = links.link_of(np.arange(len(links.t_s))), links.t_s > 3.5 * HOUR_S
+    faulty = np.isin([links.a, links.b], (40, 58, 60))
+    links.range_m[:] += 8 * late * faulty.sum(axis=0)[owner]
+    links = links.without(~late & np.isin(owner, [(links.a == stake).argmax() for stake in (40, 58, 60)]))
+    assert find_gaps(tame(links, DataSheet()), 0, 8 * HOUR_S, xy, staged.RANGE_M) == []

@@ -18,6 +18,7 @@ from icestake.field.steps import Steps
 _TOGETHER = 2.0  # in radio ranges: steps this near each other, at one time, have one cause
 _MOSTLY = 0.75  # of a gap's steps lengthen their links; a slide shortens as many
 _OWN_STEPS = 4
+_ONE_SIDED = 0.4  # the least length of the mean direction of a bank stake's steps, from three on
 _LISTED_WEIGHT = 4
 _PLACE_ERROR_M, _STEP_ERROR_M = 3.0, 0.5
 _DIRECTIONS = np.exp(1j * np.pi * np.arange(180) / 180)
@@ -37,19 +38,22 @@ def breaks(ranging: Ranging, t_s: float, xy: np.ndarray, range_m: float) -> Iter
     count, group = connected_components(coo_array((at_once[at_once], (i[at_once], j[at_once])), (len(middles),) * 2))
     newest_s = links.newest_s(t_s)
     for label in range(count):
-        own = _between_banks(steps.take(group == label), links, newest_s, len(xy))
+        own = _between_banks(steps.take(group == label), links, newest_s, xy)
         grew = own.after_m > own.before_m
         if grew.any() and grew.mean() >= _MOSTLY:
             yield own.take(grew)
 
 
-def _between_banks(steps: Steps, links: Histories, newest_s: np.ndarray, stakes: int) -> Steps:
-    """A stake on a bank keeps its other links. One that was moved, or whose radio began to read long, keeps none."""
+def _between_banks(steps: Steps, links: Histories, newest_s: np.ndarray, xy: np.ndarray) -> Steps:
+    """A stake on a bank steps to one side, and keeps its other links. Not so if it was moved, or began to read long."""
     kept = newest_s >= steps.to_s.min()
     kept[steps.link] = False
     a, b = links.a[steps.link], links.b[steps.link]
-    is_alone = np.bincount(np.append(a, b), minlength=stakes) >= _OWN_STEPS
-    is_alone[links.a[kept]] = is_alone[links.b[kept]] = False
+    ends, turn = np.append(a, b), np.exp(1j * np.angle((xy[b] - xy[a]) @ (1, 1j)))
+    stepped, others = (np.bincount(own, minlength=len(xy)) for own in (ends, np.append(links.a[kept], links.b[kept])))
+    pull = np.zeros(len(xy), complex)
+    np.add.at(pull, ends, np.append(turn, -turn))
+    is_alone = (stepped >= _OWN_STEPS * np.maximum(others, 1)) | (np.abs(pull) < _ONE_SIDED * stepped * (stepped > 2))
     return steps.take(~is_alone[a] & ~is_alone[b])
 
 
