@@ -6,7 +6,10 @@ Entry: T10
 
 **Cause.** A stake got its readings from the mirror only at a wake, and the crew did not look whether any were owed.
 
-**Fix.** The crew has each stake take all that it is owed first, and counts one that cannot as failed, which exits 75. A host sends out no crew until 2 s after its start
-and after the last piece of its logs came back. It cannot know how much others hold for it; one that is out of reach already makes `collect` exit 75.
+**Fix.** The crew has each stake take all that it is owed first, and counts one that cannot as failed, which exits 75.
+A host that rejoins asks each machine that may keep its logs whether it has given them all back. It sends no crew until they have said so, or until nothing has come
+for 5 s; then it collects what there is, and counts its stakes as failed.
 
-**Test:** `tests/engines/host/test_crew.py`.
+**A first attempt** waited 2 s, whoever had been heard. A second tester paused the other hosts for 3 s, and `collect` exited 0 with none of the six again.
+
+**Tests:** `tests/engines/host/test_crew.py`, and `test_a_collection_from_a_replaced_host_...` in `tests/engines/test_processes_hosts.py`.

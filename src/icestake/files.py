@@ -11,6 +11,7 @@ from typing import BinaryIO
 from icestake.errors import UserError
 
 FINISHED_FILE = "finished"  # in a run's folder, once its host has saved everything
+STARTING_FILE = ".starting"  # there from its host's launch, long before `run.json`
 _SPARE_BYTES = 128 << 10
 
 
@@ -57,6 +58,22 @@ def write_whole(path: Path, content: bytes, mode: int = 0o666) -> None:
     """Writes a file that is either absent or complete, even after a power cut."""
     with replacing(path, mode) as file:
         file.write(content)
+
+
+@contextmanager
+def marked(folder: Path, name: str) -> Iterator[None]:
+    """Keeps an empty file in a folder, if it can. A folder that was made for it alone goes with it."""
+    is_new = not os.path.lexists(folder)
+    with suppress(OSError):
+        folder.mkdir(parents=True, exist_ok=True)
+        (folder / name).touch()
+    try:
+        yield
+    finally:
+        with suppress(OSError):
+            (folder / name).unlink()
+            if is_new:
+                folder.rmdir()
 
 
 def write_at(fd: int, data: bytes, at: int) -> None:

@@ -19,7 +19,7 @@ from icestake.record.reader import Record
 from icestake.storage.sqlite import disk_path, read_disk
 from icestake.world.builtin import Layout, survey
 from icestake.world.scenario import load_scenario
-from tests.engines.host.support import Launched, acks, answer, estimates, eventually, held, line, total
+from tests.engines.host.support import Launched, acks, answer, estimates, eventually, held, line, total, unless_stalled
 from tests.world.support import drive, every_fault, fault, field, write
 
 ROUND_S = 60
@@ -181,10 +181,19 @@ def test_ask_is_answered_by_the_stakes_own_process_with_a_row_of_the_record(live
     ],
 )
 def test_clients_are_told_the_cause(live, arguments, cause):
-    result = cli(arguments[0], live.run, *arguments[1:], "--timeout", 2)
+    result = unless_stalled(lambda: cli(arguments[0], live.run, *arguments[1:], "--timeout", 2))
     assert result.exit_code == (75 if arguments[-1] in ("paused", "crashed") else 2)
     assert cause in result.output
     assert not {"paused", "crashed"} & {ack["reading"] for ack in acks(live.run)}
+
+
+def test_a_client_of_a_stalled_host_is_told_so_and_then_the_cause(live):
+    os.kill(live.launched.process.pid, signal.SIGSTOP)
+    try:
+        assert "the host does not answer" in cli("ask", live.run, "s8", "--timeout", 2).output
+    finally:
+        os.kill(live.launched.process.pid, signal.SIGCONT)
+    assert "stake 's8' is not running" in unless_stalled(lambda: cli("ask", live.run, "s8", "--timeout", 2)).output
 
 
 def test_submitted_readings_are_on_both_disks_and_in_the_record_once(live):

@@ -6,16 +6,36 @@ import shutil
 import signal
 import socket
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import ExitStack
 from itertools import pairwise
 
 import pytest
+from click.testing import CliRunner
 
+from icestake.cli import main
+from icestake.engines import processes
 from icestake.engines.host import client, packets
+from icestake.engines.host.addresses import read_hosts
 from icestake.engines.host.pace import STALE_ROUNDS
+from icestake.engines.host.share import Share
 from icestake.errors import UserError
 from icestake.record.reader import Record
+from icestake.storage.collected import read_collected
 from icestake.storage.holdings import read_holdings
-from tests.engines.host.support import LOOPBACK, acks, answer, estimates, eventually, fleet, held, line, total
+from icestake.world.scenario import load_scenario
+from tests.engines.host.support import (
+    LOOPBACK,
+    Fleet,
+    acks,
+    answer,
+    estimates,
+    eventually,
+    fleet,
+    held,
+    line,
+    total,
+    unless_stalled,
+)
 from tests.world.support import fault, write
 
 ROUND_S = 60
@@ -48,8 +68,8 @@ def test_a_killed_host_rejoins_and_loses_nothing(three):
     killed_s = three.now_s()
     answer(three.runs[0], "s3", after_s=killed_s + 3 * ROUND_S)
     client.submit(three.runs[0], "s0", "s1", 39.5, "meanwhile", 120)
-    with pytest.raises(UserError, match=r"host 1 .* does not answer"):
-        client.ask(three.runs[0], "s5", 3)
+    asked = unless_stalled(lambda: CliRunner().invoke(main, ["ask", str(three.runs[0]), "s5", "--timeout", "3"]))
+    assert asked.exit_code == 2 and re.search("host 1 .* does not answer", asked.output)
     restarted_s = three.now_s()
     three.start(1)
     eventually(lambda: answer(three.runs[0], "s4", after_s=restarted_s)["y"] == 4)
@@ -248,3 +268,45 @@ def test_a_finished_run_has_whole_files_counts_strangers_and_keeps_a_lost_machin
     assert not list((hosts.runs[0] / "journal").iterdir())
     assert Record(hosts.runs[:2]).last_t_s > 97 * ROUND_S
     assert_durable(hosts.runs[:2], acks(*hosts.runs))
+
+
+@pytest.mark.xfail(strict=True, reason="packets are signed with the run's settings alone, and those are no secret")
+def test_a_program_that_knows_only_the_command_line_cannot_speak_for_a_dead_host(tmp_path):
+    scenario = write(tmp_path / "scenario", line(12), duration_s=FOREVER_S)
+    with ExitStack() as stack:
+        hosts = Fleet(stack, tmp_path, scenario, 2, SPEEDUP)
+        hosts.start(0)
+        answer(hosts.runs[0], "s0")
+        addresses = read_hosts(tmp_path / "hosts.txt")
+        share = Share(loaded := load_scenario(scenario), tmp_path, SPEEDUP, hosts.start_at, addresses)
+        key = processes._key(share, loaded.key)
+        stranger = stack.enter_context(socket.socket(socket.AF_INET, socket.SOCK_DGRAM))
+        stranger.bind(addresses[1])
+        stranger.sendto(packets.seal(key, 0, packets.Packet(packets.Kind.BEAT, 1, 1, 0, b"")), addresses[0])
+        answer(hosts.runs[0], "s0", after_s=hosts.now_s() + 2 * ROUND_S)
+        hosts.stop()
+    assert total(hosts.runs[0], "packets_received") == 0
+
+
+def test_a_collection_from_a_replaced_host_waits_for_mirrors_that_answer_late(three):
+    client.submit(three.runs[0], "s0", "s1", 40.0, "tape", 120)
+    three.hosts[0].kill()
+    for folder in (three.runs[0], three.data[0]):
+        shutil.rmtree(folder)
+    for index in (1, 2):
+        os.killpg(three.hosts[index].process.pid, signal.SIGSTOP)
+    three.start(0)
+    answer(three.runs[0], "s0")
+    with ThreadPoolExecutor() as pool:
+        collecting = pool.submit(client.collect, three.runs[0])
+        answer(three.runs[0], "s0", after_s=three.now_s() + 12 * ROUND_S)
+        for index in (1, 2):
+            os.killpg(three.hosts[index].process.pid, signal.SIGCONT)
+        done = collecting.result()
+
+    def is_collected():
+        return "tape" in read_collected(three.runs)["reading"].to_pylist()
+
+    assert done["failed"] or done["unreached"] or is_collected()
+    eventually(lambda: not any(map(client.collect(three.runs[0]).get, ("failed", "unreached"))))
+    assert is_collected()

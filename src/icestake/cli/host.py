@@ -3,6 +3,8 @@ from pathlib import Path
 
 import click
 
+from icestake.files import STARTING_FILE, marked
+
 
 @click.command()
 @click.argument("scenario")
@@ -32,10 +34,11 @@ def command(
     """
     launched_at = time.time()
 
-    from icestake.engines.host.addresses import read_hosts
-    from icestake.engines.processes import run_host
-    from icestake.world.scenario import load_scenario
+    with marked(out, STARTING_FILE):  # or a client would be told that this is no run, and give up its reading
+        from icestake.engines.host.addresses import read_hosts
+        from icestake.engines.processes import run_host
+        from icestake.world.scenario import load_scenario
 
-    addresses = read_hosts(hosts)
-    run_host(load_scenario(scenario, seed), out, addresses, index, start_at, speedup, data, launched_at)
+        addresses = read_hosts(hosts)
+        run_host(load_scenario(scenario, seed), out, addresses, index, start_at, speedup, data, launched_at)
     click.echo(f"Host {index} has finished. Give {out} to `icestake check` with the other hosts' folders.")

@@ -87,6 +87,12 @@ def answer(run, stake, after_s=-1.0):
     return eventually(attempt)
 
 
+def unless_stalled(call):
+    """The first result of a client's call that does not blame a host which the machine has left without a core."""
+    stalls = ("the host does not answer; it may be paused or overloaded", "is too busy to answer")
+    return eventually(lambda: [each for each in [call()] if not any(stall in each.output for stall in stalls)])[0]
+
+
 def estimates(*runs):
     """Each stake's rows, in order."""
     rows = defaultdict(list)

@@ -1,7 +1,9 @@
 """One host's acknowledgements across its lives, beside a buddy that takes every copy."""
 
+import shutil
 import tracemalloc
 from contextlib import closing, contextmanager
+from dataclasses import replace
 from types import SimpleNamespace
 
 import pytest
@@ -92,3 +94,16 @@ def test_what_a_killed_host_had_logged_is_recorded_once(share):
         acks.add([earlier[0]._replace(t_s=9e4)])
         confirm()
     assert sorted(Record(share.out).table("acks")["t_s"].to_pylist()) == [ack.t_s for ack in earlier]
+
+
+@pytest.mark.xfail(strict=True, reason="a replacement cannot know which rows the lost folder has, and records them all")
+def test_a_replacement_repeats_no_row_of_the_folder_that_it_replaced(share, tmp_path):
+    with life(share, 1) as (acks, confirm):
+        acks.add(history(5))
+        confirm()
+    new = replace(share, out=tmp_path / "new")
+    (new.out / "acks").mkdir(parents=True)
+    shutil.copytree(share.out / "mirror", new.out / "mirror")  # as its buddy gives it back
+    with life(new, 2) as (_, confirm):
+        confirm()
+    assert len(Record([share.out, new.out]).table("acks")) == 5

@@ -5,9 +5,11 @@ from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 
 import pytest
+from click.testing import CliRunner
 
+from icestake.cli import main
 from icestake.engines.host import client
-from icestake.errors import UserError
+from icestake.errors import LaterError, UserError
 
 
 def test_a_run_may_be_named_by_text(tmp_path):
@@ -36,3 +38,29 @@ def test_a_submission_is_refused_only_if_the_host_cannot_come_back(tmp_path, abo
     with pytest.raises(UserError) as refusal:
         client.submit(tmp_path, "a", "b", 4, "k")
     assert refusal.value.exit_code == code
+
+
+def test_an_empty_replacement_that_is_still_loading_refuses_no_reading(tmp_path, monkeypatch):
+    def load(*_):
+        with pytest.raises(LaterError):
+            client.submit(tmp_path / "run", "a", "b", 4.0, "k")
+        raise UserError("no such scenario")
+
+    monkeypatch.setattr("icestake.world.scenario.load_scenario", load)
+    (tmp_path / "hosts.txt").write_text("localhost")
+    options = [
+        "--out",
+        tmp_path / "run",
+        "--hosts",
+        tmp_path / "hosts.txt",
+        "--index",
+        0,
+        "--start-at",
+        1,
+        "--speedup",
+        1,
+    ]
+    assert (
+        "no such scenario" in CliRunner().invoke(main, ["host", "s", *map(str, options)], catch_exceptions=False).output
+    )
+    assert not (tmp_path / "run").exists()

@@ -12,6 +12,7 @@ from pathlib import Path
 import pyarrow as pa
 import pyarrow.compute as pc
 
+from icestake.engines.host.homecoming import Homecoming
 from icestake.engines.host.meanings import Meaning, Meanings, meaning
 from icestake.engines.host.mirror import Mirror, Name
 from icestake.engines.host.network import Network
@@ -29,7 +30,6 @@ from icestake.storage.holdings import MIRRORED, dump_disks
 RELEASED_FILE = "released.json"  # how much of the mirror's logs this folder's record holds, at least
 _NOBODY = 0  # the stake of a log's entry that is no acknowledgement
 _SAVE_EVERY_S = 1.0
-_RETURNING_S = 2.0  # other machines offer a host its logs within this time of its start, and of their last piece
 _RECENT_ROUNDS = 60  # a restart may acknowledge again what its last life did in this time, or in three saves
 
 
@@ -51,7 +51,7 @@ class Acknowledgements:
         self._ids = share.scenario.stakes.ids
         self._record = Recorder(share.out, f"host{share.index}", 1)
         self._is_dirty = False
-        self._restored_s = time.monotonic()
+        self._homecoming: Homecoming | None = None
         self._submitted: dict[Reading, bool] = {}  # in this life, and whether each is released
         self.on_submitted: Callable[[Reading, Meaning], None] = lambda *_: None  # when either end first acknowledges it
         self._meanings = Meanings()
@@ -64,6 +64,10 @@ class Acknowledgements:
         self._mirror = network and Mirror(
             network, disks / LOGS, share.neighbours, self._release, self._restore, dict(self._saved)
         )
+        if network and self._mirror:
+            self._homecoming = Homecoming(
+                network, self._mirror.keepers() if share.is_rejoining else (), self._mirror.owes
+            )
 
     @property
     def held_back(self) -> int:
@@ -72,7 +76,12 @@ class Acknowledgements:
     @property
     def is_catching_up(self) -> bool:
         """Whether the readings of an earlier life may still be on their way back."""
-        return self._mirror is not None and time.monotonic() - self._restored_s < _RETURNING_S
+        return self._homecoming is not None and self._homecoming.is_worth_waiting_for
+
+    @property
+    def is_whole(self) -> bool:
+        """Whether they are known to be back."""
+        return not (self._homecoming and self._homecoming.awaited)
 
     def add(self, acks: Sequence[Ack]) -> None:
         acks = [ack for ack in acks if not ack.reading.key or self._is_news(ack)]
@@ -107,6 +116,8 @@ class Acknowledgements:
     def work(self) -> None:
         if self._mirror:
             self._mirror.work()
+        if self._homecoming:
+            self._homecoming.work()
         self._commit()
         if time.monotonic() - self._saved_s >= _SAVE_EVERY_S:
             self._save_released()
@@ -199,7 +210,8 @@ class Acknowledgements:
 
     def _restore(self, acks: Sequence[Ack]) -> None:
         share, owed, rows = self._share, defaultdict(list), defaultdict(list)
-        self._restored_s = time.monotonic()
+        if self._homecoming:
+            self._homecoming.moved()
         for ack in acks:
             if ack.reading.key:
                 self._meanings.learn(ack.t_s, ack.reading.key, self._meaning(ack.reading))

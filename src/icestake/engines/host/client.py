@@ -15,7 +15,7 @@ from pathlib import Path
 from typing import Any
 
 from icestake.errors import CollectFirstError, LaterError, UserError
-from icestake.files import FINISHED_FILE
+from icestake.files import FINISHED_FILE, STARTING_FILE
 
 CONTROL_FILE = "control.json"
 VERSION = 1
@@ -122,6 +122,8 @@ def _read_control(run: Path) -> Message | None:
 
 def _may_return(run: Path) -> bool:
     """Whether the folder's host was killed, or is one that rejoins and has not finished."""
+    if (run / STARTING_FILE).exists() and not (run / FINISHED_FILE).exists():
+        return True
     with suppress(OSError, ValueError, TypeError):
         if "hosts" in json.loads((run / "run.json").read_bytes()) and not (run / FINISHED_FILE).exists():
             return True

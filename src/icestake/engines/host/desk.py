@@ -78,9 +78,10 @@ class Desk:
         self._tickets: dict[int, tuple[Request, Reply]] = {}
         self._unmirrored: dict[int, Reading] = {}  # by ticket
         acks.on_submitted = self._acknowledged
-        is_rejoining = share.launched_at > (share.start_at or math.inf)
-        self._keys = Keys(network, disks, is_rejoining and not has_disks(disks))
-        self.dispatch = Dispatch(share, network, send, lambda: not (self.closed_because or acks.is_catching_up))
+        self._keys = Keys(network, disks, share.is_rejoining and not has_disks(disks))
+        self.dispatch = Dispatch(
+            share, network, send, lambda: not (self.closed_because or acks.is_catching_up), lambda: acks.is_whole
+        )
         self.visitors = Visitors(share, send)
         self._token, name = secrets.token_hex(16), f"icestake-{secrets.token_hex(8)}"
         self._socket = socket.socket(socket.AF_UNIX, socket.SOCK_DGRAM | socket.SOCK_NONBLOCK)

@@ -3,6 +3,7 @@
 The client's repeated requests drive the retries. A host that restarts meanwhile forgets the call, and starts it anew.
 """
 
+import logging
 import struct
 import time
 from collections import Counter
@@ -13,6 +14,8 @@ from icestake.engines.host.client import Message
 from icestake.engines.host.network import Network
 from icestake.engines.host.packets import Kind
 from icestake.engines.host.share import Share
+
+log = logging.getLogger(__name__)
 
 COUNTS = ("stakes", "readings", "absent", "failed")
 _CALL = struct.Struct("<Q")
@@ -28,6 +31,7 @@ class _Call:
 
     emulators: int | None = None  # that have yet to report; None until they are sent out
     counts: Counter[str] = field(default_factory=Counter)
+    is_short: bool = False  # the stakes may have lacked readings, so none of them counts as collected from
     report: Callable[[], None] = lambda: None
     heard_s: dict[int, float] = field(default_factory=dict)  # of the other hosts that have not finished
     others: Counter[str] = field(default_factory=Counter)
@@ -35,8 +39,15 @@ class _Call:
 
 class Dispatch:
     def __init__(
-        self, share: Share, network: Network | None, send: Callable[..., None], is_open: Callable[[], bool]
+        self,
+        share: Share,
+        network: Network | None,
+        send: Callable[..., None],
+        is_open: Callable[[], bool],
+        is_whole: Callable[[], bool],
     ) -> None:
+        """`is_whole` says whether the stakes are known to have back all that a lost disk may have taken."""
+        self._is_whole = is_whole
         self._share, self._network, self._send, self._is_open = share, network, send, is_open
         self._calls: dict[int, _Call] = {}
         if network:
@@ -57,6 +68,8 @@ class Dispatch:
             call.emulators -= 1
             call.counts.update(counts)
             if not call.emulators:
+                if call.is_short:
+                    call.counts["failed"] += call.counts.pop("stakes", 0)
                 call.report()
 
     def _call(self, number: int) -> _Call:
@@ -69,6 +82,9 @@ class Dispatch:
         call.report = report
         if call.emulators is None and self._is_open():
             call.emulators = self._share.emulators
+            call.is_short = not self._is_whole()
+            if call.is_short:
+                log.warning("a collection may miss readings: not every host that keeps this one's has answered")
             for emulator in range(call.emulators):
                 self._send(emulator, "collect", number)
         report()

@@ -143,6 +143,13 @@ class Mirror:
             elif self._is_owed_back(held):
                 self._offer(held.host, name)
 
+    def keepers(self) -> set[int]:
+        """The hosts that may hold this one's logs, as its buddies or in its stead."""
+        return {*self._candidates, *candidates(self._network.hosts, self._network.index, ())}
+
+    def owes(self, host: int) -> bool:
+        return any(held.host == host and self._is_owed_back(held) for held in self._logs.values())
+
     def lost_hosts(self) -> set[int]:
         """Those for which this machine keeps readings, and which it no longer hears or has not given them all back."""
         kept = [held for held in self._logs.values() if held.host != self._network.index and held.size]

@@ -34,6 +34,8 @@ _FOR_CLIENTS = (
     Kind.COLLECTED,
     Kind.RECALL,
     Kind.WINNERS,
+    Kind.OWING,
+    Kind.REPAID,
 )
 
 

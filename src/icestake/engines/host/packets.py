@@ -29,6 +29,8 @@ class Kind(IntEnum):
     COLLECTED = 9
     RECALL = 10
     WINNERS = 11
+    OWING = 12
+    REPAID = 13
 
 
 class Packet(NamedTuple):

@@ -48,6 +48,10 @@ class Share:
         """0 if the run goes as fast as it can."""
         return self.scenario.round_s / self.speedup if self.speedup else 0.0
 
+    @property
+    def is_rejoining(self) -> bool:
+        return self.start_at is not None and self.launched_at > self.start_at
+
     def age_s(self, t_s: float) -> float:
         """How long ago this time of the survey was due by the wall clock. 0 if that does not rule."""
         return time.time() - self.start_at - t_s / self.speedup if self.start_at and self.speedup else 0.0

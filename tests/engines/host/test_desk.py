@@ -1,0 +1,21 @@
+from contextlib import closing
+from types import SimpleNamespace
+
+import pytest
+
+from icestake.engines.host.channel import Loop
+from icestake.engines.host.desk import Desk, Request
+from icestake.engines.host.share import Share
+from icestake.errors import CollectFirstError
+from tests.engines.host.support import line
+from tests.world.support import make
+
+
+@pytest.mark.parametrize(("key", "verdict"), [("acknowledged", "waiting"), ("new", "refused")])
+def test_a_full_stake_refuses_no_reading_that_was_acknowledged(tmp_path, key, verdict):
+    acks, replies = SimpleNamespace(meaning_of={"acknowledged": ("s0", "s1", 40.0)}.get), []
+    share = Share(make(tmp_path, line(2)), tmp_path)
+    with closing(Loop()) as loop, closing(Desk(share, loop, None, acks, tmp_path, print)) as desk:
+        ticket = desk._ticket("client", Request(1, 0, 40.0, key), replies.append)
+        desk.submitted(ticket, 0.0, None, False, CollectFirstError("it is full"))
+    assert [next(iter(reply)) for reply in replies] == [verdict]
