@@ -25,6 +25,9 @@ and the newest row of any one writer was taken for the present of all.
 part's footer would miss the last part of a writer that writes only `acks/`. Treating every skipped round as a resumed pause for
 `widening` would be wrong: a host that skips one round keeps the stakes' inboxes, so they do have evidence.
 
+A tester then found that a sim worker with no planted stake held the present at round 0. Workers now note their progress, rows or not. And a record from
+0.7.0 with no `acks/` at all passed as whole; readings that are on two disks and mostly not in `acks/` are now printed as unchecked.
+
 **Limits.** A record from 0.7.0 has no lists. Its missing estimates show as a breach, and missing traffic only if a stake has none.
 Reports give counts and no times, so which rounds were skipped is not checked.
 

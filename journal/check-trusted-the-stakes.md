@@ -15,7 +15,7 @@ Entry: T3
 | stakes that drifted off or onto an unchanged map | positions are taken in every round |
 | a recovery to a baseline from the cold start, kilometres wide | printed as unchecked |
 
-A moved stake's neighbours are now found with the map's scale, as the emulator finds them.
+The first version of the first row forgot frames in flight, and a tester made it fail a sound run with delays of 100 s. A moved stake's neighbours are now found with the map's scale, as the emulator finds them.
 
 **What cannot be done.** Which readings an estimate uses is inside the stake. A rule that a usable stake must have some
 acknowledged reading would catch only a stake that acknowledges nothing at all. `check` now always prints this clause as one that

@@ -16,6 +16,7 @@ lagging neighbours say the same (`stake/clock/slew.py`).
 | add 60 s to a real stake's `jitter_s` | the tolerance would grow from 76 to 191 s, and the ledger's timers with it |
 | never slew further than the tolerance from the stake's own clock | real clocks drift further than that in a season |
 | count every neighbour that says so, lagging or not | tried. With clocks that drift by 3,000 ppm the faster half all said so, blocked each other, and ended in an election |
+| say so only beyond the deadband | tried. A tester's radios held frames for a random 0 to 38 s; stakes just inside it stopped echoing, and the time lost 3 minutes a day. A lag of 0.4 of the deadband is now said |
 
 **Cost.** Nothing while clocks agree and radios do not queue. With a queue, a short frame every four rounds.
 

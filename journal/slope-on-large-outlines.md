@@ -12,6 +12,8 @@ Ice in no tile is of unknown slope. A file that covers the stakes and not the wh
 **A second fault.** Even at 10 m, a central difference sees as little as three quarters of a 20 m slope, so 30 degrees could read as 23.
 Slope is now taken between four neighbouring cells, and any 20 m slope has such a square on it.
 
+A tester found that a handheld then barred level ice beyond its own host's stakes. Its map now adds tiles for all the ground that it hears of.
+
 **Cost.** Steep steps of 10 m are barred too. A plan from 0.7.0 keeps its coarse `elevation.tif`, so plan again.
 
 **Test:** `test_a_slope_of_20_m_is_judged_on_any_outline` in `tests/field/plan/test_terrain.py`.

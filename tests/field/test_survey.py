@@ -6,7 +6,9 @@ import numpy as np
 import pytest
 import shapely
 
+from icestake.field.handheld_map import vouched_xy
 from icestake.field.survey import Survey
+from icestake.stake.atlas.grid import Chart
 from icestake.stake.ports import DAY_S
 from tests.field.plan.test_terrain import CRS, save
 from tests.record.planted import X0, Y0, Planted, disc, place
@@ -66,3 +68,13 @@ def test_an_old_break_in_a_log_hides_no_vanished_stake(tmp_path):
     runs = planted.write(lambda number, i, each: each._replace(age_s=60.0 * max(number - 170, 0) * (i == 5)))
     moment = Survey(runs).at()
     assert moment.stakes.take(moment.vanished).ids == ["s5"]
+
+
+def test_slope_is_known_on_the_ground_that_a_handheld_hears_of(tmp_path):
+    save(tmp_path / "ice.gpkg", shapely.box(X0 - 200, Y0 - 200, X0 + 4000, Y0 + 300))
+    rows = [f"{X0 + x},{Y0 + y},2000" for x in range(-300, 4200, 100) for y in range(-300, 500, 100)]
+    (tmp_path / "z.csv").write_text("\n".join(["x,y,z", *rows]))
+    runs = Planted(tmp_path, settings={"crs": CRS, "ground": {"outline": "ice.gpkg", "elevation": "z.csv"}}).write()
+    chart = Chart(complex(X0 + 3000, Y0), 20.0, np.ones((2, 2)), *np.zeros((2, 2, 2), bool))
+    steep = [Survey(runs, also_xy=xy).terrain.steep(25.0) for xy in (None, vouched_xy(chart))]
+    assert shapely.contains_xy(steep, X0 + 3020, Y0 + 20).tolist() == [True, False]

@@ -82,5 +82,11 @@ def test_a_sim_in_progress_is_judged_as_far_as_all_its_workers_have_written(tmp_
             for i in stakes:
                 writer.estimate(60.0 * number + 30, f"s{i}", disc(i))
         writer.flush()
+    RecordWriter(run, "idle").reach(900.0)
     report = check_runs(run, central=False)
     assert (report.run.rounds, report.holds) == (11, True)
+
+
+def test_a_record_with_readings_and_no_acknowledgements_is_not_whole(tmp_path):
+    planted = Planted(tmp_path).reading(1, 2, 90, [1, 2], wait_s=None)
+    assert planted.check().text().endswith("Partly unchecked: durable.")

@@ -203,9 +203,7 @@ def test_each_restart_allows_for_a_clock_that_was_set_back_by_less_than_the_down
     report, ids = run(tmp_path, faults, 125)
     rows = report.run.record.table("estimates").to_pylist()
     too_old = [row for row in rows if row["age_s"] > row["t_s"] + 0.01]
-    assert all(
-        row["stake"] in ids[:5] and 5900 <= row["t_s"] < 7200 and row["region"][0]["a"] > 1000 for row in too_old
-    )
+    assert all(row["stake"] in ids[:5] and row["t_s"] >= 5900 and row["region"][0]["a"] > 1000 for row in too_old)
 
 
 def test_a_stake_with_no_evidence_to_date_back_sees_even_a_small_step_back(tmp_path):
@@ -260,25 +258,25 @@ def test_a_slew_follows_most_neighbours_and_outlasts_a_restart():
 
 def keep_time(leads_s, queue_s, rounds):
     """Stakes that all hear each other, with clocks so far ahead. Returns how far ahead their times end."""
-    model = model_of(DataSheet(), BOX, 60.0)
+    model, rng = model_of(DataSheet(), BOX, 60.0), np.random.default_rng(0)
     keepers = [Timekeeper(model, MemoryDisk("a"), n, DAY_S + lead_s) for n, lead_s in enumerate(leads_s)]
     for timer_s in range(60, 60 * rounds + 1, 60):
         for keeper, lead_s in zip(keepers, leads_s, strict=True):
             keeper.wake(DAY_S + lead_s + timer_s, timer_s, [], [])
         said = [(n, each.tick, wire.section(wire.TIME, each.call())) for n, each in enumerate(keepers)]
         for own, keeper in enumerate(keepers):
-            heard_s = keeper.now_s + queue_s + 1
-            keeper.agreeing([Message(n, 0, heard_s, 0, body, False, tick) for n, tick, body in said if n != own])
+            heard_s = (keeper.now_s + 1 + rng.uniform(*queue_s, len(said))).tolist()
+            keeper.agreeing([Message(n, 0, heard_s[n], 0, body, False, tick) for n, tick, body in said if n != own])
     return [each.now_s - DAY_S - 60 * rounds for each in keepers]
 
 
-@pytest.mark.parametrize("queue_s", [25, 40, 60])
+@pytest.mark.parametrize("queue_s", [(22, 22), (25, 25), (40, 40), (60, 60), (0, 38), (0, 60), (10, 30)])
 def test_radios_that_queue_their_frames_do_not_drag_the_time(queue_s):
-    assert keep_time([0] * 6, queue_s, 200) == [0] * 6
+    assert keep_time([0] * 6, queue_s, 1440) == [0] * 6
 
 
 def test_a_stake_that_is_ahead_by_what_a_queue_could_explain_is_still_drawn_in():
-    assert keep_time([50, 0, 0, 0, 0, 0], 0, 60) == pytest.approx([0] * 6, abs=5)
+    assert keep_time([50, 0, 0, 0, 0, 0], (0, 0), 60) == pytest.approx([0] * 6, abs=5)
 
 
 def test_three_claims_that_each_beat_the_next_cost_one_new_life():

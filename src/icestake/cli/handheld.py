@@ -33,7 +33,7 @@ def command(run: Path, at: str, out: Path, rounds: int, timeout: float | None) -
     """
     from icestake.engines.host.visitors import unpacked
     from icestake.field.coordinates import parse_point
-    from icestake.field.handheld_map import from_chart
+    from icestake.field.handheld_map import from_chart, vouched_xy
     from icestake.field.survey import Survey
     from icestake.world.run_folder import load_run_scenario
 
@@ -42,7 +42,8 @@ def command(run: Path, at: str, out: Path, rounds: int, timeout: float | None) -
     scenario = load_run_scenario(run)
     place = parse_point(at, "--at", scenario.crs, scenario.box)
     heard = client.handheld(run, *place, rounds, timeout)
-    saved = from_chart(unpacked(heard["chart"]), heard["t_s"], place, Survey([run]))
+    chart = unpacked(heard["chart"])
+    saved = from_chart(chart, heard["t_s"], place, Survey([run], also_xy=vouched_xy(chart)))
     saved.save(out)
     describe_saved(saved, ground := saved.ground())
     click.echo(f"Wrote {out}.")

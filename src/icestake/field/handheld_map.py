@@ -86,6 +86,12 @@ class HandheldMap(_Part):
             scratch.write_text(self.model_dump_json(indent=1) + "\n", encoding="utf-8")
 
 
+def vouched_xy(chart: Chart) -> np.ndarray:
+    """The middles of the cells that stakes vouch for. They may be other hosts' stakes."""
+    row, column = np.nonzero(chart.until_s)
+    return (np.column_stack([column, row]) + 0.5) * chart.cell_m + (chart.corner.real, chart.corner.imag)
+
+
 def from_chart(chart: Chart, t_s: float, at: tuple[float, float], survey: Survey) -> HandheldMap:
     """Rock and steep ice are no news, so they come from the survey's own files, as a team would carry them."""
     hazards: Sequence[Hazard] = [

@@ -37,7 +37,11 @@ _STEP_M, _LEAST_TIMES = 500.0, 12
 class Survey:
     """The folders of one run. Of its scenario, only what a team would know is kept."""
 
-    def __init__(self, runs: Sequence[Path], max_slope_deg: float | None = None) -> None:
+    def __init__(
+        self, runs: Sequence[Path], max_slope_deg: float | None = None, also_xy: np.ndarray | None = None
+    ) -> None:
+        """The ground is known near the folders' own stakes, and near `also_xy`."""
+        self._also_xy = np.empty((0, 2)) if also_xy is None else also_xy
         run = open_run(runs)
         scenario = run.scenario
         self.runs = list(runs)
@@ -102,7 +106,7 @@ class Survey:
     def terrain(self) -> Terrain:
         names = self._ground.outline, self._ground.elevation
         outline, elevation = (self.runs[0] / SCENARIO_FOLDER / name if name else None for name in names)
-        return read_terrain(outline, elevation, self.crs, lambda: self._trodden)
+        return read_terrain(outline, elevation, self.crs, lambda: np.vstack([self._trodden, self._also_xy]))
 
     @cached_property
     def fixed_hazards(self) -> list[Hazard]:

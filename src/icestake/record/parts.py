@@ -1,6 +1,7 @@
 """RUN/parts/: each writer's list of the parts that it has written, by which a missing one is known.
 
-A line is a table, a part and the time of its last row. The line `closed` ends the list. Lists are not synced, and a
+A line is a table, a part and the time of its last row. One with no part says only how far the writer has come, and
+the line `closed` ends the list. Lists are not synced, and a
 line follows its part, so a list may be short but never names what was not written.
 """
 
@@ -46,7 +47,7 @@ def refuse_missing_parts(runs: Sequence[Path]) -> None:
     """A copy of a running folder may lack its writers' newest parts, but none before those that it has."""
     for listed in _lists(runs):
         is_due: dict[str, bool] = {}
-        for table, part, _ in reversed(listed.parts):
+        for table, part, _ in (each for each in reversed(listed.parts) if each[1]):
             if any(part_path(run, table, part).exists() for run in runs):
                 is_due[table] = True
             elif is_due.get(table, listed.is_closed):

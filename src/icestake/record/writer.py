@@ -119,6 +119,11 @@ class RecordWriter:
         self._write_part(self._part, self._rows, self._journal)
         self._start_part()
 
+    def reach(self, t_s: float) -> None:
+        """Flushes, and tells readers that no earlier row is to come, though this writer may have had none."""
+        self.flush()
+        self._list.add("estimates", "", t_s)
+
     def close(self) -> None:
         self.flush()
         self._list.close()

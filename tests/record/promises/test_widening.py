@@ -134,3 +134,11 @@ def test_a_restarted_stake_that_can_hear_nobody_cannot_claim_evidence(tmp_path, 
 def test_a_restart_that_nobody_declared_binds_too(tmp_path):
     report = Planted(tmp_path, stakes=8, health={"first_s": 240}).check(only([3, 4], range(8), lambda *_: None))
     assert breaches(report)[0] == ("widening", "containment", 5, "s0")
+
+
+def test_a_frame_that_was_in_flight_when_a_restarted_stake_was_cut_off_is_evidence(tmp_path):
+    faults = [fault("partition", 5, 9, [5]), fault("crash", 5, 1, [5])]
+    run = Planted(tmp_path, stakes=8, rounds=14, faults=faults, settings={"radio": {"delay_s": 100, "jitter_s": 100}})
+    assert not [
+        each for each in breaches(run.check(only(range(8, 15), [5], lambda i, _: disc(i)))) if each[0] == "widening"
+    ]

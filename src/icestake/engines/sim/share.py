@@ -29,6 +29,7 @@ from icestake.world.transmissions import Transmissions
 
 MakeStake = Callable[[StakeConfig, MemoryDisk, float], StakeLike]
 _T = TypeVar("_T")
+_FLUSH_STAKE_ROUNDS, _MOST_FLUSH_ROUNDS = 20_000, 500  # a reader of a running sim waits for every worker
 _GATHER_STEPS = 8 * SLOTS
 
 
@@ -117,6 +118,7 @@ class Share:
         for event in reversed(lifecycle.events(scenario, rows)):
             self._devices[event.row].events.append(event)
         self._record = RecordWriter(job.out, self._name)
+        self._flush_rounds = min(_FLUSH_STAKE_ROUNDS // (len(rows) + 1) + 1, _MOST_FLUSH_ROUNDS)
         self._alarms = AlarmLog(self._record, job.ids)
         for fault, selected in enumerate(scenario.faults):
             for row in np.intersect1d(selected.stakes, rows).tolist():
@@ -131,6 +133,8 @@ class Share:
         emulator, ids = self._emulator, self._job.scenario.stakes.ids
         if step % _GATHER_STEPS == SLOTS:
             self._pages.gather()
+        if step and step % (SLOTS * self._flush_rounds) == 0:
+            self._record.reach(step_start_s(step, self._job.scenario.round_s))
         self._collect(step)
         heard = Transmissions.join([self._sent, Transmissions.from_bytes(mail)])
         emulator.hear(heard)

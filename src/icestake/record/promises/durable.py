@@ -64,6 +64,9 @@ def check_durable(run: Run, attendance: Attendance) -> Verdict:
     collected = read_collected(run.record.runs)
     acked, on_disks, in_collected = _numbered([table, holdings.table, collected])
     _check_once(run, holdings.table, on_disks, verdict)
+    at_both_ends = np.flatnonzero(np.bincount(on_disks) > 1)
+    if 2 * (unlisted := len(np.setdiff1d(at_both_ends, acked))) > len(at_both_ends):
+        verdict.unchecked.append(f"{unlisted:,} readings are on two disks and not in acks/, which may lack parts")
     copies = _copies(run, acks, acked, holdings.table, on_disks)
     handed_over = _copies(run, acks, acked, collected, in_collected)
     is_collected = np.zeros(len(table), bool)

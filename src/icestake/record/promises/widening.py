@@ -20,7 +20,6 @@ GROWTH_SHARE = 0.1
 PARTITION_AFTER_ROUNDS = 30
 PARTITION_STEP_ROUNDS = 10
 AGE_TOLERANCE_S = 0.01
-HEARING_ROUNDS = np.arange(-2, 2)  # those, from a wake's own, in which a live link may have brought it a frame
 GAP_ROUNDS = 1.5  # a longer wait between estimates shows where a declared crash or pause really was
 
 
@@ -114,7 +113,8 @@ class Widening:
         for _, fault, selected, declared in run.incidents:
             if fault.acts_as == "gps_outage" and not declared:
                 may &= ~(np.isin(stakes, selected) & (fault.start_s <= before_s) & (t_s < fault.end_s))
-        for offset in HEARING_ROUNDS:
+        radio = run.scenario.hardware.radio
+        for offset in range(-1 - run.rounds_begun(radio.delay_s + radio.jitter_s + 1), 2):  # a frame may be in flight
             if not may.all():
                 rounds = np.maximum(t_s[~may] // run.round_s + offset, 0).astype(np.int64)
                 may[~may] = self._reach.has_any(stakes[~may], rounds)

@@ -12,6 +12,7 @@ from icestake.stake.radio import wire
 SAMPLE_ROUNDS, SLEW_ROUNDS = 4, 16
 QUEUE_S = 60.0  # the longest that a radio may hold a frame
 ECHO_SHARE, ECHO_ROUNDS = 0.25, 64  # of the lagging neighbours, that must have said the same within this time
+SAID_SHARE = 0.4  # of the deadband: a lag this long is said, so that those who see a longer one hear it echoed
 LAGGING = b"\0"  # as the body of a time section
 
 
@@ -43,11 +44,11 @@ class Slew:
         lead_s = (leads_s[len(leads_s) // 2] + leads_s[~(len(leads_s) // 2)]) / 2
         lagging, self.leads = {sender for sender, each_s in self.leads.items() if each_s < -self._deadband_s}, {}
         self._echoes = {sender: at for sender, at in self._echoes.items() if wake - at <= ECHO_ROUNDS}
-        if -QUEUE_S - self._deadband_s <= lead_s < -self._deadband_s:
+        if -QUEUE_S - self._deadband_s <= lead_s < -SAID_SHARE * self._deadband_s:
             if self._says_at is None:
                 self._says_at, self._due = wake, wake + 2 * SAMPLE_ROUNDS
                 return 0.0
-            if len(lagging.intersection(self._echoes)) >= ECHO_SHARE * len(lagging):
+            if lead_s >= -self._deadband_s or len(lagging.intersection(self._echoes)) >= ECHO_SHARE * len(lagging):
                 return 0.0
         self._says_at = None
         return lead_s if abs(lead_s) > self._deadband_s else 0.0
