@@ -189,7 +189,7 @@ def test_rows_that_a_grid_of_points_leaves_out_are_a_gap(tmp_path, rows_m):
     ]
     (path := tmp_path / "z.csv").write_text("\n".join(["x,y,z", *(f"{EAST + x},{NORTH + y},2000" for x, y in points)]))
     barred = steep(save(tmp_path / "ice.gpkg", SMALL), path)
-    assert shapely.contains_xy(barred, EAST + 315, NORTH + 315) and barred.area < 2 * void.area
+    assert shapely.contains_xy(barred, EAST + 315, NORTH + 315) and barred.area < 3 * void.area
 
 
 def test_a_tile_of_undeclared_zeros_is_no_level_ice(tmp_path):

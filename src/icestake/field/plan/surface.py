@@ -64,7 +64,8 @@ def _beside_no_row(points: np.ndarray, xy: np.ndarray) -> np.ndarray:
     low_m, usual_m = np.quantile(tree.query(points, [5])[0], [0.1, 0.6], method="lower")
     nearest_m = tree.query(xy)[0]
     # The second limit serves a grid whose rows are much further apart than its columns.
-    return (usual_m < 1.02 * low_m) & (nearest_m > max(0.75 * usual_m, 1.4 * np.quantile(nearest_m, 0.8)))
+    is_deep = (usual_m < 1.02 * low_m) & (nearest_m > max(0.75 * usual_m, 1.4 * np.quantile(nearest_m, 0.8)))
+    return _nearest_m(xy[is_deep], xy) <= usual_m / 2  # with the rim of the missing cells
 
 
 def _nearest_m(points: np.ndarray, xy: np.ndarray) -> np.ndarray:
