@@ -6,7 +6,7 @@ from dataclasses import replace
 import pytest
 
 from icestake.stake.ports import TerrainSheet, address
-from icestake.stake.radio.neighbours import MUTUAL
+from icestake.stake.radio.neighbours import MAX_PEERS, MUTUAL
 from icestake.stake.schedule.ration import LEAST_LINKS
 from tests.stake.net import SHEET, Net, grid
 
@@ -43,8 +43,9 @@ def test_one_side_of_a_crowd_refills_the_other_within_50_rounds(sheet, wiped):
     assert all(readings and readings <= held(net, name) for name, readings in owed.items())
 
 
-def test_a_listener_with_few_links_is_not_taken_to_hear_only_those():
+def test_a_listener_with_few_links_is_not_taken_to_hear_only_those(monkeypatch):
     """Its peer would take their one-way link for a mutual one, and its missing links for long distances."""
+    monkeypatch.setattr("icestake.stake.radio.neighbours.CROWD_PEERS", MAX_PEERS)  # as if others had the spare places
     net = Net(PLACES | {"outside": 130 + 24j}, gps=BACKBONE[:3], sheet=SCARCE).run(60)
     neighbours = net.stakes["outside"].neighbours
     deaf = [name for name in LISTENERS if address(name) in neighbours.peers]

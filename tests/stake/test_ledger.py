@@ -326,7 +326,9 @@ def test_memory_stays_flat(tmp_path):
     sizes = []
     tracemalloc.start()
     for _ in range(2):
-        net.run(400, ranging=1)
+        for _ in range(2):
+            net.run(200, ranging=1)
+            assert all(node.ledger.collected(node.ledger.uncollected()[1]) for node in net.nodes)  # or they fill up
         net.run(20)
         for kept_by_the_test in (net.acks, net.used, *(node.fresh for node in net.nodes)):
             kept_by_the_test.clear()

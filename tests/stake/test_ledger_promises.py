@@ -177,3 +177,22 @@ def test_two_ends_that_each_hold_the_others_submission_of_one_key_settle_on_one(
     net.run(50)
     assert_settled(net)
     assert len({reading for _, _, reading in net.acks}) == 1
+
+
+def test_open_submissions_on_a_disk_of_an_earlier_release_are_never_given_up():
+    """There the other end may have called them saved."""
+    net = Net(TRIANGLE)
+    node, peer, third = net.nodes
+    node.silent = True
+    fill_up(net, peer, third)
+    old = [Reading(node.address, peer.address, float(t_s), 45.0, str(t_s).zfill(36)) for t_s in range(40)]
+    node.disk.commit(Changes(enter=[Entry(peer.address, reading, unconfirmed=True) for reading in old]))
+    for _ in range(2):
+        net.restart(node)
+        assert set(node.ledger.uncollected()[0]) >= set(old)
+        node.ledger.measured(third.address, net.t_s, 40.0)
+        net.run(30)
+    collect(node)
+    node.silent = False
+    net.run(80)
+    assert set(old) <= set(node.held()) & set(peer.held()) & {reading for _, _, reading in net.acks}

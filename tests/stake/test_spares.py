@@ -1,9 +1,12 @@
 """The readings of a stake that is lost for good go to many disks, which hand them on as waves of disks are lost."""
 
+import math
+
 import pytest
 
 from icestake.stake.ledger import records as wire
 from icestake.stake.ledger.capacity import BULK_ROUNDS, Means
+from icestake.stake.ledger.exchange import Exchange
 from icestake.stake.ledger.ledger import Ledger
 from icestake.stake.ledger.packing import rough_bytes
 from icestake.stake.ledger.spares import MOST_LIMITS, RELAYS
@@ -44,13 +47,34 @@ def test_a_lost_stakes_readings_outlive_waves_that_take_every_disk(waves, seed):
     assert readings <= {reading for node in others for reading in node.disk} and len(net.acks) == acks
 
 
-def test_spares_go_a_bounded_way_and_then_the_air_is_quiet_and_no_debt_has_grown():
+def test_spares_go_a_bounded_way_and_then_the_air_is_quiet_and_no_debt_has_grown(monkeypatch):
+    monkeypatch.setattr(Exchange, "compare", lambda self, peer: None)  # the daily one, which spares do not bring
     net, others, readings = bereaved([(index, index + 1) for index in range(RELAYS + 5)], loss=0.0)
     assert [readings <= set(node.disk) for node in others] == [True] * (RELAYS + 2) + [False] * 3
     assert others[4].ledger.load.fill == pytest.approx(others[-2].ledger.load.fill, rel=0.1)
     sent = net.section_bytes
     net.run(200)
     assert net.section_bytes == sent
+
+
+def outlives_one_wipe(links, count, seed=0):
+    net, others, readings = bereaved(links, seed=seed, loss=0.3)
+    for node in others[:count]:
+        net.wipe(node)
+    return readings <= {reading for node in others for reading in node.disk}
+
+
+@pytest.mark.parametrize("seed", range(2))
+def test_a_lost_stakes_readings_outlive_a_district_of_a_kilometre(seed):
+    """Three rows at 45 m."""
+    spots = [divmod(index, 3) for index in range(3 * 28)]
+    links = [(i, j) for i, a in enumerate(spots) for j, b in enumerate(spots[:i]) if math.dist(a, b) <= 2]
+    assert outlives_one_wipe(links, 3 * 24, seed)
+
+
+@pytest.mark.xfail(strict=True, reason="spares go a bounded way, so a wipe that reaches further takes them all")
+def test_a_lost_stakes_readings_outlive_a_district_of_any_size():
+    assert outlives_one_wipe([(index, index + 1) for index in range(RELAYS + 5)], RELAYS + 2)
 
 
 def test_collected_readings_get_no_spares():

@@ -5,10 +5,13 @@ As on Linux, the writes before a failed sync stay readable, but no later sync ca
 
 import _sqlite3
 import ctypes
+import errno
+import os
 import sqlite3
 from contextlib import contextmanager
 from ctypes import CFUNCTYPE, POINTER, c_char_p, c_int, c_int64, c_void_p
 from pathlib import Path
+from unittest.mock import patch
 
 _OPEN = CFUNCTYPE(c_int, c_void_p, c_void_p, c_void_p, c_int, c_void_p)
 _DELETE = CFUNCTYPE(c_int, c_void_p, c_char_p, c_int)
@@ -102,10 +105,19 @@ class Medium:
             self._unsynced.pop(name.decode(), None)
             return _DELETE(before[1])(own, name, sync)
 
+        def pwrite(descriptor, data, at, real=os.pwrite):
+            self._write(os.readlink(f"/proc/self/fd/{descriptor}"), data, len(data), at)
+            return real(descriptor, data, at)
+
+        def fsync(descriptor):
+            if self._sync(os.readlink(f"/proc/self/fd/{descriptor}"), 0):
+                raise OSError(errno.EIO, os.strerror(errno.EIO))
+
         vfs[_OPEN_AT], vfs[_DELETE_AT] = self._pointer(_OPEN(open_file)), self._pointer(_DELETE(delete))
         _KEPT.append(self)  # a connection that is closed later still calls it
         try:
-            yield self
+            with patch("os.pwrite", pwrite), patch("os.fsync", fsync):
+                yield self
         finally:
             vfs[_OPEN_AT], vfs[_DELETE_AT] = before
 

@@ -72,6 +72,18 @@ def test_commits_do_not_lengthen_the_log_and_each_survives_a_crash(path, tmp_pat
     assert len(sizes) == 1
 
 
+def test_a_stake_that_restarts_beside_an_unfinished_read_goes_on_writing(path):
+    disk = SqliteDisk(path)
+    disk.commit(Changes(add=some(5)))
+    with closing(sqlite3.connect(f"{path.as_uri()}?mode=ro", uri=True)) as reader:
+        rows = reader.execute("SELECT * FROM logs")
+        disk.commit(Changes(add=some(1, 5)))
+        disk.close()
+        disk.commit(Changes(add=some(1, 6)))
+        assert len(rows.fetchall()) == 5
+    assert len(read_disk(path)) == 7
+
+
 def test_a_reading_in_two_logs_is_read_once(path):
     (reading,) = some(1)
     for disk in (SqliteDisk(path), simulated := MemoryDisk("own")):

@@ -201,16 +201,10 @@ class SqliteDisk:
         if version:
             _check_integrity(connection, self._file)
         rows = [_row(entry) for entry in _entries(connection, version, self._file) if version != FORMAT_VERSION]
-        # The log's pages are written again and synced. Then it must start over, since a failed sync may have left a
-        # hole in it, at which a power cut would end it.
-        is_busy, logged, _ = connection.execute("PRAGMA wal_checkpoint(RESTART)").fetchone()
-        if is_busy:
-            raise DiskError(f"{self._file}: another program is holding it open")
+        _write_log_again(self._file)
         if version != FORMAT_VERSION:
             connection.execute("BEGIN IMMEDIATE")
             _create(connection, rows)
-        elif logged > 0:
-            connection.execute(f"PRAGMA user_version = {FORMAT_VERSION}")
 
 
 def read_disk(path: Path) -> list[Reading]:
@@ -339,6 +333,15 @@ def _check_write_version(path: str) -> None:
     with suppress(FileNotFoundError), open(path, "rb", buffering=0) as file:
         if file.read(_WRITE_VERSION_AT + 1)[_WRITE_VERSION_AT:] > b"\2":
             raise DiskDamagedError(f"{path} has a damaged header")
+
+
+def _write_log_again(path: str) -> None:
+    """The kernel goes on showing the pages of a failed sync, but no later sync carries them unless they are written."""
+    with suppress(FileNotFoundError, NotADirectoryError), open(f"{path}-wal", "r+b", buffering=0) as file:
+        if data := file.read():
+            if os.pwrite(file.fileno(), data, 0) < len(data):
+                raise DiskError(f"{path}: its log could not be written whole")
+            os.fsync(file.fileno())
 
 
 def _lengthen_log(path: str) -> None:

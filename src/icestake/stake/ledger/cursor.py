@@ -14,6 +14,7 @@ from icestake.stake.ports import Reading
 
 UNDER_WAY = 4  # so many of the newest readings may be missing besides
 LONGEST_HOLE = 100  # readings
+NAME_BYTES = 6
 _MODULUS = 256**SUM_BYTES
 _HASHED = struct.Struct("<QQddHdd")
 
@@ -21,6 +22,15 @@ _HASHED = struct.Struct("<QQddHdd")
 def hash_of(reading: Reading, size: int = SUM_BYTES) -> int:
     data = _HASHED.pack(*reading[:4], *reading[5:]) + reading.key.encode()
     return int.from_bytes(hashlib.blake2b(data, digest_size=size).digest())
+
+
+def name_of(reading: Reading) -> bytes:
+    """For a list in a slot of the disk."""
+    return hash_of(reading, NAME_BYTES).to_bytes(NAME_BYTES)
+
+
+def names_in(state: bytes) -> list[bytes]:
+    return [state[at : at + NAME_BYTES] for at in range(0, len(state), NAME_BYTES)]
 
 
 def total_of(readings: Sequence[Reading]) -> int:

@@ -194,7 +194,8 @@ class Exchange:
         others: dict[int, list[Entry]] = {}
         for entry in entries:
             if entry.is_asked_by(self._own):
-                self.outbox.offer(entry, now_s, self._admission.is_stranger(entry))
+                cargo = Cargo.PROMPT_ECHO if entry.reading in self.book.inherited else Cargo.OFFER  # not to be refused
+                self.outbox.offer(entry, cargo, now_s, self._admission.is_stranger(entry))
             else:
                 others.setdefault(entry.peer, []).append(entry)
         for peer, new in others.items():

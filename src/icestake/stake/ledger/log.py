@@ -5,6 +5,7 @@ from dataclasses import dataclass
 
 from icestake.stake.ledger import records as wire
 from icestake.stake.ledger.capacity import BULK_ROUNDS, Means
+from icestake.stake.ledger.cursor import name_of, names_in
 from icestake.stake.ledger.disk import Changes, Disk, Entry, peer_of
 from icestake.stake.ledger.packing import rough_bytes
 from icestake.stake.ports import Reading
@@ -12,6 +13,8 @@ from icestake.stake.ports import Reading
 LOG_BYTES = wire.BATCH_BYTES + 1  # what a log's first reading costs beyond its rough size
 UNASKED_BYTES = LOG_BYTES + wire.CURSOR_BYTES  # so short a log is sent without asking whether it is needed
 GUESSED_SHARE = 1 / 150  # of the limit: a log's size is guessed until it has grown by this much, and then counted
+
+_INHERITED_SLOT = "inherited"  # a byte, then the names; written with the first commit
 
 
 def refill_bytes(log_bytes: float) -> float:
@@ -54,6 +57,11 @@ class Book:
             self._submitted += [entry.reading for entry in keyed if entry.is_asked_by(own_address)]
             self._count(peer, entries)
         self.cover(self.covered)
+        # Up to release 0.7.0 the other end called a submission saved without an echo, so any of that time may be.
+        state = disk.slot(_INHERITED_SLOT)
+        asked = (reading for peer, reading in self.unconfirmed if reading.key and reading[:2] == (own_address, peer))
+        self.inherited = {reading for reading in asked if not state or name_of(reading) in names_in(state[1:])}
+        self._slots = [] if state else [(_INHERITED_SLOT, b"".join((b"\1", *sorted(map(name_of, self.inherited)))))]
 
     def log(self, peer: int) -> list[Entry]:
         """What is on disk, in the order in which cursors count it: copies by their link, then the peer's own link."""
@@ -100,7 +108,7 @@ class Book:
     def is_open(self, entry: Entry) -> bool:
         """Whether it is a submission of this stake's that is promised to nobody yet."""
         is_mine = bool(entry.reading.key) and entry.is_asked_by(self._own)
-        return is_mine and not self.is_firm(entry)
+        return is_mine and not self.is_firm(entry) and entry.reading not in self.inherited
 
     @property
     def waiting(self) -> Iterable[Entry]:
@@ -151,11 +159,11 @@ class Book:
             return None
         confirmed = [*(each for each in self._confirmed if each[:2] not in self._drop), *self._settled.values()]
         drop, enter = list(self._drop.values()), list(self._enter.values())
-        changes = Changes(drop, (), enter, confirmed, self._collected, evidence_s, None, slots)
+        changes = Changes(drop, (), enter, confirmed, self._collected, evidence_s, None, [*self._slots, *slots])
         self._disk.commit(changes)
         self.unconfirmed.difference_update(self._drop, self._settled)
         self.surplus.difference_update(self._drop)
-        self._confirmed, self.is_synced = [], True
+        self._confirmed, self._slots, self.is_synced = [], [], True
         self._begin()
         self.copies_changed += sum(entry.is_copy(self._own) for entry in (*drop, *enter, *changes.collected))
         self._uncounted.update(entry.peer for entry in (*drop, *changes.collected))

@@ -167,11 +167,11 @@ class Outbox:
         self._changed()
         return self.links.get(peer) or self.links.setdefault(peer, Link(peer))
 
-    def offer(self, entry: Entry, now_s: float, is_stranger: bool = False) -> None:
+    def offer(self, entry: Entry, cargo: Cargo, now_s: float, is_stranger: bool) -> None:
         """A stranger counts as silent until it is heard."""
         link = self.link(entry.peer)
         link.tries = max(link.tries, (SILENT_TRIES + 1) * is_stranger)
-        link.offers.put(entry.reading, Cargo.OFFER)
+        link.offers.put(entry.reading, cargo)
         link.offered_s[entry.reading] = now_s
         self._has_submissions |= bool(entry.reading.key)
         if entry.reading.count == 1 and not entry.reading.key and self._means.supply is Supply.AMPLE:

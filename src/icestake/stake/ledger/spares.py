@@ -17,11 +17,12 @@ from icestake.stake.ledger.packing import rough_bytes
 from icestake.stake.ledger.senders import Senders
 from icestake.stake.ports import ADDRESS_BYTES, Reading
 
-RELAYS, RELAYS_AGAIN = 8, 4  # by stakes to which they are new: from the end, and after a restart
+RELAYS, RELAYS_AGAIN = 24, 4  # by stakes to which they are new: from the end, and after a restart
 SAYINGS = 3
 BYTES_SHARE, CREDIT_ROUNDS = 2 / 3, 5  # of a stake's, at most; one that slept may catch up on so many rounds
 YIELD_ROUNDS = 10  # to the refills and beliefs that follow a restart
 MOST_LIMITS = 4  # a stake takes spares up to so many times its limit, over the root of the hops that they have come
+FAR_HOPS = 9  # any further count as so many
 WORTHWHILE_ROOM = 64
 
 _Ends = tuple[int, int]
@@ -63,7 +64,7 @@ class Spares:
             ends = _ends(readings[0])
             if (unsaid := self._unsaid.get(ends)) and relays <= unsaid.relays:
                 self._count(ends, readings)
-            hops = 1 if self._is_near(ends) else max(RELAYS - relays, 1) + 1
+            hops = 1 if self._is_near(ends) else min(max(RELAYS - relays, 1) + 1, FAR_HOPS)
             if self._held_bytes < MOST_LIMITS / math.sqrt(hops) * BULK_ROUNDS * self._means.delivered_bytes:
                 new |= dict.fromkeys(readings, min(relays, RELAYS))
         stored = self._store(new)
