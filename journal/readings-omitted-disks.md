@@ -10,4 +10,6 @@ Entry: L19
 reading is in no row, or if absent hosts may have held its only copies. An earlier list is then renamed, not replaced. Refusing to write was tried first,
 but left a script that polls with a stale file.
 
+Under faults, one call in 44 then exited 1 for a file that it could not open for a moment. A disk is now tried twice.
+
 **Tests:** `tests/cli/test_readings_copies.py`, and the last of `tests/cli/test_readings.py`.

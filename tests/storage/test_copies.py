@@ -147,6 +147,18 @@ def test_a_disk_whose_pages_disagree_is_named_and_gives_its_sound_rows(tmp_path)
     assert keys(found) == KEYS and "integrity" in found.problems[0]
 
 
+def test_a_disk_whose_stake_stops_while_it_is_opened_is_not_called_unreadable(tmp_path, monkeypatch):
+    disk, connect = sqlite_disk(disk_folder(tmp_path), "a", TAPES), sqlite3.connect
+
+    def as_the_log_goes(*_, **__):
+        disk.close()
+        monkeypatch.setattr(sqlite3, "connect", connect)
+        return connect(tmp_path / "gone" / "log")
+
+    monkeypatch.setattr(sqlite3, "connect", as_the_log_goes)
+    assert read_holdings([tmp_path], ["a"]).problems == []
+
+
 def test_the_hidden_files_of_a_mac_are_passed_over(tmp_path):
     sqlite_disk(disk_folder(tmp_path), "a", TAPES).close()
     dump_disks(tmp_path, "host0", [])

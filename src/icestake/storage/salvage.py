@@ -29,6 +29,8 @@ def salvage(path: Path) -> tuple[list[Reading], str | None]:
             raise DiskDamagedError(f"{path} was set aside as damaged")
         if wal.hides_commits(path, log):
             raise DiskDamagedError(f"{log} is damaged")
+        with suppress(DiskError):  # its stake may have opened or closed it meanwhile
+            return read_disk(path), None
         return read_disk(path), None
     except UserError as error:  # a newer format
         return [], str(error)
