@@ -34,6 +34,7 @@ class Node:
         self.slot = rng.randrange(8)
         self.clock_error_s = rng.uniform(-2, 2)
         self.silent = False
+        self.stalled_until = 0  # it does not wake before this round
         self.notes: list[str] = []
 
     def boot(self, t_s: float, room: int, trip_s: float) -> None:
@@ -70,6 +71,7 @@ class Net:
             self.nodes[i].neighbours.append(self.nodes[j])
             self.nodes[j].neighbours.append(self.nodes[i])
         self.round = 0
+        self.late_s = 0.0  # more jitter, of which the stakes are not told
         self.acks: list[tuple[float, Node, Reading]] = []
         self.used: set[Reading] = set()
         self.section_bytes = self.own_frames = 0
@@ -95,7 +97,8 @@ class Net:
         for _ in range(rounds):
             wakes = [(self.t_s + (node.slot + self.rng.random()) * ROUND_S / 8, node) for node in self.nodes]
             for t_s, node in sorted(wakes, key=lambda wake: wake[0]):
-                self._wake(node, t_s, int(ranging + self.rng.random()))
+                if self.round >= node.stalled_until:
+                    self._wake(node, t_s, int(ranging + self.rng.random()))
             self.round += 1
 
     def missing(self) -> int:
@@ -144,4 +147,6 @@ class Net:
         for receiver in sender.neighbours:
             if self._passes(sender, receiver):
                 for _ in range(1 + (self.rng.random() < 0.05)):
-                    receiver.inbox.append((t_s + 0.5 + self.rng.uniform(0, self.jitter_s), sender.address, section))
+                    receiver.inbox.append(
+                        (t_s + 0.5 + self.rng.uniform(0, self.jitter_s + self.late_s), sender.address, section)
+                    )

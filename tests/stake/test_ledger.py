@@ -294,14 +294,16 @@ def test_an_acknowledgement_lost_in_a_crash_is_made_again_though_the_asker_lost_
         net.submit(asker, key, peer, 50.0)
     else:
         asker.ledger.measured(peer.address, net.t_s, 50.0)
-    deliver(net, asker, peer)
-    lost = peer.held()[-1]
+    before = set(peer.held())
+    fresh = deliver(net, asker, peer).fresh
+    (lost,) = set(peer.held()) - before
+    assert fresh == [lost] * (not key)  # a submission is used only once it is acknowledged
     if restart:
         net.restart(peer)
     net.wipe(asker)
     net.run(20)
     assert [reading for _, _, reading in net.acks[acks:]] == [lost]
-    assert lost in asker.held()
+    assert lost in asker.held() and peer.fresh[reading_id(lost)] == bool(key)
 
 
 @pytest.mark.parametrize("has_room", [True, False])

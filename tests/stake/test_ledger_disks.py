@@ -3,6 +3,7 @@
 import random
 import sqlite3
 from contextlib import closing, suppress
+from unittest.mock import Mock
 
 import pytest
 
@@ -108,6 +109,20 @@ def test_a_commit_that_was_made_though_it_raised_is_acknowledged_and_counted_onc
     net.run(40)
     assert_settled(net)
     assert net.used == set(net.nodes[0].held()) == set(net.nodes[1].held())
+
+
+def test_a_reading_whose_commit_was_made_again_is_acknowledged_though_its_asker_lost_it():
+    net = with_history(PAIR, 3, loss=0, new_disk=Flaky)
+    (asker, peer), acks = net.nodes, len(net.acks)
+    asker.ledger.measured(peer.address, net.t_s, 50.0)
+    peer.disk.commit = Mock(side_effect=DiskError)
+    deliver(net, asker, peer)
+    del peer.disk.commit
+    (stored,) = peer.ledger.sync(net.t_s).fresh
+    net.restart(peer)
+    net.wipe(asker)
+    net.run(20)
+    assert [reading for _, _, reading in net.acks[acks:]] == [stored]
 
 
 @pytest.mark.parametrize("from_boot", [False, True])

@@ -231,3 +231,20 @@ def test_a_holder_that_restarts_during_a_refill_knows_from_the_stamp_how_late_it
 @pytest.mark.parametrize(("round_bytes", "waits"), [(140.0, False), (29.0, True)])
 def test_on_a_scarce_radio_the_map_waits_while_a_wiped_stake_asks_for_its_readings(round_bytes, waits):
     assert Ledger(HUB, MemoryDisk("hub"), ROUND_S, 600.0, Means(round_bytes=round_bytes)).load.needs_air == waits
+
+
+@pytest.mark.parametrize(("bandwidth_bps", "is_hushed"), [(2000.0, False), (250.0, True)])
+def test_where_frames_collide_a_few_stakes_are_a_crowd_if_they_fill_a_slow_channel(bandwidth_bps, is_hushed):
+    ledger = hub(10, per_link=3, means=Means(supply=Supply.LOSSY, shared_bps=bandwidth_bps))
+    for peer in PEERS[:5]:
+        ledger.hear(peer, WIPED, 600.0)
+    ledger.sync(600.0)
+    assert ledger.load.hushed == is_hushed
+
+
+@pytest.mark.xfail(strict=True, reason="50 rounds of five bytes cannot refill a lost disk, so no reading is taken")
+def test_a_radio_of_five_bytes_a_round_takes_a_reading():
+    ledger = hub(0, means=Means(supply=Supply.POOR, round_bytes=5.0))
+    offer = wire.pack_batch(PEERS[0], HUB, Cargo.OFFER, [Reading(PEERS[0], HUB, 60.0, 40.0)], 200)[0]
+    ledger.hear(PEERS[0], offer, 60.0)
+    assert ledger.sync(60.0).acks

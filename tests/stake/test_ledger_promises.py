@@ -1,18 +1,20 @@
 """What anyone was told is saved stays saved, and what nobody was told holds nothing else up."""
 
+import random
 from contextlib import suppress
+from unittest.mock import Mock
 
 import pytest
 
 from icestake.errors import CollectFirstError, LaterError, UserError
 from icestake.stake.ledger.capacity import Means
-from icestake.stake.ledger.disk import Changes, Entry
+from icestake.stake.ledger.disk import Changes, DiskError, Entry, reading_id
 from icestake.stake.ledger.ledger import Ledger
 from icestake.stake.ports import Reading, StakeConfig, address
 from icestake.stake.stake import Stake
 from icestake.storage.memory import MemoryDisk
 from tests.stake import net as bench
-from tests.stake.ledger_net import ROUND_S, Net
+from tests.stake.ledger_net import ROUND_S, Net, grid
 from tests.stake.test_ledger import PAIR, TRIANGLE, assert_settled, deliver, submit, with_history
 from tests.stake.test_ledger_disks import Flaky
 from tests.stake.test_ledger_season import DAY_ROUNDS, collect
@@ -51,11 +53,9 @@ def test_a_submission_is_not_called_saved_until_its_answer_is_synced():
     asker, peer = net.nodes
     net.submit(asker, "k", peer, 50.0)
     deliver(net, asker, peer)
-    asker.disk.commit = asker.disk.log  # so that it can still be read
-    asker.disk.is_failing = True
+    asker.disk.commit = Mock(side_effect=DiskError)
     assert not (deliver(net, peer, asker).acks or submit(net, asker, "k", peer, 50.0))
     del asker.disk.commit
-    asker.disk.is_failing = False
     assert submit(net, asker, "k", peer, 50.0) and submit(net, peer, "k", asker, 50.0)
 
 
@@ -196,3 +196,35 @@ def test_open_submissions_on_a_disk_of_an_earlier_release_are_never_given_up():
     node.silent = False
     net.run(80)
     assert set(old) <= set(node.held()) & set(peer.held()) & {reading for _, _, reading in net.acks}
+
+
+@pytest.mark.parametrize("seed", range(12))
+def test_logs_agree_within_50_rounds_of_stalls_late_frames_and_old_disks_under_submissions(seed):
+    """As on overloaded hosts, stakes skip wakes, and frames are rounds later than the data sheet says."""
+    net, rng = Net(grid(3), seed, loss=0.3), random.Random(seed)
+    net.run(70, ranging=0.2)
+    old, victims, asks, saved = {node: node.disk.copy() for node in net.nodes}, rng.sample(net.nodes, 4), [], set()
+    net.late_s = 200.0
+    for _ in range(120):
+        node, dice = rng.choice(net.nodes), rng.random()
+        if dice < 0.1:
+            net.restart(node)
+        elif dice < 0.2:
+            old[node] = node.disk.copy()
+        elif dice < 0.3:
+            node.stalled_until = net.round + rng.randrange(12)
+        elif dice < 0.36 and node in victims:
+            net.restart(node, rng.choice([MemoryDisk(node.name), old[node].copy()]))
+        asks.append((node, rng.choice(node.neighbours), f"{rng.getrandbits(60):x}"))
+        for *ends, key in (asks[-1], rng.choice(asks[-12:])):
+            a, b = rng.sample(ends, 2)
+            with suppress(UserError):
+                if net.submit(a, key, b, 40.0) and not {a, b} <= set(victims):
+                    saved.add((key, a, b))
+        net.run(1, ranging=0.2)
+    net.run(12 + 50)
+    assert all(node.held(peer) == peer.held(node) for node in net.nodes for peer in node.neighbours)
+    assert len(saved) > 10 and all(a.disk.find(key) and b.disk.find(key) for key, a, b in saved)
+    assert {reading_id(each) for node in net.nodes for each in node.held()} <= {
+        reading_id(each[2]) for each in net.acks
+    }

@@ -155,7 +155,8 @@ class Exchange:
 
     def commit(self, now_s: float, evidence_s: float | None) -> Synced:
         result, was_synced = self._waiting, self.book.is_synced
-        slots = [self._unreported.slot(result.acks, now_s)] if result.acks and self.book.is_due else []
+        has_acks = self.is_stuck or (result.acks and self.book.is_due)
+        slots = [self._unreported.slot(result.acks, now_s)] if has_acks else []
         try:
             changes = self.book.commit(evidence_s, slots)
         except DiskError:

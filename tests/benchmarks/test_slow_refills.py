@@ -1,0 +1,21 @@
+"""Twenty stakes fill a slow channel whose frames collide. Half lose their disks, and then the other half."""
+
+import numpy as np
+import pytest
+
+from benchmarks.refills import run_wipes, wiped_twice
+from icestake.world.tables import Stakes
+
+SLOWEST = pytest.mark.xfail(reason="at 125 bits a second, 50 rounds hold too few tries for each log", strict=False)
+
+
+@pytest.mark.parametrize(("bandwidth_bps", "seed"), [(250, 6), pytest.param(125, 11, marks=SLOWEST)])
+def test_no_reading_is_lost(bandwidth_bps, seed):
+    rng, ids, zero = np.random.default_rng(seed), [f"{seed}-{index}" for index in range(20)], np.zeros(20)
+    places = (np.arange(5)[:, None] + 1j * np.arange(4)).ravel()
+    places = 45 * (places + rng.uniform(-0.3, 0.3, 20) + 1j * rng.uniform(-0.3, 0.3, 20))
+    gps = np.isin(np.arange(20), [0, 3, 16, 19])
+    stakes = Stakes(ids, places.real, places.imag, zero, gps, zero, zero, zero, [()] * 20)
+    settings = {"seed": seed, "radio": {"collisions": True, "bandwidth_bps": bandwidth_bps}}
+    figures = run_wipes("slow", wiped_twice(stakes, settings, ids[::2], ids, 180)).figures
+    assert figures["readings"] > 100 and figures["lost"] == 0
