@@ -6,15 +6,26 @@ import pytest
 from hypothesis import given
 from hypothesis import strategies as st
 
+from icestake.stake.atlas import tiles
 from icestake.stake.atlas.alert import Alerts, sound_cells
+from icestake.stake.atlas.atlas import Atlas
+from icestake.stake.atlas.frames import BODY, RECANT, RUMOUR, TILES, WORD, Editions
 from icestake.stake.atlas.grid import Grid
-from icestake.stake.atlas.vicinity import VOUCHES, Vicinity, word
+from icestake.stake.atlas.handheld import Handheld
+from icestake.stake.atlas.sheet import Sheet
+from icestake.stake.atlas.vicinity import NO_PLACE, VOUCHES, Vicinity, pack_place, word
+from icestake.stake.core.alarms import Alarms
 from icestake.stake.model import model_of
-from icestake.stake.ports import DataSheet
+from icestake.stake.ports import DataSheet, Ellipse, Estimate, Frame, StakeConfig
+from icestake.stake.radio.budget import Budget
+from icestake.stake.radio.neighbours import Neighbours
+from icestake.stake.radio.wire import survey_seed
+from icestake.storage.memory import MemoryDisk
 from tests.stake.atlas.bench import LOST_M, ROUND_S, Bench
 from tests.stake.atlas.test_map_by_radio import COLUMNS, ROWS, WEST, fault, inland
 
 EAST = range(19, COLUMNS)  # from 770 m away
+CONFIG = StakeConfig("team", 0.0, (-1e3, -1e3, 1e3, 1e3), ROUND_S, DataSheet())
 NEAR_WEST = inland(range(2, 12))
 
 
@@ -66,6 +77,60 @@ def test_one_or_two_stakes_that_restart_close_only_their_own_ground(tmp_path, ce
 def test_when_all_stakes_restart_a_handheld_shows_nothing_from_that_round_on(tmp_path):
     bench = Bench(tmp_path, 12, ROWS, 70, WEST, lost_after_a_restart, fault=[fault("crash", 66, 1, range(12))])
     assert bench.on("west", 66) and all(bench.shown("west", number).is_empty for number in range(67, 70))
+
+
+def shows(handheld, number, *frames):
+    """Wakes it in that round. Returns whether it then shows any ground."""
+    now_s, editions = (number + 0.9) * ROUND_S, Editions(survey_seed(CONFIG.box), 1, number)
+    handheld.wake(now_s, [Frame(now_s, b"\1"), *(Frame(now_s, editions.seal(kind, 1, body)) for kind, body in frames)])
+    return bool((handheld.chart().until_s > now_s).any())
+
+
+def handheld_and_map():
+    handheld = Handheld(CONFIG, 0.0, 0.0, 55.0 * ROUND_S)
+    sheet = Sheet(Grid(model_of(CONFIG.sheet, CONFIG.box, ROUND_S)).place(0.0, 0.0))
+    near = sheet.marks[tiles.NEARNESS] == tiles.HOME
+    sheet.tiles[near, : tiles.CLEAR_LEAVES], sheet.marks[tiles.OWED, near] = 0xFFFF, 1
+    ground = TILES, sheet.compose(tiles.FAR, 600, 600, 17, 238)[0]
+    words = [(WORD, word(tag, VOUCHES, 0j)) for tag in range(1, 14)]
+    assert all(shows(handheld, number, ground, *words) for number in range(55, 61))
+    return handheld, ground
+
+
+def recant(tag):
+    return RECANT, word(tag, NO_PLACE, 0j)
+
+
+@pytest.mark.parametrize("news", [recant(1), (RUMOUR, bytes(4) + b"\2")], ids=["a recant", "a rumour"])
+def test_after_news_of_a_restart_ground_is_clear_again_only_when_stakes_say_so(news):
+    handheld, ground = handheld_and_map()
+    assert not any(shows(handheld, number, *[news] * (number == 61)) for number in range(61, 72))
+    assert shows(handheld, 72, ground)
+
+
+def test_two_restarts_in_range_take_back_the_edition_though_no_alert_comes():
+    handheld, ground = handheld_and_map()
+    news = {61: [recant(1)], 66: [recant(2)]}
+    shown = [shows(handheld, number, ground, *news.get(number, [])) for number in range(61, 76)]
+    assert shown[4] and not any(shown[5:])
+
+
+def test_a_rumour_that_cannot_be_paid_for_at_once_goes_later():
+    model, now_s = model_of(CONFIG.sheet, CONFIG.box, ROUND_S), 60.0 * ROUND_S
+    budget, survey = Budget(CONFIG.sheet.radio, ROUND_S, now_s), survey_seed(CONFIG.box)
+    atlas = Atlas(Neighbours(1, 0, model), Alarms(), budget, MemoryDisk("s0"), model, survey)
+    estimate = Estimate(1, 0.0, 0.0, 0.0, 0.0, 0.0, 0.0, (Ellipse(0.0, 0.0, 2.0, 2.0, 0.0),))
+    body = pack_place(Grid(model).place(200.0, 0.0)) + b"\2"
+    atlas.sift([Frame(now_s, Editions(survey, 1).seal(RUMOUR, 1, body))])
+    assert not atlas.speak(now_s, estimate)
+    budget.refill(now_s + ROUND_S)
+    assert body in [frame[BODY] for frame in atlas.speak(now_s + ROUND_S, estimate)]
+
+
+@pytest.mark.xfail(reason="a handheld shows stakes that have just restarted until the news has had time to reach it")
+def test_each_handheld_is_safe_when_a_far_patch_restarts_at_once(tmp_path):
+    bench = Bench(tmp_path, COLUMNS, ROWS, 104, WEST, lost_after_a_restart, fault=[fault("crash", 66, 1, EAST)])
+    assert bench.check().handhelds["safe"]
 
 
 @pytest.mark.parametrize(("quiet", "unheard", "origin"), [(5, 5, 10.25 + 0j), (4, 8, None), (8, 4, None)])

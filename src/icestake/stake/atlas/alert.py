@@ -12,13 +12,14 @@ from dataclasses import dataclass
 
 from icestake.stake.atlas.grid import RANGE_CELLS
 from icestake.stake.atlas.tiles import FAR_CELLS
-from icestake.stake.atlas.vicinity import Vicinity
+from icestake.stake.atlas.vicinity import Vicinity, pack_place
 
 COPIES = 4  # an alert is owed until it has been heard or sent this often
 REPEAT_ROUNDS = 4  # and once more after so long without it, for those that were cut off
 CROWD, TOGETHER_ROUNDS = 4, 6  # an alert takes so many stakes in so many rounds
 ONE, SEVERAL = 1, 2  # of stakes, in a rumour ...
 _REACH_CELLS = {ONE: 2 * RANGE_CELLS, SEVERAL: FAR_CELLS + RANGE_CELLS}  # ... and how far it goes
+RUMOUR_COPIES = {ONE: 1, SEVERAL: 2}
 _SAME_CELLS = 0.25
 _SHARE, _MARGIN_CELLS = 0.8, RANGE_CELLS / 2
 
@@ -46,23 +47,32 @@ class _Suspect:
     t_s: float
 
 
+@dataclass(slots=True)
+class _Rumour:
+    edition: int
+    body: bytes
+    owed: int
+    until_s: float
+
+
 class Alerts:
     """Those that one stake holds, by edition. `own` is its place, if it has one."""
 
-    __slots__ = ("_round_s", "_suspects", "_told", "held")
+    __slots__ = ("_round_s", "_suspects", "_told", "held", "rumour")
 
     def __init__(self, round_s: float) -> None:
         self._round_s = round_s
         self._suspects: list[_Suspect] = []
         self._told = 0  # the greatest rumour that it has passed on about them
         self.held: dict[int, _Alert] = {}
+        self.rumour: _Rumour | None = None  # that it has yet to pass on
 
     @property
     def due_s(self) -> float:
-        return min((alert.due_s for alert in self.held.values()), default=math.inf)
+        return -math.inf if self.rumour else min((alert.due_s for alert in self.held.values()), default=math.inf)
 
-    def suspect(self, edition: int, origin: complex, count: int, own: complex | None, now_s: float) -> int:
-        """The stake that vouched there may have lost its place. Returns the count of a rumour to pass on, or 0."""
+    def suspect(self, edition: int, origin: complex, count: int, own: complex | None, now_s: float) -> None:
+        """The stake that vouched there may have lost its place."""
         suspects = self._suspects = [s for s in self._suspects if now_s < s.t_s + TOGETHER_ROUNDS * self._round_s]
         self._told *= bool(suspects)
         if all(_apart(each.origin, origin) > _SAME_CELLS for each in suspects):
@@ -71,12 +81,13 @@ class Alerts:
             for each in suspects:
                 self.take(each.edition, each.origin, own)
             del suspects[:-CROWD]
-            return 0
+            return
         count = SEVERAL if max(count, len(suspects)) > ONE else ONE
         if count <= self._told or (count == ONE if own is None else _apart(origin, own) > _REACH_CELLS[count]):
-            return 0
+            return
         self._told = count
-        return count
+        body = pack_place(origin) + bytes((count,))
+        self.rumour = _Rumour(edition, body, RUMOUR_COPIES[count], now_s + TOGETHER_ROUNDS * self._round_s)
 
     def take(self, edition: int, origin: complex, own: complex | None) -> bool:
         """Returns whether the stake now holds this alert or one like it. Without a place, all are alike."""
@@ -102,3 +113,5 @@ class Alerts:
     def forget(self, before: int) -> None:
         self.held = {edition: alert for edition, alert in self.held.items() if edition >= before}
         self._suspects = [each for each in self._suspects if each.edition >= before]
+        if self.rumour and self.rumour.edition < before:
+            self.rumour = None

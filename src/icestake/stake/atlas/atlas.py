@@ -147,11 +147,11 @@ class Atlas:
             self._turn_pages(now_s)
         if self._inbox:
             self._hear(now_s)
-        if self._alerts.held:
+        if self._alerts.held or self._alerts.rumour:
             self._send_alerts(now_s)
         if has_chores:
             self._do_chores(now_s)
-        if self._alerts.held:
+        if self._alerts.held or self._alerts.rumour:
             self._due_s = min(self._due_s, self._alerts.due_s)
         if self._owes:
             self._send_tiles(now_s)
@@ -262,8 +262,7 @@ class Atlas:
         self._inbox = []
 
     def _suspect(self, now_s: float, edition: int, origin: complex, count: int = ONE) -> None:
-        if count := self._alerts.suspect(edition, origin, count, self._place, now_s):
-            self._send(RUMOUR, edition, vicinity.pack_place(origin) + bytes((count,)))
+        self._alerts.suspect(edition, origin, count, self._place, now_s)
 
     def _hear_alarm(self, now_s: float, kind: int, edition: int, body: bytes) -> None:
         if len(body) != vicinity.PLACE.size + (kind == RUMOUR):
@@ -278,6 +277,10 @@ class Atlas:
         for edition, alert in self._alerts.held.items():
             if now_s >= alert.due_s and self._send(ALERT, edition, vicinity.pack_place(alert.origin)):
                 self._alerts.count_copy(edition, now_s)
+        if rumour := self._alerts.rumour:
+            is_over = now_s >= rumour.until_s or rumour.edition in self._alerts.held
+            rumour.owed -= rumour.owed if is_over else self._send(RUMOUR, rumour.edition, rumour.body)
+            self._alerts.rumour = rumour if rumour.owed else None
 
     def _hear_words(self, now_s: float, kind: int, edition: int, body: bytes) -> None:
         """Bars the place for which a stake that recants had vouched."""

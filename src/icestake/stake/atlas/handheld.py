@@ -6,8 +6,8 @@ from collections.abc import Sequence
 import numpy as np
 
 from icestake.stake.atlas import frames, tiles, vicinity
-from icestake.stake.atlas.alert import sound_cells
-from icestake.stake.atlas.calendar import DRAW, MENDS, Calendar
+from icestake.stake.atlas.alert import ONE, SEVERAL, sound_cells
+from icestake.stake.atlas.calendar import MENDS, Calendar
 from icestake.stake.atlas.frames import ALERT, ASK, RECANT, RECRUIT, RUMOUR, TILES, WORD, Editions
 from icestake.stake.atlas.grid import NAMES, TILE_CELLS, Chart, Grid, tile_of
 from icestake.stake.atlas.sheet import Sheet
@@ -19,8 +19,8 @@ from icestake.stake.radio.budget import Budget
 FIRST_ASKS = 4  # in its first wakes
 FEW_STAKES = 7  # among so few in range, there may be no relay
 SILENT_ROUNDS, HEARTBEATS_ROUNDS = 4, 40  # it hears nothing for the first, or for the second over the stakes in range
-RESTARTED_SHARE = 0.4  # of the stakes in range. Then none may be left that can raise an alert
-WARY_ROUNDS = 3  # after the first news of restarts it shows nothing, since worse may be on its way
+RESTARTS, RESTARTS_ROUNDS = 2, 12  # after so many in range, none may be left that can raise an alert or pass one on
+WARY_ROUNDS = {ONE: 3, SEVERAL: 6}  # after news of restarts it shows nothing, since worse may be on its way
 _REQUESTS = {bytes((kind + odd,)) for kind in (ASK, RECRUIT) for odd in (0, 1)}  # which may be another handheld's
 _SPACED = np.array([int(f"{n:b}", 4) for n in range(TILE_CELLS)])
 _Z_ORDER = _SPACED + 2 * _SPACED[:, None]  # of a tile's cells, by row and column
@@ -41,25 +41,20 @@ class Handheld:
         self._sound_cells: dict[int, float] = {}  # by edition: how far its words and all earlier ones stand, if alerted
         self._wakes = self._joined = 0  # so far, and before it last came within earshot
         self._now_s = self._asked_s = self._heard_s = now_s
-        self._warned_s = -math.inf
+        self._wary_s = -math.inf  # until then
 
     def wake(self, now_s: float, heard: Sequence[Frame]) -> list[bytes]:
         """Returns the frames to send."""
-        calendar, newest = self._calendar, self._calendar.edition(now_s)
+        newest = self._calendar.edition(now_s)
         if any(frame[:1] not in _REQUESTS for _, frame in heard):
-            if self._is_cut_off:  # it may have missed an alert, which comes with the answers
-                self._joined = self._wakes
-                for sheet in self._sheets.values():
-                    sheet.forget_clear()
+            if self._is_cut_off:
+                self._join_again()
             self._heard_s = now_s
         self._wakes, self._now_s = self._wakes + 1, now_s
         editions = Editions(self._survey, newest, 2 * self._wakes)
         self._turn_pages(newest)
         for frame in filter(editions.is_sound, (frame for _, frame in heard if frame >= frames.FIRST)):
             self._take(*frames.kind_and_edition(frame, newest), frame)
-        restarted = sum(t_s > now_s - SILENT_ROUNDS * self._round_s for t_s in self._restarted.values())
-        if restarted > max(RESTARTED_SHARE * len(self._stakes), 1):
-            self._sound_cells[newest - (now_s < calendar.time_s(newest, DRAW))] = 0.0
         self._budget.refill(now_s)
         sent = []
         for kind, edition in self._asks(newest):
@@ -86,17 +81,38 @@ class Handheld:
         elif kind == ALERT and len(body) == vicinity.PLACE.size:
             cells = sound_cells(vicinity.unpack_place(body), self._place)
             if edition not in self._sound_cells and self._wakes > self._joined + FIRST_ASKS:
-                self._warned_s = self._now_s
+                self._beware(ONE)
             self._sound_cells[edition] = min(self._sound_cells.get(edition, cells), cells)
         elif kind == RUMOUR:
-            self._warned_s = self._now_s
+            self._doubt(SEVERAL if body[-1:] == bytes((SEVERAL,)) else ONE)
         elif kind in (WORD, RECANT) and len(body) >= vicinity.WORD.size:
             tag, doubt = divmod(vicinity.WORD.unpack_from(body)[0], 256)
             self._stakes[tag] = edition
             if kind == RECANT and doubt == vicinity.NO_PLACE and tag not in self._restarted:
-                self._restarted[tag] = self._warned_s = self._now_s
+                self._note_restart(tag, edition)
             elif doubt == vicinity.VOUCHES:
                 self._restarted.pop(tag, None)
+
+    def _note_restart(self, tag: int, newest: int) -> None:
+        now_s = self._restarted[tag] = self._now_s
+        self._doubt(ONE)
+        if sum(t_s > now_s - RESTARTS_ROUNDS * self._round_s for t_s in self._restarted.values()) >= RESTARTS:
+            self._sound_cells[newest] = 0.0
+
+    def _doubt(self, count: int) -> None:
+        """That no more is heard of the restarts does not show that they were few. Only the stakes' answers do."""
+        if self._now_s >= self._wary_s:
+            self._join_again()
+        self._beware(count)
+
+    def _beware(self, count: int) -> None:
+        self._wary_s = max(self._wary_s, self._now_s + (WARY_ROUNDS[count] - 0.5) * self._round_s)
+
+    def _join_again(self) -> None:
+        """It may have missed an alert, which comes with the answers."""
+        self._joined = self._wakes
+        for sheet in self._sheets.values():
+            sheet.forget_clear()
 
     @property
     def _is_cut_off(self) -> bool:
@@ -106,7 +122,7 @@ class Handheld:
 
     @property
     def _shows_nothing(self) -> bool:
-        return self._is_cut_off or self._now_s < self._warned_s + (WARY_ROUNDS - 0.5) * self._round_s
+        return self._is_cut_off or self._now_s < self._wary_s
 
     def _new_sheet(self) -> Sheet:
         """It keeps whatever it hears, as finely as it hears it."""
