@@ -20,9 +20,10 @@ from icestake.record.handhelds import read_handhelds
 from icestake.world.builtin import Layout, survey
 from icestake.world.placement import place
 from icestake.world.run_folder import load_run_scenario
-from tests.engines.host.support import Fleet, answer
+from tests.engines.host.support import Fleet, answer, estimates, line
 from tests.field.browser import CHROMIUM, browser
 from tests.field.test_map import route, share_of
+from tests.world.support import write
 
 ROUND_S = 60
 MADE = survey(Layout(48, 8, seed=3), 100_000)
@@ -124,6 +125,17 @@ def test_the_saved_map_is_drawn(saved, tmp_path):
             way = np.add(page.run("view.selected.route.way"), page.run("view.survey.origin"))
             assert way[[0, -1]] == pytest.approx(np.array(ends), abs=1) and not page.errors
             assert clear_of(saved[0]).covers(shapely.LineString(way))
+
+
+def test_a_killed_host_has_recorded_its_handheld_up_to_the_kill(tmp_path):
+    team = [{"id": "team", "x": 20, "y": 0}]
+    with ExitStack() as stack:
+        hosts = Fleet(stack, tmp_path, write(tmp_path, line(3), duration_s=1e6, handheld=team), 1, 120)
+        hosts.start(0)
+        answer(hosts.runs[0], "s0", after_s=answer(hosts.runs[0], "s0")["t_s"] + 4 * ROUND_S)
+        hosts.hosts[0].kill()
+    last_s = max(rows[-1]["t_s"] for rows in estimates(*hosts.runs).values())
+    assert read_handhelds(hosts.runs)["team"][-1]["t_s"] > last_s - 2 * ROUND_S
 
 
 @pytest.mark.parametrize("content", [b"", b"\x89PNG", b'{"type": "FeatureCollection"}', b"[1, 2"])

@@ -48,6 +48,8 @@ class Handhelds:
                 team.on[1].overhear(heard)
             if step % SLOTS == SLOTS - 1 if team.on else team.table.at_s <= self._wake_s(step):
                 sent.append(self._wake(team, step))
+        if step % SLOTS == SLOTS - 1:
+            self._log.end_round()
         return sent
 
     def visit(self, name: str, x: float, y: float, rounds: int) -> tuple[float, Chart] | None:

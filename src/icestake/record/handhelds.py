@@ -41,9 +41,11 @@ def shape_of(chart: Chart, cells: np.ndarray) -> "shapely.MultiPolygon":
 
 
 class HandheldLog:
-    def __init__(self, run: Path, name: str, attempt: Callable[..., object] = operator.call) -> None:
-        """Each write goes through `attempt`, which may repeat it."""
-        self._attempt = attempt
+    def __init__(
+        self, run: Path, name: str, attempt: Callable[..., object] = operator.call, is_live: bool = False
+    ) -> None:
+        """Each write goes through `attempt`, which may repeat it. A live host may be killed, so it holds no rows."""
+        self._attempt, self._is_live = attempt, is_live
         self._folder, self._prefix = run / TABLE, f"{name}-{secrets.token_hex(5)}"
         self._rows: list[dict[str, Any]] = []
         self._drawn: dict[str, tuple[object, dict[str, bytes]]] = {}
@@ -56,7 +58,9 @@ class HandheldLog:
             masks = {"clear": (chart.until_s > t_s) & ~hazards, "hazards": hazards}
             self._drawn[name] = handheld.state(), {key: shape_of(chart, cells).wkb for key, cells in masks.items()}
         self._rows.append({"t_s": t_s, "handheld": name, **self._drawn[name][1], "bytes": sent_bytes})
-        if len(self._rows) >= max(_FLUSH_ROUNDS * len(self._drawn), min(self._written // 10, 10_000)):
+
+    def end_round(self) -> None:
+        if self._is_live or len(self._rows) >= max(_FLUSH_ROUNDS * len(self._drawn), min(self._written // 10, 10_000)):
             self.flush()
 
     def flush(self) -> None:

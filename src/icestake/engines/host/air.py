@@ -21,7 +21,7 @@ class Air:
     def __init__(self, share: Share, number: int, record: RecordWriter, name: str) -> None:
         self.world = Emulator(share.scenario, share.owners, number)
         self.handhelds = Handhelds(
-            share.scenario, share.owners, number, self.world, HandheldLog(share.out, name, with_room)
+            share.scenario, share.owners, number, self.world, HandheldLog(share.out, name, with_room, is_live=True)
         )
         self._share, self._number, self._record = share, number, record
         self._ids = share.scenario.stakes.ids
