@@ -115,7 +115,8 @@ class Footing:
     def hear_warning(self, peer: Peer, body: bytes) -> None:
         """Inside a group that was moved whole, no link breaks. Only its rim can tell the stakes there."""
         self._frame.doubt_silence()
-        if any(body[:1]) and peer.link and self._neighbours.round > OPEN_ROUNDS:
+        known_s = self._neighbours.heard_s - OPEN_ROUNDS * self._model.round_s  # a newcomer speaks of another place
+        if any(body[:1]) and peer.link and peer.link.since_s < known_s and self._neighbours.round > OPEN_ROUNDS:
             self._open_vote(self._neighbours.heard_s)
             self._warned[peer] = min(body[0], WARNING_HOPS)
 
@@ -255,16 +256,17 @@ class Footing:
         """One end of a broken link has moved. If the other end does not own to it, both must begin again."""
         neighbours, broken = self._neighbours, self._broken_m
         sure_m = STRANGER_MISS * self._model.range_m  # a peer that doubts its radio is wider
+        lost = sum(self._is_silent(peer) and peer.tries > 1 for peer in self._acquaintances - broken.keys())
+        awaited = self._strangers if lost <= RIM_SIGNS else {}  # beside a wider gap, they may never find a place
         changes_m = [
             change_m
             for peer, (range_m, change_m) in broken.items()
-            if abs(change_m) > 2 * self._noise_m and peer not in self._excused and peer not in self._strangers
+            if abs(change_m) > 2 * self._noise_m and peer not in self._excused and peer not in awaited
             if peer.link and peer.link.results > 1 and abs(peer.slant_m - range_m) < self._noise_m
             if neighbours.table[peer.slot, WIDTH] < sure_m
         ]
         if not changes_m or neighbours.round < self._broke + RIM_ROUNDS:
             return None
-        lost = sum(self._is_silent(peer) and peer.tries > 1 for peer in self._acquaintances - broken.keys())
         is_rim = lost >= RIM_SIGNS or max(changes_m) - min(changes_m) > 2 * self._noise_m  # radios err alike
         return Move(self._opened_s, False, WARNING_HOPS, self._home) if is_rim else None
 
