@@ -29,6 +29,9 @@ The fit of widths is linear, which does not hold when a link turns by 30 degrees
 Calling a link overdue only after a whole usual gap took until 10 h for the last row. Chains of three links closed up to 7% of a calm crowd's ground for an hour;
 with five, none was closed in 20 hours of six kinds of survey.
 
+The first version allowed a link any change within the speed bound. After an outage of 10 days a gap of 50 m was then no step, and its few stretched links
+stood in for the torn ones: none of it was barred. The allowance now ends at 10 m. On smooth shear, outages of 60 and 200 days gave no false gap in 10 trials.
+
 **Tests.** `tests/field/test_sudden_gaps.py`.
 
 **Cost.** The line of a partition is uncertain ground from about three hours on, until links across it are read again.

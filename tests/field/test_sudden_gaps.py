@@ -119,3 +119,13 @@ def test_neighbouring_radios_that_begin_to_read_long_are_no_gap():
     links.range_m[:] += 8 * late * faulty.sum(axis=0)[owner]
     links = links.without(~late & np.isin(owner, [(links.a == stake).argmax() for stake in (40, 58, 60)]))
     assert find_gaps(tame(links, DataSheet()), 0, 8 * HOUR_S, xy, staged.RANGE_M) == []
+
+
+@pytest.mark.parametrize("width_m", [30, 42, 50])
+@pytest.mark.parametrize("days_off", [10, 30])
+def test_a_gap_that_tore_most_links_while_the_stakes_were_off_is_barred_with_its_width(width_m, days_off):
+    hours = [*range(3, 96, 3), *range(96 + 24 * days_off, 156 + 24 * days_off, 3)]
+    split = Split(lambda hour: (width_m * (hour > 100), 0), hours, width_m)
+    crevasses = split.crevasses(hours[-1])
+    assert shapely.union_all([split.torn(hours[-1]), *(each.hazard for each in crevasses)]).covers(GAP)
+    assert all(each.opening_m.low <= width_m <= each.opening_m.high for each in crevasses)

@@ -1,6 +1,6 @@
 """Gaps that opened wide at once. They tear most links across them, so the few that are left must show them."""
 
-from collections.abc import Iterator
+from collections.abc import Iterator, Sequence
 
 import numpy as np
 import shapely
@@ -57,13 +57,16 @@ def _between_banks(steps: Steps, links: Histories, newest_s: np.ndarray, xy: np.
     return steps.take(~is_alone[a] & ~is_alone[b])
 
 
-def find_gaps(ranging: Ranging, since_s: float, t_s: float, xy: np.ndarray, range_m: float) -> list[Sighting]:
-    """Those of which something has become known since `since_s`."""
+def find_gaps(
+    ranging: Ranging, since_s: float, t_s: float, xy: np.ndarray, range_m: float, sighted: Sequence[Sighting] = ()
+) -> list[Sighting]:
+    """Those with news since `since_s`. Too few steps to be a gap by themselves are one if the rates show it too."""
     found = []
     for steps in breaks(ranging, t_s, xy, range_m):
         a, b = ranging.links.a[steps.link], ranging.links.b[steps.link]
         has_two_banks = np.bincount(np.append(a, b)).max() < len(a)
-        if steps.known_s.max() <= since_s or not has_two_banks or steps.weight < _LISTED_WEIGHT:
+        is_news = steps.known_s.max() > since_s and steps.weight >= _LISTED_WEIGHT and has_two_banks
+        if not (is_news or any(np.isin(steps.link, sighting.links).any() for sighting in sighted)):
             continue
         spans = (xy[b] - xy[a]) @ (1, 1j)
         line = _line((xy[a] + xy[b]) @ (0.5, 0.5j), spans, range_m)

@@ -91,7 +91,7 @@ class Inventory:
         entries: list[_Entry] = []
         for last_s, search_s in pairwise([0.0, *places]):
             if search_s in found:
-                gaps = find_gaps(self._ranging, last_s, search_s, places[search_s], self._range_m)
+                gaps = find_gaps(self._ranging, last_s, search_s, places[search_s], self._range_m, found[search_s])
                 for sightings in (found[search_s], gaps):
                     entries = self._entered(entries, sightings, last_s, search_s, places[search_s])
                 self._entries[search_s] = entries
@@ -204,9 +204,10 @@ def _strip(sightings: list[Sighting], xy: np.ndarray) -> shapely.Geometry:
 
 
 def _same(new: Sighting, known: list[Sighting], xy: np.ndarray) -> bool:
-    """Whether most of the shorter of the two lies in the other's strip."""
+    """Whether most of the shorter of the two lies in the other's strip, or the steps of one explain the other."""
     return any(
-        new.line.intersection(_strip([old], xy)).length > new.line.length / 2
+        ((new.jump or old.jump) and np.isin(new.links, old.links).any())
+        or new.line.intersection(_strip([old], xy)).length > new.line.length / 2
         or _carried(old.line, old, xy).intersection(new.hazard).length > old.line.length / 2
         for old in known
     )
@@ -216,6 +217,9 @@ def _telling(sightings: list[Sighting], xy: np.ndarray) -> list[Sighting]:
     kept: list[Sighting] = []
     for sighting in sorted(sightings, key=lambda sighting: -sighting.strength * sighting.line.length):
         line = _carried(sighting.line, sighting, xy)
-        if not kept or line.difference(_strip(kept, xy)).length > min(_NEW_SHARE * line.length, sighting.banks.scale_m):
+        alike = [each for each in kept if bool(each.jump) == bool(sighting.jump)]  # steps do not show a gap's tips
+        if not alike or line.difference(_strip(alike, xy)).length > min(
+            _NEW_SHARE * line.length, sighting.banks.scale_m
+        ):
             kept.append(sighting)
     return kept

@@ -45,7 +45,7 @@ class Jump(NamedTuple):
     @property
     def known_s(self) -> float:
         """One step alone shows no gap."""
-        return float(np.sort(self.steps.known_s)[1])
+        return float(np.sort(self.steps.known_s)[:2].max())
 
     def is_undone(self, ranging: Ranging, t_s: float) -> bool:
         links = ranging.links.take(self.steps.link)

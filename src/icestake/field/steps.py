@@ -7,6 +7,7 @@ import numpy as np
 from icestake.field.histories import Histories
 
 WIDE_M = 5.0  # narrower gaps tear few links, and show in the rates
+_MOST_FLOW_M = 10.0  # however long the pause: ice that stretches a link by more has broken
 
 
 class Steps(NamedTuple):
@@ -42,7 +43,7 @@ def find_steps(links: Histories, least_m: float, speed_m_per_s: float, longest_m
     """`links` still hold their wild readings: a link's only reading before a step looks like one."""
     rows = np.flatnonzero((links.range_m > 0) & (links.range_m < longest_m))
     t_s, range_m = links.t_s[rows], links.range_m[rows]
-    leaps = np.abs(np.diff(range_m)) > least_m + speed_m_per_s * np.diff(t_s)
+    leaps = np.abs(np.diff(range_m)) > least_m + np.minimum(speed_m_per_s * np.diff(t_s), _MOST_FLOW_M)
     at = np.flatnonzero(leaps)
     around = rows[np.clip(at[:, None] + np.arange(-1, 3), 0, len(rows) - 1)]
     owners = links.link_of(around)
