@@ -1,0 +1,15 @@
+# A district of long radios
+
+Entry: H16
+
+An independent tester (a model) made half of a survey's radios read 2 m long from the start. Coverage stayed near 55%, and two sound receivers were blamed.
+
+A faulty radio was sought only against sound neighbours. When all are long, the layout stretches and absorbs most of it. What is left shows only in short links beside long ones.
+
+A patch now estimates one excess for all its links, and keeps it if that saves 25 of chi-square. The patch is laid without it. Its stake widens by what the excess could add up to on the road from the
+nearest believed anchor, and so do the baselines that it passes on and those by which a GPS stake judges its receiver.
+
+The tester's survey now has 99 to 100% coverage at worst, on two seeds. Of 16 others, with 20 or 45 radios off by -2 to 4 m, one broke `honest` (87.8%, at 4 m).
+`tests/stake/test_awkward_ground.py` shows the fix, and `test_known_misses.py` that miss.
+
+The mesh still uses the ranges as read, so the district is closed: open share in the tester's survey fell from 0.52 to 0.27. The radios are not named, since a patch at the edge cannot tell which they are.
