@@ -20,6 +20,7 @@ from icestake.engines.device.disk import own_disk
 from icestake.engines.device.port import Port
 from icestake.engines.device.radio import Radio, pack
 from icestake.errors import LaterError, UserError
+from icestake.stake.ledger.disk import Changes
 from icestake.stake.ports import Alarm, Ellipse, Estimate, Frame, Output, address
 from icestake.stake.radio import wire
 from icestake.world.scenario import load_scenario
@@ -90,6 +91,16 @@ def test_a_disk_serves_one_process_and_one_survey(config):
         with pytest.raises(UserError, match="is from a survey with"), own_disk(config._replace(**other)):
             pass
     with own_disk(config._replace(crs="epsg:32632")):
+        pass
+
+
+def test_a_disk_that_was_set_aside_still_names_its_survey(config):
+    config.disk.parent.mkdir()
+    config.disk.write_bytes(b"ruined" * 1000)
+    with own_disk(config) as disk:
+        disk.set_aside()
+        disk.commit(Changes(evidence_s=1.0))
+    with pytest.raises(UserError, match="is from a survey with"), own_disk(config._replace(crs="EPSG:32633")):
         pass
 
 

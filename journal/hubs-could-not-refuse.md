@@ -1,0 +1,20 @@
+# A hub could not refuse
+
+Entry: L24
+
+**Found by** `python -m benchmarks.refills budget`.
+
+**How it showed.** At 2,000 bytes an hour a crowd filled its hubs to 172 and 180% (seeds 501 and 502), and refills took 39 and 43 of their 50 rounds.
+
+**Cause.** An asker with an ample budget had already used its reading, so the other end had to take it.
+
+**Fix.** Now that [no reading is used before its answer](using-a-reading-before-its-answer.md), any stake refuses a new one when it is full. It takes
+the reading that fills it, so that its notice says so and its neighbours stop asking. Those seeds give 108 and 103%, and 40 and 39 rounds.
+Where frames collide the limit falls as a crowd is counted, so hubs still reach 137 to 153%; their refills took 21 to 29 rounds in six runs.
+
+**Test.** `test_a_hub_that_250_stakes_range_at_once_acknowledges_all_that_it_could_give_back`. It used to ask a hub to take all 250, which
+is more than it could give back. It now asks that of a hub with room for them.
+
+**The property test** was run on seeds 12 to 249. Two failed, both with sections of 40 bytes and 100 s of jitter: one was still sending, and passes
+since; seed 160 loses nine readings. That bench sends one such section a round, while its ledgers are told that they have 140 bytes, so they take
+over twice what it could give back. There the two ends restarted five times in the 51 rounds, and the refill of 28 readings did not end. It is kept as an expected failure.

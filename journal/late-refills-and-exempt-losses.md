@@ -1,0 +1,30 @@
+# Late refills, exempt losses and the scarcest radios
+
+Entry: L17, L26, L27
+
+All three come from earlier entries of this journal.
+
+## Refills on overloaded hosts
+
+Audits had found refills undone for up to 104 rounds, after an old disk came back under submissions. I ran ledgers with skipped wakes, old
+disks, submissions from both ends, and frames up to 300 s later than the data sheet says. All of 300 runs agreed within 50 rounds. The twelve kept as
+`test_logs_agree_within_50_rounds_of_stalls_late_frames_and_old_disks_under_submissions` pass on release 0.7.0 too, so **that is not the cause**.
+
+It did show that with 400 s of *declared* jitter, a repair was repeated only every twelfth round: 13 of 300 runs took 54 to 120 rounds. A repeat now waits
+three rounds more at most, which leaves two, at 53 and 55. Two ways to lose a debt are closed as well: a cursor's answer discarded copies that were
+queued meanwhile, and [a doubt was dropped](a-refill-was-forgotten.md) on any error. A late acknowledgement no longer breaks `durable`, since
+no reading is in use before it.
+
+## Submissions lost to wipes 65 rounds apart
+
+`benchmarks/submissions.py crowd --seed 2` lost four readings that `check` exempted. That seed has the link from the hub to `ring5` in an
+outage for all 63 rounds between the hub's return and the second wipe, as seed 1 has that to `ring4` for 62. A link has about four of the readings. So
+the two wipes were no connected rounds apart, and the exemption is right.
+
+## Clocks that are far off, and radios under 630 bytes an hour
+
+With `clock_error_s` over 150, acknowledgements can still come late, but no reading is in use meanwhile.
+
+Under 630 bytes an hour no fix is possible within `durable`. Fifty rounds then bring about 310 bytes, or seven of the shortest frames, and the
+wiped stake needs some rounds to pay for its first. Three links would have two tries each, and at 30% loss one refill in 11 would fail. So the stakes take no
+readings and say so, and `test_a_radio_of_five_bytes_a_round_takes_a_reading` is expected to fail. Longer rounds lift the limit.

@@ -1,0 +1,25 @@
+# Second copies came late
+
+Entry: L11, L12
+
+**Found by** an independent tester (a model).
+
+**How it showed.** A `submit` to a dead neighbour, with a restart, put its second copy off by 22 hours. And a stake that came back after a
+day lost 10 to 27 of 92 readings to a wipe 51 rounds later, in 6 runs of 8.
+
+**Cause.** After a restart, a log's newest date stands in for the time at which its peer was last heard, and unanswered offers counted. A
+stake that came back listened for 20 rounds first, though a full log needs 30 and more.
+
+**Fix.** Only readings that the peer is known to have had date a log, and a date in the future counts as none. A stake listens for as
+long as the unheard logs leave it, from 2 to 20 rounds, and its copies are pressing from the start. A peer that talks but stores nothing
+counts as out of reach. Submissions that are promised to nobody get no copy.
+
+The first version still lost readings in 1 of the tester's 4 runs. The only keeper filled up, the last readings were planned afresh, and so
+they were no longer late. In a model of that case the slowest of 30 runs took 64 rounds, and takes 47 now; the next took 48 before that
+change. So a full log on one link at 30% loss leaves little margin.
+
+**Tests.** `test_a_submission_that_times_out_does_not_put_the_second_copy_off_and_gets_none`,
+`test_a_full_log_gets_its_second_copy_within_50_rounds_of_a_days_downtime` (6 of 8 seeds failed) and
+`test_a_peer_that_talks_but_cannot_store_counts_as_out_of_reach`.
+
+**Cost.** A stake with full logs may copy some after a long storm whose peers were only slow to be heard. Those are released again.
