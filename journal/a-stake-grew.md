@@ -1,0 +1,14 @@
+# A stake's process grew past its limit
+
+Entry: new
+
+**Found by** the test of a stake's memory: 4.1 MiB late in a run under Python 3.11, against a limit of 3.9 and 3.77 at 0.7.0. The peak went from 4.3 to 4.7 MiB.
+
+**Cause.** No one change: it was 3.88, 4.03, 4.12 and 4.10 MiB at four commits along the way. A stake's own objects grew by only 10 KiB, to 133. The other 300 KiB are
+pages of the heap, most likely inherited ones that its added code writes to.
+
+**Tried.** Rehearsing 120 rounds before the fork, not 24, so that more of that code is packed together: 4.08 MiB either way.
+
+**Open.** The limit stands, and its test is expected to fail. `run` now asks for 5 MiB a stake, not 4.5, so that it still refuses a machine that is too small.
+
+**Tests:** the two of `own_bytes` in `tests/engines/test_processes.py`.
