@@ -9,8 +9,9 @@ Entry: T7
 **Fix.** A `host`'s run has ended only if its folder has `finished`. Until then `submit`, `collect` and `handheld` exit 75.
 
 A later run under faults still had 8 refusals, while an empty replacement was loading and had no `run.json`. A host now marks its folder before it loads anything.
+That left 1 refusal in 10 replacements, while Python started, so a client waits 2 s for the mark.
 And a stake that is full no longer exits 3 for a key that its host knows to be acknowledged.
 
-**Left as it is.** A folder that does not exist yet exits 2, since it cannot be told from a mistyped name.
+**Left as it is.** A folder that does not exist by then exits 2, since it cannot be told from a mistyped name.
 
-**Tests:** the last two of `tests/engines/host/test_client.py`, and `tests/engines/host/test_desk.py`.
+**Tests:** the last three of `tests/engines/host/test_client.py`, and `tests/engines/host/test_desk.py`.

@@ -64,3 +64,9 @@ def test_an_empty_replacement_that_is_still_loading_refuses_no_reading(tmp_path,
         "no such scenario" in CliRunner().invoke(main, ["host", "s", *map(str, options)], catch_exceptions=False).output
     )
     assert not (tmp_path / "run").exists()
+
+
+def test_a_host_that_was_launched_a_moment_ago_is_waited_for(tmp_path, monkeypatch):
+    monkeypatch.setattr(client.time, "sleep", lambda _: (tmp_path / client.STARTING_FILE).touch())
+    with pytest.raises(LaterError):
+        client.submit(tmp_path, "a", "b", 4.0, "k")

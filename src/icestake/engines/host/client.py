@@ -26,6 +26,7 @@ KEY_BYTES = 128  # what a stake takes
 ASK_PATIENCE = (5.0, 1.5)  # by default a client waits for this many seconds or rounds, whichever is longer
 SUBMIT_PATIENCE = (20.0, 40.0)
 COLLECT_PATIENCE = (300.0, 0.0)
+_LAUNCH_S = 2.0  # a host that was launched just now makes its folder within this
 _REPEAT_S = (0.02, 0.5)  # the first and the longest pause between requests
 
 Message = dict[str, Any]
@@ -69,6 +70,13 @@ def checked(key: object) -> str:
 def _call(run: Path, request: Message, timeout_s: float | None, patience: tuple[float, float], miss: str) -> Message:
     unsettled = UserError if request["verb"] == "ask" else LaterError
     if (control := _read_control(run)) is None:
+        until_s = time.monotonic() + _LAUNCH_S
+        while (
+            unsettled is LaterError
+            and not ((run / "run.json").exists() or _may_return(run))
+            and time.monotonic() < until_s
+        ):
+            time.sleep(_REPEAT_S[0])
         raise (unsettled if _may_return(run) else UserError)(_not_running(run))
     datagram = json.dumps(request | {"token": control["token"], "call": os.urandom(8).hex()}).encode()
     if len(datagram) > DATAGRAM_BYTES:
