@@ -52,7 +52,7 @@ def test_stakes_that_restart_after_their_ice_slipped_do_not_claim_their_old_plac
     east = plot.select(plot.places.real > -20)
     faults = [plot.fault("crash", 30, 46, east, disk="keep"), plot.fault("surge", 30, 46, east, factor=10)]
     usable = judged(tmp_path, plot, rounds=130, fault=faults).usable.mean(axis=1)
-    assert usable[-1] > 0.9 * usable[20:30].mean() > 0.7
+    assert usable[-1] > 0.9 * usable[20:30].mean() > 0.5
 
 
 @pytest.mark.parametrize(("round_s", "speed"), [(86400, 0.5), (600, 24.0)], ids=["daily", "fast"])

@@ -51,7 +51,7 @@ class Belief:
         self._unseen_m2, self._anchors_misfit = 0.0, 1.0  # of the last correction
         self._stepped = 0  # the round of the last step
         self._step_rounds = 1  # that it took
-        self._settled = False
+        self._settled = self._was_held = False
         self._no_momentum = new_clouds()
 
     @property
@@ -65,7 +65,7 @@ class Belief:
     @property
     def adrift(self) -> bool:
         """Placed, but with no link checked lately. Such a stake must not pass for a path to the anchors."""
-        return self.errors.slip.ranged_s is not None and self.choice.confirmed
+        return self.errors.slip.ranged_s is not None and self._was_held
 
     @property
     def _core_peers(self) -> int:
@@ -87,6 +87,7 @@ class Belief:
         self.errors.lag.look(now_s)
         self._catch_up()
         choice.update(now_s, new_images)
+        self._was_held |= choice.confirmed and choice.held
         may_stand = choice.confirmed and not new_images and choice.age > 0
         for mode in choice.modes:
             if choice.mirrored:

@@ -16,7 +16,7 @@ from icestake.stake.core.jit import kernel
 from icestake.stake.core.particles import Cloud
 from icestake.stake.model import Model
 from icestake.stake.radio.link import noise_m
-from icestake.stake.radio.neighbours import MODES, RANGE, SHAKE, SHEARED, Neighbours
+from icestake.stake.radio.neighbours import MODES, RANGE, SHEARED, Neighbours
 
 HOP_ROUNDS = 2.5  # an image is behind by the age of its patches, and by this long for each hop of its baselines
 LOOKS, LOOK_ROUNDS = 4, (3, 10)  # ranges are compared with those of so many looks ago, about as old as an image
@@ -26,7 +26,9 @@ UNTRIED_M, TRIED_M = (
     6.0,
 )  # ... or so far in a new survey, whose links have no trends until it could have moved this
 UNTRIED_SHARE = 0.6  # of that move, at most: its first ranges were read some way into it
+LOGGED = 0.6  # of it, with a field log: each row moves its link, where a live result first has to leave the trend
 UNSEEN_HOPS = 1.6  # nearer to an anchor there is less room for that
+CAUGHT_UP_M, CAUGHT_UP_ROUNDS = 1.5, 4  # a watched range is behind by no more than this, and these rounds of the ice
 CHANCE = 2.0  # times the root mean square that noise gives a strain
 MARGIN_RANGES = 3.0  # a strain is taken to reach across so many radio ranges
 PASSED_ON = 0.85  # of a peer's word, so that loops let it fade
@@ -35,29 +37,29 @@ LEAST_LINKS = 4
 
 
 @kernel
-def _strain(place: complex, peers: Floats, clouds: Cloud, former_m: Floats, sigma_m: float, most_m: float) -> float:
+def _strain(place: complex, peers: Floats, clouds: Cloud, former_m: Floats, sigma_m: float) -> float:
     """The shear or stretch that the changes of the ranges show beyond chance, in metres a metre.
 
-    A change of over `most_m` is not the ice's doing.
+    A change that stands far above all the others is not the ice's doing.
     """
-    links, weight, pull = 0, 0.0, 0.0j
+    changes_m = np.full(len(peers), math.nan)
     for slot in range(len(peers)):
         range_m = peers[slot, RANGE]
-        if peers[slot, MODES] == 1 and min(range_m, former_m[slot]) > 0 and abs(range_m - former_m[slot]) < most_m:
+        if peers[slot, MODES] == 1 and min(range_m, former_m[slot]) > 0:
+            changes_m[slot] = range_m - former_m[slot]
+    first_m = second_m = 0.0
+    for change_m in changes_m:
+        if abs(change_m) > second_m:
+            first_m, second_m = max(first_m, abs(change_m)), min(first_m, abs(change_m))
+    links, weight, pull, limit_m = 0, 0.0, 0.0j, second_m + sigma_m
+    for slot in range(len(peers)):
+        if not math.isnan(changes_m[slot]):
+            range_m, change_m = peers[slot, RANGE], min(max(changes_m[slot], -limit_m), limit_m)
             links, weight = links + 1, weight + range_m**2
-            pull += (range_m - former_m[slot]) * range_m * unit(clouds[slot, 0, 0] - place) ** 2
+            pull += change_m * range_m * unit(clouds[slot, 0, 0] - place) ** 2
     if links < LEAST_LINKS:
         return 0.0
     return 4.0 * math.sqrt(max(norm2(pull) - (CHANCE * sigma_m) ** 2 * weight, 0.0)) / weight
-
-
-@kernel
-def _jump_m(peers: Floats) -> float:
-    """The second largest of the links' recent jumps. A range keeps to its old trend until it has clearly left it."""
-    first_m2 = second_m2 = 0.0
-    for slot in range(len(peers)):
-        first_m2, second_m2 = max(first_m2, peers[slot, SHAKE]), max(second_m2, min(first_m2, peers[slot, SHAKE]))
-    return math.sqrt(second_m2)
 
 
 @kernel
@@ -71,11 +73,13 @@ def _second_m(peers: Floats, own_m: float) -> float:
 
 
 @kernel
-def _fill(looks: Floats, ranges_m: Floats) -> None:
-    """A place without a range may be about to go to another peer."""
+def _fill(looks: Floats, last_m: Floats, ranges_m: Floats, most_m: float) -> None:
+    """A link begins anew if it had no range, or if one wake changed it by over `most_m`: `Slip` allows for that."""
     for slot in range(len(ranges_m)):
+        is_new = ranges_m[slot] == 0 or abs(ranges_m[slot] - last_m[slot]) > most_m
+        last_m[slot] = ranges_m[slot]
         for look in looks:
-            if look[slot] == 0 or ranges_m[slot] == 0:
+            if is_new or look[slot] == 0:
                 look[slot] = ranges_m[slot]
 
 
@@ -83,6 +87,7 @@ class Lag:
     def __init__(self, neighbours: Neighbours, model: Model) -> None:
         self._neighbours, self._model = neighbours, model
         self._looks = np.zeros((LOOKS, len(neighbours.table)))  # the links' ranges, oldest first
+        self._last_m = np.zeros(len(neighbours.table))
         self._sigma_m = math.sqrt(2.0) * noise_m(model)
         self._step_m = step_m = model.bound_m_per_s * model.round_s
         self._look_rounds = min(max(RESURVEY_M / step_m / 2, LOOK_ROUNDS[0]), LOOK_ROUNDS[1])
@@ -94,15 +99,14 @@ class Lag:
     def update(self, place: complex, nearest_m: float) -> None:
         """Takes the stake's place in the mesh and its road to the nearest anchor."""
         neighbours, radio_m, step_m = self._neighbours, self._model.range_m, self._step_m
-        most_m = 2.0 * step_m * LOOKS * self._look_rounds + CHANCE * self._sigma_m
-        strain = _strain(place, neighbours.table, neighbours.clouds, self._looks[0], self._sigma_m, most_m)
-        own_m = MARGIN_RANGES * max(strain * radio_m, min(_jump_m(neighbours.table), most_m))
+        strain = _strain(place, neighbours.table, neighbours.clouds, self._looks[0], self._sigma_m)
+        own_m = MARGIN_RANGES * strain * radio_m
         hops = min(nearest_m / radio_m, FOLLOW_ROUNDS)
         shown_m = _second_m(neighbours.table, own_m)
         behind_m = min(RESURVEY_M + HOP_ROUNDS * hops * step_m, FOLLOW_ROUNDS * step_m)
         self.sheared_m = min(max(own_m, shown_m), 3.0 * behind_m)
         unseen_m = UNSEEN_M if self._could_m > TRIED_M else min(UNTRIED_M, UNTRIED_SHARE * self._could_m)
-        unseen_m = min(unseen_m, UNSEEN_ROUNDS * step_m)
+        unseen_m = min(unseen_m, UNSEEN_ROUNDS * step_m) * (LOGGED if self._model.replayed else 1.0)
         lag_m = min(shown_m * min(hops, 1.0) + unseen_m * min(hops / UNSEEN_HOPS, 1.0), behind_m)
         self.m2 = (lag_m / LAG_DEVIATIONS) ** 2
 
@@ -111,5 +115,5 @@ class Lag:
         neighbours, ranges_m = self._neighbours, self._neighbours.table[:, RANGE]
         if neighbours.round >= self._looked + self._look_rounds:
             self._looks[:-1], self._looks[-1], self._looked = self._looks[1:].copy(), 0.0, neighbours.round
-        _fill(self._looks, ranges_m)
+        _fill(self._looks, self._last_m, ranges_m, CAUGHT_UP_M + CAUGHT_UP_ROUNDS * self._step_m)
         self._could_m = self._model.bound_m_per_s * now_s
