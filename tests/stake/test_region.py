@@ -98,6 +98,18 @@ def test_a_long_silence_slows_a_regions_growth_and_each_region_holds_the_last():
     assert each.publish(60.0 * len(estimates), heard=True).vx == pytest.approx(first.vx, rel=0.01)
 
 
+def test_a_long_silence_carries_a_stake_that_knows_its_own_heading_between_a_halt_and_a_surge():
+    mode, bound = lone(0.05), MODEL.bound_m_per_s
+    each = publisher([mode])[0]
+    for number in range(0, 800, 5):
+        mode.world = Gaussian(0.3 * bound * 60.0 * number + 0j, 0.05**2, 0j)
+        first = each.publish(60.0 * number, True)
+    estimates = [each.publish(60.0 * (number + quiet), False) for quiet in range(1, 2 * CUT_OFF_ROUNDS)]
+    last = estimates[-1]
+    assert estimates[CUT_OFF_ROUNDS - 1][4:7] == first[4:7] and first.vx == pytest.approx(0.3 * bound, rel=0.01)
+    assert first.vx < last.vx < 0.5 * bound and last.growth_m_per_s < 0.98 * first.growth_m_per_s < bound
+
+
 @pytest.mark.parametrize(
     ("world", "is_news"),
     [((0j, 0.9), False), ((0.2j, 1.0), False), ((0j, 0.4), True), ((0j, 1.5), True), ((3j, 1.0), True)],

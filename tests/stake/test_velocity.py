@@ -5,7 +5,7 @@ import pytest
 from hypothesis import given
 from hypothesis import strategies as st
 
-from icestake.stake.publish.velocity import VelocityFit
+from icestake.stake.publish.velocity import PLAUSIBLE, TURN, VelocityFit
 from tests.stake.net import MODEL, ROUND_S
 
 BOUND = MODEL.bound_m_per_s
@@ -69,3 +69,18 @@ def test_a_stake_that_has_seen_its_own_heading_is_carried_along_it_and_grows_slo
     fit = followed(0.5, 1e-3)
     velocity, growth = fit.for_silence(fit.velocity(0j, BOUND**2)[0])
     assert velocity == pytest.approx(0.5j * BOUND, rel=0.1) and growth < 0.6 * BOUND
+
+
+@given(st.floats(0.01, 1), st.floats(0.01, 0.3), st.floats(-1, 1), st.floats(0, 1))
+def test_in_silence_a_region_on_a_known_heading_grows_no_faster_and_still_covers_its_error(
+    speed, doubt, veer, next_speed
+):
+    fit, sigma, step_s = VelocityFit(MODEL), doubt * speed * BOUND, 8 * ROUND_S
+    for number in range(2):  # two positions give the velocity to about `sigma`
+        fit.take(number * step_s, 1j * speed * BOUND * number * step_s, (sigma * step_s) ** 2 / 28.5)
+    estimate, growth = fit.velocity(0j, 1e6 * BOUND**2)
+    velocity, silent_growth = fit.for_silence(estimate)
+    assert silent_growth <= growth * (1 + 1e-9) and abs(velocity) <= abs(estimate) + PLAUSIBLE * sigma * (1 + 1e-9)
+    truth = cmath.rect(next_speed * BOUND, math.pi / 2 + veer * 0.95 * TURN * doubt)
+    assert abs(truth - velocity) <= silent_growth * 1.000001 and abs(truth - estimate) <= growth * 1.000001
+    assert silent_growth < BOUND

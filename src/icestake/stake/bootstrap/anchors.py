@@ -24,7 +24,7 @@ from icestake.stake.radio.neighbours import Neighbours
 from icestake.stake.radio.outbox import Outbox
 
 RESURVEY_M = 2.5  # patches are rebuilt when the fastest ice could have moved this far, at most hourly ...
-CHEAP_S = 3 * 3600.0  # ... or half as far, if that takes so long that it costs few bytes
+CHEAP_BYTES = 27_000  # ... or half as far, if the budget gives so many bytes meanwhile
 RESECT_ROUNDS = 8
 FIRM_ROUNDS, FIRM_M = 60, 0.3  # without news, a firm image stands for this long, or until the ice has moved this far
 ALIKE = 0.09  # of the radio's range: images this near are one place, whichever hand is right
@@ -87,7 +87,8 @@ class Anchors:
         model, beacons, frame, now = self._model, self.beacons, self.frame, self._neighbours.round
         speed_m_per_s, resurvey_s = self.speed_m_per_s, RESURVEY_M / self.speed_m_per_s
         is_firm, patch = self._firm_until > self._resected, frame.patch
-        refresh_s = max(min(resurvey_s, CHEAP_S), 0.5 * resurvey_s, 3600.0, 0.5 * model.round_s)
+        cheap_s = 3600.0 * CHEAP_BYTES / max(model.sheet.radio.budget_bytes_per_hour, 1)
+        refresh_s = max(min(resurvey_s, cheap_s), 0.5 * resurvey_s, 3600.0, 0.5 * model.round_s)
         beacons.thorough = self._neighbours.sparse
         frame_changed = frame.update(now_s, refresh_s, self.station.fitted, is_firm)
         changed = self.baselines.update(frame_changed, refresh_s, third=self.count == 2) or beacons.changed

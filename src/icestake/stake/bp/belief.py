@@ -84,7 +84,7 @@ class Belief:
         choice, self._now_s = self.choice, now_s
         self._datum.begin_round(now_s, bool(choice.modes))
         self.errors.slip.update(now_s, self._anchors.beacons.news_s)
-        self.errors.lag.look(now_s)
+        self.errors.lag.look(now_s, self.errors.slip.m2)
         self._catch_up()
         choice.update(now_s, new_images)
         self._was_held |= choice.confirmed and choice.held

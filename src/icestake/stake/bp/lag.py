@@ -110,10 +110,15 @@ class Lag:
         lag_m = min(shown_m * min(hops, 1.0) + unseen_m * min(hops / UNSEEN_HOPS, 1.0), behind_m)
         self.m2 = (lag_m / LAG_DEVIATIONS) ** 2
 
-    def look(self, now_s: float) -> None:
-        """Call it in every wake. A link newer than the oldest look has the first range that it was seen with."""
+    def look(self, now_s: float, slipped_m2: float) -> None:
+        """Call it in every wake. A link newer than the oldest look has the first range that it was seen with.
+
+        While a stake allows for a larger slip than any lag, what its ranges do belongs to that slip.
+        """
         neighbours, ranges_m = self._neighbours, self._neighbours.table[:, RANGE]
         if neighbours.round >= self._looked + self._look_rounds:
             self._looks[:-1], self._looks[-1], self._looked = self._looks[1:].copy(), 0.0, neighbours.round
+        if slipped_m2 > RESURVEY_M**2:
+            self._looks[:] = 0.0
         _fill(self._looks, self._last_m, ranges_m, CAUGHT_UP_M + CAUGHT_UP_ROUNDS * self._step_m)
         self._could_m = self._model.bound_m_per_s * now_s
