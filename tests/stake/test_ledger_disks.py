@@ -118,7 +118,8 @@ def test_a_reading_whose_commit_was_made_again_is_acknowledged_though_its_asker_
     peer.disk.commit = Mock(side_effect=DiskError)
     deliver(net, asker, peer)
     del peer.disk.commit
-    (stored,) = peer.ledger.sync(net.t_s).fresh
+    assert peer.ledger.sync(net.t_s)[:2] == ([], [])
+    (stored,) = peer.held()[3:]
     net.restart(peer)
     net.wipe(asker)
     net.run(20)

@@ -56,6 +56,7 @@ class Exchange:
         self._own, self._round_s, self._means, self._admission, self._copies = own, round_s, means, admission, copies
         self._unsure_before_s, self._unreported = unsure_s, Unreported(disk, round_s)
         self._acked_early: set[Reading] = set()
+        self._withheld: set[Reading] = set()  # from the estimator, as their acknowledgement went with a failed commit
         self._waiting = Synced([], [reading for reading in book.submitted() if reading in self._unreported], [])
         self._answers: list[tuple[Reply, bytes, bool, int]] = []
         if book.is_synced:
@@ -161,6 +162,8 @@ class Exchange:
             changes = self.book.commit(evidence_s, slots)
         except DiskError:
             # By the time that this commit is made, their askers may have lost them. Those will offer them again.
+            self._withheld.update(each for each in result.acks if not each.key and each in result.fresh)
+            result.fresh[:] = [reading for reading in result.fresh if reading not in self._withheld]
             result.acks[:] = [reading for reading in result.acks if reading.key]
             self.is_stuck, self._answers = True, []
             raise
@@ -304,6 +307,8 @@ class Exchange:
         """Takes a measured reading that is now known to be at both ends."""
         if (is_unsure or reading in self._unreported) and reading not in self._waiting.acks:
             self._waiting.acks.append(reading)
+            self._waiting.fresh.extend(self._withheld & {reading})
+            self._withheld.discard(reading)
 
     def _has_room(self, copies: list[Entry]) -> bool:
         new = [entry.reading for entry in copies if self.book.version_of(entry) is None]
