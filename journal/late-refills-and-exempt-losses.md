@@ -10,7 +10,12 @@ Audits had found refills undone for up to 104 rounds, after an old disk came bac
 disks, submissions from both ends, and frames up to 300 s later than the data sheet says. All of 300 runs agreed within 50 rounds. The twelve kept as
 `test_logs_agree_within_50_rounds_of_stalls_late_frames_and_old_disks_under_submissions` pass on release 0.7.0 too, so **that is not the cause**.
 
-It did show that with 400 s of *declared* jitter, a repair was repeated only every twelfth round: 13 of 300 runs took 54 to 120 rounds. A repeat now waits
+The likely cause is in the hosts' pace. A host may lag by 2 s before it skips a round, which is four rounds at the audit's speed-up of 120. The others drop
+any frame that is over three rounds late. So a slightly overloaded host stays three to four rounds behind, skips few, and goes unheard while it spends its whole
+budget on repeats. That fits all that the audits saw, but I have shown only the lag:
+`test_a_slightly_overloaded_host_stays_near_enough_for_its_frames_to_count` is expected to fail.
+
+The ledgers' runs did show that with 400 s of *declared* jitter, a repair was repeated only every twelfth round: 13 of 300 runs took 54 to 120 rounds. A repeat now waits
 three rounds more at most, which leaves two, at 53 and 55. Two ways to lose a debt are closed as well: a cursor's answer discarded copies that were
 queued meanwhile, and [a doubt was dropped](a-refill-was-forgotten.md) on any error. A late acknowledgement no longer breaks `durable`, since
 no reading is in use before it.

@@ -1,7 +1,9 @@
 from collections import Counter
 from types import SimpleNamespace
 
-from icestake.engines.host.pace import Pace
+import pytest
+
+from icestake.engines.host.pace import STALE_ROUNDS, Pace
 
 START_AT = 1000.0
 
@@ -91,3 +93,10 @@ def test_a_host_frozen_in_its_first_round_finishes_it_and_then_skips():
     pace, _ = make(join_at=1000.0)
     assert [pace.take(1000.0 + step) for step in range(3)] == [(step, False) for step in range(3)]
     assert [pace.take(1020.0) for _ in range(7)] == [*((step, False) for step in range(3, 8)), None, (20, True)]
+
+
+@pytest.mark.xfail(strict=True, reason="it stays so far behind that other hosts drop its frames, and refills never end")
+def test_a_slightly_overloaded_host_stays_near_enough_for_its_frames_to_count():
+    pace, _ = make(round_wall_s=0.5, join_at=START_AT)
+    taken, now_s = run_at(pace, START_AT, 1.1 * 0.5 / 8, 600)
+    assert (now_s - START_AT) / 0.5 - (taken[-1] + 1) / 8 < STALE_ROUNDS
