@@ -39,7 +39,7 @@ def step_between(before: Sequence[Reading], after: Sequence[Reading], model: Mod
     offs_m = [each.range_m - link.at(each.t_s) for each in after]
     for each, off_m in zip(after, offs_m, strict=True):
         allowed_m = bent_m + STEP_SIGMAS * math.sqrt(link.variance_m2(each.t_s) + sigma_m**2 / each.count)
-        if link.results < 2 or abs(off_m) < allowed_m or off_m * offs_m[0] < 0:
+        if abs(off_m) < allowed_m or off_m * offs_m[0] < 0:
             return None
     return Step(min(last.last_s, first.first_s), first.last_s, link.at(first.t_s), min(offs_m, key=abs))
 

@@ -1,0 +1,58 @@
+"""The vote of one stake's links, each of which is 50 m long until it changes in the second hour."""
+
+import pytest
+
+from icestake.stake.atlas.history import History
+from icestake.stake.atlas.tears import torn
+from icestake.stake.model import model_of
+from icestake.stake.ports import DataSheet, Reading
+from icestake.stake.radio.neighbours import Neighbours
+
+MODEL = model_of(DataSheet(), (0.0, 0.0, 1e3, 1e3), 60.0)
+OWN = 99
+
+
+def vote(*links):
+    """Each link is its ranges before, and those after."""
+    histories = {}
+    for peer, (before_m, after_m) in enumerate(links):
+        times_s = [*range(0, 600 * len(before_m), 600), *range(4000, 5000, 60)]
+        first, *rest = (Reading(OWN, peer, *each) for each in zip(times_s, before_m + after_m, strict=False))
+        histories[peer] = History(MODEL, first)
+        assert all(map(histories[peer].take, rest))
+    return sorted(torn(histories, Neighbours(OWN, 0, MODEL), MODEL, 7200.0))
+
+
+def link(change_m, readings=3):
+    return [50.0] * readings, [50.0 + change_m] * 2
+
+
+HELD = [link(0)] * 5
+SILENT = [70.0] * 3, []
+
+
+@pytest.mark.parametrize(
+    ("links", "named"),
+    [
+        ([link(6), link(3), *HELD], [0, 1]),
+        ([link(6, readings=1), link(3, readings=1), *HELD], [0, 1]),
+        ([link(35), SILENT, SILENT, *HELD], [0]),
+        ([link(6), SILENT, SILENT, *HELD], []),
+        ([link(6), *HELD], []),
+        ([link(4)] * 7, []),
+        ([link(6), ([50.0] * 3, [58.0, 50.0]), *HELD], []),
+        ([link(30), link(12), link(-20, readings=1), link(-30, readings=1), link(-9, readings=1)], []),
+    ],
+    ids=[
+        "a gap",
+        "a gap under young links",
+        "a gap that puts most out of range",
+        "dead links",
+        "one neighbour moved",
+        "a faulty radio",
+        "a wild result",
+        "the stake itself moved while its links were young",
+    ],
+)
+def test_only_a_gap_names_links(links, named):
+    assert vote(*links) == named
