@@ -13,7 +13,8 @@ disks, submissions from both ends, and frames up to 300 s later than the data sh
 The likely cause is in the hosts' pace. A host may lag by 2 s before it skips a round, which is four rounds at the audit's speed-up of 120. The others drop
 any frame that is over three rounds late. So a slightly overloaded host stays three to four rounds behind, skips few, and goes unheard while it spends its whole
 budget on repeats. That fits all that the audits saw, but I have shown only the lag:
-`test_a_slightly_overloaded_host_stays_near_enough_for_its_frames_to_count` is expected to fail.
+`test_a_slightly_overloaded_host_stays_near_enough_for_its_frames_to_count` showed it. A host that is over two rounds late, and gains nothing in five, now skips
+rounds to stay within two. That costs it one or two more skipped rounds at first, or up to eight at high speed-ups. The audits were not run again.
 
 The ledgers' runs did show that with 400 s of *declared* jitter, a repair was repeated only every twelfth round: 13 of 300 runs took 54 to 120 rounds. A repeat now waits
 three rounds more at most, which leaves two, at 53 and 55. Two ways to lose a debt are closed as well: a cursor's answer discarded copies that were

@@ -95,8 +95,19 @@ def test_a_host_frozen_in_its_first_round_finishes_it_and_then_skips():
     assert [pace.take(1020.0) for _ in range(7)] == [*((step, False) for step in range(3, 8)), None, (20, True)]
 
 
-@pytest.mark.xfail(strict=True, reason="it stays so far behind that other hosts drop its frames, and refills never end")
 def test_a_slightly_overloaded_host_stays_near_enough_for_its_frames_to_count():
     pace, _ = make(round_wall_s=0.5, join_at=START_AT)
     taken, now_s = run_at(pace, START_AT, 1.1 * 0.5 / 8, 600)
     assert (now_s - START_AT) / 0.5 - (taken[-1] + 1) / 8 < STALE_ROUNDS
+
+
+@pytest.mark.parametrize("round_wall_s", [0.1, 0.25, 0.5, 1.0])
+@pytest.mark.parametrize("load", [1.05, 1.1, 1.5, 3.0])
+def test_a_lasting_overload_ends_within_the_stale_limit(round_wall_s, load):
+    pace, _ = make(round_wall_s=round_wall_s, join_at=START_AT)
+    now_s, lags = START_AT, []
+    while not pace.is_over:
+        if due := pace.take(now_s):
+            lags.append((now_s - START_AT) / round_wall_s - due[0] / 8)
+        now_s += load * round_wall_s / 8 if due else 0.001
+    assert max(lags[len(lags) // 2 :]) < STALE_ROUNDS

@@ -9,6 +9,7 @@ from icestake.world.schedule import SLOTS
 STALE_ROUNDS = 3  # a frame that has waited longer is dropped
 _MOST_LAG_S = 2.0  # a host further behind than this skips ahead ...
 _MOST_LAG_ROUNDS = (2, 10)  # ... but may always lag the first of these, and never the second
+_TRIAL_ROUNDS = 5  # one that lags more than the first, and gains nothing in this time, is held to that
 _LEAST_FREEZE_S = 0.5
 _LEAST_GAIN = 0.25  # the time lost in loading must be made up at this many steps a step
 
@@ -28,6 +29,9 @@ class Pace:
         self._seen_s: float | None = None
         self._was_frozen = self._was_away = False
         self._late_round = -1
+        self._trial: tuple[int, float] | None = None  # since which step it has lagged that much, and by how many then
+        self._is_overloaded = False
+        self._steps_run = 0
         self.next_step = 0
         self.worst_lag_s = 0.0
 
@@ -70,9 +74,12 @@ class Pace:
                 return None
             self._counts["late_rounds"] += self._late_round != self.next_step // SLOTS
             self._late_round = self.next_step // SLOTS
+        else:
+            self._trial, self._is_overloaded = None, False
         was_away, self._was_away = self._was_away, False
         self._was_frozen &= self.next_step < self._first_round_end  # the skip that this freeze calls for is still owed
         self.next_step += 1
+        self._steps_run += 1
         return self.next_step - 1, was_away
 
     @property
@@ -87,7 +94,7 @@ class Pace:
         if self._was_frozen or lag_steps > allowed_steps + 2 * SLOTS:
             skipped, self._was_away, self._was_frozen = math.ceil(lag_steps), True, False
             self._start_lag_steps = 0.0
-        elif lag_steps > allowed_steps:
+        elif lag_steps > (least if self._stays_behind(lag_steps, least) else allowed_steps):
             skipped = SLOTS  # a whole round, so that every stake loses one wake
         else:
             return False
@@ -95,6 +102,17 @@ class Pace:
         self._counts["skipped_rounds"] += landing // SLOTS - self.next_step // SLOTS
         self.next_step = landing
         return True
+
+    def _stays_behind(self, lag_steps: float, least: int) -> bool:
+        """A stall may be made up. A lasting lag may not pass `STALE_ROUNDS`, or the others would drop every frame."""
+        if lag_steps <= least:
+            self._trial = None
+        elif self._trial is None:
+            self._trial = self._steps_run, lag_steps
+        elif self._steps_run - self._trial[0] >= _TRIAL_ROUNDS * SLOTS:
+            self._is_overloaded |= lag_steps > self._trial[1] - 1
+            self._trial = self._steps_run, lag_steps
+        return self._is_overloaded
 
     def _position(self, now_s: float) -> float:
         assert self._start_at is not None
