@@ -44,7 +44,7 @@ def test_the_regions_are_honest(tmp_path, case):
 @pytest.mark.xfail(
     reason="two stakes that tell the same lie choose a mirror's side", raises=AssertionError, strict=False
 )
-def test_two_liars_side_by_side_cost_no_stake_its_true_side(tmp_path):
+def test_two_liars_that_feign_gps_cost_no_stake_its_true_side(tmp_path):
     whole, plan = load_scenario("ridge-small", 8002), BUILT_IN["ridge-small"](8002)
     places, lies, honest = whole.stakes.xy @ (1, 1j), {}, []
     for part in parts_of(whole):
@@ -58,6 +58,7 @@ def test_two_liars_side_by_side_cost_no_stake_its_true_side(tmp_path):
         stake = Stake(config, disk, now_s)
         if config.id in lies:
             make_liar(stake, lies[config.id])
+            stake.life._framer.has_gps = True
         return stake
 
     scenario = load_scenario(replace(plan, settings=plan.settings | {"duration_s": 25 * whole.round_s}).write(tmp_path))
