@@ -15,4 +15,5 @@ It is no cure for errors of many deviations. `tests/stake/test_known_misses.py` 
 
 Spreading a doubt from a torn seam would close the stakes near it, but the error grows away from the seam, so it was not built.
 
-Nothing was tried for spurs, kinks or two liars. Crowds whose frames collide had no misleading stake on seeds 114 and 411, but their cause was not traced.
+Nothing was tried for spurs, kinks or liars. Two liars side by side cost no stake its side on one seed; two that also feign GPS did, and have a test.
+Crowds whose frames collide had no misleading stake on seeds 114 and 411, but their cause was not traced.

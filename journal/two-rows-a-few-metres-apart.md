@@ -13,7 +13,9 @@ A patch now knows when it is that flat (`flat_band_m`). Its log-odds then count 
 |---|---|---|
 | before | 9 of 120 | 0.73 |
 | only the log-odds discounted | 6 of 120 | 0.44 |
-| and regions that reach across | 3 of 200 | 0.43 |
+| and regions of 1.1 times the band | 3 of 200 | 0.43 |
+| and of 1.5 times (kept) | 1 of those 3, and 0 of 30 more | 0.21 |
 
-The three that are left fall to 75 or 83%, which is two or three stakes, for one to nine rounds. `tests/stake/test_awkward_ground.py` has four seeds that failed before,
-and `test_known_misses.py` one of the three.
+At 1.1 the tester's own survey still missed for five rounds, since a twisted stake may be reflected in the band's edge. So in a band this wide only the GPS stakes are usable now.
+The run that is left has 75% in its second round. `tests/stake/test_awkward_ground.py` has four seeds that failed before,
+and `test_known_misses.py` that run.

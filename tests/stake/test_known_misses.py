@@ -30,7 +30,7 @@ def missed(case: str, reason: str, *marks: pytest.MarkDecorator):
     [
         missed("folded-district", "one badly laid patch puts a district tens of metres off, and its links are ignored"),
         missed("thin-dent", "hidden NLOS paths turn a part of a thin grid, and a few stakes mislead"),
-        missed("twisted-rows", "two rows 4 m apart can still twist out of their regions for some rounds"),
+        missed("twisted-rows", "two rows 4 m apart can be outside their first regions"),
         missed("cliff", "the side of a cliff that hangs on a few steep links can be placed wrongly"),
         missed("very-long-radios", "stakes at the edge of a district whose radios read 4 m long do not allow for it"),
         missed("traverses-five-days", "a narrow traverse bends sideways by more than its regions allow", LONG),
@@ -41,9 +41,7 @@ def test_the_regions_are_honest(tmp_path, case):
     assert report.to_json()["promises"]["honest"]["holds"], report.text()
 
 
-@pytest.mark.xfail(
-    reason="two stakes that tell the same lie choose a mirror's side", raises=AssertionError, strict=False
-)
+@pytest.mark.xfail(reason="two liars that feign GPS choose a mirror's side", raises=AssertionError, strict=False)
 def test_two_liars_that_feign_gps_cost_no_stake_its_true_side(tmp_path):
     whole, plan = load_scenario("ridge-small", 8002), BUILT_IN["ridge-small"](8002)
     places, lies, honest = whole.stakes.xy @ (1, 1j), {}, []

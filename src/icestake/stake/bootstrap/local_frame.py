@@ -1,7 +1,9 @@
 """Keeps a stake's local frame current: range lists in, its own list and patch out, and maps from its peers' frames."""
 
+import itertools
 import math
 import struct
+from functools import partial
 
 import numpy as np
 
@@ -18,6 +20,7 @@ from icestake.stake.bootstrap.patch import (
     pack_patch,
     unpack_patch,
 )
+from icestake.stake.bootstrap.patch_graph import EARSHOT
 from icestake.stake.bootstrap.roads import edgeness
 from icestake.stake.core.gaussian import Gaussian
 from icestake.stake.model import Model
@@ -36,6 +39,7 @@ SMALL_SWAPS, SMALL_M = 2, 2.0  # such changes in a peer's list mean little to a 
 PATIENT_ROUNDS = 120  # ... so they wait until its patch is this old, or up to thrice: a storm puts all patches in step
 STRETCHED = 0.75  # a hop is two thirds of the range, and the sum of the excesses is two deviations
 STEEP = 0.4  # a patch knows no heights, and would blame only those links of such steepness that err on the long side
+LEFT_OUT = 0.15  # of the near pairs: outages and late readings leave out fewer
 EXPIRY_ROUNDS = 40  # how often a stake looks for links that have left its list by age alone
 _LIST_HEAD = struct.Struct("<HH")
 
@@ -257,9 +261,14 @@ class LocalFrame:
         lists = self._lists_in_use()
         if neighbours.sparse:
             self._relay_lists()
-        # Where frames collide, or ranges come from a log, a link can go unranged, and its absence says nothing.
-        self._complete = not (model.sheet.radio.collisions or model.replayed or neighbours.misses_some(now_s))
-        built = build_patch(self.joined_lists(), neighbours.sparse, self._complete, model, neighbours.patch_sigma_m())
+        # Where frames collide, a link can go unranged for hours, and its absence from a list says nothing.
+        self._complete = not (model.sheet.radio.collisions or neighbours.misses_some(now_s))
+        build = partial(
+            build_patch, self.joined_lists(), neighbours.sparse, model=model, sigma_m=neighbours.patch_sigma_m()
+        )
+        built = build(self._complete)
+        if model.replayed and self._complete and built and self._leaves_pairs_out(built.whole):
+            self._complete, built = False, build(False)
         self._outposts.clear()
         self.narrow = is_narrow(built[0].points, model.range_m) if built else self.narrow
         self.band_m = flat_band_m(built[0].points, model.link_sigma_m) if built else self.band_m
@@ -288,6 +297,18 @@ class LocalFrame:
         else:
             self._outbox.post(wire.PATCH, None, record, eager=2)
         return True
+
+    def _leaves_pairs_out(self, patch: Patch) -> bool:
+        """Whether many stakes that are near each other have no link, as in a field log of only some pairs."""
+        lists = self._lists_in_use() | {self._tag: self._own_list}
+        linked = {owner: set(memoryview(body).cast("H")[2::2]) for owner, body in lists.items()}
+        points = [each for each in zip(patch.tags.tolist(), patch.points.tolist(), strict=True) if each[0] in linked]
+        missing = [
+            b not in linked[a] and a not in linked[b]
+            for (a, one), (b, other) in itertools.combinations(points, 2)
+            if abs(one - other) < EARSHOT * self._model.range_m
+        ]
+        return sum(missing) > LEFT_OUT * len(missing)
 
     def _doubts_gps(self, has_gps: bool) -> bool:
         """Every baseline to a GPS stake inherits such a doubt, and a second reading of its links often clears it."""
