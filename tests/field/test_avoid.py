@@ -132,3 +132,26 @@ def test_a_survey_with_no_crs_takes_metres_and_refuses_degrees(tmp_path):
             read_avoided(path, None, box)
     path = geojson(tmp_path, a=polygon(SQUARE.tolist()), b={"type": "Point", "coordinates": (70, 80)})
     assert read_avoided(path, None, box).hazard.area.covers(shapely.Polygon(SQUARE))
+
+
+def test_a_shape_that_gdal_would_skip_is_refused(tmp_path):
+    site = Site()
+    a, b = site.degrees(SQUARE), site.degrees(SQUARE + 300)
+    good = {"type": "Feature", "properties": {}, "geometry": polygon(a)}
+    members = (
+        polygon(b),
+        {"geometry": polygon(b)},
+        good | {"geometry": {"type": "MultiPolygon", "coordinates": [[a], b]}},
+    )
+    texts = [(".geojson", json.dumps({"type": "FeatureCollection", "features": [good, each]})) for each in members]
+    texts.append((".geojson", f"{json.dumps(good)}\n{json.dumps(good)[:-2]}"))
+    corners = (" ".join(f"{x},{y}" for x, y in each) for each in (a, b))
+    rings = [f"<LinearRing><coordinates>{each}</coordinates></LinearRing>" for each in corners]
+    areas = [f"<Polygon><outerBoundaryIs>{ring}</outerBoundaryIs></Polygon>" for ring in rings]
+    kml = '<kml xmlns="http://www.opengis.net/kml/2.2"><Document><Placemark>{}</Placemark></Document></kml>'.format
+    for suffix, text in (*texts, (".kml", kml("".join(areas))), (".kml", kml(rings[0]))):
+        (path := tmp_path / f"a{suffix}").write_text(text)
+        with pytest.raises(UserError, match=r"mend or remove it|cut short"):
+            site.read(path)
+    path.write_text(kml(areas[0]))
+    assert site.area(path).covers(shapely.Polygon(SQUARE))

@@ -129,3 +129,19 @@ def test_a_gap_that_tore_most_links_while_the_stakes_were_off_is_barred_with_its
     crevasses = split.crevasses(hours[-1])
     assert shapely.union_all([split.torn(hours[-1]), *(each.hazard for each in crevasses)]).covers(GAP)
     assert all(each.opening_m.low <= width_m <= each.opening_m.high for each in crevasses)
+
+
+@pytest.mark.parametrize("follows", [False, True])
+@pytest.mark.parametrize("by_m", [(12, 35), (10, 20), (15, -25), (0, 30)])
+def test_banks_that_also_slide_are_listed_by_how_far_they_part(by_m, follows):
+    split = Split(lambda hour: np.multiply(by_m, hour > 2), [0, 0.3, 0.6, 2.2, 2.4, 3, 5], 9, follows)
+    crevasses = split.crevasses(5)
+    assert len(crevasses) == bool(by_m[0])
+    assert all(each.opening_m.low <= by_m[0] <= each.opening_m.high and each.hazard.covers(GAP) for each in crevasses)
+
+
+@pytest.mark.parametrize(("first_m", "second_m"), [(3, 8), (10, 10), (8, 20)])
+def test_a_second_step_adds_to_the_first(first_m, second_m):
+    split = Split(lambda hour: (first_m * (hour > 5) + second_m * (hour > 30), 0), np.arange(0.5, 70, 2), 10)
+    (crevasse,) = split.crevasses(68)
+    assert first_m < crevasse.opening_m.low <= first_m + second_m <= crevasse.opening_m.high

@@ -11,12 +11,14 @@ import pyogrio
 import shapely
 from pyogrio.errors import DataLayerError, DataSourceError
 from pyproj import CRS, Transformer
+from scipy.spatial import cKDTree
 
 from icestake.errors import UserError
 from icestake.field.coordinates import Box, require_crs
 from icestake.field.enclosure import barred_by, outlines_of
 from icestake.field.ground import Hazard
 from icestake.field.shapes import densified
+from icestake.field.written_corners import written_corners
 from icestake.world.datum import from_degrees
 
 _SIDE_DEGREES, _SIDE_M = 0.01, 1000.0  # a side that is straight in the file's CRS is curved in the survey's
@@ -24,6 +26,7 @@ _MOST_PIECES = 100_000
 _FAR_M = 50_000.0  # a corner this far off, which some slip would put in the survey, is taken for that slip
 _COPIES_IN_GPX = ("route_points", "track_points")  # GDAL lists each line's points again
 _WKB_LINE, _WKB_LINES = 2, 5
+_WKB_HEAD = 9  # bytes: order, kind and count
 
 
 class Avoided(NamedTuple):
@@ -51,7 +54,9 @@ class _Layer(NamedTuple):
 
 def read_avoided(path: Path, crs: str | None, box: Box) -> Avoided:
     """Every feature of every layer. Where the survey or the layer has no CRS, coordinates are the survey's metres."""
-    areas = np.array([area for layer in _read_layers(path) for area in _areas(layer, crs, box)], object)
+    layers = _read_layers(path)
+    areas = np.array([area for layer in layers for area in _areas(layer, crs, box)], object)
+    _refuse_skipped(path, layers)
     if not len(areas):
         raise UserError(f"{path}: there is no feature in the file, so nothing would be avoided")
     if (outside := shapely.is_empty(areas)).all():
@@ -74,17 +79,25 @@ def _read_layers(path: Path) -> list[_Layer]:
     return [layer for layer in layers if len(layer.shapes)]
 
 
+def _refuse_skipped(path: Path, layers: list[_Layer]) -> None:
+    written = written_corners(path)
+    read = cKDTree(np.vstack([np.empty((0, 2)), *(shapely.get_coordinates(layer.shapes) for layer in layers)]))
+    for x, y in written[read.query(written)[0] > 1e-6][:1].tolist():
+        raise UserError(f"{path}: the shape with a corner at {x}, {y} is not a well-formed feature; mend or remove it")
+
+
 def _shape(wkb: bytes | None) -> shapely.Geometry | None:
     """GEOS has no line of one point, which a receiver writes whenever it gets a single fix."""
     shape = shapely.from_wkb(wkb, on_invalid="fix")
+    wkb = wkb if wkb and len(wkb) >= _WKB_HEAD else None
     if shape is not None or wkb is None or (kind := struct.unpack_from("<I", wkb, 1)[0]) not in (_WKB_LINE, _WKB_LINES):
         return shape
-    lines, at = [], 9 * (kind == _WKB_LINES)
+    lines, at = [], _WKB_HEAD * (kind == _WKB_LINES)
     while at < len(wkb):
         (count,) = struct.unpack_from("<I", wkb, at + 5)
-        points = np.frombuffer(wkb, "<f8", 2 * count, at + 9).reshape(-1, 2)
+        points = np.frombuffer(wkb, "<f8", 2 * count, at + _WKB_HEAD).reshape(-1, 2)
         lines += [np.vstack([points, points[-1:]])] * bool(count)
-        at += 9 + points.nbytes
+        at += _WKB_HEAD + points.nbytes
     return shapely.MultiLineString(lines)
 
 

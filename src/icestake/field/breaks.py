@@ -4,6 +4,7 @@ from collections.abc import Iterator, Sequence
 
 import numpy as np
 import shapely
+from scipy.optimize import least_squares
 from scipy.sparse import coo_array
 from scipy.sparse.csgraph import connected_components
 from scipy.spatial import cKDTree
@@ -20,13 +21,14 @@ _MOSTLY = 0.75  # of a gap's steps lengthen their links; a slide shortens as man
 _OWN_STEPS = 4
 _ONE_SIDED = 0.4  # the least length of the mean direction of a bank stake's steps, from three on
 _LISTED_WEIGHT = 4
+_FEWEST_ASLANT = 4
 _PLACE_ERROR_M, _STEP_ERROR_M = 3.0, 0.5
 _DIRECTIONS = np.exp(1j * np.pi * np.arange(180) / 180)
 _STRENGTH = 1000.0
 
 
 def breaks(ranging: Ranging, t_s: float, xy: np.ndarray, range_m: float) -> Iterator[Steps]:
-    """The steps known by `t_s` that lengthened links at one place and time, but for those of a stake that was moved."""
+    """The steps known by `t_s` that parted the ice at one place and time, but for those of a stake that was moved."""
     links, steps = ranging.links, ranging.steps
     middles = (xy[links.a[steps.link]] + xy[links.b[steps.link]]) / 2
     known = (steps.known_s <= t_s) & np.isfinite(middles[:, 0])
@@ -40,7 +42,9 @@ def breaks(ranging: Ranging, t_s: float, xy: np.ndarray, range_m: float) -> Iter
     for label in range(count):
         own = _between_banks(steps.take(group == label), links, newest_s, xy)
         grew = own.after_m > own.before_m
-        if grew.any() and grew.mean() >= _MOSTLY:
+        if not grew.all() and grew.any() and _aslant_m(own, links, xy, range_m).low > 0:
+            yield own
+        elif grew.any() and grew.mean() >= _MOSTLY:
             yield own.take(grew)
 
 
@@ -72,7 +76,9 @@ def find_gaps(
         line = _line((xy[a] + xy[b]) @ (0.5, 0.5j), spans, range_m)
         across = shapely.multilinestrings(np.stack([xy[a], xy[b]], axis=1))
         hazard = strip_along(line, range_m).union(across.buffer(_PLACE_ERROR_M, quad_segs=2))
-        jump = Jump(float(steps.to_s.min()), _width_m(steps, spans), steps)
+        is_square = (steps.after_m > steps.before_m).all()
+        width_m = _width_m(steps, spans) if is_square else _aslant_m(steps, ranging.links, xy, range_m)
+        jump = Jump(float(steps.to_s.min()), width_m, steps)
         found.append(Sighting(line, hazard, steps.link, banks_of(line, xy, range_m), jump.width_m, _STRENGTH, jump))
     return found
 
@@ -88,6 +94,29 @@ def _line(middles: np.ndarray, spans: np.ndarray, range_m: float) -> shapely.Lin
     tips = local.real.min() - range_m / 4 + 1j * corners[0].imag, local.real.max() + range_m / 4 + 1j * corners[-1].imag
     points = centre + along * np.array([tips[0], *corners, tips[1]])
     return shapely.LineString(np.column_stack([points.real, points.imag]))
+
+
+def _aslant_m(steps: Steps, links: Histories, xy: np.ndarray, range_m: float) -> Interval:
+    """How far banks that also slid have parted, square to their line. Too few steps show nothing."""
+    if len(steps.link) < _FEWEST_ASLANT:
+        return Interval(0.0, 0.0, np.inf)
+    a, b = (xy[end[steps.link]] @ (1, 1j) for end in (links.a, links.b))
+    middles = (a + b) / 2 - (a + b).mean() / 2
+    normal = 1j * np.exp(0.5j * np.angle((middles**2).mean()))
+    spans, middles = (b - a) / normal, middles / normal
+    spans *= np.where(spans.real < 0, -1, 1)
+    is_new = np.abs(np.abs(spans) - steps.after_m) < np.abs(np.abs(spans) - steps.before_m)
+
+    def misfit_m(moved: np.ndarray) -> np.ndarray:
+        old = spans - is_new * complex(*moved)
+        return np.abs(old + complex(*moved)) - np.abs(old) - (steps.after_m - steps.before_m)
+
+    tries = (least_squares(misfit_m, (0, slide_m), loss="soft_l1") for slide_m in (-range_m / 4, range_m / 4))
+    fit = min(tries, key=lambda fit: fit.cost)
+    noise = max(2 * fit.cost / (len(spans) - 2), _STEP_ERROR_M**2)
+    variance = noise * np.linalg.inv(fit.jac.T @ fit.jac + 1e-9 * np.eye(2))[0, 0]
+    askew = (middles.real**2).sum() / (len(spans) - 2) / ((middles.imag**2).sum() + 1e-9)  # the line's angle's variance
+    return Interval.around(Gape(float(fit.x[0]), float(variance + askew * fit.x[1] ** 2) ** 0.5, 0.0))
 
 
 def _width_m(steps: Steps, spans: np.ndarray) -> Interval:

@@ -48,7 +48,7 @@ class _Entry(NamedTuple):
     first_seen_s: float
     last_seen_s: float
     sightings: list[Sighting]  # the clearest and longest, then those that reach other ground
-    jump: Jump | None  # its first
+    jumps: list[Jump]  # oldest first
 
     def line(self, xy: np.ndarray) -> shapely.LineString:
         return _carried(self.sightings[0].line, self.sightings[0], xy)
@@ -111,15 +111,15 @@ class Inventory:
             numbers = sorted(number for entry in same for number in entry.numbers)
             sightings = _telling([*(each for entry in same for each in entry.sightings), sighting], xy)
             entries = [entry for entry in entries if entry.numbers[0] not in numbers]
-            jumps = filter(None, [sighting.jump, *(entry.jump for entry in same)])
-            jump = min(jumps, key=lambda jump: jump.t_s, default=None)
-            first_seen_s = min(same[0].first_seen_s, jump.known_s if jump else t_s)
-            entries.append(_Entry(numbers, first_seen_s, t_s, sightings, jump))
+            jumps = _successive([sighting.jump, *(jump for entry in same for jump in entry.jumps)])
+            first_seen_s = min(same[0].first_seen_s, jumps[0].known_s if jumps else t_s)
+            entries.append(_Entry(numbers, first_seen_s, t_s, sightings, jumps))
             entries.sort(key=lambda entry: entry.numbers)
         dates_s = on_cores(lambda sighting: self._first_seen_s(sighting, last_s, t_s, xy), new, _DATING_S)
         dated = sorted(zip(dates_s, new, strict=True), key=lambda seen: (seen[0], seen[1].line.centroid.x))
         return entries + [
-            _Entry([at], seen_s, t_s, [each], each.jump) for at, (seen_s, each) in enumerate(dated, next_number)
+            _Entry([at], seen_s, t_s, [each], _successive([each.jump]))
+            for at, (seen_s, each) in enumerate(dated, next_number)
         ]
 
     def _first_seen_s(self, sighting: Sighting, last_s: float, t_s: float, xy: np.ndarray) -> float:
@@ -141,7 +141,7 @@ class Inventory:
     def _described(self, entries: list[_Entry], t_s: float, xy: np.ndarray, history_points: int) -> list[Crevasse]:
         def describe(entry: _Entry) -> Crevasse:
             others = [other.sightings[0] for other in entries if other is not entry]
-            gauges = [self._gauge(sighting, others, t_s, xy, entry.jump) for sighting in entry.sightings]
+            gauges = [self._gauge(sighting, others, t_s, xy, entry.jumps) for sighting in entry.sightings]
             measured = [(gauge.total_m(t_s), gauge.rate_m_per_day(t_s)) for gauge in gauges]
             (opening_m, m_per_day), gauge = measured[0], gauges[0]
             times_s = np.linspace(gauge.first_s, t_s, history_points + 1)[1:-1].round().tolist()
@@ -160,7 +160,7 @@ class Inventory:
         return on_cores(describe, entries, _MEASURE_S * (history_points + 1))
 
     def _gauge(
-        self, sighting: Sighting, others: list[Sighting], t_s: float, xy: np.ndarray, jump: Jump | None
+        self, sighting: Sighting, others: list[Sighting], t_s: float, xy: np.ndarray, jumps: list[Jump]
     ) -> Gauge:
         times_s = [*search_times(t_s), t_s]
         places = [*(self._places[search_s] for search_s in times_s[:-1]), xy]
@@ -175,7 +175,16 @@ class Inventory:
         then[sighting.banks.stakes] = sighting.banks.xy
         beside = [other for other in others if np.isin(other.banks.stakes, sighting.banks.stakes).any()]
         lines = [_carried(other.line, other, then) for other in beside]
-        return Gauge(sighting.banks, lines, self._ranging, t_s, places_at, jump)
+        return Gauge(sighting.banks, lines, self._ranging, t_s, places_at, jumps)
+
+
+def _successive(jumps: list[Jump | None]) -> list[Jump]:
+    """Of those that may have happened at one time, the one with most steps."""
+    kept: list[Jump] = []
+    for jump in sorted(filter(None, jumps), key=lambda jump: -len(jump.steps.link)):
+        if all(jump.precedes(other) or other.precedes(jump) for other in kept):
+            kept.append(jump)
+    return sorted(kept, key=lambda jump: jump.t_s)
 
 
 def _state(measured: list[tuple[Interval, Interval]], just_seen: bool) -> str:

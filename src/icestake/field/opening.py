@@ -47,12 +47,15 @@ class Jump(NamedTuple):
         """One step alone shows no gap."""
         return float(np.sort(self.steps.known_s)[:2].max())
 
+    def precedes(self, other: "Jump") -> bool:
+        return bool(np.median(self.steps.to_s) <= np.median(other.steps.from_s))
+
     def is_undone(self, ranging: Ranging, t_s: float) -> bool:
         links = ranging.links.take(self.steps.link)
         if not (links.newest_s(t_s) > self.steps.to_s).all():
             return False
         now_m = links.range_m[links.offsets[:-1] + links.counts_until(t_s) - 1]
-        return bool(np.median(now_m - self.steps.before_m) < _BACK_M)
+        return bool(np.median(np.abs(now_m - self.steps.before_m)) < _BACK_M)
 
 
 class _Lines(NamedTuple):
@@ -68,8 +71,10 @@ class _Lines(NamedTuple):
 class Gauge:
     """The links on one crevasse's banks, as known at `t_s`. `places` gives every stake's x and y at a time.
 
-    After a `jump`, the links measure only what has been added to it.
+    After the last of the `jumps`, the links measure only what has been added to it and to what came before.
     """
+
+    last_s: float
 
     def __init__(
         self,
@@ -78,13 +83,20 @@ class Gauge:
         ranging: Ranging,
         t_s: float,
         places: Callable[[float], np.ndarray],
-        jump: Jump | None = None,
+        jumps: Sequence[Jump] = (),
+        before_s: float = np.inf,
     ) -> None:
         self._banks, self._others, self._places = banks, others, places
         rows = np.flatnonzero(banks.holds(ranging.links.a, ranging.links.b))
-        self._jump = jump = None if jump is None or jump.is_undone(ranging, t_s) else jump
+        self._jump = jump = jumps[-1] if jumps and not jumps[-1].is_undone(ranging, t_s) else None
         links = ranging.links.take(rows).until(t_s)
-        self._links = links = links.without(links.t_s < jump.t_s) if jump else links
+        self._links = links = links.without((links.t_s < (jump.t_s if jump else -np.inf)) | (links.t_s > before_s))
+        self._base_m = jump.width_m if jump else Interval(0.0, 0.0, 0.0)
+        if jump:
+            then_s = float(jump.steps.from_s.max())
+            earlier = Gauge(banks, others, ranging, t_s, places, jumps[:-1], then_s)
+            if (opened_m := earlier.total_m(min(earlier.last_s, then_s))).low > 0:
+                self._base_m = Interval(*np.add(self._base_m, opened_m).tolist())
         self._owner = np.repeat(np.arange(len(links)), np.diff(links.offsets))
         self._weight = links.results / ranging.sigma_m**2
         self._across = banks.crossed_by(links.a, links.b)
@@ -103,8 +115,7 @@ class Gauge:
     def total_m(self, t_s: float) -> Interval:
         """Since the first readings across it, and never below 0. After the last, it may have gone on as it was."""
         value, low, high = Interval.around(self._change(self.first_s, min(t_s, self.last_s)))
-        if self._jump:
-            value, low, high = np.add((value, low, high), self._jump.width_m).tolist()
+        value, low, high = np.add((value, low, high), self._base_m).tolist()
         if t_s > self.last_s and (rate := self._last_rate or (self._jump and self._any_rate)):
             days = (t_s - self.last_s) / DAY_S
             low, high = low + (rate.high < 0) * rate.low * days, high + max(rate.high, 0) * days
