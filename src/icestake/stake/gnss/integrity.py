@@ -23,7 +23,7 @@ SMALL_SURVEY_M = 3000.0  # the radius of a box that is one district. In a larger
 SUBTLE_M = 6.0  # the deviation of an error that may pass the test ...
 SUBTLE_ODDS, SPARED_ODDS = 0.1, 0.03  # ... and its prior odds: among three receivers, and with one to spare
 CREDIBLE = 0.1  # regions hold the whole of an error this probable, and less of a less probable one
-SHOWN, HIDDEN = 0.22, 0.33  # of its squared estimate and of its variance: as a fix's variance, regions then hold it
+SHOWN, HIDDEN = 0.9, 0.33  # of its squared estimate and of its variance: as a fix's variance, regions then hold it
 _UNHEEDED = 1e-8  # the weight of a wrong receiver, which settles only what the sound ones leave free
 
 
