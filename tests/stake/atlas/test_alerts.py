@@ -115,6 +115,16 @@ def test_two_restarts_in_range_take_back_the_edition_though_no_alert_comes():
     assert shown[4] and not any(shown[5:])
 
 
+@pytest.mark.parametrize(("speaking", "is_shown"), [(2, False), (8, True)])
+def test_a_handheld_most_of_whose_stakes_fall_silent_cannot_count_on_hearing_alerts(speaking, is_shown):
+    handheld, ground = handheld_and_map()
+    assert all(shows(handheld, number, ground) for number in range(61, 76))
+    now_s, editions = 76.9 * ROUND_S, Editions(survey_seed(CONFIG.box), 2)
+    words = [editions.seal(WORD, 2, word(tag + 1, VOUCHES, 0j)) for tag in range(speaking)]
+    handheld.wake(now_s, [Frame(now_s, each) for each in words])
+    assert [shows(handheld, number, ground) for number in range(77, 84)][2:] == [is_shown] * 5
+
+
 def test_a_rumour_that_cannot_be_paid_for_at_once_goes_later():
     model, now_s = model_of(CONFIG.sheet, CONFIG.box, ROUND_S), 60.0 * ROUND_S
     budget, survey = Budget(CONFIG.sheet.radio, ROUND_S, now_s), survey_seed(CONFIG.box)

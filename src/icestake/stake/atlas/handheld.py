@@ -7,7 +7,7 @@ import numpy as np
 
 from icestake.stake.atlas import frames, tiles, vicinity
 from icestake.stake.atlas.alert import ONE, SEVERAL, sound_cells
-from icestake.stake.atlas.calendar import MENDS, Calendar
+from icestake.stake.atlas.calendar import DRAW, MENDS, Calendar
 from icestake.stake.atlas.frames import ALERT, ASK, RECANT, RECRUIT, RUMOUR, TILES, WORD, Editions
 from icestake.stake.atlas.grid import NAMES, TILE_CELLS, Chart, Grid, tile_of
 from icestake.stake.atlas.sheet import Sheet
@@ -20,6 +20,7 @@ FIRST_ASKS = 4  # in its first wakes
 FEW_STAKES = 7  # among so few in range, there may be no relay
 SILENT_ROUNDS, HEARTBEATS_ROUNDS = 4, 40  # it hears nothing for the first, or for the second over the stakes in range
 RESTARTS, RESTARTS_ROUNDS = 2, 12  # after so many in range, none may be left that can raise an alert or pass one on
+MISSED, MISSED_SHARE = 4, 2 / 3  # of its stakes. If more give no word, the rest may be cut off from the alerts
 WARY_ROUNDS = {ONE: 3, SEVERAL: 6}  # after news of restarts it shows nothing, since worse may be on its way
 _REQUESTS = {bytes((kind + odd,)) for kind in (ASK, RECRUIT) for odd in (0, 1)}  # which may be another handheld's
 _SPACED = np.array([int(f"{n:b}", 4) for n in range(TILE_CELLS)])
@@ -55,6 +56,9 @@ class Handheld:
         self._turn_pages(newest)
         for frame in filter(editions.is_sound, (frame for _, frame in heard if frame >= frames.FIRST)):
             self._take(*frames.kind_and_edition(frame, newest), frame)
+        missed = sum(edition < newest for edition in self._stakes.values())
+        if missed >= max(MISSED, MISSED_SHARE * len(self._stakes)) and now_s >= self._calendar.time_s(newest, DRAW + 1):
+            self._sound_cells[newest] = 0.0
         self._budget.refill(now_s)
         sent = []
         for kind, edition in self._asks(newest):
