@@ -19,9 +19,11 @@ from icestake.engines.host.addresses import read_hosts
 from icestake.engines.host.pace import STALE_ROUNDS
 from icestake.engines.host.share import Share
 from icestake.errors import UserError
+from icestake.record.folders import refuse_other_runs
 from icestake.record.reader import Record
 from icestake.storage.collected import read_collected
 from icestake.storage.holdings import read_holdings
+from icestake.world.run_folder import start_run
 from icestake.world.scenario import load_scenario
 from tests.engines.host.support import (
     LOOPBACK,
@@ -179,6 +181,32 @@ def test_a_replacement_and_the_folder_that_it_replaced_list_a_faults_stakes_once
         hosts.stop()
     for runs in ([old], hosts.runs, [old, *hosts.runs]):
         assert sorted(Record(runs).table("faults")["stake"].to_pylist()) == IDS[:4]
+
+
+def begun_without_a_scale(stack, folder, monkeypatch):
+    """Two hosts in a polar grid, of which the first has a folder as 0.6.0 wrote it. The second has none."""
+    stakes = [stake | {"y": -1_200_000} for stake in line(8)]
+    scenario = write(folder / "scenario", stakes, duration_s=FOREVER_S, crs="EPSG:3413")
+    hosts = Fleet(stack, folder, scenario, 2, SPEEDUP, lead_s=0)
+    details = {"engine": "processes", "speedup": SPEEDUP, "start_at": hosts.start_at, "hosts": 2, "host": 0}
+    with monkeypatch.context() as patch:
+        patch.setattr("icestake.world.scenario._with_map_scale", lambda settings, *_: settings)
+        start_run(load_scenario(scenario), hosts.runs[0], details)
+    return hosts
+
+
+@pytest.mark.parametrize(
+    "order",
+    [(0, 1), pytest.param((1, 0), marks=pytest.mark.xfail(strict=True, reason="it hears nobody, and derives a scale"))],
+)
+def test_a_replacement_takes_the_maps_scale_that_the_run_began_with(tmp_path, monkeypatch, order):
+    with ExitStack() as stack:
+        hosts = begun_without_a_scale(stack, tmp_path, monkeypatch)
+        for index in order:
+            hosts.start(index)
+            answer(hosts.runs[index], IDS[4 * index])
+        refuse_other_runs(hosts.runs)
+        client.submit(hosts.runs[0], "s5", "s6", 40.0, "tape", 120)
 
 
 def test_a_frozen_host_stalls_nobody_and_wakes_to_nothing_stale(three):

@@ -17,7 +17,7 @@ from icestake.engines.host.capacity import check_capacity
 from icestake.engines.host.channel import Loop
 from icestake.engines.host.console import operator_log, signal_check
 from icestake.engines.host.health import Health
-from icestake.engines.host.network import Network
+from icestake.engines.host.network import Network, overheard_key
 from icestake.engines.host.room import with_room
 from icestake.engines.host.share import STAKE_MODULE, Share
 from icestake.engines.host.supervisor import Supervisor
@@ -27,13 +27,14 @@ from icestake.record.journal import recover
 from icestake.storage.ack_log import copy_logs
 from icestake.storage.copies import DISKS, LOGS
 from icestake.storage.holdings import disk_folder
-from icestake.world.run_folder import start_run
-from icestake.world.scenario import Scenario
+from icestake.world.run_folder import RUN_FILE, start_run
+from icestake.world.scenario import Scenario, unscaled
 from icestake.world.schedule import SLOTS
 
 log = logging.getLogger(__name__)
 
 _BEAT_S = (0.02, 1.0)
+_LISTEN_S = 10.0  # for other hosts that are starting at the same time
 _LOCK_PATIENCE_S = 3.0  # the processes of a killed host take a moment to go
 
 
@@ -81,7 +82,9 @@ def _run(share: Share) -> None:
     check_capacity(share)
     out = share.out
     try:
-        share = replace(share, scenario=start_run(share.scenario, out, _details(share), rejoin=bool(share.hosts)))
+        share = replace(
+            share, scenario=start_run(_as_the_others_run(share), out, _details(share), rejoin=bool(share.hosts))
+        )
         with _sole_use(out), operator_log(out), signal_check() as check_signals:
             if (out / FINISHED_FILE).exists():
                 log.warning("this host has already finished the run in %s", out)
@@ -104,6 +107,16 @@ def _run(share: Share) -> None:
             with_room(partial(write_whole, out / FINISHED_FILE, b""))
     except OSError as error:
         raise UserError(f"the run cannot go on: {error}") from error
+
+
+def _as_the_others_run(share: Share) -> Scenario:
+    """An empty replacement has no copy to tell it that the run began without the map's scale, but their packets do."""
+    scenario = share.scenario
+    if scenario.map_scale == 1 or share.host_count == 1 or not share.is_rejoining or (share.out / RUN_FILE).exists():
+        return scenario
+    own, plain = (_key(share, (scenario.essence, scale)) for scale in (scenario.map_scale, 1.0))
+    heard = overheard_key(share.hosts[share.index], share.index, (own, plain), _LISTEN_S)
+    return unscaled(scenario) if heard == plain else scenario
 
 
 def _details(share: Share) -> dict[str, object]:

@@ -171,6 +171,18 @@ class Network:
         return True
 
 
+def overheard_key(address: Address, index: int, keys: Sequence[bytes], patience_s: float) -> bytes | None:
+    """Which of these the others sign with. They keep sending to a host that is down, so it need only listen."""
+    until_s = time.monotonic() + patience_s
+    with _listen(address) as end, suppress(TimeoutError):
+        while (left_s := until_s - time.monotonic()) > 0:
+            end.settimeout(left_s)
+            datagram = end.recv(packets.PACKET_BYTES + 1)
+            if key := next((key for key in keys if packets.unseal(key, index, datagram)), None):
+                return key
+    return None
+
+
 def _ips(name: str) -> tuple[str, ...]:
     try:
         return tuple(socket.gethostbyname_ex(name)[2])
