@@ -6,6 +6,7 @@ import pytest
 from click.testing import CliRunner
 
 from icestake.cli import main
+from icestake.errors import UserError
 from icestake.stake.ledger.disk import Changes, reading_id
 from icestake.stake.ports import Reading, address
 from icestake.storage.collected import save_collected
@@ -13,7 +14,7 @@ from icestake.storage.csv_file import write_csv
 from icestake.storage.holdings import disk_folder, dump_disks, held_table
 from icestake.storage.memory import MemoryDisk
 from icestake.storage.sqlite import SqliteDisk, disk_path
-from icestake.world.run_folder import start_run
+from icestake.world.run_folder import refuse_own_file, start_run
 from icestake.world.scenario import load_scenario
 
 IDS = ["007", 'é, "x"/..', "=1+1", "-5"]
@@ -108,3 +109,20 @@ def test_an_earlier_list_is_kept_beside_one_that_may_lack_readings(tmp_path):
     data.rmdir()
     assert [readings(run, "--out", tmp_path / name).exit_code for name in ("out.csv", "new.csv")] == [1, 1]
     assert [path.name for path in tmp_path.glob("*earlier*")] == ["out.earlier-1.csv"]
+
+
+def test_an_earlier_list_is_kept_if_it_is_named_by_a_link(tmp_path):
+    run = new_run(tmp_path / "a")
+    readings(run, "--out", tmp_path / "dated.csv")
+    (tmp_path / "latest.csv").symlink_to("dated.csv")
+    disk_folder(run, "host0", tmp_path / "data").rmdir()
+    assert readings(run, "--out", tmp_path / "latest.csv").exit_code == 1
+    assert (tmp_path / "dated.earlier-1.csv").exists() and (tmp_path / "latest.csv").exists()
+
+
+@pytest.mark.parametrize("edit", [lambda text: text + b"new,0,9,0\r\n", lambda text: text.replace(b"40", b"41")])
+def test_a_table_that_has_changed_since_the_run_is_still_its_input(tmp_path, edit):
+    run, table = new_run(tmp_path / "a"), tmp_path / "a" / "stakes.csv"
+    table.write_bytes(edit(table.read_bytes()))
+    with pytest.raises(UserError, match="made from"):
+        refuse_own_file(table, [run])

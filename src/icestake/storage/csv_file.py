@@ -41,8 +41,9 @@ def refuse_other_table(path: Path) -> None:
 
 def keep_earlier(path: Path) -> Path | None:
     """Renames a file that is about to be replaced by one that may hold less, and gives its new name."""
-    if path.is_symlink() or not path.is_file() or not path.stat().st_size:
+    if path.parent == _DEVICES or not path.is_file() or not path.stat().st_size:
         return None
+    path = path.resolve() if path.is_symlink() else path
     names = (path.with_stem(f"{path.stem}.earlier-{number}") for number in itertools.count(1))
     try:
         return path.rename(next(name for name in names if not name.exists()))

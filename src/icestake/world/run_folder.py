@@ -55,8 +55,18 @@ def refuse_own_file(out: Path, runs: Sequence[Path]) -> None:
         if place.relative_to(folder).parts[0] in _OWN and os.path.isfile(folder / RUN_FILE):
             raise UserError(f"{out} would be among the own files of the run in {folder}; choose another --out")
     for run in (each for each in runs if (each / RUN_FILE).is_file()):
-        if out.is_file() and any(filecmp.cmp(out, each, shallow=False) for each in (run / SCENARIO_FOLDER).iterdir()):
+        if out.is_file() and any(_is_same_table(out, each) for each in (run / SCENARIO_FOLDER).iterdir()):
             raise UserError(f"{out} is one of the files that {run} was made from; choose another --out")
+
+
+def _is_same_table(out: Path, copy: Path) -> bool:
+    """A log may have grown or been corrected since it was copied, so its header counts, unless an export wrote that."""
+    if copy.suffix != ".csv":
+        return filecmp.cmp(out, copy, shallow=False)
+    with out.open("rb") as file:
+        held, start = copy.read_bytes(), file.read(copy.stat().st_size)
+    header = held.splitlines()[:1]
+    return start == held or (start.splitlines()[:1] == header and not held.startswith(b"stake,"))
 
 
 def read_run(run: Path) -> dict[str, Any]:
