@@ -108,7 +108,9 @@ def test_a_hosts_own_log_does_not_pass_for_the_disks_that_its_scenario_wiped(tmp
         path.unlink()
     assert set(read_holdings(runs, IDS).table["stake"].to_pylist()) == set(IDS[2:])  # which is what `check` judges
     result, held = survey.readings(*runs)
-    assert (result.exit_code, held["s0"], "t0" in held) == (0, keys(0, 3), False)
+    assert (result.exit_code, set(held)) == (0, set(IDS[2:]))
+    with survey.out.open(newline="") as file:
+        assert {row["reading"] for row in csv.DictReader(file) if row["source"] == "log"} == keys(0, 3)
 
 
 def test_one_absent_host_is_made_up_from_its_logs_but_two_may_not_be(survey):

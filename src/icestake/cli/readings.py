@@ -17,6 +17,8 @@ def command(runs: tuple[Path, ...], out: Path) -> None:
     holds it (source disk), and one for each stake that it was collected from (source collected). The run may be
     finished, killed or in progress. Give the folders of several machines together, and any old or restored ones too.
 
+    A reading that is only in a host's log of acknowledgements has source log.
+
     Exits 1, with the file written, if confirmed readings may be missing from it.
     """
     import pyarrow as pa
@@ -28,7 +30,7 @@ def command(runs: tuple[Path, ...], out: Path) -> None:
     refuse_own_file(out, runs)
     refuse_other_table(out)
     found = gather(runs)
-    sources = {"disk": found.on_disks, "collected": found.collected}
+    sources = {"disk": found.on_disks, "collected": found.collected, "log": found.logged}
     at = found.on_disks.column_names.index("range_m") + 1
     tables = [rows.add_column(at, "source", pa.repeat(name, len(rows))) for name, rows in sources.items()]
     for note in found.notes:

@@ -23,6 +23,7 @@ _HOSTS_NAMED = 20
 class Gathered(NamedTuple):
     on_disks: pa.Table  # `HELD`
     collected: pa.Table  # `HELD`
+    logged: pa.Table  # `HELD`: in a host's log, and nowhere else
     stakes_read: int
     stakes: int
     notes: list[str]
@@ -40,22 +41,22 @@ def gather(runs: Sequence[Path]) -> Gathered:
     holdings = read_holdings(runs, scenario.stakes.ids, damage)
     collected = read_collected(runs, damage)
     logged = not_in(holdings.only_logged, collected)
-    on_disks = pa.concat_tables([holdings.table, logged, holdings.strangers])
+    on_disks = pa.concat_tables([holdings.table, holdings.strangers])
 
     notes = [f"This cannot be read whole: {problem}" for problem in (*holdings.problems, *damage, *in_record)]
     notes += [f"{path} was set aside as damaged; its sound rows count." for path in holdings.set_aside]
     if holdings.from_backup:
         notes.append(f"{len(holdings.from_backup):,} disks are gone or out of date; the hosts' copies stand in.")
     if len(logged):
-        notes.append(f"{len(logged):,} rows are from the hosts' logs alone: no stake's disk has those readings now.")
+        notes.append(f"{len(logged):,} more rows, of source log, are readings that are now in the hosts' logs alone.")
     if strangers := pc.count_distinct(holdings.strangers["stake"]).as_py():
         notes.append(f"{strangers:,} disks are of stakes that {runs[0]}/scenario lacks; they go by their addresses.")
     doubts = _absences(holdings)
     if damage or holdings.problems:
         doubts.append("the files named above cannot be read whole")
-    if not strangers and (lost := _lost(scenario, not_in(not_in(acks, on_disks), collected))):
+    if not strangers and (lost := _lost(scenario, not_in(acks, pa.concat_tables([on_disks, collected, logged])))):
         doubts.append(f"{lost:,} acknowledged readings are on no disk that was read")
-    return Gathered(on_disks, collected, len(holdings.stakes), len(scenario.stakes), notes, doubts)
+    return Gathered(on_disks, collected, logged, len(holdings.stakes), len(scenario.stakes), notes, doubts)
 
 
 def _absences(holdings: Holdings) -> list[str]:
