@@ -10,6 +10,7 @@ from icestake.engines.sim import run_sim
 from icestake.record.alarms import standing_alarms
 from icestake.record.check import check_runs
 from icestake.stake.clock.election import AGREED, ALONE, Claim, merit_of, unpack_claim
+from icestake.stake.clock.slew import Slew
 from icestake.stake.clock.timekeeper import Timekeeper
 from icestake.stake.model import model_of
 from icestake.stake.ports import DataSheet, Frame, StakeConfig
@@ -277,6 +278,26 @@ def test_radios_that_queue_their_frames_do_not_drag_the_time(queue_s):
 
 def test_a_stake_that_is_ahead_by_what_a_queue_could_explain_is_still_drawn_in():
     assert keep_time([50, 0, 0, 0, 0, 0], (0, 0), 60) == pytest.approx([0] * 6, abs=5)
+
+
+def test_neighbours_that_see_a_little_lag_do_not_excuse_a_stake_that_is_far_ahead():
+    ahead, little = Slew(20.0), Slew(20.0)
+    little.leads = dict.fromkeys(range(6), -10.0)
+    assert little.decide(4) == 0
+    echoes = [Message(n, 0, 0.0, 0, wire.section(wire.TIME, little.say(4 * n + 4)), False, 1) for n in range(6)]
+    steps_s = []
+    for wake in (4, 12):
+        ahead.hear(wake, echoes)
+        ahead.leads = dict.fromkeys(range(6), -65.0)
+        steps_s.append(ahead.decide(wake))
+    assert steps_s == [0, -65]
+
+
+@pytest.mark.xfail(reason="two districts that each follow their own median drift apart", strict=False)
+def test_districts_of_drifting_clocks_stay_together(tmp_path):
+    drawn = survey(Layout(50, gps=5, seed=8), 600, radio={"clock_drift_ppm": 3000})
+    run_sim(load_scenario(drawn.write(tmp_path)), tmp_path / "run", 1)
+    assert not list((tmp_path / "run").glob("logs/*"))
 
 
 def test_three_claims_that_each_beat_the_next_cost_one_new_life():

@@ -1,8 +1,8 @@
 """How far to move a stake's time towards its neighbours', once they have drifted apart.
 
 A frame that waited in its radio's queue makes its sender look slow. If every stake followed that, all would step back
-together for ever. So a stake that finds its neighbours a little behind says so, and waits: if those say the same,
-the lag is the queue's.
+together for ever. So a stake that finds its neighbours a little behind says how far, and waits: if those say about as
+much, the lag is the queue's.
 """
 
 from collections.abc import Sequence
@@ -12,8 +12,7 @@ from icestake.stake.radio import wire
 SAMPLE_ROUNDS, SLEW_ROUNDS = 4, 16
 QUEUE_S = 60.0  # the longest that a radio may hold a frame
 ECHO_SHARE, ECHO_ROUNDS = 0.25, 64  # of the lagging neighbours, that must have said the same within this time
-SAID_SHARE = 0.4  # of the deadband: a lag this long is said, so that those who see a longer one hear it echoed
-LAGGING = b"\0"  # as the body of a time section
+SAID_SHARE = 0.4  # of a lag: one this long counts as its echo, so this share of the deadband is already said
 
 
 class Slew:
@@ -22,19 +21,20 @@ class Slew:
         self.leads: dict[int, float] = {}  # of neighbours' times over this one
         self._due = SAMPLE_ROUNDS
         self._says_at: int | None = None  # the wake from which it says that the neighbours lag, if they do
-        self._echoes: dict[int, int] = {}  # the last wake in which each said so too
+        self._lag = 0  # what it says, as the one byte of a time section: 255 is the longest lag that a queue explains
+        self._echoes: dict[int, tuple[int, int]] = {}  # the last wake in which each said so too, and its lag
 
     def hear(self, wake: int, messages: Sequence[wire.Message]) -> None:
         if self._says_at is not None:
             for each in messages:
-                if (wire.TIME, LAGGING) in wire.sections(each.body):
-                    self._echoes[each.sender] = wake
+                if len(body := dict(wire.sections(each.body)).get(wire.TIME, b"")) == 1:
+                    self._echoes[each.sender] = wake, body[0]
 
     def say(self, wake: int) -> bytes:
         if self._says_at is None or wake < self._says_at:
             return b""
         self._says_at = wake + SAMPLE_ROUNDS
-        return LAGGING
+        return bytes([self._lag])
 
     def decide(self, wake: int) -> float:
         """Follows the median of the neighbours and itself, once that is further off than sound clocks are."""
@@ -43,12 +43,14 @@ class Slew:
         leads_s, self._due = sorted([0.0, *self.leads.values()]), wake + SLEW_ROUNDS
         lead_s = (leads_s[len(leads_s) // 2] + leads_s[~(len(leads_s) // 2)]) / 2
         lagging, self.leads = {sender for sender, each_s in self.leads.items() if each_s < -self._deadband_s}, {}
-        self._echoes = {sender: at for sender, at in self._echoes.items() if wake - at <= ECHO_ROUNDS}
+        self._echoes = {sender: echo for sender, echo in self._echoes.items() if wake - echo[0] <= ECHO_ROUNDS}
         if -QUEUE_S - self._deadband_s <= lead_s < -SAID_SHARE * self._deadband_s:
+            self._lag = round(-255 * lead_s / (QUEUE_S + self._deadband_s))
+            echoed = {sender for sender, (_, lag) in self._echoes.items() if lag >= SAID_SHARE * self._lag}
             if self._says_at is None:
                 self._says_at, self._due = wake, wake + 2 * SAMPLE_ROUNDS
                 return 0.0
-            if lead_s >= -self._deadband_s or len(lagging.intersection(self._echoes)) >= ECHO_SHARE * len(lagging):
+            if lead_s >= -self._deadband_s or len(lagging & echoed) >= ECHO_SHARE * len(lagging):
                 return 0.0
         self._says_at = None
         return lead_s if abs(lead_s) > self._deadband_s else 0.0
