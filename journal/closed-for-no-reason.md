@@ -12,4 +12,8 @@ evidence. With a log, a stake is now outlived only by a neighbour that has rows 
 
 The first fix took each link's longest gap between acknowledged readings. A tester showed that one old break in a log then hid a vanished stake for hours, with a route 9 m from it.
 
-**Tests:** `test_basins_that_touch_leave_no_hairline` in `tests/field/plan/test_terrain.py`, and the fourth and the sixth of `tests/field/test_survey.py`.
+After the estimator's changes the find's own control failed: with a two-hourly log, 1, 0 and 2 of 100 stakes were "vanished" on three seeds. Each had only two
+live links for hours, which gave it no position, although it acknowledged their rows. Such a row now shows that the stake was heard. The log's newest rows
+are also taken as of the same moment as the ages, two rounds back, or a receiver with a row in the last round outlived its neighbours.
+
+**Tests:** `test_a_stake_that_takes_the_rows_of_its_log...` in `tests/field/test_vanished.py`, `test_basins_that_touch_leave_no_hairline` in `tests/field/plan/test_terrain.py`, and the fourth and the sixth of `tests/field/test_survey.py`.

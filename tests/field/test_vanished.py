@@ -8,6 +8,7 @@ from benchmarks import staged
 from icestake.field.vanished import GRACE_ROUNDS, find_vanished, reported_lost, vanished_hazards
 from icestake.record.alarms import Standing
 from icestake.stake.ports import DataSheet
+from icestake.world.scenario import FieldReadings
 
 NOW_S = 43_200.0
 RNG = np.random.default_rng(1)
@@ -35,6 +36,17 @@ def vanished(*spells, stopped_s=np.inf):
 @pytest.mark.parametrize("gone", [[OUTSIDE], [0], [100, 101, 124, 125], list(range(240, 264))], ids=str)
 def test_a_few_stakes_or_a_row_that_fall_quiet_have_vanished(gone):
     assert vanished((np.isin(ROWS, gone), 600, np.inf)) == gone
+
+
+@pytest.mark.parametrize(("read_until_s", "gone"), [(NOW_S, []), (600, [OUTSIDE])])
+def test_a_stake_that_takes_the_rows_of_its_log_has_not_vanished_though_they_give_it_no_place(read_until_s, gone):
+    times_s = np.arange(0, NOW_S, 7200)
+    links = staged.readings(lambda _: XY, times_s, np.random.default_rng(2), heard=1)
+    rows = links.link_of(np.arange(len(links.t_s)))
+    log = FieldReadings(links.t_s, links.a[rows], links.b[rows], links.range_m)
+    links = links.without(((log.a == OUTSIDE) | (log.b == OUTSIDE)) & (log.t_s > read_until_s))
+    now, before = (survey(t_s, [(ROWS == OUTSIDE, 600, np.inf)]) for t_s in (NOW_S, NOW_S - GRACE_ROUNDS * 60))
+    assert np.flatnonzero(find_vanished(now, before, links, NOW_S, 60, log)).tolist() == gone
 
 
 def test_a_short_silence_and_one_that_has_ended_are_no_hazard():

@@ -25,18 +25,22 @@ def find_vanished(
 ) -> np.ndarray:
     """A mask over `stakes`, which are carried to `t_s`. `before` is the survey `GRACE_ROUNDS` earlier.
 
-    With a field `log`, a stake has evidence only as often as it has rows, so a neighbour must have rows since.
+    With a field `log`, a stake has evidence only as often as it has rows, so a neighbour must have rows since. A row
+    that it acknowledged shows that it was heard, even if its few links gave no position.
     A storm silences a whole patch, whose stakes go on running. A stake that stops running is never excused by it.
     """
-    stop_s = _quiet_s(round_s)
-    ranged_s, gap_s = (np.inf, 0.0) if log is None else _pace(log, t_s, len(stakes.names))
+    stop_s, before_s = _quiet_s(round_s), t_s - GRACE_ROUNDS * round_s
+    ranged_s, gap_s = (np.inf, 0.0) if log is None else _pace(log, before_s, len(stakes.names))
     apart_s = max(1.5 * gap_s, stop_s)
     heard_s = np.full(len(stakes.names), np.nan)
-    heard_s[before.stake] = t_s - GRACE_ROUNDS * round_s - before.age_s
+    heard_s[before.stake] = before_s - before.age_s
     known = links.counts_until(t_s) > 0
     own, peer = np.append(links.a[known], links.b[known]), np.append(links.b[known], links.a[known])
     later_s = heard_s[peer] - heard_s[own]
-    ranged_later_s = np.minimum(heard_s, ranged_s)[peer] - heard_s[own]
+    last_s = heard_s.copy()
+    if log is not None:
+        np.maximum.at(last_s, own, np.tile(links.newest_s(t_s)[known], 2))
+    ranged_later_s = np.minimum(heard_s, ranged_s)[peer] - last_s[own]
     together = np.abs(later_s) <= apart_s
     outlived, shared = (np.bincount(own[mask], minlength=len(heard_s)) for mask in (ranged_later_s > apart_s, together))
     storm = (shared >= _STORM_NEIGHBOURS) & (shared >= _STORM_SHARE * (shared + outlived))
