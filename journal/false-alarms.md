@@ -16,4 +16,4 @@ neighbour's word that it misses over six. That mended the case, but not sparse s
 names 10 of 240 stakes in a storm, and finds as many real losses as before.
 
 **Tests:** `test_a_fix_that_grew_old_unused_is_made_up_for_at_once` in `tests/engines/device/test_devices.py`, and
-`test_a_replaced_machine_takes_its_alarms_with_it` in `tests/record/test_alarms.py`.
+`test_a_replaced_machine_takes_its_alarms_with_it` in `tests/record/test_alarms.py`. `tests/benchmarks/test_lost_alarms.py` has the expected failures.

@@ -1,0 +1,31 @@
+"""Surveys that are known to miss `recovery`. Each rests on its draw, so none of the marks is strict."""
+
+import pytest
+
+from benchmarks.campaign import run_seed
+from benchmarks.refills import trial
+from icestake.world.scenario import load_scenario
+from tests.stake.test_known_misses import CASES, LONG
+from tests.stake.test_stake_in_the_sim import judged
+
+pytestmark = pytest.mark.xfail(reason="error or reach does not return in time", raises=AssertionError, strict=False)
+
+
+@pytest.mark.parametrize("case", ["plain-partition", pytest.param("week-old-wipe", marks=LONG)])
+def test_a_survey_recovers(tmp_path, case):
+    report = judged(load_scenario(CASES / case / "scenario.toml"), tmp_path)
+    assert report.promises["recovery"].holds, report.text()
+
+
+@LONG
+def test_frostmark_recovers_from_its_storm(tmp_path):
+    report = judged(load_scenario("frostmark", 5342), tmp_path)
+    assert report.promises["recovery"].holds, report.text()
+
+
+def test_a_wiped_crowd_whose_frames_collide_recovers():
+    assert "recovery" not in trial(("collisions", "half", 411), wipe_round=30).broken
+
+
+def test_a_survey_recovers_from_random_faults():
+    assert "recovery" not in run_seed(12200).broken
