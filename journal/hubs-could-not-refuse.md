@@ -15,6 +15,10 @@ Where frames collide the limit falls as a crowd is counted, so hubs still reach 
 **Test.** `test_a_hub_that_250_stakes_range_at_once_acknowledges_all_that_it_could_give_back`. It used to ask a hub to take all 250, which
 is more than it could give back. It now asks that of a hub with room for them.
 
+**Cost.** A limit is a fifth lower in the first hour. In a crowd of 81 at 2,000 bytes an hour, a quarter of the listeners have four or five links,
+and not six, until it ends; all have six by round 75. Before, they had them because hubs went to 117%. So
+`test_listeners_spread_a_few_links_over_the_backbone` is expected to fail at 60 rounds.
+
 **The property test** was run on seeds 12 to 249. Two failed, both with sections of 40 bytes and 100 s of jitter: one was still sending, and passes
 since; seed 160 loses nine readings. That bench sends one such section a round, while its ledgers are told that they have 140 bytes, so they take
 over twice what it could give back. There the two ends restarted five times in the 51 rounds, and the refill of 28 readings did not end. It is kept as an expected failure.
