@@ -50,7 +50,7 @@ def mutated(body: bytes, rng: random.Random) -> bytes:
 
 
 def test_damaged_and_foreign_frames_are_counted_and_change_nothing():
-    rng, net, bad = random.Random(1), Net(grid()), []
+    rng, net, bad, sent = random.Random(1), Net(grid()), [], set()
 
     def tamper(name, frames):
         if name != VICTIM:
@@ -58,6 +58,7 @@ def test_damaged_and_foreign_frames_are_counted_and_change_nothing():
         other_survey = wire.Framer(address("stranger"), 0, 0, SEED + 1, 255, 0)
         extra = [Frame(frame.t_s, damaged(frame.payload, rng)) for frame in frames]
         extra += [Frame(each.t_s, other_survey.frames(each.body)[0]) for each in opened(frames)]
+        extra = [each for each in extra if each.payload not in sent and not sent.add(each.payload)]  # no duplicates
         bad.extend(each for each in extra if each.payload < FIRST)  # the map drops its own without a count
         return sorted(frames + extra, key=lambda frame: frame.t_s)
 
