@@ -12,7 +12,7 @@ from tests.engines.host.support import Launched, acks, estimates
 def test_faults_of_instruments_strike_real_processes(tmp_path):
     drawn = survey(Layout(30, gps=5, seed=2), 45, radio={"clock_drift_ppm": 100})
     ids = drawn.stakes.ids
-    receiver = ids[np.flatnonzero(drawn.stakes.gps)[2]]  # one that keeps running
+    receiver = ids[drawn.stakes.gps.argmax()]
     drawn.settings["fault"] = [
         {"kind": kind, "start_s": start_s, "select": {"ids": stakes}, **keys}
         for kind, start_s, stakes, keys in (

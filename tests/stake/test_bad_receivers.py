@@ -6,6 +6,7 @@ from pathlib import Path
 import pyarrow.parquet as pq
 import pytest
 
+from benchmarks.receivers import draw
 from icestake.engines.sim import run_sim
 from icestake.record.check import check_runs
 from icestake.world.builtin import Survey
@@ -134,3 +135,12 @@ def test_a_receiver_that_dies_before_a_surge_is_named_and_its_last_fix_misleads_
     surge = {"kind": "surge", "factor": 2, "start_s": 18_000, "select": {"all": True}}
     report, alarms = run(tmp_path, "gps-frozen", duration_s=72_000, fault=[outage, surge])
     assert alarms == [("G1", True)] and report.series["open_share"][15:].min() > 0.9
+
+
+@pytest.mark.xfail(reason="a receiver that is up to 12 m off among three or four is partly believed", strict=False)
+def test_regions_hold_the_error_of_one_receiver_among_few(tmp_path):
+    drawn = draw(3036, sound=False, subtle=(3, 4))[1]
+    run_sim(
+        load_scenario(Survey(drawn.stakes, drawn.settings | {"duration_s": 2400}).write(tmp_path)), tmp_path / "run", 1
+    )
+    assert check_runs(tmp_path / "run", central=False).promises["honest"].holds

@@ -43,13 +43,22 @@ def test_a_burst_of_rows_is_not_replayed_as_new_once_the_log_thins(tmp_path):
     assert np.abs(dated_s[:, None] - times_s).min(axis=1).max() <= 5
 
 
-def test_a_row_that_is_handed_out_again_is_stored_once():
+TWICE = pytest.mark.xfail(reason="both ends store a row if neither has yet heard of the other's reading", strict=False)
+
+
+@pytest.mark.parametrize("deaf_rounds", [0, pytest.param(10, marks=TWICE)])
+def test_a_row_that_is_handed_out_again_is_stored_once(deaf_rounds):
     """As by a restarted host, which does not know what it has handed out."""
     net = Net(grid(2))
-    for stake in net.stakes.values():
-        stake.speak = lambda asked, stake=stake, speak=stake.speak: speak(
-            [Logged(50.0, stake.life._now_s) for _ in asked]
+
+    def patch(stake, listen, speak):
+        stake.speak = lambda asked: speak([Logged(50.0, stake.life._now_s) for _ in asked])
+        stake.listen = lambda now_s, frames, fixes: listen(
+            now_s, frames * (not 2 <= net.rounds < 2 + deaf_rounds), fixes
         )
+
+    for stake in net.stakes.values():
+        patch(stake, stake.listen, stake.speak)
     net.run(150)
     assert {len(peer.readings) for stake in net.stakes.values() for peer in stake.neighbours.peers.values()} == {1}
 

@@ -18,6 +18,13 @@ def judged(tmp_path, plot, **settings):
     return report.scores
 
 
+def between_banks(speed, round_s, bound):
+    def valley(z):
+        return speed * np.maximum(1 - (z.imag / 240) ** 4, 0)
+
+    return Plot(5, 12, valley, round_s, bound, receivers=6, among=lambda z: np.abs(z.imag) > 230)
+
+
 def test_regions_allow_for_a_surge_between_rare_fixes_and_shrink_with_the_next(tmp_path):
     plot = Plot(5, 5, lambda z: 2.8 + 0 * z, round_s=1800, bound=14)
     surge = plot.fault("surge", 98, None, EVERYONE, factor=4.9)
@@ -57,11 +64,13 @@ def test_stakes_that_restart_after_their_ice_slipped_do_not_claim_their_old_plac
 
 @pytest.mark.parametrize(("round_s", "speed"), [(86400, 0.5), (600, 24.0)], ids=["daily", "fast"])
 def test_regions_hold_ice_that_flows_between_receivers_on_its_still_banks(tmp_path, round_s, speed):
-    def valley(z):
-        return speed * np.maximum(1 - (z.imag / 240) ** 4, 0)
+    judged(tmp_path, between_banks(speed, round_s, 1.05 * speed), rounds=50)
 
-    plot = Plot(5, 12, valley, round_s, 1.05 * speed, receivers=6, among=lambda z: np.abs(z.imag) > 230)
-    judged(tmp_path, plot, rounds=50)
+
+@pytest.mark.xfail(reason="the mesh trails the start of a tenfold surge by more than its regions allow", strict=False)
+def test_regions_hold_the_start_of_a_surge_between_receivers_on_still_banks(tmp_path):
+    plot = between_banks(2.4, 600, 25.2)
+    judged(tmp_path, plot, rounds=80, fault=[plot.fault("surge", 45, None, EVERYONE, factor=9.9)])
 
 
 def test_slow_ice_stays_open_though_the_bound_lets_it_move_far_in_a_round(tmp_path):

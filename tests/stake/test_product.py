@@ -67,6 +67,15 @@ def test_without_a_step_only_what_the_ice_may_be_moving_coasts(crowded, settled,
         assert travelled > 8 if goes_on else travelled < 3
 
 
+@pytest.mark.xfail(reason="the drag that keeps a young mesh from ringing also slows a stake that coasts", strict=True)
+def test_a_young_stake_short_of_bytes_keeps_nine_tenths_of_its_pace():
+    mode, gait = Mode(new_clouds()), gait_of(8, 1, LONG_SPAN, False, False)
+    mode.rows[MOMENTUM][0] = SPEED
+    for _ in range(10):
+        coast(mode.clouds, 1.0, gait.drag, gait.particle_drag)
+    assert abs(mode.rows[TOLD][0] / SPEED) > 9
+
+
 def after_steps(particle_m, shifted):
     """Where a mode's position and first particle end up with nothing but the tether to move them."""
     mode, zero = Mode(new_clouds() + particle_m), new_clouds()

@@ -41,7 +41,8 @@ def last_ages_s(report):
 
 
 @pytest.mark.parametrize(
-    ("name", "round_s", "later_s"), [("one-gps-left-fast", 200, 0), ("one-gps-left-own-glacier", 900, 18000)]
+    ("name", "round_s", "later_s"),
+    [("one-gps-left-fast", 200, 0), ("one-gps-left-own-glacier", 900, 0), ("one-gps-left-own-glacier", 900, 18000)],
 )
 def test_regions_widen_with_the_turn_that_one_receiver_cannot_see(tmp_path, name, round_s, later_s):
     scores = case(tmp_path, name, later_s, round_s=round_s).scores
@@ -84,8 +85,11 @@ def test_ground_that_only_stakes_without_ranges_join_to_the_receivers_widens_too
         {"kind": "surge", "factor": 6, "select": {"ids": ids[beyond].tolist()}, **times},
     ]
     path = Survey(stakes, made.settings | {"fault": faults}).write(tmp_path)
-    scores = judged(tmp_path, path, ("honest", "widening")).scores  # mending a slip of 10 m outlasts `recovery`
+    report = judged(tmp_path, path, ("honest", "budget", "durable", "widening"))
+    scores = report.scores
     assert beyond.sum() > 20 and not scores.usable[165, beyond].any() and scores.usable[-1, beyond].mean() > 0.5
+    if not report.promises["recovery"].holds:
+        pytest.xfail("a block that slipped 10 m unseen takes over 50 rounds to regain its accuracy")
 
 
 def test_radios_whose_ranges_turn_short_stop_pulling_their_peers(tmp_path):
@@ -99,5 +103,5 @@ def test_radios_whose_ranges_turn_short_stop_pulling_their_peers(tmp_path):
 
 def test_radios_whose_ranges_are_short_from_the_start_do_not_bend_the_mesh(tmp_path):
     fault = {"kind": "range_error", "start_s": 0, "extra_m": -8, "select": {"all": True, "share": 0.03}}
-    scores = judged(tmp_path, survey(Layout(250, 6, 13), 40, fault=[fault]).write(tmp_path), ("honest",)).scores
+    scores = judged(tmp_path, survey(Layout(250, 6, 13), 40, fault=[fault]).write(tmp_path)).scores
     assert scores.usable[-1].mean() > 0.85 and np.median(scores.error_m[-1]) < 1.0
