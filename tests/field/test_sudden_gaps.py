@@ -18,7 +18,7 @@ GAP = shapely.LineString([(247, 10), (247, 350)])
 class Split:
     """The ice east of `GAP` is `moved(hours)` metres from where it began. Unless `follows`, the map does not know."""
 
-    def __init__(self, moved, hours, seed, follows=True, part=lambda xy: xy[:, 0] > 247):
+    def __init__(self, moved, hours, seed, follows=True, heard=0.95, part=lambda xy: xy[:, 0] > 247):
         self.rng = rng = np.random.default_rng(seed)
         xy = staged.grid(12, 9, rng, 0.2)
 
@@ -26,7 +26,7 @@ class Split:
             return xy + np.outer(part(xy), np.array(moved(t_s / HOUR_S)) * (1.0, 1.0))
 
         self.mapped = track if follows else lambda _: xy
-        self.ranging = tame(staged.readings(track, np.array(hours) * HOUR_S, rng, heard=0.95), DataSheet())
+        self.ranging = tame(staged.readings(track, np.array(hours) * HOUR_S, rng, heard), DataSheet())
         places = {t_s: staged.places(self.mapped, t_s, rng) for t_s in search_times(hours[-1] * HOUR_S)}
         self.inventory = Inventory(self.ranging, places, staged.RANGE_M)
 
@@ -145,3 +145,9 @@ def test_a_second_step_adds_to_the_first(first_m, second_m):
     split = Split(lambda hour: (first_m * (hour > 5) + second_m * (hour > 30), 0), np.arange(0.5, 70, 2), 10)
     (crevasse,) = split.crevasses(68)
     assert first_m < crevasse.opening_m.low <= first_m + second_m <= crevasse.opening_m.high
+
+
+def test_two_steps_that_some_links_saw_as_one_are_counted_once():
+    split = Split(lambda hour: (15 * (hour > 5) + 15 * (hour > 7), 0), np.arange(0.5, 30, 2), 11, heard=0.7)
+    (crevasse,) = split.crevasses(28)
+    assert 15 < crevasse.opening_m.low <= 30 <= crevasse.opening_m.high

@@ -76,11 +76,16 @@ def find_gaps(
         line = _line((xy[a] + xy[b]) @ (0.5, 0.5j), spans, range_m)
         across = shapely.multilinestrings(np.stack([xy[a], xy[b]], axis=1))
         hazard = strip_along(line, range_m).union(across.buffer(_PLACE_ERROR_M, quad_segs=2))
-        is_square = (steps.after_m > steps.before_m).all()
-        width_m = _width_m(steps, spans) if is_square else _aslant_m(steps, ranging.links, xy, range_m)
-        jump = Jump(float(steps.to_s.min()), width_m, steps)
+        jump = _jump(steps.in_all(), ranging.links, xy, range_m)
         found.append(Sighting(line, hazard, steps.link, banks_of(line, xy, range_m), jump.width_m, _STRENGTH, jump))
     return found
+
+
+def _jump(steps: Steps, links: Histories, xy: np.ndarray, range_m: float) -> Jump:
+    spans = (xy[links.b[steps.link]] - xy[links.a[steps.link]]) @ (1, 1j)
+    is_square = (steps.after_m > steps.before_m).all()
+    width_m = _width_m(steps, spans) if is_square else _aslant_m(steps, links, xy, range_m)
+    return Jump(float(steps.to_s.min()), width_m, steps)
 
 
 def _line(middles: np.ndarray, spans: np.ndarray, range_m: float) -> shapely.LineString:
@@ -99,7 +104,7 @@ def _line(middles: np.ndarray, spans: np.ndarray, range_m: float) -> shapely.Lin
 def _aslant_m(steps: Steps, links: Histories, xy: np.ndarray, range_m: float) -> Interval:
     """How far banks that also slid have parted, square to their line. Too few steps show nothing."""
     if len(steps.link) < _FEWEST_ASLANT:
-        return Interval(0.0, 0.0, np.inf)
+        return Interval(0.0, 0.0, range_m)
     a, b = (xy[end[steps.link]] @ (1, 1j) for end in (links.a, links.b))
     middles = (a + b) / 2 - (a + b).mean() / 2
     normal = 1j * np.exp(0.5j * np.angle((middles**2).mean()))

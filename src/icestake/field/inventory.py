@@ -179,9 +179,9 @@ class Inventory:
 
 
 def _successive(jumps: list[Jump | None]) -> list[Jump]:
-    """Of those that may have happened at one time, the one with most steps."""
+    """Of those that may have happened at one time, the one with the newest readings."""
     kept: list[Jump] = []
-    for jump in sorted(filter(None, jumps), key=lambda jump: -len(jump.steps.link)):
+    for jump in sorted(filter(None, jumps), key=lambda jump: (-jump.steps.known_s.max(), -len(jump.steps.link))):
         if all(jump.precedes(other) or other.precedes(jump) for other in kept):
             kept.append(jump)
     return sorted(kept, key=lambda jump: jump.t_s)

@@ -30,6 +30,14 @@ class Steps(NamedTuple):
     def take(self, rows: np.ndarray) -> "Steps":
         return Steps(*(column[rows] for column in self))
 
+    def in_all(self) -> "Steps":
+        """Each link's steps as one, for the links that span them all; or if none does, the last."""
+        first = np.unique(self.link, return_index=True)[1]
+        last = self.take(np.append(first[1:], len(self.link)) - 1)
+        whole = last._replace(from_s=self.from_s[first], before_m=self.before_m[first])
+        saw_last, saw_first = whole.to_s > self.from_s.max(), whole.from_s < self.to_s.min()
+        return whole.take(saw_last & saw_first if (saw_last & saw_first).any() else whole.to_s >= self.from_s.max())
+
     def in_company(self, links: Histories) -> "Steps":
         """Those with an end at which another link stepped at the same time, as glitches seldom do."""
         stake, step = np.append(links.a[self.link], links.b[self.link]), np.tile(np.arange(len(self.link)), 2)
@@ -43,13 +51,15 @@ def find_steps(links: Histories, least_m: float, speed_m_per_s: float, longest_m
     """`links` still hold their wild readings: a link's only reading before a step looks like one."""
     rows = np.flatnonzero((links.range_m > 0) & (links.range_m < longest_m))
     t_s, range_m = links.t_s[rows], links.range_m[rows]
-    leaps = np.abs(np.diff(range_m)) > least_m + np.minimum(speed_m_per_s * np.diff(t_s), _MOST_FLOW_M)
+    change_m = np.diff(range_m)
+    leaps = np.sign(change_m) * (np.abs(change_m) > least_m + np.minimum(speed_m_per_s * np.diff(t_s), _MOST_FLOW_M))
     at = np.flatnonzero(leaps)
     around = rows[np.clip(at[:, None] + np.arange(-1, 3), 0, len(rows) - 1)]
     owners = links.link_of(around)
     has_before = (owners[:, 0] == owners[:, 1]) & (at > 0)
     has_after = (owners[:, 3] == owners[:, 2]) & (at < len(rows) - 2)
-    is_spike = (has_before & leaps[at - 1]) | (has_after & leaps[(at + 1) % max(len(leaps), 1)])
+    before, after = leaps[at - 1] * has_before, leaps[(at + 1) % max(len(leaps), 1)] * has_after
+    is_spike = (before == -leaps[at]) | (after == -leaps[at])
     ends = t_s[at], t_s[at + 1], links.known_s[rows[at + 1]], range_m[at], range_m[at + 1]
     steps = Steps(
         owners[:, 1], *ends, has_before & has_after, np.where(owners == owners[:, 1:2], around, around[:, 1:2])
