@@ -19,6 +19,10 @@ is more than it could give back. It now asks that of a hub with room for them.
 and not six, until it ends; all have six by round 75. Before, they had them because hubs went to 117%. So
 `test_listeners_spread_a_few_links_over_the_backbone` is expected to fail at 60 rounds.
 
+With 64-byte frames and 900 bytes an hour, 11 of 16 stakes are now open after ten hours, where all were. They have as many links, but more of them are
+full. The refusals, the longer tag and the wait for answers are all suspects, and were not measured apart. That case of
+`test_an_unusual_data_sheet_still_maps_the_survey` is expected to fail.
+
 **The property test** was run on seeds 12 to 249. Two failed, both with sections of 40 bytes and 100 s of jitter: one was still sending, and passes
 since; seed 160 loses nine readings. That bench sends one such section a round, while its ledgers are told that they have 140 bytes, so they take
 over twice what it could give back. There the two ends restarted five times in the 51 rounds, and the refill of 28 readings did not end. It is kept as an expected failure.

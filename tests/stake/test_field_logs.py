@@ -63,6 +63,21 @@ def test_a_row_that_is_handed_out_again_is_stored_once(deaf_rounds):
     assert {len(peer.readings) for stake in net.stakes.values() for peer in stake.neighbours.peers.values()} == {1}
 
 
+@pytest.mark.xfail(reason="a stake on an empty disk takes a row again before its refill brings it back", strict=False)
+def test_a_row_that_is_handed_out_again_to_an_empty_disk_is_stored_once():
+    net, rng = Net(grid(3)), np.random.default_rng(1)
+    for wiped in (list(net.places), ["0,0", "1,1", "2,2"]):
+        for name in wiped:
+            net.boot(name, wiped=True)
+            stake = net.stakes[name]
+            stake.speak = lambda asked, stake=stake, speak=stake.speak: speak(
+                [Logged(50.0, stake.life._now_s) for _ in asked]
+            )
+        net.run(60)
+        assert {len(disk.log(peer)) for disk in net.disks.values() for peer in disk.peers()} == {1}
+        net.tamper = lambda name, frames: [frame for frame in frames if rng.random() > 0.3]
+
+
 def test_links_that_a_log_keeps_up_do_not_vouch_for_those_that_it_leaves_out(tmp_path):
     def times_of(way):
         return range(0, 4 * 24 * HOUR_S, 2 * HOUR_S) if abs(way.imag) < 20 else [0]
