@@ -34,3 +34,10 @@ With `clock_error_s` over 150, acknowledgements can still come late, but no read
 Under 630 bytes an hour no fix is possible within `durable`. Fifty rounds then bring about 310 bytes, or seven of the shortest frames, and the
 wiped stake needs some rounds to pay for its first. Three links would have two tries each, and at 30% loss one refill in 11 would fail. So the stakes take no
 readings and say so, and `test_a_radio_of_five_bytes_a_round_takes_a_reading` is expected to fail. Longer rounds lift the limit.
+
+## Four late submissions in an audit
+
+`python -m benchmarks.audit run hosts --seed 8802 --stakes 200` once called four submissions late, at 33 and 36 connected rounds. I looked at the three
+that were acknowledged last. Each was stored in round 64 to 67, as a silence began, and was still unanswered when both its ends lost their disks in
+round 120. Their machine came back in round 152 with old disks, which evidently held them, and they were acknowledged 19 to 21 rounds later. The audit
+counts from a reading's date, so also the rounds in which no disk had it. I did not identify the fourth.
