@@ -1,0 +1,43 @@
+# Handhelds show clear ground over restarted stakes
+
+Entry: G10
+
+**Still open.** The long spells are gone, but not the first rounds after a restart.
+
+**Found by** the handhelds' benchmark. `python -m benchmarks.handhelds faults --stakes 400 --seeds 201-240` had 0.102% unusable stakes on
+clear ground, against a limit of 0.1% for each handheld.
+
+## What was fixed
+
+Each of these showed ground for want of bad news.
+
+| seed | what happened | now |
+| --- | --- | --- |
+| 231, 232 | A handheld heard of restarts, waited three rounds, and showed its old map for up to 30 more. Those who could have raised an alert had restarted too. | It drops its clear ground and asks again. Two restarts in its range take back the edition. |
+| 226 | Under heavy loss, the alert came long after the rumour. | A rumour of several is sent twice, and holds for six rounds. One that cannot be paid for waits. |
+| 239 | Eleven of a handheld's twelve stakes were silent. The last passed on tiles, and no alert, for 20 rounds. | If two thirds give no word for an edition, nothing of it is shown. |
+
+The same seeds, with the first two rows and other changes of the same day:
+
+| | before | after |
+| --- | --- | --- |
+| unusable on clear ground | 0.102% | 0.064% |
+| the worst handheld | 40% | 11% |
+| runs with an unsafe handheld | 11 | 8 |
+| median coverage, later | 22.1% | 22.5% |
+| bytes an hour | 370 | 404 |
+
+**Tests.** Four in `tests/stake/atlas/test_alerts.py`, from `test_after_news_of_a_restart_ground_is_clear_again_only_when_stakes_say_so` on.
+
+## Why no handheld can always meet the limit
+
+Take a calm run, and a copy in which the stakes of a patch are off for a few seconds and return with empty disks. Each must publish the
+survey's box in its next wake. A handheld more than a round's hops away hears the same frames in both runs until that round ends, so it shows the
+same ground. If it has been on for under 1,000 rounds, and the patch is all that it shows, it is over 1 in 1,000 in the copy. A smaller
+patch needs only a shorter spell. So a handheld is safe in every such run only if it shows no distant ground in calm ones.
+
+Seeds 231, 233 and 235 are now nearly all of this kind: one round, in which every handheld that has the patch is wrong.
+`test_each_handheld_is_safe_when_a_far_patch_restarts_at_once` shows it, and is expected to fail.
+
+That floor is 0.016% of the 0.064%. The rest is news that is slower than a perfect flood, by one to three rounds. Not tried: stakes that probe
+silent peers, which could find a patch that is down for several rounds before it restarts.
