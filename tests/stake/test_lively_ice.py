@@ -76,3 +76,9 @@ def test_regions_hold_the_start_of_a_surge_between_receivers_on_still_banks(tmp_
 def test_slow_ice_stays_open_though_the_bound_lets_it_move_far_in_a_round(tmp_path):
     plot = Plot(7, 7, lambda z: 0.1 + 0 * z, round_s=4 * 3600)
     assert judged(tmp_path, plot, rounds=40).usable[15:].mean() > 0.9
+
+
+@pytest.mark.xfail(reason="steady shear is allowed for in full, even where receivers stand on it", strict=False)
+def test_a_valley_with_receivers_on_its_ice_stays_open_with_hourly_rounds(tmp_path):
+    plot = Plot(8, 7, lambda z: 2.5 * np.maximum(1 - (z.imag / 150) ** 2, 0), round_s=3600, receivers=6)
+    assert judged(tmp_path, plot, rounds=60).usable[-1].mean() > 0.9

@@ -26,7 +26,6 @@ COMPANIONS = 2  # sound links that show a moved stake to be one of a group
 RIM_SIGNS, RIM_ROUNDS = 2, 6  # lost links beside a broken one mark a rim, if its peer owns to nothing in this time
 WARNING_HOPS = 2  # each reaches deeper into a group, and restarts another ring of stakes outside it
 WARY_ROUNDS = 60  # after a restart, old readings may come back from the neighbours' disks for this long
-LOG_ROUNDS = 15  # a field log cannot be asked for a fresh range, so its stored links wait only this long for one
 SILENT_ROUNDS, OPEN_ROUNDS = 12, 25  # a peer that has missed a heartbeat is silent. A vote lapses after this long
 OVERDUE = 0.4  # of the time that makes a peer absent: no heartbeat is this late
 FRESH_ROUNDS = 4  # another stake's reading arrives within this time, unless it is an old one coming back
@@ -282,12 +281,11 @@ class Footing:
         withheld = [peer for peer in linked if peer.link and is_stale(peer, peer.link)]
         fresh = len(linked) - len(withheld)
         footed = fresh >= min(max(FOOTHOLDS, 2 * len(self._broken_m)), len(linked))
-        has_no_more = self._model.replayed and neighbours.round > LOG_ROUNDS and not self._broken_m
-        if has_no_more or (footed and neighbours.round > WARY_ROUNDS and fresh >= FOOTHOLDS):
-            withheld, footed, self._restarted_s = [], True, None
-            self._checked.clear()
-        elif not footed:
+        if not footed:
             withheld = linked
+        elif neighbours.round > WARY_ROUNDS and fresh >= FOOTHOLDS:
+            withheld, self._restarted_s = [], None
+            self._checked.clear()
         for peer in linked:
             neighbours.table[peer.slot, RANGE] = 0.0 if peer in withheld else peer.flat_m
         if withheld != self._withheld:

@@ -23,8 +23,9 @@ from icestake.stake.ports import Fix
 from icestake.stake.radio.neighbours import Neighbours
 from icestake.stake.radio.outbox import Outbox
 
-RESURVEY_M = 2.5  # patches are rebuilt when the fastest ice could have moved this far, at most hourly ...
-CHEAP_BYTES = 27_000  # ... or half as far, if the budget gives so many bytes meanwhile
+RESURVEY_M = 2.5  # patches are rebuilt when the ice has moved this far, at most hourly ...
+CHEAP_BYTES = 27_000  # ... or half as far, if it can outrun the mesh and the budget gives so many bytes meanwhile
+OUTRUN_M = 0.025  # ice that may move further in a round can outrun the mesh, though all its anchors stand still
 RESECT_ROUNDS = 8
 FIRM_ROUNDS, FIRM_M = 60, 0.3  # without news, a firm image stands for this long, or until the ice has moved this far
 ALIKE = 0.09  # of the radio's range: images this near are one place, whichever hand is right
@@ -42,7 +43,8 @@ class Anchors:
         self.hand = Hand(neighbours, self.frame, outbox)
         self.station = Station(self.beacons, model)
         self.receiver: Receiver | None = None  # the station's, while it may be used
-        self.speed_m_per_s = model.bound_m_per_s  # of the ice here: the anchors may all stand on still ground
+        outrun = min(max(model.bound_m_per_s * model.round_s / OUTRUN_M - 1.0, 0.05), 1.0)
+        self.speed_m_per_s = self._least_m_per_s = outrun * model.bound_m_per_s  # a working figure for the ice here
         self.clouds = new_clouds(2)
         self.images: list[Gaussian] = []
         self.own_fix: Gaussian | None = None  # a GPS stake's image, without the doubt about its links
@@ -85,9 +87,11 @@ class Anchors:
     def update(self, now_s: float) -> bool:
         """Returns whether the images were made anew."""
         model, beacons, frame, now = self._model, self.beacons, self.frame, self._neighbours.round
-        speed_m_per_s, resurvey_s = self.speed_m_per_s, RESURVEY_M / self.speed_m_per_s
+        speed_m_per_s = self.speed_m_per_s = max(beacons.speed_m_per_s, self._least_m_per_s)
+        resurvey_s = RESURVEY_M / speed_m_per_s
         is_firm, patch = self._firm_until > self._resected, frame.patch
         cheap_s = 3600.0 * CHEAP_BYTES / max(model.sheet.radio.budget_bytes_per_hour, 1)
+        cheap_s = cheap_s if model.bound_m_per_s * model.round_s > OUTRUN_M else math.inf
         refresh_s = max(min(resurvey_s, cheap_s), 0.5 * resurvey_s, 3600.0, 0.5 * model.round_s)
         beacons.thorough = self._neighbours.sparse
         frame_changed = frame.update(now_s, refresh_s, self.station.fitted, is_firm)

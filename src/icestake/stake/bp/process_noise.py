@@ -18,6 +18,7 @@ DUE_M, DUE_ROUNDS = 0.8, 2.2  # links are overdue once the fastest ice could hav
 MEND_ROUNDS = 45  # once ranges are back, the mesh has regained its shape after this long ...
 UNSHOWN = 0.82  # ... and until then a slip that no range has shown keeps this share of its variance in a round
 STALE_SHARE = 0.2  # of its links, a field log may leave out so many before a stake counts as unranged
+BRACES, BRACED = 4, 0.2  # ... unless so many are fresh, to peers this many radio ranges across their longest axis
 JOLT_SHARE = 0.45  # of the largest jump in a range, as a standard deviation of the slip
 
 
@@ -53,6 +54,16 @@ def _newest_checks(peers: Floats) -> tuple[float, float]:
     return newest_s, second_s if second_s > -math.inf else newest_s
 
 
+def _is_braced(neighbours: Neighbours, since_s: float, radio_m: float) -> bool:
+    """Whether the links that were checked since then fix a stake by themselves: enough of them, and not in a line."""
+    peers = neighbours.table
+    places = neighbours.clouds[(peers[:, RANGE] > 0) & (peers[:, MODES] == 1) & (peers[:, CHECKED] >= since_s), 0, 0]
+    if len(places) < BRACES:
+        return False
+    arms = places - places.mean()
+    return bool(np.mean(np.abs(arms) ** 2) - abs(np.mean(arms**2)) > 2.0 * (BRACED * radio_m) ** 2)
+
+
 def _logged_s(peers: Floats) -> float:
     """When a log last had most links. Those that it keeps up may all lie along the flow, and show none of its shear."""
     checked_s = np.sort(peers[peers[:, RANGE] > 0, CHECKED])
@@ -82,6 +93,7 @@ class Slip:
         flood_s = min(FLOOD_ROUNDS * model.round_s, FLOOD_M / model.bound_m_per_s)
         self._cut_off_s = max(self._due_s, flood_s, LEAST_FLOOD_ROUNDS * model.round_s)
         self._neighbours, self._round, self._replayed = neighbours, 0, model.replayed
+        self._radio_m = model.range_m
         self._off_s = -math.inf  # when an earlier life last had evidence
         self.m2 = self.jolt_m = 0.0
         self.ranged_s: float | None = None  # when a link was last checked, if they are all overdue
@@ -103,7 +115,8 @@ class Slip:
     def update(self, now_s: float, news_s: float) -> None:
         """`news_s` is when it last heard from any anchor."""
         newest_s, second_s = _newest_checks(self._table)
-        second_s = min(second_s, _logged_s(self._table)) if self._replayed else second_s
+        if self._replayed and not _is_braced(self._neighbours, now_s - self._due_s, self._radio_m):
+            second_s = min(second_s, _logged_s(self._table))
         is_overdue = self._due_s < now_s - (second_s if self._replayed else newest_s) < math.inf
         self.ranged_s = newest_s if is_overdue else None
         overdue_s, expiry_s = now_s - self._expiry_s, min(second_s + self._due_s, news_s + self._cut_off_s)

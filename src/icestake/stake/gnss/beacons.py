@@ -108,8 +108,9 @@ class Beacons:
         self.remembered = b""  # from before a restart
         self.own_echo: Track | None = None
         self.thorough = False  # few neighbours: nobody else can be counted on to pass things along
-        self.sure_m_per_s = 0.0  # of the fastest GPS stake, less a standard deviation: noise should cost no traffic
-        self._sure_speeds = [0.0] * MAX_BEACONS
+        self.speed_m_per_s = 0.0  # of the fastest GPS stake; noise overrates it, which is the safe side for a region
+        self.sure_m_per_s = 0.0  # the same, less a standard deviation: noise should cost no traffic
+        self._speeds, self._sure_speeds = [0.0] * MAX_BEACONS, [0.0] * MAX_BEACONS
         self._bare = (BARE, FEW) if model.box_radius_m < SMALL_SURVEY_M else (BARE,)
         self._path_unit_m = model.range_m / _PATH_UNITS
         self._now_s = 0.0
@@ -160,7 +161,7 @@ class Beacons:
     def _drop(self, beacon: Beacon) -> None:
         del self.held[beacon.tag]
         self.table[beacon.slot, PATH], self.changed = math.inf, True
-        self._sure_speeds[beacon.slot] = 0.0
+        self._speeds[beacon.slot] = self._sure_speeds[beacon.slot] = 0.0
         self.replaced.append(beacon.slot)
         for kind in (wire.BEACONS, wire.BASELINES, wire.TIE_POINT):
             self._outbox.withdraw(kind, beacon.tag)
@@ -264,8 +265,9 @@ class Beacons:
         )
         for each in (beacon,) if last else self.held.values():
             self._add_doubt(each)
-        self._sure_speeds[slot] = 0.0 if verdict.excluded else max(abs(velocity) - speed_sigma, 0.0)
-        self.sure_m_per_s = max(self._sure_speeds)
+        speed_m_per_s = 0.0 if verdict.excluded else abs(velocity)
+        self._speeds[slot], self._sure_speeds[slot] = speed_m_per_s, max(speed_m_per_s - speed_sigma, 0.0)
+        self.speed_m_per_s, self.sure_m_per_s = max(self._speeds), max(self._sure_speeds)
         if not verdict.excluded:
             self._note_news(stamp, t_s, path)
         revised = verdict is not told and self.revises(verdict, told)
