@@ -27,6 +27,9 @@ The same seeds, with the first two rows and other changes of the same day:
 | median coverage, later | 22.1% | 22.5% |
 | bytes an hour | 370 | 404 |
 
+Those seeds guided the changes. Fresh ones, 241 to 256, with all three rows, gave **0.168%**, 9.5% for the worst handheld, and 10 unsafe runs of 16.
+They were not run without the changes, so they show only that the limit is still missed, pooled too.
+
 **Tests.** Four in `tests/stake/atlas/test_alerts.py`, from `test_after_news_of_a_restart_ground_is_clear_again_only_when_stakes_say_so` on.
 
 ## Why no handheld can always meet the limit
