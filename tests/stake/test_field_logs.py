@@ -115,7 +115,6 @@ def test_links_that_were_logged_once_do_not_close_a_survey_that_fresh_ones_hold(
     assert replay(tmp_path, plot, times_of, 48).usable[-1].mean() > 0.8
 
 
-@pytest.mark.xfail(reason="a logged link is asked only every two hours, so a move goes unseen", strict=False)
 def test_a_log_shows_a_stake_that_it_was_moved_within_30_rounds(tmp_path):
     plot = Plot(6, 5, lambda z: 0 * z)
     move = plot.fault("move", 62, 0, plot.select([12]), by_m=[12, 0])

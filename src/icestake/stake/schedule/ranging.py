@@ -39,7 +39,7 @@ class Ranger:
     def __init__(
         self, neighbours: Neighbours, ledger: Ledger, budget: Budget, speaker: Speaker, model: Model, replayed: bool
     ) -> None:
-        """If ranges are `replayed` from the field, each is a reading, and none is spent on watching."""
+        """If ranges are `replayed` from the field, each is a reading."""
         self._neighbours, self._ledger, self._budget, self._speaker = neighbours, ledger, budget, speaker
         self._model, self._replayed, self._ration = model, replayed, Ration(neighbours, ledger)
         self.results: list[tuple[Peer, float]] = []  # of this wake
@@ -48,7 +48,7 @@ class Ranger:
         ticks = [count for count in range(1, 25) if count * TICK_S <= neighbours.range_again_s and 288 % count == 0]
         self._period_s = ticks[-1] * TICK_S if ticks else neighbours.range_again_s  # a whole number of them in a day
         affordable_s = model.sheet.ranging.exchange_bytes * model.round_s / (WATCH_SHARE * ledger.means.round_bytes)
-        self._watch_s = math.inf if replayed else max((WATCH_ROUNDS - 0.5) * model.round_s, affordable_s)
+        self._watch_s = max((WATCH_ROUNDS - 0.5) * model.round_s, affordable_s)
         self._noise_m2 = self._least_noise_m2 = noise_m(model) ** 2
         self._blurred_m2 = max(noise_m(model), BLURRED * model.link_sigma_m) ** 2
         self._terms: object = None  # that the intervals' `due_s` were worked out on
@@ -258,7 +258,7 @@ class Ranger:
 
     def stir(self, now_s: float) -> None:
         """Has all the links checked soon."""
-        if now_s >= self._stirred_s + STIR_ROUNDS * self._model.round_s and not self._replayed:
+        if now_s >= self._stirred_s + STIR_ROUNDS * self._model.round_s:
             self._stirred_s, self._neighbours.review_round = now_s, 0
             for peer, interval in self._intervals.items():
                 if peer.asked_s < now_s - PROBE_ROUNDS * self._model.round_s:
