@@ -17,7 +17,6 @@ SQUARE = [{"x": z.real, "y": z.imag, "gps": int(name in CORNERS)} for name, z in
 SMALL_FRAMES = {"max_frame_bytes": 64}
 LATE = {"jitter_s": 30}
 SMALL_BUDGET = {"budget_bytes_per_hour": 900}
-SLOW_TO_MAP = pytest.mark.xfail(strict=False, reason="only 11 of 16 stakes are open after ten hours")
 
 
 def judged(scenario, out, without=()):
@@ -41,7 +40,7 @@ def estimates(folder):
     [
         pytest.param(90, {"radio": SMALL_FRAMES}, id="small frames"),
         pytest.param(300, {"radio": SMALL_BUDGET}, id="small budget"),
-        pytest.param(600, {"radio": SMALL_FRAMES | SMALL_BUDGET}, id="small frames and budget", marks=SLOW_TO_MAP),
+        pytest.param(600, {"radio": SMALL_FRAMES | SMALL_BUDGET}, id="small frames and budget"),
         pytest.param(200, {"radio": {"max_frame_bytes": 100, "budget_bytes_per_hour": 1800}}, id="modest radio"),
         pytest.param(40, {"radio": {"max_frame_bytes": 1500, "budget_bytes_per_hour": 10**6}}, id="large radio"),
         pytest.param(40, {"radio": {"frame_overhead_bytes": 0}, "ranging": {"exchange_bytes": 0}}, id="free ranging"),
