@@ -10,6 +10,7 @@ from icestake.engines.sim import run_sim
 from icestake.record.alarms import standing_alarms
 from icestake.record.check import check_runs
 from icestake.stake.clock.election import AGREED, ALONE, Claim, merit_of, unpack_claim
+from icestake.stake.clock.logbook import UNKNOWN_DOWNTIME_S
 from icestake.stake.clock.slew import Slew
 from icestake.stake.clock.timekeeper import Timekeeper
 from icestake.stake.model import model_of
@@ -205,6 +206,7 @@ def test_each_restart_allows_for_a_clock_that_was_set_back_by_less_than_the_down
     rows = report.run.record.table("estimates").to_pylist()
     too_old = [row for row in rows if row["age_s"] > row["t_s"] + 0.01]
     assert all(row["stake"] in ids[:5] and row["t_s"] >= 5900 and row["region"][0]["a"] > 1000 for row in too_old)
+    assert all(row["age_s"] <= row["t_s"] + 2 * UNKNOWN_DOWNTIME_S for row in too_old)  # a year for each restart
 
 
 def test_a_stake_with_no_evidence_to_date_back_sees_even_a_small_step_back(tmp_path):

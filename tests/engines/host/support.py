@@ -88,9 +88,12 @@ def answer(run, stake, after_s=-1.0):
 
 
 def unless_stalled(call):
-    """The first result of a client's call that does not blame a host which the machine has left without a core."""
-    stalls = ("the host does not answer; it may be paused or overloaded", "is too busy to answer")
-    return eventually(lambda: [each for each in [call()] if not any(stall in each.output for stall in stalls)])[0]
+    """A client's call, made up to three times while it blames a host that the machine has left without a core."""
+    for _ in range(3):
+        result = call()
+        if "the host does not answer; it may be paused or overloaded" not in result.output:
+            break
+    return result
 
 
 def estimates(*runs):
