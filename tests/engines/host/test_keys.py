@@ -151,6 +151,20 @@ def test_a_key_outlives_all_the_homes_that_recorded_it(make):
     assert world.claim("k", (2, "second")) != [True]
 
 
+@pytest.mark.xfail(strict=True, reason="a home cannot tell an old backup from its own disk, and votes at once")
+def test_a_key_outlives_a_home_that_returns_to_a_backup_while_the_other_is_away(make, tmp_path):
+    world = make(3)
+    world.down = {2}
+    shutil.copytree(tmp_path / "1", tmp_path / "backup")
+    assert world.claim("k", (0, "first")) == [True]
+    world.keys.pop(1).close()
+    shutil.rmtree(tmp_path / "1")
+    shutil.move(tmp_path / "backup", tmp_path / "1")
+    world.down = {0}
+    world.start(1)
+    assert world.claim("k", (2, "second")) != [True]
+
+
 def test_a_failure_to_open_the_votes_leaves_no_lock_to_wait_for(make, monkeypatch):
     def fail(_):
         raise OSError("no space")

@@ -17,7 +17,7 @@ MIDDLE = {"ids": ["s19"]}
 
 
 class Glacier:
-    def __init__(self, folder, hours, faults, speed=0, **keys):
+    def __init__(self, folder, hours, faults, speed=0, stretch=1, **keys):
         rng = np.random.default_rng(1)
         stakes = [
             {"x": 50 * i + 25 * (j % 2) + rng.uniform(-5, 5), "y": 43.3 * j + rng.uniform(-5, 5)}
@@ -25,6 +25,8 @@ class Glacier:
             for j in range(ROWS)
             for i in range(COLUMNS)
         ]
+        if stretch != 1:
+            stakes = [each | {"x": 187 + stretch * (each["x"] - 187), "y": stretch * each["y"]} for each in stakes]
         team = [{"id": "team", "at_s": HOUR_S, "x": 90, "y": 110}]
         scenario = make(folder, stakes, {}, duration_s=hours * HOUR_S, fault=faults, handheld=team, **keys)
         run_sim(scenario, folder / "run", 1)
@@ -57,6 +59,17 @@ def test_a_sudden_gap_is_barred_within_the_hour_and_stays_barred(tmp_path, by_m,
     glacier = Glacier(tmp_path, 6, [move(by_m, duration_s=off_s)])
     assert glacier.clear(1, 2)[-1].intersection(LINE).length > 100
     glacier.assert_barred_from(3)
+
+
+@pytest.mark.xfail(strict=False, raises=AssertionError, reason="a small step is no gap if any link shrank with it")
+def test_a_small_gap_that_also_slips_is_barred(tmp_path):
+    Glacier(tmp_path, 6, [move([1.5, 2.5])]).assert_barred_from(3)
+
+
+@pytest.mark.xfail(strict=False, raises=AssertionError, reason="the fit of a crack's rate needs seven links")
+def test_stakes_with_six_neighbours_bar_a_crevasse_that_opens_steadily(tmp_path):
+    surge = {"kind": "surge", "start_s": 6 * HOUR_S, "duration_s": 24 * HOUR_S, "factor": 3, "select": EAST}
+    Glacier(tmp_path, 56, [surge], speed=1, stretch=1.2, round_s=600).assert_barred_from(48)
 
 
 def test_a_gap_that_closes_is_clear_again(tmp_path):
