@@ -76,6 +76,7 @@ def test_a_six_hour_storm_is_weathered_only_by_widening(tmp_path, request, kind)
         off = storm.judge(run(scenario, tmp_path / "off", 1, ["widening"]))
         assert any("coverage" in line for line in missed(list(off)))
     assert all("1 (recovery)" in line or "bytes in the last hour" in line for line in missed(on)), told
+    assert all("median reach" in each.message for each in outcome.report.promises["recovery"].breaches), told
     request.applymarker(SLOW_AFTER_A_STORM)
     assert not missed(on), told
 
@@ -85,6 +86,7 @@ def test_traffic_returns_to_calm_once_a_six_hour_storm_is_repaired(tmp_path, req
     scenario = storm.extended(load_scenario(six_hour_storm(kind).write(tmp_path)), tmp_path)
     calm = run(storm.without_faults(scenario, tmp_path), tmp_path / "calm", 1)
     later = storm.later_traffic(run(scenario, tmp_path / "on", 1), calm)
+    assert later.value < 2, later
     request.applymarker(SLOW_AFTER_A_STORM)
     assert later.met, later
 
