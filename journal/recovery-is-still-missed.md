@@ -13,7 +13,7 @@ Entry: R3, R4, R5, R6, R7
 | R4 | `benchmarks.refills collisions --order half`, seeds 411 to 413 | 411 misses; at 83a0b7d 411 and 412 did. Open share is 0.05 to 0.07, and was 0.06 to 0.14 |
 | R5 | a week-old survey, half wiped | not run |
 | R6 | `benchmarks.campaign --seeds 12080,12200` | both miss: 0.663 m against 0.601, and 1.126 against 1.022 |
-| R7 | `frostmark`, seed 5342 | not run |
+| R7 | `frostmark`, seed 5342 | misses, now on reach: 2.975 m against 2.963, as [the six-hour storms](what-wider-regions-broke.md) do. Open share is 0.923, and was 0.946 |
 
 **Left to try:** pooling the receivers' velocities, which takes a fifth off the floor.
 

@@ -106,6 +106,8 @@ def _areas(layer: _Layer, crs: str | None, box: Box) -> Iterator[shapely.Geometr
     shapes = layer.shapes
     layer.refuse(np.flatnonzero(shapely.is_missing(shapes)), "has no geometry that can be read; mend or remove it")
     stated = CRS(layer.crs) if layer.crs else None
+    if stated and stated.name.startswith("Undefined"):  # a GeoPackage's own entries for "no CRS"
+        stated = None
     in_degrees = bool(stated and stated.is_geographic)
     if not crs:
         _refuse_degrees(layer, in_degrees)

@@ -21,11 +21,13 @@ _SIGNED_NUMBER = r"^[+\-](([0-9]+\.?[0-9]*|\.[0-9]+)([eE][+\-]?[0-9]+)?|\.?)$"
 def write_csv(table: pa.Table, path: Path) -> None:
     """Writes UTF-8 with all text quoted. Text that a spreadsheet would take for a formula gets an apostrophe first."""
     columns = [_as_text(column) if pa.types.is_string(column.type) else column for column in table.columns]
+    whole = pa.table(columns, table.column_names)
+    batches = [batch for batch in whole.to_batches() if len(batch)]  # for an empty one, PyArrow 17 repeats the last
     try:
         is_file = path.is_file() or not os.path.lexists(path)  # or a pipe, such as /dev/stdout
         with replacing(path.resolve()) if is_file and path.parent != _DEVICES else path.open("wb") as file:
             file.write(f"{','.join(table.column_names)}\n".encode())
-            csv.write_csv(pa.table(columns, table.column_names), file, csv.WriteOptions(include_header=False))
+            csv.write_csv(pa.Table.from_batches(batches, whole.schema), file, csv.WriteOptions(include_header=False))
     except OSError as error:
         raise UserError(f"cannot write {path}: {error.strerror or error}") from error
 
