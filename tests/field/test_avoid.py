@@ -73,6 +73,24 @@ def test_no_route_enters_a_crossed_collapsed_or_wrapped_shape(tmp_path, place, s
     assert find_route(ground, (-200, 0), (200, 0)).distance(shapely.LineString(ring)) >= 5
 
 
+@pytest.mark.parametrize("place", PLACES)
+@pytest.mark.parametrize("segments", [1, 3])
+@pytest.mark.parametrize("laps", [0.96, 1.0, 1.05, 1.4, 2.5])
+def test_a_loop_that_was_driven_bars_its_inside_though_it_stops_short_or_overshoots(tmp_path, place, segments, laps):
+    site, turns = Site(place), np.linspace(0, laps, 200)
+    track = (60 + 3 * turns[:, None]) * np.column_stack([np.cos(2 * np.pi * turns), np.sin(2 * np.pi * turns)])
+    area = site.area(gpx(tmp_path, *map(site.degrees, np.array_split(track, segments))))
+    assert area.covers(shapely.Point(0, 0).buffer(55)) and shapely.Point(0, 0).buffer(70).covers(area)
+
+
+def test_a_loop_on_the_way_is_barred_and_a_bend_or_a_row_of_lines_is_not(tmp_path):
+    site = Site()
+    on_the_way = np.array([(-500, 0), (50, 0), (50, 90), (-50, 90), (0, -50), (500, -50)])
+    assert site.area(gpx(tmp_path, site.degrees(on_the_way))).covers(shapely.Point(10, 50))
+    for lines in ([SQUARE[:4]], [SQUARE[:2], SQUARE[2:4], SQUARE[1::-1] + np.array([0, 8])]):
+        assert not site.area(gpx(tmp_path, *map(site.degrees, lines))).intersects(shapely.Point(0, 0).buffer(40))
+
+
 def test_a_true_hole_stays_clear_and_a_second_area_typed_as_a_ring_does_not(tmp_path):
     site = Site()
     area = site.area(geojson(tmp_path, a=polygon(*map(site.degrees, (SQUARE, SQUARE / 2, SQUARE + 300)))))
