@@ -15,7 +15,4 @@ The test of ranges that end expected an age of 90 hours, where the last row was 
 
 **Cost.** A log that is denser than the stakes' ranging gives fewer readings.
 
-**Left.** If a host restarts while one end's reading of a row is unanswered, and the other end asks before that arrives, the row can still be stored by both.
-
-So can a row whose host comes back empty: a tester found 11 of 129 held twice. By the code, the end that did not take it first asks before its refill has brought the reading back.
-No fix has been tried. `test_a_row_that_is_handed_out_again_to_an_empty_disk_is_stored_once` is expected to fail.
+That left [rows that were stored twice](a-row-stored-twice.md).

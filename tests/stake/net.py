@@ -29,9 +29,9 @@ def grid(side: int = 4, spacing_m: float = 42.0) -> dict[str, complex]:
 class Net:
     """Frames are never lost. Ranges and fixes are as noisy as the data sheet says, and no path is NLOS."""
 
-    def __init__(self, places, gps=CORNERS, sheet=SHEET, without=(), m_per_day=0j, seed=0):
+    def __init__(self, places, gps=CORNERS, sheet=SHEET, without=(), m_per_day=0j, seed=0, replayed=False):
         self.places, self.gps, self.sheet, self.m_per_day = dict(places), set(gps), sheet, m_per_day
-        self.without, self.rounds, self._seed = frozenset(without), 0, seed
+        self.without, self.rounds, self._seed, self._replayed = frozenset(without), 0, seed, replayed
         self.silenced: set[str] = set()
         self.only: dict[str, set[str]] = {}  # stakes that share a link with these and nobody else
         self.tamper: Callable[[str, list[Frame]], list[Frame]] = lambda name, frames: frames
@@ -48,7 +48,7 @@ class Net:
     def boot(self, name: str, wiped: bool = False) -> None:
         if wiped:
             self.disks[name] = MemoryDisk(name)
-        config = StakeConfig(name, 0.0, BOX, ROUND_S, self.sheet, self.without)
+        config = StakeConfig(name, 0.0, BOX, ROUND_S, self.sheet, self.without, self._replayed)
         self.stakes[name], self._inboxes[name] = Stake(config, self.disks[name], self.rounds * ROUND_S), []
 
     def run(self, rounds: int) -> "Net":

@@ -1,6 +1,7 @@
 """Surveys whose ranges come from a field log, in which every row is right for the time that it states."""
 
 import itertools
+from collections import Counter
 
 import numpy as np
 import pyarrow.dataset as ds
@@ -47,13 +48,17 @@ def test_a_burst_of_rows_is_not_replayed_as_new_once_the_log_thins(tmp_path):
     assert np.abs(dated_s[:, None] - times_s).min(axis=1).max() <= 5
 
 
-TWICE = pytest.mark.xfail(reason="both ends store a row if neither has yet heard of the other's reading", strict=False)
+def assert_one_row_a_link(net):
+    assert {len(disk.log(peer)) for disk in net.disks.values() for peer in disk.peers()} == {1}
+    held = Counter(reading for disk in net.disks.values() for reading in disk)
+    assert set(held.values()) == {2}
+    return held.keys()
 
 
-@pytest.mark.parametrize("deaf_rounds", [0, pytest.param(10, marks=TWICE)])
+@pytest.mark.parametrize("deaf_rounds", [0, 10])
 def test_a_row_that_is_handed_out_again_is_stored_once(deaf_rounds):
-    """As by a restarted host, which does not know what it has handed out."""
-    net = Net(grid(2))
+    """As by two hosts, if word that one has handed it out does not reach the other."""
+    net = Net(grid(2), replayed=True)
 
     def patch(stake, listen, speak):
         stake.speak = lambda asked: speak([Logged(50.0, stake.life._now_s) for _ in asked])
@@ -65,11 +70,12 @@ def test_a_row_that_is_handed_out_again_is_stored_once(deaf_rounds):
         patch(stake, stake.listen, stake.speak)
     net.run(150)
     assert {len(peer.readings) for stake in net.stakes.values() for peer in stake.neighbours.peers.values()} == {1}
+    acked = {each for outputs in net.outputs.values() for output in outputs for each in output.acks}
+    assert assert_one_row_a_link(net) == acked
 
 
-@pytest.mark.xfail(reason="a stake on an empty disk takes a row again before its refill brings it back", strict=False)
 def test_a_row_that_is_handed_out_again_to_an_empty_disk_is_stored_once():
-    net, rng = Net(grid(3)), np.random.default_rng(1)
+    net, rng = Net(grid(3), replayed=True), np.random.default_rng(1)
     for wiped in (list(net.places), ["0,0", "1,1", "2,2"]):
         for name in wiped:
             net.boot(name, wiped=True)
@@ -78,7 +84,7 @@ def test_a_row_that_is_handed_out_again_to_an_empty_disk_is_stored_once():
                 [Logged(50.0, stake.life._now_s) for _ in asked]
             )
         net.run(60)
-        assert {len(disk.log(peer)) for disk in net.disks.values() for peer in disk.peers()} == {1}
+        assert_one_row_a_link(net)
         net.tamper = lambda name, frames: [frame for frame in frames if rng.random() > 0.3]
 
 

@@ -3,6 +3,7 @@
 import numpy as np
 import pytest
 
+from icestake.world.emulator import Emulator
 from icestake.world.placement import place
 from tests.world.support import drive, field, make, origin, partner
 
@@ -19,6 +20,15 @@ def test_ranging_returns_the_newest_reading_so_far_once_and_with_its_age(tmp_pat
     assert [wake.ranges_m[0] for wake in wakes if wake.row == 0] == [10, 11, None, None, None, 5000, None]
     taken = [wake for wake in wakes if wake.row == 0 and wake.ranges_m[0]]
     assert [wake.t_s - wake.ranges_m[0].age_s for wake in taken] == pytest.approx([0, 60, 300])
+
+
+@pytest.mark.parametrize(("joined_s", "ranges_m"), [(60, [10, 11, 12]), (120, [12])])
+def test_a_host_that_joins_a_run_hands_out_no_row_that_an_earlier_life_may_have(tmp_path, joined_s, ranges_m):
+    scenario = surveyed(tmp_path, 2, [(0, 0, 1, 10), (120, 0, 1, 11), (121, 0, 1, 12)], duration_s=420)
+    emulator, asked = Emulator(scenario), [[int(scenario.addresses[1])]]
+    emulator.join(joined_s)
+    results = [emulator.measure(np.array([0]), np.array([t_s]), asked)[0][0] for t_s in (0, 60, 120, 120.5, 180, 240)]
+    assert [each for each in results if each] == ranges_m
 
 
 def test_the_links_are_the_pairs_in_the_file(tmp_path):

@@ -67,7 +67,7 @@ class Life:
         self.deframer = wire.Deframer(own, seed, memory_s=4 * trip_s)
         self._outbox = outbox = Outbox()
         self.ledger = ledger = Ledger(
-            own, disk, model.round_s, now_s, means_of(radio, budget, framer, model.round_s, trip_s)
+            own, disk, model.round_s, now_s, means_of(radio, budget, framer, model.round_s, trip_s, config.replayed)
         )
         self._speaker = Speaker(framer, budget, outbox, ledger)
         self.neighbours = neighbours = Neighbours(own, altitude, model)

@@ -10,6 +10,7 @@ from typing import NamedTuple
 
 import numpy as np
 
+from icestake.stake.ledger.ledger import FIRST_BOOT_ROUNDS
 from icestake.stake.ports import ADDRESS_BYTES, Fix, Frame, Logged, frames_of
 from icestake.world import schedule
 from icestake.world.channel import Channel
@@ -95,6 +96,11 @@ class Emulator:
         self._exchanges = np.zeros(len(known), np.int64)  # asked for in this wake, and not yet sent
         self._readings_taken: dict[tuple[int, int], int] = {}  # by stake and its exchange
         self._clear_air = np.ones(len(known))  # the chance that nothing collides with an exchange
+
+    def join(self, t_s: float) -> None:
+        """Takes up a run in progress. It cannot know which rows of a field log were handed out, so it repeats none."""
+        if isinstance(self._links, FieldLinks) and t_s >= FIRST_BOOT_ROUNDS * self._round_s:
+            self._links.used_until_s = t_s
 
     def wake(self, step: int) -> Wakes:
         stakes, conditions = self._members[step % SLOTS], self._conditions

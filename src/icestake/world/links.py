@@ -122,6 +122,7 @@ class FieldLinks:
             self._starts[:-1] + counts // 2
         ]
         self._used: set[int] = set()
+        self.used_until_s = -np.inf  # so are all the rows up to this time
         senders, listeners = _both_ways(*np.divmod(self._pairs, self._known))
         heard = np.isin(listeners, own)
         self._listeners = _Listeners(senders[heard], listeners[heard], self._known)
@@ -140,7 +141,9 @@ class FieldLinks:
         pair = int(np.searchsorted(self._pairs, self._codes(np.array(a), np.array(b))))
         first = self._starts[pair]
         place = first + int(np.searchsorted(self._t_s[first : self._starts[pair + 1]], t_s, side="right")) - 1
-        if place < first or (number := int(self._numbers[place])) in self._used:
+        if place < first or self._t_s[place] <= self.used_until_s:
+            return None
+        if (number := int(self._numbers[place])) in self._used:
             return None
         self._used.add(number)
         return number, Logged(self._ranges_m[place], t_s - self._t_s[place])

@@ -92,6 +92,7 @@ class EmulatorProcess:
     def prepare(self, step: int) -> None:
         """Boots the stakes that run at the start of this step, the first of this life."""
         self._step_s = step_start_s(step, self._round_s)
+        self._air.world.join(self._step_s)
         if step:
             self._recall_alarms()
         self._visits = deque(visit for visit in self._visits if visit.step >= step)

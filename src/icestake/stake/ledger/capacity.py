@@ -10,6 +10,7 @@ from dataclasses import dataclass
 from functools import cached_property
 
 from icestake.stake.ledger.records import CURSOR_BYTES, HEAD_BYTES, pack_spare
+from icestake.stake.ledger.twins import Twins
 from icestake.stake.ports import RadioSheet, Reading
 from icestake.stake.radio import wire
 from icestake.stake.radio.air import Air
@@ -39,6 +40,7 @@ class Means:
     round_bytes: float = 140.0
     loss: float = 0.3  # on the worst link
     shared_bps: float = 0.0  # the channel's bandwidth, if frames collide on it
+    twins: Twins | None = None  # if ranges come from a field log
 
     @cached_property
     def tries(self) -> int:
@@ -78,7 +80,9 @@ class Means:
         return self.bulk_rounds * allowed * self.delivered_bytes
 
 
-def means_of(radio: RadioSheet, budget: Budget, framer: wire.Framer, round_s: float, trip_s: float) -> Means:
+def means_of(
+    radio: RadioSheet, budget: Budget, framer: wire.Framer, round_s: float, trip_s: float, replayed: bool = False
+) -> Means:
     frame_bytes = framer.cost(wire.SECTION_BYTES)
     max_room = max(framer.room(int(budget.depth)) - wire.SECTION_BYTES, LEAST_ROOM)
     round_bytes = max(min(budget.bytes_per_s, radio.bandwidth_bps / 8) * round_s, 0.01)
@@ -96,4 +100,5 @@ def means_of(radio: RadioSheet, budget: Budget, framer: wire.Framer, round_s: fl
         round_bytes,
         1.0 - passes,
         radio.bandwidth_bps * radio.collisions,
+        Twins(radio) if replayed else None,
     )

@@ -65,7 +65,7 @@ class Exchange:
     def measured(self, reading: Reading) -> None:
         entry, link = Entry(reading.b, reading, unconfirmed=True), self.outbox.links.get(reading.b)
         offers = sum(not each.key for each in link.offers.owed) if link else 0
-        if offers < MAX_UNCONFIRMED_PER_PEER and not self.is_stuck and self.book.version_of(entry) is None:
+        if offers < MAX_UNCONFIRMED_PER_PEER and not self.is_stuck and self._is_new(entry):
             self.book.add(entry)
 
     def submit(self, reading: Reading, now_s: float, may_date: bool) -> bool:
@@ -253,7 +253,12 @@ class Exchange:
             may_be_acked = (
                 batch.cargo is Cargo.REOFFER and not reading.key and reading.t_s < self._unsure_before_s + self._round_s
             )
-            reply = self._admission.take_offer(entry, batch.code, self.book, heard_s, may_be_acked)
+            twin = self.book.twin_of(entry)
+            if twin and (self.book.is_firm(twin) or twin.reading < reading):
+                reply = Reply.HELD if may_be_acked else Reply.TAKEN
+            else:
+                self._give_up(twin)
+                reply = self._admission.take_offer(entry, batch.code, self.book, heard_s, may_be_acked)
         if reply is Reply.HELD and (held is None or (held.a == self._own and self._gives_way(held, entry, False))):
             self._store(entry, instead_of=held)
             if not reading.key:
@@ -289,6 +294,7 @@ class Exchange:
         """Returns whether it is new."""
         held = self.book.version_of(entry)
         if held is None or self._gives_way(held, entry, confirmed=True):
+            self._give_up(self.book.twin_of(entry))
             self._store(entry, instead_of=held)
             return True
         if held.key and held != entry.reading:
@@ -331,6 +337,15 @@ class Exchange:
         if instead_of:
             self.book.drop(Entry(entry.peer, instead_of))
         self.book.add(entry)
+
+    def _is_new(self, entry: Entry) -> bool:
+        return self.book.version_of(entry) is None and self.book.twin_of(entry) is None
+
+    def _give_up(self, twin: Entry | None) -> None:
+        """Drops my reading of a row, which the peer will refuse. After a restart, it may have been acknowledged."""
+        link = self.outbox.links.get(twin.peer) if twin else None
+        if twin and link and link.offers.owed.get(twin.reading) is Cargo.OFFER and not self.book.is_firm(twin):
+            self.book.drop(twin)
 
     def _contest(self, sender: int, held: Reading, now_s: float) -> Reply | None:
         """The sender offers something else under a name that I am keeping. On our own link, it will give way."""

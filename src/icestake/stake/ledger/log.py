@@ -35,7 +35,7 @@ class Book:
     """Looks readings up as if the waiting changes were made, and makes them in one commit, tried until it works."""
 
     def __init__(self, own_address: int, disk: Disk, means: Means) -> None:
-        self._own, self._disk, self._batch_room = own_address, disk, means.batch_room
+        self._own, self._disk, self._batch_room, self._twins = own_address, disk, means.batch_room, means.twins
         self._most_guessed_bytes = max(GUESSED_SHARE * BULK_ROUNDS * means.delivered_bytes, wire.CURSOR_BYTES)
         self.unconfirmed: set[tuple[int, Reading]] = set()  # on disk, and never yet known to be at that peer
         self.tallies: dict[int, Tally] = {}
@@ -93,6 +93,16 @@ class Book:
         t_s = int(reading.t_s)
         held = next((each.reading for each in self._disk.log(entry.peer, t_s, t_s) if self._name(each) == name), None)
         return None if (entry.peer, held) in self._drop else held
+
+    def twin_of(self, entry: Entry) -> Entry | None:
+        """Another reading that was made of the same row of a field log."""
+        peer, reading, twins = entry.peer, entry.reading, self._twins
+        if twins is None or reading.key:
+            return None
+        apart_s = twins.apart_s(reading.t_s) + 1
+        near = self._disk.log(peer, int(reading.t_s - apart_s), int(reading.t_s + apart_s))
+        held = (each for each in (*self.waiting, *near) if each.peer == peer and each[:2] not in self._drop)
+        return next((each for each in held if each.reading != reading and twins.match(each.reading, reading)), None)
 
     def is_waiting(self, entry: Entry) -> bool:
         return self._name(entry) in self._enter

@@ -43,7 +43,7 @@ class Cargo(IntEnum):
 class Reply(IntEnum):
     FULL = 0  # I take no such reading before a collection. Copies I have synced as spares
     LATER = 1
-    TAKEN = 2  # I hold that key for another link
+    TAKEN = 2  # I hold that key for another link, or that row of a field log under another id
     FORKED = 3  # to a cursor: each of us has readings that the other lacks
     HELD = 4  # I have synced all of that
 

@@ -9,6 +9,7 @@ from collections.abc import Sequence
 
 from icestake.stake.ledger.ledger import Ledger
 from icestake.stake.ledger.packing import TICK_S
+from icestake.stake.ledger.twins import Twins
 from icestake.stake.model import Model
 from icestake.stake.ports import DAY_S, Logged, Reading
 from icestake.stake.radio.budget import Budget
@@ -31,7 +32,6 @@ SUSPECT, MAX_PROBES, PROBE_ROUNDS = 0.55, 4, 2  # results this near to being off
 NOISE_RESULTS = 30  # the radio's own noise is learnt over about so many
 REPLAN_ROUNDS = 60
 MOST_REST_ROUNDS = 30  # between tries of a link that keeps failing
-CLOCKS_S = 30.0  # two stakes may date one row of a log this far apart, beyond their clocks' stated errors
 PRESSING_CHECKS = 3  # after a boot
 
 
@@ -91,10 +91,10 @@ class Ranger:
         return is_new
 
     def _take_logged(self, peer: Peer, now_s: float, logged: Logged) -> bool:
-        """A row of a field log is a reading of its own time. A restarted host may hand it out again, to either end."""
-        model, t_s, range_m = self._model, now_s - logged.age_s, float(logged)
-        near_s = 2 * model.sheet.radio.clock_error_s + CLOCKS_S + 2e-6 * model.sheet.radio.clock_drift_ppm * now_s
-        is_held = any(abs(each.t_s - t_s) <= near_s and abs(each.range_m - range_m) < 0.01 for each in peer.readings)
+        """A row of a field log is a reading of its own time. The other end may have been handed it too."""
+        t_s, range_m = now_s - logged.age_s, float(logged)
+        reading = Reading(self._neighbours.address, peer.address, float(round(t_s)), range_m)
+        is_held = any(Twins(self._model.sheet.radio).match(each, reading) for each in peer.readings)
         if is_held or not self._neighbours.plausible(range_m):
             return False
         if t_s >= self._booted_s:  # an earlier one cannot show where the stake stands now
@@ -102,7 +102,7 @@ class Ranger:
         interval = self._interval(peer, now_s)
         interval.probe_s, interval.due_s, interval.slot_s = math.inf, None, self._next_slot_s(peer, now_s)
         peer.tries, self._result_s, self._checks = 0, now_s, self._checks + 1
-        self._ledger.record(Reading(self._neighbours.address, peer.address, float(round(t_s)), range_m))
+        self._ledger.record(reading)
         return True
 
     def _checks_anyway(self, wanted: list[Peer], now_s: float) -> set[int]:

@@ -1,0 +1,22 @@
+# A row of a field log was stored twice
+
+Entry: L22
+
+**Found by** an independent tester (a model). A host was replaced by an empty machine, and 11 of 129 rows were then held under two ids.
+
+**Cause.** A host keeps the rows that it has handed out in memory, so after a restart it handed them out again. A stake looked for the row only among the
+readings in use, which an empty disk has yet to get back. The ledger could not see that the two were one: each end dates a row by its own clock, and names itself first.
+
+**Fix.** In two places, since either alone leaves a case.
+
+- A host that joins a run hands out no row from before that. This covers both ends losing their disks, when no stake can know the row any more.
+- Word that a row is used can also be lost between two hosts. So the ledger treats two readings of one link with one value and nearly one time as twins. An acknowledged twin
+  stands, or else that of the lower address; the other is refused before anything has used it. A reading that an earlier life may have acknowledged is never refused.
+
+**Rejected.** One id for both ends, from the pair and the row's own time. `a` would then not be the stake that ranged, and `check` counts a stake's results against its exchanges.
+
+**Tests.** The two of a row that is handed out again in `tests/stake/test_field_logs.py`, and `test_a_host_that_joins_a_run_hands_out_no_row_that_an_earlier_life_may_have`.
+The first two now tell their stakes that ranges are replayed, as every engine does, and still fail without the fix.
+
+**Cost.** A row that nobody had asked for when its host went down is passed over, unless the other end is on another host. It could not have
+[reopened a restarted stake](a-restart-in-a-replayed-log.md).
