@@ -8,11 +8,20 @@ A test asserted the breach.
 **Cause.** A clock set back by s during a downtime d gives the same inputs as a downtime of d - s. A restart added at most a third of
 the disk's age, so that the age never passed the time since planting. A larger step broke `widening`.
 
-**Fix.** No age is exact in both histories, and too young is the unsafe side. So every restart with a disk now adds a year, the same
-downtime that the region allows for, until the first new evidence. The estimate is the whole survey for all of that time.
+**No age is right in both histories.** Take a stake that has never had evidence. After a plain restart at 400 s its age is 400 s, by
+the definition. After a restart at 3,400 s with its clock 3,000 s back, it must be 3,400 s. Disk, clock, timer and the empty inbox
+are the same bit for bit, and it must publish in that wake.
 
-**Cost.** `age_s` reads over a year for a round or two after a restart, and for as long as the stake hears nothing. The outside audit
-and one test had bounded every age by the time since planting. They still do, except for a stake that has restarted, has heard
-nothing and claims no place, where the bound is a year more for each restart. The test that asserted the breach now asserts none.
+**What lost.** A year more at every restart kept `widening` under any step. But it gave every plain restart an age longer than the
+stake had stood, and the audit's `record.age` had to allow that. An exact age after a plain restart would break `widening` for
+any step back that is shorter than the downtime, and too young is the unsafe side.
 
-**Test:** `test_region_and_age_allow_for_a_downtime_that_the_clock_hides_entirely` in `tests/stake/test_clock.py`.
+**Fix, in part.** The audit's clause is as it was: no age is longer than the stake has stood. Within that, a restart adds two thirds of
+what is left, so a first restart allows for twice the step that it did, and a second for the same. The allowance also ends sooner:
+as soon as a neighbour whose time began with the survey agrees with the stake's own. A year is added only if the clock is seen
+to have gone back.
+
+**Open.** A hidden step that is longer than the allowance still leaves the age too low, on an estimate that is the whole survey.
+
+**Tests** in `tests/stake/test_clock.py`: `test_a_restart_allows_for_a_hidden_downtime_of_half...`, `test_a_plain_restart_makes_no_evidence_older...`,
+`test_the_age_is_exact_again...`, and the expected failure `test_the_age_allows_for_a_downtime_that_the_clock_hides_entirely`.

@@ -93,13 +93,14 @@ def read_faults(record: Record, declared: Path | None, found: Findings) -> None:
 
 def check_form(record: Record, found: Findings) -> None:
     """Each running stake has one well-formed row a round, and a stopped one neither publishes nor sends."""
-    truth, stake, t_s = record.truth, record.stake, record.t_s
+    truth, stake, t_s, age_s = record.truth, record.stake, record.t_s, record.columns["age_s"]
     is_sound = np.isfinite(sum(record.columns.values())) & (record.lobes >= 1) & (record.lobes <= 8)
     found.add_where("record.form", ~is_sound, record.name)
     if not (np.isfinite(record.ellipses).all() and (record.ellipses[:, 2:4] > 0).all()):
         found.add("record.form", "an ellipse is not finite, or has no size")
     if record.columns["epoch"].dtype.kind not in "iu":
         found.add("record.form", "epoch is not an integer")
+    found.add_where("record.age", (age_s < 0) | (age_s > t_s - truth.planted_s[stake] + 0.01), record.name)
     rows = np.zeros((truth.rounds, len(truth.ids)), int)
     np.add.at(rows, ((t_s // truth.round_s).astype(int), stake), 1)
     found.add_where("record.two_rows", rows.max(axis=0) > 1, lambda place: f"stake {truth.ids[place]!r}")

@@ -9,7 +9,6 @@ from benchmarks.audit.truth import DOWN
 
 SLACK_M = 1e-6
 SLACK_S = 1e-3
-DOWNTIME_S = 365 * 86400  # what docs/clocks.md says that a restart adds to the age
 _CIRCLE = np.exp(1j * np.linspace(0, 2 * np.pi, 90, endpoint=False))
 _PROBES = np.concatenate([_CIRCLE, _CIRCLE[::6] / 2, [0]])  # points of the unit disc
 
@@ -39,16 +38,7 @@ def check_widening(record: Record, scores: Scores, found: Findings) -> None:
     for part in np.array_split(rows, len(rows) // 5000 + 1):
         found.add_where("widening.containment", ~_contains_previous(record, part), lambda i, p=part: record.name(p[i]))
     found.figures["estimates without new evidence"] = int(quiet.sum())
-    _check_age(record, unheard & is_box, found)
     _check_partitions(record, scores, found)
-
-
-def _check_age(record: Record, is_blind: np.ndarray, found: Findings) -> None:
-    """No evidence is older than its stake. One that has restarted, heard nothing and claims no place may err old."""
-    truth, stake, t_s, age_s = record.truth, record.stake, record.t_s, record.columns["age_s"]
-    restarts = sum(fault.stakes[stake] & (fault.start_s <= t_s) for fault in truth.of_kind("crash", "move"))
-    most_s = t_s - truth.planted_s[stake] + 0.01 + is_blind * restarts * DOWNTIME_S
-    found.add_where("record.age", (age_s < 0) | (age_s > most_s), record.name)
 
 
 def _lasting(begins: np.ndarray, goes_on: np.ndarray) -> np.ndarray:

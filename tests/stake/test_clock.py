@@ -10,11 +10,11 @@ from icestake.engines.sim import run_sim
 from icestake.record.alarms import standing_alarms
 from icestake.record.check import check_runs
 from icestake.stake.clock.election import AGREED, ALONE, Claim, merit_of, unpack_claim
-from icestake.stake.clock.logbook import UNKNOWN_DOWNTIME_S
 from icestake.stake.clock.slew import Slew
 from icestake.stake.clock.timekeeper import Timekeeper
+from icestake.stake.ledger.disk import Changes
 from icestake.stake.model import model_of
-from icestake.stake.ports import DataSheet, Frame, StakeConfig
+from icestake.stake.ports import DataSheet, Ellipse, Estimate, Frame, StakeConfig
 from icestake.stake.radio import wire
 from icestake.stake.radio.budget import Budget
 from icestake.stake.radio.wire import Message
@@ -27,6 +27,7 @@ from tests.stake.net import BOX, SEED, SHEET
 CASES = Path(__file__).parents[1] / "cases"
 DAY_S = 86400
 ALL = {"all": True}
+CIRCLE = Ellipse(0.0, 0.0, 1e4, 1e4, 0.0)
 
 
 def checked(path, folder):
@@ -202,11 +203,26 @@ def test_each_restart_allows_for_a_clock_that_was_set_back_by_less_than_the_down
         steps = [clock(4150, some, step_s=-1250), clock(6300, some, step_s=-400)]
         return [silence, *steps, crash(4100, some, 1800), crash(6200, some, 600)]
 
-    report, ids = run(tmp_path, faults, 125)
+    report, _ = run(tmp_path, faults, 125)
     rows = report.run.record.table("estimates").to_pylist()
-    too_old = [row for row in rows if row["age_s"] > row["t_s"] + 0.01]
-    assert all(row["stake"] in ids[:5] and row["t_s"] >= 5900 and row["region"][0]["a"] > 1000 for row in too_old)
-    assert all(row["age_s"] <= row["t_s"] + 2 * UNKNOWN_DOWNTIME_S for row in too_old)  # a year for each restart
+    assert all(row["age_s"] <= row["t_s"] + 0.01 for row in rows if row["t_s"] < 7000)
+
+
+def test_a_restart_allows_for_a_hidden_downtime_of_half_the_stakes_life(tmp_path):
+    run(tmp_path, lambda ids: [clock(3100, s := {"ids": ids[:15]}, step_s=-1600), crash(3000, s, 1700)], 85)
+
+
+def test_the_age_is_exact_again_once_a_neighbour_vouches_for_the_time():
+    model, disk = model_of(DataSheet(), BOX, 60.0), MemoryDisk("a")
+    witness, estimate = Timekeeper(model, MemoryDisk("b"), 0, 0.0), Estimate(0, 600.0, 0, 0, 0, 0, 0, (CIRCLE,))
+    Timekeeper(model, disk, 1, 0.0)
+    disk.commit(Changes(evidence_s=9000.0))
+    restarted = Timekeeper(model, disk, 1, 9600.0)
+    assert 600 < restarted.vouch(estimate).age_s <= 9600
+    for each, timer_s in ((witness, 9660.0), (restarted, 60.0)):
+        each.wake(9660.0, timer_s, [], [])
+    restarted.agreeing([Message(0, 0, 9660.0, 0, b"", False, witness.tick)])
+    assert restarted.vouch(estimate._replace(age_s=660.0)).age_s == 660
 
 
 def test_a_stake_with_no_evidence_to_date_back_sees_even_a_small_step_back(tmp_path):
@@ -218,14 +234,32 @@ def test_a_stake_with_no_evidence_to_date_back_sees_even_a_small_step_back(tmp_p
     assert alarmed(report) == set(ids[:5])
 
 
-def test_region_and_age_allow_for_a_downtime_that_the_clock_hides_entirely(tmp_path):
+def silent_restart(folder, down_s, step_s):
     drawn = survey(Layout(50, gps=5, seed=3), 70)
     some = {"ids": drawn.stakes.ids[20:23]}
     silence = {"kind": "silence", "start_s": 0, "select": some}
-    drawn.settings["fault"] = [silence, clock(400, some, step_s=-3000), crash(300, some, 3100)]
-    run_sim(load_scenario(drawn.write(tmp_path)), tmp_path / "run", 1)
-    widening = check_runs(tmp_path / "run", central=False).promises["widening"]
-    assert not widening.breaches
+    drawn.settings["fault"] = [silence, clock(400, some, step_s=step_s), crash(300, some, down_s)]
+    run_sim(load_scenario(drawn.write(folder)), folder / "run", 1)
+    return check_runs(folder / "run", central=False)
+
+
+@pytest.fixture(scope="module")
+def hidden_downtime(tmp_path_factory):
+    return silent_restart(tmp_path_factory.mktemp("hidden"), 3100, -3000).promises["widening"]
+
+
+def test_the_region_allows_for_a_downtime_that_the_clock_hides_entirely(hidden_downtime):
+    assert hidden_downtime.counts.keys() <= {"age"}
+
+
+@pytest.mark.xfail(strict=True, reason="to the stake this is the next test's restart, whose age must be 3,000 s less")
+def test_the_age_allows_for_a_downtime_that_the_clock_hides_entirely(hidden_downtime):
+    assert not hidden_downtime.breaches
+
+
+def test_a_plain_restart_makes_no_evidence_older_than_its_stake(tmp_path):
+    rows = silent_restart(tmp_path, 100, 0.001).run.record.table("estimates").to_pylist()
+    assert all(row["age_s"] <= row["t_s"] + 0.01 for row in rows)
 
 
 def test_a_sound_clock_keeps_its_epoch_through_a_wrong_survey_time_and_a_lost_disk(tmp_path):

@@ -196,6 +196,8 @@ class Timekeeper:
         if PROVEN in standings:
             self._is_proven, self._kept_from_s = True, min(self._kept_from_s, self._timer_s - self.now_s)
             self._skip_budget(max(self.budget_s, self.now_s - self.tolerance_s))
+            if self._doubt_s < logbook.UNKNOWN_DOWNTIME_S and not self.is_clock_wrong:
+                self._doubt_s = 0.0  # the clock hid no downtime
         elif REPAYING in standings and self._standing == PLAIN and self.now_s - self._first_s < NEW_DISK_S:
             self._skip_budget(min(self.budget_s, RUSH_S))
 
@@ -243,6 +245,6 @@ class Timekeeper:
         entry = logbook.Entry(self.now_s, self._offset_s, epoch, self._doubt_s, blind_s, self.budget_s, first_s)
         stored_s = logbook.stored_evidence_s(self._disk)
         logbook.save(self._disk, entry, self.now_s if stored_s is not None and stored_s > self.now_s else None)
-        # A clock that is set back to after this entry goes unseen, so a young disk writes its time more often.
-        wait_s = min(self._lease_s, max((stored_s or 0.0) - first_s, 0.0))
+        # A clock that is set back to after this entry goes unseen, so it must not get staler than a restart allows for.
+        wait_s = min(self._lease_s, logbook.unseen_s(entry, stored_s, self._lease_s))
         self._save_s = self.now_s + wait_s * (1 - self._own % 64 / 128)  # stakes that boot together write apart
