@@ -5,7 +5,9 @@ import shutil
 import pytest
 
 from icestake.record.check import check_runs
+from icestake.record.journal import recover
 from icestake.record.machines import USAGE_FILE
+from icestake.record.parts import close_lists
 from icestake.record.writer import RecordWriter
 from tests.record.planted import Planted, breaches, disc, only
 from tests.record.test_check import run_check
@@ -69,7 +71,32 @@ def test_a_missing_part_is_refused_unless_a_running_folder_was_copied_before_it(
         writer.close()
     (path := sorted((run / "traffic").glob("other-*"))[part]).unlink()
     result = run_check(run)
-    assert (result.exit_code, path.name in result.output) == (2 * is_refused, is_refused)
+    assert (result.exit_code, path.name in result.output) == (2 * is_refused, True)
+    assert "All five" not in result.output
+
+
+@pytest.mark.parametrize("has_rejoined", [False, True])
+def test_the_last_traffic_of_a_killed_writer_is_missed(tmp_path, has_rejoined):
+    (run,) = Planted(tmp_path).write()
+    writer = RecordWriter(run, "killed")
+    writer.traffic(10.0, "s1", 20)
+    writer.commit()
+    writer._journal._file.close()
+    recover(run)
+    if has_rejoined:
+        close_lists(run)
+    assert "killed" not in run_check(run).output
+    (path := next((run / "traffic").glob("killed-*"))).unlink()
+    result = run_check(run)
+    assert (result.exit_code, path.name in result.output) == (2 * has_rejoined, True)
+
+
+def test_a_restored_backup_that_lacks_its_newest_part_is_still_judged(tmp_path):
+    (run,) = Planted(tmp_path).write()
+    RecordWriter(run, "copied", flush_rows=1).traffic(10.0, "s1", 20)
+    next((run / "traffic").glob("copied-*")).unlink()
+    close_lists(run)
+    assert run_check(run).exit_code == 0
 
 
 def test_a_sim_in_progress_is_judged_as_far_as_all_its_workers_have_written(tmp_path):

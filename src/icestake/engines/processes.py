@@ -24,6 +24,7 @@ from icestake.engines.host.supervisor import Supervisor
 from icestake.errors import UserError
 from icestake.files import FINISHED_FILE, write_whole
 from icestake.record.journal import recover
+from icestake.record.parts import close_lists
 from icestake.storage.ack_log import copy_logs
 from icestake.storage.copies import DISKS, LOGS
 from icestake.storage.holdings import disk_folder
@@ -90,6 +91,7 @@ def _run(share: Share) -> None:
                 log.warning("this host has already finished the run in %s", out)
                 return
             recover(out)
+            close_lists(out)
             data = (
                 share.data
                 and share.data / f"icestake-{_key(share, share.scenario.digest).hex()[:12]}-host{share.index}"

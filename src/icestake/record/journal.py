@@ -21,6 +21,7 @@ from typing import Any, NamedTuple
 
 from icestake.errors import UserError, noted_in
 from icestake.files import listed, sync_folder, write_at
+from icestake.record.parts import PartList
 from icestake.record.tables import SCHEMAS, SINGLE, Rows, part_path, write_part
 from icestake.storage import parquet
 
@@ -173,6 +174,7 @@ def recover(run: Path) -> None:
                         if not part.exists() or _rows_in(part, table) < rows.count(table):
                             part.parent.mkdir(exist_ok=True)
                             write_part(part, rows.to_table(table))
+                        PartList(run, path.stem.rpartition("-")[0]).add_rows(table, path.stem, rows.to_table(table))
                 if is_damaged(path):
                     path.replace(f"{path}{DAMAGED}")
                 elif not bad_parts:

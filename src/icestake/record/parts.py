@@ -1,8 +1,8 @@
 """RUN/parts/: each writer's list of the parts that it has written, by which a missing one is known.
 
 A line is a table, a part and the time of its last row. One with no part says only how far the writer has come, and
-the line `closed` ends the list. Lists are not synced, and a
-line follows its part, so a list may be short but never names what was not written.
+the line `closed` ends the list. Lists are not synced, and a line follows its part, so a list may be short but never
+names what was not written. Whoever turns a dead writer's journal into parts lists those too.
 """
 
 import math
@@ -10,6 +10,8 @@ from collections.abc import Iterator, Sequence
 from contextlib import suppress
 from pathlib import Path
 from typing import NamedTuple
+
+import pyarrow as pa
 
 from icestake.errors import UserError
 from icestake.record.tables import part_path
@@ -23,12 +25,17 @@ class PartList:
 
     def __init__(self, run: Path, writer: str) -> None:
         self._path = run / FOLDER / f"{writer}.txt"
+
+    def begin(self) -> None:
         with suppress(OSError):
             self._path.parent.mkdir(exist_ok=True)
             self._path.write_text("")
 
     def add(self, table: str, part: str, last_s: float) -> None:
         self._append(f"{table}\t{part}\t{last_s!r}")
+
+    def add_rows(self, table: str, part: str, rows: pa.Table) -> None:
+        self.add(table, part, rows["t_s"][-1].as_py() if "t_s" in rows.column_names else 0.0)
 
     def close(self) -> None:
         self._append(_CLOSED)
@@ -39,21 +46,39 @@ class PartList:
 
 
 class _Listed(NamedTuple):
+    writer: str
     parts: list[tuple[str, str, float]]
     is_closed: bool
 
 
-def refuse_missing_parts(runs: Sequence[Path]) -> None:
-    """A copy of a running folder may lack its writers' newest parts, but none before those that it has."""
+def close_lists(run: Path) -> None:
+    """Ends each list whose parts are all there, so that any later loss is refused. No writer may be running."""
+    for listed in _lists([run]):
+        if not (listed.is_closed or _missing([run], listed)):
+            PartList(run, listed.writer).close()
+
+
+def missing_parts(runs: Sequence[Path]) -> list[tuple[str, str]]:
+    """The newest parts of writers that never ended, which a copy of a running folder may lack. Others are refused."""
+    missing = []
     for listed in _lists(runs):
-        is_due: dict[str, bool] = {}
-        for table, part, _ in (each for each in reversed(listed.parts) if each[1]):
-            if any(part_path(run, table, part).exists() for run in runs):
-                is_due[table] = True
-            elif is_due.get(table, listed.is_closed):
+        lacking = _missing(runs, listed)
+        newest = {table: part for table, part, _ in sorted(listed.parts) if (table, part) not in lacking}
+        for table, part in lacking:
+            if listed.is_closed or part < newest.get(table, ""):
                 raise UserError(
                     f"the record lacks {table}/{part}.parquet, which the run wrote; copy the folder again, whole"
                 )
+        missing += lacking
+    return missing
+
+
+def _missing(runs: Sequence[Path], listed: _Listed) -> list[tuple[str, str]]:
+    return [
+        (table, part)
+        for table, part, _ in listed.parts
+        if part and not any(part_path(run, table, part).exists() for run in runs)
+    ]
 
 
 def written_by_all_s(runs: Sequence[Path]) -> float:
@@ -78,4 +103,4 @@ def _lists(runs: Sequence[Path]) -> Iterator[_Listed]:
             with suppress(ValueError):  # the closing line, or one that a full disk cut short
                 table, part, last_s = line.split("\t")
                 parts.append((table, part, float(last_s)))
-        yield _Listed(parts, _CLOSED in lines)
+        yield _Listed(path.stem, parts, _CLOSED in lines)

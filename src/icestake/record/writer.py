@@ -39,6 +39,7 @@ class RecordWriter:
         for table in SCHEMAS:
             (self._run / table).mkdir(parents=True, exist_ok=True)
         self._list = PartList(self._run, self._prefix)
+        self._list.begin()
         self._start_part()
 
     def estimate(self, t_s: float, stake: str, estimate: Estimate) -> None:
@@ -143,7 +144,7 @@ class RecordWriter:
         for table, rows in tables.items():
             if rows.texts:
                 self._attempt(partial(write_part, part_path(self._run, table, part), written := rows.to_table(table)))
-                self._list.add(table, part, written["t_s"][-1].as_py() if "t_s" in written.column_names else 0.0)
+                self._list.add_rows(table, part, written)
         if journal:
             journal.discard()
 

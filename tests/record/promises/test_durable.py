@@ -241,3 +241,10 @@ def test_traffic_that_a_restored_backup_lacks_is_said_and_is_no_breach(tmp_path)
     run.traffic.pop()
     verdict = durable(run)
     assert verdict.holds and not verdict.is_whole
+
+
+@pytest.mark.parametrize("t_s", [90, 600])
+def test_a_restored_stake_is_judged_before_its_backup_and_after_its_return(tmp_path, t_s):
+    run = Planted(tmp_path, stakes=4, rounds=15, declared=[wipe(5, [1], "old")], traffic=[(230.0, 1, 40)])
+    run.reading(1, 2, t_s, [1, 2]).reading(1, 2, t_s + 60, [1, 2]).traffic.pop()
+    assert dict(durable(run).counts) == {"counted_twice": 1}

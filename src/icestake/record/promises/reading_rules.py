@@ -4,7 +4,7 @@ import numpy as np
 import pyarrow as pa
 import pyarrow.compute as pc
 
-from icestake.record.attendance import Attendance
+from icestake.record.attendance import DECLARED_SLACK_ROUNDS, Attendance
 from icestake.record.promises.reach import Reach
 from icestake.record.run import Run
 from icestake.record.verdict import Verdict
@@ -69,20 +69,36 @@ def _overlaps(link: np.ndarray, first_s: np.ndarray, last_s: np.ndarray) -> np.n
 
 def _check_counts(run: Run, measured: pa.Table, verdict: Verdict) -> None:
     """Results are not recorded, but no stake can have had more of them than it began exchanges."""
-    counted = np.bincount(run.rows_of(measured["a"]), measured["count"].to_numpy(), len(run.ids))
+    askers, counts = run.rows_of(measured["a"]), measured["count"].to_numpy()
     exchanges = np.zeros(len(run.ids), np.int64)
     for rows in run.record.batches("traffic"):
-        askers = rows["stake"].filter(pc.equal(rows["bytes"], run.scenario.hardware.ranging.exchange_bytes))
-        exchanges += np.bincount(run.rows_of(askers), minlength=len(run.ids))
-    is_over, is_whole = (counted > exchanges) & (run.recorded_from_s == 0), np.ones(len(run.ids), bool)
-    for incident in run.incidents:  # a folder from a backup lacks the later traffic, but gets its acknowledgements back
-        is_whole[incident.stakes] &= not (incident.declared and incident.fault.disk == "old")
-    if count := int((is_over & ~is_whole).sum()):
-        verdict.unchecked.append(f"{count:,} restored stakes have more results than the traffic that is left on record")
-    over = np.flatnonzero(is_over & is_whole)
+        ranging = rows["stake"].filter(pc.equal(rows["bytes"], run.scenario.hardware.ranging.exchange_bytes))
+        exchanges += np.bincount(run.rows_of(ranging), minlength=len(run.ids))
+    counted = np.bincount(askers, counts * ~_may_be_unlogged(run, askers, measured), len(run.ids))
+    is_over = (counted > exchanges) & np.isfinite(run.recorded_from_s)
+    is_open = (np.bincount(askers, counts, len(run.ids)) > exchanges) & ~is_over & (run.recorded_from_s == 0)
+    if count := int(is_open.sum()):
+        verdict.unchecked.append(f"{count:,} restored stakes have results from a time whose traffic their backup lacks")
+    over = np.flatnonzero(is_over)
     for row in over[: verdict.room("counted_twice", len(over))]:
         message = f"has readings made of {counted[row]:.0f} results, but ranged {exchanges[row]} times"
         verdict.name("counted_twice", run.rounds, run.ids[row], message)
+
+
+def _may_be_unlogged(run: Run, askers: np.ndarray, measured: pa.Table) -> np.ndarray:
+    """A folder that really was lost or restored lacks some traffic, but gets its acknowledgements of that time back."""
+    t_s, may = measured["t_s"].to_numpy(), np.zeros(len(measured), bool)
+    slack_s = DECLARED_SLACK_ROUNDS * run.round_s + run.scenario.hardware.radio.clock_error_s
+    first_s = np.where(has_false_clock(run, askers, t_s), np.nan, measured["first_s"].to_numpy())
+    for incident in run.incidents:
+        if incident.declared and incident.loses_disk:
+            logged_s = np.full(len(run.ids), -np.inf)
+            for rows in run.record.batches("traffic"):
+                before = rows.filter(pc.less_equal(rows["t_s"], incident.fault.start_s))
+                np.maximum.at(logged_s, run.rows_of(before["stake"]), before["t_s"].to_numpy())
+            is_later = first_s > np.maximum(incident.fault.end_s, run.recorded_from_s[askers]) + slack_s
+            may |= np.isin(askers, incident.stakes) & (t_s > logged_s[askers]) & ~is_later
+    return may
 
 
 def check_in_use(run: Run, acks: pa.Table, reach: Reach, attendance: Attendance, verdict: Verdict) -> None:
