@@ -14,7 +14,7 @@ from click.testing import CliRunner
 
 from icestake.cli import main
 from icestake.engines import processes
-from icestake.engines.host import client, packets
+from icestake.engines.host import client, keys, packets
 from icestake.engines.host.addresses import read_hosts
 from icestake.engines.host.pace import STALE_ROUNDS
 from icestake.engines.host.share import Share
@@ -134,12 +134,12 @@ def test_readings_whose_other_end_is_long_lost_outlive_the_machine_of_their_last
     hour_s, stakes = 3600, line(12)
     for stake in stakes[4:]:
         stake["x"] += 40
-    keys = {
+    settings = {
         "round_s": hour_s,
         "duration_s": 5000 * hour_s,
         "fault": [fault("crash", 60 * hour_s, 1e9, 3, disk="empty")],
     }
-    with fleet(tmp_path, write(tmp_path / "scenario", stakes, **keys), 3, 8 * hour_s, lead_s=LOADED_S) as three:
+    with fleet(tmp_path, write(tmp_path / "scenario", stakes, **settings), 3, 8 * hour_s, lead_s=LOADED_S) as three:
         answer(three.runs[1], "s4", after_s=110 * hour_s)
         wanted = {("s4", ack["reading"]) for ack in acks(three.runs[0]) if (ack["a"], ack["b"]) == ("s4", "s3")}
         three.hosts[1].kill()
@@ -338,3 +338,22 @@ def test_a_collection_from_a_replaced_host_waits_for_mirrors_that_answer_late(th
     assert done["failed"] or done["unreached"] or is_collected()
     eventually(lambda: not any(map(client.collect(three.runs[0]).get, ("failed", "unreached"))))
     assert is_collected()
+
+
+def test_a_key_outlives_every_machine_but_one_that_keeps_a_copy_of_its_reading(tmp_path):
+    machines = [[index] for index in range(4)]
+    key = next(name for name in map("tape {}".format, range(99)) if 1 not in keys.homes(machines, keys._digest(name)))
+    with fleet(tmp_path, write(tmp_path / "scenario", line(12), duration_s=FOREVER_S), 4, SPEEDUP) as four:
+        for stake in IDS[::3]:
+            answer(four.runs[0], stake)
+        client.submit(four.runs[0], "s0", "s1", 40.0, key, 120)
+        eventually(lambda: any(key.encode() in path.read_bytes() for path in four.data[1].glob("*/mirror/0-*")))
+        for index in (0, 2, 3):
+            four.hosts[index].kill()
+            shutil.rmtree(four.runs[index])
+            shutil.rmtree(four.data[index])
+        for index in (0, 2, 3):
+            four.start(index)
+        answer(four.runs[3], "s10")
+        with pytest.raises(UserError, match="already names another reading"):
+            client.submit(four.runs[3], "s10", "s11", 41.0, key, 120)

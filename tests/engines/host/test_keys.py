@@ -22,6 +22,7 @@ class World:
             self.start(index)
 
     def start(self, index, is_empty=False):
+        past = "lost" if is_empty else "kept" if index in self.networks else "none"
         if index in self.keys:
             self.keys[index].close()
         if is_empty:
@@ -29,7 +30,7 @@ class World:
         (self.folder / str(index)).mkdir(exist_ok=True)
         network = SimpleNamespace(hosts=self.hosts, index=index, handlers={}, send=partial(self._send, index))
         self.networks[index] = network
-        self.keys[index] = keys.Keys(network, self.folder / str(index), is_empty, lambda: self.now_s)
+        self.keys[index] = keys.Keys(network, self.folder / str(index), past, lambda: self.now_s)
 
     def _send(self, sender, host, kind, body):
         if not {sender, host} & self.down:
@@ -140,7 +141,19 @@ def test_a_replaced_home_abstains_while_the_only_one_that_remembers_is_out_of_re
     assert world.claim("new", (2, "second")) == [True]
 
 
-@pytest.mark.xfail(strict=True, reason="a key is forgotten if all the homes that recorded it lose their disks at once")
+@pytest.mark.parametrize("count", [4, 8])
+def test_a_key_outlives_every_machine_but_that_of_its_stake(make, count):
+    world, names = make(count), [f"k{number}" for number in range(12)]
+    assert all(world.claim(name, (0, "first")) == [True] for name in names)
+    world.down = {0}
+    for index in range(1, count):
+        world.start(index, is_empty=True)
+    assert all(world.claim(name, (1, "second")) == [None] for name in names)
+    world.down = set()
+    assert all(world.claim(name, (1, "second")) == [False] for name in names)
+
+
+@pytest.mark.xfail(strict=True, reason="no disk that is left has the key, or its reading")
 def test_a_key_outlives_all_the_homes_that_recorded_it(make):
     world = make(3)
     world.down = {2}
@@ -151,7 +164,6 @@ def test_a_key_outlives_all_the_homes_that_recorded_it(make):
     assert world.claim("k", (2, "second")) != [True]
 
 
-@pytest.mark.xfail(strict=True, reason="a home cannot tell an old backup from its own disk, and votes at once")
 def test_a_key_outlives_a_home_that_returns_to_a_backup_while_the_other_is_away(make, tmp_path):
     world = make(3)
     world.down = {2}
@@ -163,6 +175,10 @@ def test_a_key_outlives_a_home_that_returns_to_a_backup_while_the_other_is_away(
     world.down = {0}
     world.start(1)
     assert world.claim("k", (2, "second")) != [True]
+    world.down = set()
+    assert world.claim("k", (2, "second")) == [False]
+    world.down = {0}
+    assert world.claim("new", (2, "second")) == [True]
 
 
 def test_a_failure_to_open_the_votes_leaves_no_lock_to_wait_for(make, monkeypatch):

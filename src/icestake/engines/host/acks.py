@@ -54,6 +54,7 @@ class Acknowledgements:
         self._homecoming: Homecoming | None = None
         self._submitted: dict[Reading, bool] = {}  # in this life, and whether each is released
         self.on_submitted: Callable[[Reading, Meaning], None] = lambda *_: None  # when either end first acknowledges it
+        self.on_copied: Callable[[list[tuple[str, Meaning]]], None] = lambda _: None  # from another machine
         self._meanings = Meanings()
         self._recent: set[tuple[str, Meaning]] = set()
         self._recall(earlier)
@@ -65,6 +66,7 @@ class Acknowledgements:
             network, disks / LOGS, share.neighbours, self._release, self._restore, dict(self._saved)
         )
         if network and self._mirror:
+            self._mirror.on_copy = self._copied
             self._homecoming = Homecoming(
                 network, self._mirror.keepers() if share.is_rejoining else (), self._mirror.owes
             )
@@ -97,6 +99,9 @@ class Acknowledgements:
 
     def meaning_of(self, key: str) -> Meaning | None:
         return self._meanings.get(key)
+
+    def meanings(self) -> Iterator[tuple[str, Meaning]]:
+        return iter(self._meanings)
 
     def has(self, reading: Reading, meant: Meaning) -> bool:
         """Whether a stake has acknowledged this submitted reading, with this meaning, in this life of the host."""
@@ -207,6 +212,9 @@ class Acknowledgements:
             if is_news:
                 self._record.acknowledged(t_s, name_of(stake, self._share.ids), reading, self._share.ids)
                 self._is_dirty = True
+
+    def _copied(self, acks: Sequence[Ack]) -> None:
+        self.on_copied([(reading.key, self._meaning(reading)) for _, _, reading in acks if reading.key])
 
     def _restore(self, acks: Sequence[Ack]) -> None:
         share, owed, rows = self._share, defaultdict(list), defaultdict(list)

@@ -78,7 +78,10 @@ class Desk:
         self._tickets: dict[int, tuple[Request, Reply]] = {}
         self._unmirrored: dict[int, Reading] = {}  # by ticket
         acks.on_submitted = self._acknowledged
-        self._keys = Keys(network, disks, share.is_rejoining and not has_disks(disks))
+        self._keys = Keys(network, disks, ("kept" if has_disks(disks) else "lost") if share.is_rejoining else "none")
+        if network:
+            self._keys.remember(acks.meanings())
+            acks.on_copied = self._keys.remember
         self.dispatch = Dispatch(
             share, network, send, lambda: not (self.closed_because or acks.is_catching_up), lambda: acks.is_whole
         )

@@ -3,8 +3,9 @@
 A hash of the key picks its homes: up to five machines. Each votes for the first reading that it hears of under that
 key. A reading that a majority voted for has won, and goes to its stake once a majority has also synced that it has.
 If all have voted and none has a majority, the most votes win. So the dead among a key's homes delay it only while they
-are half or more. A home that has lost its disk abstains until it has learnt the others' winners, and one with an old
-disk is overruled by any that remembers. The client's repeated requests drive the retries.
+are half or more. A home cannot tell an old backup from its own disk, so after any restart it abstains until it has
+learnt the others' winners. Every host that holds a reading knows its key too, so a key outlives all its homes. The
+client's repeated requests drive the retries.
 """
 
 import hashlib
@@ -14,16 +15,17 @@ import sqlite3
 import struct
 import time
 from collections import Counter, defaultdict
-from collections.abc import Callable, Iterator, Sequence
+from collections.abc import Callable, Iterable, Iterator, Sequence
 from contextlib import ExitStack, closing, contextmanager
 from dataclasses import dataclass, field
+from itertools import islice
 from pathlib import Path
-from typing import NamedTuple
+from typing import Literal, NamedTuple
 
 from icestake.engines.host.addresses import Address
 from icestake.engines.host.network import Network
 from icestake.engines.host.packets import Kind
-from icestake.engines.host.recall import END, PAGE, Recall, Winners
+from icestake.engines.host.recall import END, PAGE, Page, Recall, Winners
 from icestake.files import sync_folder, write_whole
 
 log = logging.getLogger(__name__)
@@ -32,8 +34,10 @@ FILE = "keys.votes1"  # the digit is the format's version
 _FORGETFUL_FILE = "keys.recalling"  # there from a lost disk until every other host has told its winners
 GRACE_S = 1.0  # how long a majority waits for the other homes, one of which may know an earlier winner
 _MOST_CLAIMS = 10_000
+_LEARNT_AT_ONCE = 400
 _MESSAGE = struct.Struct("<16s16s16s?")  # digests of the key, the claimed reading and the one voted for; whether it won
 
+Past = Literal["none", "kept", "lost"]  # of a host's disk, as it starts
 Waiter = tuple[Callable[[int], None], int]  # a function, and what to call it with
 
 
@@ -72,18 +76,18 @@ class Keys:
         self,
         network: Network | None,
         folder: Path,
-        is_replaced: bool = False,
+        past: Past = "none",
         clock: Callable[[], float] = time.monotonic,
     ) -> None:
-        """`is_replaced` if the host joins a run in progress with an empty disk."""
         self._network, self._path, self._clock = network, folder / FILE, clock
         self._index, self._machines = (network.index, group(network.hosts)) if network else (0, [[0]])
         self._claims: dict[tuple[bytes, bytes], _Claim] = {}
         self._db: sqlite3.Connection | None = None
         self._is_failing = False
         self._mark = folder / _FORGETFUL_FILE
-        self._may_have_forgotten = network is not None and (is_replaced or self._mark.exists())
-        if self._may_have_forgotten:
+        self._may_have_forgotten = past != "none"
+        self._is_blank = network is not None and (past == "lost" or self._mark.exists())
+        if self._is_blank:
             with self._votes():
                 write_whole(self._mark, b"")
         self._recall = network and Recall(network, self._winners_for, self._learn, clock)
@@ -110,13 +114,21 @@ class Keys:
             self._canvass(claim, *name, True)
         if (verdict := self._verdict(claim, name[1])) is None and waiter:
             claim.waiters.add(waiter)
+        if verdict and self._index not in claim.homes:
+            self._learn([name])
         return verdict
+
+    def remember(self, readings: Iterable[tuple[str, object]]) -> None:
+        """Takes the keys and meanings of readings that this host holds, for homes that have lost their disks."""
+        winners = ((_digest(key), _digest(meaning)) for key, meaning in readings)
+        while lot := list(islice(winners, _LEARNT_AT_ONCE)):
+            self._learn(lot)
 
     def work(self) -> None:
         if self._recall:
             self._recall.work()
-            if self._may_have_forgotten and self._recall.is_done:
-                self._may_have_forgotten = False
+            if self._is_blank and self._recall.is_done:
+                self._is_blank = False
                 with self._votes():
                     self._mark.unlink(missing_ok=True)
 
@@ -186,20 +198,20 @@ class Keys:
         return None
 
     def _may_vote_on(self, key: bytes) -> bool:
-        """After a lost disk, only once it has the winners of some other member of every majority."""
-        if not (self._recall and self._may_have_forgotten):
+        """After a restart, only once it has the winners of some other member of every majority, or of every host."""
+        if not (self._recall and self._may_have_forgotten) or self._recall.is_done:
             return True
         others = set(homes(self._machines, key)) - {self._index}
         return sum(map(self._recall.has_all_of, others)) > len(others) // 2
 
-    def _winners_for(self, host: int, after: bytes) -> tuple[Winners, bytes] | None:
+    def _winners_for(self, host: int, after: bytes) -> Page | None:
         if not (self._db or self._path.exists()):
-            return [], END
+            return Page([], END, self._is_blank)
         with self._votes() as opened:
             query = "SELECT key, reading FROM votes WHERE has_won AND key > ? ORDER BY key LIMIT ?"
             page = opened().execute(query, (after, PAGE)).fetchall()
             wanted = [winner for winner in page if host in homes(self._machines, winner[0])]
-            return wanted, page[-1][0] if len(page) == PAGE else END
+            return Page(wanted, page[-1][0] if len(page) == PAGE else END, self._is_blank)
         return None
 
     def _learn(self, winners: Winners) -> bool:

@@ -1,6 +1,7 @@
 """What the keys of acknowledged submissions stand for, in a scratch database that spills to disk as it grows."""
 
 import sqlite3
+from collections.abc import Iterator
 
 Meaning = tuple[str, str, float]
 
@@ -17,6 +18,9 @@ class Meanings:
             "PRAGMA journal_mode = OFF; CREATE TABLE keys (key TEXT, a TEXT, b TEXT, range_m REAL, t_s REAL, "
             "is_recorded INTEGER DEFAULT 0, PRIMARY KEY (key, a, b, range_m)) WITHOUT ROWID"
         )
+
+    def __iter__(self) -> Iterator[tuple[str, Meaning]]:
+        return ((row[0], row[1:]) for row in self._run("SELECT key, a, b, range_m FROM keys ORDER BY t_s"))
 
     def get(self, key: str) -> Meaning | None:
         """The first to be acknowledged stands."""

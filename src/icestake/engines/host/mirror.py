@@ -71,6 +71,7 @@ class Mirror:
     ) -> None:
         """`release` gets acknowledgements that are now on two machines, from the offsets in `released` on."""
         self.released = released or {}
+        self.on_copy: Callable[[Sequence[Ack]], None] = lambda _: None  # gets all that other machines give it
         self._network, self._folder, self._release, self._restore = network, folder, release, restore
         self._candidates = candidates(network.hosts, network.index, neighbours)
         self._tried = COPIES
@@ -233,8 +234,9 @@ class Mirror:
             self._network.watched.update({owner} - {self._network.index})
             if start <= held.size < start + len(entries):
                 entries = entries[held.size - start :]
+                self.on_copy(acks := [ack for _, ack in ack_log.decode(entries)])
                 if owner == self._network.index:
-                    self._restore([ack for _, ack in ack_log.decode(entries)])
+                    self._restore(acks)
                 held.append(entries)
                 self._safe[name] = max(self._safe.get(name, 0), held.size)
             self._owed_replies.add((host, name))
