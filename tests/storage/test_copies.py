@@ -102,6 +102,19 @@ def test_disks_that_were_moved_are_preferred_to_the_folder_that_they_left(tmp_pa
     assert disk_folder(tmp_path / "another", "host0", moved.with_name("renamed")).samefile(moved)  # if RUN is lost
 
 
+@pytest.mark.parametrize("asked", ["mistyped/first", None])
+def test_disks_that_were_out_of_reach_at_a_restart_are_still_read(tmp_path, asked):
+    run, data = tmp_path / "run", tmp_path / "data"
+    sqlite_disk(disk_folder(run, "host0", data / "first"), "a", TAPES[:2]).close()
+    away = data.rename(tmp_path / "unmounted")
+    sqlite_disk(disk_folder(run, "host0", asked and tmp_path / asked), "a", TAPES[2:]).close()
+    assert not read_holdings([run], ["a"]).problems
+    away.rename(data)
+    assert keys(read_holdings([run], ["a"])) == KEYS
+    disk_folder(run, "host0", data / "first")
+    assert keys(read_holdings([run], ["a"])) == KEYS
+
+
 def test_a_copied_log_keeps_what_damage_took_from_the_original(tmp_path):
     path, copy = keep_log(tmp_path, 0, TAPES[:4]), tmp_path / "copy"
     ack_log.copy_logs(path.parent, copy)

@@ -1,11 +1,14 @@
 """Where a run folder's copies of the stakes' disks are.
 
 RUN/disks/ has the stakes' SQLite files, or a NAME.folder file that says where they are, and NAME.parquet dumps of them.
+NAME.*.former files say where they were before.
 The hosts' logs are in mirror/ beside either. Dumps under RUN/mirrored/ are backups of another machine's disks.
 """
 
 import json
 import os
+import zlib
+from collections.abc import Iterator
 from contextlib import suppress
 from itertools import chain
 from pathlib import Path
@@ -47,11 +50,13 @@ def find_copies(run: Path, problems: list[str] | None) -> Copies:
             return listed(folder, pattern)
         return []
 
-    named = []
-    for pointer in inside(run / DISKS, "*.folder"):
-        with noted_in(problems):
-            named.append(_named_by(pointer))
-    folders = list(dict.fromkeys([run / DISKS, *named]))
+    def named_by(pattern: str) -> Iterator[Path]:
+        for pointer in inside(run / DISKS, pattern):
+            with noted_in(problems):
+                yield _named_by(pointer)
+
+    named = list(named_by("*.folder"))
+    folders = list(dict.fromkeys([run / DISKS, *named, *named_by("*.former")]))
     disks = [path for folder in folders for path in inside(folder, f"*{SUFFIX}*") if named_owner(path) is not None]
     held = []
     for folder in folders:
@@ -86,6 +91,8 @@ def disk_folder(run: Path, name: str = "host", data: Path | None = None) -> Path
         known = _named_by(pointer)
         places = [data.with_name(known.name), known] if data else [known]
         folder = next(chain(filter(has_disks, places), filter(Path.is_dir, places)), data)
+        if folder is None or folder.absolute() != known:  # it may only be unmounted, or `data` mistyped
+            write_whole(inside / f"{name}.{zlib.crc32(os.fsencode(known)):08x}.former", os.fsencode(known))
     elif has_disks(inside):
         folder = None
     if folder is None:
