@@ -16,9 +16,15 @@ that had forgotten it answered before the one that remembered. A refusal by vote
 all others for their winners. After a lost disk it abstains on a key until most of that key's other homes have answered, so a home that is out of reach
 cannot be outvoted by one that has forgotten. If all homes have voted and nobody has a majority, the most votes win, so a race no longer wastes the key.
 
-**Cost.** With three or four machines, one lost and another replaced, new keys whose homes they both are wait until the lost one is replaced too. Two new kinds of packet.
+**An old backup, and all homes lost.** A home that was restored from a backup voted at once, and with a home that had never heard of the key made a
+majority. It cannot tell such a disk from its own: inode numbers and change times show a copied file, but not a snapshot. So every host that rejoins now
+abstains as a replaced one does. And a key was forgotten with its homes, though its reading lived on elsewhere. Now the stake's host and each machine
+that mirrors the reading record the key too, and a home whose informants have themselves lost their disks waits for every host.
 
-**Still open.** If all the homes that recorded a key lose their disks before any has recalled it, nothing tells the key from a new one, so no fix exists. A home
-restored from an old copy cannot know that, and votes at once: making every restart abstain would stop `submit` whenever one of three hosts is down and another restarts.
+**Cost.** With three or four machines, one down and another restarted since, new keys whose homes they both are wait until the first is back or replaced.
+After several replacements at once they can wait for any host that is down. Two new kinds of packet, and one more sync for a key on up to three machines.
 
-**Tests:** `test_a_claim_that_is_made_again_...` in `tests/engines/host/test_keys.py`, and the three after it, of which the last is expected to fail.
+**No fix exists** if every disk that has the key or its reading is lost: the survivors' state is then that of a survey in which the key was never used.
+
+**Tests:** `test_a_claim_that_is_made_again_...` in `tests/engines/host/test_keys.py` and the five after it, of which the one for that last case is expected to
+fail; and `test_a_key_outlives_every_machine_but_one...` in `tests/engines/test_processes_hosts.py`.

@@ -8,7 +8,10 @@ Entry: T5
 
 **Fix.** Scenarios are compared by what they mean. A run goes on with the scale that it began with. A host whose packets do not fit is named in the log, and no message advises removing a folder.
 
-**That fix caused a bug,** which a third tester found: an empty replacement derived today's scale, and so was ignored for good. It now listens first, for up to 10 s,
-and takes the scale that the others sign their packets with. One that hears nobody still derives its own; it must be emptied and started again.
+**That fix caused a bug,** which a third tester found: an empty replacement derived today's scale, and so was ignored for good. It now listens first,
+and takes the scale that the others sign their packets with. At first it gave up after 10 s and guessed. It now waits, and refuses once the run is over.
+So that a survey whose hosts are all launched late still starts, each says that it has nothing, and they go on once all have said so.
 
-**Tests:** `test_a_replacement_takes_the_maps_scale_...` in `tests/engines/test_processes_hosts.py`, whose second case is expected to fail, and the second and third of `tests/record/test_folders.py`.
+**Cost.** With a `crs`, an empty host cannot start while all that might speak to it are down, nor can a survey that is launched late without one of its hosts.
+
+**Tests:** `test_a_replacement_takes_the_maps_scale_...` in `tests/engines/test_processes_hosts.py` and the one after it, and the second and third of `tests/record/test_folders.py`.

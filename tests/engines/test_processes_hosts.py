@@ -23,7 +23,7 @@ from icestake.record.folders import refuse_other_runs
 from icestake.record.reader import Record
 from icestake.storage.collected import read_collected
 from icestake.storage.holdings import read_holdings
-from icestake.world.run_folder import start_run
+from icestake.world.run_folder import load_run_scenario, start_run
 from icestake.world.scenario import load_scenario
 from tests.engines.host.support import (
     LOOPBACK,
@@ -195,18 +195,31 @@ def begun_without_a_scale(stack, folder, monkeypatch):
     return hosts
 
 
-@pytest.mark.parametrize(
-    "order",
-    [(0, 1), pytest.param((1, 0), marks=pytest.mark.xfail(strict=True, reason="it hears nobody, and derives a scale"))],
-)
-def test_a_replacement_takes_the_maps_scale_that_the_run_began_with(tmp_path, monkeypatch, order):
+@pytest.mark.parametrize("is_first", [False, True])
+def test_a_replacement_takes_the_maps_scale_that_the_run_began_with(tmp_path, monkeypatch, is_first):
     with ExitStack() as stack:
         hosts = begun_without_a_scale(stack, tmp_path, monkeypatch)
-        for index in order:
-            hosts.start(index)
-            answer(hosts.runs[index], IDS[4 * index])
+        if is_first:
+            hosts.start(1)
+            eventually(lambda: re.search("waiting for a running host|starting 4 stake", hosts.hosts[1].output))
+        hosts.start(0)
+        answer(hosts.runs[0], "s0")
+        if not is_first:
+            hosts.start(1)
+        answer(hosts.runs[1], "s4")
         refuse_other_runs(hosts.runs)
         client.submit(hosts.runs[0], "s5", "s6", 40.0, "tape", 120)
+
+
+def test_hosts_that_all_start_late_with_nothing_take_the_maps_true_scale(tmp_path):
+    stakes = [stake | {"y": -1_200_000} for stake in line(12)]
+    scenario = write(tmp_path / "scenario", stakes, duration_s=FOREVER_S, crs="EPSG:3413")
+    with fleet(tmp_path, scenario, 3, SPEEDUP, lead_s=-1) as hosts:
+        for stake in IDS[::4]:
+            answer(hosts.runs[0], stake)
+        hosts.stop()
+    assert {load_run_scenario(run).map_scale for run in hosts.runs} == {load_scenario(scenario).map_scale} != {1}
+    assert not any(total(run, "packets_foreign") for run in hosts.runs)
 
 
 def test_a_frozen_host_stalls_nobody_and_wakes_to_nothing_stale(three):

@@ -17,7 +17,8 @@ from icestake.engines.host.capacity import check_capacity
 from icestake.engines.host.channel import Loop
 from icestake.engines.host.console import operator_log, signal_check
 from icestake.engines.host.health import Health
-from icestake.engines.host.network import Network, overheard_key
+from icestake.engines.host.network import Network
+from icestake.engines.host.newcomer import overheard_key
 from icestake.engines.host.room import with_room
 from icestake.engines.host.share import STAKE_MODULE, Share
 from icestake.engines.host.supervisor import Supervisor
@@ -35,7 +36,6 @@ from icestake.world.schedule import SLOTS
 log = logging.getLogger(__name__)
 
 _BEAT_S = (0.02, 1.0)
-_LISTEN_S = 10.0  # for other hosts that are starting at the same time
 _LOCK_PATIENCE_S = 3.0  # the processes of a killed host take a moment to go
 
 
@@ -117,7 +117,8 @@ def _as_the_others_run(share: Share) -> Scenario:
     if scenario.map_scale == 1 or share.host_count == 1 or not share.is_rejoining or (share.out / RUN_FILE).exists():
         return scenario
     own, plain = (_key(share, (scenario.essence, scale)) for scale in (scenario.map_scale, 1.0))
-    heard = overheard_key(share.hosts[share.index], share.index, (own, plain), _LISTEN_S)
+    end_at = (share.start_at or 0.0) + scenario.rounds * share.round_wall_s
+    heard = overheard_key(share.hosts, share.index, (own, plain), end_at)
     return unscaled(scenario) if heard == plain else scenario
 
 

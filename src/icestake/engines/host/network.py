@@ -63,7 +63,7 @@ class Network:
         self.on_new_life: Callable[[int], None] = lambda host: None
         self._key, self._counts = key, counts
         self._peers: dict[int, Peer] = {}
-        self._socket = _listen(hosts[index])
+        self._socket = listen(hosts[index])
         loop.watch(self._socket.fileno(), self._read)
 
     def send(self, host: int, kind: Kind, body: bytes = b"") -> None:
@@ -103,7 +103,7 @@ class Network:
         """Finds the host's addresses in the background: a name server may be slow, and a new machine may have moved."""
 
         def work() -> None:
-            peer.ips = _ips(self.hosts[host].name) or peer.ips
+            peer.ips = ips_of(self.hosts[host].name) or peer.ips
             if not peer.ips and not peer.is_suspect:
                 peer.is_suspect = True
                 log.warning("host %d: the name %s is unknown; trying again", host, self.hosts[host].name)
@@ -118,6 +118,8 @@ class Network:
                 datagram, source = self._socket.recvfrom(packets.PACKET_BYTES + 1)
             except OSError:
                 return
+            if datagram.startswith(packets.NEWCOMER):
+                continue
             packet = packets.unseal(self._key, self.index, datagram)
             if not packet or packet.sender >= len(self.hosts) or packet.kind not in self.handlers:
                 self._counts["packets_foreign"] += 1
@@ -171,28 +173,16 @@ class Network:
         return True
 
 
-def overheard_key(address: Address, index: int, keys: Sequence[bytes], patience_s: float) -> bytes | None:
-    """Which of these the others sign with. They keep sending to a host that is down, so it need only listen."""
-    until_s = time.monotonic() + patience_s
-    with _listen(address) as end, suppress(TimeoutError):
-        while (left_s := until_s - time.monotonic()) > 0:
-            end.settimeout(left_s)
-            datagram = end.recv(packets.PACKET_BYTES + 1)
-            if key := next((key for key in keys if packets.unseal(key, index, datagram)), None):
-                return key
-    return None
-
-
-def _ips(name: str) -> tuple[str, ...]:
+def ips_of(name: str) -> tuple[str, ...]:
     try:
         return tuple(socket.gethostbyname_ex(name)[2])
     except OSError:
         return ()
 
 
-def _listen(address: Address) -> socket.socket:
+def listen(address: Address) -> socket.socket:
     """Listens on the listed address, which is then also the source of our packets, or else on all of them."""
-    if not (ips := _ips(address.name)):
+    if not (ips := ips_of(address.name)):
         raise UserError(f"this host's name, {address.name}, is unknown here")
     end = socket.socket(socket.AF_INET, socket.SOCK_DGRAM)
     end.setblocking(False)

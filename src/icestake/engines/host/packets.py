@@ -8,6 +8,7 @@ from typing import NamedTuple
 
 VERSION = 1
 PACKET_BYTES = 1400  # leaves room in a 1,500-byte MTU for IP, UDP and a tunnel
+NEWCOMER = b"icestake newcomer "  # before the packet of a host that does not yet know the run's key
 _TAG_BYTES = 12
 _HEADER = struct.Struct("<BBHQI")  # version, kind, sender, life, sequence
 BODY_BYTES = PACKET_BYTES - _TAG_BYTES - _HEADER.size
