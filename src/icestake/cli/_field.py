@@ -48,7 +48,7 @@ at_option = click.option(
     "at_s",
     type=_Time(),
     help="Time since the start: seconds, or as 90m, 1.5h, 10d. It may be later than the record. "
-    "Default: the end of the newest round.",
+    "Default: the end of the newest round, or the present if the hosts have stopped.",
 )
 OUT_FILE = click.Path(dir_okay=False, path_type=Path)
 
@@ -76,6 +76,8 @@ def describe(moment: "Moment", ground: "Ground | None" = None) -> None:
     survey = moment.survey
     line = f"At {time_text(moment.t_s)}: {moment.usable.sum():,} of {moment.planted:,} stakes usable"
     click.echo(line + (f", {ground.clear_km2:,.2f} km² of ground clear." if ground else "."))
+    if survey.behind_s:
+        click.echo(f"STOPPED {time_text(survey.behind_s)} ago: no host has published to these folders since.")
     if moment.t_s > survey.latest_s:
         click.echo(f"The record ends at {time_text(survey.latest_s)}; every stake is carried forward and widened.")
     if gone := moment.stakes.take(moment.vanished).ids:

@@ -35,10 +35,11 @@ def command(run: Path, at: str, out: Path, rounds: int, timeout: float | None) -
     from icestake.field.coordinates import parse_point
     from icestake.field.handheld_map import from_chart, vouched_xy
     from icestake.field.survey import Survey
-    from icestake.world.run_folder import load_run_scenario
+    from icestake.world.run_folder import load_run_scenario, refuse_own_file
 
     if not out.parent.is_dir():
         raise UserError(f"cannot write {out}: there is no folder {out.parent}")
+    refuse_own_file(out, [run])
     scenario = load_run_scenario(run)
     place = parse_point(at, "--at", scenario.crs, scenario.box)
     heard = client.handheld(run, *place, rounds, timeout)

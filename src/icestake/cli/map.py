@@ -37,7 +37,7 @@ def command(runs: tuple[Path, ...], out: Path, truth: bool | None, at_s: float |
         _draw_saved(saved, out, is_page, truth, at_s)
         return
     survey = Survey(runs)
-    end_s = survey.latest_s if at_s is None else at_s
+    end_s = survey.present_s if at_s is None else at_s
     times_s = frame_times(survey, end_s) if is_page else [end_s]
     positions = true_positions(survey, times_s) if truth or (is_page and truth is None) else None
     if truth and positions is None:

@@ -77,7 +77,7 @@ def command(
     files = [read_avoided(path, survey.crs, survey.box) for path in avoid]
     avoided = [file.hazard for file in files]
     if out:
-        refuse_own_file(out, runs)
+        refuse_own_file(out, runs, avoid)
     suffix = check_destination(out, SUFFIXES, survey.crs) if out else None
     first = parse_point(start, "--from", survey.crs, survey.box, latlon)
     last = parse_point(end, "--to", survey.crs, survey.box, latlon)

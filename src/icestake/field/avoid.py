@@ -11,14 +11,13 @@ import pyogrio
 import shapely
 from pyogrio.errors import DataLayerError, DataSourceError
 from pyproj import CRS, Transformer
-from scipy.spatial import cKDTree
 
 from icestake.errors import UserError
 from icestake.field.coordinates import Box, require_crs
 from icestake.field.enclosure import barred_by, outlines_of
 from icestake.field.ground import Hazard
 from icestake.field.shapes import densified
-from icestake.field.written_corners import written_corners
+from icestake.field.written_corners import refuse_skipped
 from icestake.world.datum import from_degrees
 
 _SIDE_DEGREES, _SIDE_M = 0.01, 1000.0  # a side that is straight in the file's CRS is curved in the survey's
@@ -56,7 +55,7 @@ def read_avoided(path: Path, crs: str | None, box: Box) -> Avoided:
     """Every feature of every layer. Where the survey or the layer has no CRS, coordinates are the survey's metres."""
     layers = _read_layers(path)
     areas = np.array([area for layer in layers for area in _areas(layer, crs, box)], object)
-    _refuse_skipped(path, layers)
+    refuse_skipped(path, [layer.shapes for layer in layers])
     if not len(areas):
         raise UserError(f"{path}: there is no feature in the file, so nothing would be avoided")
     if (outside := shapely.is_empty(areas)).all():
@@ -77,13 +76,6 @@ def _read_layers(path: Path) -> list[_Layer]:
     except (DataSourceError, DataLayerError) as error:
         raise UserError(f"{path}: cannot be read as GeoJSON, GeoPackage, Shapefile, KML or GPX ({error})") from error
     return [layer for layer in layers if len(layer.shapes)]
-
-
-def _refuse_skipped(path: Path, layers: list[_Layer]) -> None:
-    written = written_corners(path)
-    read = cKDTree(np.vstack([np.empty((0, 2)), *(shapely.get_coordinates(layer.shapes) for layer in layers)]))
-    for x, y in written[read.query(written)[0] > 1e-6][:1].tolist():
-        raise UserError(f"{path}: the shape with a corner at {x}, {y} is not a well-formed feature; mend or remove it")
 
 
 def _shape(wkb: bytes | None) -> shapely.Geometry | None:

@@ -10,28 +10,28 @@ from typing import Any
 import numpy as np
 
 from icestake.errors import UserError
+from icestake.field.present import behind_s, is_abandoned
 from icestake.field.zones import SILENT_ROUNDS, is_silent
 from icestake.record.alarms import standing_alarms
 from icestake.record.estimates import Estimates
 from icestake.record.promises.budget import WINDOW_S
 from icestake.record.run import Run, open_run
-from icestake.world.run_folder import read_run
 
 MOST_STAKE_ROUNDS = 1_500_000  # that the mean share is taken over, though it always has `_LEAST_ROUNDS`
 _LEAST_ROUNDS, _MOST_ROUNDS = 2 * SILENT_ROUNDS, 1440
 NEARLY_FULL = 0.8
 _NAMED = 5
-_LATE_WALL_S = 2.0  # a running host may be this late
 
 Data = dict[str, Any]
 
 
 def read_status(runs: Sequence[Path]) -> Data:
     """As `icestake status --json` prints it. It covers the stakes that are planted and in these folders."""
-    now_s, run = time.time(), open_run(runs)
+    now_s, abandoned = time.time(), all(map(is_abandoned, runs))
+    run = open_run(runs, tables=("estimates", "alarms", "traffic", "uncollected"))
     if not run.rounds:
         raise UserError(f"{runs[0]} holds no whole round yet; try again after its first")
-    t_s = run.rounds * run.round_s
+    t_s, lag_s = run.rounds * run.round_s, behind_s(run, runs[0], now_s)
     rows = np.flatnonzero(_counted(run, t_s))
     first_round, mean_usable, newest = _recent(run)
     usable, silent = np.zeros(len(run.ids), bool), np.ones(len(run.ids), bool)
@@ -48,7 +48,8 @@ def read_status(runs: Sequence[Path]) -> Data:
         "t_s": t_s,
         "round": run.rounds,
         "rounds": run.scenario.rounds,
-        "behind_s": _behind_s(run, runs[0], now_s),
+        "stopped": bool(lag_s) or (abandoned and not run.complete),
+        "behind_s": lag_s,
         "skipped_rounds": int(run.machines.totals.get("skipped_rounds", 0)),
         "missing_hosts": run.machines.missing,
         "open_share": {"now": _mean(usable[rows]), "mean": mean_usable, "from_round": first_round},
@@ -68,16 +69,6 @@ def read_status(runs: Sequence[Path]) -> Data:
             {"id": name, **dict(zip(columns, row, strict=True))} for name, row in zip(names[rows], cells, strict=True)
         ],
     }
-
-
-def _behind_s(run: Run, folder: Path, now_s: float) -> float:
-    """How much older the record is than the present, which hosts take from the wall clock."""
-    about = read_run(folder)
-    if run.complete or not about.get("start_at"):
-        return 0.0
-    present_s = min((now_s - about["start_at"]) * about["speedup"], run.scenario.duration_s)
-    behind_s = present_s - run.rounds * run.round_s
-    return behind_s if behind_s > max(SILENT_ROUNDS * run.round_s, _LATE_WALL_S * about["speedup"]) else 0.0
 
 
 def _counted(run: Run, t_s: float) -> np.ndarray:
@@ -128,8 +119,9 @@ def describe(status: Data) -> str:
     """The status, worded for a terminal."""
     stage = "the run is over" if status["round"] == status["rounds"] else f"of {status['rounds']:,}"
     lines = [f"{len(status['stakes']):,} stakes at {status['t_s']:,.0f} s, round {status['round']:,} ({stage})"]
-    if status["behind_s"]:
-        lines.append(f"STOPPED {status['behind_s']:,.0f} s ago: no host has published since. All below is as of then.")
+    if status["stopped"]:
+        when = f"{status['behind_s']:,.0f} s ago" if status["behind_s"] else "before its end"
+        lines.append(f"STOPPED {when}: no host has published since. All below is as of then.")
     if skipped := status["skipped_rounds"]:
         lines.append(f"Hosts that were frozen or overloaded have skipped {skipped:,} rounds in all.")
     if missing := status["missing_hosts"]:
@@ -141,7 +133,7 @@ def describe(status: Data) -> str:
 
 def _rows(status: Data) -> Iterator[tuple[str, str]]:
     share, stakes, budget = status["open_share"], status["stakes"], status["budget"]
-    when = "then" if status["behind_s"] else "now"
+    when = "then" if status["stopped"] else "now"
     yield (
         "open share",
         f"{share['now']:.1%} usable {when}; {share['mean']:.1%} since round {share['from_round']:,}",

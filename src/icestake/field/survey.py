@@ -1,6 +1,7 @@
 """A run as the field teams may know it: the stakes' estimates and readings, and the plan. Never the truth."""
 
 import math
+import time
 from collections.abc import Iterator, Sequence
 from dataclasses import dataclass
 from datetime import timedelta
@@ -17,6 +18,7 @@ from icestake.field.histories import Histories, read_histories
 from icestake.field.inventory import Crevasse, Inventory, search_times
 from icestake.field.places import fill_places, longest_axis_m
 from icestake.field.plan.terrain import Terrain, read_terrain
+from icestake.field.present import behind_s
 from icestake.field.rates import Ranging, Rates, link_rates, tame
 from icestake.field.torn import torn_ground
 from icestake.field.vanished import GRACE_ROUNDS, find_vanished, reported_lost, vanished_hazards
@@ -42,7 +44,7 @@ class Survey:
     ) -> None:
         """The ground is known near the folders' own stakes, and near `also_xy`."""
         self._also_xy = np.empty((0, 2)) if also_xy is None else also_xy
-        run = open_run(runs)
+        now_s, run = time.time(), open_run(runs, tables=("estimates", "acks", "alarms"))
         scenario = run.scenario
         self.runs = list(runs)
         source = Path(read_run(runs[0]).get("scenario", "scenario"))
@@ -61,6 +63,8 @@ class Survey:
         if self.record.last_t_s is None:
             raise UserError(f"{runs[0]} holds no estimates yet; try again after its first round")
         self.latest_s = max(math.ceil(self.record.last_t_s / self.round_s), 1) * self.round_s
+        self.behind_s = behind_s(run, runs[0], now_s)
+        self.present_s = self.latest_s + math.floor(self.behind_s / self.round_s) * self.round_s
 
     @cached_property
     def box(self) -> tuple[float, float, float, float]:
@@ -117,8 +121,8 @@ class Survey:
         return (self.start + timedelta(seconds=round(t_s))).isoformat() if self.start else None
 
     def at(self, t_s: float | None = None) -> "Moment":
-        """By default, the end of the newest round on record."""
-        return next(self.moments([self.latest_s if t_s is None else t_s]))
+        """By default the present: the end of the newest round on record, unless the clock has left that behind."""
+        return next(self.moments([self.present_s if t_s is None else t_s]))
 
     def moments(self, times_s: Sequence[float]) -> Iterator["Moment"]:
         """At each of these rising times, in one pass over the record."""

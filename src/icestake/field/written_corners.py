@@ -2,16 +2,26 @@
 
 import json
 import re
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
 from pathlib import Path
 from xml.etree import ElementTree
 
 import numpy as np
+import shapely
+from scipy.spatial import cKDTree
 
 from icestake.errors import UserError
 
 _SUFFIXES = {".geojson", ".json", ".geojsonl", ".geojsons"}
 _BETWEEN = re.compile(r"[\s\x1e]*")  # the texts of a GeoJSON sequence
+
+
+def refuse_skipped(path: Path, shapes: Iterable[np.ndarray]) -> None:
+    """`shapes` are those that were read from each layer."""
+    corners = written_corners(path), np.vstack([np.empty((0, 2)), *map(shapely.get_coordinates, shapes)])
+    written, read = (each[np.isfinite(each).all(axis=1)] for each in corners)  # the callers refuse the others
+    for x, y in written[cKDTree(read).query(written)[0] > 1e-6][:1].tolist():
+        raise UserError(f"{path}: the shape with a corner at {x}, {y} is not a well-formed feature; mend or remove it")
 
 
 def written_corners(path: Path) -> np.ndarray:

@@ -11,8 +11,6 @@ from icestake.record.attendance import Attendance, check_attendance
 from icestake.record.central import central_bound
 from icestake.record.clear_ground import judge_handhelds
 from icestake.record.estimates import Estimates
-from icestake.record.journal import refuse_damaged_journals
-from icestake.record.parts import missing_parts
 from icestake.record.promises.budget import check_budget, read_traffic
 from icestake.record.promises.durable import check_durable
 from icestake.record.promises.honest import check_form, check_honest
@@ -38,8 +36,6 @@ def check_runs(
     """
     folders = [Path(runs)] if isinstance(runs, Path | str) else [Path(folder) for folder in runs]
     run = open_run(folders, None if faults is None else Path(faults))
-    refuse_damaged_journals(folders)
-    missing = missing_parts(folders)
     settled = settled_round(run)
     with ThreadPoolExecutor(1) as pool:
         solving = None
@@ -57,7 +53,7 @@ def check_runs(
         "widening": widening.finish(scores),
         "recovery": check_recovery(run, scores),
     }
-    for table, part in missing:
+    for table, part in run.missing:
         promise = promises[_PROMISE_OF.get(table, "durable")]
         promise.unchecked.append(f"{table}/{part}.parquet was written just before a kill or a copy, and is not here")
     return Report(run, promises, scores, sent_bytes, settled, bound, judge_handhelds(run, scores))

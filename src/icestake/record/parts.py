@@ -6,7 +6,7 @@ names what was not written. Whoever turns a dead writer's journal into parts lis
 """
 
 import math
-from collections.abc import Iterator, Sequence
+from collections.abc import Container, Iterator, Sequence
 from contextlib import suppress
 from pathlib import Path
 from typing import NamedTuple
@@ -58,11 +58,11 @@ def close_lists(run: Path) -> None:
             PartList(run, listed.writer).close()
 
 
-def missing_parts(runs: Sequence[Path]) -> list[tuple[str, str]]:
+def missing_parts(runs: Sequence[Path], tables: Container[str]) -> list[tuple[str, str]]:
     """The newest parts of writers that never ended, which a copy of a running folder may lack. Others are refused."""
     missing = []
     for listed in _lists(runs):
-        lacking = _missing(runs, listed)
+        lacking = [each for each in _missing(runs, listed) if each[0] in tables]
         newest = {table: part for table, part, _ in sorted(listed.parts) if (table, part) not in lacking}
         for table, part in lacking:
             if listed.is_closed or part < newest.get(table, ""):

@@ -1,7 +1,7 @@
 """A run as the checkers see it: the record, its scenario, every fault, and which rounds and stakes can be judged."""
 
 import math
-from collections.abc import Sequence
+from collections.abc import Container, Sequence
 from dataclasses import dataclass, replace
 from functools import cached_property
 from pathlib import Path
@@ -12,9 +12,11 @@ import pyarrow as pa
 
 from icestake.errors import UserError
 from icestake.record.folders import refuse_other_runs
+from icestake.record.journal import refuse_damaged_journals
 from icestake.record.machines import UNKNOWN, Machines, read_machines
-from icestake.record.parts import written_by_all_s
+from icestake.record.parts import missing_parts, written_by_all_s
 from icestake.record.reader import Record
+from icestake.record.tables import SCHEMAS
 from icestake.world.faults import Fault, load_faults
 from icestake.world.ice import make_ice
 from icestake.world.run_folder import load_run_scenario, read_run
@@ -54,6 +56,7 @@ class Run:
     machines: Machines
     incidents: list[Incident]  # by start
     written_s: float = math.inf  # rows after this are on record for some stakes only
+    missing: Sequence[tuple[str, str]] = ()  # the newest parts of a table, which a kill or a copy came just after
 
     @property
     def ids(self) -> list[str]:
@@ -174,8 +177,11 @@ class Run:
             )
 
 
-def open_run(runs: Sequence[Path], faults: Path | None = None) -> Run:
+def open_run(runs: Sequence[Path], faults: Path | None = None, tables: Container[str] = SCHEMAS) -> Run:
+    """Refuses a record that has lost rows of these tables."""
     refuse_other_runs(runs)
+    refuse_damaged_journals(runs)
+    missing = missing_parts(runs, tables)
     scenario = load_run_scenario(runs[0])
     incidents = [Incident(f"fault {n}", *selected, False) for n, selected in enumerate(scenario.faults)]
     if faults is not None:
@@ -188,4 +194,4 @@ def open_run(runs: Sequence[Path], faults: Path | None = None) -> Run:
     # What the machines and writers say is read first, so that the record is at least as new.
     machines = read_machines(runs, scenario.stakes, end_s)
     written_s = written_by_all_s(runs) if read_run(runs[0]).get("engine") == "sim" else math.inf
-    return Run(scenario, Record(runs, scenario.stakes.ids), machines, incidents, written_s)
+    return Run(scenario, Record(runs, scenario.stakes.ids), machines, incidents, written_s, missing)

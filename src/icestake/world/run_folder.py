@@ -48,8 +48,10 @@ def start_run(scenario: Scenario, out: Path, details: dict[str, Any], rejoin: bo
     return scenario
 
 
-def refuse_own_file(out: Path, runs: Sequence[Path]) -> None:
-    """An output may not take the place of a part of a run, or of a file that the run was given."""
+def refuse_own_file(out: Path, runs: Sequence[Path], inputs: Sequence[Path] = ()) -> None:
+    """An output may not take the place of a part of a run, or of a file that the run or the command was given."""
+    if out.exists() and any(each.exists() and out.samefile(each) for each in (*runs, *inputs)):
+        raise UserError(f"{out} is an input of this command, and would be replaced; choose another --out")
     place = Path(os.path.realpath(out))
     for folder in place.parents:
         if place.relative_to(folder).parts[0] in _OWN and os.path.isfile(folder / RUN_FILE):

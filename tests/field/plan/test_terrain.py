@@ -196,3 +196,25 @@ def test_a_tile_of_undeclared_zeros_is_no_level_ice(tmp_path):
     ice = save(tmp_path / "ice.gpkg", shapely.box(EAST - 80, NORTH + 100, EAST + 600, NORTH + 500))
     barred = steep(ice, raster(tmp_path / "z.tif", lambda x, _: 2500.0 * (x > 150), 10))
     assert shapely.contains_xy(barred, EAST + np.array([-50, 100, 300]), NORTH + 300).tolist() == [True, True, False]
+
+
+@pytest.mark.parametrize("fields", [{"type": ["rock"]}, {"name": ["Nunatak 1"]}, {}], ids=["type", "name", "layer"])
+def test_rock_as_a_line_in_another_layer_is_refused_and_a_centre_line_is_not(tmp_path, fields):
+    def add(layer, **fields):
+        line, values = np.array([shapely.LineString(ROCK.exterior).wkb], object), map(np.array, fields.values())
+        pyogrio.raw.write(path, line, [*values], [*fields], layer=layer, geometry_type="LineString", crs=CRS)
+
+    path = save(tmp_path / "ice.gpkg", SMALL)
+    add("flow", name=["centre line"])
+    assert read_outline(path).ice.equals(SMALL)
+    add("lines" if fields else "rock", **fields)
+    with pytest.raises(UserError, match=r"feature 1 of the layer .* is no polygon"):
+        read_outline(path)
+
+
+def test_rock_that_gdal_would_skip_is_refused(tmp_path):
+    ice, rock = ({"type": "Feature", "geometry": each.__geo_interface__, "properties": {}} for each in (SMALL, ROCK))
+    pasted = {"type": "FeatureCollection", "features": [ice, {"type": "FeatureCollection", "features": [rock]}]}
+    (path := tmp_path / "ice.geojson").write_text(json.dumps(pasted))
+    with pytest.raises(UserError, match="not a well-formed feature"):
+        read_outline(path, CRS)

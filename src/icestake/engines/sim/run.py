@@ -22,6 +22,7 @@ from icestake.world.draws import stake_keys
 from icestake.world.links import neighbour_counts
 from icestake.world.placement import place
 from icestake.world.run_folder import start_run
+from icestake.world.run_lock import sole_use
 from icestake.world.scenario import Scenario
 from icestake.world.schedule import SLOTS, slots
 
@@ -63,7 +64,7 @@ def run_sim(
     ids = dict(zip(scenario.addresses.tolist(), scenario.stakes.ids, strict=True))
     job = Job(scenario, out, share_out(scenario, workers), ids, frozenset(without), make_stake)
     try:
-        with _lazy_collector():
+        with sole_use(out), _lazy_collector():
             spent = _run(job, workers)
     except OSError as error:
         raise UserError(f"the run in {out} cannot go on: {error}") from error

@@ -3,8 +3,8 @@
 import re
 import warnings
 from dataclasses import dataclass
-from itertools import compress
 from pathlib import Path
+from typing import NamedTuple
 
 import numpy as np
 import pyogrio
@@ -14,6 +14,7 @@ from pyogrio.errors import DataLayerError, DataSourceError
 from pyproj import CRS, Transformer
 
 from icestake.errors import UserError
+from icestake.field.written_corners import refuse_skipped
 from icestake.world.map_scale import TRUE_TO_SCALE, grid_scales, utm_zone
 
 MAX_EXTENT_M = 500_000.0
@@ -38,6 +39,23 @@ class Outline:
     ice: shapely.Geometry  # in `crs`
     crs: CRS
     source_crs: CRS  # the file's own
+
+
+class _Layer(NamedTuple):
+    name: str
+    shapes: np.ndarray
+    fields: dict[str, np.ndarray]
+    crs: str | None
+
+    def areas(self) -> tuple[np.ndarray, np.ndarray]:
+        """The polygons, and the feature of each."""
+        members, feature = shapely.get_parts(self.shapes, return_index=True)
+        parts, member = shapely.get_parts(members, return_index=True)
+        is_area = (shapely.get_type_id(parts) == _POLYGON) & ~shapely.is_empty(parts)
+        return parts[is_area], feature[member][is_area]
+
+    def words(self, row: int) -> set[str]:
+        return {_word(field[row]) for name, field in self.fields.items() if not _OF_SNOUT.match(name)}
 
 
 def read_outline(path: Path | str, crs: str | None = None) -> Outline:
@@ -69,44 +87,63 @@ def read_outline(path: Path | str, crs: str | None = None) -> Outline:
 
 def _read_polygons(path: Path | str) -> tuple[np.ndarray, np.ndarray, str | None]:
     """The polygons, what the attributes of each call it, and the file's CRS."""
+    layers = _read_layers(path)
+    outlines = [layer for layer in layers if layer.areas()[0].size]
+    if not outlines:
+        raise UserError(f"{path}: there is no polygon in the file; an outline must enclose an area")
+    if len(outlines) > 1:
+        names = ", ".join(layer.name for layer in outlines)
+        raise UserError(f"{path}: there are several polygon layers ({names}); keep only the outline")
+    (layer,) = outlines
+    for row in np.flatnonzero(shapely.is_missing(layer.shapes) | shapely.is_empty(layer.shapes)):
+        raise UserError(f"{path}: feature {row + 1} has no geometry that can be read; mend it or remove it")
+    for each in layers:
+        _refuse_rock_without_area(path, each, is_outline=each is layer)
+    refuse_skipped(Path(path), [each.shapes for each in layers])
+    polygons, rows = layer.areas()
+    kinds = [_kind(path, layer, row) for row in rows.tolist()]
+    return polygons, np.array(kinds), layer.crs
+
+
+def _read_layers(path: Path | str) -> list[_Layer]:
+    layers = []
     try:
         with warnings.catch_warnings(action="ignore"):  # GDAL's remarks on open rings and the like, which are mended
-            layers = [
-                name for name, kind in pyogrio.list_layers(path) if kind and ("Polygon" in kind or kind == "Unknown")
-            ]
-            if len(layers) > 1:
-                raise UserError(
-                    f"{path}: there are several polygon layers ({', '.join(layers)}); keep only the outline"
-                )
-            meta, _, shapes, fields = pyogrio.raw.read(path, layer=layers[0] if layers else 0, force_2d=True)
+            for name in (name for name, kind in pyogrio.list_layers(path) if kind):
+                meta, _, wkb, columns = pyogrio.raw.read(path, layer=name, force_2d=True)
+                fields = dict(zip(meta["fields"], columns, strict=True))
+                layers.append(_Layer(name, shapely.from_wkb(wkb, on_invalid="fix"), fields, meta["crs"]))
     except (DataSourceError, DataLayerError, UnicodeDecodeError) as error:
         raise UserError(f"{path}: cannot be read as GeoJSON, GeoPackage, Shapefile or KML ({error})") from error
-    shapes = shapely.from_wkb(shapes, on_invalid="fix")
-    members, feature = shapely.get_parts(shapes, return_index=True)
-    parts, member = shapely.get_parts(members, return_index=True)
-    areas = (shapely.get_type_id(parts) == _POLYGON) & ~shapely.is_empty(parts)
-    if not areas.any():
-        raise UserError(f"{path}: there is no polygon in the file; an outline must enclose an area")
-    for row in np.flatnonzero(shapely.is_missing(shapes) | shapely.is_empty(shapes)):
-        raise UserError(f"{path}: feature {row + 1} has no geometry that can be read; mend it or remove it")
-    of_kind = [field for name, field in zip(meta["fields"], fields, strict=True) if _OF_KIND.fullmatch(name)]
-    fields = [field for name, field in zip(meta["fields"], fields, strict=True) if not _OF_SNOUT.match(name)]
-    words = [{_word(field[row]) for field in fields} for row in feature[member]]
-    for row, each, is_area in zip(feature[member], words, areas, strict=True):
-        if not is_area and (marks := sorted(each & NOT_ICE)) and row not in feature[member][areas]:
+    return layers
+
+
+def _refuse_rock_without_area(path: Path | str, layer: _Layer, is_outline: bool) -> None:
+    """A line may be meant to go round it. A point that only hints at it is a place's name."""
+    for row in np.setdiff1d(np.arange(len(layer.shapes)), layer.areas()[1]).tolist():
+        words = layer.words(row) | (set() if is_outline else {_word(layer.name)})
+        if marks := sorted(words & NOT_ICE) or _hints(words) * bool(shapely.length(layer.shapes[row]) > 0):
+            where = "" if is_outline else f" of the layer {layer.name!r}"
             raise UserError(
-                f"{path}: feature {row + 1} is marked {marks[0]!r}, but is no polygon; make it one or remove it"
+                f"{path}: feature {row + 1}{where} is marked {marks[0].replace('_', ' ')!r}, but is no polygon; "
+                "make it one or remove it"
             )
-    words = list(compress(words, areas))
-    kinds = ["rock" if each & NOT_ICE else "debris" if each & DEBRIS else "ice" for each in words]
-    for row, each, kind in zip(feature[member][areas], words, kinds, strict=True):
-        hints = sorted(word for word in each if _HINTS.search(word) and not _NAMED_ICE.match(word))
-        if hints and kind == "ice" and not any(_word(field[row]) in ICE for field in of_kind) and len(shapes) > 1:
-            raise UserError(
-                f"{path}: feature {row + 1} is called {hints[0].replace('_', ' ')!r}, so it may not be ice. "
-                'Give it an attribute "type" that is just "lake", "rock" or "ice", or remove it'
-            )
-    return parts[areas], np.array(kinds), meta["crs"]
+
+
+def _kind(path: Path | str, layer: _Layer, row: int) -> str:
+    if (words := layer.words(row)) & (NOT_ICE | DEBRIS):
+        return "rock" if words & NOT_ICE else "debris"
+    is_ice = any(_word(field[row]) in ICE for name, field in layer.fields.items() if _OF_KIND.fullmatch(name))
+    if (hints := _hints(words)) and not is_ice and len(layer.shapes) > 1:
+        raise UserError(
+            f"{path}: feature {row + 1} is called {hints[0].replace('_', ' ')!r}, so it may not be ice. "
+            'Give it an attribute "type" that is just "lake", "rock" or "ice", or remove it'
+        )
+    return "ice"
+
+
+def _hints(words: set[str]) -> list[str]:
+    return sorted(word for word in words if _HINTS.search(word) and not _NAMED_ICE.match(word))
 
 
 def _word(value: object) -> str:

@@ -1,0 +1,16 @@
+# A dead survey still gave routes, and a killed run was "usable now"
+
+Entry: new
+
+**Found by** an independent tester (a model), on real processes.
+
+**How it showed.** Three days after every host was killed, `route` said "28 of 28 stakes usable" and gave a way. `status` said `STOPPED` of hosts, but never of a killed `run`.
+
+**Cause.** The default time was the record's end, however long ago. A run on one machine has no start by the wall clock to compare with.
+
+**Fix.** Where the hosts' clock has left the record behind, the default time is the present, so regions grow and ground closes. Both engines hold a lock on the folder,
+and `status` calls an unfinished run stopped if nobody holds it.
+
+**Test.** `tests/field/test_stale_records.py`, the two tests of stopped runs.
+
+**Cost.** To study an old copy of an unfinished run, give `--at`.

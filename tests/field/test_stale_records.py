@@ -1,0 +1,77 @@
+"""A record that is old or has lost rows gives no answer as if it were whole and new."""
+
+import json
+import re
+import shutil
+import time
+
+import pytest
+
+from icestake.engines.sim import run_sim
+from icestake.record.parts import PartList
+from icestake.stake.ports import DAY_S
+from icestake.world.run_lock import sole_use
+from icestake.world.scenario import load_scenario
+from tests.field.test_commands import icestake
+from tests.stake.plots import Plot
+
+WAY = "--from", "-50,-40", "--to", "50,40"
+
+
+@pytest.fixture(scope="module")
+def whole(tmp_path_factory):
+    folder = tmp_path_factory.mktemp("whole")
+    run_sim(Plot(6, 5, lambda z: 0.5 + 0 * z, receivers=6).scenario(folder, 30), folder / "run", 1)
+    return folder / "run"
+
+
+@pytest.fixture
+def run(whole, tmp_path):
+    return shutil.copytree(whole, tmp_path / "run")
+
+
+def cut_short(run, **details):
+    """As if it had been meant to go on for a month."""
+    path = run / "scenario" / "scenario.toml"
+    path.write_text(re.sub("duration_s = .*", f"duration_s = {30 * DAY_S}", path.read_text()))
+    assert load_scenario(path).rounds > 30
+    for listed in (run / "parts").iterdir():
+        listed.write_text(listed.read_text().replace("closed\n", ""))
+    (run / "run.json").write_text(json.dumps(json.loads((run / "run.json").read_text()) | details))
+
+
+@pytest.mark.parametrize("command", ["route", "crevasses", "export", "map", "status"])
+def test_a_record_that_lacks_a_part_is_refused(run, tmp_path, command):
+    words = {"route": WAY, "export": ("--out", tmp_path / "a.csv"), "map": ("--out", tmp_path / "a.png")}
+    lost = PartList(run, "lost")
+    lost.add("alarms" if command == "status" else "acks", "lost-0-0", 60.0)
+    lost.close()
+    assert "the record lacks" in icestake(command, run, *words.get(command, ()), status=2)
+
+
+def test_a_route_needs_no_traffic(run):
+    shutil.rmtree(run / "traffic")
+    assert "Route:" in icestake("route", run, *WAY)
+
+
+def test_a_survey_whose_hosts_stopped_days_ago_is_routed_as_of_now(run):
+    cut_short(run, start_at=time.time() - 3 * DAY_S, speedup=1.0)
+    said = icestake("route", run, *WAY, status=1)
+    assert "STOPPED 2 d 23 h" in said and "No route" in said
+    assert "Route:" in icestake("route", run, *WAY, "--at", "30m")
+
+
+def test_a_run_that_was_killed_is_not_usable_now(run):
+    assert "STOPPED" not in icestake("status", run)
+    cut_short(run)
+    assert "STOPPED before its end" in (said := icestake("status", run)) and "usable now" not in said
+    with sole_use(run):
+        assert "usable now" in icestake("status", run)
+
+
+def test_a_route_is_not_written_over_the_areas_that_it_avoids(run, tmp_path):
+    (areas := tmp_path / "areas.geojson").write_text(text := '{"type": "Point", "coordinates": [900, 900]}')
+    (link := tmp_path / "way.geojson").symlink_to(areas)
+    for out in (areas, link):
+        assert "is an input" in icestake("route", run, *WAY, "--avoid", areas, "--out", out, status=2)
+    assert areas.read_text() == text
