@@ -3,6 +3,7 @@
 import json
 import os
 import signal
+import time
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 from itertools import pairwise
@@ -21,7 +22,7 @@ from icestake.record.reader import Record
 from icestake.storage.sqlite import disk_path, read_disk
 from icestake.world.builtin import Layout, survey
 from icestake.world.scenario import load_scenario
-from tests.engines.host.support import Launched, acks, answer, estimates, eventually, held, line, total, unless_stalled
+from tests.engines.host.support import Launched, acks, answer, estimates, eventually, held, line, total
 from tests.world.support import drive, every_fault, fault, field, write
 
 ROUND_S = 60
@@ -91,6 +92,15 @@ def test_a_stake_that_fails_or_hangs_holds_up_nobody(tmp_path):
     assert total(tmp_path / "run", "unexpected_deaths") == 3
     assert total(tmp_path / "run", "skipped_wakes") == 7
     assert "RuntimeError: a bug in the stake" in (tmp_path / "run" / "host.log").read_text()
+
+
+def test_a_stake_that_hangs_for_good_is_named_and_restarted(tmp_path):
+    stakes = line(2)
+    stakes[1]["id"] = "sleepy"
+    with launch(tmp_path, stakes, "--speedup", 60, duration_s=FOREVER_S):
+        answer(tmp_path / "run", "s0")
+        eventually(lambda: len({row["x"] for row in estimates(tmp_path / "run")["sleepy"]}) > 1 or time.sleep(1))
+    assert "'sleepy' will be restarted" in (tmp_path / "run" / "host.log").read_text()
 
 
 def test_an_impossible_speedup_costs_time_only(tmp_path):
@@ -195,7 +205,7 @@ def test_ask_is_answered_by_the_stakes_own_process_with_a_row_of_the_record(live
     ],
 )
 def test_clients_are_told_the_cause(live, arguments, cause):
-    result = unless_stalled(lambda: cli(arguments[0], live.run, *arguments[1:], "--timeout", 2))
+    result = cli(arguments[0], live.run, *arguments[1:], "--timeout", 2)
     assert result.exit_code == (75 if arguments[-1] in ("paused", "crashed") else 2)
     assert cause in result.output
     assert not {"paused", "crashed"} & {ack["reading"] for ack in acks(live.run)}
@@ -207,7 +217,7 @@ def test_a_client_of_a_stalled_host_is_told_so_and_then_the_cause(live):
         assert "the host does not answer" in cli("ask", live.run, "s8", "--timeout", 2).output
     finally:
         os.kill(live.launched.process.pid, signal.SIGCONT)
-    assert "stake 's8' is not running" in unless_stalled(lambda: cli("ask", live.run, "s8", "--timeout", 2)).output
+    assert "stake 's8' is not running" in cli("ask", live.run, "s8", "--timeout", 2).output
 
 
 def test_submitted_readings_are_on_both_disks_and_in_the_record_once(live):

@@ -36,7 +36,6 @@ from tests.engines.host.support import (
     held,
     line,
     total,
-    unless_stalled,
 )
 from tests.world.support import fault, write
 
@@ -70,7 +69,7 @@ def test_a_killed_host_rejoins_and_loses_nothing(three):
     killed_s = three.now_s()
     answer(three.runs[0], "s3", after_s=killed_s + 3 * ROUND_S)
     client.submit(three.runs[0], "s0", "s1", 39.5, "meanwhile", 120)
-    asked = unless_stalled(lambda: CliRunner().invoke(main, ["ask", str(three.runs[0]), "s5", "--timeout", "3"]))
+    asked = CliRunner().invoke(main, ["ask", str(three.runs[0]), "s5", "--timeout", "3"])
     assert asked.exit_code == 2 and re.search("host 1 .* does not answer", asked.output)
     restarted_s = three.now_s()
     three.start(1)

@@ -1,6 +1,7 @@
 """Which folders are one run, and what a damaged journal does."""
 
 import json
+import shutil
 
 import pytest
 
@@ -9,7 +10,7 @@ from icestake.record.folders import refuse_other_runs
 from icestake.record.reader import Record
 from icestake.record.writer import RecordWriter
 from icestake.world import scenario as scenarios
-from icestake.world.run_folder import start_run
+from icestake.world.run_folder import load_to_rejoin, start_run
 from icestake.world.scenario import load_scenario
 from tests.record.planted import Planted, disc
 from tests.record.test_check import run_check
@@ -41,6 +42,19 @@ def test_hosts_agree_however_their_tables_were_saved(tmp_path):
     start_run(saved, tmp_path / "1", HOST)
     start_run(saved, tmp_path / "0", HOST, rejoin=True)
     refuse_other_runs([tmp_path / "0", tmp_path / "1"])
+
+
+@pytest.mark.parametrize(
+    "table",
+    ["id,x,y,gps,altitude\na,300000,-1100000,1,2904\nb,300040,-1100000,0,2904\n", TABLE.replace("\na,", '\n"a ",')],
+)
+def test_a_run_goes_on_with_a_table_that_an_earlier_release_took_as_it_stood(tmp_path, table):
+    load(tmp_path)
+    (tmp_path / "stakes.csv").write_text(table)
+    begun = start_run(load_scenario(path := tmp_path / "survey.toml", as_run=True), tmp_path / "run", HOST)
+    shutil.copytree(tmp_path / "run" / "scenario", tmp_path / "replacement" / "scenario")
+    for out in (tmp_path / "run", tmp_path / "replacement"):
+        assert start_run(load_to_rejoin(str(path), None, out), out, HOST, rejoin=True).key == begun.key
 
 
 def test_a_run_from_before_the_maps_scale_was_derived_goes_on_as_it_began(tmp_path, monkeypatch):

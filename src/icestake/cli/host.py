@@ -37,8 +37,8 @@ def command(
     with marked(out, STARTING_FILE):  # or a client would be told that this is no run, and give up its reading
         from icestake.engines.host.addresses import read_hosts
         from icestake.engines.processes import run_host
-        from icestake.world.scenario import load_scenario
+        from icestake.world.run_folder import load_to_rejoin
 
         addresses = read_hosts(hosts)
-        run_host(load_scenario(scenario, seed), out, addresses, index, start_at, speedup, data, launched_at)
+        run_host(load_to_rejoin(scenario, seed, out), out, addresses, index, start_at, speedup, data, launched_at)
     click.echo(f"Host {index} has finished. Give {out} to `icestake check` with the other hosts' folders.")

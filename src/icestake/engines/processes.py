@@ -1,12 +1,10 @@
 """The real engine: one OS process, socket and SQLite file for each stake, on one machine or on many."""
 
-import fcntl
 import logging
 import math
 import sys
 import time
-from collections.abc import Iterator, Sequence
-from contextlib import contextmanager
+from collections.abc import Sequence
 from dataclasses import replace
 from functools import partial
 from pathlib import Path
@@ -29,14 +27,14 @@ from icestake.record.parts import close_lists
 from icestake.storage.ack_log import copy_logs
 from icestake.storage.copies import DISKS, LOGS
 from icestake.storage.holdings import disk_folder
-from icestake.world.run_folder import RUN_FILE, start_run
+from icestake.world.run_folder import RUN_FILE, has_copy, start_run
+from icestake.world.run_lock import sole_use
 from icestake.world.scenario import Scenario, unscaled
 from icestake.world.schedule import SLOTS
 
 log = logging.getLogger(__name__)
 
 _BEAT_S = (0.02, 1.0)
-_LOCK_PATIENCE_S = 3.0  # the processes of a killed host take a moment to go
 
 
 def run_processes(
@@ -86,7 +84,7 @@ def _run(share: Share) -> None:
         share = replace(
             share, scenario=start_run(_as_the_others_run(share), out, _details(share), rejoin=bool(share.hosts))
         )
-        with _sole_use(out), operator_log(out), signal_check() as check_signals:
+        with sole_use(out), operator_log(out), signal_check() as check_signals:
             if (out / FINISHED_FILE).exists():
                 log.warning("this host has already finished the run in %s", out)
                 return
@@ -114,7 +112,9 @@ def _run(share: Share) -> None:
 def _as_the_others_run(share: Share) -> Scenario:
     """An empty replacement has no copy to tell it that the run began without the map's scale, but their packets do."""
     scenario = share.scenario
-    if scenario.map_scale == 1 or share.host_count == 1 or not share.is_rejoining or (share.out / RUN_FILE).exists():
+    if scenario.map_scale == 1 or share.host_count == 1 or not share.is_rejoining:
+        return scenario
+    if (share.out / RUN_FILE).exists() or has_copy(share.out, scenario):
         return scenario
     own, plain = (_key(share, (scenario.essence, scale)) for scale in (scenario.map_scale, 1.0))
     end_at = (share.start_at or 0.0) + scenario.rounds * share.round_wall_s
@@ -141,18 +141,3 @@ def _connect(share: Share, key: bytes, loop: Loop, health: Health) -> Network | 
         return None
     beat_s = min(max(share.round_wall_s / SLOTS, _BEAT_S[0]), _BEAT_S[1])
     return Network(loop, share.hosts, share.index, key, beat_s, health.counts)
-
-
-@contextmanager
-def _sole_use(out: Path) -> Iterator[None]:
-    with (out / ".lock").open("w") as file:
-        deadline_s = time.monotonic() + _LOCK_PATIENCE_S
-        while True:
-            try:
-                fcntl.flock(file, fcntl.LOCK_EX | fcntl.LOCK_NB)
-                break
-            except BlockingIOError:
-                if time.monotonic() > deadline_s:
-                    raise UserError(f"a host is already running in {out}; give each host its own --out") from None
-                time.sleep(0.05)
-        yield

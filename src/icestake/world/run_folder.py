@@ -4,6 +4,8 @@ import filecmp
 import json
 import os
 from collections.abc import Sequence
+from contextlib import suppress
+from dataclasses import replace
 from pathlib import Path
 from typing import Any
 
@@ -46,6 +48,20 @@ def start_run(scenario: Scenario, out: Path, details: dict[str, Any], rejoin: bo
     except OSError as error:
         raise UserError(f"cannot write the run to {out}: {error.strerror}") from error
     return scenario
+
+
+def load_to_rejoin(name: str, seed: int | None, out: Path) -> Scenario:
+    """If `out` has a copy of this scenario, that: a run goes on with what an earlier release accepted."""
+    with suppress(UserError):
+        begun = load_scenario(out / SCENARIO_FOLDER / SCENARIO_FILE, as_run=True)
+        if load_scenario(name, seed, as_run=True).essence == begun.essence:
+            return replace(begun, name=name)
+    return load_scenario(name, seed)
+
+
+def has_copy(out: Path, scenario: Scenario) -> bool:
+    copy = out / SCENARIO_FOLDER / SCENARIO_FILE
+    return copy.is_file() and read_bytes(copy) == scenario.files[SCENARIO_FILE]
 
 
 def refuse_own_file(out: Path, runs: Sequence[Path], inputs: Sequence[Path] = ()) -> None:

@@ -87,15 +87,6 @@ def answer(run, stake, after_s=-1.0):
     return eventually(attempt)
 
 
-def unless_stalled(call):
-    """A client's call, made up to three times while it blames a host that the machine has left without a core."""
-    for _ in range(3):
-        result = call()
-        if "the host does not answer; it may be paused or overloaded" not in result.output:
-            break
-    return result
-
-
 def estimates(*runs):
     """Each stake's rows, in order."""
     rows = defaultdict(list)

@@ -20,3 +20,28 @@ def test_a_host_outlives_the_reader_of_its_stderr(reader):
             host.stderr.close()
         host.stdin.close()
         assert host.wait(600) == 0
+
+
+FORKED = """
+import logging, os, socket, sys
+from contextlib import suppress
+from pathlib import Path
+from icestake.engines.host import console, system
+
+def child():
+    pairs = [socket.socketpair(type=socket.SOCK_STREAM | socket.SOCK_NONBLOCK) for _ in range(8)]
+    logging.getLogger("icestake.engines.child").warning("from the child")
+    with suppress(OSError):
+        os.write(other.fileno(), b"stray")
+    for end in sum(pairs, ()):
+        with suppress(BlockingIOError):
+            raise AssertionError(end.recv(100))
+
+with console.operator_log(Path(sys.argv[1])), open(os.devnull, "wb") as other:
+    sys.exit(bool(os.waitpid(system.fork(child, *console.log_fds()), 0)[1]))
+"""
+
+
+def test_a_forked_process_is_heard_in_the_log_and_writes_into_none_of_its_own_sockets(tmp_path):
+    subprocess.run([sys.executable, "-c", FORKED, tmp_path], check=True)
+    assert "from the child" in (tmp_path / "host.log").read_text()

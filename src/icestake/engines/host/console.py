@@ -15,6 +15,7 @@ from tqdm import tqdm
 
 LOG_FILE = "host.log"
 _MOST_ON_SCREEN = 20
+_LOGGER = logging.getLogger("icestake.engines")
 
 
 class _Stderr:
@@ -62,20 +63,24 @@ class _Screen(logging.Handler):
 @contextmanager
 def operator_log(out: Path) -> Iterator[None]:
     """Sends the engine's messages and the stakes' notes to RUN/host.log."""
-    logger = logging.getLogger("icestake.engines")
     file = _LogFile(out / LOG_FILE, encoding="utf-8")
     file.setFormatter(logging.Formatter("%(asctime)s %(message)s"))
     handlers = (file, _Screen(out / LOG_FILE))
-    logger.setLevel(logging.INFO)
+    _LOGGER.setLevel(logging.INFO)
     for handler in handlers:
-        logger.addHandler(handler)
+        _LOGGER.addHandler(handler)
     try:
         yield
     finally:
         for handler in handlers:
-            logger.removeHandler(handler)
+            _LOGGER.removeHandler(handler)
             with suppress(OSError):
                 handler.close()
+
+
+def log_fds() -> list[int]:
+    """The files that a forked process must keep, to be heard in the log."""
+    return [each.stream.fileno() for each in _LOGGER.handlers if isinstance(each, _LogFile) and each.stream]
 
 
 @contextmanager

@@ -126,7 +126,7 @@ class EmulatorProcess:
             member = self._members[row]
             if member.is_awake:
                 self.counts["skipped_wakes"] += 1
-                member.go_away()
+                member.miss_wake()
                 continue
             if not member.pid:
                 member.boot(self._step_s)

@@ -2,6 +2,7 @@
 
 import os
 import signal
+import time
 from contextlib import closing
 from pathlib import Path
 from typing import TYPE_CHECKING, Any
@@ -20,6 +21,7 @@ if TYPE_CHECKING:
     from icestake.engines.host.emulator_process import EmulatorProcess
 
 Row = tuple[Any, ...]
+HUNG_S, _HUNG_WAKES = 30.0, 3  # a stake that sleeps for so long in the middle of a wake is restarted
 
 
 class Member:
@@ -42,6 +44,7 @@ class Member:
         self._is_restoring = False
         self._is_stopping = False
         self._last_words = ""
+        self._asleep: list[float] = []  # when it was found so, at each of the wakes that it has missed in a row
 
     def note(self, event: Event) -> None:
         """Follows the scenario's state without acting on it."""
@@ -100,6 +103,14 @@ class Member:
         """The stake has missed a wake, so its next one finds nothing waiting."""
         self.was_away, self.published_s = True, None
 
+    def miss_wake(self) -> None:
+        """It is still in an earlier one."""
+        self.go_away()
+        self._asleep = [*self._asleep[: _HUNG_WAKES - 1], time.monotonic()] if system.is_asleep(self.pid) else []
+        if len(self._asleep) == _HUNG_WAKES and self._asleep[-1] - self._asleep[0] > HUNG_S:
+            self._last_words = f", since it hung for {HUNG_S:g} s"
+            self.closed()
+
     def catch_up(self) -> bool:
         """Hands the stake the next of the readings that the mirror owes it. Whether it has them all."""
         if self.owed.is_due and not self._is_restoring and (readings := self.owed.peek()):
@@ -109,7 +120,7 @@ class Member:
 
     def wake(self, t_s: float, arrivals_s: list[float], payloads: list[bytes], fixes: list[Row]) -> None:
         self.catch_up()
-        self.is_awake, self.was_away, self.wake_s = True, False, t_s
+        self.is_awake, self.was_away, self.wake_s, self._asleep = True, False, t_s, []
         now_s = self._tell(t_s)
         self.send("wake", now_s, arrivals_s, payloads, fixes, self._clock.timer_s(self._booted_s, self._told_s))
 

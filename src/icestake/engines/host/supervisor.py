@@ -19,7 +19,7 @@ from tqdm import tqdm
 from icestake.engines.host import emulator_process, system
 from icestake.engines.host.acks import Acknowledgements
 from icestake.engines.host.channel import Channel, Loop
-from icestake.engines.host.console import STDERR
+from icestake.engines.host.console import STDERR, log_fds
 from icestake.engines.host.desk import Desk
 from icestake.engines.host.exchange import Exchange
 from icestake.engines.host.health import Health, Usage
@@ -151,7 +151,7 @@ class Supervisor:
             with nursery, theirs, end:
                 serve = partial(emulator_process.serve, share, number, self._disks, end, nursery)
                 self._emulators.append(
-                    _Emulator(self, number, system.fork(serve, end.fileno(), nursery.fileno()), ours)
+                    _Emulator(self, number, system.fork(serve, end.fileno(), nursery.fileno(), *log_fds()), ours)
                 )
         self.health.pids = [os.getpid(), *(emulator.pid for emulator in self._emulators)]
         self.health.zygote = self._zygote.pid

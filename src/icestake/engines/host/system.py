@@ -52,12 +52,23 @@ def runnable() -> float:
         return math.inf
 
 
-def fork(work: Callable[[], None], *keep_fds: int) -> int:
-    """Runs `work` in a child that dies with this process, and keeps only the standard streams and these files."""
+def fork(work: Callable[[], None], *keep_fds: int, frees_numbers: bool = False) -> int:
+    """Runs `work` in a child that dies with this process, and keeps only the standard streams and these files.
+
+    Inherited objects may still use the other files' numbers, so no new file gets one unless it `frees_numbers`.
+    """
     parent = os.getpid()
     if pid := os.fork():
         return pid
-    _live(work, parent, set(map(int, os.listdir("/proc/self/fd"))) - {0, 1, 2, *keep_fds})
+    unwanted = set(map(int, os.listdir("/proc/self/fd"))) - {0, 1, 2, *keep_fds}
+
+    def reserve_and_work() -> None:
+        useless = os.open(os.devnull, os.O_RDONLY)
+        for fd in unwanted - {useless}:
+            os.dup2(useless, fd, inheritable=False)
+        work()
+
+    _live(work if frees_numbers else reserve_and_work, parent, unwanted)
 
 
 def fork_lightly(work: Callable[[], None], close_fd: int) -> int:
@@ -89,10 +100,19 @@ def _live(work: Callable[[], None], parent: int, close_fds: Iterable[int]) -> No
 
 def is_stopped(pid: int) -> bool:
     """Whether a signal or a debugger has frozen the process."""
+    return _state(pid) in (b"T", b"t")
+
+
+def is_asleep(pid: int) -> bool:
+    """Whether it waits for something other than a core, its disk or a signal to go on."""
+    return _state(pid) == b"S"
+
+
+def _state(pid: int) -> bytes:
     try:
-        return Path(f"/proc/{pid}/stat").read_bytes().rpartition(b")")[2].split()[0] in (b"T", b"t")
+        return Path(f"/proc/{pid}/stat").read_bytes().rpartition(b")")[2].split()[0]
     except OSError:
-        return False
+        return b""
 
 
 def cpu_s(pid: int) -> float:

@@ -115,7 +115,7 @@ def main(stake_module: str, parent: str, *fds: str) -> None:
     live = partial(
         stake_process.serve, make_stake=code.Stake, shed=snapshot.restore if snapshot else int, script=script
     )
-    nurseries = [system.fork(partial(_serve, fd, live), fd, *kept_fds) for fd in map(int, fds)]
+    nurseries = [system.fork(partial(_serve, fd, live), fd, *kept_fds, frees_numbers=True) for fd in map(int, fds)]
     for fd in fds:
         os.close(int(fd))
     for pid in nurseries:
