@@ -219,3 +219,16 @@ def test_a_migration_that_fails_part_way_leaves_the_file_as_it_was(tmp_path, mon
         patch.setattr("icestake.storage.sqlite._INSERT", "not SQL")
         SqliteDisk(path).peers()
     assert sorted(read_disk(path)) == readings != []
+
+
+@pytest.mark.parametrize("is_set_aside", [False, True])
+def test_a_slot_with_a_flipped_bit_is_empty_and_one_of_an_earlier_release_is_read(path, is_set_aside):
+    with closing(SqliteDisk(path)) as disk:
+        disk.commit(Changes(slots=[("survey", b"2024-07-03"), ("sound", b"kept")]))
+    with closing(sqlite3.connect(path, isolation_level=None)) as db:
+        db.execute("INSERT INTO slots VALUES ('earlier', ?)", (b"unchecked",))
+    path.write_bytes(path.read_bytes().replace(b"2024-07-03", b"2025-07-03"))
+    with closing(SqliteDisk(path)) as disk:
+        if is_set_aside:
+            disk.set_aside()
+        assert [disk.slot(name) for name in ("survey", "sound", "earlier")] == [b"", b"kept", b"unchecked"]

@@ -18,6 +18,7 @@ from icestake.stake.ports import Reading, address
 
 FORMAT_VERSION = 2
 SUFFIX = ".sqlite"
+_SLOT_CRC = "#crc"  # ends the name of the slot that holds another's checksum
 _SALVAGED = ".salvaged"  # the file that is about to replace a damaged one
 
 _SETTINGS = """
@@ -97,7 +98,8 @@ class SqliteDisk:
                 connection.execute("UPDATE stake SET evidence_s = ?", (changes.evidence_s,))
             if changes.memo is not None:
                 connection.execute("UPDATE stake SET memo = ?", (changes.memo,))
-            connection.executemany("REPLACE INTO slots VALUES (?, ?)", changes.slots)
+            checksums = [(name + _SLOT_CRC, _slot_crc(state)) for name, state in changes.slots]
+            connection.executemany("REPLACE INTO slots VALUES (?, ?)", [*changes.slots, *checksums])
             connection.execute("COMMIT")
 
     def log(self, peer: int, first_s: int = ALL_TIME_S[0], last_s: int = ALL_TIME_S[1]) -> list[Entry]:
@@ -115,9 +117,11 @@ class SqliteDisk:
         return self._cell("stake", "memo", "blob") or b""
 
     def slot(self, name: str) -> bytes:
+        """One that fails its checksum is empty. Earlier releases wrote none."""
         with self._open() as connection:
             query = "SELECT max(state) FROM slots WHERE name = ? AND typeof(state) = 'blob'"
-            return connection.execute(query, (name,)).fetchone()[0] or b""
+            state, crc = (connection.execute(query, (each,)).fetchone()[0] or b"" for each in (name, name + _SLOT_CRC))
+            return state if crc in (b"", _slot_crc(state)) else b""
 
     def evidence_s(self) -> float | None:
         return self._cell("stake", "evidence_s", "real")
@@ -272,7 +276,7 @@ def _create(connection: sqlite3.Connection, rows: Iterable[tuple]) -> None:
 
 
 def _salvage(path: Path) -> bytes:
-    """A sound file with what can be trusted of a damaged one. The slots' readers check those themselves."""
+    """A sound file with what can be trusted of a damaged one. Slots are checked when they are read."""
     with closing(sqlite3.connect(":memory:", isolation_level=None)) as new:
         new.executescript(f"{_SETTINGS} BEGIN")
         _create(new, map(_row, sound_entries(path, owner_of(path))))
@@ -364,6 +368,10 @@ def _row(entry: Entry) -> tuple:
 def _crc(row: tuple) -> int:
     """SQLite checks the structure of its pages, not the values in them."""
     return zlib.crc32(_CHECKED.pack(*row[:4], *row[5:11]) + row[4].encode())
+
+
+def _slot_crc(state: bytes) -> bytes:
+    return zlib.crc32(state).to_bytes(4, "little")
 
 
 def _entries(connection: sqlite3.Connection, version: int, path: Path | str) -> Iterator[Entry]:

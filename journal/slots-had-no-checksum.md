@@ -1,0 +1,14 @@
+# A disk's slots had no checksum
+
+Entry: new
+
+**Found by** reading the code. One flipped bit in the `survey` slot turned 2024 into 2025, and a real stake then refused its own disk at every start.
+The lists of lost neighbours, of gaps and of unreported acknowledgements were as open to it.
+
+**Cause.** SQLite checks its pages' structure and not their values, and only readings, the checkpoint and the clock's entry had checksums of their own.
+
+**Fix.** The disk writes a checksum beside every slot. A slot that fails it is absent, which each reader already allows for. Slots of earlier releases are read as they are.
+
+**Test.** `test_a_slot_with_a_flipped_bit_is_empty_and_one_of_an_earlier_release_is_read`.
+
+**Cost.** About 20 bytes a slot. The format stays 2.
