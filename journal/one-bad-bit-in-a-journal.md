@@ -10,8 +10,7 @@ Entry: L8
 `.damaged`, and `check` refuses the record by its name. A host still rejoins.
 
 **A first attempt** took any last entry that ends in a zero for one cut short, and every acknowledgement ends in seven. It also passed a blank sector in
-the middle. So each entry now says how much of the journal was synced before it, and a hole there is damage. Only a last entry that ends in eight zeros, or
-has a blank sector, is still taken for a crash.
+the middle. So each entry now says how much of the journal was synced before it, and a hole there is damage. That left [the last write](damage-to-the-last-write.md).
 
 **Cost.** Journal format 3, with about 7 bytes more an entry. Formats 1 and 2 are read.
 

@@ -80,7 +80,7 @@ def test_one_bad_bit_costs_one_entry_and_check_names_the_journal(tmp_path, entry
         writer.commit()
     (live,) = (tmp_path / "live" / "journal").iterdir()
     data = bytearray(live.read_bytes())
-    at = 7
+    at = 512
     for _ in range(entry):
         at += 8 + int.from_bytes(data[at : at + 4], "little")
     data[at + offset] ^= 1

@@ -52,6 +52,21 @@ def test_a_blank_sector_is_damage_unless_a_power_cut_explains_it(tmp_path, synce
     assert "tape-29" in keys or not is_damage
 
 
+@pytest.mark.parametrize("is_synced", [True, False])
+@pytest.mark.parametrize("rows", [1, 30])
+@pytest.mark.parametrize("harm", ["zeros", "cut"])
+def test_the_last_write_is_damaged_if_it_was_synced_and_torn_if_not(tmp_path, harm, rows, is_synced):
+    name, data, ends = killed(tmp_path, rows, rows - (not is_synced))
+    data[ends[-1] - 20 :] = bytes(2000 * (harm != "cut"))
+    assert recovered(tmp_path / "run", name, data) == ([f"tape-{number}" for number in range(rows - 1)], is_synced)
+
+
+@pytest.mark.parametrize("start", [bytes(512), b"icewal\3"])
+def test_a_journal_with_a_blank_start_or_of_format_3_gives_all_its_rows(tmp_path, start):
+    name, data, _ = killed(tmp_path, 3, 0)
+    assert recovered(tmp_path / "run", name, start + data[512:]) == (["tape-0", "tape-1", "tape-2"], False)
+
+
 def test_a_journal_outlives_its_part_if_that_is_damaged(tmp_path):
     name, data, _ = killed(tmp_path, 3, 3)
     (part,) = (tmp_path / "live").glob("acks/*.parquet")
@@ -66,7 +81,7 @@ def test_a_journal_outlives_its_part_if_that_is_damaged(tmp_path):
 def test_check_names_a_damaged_journal_every_time(tmp_path):
     (run,) = Planted(tmp_path / "planted").write()
     name, data, _ = killed(tmp_path, 3, 3)
-    data[20] ^= 1
+    data[525] ^= 1
     (run / "journal").mkdir(exist_ok=True)
     (run / "journal" / name).write_bytes(data)
     for _ in range(2):

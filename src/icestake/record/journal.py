@@ -27,11 +27,15 @@ from icestake.storage import parquet
 
 FOLDER = "journal"
 MAGIC = b"icewal"
-VERSION = 3  # 1 had no count, first_s and last_s in acks; the entries of 1 and 2 do not say how much was synced
+# 1 had no count, first_s and last_s in acks; the entries of 1 and 2 do not say how much was synced, nor the start of 3
+VERSION = 4
 DAMAGED = ".damaged"
 _ENTRY = struct.Struct("<II")  # length and CRC-32 of what follows: a line of JSON, then the raw numbers
 _HEAD = re.compile(rb'\["(?:%b)", \[[^\n]*\n' % "|".join(SCHEMAS).encode())
 _SECTOR_BYTES = 512
+_SYNCED = struct.Struct(
+    "<QQ"
+)  # how much is synced, twice. It follows the version, and entries begin in the next sector
 _CUT_BYTES = 8  # a write that stopped short leaves at least so many of the zeros that were there
 
 
@@ -55,7 +59,7 @@ class Journal:
         fcntl.flock(self._file, fcntl.LOCK_EX)
         self._synced = 0
         self.size = 0  # without the zeros that follow
-        self._write(MAGIC + bytes([VERSION]))
+        self._write((MAGIC + bytes([VERSION])).ljust(_SECTOR_BYTES, b"\0"))
         self._written = {table: [0] * 5 for table in SCHEMAS}  # lengths of the texts and of each array of numbers
         self._named = self._dirty = False
 
@@ -77,6 +81,8 @@ class Journal:
                 sync_folder(self.path.parent)
                 sync_folder(self.path.parent.parent)
             self._named, self._dirty, self._synced = True, False, self.size
+            with suppress(OSError):  # it needs no sync of its own, and only serves to name damage
+                os.pwrite(self._file.fileno(), _SYNCED.pack(self.size, self.size), len(MAGIC) + 1)
 
     def discard(self) -> None:
         self.path.unlink(missing_ok=True)
@@ -127,10 +133,13 @@ def _read(path: Path) -> tuple[list[_Entry], bool]:
     at = len(MAGIC) + 1
     if data.startswith(MAGIC) and data[at - 1 : at] > bytes([VERSION]):
         raise UserError(f"{path} was written by a newer icestake (journal version {data[at - 1]}); upgrade to read it")
-    entries, unbroken = list(_sound_entries(data)), 0
+    entries, unbroken, synced = list(_sound_entries(data)), 0, 0
+    if data[at - 1 : at] == bytes([VERSION]) or not any(data[:_SECTOR_BYTES]):
+        counts = _SYNCED.unpack_from(data.ljust(_SECTOR_BYTES, b"\0"), at)
+        at, synced = _SECTOR_BYTES, counts[0] * (counts[0] == counts[1])
     while unbroken < len(entries) and entries[unbroken].start == at:
         at, unbroken = entries[unbroken].end, unbroken + 1
-    if _is_torn(data, at) and all(entry.synced <= at for entry in entries[unbroken:]):
+    if synced <= at and _is_torn(data, at) and all(entry.synced <= at for entry in entries[unbroken:]):
         return entries[:unbroken], False
     return entries, True
 
