@@ -12,4 +12,12 @@ Entry: H12
 
 Seeds 3003, 1072 and 3036 broke in all three, from their first ten or twenty rounds. These layouts were known to break, and I drew no fresh ones.
 
+## Fresh layouts
+
+Of seeds 4000 to 4159, cut to 45 rounds, 3 broke `honest`. Two had one round at 89%, with central odds of 10 or less. In seed 4002 the GPS stake itself misled for 11 rounds:
+its own region took the doubt only at its next stamp, though the evidence had come ten rounds before. It now takes it at once, with the part of the protection level that the misfit speaks for.
+
+Giving its own region the whole protection level also ends the misleading stake of seed 1072, but closes a sound GPS stake that hangs on one link. Two smaller parts of it left seed 1072 as it was.
+Seeds 1072 and 3036 still cover 63 and 65%, and seed 3003 has two rounds at 83%.
+
 **Test.** `test_bad_receivers.py::test_regions_hold_the_error_of_one_receiver_among_few`, an expected failure.

@@ -137,10 +137,17 @@ def test_a_receiver_that_dies_before_a_surge_is_named_and_its_last_fix_misleads_
     assert alarms == [("G1", True)] and report.series["open_share"][15:].min() > 0.9
 
 
+def test_a_receiver_that_is_in_doubt_does_not_mislead_its_own_stake_until_the_next_stamp(tmp_path):
+    assert not among_few(tmp_path, 4002).scores.misleading.any()
+
+
 @pytest.mark.xfail(reason="a receiver that is up to 12 m off among three or four is partly believed", strict=False)
-def test_regions_hold_the_error_of_one_receiver_among_few(tmp_path):
-    drawn = draw(3036, sound=False, subtle=(3, 4))[1]
-    run_sim(
-        load_scenario(Survey(drawn.stakes, drawn.settings | {"duration_s": 2400}).write(tmp_path)), tmp_path / "run", 1
-    )
-    assert check_runs(tmp_path / "run", central=False).promises["honest"].holds
+@pytest.mark.parametrize("seed", [1072, 3036])
+def test_regions_hold_the_error_of_one_receiver_among_few(tmp_path, seed):
+    assert among_few(tmp_path, seed).promises["honest"].holds
+
+
+def among_few(folder, seed):
+    drawn = draw(seed, sound=False, subtle=(3, 4))[1]
+    run_sim(load_scenario(Survey(drawn.stakes, drawn.settings | {"duration_s": 2400}).write(folder)), folder / "run", 1)
+    return check_runs(folder / "run", central=False)

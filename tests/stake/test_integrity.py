@@ -79,7 +79,8 @@ def test_a_verdict_keeps_its_doubt_on_air(doubt_m):
 def protection_m(places, error=0j, left=False):
     fixes = (places.conj() if left else places) * np.exp(2j) + (5e5 + 6e6j)
     fixes[0] += error * np.exp(2j)
-    return protection_m2(Figure(places, np.full(len(places), 0.5), np.zeros(len(places), complex)), fixes, 0.001) ** 0.5
+    figure = Figure(places, np.full(len(places), 0.5), np.zeros(len(places), complex))
+    return protection_m2(figure, fixes, 0.001)[0] ** 0.5
 
 
 @pytest.mark.parametrize("left", [False, True])

@@ -80,11 +80,11 @@ def _misses(figure: Figure, fixes: Points, sound: Floats, scale_sigma: float) ->
     return np.abs(miss) ** 2, np.abs(whitened(miss)) ** 2, step[:, 3] ** 2
 
 
-def protection_m2(figure: Figure, fixes: Points, scale_sigma: float) -> float:
+def protection_m2(figure: Figure, fixes: Points, scale_sigma: float) -> tuple[float, float]:
     """The doubt that makes regions hold an error of this stake's fix which the others are too weak to rule out.
 
     That is aviation's protection level. It is largest for a receiver far from the others or in line with them, whose
-    error passes for a turn of the whole figure.
+    error passes for a turn of the whole figure. Also returns the part of it that the misfit speaks for.
     """
     count, fixes, fits = len(fixes), fixes - fixes.mean(), []
     centred, own = figure.places - figure.places.mean(), [0, count]
@@ -101,7 +101,8 @@ def protection_m2(figure: Figure, fixes: Points, scale_sigma: float) -> float:
     odds = SUBTLE_ODDS if count < FEW else SPARED_ODDS
     log_odds = 0.5 * (error @ pull + math.log(minor_m2 * major_m2)) + math.log(odds / SUBTLE_M**2)
     wrong = 0.5 + 0.5 * math.tanh(0.5 * log_odds)
-    return float(min(wrong / CREDIBLE, 1.0) * (SHOWN * error @ error + HIDDEN * major_m2))
+    doubt_m2 = float(min(wrong / CREDIBLE, 1.0) * (SHOWN * error @ error + HIDDEN * major_m2))
+    return doubt_m2, doubt_m2 * -math.expm1(-0.5 * error @ pull)
 
 
 def examine(figure: Figure, fixes: Points, scale_sigma: float) -> Finding:

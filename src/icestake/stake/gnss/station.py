@@ -58,7 +58,8 @@ class Station:
         self.verdict = self._told = Verdict(checked=False)
         self.tie_m2: float | None = None  # the doubt about its links, once other GPS stakes have checked them
         self.suspected_m = 0.0  # the part of the verdict's doubt that has evidence behind it
-        self.noise_m = 0.0  # of the track that was last announced, without that doubt
+        self._shown_m = 0.0  # among few receivers, the error that their misfit makes credible
+        self._noise_m = 0.0  # of the track that was last announced
         self._announced: Receiver | None = None
         self._named = False
         self.cleared = False  # several fixes agree with each other, and with the other receivers
@@ -73,6 +74,11 @@ class Station:
     def receiver(self) -> Receiver | None:
         """None while the stake must find its place as if it had no receiver."""
         return None if self.verdict.excluded or self._dead_s < math.inf else self._screen.current
+
+    @property
+    def noise_m(self) -> float:
+        """Of the track for this stake's own region: with the doubt that has evidence, as soon as it has."""
+        return math.hypot(self._noise_m, min(self.verdict.doubt_m, max(self.suspected_m, self._shown_m)))
 
     @property
     def _dead(self) -> bool:
@@ -146,7 +152,8 @@ class Station:
         self.suspected_m, self._witnesses = math.sqrt(error_m2), min(witnesses, WITNESSES)
         heard_all = waited or self._model.box_radius_m < SMALL_SURVEY_M
         if witnesses and heard_all and WITNESSES < len(self._beacons.held) <= FEW:
-            error_m2 = max(error_m2, protection_m2(*self._evidence(receiver, now_s, fellows)))
+            protected_m2, shown_m2 = protection_m2(*self._evidence(receiver, now_s, fellows))
+            self._shown_m, error_m2 = math.sqrt(shown_m2), max(error_m2, protected_m2)
         checked = waited or witnesses >= WITNESSES or self.verdict.checked
         return Verdict.of(checked, wrong > (IN if self.verdict.excluded else OUT), math.sqrt(error_m2))
 
@@ -185,7 +192,7 @@ class Station:
         if waited > STAMP_ROUNDS or hurried or (news and waited > 0) or (is_fixed and waited > 0):
             self._stamped, self._stamped_tie_m, self._announced, self._told = tick, tie_m, receiver, verdict
             track, self._told_s = receiver.track(receiver.fixed_s), receiver.fixed_s
-            self.noise_m = math.hypot(track.noise_m, min(verdict.doubt_m, self.suspected_m))
+            self._noise_m = track.noise_m
             self._beacons.announce(track._replace(noise_m=math.hypot(track.noise_m, tie_m)), verdict)
 
     def _tie_m(self, fellows: Fellows) -> float:
