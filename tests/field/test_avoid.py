@@ -1,5 +1,8 @@
 import json
+import shutil
+import zipfile
 from contextlib import nullcontext
+from pathlib import Path
 
 import numpy as np
 import pyogrio
@@ -173,3 +176,39 @@ def test_a_shape_that_gdal_would_skip_is_refused(tmp_path):
             site.read(path)
     path.write_text(kml(areas[0]))
     assert site.area(path).covers(shapely.Polygon(SQUARE))
+
+
+@pytest.mark.parametrize("packed", [False, True], ids=["folder", "zip"])
+def test_every_file_of_a_folder_or_a_zip_is_avoided_or_named(tmp_path, packed):
+    site, folder = Site(), tmp_path / "areas"
+    (folder / "2027").mkdir(parents=True)
+    for name, east_m in (("a.shp", 0), ("2027/b.shp", 500)):
+        wkb = np.array([shapely.Polygon(SQUARE + site.middle + (east_m, 0)).wkb], object)
+        pyogrio.raw.write(folder / name, wkb, [], [], geometry_type="Polygon", crs=site.crs)
+    (folder / "._a.shp").write_bytes(b"\0\5\26\7")
+    (folder / "about.json").write_text('{"by": "team 2"}')
+
+    def given():
+        return Path(shutil.make_archive(folder, "zip", folder)) if packed else folder
+
+    assert site.area(given()).covers(shapely.MultiPoint([(0, 0), (500, 0)]))
+    (folder / "2027" / "b.shx").unlink()
+    with pytest.raises(UserError, match=r"areas(\.zip)?/2027/b\.shp: cannot be read"):
+        site.read(given())
+
+
+def test_a_kmz_is_read_unless_it_links_to_other_shapes(tmp_path):
+    site, path = Site(), tmp_path / "areas.kmz"
+    corners = " ".join(f"{lon},{lat}" for lon, lat in site.degrees(SQUARE))
+
+    def save(more):
+        mark = f"<Placemark><LineString><coordinates>{corners}</coordinates></LineString></Placemark>"
+        with zipfile.ZipFile(path, "w") as file:
+            file.writestr(
+                "doc.kml", f'<kml xmlns="http://www.opengis.net/kml/2.2"><Document>{mark}{more}</Document></kml>'
+            )
+        return path
+
+    assert site.area(save("")).covers(shapely.Point(0, 0))
+    with pytest.raises(UserError, match="links to shapes in another file"):
+        site.read(save("<NetworkLink><Link><href>b.kml</href></Link></NetworkLink>"))

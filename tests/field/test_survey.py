@@ -1,11 +1,13 @@
 """What the field tools make of records that are written by hand."""
 
 import math
+from contextlib import nullcontext
 
 import numpy as np
 import pytest
 import shapely
 
+from icestake.errors import UserError
 from icestake.field.handheld_map import vouched_xy
 from icestake.field.survey import Survey
 from icestake.stake.atlas.grid import Chart
@@ -37,6 +39,15 @@ def test_readings_whose_acknowledgements_are_held_back_count(tmp_path):
     planted = Planted(tmp_path, health={"acks_held_back": 1})
     planted.reading(1, 2, 60, [1, 2]).reading(1, 2, 300, [1, 2], held_m=43.0, wait_s=None)
     assert Survey(planted.write()).links.range_m.tolist() == [40.0, 43.0]
+
+
+@pytest.mark.parametrize("rounds", [8, 40])
+def test_overdue_readings_on_disks_that_are_out_of_reach_give_no_answer(tmp_path, rounds):
+    (run,) = Planted(tmp_path, rounds=rounds, health={"acks_held_back": 1}).reading(1, 2, 60, [1, 2]).write()
+    (run / "disks" / "planted.parquet").unlink()
+    (run / "disks" / "host0.folder").write_text(str(tmp_path / "data"))
+    with pytest.raises(UserError, match="may show a crevasse") if rounds > 30 else nullcontext():
+        assert Survey([run]).links.range_m.tolist() == [40.0]
 
 
 def test_with_a_daily_log_a_stake_beside_a_receiver_has_not_vanished(tmp_path):

@@ -13,6 +13,7 @@ from pyogrio.errors import DataLayerError, DataSourceError
 from pyproj import CRS, Transformer
 
 from icestake.errors import UserError
+from icestake.field.archives import vector_files
 from icestake.field.coordinates import Box, require_crs
 from icestake.field.enclosure import barred_by, outlines_of
 from icestake.field.ground import Hazard
@@ -53,15 +54,21 @@ class _Layer(NamedTuple):
 
 def read_avoided(path: Path, crs: str | None, box: Box) -> Avoided:
     """Every feature of every layer. Where the survey or the layer has no CRS, coordinates are the survey's metres."""
-    layers = _read_layers(path)
-    areas = np.array([area for layer in layers for area in _areas(layer, crs, box)], object)
-    refuse_skipped(path, [layer.shapes for layer in layers])
+    with vector_files(path) as files:
+        areas = np.array([area for file in files for area in _read_areas(file, crs, box)], object)
     if not len(areas):
         raise UserError(f"{path}: there is no feature in the file, so nothing would be avoided")
     if (outside := shapely.is_empty(areas)).all():
         needs = "is longitude first, and its CRS right?" if crs else "with no `crs`, it must be in the survey's metres"
         raise UserError(f"{path}: none of its features lies in the survey; {needs}")
     return Avoided(Hazard("avoid", path.name, shapely.union_all(areas)), len(areas), int(outside.sum()))
+
+
+def _read_areas(path: Path, crs: str | None, box: Box) -> Iterator[shapely.Geometry]:
+    layers = _read_layers(path)
+    for layer in layers:
+        yield from _areas(layer, crs, box)
+    refuse_skipped(path, [layer.shapes for layer in layers])
 
 
 def _read_layers(path: Path) -> list[_Layer]:

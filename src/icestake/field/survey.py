@@ -5,7 +5,7 @@ import time
 from collections.abc import Iterator, Sequence
 from dataclasses import dataclass
 from datetime import timedelta
-from functools import cached_property
+from functools import cached_property, partial
 from pathlib import Path
 
 import numpy as np
@@ -14,6 +14,7 @@ import shapely
 from icestake.errors import UserError
 from icestake.field.crevasses import places_of, slowest_shown
 from icestake.field.ground import Ground, Hazard
+from icestake.field.held_back import held_readings
 from icestake.field.histories import Histories, read_histories
 from icestake.field.inventory import Crevasse, Inventory, search_times
 from icestake.field.places import fill_places, longest_axis_m
@@ -27,7 +28,6 @@ from icestake.record.alarms import standing_alarms
 from icestake.record.estimates import Estimates
 from icestake.record.run import open_run
 from icestake.stake.ports import DAY_S
-from icestake.storage.holdings import read_holdings
 from icestake.world.run_folder import SCENARIO_FOLDER, read_run
 
 STATES = ("usable", "silent", "ambiguous", "wide", "lost", "vanished")
@@ -58,7 +58,7 @@ class Survey:
         self.record, self.log = run.record, scenario.readings
         hosts = run.machines.of_stake.tolist()
         self._due_s = np.array([run.machines.first_s.get(host, np.inf) for host in hosts]) + GRACE_ROUNDS * self.round_s
-        self._holds_acks_back = bool(run.machines.totals.get("acks_held_back"))
+        self._held_readings = partial(held_readings, run, self.runs)
         self._places: dict[float, np.ndarray] = {}  # at the inventory's search times
         if self.record.last_t_s is None:
             raise UserError(f"{runs[0]} holds no estimates yet; try again after its first round")
@@ -88,9 +88,7 @@ class Survey:
 
     @cached_property
     def links(self) -> Histories:
-        """A host with no second machine acknowledges nothing, though its stakes go on ranging."""
-        held = read_holdings(self.runs, self.record.names).table if self._holds_acks_back else None
-        return read_histories(self.record, held)
+        return read_histories(self.record, self._held_readings())
 
     @cached_property
     def ranging(self) -> Ranging:

@@ -35,7 +35,10 @@ def written_corners(path: Path) -> np.ndarray:
                 member, at = json.JSONDecoder(strict=False).raw_decode(text, gap.end())
                 corners += _positions(member)
         elif suffix == ".kml":
-            for element in ElementTree.parse(path).iterfind(".//{*}Placemark//{*}coordinates"):
+            tree = ElementTree.parse(path)
+            if tree.find(".//{*}NetworkLink") is not None:
+                raise UserError(f"{path}: it links to shapes in another file; save them all in one")
+            for element in tree.iterfind(".//{*}Placemark//{*}coordinates"):
                 corners += [each.split(",")[:2] for each in re.sub(r"\s*,\s*", ",", element.text or "").split()]
         return np.array(corners, float).reshape(len(corners), 2)
     except (ValueError, ElementTree.ParseError) as error:

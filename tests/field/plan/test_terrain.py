@@ -218,3 +218,20 @@ def test_rock_that_gdal_would_skip_is_refused(tmp_path):
     (path := tmp_path / "ice.geojson").write_text(json.dumps(pasted))
     with pytest.raises(UserError, match="not a well-formed feature"):
         read_outline(path, CRS)
+
+
+@pytest.mark.parametrize("latitude", [70, 78, 82, 87])
+@pytest.mark.parametrize(("slope_deg", "barred"), [(20, 0), (35, 1)])
+def test_a_polar_grid_of_degrees_keeps_its_slope(tmp_path, latitude, slope_deg, barred):
+    to_degrees, cell = pyproj.Transformer.from_crs(CRS, 4326, always_xy=True), 3 / 3600
+    middle = shapely.Point(to_degrees.transform(9, latitude, direction="INVERSE"))
+    ice = middle.buffer(200, cap_style="square")
+    west, south, east, north = to_degrees.transform_bounds(*ice.buffer(400).bounds)
+    _, y = to_degrees.transform(
+        *np.meshgrid(np.arange(west, east, cell), np.arange(north, south, -cell)), direction="INVERSE"
+    )
+    place = {"crs": "EPSG:4326", "transform": from_origin(west, north, cell, cell), "dtype": "float32"}
+    with rasterio.open(tmp_path / "z.tif", "w", "GTiff", *y.shape[::-1], 1, **place) as file:
+        file.write(800 + np.tan(np.radians(slope_deg)) * (y - middle.y), 1)
+    terrain = read_terrain(save(tmp_path / "ice.gpkg", ice), tmp_path / "z.tif", CRS, lambda: np.array(middle.coords))
+    assert terrain.steep(25).area / ice.area == pytest.approx(barred, abs=1e-3)

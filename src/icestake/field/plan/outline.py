@@ -14,6 +14,7 @@ from pyogrio.errors import DataLayerError, DataSourceError
 from pyproj import CRS, Transformer
 
 from icestake.errors import UserError
+from icestake.field.archives import vector_files
 from icestake.field.written_corners import refuse_skipped
 from icestake.world.map_scale import TRUE_TO_SCALE, grid_scales, utm_zone
 
@@ -87,7 +88,8 @@ def read_outline(path: Path | str, crs: str | None = None) -> Outline:
 
 def _read_polygons(path: Path | str) -> tuple[np.ndarray, np.ndarray, str | None]:
     """The polygons, what the attributes of each call it, and the file's CRS."""
-    layers = _read_layers(path)
+    with vector_files(Path(path)) as files:
+        layers = [layer for file in files for layer in _read_layers(file)]
     outlines = [layer for layer in layers if layer.areas()[0].size]
     if not outlines:
         raise UserError(f"{path}: there is no polygon in the file; an outline must enclose an area")
@@ -95,17 +97,14 @@ def _read_polygons(path: Path | str) -> tuple[np.ndarray, np.ndarray, str | None
         names = ", ".join(layer.name for layer in outlines)
         raise UserError(f"{path}: there are several polygon layers ({names}); keep only the outline")
     (layer,) = outlines
-    for row in np.flatnonzero(shapely.is_missing(layer.shapes) | shapely.is_empty(layer.shapes)):
-        raise UserError(f"{path}: feature {row + 1} has no geometry that can be read; mend it or remove it")
     for each in layers:
         _refuse_rock_without_area(path, each, is_outline=each is layer)
-    refuse_skipped(Path(path), [each.shapes for each in layers])
     polygons, rows = layer.areas()
     kinds = [_kind(path, layer, row) for row in rows.tolist()]
     return polygons, np.array(kinds), layer.crs
 
 
-def _read_layers(path: Path | str) -> list[_Layer]:
+def _read_layers(path: Path) -> list[_Layer]:
     layers = []
     try:
         with warnings.catch_warnings(action="ignore"):  # GDAL's remarks on open rings and the like, which are mended
@@ -115,6 +114,10 @@ def _read_layers(path: Path | str) -> list[_Layer]:
                 layers.append(_Layer(name, shapely.from_wkb(wkb, on_invalid="fix"), fields, meta["crs"]))
     except (DataSourceError, DataLayerError, UnicodeDecodeError) as error:
         raise UserError(f"{path}: cannot be read as GeoJSON, GeoPackage, Shapefile or KML ({error})") from error
+    for layer in (layer for layer in layers if layer.areas()[0].size):
+        for row in np.flatnonzero(shapely.is_missing(layer.shapes) | shapely.is_empty(layer.shapes)):
+            raise UserError(f"{path}: feature {row + 1} has no geometry that can be read; mend it or remove it")
+    refuse_skipped(path, [layer.shapes for layer in layers])
     return layers
 
 

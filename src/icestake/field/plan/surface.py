@@ -3,12 +3,14 @@
 import math
 import re
 from collections.abc import Sequence
+from contextlib import suppress
 from dataclasses import dataclass
 from pathlib import Path
 
 import numpy as np
 from pyproj import CRS, Transformer
-from scipy.spatial import cKDTree
+from scipy.interpolate import LinearNDInterpolator
+from scipy.spatial import QhullError, cKDTree
 
 from icestake.errors import UserError
 from icestake.field.plan import units
@@ -19,6 +21,7 @@ from icestake.world.slips import ALTITUDES_M, DEGREE_M
 
 TABLE_SUFFIXES = (".csv", ".tsv", ".txt")
 NEAREST = 8
+IN_A_ROW = 0.2  # samples whose spread across is under this share of their spread along
 DOUBTFUL_SPEED = 20.0  # ice that is no faster than this in metres a year could as well be in metres a day
 GAP_SPACINGS = 2.0  # a stake this many sample spacings from the data is in a gap
 
@@ -160,7 +163,10 @@ def _values_at(grid: Grid, points: np.ndarray, known: np.ndarray, xy: np.ndarray
 def _interpolate(
     points: np.ndarray, values: np.ndarray, xy: np.ndarray, least_spacing_m: float
 ) -> tuple[np.ndarray, np.ndarray]:
-    """A plane through the nearest samples, weighted by distance and kept within their range."""
+    """A plane through the nearest samples, weighted by distance and kept within their range.
+
+    Where those lie in one row, as in a polar grid of degrees, it is the plane of a triangle that reaches the next row.
+    """
     points, first = np.unique(points[:, 0] + 1j * points[:, 1], return_index=True)
     points, values = np.column_stack([points.real, points.imag]), values[first]
     tree = cKDTree(points, balanced_tree=False)
@@ -170,11 +176,17 @@ def _interpolate(
     scale_m = distance_m[:, -1:] * 1.01 + 1e-9
     weight = ((scale_m - distance_m) / (distance_m + 1e-3 * scale_m)) ** 2
     weight /= weight.sum(axis=1, keepdims=True)
-    design = np.dstack([np.ones(near.shape), (points[near] - xy[:, None]) / scale_m[..., None]])
+    arms = (points[near] - xy[:, None]) / scale_m[..., None]
+    design = np.dstack([np.ones(near.shape), arms])
     weighted = (design * weight[..., None]).transpose(0, 2, 1)
     normal = weighted @ design + np.diag([0, 1e-9, 1e-9])  # level, where the samples lie in a line
     fitted = np.linalg.solve(normal, weighted @ values[near])[:, 0]
     fitted = np.clip(fitted, values[near].min(axis=1), values[near].max(axis=1))
+    minor, major = np.linalg.svd(arms - arms.mean(axis=1, keepdims=True), compute_uv=False).T[[-1, 0]]
+    if (in_a_row := (minor < IN_A_ROW * major) & (distance_m[:, 0] > 1e-3)).any():
+        with suppress(QhullError):  # there is no other row
+            across = LinearNDInterpolator(points - points[0], values)(xy[in_a_row] - points[0])
+            fitted[in_a_row] = np.where(np.isnan(across), fitted[in_a_row], across)
     return fitted, in_gap
 
 

@@ -1,0 +1,13 @@
+# `--avoid` dropped whole files of a zip, a folder or a KMZ
+
+Entry: new
+
+**Found by** an independent tester (a model), on real processes.
+
+**How it showed.** `route` exited 0 and ran 50 m through an area whose Shapefile lay in a subfolder of the zip, or lacked its `.shx`, or whose KML had a `NetworkLink`.
+
+**Cause.** GDAL's list of layers was taken for the whole content, and the test for skipped shapes saw only plain files.
+
+**Fix.** An archive is unpacked, and each vector file in it is read as if it had been given alone, for outlines too. A link to another file is refused.
+
+**Test.** The last two of `tests/field/test_avoid.py`.
