@@ -51,6 +51,10 @@ def test_a_log_gives_the_clean_readings_and_so_does_the_runs_copy(tmp_path, log,
     assert np.array_equal(load_run_scenario(tmp_path / "run").readings, clean)
 
 
+def test_a_log_may_outlast_the_run_a_thousand_times(tmp_path):
+    assert len(replay(tmp_path, [*LOG, (3_600_000, *LOG[0][1:])]).readings.t_s) == len(LOG) + 1
+
+
 def test_padded_ids_are_the_plain_ones(tmp_path):
     scenario = replay(tmp_path, stakes=[stake | {"id": f"s{n}".center(5)} for n, stake in enumerate(GRID)])
     start_run(scenario, tmp_path / "run", {})
@@ -76,6 +80,7 @@ def scaled(factor, log=LOG):
         ({"log": timed(datetime.isoformat), "start": "2023-07-03"}, "no reading falls within"),
         ({"log": timed(datetime.isoformat), "start": "2025-07-03"}, "line 2: the reading is older than"),
         ({"log": [(45476.4 + t_s / 86400, *rest) for t_s, *rest in LOG]}, "like a spreadsheet's count of days"),
+        ({"log": [(1000 * (t_s + 2 * n), *rest) for n, (t_s, *rest) in enumerate(LOG)]}, "only 2 pairs.*milliseconds"),
         ({"start": "July"}, "start: 'July' is not a date"),
         ({"log": scaled(1000)}, "log.csv: ranges are 1000 times .* ranges were in millimetres"),
         ({"log": scaled(3.281)}, "ranges were in feet"),

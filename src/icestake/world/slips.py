@@ -17,6 +17,7 @@ ALTITUDES_M = (-500.0, 9000.0)
 MAX_RATIO = 1.5  # of ranges to distances, either way; feet give 3.3
 _UNIX_UNTIL_S = 4e9
 _SERIAL_DAYS = (36_526, 62_093)  # 2000 to 2070, as spreadsheets count
+_MOST_RUNS = 100  # a log this many times as long as the run, with few of its pairs in it, may be in milliseconds
 DEGREE_M = 111_000.0
 _LEAST_SPACING_M = 0.25
 _WILD_RANGES, _WILD_SHARE = 10, 0.1
@@ -79,6 +80,14 @@ def check_times(readings: Readings, path: Path, settings: Settings) -> None:
             f"{first:,.0f} to {last:,.0f} s after {since}. "
             "Check start and duration_s, and that t_s is in seconds"
         )
+    if last > _MOST_RUNS * settings.duration_s:
+        pairs = np.sort(np.column_stack([readings.a, readings.b]), axis=1)
+        early, in_ms = (len(np.unique(pairs[readings.t_s <= unit * settings.duration_s], axis=0)) for unit in (1, 1000))
+        if 2 * early < in_ms:
+            raise UserError(
+                f"{path}: t_s runs to {last:,.0f}, and only {early:,} pairs have a reading within the run's "
+                f"{settings.duration_s:g} s. Check that t_s is in seconds and not milliseconds, and check duration_s"
+            )
 
 
 def check_ranges(readings: Readings, stakes: Stakes, paths: dict[str, Path], radio_m: float) -> None:
