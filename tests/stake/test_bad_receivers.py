@@ -113,6 +113,15 @@ def test_where_all_receivers_jump_alike_regions_come_to_hold_both_places(tmp_pat
     assert shared_error(tmp_path, 6, 3).scores.covered[-30:].mean(axis=1).min() >= 0.9
 
 
+@pytest.mark.parametrize("seed", [1, 2, 3])
+def test_a_whole_survey_that_is_moved_while_running_misleads_for_no_more_than_30_rounds(tmp_path, seed):
+    plot = Plot(6, 6, lambda z: 0.5 + 0 * z, receivers=6, seed=seed)
+    move = plot.fault("move", 77 + seed, 0, {"all": True}, by_m=[15, 5])
+    run_sim(plot.scenario(tmp_path, 130, fault=[move]), tmp_path / "run", 1)
+    scores = check_runs(tmp_path / "run", central=False).scores
+    assert scores.covered[107 + seed :].mean(axis=1).min() >= 0.9 and not scores.misleading[107 + seed :].any()
+
+
 def shared_error(folder, wrong, fixes):
     plot = Plot(7, 6, lambda z: 0.5 + 0 * z, receivers=6)
     select = {"ids": plot.ids[plot.gps][:wrong].tolist()}

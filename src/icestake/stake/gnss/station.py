@@ -140,7 +140,7 @@ class Station:
             log_odds += math.log(JUMP_ODDS) if former.fixes >= CONFIRMED else 0.0
             jump_wrong = 0.5 + 0.5 * math.tanh(0.5 * log_odds)
             jump_m = abs(receiver.track(now_s).position - former.track(now_s).position)
-            if is_cleared and receiver.fixes > former.fixes >= CONFIRMED and self._all_jumped(jump_m):
+            if is_cleared and min(receiver.fixes, former.fixes) >= CONFIRMED and self._all_jumped(jump_m):
                 wrong, error_m2 = IN, jump_m**2
             elif jump_wrong < SETTLED or (waited and len(self._beacons.held) < 2):
                 screen.former = None
