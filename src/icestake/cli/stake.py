@@ -5,6 +5,7 @@ import logging
 import signal
 from collections.abc import Mapping
 from contextlib import suppress
+from functools import partial
 from importlib.resources import files
 from pathlib import Path
 from typing import Any
@@ -69,7 +70,8 @@ def command(
     elif readings:
         from icestake.engines.device import crew
 
-        click.echo(f"Wrote {crew.copy_readings(config, readings, ids):,} readings to {readings}.")
+        count = crew.copy_readings(config, readings, ids, partial(click.echo, err=True))
+        click.echo(f"Wrote {count:,} readings to {readings}.")
     elif collect:
         from icestake.engines.device import crew
 

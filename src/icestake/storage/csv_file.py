@@ -35,15 +35,27 @@ def write_csv(table: pa.Table, path: Path) -> None:
 def refuse_other_table(path: Path) -> None:
     """A list of readings may replace only an earlier one."""
     with suppress(OSError):
-        if path.is_file() and path.stat().st_size and path.parent != _DEVICES:
+        if _has_content(path):
             with path.open("rb") as file:
                 if file.read(len(_READINGS)) != _READINGS:
                     raise UserError(f"{path} is no list of readings from icestake, so it is left; choose another name")
 
 
+def count_lacking(path: Path, readings: pa.Table) -> int:
+    """How many readings of an earlier list these would not replace."""
+    if not _has_content(path):
+        return 0
+    only_ids = csv.ConvertOptions(include_columns=["reading"], column_types={"reading": pa.string()})
+    try:
+        earlier = csv.read_csv(path, parse_options=csv.ParseOptions(newlines_in_values=True), convert_options=only_ids)
+    except (OSError, pa.ArrowInvalid) as error:
+        raise UserError(f"{path} cannot be read ({error}), so it is left; choose another name") from error
+    return len(set(earlier["reading"].to_pylist()) - set(_as_text(readings["reading"]).to_pylist()))
+
+
 def keep_earlier(path: Path) -> Path | None:
     """Renames a file that is about to be replaced by one that may hold less, and gives its new name."""
-    if path.parent == _DEVICES or not path.is_file() or not path.stat().st_size:
+    if not _has_content(path):
         return None
     path = path.resolve() if path.is_symlink() else path
     names = (path.with_stem(f"{path.stem}.earlier-{number}") for number in itertools.count(1))
@@ -51,6 +63,10 @@ def keep_earlier(path: Path) -> Path | None:
         return path.rename(next(name for name in names if not name.exists()))
     except OSError as error:
         raise UserError(f"cannot write {path}: {error.strerror}") from error
+
+
+def _has_content(path: Path) -> bool:
+    return path.parent != _DEVICES and path.is_file() and path.stat().st_size > 0
 
 
 def _as_text(column: pa.ChunkedArray) -> pa.ChunkedArray:

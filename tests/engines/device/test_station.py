@@ -21,7 +21,7 @@ from icestake.engines.device.port import Port
 from icestake.engines.device.radio import Radio, pack
 from icestake.errors import LaterError, UserError
 from icestake.stake.ledger.disk import Changes
-from icestake.stake.ports import Alarm, Ellipse, Estimate, Frame, Output, address
+from icestake.stake.ports import Alarm, Ellipse, Estimate, Frame, Output, Reading, address
 from icestake.stake.radio import wire
 from icestake.world.scenario import load_scenario
 from tests.world import support
@@ -107,6 +107,20 @@ def test_a_disk_that_was_set_aside_still_names_its_survey(config):
 def test_a_stake_that_never_ran_has_no_status_and_no_readings(path, tmp_path):
     assert icestake(path, "--status").exit_code == icestake(path, "--collect", tmp_path).exit_code == 75
     assert "cannot read the stake's disk" in icestake(path, "--readings", tmp_path / "out.csv").output
+
+
+def test_a_list_of_readings_outlives_a_disk_that_was_set_aside(path, config, tmp_path):
+    out = tmp_path / "list.csv"
+    with own_disk(config) as disk:
+        disk.commit(Changes(add=[Reading(address(config.told.id), 7, 60.0, 45.0, "=key")]))
+    assert [icestake(path, "--readings", out).output for _ in range(2)] == [f"Wrote 1 readings to {out}.\n"] * 2
+    whole = out.read_text()
+    config.disk.write_bytes(b"ruined" * 1000)
+    with own_disk(config) as disk:
+        disk.set_aside()
+    said = icestake(path, "--readings", out).output
+    assert "was set aside as damaged" in said and "1 readings that this one lacks" in said
+    assert (tmp_path / "list.earlier-1.csv").read_text() == whole
 
 
 def test_the_unit_restarts_the_stake_and_gives_it_the_default_folder():
