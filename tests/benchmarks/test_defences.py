@@ -54,9 +54,6 @@ def test_a_lie_that_nearly_fits_a_range_does_not_bend_the_spur(tmp_path):
     assert outcome.share(outcome.report.scores.covered, outcome.group("spur")).min() >= 0.9
 
 
-SLOW_AFTER_A_STORM = pytest.mark.xfail(strict=False, reason="reach and traffic stay high after a long storm and surge")
-
-
 def six_hour_storm(kind: str) -> Survey:
     faults = [storm_fault(kind, 60, 360), storm_fault("surge", 120, 240, factor=SURGE_FACTOR)]
     whole = survey(Layout(80, 6, seed=1, speed_m_per_day=FAST_ICE_M_PER_DAY), 490, terrain=FAST_BOUND, fault=faults)
@@ -65,29 +62,23 @@ def six_hour_storm(kind: str) -> Survey:
 
 
 @pytest.mark.parametrize("kind", ["silence", "partition"])
-def test_a_six_hour_storm_is_weathered_only_by_widening(tmp_path, request, kind):
+def test_a_six_hour_storm_is_weathered_only_by_widening(tmp_path, kind):
     """The small built-in storms end before the ice has left even a region that never grew."""
     scenario = load_scenario(six_hour_storm(kind).write(tmp_path))
     calm = run(storm.without_faults(scenario, tmp_path), tmp_path / "calm", 1)
     outcome = run(scenario, tmp_path / "on", 1)
     on = [*storm.judge(outcome), storm.later_traffic(outcome, calm, floor=UNSLEEPING_CALM)]
-    told = "\n".join([*table({"on": on}), outcome.report.text()])
+    assert not missed(on), "\n".join([*table({"on": on}), outcome.report.text()])
     if kind == "silence":
         off = storm.judge(run(scenario, tmp_path / "off", 1, ["widening"]))
         assert any("coverage" in line for line in missed(list(off)))
-    assert all("1 (recovery)" in line or "bytes in the last hour" in line for line in missed(on)), told
-    assert all("median reach" in each.message for each in outcome.report.promises["recovery"].breaches), told
-    request.applymarker(SLOW_AFTER_A_STORM)
-    assert not missed(on), told
 
 
 @pytest.mark.parametrize("kind", ["silence", "partition"])
-def test_traffic_returns_to_calm_once_a_six_hour_storm_is_repaired(tmp_path, request, kind):
+def test_traffic_returns_to_calm_once_a_six_hour_storm_is_repaired(tmp_path, kind):
     scenario = storm.extended(load_scenario(six_hour_storm(kind).write(tmp_path)), tmp_path)
     calm = run(storm.without_faults(scenario, tmp_path), tmp_path / "calm", 1)
     later = storm.later_traffic(run(scenario, tmp_path / "on", 1), calm)
-    assert later.value < 2, later
-    request.applymarker(SLOW_AFTER_A_STORM)
     assert later.met, later
 
 

@@ -17,7 +17,7 @@ def flow_at(tracks):
     table, clouds, own, shift = anchors_at(lambda z: z, FIVE, 200 + 200j)
     for row, (velocity, sigma) in zip(table, tracks, strict=False):
         row[[VX, VY, SPEED_SIGMA]] = velocity.real, velocity.imag, sigma
-    return correct(table, clouds, own, 0.0, BOUND, 0.0, 0.0, shift)[3:]
+    return correct(table, clouds, own, 0.0, BOUND, 0.0, 0.0, shift)[3:5]
 
 
 def test_young_tracks_are_each_too_slow_but_together_are_not():

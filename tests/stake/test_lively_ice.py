@@ -18,11 +18,11 @@ def judged(tmp_path, plot, **settings):
     return report.scores
 
 
-def between_banks(speed, round_s, bound):
+def between_banks(speed, round_s, bound, seed=1):
     def valley(z):
         return speed * np.maximum(1 - (z.imag / 240) ** 4, 0)
 
-    return Plot(5, 12, valley, round_s, bound, receivers=6, among=lambda z: np.abs(z.imag) > 230)
+    return Plot(5, 12, valley, round_s, bound, receivers=6, among=lambda z: np.abs(z.imag) > 230, seed=seed)
 
 
 def test_regions_allow_for_a_surge_between_rare_fixes_and_shrink_with_the_next(tmp_path):
@@ -67,9 +67,15 @@ def test_regions_hold_ice_that_flows_between_receivers_on_its_still_banks(tmp_pa
     judged(tmp_path, between_banks(speed, round_s, 1.05 * speed), rounds=50)
 
 
-@pytest.mark.xfail(reason="the mesh trails the start of a tenfold surge by more than its regions allow", strict=False)
-def test_regions_hold_the_start_of_a_surge_between_receivers_on_still_banks(tmp_path):
-    plot = between_banks(2.4, 600, 25.2)
+def test_a_receiver_that_is_blamed_for_outrunning_the_mesh_holds_no_region_tight(tmp_path):
+    plot = between_banks(24.0, 600, 25.2, seed=11)
+    plot.gps[np.abs(plot.places + 90).argmin()] = True
+    assert judged(tmp_path, plot, rounds=60).covered.mean(axis=1)[20:].min() > 0.95
+
+
+@pytest.mark.parametrize("round_s", [600, 1800])
+def test_regions_hold_the_start_of_a_surge_between_receivers_on_still_banks(tmp_path, round_s):
+    plot = between_banks(2.4, round_s, 25.2)
     judged(tmp_path, plot, rounds=80, fault=[plot.fault("surge", 45, None, EVERYONE, factor=9.9)])
 
 
@@ -78,7 +84,6 @@ def test_slow_ice_stays_open_though_the_bound_lets_it_move_far_in_a_round(tmp_pa
     assert judged(tmp_path, plot, rounds=40).usable[15:].mean() > 0.9
 
 
-@pytest.mark.xfail(reason="steady shear is allowed for in full, even where receivers stand on it", strict=False)
 def test_a_valley_with_receivers_on_its_ice_stays_open_with_hourly_rounds(tmp_path):
     plot = Plot(8, 7, lambda z: 2.5 * np.maximum(1 - (z.imag / 150) ** 2, 0), round_s=3600, receivers=6)
     assert judged(tmp_path, plot, rounds=60).usable[-1].mean() > 0.9

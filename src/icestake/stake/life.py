@@ -142,6 +142,10 @@ class Life:
             return Output(self._atlas.speak(now_s, estimate), self._clock.vouch(estimate), [], [])
         has_readings = self._ranger.take(now_s, ranges_m)
         self.footing.take(now_s, self._ranger.results)
+        lag, ranger = self.belief.errors.lag, self._ranger
+        if ranger.results and lag.is_watchful and lag.heeds(*ranger.departures_m(now_s)):
+            ranger.record_departures(now_s)
+            has_readings = True
         if has_readings:
             self._sync()
         if rest.state == AWAKE:

@@ -48,7 +48,7 @@ class Belief:
         self.errors = ErrorModel(neighbours, anchors, self.choice, model)
         self.misfit = 1.0  # how much worse than predicted the links around here fit
         self._now_s = 0.0
-        self._unseen_m2, self._anchors_misfit = 0.0, 1.0  # of the last correction
+        self._unseen_m2, self._anchors_misfit, self._borne = 0.0, 1.0, 0.0j  # of the last correction
         self._stepped = 0  # the round of the last step
         self._step_rounds = 1  # that it took
         self._settled = self._was_held = False
@@ -84,7 +84,7 @@ class Belief:
         choice, self._now_s = self.choice, now_s
         self._datum.begin_round(now_s, bool(choice.modes))
         self.errors.slip.update(now_s, self._anchors.beacons.news_s)
-        self.errors.lag.look(now_s, self.errors.slip.m2)
+        self.errors.lag.look(now_s, choice.modes, self._borne, self.errors.slip.m2)
         self._catch_up()
         choice.update(now_s, new_images)
         self._was_held |= choice.confirmed and choice.held
@@ -136,7 +136,7 @@ class Belief:
 
     def _correct(self, mode: Mode) -> None:
         correction = self._datum.correct(mode.rows[TOLD], mode.rows[SHIFT])
-        self._unseen_m2, self._anchors_misfit, mode.age_s, mode.velocity, mode.speed_variance = correction
+        self._unseen_m2, self._anchors_misfit, mode.age_s, mode.velocity, mode.speed_variance, self._borne = correction
 
     def _advance(self, mode: Mode, may_stand: bool) -> bool:
         """Takes a step, and assesses it unless the last assessment stands. False if the arithmetic broke down."""

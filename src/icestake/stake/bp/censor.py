@@ -68,7 +68,7 @@ class Censor:
                 self._outbox.post(wire.BELIEF, None, b"", eager=2)
             return
         moved_m = max(mode.moved_m for mode in modes)
-        if moved_m > SHAKEN_M or belief.errors.lag.sheared_m > SHEARED_M:
+        if moved_m > SHAKEN_M or belief.errors.lag.outrun_m > SHEARED_M:
             self._shaken = now
         self._drift_m += rounds * self._model.round_s * self._anchors.beacons.sure_m_per_s
         due = self._due(now, moved_m)

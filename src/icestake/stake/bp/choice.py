@@ -254,7 +254,7 @@ class Choice:
     def _admit(self, peak: Gaussian, images: list[Gaussian]) -> bool:
         """Whether the anchors allow a peak. If so it becomes a lobe."""
         messages = self._messages
-        unseen, _, age_s, _, _ = self._datum.correct(messages.cloud_at(peak), self._shift)
+        unseen, _, age_s, *_ = self._datum.correct(messages.cloud_at(peak), self._shift)
         lobe = Gaussian(peak.mean + complex(self._shift[0]), peak.v + messages.shared_variance() + unseen, peak.b)
         if self._anchors.rule_out(lobe, self._now_s):
             return False

@@ -31,7 +31,7 @@ class Datum:
         lag_s = min(now_s - self._seated_s, FOLLOW_ROUNDS * model.round_s, model.round_s / self._least_pull)
         self._bent_m = SHEAR * speed_m_per_s * lag_s
 
-    def correct(self, cloud: Cloud, shift: Cloud) -> tuple[float, float, float, complex, float]:
+    def correct(self, cloud: Cloud, shift: Cloud) -> tuple[float, float, float, complex, float, complex]:
         """See `kriging.correct`."""
         beacons, model, now_s = self._anchors.beacons, self._model, self._now_s
         spun = unseen_turn(beacons.table, now_s, self._seated_s, model.round_s, model.bound_m_per_s)

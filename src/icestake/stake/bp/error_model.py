@@ -108,7 +108,7 @@ class ErrorModel:
         image_m2 = min(self._anchors.images[0].v, MOST_IMAGE * v) if choice.confirmed else v
         variance = factor * (SAMPLED * v + LOCAL * local_m2) + IMAGE * image_m2
         if mode is choice.modes[0]:
-            self.lag.update(mode.rows[BEST][0], self._anchors.beacons.nearest_m)
+            self.lag.update(mode.rows[BEST][0], self._anchors.beacons.table)
         variance += unseen_m2 + doubt_m2 + self.slip.m2 + self.lag.m2 + self._anchors.stretch_m2
         mode.world = Gaussian(position, variance, factor * SAMPLED * v * shape_of(v, b))
         mode.width_m = mode.world.major_m

@@ -1,124 +1,176 @@
 """How far the mesh trails ice that shears between a stake and its anchors.
 
-The anchors may all stand on still ground, so their speed says nothing of it. The links show it, but only where the
-ice is strained, and the ice beyond a shear margin moves as a block. So stakes pass on what they and their peers see.
+The anchors may all stand on still ground, so their speed says nothing of it. A steady shear shows in how far the
+stake's own estimate moves against them. A new one shows first in the links, but only where the ice is strained, and the
+ice beyond a shear margin moves as a block. So stakes pass on the strain that the mesh has yet to follow.
 """
 
 import math
+from collections import deque
 
 import numpy as np
 
 from icestake.stake.bootstrap.anchors import RESURVEY_M
+from icestake.stake.bp import strain
 from icestake.stake.bp.datum import FOLLOW_ROUNDS
+from icestake.stake.bp.mode import BEST, Mode
+from icestake.stake.bp.process_noise import JOLT_SHARE
 from icestake.stake.core.arrays import Floats
-from icestake.stake.core.gaussian import norm2, unit
 from icestake.stake.core.jit import kernel
 from icestake.stake.core.particles import Cloud
+from icestake.stake.gnss.beacons import PATH, VARIANCE
+from icestake.stake.gnss.kriging import fix_at
 from icestake.stake.model import Model
 from icestake.stake.radio.link import noise_m
-from icestake.stake.radio.neighbours import MODES, RANGE, SHEARED, Neighbours
+from icestake.stake.radio.neighbours import JOLT, MODES, RANGE, SHEARED, Neighbours
 
 HOP_ROUNDS = 2.5  # an image is behind by the age of its patches, and by this long for each hop of its baselines
 LOOKS, LOOK_ROUNDS = 4, (3, 10)  # ranges are compared with those of so many looks ago, about as old as an image
 UNSEEN_ROUNDS, UNSEEN_M = 25, 1.6  # the ice may shear at the bound for so long, or so far, before the links show it ...
-UNTRIED_M, TRIED_M = (
-    2.2,
-    6.0,
-)  # ... or so far in a new survey, whose links have no trends until it could have moved this
+UNTRIED_M = 2.2  # ... or so far in a new survey ...
+TRIED_M = 7.5  # ... whose links have no trends until the ice could have moved this far
 UNTRIED_SHARE = 0.6  # of that move, at most: its first ranges were read some way into it
 LOGGED = 0.6  # of it, with a field log: each row moves its link, where a live result first has to leave the trend
-UNSEEN_HOPS = 1.6  # nearer to an anchor there is less room for that
+FAR_HOPS = 1.6  # nearer to an anchor the mesh follows sooner, and a strain has less room to add up
+FIRM_M = 1.0  # each further so much in the deviation of a fix is worth a hop
 CAUGHT_UP_M, CAUGHT_UP_ROUNDS = 1.5, 4  # a watched range is behind by no more than this, and these rounds of the ice
-CHANCE = 2.0  # times the root mean square that noise gives a strain
+DEPARTED_M = 3.5  # results that leave their trends together show a shear of this size at most; few links overrate it
+DEPARTED_ROUNDS, AGAIN_M = 6, 0.7  # it counts for so long, or until the ice could have moved far enough to show it anew
+NEWS_ROUNDS = 3  # word of a new strain is this late, and from then on the ice gains no faster than the bound allows
 MARGIN_RANGES = 3.0  # a strain is taken to reach across so many radio ranges
+HASTY_M, HASTY = 0.25, 0.8  # where ice can move further in a round, this share of the rest passes before any word ...
+THIRD_VOICE = 7  # ... and elsewhere a stake with so many peers can wait for a third to agree
 PASSED_ON = 0.85  # of a peer's word, so that loops let it fade
+STEADY, NEW = 1.5, 1.3  # weights of the move and the strain: by the time that either shows, the ice has gone further
 LAG_DEVIATIONS = 2.0  # a lag is no rare error: a district has all of it, on top of its other errors
-LEAST_LINKS = 4
 
 
 @kernel
-def _strain(place: complex, peers: Floats, clouds: Cloud, former_m: Floats, sigma_m: float) -> float:
-    """The shear or stretch that the changes of the ranges show beyond chance, in metres a metre.
+def _hops(anchors: Floats, now_s: float, bound_m_per_s: float, radio_m: float) -> float:
+    """To the nearest anchor that holds the mesh. One that is doubted or long unheard counts as further away.
 
-    A change that stands far above all the others is not the ice's doing.
+    A sound receiver on ice that has left the mesh behind is soon doubted.
     """
-    changes_m = np.full(len(peers), math.nan)
-    for slot in range(len(peers)):
-        range_m = peers[slot, RANGE]
-        if peers[slot, MODES] == 1 and min(range_m, former_m[slot]) > 0:
-            changes_m[slot] = range_m - former_m[slot]
-    first_m = second_m = 0.0
-    for change_m in changes_m:
-        if abs(change_m) > second_m:
-            first_m, second_m = max(first_m, abs(change_m)), min(first_m, abs(change_m))
-    links, weight, pull, limit_m = 0, 0.0, 0.0j, second_m + sigma_m
-    for slot in range(len(peers)):
-        if not math.isnan(changes_m[slot]):
-            range_m, change_m = peers[slot, RANGE], min(max(changes_m[slot], -limit_m), limit_m)
-            links, weight = links + 1, weight + range_m**2
-            pull += change_m * range_m * unit(clouds[slot, 0, 0] - place) ** 2
-    if links < LEAST_LINKS:
-        return 0.0
-    return 4.0 * math.sqrt(max(norm2(pull) - (CHANCE * sigma_m) ** 2 * weight, 0.0)) / weight
+    hops = float(FOLLOW_ROUNDS)
+    for row in anchors:
+        if row[PATH] < math.inf:
+            sigma_m = math.sqrt(row[VARIANCE] + fix_at(row, now_s, bound_m_per_s)[1] ** 2)
+            hops = min(hops, row[PATH] / radio_m + max(sigma_m / FIRM_M - 1.0, 0.0))
+    return hops
 
 
 @kernel
-def _second_m(peers: Floats, own_m: float) -> float:
-    """The second largest of the stake's word and its peers', so that no one stake's noise spreads."""
-    first_m, second_m = own_m, 0.0
+def _agreed_m(peers: Floats, own_m: float, voices: int) -> float:
+    """The most that two or three `voices` tell of, among the stake's and its peers', so that noise does not spread."""
+    first_m, second_m, third_m = own_m, 0.0, 0.0
     for slot in range(len(peers)):
         told_m = PASSED_ON * peers[slot, SHEARED] * (peers[slot, MODES] > 0)
+        third_m = max(third_m, min(second_m, told_m))
         first_m, second_m = max(first_m, told_m), max(second_m, min(first_m, told_m))
-    return second_m
+    return second_m if voices == 2 else third_m
 
 
 @kernel
-def _fill(looks: Floats, last_m: Floats, ranges_m: Floats, most_m: float) -> None:
-    """A link begins anew if it had no range, or if one wake changed it by over `most_m`: `Slip` allows for that."""
-    for slot in range(len(ranges_m)):
-        is_new = ranges_m[slot] == 0 or abs(ranges_m[slot] - last_m[slot]) > most_m
-        last_m[slot] = ranges_m[slot]
+def _fill(
+    looks: Floats, last_m: Floats, peers: Floats, clouds: Cloud, place: complex, most_m: float, lag_m2: float
+) -> None:
+    """A link begins anew if one wake changed it by over `most_m`, or if its peer is away or has slipped by more than
+    the lag: `Slip` allows for those. `place` is 0 for a stake that has none."""
+    for slot in range(len(peers)):
+        range_m, has_slipped = peers[slot, RANGE], (JOLT_SHARE * peers[slot, JOLT]) ** 2 > lag_m2
+        is_new = range_m == 0 or peers[slot, MODES] == 0 or has_slipped or abs(range_m - last_m[slot]) > most_m
+        last_m[slot] = range_m
         for look in looks:
-            if is_new or look[slot] == 0:
-                look[slot] = ranges_m[slot]
+            if is_new or look[0, slot] == 0:
+                look[0, slot], look[1, slot] = range_m, 0.0
+            if place and not look[1, slot] and peers[slot, MODES] == 1:
+                look[1, slot] = abs(clouds[slot, 0, 0] - place)
 
 
 class Lag:
     def __init__(self, neighbours: Neighbours, model: Model) -> None:
         self._neighbours, self._model = neighbours, model
-        self._looks = np.zeros((LOOKS, len(neighbours.table)))  # the links' ranges, oldest first
+        self._looks = np.zeros((LOOKS, 2, len(neighbours.table)))  # oldest first; see `strain.unfollowed`
         self._last_m = np.zeros(len(neighbours.table))
         self._sigma_m = math.sqrt(2.0) * noise_m(model)
         self._step_m = step_m = model.bound_m_per_s * model.round_s
         self._look_rounds = min(max(RESURVEY_M / step_m / 2, LOOK_ROUNDS[0]), LOOK_ROUNDS[1])
         self._looked = -math.inf
         self._could_m = 0.0  # how far the fastest ice has moved since the survey began
-        self.sheared_m = 0.0  # how far the ice near by has lately moved past itself, for the peers
+        self._mode: Mode | None = None  # as of the last wake, with its time and its place in the world
+        self._now_s, self._world = 0.0, 0.0j
+        self._gained = deque([0.0j], LOOKS)  # the estimate's move against the anchors, from each look to the next
+        self._drifted_m = 0.0  # their sum, beyond chance
+        self._departed_m, self._departed_until = 0.0, 0.0  # the last shear that results showed, and until which round
+        self._unstrained = 0  # the last round without word of a strain
+        self._hasty_m = HASTY * max(step_m - HASTY_M, 0.0)
+        self.is_watchful = UNSEEN_ROUNDS * step_m > UNSEEN_M  # the ice can shear too fast to wait for any one link
+        self.sheared_m = 0.0  # how far the ice near by has moved past itself ahead of the mesh, for the peers
         self.m2 = 0.0
 
-    def update(self, place: complex, nearest_m: float) -> None:
-        """Takes the stake's place in the mesh and its road to the nearest anchor."""
+    @property
+    def outrun_m(self) -> float:
+        """How far the ice has lately sheared, whether the mesh has followed or not."""
+        return max(self.sheared_m, self._drifted_m)
+
+    def update(self, place: complex, anchors: Floats) -> None:
+        """Takes the stake's place in the mesh and `Beacons.table`."""
         neighbours, radio_m, step_m = self._neighbours, self._model.range_m, self._step_m
-        strain = _strain(place, neighbours.table, neighbours.clouds, self._looks[0], self._sigma_m)
-        own_m = MARGIN_RANGES * strain * radio_m
-        hops = min(nearest_m / radio_m, FOLLOW_ROUNDS)
-        shown_m = _second_m(neighbours.table, own_m)
+        left = strain.unfollowed(place, neighbours.table, neighbours.clouds, self._looks[0], self._sigma_m)
+        own_m = max(MARGIN_RANGES * radio_m * left, self._departed_m * (neighbours.round < self._departed_until))
+        hops = _hops(anchors, self._now_s, self._model.bound_m_per_s, radio_m)
+        shown_m = _agreed_m(neighbours.table, own_m, 2 if self._hasty_m or len(neighbours.peers) < THIRD_VOICE else 3)
         behind_m = min(RESURVEY_M + HOP_ROUNDS * hops * step_m, FOLLOW_ROUNDS * step_m)
         self.sheared_m = min(max(own_m, shown_m), 3.0 * behind_m)
-        unseen_m = UNSEEN_M if self._could_m > TRIED_M else min(UNTRIED_M, UNTRIED_SHARE * self._could_m)
+        unseen_m = UNSEEN_M + self._hasty_m
+        if self._could_m <= TRIED_M:
+            unseen_m = min(max(UNTRIED_M, unseen_m), UNTRIED_SHARE * self._could_m)
         unseen_m = min(unseen_m, UNSEEN_ROUNDS * step_m) * (LOGGED if self._model.replayed else 1.0)
-        lag_m = min(shown_m * min(hops, 1.0) + unseen_m * min(hops / UNSEEN_HOPS, 1.0), behind_m)
+        steady_m = self._drifted_m * min(behind_m / self._window_m, 1.0)
+        far = min(hops / FAR_HOPS, 1.0)
+        if not shown_m:
+            self._unstrained = neighbours.round
+        calm_m = far * math.hypot(unseen_m, STEADY * steady_m)
+        gained_m = (neighbours.round - self._unstrained + NEWS_ROUNDS) * step_m
+        new_m = far**3 * (NEW * shown_m + NEWS_ROUNDS * step_m) if shown_m else 0.0
+        lag_m = min(math.hypot(calm_m, new_m), calm_m + gained_m, behind_m)
         self.m2 = (lag_m / LAG_DEVIATIONS) ** 2
 
-    def look(self, now_s: float, slipped_m2: float) -> None:
+    @property
+    def _window_m(self) -> float:
+        """How far the fastest ice has moved since the oldest look, on average."""
+        return (LOOKS - 0.5) * self._look_rounds * self._step_m
+
+    def heeds(self, departures_m: Floats, sigma_m: float) -> bool:
+        """Takes how far each link's newest results are off its trend. True if together they show a new strain."""
+        neighbours, mode = self._neighbours, self._mode
+        if mode is None:
+            return False
+        new = strain.shown(mode.rows[BEST][0], neighbours.table, neighbours.clouds, departures_m, sigma_m)
+        if new:
+            self._departed_m = min(MARGIN_RANGES * self._model.range_m * new, DEPARTED_M)
+            self._departed_until = neighbours.round + max(AGAIN_M / self._step_m, DEPARTED_ROUNDS)
+        return new > 0
+
+    def look(self, now_s: float, modes: list[Mode], borne: complex, slipped_m2: float) -> None:
         """Call it in every wake. A link newer than the oldest look has the first range that it was seen with.
 
-        While a stake allows for a larger slip than any lag, what its ranges do belongs to that slip.
+        `borne` is the velocity at which the anchors alone carry the stake. While it allows for a larger slip than its
+        lag, what its estimate and its ranges do belongs to that slip.
         """
-        neighbours, ranges_m = self._neighbours, self._neighbours.table[:, RANGE]
+        neighbours, is_slipping = self._neighbours, slipped_m2 > self.m2
+        mode = modes[0] if modes and modes[0].age_s >= 0 else None
+        if mode and mode is self._mode and not is_slipping:
+            self._gained[-1] += mode.world.mean - self._world - borne * (now_s - self._now_s)
+            gained_m = min(abs(sum(self._gained)), self._window_m, self._could_m)
+            self._drifted_m = math.sqrt(max(gained_m**2 - (mode.world.v - self.m2), 0.0))
+        self._mode, self._now_s, self._world = mode, now_s, mode.world.mean if mode else 0.0j
         if neighbours.round >= self._looked + self._look_rounds:
             self._looks[:-1], self._looks[-1], self._looked = self._looks[1:].copy(), 0.0, neighbours.round
-        if slipped_m2 > RESURVEY_M**2:
-            self._looks[:] = 0.0
-        _fill(self._looks, self._last_m, ranges_m, CAUGHT_UP_M + CAUGHT_UP_ROUNDS * self._step_m)
+            if not is_slipping:
+                self._gained.append(0.0j)
+        if is_slipping:
+            self._looks[:], self._unstrained = 0.0, neighbours.round
+        place, most_m = mode.rows[BEST][0] if mode else 0.0j, CAUGHT_UP_M + CAUGHT_UP_ROUNDS * self._step_m
+        _fill(self._looks, self._last_m, neighbours.table, neighbours.clouds, place, most_m, self.m2)
         self._could_m = self._model.bound_m_per_s * now_s

@@ -120,7 +120,7 @@ class Tie:
         around = links.peers.mean(axis=0)
         around[0] = mode.rows[NOW][0]
         with beacons.without_own_tie_point():
-            unseen, _, age_s, _, _ = self._datum.correct(around, shift)
+            unseen, _, age_s, *_ = self._datum.correct(around, shift)
         if age_s < 0:
             return None
         number = int.from_bytes(beacons.own_tag, "little")

@@ -29,6 +29,8 @@ class Interval:
         self.due_s: float | None = None  # of the next result of any kind; None until it is worked out again
         self.probes = 0  # in a row
         self.link: LinkRange | None = None  # as last seen
+        self.offs_m: list[float] = []  # how far its last two results were off the trend of their time ...
+        self.off_s = -math.inf  # ... and when the newer was
         self._ends, self._closed_s = (own_address, peer), closed_s
 
     @property
@@ -41,6 +43,11 @@ class Interval:
         self.forget_before(result.t_s - DAY_S + 2 * TICK_S)
         if result.t_s > self._closed_s:
             self.results = [*self.results[-MAX_RESULTS:], result]
+
+    def note_lead(self, link: LinkRange, t_s: float, range_m: float) -> None:
+        """Ice that has only slowed or halted gains nothing on the mesh, so such a result counts as on its trend."""
+        least_m, most_m = sorted((link.at(t_s), link.slant_m))
+        self.offs_m, self.off_s = [*self.offs_m[-1:], range_m - min(max(range_m, least_m), most_m)], t_s
 
     def forget_before(self, t_s: float) -> None:
         if self.results and self.results[0].t_s < t_s:

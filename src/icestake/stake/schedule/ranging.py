@@ -7,6 +7,9 @@ A result that only agrees with the link's trend changes no range: it shows that 
 import math
 from collections.abc import Sequence
 
+import numpy as np
+
+from icestake.stake.core.arrays import Floats
 from icestake.stake.ledger.ledger import Ledger
 from icestake.stake.ledger.packing import TICK_S
 from icestake.stake.ledger.twins import Twins
@@ -14,7 +17,7 @@ from icestake.stake.model import Model
 from icestake.stake.ports import DAY_S, Logged, Reading
 from icestake.stake.radio.budget import Budget
 from icestake.stake.radio.link import RANGE_AGAIN_S, LinkRange, noise_m
-from icestake.stake.radio.neighbours import CHECKED, MODES, MUTUAL, Neighbours, Peer
+from icestake.stake.radio.neighbours import CHECKED, MAX_PEERS, MODES, MUTUAL, Neighbours, Peer
 from icestake.stake.schedule.interval import Interval, Result
 from icestake.stake.schedule.ration import Ration
 from icestake.stake.schedule.scheduler import RESUMING_ROUNDS, Speaker
@@ -89,6 +92,30 @@ class Ranger:
                     is_new = True
                 self._intervals[peer].due_s = None
         return is_new
+
+    def departures_m(self, now_s: float) -> tuple[Floats, float]:
+        """By slot, how far the newest results are off their trends, or NaN. Also what noise would give one of them."""
+        offs_m, variances = np.full(MAX_PEERS, math.nan), []
+        for peer, interval, link in self._departing(now_s):
+            offs_m[peer.slot] = sum(interval.offs_m) / len(interval.offs_m)
+            variances.append(self._noise_m2 / len(interval.offs_m) + link.variance_m2(now_s))
+        return offs_m, math.sqrt(sum(variances) / max(len(variances), 1))
+
+    def record_departures(self, now_s: float) -> None:
+        """Makes readings of the results behind `departures_m`, since an estimate is about to rest on them."""
+        for _, interval, _ in self._departing(now_s):
+            if newest := min(len(interval.offs_m), len(interval.results)):
+                for reading in interval.close(newest):
+                    self._ledger.record(reading)
+            interval.offs_m, interval.due_s = [], None
+
+    def _departing(self, now_s: float) -> list[tuple[Peer, Interval, LinkRange]]:
+        peers, since_s = self._neighbours.peers, now_s - 2 * max(self._period_s, self._model.round_s)
+        return [
+            (peer, interval, peer.link)
+            for peer, interval in self._intervals.items()
+            if peer.link and interval.offs_m and interval.off_s > since_s and peers.get(peer.address) is peer
+        ]
 
     def _take_logged(self, peer: Peer, now_s: float, logged: Logged) -> bool:
         """A row of a field log is a reading of its own time. The other end may have been handed it too."""
@@ -212,6 +239,8 @@ class Ranger:
         interval.add(Result(now_s, range_m, is_slot or not is_mine))
         if not interval.results:
             return []
+        if link and not link.disputed:
+            interval.note_lead(link, now_s, range_m)
         is_young = link and link.results < YOUNG_RESULTS and self._ration.affords_single(peer)
         if link is None or link.disputed or is_young:
             return interval.close(1)
