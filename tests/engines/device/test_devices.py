@@ -218,6 +218,13 @@ def test_sentences_that_waited_in_a_buffer_give_no_fix(cable, port, config, kept
     assert [round(fix.x) for fix in receiver.take_fixes()] == [500_000]
 
 
+def test_a_receiver_that_hangs_on_one_sentence_gives_no_fix(cable, port, config):
+    receiver = Receiver(port, config, timer := Timer())
+    for timer.t_s in range(0, 200, 5):
+        tell(cable, receiver, gga(9.0, 46.5, t_s=0))
+    assert not receiver.take_fixes() and "current" in receiver.problem
+
+
 def test_a_fix_that_grew_old_unused_is_made_up_for_at_once(cable, port, config):
     timer = Timer()
     receiver = Receiver(port, config, timer)

@@ -67,7 +67,7 @@ class Freshness:
         if len(self._marks) < 2:
             return False
         passed_s, told_s = timer_s - self._marks[0][0], (day_s - self._marks[0][1]) % DAY_S
-        return passed_s - self._most_delay_s <= told_s <= 1.01 * passed_s + _JITTER_S
+        return passed_s - min(self._most_delay_s, passed_s / 2) <= told_s <= 1.01 * passed_s + _JITTER_S
 
 
 class Receiver:
