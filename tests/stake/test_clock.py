@@ -14,7 +14,7 @@ from icestake.stake.clock.slew import Slew
 from icestake.stake.clock.timekeeper import Timekeeper
 from icestake.stake.ledger.disk import Changes
 from icestake.stake.model import model_of
-from icestake.stake.ports import DataSheet, Ellipse, Estimate, Frame, StakeConfig
+from icestake.stake.ports import DataSheet, Ellipse, Estimate, Frame, RadioSheet, StakeConfig
 from icestake.stake.radio import wire
 from icestake.stake.radio.budget import Budget
 from icestake.stake.radio.wire import Message
@@ -27,6 +27,7 @@ from tests.stake.net import BOX, SEED, SHEET
 CASES = Path(__file__).parents[1] / "cases"
 DAY_S = 86400
 ALL = {"all": True}
+TURN_S = wire.TICKS * Timekeeper(model_of(DataSheet(), BOX, 60.0), MemoryDisk("a"), 0, 0.0).tolerance_s / 16
 CIRCLE = Ellipse(0.0, 0.0, 1e4, 1e4, 0.0)
 
 
@@ -91,6 +92,32 @@ def test_stakes_that_restart_with_one_wrong_time_take_that_of_those_that_kept_ru
     assert alarmed(report) == set(ids[:wrong])
     assert report.series["usable_share"][-1] >= 0.9
     assert all(abs(ahead_s) < 120 for stake, ahead_s in epochs_ahead_s(report).items() if stake not in ids[:wrong])
+
+
+@pytest.mark.parametrize(("wrong", "turns", "disk"), [(1, 1, "keep"), (15, 3, "keep"), (3, 1, "empty")])
+def test_a_clock_that_is_whole_turns_of_the_ticks_ahead_is_found_out(tmp_path, wrong, turns, disk):
+    def faults(ids):
+        return [clock(3900, s := {"ids": ids[:wrong]}, step_s=turns * TURN_S), crash(3830, s, disk=disk)]
+
+    report, ids = run(tmp_path, faults, 90)
+    assert alarmed(report) == set(ids[:wrong])
+    assert report.scores.usable[-1].mean() >= 0.9 and report.scores.reach_m[-1].max() < 20
+    assert wrong > 1 or max(report.run.record.table("acks")["last_s"].to_pylist()) < DAY_S
+
+
+def test_a_clock_that_is_a_whole_turn_behind_is_found_out():
+    model = model_of(DataSheet(), BOX, 60.0)
+    sound = [Timekeeper(model, MemoryDisk("a"), n, 0.0) for n in (0, 40, 80)]
+    late = Timekeeper(model, MemoryDisk("b"), 1, 0.0)
+    keepers = dict.fromkeys(sound, TURN_S) | {late: 0.0}
+    for timer_s in range(60, 3600, 60):
+        said = [(each, each.tick, wire.section(wire.TIME, each.call())) for each in keepers if timer_s > 60]
+        for keeper, lead_s in keepers.items():
+            keeper.wake(lead_s + timer_s, lead_s + timer_s, [], [])
+            others = [(n, tick, body) for n, (each, tick, body) in enumerate(said) if each is not keeper]
+            keeper.agreeing([Message(n, 0, keeper.now_s - 59, 0, body, False, tick) for n, tick, body in others])
+            keeper.settle()
+    assert [each.now_s for each in keepers] == pytest.approx([TURN_S + timer_s] * 4, abs=5)
 
 
 def test_the_survey_keeps_its_time_though_every_stake_that_has_it_restarts_in_turn(tmp_path):
@@ -278,6 +305,14 @@ def test_drifting_clocks_stay_together_and_within_the_budget(tmp_path):
     report, _ = run(tmp_path, faults, 600, radio={"clock_drift_ppm": 3000})
     assert not list((tmp_path / "run").glob("logs/*"))  # no stake had to take another's time
     assert report.series["usable_share"][-1] >= 0.9
+
+
+def test_the_allowance_for_drift_is_not_taken_back_when_a_silent_stake_slows_down():
+    model = model_of(DataSheet(radio=RadioSheet(clock_drift_ppm=50)), BOX, 60.0)
+    keeper, lobe = Timekeeper(model, MemoryDisk("a"), 0, 0.0), CIRCLE._replace(a=2.0, b=2.0)
+    fast, slow = (Estimate(0, age_s, 0, 0, vx, 0, 1e-5, (lobe,)) for age_s, vx in ((3000.0, 3e-5), (3060.0, 0.0)))
+    widths_m = [keeper.vouch(each).region[0].a for each in (fast, slow, slow._replace(age_s=0.0))]
+    assert widths_m[1] > widths_m[0] > widths_m[2] == 2
 
 
 def test_a_slew_follows_most_neighbours_and_outlasts_a_restart():

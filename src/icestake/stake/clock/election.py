@@ -6,6 +6,7 @@ from typing import NamedTuple
 
 ALONE, ONCE_AGREED, AGREED = range(3)  # whether a neighbour has had the same time in this life, and lately
 _CALL = struct.Struct("<dfdB")
+CLAIM_BYTES = _CALL.size
 _LATEST_S = 2.0**39
 _GUESSED = -2 * _LATEST_S
 

@@ -53,6 +53,10 @@ def has_entry(disk: Disk) -> bool:
     return _load(disk) is not None
 
 
+def last_time_s(disk: Disk) -> float:
+    return last.time_s if (last := _load(disk)) else 0.0
+
+
 def unseen_s(last: Entry, evidence_s: float | None, lease_s: float) -> float:
     """What a restart adds to the age. No evidence is older than the disk, and a next restart needs a share too."""
     lived_s = max((evidence_s or 0.0) - last.doubt_s - last.first_s, 0.0)

@@ -2,13 +2,14 @@
 
 The clock is believed only at boot; from there the boot timer carries the time. Every frame shows its sender's time as
 a tick, and frames of another time are not acted on. They start an election, and its loser begins a new life.
+Ticks go round, so in a survey that is older than one turn of them, stakes also state their whole time now and then.
 """
 
 import math
 from collections.abc import Sequence
 
 from icestake.stake.clock import logbook
-from icestake.stake.clock.election import AGREED, ALONE, ONCE_AGREED, Claim, merit_of, unpack_claim
+from icestake.stake.clock.election import AGREED, ALONE, CLAIM_BYTES, ONCE_AGREED, Claim, merit_of, unpack_claim
 from icestake.stake.clock.slew import SAMPLE_ROUNDS, Slew
 from icestake.stake.ledger.disk import Disk
 from icestake.stake.model import Model
@@ -21,12 +22,14 @@ TOLERANCE_TICKS = 16
 YOUNG_ROUNDS = 5  # times kept for spans this close are equally old
 LATELY_ROUNDS = 30
 CALL_ROUNDS, CALLERS = 2, 8  # a stake states its time at most this often, and in a crowd about this many do
+WHOLE_ROUNDS = 128  # the longest between two such statements
 NEAR_TICKS = 20  # at the edge of the tolerance only one of two stakes may dissent, so these are slewed to as well
 SLEW_RATE = 0.1  # seconds a second
 # A tick also shows a standing: its time began with the survey, or its sender is repaying the first hour's head start
 # although its time says that it need not.
 PLAIN, PROVEN, REPAYING = range(3)
 NEW_DISK_S = 600.0  # an older one would owe so much at once that it fell silent
+_STATEMENT_BYTES = wire.SECTION_BYTES + CLAIM_BYTES
 _STEP_S = 0.005  # clock and timer are not read at quite the same moment
 
 
@@ -44,6 +47,7 @@ class Timekeeper:
         self._slew = Slew(self._usual_s - max(apart_s - model.round_s / 4, 0.0) + self._tick_s)
         self._drift, self._survey_radius_m = radio.clock_drift_ppm * 1e-6, model.box_radius_m
         self._lease_s = logbook.LEASE_ROUNDS * model.round_s
+        self._turn_s, last_s = wire.TICKS * self._tick_s - 2 * self.tolerance_s, logbook.last_time_s(disk)
         entry, self._is_guess = logbook.at_boot(disk, clock_s, model, self.tolerance_s)
         self.now_s, self._offset_s, epoch, self._doubt_s, self._blind_s, self._budget_from_s, self._first_s = entry
         # The epoch never follows the neighbours' time, which a lost disk would forget. It counts on from the
@@ -57,10 +61,14 @@ class Timekeeper:
         self._budget_skip_s = None if self.budget_s == clock_s else 0.0  # what the budget has yet to skip
         self._merit = merit_of(self.now_s, self._is_guess)
         self._evidence_s: float | None = None
+        self._age_s = self._fastest_m_per_s = 0.0  # of the last estimate, and of any since its evidence
         self._is_placed = False  # else the last estimate was the survey's circle
         self._wakes, self._called, self._disputed = 0, -CALL_ROUNDS, -1
         self._agreed: int | None = None  # the last wake in which a neighbour had the same time
         self._rivals: list[Claim] = []
+        # After so long a downtime, a clock that is whole turns ahead shows the right ticks.
+        self._may_be_turns_off = self._is_unconfirmed = self.now_s - last_s >= self._turn_s
+        self._whole_wake = 1 if self._may_be_turns_off else 1 + own_address % WHOLE_ROUNDS
         self._save()
 
     @property
@@ -86,7 +94,7 @@ class Timekeeper:
     def may_date(self) -> bool:
         """Whether the time is sure enough to be stored with a reading."""
         is_young = self._timer_s - self._kept_from_s < YOUNG_ROUNDS * self._round_s
-        return not (is_young and (self._is_guess or self._disputed == self._wakes))
+        return not (is_young and (self._is_guess or self._is_unconfirmed or self._disputed == self._wakes))
 
     def between_wakes(self, clock_s: float) -> float:
         """The survey time of a reading of the clock, unless the clock has stepped since the last wake."""
@@ -129,6 +137,9 @@ class Timekeeper:
             for each in messages
             if (each.tick - each.t_s / tick_s + TOLERANCE_TICKS) % wire.TICKS <= width or not each.tick
         ]
+        if stating := [each for each in kept if len(each.body) == _STATEMENT_BYTES and each.body[0] == wire.TIME]:
+            turns_off = {each.sender for each in stating if not self._has_the_whole_time(each, len(messages))}
+            kept = [each for each in kept if each.sender not in turns_off]
         self._slew.hear(self._wakes, messages)
         if messages and (self._agreed is None or self._wakes % SAMPLE_ROUNDS == 0):
             self._sample(messages)
@@ -153,7 +164,8 @@ class Timekeeper:
         self._merit, self._agreed, self._slew_s, self._evidence_s = best.merit, self._wakes, 0.0, None
         # By either time, the first hour's head start may still have to be repaid.
         self._skip_budget(max(min(self.budget_s, self.now_s), RUSH_S))
-        self._is_proven = False
+        self._is_proven, self._may_be_turns_off, self._is_unconfirmed = False, self.now_s >= self._turn_s, False
+        self._whole_wake = self._wakes + 1 if self._may_be_turns_off else self._whole_wake
         self._slew.leads.clear()
         self._save()
         return True
@@ -167,6 +179,9 @@ class Timekeeper:
 
     def call(self) -> bytes:
         """This stake's claim, if it is due to state it in this wake, or else its word that the neighbours lag."""
+        if self._wakes >= self._whole_wake and self.now_s >= self._turn_s:
+            is_early = self._is_unconfirmed and self._wakes < WHOLE_ROUNDS
+            self._called, self._whole_wake = self._wakes, self._wakes + (self._wakes if is_early else WHOLE_ROUNDS)
         return self._claim().pack() if self._called == self._wakes else self._slew.say(self._wakes)
 
     def vouch(self, estimate: Estimate) -> Estimate:
@@ -183,17 +198,31 @@ class Timekeeper:
             self._save()
         if self._doubt_s or self._blind_s or self._drift:
             drifted_s = 2 * self._drift * (estimate.age_s + self._doubt_s)
-            more_m = (
-                1.02 * (self._blind_s + drifted_s) * (estimate.growth_m_per_s + math.hypot(estimate.vx, estimate.vy))
-            )
+            # The allowance is for all the time since the evidence, so a slower pace later takes none of it back.
+            kept_m_per_s = self._fastest_m_per_s * (estimate.age_s > self._age_s)
+            self._fastest_m_per_s = max(estimate.growth_m_per_s + math.hypot(estimate.vx, estimate.vy), kept_m_per_s)
+            more_m, self._age_s = 1.02 * (self._blind_s + drifted_s) * self._fastest_m_per_s, estimate.age_s
             region = tuple(each._replace(a=each.a + more_m, b=each.b + more_m) for each in estimate.region)
             estimate = estimate._replace(age_s=estimate.age_s + self._doubt_s + drifted_s, region=region)
         epoch = math.floor(max(self._least_epoch, self._epoch_from_s + self._timer_s))
         return estimate if epoch == estimate.epoch else estimate._replace(epoch=epoch)
 
+    def _has_the_whole_time(self, message: wire.Message, heard: int) -> bool:
+        """For a claim whose tick agrees. A time that is proven answers one that is not, which can then be proven."""
+        if not (claim := self._claim_in(message)):
+            return True
+        if abs(claim.time_s - self.now_s) >= self._turn_s:
+            return False
+        self._is_unconfirmed = False
+        if (message.tick - 1) // wire.TICKS == PROVEN:
+            self._may_be_turns_off = False
+        elif self._is_proven and self._has_its_turn(heard):
+            self._whole_wake = self._wakes
+        return True
+
     def _learn_the_hour(self, standings: set[int]) -> None:
         """A new disk had only the clock's word that the first hour is over. A neighbour's disk may know better."""
-        if PROVEN in standings:
+        if PROVEN in standings and not self._may_be_turns_off:
             self._is_proven, self._kept_from_s = True, min(self._kept_from_s, self._timer_s - self.now_s)
             self._skip_budget(max(self.budget_s, self.now_s - self.tolerance_s))
             if self._doubt_s < logbook.UNKNOWN_DOWNTIME_S and not self.is_clock_wrong:
@@ -222,13 +251,21 @@ class Timekeeper:
 
     def _dispute(self, dissenting: set[wire.Message], heard: int) -> None:
         self._disputed = self._wakes
-        if self._wakes >= self._called + CALL_ROUNDS and (self._own + self._wakes) % (1 + heard // (2 * CALLERS)) == 0:
+        if self._has_its_turn(heard):
             self._called = self._wakes
-        for message in sorted(dissenting):
-            claim = unpack_claim(dict(wire.sections(message.body)).get(wire.TIME, b""))
-            since_s = self.now_s - message.t_s + self._trip_s
-            if claim and self._is_fresh(message):
-                self._rivals.append(claim._replace(time_s=claim.time_s + since_s, kept_s=claim.kept_s + since_s))
+        self._rivals += filter(None, map(self._claim_in, sorted(dissenting)))
+
+    def _has_its_turn(self, heard: int) -> bool:
+        is_rested = self._wakes >= self._called + CALL_ROUNDS
+        return is_rested and (self._own + self._wakes) % (1 + heard // (2 * CALLERS)) == 0
+
+    def _claim_in(self, message: wire.Message) -> Claim | None:
+        """As it stands now."""
+        claim = unpack_claim(dict(wire.sections(message.body)).get(wire.TIME, b""))
+        if not (claim and self._is_fresh(message)):
+            return None
+        since_s = self.now_s - message.t_s + self._trip_s
+        return claim._replace(time_s=claim.time_s + since_s, kept_s=claim.kept_s + since_s)
 
     def _sample(self, messages: list[wire.Message]) -> None:
         for each in messages:
