@@ -8,7 +8,7 @@ All were found by independent testers (models), but the last row, which the camp
 |---|---|---|
 | `gps` about sound receivers that were switched on before `start` | the station gathered fixes while it waited, and the first wake took them for misdated | fixed: a wake takes no fix over two rounds old. 8 of 8 were named, and now none |
 | one that never cleared after a machine was replaced | only the stake's own folder could clear it, and the replacement never knew of it | fixed: alarms are read only from the folder of each host's newest life |
-| `ranging` on hosts that skip most rounds | not traced. The mesh never settles there, and a wrong mode is probably blamed on the stake's own radio | open |
+| `ranging` on hosts that skip most rounds | [the mesh rang](a-mesh-on-an-overloaded-host.md) | fixed |
 | `moved` in about 4 campaign runs of 100, and `lost` at the edge of a storm in a sparse survey | see [moved stakes](moved-stakes.md) and [lost stakes](lost-stakes.md) | open |
 
 At a storm's corner a stake missed exactly six, one short of a storm, and raised `lost`. A stake that misses more than three now also takes any

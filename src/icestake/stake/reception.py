@@ -13,6 +13,7 @@ from icestake.stake.radio import wire
 from icestake.stake.radio.neighbours import MODES, Neighbours, Peer
 from icestake.stake.radio.outbox import Outbox
 from icestake.stake.schedule.crowd import Crowd
+from icestake.stake.schedule.stride import Stride
 
 MARGIN_ROUNDS = 15  # a neighbour that is back may also have lost every copy of a record from just before it left
 REPEAT_ROUNDS = 4  # however many neighbours come back at once, records are said again at most this often
@@ -38,7 +39,7 @@ class Reception:
         self._anchors, self._belief, self._censor, self._round_s = anchors, belief, censor, model.round_s
         self._footing, self._hears_beliefs = footing, hears_beliefs
         self.missed: int | None = None  # the first round that some neighbour has not heard
-        self._repeated = -REPEAT_ROUNDS
+        self._repeated, self._stride = -REPEAT_ROUNDS, Stride(model.round_s)
         self._bodies: list[tuple[Peer, bytes, float]] = []
         self._readers: dict[int, Callable[[Peer, bytes], object]] = {
             wire.BEACONS: self._hear_beacons,
@@ -56,6 +57,7 @@ class Reception:
         """Tells the ledger of every message, and keeps those of peers."""
         neighbours, hear, bodies = self._neighbours, self._ledger.hear, self._bodies
         peers, absent_s = neighbours.peers, now_s - neighbours.absent_s
+        self._stride.note(neighbours.round, now_s)
         for message in messages:
             sender, boot, t_s, _, body, has_gps, _, _, spacing = message
             for_ledger = body[2 : 2 + body[1]] if len(body) > 1 and body[0] == wire.LEDGER else b""
@@ -81,7 +83,8 @@ class Reception:
                     sections = {kind: each for kind, each in sections.items() if kind not in wire.OF_A_MESH}
                 for kind, section in sections.items():
                     if kind == wire.BELIEF and self._hears_beliefs:
-                        self._neighbours.take_belief(peer, section, now_s - t_s)
+                        # It is carried on at a pace that is by the wake. Carried further, the mesh would ring.
+                        self._neighbours.take_belief(peer, section, (now_s - t_s) / self._stride.rounds)
                     elif kind in readers:
                         readers[kind](peer, section)
         self._bodies.clear()
