@@ -57,6 +57,22 @@ def test_a_run_goes_on_with_a_table_that_an_earlier_release_took_as_it_stood(tmp
         assert start_run(load_to_rejoin(str(path), None, out), out, HOST, rejoin=True).key == begun.key
 
 
+def test_an_outline_that_was_saved_again_makes_no_other_run(tmp_path, caplog):
+    def save(indent):
+        ring = [[-29.8, 79.4], [-29.7, 79.4], [-29.7, 79.6], [-29.8, 79.4]]
+        (tmp_path / "ice.geojson").write_text(json.dumps({"type": "Polygon", "coordinates": [ring]}, indent=indent))
+        return load_scenario(path)
+
+    load(tmp_path)
+    (path := tmp_path / "survey.toml").write_text(path.read_text() + '\n[ground]\noutline = "ice.geojson"')
+    begun = start_run(save(None), tmp_path / "run", HOST)
+    assert save(2).key == begun.key
+    assert (
+        start_run(load_to_rejoin(str(path), None, tmp_path / "run"), tmp_path / "run", HOST, True).files == begun.files
+    )
+    assert "outline.geojson has been saved again" in caplog.text
+
+
 def test_a_run_from_before_the_maps_scale_was_derived_goes_on_as_it_began(tmp_path, monkeypatch):
     with monkeypatch.context() as patch:
         patch.setattr(scenarios, "_with_map_scale", lambda settings, *_: settings)

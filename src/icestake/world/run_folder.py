@@ -2,6 +2,7 @@
 
 import filecmp
 import json
+import logging
 import os
 from collections.abc import Sequence
 from contextlib import suppress
@@ -13,6 +14,8 @@ from icestake.errors import UserError
 from icestake.files import write_whole
 from icestake.world.document import read_bytes
 from icestake.world.scenario import SCENARIO_FILE, Scenario, load_scenario
+
+log = logging.getLogger(__name__)
 
 VERSION = 1
 RUN_FILE = "run.json"
@@ -54,7 +57,10 @@ def load_to_rejoin(name: str, seed: int | None, out: Path) -> Scenario:
     """If `out` has a copy of this scenario, that: a run goes on with what an earlier release accepted."""
     with suppress(UserError):
         begun = load_scenario(out / SCENARIO_FOLDER / SCENARIO_FILE, as_run=True)
-        if load_scenario(name, seed, as_run=True).essence == begun.essence:
+        if (given := load_scenario(name, seed, as_run=True)).essence == begun.essence:
+            for file in (file for file in given.files if file.startswith(("outline.", "elevation."))):
+                if given.files[file] != begun.files.get(file):
+                    log.warning("%s has been saved again; maps use the copy in %s", file, out / SCENARIO_FOLDER)
             return replace(begun, name=name)
     return load_scenario(name, seed)
 

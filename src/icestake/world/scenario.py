@@ -94,14 +94,16 @@ class Scenario:
 
     @cached_property
     def essence(self) -> str:
-        """As `digest`, but however its tables were saved, and without the map's scale, which a release may derive."""
+        """As `digest`, but however its tables were saved, and without the map's scale, which a release may derive.
+
+        The ground's files are left out too. No stake is told of them, and viewers rewrite them.
+        """
         document = tomllib.loads(self.files[SCENARIO_FILE].decode())
         terrain = {key: value for key, value in document.pop("terrain", {}).items() if key != "map_scale"}
         parts = [json.dumps([document, terrain], sort_keys=True, default=str).encode(), stakes_csv(self.stakes)]
         parts += [
             np.asarray(column).tobytes() for column in (*(self.readings or ()), self.errors_m) if column is not None
         ]
-        parts += [self.files[name] for name in sorted(self.files) if name.startswith(("outline.", "elevation."))]
         return hashlib.blake2b(b"".join(hashlib.blake2b(part).digest() for part in parts), digest_size=16).hexdigest()
 
     @property
