@@ -7,5 +7,9 @@ Entry: T22
 **Fixed:** skipped rounds were hidden behind a small lag. `status` now says how many there were, and `check` [counts the rows that they cost](check-passed-records-with-gaps.md),
 as it does those of a life that was killed while it loaded. Test: the last of `tests/cli/test_status.py`.
 
-**Open:** `ask` and `submit` time out on a host that cannot keep its speed-up. That costs time and no right answer. A replaced machine can repeat rows in `acks/`, which every reader counts once: it cannot know
+**Timeouts.** A client's patience is in rounds, but a host gave the length that they should have, and a relaying host its own. It now gives what its last rounds really took, and tells a client that
+repeats itself before the stake has answered. A client that was itself without a core gave up with the answer in its queue, and one whose host's queue was full read no reply. Tests: the last of
+`test_pace.py`, `test_desk.py` and `test_client.py` in `tests/engines/host/`.
+
+**Open:** A replaced machine can repeat rows in `acks/`, which every reader counts once: it cannot know
 what the lost folder holds, and that folder may never turn up. The last test of `tests/engines/host/test_acks.py` shows it, and is expected to fail.

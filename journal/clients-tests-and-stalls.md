@@ -7,7 +7,7 @@ Entry: T20
 **Cause.** A host without a core for that long says nothing, and the client rightly says "the host does not answer". The tests took that for a wrong cause.
 Starvation alone did not show it: 45 tests of processes passed with six workers on one busy core. A `SIGSTOP` does.
 
-**Fix.** Those tests judge the first reply that is not that one, by the same words and exit code. Any other reply still fails them at once.
+**What lost.** Making each call up to three times was less strict than before. Each is made once again, with its old 2 s, and [the client](busy-hosts.md) no longer misses a reply that came in time.
 
 **Open.** The handheld's test on two hosts keeps to the wall clock, and fails if each gets only a tenth of a core.
 

@@ -128,6 +128,40 @@ def test_readings_outlive_each_machine_in_turn(three):
     assert {"on 0", "on 1"} <= {ack["reading"] for ack in acks(*three.runs)}
 
 
+def test_readings_return_from_the_run_after_every_data_folder_was_cleaned(three):
+    client.submit(three.runs[1], "s5", "s6", 40.0, "tape", 120)
+    three.stop()
+    acknowledged = acks(*three.runs)
+    for index, folder in enumerate(three.data):
+        shutil.rmtree(folder)
+        three.start(index)
+    for stake in IDS:
+        answer(three.runs[0], stake)
+    eventually(lambda: not any(map(client.collect(three.runs[0]).get, ("failed", "unreached", "absent"))))
+    assert {ack["reading"] for ack in acknowledged} <= set(read_collected(three.runs)["reading"].to_pylist())
+
+
+def test_a_replaced_host_collects_again_what_would_fill_its_stakes(three):
+    def submit(key):
+        client.submit(three.runs[1], "s5", "s6", 40.0, key, 300)
+
+    def collected():
+        return set(read_collected([three.runs[1]])["reading"].to_pylist())
+
+    names = [f"{number:036}" for number in range(90)]
+    with ThreadPoolExecutor(30) as pool:
+        for start in range(0, len(names), 30):
+            client.collect(three.runs[1])
+            list(pool.map(submit, names[start : start + 30]))
+    three.hosts[1].kill()
+    shutil.rmtree(three.runs[1])
+    shutil.rmtree(three.data[1])
+    three.start(1)
+    answer(three.runs[1], "s5")
+    eventually(lambda: collected() >= set(names))
+    submit("one more")
+
+
 def test_readings_whose_other_end_is_long_lost_outlive_the_machine_of_their_last_copies(tmp_path):
     """s3 is the only stake of host 0 that s4 hears, so the second copies of their link stay on host 1."""
     hour_s, stakes = 3600, line(12)

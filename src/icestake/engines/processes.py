@@ -25,7 +25,7 @@ from icestake.files import FINISHED_FILE, write_whole
 from icestake.record.journal import recover
 from icestake.record.parts import close_lists
 from icestake.storage.ack_log import copy_logs
-from icestake.storage.copies import DISKS, LOGS
+from icestake.storage.copies import DISKS, LOGS, find_copies
 from icestake.storage.holdings import disk_folder
 from icestake.world.run_folder import RUN_FILE, has_copy, start_run
 from icestake.world.run_lock import sole_use
@@ -97,6 +97,7 @@ def _run(share: Share) -> None:
             disks = disk_folder(out, f"host{share.index}", data)
             if disks.absolute().parent != (share.data or out).absolute():
                 log.warning("the stakes' disks are in %s, and stay there", disks)
+            _take_back_logs(out, disks)
             log.warning("starting %s stake processes; the first run also compiles their code", f"{len(share.rows):,}")
             try:
                 Supervisor(share, disks, check_signals).run(partial(_connect, share, _key(share, share.scenario.key)))
@@ -107,6 +108,15 @@ def _run(share: Share) -> None:
             with_room(partial(write_whole, out / FINISHED_FILE, b""))
     except OSError as error:
         raise UserError(f"the run cannot go on: {error}") from error
+
+
+def _take_back_logs(out: Path, disks: Path) -> None:
+    """Those in the run, or in folders that it used before, may be all that is left of what the stakes held."""
+    for folder in {path.parent for path in find_copies(out, []).logs} - {disks / LOGS}:
+        try:
+            copy_logs(folder, disks / LOGS)
+        except OSError as error:
+            log.warning("the readings in %s cannot be given back to the stakes: %s", folder, error)
 
 
 def _as_the_others_run(share: Share) -> Scenario:

@@ -83,18 +83,47 @@ class AckLog:
 
     def read(self, start: int, most_bytes: int) -> bytes:
         """The whole entries from `start` that fit."""
-        data = os.pread(self._fd, min(most_bytes, self.size - start), start)
+        data = self._bytes(min(most_bytes, self.size - start), start)
         return data[: max(entry_ends(data), default=0)]
 
     def pieces(self, start: int = 0, stop: int | None = None) -> Iterator[tuple[int, list[Ack]]]:
         """The entries between two offsets, a few thousand at a time, each lot with the offset at which it ends."""
         stop = self.size if stop is None else min(stop, self.size)
-        while start < stop and (lot := list(decode(os.pread(self._fd, min(_CHUNK_BYTES, stop - start), start)))):
+        while start < stop and (lot := list(decode(self._bytes(min(_CHUNK_BYTES, stop - start), start)))):
             start += lot[-1][0]
             yield start, [ack for _, ack in lot]
 
     def close(self) -> None:
         os.close(self._fd)
+
+    def _bytes(self, count: int, start: int) -> bytes:
+        return os.pread(self._fd, count, start)
+
+
+class OwnLog(AckLog):
+    """The log of this life. Entries stay in memory until they are synced, so they can be copied from a full disk."""
+
+    def __init__(self, folder: Path, host: int, life: int) -> None:
+        super().__init__(folder, host, life)
+        self._synced, self._tail = self.size, bytearray()
+
+    @property
+    def synced(self) -> int:
+        return self._synced
+
+    def append(self, entries: bytes) -> None:
+        self._tail += entries
+        self.size += len(entries)
+
+    def sync(self) -> None:
+        if self._tail:
+            write_at(self._fd, bytes(self._tail), self._synced)
+            super().sync()
+            self._tail.clear()
+
+    def _bytes(self, count: int, start: int) -> bytes:
+        data = super()._bytes(max(min(count, self._synced - start), 0), start)
+        return data + self._tail[max(start - self._synced, 0) : max(start + count - self._synced, 0)]
 
 
 def log_files(folder: Path) -> list[Path]:
@@ -129,6 +158,8 @@ def copy_logs(source: Path, target: Path) -> None:
     for path in log_files(source):
         copy = target / path.name
         held, data = copy.read_bytes() if copy.exists() else b"", path.read_bytes()
+        if held.startswith(data):
+            continue
         united = bytearray(held)
         for start, acks in stretches(data, len(held) if data.startswith(held) else 0):
             if acks:

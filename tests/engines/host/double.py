@@ -63,4 +63,4 @@ class Stake:
         estimate = Estimate(int(now_s), 0.0, os.getpid(), len(self._frames), oldest_s, self._boot_s, 1.0, (lobe,))
         alarms = [Alarm(self._address, "gps", True)] if self._wakes == 2 else []
         acks, notes = self._synced.acks + synced.acks, self._synced.notes + synced.notes
-        return Output(payloads, estimate, acks, notes, alarms, lone=ledger.take_lone())
+        return Output(payloads, estimate, acks, notes, alarms, fill=ledger.load.fill, lone=ledger.take_lone())

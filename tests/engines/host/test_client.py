@@ -1,8 +1,11 @@
 import json
+import select
 import socket
+import time
 import uuid
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import suppress
+from contextlib import contextmanager, suppress
+from types import SimpleNamespace
 
 import pytest
 from click.testing import CliRunner
@@ -12,11 +15,17 @@ from icestake.engines.host import client
 from icestake.errors import LaterError, UserError
 
 
-def test_a_run_may_be_named_by_text(tmp_path):
+@contextmanager
+def pretend_desk(run):
     name = f"icestake-test-{uuid.uuid4()}"
-    (tmp_path / client.CONTROL_FILE).write_text(json.dumps({"version": client.VERSION, "socket": name, "token": "t"}))
-    with socket.socket(socket.AF_UNIX, socket.SOCK_DGRAM) as desk, ThreadPoolExecutor(1) as pool:
+    (run / client.CONTROL_FILE).write_text(json.dumps({"version": client.VERSION, "socket": name, "token": "t"}))
+    with socket.socket(socket.AF_UNIX, socket.SOCK_DGRAM) as desk:
         desk.bind(f"\0{name}")
+        yield desk
+
+
+def test_a_run_may_be_named_by_text(tmp_path):
+    with pretend_desk(tmp_path) as desk, ThreadPoolExecutor(1) as pool:
         desk.settimeout(20)
         calls = pool.submit(client.ask, str(tmp_path), "a"), pool.submit(client.submit, str(tmp_path), "a", "b", 4, "k")
         verb = None
@@ -46,7 +55,7 @@ def test_an_empty_replacement_that_is_still_loading_refuses_no_reading(tmp_path,
             client.submit(tmp_path / "run", "a", "b", 4.0, "k")
         raise UserError("no such scenario")
 
-    monkeypatch.setattr("icestake.world.scenario.load_scenario", load)
+    monkeypatch.setattr("icestake.world.run_folder.load_to_rejoin", load)
     (tmp_path / "hosts.txt").write_text("localhost")
     options = [
         "--out",
@@ -70,3 +79,18 @@ def test_a_host_that_was_launched_a_moment_ago_is_waited_for(tmp_path, monkeypat
     monkeypatch.setattr(client.time, "sleep", lambda _: (tmp_path / client.STARTING_FILE).touch())
     with pytest.raises(LaterError):
         client.submit(tmp_path, "a", "b", 4.0, "k")
+
+
+def test_a_client_that_was_without_a_core_takes_the_answer_that_came_in_time(tmp_path, monkeypatch):
+    def clock():
+        if select.select([desk], [], [], 0)[0]:
+            sender = desk.recvfrom(client.DATAGRAM_BYTES)[1]
+            for reply in (b'{"waiting": "soon", "round_wall_s": 1}', b'{"done": {"x": 7}}'):
+                desk.sendto(reply, sender)
+            stalls.append(10.0)
+        return time.monotonic() + sum(stalls)
+
+    stalls = []
+    monkeypatch.setattr(client, "time", SimpleNamespace(monotonic=clock))
+    with pretend_desk(tmp_path) as desk:
+        assert client.ask(tmp_path, "a", 2)["x"] == 7

@@ -1,5 +1,7 @@
 """Mirrors on a pretend network that loses, repeats and reorders packets."""
 
+import errno
+import os
 import random
 import shutil
 from types import SimpleNamespace
@@ -175,3 +177,26 @@ def test_buddies_that_are_heard_and_store_nothing_are_passed_over(world, monkeyp
 
 def test_the_first_buddies_are_on_different_machines():
     assert mirror.candidates([Address(name, port) for name in "abc" for port in (1, 2)], 1, [0, 2])[:2] == [2, 4]
+
+
+def test_a_machine_whose_own_disk_is_full_is_secured_by_its_buddies_alone(world, monkeypatch):
+    def write_at(fd, data, at, real=ack_log.write_at):
+        if f"{world.folder}/2/" in os.readlink(f"/proc/self/fd/{fd}"):
+            raise OSError(errno.ENOSPC, "full")
+        real(fd, data, at)
+
+    full, acks = world.machines[2], some_acks(2, 0, 300)
+    full.mirror.add(acks[:100])
+    world.run(10)
+    with monkeypatch.context() as patch:
+        patch.setattr(ack_log, "write_at", write_at)
+        full.mirror.add(acks[100:])
+        needed = full.mirror.secure()
+        world.run(10)
+        assert full.released == acks and full.mirror.secured == needed
+        full.mirror.add(some_acks(2, 300, 1))
+        assert full.mirror.secure() > full.mirror.secured
+        world.machines.pop(2).mirror.close()
+    again = world.start(2)
+    world.run(10)
+    assert set(acks) <= set(again.restored)

@@ -111,3 +111,13 @@ def test_a_lasting_overload_ends_within_the_stale_limit(round_wall_s, load):
             lags.append((now_s - START_AT) / round_wall_s - due[0] / 8)
         now_s += load * round_wall_s / 8 if due else 0.001
     assert max(lags[len(lags) // 2 :]) < STALE_ROUNDS
+
+
+def test_clients_are_told_how_long_an_overloaded_hosts_rounds_really_take():
+    pace, _ = make()
+    now_s = START_AT
+    assert pace.round_wall_s == 8
+    for _ in range(60):
+        work_until(pace, now_s, now_s + 3 * bool(pace.take(now_s) or pace.take(now_s) or pace.take(now_s)))
+        now_s += 3
+    assert pace.round_wall_s == 24

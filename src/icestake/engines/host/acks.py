@@ -111,12 +111,16 @@ class Acknowledgements:
         """Whether a submitted reading that was added may be called acknowledged, once `work` has synced the record."""
         return self._submitted[reading]
 
-    def secure(self) -> None:
-        """Makes all that was added outlive this process."""
+    def secure(self) -> int:
+        """Makes all that was added outlive this process. On a full disk that takes until this much is `secured`."""
         if self._mirror:
-            self._mirror.secure()
-        else:
-            self._commit()
+            return self._mirror.secure()
+        self._commit()
+        return 0
+
+    @property
+    def secured(self) -> int:
+        return self._mirror.secured if self._mirror else 0
 
     def work(self) -> None:
         if self._mirror:

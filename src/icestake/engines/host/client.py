@@ -2,12 +2,13 @@
 
 A running host names its Unix datagram socket in RUN/control.json. The socket is abstract, so a run folder may have any
 path and holds nothing that cannot be copied; the token in that file, which only its owner can read, grants access.
-A request is one JSON datagram and is safe to repeat. The reply is `done`, `refused`, or `waiting` with the reason;
-after `waiting`, the host answers again as soon as it knows more.
+A request is one JSON datagram and is safe to repeat. The reply is `done`, `refused`, or `waiting` with the reason
+if it knows one, and how long its rounds really take. After `waiting`, the host answers again as soon as it knows more.
 """
 
 import json
 import os
+import select
 import socket
 import time
 from contextlib import suppress
@@ -83,23 +84,24 @@ def _call(run: Path, request: Message, timeout_s: float | None, patience: tuple[
         raise UserError("that stake id is too long to send")
     started_s = repeat_s = time.monotonic()
     pause_s, limit_s = _REPEAT_S[0], patience[0] if timeout_s is None else timeout_s
-    reason = "the host does not answer; it may be paused or overloaded"
+    cause = ""
     was_sent = False  # then a stake may hold the reading, even if the run has since ended
     with socket.socket(socket.AF_UNIX, socket.SOCK_DGRAM) as end:
         end.bind("")
-        while (now_s := time.monotonic()) < started_s + limit_s:
-            is_due = now_s >= repeat_s
-            if is_due:
-                repeat_s, pause_s = now_s + pause_s, min(2 * pause_s, _REPEAT_S[1])
-            end.settimeout(min(repeat_s, started_s + limit_s) - now_s)
+        while True:
+            now_s, until_s = time.monotonic(), started_s + limit_s
             try:
-                if is_due:
+                if repeat_s <= now_s < until_s:
+                    repeat_s, pause_s = now_s + pause_s, min(2 * pause_s, _REPEAT_S[1])
                     end.connect(f"\0{control['socket']}")
-                    end.send(datagram)
-                    was_sent = True
+                    with suppress(BlockingIOError):  # a busy host's queue is full, and its replies must still be read
+                        end.send(datagram, socket.MSG_DONTWAIT)
+                        was_sent = True
+                if not select.select([end], [], [], max(min(repeat_s, until_s) - now_s, 0.0))[0]:
+                    if now_s >= until_s:  # only now, since this process too may have been without a core
+                        break
+                    continue
                 reply = json.loads(end.recv(REPLY_BYTES))
-            except TimeoutError:
-                continue
             except ConnectionError:
                 raise (unsettled if was_sent or _may_return(run) else UserError)(
                     f"{miss}: {_not_running(run)}"
@@ -109,11 +111,12 @@ def _call(run: Path, request: Message, timeout_s: float | None, patience: tuple[
             if "refused" in reply:
                 is_full = reply.get("exit_code") == CollectFirstError.exit_code
                 raise (CollectFirstError if is_full else UserError)(reply["refused"])
-            reason = reply["waiting"]
+            cause = reply["waiting"] or cause or "the host is too busy to get an answer from the stake"
             if timeout_s is None:
                 limit_s = max(limit_s, patience[1] * reply["round_wall_s"])
     advice = ", so try again later" if unsettled is LaterError else ""
-    raise unsettled(f"{miss} after {limit_s:.3g} s{advice}: {reason}")
+    cause = cause or "the host does not answer; it may be paused or overloaded"
+    raise unsettled(f"{miss} after {limit_s:.3g} s{advice}: {cause}")
 
 
 def _read_control(run: Path) -> Message | None:

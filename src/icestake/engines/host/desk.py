@@ -180,7 +180,7 @@ class Desk:
                         elif message["verb"] == "handheld":
                             self.visitors.visit(self._number(caller), message, reply)
                         else:
-                            self._take(self._ticket(caller, self._parse(message), reply))
+                            self._admit(caller, self._parse(message), reply)
                     except UserError as error:
                         reply({"refused": str(error)})
 
@@ -201,6 +201,12 @@ class Desk:
                 f"above {_LEAST_RANGE_M:g} and at most {most_m:g}"
             )
         return request
+
+    def _admit(self, caller: object, request: Request, reply: Reply) -> None:
+        """A caller that has had to repeat itself is told the pace, however long the stake takes to answer."""
+        if self._share.host_of[request.stake] == self._share.index and self._number((caller, request)) in self._tickets:
+            reply({"waiting": ""})
+        self._take(self._ticket(caller, request, reply))
 
     def _take(self, ticket: int) -> None:
         if not (held := self._tickets.get(ticket)):
@@ -246,19 +252,23 @@ class Desk:
 
     def _reply_here(self, source: bytes, message: Message) -> None:
         with suppress(OSError):  # the client has gone, or will ask again
-            self._socket.sendto(json.dumps(message | {"round_wall_s": self.round_wall_s}).encode(), source)
+            self._socket.sendto(json.dumps(self._paced(message)).encode(), source)
+
+    def _paced(self, message: Message) -> Message:
+        """With the time that a round takes, on the slower of this host and the one that the message is from."""
+        return message | {"round_wall_s": max(self.round_wall_s, message.get("round_wall_s", 0.0))}
 
     def _relayed_here(self, host: int, body: bytes) -> None:
         ticket, stake, peer, range_m = _REQUEST.unpack_from(body)
         if max(stake, peer) >= len(self._ids) or self._share.host_of[stake] != self._share.index:
             raise ValueError("a request for another host")
         request = Request(stake, peer, range_m, body[_REQUEST.size :].decode())
-        self._take(self._ticket((host, ticket), request, partial(self._reply_there, host, ticket)))
+        self._admit((host, ticket), request, partial(self._reply_there, host, ticket))
 
     def _reply_there(self, host: int, ticket: int, message: Message) -> None:
         assert self._network
         message = {name: part[:_TEXT_LETTERS] if isinstance(part, str) else part for name, part in message.items()}
-        text = json.dumps(message, separators=(",", ":"), ensure_ascii=False)
+        text = json.dumps(self._paced(message), separators=(",", ":"), ensure_ascii=False)
         self._network.send(host, Kind.REPLY, _TICKET.pack(ticket) + zlib.compress(text.encode()))
 
     def _relayed_back(self, _: int, body: bytes) -> None:

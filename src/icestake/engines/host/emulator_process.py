@@ -198,6 +198,10 @@ class EmulatorProcess:
     def kept(self, member: Member, used: list[Row], fill: float | None) -> None:
         self._record.kept(member.wake_s, member.id, list(map(Reading._make, used)), fill, self._share.ids)
 
+    def collect_again(self, member: Member) -> None:
+        """What returns from the mirror counts as uncollected, since RUN/collected/ may have been lost with the disk."""
+        self.crew.visit(self._step_s, [member], partial(self._log_visit, self._step_s))
+
     def answered(self, member: Member, *answer: object) -> None:
         """An estimate that is not yet in the record is synced now, without waiting for the rest of its slot."""
         if any(row == member.row for row, _, _ in self._spoken):

@@ -21,6 +21,7 @@ if TYPE_CHECKING:
     from icestake.engines.host.emulator_process import EmulatorProcess
 
 Row = tuple[Any, ...]
+_HALF_FULL = 0.5  # with less, what came back and what comes before the next regular collection both fit
 HUNG_S, _HUNG_WAKES = 30.0, 3  # a stake that sleeps for so long in the middle of a wake is restarted
 
 
@@ -42,6 +43,7 @@ class Member:
         self._channel: Channel | None = None
         self._told_s = self._booted_s = 0.0
         self._is_restoring = False
+        self._has_regained, self._fill = False, 0.0
         self._is_stopping = False
         self._last_words = ""
         self._asleep: list[float] = []  # when it was found so, at each of the wakes that it has missed in a row
@@ -119,7 +121,10 @@ class Member:
         return not self.owed.is_due
 
     def wake(self, t_s: float, arrivals_s: list[float], payloads: list[bytes], fixes: list[Row]) -> None:
-        self.catch_up()
+        if self.catch_up() and self._has_regained and self.published_s is not None:
+            self._has_regained = False
+            if self._fill >= _HALF_FULL:
+                self._home.collect_again(self)
         self.is_awake, self.was_away, self.wake_s, self._asleep = True, False, t_s, []
         now_s = self._tell(t_s)
         self.send("wake", now_s, arrivals_s, payloads, fixes, self._clock.timer_s(self._booted_s, self._told_s))
@@ -175,12 +180,14 @@ class Member:
     def submitted(self, ticket: int, *outcome: object) -> None:
         self._home.answer("submitted", ticket, self._told_s, *outcome)
 
-    def restored(self, is_done: bool) -> None:
+    def restored(self, is_done: bool, has_gained: bool) -> None:
+        self._has_regained |= has_gained
         if is_done:
             self.owed.advance()
         self._is_restoring = False
 
     def kept(self, used: list[Row], fill: float | None) -> None:
+        self._fill = self._fill if fill is None else fill
         self._home.kept(self, used, fill)
 
     def alone_with(self, readings: list[Row]) -> None:

@@ -19,7 +19,7 @@ from pathlib import Path
 from icestake.engines.host.network import Network
 from icestake.engines.host.packets import BODY_BYTES, Kind
 from icestake.storage import ack_log
-from icestake.storage.ack_log import Ack, AckLog
+from icestake.storage.ack_log import Ack, AckLog, OwnLog
 
 log = logging.getLogger(__name__)
 
@@ -93,35 +93,38 @@ class Mirror:
                     self._fail(error)
             else:
                 network.watched.add(found.host)
-        self._own = self._log((network.index, network.life))
-        self._unwritten: list[Ack] = []
+        self._own = self._logs[network.index, network.life] = OwnLog(folder, network.index, network.life)
         network.watched.update(self._candidates[:COPIES])
         network.handlers |= {Kind.OFFER: self._offered, Kind.HAVE: self._has}
         network.on_new_life = self._forget
 
     @property
     def held_back(self) -> int:
-        return len(self._unwritten) + sum(
-            len(acks) for held, start in self._unreleased() for _, acks in held.pieces(start)
-        )
+        return sum(len(acks) for held, start in self._unreleased() for _, acks in held.pieces(start))
+
+    @property
+    def secured(self) -> int:
+        """How much of this life's log is synced, here or on another machine."""
+        return max(self._own.synced, self._safe.get((self._own.host, self._own.life), 0))
 
     def add(self, acks: Sequence[Ack]) -> None:
-        self._unwritten += acks
+        self._own.append(b"".join(map(ack_log.encode, acks)))
 
-    def secure(self) -> None:
-        """Sends what was added on its way to the buddies, and syncs it here. It waits for no other machine."""
+    def secure(self) -> int:
+        """Sends what was added on its way to the buddies, and syncs it here. It is safe once this much is `secured`."""
         try:
-            self._write()
             for buddy in self._buddies():
                 self._offer(buddy, (self._own.host, self._own.life))
             self._own.sync()
         except OSError as error:
             self._fail(error)
+        return self._own.size
 
     def work(self) -> None:
         """Writes, syncs, answers and offers whatever is due."""
+        if self._own.synced < self._own.size:
+            self.secure()
         try:
-            self._write()
             while self._owed_replies:
                 host, name = self._owed_replies.pop()
                 self._logs[name].sync()
@@ -161,13 +164,12 @@ class Mirror:
         return (ack for held in self._logs.values() for _, acks in held.pieces() for ack in acks)
 
     def close(self) -> None:
+        try:
+            self._own.sync()
+        except OSError as error:
+            self._fail(error)
         for held in self._logs.values():
             held.close()
-
-    def _write(self) -> None:
-        if self._unwritten:
-            self._own.append(b"".join(map(ack_log.encode, self._unwritten)))
-            self._unwritten = []
 
     def _unreleased(self) -> list[tuple[AckLog, int]]:
         """This host's logs that have entries yet to be released, and where those start."""
@@ -179,7 +181,7 @@ class Mirror:
     def _buddies(self) -> list[int]:
         """The best candidates that take copies. While too few do, one more is tried from time to time."""
         chosen = self._first_keepers(self._candidates[: self._tried], COPIES)
-        if sum(map(self._is_taking, chosen)) == COPIES or not (self._unwritten or self._own.size or self._unreleased()):
+        if sum(map(self._is_taking, chosen)) == COPIES or not (self._own.size or self._unreleased()):
             self._widened_s = time.monotonic()
         elif time.monotonic() - self._widened_s > self._silent_s:
             self._widened_s, self._tried = time.monotonic(), self._tried + 1
@@ -261,4 +263,6 @@ class Mirror:
     def _fail(self, error: OSError) -> None:
         if not self._is_failing:
             self._is_failing = True
-            log.warning("cannot write to %s (%s); acknowledgements that need it wait", self._folder, error)
+            log.warning(
+                "cannot write to %s (%s); acknowledgements wait for other machines to store them", self._folder, error
+            )

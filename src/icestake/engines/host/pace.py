@@ -1,7 +1,9 @@
 """When each step starts. Stakes are told, and the record shows, a step's scheduled times however late it runs."""
 
 import math
-from collections import Counter
+import statistics
+from collections import Counter, deque
+from itertools import pairwise
 
 from icestake.engines.host.share import Share
 from icestake.world.schedule import SLOTS
@@ -10,6 +12,7 @@ STALE_ROUNDS = 3  # a frame that has waited longer is dropped
 _MOST_LAG_S = 2.0  # a host further behind than this skips ahead ...
 _MOST_LAG_ROUNDS = (2, 10)  # ... but may always lag the first of these, and never the second
 _TRIAL_ROUNDS = 5  # one that lags more than the first, and gains nothing in this time, is held to that
+_TIMED_ROUNDS = 3
 _LEAST_FREEZE_S = 0.5
 _LEAST_GAIN = 0.25  # the time lost in loading must be made up at this many steps a step
 
@@ -32,6 +35,7 @@ class Pace:
         self._trial: tuple[int, float] | None = None  # since which step it has lagged that much, and by how many then
         self._is_overloaded = False
         self._steps_run = 0
+        self._begun_s: deque[float] = deque(maxlen=_TIMED_ROUNDS + 1)  # when each of the last rounds that it ran began
         self.next_step = 0
         self.worst_lag_s = 0.0
 
@@ -78,6 +82,8 @@ class Pace:
             self._trial, self._is_overloaded = None, False
         was_away, self._was_away = self._was_away, False
         self._was_frozen &= self.next_step < self._first_round_end  # the skip that this freeze calls for is still owed
+        if self._steps_run % SLOTS == 0:
+            self._begun_s.append(now_s)
         self.next_step += 1
         self._steps_run += 1
         return self.next_step - 1, was_away
@@ -85,6 +91,12 @@ class Pace:
     @property
     def is_over(self) -> bool:
         return self.next_step >= self._steps
+
+    @property
+    def round_wall_s(self) -> float:
+        """How long it now takes to wake every stake once. One freeze does not count."""
+        taken_s = [later - earlier for earlier, later in pairwise(self._begun_s)]
+        return max(statistics.median_low(taken_s or [0.0]), SLOTS * self._slot_s)
 
     def _skip(self, lag_steps: float) -> bool:
         least, most = (rounds * SLOTS for rounds in _MOST_LAG_ROUNDS)

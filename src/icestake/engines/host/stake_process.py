@@ -120,11 +120,17 @@ class StakeProcess:
         self._send("visited", visit, self._stake.collected(mark))
 
     def restore(self, readings: Sequence[Row]) -> None:
-        self._send("restored", self._stake.restore(list(map(Reading._make, readings))))
+        before, is_done = self._uncollected(), self._stake.restore(list(map(Reading._make, readings)))
+        self._send("restored", is_done, self._uncollected() > before)
 
     def stop(self) -> None:
         self._disk.close()
         os._exit(0)
+
+    def _uncollected(self) -> int:
+        with suppress(DiskError):
+            return len(self._stake.uncollected()[0])
+        return 0
 
     def _follow_up(self) -> None:
         for ticket, (until_s, _) in list(self._open.items()):

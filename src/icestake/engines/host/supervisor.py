@@ -9,6 +9,7 @@ import socket
 import subprocess
 import sys
 import time
+from collections import deque
 from collections.abc import Callable
 from contextlib import ExitStack, closing, suppress
 from functools import partial
@@ -39,6 +40,7 @@ log = logging.getLogger(__name__)
 
 _POLL_S = 0.05
 _CROWD = 200  # more stakes than this would keep the emulators, and so the clients, waiting for a core
+_MOST_HELD = 1000  # lots of frames; older ones would come too late anyway
 _REPORT_EVERY_S = 10.0
 _LINGER_S = (1.5, 10.0)  # after the last step: the least, for others' acknowledgements, and the most, for our own
 _EXIT_PATIENCE_S = 20.0
@@ -102,6 +104,7 @@ class Supervisor:
         self.health = Health(share)
         self.unsorted_acks: list[Row] = []
         self.unposted: list[tuple[int, bytes]] = []  # frames, by the emulator or host that they are for
+        self._held: deque[tuple[int, list[tuple[int, bytes]]]] = deque(maxlen=_MOST_HELD)  # until so much is secured
         self._pace = Pace(share, self.health.counts)
         self._emulators: list[_Emulator] = []
         self._addresses = share.scenario.addresses.tolist()
@@ -192,8 +195,7 @@ class Supervisor:
         self.desk.closed_because = ""
 
     def _run_steps(self) -> None:
-        pace, started_s = self._pace, time.monotonic()
-        report_s = started_s + 1.0
+        pace, report_s = self._pace, time.monotonic() + 1.0
         every_s = 0.2 if sys.stderr.isatty() else 10.0
         rounds, first_round = self._share.scenario.rounds, self._first_step // SLOTS
         with tqdm(
@@ -219,8 +221,7 @@ class Supervisor:
                         emulator.channel.send("report")
                 self._serve_until_idle()
                 progress.update(pace.next_step // SLOTS - progress.n)
-                measured_s = SLOTS * (now_s - started_s) / (pace.next_step - self._first_step)
-                self.desk.round_wall_s = self._share.round_wall_s or measured_s
+                self.desk.round_wall_s = pace.round_wall_s
 
     def _finish(self) -> None:
         self._write_health()
@@ -251,10 +252,11 @@ class Supervisor:
         self.loop.poll(min(timeout_s, _POLL_S))
         self.sort_acks()
         if self.unposted:
-            self.acks.secure()  # first: an asker that hears an answer will never offer that reading again
-            for owner, message in self.unposted:
+            self._held.append((self.acks.secure(), self.unposted))
+            self.unposted = []
+        while self._held and self._held[0][0] <= self.acks.secured:  # an asker that hears an answer never offers again
+            for owner, message in self._held.popleft()[1]:
                 self.exchange.post(owner, message)
-            self.unposted.clear()
         self._pace.observe(time.time())
 
     def _send(self, emulator: int, *message: object) -> None:
