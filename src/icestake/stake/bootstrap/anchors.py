@@ -10,6 +10,7 @@ from icestake.stake.bootstrap.local_frame import LocalFrame
 from icestake.stake.bootstrap.neck import Neck
 from icestake.stake.bootstrap.odds import hands_left, rival_share
 from icestake.stake.bootstrap.resection import contradicted, has_news, misled, resect, road_cost
+from icestake.stake.bootstrap.roads import over_weak_joints
 from icestake.stake.core import particles
 from icestake.stake.core.arrays import Floats
 from icestake.stake.core.gaussian import Gaussian
@@ -180,7 +181,7 @@ class Anchors:
     def _resect(self, baselines: Floats, point: complex, error: Cloud, now_s: float, out: Cloud) -> tuple[float, int]:
         """See `resection.resect`."""
         model, beacons = self._model, self.beacons
-        known = beacons.table, beacons.clouds, baselines, point, error
+        known = beacons.table, beacons.clouds, over_weak_joints(baselines, point, model.range_m), point, error
         ice = now_s, self.speed_m_per_s, model.bound_m_per_s
         return resect(*known, *ice, model.scale_sigma, model.range_m, self.frame.full, self.frame.narrow, out)
 

@@ -19,6 +19,7 @@ from icestake.stake.bootstrap.roads import (
     SURVEYED,
     V,
     derive,
+    over_weak_joints,
 )
 from icestake.stake.core.arrays import Floats, Ints
 from icestake.stake.core.bits import read_fields
@@ -136,7 +137,7 @@ class Baselines:
             x, y, v, bx, by = rows[own.slot, :ROAD].tolist()
             place, b = complex(x, y), complex(bx, by)
         slots = [each.slot for each in beacons.witnesses() if rows[each.slot, ROAD] < math.inf]
-        rows = rows[slots]
+        rows = over_weak_joints(rows[slots], place, self._model.range_m)
         places = rows[:, PX] + 1j * rows[:, PY] - place
         sheared_m = SHEAR * self._model.bound_m_per_s * (now_s - rows[:, SURVEYED]) * np.minimum(abs(places) / 500, 1)
         unsure_m2 = sheared_m**2 + (self._frame.stretch * abs(places)) ** 2

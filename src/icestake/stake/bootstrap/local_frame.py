@@ -25,7 +25,7 @@ from icestake.stake.bootstrap.roads import edgeness
 from icestake.stake.core.gaussian import Gaussian
 from icestake.stake.model import Model
 from icestake.stake.radio import wire
-from icestake.stake.radio.neighbours import MAX_PEERS, MODES, MUTUAL, NLOS, Neighbours, Peer, tag_of
+from icestake.stake.radio.neighbours import MARKS, MAX_PEERS, MODES, MUTUAL, NLOS, Neighbours, Peer, tag_of
 from icestake.stake.radio.outbox import Outbox
 
 FRAME_IDS = 64
@@ -42,6 +42,17 @@ STEEP = 0.4  # a patch knows no heights, and would blame only those links of suc
 LEFT_OUT = 0.15  # of the near pairs: outages and late readings leave out fewer
 EXPIRY_ROUNDS = 40  # how often a stake looks for links that have left its list by age alone
 _LIST_HEAD = struct.Struct("<HH")
+
+
+def _twins_marked(lists: list[bytes]) -> bytes:
+    """Joins range lists. Links to a tag that comes with two marks get the range 0, which leaves it out of the patch."""
+    pairs = np.frombuffer(bytearray().join(lists), np.uint16).reshape(-1, 2)
+    is_link = pairs[:, 1] > 0
+    is_link[np.cumsum([0, *map(len, lists[:-1])]) // 4] = False  # the heads
+    tags = np.unique(pairs[is_link, 0].astype(np.int64) * MARKS + pairs[is_link, 1] % MARKS) // MARKS
+    for twin in tags[1:][tags[1:] == tags[:-1]]:
+        pairs[is_link & (pairs[:, 0] == twin), 1] = 0
+    return pairs.tobytes()
 
 
 class LocalFrame:
@@ -215,7 +226,7 @@ class LocalFrame:
 
     def joined_lists(self) -> bytes:
         """The range lists that a patch would be built from now, this stake's first."""
-        return b"".join([self._own_list, *self._lists_in_use().values()])
+        return _twins_marked([self._own_list, *self._lists_in_use().values()])
 
     def _lists_in_use(self) -> dict[int, bytes]:
         return self._lists if self._neighbours.sparse else {t: self._lists[t] for t in self._listed if t in self._lists}

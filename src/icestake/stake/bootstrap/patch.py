@@ -6,6 +6,7 @@ from typing import NamedTuple
 
 import numpy as np
 
+from icestake.stake.bootstrap.patch_fit import procrustes
 from icestake.stake.bootstrap.patch_solve import solve_patch
 from icestake.stake.core.arrays import Floats, Ints, Points
 from icestake.stake.core.bits import read_fields
@@ -28,6 +29,7 @@ NARROW, ELONGATED = 0.38, 0.55  # a strip's standard deviation across, in radio 
 # much chi-square, and leaves this share.
 EXCESS_HINT, EXCESS_SIGMAS, EXCESS_GAIN, EXCESS_SHARE = 12.0, 4.0, 25.0, 0.8
 FLAT_SIGMAS = 4.0  # of a link
+FIRM_M2, TOGETHER = 1.0, 4.0  # a point's variance beyond the first is shared with about so many others
 MIRROR_GAP = 60.0  # by this much chi-square the other reflection must fit worse
 LINE_TURN, PAIR_TURN = 3.7, 5.5  # measured: a line's points err together, so it turns this much more than they suggest
 LINE_MISFIT = 6.0  # chi-square for each degree of freedom
@@ -111,31 +113,6 @@ def build_patch(lists: bytes, sparse: bool, complete: bool, model: Model, sigma_
 
 
 @inner
-def procrustes(
-    source: Points, target: Points, weights: Floats, flip: bool
-) -> tuple[complex, complex, complex, float, int, float]:
-    """The weighted rigid fit: rotation, shift, pivot, chi-square, and the worst point with its share of that."""
-    total, source_centre, pivot, turn = 1e-12, 0.0j, 0.0j, 0.0j
-    for i in range(len(weights)):
-        total += weights[i]
-        source_centre += weights[i] * source[i]
-        pivot += weights[i] * target[i]
-    source_centre, pivot = source_centre * (1.0 / total), pivot * (1.0 / total)
-    for i in range(len(weights)):
-        arm = source[i] - source_centre
-        turn += weights[i] * (target[i] - pivot) * (arm if flip else arm.conjugate())
-    rotation = unit(turn)
-    shift = pivot - rotation * (source_centre.conjugate() if flip else source_centre)
-    misfit, worst, worst_misfit = 0.0, 0, 0.0
-    for i in range(len(weights)):
-        miss = weights[i] * norm2(rotation * (source[i].conjugate() if flip else source[i]) + shift - target[i])
-        misfit += miss
-        if miss > worst_misfit:
-            worst, worst_misfit = i, miss
-    return rotation, shift, pivot, misfit, worst, worst_misfit
-
-
-@inner
 def _extent(points: Points, weights: Floats, centre: complex, thin_m: float, share: float) -> tuple[float, float, bool]:
     """The total weight, the inertia, and whether the spread across is under `thin_m` and that `share` of its length."""
     total, inertia, skew = 0.0, 1e-9, 0.0j
@@ -143,6 +120,15 @@ def _extent(points: Points, weights: Floats, centre: complex, thin_m: float, sha
         total, inertia = total + weights[i], inertia + weights[i] * norm2(points[i] - centre)
         skew += weights[i] * (points[i] - centre) * (points[i] - centre)
     return total, inertia, inertia - length(skew) < min(2.0 * total * thin_m**2, share**2 * (inertia + length(skew)))
+
+
+@inner
+def _shared(weights: Floats, total: float) -> float:
+    """How many points err as one. What is loose in a patch hangs on a weak joint, so its errors do not average out."""
+    loose = 0.0
+    for weight in weights:
+        loose += weight * max(1.0 - weight * FIRM_M2, 0.0) / total
+    return 1.0 + TOGETHER * loose
 
 
 @kernel
@@ -171,6 +157,7 @@ def align(
         if abs(straight[3] - mirrored[3]) < MIRROR_GAP * worse or length(pivot) > 1e7:
             return False
         link[ROTATION], link[SHIFT], link[PIVOT], link[FLIP] = rotation, shift, pivot, 1.0 if flip else 0.0
+        worse *= _shared(weights, total)
         link[NOISE] = complex(worse / total, worse / inertia)
         return True
     return False

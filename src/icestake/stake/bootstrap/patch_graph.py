@@ -168,7 +168,7 @@ def _classical_scaling(far: Floats) -> Points:
 
 
 @inner
-def _reachable(links: Ints, start: int, allowed: int, firm: int) -> int:
+def reachable(links: Ints, start: int, allowed: int, firm: int) -> int:
     """Only `firm` stakes lead on."""
     found, spent, leading = 1 << start, 0, firm | 1 << start
     while found & leading != spent:
@@ -200,7 +200,7 @@ def _flip_parts(
     for turn in range(-1, len(z)):
         start = first if turn < 0 else turn
         if left >> start & 1:
-            part = _reachable(links, start, left, -1)
+            part = reachable(links, start, left, -1)
             gain = _gain(z, strangers, part, ~part, at, mirror, near_m) if left != off_line else -SILENCES
             left &= ~part
             if abs(gain) < SILENCES:
@@ -220,12 +220,12 @@ def _untied(
 ) -> int:  # fmt: skip
     """The stakes that nothing ties to the first part. Two halves of a spur keep each other apart, and can still be
     mirrored together."""
-    tied, before = _reachable(links, first, off_line, firm), 0
+    tied, before = reachable(links, first, off_line, firm), 0
     while tied != before:
         left, before = off_line & ~tied, tied
         for start in range(len(z)):
             if left >> start & 1:
-                part = _reachable(links, start, left, firm)
+                part = reachable(links, start, left, firm)
                 left &= ~part
                 if _gain(z, strangers, part, tied, at, mirror, near_m) <= -SILENCES:
                     tied |= part
@@ -260,7 +260,7 @@ def settle_flips(z: Points, used: Floats, strangers: Ints, band_m: float, near_m
                     # Two links fit wherever their ends are, and an NLOS path can push a stake with few off the line.
                     firm |= int(held[i] > 2 and (held[i] > FEW * mean_held or off_m > PUSHED * band_m)) << i
             first = clear if on_line >= NECK and clear >= 0 else first
-            if off_line and _reachable(links, first, off_line, firm) != off_line:
+            if off_line and reachable(links, first, off_line, firm) != off_line:
                 alike, flipped = _flip_parts(z, links, strangers, off_line, first, z[a], along * along, near_m)
                 doubtful |= alike | _untied(z, links, firm, strangers, off_line, first, z[a], along * along, near_m)
                 moved |= flipped

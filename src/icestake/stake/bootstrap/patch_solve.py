@@ -5,11 +5,13 @@ import math
 import numpy as np
 from numpy.typing import NDArray
 
+from icestake.stake.bootstrap.patch_fit import converge, redundancy_of, take_step
 from icestake.stake.bootstrap.patch_graph import EARSHOT, first_layout, gather, settle_flips, strangers_of
+from icestake.stake.bootstrap.patch_rivals import search_layouts
 from icestake.stake.core.arrays import Floats, Ints, Points
 from icestake.stake.core.gaussian import dot, length, norm2, unit
 from icestake.stake.core.jit import inner, kernel
-from icestake.stake.core.linalg import factor, invert, substitute
+from icestake.stake.core.linalg import invert, substitute
 from icestake.stake.core.range_model import RADIO_LOG, RADIO_M, SUSPECT, hidden_variance
 
 IMPOSSIBLE = -5.0  # one below this marks a wild reading or a folded layout
@@ -20,54 +22,10 @@ NLOS_LOG = -4.0  # the prior term that the links' log-odds leave out, as they al
 MOST_DOUBT_M2 = 20.0  # a point that is given up on leaves its peers with what they last heard of it
 DROPPED_CHI2 = 10.0  # what it costs to blame a link, and twice that for a radio
 TEMPER = 0.7  # of the log-odds between suspects, which come from a linear picture
+UNCHECKED = 0.08  # a link with less redundancy can hide a path ...
+LONGEST_PATH, TAIL_DEVIATIONS = 4.0, 3.5  # ... of this many mean lengths, which the variances hold at these deviations
+MOST_TAIL_M2, UNHELD_M2 = 16.0, 40.0  # such a path gives a point the first at most, and beyond the second unseats it
 LAYOUT_SIGMA = 0.2  # of the radio's range: how far the first layout is trusted where the ranges leave play
-
-
-@inner
-def _normal_equations(z: Points, ranges: Floats, weights: Floats, soft_m: float, play: float) -> tuple[Floats, Floats]:
-    """The factored normal matrix and the gradient. Residuals beyond `soft_m` pull no harder (Huber)."""
-    n = len(z)
-    normal, pull = np.zeros((2 * n, 2 * n)), np.zeros(2 * n)
-    for i in range(n):
-        normal[2 * i, 2 * i] += play
-        normal[2 * i + 1, 2 * i + 1] += play
-        for j in range(i):
-            if weights[i, j] > 0:
-                u = unit(z[i] - z[j])
-                residual = ranges[i, j] - length(z[i] - z[j])
-                weight = weights[i, j] * min(1.0, soft_m / (abs(residual) + 1e-9))
-                axes = (u.real, u.imag)
-                for p in range(2):
-                    pull[2 * i + p] += weight * residual * axes[p]
-                    pull[2 * j + p] -= weight * residual * axes[p]
-                    for q in range(2):
-                        stiffness = weight * axes[p] * axes[q]
-                        normal[2 * i + p, 2 * i + q] += stiffness
-                        normal[2 * j + p, 2 * j + q] += stiffness
-                        normal[2 * i + p, 2 * j + q] -= stiffness
-    factor(normal)
-    return normal, pull
-
-
-@inner
-def _converge(z: Points, ranges: Floats, weights: Floats, soft_m: float, play: float) -> tuple[Floats, Floats]:
-    """Gauss-Newton in place. Returns the factored normal matrix at `z`, and the last step, which is not yet taken."""
-    for left in range(9, -1, -1):
-        normal, step = _normal_equations(z, ranges, weights, soft_m, play)
-        substitute(normal, step)
-        longest = 0.0
-        for value in step:
-            longest = max(longest, abs(value))
-        if longest < 0.8 or not left:
-            break
-        _take(z, step)
-    return normal, step
-
-
-@inner
-def _take(z: Points, step: Floats) -> None:
-    for i in range(len(z)):
-        z[i] += complex(step[2 * i], step[2 * i + 1])
 
 
 @inner
@@ -78,21 +36,9 @@ def _residual(z: Points, step: Floats, ranges: Floats, i: int, j: int) -> float:
 
 
 @inner
-def _redundancy(z: Points, cov: Floats, i: int, j: int, weight: float) -> float:
-    """The share of a link's error that shows in its residual."""
-    u = unit(z[i] - z[j])
-    axes, leverage = (u.real, u.imag), 0.0
-    for p in range(2):
-        for q in range(2):
-            apart = cov[2 * i + p, 2 * i + q] + cov[2 * j + p, 2 * j + q] - 2 * cov[2 * i + p, 2 * j + q]
-            leverage += axes[p] * axes[q] * apart
-    return max(1.0 - weight * leverage, 0.01)
-
-
-@inner
 def _score(z: Points, step: Floats, cov: Floats, ranges: Floats, weight: float, i: int, j: int) -> tuple[float, float]:
     """A link's studentised residual, and its redundancy."""
-    redundancy = _redundancy(z, cov, i, j, weight)
+    redundancy = redundancy_of(z, cov, i, j, weight)
     return _residual(z, step, ranges, i, j) * math.sqrt(weight / max(redundancy, 0.04)), redundancy
 
 
@@ -209,7 +155,7 @@ def _snoop(
         columns = [_leverage(z, cov, int(row[1]), int(row[2])) for row in rows]
         i, j, pull = int(rows[0, 1]), int(rows[0, 2]), rows[0, 3]
         too_long, too_short = too_long + (pull > 0), too_short + (pull < 0)
-        _add_outer(cov, weights[i, j] / _redundancy(z, cov, i, j, weights[i, j]), columns[0])
+        _add_outer(cov, weights[i, j] / redundancy_of(z, cov, i, j, weights[i, j]), columns[0])
         weights[i, j] = weights[j, i] = 0.0
         for p in range(len(step)):
             step[p] -= pull * columns[0][p]
@@ -233,7 +179,7 @@ def _screen(
     each such radio, or for every stake if they are too many."""
     radios = 0
     for _ in range(MOST_RADIOS + 1):
-        normal, step = _converge(z, ranges, weights, math.inf, play)
+        normal, step = converge(z, ranges, weights, math.inf, play)
         kept, cov, doubt = weights.copy(), invert(normal), np.zeros(normal.shape)
         too_long, too_short, radio = _snoop(z, step, cov, ranges, kept, mean_m, doubt)
         radios |= radio
@@ -243,15 +189,36 @@ def _screen(
 
 
 @inner
+def _clear_links(z: Points, ranges: Floats, sigma_m: float, weights: Floats) -> int:
+    """Gives a weight to each link that is not plainly too long for a layout. Returns how many others there are."""
+    outliers = 0
+    for i in range(len(z)):
+        for j in range(i):
+            is_long = ranges[i, j] - length(z[i] - z[j]) > 2.0 * SUSPECT * sigma_m
+            weights[i, j] = weights[j, i] = sigma_m**-2 if ranges[i, j] > 0 and not is_long else 0.0
+            outliers += is_long
+    return outliers
+
+
+@inner
 def _allow_for_hidden_paths(
     z: Points, cov: Floats, weights: Floats, sigma_m: float, share: float, mean_m: float
-) -> None:
-    """A link that few others check can hide an NLOS path. Adds what could hide there to its variance."""
+) -> Floats:
+    """A link that few others check can hide an NLOS path. Adds what could hide there to its variance.
+
+    Where hardly any do, no average tames that path's tail. Returns the covariance that holds a long one there.
+    """
+    tails = np.zeros(cov.shape)
     for i in range(len(z)):
         for j in range(i):
             if weights[i, j] > 0:
-                hidden = hidden_variance(_redundancy(z, cov, i, j, weights[i, j]), sigma_m, share, mean_m)
+                redundancy = redundancy_of(z, cov, i, j, weights[i, j])
+                hidden = hidden_variance(redundancy, sigma_m, share, mean_m)
+                if redundancy < UNCHECKED:
+                    unseen_m = min(SUSPECT * sigma_m / math.sqrt(redundancy), LONGEST_PATH * mean_m)
+                    _add_outer(tails, (unseen_m * weights[i, j] / TAIL_DEVIATIONS) ** 2, _leverage(z, cov, i, j))
                 weights[i, j] = weights[j, i] = 1.0 / (sigma_m**2 + hidden)
+    return tails
 
 
 @inner
@@ -319,18 +286,28 @@ def solve_patch(
             weights[i, j] = sigma_m**-2 if ranges[i, j] > 0 else 0.0
             links += ranges[i, j] > 0 and j < i
     band_m, near_m = 2.0 * sigma_m + 0.03 * radio_m, EARSHOT * radio_m
-    normal, step = _converge(z, ranges, weights, 3.0 * sigma_m, play)
+    normal, step = converge(z, ranges, weights, 3.0 * sigma_m, play)
     if settle_flips(z, weights, strangers, band_m, near_m)[1]:
-        normal, step = _converge(z, ranges, weights, 3.0 * sigma_m, play)
+        normal, step = converge(z, ranges, weights, 3.0 * sigma_m, play)
     settled = z.copy()
-    _take(settled, step)
+    take_step(settled, step)
     left_m, precision = _common_excess(settled, ranges, weights, normal, 3.0 * sigma_m)
+    read = ranges.copy()
     weights, step, cov, doubt, too_long, too_short, radios = _screen(z, ranges, weights, play, nlos_mean_m)
-    _allow_for_hidden_paths(z, cov, weights, sigma_m, nlos_share, nlos_mean_m)
-    _take(z, step)
-    normal, step = _converge(z, ranges, weights, math.inf, play)
-    variance = _point_variances(z, invert(normal) + doubt, ring)
-    _take(z, step)
+    tails = _allow_for_hidden_paths(z, cov, weights, sigma_m, nlos_share, nlos_mean_m)
+    take_step(z, step)
+    noise = sigma_m, nlos_share, nlos_mean_m, near_m, play
+    rivals_m2, is_better = search_layouts(z, ranges, radios, read, weights, cov, strangers, ring, noise)
+    if is_better:
+        ranges, outliers = read, _clear_links(z, read, sigma_m, weights)
+        weights, step, cov, doubt, too_long, too_short, radios = _screen(z, ranges, weights, play, nlos_mean_m)
+        tails = _allow_for_hidden_paths(z, cov, weights, sigma_m, nlos_share, nlos_mean_m)
+        take_step(z, step)
+        too_long += outliers
+    normal, step = converge(z, ranges, weights, math.inf, play)
+    doubt += invert(normal)
+    variance, tailed = _point_variances(z, doubt, ring), _point_variances(z, doubt + tails, ring)
+    take_step(z, step)
     doubtful, moved = settle_flips(z, weights, strangers, band_m, near_m)
     misfit = 0.0
     for i in range(n):
@@ -347,4 +324,6 @@ def solve_patch(
         for j in range(n):
             held += weights[i, j] > 0
         variance[i] = math.inf if folded or (doubtful | radios) >> i & 1 or held < 2 else variance[i] * worse
+        tail_m2 = tailed[i] if tailed[i] > UNHELD_M2 else min(tailed[i], MOST_TAIL_M2)
+        variance[i] = max(variance[i], tail_m2) + rivals_m2[i]
     return tags, z, variance, ring, dropped, cost, left_m, precision

@@ -10,7 +10,7 @@ import math
 import numpy as np
 
 from icestake.stake.bootstrap.odds import FAULT, blame, rival_share
-from icestake.stake.bootstrap.patch import procrustes
+from icestake.stake.bootstrap.patch_fit import procrustes
 from icestake.stake.bootstrap.roads import BX, BY, PX, PY, ROAD, SURVEYED, V
 from icestake.stake.core import particles
 from icestake.stake.core.arrays import Floats, Ints, Points

@@ -25,6 +25,7 @@ NEARER = 0.1  # of the radio's range: how much shorter a parent's road is
 DETOUR = 1.7  # a point whose road is this much longer than the straight line only shares the GPS stake's tag
 PATCH_RANGES = 2.5  # a GPS stake with a longer road than this many radio ranges is never taken from the stake's patch
 PARENT_GATE = 16.0
+WEAK_JOINT = 6e-5  # see `_looseness`: no road through a full sheet is this loose
 BASELINE = 0.6  # of the radio's range: one parent this far to the side says as much of a heading as all their frames
 
 
@@ -182,3 +183,31 @@ def derive(
             usable[slot] = 0.0
     _fuse(offers, usable, links, points[0], thinness(peers), edge, radio_m, out)
     out[ROAD], out[SURVEYED] = road, min(out[SURVEYED], 0.5 * (out[SURVEYED] + built_s))
+
+
+@inner
+def _looseness(baseline: Floats, arm: complex, radio_m: float) -> float:
+    """The variance of a baseline's bearing, for each radio range of its length."""
+    return 2.0 * math.hypot(baseline[BX], baseline[BY]) * radio_m / (length(arm) + radio_m / 4) ** 3
+
+
+@kernel
+def over_weak_joints(baselines: Floats, me: complex, radio_m: float) -> Floats:
+    """The baselines, as if each were a witness of its own.
+
+    Those that lie the same way and are unusually loose have come over one weak joint, and share its turn. Taken one by
+    one they would outvote a sound receiver, so each gets the sideways variance of them all.
+    """
+    out = baselines.copy()
+    for i in range(len(baselines)):
+        arm, sharing = complex(baselines[i, PX], baselines[i, PY]) - me, 0.0
+        for j in range(len(baselines)):
+            if i != j and baselines[i, ROAD] < math.inf and baselines[j, ROAD] < math.inf:
+                other = complex(baselines[j, PX], baselines[j, PY]) - me
+                weak = min(_looseness(baselines[i], arm, radio_m), _looseness(baselines[j], other, radio_m))
+                sharing += min(max(weak / WEAK_JOINT - 1.0, 0.0), 1.0) * math.exp(-norm2(unit(arm) - unit(other)))
+        b = complex(baselines[i, BX], baselines[i, BY])
+        if sharing:
+            out[i, V] += sharing * length(b)
+            out[i, BX], out[i, BY] = (1.0 + sharing) * b.real, (1.0 + sharing) * b.imag
+    return out

@@ -17,10 +17,12 @@ from icestake.stake.radio.spacing import CLEAR, PACKED, UNTOLD, spacing_of
 
 MAX_PEERS = 16
 MAX_STRAYS = 32
+MARKS = 8  # the lowest bits of a listed range are more of the address, and tell most stakes with one tag apart
 GPS_PEERS = 4  # places that GPS stakes get whatever their address, or in a crowd nobody would hear them
 CROWD_PEERS = 5  # places that a tight crowd keeps, however many stakes stand clear of it
 MAX_MODES = 2
 SPARSE_PEERS = 8
+UNLUCKY_TRIES = 3  # a peer that is heard, but not ranged in so many, shows that links are being lost
 ABSENT_ROUNDS = 40  # several heartbeats
 VACANCY_ROUNDS = 8  # how often a crowded stake looks for absent peers to replace
 REJOIN_ROUNDS = 8  # a stake that heard nobody keeps their beliefs this long after it hears again
@@ -184,8 +186,9 @@ class Neighbours:
         return now_s - peer.heard_s > self.absent_s
 
     def misses_some(self, now_s: float) -> bool:
-        """Whether stakes that are known to be in range are unheard and unlisted. Then a missing link says nothing."""
-        unmet = 0 if self.crowded else len(self._strays)
+        """Whether stakes that are known to be in range are unheard or unranged. Then a missing link says nothing."""
+        unranged = sum(peer.link is None and peer.tries >= UNLUCKY_TRIES for peer in self.peers.values())
+        unmet = 0 if self.crowded else len(self._strays) + unranged
         absent = [tag_of(peer.address) for peer in self.peers.values() if self.absent(peer, now_s)]
         return unmet + (len(absent - self.range_list(now_s).keys()) if absent else 0) >= 2
 
@@ -307,7 +310,12 @@ class Neighbours:
         """A short list says that nobody else is in range. So one from a crowd is filled up with links to its owner."""
         own, is_partial = tag_of(self.address), self.listens or (self.crowded and self._beside_crowd)
         filling = [(own, self._model.range_m)] * (MAX_PEERS - len(ranges)) * is_partial
-        words = [own, len(ranges) + len(filling)]
+        words, marks = (
+            [own, len(ranges) + len(filling)],
+            {tag_of(each): each >> 16 for each in (*self.peers, self.address)},
+        )
         for tag, range_m in sorted(ranges.items()) + filling:
-            words += (tag, min(round(range_m / self._model.range_unit_m), 0xFFFF))
+            mark = marks.get(tag, 0) % MARKS
+            steps = min(max(round((range_m / self._model.range_unit_m - mark) / MARKS), 1), 0xFFFF // MARKS)
+            words += (tag, MARKS * steps + mark if range_m else 0)
         return struct.pack(f"<{len(words)}H", *words)
