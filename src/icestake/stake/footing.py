@@ -14,14 +14,13 @@ from icestake.stake.bp.choice import Choice
 from icestake.stake.bp.mode import NOW
 from icestake.stake.core.gaussian import Gaussian
 from icestake.stake.model import Model
+from icestake.stake.move_news import MoveNews
 from icestake.stake.ports import DAY_S, Reading
-from icestake.stake.radio import wire
 from icestake.stake.radio.link import WILD_SIGMAS, LinkRange, noise_m
 from icestake.stake.radio.neighbours import CHECKED, MODES, RANGE, WIDTH, Neighbours, Peer
 from icestake.stake.radio.outbox import Outbox
 
 FOOTHOLDS = 3  # checked links that it takes to fix a place, and broken ones to show a move
-WARNING_ROUNDS = 6  # for which a stake warns its peers
 COMPANIONS = 2  # sound links that show a moved stake to be one of a group
 RIM_SIGNS, RIM_ROUNDS = 2, 6  # lost links beside a broken one mark a rim, if its peer owns to nothing in this time
 WARNING_HOPS = 2  # each reaches deeper into a group, and restarts another ring of stakes outside it
@@ -60,9 +59,8 @@ class Footing:
         self._neighbours, self._frame, self._choice, self._model = neighbours, frame, choice, model
         self._restarted_s = restarted_s  # None while all stored links are trusted
         self._last, self._home = last, last.left if last else None
-        self._outbox, self._warns = outbox, last is not None
-        if last:
-            outbox.post(wire.MOVED, None, bytes((last.hops,)), eager=3)
+        self._news = MoveNews(outbox, last.hops if last else None)
+        frame.doubt_silence(bool(last and last.hops))
         self._warned: dict[Peer, int] = {}  # by these peers in the open vote, with the hops that each asks for
         self._sound: set[Peer] = set()  # links that results have shown to hold, in the open vote
         self._excused: set[Peer] = set()  # broken links that fit the peer's new place
@@ -86,7 +84,7 @@ class Footing:
 
     @property
     def is_in_doubt(self) -> bool:
-        return self._is_open or bool(self._withheld)
+        return self._is_open or bool(self._withheld) or self._frame.is_wary
 
     def take(self, now_s: float, results: list[tuple[Peer, float]]) -> None:
         """Call it before the results have changed the links."""
@@ -113,7 +111,8 @@ class Footing:
 
     def hear_warning(self, peer: Peer, body: bytes) -> None:
         """Inside a group that was moved whole, no link breaks. Only its rim can tell the stakes there."""
-        self._frame.doubt_silence()
+        self._frame.doubt_silence(any(body[1:2]))
+        self._news.hear(body)
         known_s = self._neighbours.heard_s - OPEN_ROUNDS * self._model.round_s  # a newcomer speaks of another place
         if any(body[:1]) and peer.link and peer.link.since_s < known_s and self._neighbours.round > OPEN_ROUNDS:
             self._open_vote(self._neighbours.heard_s)
@@ -126,9 +125,7 @@ class Footing:
         """
         if self._restarted_s is not None:
             self._withhold_links(self._restarted_s)
-        if self._warns and self._neighbours.round > WARNING_ROUNDS:
-            self._warns = False
-            self._outbox.withdraw(wire.MOVED, None)
+        self._news.review()
         table = self._neighbours.table
         outvoted = len(self._broken_m) < FOOTHOLDS <= len(self._acquaintances) - len(self._broken_m)
         blamed = self._broken_m.keys() - self._strangers.keys() if outvoted else ()  # a new life is heard once

@@ -40,6 +40,7 @@ RECEDING = 4.0  # of rank: a long road that grows may have lost its source, and 
 YOUNG_ROUNDS = 13  # a first baseline rests on the first parent to be heard, so this long its repeats carry the newest
 RESEND = 0.25  # chi-square of a change that is worth sending
 HOST_ROUNDS, HOST_RANGES = 10, 2.0  # a GPS stake that has been known this long, and is this near, may be an outpost
+LENGTHENED, HELD_ROUNDS = 0.5, 14  # of the radio's range, and how long such a road is refused after a move
 LOOSE_ROAD, EXTRA_ROADS = 6.0, (1.0, 3.5)  # its road is longer by this many deviations, within these radio ranges
 
 _BITS = np.array([24, 6, 22, 22, 10, 10, 10, 14, 10])  # tag, frame, x, y, major, minor, angle, road, round
@@ -112,6 +113,8 @@ class Baselines:
         self._sent = np.full((MAX_BEACONS, 8), math.inf)
         self._young_until = [0] * MAX_BEACONS
         self._new_until: dict[int, int] = {}  # by slot, while the patches may still take its GPS stake in
+        self._least_m = [math.inf] * MAX_BEACONS  # the shortest road since the stake became wary
+        self._held_until: dict[int, int] = {}
         self._frame_id = -1
         self._dirty = 0  # a bit for each slot
 
@@ -163,7 +166,8 @@ class Baselines:
         while self._beacons.replaced:
             slot = self._beacons.replaced.pop()
             self._offers[slot] = self.own[slot] = self._sent[slot] = math.inf
-            self._heard[slot] = -1
+            self._heard[slot], self._least_m[slot] = -1, math.inf
+            self._held_until.pop(slot, None)
             self._new_until[slot] = self._neighbours.round + HOST_ROUNDS
             self._dirty |= 1 << slot
 
@@ -177,6 +181,8 @@ class Baselines:
         """Returns whether any baseline may have changed. `third` says that a new one would be the stake's third."""
         if self._beacons.replaced or self._new_until:
             self._review_new()
+        for slot, until in self._held_until.items():
+            self._dirty |= (until <= self._neighbours.round) << slot
         if not (self._dirty or frame_changed):
             return False
         frame, neighbours = self._frame, self._neighbours
@@ -199,6 +205,8 @@ class Baselines:
                 own[V] += frame.excess_m**2 * (0 < own[ROAD] < math.inf)  # for the stakes beyond such radios
                 if self._may_host(slot):
                     self._host(beacon, complex(frame.patch.points[0]))
+            if self._is_held_down(slot):
+                own[ROAD] = math.inf
             if own[ROAD] == math.inf:
                 self._withdraw(beacon)
             elif _worth_sending(own, self._sent[slot], neighbours.table, refresh_s):
@@ -215,6 +223,22 @@ class Baselines:
                 self._outbox.reword(wire.BASELINES, beacon.tag, self._pack(beacon.tag, own))
         self._dirty = 0
         return True
+
+    def _is_held_down(self, slot: int) -> bool:
+        """Near a moved group, a road that lengthens may have lost its source and be circling among the group's stakes.
+
+        It is then taken back, until the others have had time to do the same. This is a routing protocol's hold-down.
+        """
+        road_m, now = self.own[slot, ROAD], self._neighbours.round
+        if not self._frame.is_wary or now >= self._held_until.get(slot, math.inf):
+            self._least_m[slot] = self._sent[slot, ROAD]
+            self._held_until.pop(slot, None)
+        self._least_m[slot] = min(self._least_m[slot], road_m)
+        if is_longer := self._frame.is_wary and road_m > self._least_m[slot] + LENGTHENED * self._model.range_m:
+            self._held_until.setdefault(slot, now + HELD_ROUNDS)
+        else:
+            self._held_until.pop(slot, None)
+        return bool(is_longer)
 
     def _just_planted(self, slot: int) -> bool:
         """The first patches to hold a new stake have only some of its links, and can fold it to the wrong place.
@@ -249,7 +273,8 @@ class Baselines:
         sent = self._sent[beacon.slot]
         if sent[ROAD] < math.inf:
             sent[ROAD] = math.inf
-            self._outbox.post(wire.BASELINES, beacon.tag, self._pack(beacon.tag, sent), 2, self._beacons.rank(beacon))
+            eager, rank = (3, -2.0 * RECEDING) if self._frame.is_wary else (2, self._beacons.rank(beacon))
+            self._outbox.post(wire.BASELINES, beacon.tag, self._pack(beacon.tag, sent), eager, rank)
 
     def _pack(self, tag: bytes, baseline: Floats) -> bytes:
         model = self._model

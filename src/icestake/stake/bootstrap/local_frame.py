@@ -34,6 +34,7 @@ THIN_LINKS, FULL_LINKS = 7.5, 9.0  # a stake, on average. A sheet between them g
 RELIST_M = 0.7  # a range that has moved this much is listed again at once
 DOUBTED_M2, FINE_M = 1.0, 0.1  # or this much, beside a GPS stake that the patch places this loosely
 SHIFTED_M, GONE_ROUNDS = 4.0, 12  # a peer whose other links jump this far, and that stays silent, was carried away
+WARY_ROUNDS = 30
 CROWD_SWAPS = 4  # links that a list may gain or lose in a crowd without a new patch
 SMALL_SWAPS, SMALL_M = 2, 2.0  # such changes in a peer's list mean little to a stake whose anchors are firm ...
 PATIENT_ROUNDS = 120  # ... so they wait until its patch is this old, or up to thrice: a storm puts all patches in step
@@ -86,7 +87,7 @@ class LocalFrame:
         self._stale = self._worn = self._patient = False  # a worn patch is stale, but can wait if the stake is patient
         self._shifted: dict[Peer, float] = {}  # such peers, and when they had last been heard
         self._gone: set[int] = set()
-        self._builds = self._next_build = self._next_relist = 0
+        self._builds = self._next_build = self._next_relist = self._wary_until = 0
         self._unaligned: set[Peer] = set()
 
     @property
@@ -144,8 +145,15 @@ class LocalFrame:
             peers = self._neighbours.peers.values()
             self._shifted |= {peer: peer.heard_s for peer in peers if tag_of(peer.address) in tags}
 
-    def doubt_silence(self) -> None:
-        """A peer has been moved, so any that stays silent may be out of earshot for the same reason."""
+    @property
+    def is_wary(self) -> bool:
+        """Whether a group of stakes near here has lately been moved."""
+        return self._neighbours.round < self._wary_until
+
+    def doubt_silence(self, of_a_group: bool) -> None:
+        """A stake has been moved, so any peer that stays silent may be out of earshot for the same reason."""
+        if of_a_group:
+            self._wary_until = self._neighbours.round + WARY_ROUNDS
         self._shifted |= {peer: peer.heard_s for peer in self._neighbours.peers.values()}
 
     def _review_shifts(self, now_s: float) -> None:
@@ -229,7 +237,13 @@ class LocalFrame:
         return _twins_marked([self._own_list, *self._lists_in_use().values()])
 
     def _lists_in_use(self) -> dict[int, bytes]:
-        return self._lists if self._neighbours.sparse else {t: self._lists[t] for t in self._listed if t in self._lists}
+        """One at second hand is never refreshed once no peer has a link to its owner."""
+        direct = {tag: self._lists[tag] for tag in self._listed if tag in self._lists}
+        if not self._neighbours.sparse:
+            return direct
+        near = {tag_of(address) for address in self._neighbours.peers} - self._gone
+        near.update(*(memoryview(self._lists.get(tag, b"")).cast("H")[2::2] for tag in list(near)))
+        return {tag: body for tag, body in self._lists.items() if tag in near}
 
     def outpost(self, tag: int) -> Gaussian | None:
         """Where the range lists put a stake that the patch lacks."""

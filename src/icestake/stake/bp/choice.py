@@ -141,6 +141,10 @@ class Choice:
         compact = any(image.major_m < COMPACT * self._model.range_m for image in images)
         if self._saved and self._resume(self._saved, placed=compact and len(images) == 1):
             return
+        if self._anchors.frame.is_wary and not images:  # the peers may all have been moved with it
+            self._set([])
+            self.lobes = []
+            return
         self._doubled = min(self._doubled, self._neighbours.round) if len(images) == 2 else math.inf
         if len(images) == 2 and not was_mirrored and self._awaits_baselines():
             self._multiply(images)

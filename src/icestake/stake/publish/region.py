@@ -81,6 +81,8 @@ class Publisher:
         live = heard and beacons.news_s >= lately_s
         fresh = self._fresh(now_s, epoch) if live else None
         ranged_s = self._slip.ranged_s if self._widen and self._anchors.receiver is None else None
+        if heard and not modes and self._anchors.frame.is_wary:  # it may be in a group that was moved
+            self._last = None
         if live and ranged_s is not None and not self._better(fresh):
             live = False
             if self._last is not None:
