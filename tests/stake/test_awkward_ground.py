@@ -9,6 +9,8 @@ from icestake.world.scenario import load_scenario
 from tests.stake.test_stake_in_the_sim import judged
 from tests.world.support import DEFAULTS, fault, make
 
+CASES = Path(__file__).parents[1] / "cases"
+
 
 def lattice(seed: int, columns: int, rows: int, spacing_m: float) -> tuple[np.ndarray, np.ndarray]:
     """The cells, and the places."""
@@ -38,25 +40,25 @@ def test_two_rows_a_few_metres_apart_do_not_settle_on_their_mirror_image(tmp_pat
     assert two_rows(tmp_path, seed)[10:].mean() >= 0.9
 
 
-@pytest.fixture(scope="module")
-def misled_corners(tmp_path_factory) -> list[bool]:
-    """Whether any stake misleads 30 rounds after a corner was moved outwards. Most links across its rim fall silent."""
-    misled = []
-    for seed in range(6):
-        cells, places = lattice(seed, 7, 7, 45.0)
-        move = fault("move", 1800, 0, *np.flatnonzero(abs(cells - 6 - 6j) < 3.3), by_m=[38, 30])
-        scores = run(tmp_path_factory.mktemp("corner"), places, (0, 6, 16, 42), 75, seed=seed, fault=[move])
-        misled.append(scores.misleading[60:].any())
-    return misled
+@pytest.mark.parametrize("seed", range(6))
+def test_a_corner_that_is_moved_nearly_out_of_earshot_gives_up_its_old_place(tmp_path, seed):
+    """Most links across its rim fall silent."""
+    cells, places = lattice(seed, 7, 7, 45.0)
+    move = fault("move", 1800, 0, *np.flatnonzero(abs(cells - 6 - 6j) < 3.3), by_m=[38, 30])
+    assert not run(tmp_path, places, (0, 6, 16, 42), 75, seed=seed, fault=[move]).misleading[60:].any()
 
 
-def test_most_corners_that_are_moved_nearly_out_of_earshot_give_up_their_old_place(misled_corners):
-    assert sum(misled_corners) < len(misled_corners) / 2
+def test_a_moved_group_too_deep_for_warnings_gives_up_its_old_place(tmp_path):
+    scores = judged(load_scenario(CASES / "deep-moved-group" / "scenario.toml"), tmp_path).scores
+    assert scores.misleading[35:40].any() and not scores.misleading[65:].any()
 
 
-@pytest.mark.xfail(reason="a moved group that keeps only a link or two can take its old place again", strict=False)
-def test_every_corner_that_is_moved_nearly_out_of_earshot_gives_up_its_old_place(misled_corners):
-    assert not any(misled_corners)
+@pytest.mark.parametrize(
+    "case", ["folded-district", "thin-dent", "cliff", "weak-joint", "beyond-the-anchors", "distant-twins"]
+)
+def test_a_district_that_hangs_on_little_stays_in_its_regions(tmp_path, case):
+    report = judged(load_scenario(CASES / case / "scenario.toml"), tmp_path)
+    assert report.to_json()["promises"]["honest"]["holds"], report.text()
 
 
 @pytest.mark.parametrize("extra_m", [1, 2, -2])
@@ -67,5 +69,5 @@ def test_a_district_of_radios_that_read_long_or_short_from_the_start_stays_cover
 
 
 def test_a_pair_that_a_field_log_leaves_out_is_not_taken_to_be_out_of_range(tmp_path):
-    report = judged(load_scenario(Path(__file__).parents[1] / "cases" / "unlogged-pairs" / "scenario.toml"), tmp_path)
+    report = judged(load_scenario(CASES / "unlogged-pairs" / "scenario.toml"), tmp_path)
     assert report.scores.covered.mean(axis=1).min() >= 0.9

@@ -28,10 +28,7 @@ def missed(case: str, reason: str, *marks: pytest.MarkDecorator):
 @pytest.mark.parametrize(
     "case",
     [
-        missed("folded-district", "one badly laid patch puts a district tens of metres off, and its links are ignored"),
-        missed("thin-dent", "hidden NLOS paths turn a part of a thin grid, and a few stakes mislead"),
         missed("twisted-rows", "two rows 4 m apart can be outside their first regions"),
-        missed("cliff", "the side of a cliff that hangs on a few steep links can be placed wrongly"),
         missed("very-long-radios", "stakes at the edge of a district whose radios read 4 m long do not allow for it"),
         missed("traverses-five-days", "a narrow traverse bends sideways by more than its regions allow", LONG),
     ],

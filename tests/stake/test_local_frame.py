@@ -42,6 +42,18 @@ def test_two_stakes_with_one_tag_do_not_fold_the_patch_between_them():
         assert np.abs(points[:, None] - points) == pytest.approx(np.abs(true[:, None] - true), abs=4.0)
 
 
+def test_two_stakes_with_one_tag_and_no_peer_in_common_are_not_taken_for_one():
+    places = {f"{column},{row}": complex(42 * column, 40 * row + column) for column in range(6) for row in range(3)}
+    names = (f"t{n}" for n in range(10**7) if tag_of(address(f"t{n}")) == tag_of(address("0,1")))
+    twin = next(name for name in names if (address(name) ^ address("0,1")) >> 16 & 0xC001)
+    places[twin] = places.pop("5,1")
+    frame = Net(places, gps=()).run(12).stakes["2,1"].anchors.frame
+    links = np.frombuffer(frame.joined_lists(), np.uint16).reshape(-1, 2)
+    ranges = links[links[:, 0] == tag_of(address(twin)), 1]
+    assert len(ranges) > 4 and np.count_nonzero(ranges) == 1  # the head of the list of the one that is a peer
+    assert len(frame.patch.tags) > 10
+
+
 def test_a_stake_with_the_tag_of_a_gps_stake_does_not_take_itself_for_it():
     net = Net(with_twin(grid(), "1,1", "0,0")).run(15)
     true_m = abs(grid()["1,1"] - grid()["0,0"])

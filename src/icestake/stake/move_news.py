@@ -15,12 +15,12 @@ class MoveNews:
     def __init__(self, outbox: Outbox, warning_hops: int | None) -> None:
         """`warning_hops` is None unless a move has ended the stake's last life."""
         self._outbox, self._warning_hops = outbox, warning_hops or 0
-        self._hops, self._posted = 0, -KNOWN_ROUNDS
+        self._hops, self._posted, self._is_posted = 0, -KNOWN_ROUNDS, False
         if warning_hops is not None:
             self._post(NEWS_HOPS if warning_hops else 0)
 
     def _post(self, hops: int) -> None:
-        self._hops, self._posted = hops, self._outbox.round
+        self._hops, self._posted, self._is_posted = hops, self._outbox.round, True
         self._outbox.post(wire.MOVED, None, bytes((self._warning_hops, hops)), eager=3)
 
     def hear(self, body: bytes) -> None:
@@ -29,8 +29,9 @@ class MoveNews:
             self._post(hops)
 
     def review(self) -> None:
-        if self._outbox.round > SAID_ROUNDS:
+        if self._warning_hops and self._outbox.round > SAID_ROUNDS:
             self._warning_hops = 0
             self._outbox.reword(wire.MOVED, None, bytes((0, self._hops)))
-        if self._outbox.round > self._posted + SAID_ROUNDS:
+        if self._is_posted and self._outbox.round > self._posted + SAID_ROUNDS:
+            self._is_posted = False
             self._outbox.withdraw(wire.MOVED, None)

@@ -25,7 +25,17 @@ from icestake.stake.bootstrap.roads import edgeness
 from icestake.stake.core.gaussian import Gaussian
 from icestake.stake.model import Model
 from icestake.stake.radio import wire
-from icestake.stake.radio.neighbours import MARKS, MAX_PEERS, MODES, MUTUAL, NLOS, Neighbours, Peer, tag_of
+from icestake.stake.radio.neighbours import (
+    MARK_BITS,
+    MAX_PEERS,
+    MODES,
+    MUTUAL,
+    NLOS,
+    RANGE_BITS,
+    Neighbours,
+    Peer,
+    tag_of,
+)
 from icestake.stake.radio.outbox import Outbox
 
 FRAME_IDS = 64
@@ -45,12 +55,17 @@ EXPIRY_ROUNDS = 40  # how often a stake looks for links that have left its list 
 _LIST_HEAD = struct.Struct("<HH")
 
 
+def _ranges_in(body: bytes) -> dict[int, int]:
+    return {tag: word & RANGE_BITS for tag, word in _LIST_HEAD.iter_unpack(body[4:])}
+
+
 def _twins_marked(lists: list[bytes]) -> bytes:
-    """Joins range lists. Links to a tag that comes with two marks get the range 0, which leaves it out of the patch."""
+    """Joins range lists, without their marks. A tag that comes with two gets the range 0, which leaves it out."""
     pairs = np.frombuffer(bytearray().join(lists), np.uint16).reshape(-1, 2)
     is_link = pairs[:, 1] > 0
     is_link[np.cumsum([0, *map(len, lists[:-1])]) // 4] = False  # the heads
-    tags = np.unique(pairs[is_link, 0].astype(np.int64) * MARKS + pairs[is_link, 1] % MARKS) // MARKS
+    tags = np.unique(pairs[is_link, 0].astype(np.int64) << 16 | pairs[is_link, 1] & MARK_BITS) >> 16
+    pairs[is_link, 1] &= RANGE_BITS
     for twin in tags[1:][tags[1:] == tags[:-1]]:
         pairs[is_link & (pairs[:, 0] == twin), 1] = 0
     return pairs.tobytes()
@@ -115,7 +130,7 @@ class LocalFrame:
             return
         old, self._lists[owner] = self._lists.pop(owner, b""), body
         if old:
-            self._compare(dict(_LIST_HEAD.iter_unpack(old[4:])), dict(_LIST_HEAD.iter_unpack(body[4:])))
+            self._compare(_ranges_in(old), _ranges_in(body))
         else:
             self._stale = True
         if len(self._lists) > MAX_LISTS:

@@ -72,7 +72,7 @@ class Neck:
         """A pose is `needed` if the stake's own baselines do not say where its frame lies."""
         patch, now = self._frame.patch, self._neighbours.round
         self.pose, self.changed = None, False
-        if needed and patch is not None and self._frame.footed and not self._frame.is_wary:  # it may be circling
+        if needed and patch is not None and self._frame.footed:
             self._needed_from = min(self._needed_from, now)
             crossings = self._crossings.poses(patch, now_s) if now >= self._needed_from + WAIT_ROUNDS else []
             if crossings or self._offers:

@@ -24,7 +24,7 @@ DROPPED_CHI2 = 10.0  # what it costs to blame a link, and twice that for a radio
 TEMPER = 0.7  # of the log-odds between suspects, which come from a linear picture
 UNCHECKED = 0.08  # a link with less redundancy can hide a path ...
 LONGEST_PATH, TAIL_DEVIATIONS = 4.0, 3.5  # ... of this many mean lengths, which the variances hold at these deviations
-MOST_TAIL_M2, UNHELD_M2 = 16.0, 40.0  # such a path gives a point the first at most, and beyond the second unseats it
+UNHELD_M2 = 40.0  # a point that such a path or a rival layout leaves this loose is given up on
 LAYOUT_SIGMA = 0.2  # of the radio's range: how far the first layout is trusted where the ranges leave play
 
 
@@ -324,6 +324,6 @@ def solve_patch(
         for j in range(n):
             held += weights[i, j] > 0
         variance[i] = math.inf if folded or (doubtful | radios) >> i & 1 or held < 2 else variance[i] * worse
-        tail_m2 = tailed[i] if tailed[i] > UNHELD_M2 else min(tailed[i], MOST_TAIL_M2)
-        variance[i] = max(variance[i], tail_m2) + rivals_m2[i]
+        other_m2 = max(tailed[i] if held > 2 else min(tailed[i], UNHELD_M2), rivals_m2[i])  # a tip is no joint
+        variance[i] = max(variance[i], other_m2 if other_m2 > UNHELD_M2 else min(other_m2, MOST_DOUBT_M2))
     return tags, z, variance, ring, dropped, cost, left_m, precision

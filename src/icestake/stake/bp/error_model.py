@@ -10,6 +10,7 @@ import math
 from icestake.stake.bootstrap.anchors import Anchors
 from icestake.stake.bp.choice import Choice
 from icestake.stake.bp.lag import Lag
+from icestake.stake.bp.lever import leverage_beyond
 from icestake.stake.bp.mode import BEST, Mode
 from icestake.stake.bp.process_noise import Slip
 from icestake.stake.bp.separation import RIVAL_DEVIATIONS, link_faults
@@ -43,6 +44,7 @@ class ErrorModel:
         self.radio_jump_m = 0.0  # see `Footing.radio_jump_m`
         self._stands_rounds = min(STANDS_ROUNDS, int(STANDS_M / (model.bound_m_per_s * model.round_s)))
         self._due, self._wait, self._misfit = 0, 1, 1.0  # a round, the rounds before it, and the links' last misfit
+        self._fix_m2 = model.sheet.gps.sigma_m**2 + model.sheet.gps.bias_sigma_m**2
         self._diluted_m = DILUTION * model.link_sigma_m
 
     @property
@@ -110,6 +112,8 @@ class ErrorModel:
         if mode is choice.modes[0]:
             self.lag.update(mode.rows[BEST][0], self._anchors.beacons.table)
         variance += unseen_m2 + doubt_m2 + self.slip.m2 + self.lag.m2 + self._anchors.stretch_m2
+        if self._anchors.receiver is None:
+            variance += self._fix_m2 * leverage_beyond(self._anchors.beacons.table, position)
         mode.world = Gaussian(position, variance, factor * SAMPLED * v * shape_of(v, b))
         mode.width_m = mode.world.major_m
         spare_links = min(0.5 * mean_links - 1.0, MOST_SPARE) / (1.0 + (mode.width_m / self._diluted_m) ** 4)

@@ -17,7 +17,7 @@ from icestake.stake.radio.spacing import CLEAR, PACKED, UNTOLD, spacing_of
 
 MAX_PEERS = 16
 MAX_STRAYS = 32
-MARKS = 8  # the lowest bits of a listed range are more of the address, and tell most stakes with one tag apart
+RANGE_BITS, MARK_BITS = 0x3FFE, 0xC001  # of a listed range. The mark is more of the address, to tell twin tags apart
 GPS_PEERS = 4  # places that GPS stakes get whatever their address, or in a crowd nobody would hear them
 CROWD_PEERS = 5  # places that a tight crowd keeps, however many stakes stand clear of it
 MAX_MODES = 2
@@ -310,12 +310,9 @@ class Neighbours:
         """A short list says that nobody else is in range. So one from a crowd is filled up with links to its owner."""
         own, is_partial = tag_of(self.address), self.listens or (self.crowded and self._beside_crowd)
         filling = [(own, self._model.range_m)] * (MAX_PEERS - len(ranges)) * is_partial
-        words, marks = (
-            [own, len(ranges) + len(filling)],
-            {tag_of(each): each >> 16 for each in (*self.peers, self.address)},
-        )
+        words = [own, len(ranges) + len(filling)]
+        marks = {tag_of(each): each >> 16 & MARK_BITS for each in (*self.peers, self.address)}
         for tag, range_m in sorted(ranges.items()) + filling:
-            mark = marks.get(tag, 0) % MARKS
-            steps = min(max(round((range_m / self._model.range_unit_m - mark) / MARKS), 1), 0xFFFF // MARKS)
-            words += (tag, MARKS * steps + mark if range_m else 0)
+            units = min(2 * max(round(0.5 * range_m / self._model.range_unit_m), 1), RANGE_BITS)
+            words += (tag, units | marks.get(tag, 0) if range_m else 0)
         return struct.pack(f"<{len(words)}H", *words)
