@@ -6,10 +6,8 @@ import pytest
 from benchmarks.refills import run_wipes, wiped_twice
 from icestake.world.tables import Stakes
 
-SLOWEST = pytest.mark.xfail(reason="at 125 bits a second, 50 rounds hold too few tries for each log", strict=False)
 
-
-@pytest.mark.parametrize(("bandwidth_bps", "seed"), [(250, 6), pytest.param(125, 11, marks=SLOWEST)])
+@pytest.mark.parametrize(("bandwidth_bps", "seed"), [(250, 6), (125, 11), (125, 107)])
 def test_no_reading_is_lost(bandwidth_bps, seed):
     rng, ids, zero = np.random.default_rng(seed), [f"{seed}-{index}" for index in range(20)], np.zeros(20)
     places = (np.arange(5)[:, None] + 1j * np.arange(4)).ravel()

@@ -107,7 +107,8 @@ class Life:
         if has_fixes or len(messages) < len(all_heard):
             rest.stir(AWAKE)
         if self._model.sheet.radio.collisions:
-            self._budget.hear((message.sender for message in messages), self.ledger.load.is_hub)
+            load = self.ledger.load
+            self._budget.hear((message.sender for message in messages), load.is_hub, load.refillers)
         clock.refill(self._budget)  # asleep too: the map's frames do not wait for a beat
         self._messages, self._to_read = messages, rest.hear(now_s, messages)
         return rest.state != ASLEEP

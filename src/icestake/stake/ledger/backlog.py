@@ -1,6 +1,7 @@
 """How much a stake owes its neighbours against what it could give back, and what it tells them about that."""
 
 import math
+import random
 
 from icestake.stake.ledger import records as wire
 from icestake.stake.ledger.capacity import FIRST_HOUR_S, FIRST_HOUR_SHARE, Means
@@ -17,6 +18,7 @@ JAMMED_ROUNDS = 12, 44  # in a crowd whose frames collide, any repair of this ag
 SAVING_ROUNDS = 6  # the same for a queue of submissions
 SPREAD_ROUNDS = 2  # ... and for one that several peers wait for, which goes in full frames
 JAMMED_BYTES = 25  # ... and so do any more than this that are younger
+REFILLER_ROUNDS = 8  # a stake that was refilling counts as such for this long after it was heard
 SINGLE_BYTES = 3.7  # of one result in a log
 FILLING = "holds three quarters of the uncollected readings that it can protect, and now takes fewer: collect them"
 FULL = "holds all the uncollected readings that it can protect, and takes no more until they are collected"
@@ -35,6 +37,7 @@ class Load:
         self.late = False  # in such a crowd, a refill needs a try in every round
         self.needs_air = False  # the map must wait
         self.is_hub = False  # it needs a backbone stake's share of that air
+        self.refillers = 0  # on a slow channel: the stakes in earshot that are pressed, if this one is
         self.notice = b""
         self._own, self._means, self._senders, self._round_s = own_address, means, senders, round_s
         self._hush_s = HUSH_ROUNDS * (1 + own_address % 16 / 16) * round_s  # or all the full buckets would go at once
@@ -62,6 +65,9 @@ class Load:
         self.late = self.jammed and any(link.is_late(now_s, self._round_s) for link in outbox.links.values())
         self.saving |= self.late or hushed
         self.is_hub = self.late or (hushed and len(book.tallies) > CROWD)
+        self.refillers = 0
+        if self.pressed and self._takes_turns and self.census <= CROWD:  # more would go unheard, and overfill the air
+            self.refillers = 1 + self._senders.refillers(now_s - REFILLER_ROUNDS * self._round_s)
         self.needs_air = self.saving or (self.jammed and bool(outbox.links))
         self.notice = wire.pack_notice(self.fill, self.pressed and is_stretched)
         level = 1.0 if self.fill >= 1.0 else wire.FIRST_NOTICED * (self.fill >= wire.FIRST_NOTICED)
@@ -71,6 +77,11 @@ class Load:
         self._warned *= self.fill > wire.FIRST_NOTICED / 2
         return []
 
+    def sits_out(self, now_s: float) -> bool:
+        """On a slow channel it leaves one round in two, at random, to stakes whose frames its own would overlap."""
+        pair, second = divmod(int(now_s // self._round_s), 2)
+        return self._takes_turns and random.Random(self._own + pair).getrandbits(1) == second
+
     def share(self, readings: int) -> float:
         """The part of the stakes in earshot that a backbone stake could refill, with this many readings each."""
         return CROWD_SHARE * self._hub_bytes / refill_bytes(LOG_BYTES + readings * SINGLE_BYTES) / max(self.census, 1)
@@ -78,6 +89,10 @@ class Load:
     def fill_with(self, peer: int) -> float:
         """Of the fuller end of a link."""
         return max(self.fill, self._senders.fill_of(peer))
+
+    @property
+    def _takes_turns(self) -> bool:
+        return self._means.is_slow and self.jammed and self.saving
 
     def _is_pressed(self, outbox: Outbox, now_s: float, is_stretched: bool) -> bool:
         tries = self._means.tries

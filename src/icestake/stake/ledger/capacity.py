@@ -18,6 +18,7 @@ from icestake.stake.radio.budget import Budget, Supply
 
 REFILL_ROUNDS = 50
 BULK_ROUNDS, LEARNING_ROUNDS = 30, 10
+SLOW_TRIES, LEAST_BULK_ROUNDS = 0.75, 16  # on a slow channel: see `limit_bytes`
 FIRST_HOUR_S, FIRST_HOUR_SHARE = 3600.0, 0.8  # its later rounds have only two thirds of the usual bytes
 BATCH_ROUNDS = 12  # a stake saves up for a fuller frame this long at most
 LEAST_ROOM = 32  # holds any record but a submitted reading with a long key, or a copy
@@ -26,6 +27,7 @@ MOST_TRIES = 20
 SCARCE_ROUNDS = 10  # a radio is scarce if paying for them takes longer
 COLLIDING_S = 0.4  # where frames collide, longer ones rarely get through a crowd ...
 UNCOLLIDED = 0.34  # ... and of these, this share does
+SLOW_SHARE = 1 / 40  # of a round: stakes that wake at about the same time collide often if a short frame takes longer
 
 
 @dataclass(frozen=True)
@@ -40,6 +42,7 @@ class Means:
     round_bytes: float = 140.0
     loss: float = 0.3  # on the worst link
     shared_bps: float = 0.0  # the channel's bandwidth, if frames collide on it
+    is_slow: bool = False  # ... and so slowly that two stakes which spoke in every round could jam each other for good
     twins: Twins | None = None  # if ranges come from a field log
 
     @cached_property
@@ -72,12 +75,15 @@ class Means:
 
     def limit_bytes(self, address: int, senders: Iterable[int], round_s: float) -> float:
         """The histories that a stake among these can give back in time, even if all of them need theirs at once."""
-        allowed = 1.0
+        allowed, rounds = 1.0, self.bulk_rounds
         if self.shared_bps:
             air, wanted = Air(address, self.shared_bps), self.round_bytes / round_s
             air.hear(senders)
             allowed = air.share_bytes_per_s(wanted) / wanted
-        return self.bulk_rounds * allowed * self.delivered_bytes
+        if self.is_slow:  # its share pays for so few frames that the unluckiest link needs most of its tries on top
+            left = REFILL_ROUNDS - LEARNING_ROUNDS - SLOW_TRIES * self.last_tries_rounds / allowed
+            rounds = min(rounds, max(left, LEAST_BULK_ROUNDS))
+        return rounds * allowed * self.delivered_bytes
 
 
 def means_of(
@@ -100,5 +106,6 @@ def means_of(
         round_bytes,
         1.0 - passes,
         radio.bandwidth_bps * radio.collisions,
+        radio.collisions and 8 * (frame_bytes + LEAST_ROOM) / radio.bandwidth_bps > SLOW_SHARE * round_s,
         Twins(radio) if replayed else None,
     )

@@ -201,6 +201,8 @@ class Ledger:
 
     def urgency(self, now_s: float) -> int:
         """0: nothing to say. 1: call `compose` if a frame goes anyway. 2: worth a frame of its own."""
+        if self.load.sits_out(now_s):
+            return RIDE_ALONG
         if self._announcements and self._is_rested(now_s, HUSHED_ROUNDS if self.load.hushed else ANNOUNCE_ROUNDS):
             return OWN_FRAME
         urgency = self._exchange.outbox.urgency(now_s) if self._exchange else NOTHING

@@ -480,6 +480,8 @@ class Outbox:
             rounds = max(rounds, 2 * sum(each.silent for each in self.links.values() if each.offers.owed))
         if size > LEAST_ROOM or lane is link.repairs:  # a needless repeat would be long, so it waits for a slow answer
             rounds += min(self._crossing_s // self._round_s, SLOW_ROUNDS)
+        if self._is_hushed and self._means.is_slow and link.doubted_s > NEVER and link.tries <= 2 * self._means.tries:
+            rounds = 0  # a second frame in one wake outlasts those of others that wake at the same time
         is_snubbed = link.snubs > STALLED_SNUBS and not link.is_late(now_s, self._round_s)
         lane.ride_s = self._after(now_s, max(rounds, SNUBBED_ROUNDS) if is_snubbed else rounds)
         lane.due_s = lane.ride_s if link.tries < GIVE_UP_TRIES else math.inf

@@ -73,6 +73,9 @@ class Senders:
     def is_refilling(self, sender: int) -> bool:
         return sender in self.notices and self.notices[sender].refilling
 
+    def refillers(self, since_s: float) -> int:
+        return sum(notice.refilling and self.heard_s[sender] > since_s for sender, notice in self.notices.items())
+
     def was_closed(self, sender: int, now_s: float) -> bool:
         """Whether it took no submissions just before a restart, and may not have learnt that again yet."""
         return now_s < self._closed_until_s.get(sender, -math.inf)

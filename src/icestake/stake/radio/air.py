@@ -18,14 +18,18 @@ class Air:
 
     def __init__(self, own_address: int, bandwidth_bps: float) -> None:
         self._is_hub = False
+        self._refillers = 0
         self._own, self._bytes_per_s = own_address, LOAD * bandwidth_bps / 8
         self._heard: set[int] = set()
         self._heard_lately: set[int] = set()
         self._lower = self._wakes = 0
 
-    def hear(self, senders: Iterable[int], is_hub: bool = False) -> None:
-        """A hub has a backbone stake's readings to give back, whatever its address."""
-        self._wakes, self._is_hub = self._wakes + 1, is_hub
+    def hear(self, senders: Iterable[int], is_hub: bool = False, refillers: int = 0) -> None:
+        """A hub has a backbone stake's readings to give back, whatever its address.
+
+        `refillers`, this stake among them, are the backbone while they keep the others quiet.
+        """
+        self._wakes, self._is_hub, self._refillers = self._wakes + 1, is_hub, refillers
         if self._wakes % CENSUS_ROUNDS == 0:
             self._heard, self._heard_lately = self._heard_lately, set()
             self._lower = sum(sender < self._own for sender in self._heard)
@@ -38,9 +42,9 @@ class Air:
 
     def share_bytes_per_s(self, wanted_bytes_per_s: float) -> float:
         """What this stake may send, when every stake would like to send this much."""
-        backbone = min(len(self._heard) + 1, BACKBONE)
+        backbone = min(len(self._heard) + 1, self._refillers or BACKBONE)
         listeners = len(self._heard) + 1 - backbone
         loud = min(wanted_bytes_per_s, self._bytes_per_s / (backbone + LISTENER_WEIGHT * listeners))
-        if self._lower < BACKBONE or self._is_hub:
+        if self._lower < BACKBONE or self._is_hub or self._refillers:
             return loud
         return min(loud, (self._bytes_per_s - backbone * loud) / listeners)
