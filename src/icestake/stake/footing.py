@@ -106,7 +106,13 @@ class Footing:
     def hear(self, now_s: float, readings: list[Reading]) -> None:
         """The same for the results that the other ends have just had."""
         peers, since_s = self._neighbours.peers, now_s - FRESH_ROUNDS * self._model.round_s
-        fresh = (each for each in readings if each.a in peers and each.first_s >= max(since_s, self._restarted_s or 0))
+
+        def is_news(reading: Reading, link: LinkRange | None) -> bool:
+            """A log's newest row may be older than any result."""
+            is_newest = self._model.replayed and link is not None and reading.t_s > link.t_s
+            return reading.first_s >= (self._restarted_s or 0) and (is_newest or reading.first_s >= since_s)
+
+        fresh = (each for each in readings if each.a in peers and is_news(each, peers[each.a].link))
         self.take(now_s, [(peers[each.a], each.range_m) for each in fresh])
 
     def hear_warning(self, peer: Peer, body: bytes) -> None:

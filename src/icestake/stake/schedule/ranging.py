@@ -162,6 +162,8 @@ class Ranger:
         present = neighbours.present(now_s)
         due, new = self._due(present, now_s)
         wanted = [peer for due_s, _, peer in due if due_s <= now_s and self._may_try(peer)]
+        if self._replayed:  # or links that wait for their next row would keep all others from being asked
+            wanted.sort(key=lambda peer: peer.asked_s)
         if not wanted and now_s >= self._result_s + self._watch_s:
             checked_s = neighbours.table[:, CHECKED].tolist()
             rested = [(max(peer.asked_s, checked_s[slot]), slot, peer) for _, slot, peer in due if self._may_try(peer)]
@@ -300,16 +302,10 @@ class Ranger:
         return (after_s + period_s / 4 - phase_s) // period_s * period_s + period_s + phase_s
 
     def _may_try(self, peer: Peer) -> bool:
-        """A log has no new row at most tries, but must be asked as often as a link is ranged.
-
-        Just after a restart, the other end may hold the newest row in a reading that has yet to arrive.
-        """
+        """A log has no new row at most tries, but must be asked as often as a link is ranged."""
         rounds, round_s, most = self._neighbours.round, self._model.round_s, MOST_REST_ROUNDS
         if self._replayed:
-            is_resuming = rounds < RESUMING_ROUNDS < self._booted_s / round_s
-            if self._ledger.unconfirmed_with(peer.address) or (
-                is_resuming and peer.link and not self._asks_first(peer)
-            ):
+            if self._ledger.unconfirmed_with(peer.address):
                 return False
             most = min(int(self._period_s / round_s), most)
         return peer.tries < 3 or rounds >= peer.asked + min(2 ** (peer.tries - 2), most)
