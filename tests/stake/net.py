@@ -15,7 +15,7 @@ BOX = (-1000.0, -1000.0, 2000.0, 2000.0)
 ROUND_S = 60.0
 SHEET = DataSheet()
 MODEL = model_of(SHEET, BOX, ROUND_S)
-SEED = wire.survey_seed(BOX)
+SEED = wire.survey_seed(MODEL)
 CORNERS = ("0,0", "0,3", "3,0", "3,3")
 
 

@@ -1,13 +1,16 @@
 import random
 import zlib
+from dataclasses import replace
 
 import pytest
 from hypothesis import given
 from hypothesis import strategies as st
 
+from icestake.stake.model import model_of
 from icestake.stake.ports import Frame, RadioSheet
 from icestake.stake.radio import wire
 from icestake.stake.radio.duplicates import Duplicates
+from tests.stake.net import BOX, MODEL, ROUND_S, SHEET
 
 SENDER, RECEIVER, SEED, OVERHEAD = 0xA1A2A3A4A5A6, 7, 1234, 12
 MEMORY_S = 15.0
@@ -71,8 +74,18 @@ def test_a_changed_or_cut_frame_is_dropped_and_counted(body, data):
     assert bodies(deframer, [payload]) == [body]
 
 
-def test_frames_of_another_survey_or_version_are_dropped_and_counted():
-    here, there = wire.survey_seed((0.0, 0.0, 2e3, 2e3)), wire.survey_seed((0.0, 0.0, 2e3, 3e3))
+@pytest.mark.parametrize(
+    "other",
+    [
+        model_of(SHEET, (*BOX[:3], BOX[3] + 1000), ROUND_S),
+        model_of(SHEET, BOX, 2 * ROUND_S),
+        model_of(replace(SHEET, terrain=replace(SHEET.terrain, max_speed_m_per_day=4.0)), BOX, ROUND_S),
+        model_of(replace(SHEET, radio=replace(SHEET.radio, range_m=120.0)), BOX, ROUND_S),
+    ],
+    ids=["box", "round", "speed bound", "range"],
+)
+def test_frames_of_another_survey_or_version_are_dropped_and_counted(other):
+    here, there = wire.survey_seed(MODEL), wire.survey_seed(other)
     newer = bytes([wire.VERSION + 1 << 1]) + framer().frames(b"body")[0][1:-4]
     newer += zlib.crc32(newer, here).to_bytes(4, "little")
     deframer = wire.Deframer(RECEIVER, here, MEMORY_S)

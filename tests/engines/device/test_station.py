@@ -21,6 +21,7 @@ from icestake.engines.device.port import Port
 from icestake.engines.device.radio import Radio, pack
 from icestake.errors import LaterError, UserError
 from icestake.stake.ledger.disk import Changes
+from icestake.stake.model import model_of
 from icestake.stake.ports import Alarm, Ellipse, Estimate, Frame, Output, Reading, address
 from icestake.stake.radio import wire
 from icestake.world.scenario import load_scenario
@@ -296,7 +297,9 @@ def test_a_stake_that_has_run_is_not_silenced_by_a_clock_before_the_start(config
 def test_two_running_neighbours_show_that_an_early_clock_is_wrong(config, cable, monkeypatch, running, boot_s):
     frames = []
     for sender in running:
-        framer = wire.Framer(sender, 0, 0, wire.survey_seed(config.told.box), 243, 12)
+        framer = wire.Framer(
+            sender, 0, 0, wire.survey_seed(model_of(config.told.sheet, config.told.box, config.told.round_s)), 243, 12
+        )
         framer.tick = 1
         frames += [Frame(0.0, payload) for payload in framer.frames(b"")]
     monkeypatch.setattr(Radio, "take_frames", lambda *_: frames)

@@ -59,7 +59,7 @@ class _Stake:
         self._bench, self._cell, self._boot_s = bench, bench.cells[int(config.id[1:])], now_s
         self._budget, self._alarms = Budget(config.sheet.radio, config.round_s, now_s, own), Alarms()
         parts = Neighbours(own, 0, model), self._alarms, self._budget, disk
-        self._atlas = Atlas(*parts, model, wire.survey_seed(config.box))
+        self._atlas = Atlas(*parts, model, wire.survey_seed(model))
         self._own, self._duplicates = own, Duplicates(config.sheet.radio)
 
     def listen(self, now_s, frames, fixes, timer_s):

@@ -81,7 +81,10 @@ def test_when_all_stakes_restart_a_handheld_shows_nothing_from_that_round_on(tmp
 
 def shows(handheld, number, *frames):
     """Wakes it in that round. Returns whether it then shows any ground."""
-    now_s, editions = (number + 0.9) * ROUND_S, Editions(survey_seed(CONFIG.box), 1, number)
+    now_s, editions = (
+        (number + 0.9) * ROUND_S,
+        Editions(survey_seed(model_of(CONFIG.sheet, CONFIG.box, ROUND_S)), 1, number),
+    )
     handheld.wake(now_s, [Frame(now_s, b"\1"), *(Frame(now_s, editions.seal(kind, 1, body)) for kind, body in frames)])
     return bool((handheld.chart().until_s > now_s).any())
 
@@ -119,7 +122,7 @@ def test_two_restarts_in_range_take_back_the_edition_though_no_alert_comes():
 def test_a_handheld_most_of_whose_stakes_fall_silent_cannot_count_on_hearing_alerts(speaking, is_shown):
     handheld, ground = handheld_and_map()
     assert all(shows(handheld, number, ground) for number in range(61, 76))
-    now_s, editions = 76.9 * ROUND_S, Editions(survey_seed(CONFIG.box), 2)
+    now_s, editions = 76.9 * ROUND_S, Editions(survey_seed(model_of(CONFIG.sheet, CONFIG.box, ROUND_S)), 2)
     words = [editions.seal(WORD, 2, word(tag + 1, VOUCHES, 0j)) for tag in range(speaking)]
     handheld.wake(now_s, [Frame(now_s, each) for each in words])
     assert [shows(handheld, number, ground) for number in range(77, 84)][2:] == [is_shown] * 5
@@ -127,7 +130,10 @@ def test_a_handheld_most_of_whose_stakes_fall_silent_cannot_count_on_hearing_ale
 
 def test_a_rumour_that_cannot_be_paid_for_at_once_goes_later():
     model, now_s = model_of(CONFIG.sheet, CONFIG.box, ROUND_S), 60.0 * ROUND_S
-    budget, survey = Budget(CONFIG.sheet.radio, ROUND_S, now_s), survey_seed(CONFIG.box)
+    budget, survey = (
+        Budget(CONFIG.sheet.radio, ROUND_S, now_s),
+        survey_seed(model_of(CONFIG.sheet, CONFIG.box, ROUND_S)),
+    )
     atlas = Atlas(Neighbours(1, 0, model), Alarms(), budget, MemoryDisk("s0"), model, survey)
     estimate = Estimate(1, 0.0, 0.0, 0.0, 0.0, 0.0, 0.0, (Ellipse(0.0, 0.0, 2.0, 2.0, 0.0),))
     body = pack_place(Grid(model).place(200.0, 0.0)) + b"\2"

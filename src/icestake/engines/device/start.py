@@ -5,6 +5,7 @@ from datetime import UTC, datetime
 
 from icestake.engines.device.clock import Clock
 from icestake.engines.device.config import Config
+from icestake.stake.model import model_of
 from icestake.stake.ports import Frame, address
 from icestake.stake.radio import wire
 
@@ -18,7 +19,9 @@ class Start:
     def __init__(self, config: Config, clock: Clock, has_run: bool) -> None:
         self._clock, self._has_run = clock, has_run
         self._earliest_s = (EARLIEST - config.start).total_seconds() * clock.speedup
-        self._deframer = wire.Deframer(address(config.told.id), wire.survey_seed(config.told.box), config.told.round_s)
+        told = config.told
+        seed = wire.survey_seed(model_of(told.sheet, told.box, told.round_s))
+        self._deframer = wire.Deframer(address(told.id), seed, told.round_s)
         self._running: set[int] = set()
 
     def hear(self, frames: Sequence[Frame]) -> None:

@@ -5,6 +5,7 @@ import zlib
 from collections.abc import Sequence
 from typing import NamedTuple
 
+from icestake.stake.model import Model
 from icestake.stake.ports import ADDRESS_BYTES, Frame
 
 VERSION = 7
@@ -73,9 +74,10 @@ def plain_format(spacing: int) -> bytes:
     return bytes((_WHOLE | spacing << _SPACING_AT,))
 
 
-def survey_seed(box: tuple[float, float, float, float]) -> int:
-    """Seeds the checksum, so that frames of a survey with other coordinates count as damaged."""
-    return zlib.crc32(struct.pack("<4d", *box))
+def survey_seed(model: Model) -> int:
+    """Seeds the checksum, so that frames in other units count as damaged. Two machines' map scales may differ a bit."""
+    place = model.centre.real, model.centre.imag, model.box_radius_m
+    return zlib.crc32(struct.pack("<3d3f", *place, model.round_s, model.bound_m_per_s, model.range_m))
 
 
 class Framer:
