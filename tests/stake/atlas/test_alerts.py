@@ -9,7 +9,7 @@ from hypothesis import strategies as st
 from icestake.stake.atlas import tiles
 from icestake.stake.atlas.alert import Alerts, sound_cells
 from icestake.stake.atlas.atlas import Atlas
-from icestake.stake.atlas.frames import BODY, RECANT, RUMOUR, TILES, WORD, Editions
+from icestake.stake.atlas.frames import ASK, BODY, RECANT, RUMOUR, TILES, WORD, Editions
 from icestake.stake.atlas.grid import Grid
 from icestake.stake.atlas.handheld import Handheld
 from icestake.stake.atlas.sheet import Sheet
@@ -126,6 +126,27 @@ def test_a_handheld_most_of_whose_stakes_fall_silent_cannot_count_on_hearing_ale
     words = [editions.seal(WORD, 2, word(tag + 1, VOUCHES, 0j)) for tag in range(speaking)]
     handheld.wake(now_s, [Frame(now_s, each) for each in words])
     assert [shows(handheld, number, ground) for number in range(77, 84)][2:] == [is_shown] * 5
+
+
+def test_a_handheld_that_loses_most_frames_cannot_count_on_hearing_alerts():
+    handheld, _ = handheld_and_map()
+    for number in range(61, 73):
+        now_s = (number + 0.9) * ROUND_S
+        handheld.wake(now_s, [Frame(now_s, b"\1")] * (number % 3 == 0))
+        assert number < 68 or not (handheld.chart().until_s > now_s).any()
+
+
+def test_a_stake_that_has_restarted_says_so_again_to_a_handheld_that_asks():
+    model, now_s = model_of(CONFIG.sheet, CONFIG.box, ROUND_S), 60.0 * ROUND_S
+    budget, survey = Budget(CONFIG.sheet.radio, ROUND_S, 0.0), survey_seed(CONFIG.box)
+    atlas = Atlas(Neighbours(1, 0, model), Alarms(), budget, MemoryDisk("s0"), model, survey)
+    estimate = Estimate(1, 0.0, 0.0, 0.0, 0.0, 0.0, 0.0, (Ellipse(0.0, 0.0, LOST_M, LOST_M, 0.0),))
+    sent = []
+    for number in range(4):
+        budget.refill(wake_s := now_s + number * ROUND_S)
+        atlas.sift([Frame(wake_s, Editions(survey, 1).seal(ASK, 1, bytes(2)))] * (number == 3))
+        sent.append([frame[0] for frame in atlas.speak(wake_s, estimate)])
+    assert sent == [[RECANT], [RECANT], [], [RECANT]]
 
 
 def test_a_rumour_that_cannot_be_paid_for_at_once_goes_later():

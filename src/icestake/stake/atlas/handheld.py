@@ -1,6 +1,7 @@
 """A team's radio. It knows its own place and the time, asks the stakes beside it for the map, and listens on."""
 
 import math
+from collections import deque
 from collections.abc import Sequence
 
 import numpy as np
@@ -19,6 +20,7 @@ from icestake.stake.radio.budget import Budget
 FIRST_ASKS = 4  # in its first wakes
 FEW_STAKES = 7  # among so few in range, there may be no relay
 SILENT_ROUNDS, HEARTBEATS_ROUNDS = 4, 40  # it hears nothing for the first, or for the second over the stakes in range
+FAINT_FRAMES, FAINT_TIMES = 4, 1.75  # or fewer frames than this in so many times as long: most are then being lost
 RESTARTS, RESTARTS_ROUNDS = 2, 12  # after so many in range, none may be left that can raise an alert or pass one on
 MISSED, MISSED_SHARE = 4, 2 / 3  # of its stakes. If more give no word, the rest may be cut off from the alerts
 WARY_ROUNDS = {ONE: 3, SEVERAL: 6}  # after news of restarts it shows nothing, since worse may be on its way
@@ -41,17 +43,19 @@ class Handheld:
         self._restarted: dict[int, float] = {}  # by tag: when each first said that it has no place
         self._sound_cells: dict[int, float] = {}  # by edition: how far its words and all earlier ones stand, if alerted
         self._wakes = self._joined = 0  # so far, and before it last came within earshot
-        self._now_s = self._asked_s = self._heard_s = now_s
+        self._now_s = self._asked_s = now_s
+        self._heard_s = deque([now_s] * FAINT_FRAMES, FAINT_FRAMES)  # its newest frames
         self._wary_s = -math.inf  # until then
 
     def wake(self, now_s: float, heard: Sequence[Frame]) -> list[bytes]:
         """Returns the frames to send."""
         newest = self._calendar.edition(now_s)
-        if any(frame[:1] not in _REQUESTS for _, frame in heard):
-            if self._is_cut_off:
-                self._join_again()
-            self._heard_s = now_s
-        self._wakes, self._now_s = self._wakes + 1, now_s
+        was_cut_off = self._is_cut_off
+        self._heard_s.extend(now_s for _, frame in heard if frame[:1] not in _REQUESTS)
+        self._now_s = now_s
+        if was_cut_off and self._heard_s[-1] == now_s:
+            self._join_again()
+        self._wakes += 1
         editions = Editions(self._survey, newest, 2 * self._wakes)
         self._turn_pages(newest)
         for frame in filter(editions.is_sound, (frame for _, frame in heard if frame >= frames.FIRST)):
@@ -120,9 +124,10 @@ class Handheld:
 
     @property
     def _is_cut_off(self) -> bool:
-        """Then no hazard could reach it."""
+        """Then no hazard could reach it, or none in time."""
         rounds = max(SILENT_ROUNDS, HEARTBEATS_ROUNDS / (len(self._stakes) or FEW_STAKES))
-        return self._now_s - self._heard_s > rounds * self._round_s
+        silent_s = max(self._now_s - self._heard_s[-1], (self._now_s - self._heard_s[0]) / FAINT_TIMES)
+        return silent_s > rounds * self._round_s
 
     @property
     def _shows_nothing(self) -> bool:
