@@ -32,7 +32,9 @@ class Glacier:
         run_sim(scenario, folder / "run", 1)
         self._rows = read_handhelds([folder / "run"])["team"]
         alarms = pyarrow.dataset.dataset(folder / "run" / "alarms").to_table().to_pylist()
-        self.raised = [each for each in alarms if each["kind"] == "opening" and each["raised"]]
+        alarms = sorted((each for each in alarms if each["kind"] == "opening"), key=lambda each: each["t_s"])
+        self.raised = [each for each in alarms if each["raised"]]
+        self.standing = [each for each in {(a["stake"], a["about"]): a for a in alarms}.values() if each["raised"]]
 
     def clear(self, first_h, last_h=np.inf):
         rows = [row for row in self._rows if first_h <= row["t_s"] / HOUR_S <= last_h]
@@ -61,12 +63,10 @@ def test_a_sudden_gap_is_barred_within_the_hour_and_stays_barred(tmp_path, by_m,
     glacier.assert_barred_from(3)
 
 
-@pytest.mark.xfail(strict=False, raises=AssertionError, reason="a small step is no gap if any link shrank with it")
 def test_a_small_gap_that_also_slips_is_barred(tmp_path):
     Glacier(tmp_path, 6, [move([1.5, 2.5])]).assert_barred_from(3)
 
 
-@pytest.mark.xfail(strict=False, raises=AssertionError, reason="the fit of a crack's rate needs seven links")
 def test_stakes_with_six_neighbours_bar_a_crevasse_that_opens_steadily(tmp_path):
     surge = {"kind": "surge", "start_s": 6 * HOUR_S, "duration_s": 24 * HOUR_S, "factor": 3, "select": EAST}
     Glacier(tmp_path, 56, [surge], speed=1, stretch=1.2, round_s=600).assert_barred_from(48)
@@ -88,6 +88,13 @@ def test_a_crevasse_that_has_stopped_opening_stays_barred_after_restarts(tmp_pat
     Glacier(tmp_path, 96, [surge, *restarts], speed=1, round_s=600).assert_barred_from(48)
 
 
+def test_a_gap_stays_barred_if_one_side_loses_its_disks_soon_after_the_other(tmp_path):
+    """Both between two editions, which begin in rounds 148 and 184."""
+    wipes = [crash(minute / 60, "empty", side) | {"duration_s": 60} for minute, side in ((152, EAST), (168, WEST))]
+    glacier = Glacier(tmp_path, 5.5, [move([3, 0], hour=1.5), *wipes])
+    glacier.assert_barred_from(2.5)
+
+
 @pytest.mark.parametrize(
     "fault",
     [
@@ -99,3 +106,8 @@ def test_a_crevasse_that_has_stopped_opening_stays_barred_after_restarts(tmp_pat
 )
 def test_one_stake_that_is_moved_or_misreads_is_no_crevasse(tmp_path, fault):
     assert not Glacier(tmp_path, 5, [fault]).raised
+
+
+def test_two_stakes_that_are_replanted_at_once_take_back_the_gap_that_their_neighbour_sees(tmp_path):
+    glacier = Glacier(tmp_path, 5, [move([0, 8], hour=1.5, select={"ids": ["s27", "s28"]})])
+    assert glacier.raised and not glacier.standing

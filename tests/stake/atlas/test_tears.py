@@ -20,7 +20,7 @@ def vote(*links):
         first, *rest = (Reading(OWN, peer, *each) for each in zip(times_s, before_m + after_m, strict=False))
         histories[peer] = History(MODEL, first)
         assert all(map(histories[peer].take, rest))
-    return sorted(torn(histories, Neighbours(OWN, 0, MODEL), MODEL, 7200.0))
+    return sorted(torn(histories, {}, Neighbours(OWN, 0, MODEL), MODEL, 7200.0)[0])
 
 
 def link(change_m, readings=3):

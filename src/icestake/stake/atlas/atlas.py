@@ -22,6 +22,7 @@ from icestake.stake.radio.neighbours import Neighbours
 SPARE_M = 0.15  # a word is given with this much reach to spare, or every wobble would have to be recanted
 RECANTS, RECANT_ROUNDS = 2, 4  # at once, then so often while the word is out, the stake unusable and no alert heard
 WARNING_ROUNDS = 20  # a recant needs this long to spread. Sent any sooner, it is mostly for a wobble that passes
+RETELLS, RETELL_ROUNDS = 3, 2.5  # the far end of an open link that has restarted may have lost its disk
 MOST_REPORTS = 6
 APRON_M = 4.0  # stakes vouch for this much ground beside their links; the central map allows 6
 HAZARD_CELLS = 0.4 * RANGE_CELLS  # round a lost stake, as on the central map
@@ -71,6 +72,8 @@ class Atlas:
         "_recants",
         "_recruited",
         "_release_s",
+        "_retell_s",
+        "_retells",
         "_round_s",
         "_sheets",
         "_stale_s",
@@ -78,6 +81,7 @@ class Atlas:
         "_step",
         "_survey",
         "_vicinity",
+        "_word",
         "_word_s",
     )  # fmt: skip
 
@@ -109,6 +113,7 @@ class Atlas:
         self._due_s = self._began_s = self._ends_s = _NEVER  # when there is next any work; this edition's span
         self._release_s = self._stale_s = self._lapse_s = _NEVER  # two of this edition, and one of that before
         self._word_s = _NEVER  # until when the stake's word is out
+        self._word, self._retells, self._retell_s = b"", 0, math.inf  # its last in this edition, to repeat with gaps
         self._broken_s, self._recant_s = _NEVER, math.inf  # the same of a word that failed; when to say so again
         self._mends_s = [math.inf]  # the next is last
         self._recants, self._owes = 0, False
@@ -149,7 +154,7 @@ class Atlas:
             self._hear(now_s)
         if self._alerts.held or self._alerts.rumour:
             self._send_alerts(now_s)
-        if has_chores:
+        if has_chores or self._recants:
             self._do_chores(now_s)
         if self._alerts.held or self._alerts.rumour:
             self._due_s = min(self._due_s, self._alerts.due_s)
@@ -160,6 +165,11 @@ class Atlas:
     def _recant(self, now_s: float, until_s: float) -> None:
         self._word_s, self._recants, self._due_s = _NEVER, RECANTS, now_s
         self._broken_s, self._recant_s = until_s, now_s + RECANT_ROUNDS * self._round_s
+
+    def _recant_again(self, now_s: float) -> None:
+        """Whoever asks may have missed it, and this stake may have lost the alert that it caused."""
+        if now_s < self._broken_s and not self._alerts.held and _reach_m(self._estimate) > USABLE_REACH_M:
+            self._recants, self._due_s = max(self._recants, 1), now_s
 
     def _turn_pages(self, now_s: float) -> None:
         if now_s >= self._ends_s:
@@ -184,16 +194,24 @@ class Atlas:
         if now_s >= self._mends_s[-1]:
             self._mends_s.pop()
             self._mend()
+        if now_s >= self._retell_s and self._word and not self._recants:
+            self._retell(now_s)
         if now_s >= self._cracks.due_s:
             speed = math.hypot(self._estimate.vx, self._estimate.vy) or self._estimate.growth_m_per_s / 2
             self._cracks.look(now_s, self._place, speed)
         if self._standing != self._marked and self._whereabouts() is not None:
             news, self._marked = self._standing - self._marked, set(self._standing)
             self._mark_hazards(news, is_new=True)
-        next_s = min(
-            self._ends_s, self._release_s, self._lapse_s, self._recant_s, self._mends_s[-1], self._cracks.due_s
-        )
+        next_s = min(self._ends_s, self._release_s, self._lapse_s, self._recant_s, self._cracks.due_s)
+        next_s = min(next_s, self._mends_s[-1], self._retell_s)
         self._due_s = now_s if self._step <= DRAW or self._recants else next_s
+
+    def _retell(self, now_s: float) -> None:
+        """It waits until it can be paid for, since the far end's refill comes first."""
+        gaps = self._cracks.gaps(min(MOST_REPORTS, self._frame_room // len(self._word) - 1))
+        if not gaps or self._send(WORD, self._edition, self._word + gaps):
+            self._retells -= 1
+            self._retell_s = now_s + RETELL_ROUNDS * self._round_s if self._retells > 0 else math.inf
 
     def _begin(self, now_s: float) -> None:
         calendar, estimate, lead_s = self._calendar, self._estimate, self._round_s / 8  # a neighbour's clock may lead
@@ -210,7 +228,7 @@ class Atlas:
         )
         self._ends_s = calendar.time_s(edition + 1) - lead_s
         self._release_s, self._lapse_s = calendar.time_s(edition, RELEASE), calendar.expiry_s(edition - 1)
-        self._stale_s = calendar.stale_s(edition)
+        self._stale_s, self._word = calendar.stale_s(edition), b""
         self._mends_s = [math.inf, *(calendar.time_s(edition, rounds) for rounds in reversed(MENDS))]
         self._sheets = {each: sheet for each, sheet in self._sheets.items() if each == edition - 1}
         self._alerts.forget(edition - 1)
@@ -252,6 +270,7 @@ class Atlas:
                     self._owes |= sheet.mend(frame[frames.BODY])
             elif kind >= ASK:
                 self._alerts.answer()
+                self._recant_again(now_s)
                 self._answer(edition, frame[frames.BODY], kind == RECRUIT and not self._is_relay)
             elif len(body := frame[frames.BODY]) % vicinity.WORD.size == 0 and body:
                 self._hear_words(now_s, kind, edition, body)
@@ -288,6 +307,9 @@ class Atlas:
         if len(body) > vicinity.WORD.size:
             self._cracks.hear(now_s, body)
             self._due_s = min(self._due_s, self._cracks.due_s)
+        if kind == RECANT and self._cracks.is_open_to(vicinity.tag_in(body)):
+            self._retells, self._retell_s = RETELLS, min(self._retell_s, now_s + RETELL_ROUNDS * self._round_s)
+            self._due_s = min(self._due_s, self._retell_s)
         if kind == WORD or not known or known.vouched_at is None or now_s >= self._calendar.expiry_s(known.vouched):
             return
         if known.doubt == NO_PLACE and not known.is_rumoured:
@@ -323,7 +345,7 @@ class Atlas:
             self._word_s, self._is_mapped = expiry_s, True
         if step < DRAW or self._recants:
             doubt = NO_PLACE if place is None else VOUCHES if vouches else vicinity.doubt_of(radius)
-            body = vicinity.word(around.tag, doubt, place or 0j)
+            body = self._word = vicinity.word(around.tag, doubt, place or 0j)
             room = min(self._frame_room, self._purse.spare_bytes()[0] - self._frame_cost)
             most = min(MOST_REPORTS, max(room // len(body) - 1, 0))
             if step == 0:

@@ -13,8 +13,8 @@ from itertools import groupby
 import numpy as np
 
 from icestake.stake.atlas import tears
-from icestake.stake.atlas.history import History
-from icestake.stake.atlas.opening import FEWEST_ACROSS, crack
+from icestake.stake.atlas.history import History, Step
+from icestake.stake.atlas.opening import FEWEST_ACROSS, FEWEST_LINKS, LINK_SIGMAS, crack
 from icestake.stake.atlas.vicinity import TAG, Vicinity, gap, gap_in
 from icestake.stake.core.alarms import Alarms
 from icestake.stake.ledger.disk import Changes, Disk, DiskError, peer_of
@@ -28,7 +28,6 @@ LEAST_M_PER_S = 0.02 / DAY_S
 ROUGH_SHARE = 0.05  # of the ice's speed: sound ice bends enough to mimic a slower opening
 EASED = 0.5  # of the least rate: a link that surely grows faster has not closed
 CLOSED_M, CLOSED_SIGMAS = 0.5, 2.5  # nor has one that is longer than before by more than both
-FEWEST_LINKS = 7
 MOST_LINKS = MAX_PEERS + MAX_STRAYS
 SOON_ROUNDS = 12  # until it looks through readings that came late
 VOTING_ROUNDS = 5 * tears.VOTE_ROUNDS  # after a step, the links are counted in every wake for so long
@@ -53,6 +52,9 @@ class CrackWatch:
             alarms.set(address, "opening", True)
         self._saved = dict(self._closed_m)
         self._told_m: dict[int, float] = {}  # the same, from the other ends since the last look
+        self._denying: set[int] = set()  # those that have said since then that they were replanted ...
+        self._excused_s: dict[int, float] = {}  # ... and until when their links' steps therefore count for nothing
+        self._denied: set[int] = set()  # those to be told the same of this stake
         self._has_past = False  # the logs may hold readings that no look has seen
         self._look_s = self._voting_s = self.due_s = 0.0
 
@@ -71,29 +73,42 @@ class CrackWatch:
             del self._histories[min(self._histories, key=lambda each: self._histories[each].newest_s)]
 
     def gaps(self, most: int) -> bytes:
-        """The records that follow its word, for the other ends of the links that have opened."""
-        present = [address for address in self._closed_m if address in self._neighbours.peers]
-        return b"".join(gap(each & TAG, self._closed_m[each] / self._model.range_unit_m) for each in present[:most])
+        """The records that follow its word, for the other ends of the links that have opened, or only seem to have."""
+        closed_m = self._closed_m | dict.fromkeys(sorted(self._denied - self._closed_m.keys()), 0.0)
+        present = [address for address in closed_m if address in self._neighbours.peers][:most]
+        self._denied.difference_update(present)
+        return b"".join(gap(each & TAG, closed_m[each] / self._model.range_unit_m) for each in present)
+
+    def is_open_to(self, tag: int) -> bool:
+        return any(address & TAG == tag for address in self._closed_m)
 
     def hear(self, now_s: float, body: bytes) -> None:
         """Takes a neighbour's word, and the records that follow it."""
         if told := gap_in(body, self._vicinity.tag):
-            for address in self._neighbours.peers.keys() - self._closed_m.keys():
-                if address & TAG == told[0]:
-                    self._told_m[address], self.due_s = told[1] * self._model.range_unit_m, now_s
+            for address in (each for each in self._neighbours.peers if each & TAG == told[0]):
+                if not told[1]:
+                    self._denying.add(address)
+                elif address not in self._closed_m:
+                    self._told_m[address] = told[1] * self._model.range_unit_m
+                self.due_s = now_s
 
     def look(self, now_s: float, own: complex | None, speed_m_per_s: float) -> None:
         """Call it from `due_s` on."""
         least, peers = max(LEAST_M_PER_S, ROUGH_SHARE * speed_m_per_s), self._neighbours.peers
-        found, self._told_m = self._told_m, {}
+        found, self._told_m, offsets = self._told_m, {}, self._offsets(own)
         if now_s >= self._look_s:
-            if 2 * len(offsets := self._offsets(own)) > len(peers) and self._has_past:
+            if 2 * len(offsets) > len(peers) and self._has_past:
                 found |= self._look_back(now_s, offsets, least)
             found = self._widening(offsets, least) | found
             self._look_s = now_s + (SOON_ROUNDS * self._model.round_s if self._has_past else LOOK_S)
-        torn = tears.torn(self._histories, self._neighbours, self._model, now_s)
-        found |= {address: from_m for address, from_m in torn.items() if not self._is_back(address, from_m)}
+        torn, moves = tears.torn(self._histories, offsets, self._neighbours, self._model, now_s)
         before = set(self._closed_m)
+        self._excuse(now_s, found, torn, moves)
+        for address, steps in torn.items():
+            since_s = self._excused_s.get(address, -math.inf)
+            from_m = min((each.from_m for each in steps if each.by_s > since_s), default=math.inf)
+            if from_m < math.inf and not self._is_back(address, from_m):
+                found[address] = from_m
         if len(peers) >= STRANGERS and self._neighbours.round > ABSENT_ROUNDS and self._company.isdisjoint(peers):
             self._closed_m, self._company = {}, set()
         standing = {address: from_m for address, from_m in found.items() if address in peers} | self._closed_m
@@ -104,6 +119,33 @@ class CrackWatch:
             self._alarms.set(address, "opening", address in self._closed_m)
         self._save()
         self.due_s = now_s if now_s < self._voting_s else self._look_s
+
+    def _excuse(
+        self, now_s: float, told_m: dict[int, float], torn: dict[int, list[Step]], moves: dict[int, list[Step]]
+    ) -> None:
+        """Drops the gaps that only the replanting of one end has made, and notes whom to tell.
+
+        A gap that is older than the move began from another range, and stands.
+        """
+        for address, steps in moves.items():
+            from_m = self._closed_m.get(address, told_m.get(address))
+            if from_m and address not in torn and any(self._began_at(each, from_m) for each in steps):
+                self._denied.add(address)
+                self._closed_m.pop(address, None)
+                told_m.pop(address, None)
+        for address in self._denying & self._closed_m.keys() & self._histories.keys():
+            if any(self._began_at(each, self._closed_m[address]) for each in self._histories[address].steps):
+                self._excused_s[address] = now_s
+                del self._closed_m[address]
+        self._excused_s = {each: t_s for each, t_s in self._excused_s.items() if each in self._histories}
+        self._denying = set()
+
+    def _began_at(self, step: Step, from_m: float) -> bool:
+        return step.size_m > 0 and abs(step.from_m - from_m) < self._closed_within_m
+
+    @property
+    def _closed_within_m(self) -> float:
+        return max(CLOSED_M, CLOSED_SIGMAS * noise_m(self._model))
 
     def _add(self, address: int, reading: Reading) -> bool:
         if not self._neighbours.plausible(reading.range_m):
@@ -130,7 +172,7 @@ class CrackWatch:
                     links.append((address, offsets[address], rate, math.hypot(sigma, least / 10)))
         across: list[int] = []
         for links in spans:
-            fast = sum(rate > max(least / 2, 3 * sigma) for _, _, rate, sigma in links)
+            fast = sum(rate > max(least / 2, LINK_SIGMAS * sigma) for _, _, rate, sigma in links)
             if fast >= FEWEST_ACROSS and len(links) >= FEWEST_LINKS:
                 addresses, *columns = map(np.array, zip(*links, strict=True))
                 across += addresses[crack(columns[0], columns[1], columns[2], least)].tolist()
@@ -154,7 +196,7 @@ class CrackWatch:
     def _is_back(self, address: int, from_m: float) -> bool:
         if (history := self._histories.get(address)) is None:
             return False
-        return history.link.slant_m - from_m < max(CLOSED_M, CLOSED_SIGMAS * noise_m(self._model))
+        return history.link.slant_m - from_m < self._closed_within_m
 
     def _has_closed(self, address: int, from_m: float, least: float) -> bool:
         if not self._is_back(address, from_m) or (history := self._histories[address]).link.disputed:

@@ -1,8 +1,8 @@
 """Finds the neighbours that lie across a widening crack, from the rates of one stake's own links.
 
 Even strain, shear included, stretches a link as much as the one opposite. A crack stretches only those that cross it.
-So the links' rates are fitted with an even strain, plus a jump across one straight line, and the jump must be mostly
-apart, not along the line.
+So the links' rates are fitted with an even strain, plus a jump across one straight line, and the jump must lead
+apart, not only along the line.
 """
 
 import math
@@ -11,9 +11,11 @@ import numpy as np
 
 from icestake.stake.atlas.grid import RANGE_CELLS
 
-SIGMAS = 5.0
+SIGMAS, LINK_SIGMAS = 5.0, 3.0
 STRAINS = 1.5  # the jump must be so many times what the even strain does to a long link
-FEWEST_ACROSS = 2
+SLIP_SHARE = 0.45  # and this share of its slip, which a line that is a little askew takes for opening
+FEWEST_ACROSS, FEWEST_LINKS = 2, 4
+_UNKNOWNS = 5  # three of the strain, and two of the jump
 _NORMALS = np.repeat(np.exp(2j * np.pi * np.arange(18) / 18), 5)  # of the lines that are tried, and their distances
 _DISTANCES = np.tile(np.linspace(0.05, 0.65, 5) * RANGE_CELLS, 18)
 
@@ -21,23 +23,28 @@ _DISTANCES = np.tile(np.linspace(0.05, 0.65, 5) * RANGE_CELLS, 18)
 def crack(offsets: np.ndarray, rates: np.ndarray, sigmas: np.ndarray, least: float) -> np.ndarray:
     """Which links cross a crack that opens at `least` or more. `offsets` lead to their far ends, in cells."""
     lengths = np.abs(offsets)
-    turns = offsets / lengths
+    turns, fastest = offsets / lengths, max(np.abs(rates).max(), least)
     strain = np.column_stack([np.ones(len(turns)), (turns**2).real, (turns**2).imag]) * (lengths / sigmas)[:, None]
-    solver = np.linalg.pinv(strain)
-    unexplained = np.eye(len(turns)) - strain @ solver
+    # Few links leave the strain open, so three more rows say that it is no more than the fastest link's.
+    strain = np.vstack([strain, np.eye(3) * RANGE_CELLS / fastest])
+    solver = np.linalg.pinv(strain)[:, : len(turns)]
+    unexplained = np.eye(len(strain), len(turns)) - strain @ solver
     bearings = turns[:, None] / _NORMALS  # by link and line: the cosine and sine from its normal
     crosses = lengths[:, None] * bearings.real > _DISTANCES
     jumps = np.stack([bearings.real, bearings.imag]) * crosses / sigmas[:, None]  # apart and along
     left, rest = unexplained @ jumps, unexplained @ (rates / sigmas)
-    normal = np.einsum("ikl,jkl->lij", left, left) + np.eye(2) * 1e-9 / sigmas.min() ** 2
+    normal = np.einsum("ikl,jkl->lij", left, left) + np.eye(2) * (1e-9 / sigmas.min() ** 2 + 0.1 / fastest**2)
     covariance, pulls = np.linalg.inv(normal), np.einsum("ikl,k->li", left, rest)
     fitted = np.einsum("lij,lj->li", covariance, pulls)
     gains, across = (fitted * pulls).sum(axis=1), crosses.sum(axis=0)
-    best = np.where((across >= FEWEST_ACROSS) & (across <= len(turns) - 4), gains, -1.0).argmax()
+    most = max(len(turns) - 4, min(len(turns) - FEWEST_ACROSS, 3))
+    best = np.where((across >= FEWEST_ACROSS) & (across <= most), gains, -1.0).argmax()
     apart, along = fitted[best]
-    roughness = max((rest @ rest - gains[best]) / (len(turns) - 5), 1.0)
+    roughness = max((rest @ rest - gains[best]) / max(len(turns) - _UNKNOWNS, 1), 1.0)
     mean, *skew = solver @ (rates / sigmas - fitted[best] @ jumps[:, :, best])
     strained = (abs(mean) + math.hypot(*skew)) * RANGE_CELLS
-    asked = max(least, abs(along), STRAINS * strained, SIGMAS * math.sqrt(roughness * abs(covariance[best, 0, 0])))
+    asked = max(
+        least, SLIP_SHARE * abs(along), STRAINS * strained, SIGMAS * math.sqrt(roughness * abs(covariance[best, 0, 0]))
+    )
     stretched = crosses[:, best] & (rates > apart / 4)
-    return stretched & (apart >= asked) & (stretched.sum() >= FEWEST_ACROSS)
+    return stretched & (apart >= asked) & ((rates > LINK_SIGMAS * sigmas)[stretched].sum() >= FEWEST_ACROSS)

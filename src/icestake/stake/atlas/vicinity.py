@@ -26,8 +26,16 @@ def word(tag: int, doubt: int, place: complex) -> bytes:
     return (tag << 8 | doubt).to_bytes(4, "little") + pack_place(place)
 
 
+def tag_in(body: bytes) -> int:
+    """Of the stake whose word it begins with."""
+    return int(WORD.unpack_from(body)[0] >> 8)
+
+
 def gap(tag: int, closed: float) -> bytes:
-    """After a word, a record with no doubt says that the link to that stake has opened, and from what range."""
+    """After a word, a record with no doubt says that the link to that stake has opened, and from what range.
+
+    A range of 0 says that it has not: the sender was replanted.
+    """
     return WORD.pack(tag << 8, int(min(max(closed, 0), _WRAP - 1)), 0)
 
 
