@@ -1,5 +1,6 @@
 """Surveys whose instruments stop or lie while the ice moves on. Each once claimed 5 m and was far off."""
 
+import math
 import tomllib
 from pathlib import Path
 
@@ -9,6 +10,8 @@ import pytest
 from icestake.engines.sim import run_sim
 from icestake.record.alarms import standing_alarms
 from icestake.record.check import check_runs
+from icestake.stake.ports import address
+from icestake.stake.schedule.ration import Ration
 from icestake.world.builtin import Layout, Survey, survey
 from icestake.world.builtin.scenarios import FAST_BOUND
 from icestake.world.scenario import load_scenario
@@ -59,6 +62,25 @@ def test_when_ranges_end_regions_widen_and_tell_the_age_of_the_last(tmp_path):
     assert report.scores.usable[15].mean() > 0.8 and not report.scores.usable[-1, ~stakes.gps].any()
     for name, gps in zip(stakes.ids, stakes.gps, strict=True):
         assert ages_s[name] == (pytest.approx(0.0, abs=1200) if gps else pytest.approx(93 * 3600, abs=1200))
+
+
+@pytest.mark.parametrize("name", ["unranged-bank", "unranged-receivers"])
+def test_links_that_cannot_be_ranged_do_not_hold_the_ice_to_its_bank(tmp_path, name):
+    assert case(tmp_path, name).scores.usable[20:40].mean() > 0.8
+
+
+def test_nor_do_links_that_get_no_readings_since_an_end_is_full(tmp_path, monkeypatch):
+    folder, gap_s = CASES / "unranged-bank", Ration.gap_s
+    settings = tomllib.loads((folder / "scenario.toml").read_text())
+    bank = set(map(address, settings.pop("fault")[0]["select"]["ids"]))
+
+    def rationed(ration, peer):
+        is_full = ration._neighbours.round > 12 and bank & {peer.address, ration._neighbours.address}
+        return math.inf if is_full else gap_s(ration, peer)
+
+    monkeypatch.setattr(Ration, "gap_s", rationed)
+    report = judged(tmp_path, Survey(read_stakes(folder / settings.pop("stakes")), settings).write(tmp_path))
+    assert report.scores.usable[20:40].mean() > 0.8
 
 
 def test_stakes_that_surged_unseen_and_return_without_gps_stay_covered(tmp_path):

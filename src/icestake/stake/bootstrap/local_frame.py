@@ -126,7 +126,7 @@ class LocalFrame:
         if self._lists.get(owner) == body:
             return
         direct, sparse = owner == tag_of(peer.address), self._neighbours.sparse
-        if not direct and (not sparse or self._has_own_word(owner)):
+        if (not direct and (not sparse or self._has_own_word(owner))) or owner in self._neighbours.unranged():
             return
         old, self._lists[owner] = self._lists.pop(owner, b""), body
         if old:
@@ -178,6 +178,7 @@ class LocalFrame:
             peer: t_s for peer, t_s in self._shifted.items() if peer.heard_s == t_s and peer.address in peers
         }
         gone = {tag_of(peer.address) for peer, t_s in self._shifted.items() if t_s < since_s}
+        gone |= self._neighbours.unranged()
         if gone != self._gone:
             self._gone, self._neighbours.links_changed = gone, True
             self._lists = {owner: body for owner, body in self._lists.items() if owner not in gone}
@@ -219,7 +220,7 @@ class LocalFrame:
         """`refresh_s` is how long the ice takes to bend a patch. Returns whether the frame or any map changed."""
         neighbours, rebuilt = self._neighbours, False
         overdue = now_s - self._listed_s >= refresh_s
-        if self._shifted:
+        if self._shifted or self._gone or neighbours.unranged():
             self._review_shifts(now_s)
         if overdue or neighbours.links_changed or neighbours.round >= self._next_relist:
             self._next_relist = neighbours.round + EXPIRY_ROUNDS

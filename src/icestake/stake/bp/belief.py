@@ -26,6 +26,7 @@ CROWD_MOMENTUM_M = (
     0.02  # at most: a backbone is light, and stakes that rejoin it would fling it ahead of its tie points
 )
 MOST_NUDGES = 10  # a step turns the mesh back for each round since the last, up to this many
+SLIPPED_ALIKE = 5.0  # of its slip, in the tie of a GPS stake without ranges: several such ties do not average out
 CORE_PEERS = 12  # a crowded stake with fewer two-way links to the mesh's core is at its fringe
 
 
@@ -119,7 +120,8 @@ class Belief:
         if receiver is None or len(self.modes) != 1:
             return None
         tie_point = self._tie.tie_point(self._now_s, self.modes[0], self.choice.links, receiver)
-        return tie_point and TiePoint(tie_point.cloud, tie_point.loose_m2 + self.errors.radio_jump_m**2)
+        slipped_m2 = SLIPPED_ALIKE * self.errors.slip.m2 * (self.errors.slip.ranged_s is not None)
+        return tie_point and TiePoint(tie_point.cloud, tie_point.loose_m2 + self.errors.radio_jump_m**2 + slipped_m2)
 
     def end_round(self, stepped: bool, settled: bool) -> None:
         """A stake that sent its modes has taken its step. One that did not coasts, as its peers expect it to."""

@@ -18,7 +18,7 @@ from icestake.stake.bp.process_noise import JOLT_SHARE
 from icestake.stake.core.arrays import Floats
 from icestake.stake.core.jit import kernel
 from icestake.stake.core.particles import Cloud
-from icestake.stake.gnss.beacons import PATH, VARIANCE
+from icestake.stake.gnss.beacons import PATH, TIED, VARIANCE
 from icestake.stake.gnss.kriging import fix_at
 from icestake.stake.model import Model
 from icestake.stake.radio.link import noise_m
@@ -47,14 +47,14 @@ LAG_DEVIATIONS = 2.0  # a lag is no rare error: a district has all of it, on top
 
 @kernel
 def _hops(anchors: Floats, now_s: float, bound_m_per_s: float, radio_m: float) -> float:
-    """To the nearest anchor that holds the mesh. One that is doubted or long unheard counts as further away.
+    """To the nearest anchor that holds the mesh. One that is doubted, loose or long unheard counts as further off.
 
     A sound receiver on ice that has left the mesh behind is soon doubted.
     """
     hops = float(FOLLOW_ROUNDS)
     for row in anchors:
         if row[PATH] < math.inf:
-            sigma_m = math.sqrt(row[VARIANCE] + fix_at(row, now_s, bound_m_per_s)[1] ** 2)
+            sigma_m = math.sqrt(row[VARIANCE] + row[TIED] + fix_at(row, now_s, bound_m_per_s)[1] ** 2)
             hops = min(hops, row[PATH] / radio_m + max(sigma_m / FIRM_M - 1.0, 0.0))
     return hops
 

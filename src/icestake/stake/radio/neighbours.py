@@ -27,7 +27,8 @@ ABSENT_ROUNDS = 40  # several heartbeats
 VACANCY_ROUNDS = 8  # how often a crowded stake looks for absent peers to replace
 REJOIN_ROUNDS = 8  # a stake that heard nobody keeps their beliefs this long after it hears again
 LULL_SHARE = 0.2  # of the time that makes a peer absent: after so long without a frame, the stake itself was cut off
-FRESH_M, AGED = 1.2, 0.4  # nothing watches a logged link: of what the ice can do beyond this, this share is its doubt
+FRESH_M, AGED = 1.2, 0.4  # of what the ice can do to an unwatched link beyond this, this share is its doubt
+VAIN_TRIES = 5  # nothing watches a logged link, nor one to a peer that is heard but has failed so many rangings
 CARRIED_M = 0.01  # a range that is carried forward moves in steps of this much or more
 
 COLUMNS = 17
@@ -55,8 +56,8 @@ def tag_of(address: int) -> int:
 
 class Peer:
     __slots__ = (
-        "address", "altitude", "asked",
-        "asked_s", "boot", "era", "flat_m", "has_gps", "heard_s", "link", "listed_m", "met", "patch", "readings",
+        "address", "aged_m", "altitude", "asked", "asked_s", "boot", "era", "flat_m",
+        "has_gps", "heard_s", "is_full", "link", "listed_m", "met", "patch", "readings",
         "slant_m", "slot", "spacing", "steep", "tries",
     )  # fmt: skip
 
@@ -68,6 +69,8 @@ class Peer:
         self.link: LinkRange | None = None
         self.slant_m = self.flat_m = 0.0  # the range in use, and its horizontal part; 0 while unknown
         self.listed_m = 0.0  # what the stake's range list has for it
+        self.aged_m = 0.0  # the doubt about a range that nothing has checked for long
+        self.is_full = False  # either end's log, so that the link gets no readings
         self.steep = 0.0  # see `slope.steepness`
         self.asked = self.tries = 0
         self.patch, self.era = b"", 0
@@ -215,8 +218,28 @@ class Neighbours:
             self._carried_s = to_s
             for peer in self.peers.values():
                 link = peer.link
-                if link and (self._model.replayed or abs(link.at(max(to_s, link.at_s)) - peer.slant_m) > CARRIED_M):
+                if link and (
+                    abs(link.at(max(to_s, link.at_s)) - peer.slant_m) > CARRIED_M
+                    or self._model.replayed
+                    or self._aged_m(peer, link) != peer.aged_m
+                ):
                     self._set_range(peer, link)
+
+    def _aged_m(self, peer: Peer, link: LinkRange) -> float:
+        """A peer that has fallen silent is not doubted here: its belief is dropped, or the stake itself is cut off."""
+        model, is_heard = self._model, peer.heard_s > self._carried_s - LULL_SHARE * self.absent_s
+        if model.replayed:
+            checked_s = link.t_s
+        elif peer.is_full or (peer.tries >= VAIN_TRIES and (peer.aged_m or is_heard)):
+            checked_s = self.table.item(peer.slot, CHECKED)
+        else:
+            return 0.0
+        return AGED * max(model.bound_m_per_s * (self._carried_s - checked_s) - FRESH_M, 0.0)
+
+    def unranged(self) -> set[int]:
+        """The tags of peers whose links have had no range for so long that the old ones would bend a patch."""
+        peers = () if self._model.replayed else self.peers.values()
+        return {tag_of(peer.address) for peer in peers if peer.aged_m > self._model.link_sigma_m}
 
     def _measure(self, peer: Peer) -> None:
         link = peer.link = link_range(peer.readings, self._model)
@@ -234,9 +257,7 @@ class Neighbours:
         from_height = height_variance * (height_m**2 + 0.5 * height_variance) / (flat_m**2 + 2 * height_variance + 0.1)
         row, scale = self.table[peer.slot], model.sheet.terrain.map_scale
         flat_m *= scale
-        aged_m = (
-            AGED * max(model.bound_m_per_s * (self._carried_s - link.t_s) - FRESH_M, 0.0) if model.replayed else 0.0
-        )
+        aged_m = peer.aged_m = self._aged_m(peer, link)
         row[RANGE], row[VARIANCE] = flat_m, (model.link_sigma_m**2 + from_height) * scale**2 + aged_m**2
         peer.flat_m = flat_m
         self.links_changed |= abs(flat_m - peer.listed_m) > self.relist_m

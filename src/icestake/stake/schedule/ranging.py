@@ -26,6 +26,7 @@ YOUNG_RESULTS, SOON = 3, 0.45  # a trend with fewer is ranged after this share o
 TAKE_OVER = 1.6  # the other end acts when the asker is this many times late
 WATCH_ROUNDS = 12  # a stake has a result at least this often, so that it notices if it is moved ...
 WATCH_SHARE = 0.1  # ... unless that would take more of its budget than this
+UNCHECKED_M = 2.0  # it checks a link that the other end keeps once the ice could have moved this far: ranging may fail
 CARRY_ROUNDS = 10  # ranges are carried forward this often
 STIR_ROUNDS = 10  # one link that leaves its trend has all the others checked, at most this often
 TOLERANCE_M, MOST_TOLERANCE_M = 0.1, 0.4  # by which a link may leave its trend; more as the logs fill
@@ -52,6 +53,7 @@ class Ranger:
         self._period_s = ticks[-1] * TICK_S if ticks else neighbours.range_again_s  # a whole number of them in a day
         affordable_s = model.sheet.ranging.exchange_bytes * model.round_s / (WATCH_SHARE * ledger.means.round_bytes)
         self._watch_s = max((WATCH_ROUNDS - 0.5) * model.round_s, affordable_s)
+        self._unchecked_s = max(UNCHECKED_M / model.bound_m_per_s, affordable_s * MAX_PEERS / 2)
         self._noise_m2 = self._least_noise_m2 = noise_m(model) ** 2
         self._blurred_m2 = max(noise_m(model), BLURRED * model.link_sigma_m) ** 2
         self._terms: object = None  # that the intervals' `due_s` were worked out on
@@ -215,7 +217,8 @@ class Ranger:
         return interval
 
     def _due_s(self, peer: Peer, link: LinkRange, interval: Interval) -> float:
-        if (gap_s := self._ration.gap_s(peer)) == math.inf:
+        peer.is_full = (gap_s := self._ration.gap_s(peer)) == math.inf
+        if peer.is_full:
             return interval.probe_s
         is_mine, round_s = self._is_mine(peer), self._model.round_s
         if link.disputed:
@@ -225,7 +228,8 @@ class Ranger:
             wait_s = min(SOON * self._neighbours.absent_s, self._period_s)
         wait_s *= 0.8 + (peer.address & 7) / 17
         if not is_mine:
-            return min(interval.probe_s, link.t_s + TAKE_OVER * wait_s + 4 * round_s)
+            unchecked_s = self._neighbours.table.item(peer.slot, CHECKED) + self._unchecked_s
+            return min(interval.probe_s, link.t_s + TAKE_OVER * wait_s + 4 * round_s, unchecked_s)
         slot_s = interval.slot_s if self._replayed else max(interval.slot_s, link.t_s + gap_s - DAY_S)
         return min(interval.probe_s, link.t_s + wait_s, slot_s)
 
