@@ -4,6 +4,7 @@ import itertools
 
 import pytest
 
+from icestake.stake.ports import address
 from icestake.stake.schedule.stride import Stride
 from tests.stake.net import ROUND_S, Net, grid
 
@@ -17,6 +18,19 @@ def test_a_mesh_whose_stakes_miss_most_wakes_settles_and_blames_no_radio(skips):
     raised = {alarm.kind for outputs in net.outputs.values() for each in outputs for alarm in each.alarms}
     assert "ranging" not in raised
     assert sum(map(net.is_open, net.places)) >= 0.9 * len(net.places)
+
+
+def test_a_stake_that_misses_most_frames_names_a_lost_neighbour_only_once_it_hears_again():
+    def named():
+        return {(each.about, each.kind) for outputs in net.outputs.values() for one in outputs for each in one.alarms}
+
+    net = Net(grid(4)).run(40)
+    net.silenced = {"1,1"}
+    for _ in range(60):
+        net.run(1).rounds += 3
+    assert not named()
+    net.run(10)
+    assert named() == {(address("1,1"), "lost")}
 
 
 def test_neither_one_pause_nor_sleep_nor_uneven_wakes_lengthen_the_stride():

@@ -14,6 +14,7 @@ from icestake.stake.ports import Fix, Frame, Output, Reading, StakeConfig, addre
 from icestake.stake.radio.budget import Budget
 from icestake.stake.radio.duplicates import Duplicates
 from icestake.stake.radio.neighbours import Neighbours
+from icestake.stake.schedule.stride import DEAF_ROUNDS, Stride
 
 
 class Stake:
@@ -31,6 +32,7 @@ class Stake:
         self._clock = Timekeeper(model, disk, self.address, now_s)
         self._budget = Budget(config.sheet.radio, config.round_s, self._clock.budget_s, self.address)
         self._duplicates = Duplicates(config.sheet.radio)
+        self._stride, self._wakes = Stride(config.round_s), 0
         self._lasting = config, model, disk, self._clock, self._budget, self.alarms
         self.life = Life(*self._lasting)
 
@@ -51,7 +53,9 @@ class Stake:
     ) -> list[int]:
         clock, frames = self._clock, self._duplicates.sift(frames, now_s if timer_s is None else timer_s)
         heard, dated = clock.wake(now_s, timer_s, frames, fixes)
-        old_s = clock.now_s
+        old_s, self._wakes = clock.now_s, self._wakes + 1
+        self._stride.note(self._wakes, old_s)
+        self.alarms.is_deaf = self._stride.rounds > DEAF_ROUNDS
         if move := self.life.footing.move():
             self._begin_again(move, "its ranges have jumped as if it was moved, so it seeks its place anew")
         if not self.life.hear(heard, bool(fixes)):

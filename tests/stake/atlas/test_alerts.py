@@ -111,6 +111,14 @@ def test_after_news_of_a_restart_ground_is_clear_again_only_when_stakes_say_so(n
     assert shows(handheld, 72, ground)
 
 
+def test_a_handheld_that_was_paused_shows_ground_only_when_stakes_say_so_again():
+    handheld, ground = handheld_and_map()
+    stale = Frame(61.0 * ROUND_S, Editions(survey_seed(CONFIG.box), 1, 61).seal(ground[0], 1, ground[1]))
+    handheld.wake(70.9 * ROUND_S, [stale])
+    assert not shows(handheld, 71)
+    assert shows(handheld, 72, ground)
+
+
 def test_two_restarts_in_range_take_back_the_edition_though_no_alert_comes():
     handheld, ground = handheld_and_map()
     news = {61: [recant(1)], 66: [recant(2)]}

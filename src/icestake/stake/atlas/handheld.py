@@ -49,7 +49,10 @@ class Handheld:
 
     def wake(self, now_s: float, heard: Sequence[Frame]) -> list[bytes]:
         """Returns the frames to send."""
-        newest = self._calendar.edition(now_s)
+        newest, awake_s = self._calendar.edition(now_s), now_s - SILENT_ROUNDS * self._round_s
+        if self._now_s < awake_s:  # it was paused
+            heard = [frame for frame in heard if frame.t_s >= awake_s]
+            self._join_again()
         was_cut_off = self._is_cut_off
         self._heard_s.extend(now_s for _, frame in heard if frame[:1] not in _REQUESTS)
         self._now_s = now_s

@@ -4,11 +4,14 @@ from collections.abc import Sequence
 
 from icestake.stake.ports import Alarm
 
+_INFERRED = ("gps", "ranging", "moved", "lost")  # from what the neighbours say, or fail to
+
 
 class Alarms:
     def __init__(self) -> None:
         self.standing: set[tuple[int, str]] = set()  # whom each is about, and its kind
         self._news: list[Alarm] = []
+        self.is_deaf = False  # it misses most frames, so it does not yet report what it infers from them
 
     def set(self, about: int, kind: str, raised: bool) -> None:
         if ((about, kind) in self.standing) != raised:
@@ -18,4 +21,8 @@ class Alarms:
     def take(self) -> Sequence[Alarm]:
         """The changes since the last call."""
         news, self._news = self._news, []
+        if self.is_deaf and news:
+            held = [each for each in news if each.raised and each.kind in _INFERRED]
+            self._news = list(dict.fromkeys(each for each in held if (each.about, each.kind) in self.standing))
+            return [each for each in news if each not in held]
         return news

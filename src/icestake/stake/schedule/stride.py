@@ -3,6 +3,7 @@
 from collections import deque
 
 SPANS = 8
+DEAF_ROUNDS = 3  # no frame is kept for longer, so with a longer stride most are missed
 JITTER = 0.3  # of a round; wakes are not evenly spaced
 
 
