@@ -216,6 +216,21 @@ def test_a_replacement_and_the_folder_that_it_replaced_list_a_faults_stakes_once
         assert sorted(Record(runs).table("faults")["stake"].to_pylist()) == IDS[:4]
 
 
+def test_a_lone_host_that_loses_its_folder_records_again_what_its_disks_hold(tmp_path):
+    with fleet(tmp_path, write(tmp_path / "scenario", line(4), duration_s=FOREVER_S), 1, SPEEDUP) as hosts:
+        answer(hosts.runs[0], "s1", after_s=answer(hosts.runs[0], "s1")["t_s"] + 12 * ROUND_S)
+        client.submit(hosts.runs[0], "s1", "s2", 40.0, "tape", 120)
+        hosts.hosts[0].kill()
+        before = {(ack["reading"], ack["range_m"]) for ack in acks(hosts.runs[0])}
+        shutil.rmtree(hosts.runs[0])
+        hosts.start(0)
+        answer(hosts.runs[0], "s1")
+        client.submit(hosts.runs[0], "s1", "s2", 40.0, "tape", 120)
+        hosts.stop()
+    after = [(ack["reading"], ack["range_m"]) for ack in acks(hosts.runs[0])]
+    assert len(before) > 1 and before <= set(after) and after.count(("tape", 40.0)) == 1
+
+
 def begun_without_a_scale(stack, folder, monkeypatch):
     """Two hosts in a polar grid, of which the first has a folder as 0.6.0 wrote it. The second has none."""
     stakes = [stake | {"y": -1_200_000} for stake in line(8)]

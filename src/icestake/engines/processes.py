@@ -88,13 +88,13 @@ def _run(share: Share) -> None:
             if (out / FINISHED_FILE).exists():
                 log.warning("this host has already finished the run in %s", out)
                 return
-            recover(out)
+            with_room(partial(recover, out))
             close_lists(out)
             data = (
                 share.data
                 and share.data / f"icestake-{_key(share, share.scenario.digest).hex()[:12]}-host{share.index}"
             )
-            disks = disk_folder(out, f"host{share.index}", data)
+            disks = with_room(partial(disk_folder, out, f"host{share.index}", data))
             if disks.absolute().parent != (share.data or out).absolute():
                 log.warning("the stakes' disks are in %s, and stay there", disks)
             _take_back_logs(out, disks)

@@ -200,3 +200,19 @@ def test_a_machine_whose_own_disk_is_full_is_secured_by_its_buddies_alone(world,
     again = world.start(2)
     world.run(10)
     assert set(acks) <= set(again.restored)
+
+
+def test_readings_that_a_full_disk_kept_from_the_stakes_at_a_restart_come_later(world):
+    def restore(acks):
+        if world.now_s < full_until_s:
+            raise OSError(errno.ENOSPC, "full")
+        machine.restored.extend(acks)
+
+    machine, acks, full_until_s = world.machines[2], some_acks(2, 0, 50), world.now_s + 5
+    machine.mirror.add(acks)
+    machine.mirror.close()
+    machine.life += 1
+    machine.mirror = mirror.Mirror(machine, world.folder / "2", [1, 3], machine._release, restore)
+    assert not machine.mirror.has_restored
+    world.run(10)
+    assert machine.restored == acks and machine.mirror.has_restored

@@ -2,22 +2,28 @@
 
 import errno
 import os
+from contextlib import closing
+from types import SimpleNamespace
 
 import pytest
 
-from icestake.engines.host import room
+from icestake.engines.host import desk, health, room
+from icestake.engines.host.channel import Loop
 from icestake.engines.host.recorder import Recorder
+from icestake.engines.host.share import Share
 from icestake.record import journal, writer
 from icestake.record.reader import Record
+from tests.engines.host.support import line
+from tests.world.support import make
 
 
 def full_at_first(monkeypatch, module, name, times):
     real, left = getattr(module, name), iter(range(times))
 
-    def write(*arguments):
+    def write(*arguments, **options):
         if next(left, None) is not None:
             raise OSError(errno.ENOSPC, os.strerror(errno.ENOSPC))
-        return real(*arguments)
+        return real(*arguments, **options)
 
     monkeypatch.setattr(module, name, write)
 
@@ -45,3 +51,12 @@ def test_a_disk_that_stays_full_is_waited_for_once(monkeypatch):
         with pytest.raises(OSError, match="full"):
             with_room(write)
     assert len(tries) == 1
+
+
+def test_a_start_waits_for_room(tmp_path, monkeypatch):
+    share = Share(make(tmp_path, line(2)), tmp_path)
+    for module in (health, desk):
+        full_at_first(monkeypatch, module, "write_whole", 2)
+    health.Health(share)
+    with closing(Loop()) as loop, closing(desk.Desk(share, loop, None, SimpleNamespace(), tmp_path, print)):
+        assert (tmp_path / "control.json").exists() and (tmp_path / "hosts" / "0.stakes.json").exists()

@@ -248,3 +248,10 @@ def test_a_restored_stake_is_judged_before_its_backup_and_after_its_return(tmp_p
     run = Planted(tmp_path, stakes=4, rounds=15, declared=[wipe(5, [1], "old")], traffic=[(230.0, 1, 40)])
     run.reading(1, 2, t_s, [1, 2]).reading(1, 2, t_s + 60, [1, 2]).traffic.pop()
     assert dict(durable(run).counts) == {"counted_twice": 1}
+
+
+@pytest.mark.parametrize(("t_s", "counts"), [(90, {}), (600, {"counted_twice": 1})])
+def test_an_undeclared_replacement_is_judged_from_where_its_record_begins(tmp_path, t_s, counts):
+    run = Planted(tmp_path, stakes=4, rounds=15, health={"first_s": 300.0}).reading(1, 2, t_s, [1, 2])
+    run.traffic.pop()
+    assert dict(durable(run).counts) == counts

@@ -20,12 +20,13 @@ from icestake.engines.host.owed import clear_owed, owe
 from icestake.engines.host.recorder import Recorder
 from icestake.engines.host.share import Share
 from icestake.record.reader import Record
+from icestake.record.tables import SCHEMAS
 from icestake.record.writer import SAME_ROWS, RecordWriter, name_of
 from icestake.stake.ledger.disk import DERIVED_ID, reading_id
 from icestake.stake.ports import Reading
 from icestake.storage.ack_log import Ack, encode
-from icestake.storage.copies import LOGS
-from icestake.storage.holdings import MIRRORED, dump_disks
+from icestake.storage.copies import LOGS, has_disks
+from icestake.storage.holdings import MIRRORED, dump_disks, read_holdings
 
 RELEASED_FILE = "released.json"  # how much of the mirror's logs this folder's record holds, at least
 _NOBODY = 0  # the stake of a log's entry that is no acknowledgement
@@ -58,6 +59,8 @@ class Acknowledgements:
         self._meanings = Meanings()
         self._recent: set[tuple[str, Meaning]] = set()
         self._recall(earlier)
+        if not network and earlier.last_t_s is None and has_disks(disks):
+            self._record_disks()
         if not earlier.table("faults").num_rows:
             self._record_faults()
         clear_owed(disks)
@@ -83,7 +86,7 @@ class Acknowledgements:
     @property
     def is_whole(self) -> bool:
         """Whether they are known to be back."""
-        return not (self._homecoming and self._homecoming.awaited)
+        return not (self._homecoming and self._homecoming.awaited) and (not self._mirror or self._mirror.has_restored)
 
     def add(self, acks: Sequence[Ack]) -> None:
         acks = [ack for ack in acks if not ack.reading.key or self._is_news(ack)]
@@ -194,6 +197,19 @@ class Acknowledgements:
             for number, (_, rows) in enumerate(share.scenario.faults):
                 for row in rows[share.host_of[rows] == share.index].tolist():
                     writer.fault(number, self._ids[row])
+
+    def _record_disks(self) -> None:
+        """A lone host has no log. If its record is lost, it acknowledged what is on both ends' disks."""
+        rows = read_holdings([self._share.out], self._ids).table
+        at_b = rows.filter(pc.equal(rows["stake"], rows["b"]))
+        at_a = rows.filter(pc.equal(rows["stake"], rows["a"]))["reading"].combine_chunks()
+        for batch in at_b.filter(pc.is_in(at_b["reading"], at_a)).to_batches(10_000):
+            for row in batch.to_pylist():
+                fields = [row[name] for name in SCHEMAS["acks"].names[1:]]
+                self._record.ack(row["last_s"], *fields)
+                if not DERIVED_ID.fullmatch(row["reading"]):
+                    self._meanings.record(row["last_s"], row["reading"], meaning(row["a"], row["b"], row["range_m"]))
+        self._is_dirty = True
 
     def _is_news(self, ack: Ack) -> bool:
         is_news = ack.reading not in self._submitted

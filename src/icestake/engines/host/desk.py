@@ -29,6 +29,7 @@ from icestake.engines.host.meanings import Meaning, meaning
 from icestake.engines.host.network import Network
 from icestake.engines.host.pace import STALE_ROUNDS
 from icestake.engines.host.packets import Kind
+from icestake.engines.host.room import with_room
 from icestake.engines.host.share import Share
 from icestake.engines.host.visitors import Visitors
 from icestake.errors import LaterError, UserError
@@ -94,7 +95,7 @@ class Desk:
             network.handlers |= {Kind.REQUEST: self._relayed_here, Kind.REPLY: self._relayed_back}
         self._control = share.out / client.CONTROL_FILE
         control = {"version": client.VERSION, "socket": name, "token": self._token, "pid": os.getpid()}
-        write_whole(self._control, json.dumps(control).encode(), mode=0o600)
+        with_room(partial(write_whole, self._control, json.dumps(control).encode(), mode=0o600))
 
     def close(self) -> None:
         self._control.unlink(missing_ok=True)

@@ -35,7 +35,7 @@ class Health:
         self._path = share.out / FOLDER / f"{share.index}-{time.time_ns() // 1000}.json"
         self._path.parent.mkdir(exist_ok=True)
         ids = [share.scenario.stakes.ids[row] for row in share.rows]
-        write_whole(self._path.with_name(f"{share.index}.stakes.json"), json.dumps(ids).encode())
+        with_room(partial(write_whole, self._path.with_name(f"{share.index}.stakes.json"), json.dumps(ids).encode()))
         self._peak_bytes = self._peak_stake_bytes = 0
         self._started_s = time.monotonic()
         self._cpu_before_s = 0.0

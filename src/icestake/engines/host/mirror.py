@@ -28,6 +28,7 @@ MAX_CANDIDATES = 8
 _PLACE = struct.Struct("<HQQ")  # a log's host and life, and an offset in it
 _WINDOW_BYTES = 32 * BODY_BYTES
 _RETRY_S = 0.2
+_RESTORE_AGAIN_S = 2.0
 _SILENT_BEATS = 5
 
 Name = tuple[int, int]  # of a log: host and life
@@ -84,15 +85,11 @@ class Mirror:
         self._waiting_s: dict[int, float] = {}  # since when each machine has taken nothing that it was offered
         self._heirs: dict[int, list[int]] = {}  # the candidates for the logs of each host that is not heard
         self._is_failing = False
-        for found in self._logs.values():
-            if found.host == network.index:
-                try:
-                    for _, acks in found.pieces():
-                        restore(acks)
-                except OSError as error:
-                    self._fail(error)
-            else:
-                network.watched.add(found.host)
+        # From where each earlier life's log has yet to go back to the stakes.
+        self._unrestored = {name: 0 for name in self._logs if name[0] == network.index}
+        self._restore_s = -math.inf
+        self._restore_own()
+        network.watched.update({host for host, _ in self._logs} - {network.index})
         self._own = self._logs[network.index, network.life] = OwnLog(folder, network.index, network.life)
         network.watched.update(self._candidates[:COPIES])
         network.handlers |= {Kind.OFFER: self._offered, Kind.HAVE: self._has}
@@ -106,6 +103,11 @@ class Mirror:
     def secured(self) -> int:
         """How much of this life's log is synced, here or on another machine."""
         return max(self._own.synced, self._safe.get((self._own.host, self._own.life), 0))
+
+    @property
+    def has_restored(self) -> bool:
+        """Whether the stakes have been given all that this machine kept of its own earlier lives."""
+        return not self._unrestored
 
     def add(self, acks: Sequence[Ack]) -> None:
         self._own.append(b"".join(map(ack_log.encode, acks)))
@@ -124,6 +126,7 @@ class Mirror:
         """Writes, syncs, answers and offers whatever is due."""
         if self._own.synced < self._own.size:
             self.secure()
+        self._restore_own()
         try:
             while self._owed_replies:
                 host, name = self._owed_replies.pop()
@@ -170,6 +173,19 @@ class Mirror:
             self._fail(error)
         for held in self._logs.values():
             held.close()
+
+    def _restore_own(self) -> None:
+        if not self._unrestored or time.monotonic() < self._restore_s:
+            return
+        try:
+            for name, start in list(self._unrestored.items()):
+                for end, acks in self._logs[name].pieces(start):
+                    self._restore(acks)
+                    self._unrestored[name] = end
+                del self._unrestored[name]
+        except OSError as error:
+            self._restore_s = time.monotonic() + _RESTORE_AGAIN_S
+            self._fail(error)
 
     def _unreleased(self) -> list[tuple[AckLog, int]]:
         """This host's logs that have entries yet to be released, and where those start."""

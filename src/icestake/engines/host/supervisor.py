@@ -27,6 +27,7 @@ from icestake.engines.host.health import Health, Usage
 from icestake.engines.host.member import Row
 from icestake.engines.host.network import Network
 from icestake.engines.host.pace import Pace
+from icestake.engines.host.room import with_room
 from icestake.engines.host.share import Share
 from icestake.engines.host.zygote import start_zygote
 from icestake.errors import UserError
@@ -229,7 +230,7 @@ class Supervisor:
         ended_s = time.monotonic()
         while self._network and time.monotonic() - ended_s < _LINGER_S[bool(self.acks.held_back)]:
             self._serve(_POLL_S)
-        self.acks.dump_orphans()
+        with_room(self.acks.dump_orphans)
         self.health.finish()  # it measures the stakes, which are about to end
         for emulator in self._emulators:
             emulator.order("finish")

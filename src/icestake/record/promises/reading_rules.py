@@ -78,7 +78,7 @@ def _check_counts(run: Run, measured: pa.Table, verdict: Verdict) -> None:
     is_over = (counted > exchanges) & np.isfinite(run.recorded_from_s)
     is_open = (np.bincount(askers, counts, len(run.ids)) > exchanges) & ~is_over & (run.recorded_from_s == 0)
     if count := int(is_open.sum()):
-        verdict.unchecked.append(f"{count:,} restored stakes have results from a time whose traffic their backup lacks")
+        verdict.unchecked.append(f"{count:,} stakes have results from a time whose traffic their folder lacks")
     over = np.flatnonzero(is_over)
     for row in over[: verdict.room("counted_twice", len(over))]:
         message = f"has readings made of {counted[row]:.0f} results, but ranged {exchanges[row]} times"
@@ -87,9 +87,11 @@ def _check_counts(run: Run, measured: pa.Table, verdict: Verdict) -> None:
 
 def _may_be_unlogged(run: Run, askers: np.ndarray, measured: pa.Table) -> np.ndarray:
     """A folder that really was lost or restored lacks some traffic, but gets its acknowledgements of that time back."""
-    t_s, may = measured["t_s"].to_numpy(), np.zeros(len(measured), bool)
+    t_s, machines = measured["t_s"].to_numpy(), run.machines
     slack_s = DECLARED_SLACK_ROUNDS * run.round_s + run.scenario.hardware.radio.clock_error_s
     first_s = np.where(has_false_clock(run, askers, t_s), np.nan, measured["first_s"].to_numpy())
+    begun_s = np.array([machines.first_s.get(host, 0.0) for host in machines.of_stake.tolist()])[askers]
+    may = (begun_s > 0) & ~(first_s > begun_s + slack_s)  # before the first life on record, declared or not
     for incident in run.incidents:
         if incident.declared and incident.loses_disk:
             logged_s = np.full(len(run.ids), -np.inf)
