@@ -26,6 +26,7 @@ from tests.stake.atlas.test_map_by_radio import COLUMNS, ROWS, WEST, fault, inla
 
 EAST = range(19, COLUMNS)  # from 770 m away
 CONFIG = StakeConfig("team", 0.0, (-1e3, -1e3, 1e3, 1e3), ROUND_S, DataSheet())
+SEED = survey_seed(model_of(CONFIG.sheet, CONFIG.box, ROUND_S))
 NEAR_WEST = inland(range(2, 12))
 
 
@@ -83,7 +84,7 @@ def shows(handheld, number, *frames):
     """Wakes it in that round. Returns whether it then shows any ground."""
     now_s, editions = (
         (number + 0.9) * ROUND_S,
-        Editions(survey_seed(model_of(CONFIG.sheet, CONFIG.box, ROUND_S)), 1, number),
+        Editions(SEED, 1, number),
     )
     handheld.wake(now_s, [Frame(now_s, b"\1"), *(Frame(now_s, editions.seal(kind, 1, body)) for kind, body in frames)])
     return bool((handheld.chart().until_s > now_s).any())
@@ -113,7 +114,7 @@ def test_after_news_of_a_restart_ground_is_clear_again_only_when_stakes_say_so(n
 
 def test_a_handheld_that_was_paused_shows_ground_only_when_stakes_say_so_again():
     handheld, ground = handheld_and_map()
-    stale = Frame(61.0 * ROUND_S, Editions(survey_seed(CONFIG.box), 1, 61).seal(ground[0], 1, ground[1]))
+    stale = Frame(61.0 * ROUND_S, Editions(SEED, 1, 61).seal(ground[0], 1, ground[1]))
     handheld.wake(70.9 * ROUND_S, [stale])
     assert not shows(handheld, 71)
     assert shows(handheld, 72, ground)
@@ -130,7 +131,7 @@ def test_two_restarts_in_range_take_back_the_edition_though_no_alert_comes():
 def test_a_handheld_most_of_whose_stakes_fall_silent_cannot_count_on_hearing_alerts(speaking, is_shown):
     handheld, ground = handheld_and_map()
     assert all(shows(handheld, number, ground) for number in range(61, 76))
-    now_s, editions = 76.9 * ROUND_S, Editions(survey_seed(model_of(CONFIG.sheet, CONFIG.box, ROUND_S)), 2)
+    now_s, editions = 76.9 * ROUND_S, Editions(SEED, 2)
     words = [editions.seal(WORD, 2, word(tag + 1, VOUCHES, 0j)) for tag in range(speaking)]
     handheld.wake(now_s, [Frame(now_s, each) for each in words])
     assert [shows(handheld, number, ground) for number in range(77, 84)][2:] == [is_shown] * 5
@@ -146,7 +147,7 @@ def test_a_handheld_that_loses_most_frames_cannot_count_on_hearing_alerts():
 
 def test_a_stake_that_has_restarted_says_so_again_to_a_handheld_that_asks():
     model, now_s = model_of(CONFIG.sheet, CONFIG.box, ROUND_S), 60.0 * ROUND_S
-    budget, survey = Budget(CONFIG.sheet.radio, ROUND_S, 0.0), survey_seed(CONFIG.box)
+    budget, survey = Budget(CONFIG.sheet.radio, ROUND_S, 0.0), SEED
     atlas = Atlas(Neighbours(1, 0, model), Alarms(), budget, MemoryDisk("s0"), model, survey)
     estimate = Estimate(1, 0.0, 0.0, 0.0, 0.0, 0.0, 0.0, (Ellipse(0.0, 0.0, LOST_M, LOST_M, 0.0),))
     sent = []
@@ -161,7 +162,7 @@ def test_a_rumour_that_cannot_be_paid_for_at_once_goes_later():
     model, now_s = model_of(CONFIG.sheet, CONFIG.box, ROUND_S), 60.0 * ROUND_S
     budget, survey = (
         Budget(CONFIG.sheet.radio, ROUND_S, now_s),
-        survey_seed(model_of(CONFIG.sheet, CONFIG.box, ROUND_S)),
+        SEED,
     )
     atlas = Atlas(Neighbours(1, 0, model), Alarms(), budget, MemoryDisk("s0"), model, survey)
     estimate = Estimate(1, 0.0, 0.0, 0.0, 0.0, 0.0, 0.0, (Ellipse(0.0, 0.0, 2.0, 2.0, 0.0),))
