@@ -115,7 +115,7 @@ def test_after_news_of_a_restart_ground_is_clear_again_only_when_stakes_say_so(n
 def test_a_handheld_that_was_paused_shows_ground_only_when_stakes_say_so_again():
     handheld, ground = handheld_and_map()
     stale = Frame(61.0 * ROUND_S, Editions(SEED, 1, 61).seal(ground[0], 1, ground[1]))
-    handheld.wake(70.9 * ROUND_S, [stale])
+    handheld.wake(70.9 * ROUND_S, [stale, *[Frame(70.5 * ROUND_S, b"\1")] * 20])
     assert not shows(handheld, 71)
     assert shows(handheld, 72, ground)
 
