@@ -359,12 +359,30 @@ def test_a_finished_run_has_whole_files_counts_strangers_and_keeps_a_lost_machin
     assert_durable(hosts.runs[:2], acks(*hosts.runs))
 
 
-@pytest.mark.xfail(strict=True, reason="packets are signed with the run's settings alone, and those are no secret")
-def test_a_program_that_knows_only_the_command_line_cannot_speak_for_a_dead_host(tmp_path):
+def secret_option(path, content):
+    path.write_bytes(content)
+    return "--secret", path
+
+
+def test_hosts_with_one_secret_keep_their_disks_and_name_a_host_with_another(three, tmp_path):
+    client.submit(three.runs[0], "s0", "s1", 40.0, "before", 120)
+    three.stop()
+    for index, ending in enumerate((b"", b"\r\n", b"!")):
+        three.start(index, *secret_option(tmp_path / f"secret{index}", b"0123456789abcdef" + ending))
+    answer(three.runs[0], "s5")
+    eventually(lambda: re.search("host 2 .* is ignored: .*secret", three.hosts[1].output))
+    assert [len(list(folder.iterdir())) for folder in three.data] == [1] * 3
+
+
+NO_SECRET = pytest.mark.xfail(strict=True, reason="without --secret, packets are signed with the run's settings alone")
+
+
+@pytest.mark.parametrize("has_secret", [True, pytest.param(False, marks=NO_SECRET)])
+def test_a_program_that_knows_only_the_command_line_cannot_speak_for_a_dead_host(tmp_path, has_secret):
     scenario = write(tmp_path / "scenario", line(12), duration_s=FOREVER_S)
     with ExitStack() as stack:
         hosts = Fleet(stack, tmp_path, scenario, 2, SPEEDUP)
-        hosts.start(0)
+        hosts.start(0, *secret_option(tmp_path / "secret", b"0123456789abcdef") * has_secret)
         answer(hosts.runs[0], "s0")
         addresses = read_hosts(tmp_path / "hosts.txt")
         share = Share(loaded := load_scenario(scenario), tmp_path, SPEEDUP, hosts.start_at, addresses)

@@ -16,6 +16,7 @@ from icestake.files import STARTING_FILE, marked
 @click.option(
     "--data", type=click.Path(path_type=Path), metavar="DIR", help="Where the stakes' disks go.  [default: in RUN]"
 )
+@click.option("--secret", type=click.Path(path_type=Path), metavar="FILE", help="Signs packets. The same on all hosts.")
 @click.option("--seed", type=int, help="Replaces the scenario's seed.")
 def command(
     scenario: str,
@@ -25,6 +26,7 @@ def command(
     start_at: float,
     speedup: float,
     data: Path | None,
+    secret: Path | None,
     seed: int | None,
 ) -> None:
     """Run one machine's share of the stakes.
@@ -40,5 +42,6 @@ def command(
         from icestake.world.run_folder import load_to_rejoin
 
         addresses = read_hosts(hosts)
-        run_host(load_to_rejoin(scenario, seed, out), out, addresses, index, start_at, speedup, data, launched_at)
+        loaded = load_to_rejoin(scenario, seed, out)
+        run_host(loaded, out, addresses, index, start_at, speedup, data, launched_at, secret=secret)
     click.echo(f"Host {index} has finished. Give {out} to `icestake check` with the other hosts' folders.")

@@ -32,6 +32,7 @@ def _print_unit(context: click.Context, _: click.Parameter, is_asked: bool) -> N
 @click.option("--radio", metavar="PORT", help="With --write: a serial port, or udp://HOST:PORT.")
 @click.option("--gps", metavar="PORT", help="With --write: the receiver's serial port.")
 @click.option("--data", metavar="DIR", help="With --write: the folder of its disk.")
+@click.option("--secret", metavar="FILE", help="With --write: the file that holds the survey's secret.")
 @click.option("--json", "as_json", is_flag=True, help="Print --status as JSON. A running stake prints it each round.")
 @click.option("--speedup", type=click.FloatRange(1, 1000), default=1.0, help="Only for a bench with emulated radios.")
 @click.option(

@@ -1,5 +1,6 @@
 """The real engine: one OS process, socket and SQLite file for each stake, on one machine or on many."""
 
+import hmac
 import logging
 import math
 import sys
@@ -20,6 +21,7 @@ from icestake.engines.host.newcomer import overheard_key
 from icestake.engines.host.room import with_room
 from icestake.engines.host.share import STAKE_MODULE, Share
 from icestake.engines.host.supervisor import Supervisor
+from icestake.engines.secret import read_secret
 from icestake.errors import UserError
 from icestake.files import FINISHED_FILE, write_whole
 from icestake.record.journal import recover
@@ -58,6 +60,7 @@ def run_host(
     data: Path | None = None,
     launched_at: float | None = None,
     stake_module: str = STAKE_MODULE,
+    secret: Path | None = None,
 ) -> None:
     """Runs one machine's share by the wall clock, from the Unix time `start_at`.
 
@@ -70,7 +73,8 @@ def run_host(
     if not 0 < start_at < time.time() + 7 * 86400:
         raise UserError("--start-at must be a Unix time in seconds, at most a week ahead")
     launched_at = launched_at or time.time()
-    _run(Share(scenario, Path(out), speedup, start_at, hosts, index, data, frozenset(), stake_module, launched_at))
+    share = Share(scenario, Path(out), speedup, start_at, hosts, index, data, frozenset(), stake_module, launched_at)
+    _run(replace(share, secret=read_secret(secret)) if secret else share)
 
 
 def _run(share: Share) -> None:
@@ -92,7 +96,8 @@ def _run(share: Share) -> None:
             close_lists(out)
             data = (
                 share.data
-                and share.data / f"icestake-{_key(share, share.scenario.digest).hex()[:12]}-host{share.index}"
+                and share.data
+                / f"icestake-{_key(replace(share, secret=b''), share.scenario.digest).hex()[:12]}-host{share.index}"
             )
             disks = with_room(partial(disk_folder, out, f"host{share.index}", data))
             if disks.absolute().parent != (share.data or out).absolute():
@@ -143,7 +148,8 @@ def _details(share: Share) -> dict[str, object]:
 
 def _key(share: Share, scenario: object) -> bytes:
     times = [float(number or 0) for number in (share.start_at, share.speedup)]
-    return packets.run_key(scenario, times, list(map(str, share.hosts)))
+    key = packets.run_key(scenario, times, list(map(str, share.hosts)))
+    return hmac.digest(share.secret, key, "sha256") if share.secret else key
 
 
 def _connect(share: Share, key: bytes, loop: Loop, health: Health) -> Network | None:

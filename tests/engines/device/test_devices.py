@@ -9,9 +9,11 @@ from contextlib import closing
 import pytest
 
 from icestake.engines.device import port as ports
+from icestake.engines.device.config import load_config
 from icestake.engines.device.gps import Receiver, read_gga
 from icestake.engines.device.port import Lines, Port
 from icestake.engines.device.radio import Meter, Radio, pack, unpack
+from icestake.engines.secret import signed
 from icestake.stake.ports import Frame, address
 from tests.engines.device.bench import gga, sentence
 
@@ -78,6 +80,17 @@ def test_frames_are_stamped_with_their_arrival_and_nonsense_is_counted(cable, po
     tell(cable, radio, b"\xff\x00boot v1.2" + pack("HEARD", 0, "02") + lines + pack("HEARD", 2500, "01"))
     assert radio.take_frames() == [Frame(997.5, b"\1"), Frame(1000.0, b"\2")]
     assert radio.bad_lines == len(nonsense)
+
+
+def test_with_a_secret_only_signed_frames_are_heard_and_the_signature_is_paid_for(cable, port, path):
+    path.write_text(path.read_text() + 'secret = "secret"')
+    radio = Radio(port, load_config(path).told, Timer(), b"the survey's secret")
+    radio.send(b"hello")
+    ((_, digits),) = heard(cable, 1)
+    assert radio.meter.used_bytes(Timer.t_s) == len(digits) // 2 + 12
+    forged = [b"hello".hex(), "00" + digits[2:], signed(b"another secret", b"hello").hex(), digits[-16:]]
+    tell(cable, radio, b"".join(pack("HEARD", 0, each) for each in (*forged, digits)))
+    assert radio.take_frames() == [Frame(1000.0, b"hello")] and radio.bad_lines == len(forged)
 
 
 def test_an_answer_counts_only_for_its_own_question(cable, port, config):

@@ -50,6 +50,8 @@ def icestake(*arguments):
         ('radio = "radio"', 'radio = "udp://127.0.0.1"', "udp://HOST:PORT"),
         ('radio = "radio"', 'radio = "gps"', "the same port"),
         ('data = "data"', 'data = "stake.toml/data"', "devices.data: cannot write"),
+        ("[devices]", "[devices]\nsecret = '/dev/null'", "a secret needs 16 bytes"),
+        ("[devices]", "[devices]\nsecret = 'absent'", "absent"),
     ],
 )
 def test_a_wrong_config_is_refused_with_its_cause(path, old, new, cause):

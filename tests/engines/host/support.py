@@ -130,9 +130,9 @@ class Fleet:
         self.start_at = time.time() + lead_s
         self.hosts = {}
 
-    def start(self, index, **options):
+    def start(self, index, *more, **options):
         arguments = ["--out", self.runs[index], "--hosts", self._folder / "hosts.txt", "--index", index]
-        arguments += ["--start-at", self.start_at, "--speedup", self._speedup, "--data", self.data[index]]
+        arguments += ["--start-at", self.start_at, "--speedup", self._speedup, "--data", self.data[index], *more]
         launched = Launched(self._folder / f"host{index}.txt", "host", self._scenario, *arguments, **options)
         self.hosts[index] = self._stack.enter_context(launched)
 

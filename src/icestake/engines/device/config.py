@@ -10,12 +10,22 @@ import numpy as np
 import tomli_w
 from pydantic import Field, field_validator, model_validator
 
+from icestake.engines.secret import TAG_BYTES
 from icestake.errors import UserError
 from icestake.stake.ports import StakeConfig
 from icestake.storage.sqlite import disk_path
 from icestake.world.document import Table, read_document
 from icestake.world.map_scale import survey_scale
-from icestake.world.settings import GpsTable, ProjectedCrs, RadioTable, RangingTable, StartTime, TerrainTable, sheet_of
+from icestake.world.settings import (
+    MIN_PAYLOAD_BYTES,
+    GpsTable,
+    ProjectedCrs,
+    RadioTable,
+    RangingTable,
+    StartTime,
+    TerrainTable,
+    sheet_of,
+)
 
 if TYPE_CHECKING:
     from icestake.world.scenario import Scenario
@@ -32,6 +42,7 @@ class Devices(Table):
     gps_baud: int = Field(default=9600, gt=0, le=10_000_000)
     gps_max_hdop: float = Field(default=5.0, gt=0)
     data: str = Field(default=DATA, min_length=1)
+    secret: str | None = Field(default=None, min_length=1)
 
     @field_validator("radio")
     @classmethod
@@ -77,6 +88,13 @@ class _File(Table):
             raise ValueError("must be in metres, with a margin of 1 km round the stakes, and under 1,000 km across")
         return box
 
+    @model_validator(mode="after")
+    def _check_room(self) -> Self:
+        least_bytes = MIN_PAYLOAD_BYTES + TAG_BYTES
+        if self.devices.secret and self.radio.max_frame_bytes - self.radio.frame_overhead_bytes < least_bytes:
+            raise ValueError(f"with a secret, frame_overhead_bytes must leave {least_bytes} of max_frame_bytes")
+        return self
+
 
 class Config(NamedTuple):
     told: StakeConfig
@@ -99,7 +117,10 @@ def load_config(path: Path) -> Config:
     sheet = sheet_of(file.radio, file.ranging, file.gps, file.terrain)
     if "map_scale" not in file.terrain.model_fields_set:
         sheet = dataclasses.replace(sheet, terrain=dataclasses.replace(sheet.terrain, map_scale=scale))
-    names = file.devices.model_dump(include={"radio", "gps", "data"}, exclude_none=True)
+    if file.devices.secret:  # the stake pays for each frame's signature as it does for the radio's own overhead
+        overhead_bytes = sheet.radio.frame_overhead_bytes + TAG_BYTES
+        sheet = dataclasses.replace(sheet, radio=dataclasses.replace(sheet.radio, frame_overhead_bytes=overhead_bytes))
+    names = file.devices.model_dump(include={"radio", "gps", "data", "secret"}, exclude_none=True)
     whole = {key: str(path.parent.absolute() / name) for key, name in names.items() if not name.startswith(UDP)}
     told = StakeConfig(file.id, file.altitude_m, (x0, y0, x1, y1), file.round_s, sheet)
     return Config(told, file.crs, file.start, file.devices.model_copy(update=whole))

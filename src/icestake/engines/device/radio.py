@@ -9,6 +9,7 @@ from collections.abc import Sequence
 
 from icestake.engines.device.clock import Clock
 from icestake.engines.device.port import Port
+from icestake.engines.secret import signed, verified
 from icestake.stake.clock.slew import QUEUE_S
 from icestake.stake.ports import Frame, StakeConfig, address
 
@@ -59,8 +60,8 @@ class Meter:
 class Radio:
     """Frames are stamped by the boot timer."""
 
-    def __init__(self, port: Port, config: StakeConfig, clock: Clock) -> None:
-        self.port, self._clock, self._sheet = port, clock, config.sheet
+    def __init__(self, port: Port, config: StakeConfig, clock: Clock, secret: bytes = b"") -> None:
+        self.port, self._clock, self._sheet, self._secret = port, clock, config.sheet, secret
         self._address = f"{address(config.id):012x}"
         self.meter = Meter(config.sheet.radio.budget_bytes_per_hour)
         self._frames: deque[Frame] = deque(maxlen=MOST_FRAMES)
@@ -113,7 +114,9 @@ class Radio:
         return self._results
 
     def send(self, payload: bytes) -> None:
-        self._hand_over(len(payload) + self._sheet.radio.frame_overhead_bytes, "SEND", payload.hex())
+        self._hand_over(
+            len(payload) + self._sheet.radio.frame_overhead_bytes, "SEND", signed(self._secret, payload).hex()
+        )
 
     def _hand_over(self, size_bytes: int, *fields: object) -> bool:
         if is_allowed := self.port.is_open and self.meter.allows(self._clock.timer_s(), size_bytes):
@@ -123,9 +126,11 @@ class Radio:
     def _take(self, fields: list[str]) -> None:
         match fields:
             case ["HEARD", held_ms, digits]:
-                payload, radio = bytes.fromhex(digits), self._sheet.radio
-                if not 0 <= int(held_ms) < 1 << 32 or not 0 < len(payload) <= radio.max_frame_bytes:
+                frame, radio = bytes.fromhex(digits), self._sheet.radio
+                if not 0 <= int(held_ms) < 1 << 32 or not 0 < len(frame) <= radio.max_frame_bytes:
                     raise ValueError("its age or its length is impossible")
+                if not (payload := verified(self._secret, frame)):
+                    raise ValueError("its frame is not signed with this survey's secret")
                 self._frames.append(Frame(self._clock.timer_s() - int(held_ms) / 1000, payload))
             case ["RANGED", number, peer, range_m]:
                 if range_m and not math.isfinite(float(range_m)):

@@ -9,6 +9,7 @@ import select
 import socket
 from collections.abc import Callable
 from contextlib import ExitStack, closing, suppress
+from pathlib import Path
 from typing import Any
 
 from icestake.engines.device import hatch
@@ -20,6 +21,7 @@ from icestake.engines.device.port import RETRY_S, Port
 from icestake.engines.device.radio import Radio
 from icestake.engines.device.start import Start
 from icestake.engines.device.status import Status
+from icestake.engines.secret import read_secret
 from icestake.stake.clock import logbook
 from icestake.stake.clock.slew import QUEUE_S
 from icestake.stake.ledger.disk import DiskError
@@ -37,6 +39,7 @@ log = logging.getLogger(__name__)
 def run(config: Config, speedup: float = 1.0, publish: Callable[[hatch.Message], None] | None = None) -> None:
     """Never returns. `publish` gets the status after each wake, with the readings acknowledged in it."""
     clock, devices = Clock(config.start, speedup), config.devices
+    secret = read_secret(Path(devices.secret)) if devices.secret else b""
     with ExitStack() as stack:
         disk = stack.enter_context(own_disk(config))
         log.info("stake %r is starting on %s; its first start compiles for a minute or more", config.told.id, disk.path)
@@ -49,7 +52,7 @@ def run(config: Config, speedup: float = 1.0, publish: Callable[[hatch.Message],
             gps_port = stack.enter_context(closing(Port("GPS receiver", devices.gps, devices.gps_baud)))
             receiver = Receiver(gps_port, config, clock)
         listener = stack.enter_context(hatch.listening(disk.path))
-        station = Station(config, clock, Radio(radio_port, config.told, clock), receiver, listener)
+        station = Station(config, clock, Radio(radio_port, config.told, clock, secret), receiver, listener)
         _tell_systemd(b"READY=1")
         station.await_start(logbook.has_entry(disk))
         station.live(lambda now_s: Stake(config.told, disk, now_s), publish)

@@ -139,7 +139,7 @@ class Network:
             if ip in peer.ips and port == self.hosts[host].port and not peer.is_suspect:
                 peer.is_suspect = True
                 log.warning(
-                    "host %d (%s) is ignored: its scenario, hosts file, --start-at, --speedup or release differs",
+                    "host %d (%s) is ignored: its scenario, hosts file, times, secret or release differ",
                     host,
                     self.hosts[host],
                 )

@@ -34,6 +34,7 @@ class Share:
     without: frozenset[str] = frozenset()
     stake_module: str = STAKE_MODULE  # has `Stake` and `warm_up`
     launched_at: float = field(default_factory=time.time)
+    secret: bytes = field(default=b"", repr=False)
 
     @property
     def host_count(self) -> int:
