@@ -65,3 +65,10 @@ def test_a_vanished_stake_is_missed_by_neighbours_that_restart_before_the_alarm(
 
     record, ids = run(tmp_path, faults, restarts[-1] + 80)
     assert lost(record, restarts[-1] + 80) == ever_lost(record) == {ids[0]}
+
+
+def test_a_stake_that_vanishes_beside_many_that_have_long_been_dead_is_lost(tmp_path):
+    record, ids = run(
+        tmp_path, lambda ids: [fault("crash", 20, None, ids[:9]), fault("crash", 180, None, ids[9:10])], 270
+    )
+    assert ids[9] in lost(record, 270)

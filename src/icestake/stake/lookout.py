@@ -1,8 +1,8 @@
 """Raises `lost` about a neighbour that has vanished while those around it carry on: it may have fallen in.
 
 One silent link proves nothing, so a stake first asks. Whoever still hears the neighbour says so, and whoever misses it
-too says that. The alarm needs enough witnesses to rule out dead links, and none that misses a whole crowd of stakes,
-as at the edge of a storm.
+too says that. The alarm needs enough witnesses to rule out dead links, and none that lost a whole crowd of stakes at
+about the same time, as at the edge of a storm.
 """
 
 import contextlib
@@ -25,6 +25,7 @@ FEW_LOST, CARRY_ON = 3, 0.45  # with more, this share of a stake's neighbours mu
 CHANCE = 1e-3  # the most that dead links alone may explain of an alarm
 LEAST_DEAD_SHARE = 0.03  # runs of lost frames look like outages
 HEARING, ASKING, REMEMBERING = 0.5, 0.4, 1.5  # of the silence that makes a peer absent
+BEAT, TOGETHER = 0.25, 2.5  # the same: between two heartbeats; between the first words of two losses of one event
 MOST_RUMOURS = 64
 _HEARD, _HEARSAY = 0, 255  # in place of a count of missing stakes
 _TAG = 0xFFFFFF
@@ -48,10 +49,21 @@ class _Case:
     address: int
     heard_s: float
     links: int  # that it last said it had
+    first_s: float  # when it was first missed
     may_have_left: bool  # the ice could have carried it out of range
     asked_s: float = -math.inf
     told: int = 0
     witnesses: dict[int, int] = field(default_factory=dict)  # how many stakes each misses
+
+
+class _Spell(NamedTuple):
+    """The first and the last time that something was said."""
+
+    first_s: float
+    last_s: float
+
+
+_NEVER = _Spell(-math.inf, -math.inf)
 
 
 def _grade(missing: int) -> int:
@@ -65,12 +77,12 @@ class Lookout:
         """The neighbours of earlier lives are waited for from `since_s`, or not at all by a stake that was moved."""
         self._neighbours, self._outbox, self._alarms, self._disk, self._model = neighbours, outbox, alarms, disk, model
         self._cases: dict[int, _Case] = {}  # this and the rest are by tag
-        self._rumours: dict[int, float] = {}  # when each stake was last said to be missing
+        self._rumours: dict[int, _Spell] = {}  # that each stake is missing
         self._untold: set[int] = set()  # rumours from a witness, which have not been passed on
         self._said: dict[int, float] = {}  # when this stake said that each is heard, or passed on that it is not
-        self._vouched: dict[int, float] = {}  # when each peer, whom others still hear, was last heard here
+        self._vouched: dict[int, float] = {}  # when each peer that others still hear, or that left, was last heard here
         self._hearing_s = self._now_s = -math.inf  # since when this stake has heard anyone without a long gap
-        self._storm_s = -math.inf  # when a neighbour last missed a whole crowd
+        self._storm = _NEVER  # that a neighbour misses a whole crowd
         self._lost: dict[int, int] = {}
         with contextlib.suppress(DiskError, struct.error):
             self._lost = {each & _TAG: each for (each,) in struct.iter_unpack("<Q", disk.slot(_SLOT))}
@@ -123,9 +135,10 @@ class Lookout:
                 self._say(tag, _HEARD, eager=int(tag in self._said))  # one stake's word alone raises nothing for hours
             elif tag != neighbours.address & _TAG:
                 if tag in self._rumours or len(self._rumours) < MOST_RUMOURS:
-                    self._rumours[tag] = now_s
+                    self._rumours[tag] = self._renewed(self._rumours.get(tag, _NEVER))
                 if missing != _HEARSAY:
-                    self._storm_s = now_s if missing > MOST_LOST else self._storm_s
+                    if missing > MOST_LOST:
+                        self._storm = self._renewed(self._storm)
                     self._take_witness(sender, tag, missing, peer)
 
     def _take_witness(self, sender: int, tag: int, missing: int, peer: Peer | None) -> None:
@@ -150,42 +163,65 @@ class Lookout:
         tag, model = watch.address & _TAG, self._model
         is_known = tag in self._cases or tag in self._lost or self._vouched.get(tag) == watch.heard_s
         if not is_known and self._hearing_s <= listening_since_s:
-            drift_m = 2 * model.bound_m_per_s * (self._now_s - watch.ranged_s) + 3 * model.link_sigma_m
-            self._cases[tag] = _Case(watch.address, watch.heard_s, watch.links, watch.flat_m + drift_m > model.range_m)
+            due_s = watch.heard_s + BEAT * self._neighbours.absent_s
+            drift_m = 2 * model.bound_m_per_s * (due_s - watch.ranged_s) + 3 * model.link_sigma_m
+            may_have_left = watch.flat_m + drift_m > model.range_m
+            self._cases[tag] = _Case(watch.address, watch.heard_s, watch.links, self._now_s, may_have_left)
 
     def _review(self) -> None:
         now_s, absent_s = self._now_s, self._neighbours.absent_s
-        self._rumours = {tag: t_s for tag, t_s in self._rumours.items() if now_s - t_s < REMEMBERING * absent_s}
+        self._rumours = {tag: each for tag, each in self._rumours.items() if now_s - each.last_s < TOGETHER * absent_s}
         for tag in [tag for tag, t_s in self._said.items() if now_s - t_s > HEARING * absent_s]:
             del self._said[tag]
             if tag not in self._cases:
                 self._outbox.withdraw(wire.MISSING, tag)
-        self._untold &= self._rumours.keys() - self._cases.keys()
+        firsts_s = {tag: each.first_s for tag, each in self._rumours.items() if self._lasts(each)}
+        self._untold &= firsts_s.keys() - self._cases.keys()
         if any(case.witnesses for case in self._cases.values()):
             while self._untold:
                 if (tag := self._untold.pop()) not in self._said:
                     self._say(tag, _HEARSAY, eager=1)
-        missing = len(self._rumours.keys() | self._cases.keys())
+        firsts_s |= {tag: case.first_s for tag, case in self._cases.items()}
         for tag, case in list(self._cases.items()):
+            missing = sum(self._is_together(case, first_s) for first_s in firsts_s.values())
             if now_s - case.asked_s >= absent_s or _grade(case.told) != _grade(missing):
                 case.asked_s, case.told = now_s, missing
                 self._outbox.post(wire.MISSING, tag, _RECORD.pack(tag, min(missing, _HEARSAY - 1)), eager=1)
-            elif now_s - case.asked_s >= ASKING * absent_s and self._is_proven(case, missing):
+            elif now_s - case.asked_s < ASKING * absent_s or self._is_in_storm(case, missing):
+                continue
+            elif self._is_proven(case):
                 self._close(tag)
                 self._lost[tag] = case.address
                 self._alarms.set(case.address, "lost", True)
                 self._save()
+            elif case.may_have_left and not self._is_together(case, now_s):  # or it would witness each later leaving
+                self._close(tag)
+                self._awaited.pop(tag, None)
+                self._vouched[tag] = case.heard_s
 
-    def _is_proven(self, case: _Case, missing: int) -> bool:
-        """Each other witness is a second dead link at the same time, and outages that last long are rare."""
-        radio, witnesses = self._model.sheet.radio, len(case.witnesses)
+    def _renewed(self, spell: _Spell) -> _Spell:
+        is_new = self._now_s - spell.last_s > TOGETHER * self._neighbours.absent_s
+        return _Spell(self._now_s if is_new else spell.first_s, self._now_s)
+
+    def _lasts(self, spell: _Spell) -> bool:
+        return self._now_s - spell.last_s < REMEMBERING * self._neighbours.absent_s
+
+    def _is_together(self, case: _Case, first_s: float) -> bool:
+        """What went missing long before does not explain a stake's loss."""
+        return abs(case.first_s - first_s) < TOGETHER * self._neighbours.absent_s
+
+    def _is_in_storm(self, case: _Case, missing: int) -> bool:
         missing = max([missing, *case.witnesses.values()])
-        is_beside_storm = self._now_s - self._storm_s < REMEMBERING * self._neighbours.absent_s
-        if missing > MOST_LOST or (missing > FEW_LOST and (is_beside_storm or witnesses + 1 < CARRY_ON * case.links)):
-            return False
-        outage_s = max(radio.outage_mean_s * (radio.outage_share > 0), self._neighbours.absent_s)
+        is_beside = self._lasts(self._storm) and self._is_together(case, self._storm.first_s)
+        is_inside = len(case.witnesses) + 1 < CARRY_ON * case.links
+        return missing > MOST_LOST or (missing > FEW_LOST and (is_beside or is_inside))
+
+    def _is_proven(self, case: _Case) -> bool:
+        """Each other witness is a second dead link at the same time, and outages that last long are rare."""
+        radio, absent_s = self._model.sheet.radio, self._neighbours.absent_s
+        outage_s = max(radio.outage_mean_s * (radio.outage_share > 0), absent_s)
         lasts = 1.0 if case.may_have_left else math.exp((case.heard_s - self._now_s) / outage_s)
-        return lasts * max(radio.outage_share, LEAST_DEAD_SHARE) ** witnesses <= CHANCE
+        return lasts * max(radio.outage_share, LEAST_DEAD_SHARE) ** len(case.witnesses) <= CHANCE
 
     def _say(self, tag: int, word: int, eager: int) -> None:
         self._said[tag] = self._now_s
