@@ -27,6 +27,7 @@ class Glacier:
         ]
         if stretch != 1:
             stakes = [each | {"x": 187 + stretch * (each["x"] - 187), "y": stretch * each["y"]} for each in stakes]
+        self.west = {f"s{row}" for row, each in enumerate(stakes) if each["x"] < 187}
         team = [{"id": "team", "at_s": HOUR_S, "x": 90, "y": 110}]
         scenario = make(folder, stakes, {}, duration_s=hours * HOUR_S, fault=faults, handheld=team, **keys)
         run_sim(scenario, folder / "run", 1)
@@ -69,7 +70,9 @@ def test_a_small_gap_that_also_slips_is_barred(tmp_path):
 
 def test_stakes_with_six_neighbours_bar_a_crevasse_that_opens_steadily(tmp_path):
     surge = {"kind": "surge", "start_s": 6 * HOUR_S, "duration_s": 24 * HOUR_S, "factor": 3, "select": EAST}
-    Glacier(tmp_path, 56, [surge], speed=1, stretch=1.2, round_s=600).assert_barred_from(48)
+    glacier = Glacier(tmp_path, 56, [surge], speed=1, stretch=1.2, round_s=600)
+    assert all(clear.area and not clear.intersection(LINE).length for clear in glacier.clear(48))
+    assert all((each["stake"] in glacier.west) != (each["about"] in glacier.west) for each in glacier.raised)
 
 
 def test_a_gap_that_closes_is_clear_again(tmp_path):

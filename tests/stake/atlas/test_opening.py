@@ -1,7 +1,7 @@
 import numpy as np
 import pytest
 
-from icestake.stake.atlas.opening import crack
+from icestake.stake.atlas.opening import crack, one_sided
 
 SIGMA, LEAST = 0.01, 0.02
 FLOWS = {  # velocity at a place, both complex; places are in cells, of which the radio's range has four
@@ -38,3 +38,13 @@ def test_a_link_that_is_far_less_sure_than_the_rest_does_not_break_the_fit():
     places = 3 * np.exp(2j * np.pi * np.arange(9) / 9)
     for turn in np.exp(1j * np.linspace(0, 0.7, 20)):
         assert not crack(places * turn, np.zeros(9), np.append(np.full(8, SIGMA), 1e3), LEAST).any()
+
+
+@pytest.mark.parametrize(
+    ("name", "named"), [("one link across", [0]), ("shear", []), ("stretching", []), ("a slip along a line", [])]
+)
+def test_beside_a_known_crack_one_of_six_links_shows_where_it_goes_on(name, named):
+    places = 2.7 * np.exp(2j * np.pi * (np.arange(6) + 0.1) / 6)
+    flow = (FLOWS | {"one link across": lambda at: 0.4 * (at.real > 2)})[name]
+    rates = (flow(places) * np.conj(places) / np.abs(places)).real
+    assert np.flatnonzero(one_sided(rates, np.full(6, SIGMA), LEAST)).tolist() == named

@@ -22,7 +22,7 @@ from icestake.stake.radio.neighbours import Neighbours
 SPARE_M = 0.15  # a word is given with this much reach to spare, or every wobble would have to be recanted
 RECANTS, RECANT_ROUNDS = 2, 4  # at once, then so often while the word is out, the stake unusable and no alert heard
 WARNING_ROUNDS = 20  # a recant needs this long to spread. Sent any sooner, it is mostly for a wobble that passes
-RETELLS, RETELL_ROUNDS = 3, 2.5  # the far end of an open link that has restarted may have lost its disk
+RETELLS, RETELL_ROUNDS = 3, 2.5  # of its open links: when one is new, or its far end may have lost its disk
 MOST_REPORTS = 6
 APRON_M = 4.0  # stakes vouch for this much ground beside their links; the central map allows 6
 HAZARD_CELLS = 0.4 * RANGE_CELLS  # round a lost stake, as on the central map
@@ -202,9 +202,15 @@ class Atlas:
         if self._standing != self._marked and self._whereabouts() is not None:
             news, self._marked = self._standing - self._marked, set(self._standing)
             self._mark_hazards(news, is_new=True)
+            if any(kind == "opening" for _, kind in news):
+                self._owe_gaps(now_s)
         next_s = min(self._ends_s, self._release_s, self._lapse_s, self._recant_s, self._cracks.due_s)
         next_s = min(next_s, self._mends_s[-1], self._retell_s)
         self._due_s = now_s if self._step <= DRAW or self._recants else next_s
+
+    def _owe_gaps(self, now_s: float) -> None:
+        self._retells, self._retell_s = RETELLS, min(self._retell_s, now_s + RETELL_ROUNDS * self._round_s)
+        self._due_s = min(self._due_s, self._retell_s)
 
     def _retell(self, now_s: float) -> None:
         """It waits until it can be paid for, since the far end's refill comes first."""
@@ -308,8 +314,7 @@ class Atlas:
             self._cracks.hear(now_s, body)
             self._due_s = min(self._due_s, self._cracks.due_s)
         if kind == RECANT and self._cracks.is_open_to(vicinity.tag_in(body)):
-            self._retells, self._retell_s = RETELLS, min(self._retell_s, now_s + RETELL_ROUNDS * self._round_s)
-            self._due_s = min(self._due_s, self._retell_s)
+            self._owe_gaps(now_s)
         if kind == WORD or not known or known.vouched_at is None or now_s >= self._calendar.expiry_s(known.vouched):
             return
         if known.doubt == NO_PLACE and not known.is_rumoured:

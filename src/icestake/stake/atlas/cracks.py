@@ -14,8 +14,8 @@ import numpy as np
 
 from icestake.stake.atlas import tears
 from icestake.stake.atlas.history import History, Step
-from icestake.stake.atlas.opening import FEWEST_ACROSS, FEWEST_LINKS, LINK_SIGMAS, crack
-from icestake.stake.atlas.vicinity import TAG, Vicinity, gap, gap_in
+from icestake.stake.atlas.opening import FEWEST_ACROSS, FEWEST_LINKS, LINK_SIGMAS, crack, one_sided
+from icestake.stake.atlas.vicinity import TAG, Vicinity, gap, gaps_in, tag_in
 from icestake.stake.core.alarms import Alarms
 from icestake.stake.ledger.disk import Changes, Disk, DiskError, peer_of
 from icestake.stake.model import Model
@@ -31,6 +31,7 @@ CLOSED_M, CLOSED_SIGMAS = 0.5, 2.5  # nor has one that is longer than before by 
 MOST_LINKS = MAX_PEERS + MAX_STRAYS
 SOON_ROUNDS = 12  # until it looks through readings that came late
 VOTING_ROUNDS = 5 * tears.VOTE_ROUNDS  # after a step, the links are counted in every wake for so long
+WARNED_ROUNDS = 80  # after a neighbour has told of an open link; it does so again in each edition
 STRANGERS = 3  # with so many peers, and none that it knew when it raised them, a stake has been carried elsewhere
 _SLOT, _COMPANY_SLOT = "opening", "opening company"
 _GAP, _ADDRESS = struct.Struct("<Qd"), struct.Struct("<Q")
@@ -56,6 +57,7 @@ class CrackWatch:
         self._excused_s: dict[int, float] = {}  # ... and until when their links' steps therefore count for nothing
         self._denied: set[int] = set()  # those to be told the same of this stake
         self._has_past = False  # the logs may hold readings that no look has seen
+        self._warned_s = -math.inf  # until then
         self._look_s = self._voting_s = self.due_s = 0.0
 
     def take(self, readings: Iterable[Reading], now_s: float) -> None:
@@ -84,12 +86,17 @@ class CrackWatch:
 
     def hear(self, now_s: float, body: bytes) -> None:
         """Takes a neighbour's word, and the records that follow it."""
-        if told := gap_in(body, self._vicinity.tag):
-            for address in (each for each in self._neighbours.peers if each & TAG == told[0]):
-                if not told[1]:
+        told = gaps_in(body)
+        if any(told.values()):
+            if now_s >= self._warned_s:
+                self._look_s = self.due_s = now_s
+            self._warned_s = now_s + max(WARNED_ROUNDS * self._model.round_s, 2 * LOOK_S)
+        if (closed := told.get(self._vicinity.tag)) is not None:
+            for address in (each for each in self._neighbours.peers if each & TAG == tag_in(body)):
+                if not closed:
                     self._denying.add(address)
                 elif address not in self._closed_m:
-                    self._told_m[address] = told[1] * self._model.range_unit_m
+                    self._told_m[address] = closed * self._model.range_unit_m
                 self.due_s = now_s
 
     def look(self, now_s: float, own: complex | None, speed_m_per_s: float) -> None:
@@ -99,7 +106,7 @@ class CrackWatch:
         if now_s >= self._look_s:
             if 2 * len(offsets) > len(peers) and self._has_past:
                 found |= self._look_back(now_s, offsets, least)
-            found = self._widening(offsets, least) | found
+            found = self._widening(offsets, least, now_s < self._warned_s) | found
             self._look_s = now_s + (SOON_ROUNDS * self._model.round_s if self._has_past else LOOK_S)
         torn, moves = tears.torn(self._histories, offsets, self._neighbours, self._model, now_s)
         before = set(self._closed_m)
@@ -163,7 +170,7 @@ class CrackWatch:
             if own is not None and each and each.place and (offset := Vicinity.offset(each.place, own))
         }
 
-    def _widening(self, offsets: dict[int, complex], least: float) -> dict[int, float]:
+    def _widening(self, offsets: dict[int, complex], least: float, is_warned: bool) -> dict[int, float]:
         """The links across a crack that widens now, each with the shortest range that it has had."""
         spans: tuple[list, list] = [], []
         for address, history in self._histories.items():
@@ -173,9 +180,12 @@ class CrackWatch:
         across: list[int] = []
         for links in spans:
             fast = sum(rate > max(least / 2, LINK_SIGMAS * sigma) for _, _, rate, sigma in links)
-            if fast >= FEWEST_ACROSS and len(links) >= FEWEST_LINKS:
-                addresses, *columns = map(np.array, zip(*links, strict=True))
-                across += addresses[crack(columns[0], columns[1], columns[2], least)].tolist()
+            if fast and len(links) >= FEWEST_LINKS - is_warned:
+                addresses, bearings, rates, sigmas = map(np.array, zip(*links, strict=True))
+                if fast >= FEWEST_ACROSS and len(links) >= FEWEST_LINKS:
+                    across += addresses[crack(bearings, rates, sigmas, least)].tolist()
+                if is_warned:
+                    across += addresses[one_sided(rates, sigmas, least)].tolist()
         return {address: self._histories[address].least_m for address in across}
 
     def _look_back(self, now_s: float, offsets: dict[int, complex], least: float) -> dict[int, float]:
@@ -190,7 +200,7 @@ class CrackWatch:
         for _, batch in groupby(past, lambda each: each.reading.t_s // LOOK_S):
             for entry in batch:
                 self._add(entry.peer, entry.reading)
-            found = self._widening(offsets, least) | found
+            found = self._widening(offsets, least, False) | found
         return found
 
     def _is_back(self, address: int, from_m: float) -> bool:

@@ -15,6 +15,10 @@ SIGMAS, LINK_SIGMAS = 5.0, 3.0
 STRAINS = 1.5  # the jump must be so many times what the even strain does to a long link
 SLIP_SHARE = 0.45  # and this share of its slip, which a line that is a little askew takes for opening
 FEWEST_ACROSS, FEWEST_LINKS = 2, 4
+HELD_SHARE, SHRUNK_SHARE = (
+    0.15,
+    0.6,
+)  # of the fastest rate: a link holds within the first, and shear shrinks one by more
 _UNKNOWNS = 5  # three of the strain, and two of the jump
 _NORMALS = np.repeat(np.exp(2j * np.pi * np.arange(18) / 18), 5)  # of the lines that are tried, and their distances
 _DISTANCES = np.tile(np.linspace(0.05, 0.65, 5) * RANGE_CELLS, 18)
@@ -48,3 +52,14 @@ def crack(offsets: np.ndarray, rates: np.ndarray, sigmas: np.ndarray, least: flo
     )
     stretched = crosses[:, best] & (rates > apart / 4)
     return stretched & (apart >= asked) & ((rates > LINK_SIGMAS * sigmas)[stretched].sum() >= FEWEST_ACROSS)
+
+
+def one_sided(rates: np.ndarray, sigmas: np.ndarray, least: float) -> np.ndarray:
+    """Which links stretch at `least` or more, if about half of all hold, and less is shrunk than stretched.
+
+    Beside a known crack that is enough, since it must go on somewhere, and a few links often cannot show its line.
+    """
+    stretched = rates > np.maximum(max(least, HELD_SHARE * rates.max()), SIGMAS * sigmas)
+    held = np.abs(rates) < np.maximum(HELD_SHARE * rates.max(), 2 * sigmas)
+    is_torn = 2 * held.sum() >= len(rates) - 1 and -rates[~held].min(initial=0) < SHRUNK_SHARE * rates.max()
+    return stretched & is_torn

@@ -39,10 +39,9 @@ def gap(tag: int, closed: float) -> bytes:
     return WORD.pack(tag << 8, int(min(max(closed, 0), _WRAP - 1)), 0)
 
 
-def gap_in(body: bytes, own_tag: int) -> tuple[int, int] | None:
-    """The sender's tag and that range, if it says so of its link to this stake."""
-    (head, _, _), *records = WORD.iter_unpack(body)
-    return next(((head >> 8, closed) for about, closed, _ in records if about == own_tag << 8), None)
+def gaps_in(body: bytes) -> dict[int, int]:
+    """Those ranges, by the tag of each link's far end."""
+    return {about >> 8: closed for about, closed, _ in WORD.iter_unpack(body[WORD.size :]) if not about & 0xFF}
 
 
 def pack_place(place: complex) -> bytes:
