@@ -4,6 +4,7 @@ import itertools
 
 import pytest
 
+from icestake.field.zones import SILENT_ROUNDS
 from icestake.stake.ports import address
 from icestake.stake.schedule.rest import BEAT_ROUNDS
 from tests.stake.net import ROUND_S, Net, grid
@@ -18,12 +19,15 @@ def ages_s(net, name, rounds):
     return [output.estimate.age_s for output in net.outputs[name][-rounds:]]
 
 
-def test_most_estimates_are_carried_forward_and_none_for_long(settled, request):
+def test_most_estimates_are_carried_forward_and_none_for_long(settled):
     ages = ages_s(settled.run(60), "2,1", 60)
-    assert ages.count(0.0) < 30 and max(ages) < 3 * BEAT_ROUNDS * ROUND_S
+    assert ages.count(0.0) < 30 and max(ages) < 2 * BEAT_ROUNDS * ROUND_S
     assert all(settled.is_open(name) for name in settled.places)
-    request.applymarker(pytest.mark.xfail(strict=False, reason="settled neighbours may all be quiet for ten rounds"))
-    assert max(ages) < 2 * BEAT_ROUNDS * ROUND_S
+
+
+def test_no_settled_stake_is_without_evidence_for_so_long_that_it_counts_as_silent(settled):
+    settled.run(200)
+    assert max(max(ages_s(settled, name, 200)) for name in settled.places) <= SILENT_ROUNDS * ROUND_S
 
 
 @pytest.mark.parametrize("wait", range(BEAT_ROUNDS))

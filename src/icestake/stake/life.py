@@ -160,7 +160,7 @@ class Life:
         output = Output(payloads, self._clock.vouch(estimate), *news)
         self._acks, self.notes, self._used = [], [], []
         if self._censor.settled and not self._framer.has_gps:
-            rest.lie_down(now_s, self._heard)
+            rest.lie_down(now_s, self._heard, self._speaker.heartbeat_round(self._unheard()))
         if self._reception.missed is not None or self.footing.is_in_doubt:
             rest.stir(AWAKE)
         elif self.ledger.awaited or self._ranger.is_pressed(now_s):

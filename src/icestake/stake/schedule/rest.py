@@ -23,14 +23,19 @@ class Rest:
         self._held: list[Message] = []
         self._beat = 0  # the round from which any peer's frame wakes the stake
         self._latest_s = 0.0  # it wakes then, frame or no frame
+        self._heartbeat_round = 0  # ... and then
         self.state = AWAKE
 
     def stir(self, state: int) -> None:
         """This round, or the next if it is over, needs at least so much of the stake."""
         self.state = max(self.state, state)
 
-    def lie_down(self, now_s: float, has_news: bool) -> None:
-        """Ends a round. After a beat without news, the next frame is worth waking for."""
+    def lie_down(self, now_s: float, has_news: bool, heartbeat_round: int) -> None:
+        """Ends a round. After a beat without news, the next frame is worth waking for.
+
+        A heartbeat waits for no frame, or quiet peers would all wait for each other.
+        """
+        self._heartbeat_round = heartbeat_round
         if self.state == AWAKE:
             now = self._neighbours.round
             self._beat = now + has_news * (self._beat_rounds - (now + self._phase) % self._beat_rounds)
@@ -43,7 +48,8 @@ class Rest:
         A beat waits for a frame, since a stake that hears nothing must only widen.
         """
         neighbours = self._neighbours
-        if self.state == AWAKE or now_s >= self._latest_s or (neighbours.crowded and neighbours.vacancy(now_s)):
+        is_due = now_s >= self._latest_s or neighbours.round == self._heartbeat_round
+        if self.state == AWAKE or is_due or (neighbours.crowded and neighbours.vacancy(now_s)):
             self.state = AWAKE
         else:
             is_beat = neighbours.round >= self._beat

@@ -23,6 +23,9 @@ class Speaker:
         means = ledger.means
         self._hurried_messages = max(int(means.round_bytes / (means.batch_room + means.frame_bytes)), MAX_MESSAGES)
 
+    def heartbeat_round(self, unheard: bool) -> int:
+        return self._spoke + (UNHEARD_HEARTBEAT_ROUNDS if unheard else HEARTBEAT_ROUNDS)
+
     def kept_bytes(self, now_s: float) -> int:
         """What ranging must leave, or a stake that has just booted could stay unknown to its neighbours for rounds."""
         if self._messages and not self._ledger.announcing:
@@ -48,8 +51,7 @@ class Speaker:
         """An `unheard` stake sends nothing but its readings and a rare heartbeat. Nor does one that is refilling."""
         framer, outbox, ledger = self._framer, self._outbox, self._ledger
         items, pressing = ([], False) if unheard or ledger.load.saving else outbox.waiting()
-        silent = outbox.round - self._spoke
-        pressing |= self._messages < HELLOS or silent >= (UNHEARD_HEARTBEAT_ROUNDS if unheard else HEARTBEAT_ROUNDS)
+        pressing |= self._messages < HELLOS or outbox.round >= self.heartbeat_round(unheard)
         payloads: list[bytes] = []
         if not pressing and now_s < ledger.idle_until_s:
             return payloads
