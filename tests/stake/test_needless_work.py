@@ -70,9 +70,9 @@ def test_an_assessment_stands_for_a_few_rounds_and_no_longer_once_links_jump():
     while net.estimate(MIDDLE).age_s:
         net.run(1)
     before_m, neighbours = reach_m(net.estimate(MIDDLE)), net.stakes[MIDDLE].neighbours
+    width_m = net.stakes[MIDDLE].belief.modes[0].width_m  # most of a reach so short is the fixed allowance for bias
     for name in ("1,1", "1,2", "1,3"):
         neighbours.table[neighbours.peers[address(name)].slot, RANGE] -= 4.0
     carried_m = before_m + 2 * MODEL.bound_m_per_s * ROUND_S
     assert net.run(1).estimate(MIDDLE).age_s == 0 and reach_m(net.estimate(MIDDLE)) > carried_m
-    if reach_m(net.estimate(MIDDLE)) <= 1.1 * before_m:
-        pytest.xfail("three links that turn 4 m short widen a region by under a tenth in the next round")
+    assert net.stakes[MIDDLE].belief.modes[0].width_m > 1.1 * width_m and net.covered(MIDDLE)
