@@ -29,18 +29,12 @@ def eventful(collisions: bool) -> Net:
 
 
 @pytest.mark.parametrize("collisions", [False, True])
-def test_sifting_changes_nothing_through_a_submission_lost_disks_late_gps_and_absent_peers(
-    monkeypatch, request, collisions
-):
+def test_sifting_changes_nothing_through_a_submission_lost_disks_late_gps_and_absent_peers(monkeypatch, collisions):
     sifted = eventful(collisions)
     monkeypatch.setattr(Crowd, "sift", lambda self, frames, now_s: frames)
     peers = sifted.stakes[LISTENER].neighbours.peers
     assert address(LATE_GPS) in peers and address(BY_ADDRESS[4]) not in peers
     assert sifted.disks[BYSTANDER].find("tape")
-    if collisions:
-        request.applymarker(
-            pytest.mark.xfail(strict=False, reason="where frames collide, sifting shifts the ledger's fill")
-        )
     assert sifted.outputs == eventful(collisions).outputs
 
 

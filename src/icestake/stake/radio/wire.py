@@ -74,6 +74,11 @@ def plain_format(spacing: int) -> bytes:
     return bytes((_WHOLE | spacing << _SPACING_AT,))
 
 
+def marks_of(form: int) -> tuple[bool, int]:
+    """What a frame's first byte says of its sender: whether it has GPS, and its spacing."""
+    return form >= _HAS_GPS, form >> _SPACING_AT & 3
+
+
 def survey_seed(model: Model) -> int:
     """Seeds the checksum, so that frames in other units count as damaged. Two machines' map scales may differ a bit."""
     place = model.centre.real, model.centre.imag, model.box_radius_m
@@ -144,7 +149,7 @@ class Deframer:
             if form & 1:
                 body = self._join((sender, boot, serial), t_s, payload[_BODY])
             if body is not None:
-                has_gps, calm, spacing = form >= _HAS_GPS, serial >= _CALM, form >> _SPACING_AT & 3
+                (has_gps, spacing), calm = marks_of(form), serial >= _CALM
                 out.append(_new(Message, (sender, boot, t_s, altitude, body, has_gps, tick, calm, spacing)))
         return out
 

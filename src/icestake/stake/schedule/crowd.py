@@ -52,7 +52,7 @@ class Crowd:
             lives.clear()
         for sender in (*self._ledger.awaited, *self._ledger.senders.unheard):
             lives.pop(_on_air(sender), None)
-        return [
+        kept = [
             frame
             for frame in frames
             if len(data := frame[1]) < wire.FRAMING_BYTES
@@ -62,3 +62,11 @@ class Crowd:
             or data.find(own_tag) >= 0
             or data.find(EVERYONE) >= 0
         ]
+        return frames if any(self._may_rerank(data) for _, data in kept) else kept
+
+    def _may_rerank(self, data: bytes) -> bool:
+        """Whether it is a peer's news of itself, which can open a place for a bystander later in the same wake."""
+        if (peer := self._neighbours.peers.get(int.from_bytes(data[_SENDER], "little"))) is None:
+            return False
+        has_gps, spacing = wire.marks_of(data[0])
+        return has_gps > peer.has_gps or spacing not in (0, peer.spacing)
