@@ -6,7 +6,6 @@ import pytest
 
 from icestake.stake.ledger import records as wire
 from icestake.stake.ledger.capacity import BULK_ROUNDS, Means
-from icestake.stake.ledger.exchange import Exchange
 from icestake.stake.ledger.ledger import Ledger
 from icestake.stake.ledger.packing import rough_bytes
 from icestake.stake.ledger.spares import MOST_LIMITS, RELAYS
@@ -47,14 +46,25 @@ def test_a_lost_stakes_readings_outlive_waves_that_take_every_disk(waves, seed):
     assert readings <= {reading for node in others for reading in node.disk} and len(net.acks) == acks
 
 
-def test_spares_go_a_bounded_way_and_then_the_air_is_quiet_and_no_debt_has_grown(monkeypatch):
-    monkeypatch.setattr(Exchange, "compare", lambda self, peer: None)  # the daily one, which spares do not bring
+def test_spares_go_a_bounded_way_and_then_the_air_is_quiet_and_no_debt_has_grown():
+    """Not a byte is sent but a link's daily comparison, once, and its answer."""
     net, others, readings = bereaved([(index, index + 1) for index in range(RELAYS + 5)], loss=0.0)
     assert [readings <= set(node.disk) for node in others] == [True] * (RELAYS + 2) + [False] * 3
     assert others[4].ledger.load.fill == pytest.approx(others[-2].ledger.load.fill, rel=0.1)
-    sent = net.section_bytes
+    sent, broadcast = [], net._broadcast
+    net._broadcast = lambda node, t_s, section: (sent.append((node, section)), broadcast(node, t_s, section))
     net.run(200)
-    assert net.section_bytes == sent
+    heard = [
+        (frozenset((node, peer)), record)
+        for node, section in sent
+        for peer in node.neighbours
+        for record in wire.unpack(section, node.address, peer.address)
+    ]
+    daily = [(link, record.code) for link, record in heard if isinstance(record, wire.Cursor)]
+    assert len(daily) == len(dict(daily)) < len(others) / 2
+    answers = {record for _, record in heard if not isinstance(record, wire.Cursor)}
+    assert answers <= {wire.Answers(wire.Reply.HELD, code) for _, code in daily}
+    assert sum(len(section) for _, section in sent) <= len(daily) * (wire.CURSOR_BYTES + 2 * (1 + wire.CODE_BYTES))
 
 
 def outlives_one_wipe(links, count, seed=0):
