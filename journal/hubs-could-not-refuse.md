@@ -12,12 +12,12 @@ Entry: L24
 the reading that fills it, so that its notice says so and its neighbours stop asking. Those seeds give 108 and 103%, and 40 and 39 rounds.
 Where frames collide the limit falls as a crowd is counted, so hubs still reach 137 to 153%; their refills took 21 to 29 rounds in six runs.
 
-**Test.** `test_a_hub_that_250_stakes_range_at_once_acknowledges_all_that_it_could_give_back`. It used to ask a hub to take all 250, which
-is more than it could give back. It now asks that of a hub with room for them.
+**Tests.** The two of a hub that 250 stakes range. The old one asked a hub to take all 250, which is more than it could give back. One now asks that of a hub with room. The other
+has an unchanged hub fill up, and then either refill all its neighbours in 50 rounds, or take the rest after a collection.
 
-**Cost.** A limit is a fifth lower in the first hour. In a crowd of 81 at 2,000 bytes an hour, a quarter of the listeners have four or five links,
-and not six, until it ends; all have six by round 75. Before, they had them because hubs went to 117%. So
-`test_listeners_spread_a_few_links_over_the_backbone` is expected to fail at 60 rounds.
+**Cost.** A limit is a fifth lower in the first hour. In a crowd of 81 at 2,000 bytes an hour that left hubs room for 37 links, and six for each listener need 40.
+But a refill that begins in the hour's last quarter has most of its rounds after it, so a hub's limit is then only a tenth lower. Some listeners have five links until then,
+and `test_listeners_spread_a_few_links_over_the_backbone` passes at 60 rounds again.
 
 With 64-byte frames and 900 bytes an hour, 11 of 16 stakes are now open after ten hours, where all were. They have as many links, but more of them are
 full. The refusals, the longer tag and the wait for answers are all suspects, and were not measured apart. That case of

@@ -21,10 +21,7 @@ def held(net: Net, name: str) -> set:
     return set(net.disks[name])
 
 
-FULL_HUBS = pytest.mark.xfail(strict=False, reason="hubs are full until the first hour ends, so some links wait")
-
-
-@pytest.mark.parametrize("rounds", [pytest.param(60, marks=FULL_HUBS), 75])
+@pytest.mark.parametrize("rounds", [60, 75])
 def test_listeners_spread_a_few_links_over_the_backbone(rounds):
     net = Net(PLACES, gps=BACKBONE[:3], sheet=SCARCE).run(rounds)
     links = {name: set(net.disks[name].peers()) & set(map(address, BACKBONE)) for name in LISTENERS}

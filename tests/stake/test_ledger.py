@@ -9,7 +9,6 @@ from contextlib import contextmanager, suppress
 import pytest
 
 from icestake.errors import CollectFirstError, LaterError, UserError
-from icestake.stake.ledger import backlog
 from icestake.stake.ledger import records as wire
 from icestake.stake.ledger.capacity import Means
 from icestake.stake.ledger.disk import Changes, reading_id
@@ -311,31 +310,53 @@ def test_an_acknowledgement_lost_in_a_crash_is_made_again_though_the_asker_lost_
     assert lost in asker.held() and peer.fresh[reading_id(lost)] == bool(key)
 
 
-@pytest.mark.parametrize("has_room", [True, False])
-def test_a_hub_that_250_stakes_range_at_once_acknowledges_all_that_it_could_give_back(has_room, monkeypatch):
-    if has_room:
-        monkeypatch.setattr(backlog, "FIRST_HOUR_SHARE", 2.0)
+def range_hub(net, spokes):
+    """Each is acknowledged, or refused and gone, within 30 rounds. Returns the hub's highest fill."""
+    hub, fills = net.nodes[0], []
+    for spoke in spokes:
+        spoke.ledger.measured(hub.address, net.t_s, 50.0)
+    for _ in range(30):
+        net.run(1)
+        fills.append(hub.ledger.load.fill)
+    assert len(net.acks) == len(net.used) == sum(len(spoke.held()) for spoke in net.nodes[1:])
+    assert sum(spoke.ledger.backlog for spoke in spokes) == 0
+    return max(fills)
+
+
+def test_a_hub_with_room_acknowledges_250_stakes_that_range_it_at_once(monkeypatch):
+    """Its limit is raised, but not its bytes."""
+    monkeypatch.setattr(Means, "limit_bytes", lambda *_: 5000.0)
+    net = Net([(0, spoke) for spoke in range(1, 251)])
+    net.run(20)
+    range_hub(net, net.nodes[1:])
+    assert len(net.acks) == 250 and net.section_bytes < 250 * 70
+
+
+@pytest.mark.parametrize("then", ["collect", "wipe"])
+def test_a_hub_that_250_stakes_range_at_once_takes_what_it_can_give_back_and_the_rest_once_collected(then):
     net = Net([(0, spoke) for spoke in range(1, 251)])
     hub, *spokes = net.nodes
     net.run(20)
-    for spoke in spokes:
-        spoke.ledger.measured(hub.address, net.t_s, 50.0)
-    net.run(30)
-    assert len(net.acks) == 250 if has_room else 1.0 <= hub.ledger.load.fill < 1.01
-    assert len(net.acks) == len(net.used) == sum(len(spoke.held()) for spoke in spokes)
-    assert sum(spoke.ledger.backlog for spoke in spokes) == 0
-    assert net.section_bytes < 250 * 70
+    assert 1.0 <= range_hub(net, spokes) < 1.01 and net.section_bytes < 250 * 70
+    if then == "collect":
+        assert hub.ledger.collected(hub.ledger.uncollected()[1])
+        range_hub(net, [spoke for spoke in spokes if not spoke.held()])
+        assert len(net.acks) == 250
+    else:
+        for spoke in spokes:
+            net.wipe(spoke)
+        net.run(50)
+        assert net.missing() == 0
 
 
-def test_memory_stays_flat(tmp_path):
+def test_memory_stays_flat(tmp_path, monkeypatch):
+    monkeypatch.setattr(Means, "limit_bytes", lambda *_: 50_000.0)  # as of a radio that can protect all these
     net = Net(PAIR, new_disk=lambda name: SqliteDisk(disk_path(tmp_path, name)))
     net.restart(net.nodes[0])
     sizes = []
     tracemalloc.start()
     for _ in range(2):
-        for _ in range(2):
-            net.run(200, ranging=1)
-            assert all(node.ledger.collected(node.ledger.uncollected()[1]) for node in net.nodes)  # or they fill up
+        net.run(400, ranging=1)
         net.run(20)
         for kept_by_the_test in (net.acks, net.used, *(node.fresh for node in net.nodes)):
             kept_by_the_test.clear()

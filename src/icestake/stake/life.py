@@ -156,6 +156,7 @@ class Life:
             payloads, estimate = self._speaker.speak(now_s, self._unheard()), self._publisher.carry(now_s)
         news = self._acks, self.notes, self._alarms.take(), self._used, self._new_fill(), self.ledger.take_lone()
         self._budget.is_needed, self._budget.is_busy = self.ledger.load.needs_air, not self._censor.settled
+        self.ledger.admission.is_busy = self._budget.is_busy
         payloads += self._atlas.speak(now_s, estimate)
         output = Output(payloads, self._clock.vouch(estimate), *news)
         self._acks, self.notes, self._used = [], [], []

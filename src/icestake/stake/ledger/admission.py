@@ -25,6 +25,7 @@ LEAST_CHARGE_BYTES = 56  # for each submission to the same peer: short ones are 
 CATCH_UP_ROUNDS = 10  # after a boot or the last part of a refill, more of its history may yet come back
 STRANDED_SHARE = 0.3  # of the room for submissions, at most, for those whose other ends do not answer
 REFUSAL_ROUNDS = 10  # for which a client can still learn that the other end refused
+BUSY_SHARE, BUSY_ROUNDS = 0.25, 6  # of its bytes, that submissions get while its place is unsettled; a burst's worth
 MAX_REMEMBERED = 1024
 
 _REASONS = {
@@ -37,6 +38,8 @@ _REASONS = {
 class Admission:
     def __init__(self, load: Load, senders: Senders, means: Means, round_s: float) -> None:
         self._load, self._senders, self._means, self._round_s = load, senders, means, round_s
+        self.is_busy = False  # with finding its place, which submissions must leave bytes for
+        self._paid_s = -math.inf  # when its share has paid for those that were delivered meanwhile
         self._catching_up_until_s = -math.inf  # until then the stake does not know its own debt ...
         self._taken_bytes = 0.0  # ... and has taken this much on trust
         self._refused_there: dict[str, tuple[int, Reply, float]] = {}  # by key: the peer, its reply, and when
@@ -49,6 +52,13 @@ class Admission:
     def note_refill(self, entry: Entry, now_s: float) -> None:
         if not entry.collected:
             self._catch_up(now_s, CATCH_UP_ROUNDS)
+
+    def note_delivery(self, submission: Reading, now_s: float) -> None:
+        """At either end, since each sends it once and answers it once. A new survey has no map to keep up yet."""
+        if self.is_busy and now_s >= FIRST_HOUR_S:
+            size = self._means.frame_bytes + 2 * LOG_BYTES + rough_bytes(submission)
+            rounds = size / self._means.delivered_bytes
+            self._paid_s = max(self._paid_s, now_s) + rounds / BUSY_SHARE * self._round_s
 
     def note_collection(self) -> None:
         """The crew may have been to the peers too, so each is asked again."""
@@ -78,6 +88,11 @@ class Admission:
             raise _refusal(reading, "the other stake", Reply.FULL)
         if self._senders.was_closed(reading.b, now_s):
             raise _refusal(reading, "the other stake", Reply.LATER)
+        if self.is_busy and self._paid_s > now_s + BUSY_ROUNDS / BUSY_SHARE * self._round_s:
+            raise LaterError(
+                f"reading {reading.key!r} was not taken: this stake needs its radio to find its place; "
+                "submit it again later"
+            )
         self._refuse_if_late(reading, book, outbox, now_s)
         link = outbox.links.get(reading.b)
         is_silent = link.stalled if link else reading.b not in self._senders.lives
@@ -92,7 +107,9 @@ class Admission:
         """HELD if the stake that is asked may store it. It cannot refuse what an earlier life may have promised."""
         reply = self._refused_here.get(code, self._judge(entry.reading, book, now_s))
         if reply is Reply.HELD or may_be_acked:
-            self._taken_bytes += rough_bytes(entry.reading) * bool(entry.reading.key)
+            if entry.reading.key:
+                self._taken_bytes += rough_bytes(entry.reading)
+                self.note_delivery(entry.reading, now_s)
             return Reply.HELD
         _remember(self._refused_here, code, reply)
         return reply

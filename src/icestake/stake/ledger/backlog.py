@@ -4,7 +4,7 @@ import math
 import random
 
 from icestake.stake.ledger import records as wire
-from icestake.stake.ledger.capacity import FIRST_HOUR_S, FIRST_HOUR_SHARE, Means
+from icestake.stake.ledger.capacity import FIRST_HOUR_S, FIRST_HOUR_SHARE, LAST_QUARTER_S, LAST_QUARTER_SHARE, Means
 from icestake.stake.ledger.log import LOG_BYTES, Book, refill_bytes
 from icestake.stake.ledger.pending import NEVER, STALLED_SNUBS, Outbox
 from icestake.stake.ledger.senders import Senders
@@ -30,6 +30,7 @@ class Load:
 
     def __init__(self, own_address: int, means: Means, senders: Senders, round_s: float) -> None:
         self.fill = 0.0  # the debt as a share of the limit
+        self.rises_s = math.inf  # when the limit next does
         self.pressed = False  # refills need all the stake's bytes
         self.queued = False  # submissions for several peers do
         self.saving = False  # either does, or late submissions do, or a crowd is hushed
@@ -51,7 +52,14 @@ class Load:
         if len(self._senders.lives) != self.census:
             self._take_census()
         self.lasting_limit_bytes = self._hub_bytes if len(book.tallies) > CROWD else self._own_bytes
-        self.limit_bytes = self.lasting_limit_bytes * (FIRST_HOUR_SHARE if now_s < FIRST_HOUR_S else 1.0)
+        share, self.rises_s = 1.0, math.inf
+        if now_s < FIRST_HOUR_S:
+            share, self.rises_s = FIRST_HOUR_SHARE, FIRST_HOUR_S
+            if len(book.tallies) > CROWD:  # only a hub fills so soon
+                share, self.rises_s = (
+                    (share, LAST_QUARTER_S) if now_s < LAST_QUARTER_S else (LAST_QUARTER_SHARE, FIRST_HOUR_S)
+                )
+        self.limit_bytes = self.lasting_limit_bytes * share
         self.fill = max(book.debt_bytes / max(self.limit_bytes, 1.0), self._is_too_scarce)
         is_stretched = self.jammed or len(book.tallies) > CROWD or self._means.last_tries_rounds > STRETCHED_ROUNDS / 2
         self.pressed = bool(outbox.links) and self._is_pressed(outbox, now_s, is_stretched)

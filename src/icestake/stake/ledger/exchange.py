@@ -379,6 +379,8 @@ class Exchange:
             elif flight.cargo is Cargo.RELEASE:
                 self.book.drop(entry)
             elif entry[:2] in self.book.unconfirmed:
+                if self.book.is_open(entry):
+                    self._admission.note_delivery(reading, now_s)
                 self._confirm(entry)
             elif not reading.key and reading[:2] == (link.peer, self._own):
                 self._ack_again(reading)  # a peer that lost its disk will not repeat its offers

@@ -14,7 +14,7 @@ from icestake.stake.ledger import packing
 from icestake.stake.ledger import records as wire
 from icestake.stake.ledger.admission import Admission
 from icestake.stake.ledger.backlog import Load
-from icestake.stake.ledger.capacity import FIRST_HOUR_S, LEAST_ROOM, Means
+from icestake.stake.ledger.capacity import LEAST_ROOM, Means
 from icestake.stake.ledger.copies import Copies
 from icestake.stake.ledger.cursor import hash_of
 from icestake.stake.ledger.disk import DERIVED_ID, Disk, DiskDamagedError, DiskError, Entry, each_once, peer_of
@@ -53,7 +53,7 @@ class Ledger:
         self.senders = Senders(round_s)
         self.load = Load(own_address, means, self.senders, round_s)
         self.copies = Copies(own_address, self.senders, self.load, means, round_s, now_s)
-        self._admission = Admission(self.load, self.senders, means, round_s)
+        self.admission = Admission(self.load, self.senders, means, round_s)
         self._roll_call = RollCall(self.senders, round_s)
         self._rota = Rota(own_address, self.senders, round_s, now_s)
         self._own, self._tag = own_address, wire.tag(own_address)
@@ -136,7 +136,7 @@ class Ledger:
             self._commit(exchange)
             exchange.outbox.relax(entries)
             exchange.spares.drop([entry for entry in entries if entry.peer == self._own])
-            self._admission.note_collection()
+            self.admission.note_collection()
             self.copies.note_collection()
             return True
 
@@ -298,7 +298,7 @@ class Ledger:
         self._stamp = wire.stamp(self._now_s, self._round_s, empty)
         self._announcements, self._composed = self.means.tries, 0
         self._unsure_before_s = self._now_s + self._round_s
-        self._admission.note_boot(self._now_s, empty)
+        self.admission.note_boot(self._now_s, empty)
 
     def _review(self) -> None:
         """Brings the load and the head up to date, and says how long the ledger can be left alone."""
@@ -312,9 +312,8 @@ class Ledger:
         is_busy = self._announcements or self._failing or self._taken or self._doubts or load.saving
         is_busy = is_busy or any(link.tries <= self.means.tries for link in self._links.values())
         if exchange and not is_busy and exchange.outbox.urgency(now_s) == NOTHING:
-            first_hour_s = FIRST_HOUR_S if now_s < FIRST_HOUR_S else math.inf
             quiet_s = min(exchange.outbox.quiet_until_s, exchange.spares.due_s, self._rota.due_s)
-            self.idle_until_s = min(quiet_s, self.copies.due_s, self._roll_call.due_s, first_hour_s)
+            self.idle_until_s = min(quiet_s, self.copies.due_s, self._roll_call.due_s, load.rises_s)
 
     def _between_wakes(self, act: Callable[[Exchange], bool]) -> bool:
         done = bool(self._attempt(act))
@@ -439,7 +438,7 @@ class Ledger:
         try:
             if self._exchange is None:
                 spares = Spares(self._own, self._disk, self.senders, self.means, self._round_s)
-                parts = self.means, self._admission, self.copies, spares
+                parts = self.means, self.admission, self.copies, spares
                 self._exchange = Exchange(self._own, self._disk, self._round_s, *parts, self._unsure_before_s)
                 self._doubt(filter(self.senders.stamp_of, self._exchange.book.tallies))
                 self._links = self._exchange.outbox.links
