@@ -23,10 +23,11 @@ from icestake.engines.sim import run_sim
 from icestake.record.central import Central, solve
 from icestake.record.check import check_runs
 from icestake.record.network import read_network
+from icestake.stake.bp.error_model import FREEDOM, MOST_SPARE
 from icestake.stake.gnss.receiver import Receiver
 from icestake.stake.model import model_of
 from icestake.stake.ports import Ellipse, Estimate, Fix, Frame, Output, StakeConfig
-from icestake.stake.publish.region import LEAST_RADIUS
+from icestake.stake.publish import slack
 from icestake.world.builtin import NAMES, Survey
 from icestake.world.builtin.scenarios import BUILT_IN
 from icestake.world.instruments import Receivers
@@ -77,7 +78,7 @@ class Mouthpiece:
         central = self._solved[min(int(self._now_s // scenario.hardware.gps.interval_s), len(self._solved) - 1)]
         x, y = scenario.ice.positions(self._now_s, np.array([row]))[0] + central.xy[row] - central.network.xy[row]
         variances, axes = np.linalg.eigh(central.covariance[row])
-        b, a = LEAST_RADIUS * np.sqrt(variances)
+        b, a = slack.radius(FREEDOM * MOST_SPARE) * np.sqrt(variances)
         region = (Ellipse(x, y, a, b, math.atan2(axes[1, 1], axes[0, 1])),)
         return Output([], Estimate(int(self._now_s), 0.0, x, y, 0.0, 0.0, 0.0, region), [], [])
 

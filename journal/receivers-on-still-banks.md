@@ -31,5 +31,4 @@ A stake in shearing ice does not settle.
 **Cost.** Ice that shears by a tenth of a metre a round between its receivers is now mostly closed, as its error of 3 to 5 m asks. On any ice, a stake 1.6 radio ranges
 from a receiver has 0.64 m² more variance once the bound allows 0.06 m a round, and 0.05 m² at `frostmark`'s settings. 
 
-**Still open**, each with an expected failure. The start of a tenfold surge can break `honest`. And an independent tester (a model) found that steady shear closes ground even where receivers stand on it:
-a valley with hourly rounds has an open share of 0.34 to 0.49, where it had 0.93 and full coverage. The last two rows are my attempts to give ground back.
+It left the start of a surge uncovered, and closed steady shear among receivers. [Both are mended](shear-seen-from-the-place.md).

@@ -8,8 +8,8 @@ No fix was undone. Each mends lost data or false confidence, and these cost only
 | test | now | at 83a0b7d | cause |
 |---|---|---|---|
 | `test_the_real_mesh_is_placed_honestly` | usable share 0.71, 0.83, 0.83, 0.71 on seeds 1 to 4 | 1.0, 0.83, 1.0, 0.86 | not traced; probably the doubt of a receiver among few |
-| the four six-hour storms of `test_defences.py` | median reach 3.50 and 3.45 m against a limit of 3.43, which breaks `recovery`; traffic 1.3 to 1.6 times calm, against 1.25 | pass | not traced. Coverage is 100%. Dropping a needless cost of lively ice (a341be8) did not help. Reach is 4.65 m five rounds after the silence and 3.02 after 70; at 83a0b7d, 3.48 and 2.62 |
-| `test_most_estimates_are_carried_forward...` | 5 of 25 settled stakes reach an age of 10 or 11 rounds, and the test's is one | 2 of 25 reach 10 | an old fault that a redraw showed: a settled neighbour need speak only every tenth round |
+| the four six-hour storms of `test_defences.py` | median reach 3.50 and 3.45 m against a limit of 3.43, which breaks `recovery`; traffic 1.3 to 1.6 times calm, against 1.25 | pass | [traced and mended](reach-after-a-long-storm.md) |
+| `test_most_estimates_are_carried_forward...` | 5 of 25 settled stakes reach an age of 10 or 11 rounds, and the test's is one | 2 of 25 reach 10 | an old fault that a redraw showed, [now mended](quiet-neighbours.md) |
 | `[small frames and budget]` | open share 0.69, 0.50, 0.81 after ten hours, on seeds 1 to 3 | 1.0, 0.62, 0.94 | it fell at e958c71 and at f1c73fd. Both versions end with about 48 links, and with half the ledgers full |
 | `test_sifting_changes_nothing...[True]` | two stakes' outputs differ with and without sifting, where frames collide | they are equal | not traced; the ledger's `fill` is among the differences |
 

@@ -1,0 +1,18 @@
+# Links that cannot be ranged
+
+Entry: new
+
+**Found by** an independent tester (a model). The row of stakes on a still bank had a `ranging_outage`, while the ice moved past at 2.9 m a day. The sound stakes of the next rows stayed with the bank,
+10 m off and usable, and coverage fell to 67%. With three receivers out and a surge, it fell to 47%.
+
+**Cause.** Only a field log's links aged. A live link whose peer was still heard kept the weight of a fresh reading for good, in the mesh and in patches. The end that does not keep a link's times hardly ever tried it.
+And three GPS stakes that had all slipped alike were averaged as if each had slipped by itself.
+
+**Fix.** That end checks a link once the ice could have moved 2 m. A link ages when five tries have failed though its peer is heard, or when an end is full, so that it gets no readings.
+Once its doubt passes a link's own error, patches leave its peer out. A GPS stake without ranges gives its tie point five times its slip as further variance.
+
+Ageing and the patches alone mended the steady case, and left the surge at 75% among the stakes beside the bank. With the looser ties, seven runs of the two cases had full coverage in every round.
+
+**Tests.** `test_unseen_motion.py`: `test_links_that_cannot_be_ranged...` and `test_nor_do_links_that_get_no_readings...`.
+
+**Cost.** One more exchange on each link for every 2 m that the bound allows. Ground that rests on such links closes.

@@ -1,0 +1,47 @@
+# Shear, seen from the place
+
+Entry: H4
+
+**Found by** an independent tester (a model), and left open by [the first fix](receivers-on-still-banks.md). A valley with receivers on its ice and hourly rounds had an open share of 0.3 to 0.5, from 0.93.
+And the start of a tenfold surge between bank receivers still broke `honest`: in 3 of 6 runs with rounds of 600 and 1,800 s, down to 72%.
+
+**Cause.** One figure, the strain of the ranges, stood for every kind of lag. I logged each stake's ranges, mesh and true error in some 60 small surveys, and compared:
+
+| | true error (m) | strain, as a lag (m) | the estimate's own move against its anchors (m) |
+| --- | --- | --- | --- |
+| steady flow between banks | 4.4 | 5 | 4.2 |
+| a valley with receivers on it | 0.9 | 7 | 1.6 |
+| a fault line | 0.7 | 2.5 | 0.3 |
+| 16 rounds into a surge | 3.7 | 0 | 0.5 |
+
+A steady strain says nothing of what the anchors take out, and the estimate's own move does. At the start of a surge neither shows: one link leaves its trend only after the ice has moved about 2.7 m.
+
+**Fix.**
+- A steady lag is measured by the estimate's move against the velocity at which its anchors carry it.
+- A strain counts only as far as the links' lengths in the mesh have not followed it.
+- With long rounds, a stake fits a strain to how far its newest results are off their trends. If that is beyond chance they become readings, and it tells its peers. Ice that has only slowed does not count.
+- From the first word, the allowance grows no faster than the speed bound lets the ice gain.
+- An anchor that is doubted, loose or long unheard counts as further away. The one sound receiver on fast ice was left out for outrunning the mesh, and stakes beside it were 4.5 m off and usable (83% coverage).
+
+| attempt | what went wrong |
+| --- | --- |
+| the move alone | no cover for a surge's start: errors of 1.5 times the region |
+| the interpolated velocity, for the anchors' | it includes receivers that are left out |
+| results' strain at 2.4 times chance, not 2 | a surge at 0.5 m a round fell to 75% |
+| held for two looks, at its fitted size | three false alarms in 1,600 tests widened a whole survey for 20 rounds |
+| held for three rounds | 73 and 83%, between the end of the word and the start of the move |
+| a third stake must agree | kept where the ice moves under 0.25 m a round. Above that there is no time, and the unseen part grows with the round instead |
+
+**Tests.** `test_lively_ice.py`: `test_regions_hold_the_start_of_a_surge...` (two lengths of round), `test_a_valley_with_receivers_on_its_ice...` and `test_a_receiver_that_is_blamed_for_outrunning...`.
+
+**Result**, on seeds that were not used to fit it: no breach of `honest` in 29 surveys of banks, surges, valleys and long waits. The worst round of six surges had 93%; of the seeds used in fitting, 90%.
+Valleys, plugs and fault lines with receivers on the ice have open shares of 0.77 to 0.94.
+
+**Cost.** Where the bound allows over 0.25 m a round, stakes beyond 1.6 radio ranges from a receiver allow for 0.8 of the rest. At the default bound with six-hour rounds, a slow survey of 120 stakes
+ends with a median reach of 4.5 m where it had 4.1, and 70% usable. Such a survey should state a lower bound.
+
+**What cannot be given back.** The tutorial's season has that setting, and 0.7.0 gave it a reach of 2.9 m. Its 1.5 m² of variance are 0.4 for fixes that are two rounds old, 0.4 for the images and 0.6 or more for unseen shear.
+Ice within that bound can move 1.7 m between a fix and its use. At only 0.5 m a round, a surge put stakes 4.4 m off within eight rounds, and the first ranges that show it are all that a stake could go by.
+Taking the bound out of the images' variance gave 4.55 m for 4.8, and I left it in. So the tutorial states its bound.
+
+For the same reason `test_stakes_that_restart_after_their_ice_slipped...` asks for nine tenths of the usable share before the fault, and not for 0.9: its far end is two hops beyond the last receiver, at 0.3 m a round.
