@@ -364,11 +364,18 @@ def test_neighbours_that_see_a_little_lag_do_not_excuse_a_stake_that_is_far_ahea
     assert steps_s == [0, -65]
 
 
-@pytest.mark.xfail(reason="two districts that each follow their own median drift apart", strict=False)
 def test_districts_of_drifting_clocks_stay_together(tmp_path):
     drawn = survey(Layout(50, gps=5, seed=8), 600, radio={"clock_drift_ppm": 3000})
     run_sim(load_scenario(drawn.write(tmp_path)), tmp_path / "run", 1)
     assert not list((tmp_path / "run").glob("logs/*"))
+
+
+def test_a_neighbour_that_stays_ahead_is_followed_and_the_others_do_not_undo_that():
+    slew, steps_s = Slew(20.0), []
+    for wake, leads_s in enumerate([(0, 0, 0, 30)] * 3 + [(-25, -25, -25, 5)] * 2):
+        slew.leads = dict(enumerate(map(float, leads_s)))
+        steps_s.append(slew.decide(16 * wake + 4))
+    assert steps_s == [0, 0, 15, 0, 0]
 
 
 def test_three_claims_that_each_beat_the_next_cost_one_new_life():

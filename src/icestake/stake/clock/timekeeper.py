@@ -44,7 +44,7 @@ class Timekeeper:
         self._usual_s = apart_s + radio.delay_s + 2 * radio.jitter_s + 8 * burst_bytes / radio.bandwidth_bps
         self.tolerance_s = self._usual_s + max(model.round_s, LEAST_TOLERANCE_S)
         self._tick_s = self.tolerance_s / TOLERANCE_TICKS
-        self._slew = Slew(self._usual_s - max(apart_s - model.round_s / 4, 0.0) + self._tick_s)
+        self._slew = Slew(self._usual_s - max(apart_s - model.round_s / 4, 0.0) + self._tick_s, self._trip_s)
         self._drift, self._survey_radius_m = radio.clock_drift_ppm * 1e-6, model.box_radius_m
         self._lease_s = logbook.LEASE_ROUNDS * model.round_s
         self._turn_s, last_s = wire.TICKS * self._tick_s - 2 * self.tolerance_s, logbook.last_time_s(disk)
