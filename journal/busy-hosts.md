@@ -11,5 +11,6 @@ as it does those of a life that was killed while it loaded. Test: the last of `t
 repeats itself before the stake has answered. A client that was itself without a core gave up with the answer in its queue, and one whose host's queue was full read no reply. Tests: the last of
 `test_pace.py`, `test_desk.py` and `test_client.py` in `tests/engines/host/`.
 
-**Open:** A replaced machine can repeat rows in `acks/`, which every reader counts once: it cannot know
-what the lost folder holds, and that folder may never turn up. The last test of `tests/engines/host/test_acks.py` shows it, and is expected to fail.
+**Rows of `acks/` twice.** A replaced machine records again all that the mirror gives back. It must, since the lost folder may never turn up, and it cannot know whether it will. So each folder has every row once, and
+only the two together overlap. `Record.table` now gives such a row once, as `check` and `readings` always counted it. No fix is possible for a program that reads both folders' files as they are: it must take distinct rows, as docs/record.md says.
+Test: the last of `tests/engines/host/test_acks.py`.

@@ -70,8 +70,11 @@ class Record:
         return max((chunk.last_s for chunk in self._chunks_of(table)), default=None)
 
     def table(self, table: str) -> pa.Table:
-        """A whole table, in no particular order."""
-        return pa.concat_tables([SCHEMAS[table].empty_table(), *self.batches(table)])
+        """A whole table, in no particular order. A replacement records again what a lost folder had acknowledged."""
+        rows = pa.concat_tables([SCHEMAS[table].empty_table(), *self.batches(table)])
+        if table == "acks" and len(self.runs) > 1:
+            return rows.group_by(rows.column_names, use_threads=False).aggregate([])
+        return rows
 
     def batches(self, table: str, since_s: float = -math.inf) -> Iterator[pa.Table]:
         """A table in pieces of bounded size, in no particular order. Rows from before `since_s` may be left out."""

@@ -96,8 +96,7 @@ def test_what_a_killed_host_had_logged_is_recorded_once(share):
     assert sorted(Record(share.out).table("acks")["t_s"].to_pylist()) == [ack.t_s for ack in earlier]
 
 
-@pytest.mark.xfail(strict=True, reason="a replacement cannot know which rows the lost folder has, and records them all")
-def test_a_replacement_repeats_no_row_of_the_folder_that_it_replaced(share, tmp_path):
+def test_a_replacement_and_the_folder_that_it_replaced_are_read_with_each_row_once(share, tmp_path):
     with life(share, 1) as (acks, confirm):
         acks.add(history(5))
         confirm()
@@ -106,4 +105,4 @@ def test_a_replacement_repeats_no_row_of_the_folder_that_it_replaced(share, tmp_
     shutil.copytree(share.out / "mirror", new.out / "mirror")  # as its buddy gives it back
     with life(new, 2) as (_, confirm):
         confirm()
-    assert len(Record([share.out, new.out]).table("acks")) == 5
+    assert [len(Record(runs).table("acks")) for runs in (share.out, new.out, [share.out, new.out])] == [5] * 3
