@@ -128,7 +128,7 @@ def test_a_short_slow_crevasse_is_found_within_ten_days():
         assert staged.on_line(search(flow, 10, rng), flow.line_at(10 * DAY_S)).any()
 
 
-@pytest.mark.xfail(reason="crevasses between every two columns of stakes look like ice that stretches evenly")
+@pytest.mark.xfail(reason="crevasses between every two columns of stakes are closed as stretching ice, but not listed")
 def test_a_field_of_crevasses_is_found():
     rng = np.random.default_rng(8)
     xy = staged.grid(16, 12, rng)

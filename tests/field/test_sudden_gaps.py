@@ -151,3 +151,33 @@ def test_two_steps_that_some_links_saw_as_one_are_counted_once():
     split = Split(lambda hour: (15 * (hour > 5) + 15 * (hour > 7), 0), np.arange(0.5, 30, 2), 11, heard=0.7)
     (crevasse,) = split.crevasses(28)
     assert 15 < crevasse.opening_m.low <= 30 <= crevasse.opening_m.high
+
+
+def barred(split, hour):
+    hazards = [each.hazard for each in split.crevasses(hour) if each.state != "closed"]
+    return shapely.union_all([split.torn(hour), *hazards]).buffer(5)
+
+
+@pytest.mark.parametrize("width_m", [2.5, 6, 56, 80])
+def test_a_gap_is_barred_from_the_second_rows_of_a_log_that_is_written_twice_a_day(width_m):
+    split = Split(lambda hour: (width_m * (hour > 6), 0), [0.1, 12.1], 14, follows=False)
+    assert barred(split, 12.3).covers(GAP)
+
+
+@pytest.mark.parametrize(("wide_m", "narrow_m"), [(30, 15), (60, 6), (31, 3)])
+def test_a_gap_that_narrows_at_once_stays_barred_with_its_new_width(wide_m, narrow_m):
+    split = Split(lambda hour: (0 if hour < 7 else wide_m if hour < 9 else narrow_m, 0), np.arange(0.1, 30, 2), 21)
+    (crevasse,) = split.crevasses(29)
+    assert barred(split, 29).covers(GAP) and crevasse.opening_m.low <= narrow_m <= crevasse.opening_m.high
+
+
+def test_a_gap_whose_banks_slide_by_less_than_a_step_is_not_called_wider_than_it_is():
+    split = Split(lambda hour: np.multiply((13.1, -11.2), hour > 5), np.arange(0.1, 14, 2), 10, follows=False)
+    (crevasse,) = split.crevasses(13)
+    assert crevasse.opening_m.low <= 13.1 <= crevasse.opening_m.high
+
+
+@pytest.mark.xfail(strict=True, reason="until links are read again, a gap that tore them all leaves no trace on record")
+def test_a_gap_that_tears_every_link_is_not_clear_an_hour_later():
+    split = Split(lambda hour: (100 * (hour > 2.6), 0), np.arange(0.5, 12, 2), 2, follows=False)
+    assert barred(split, 3.6).covers(GAP)

@@ -70,7 +70,8 @@ def find_gaps(
         a, b = ranging.links.a[steps.link], ranging.links.b[steps.link]
         has_two_banks = np.bincount(np.append(a, b)).max() < len(a)
         is_news = steps.known_s.max() > since_s and steps.weight >= _LISTED_WEIGHT and has_two_banks
-        if not (is_news or any(np.isin(steps.link, sighting.links).any() for sighting in sighted)):
+        is_sighted = steps.weight > 1 and any(np.isin(steps.link, sighting.links).any() for sighting in sighted)
+        if not (is_news or is_sighted):
             continue
         spans = (xy[b] - xy[a]) @ (1, 1j)
         line = _line((xy[a] + xy[b]) @ (0.5, 0.5j), spans, range_m)
@@ -84,7 +85,11 @@ def find_gaps(
 def _jump(steps: Steps, links: Histories, xy: np.ndarray, range_m: float) -> Jump:
     spans = (xy[links.b[steps.link]] - xy[links.a[steps.link]]) @ (1, 1j)
     is_square = (steps.after_m > steps.before_m).all()
-    width_m = _width_m(steps, spans) if is_square else _aslant_m(steps, links, xy, range_m)
+    width_m = aslant_m = _aslant_m(steps, links, xy, range_m)
+    if is_square:
+        width_m = _width_m(steps, spans)
+        if 0 < aslant_m.value < width_m.low:  # the banks slid too, though no link was shortened by a whole step
+            width_m = Interval(aslant_m.value, max(aslant_m.low, 0.0), width_m.high)
     return Jump(float(steps.to_s.min()), width_m, steps)
 
 

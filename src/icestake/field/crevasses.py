@@ -81,7 +81,7 @@ def find_crevasses(rates: Rates, xy: np.ndarray, range_m: float, around: np.ndar
     known = (
         (length_m > 1)
         & (length_m < 2 * range_m)
-        & np.isfinite([rates.latest[0].m_per_day, rates.net.m_per_day]).any(axis=0)
+        & np.isfinite([each.m_per_day for each in (rates.latest[0], rates.net, rates.sudden)]).any(axis=0)
     )
     if known.sum() < 6:
         return []

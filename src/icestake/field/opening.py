@@ -21,6 +21,7 @@ _LEAST_SPREAD = 0.03  # of the times of a line's readings, as a share of its spa
 _BENT = 2.0
 _LEAST_LINKS = 2
 _OFF_SIGMAS = 3.0  # by which the readings nearest to a time may together lie off the lines through that time
+_NARROWED = 0.75
 _BACK_M = 1.0  # a jump is undone once its links are this near their old lengths
 
 
@@ -50,12 +51,20 @@ class Jump(NamedTuple):
     def precedes(self, other: "Jump") -> bool:
         return bool(np.median(self.steps.to_s) <= np.median(other.steps.from_s))
 
-    def is_undone(self, ranging: Ranging, t_s: float) -> bool:
+    def left_m(self, ranging: Ranging, t_s: float) -> np.ndarray:
+        """By how much its links are still longer than before it."""
         links = ranging.links.take(self.steps.link)
-        if not (links.newest_s(t_s) > self.steps.to_s).all():
-            return False
-        now_m = links.range_m[links.offsets[:-1] + links.counts_until(t_s) - 1]
-        return bool(np.median(np.abs(now_m - self.steps.before_m)) < _BACK_M)
+        now_m = self.steps.after_m.copy()
+        if (is_read := links.newest_s(t_s) > self.steps.to_s).any():
+            now_m[is_read] = links.range_m[(links.offsets[:-1] + links.counts_until(t_s) - 1)[is_read]]
+        return now_m - self.steps.before_m
+
+    def is_undone(self, ranging: Ranging, t_s: float) -> bool:
+        is_read = (ranging.links.take(self.steps.link).newest_s(t_s) > self.steps.to_s).all()
+        return bool(is_read and np.median(np.abs(self.left_m(ranging, t_s))) < _BACK_M)
+
+    def share_left(self, ranging: Ranging, t_s: float) -> float:
+        return float(np.median(self.left_m(ranging, t_s) / (self.steps.after_m - self.steps.before_m)))
 
 
 class _Lines(NamedTuple):
@@ -92,6 +101,7 @@ class Gauge:
         links = ranging.links.take(rows).until(t_s)
         self._links = links = links.without((links.t_s < (jump.t_s if jump else -np.inf)) | (links.t_s > before_s))
         self._base_m = jump.width_m if jump else Interval(0.0, 0.0, 0.0)
+        self._ranging = ranging
         if jump:
             then_s = float(jump.steps.from_s.max())
             earlier = Gauge(banks, others, ranging, t_s, places, jumps[:-1], then_s)
@@ -116,6 +126,10 @@ class Gauge:
         """Since the first readings across it, and never below 0. After the last, it may have gone on as it was."""
         value, low, high = Interval.around(self._change(self.first_s, min(t_s, self.last_s)))
         value, low, high = np.add((value, low, high), self._base_m).tolist()
+        if self._jump and 0 < (share := self._jump.share_left(self._ranging, t_s)) < _NARROWED:
+            # The links that it tore were not read while it was wide, so they do not show that it has narrowed.
+            value, low = share * self._base_m.value, min(low, _NARROWED * share * self._base_m.low)
+            high = max(high, share * self._base_m.high)
         if t_s > self.last_s and (rate := self._last_rate or (self._jump and self._any_rate)):
             days = (t_s - self.last_s) / DAY_S
             low, high = low + (rate.high < 0) * rate.low * days, high + max(rate.high, 0) * days

@@ -69,8 +69,16 @@ def tame(links: Histories, sheet: DataSheet) -> Ranging:
     mark_sound(links.offsets, links.t_s, links.range_m, slack_m, speed_m_per_s, sound)
     longest_m = _LONGEST * sheet.radio.range_m
     sound[find_steps(links, slack_m, speed_m_per_s, longest_m).in_company(links).readings] = True
+    sound[_lone(links, sound, longest_m)] = True
     steps = find_steps(links, max(WIDE_M, slack_m), speed_m_per_s, longest_m)
     return Ranging(links.without(~sound), sigma_m, speed_m_per_s * DAY_S, steps)
+
+
+def _lone(links: Histories, sound: np.ndarray, longest_m: float) -> np.ndarray:
+    """The first reading of each link that has no sound one. It gives no slope, but shows that there was a link."""
+    rows = np.flatnonzero((links.range_m > 0) & (links.range_m < longest_m) & ~sound)
+    owners, firsts = np.unique(links.link_of(rows), return_index=True)
+    return rows[firsts[~np.logical_or.reduceat(sound, links.offsets[:-1])[owners]]] if len(rows) else rows
 
 
 def link_rates(

@@ -7,6 +7,7 @@ import numpy as np
 from icestake.field.histories import Histories
 
 WIDE_M = 5.0  # narrower gaps tear few links, and show in the rates
+_LEFT_SHARE = 0.25  # of a rise: if the next reading leaves more, it may be a gap that narrows, and no glitch
 _MOST_FLOW_M = 10.0  # however long the pause: ice that stretches a link by more has broken
 
 
@@ -59,9 +60,15 @@ def find_steps(links: Histories, least_m: float, speed_m_per_s: float, longest_m
     has_before = (owners[:, 0] == owners[:, 1]) & (at > 0)
     has_after = (owners[:, 3] == owners[:, 2]) & (at < len(rows) - 2)
     before, after = leaps[at - 1] * has_before, leaps[(at + 1) % max(len(leaps), 1)] * has_after
-    is_spike = (before == -leaps[at]) | (after == -leaps[at])
+    _, from_m, to_m, later_m = links.range_m[around].T
+    is_back = after == -leaps[at]
+    narrows = is_back & (to_m > from_m) & (later_m - from_m > _LEFT_SHARE * (to_m - from_m))
+    is_spike = (before == -leaps[at]) | (is_back & ~narrows)
     ends = t_s[at], t_s[at + 1], links.known_s[rows[at + 1]], range_m[at], range_m[at + 1]
     steps = Steps(
-        owners[:, 1], *ends, has_before & has_after, np.where(owners == owners[:, 1:2], around, around[:, 1:2])
+        owners[:, 1],
+        *ends,
+        has_before & has_after & ~narrows,
+        np.where(owners == owners[:, 1:2], around, around[:, 1:2]),
     )
     return steps.take((owners[:, 1] == owners[:, 2]) & ~is_spike)

@@ -20,7 +20,8 @@ from icestake.field.inventory import Crevasse, Inventory, search_times
 from icestake.field.places import fill_places, longest_axis_m
 from icestake.field.plan.terrain import Terrain, read_terrain
 from icestake.field.present import behind_s
-from icestake.field.rates import Ranging, Rates, link_rates, tame
+from icestake.field.rates import SUDDEN_DAYS, Ranging, Rates, link_rates, tame
+from icestake.field.stretched import stretched_ground
 from icestake.field.torn import torn_ground
 from icestake.field.vanished import GRACE_ROUNDS, find_vanished, reported_lost, vanished_hazards
 from icestake.field.zones import find_zones, is_silent
@@ -217,6 +218,14 @@ class Moment:
     def rates(self) -> Rates:
         return link_rates(self.survey.ranging, self.t_s, self.stakes)
 
+    @property
+    def _stretched(self) -> shapely.Geometry:
+        usable = self.stakes.take(self.stakes.usable)
+        if self.t_s < SUDDEN_DAYS * DAY_S or not len(usable):
+            return shapely.Polygon()
+        m_per_day = DAY_S * float(np.median(np.hypot(usable.vx, usable.vy)))
+        return stretched_ground(self.rates, self.places, m_per_day, self.survey.range_m)
+
     @cached_property
     def slowest_shown(self) -> float | None:
         return slowest_shown(link_rates(self.survey.sample, self.t_s), self.places, self.t_s)
@@ -235,7 +244,8 @@ class Moment:
         hazards = [Hazard("crevasse", each.id, each.hazard) for each in crevasses if each.state != "closed"]
         hazards += vanished_hazards(self.stakes, self.vanished, links, t_s, sheet) + survey.fixed_hazards
         torn = torn_ground(survey.ranging, t_s, self.places, survey.range_m)
-        vouched = zones.clear if torn.is_empty else zones.clear.difference(torn)
+        doubted = torn.union(self._stretched)
+        vouched = zones.clear if doubted.is_empty else zones.clear.difference(doubted)
         return Ground(
             t_s, survey.crs, survey.box, vouched, hazards, survey.terrain.ice, zones.unplaced, survey.map_scale
         )

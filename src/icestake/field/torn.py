@@ -33,11 +33,12 @@ def torn_ground(ranging: Ranging, t_s: float, xy: np.ndarray, range_m: float) ->
     if not is_near.any():
         return shapely.Polygon()
     broke_s, sound_s = np.full(len(links), -np.inf), newest_s.copy()
+    sound_s[ranging.steps.link[ranging.steps.known_s <= t_s]] = -np.inf
     for steps in breaks(ranging, t_s, xy, range_m):
         if steps.weight > 1:
             rows = np.flatnonzero(is_near)
             rows = rows[cKDTree(middles[steps.link]).query(middles[rows])[0] <= _BESIDE_A_BREAK * range_m]
-            broke_s[rows], sound_s[steps.link] = np.maximum(broke_s[rows], steps.to_s.min()), -np.inf
+            broke_s[rows] = np.maximum(broke_s[rows], steps.to_s.min())
     gap_s, busy_s = max(links.last_gap_s(t_s), RANGE_AGAIN_S), _ranged_on_s(links, sound_s, len(xy))
     busy_s = np.minimum(busy_s[links.a], busy_s[links.b])
     overdue = np.flatnonzero((length_m <= _IN_EARSHOT * range_m) & (newest_s < busy_s - gap_s / 2))
