@@ -94,6 +94,7 @@ class Anchors:
         cheap_s = 3600.0 * CHEAP_BYTES / max(model.sheet.radio.budget_bytes_per_hour, 1)
         cheap_s = cheap_s if model.bound_m_per_s * model.round_s > OUTRUN_M else math.inf
         refresh_s = max(min(resurvey_s, cheap_s), 0.5 * resurvey_s, 3600.0, 0.5 * model.round_s)
+        self.baselines.returns.update(now_s)
         beacons.thorough = self._neighbours.sparse
         frame_changed = frame.update(now_s, refresh_s, self.station.fitted, is_firm)
         changed = self.baselines.update(frame_changed, refresh_s, third=self.count == 2) or beacons.changed
@@ -182,7 +183,8 @@ class Anchors:
     def _resect(self, baselines: Floats, point: complex, error: Cloud, now_s: float, out: Cloud) -> tuple[float, int]:
         """See `resection.resect`."""
         model, beacons = self._model, self.beacons
-        known = beacons.table, beacons.clouds, over_weak_joints(baselines, point, model.range_m), point, error
+        baselines = over_weak_joints(self.baselines.returns.allowed_for(baselines), point, model.range_m)
+        known = beacons.table, beacons.clouds, baselines, point, error
         ice = now_s, self.speed_m_per_s, model.bound_m_per_s
         return resect(*known, *ice, model.scale_sigma, model.range_m, self.frame.full, self.frame.narrow, out)
 

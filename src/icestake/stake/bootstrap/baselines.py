@@ -6,6 +6,7 @@ import math
 import numpy as np
 
 from icestake.stake.bootstrap.local_frame import LocalFrame
+from icestake.stake.bootstrap.returns import Returns
 from icestake.stake.bootstrap.roads import (
     BX,
     BY,
@@ -115,6 +116,7 @@ class Baselines:
         self._new_until: dict[int, int] = {}  # by slot, while the patches may still take its GPS stake in
         self._least_m = [math.inf] * MAX_BEACONS  # the shortest road since the stake became wary
         self._held_until: dict[int, int] = {}
+        self.returns = Returns(beacons, model)
         self._frame_id = -1
         self._dirty = 0  # a bit for each slot
 
@@ -140,7 +142,7 @@ class Baselines:
             x, y, v, bx, by = rows[own.slot, :ROAD].tolist()
             place, b = complex(x, y), complex(bx, by)
         slots = [each.slot for each in beacons.witnesses() if rows[each.slot, ROAD] < math.inf]
-        rows = over_weak_joints(rows[slots], place, self._model.range_m)
+        rows = over_weak_joints(self.returns.allowed_for(rows)[slots], place, self._model.range_m)
         places = rows[:, PX] + 1j * rows[:, PY] - place
         sheared_m = SHEAR * self._model.bound_m_per_s * (now_s - rows[:, SURVEYED]) * np.minimum(abs(places) / 500, 1)
         unsure_m2 = sheared_m**2 + (self._frame.stretch * abs(places)) ** 2
