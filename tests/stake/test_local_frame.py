@@ -82,7 +82,6 @@ def test_a_patch_in_a_crowd_is_kept_when_a_peer_swaps_a_link_but_not_when_a_rang
 def test_a_baseline_whose_source_is_gone_does_not_circle_for_ever(monkeypatch):
     """The GPS stake is left on one link, so no patch holds it. Stakes could still take baselines from each other."""
     monkeypatch.setattr("icestake.stake.bootstrap.baselines.HOST_RANGES", 0.0)  # or its peer would be a new source
-    monkeypatch.setattr("icestake.stake.bootstrap.local_frame.PATIENT_ROUNDS", 0)  # or an old patch would stay one
     net = Net(grid(5)).run(15)
     others = [name for name in net.places if name != "0,0"]
     assert all(baseline_length_m(net, name, "0,0") for name in others)

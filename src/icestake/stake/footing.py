@@ -97,6 +97,8 @@ class Footing:
     def meet(self, peer: Peer, now_s: float) -> None:
         """A peer is new, or has begun a new life. Call it before its old belief is forgotten."""
         self._misplaced.discard(peer)
+        if peer.link:
+            self._frame.await_companions(peer)
         if self._choice.held and peer not in self._strangers:
             self._open_vote(now_s)
             mode, placed = self._choice.modes[0], self._neighbours.table[peer.slot, MODES] == 1 and peer.link

@@ -52,6 +52,7 @@ class Anchors:
         self.twin_m2 = 0.0  # what a lone image must allow for an undecided twin beside it
         self.count = 0  # of the anchors behind the images
         self.behind_neck = False  # the images come from a pose
+        self.is_mending = False  # see `Returns.is_mending`
         self.own_draws = particles.draws(particles.OWN, neighbours.address)
         self._log_odds = 0.0  # of the right hand, by this stake's own anchors
         self._resected = 0
@@ -95,6 +96,7 @@ class Anchors:
         cheap_s = cheap_s if model.bound_m_per_s * model.round_s > OUTRUN_M else math.inf
         refresh_s = max(min(resurvey_s, cheap_s), 0.5 * resurvey_s, 3600.0, 0.5 * model.round_s)
         self.baselines.returns.update(now_s)
+        self.is_mending = self.count >= CHECKED and self.baselines.returns.is_mending(now_s)
         beacons.thorough = self._neighbours.sparse
         frame_changed = frame.update(now_s, refresh_s, self.station.fitted, is_firm)
         changed = self.baselines.update(frame_changed, refresh_s, third=self.count == 2) or beacons.changed

@@ -21,6 +21,7 @@ from icestake.stake.radio.neighbours import Neighbours
 
 SAMPLED, LOCAL = 0.85, 0.6  # weights of the particles' variance, and of what the stake's own links leave
 IMAGE, MOST_IMAGE = 0.07, 16.0  # a mesh keeps some of the error of the image that it started from, up to this ratio
+VOUCHED = 2.0  # of the image's variance, where that stands in for the mesh's
 PRIOR, LINKS, ANCHORS = 0.2, 0.7, 0.35  # weights in the variance factor: the data sheet, and the two misfits
 FREEDOM, LEAST_FREEDOM = 12.0, 5.0  # degrees of freedom for each link that a stake brings beyond its first ...
 MOST_SPARE = 3.4  # ... up to this many, after which the anchors and the few particles set the tail
@@ -109,6 +110,10 @@ class ErrorModel:
                 mode.bound_m = 2.0 * min(mode.bound_m, abs(position - fix.mean) + RIVAL_DEVIATIONS * fix.major_m)
         image_m2 = min(self._anchors.images[0].v, MOST_IMAGE * v) if choice.confirmed else v
         variance = factor * (SAMPLED * v + LOCAL * local_m2) + IMAGE * image_m2
+        if choice.confirmed and self._anchors.is_mending and self._anchors.receiver is None:
+            image = self._anchors.images[0]  # the tie points disagree, but the roads can vouch for the place
+            if (vouched_m2 := VOUCHED * image.v + abs(image.mean - position) ** 2) < variance + unseen_m2:
+                variance, unseen_m2, factor = vouched_m2, choice.rival_m2, 0.0
         if mode is choice.modes[0]:
             self.lag.update(mode.rows[BEST][0], self._anchors.beacons.table)
         variance += unseen_m2 + doubt_m2 + self.slip.m2 + self.lag.m2 + self._anchors.stretch_m2
