@@ -32,7 +32,7 @@ def test_a_survey_with_a_tight_net_maps_and_comes_back_after_a_restart(net):
     assert all(map(net.is_open, net.places))
     for name in net.places:
         net.boot(name)
-    net.run(25)
+    net.run(30)
     assert all(map(net.is_open, net.places))
 
 

@@ -21,7 +21,7 @@ from icestake.stake.gnss.receiver import Receiver
 from icestake.stake.gnss.station import Station
 from icestake.stake.model import Model
 from icestake.stake.ports import Fix
-from icestake.stake.radio.neighbours import Neighbours
+from icestake.stake.radio.neighbours import Neighbours, tag_of
 from icestake.stake.radio.outbox import Outbox
 
 RESURVEY_M = 2.5  # patches are rebuilt when the ice has moved this far, at most hourly ...
@@ -97,6 +97,9 @@ class Anchors:
         refresh_s = max(min(resurvey_s, cheap_s), 0.5 * resurvey_s, 3600.0, 0.5 * model.round_s)
         self.baselines.returns.update(now_s)
         self.is_mending = self.count >= CHECKED and self.baselines.returns.is_mending(now_s)
+        if beacons.changed:
+            frame.gps_tags = {tag_of(int.from_bytes(tag, "little")) for tag in beacons.held}
+        frame.set_between_two(self.count == 2 and not self._early)
         beacons.thorough = self._neighbours.sparse
         frame_changed = frame.update(now_s, refresh_s, self.station.fitted, is_firm)
         changed = self.baselines.update(frame_changed, refresh_s, third=self.count == 2) or beacons.changed

@@ -85,6 +85,8 @@ class LocalFrame:
         self.excess_m = 0.0  # see `Built`
         self.footed = True  # the patch does not rest on stored links that have yet to be checked
         self._refooted = False
+        self.gps_tags: set[int] = set()  # of the anchors
+        self._between_two = False
         self.edge = 0.0  # see `edgeness`
         self.thin = True  # a sheet of so few links that NLOS paths often go unnoticed. A strip has its own slack
         self.full = False  # a sheet of so many that roads run side by side, and average out each other's errors
@@ -151,6 +153,7 @@ class LocalFrame:
         spare = CROWD_SWAPS if neighbours.crowded and self.patch is not None and is_clear else 0
         if swaps > spare or moved_m > neighbours.relist_m:
             self._worn = True
+            self._stale |= not self.gps_tags.isdisjoint(before.keys() - after.keys())  # or it would stay a source
             self._stale |= not (self._patient and is_clear and swaps <= SMALL_SWAPS and moved_m <= SMALL_M)
         if neighbours.round > GONE_ROUNDS:
             self._note_shifts(before, after)
@@ -226,6 +229,11 @@ class LocalFrame:
         peer.patch, self.peer_ids[peer.slot] = b"", -1
         if self._relayed.pop(tag_of(peer.address), None):
             self._outbox.withdraw(wire.RANGES, tag_of(peer.address))
+
+    def set_between_two(self, is_between_two: bool) -> None:
+        """In a strip with only two anchors the resection allows for kinks, and the patch must not count them again."""
+        self._stale |= self.narrow and is_between_two != self._between_two
+        self._between_two = is_between_two
 
     def set_footing(self, footed: bool) -> None:
         """The links that may carry a position have changed."""
@@ -321,7 +329,13 @@ class LocalFrame:
         # Where frames collide, a link can go unranged for hours, and its absence from a list says nothing.
         self._complete = not (model.sheet.radio.collisions or neighbours.misses_some(now_s))
         build = partial(
-            build_patch, self.joined_lists(), neighbours.sparse, model=model, sigma_m=neighbours.patch_sigma_m()
+            build_patch,
+            self.joined_lists(),
+            neighbours.sparse,
+            model=model,
+            sigma_m=neighbours.patch_sigma_m(),
+            gps_tags=self.gps_tags | {tag_of(each.address) for each in neighbours.peers.values() if each.has_gps},
+            allows_kinks=self.narrow and self._between_two,
         )
         built = build(self._complete)
         if model.replayed and self._complete and built and self._leaves_pairs_out(built.whole):

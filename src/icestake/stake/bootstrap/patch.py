@@ -1,6 +1,7 @@
 """Local frames: building and sending a stake's own patch, and laying its peers' patches over it."""
 
 import math
+from collections.abc import Iterable
 from functools import partial
 from typing import NamedTuple
 
@@ -80,7 +81,15 @@ class Built(NamedTuple):
     excess_m: float  # by which all ranges here read long, if they plainly do. The points are without it
 
 
-def build_patch(lists: bytes, sparse: bool, complete: bool, model: Model, sigma_m: float = 0.0) -> Built | None:
+def build_patch(
+    lists: bytes,
+    sparse: bool,
+    complete: bool,
+    model: Model,
+    sigma_m: float = 0.0,
+    gps_tags: Iterable[int] = (),
+    allows_kinks: bool = False,
+) -> Built | None:
     """From range lists. Only `complete` ones show that two stakes are far apart. Steep links have a `sigma_m`."""
     solve = partial(
         solve_patch,
@@ -93,6 +102,8 @@ def build_patch(lists: bytes, sparse: bool, complete: bool, model: Model, sigma_
         max(model.link_sigma_m, sigma_m),
         model.nlos_share,
         model.nlos_mean_m,
+        np.fromiter(gps_tags, np.int64),
+        allows_kinks,
     )
     solved, excess_m = solve(0.0), 0.0
     cost, left_m, precision = solved[5:]

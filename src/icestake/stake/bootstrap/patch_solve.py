@@ -24,6 +24,7 @@ DROPPED_CHI2 = 10.0  # what it costs to blame a link, and twice that for a radio
 TEMPER = 0.7  # of the log-odds between suspects, which come from a linear picture
 UNCHECKED = 0.08  # a link with less redundancy can hide a path ...
 LONGEST_PATH, TAIL_DEVIATIONS = 4.0, 3.5  # ... of this many mean lengths, which the variances hold at these deviations
+TIP_LINKS = 3
 UNHELD_M2 = 40.0  # a point that such a path or a rival layout leaves this loose is given up on
 LAYOUT_SIGMA = 0.2  # of the radio's range: how far the first layout is trusted where the ranges leave play
 
@@ -201,12 +202,26 @@ def _clear_links(z: Points, ranges: Floats, sigma_m: float, weights: Floats) -> 
 
 
 @inner
+def _gps_tips(tags: Ints, ranges: Floats, gps_tags: Ints) -> int:
+    """A bit for each GPS stake on very few links. Its baselines and its tie point already allow for those."""
+    tips = 0
+    for i in range(len(tags)):
+        links = 0
+        for j in range(len(tags)):
+            links += ranges[i, j] > 0
+        for tag in gps_tags:
+            tips |= int(tag == tags[i] and links <= TIP_LINKS) << i
+    return tips
+
+
+@inner
 def _allow_for_hidden_paths(
-    z: Points, cov: Floats, weights: Floats, sigma_m: float, share: float, mean_m: float
+    z: Points, cov: Floats, weights: Floats, excused: int, sigma_m: float, share: float, mean_m: float
 ) -> Floats:
     """A link that few others check can hide an NLOS path. Adds what could hide there to its variance.
 
-    Where hardly any do, no average tames that path's tail. Returns the covariance that holds a long one there.
+    Where hardly any do, no average tames that path's tail. Returns the covariance that holds a long one there,
+    but for the links of the stakes whose bits are `excused`.
     """
     tails = np.zeros(cov.shape)
     for i in range(len(z)):
@@ -214,7 +229,7 @@ def _allow_for_hidden_paths(
             if weights[i, j] > 0:
                 redundancy = redundancy_of(z, cov, i, j, weights[i, j])
                 hidden = hidden_variance(redundancy, sigma_m, share, mean_m)
-                if redundancy < UNCHECKED:
+                if redundancy < UNCHECKED and not excused & (1 << i | 1 << j):
                     unseen_m = min(SUSPECT * sigma_m / math.sqrt(redundancy), LONGEST_PATH * mean_m)
                     _add_outer(tails, (unseen_m * weights[i, j] / TAIL_DEVIATIONS) ** 2, _leverage(z, cov, i, j))
                 weights[i, j] = weights[j, i] = 1.0 / (sigma_m**2 + hidden)
@@ -266,10 +281,14 @@ def solve_patch(
     sigma_m: float,
     nlos_share: float,
     nlos_mean_m: float,
+    gps_tags: Ints,
+    allows_kinks: bool,
     excess_m: float,
 ) -> tuple[Ints, Points, Floats, int, int, float, float, float]:
     """Returns tags, points and their variances (infinite if not to be trusted), the size of the inner ring, and a bit
     for each of its stakes whose link to the first was dropped, or whose radio is faulty.
+
+    If the resection `allows_kinks`, the variances need not.
 
     `excess_m` is taken off every range. Also returns a chi-square that counts what was dropped, and what
     `_common_excess` shows to be left.
@@ -292,16 +311,16 @@ def solve_patch(
     settled = z.copy()
     take_step(settled, step)
     left_m, precision = _common_excess(settled, ranges, weights, normal, 3.0 * sigma_m)
-    read = ranges.copy()
+    read, excused = ranges.copy(), -1 if allows_kinks else _gps_tips(tags, ranges, gps_tags)
     weights, step, cov, doubt, too_long, too_short, radios = _screen(z, ranges, weights, play, nlos_mean_m)
-    tails = _allow_for_hidden_paths(z, cov, weights, sigma_m, nlos_share, nlos_mean_m)
+    tails = _allow_for_hidden_paths(z, cov, weights, excused, sigma_m, nlos_share, nlos_mean_m)
     take_step(z, step)
     noise = sigma_m, nlos_share, nlos_mean_m, near_m, play
     rivals_m2, is_better = search_layouts(z, ranges, radios, read, weights, cov, strangers, ring, noise)
     if is_better:
         ranges, outliers = read, _clear_links(z, read, sigma_m, weights)
         weights, step, cov, doubt, too_long, too_short, radios = _screen(z, ranges, weights, play, nlos_mean_m)
-        tails = _allow_for_hidden_paths(z, cov, weights, sigma_m, nlos_share, nlos_mean_m)
+        tails = _allow_for_hidden_paths(z, cov, weights, excused, sigma_m, nlos_share, nlos_mean_m)
         take_step(z, step)
         too_long += outliers
     normal, step = converge(z, ranges, weights, math.inf, play)
