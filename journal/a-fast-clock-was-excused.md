@@ -19,7 +19,7 @@ back for six decisions. A lone fast stake has stepped back before that.
 |---|---|
 | the median alone | 3 of 5 |
 | following from 1.5 deadbands, in one step | 3 of 6: a step of 37 s opened a new gap behind it |
-| from one deadband, in steps of three quarters of one (kept) | 0 of 12, of which 4 were not run before |
+| from one deadband, in steps of three quarters of one (kept) | 0 of 12, of which 3 were not run before |
 
 **Cost.** Survey time now follows its fastest district, where before it had no one time.
 
