@@ -245,11 +245,30 @@ def test_the_age_is_exact_again_once_a_neighbour_vouches_for_the_time():
     Timekeeper(model, disk, 1, 0.0)
     disk.commit(Changes(evidence_s=9000.0))
     restarted = Timekeeper(model, disk, 1, 9600.0)
+    restarted.wake(9600.0, 0.0, [], [])
     assert 600 < restarted.vouch(estimate).age_s <= 9600
     for each, timer_s in ((witness, 9660.0), (restarted, 60.0)):
         each.wake(9660.0, timer_s, [], [])
     restarted.agreeing([Message(0, 0, 9660.0, 0, b"", False, witness.tick)])
     assert restarted.vouch(estimate._replace(age_s=660.0)).age_s == 660
+
+
+@pytest.mark.parametrize(("evidence_s", "least_s"), [(4000.0, 220), (4400.0, 120)])
+def test_a_stake_that_has_heard_others_but_has_no_evidence_counts_from_its_boot(evidence_s, least_s):
+    def age_s(keeper, since_s):
+        return keeper.vouch(Estimate(0, keeper.now_s - since_s, 0, 0, 0, 0, 0, (CIRCLE,))).age_s
+
+    model, disk = model_of(DataSheet(), BOX, 60.0), MemoryDisk("a")
+    Timekeeper(model, disk, 1, 4000.0)
+    disk.commit(Changes(evidence_s=4000.0))
+    second, ages_s = Timekeeper(model, disk, 1, 4300.0), []
+    for timer_s in (0.0, 60.0, 120.0):
+        second.wake(4300 + timer_s, timer_s, [], [])
+        second.agreeing([Message(0, 0, second.now_s, 0, b"", False, second.tick)] * (timer_s == 60))
+        ages_s.append(age_s(second, 4000))
+    assert ages_s == [300, 60, 120]
+    disk.commit(Changes(evidence_s=evidence_s))
+    assert least_s <= age_s(Timekeeper(model, disk, 1, 4520 - 61.0), evidence_s) <= 459
 
 
 def test_a_stake_with_no_evidence_to_date_back_sees_even_a_small_step_back(tmp_path):

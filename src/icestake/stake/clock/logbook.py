@@ -23,7 +23,7 @@ class Entry(NamedTuple):
     time_s: float  # survey time
     offset_s: float  # survey time less the clock
     epoch: float  # no higher one is published before the next entry
-    doubt_s: float  # how much later than `time_s` the last estimate's age allows it to be
+    doubt_s: float  # what was added to the last estimate's age; below zero only if there has never been evidence
     blind_s: float  # how much later than its own time the next life's first region must allow it to be
     budget_s: float  # the budget's own time
     first_s: float  # survey time of this disk's first entry
@@ -75,6 +75,8 @@ def at_boot(disk: Disk, clock_s: float, model: Model, tolerance_s: float) -> tup
         knows_hour = error_s <= MOST_CLOCK_ERROR_S and clock_s >= -tolerance_s
         last = Entry(-tolerance_s, 0.0, 0.0, 0.0, 0.0, clock_s if knows_hour else WINDOW_S, math.inf)
     else:
+        if evidence_s is not None and evidence_s > last.first_s + 1:
+            last = last._replace(doubt_s=max(last.doubt_s, 0.0))
         doubt_s = last.doubt_s + unseen_s(last, evidence_s, lease_s)
         last = last._replace(doubt_s=doubt_s, budget_s=max(last.budget_s, RUSH_S))
     floor_s = last.time_s if evidence_s is None else max(last.time_s, evidence_s)

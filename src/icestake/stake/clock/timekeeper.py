@@ -187,6 +187,11 @@ class Timekeeper:
     def vouch(self, estimate: Estimate) -> Estimate:
         """The estimate with an epoch that never falls, and aged for all the time that may have passed unseen."""
         was_placed, self._is_placed = self._is_placed, estimate.region[0].a < self._survey_radius_m
+        if abs(self.now_s - estimate.age_s - self._first_s) > _STEP_S:
+            self._doubt_s = max(self._doubt_s, 0.0)
+        elif self._agreed == self._wakes > 1 and estimate.age_s > self._timer_s + 1:
+            # It has never had evidence. Once it has heard anyone, its age may count from this boot.
+            self._doubt_s = self._timer_s - estimate.age_s
         if self._doubt_s or self._blind_s:
             evidence_s = self.now_s - estimate.age_s
             if self._evidence_s is not None and abs(evidence_s - self._evidence_s) > _STEP_S:
@@ -225,7 +230,7 @@ class Timekeeper:
         if PROVEN in standings and not self._may_be_turns_off:
             self._is_proven, self._kept_from_s = True, min(self._kept_from_s, self._timer_s - self.now_s)
             self._skip_budget(max(self.budget_s, self.now_s - self.tolerance_s))
-            if self._doubt_s < logbook.UNKNOWN_DOWNTIME_S and not self.is_clock_wrong:
+            if 0 < self._doubt_s < logbook.UNKNOWN_DOWNTIME_S and self._wakes > 1 and not self.is_clock_wrong:
                 self._doubt_s = 0.0  # the clock hid no downtime
         elif REPAYING in standings and self._standing == PLAIN and self.now_s - self._first_s < NEW_DISK_S:
             self._skip_budget(min(self.budget_s, RUSH_S))
