@@ -8,4 +8,7 @@ Entry: new
 
 **Fix.** It also covers the round, the bound and the radio's range. Stakes that differ in one of them are two surveys until all have the new setting.
 
-**Test.** `test_frames_of_another_survey_or_version_are_dropped_and_counted`.
+**A first attempt** took the range on the map. Another independent tester (a model) found that real stakes derive their map scales from their own altitudes, so that they then dropped all
+frames. That scale differs by about a part in 10,000, which is a centimetre on the longest link.
+
+**Tests.** `test_frames_of_another_survey_or_version_are_dropped_and_counted`, and the one after it.

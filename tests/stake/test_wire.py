@@ -92,6 +92,11 @@ def test_frames_of_another_survey_or_version_are_dropped_and_counted(other):
     assert deliver(deframer, [*framer(seed=there).frames(b"body"), newer]) == [] and deframer.dropped == 2
 
 
+def test_stakes_whose_altitudes_give_other_map_scales_are_of_one_survey():
+    high = replace(SHEET, terrain=replace(SHEET.terrain, map_scale=0.9991))
+    assert wire.survey_seed(model_of(high, BOX, ROUND_S)) == wire.survey_seed(MODEL)
+
+
 def test_a_stake_ignores_its_own_echo():
     assert deliver(wire.Deframer(SENDER, SEED, MEMORY_S), framer().frames(b"body")) == []
 

@@ -80,9 +80,9 @@ def marks_of(form: int) -> tuple[bool, int]:
 
 
 def survey_seed(model: Model) -> int:
-    """Seeds the checksum, so that frames in other units count as damaged. Two machines' map scales may differ a bit."""
+    """Seeds the checksum, so that frames in other units count as damaged. Real stakes differ in their map scales."""
     place = model.centre.real, model.centre.imag, model.box_radius_m
-    return zlib.crc32(struct.pack("<3d3f", *place, model.round_s, model.bound_m_per_s, model.range_m))
+    return zlib.crc32(struct.pack("<3d3f", *place, model.round_s, model.bound_m_per_s, model.sheet.radio.range_m))
 
 
 class Framer:
