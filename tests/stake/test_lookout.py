@@ -1,11 +1,21 @@
 """The `lost` alarm, in the sim."""
 
+from types import SimpleNamespace
+
 import numpy as np
 import pytest
 
 from icestake.engines.sim import run_sim
 from icestake.record.alarms import standing_alarms
 from icestake.record.reader import Record
+from icestake.stake.core.alarms import Alarms
+from icestake.stake.lookout import Lookout
+from icestake.stake.model import model_of
+from icestake.stake.ports import DataSheet
+from icestake.stake.radio import wire
+from icestake.stake.radio.neighbours import Neighbours
+from icestake.stake.radio.outbox import Outbox
+from icestake.storage.memory import MemoryDisk
 from icestake.world.builtin import Layout, survey
 from icestake.world.scenario import load_scenario
 
@@ -72,3 +82,18 @@ def test_a_stake_that_vanishes_beside_many_that_have_long_been_dead_is_lost(tmp_
         tmp_path, lambda ids: [fault("crash", 20, None, ids[:9]), fault("crash", 180, None, ids[9:10])], 270
     )
     assert ids[9] in lost(record, 270)
+
+
+@pytest.mark.parametrize(("witnessed_round", "is_lost"), [(60, True), (400, False)])
+def test_a_neighbour_that_drifted_out_of_range_is_not_lost_when_it_leaves_others_much_later(witnessed_round, is_lost):
+    model, alarms = model_of(DataSheet(), (0.0, 0.0, 1e3, 1e3), ROUND_S), Alarms()
+    neighbours, gone = Neighbours(1, 0, model), 2
+    link = SimpleNamespace(t_s=0.0)
+    neighbours.peers[gone] = SimpleNamespace(address=gone, slot=0, heard_s=0.0, flat_m=89.9, link=link)
+    lookout = Lookout(neighbours, Outbox(), alarms, MemoryDisk("s0"), model, 0.0)
+    for number in range(1, 500):
+        neighbours.woke_round, neighbours.round, neighbours.heard_s = number - 1, number, number * ROUND_S
+        lookout.look(number * ROUND_S, [])
+        for witness in (3, 4) if number == witnessed_round else ():
+            lookout.hear(witness, wire.Fields(24, 8).pack(gone, 1))
+    assert alarms.standing == ({(gone, "lost")} if is_lost else set())

@@ -1,5 +1,6 @@
 """The vote of one stake's links, each of which is 50 m long until it changes in the second hour."""
 
+import numpy as np
 import pytest
 
 from icestake.stake.atlas.history import History
@@ -56,3 +57,17 @@ SILENT = [70.0] * 3, []
 )
 def test_only_a_gap_names_links(links, named):
     assert vote(*links) == named
+
+
+def test_links_that_stepped_later_did_not_hold_through_a_move_that_a_seldom_read_link_shows():
+    """The stake is carried 20 m at 8,000 s. One link had a small step long before, and three were last read then."""
+    offsets = {peer: 3 * np.exp(2j * np.pi * peer / 8) for peer in range(8)}
+    histories = {}
+    for peer, offset in offsets.items():
+        before_s = [0, 600, 1200] if peer in (0, 3, 4) else [0, 600, 1200, 4000, 4060, 7000]
+        ranges = [(t_s, 60 + 1.5 * (peer == 2 and t_s >= 4000)) for t_s in before_s]
+        ranges += [(t_s, ranges[-1][1] - 20 * offset.real / 3) for t_s in (8200, 8260)]
+        first, *rest = (Reading(OWN, peer, *each) for each in ranges)
+        histories[peer] = History(MODEL, first)
+        assert all(map(histories[peer].take, rest))
+    assert not torn(histories, offsets, Neighbours(OWN, 0, MODEL), MODEL, 12000.0)[0]

@@ -52,7 +52,9 @@ def torn(
             voters, is_late = len(poll.changes_m), now_s >= step.by_s + VOTE_ROUNDS * model.round_s
             if (is_late or voters == len(histories)) and voters >= HEARD_SHARE * (voters + poll.awaited):
                 is_gap = _is_gap(step, poll, offsets, model)
-                if is_gap or _was_carried(poll.changes_m, offsets):
+                # A link that was first read meanwhile may have been read only afterwards.
+                seen_m = {at: m for at, m in poll.changes_m.items() if m or histories[at].first_s <= step.after_s}
+                if is_gap or _was_carried(seen_m, offsets):
                     for address, each in poll.grown.items():
                         (gaps if is_gap else moves).setdefault(address, []).append(each)
     return gaps, moves
@@ -63,18 +65,25 @@ def _is_growth(step: Step, history: History) -> bool:
     return 0 < step.size_m / 2 < sum(each.size_m for each in history.steps if each.by_s <= step.by_s)
 
 
+def _during(history: History, after_s: float, by_s: float) -> list[Step]:
+    return [each for each in history.steps if each.after_s <= by_s and after_s <= each.by_s]
+
+
 def _poll(step: Step, histories: Mapping[int, History], neighbours: Neighbours, model: Model, now_s: float) -> _Poll:
     changes_m: dict[int, float] = {}
     grown: dict[int, Step] = {}
     snapped = awaited = forgotten = 0
     born_s = now_s - (neighbours.round + 1) * model.round_s
+    # A link that was not read for long spans steps that do not overlap each other, and may be of one event with either.
+    along = [each for history in histories.values() for each in _during(history, step.after_s, step.by_s)]
+    span_s = min(each.after_s for each in along), max(each.by_s for each in along)
     for address, history in histories.items():
         if history.first_s > step.by_s:
             forgotten += step.by_s < born_s <= history.first_s
             continue
         peer = neighbours.peers.get(address)
         checked_s = max(history.newest_s, neighbours.table[peer.slot, CHECKED] if peer else -math.inf)
-        if its := [each for each in history.steps if each.after_s <= step.by_s and step.after_s <= each.by_s]:
+        if its := _during(history, step.after_s, step.by_s) or _during(history, *span_s):
             largest = max(its, key=lambda each: abs(each.size_m))
             changes_m[address] = largest.size_m
             if _is_growth(largest, history):
