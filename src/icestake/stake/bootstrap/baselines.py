@@ -39,6 +39,7 @@ STRIP_EDGE = 0.5  # in place of `LocalFrame.edge`: a strip's bend is allowed for
 THIN_EDGE = 0.2  # at least, in a thin sheet: its inside is no firmer for being wide
 RECEDING = 4.0  # of rank: a long road that grows may have lost its source, and must count up to its limit quickly
 YOUNG_ROUNDS = 13  # a first baseline rests on the first parent to be heard, so this long its repeats carry the newest
+FIRMED = 0.92
 RESEND = 0.25  # chi-square of a change that is worth sending
 HOST_ROUNDS, HOST_RANGES = 10, 2.0  # a GPS stake that has been known this long, and is this near, may be an outpost
 LENGTHENED, HELD_ROUNDS = 0.5, 14  # of the radio's range, and how long such a road is refused after a move
@@ -211,7 +212,7 @@ class Baselines:
                 own[ROAD] = math.inf
             if own[ROAD] == math.inf:
                 self._withdraw(beacon)
-            elif _worth_sending(own, self._sent[slot], neighbours.table, refresh_s):
+            elif _worth_sending(own, self._sent[slot], neighbours.table, refresh_s) or self._has_firmed(slot):
                 first = self._sent[slot, ROAD] == math.inf
                 receding = own[ROAD] > self._sent[slot, ROAD] and own[ROAD] > 2.0 * self._beacons.table[slot, PATH]
                 self._sent[slot] = own
@@ -225,6 +226,10 @@ class Baselines:
                 self._outbox.reword(wire.BASELINES, beacon.tag, self._pack(beacon.tag, own))
         self._dirty = 0
         return True
+
+    def _has_firmed(self, slot: int) -> bool:
+        """A strip's first baselines allowed for its kinks too, and what each hop keeps back of that adds up."""
+        return self._frame.allows_kinks and bool(self.own[slot, V] < FIRMED * self._sent[slot, V])
 
     def _is_held_down(self, slot: int) -> bool:
         """Near a moved group, a road that lengthens may have lost its source and be circling among the group's stakes.

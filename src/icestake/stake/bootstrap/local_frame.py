@@ -230,8 +230,12 @@ class LocalFrame:
         if self._relayed.pop(tag_of(peer.address), None):
             self._outbox.withdraw(wire.RANGES, tag_of(peer.address))
 
+    @property
+    def allows_kinks(self) -> bool:
+        """In a strip with only two anchors the resection does, and the patch must not count them again."""
+        return self.narrow and self._between_two
+
     def set_between_two(self, is_between_two: bool) -> None:
-        """In a strip with only two anchors the resection allows for kinks, and the patch must not count them again."""
         self._stale |= self.narrow and is_between_two != self._between_two
         self._between_two = is_between_two
 
@@ -335,7 +339,7 @@ class LocalFrame:
             model=model,
             sigma_m=neighbours.patch_sigma_m(),
             gps_tags=self.gps_tags | {tag_of(each.address) for each in neighbours.peers.values() if each.has_gps},
-            allows_kinks=self.narrow and self._between_two,
+            allows_kinks=self.allows_kinks,
         )
         built = build(self._complete)
         if model.replayed and self._complete and built and self._leaves_pairs_out(built.whole):
