@@ -19,5 +19,4 @@ known to about 0.15 m, and one alarm in 31 outlived its gap.
 
 **Test.** `tests/stake/atlas/test_cracks.py`, with disks and without.
 
-**Cost.** Eight bytes an edition for each open link, six at most. A false alarm no longer fades. If both ends lose their disks within
-an edition, the alarm is lost, as a rule with the readings that showed it.
+**Cost.** Eight bytes an edition for each open link, six at most. A false alarm no longer fades. [Wipes in quick succession](a-crevasse-through-two-wipes.md) came later.

@@ -1,13 +1,46 @@
-# Two crevasses that handhelds miss
+# Two crevasses that handhelds missed
 
 Entry: new
 
 **Found by** an independent tester (a model), on real processes, while trying the fixes to [sudden gaps](sudden-gaps-on-handhelds.md).
-In both, the central map lists the crevasse and a handheld routes over it. Neither is a regression. **Both are open, and no fix was tried.**
+In both, the central map listed the crevasse and a handheld routed over it.
 
-| case | cause | left to try |
+## A steady one among six neighbours
+
+Stakes 60 m apart raised no `opening` for a surge that opened 2 m in a day.
+
+**Cause.** The fit of an even strain and a jump has five terms, and asked for seven links.
+
+**Fix.** A weak prior on the strain lets four links do. A jump may now slip about twice as fast as it opens; at 3.3 times, pure slip raised the alarm
+in 5% of draws, against under 2%. That still left holes, since a stake with one link across cannot fit a line. So beside a neighbour's open link a stake
+needs only links that stretch while about half hold, and a new alarm is told at once.
+
+On 40 made lattices of 50 to 78 m, with exact places and the fit alone, these had a hole in the bar:
+
+| slip over opening | each stake alone | following neighbours |
 |---|---|---|
-| stakes 60 m apart, and a surge that opens 2 m in a day: no `opening` alarm at all; 34 at 50 m | the fit of a crack's rate needs seven links, and such a grid has six | borrow a neighbour's links, or fit fewer terms |
-| a jump of 1.5 m across the crack and 2.5 m along it | a small step counts only if no link shrank, since a moved stake looks the same | ask whether the links that held are all on one side |
+| 0 | 11 | 4 |
+| 0.7 | 17 | 4 |
+| 1.5 | 37 | 11 |
+| 3 | 39 | 29 |
 
-**Tests:** the two expected failures in `tests/stake/atlas/test_cracks.py`.
+**A failed attempt.** I first followed a crack through any link that grew twice as fast as the one opposite. From one alarm that spread to 11 to 43 links
+of a sheared valley. The rule that was kept spread to at most 2.
+
+**Still open.** The holes above. `test_a_crack_that_slips_far_faster_than_it_opens_is_seen` is expected to fail: six links cannot tell such a line from a shear margin.
+
+## A small jump that also slips
+
+**Cause.** Under 3 m, one shrunken link vetoed the stake's vote, since a moved stake has such links too.
+
+**Fix.** The stake fits a move of its own to the links that changed. If that would also have changed two that held, it did not move. Eight random
+gaps of 1.6 to 2.9 m with up to 3.8 m of slip, at spacings of 46 to 71 m, were all barred whole.
+
+**What it broke.** A stake that was carried 23 m raised three alarms (campaign seed 247). The step that was voted on was an old, small one. Links that were seldom read overlapped both it
+and the move, and the rest seemed to hold. A link now holds only if it has no step in the whole span of those that changed.
+
+**Tests.** `test_a_small_gap_that_also_slips_is_barred` and `test_stakes_with_six_neighbours_bar_a_crevasse_that_opens_steadily` in
+`tests/stake/atlas/test_cracks.py`, and the last of `test_tears.py`. The second first asked for a hectare of clear ground, in a survey that shows under three before
+the crevasse. It now asks for some in every round, and that every alarm is about a link across.
+
+**Cost.** Three more words for each new alarm. One of three valleys 300 m wide that sheared at 1.5 m a day for four days had two links barred falsely.

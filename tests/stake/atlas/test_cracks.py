@@ -17,11 +17,11 @@ MIDDLE = {"ids": ["s19"]}
 
 
 class Glacier:
-    def __init__(self, folder, hours, faults, speed=0, stretch=1, **keys):
+    def __init__(self, folder, hours, faults, speed=0, stretch=1, shear=0, **keys):
         rng = np.random.default_rng(1)
         stakes = [
             {"x": 50 * i + 25 * (j % 2) + rng.uniform(-5, 5), "y": 43.3 * j + rng.uniform(-5, 5)}
-            | {"gps": int((i, j) in GPS), "vx_m_per_day": speed}
+            | {"gps": int((i, j) in GPS), "vx_m_per_day": speed + shear * 43.3 * j}
             for j in range(ROWS)
             for i in range(COLUMNS)
         ]
@@ -114,3 +114,18 @@ def test_one_stake_that_is_moved_or_misreads_is_no_crevasse(tmp_path, fault):
 def test_two_stakes_that_are_replanted_at_once_take_back_the_gap_that_their_neighbour_sees(tmp_path):
     glacier = Glacier(tmp_path, 5, [move([0, 8], hour=1.5, select={"ids": ["s27", "s28"]})])
     assert glacier.raised and not glacier.standing
+
+
+@pytest.mark.xfail(raises=AssertionError, reason="a stake at the edge cannot tell its replanting from a gap")
+def test_two_stakes_that_are_replanted_at_the_edge_leave_no_gap(tmp_path):
+    assert not Glacier(tmp_path, 4, [move([0, -8], hour=1, select={"ids": ["s3", "s4"]})]).standing
+
+
+@pytest.mark.xfail(raises=AssertionError, reason="with every disk, all that showed the gap is lost")
+def test_a_gap_stays_barred_if_both_sides_lose_their_disks_at_once(tmp_path):
+    Glacier(tmp_path, 4.5, [move([3, 0], hour=1), crash(2, "empty", {"all": True})]).assert_barred_from(2)
+
+
+@pytest.mark.xfail(raises=AssertionError, reason="on shear with long rounds, no stake would stay usable for 64 of them")
+def test_a_handheld_shows_shearing_ice_whose_stakes_are_usable_with_rounds_of_20_minutes(tmp_path):
+    assert Glacier(tmp_path, 40, [], speed=0.3, shear=0.006, round_s=1200).clear(30)[-1].area > 10_000

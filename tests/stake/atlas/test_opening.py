@@ -48,3 +48,8 @@ def test_beside_a_known_crack_one_of_six_links_shows_where_it_goes_on(name, name
     flow = (FLOWS | {"one link across": lambda at: 0.4 * (at.real > 2)})[name]
     rates = (flow(places) * np.conj(places) / np.abs(places)).real
     assert np.flatnonzero(one_sided(rates, np.full(6, SIGMA), LEAST)).tolist() == named
+
+
+@pytest.mark.xfail(strict=True, reason="a crack that mostly slips cannot be told from a shear margin by one stake")
+def test_a_crack_that_slips_far_faster_than_it_opens_is_seen():
+    assert sum(len(raised(lambda at: (0.2 + 0.8j) * (at.real > 1), seed)) > 0 for seed in range(100)) >= 80

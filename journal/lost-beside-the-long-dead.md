@@ -1,0 +1,25 @@
+# A stake that vanished beside long-dead ones was never `lost`
+
+Entry: G13, T17
+
+**Known** from the design of [the alarm](lost-stakes.md).
+
+**Cause.** Nine stakes that die together pass for a storm, and are asked after for ever. Every later loss within three hops was counted with them. In the same way, a stake kept asking
+after a neighbour that had drifted out of range, and was a witness days later when that one left others.
+
+**Fix.** Only stakes that were first missed within 100 rounds of each other count together. One that may have drifted off is given up after as long.
+
+**Tests.** The last two of `tests/stake/test_lookout.py`. The second stages the witnesses; a sim of 50 days of shear did not finish in the time that I gave it.
+
+## Storms and clusters: tried, and still open
+
+`python -m benchmarks.lost --seeds 101-106 --neighbours 7`:
+
+| rule | named of 240 in a storm | named of 30 lost in fives |
+|---|---|---|
+| as it is | 10 | 15 |
+| word of a storm goes four hops; a lost neighbour counts as a witness; no share of neighbours need carry on | 15 | 22 |
+| the same, with that share | 7 | 17 |
+
+The second also kept a stake that died within a partition unnamed for over 120 rounds after it, so neither was kept. The stakes that were named falsely
+were seen from pockets that the storm had cut off. Their witnesses missed four stakes and heard of no more, just as if those four had fallen in.
