@@ -6,6 +6,8 @@ wide mixture. choice.py decides which modes there are; this file moves them, and
 
 import math
 
+import numpy as np
+
 from icestake.stake.bootstrap.anchors import Anchors
 from icestake.stake.bp.choice import Choice
 from icestake.stake.bp.datum import Datum
@@ -17,6 +19,7 @@ from icestake.stake.bp.mode import MOMENTUM, SHIFT, STEP, TOLD, Mode, advance, c
 from icestake.stake.bp.tie_point import Tie, TiePoint
 from icestake.stake.core.gaussian import Gaussian
 from icestake.stake.core.particles import new_clouds
+from icestake.stake.gnss.beacons import MAX_BEACONS
 from icestake.stake.model import Model
 from icestake.stake.radio.neighbours import MAX_PEERS, Neighbours
 from icestake.stake.radio.outbox import Outbox
@@ -49,7 +52,11 @@ class Belief:
         self.errors = ErrorModel(neighbours, anchors, self.choice, model)
         self.misfit = 1.0  # how much worse than predicted the links around here fit
         self._now_s = 0.0
-        self._unseen_m2, self._anchors_misfit, self._borne = 0.0, 1.0, 0.0j  # of the last correction
+        self._unseen_m2, self._anchors_misfit, self._weights = (
+            0.0,
+            1.0,
+            np.zeros(MAX_BEACONS, np.complex128),
+        )  # of the last correction
         self._stepped = 0  # the round of the last step
         self._step_rounds = 1  # that it took
         self._settled = self._was_held = False
@@ -85,7 +92,7 @@ class Belief:
         choice, self._now_s = self.choice, now_s
         self._datum.begin_round(now_s, bool(choice.modes))
         self.errors.slip.update(now_s, self._anchors.beacons.news_s)
-        self.errors.lag.look(now_s, choice.modes, self._borne, self.errors.slip.m2)
+        self.errors.lag.look(now_s, choice.modes, self.errors.slip.m2)
         self._catch_up()
         choice.update(now_s, new_images)
         self._was_held |= choice.confirmed and choice.held
@@ -97,6 +104,7 @@ class Belief:
             elif not self._advance(mode, may_stand):
                 choice.clear()
                 break
+        self.errors.lag.follow(choice.modes, self._anchors.beacons.table, self._weights)
         self.meshes.invite(choice.modes)
 
     def _catch_up(self) -> None:
@@ -138,7 +146,9 @@ class Belief:
 
     def _correct(self, mode: Mode) -> None:
         correction = self._datum.correct(mode.rows[TOLD], mode.rows[SHIFT])
-        self._unseen_m2, self._anchors_misfit, mode.age_s, mode.velocity, mode.speed_variance, self._borne = correction
+        self._unseen_m2, self._anchors_misfit, mode.age_s, mode.velocity, mode.speed_variance, self._weights = (
+            correction
+        )
 
     def _advance(self, mode: Mode, may_stand: bool) -> bool:
         """Takes a step, and assesses it unless the last assessment stands. False if the arithmetic broke down."""

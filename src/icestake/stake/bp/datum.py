@@ -2,6 +2,7 @@
 
 from icestake.stake.bootstrap.anchors import Anchors
 from icestake.stake.bp.process_noise import unseen_turn
+from icestake.stake.core.arrays import Points
 from icestake.stake.core.particles import Cloud
 from icestake.stake.gnss.beacons import STALE_ROUNDS
 from icestake.stake.gnss.flow import SHEAR
@@ -31,7 +32,7 @@ class Datum:
         lag_s = min(now_s - self._seated_s, FOLLOW_ROUNDS * model.round_s, model.round_s / self._least_pull)
         self._bent_m = SHEAR * speed_m_per_s * lag_s
 
-    def correct(self, cloud: Cloud, shift: Cloud) -> tuple[float, float, float, complex, float, complex]:
+    def correct(self, cloud: Cloud, shift: Cloud) -> tuple[float, float, float, complex, float, Points]:
         """See `kriging.correct`."""
         beacons, model, now_s = self._anchors.beacons, self._model, self._now_s
         spun = unseen_turn(beacons.table, now_s, self._seated_s, model.round_s, model.bound_m_per_s)

@@ -15,10 +15,10 @@ from icestake.stake.bp import strain
 from icestake.stake.bp.datum import FOLLOW_ROUNDS
 from icestake.stake.bp.mode import BEST, Mode
 from icestake.stake.bp.process_noise import JOLT_SHARE
-from icestake.stake.core.arrays import Floats
+from icestake.stake.core.arrays import Floats, Points
 from icestake.stake.core.jit import kernel
 from icestake.stake.core.particles import Cloud
-from icestake.stake.gnss.beacons import PATH, TIED, VARIANCE
+from icestake.stake.gnss.beacons import MAX_BEACONS, PATH, TAG, TIED, VARIANCE
 from icestake.stake.gnss.kriging import fix_at
 from icestake.stake.model import Model
 from icestake.stake.radio.link import noise_m
@@ -38,8 +38,9 @@ DEPARTED_M = 3.5  # results that leave their trends together show a shear of thi
 DEPARTED_ROUNDS, AGAIN_M = 6, 0.7  # it counts for so long, or until the ice could have moved far enough to show it anew
 NEWS_ROUNDS = 3  # word of a new strain is this late, and from then on the ice gains no faster than the bound allows
 MARGIN_RANGES = 3.0  # a strain is taken to reach across so many radio ranges
-HASTY_M, HASTY = 0.25, 0.8  # where ice can move further in a round, this share of the rest passes before any word ...
-THIRD_VOICE = 7  # ... and elsewhere a stake with so many peers can wait for a third to agree
+HASTY_M, HASTY = 0.25, 0.8  # where ice can move further in a round, this share of the rest passes before any word
+THIRD_VOICE, HASTIER_M = 7, 0.3  # with so many peers it waits for a third to agree, unless a round's move is over this
+ECHO_M = 1.3  # a smaller word is only what is left of one from far off or long ago
 PASSED_ON = 0.85  # of a peer's word, so that loops let it fade
 STEADY, NEW = 1.5, 1.3  # weights of the move and the strain: by the time that either shows, the ice has gone further
 LAG_DEVIATIONS = 2.0  # a lag is no rare error: a district has all of it, on top of its other errors
@@ -57,6 +58,17 @@ def _hops(anchors: Floats, now_s: float, bound_m_per_s: float, radio_m: float) -
             sigma_m = math.sqrt(row[VARIANCE] + row[TIED] + fix_at(row, now_s, bound_m_per_s)[1] ** 2)
             hops = min(hops, row[PATH] / radio_m + max(sigma_m / FIRM_M - 1.0, 0.0))
     return hops
+
+
+@kernel
+def _borne(anchors: Floats, weights: Points, former: Floats, then_s: float, now_s: float, bound: float) -> complex:
+    """How far the fixes alone have carried a stake. Their velocities would not do: they are slow to follow a surge."""
+    borne = 0.0j
+    for slot in range(len(anchors)):
+        if weights[slot]:
+            row = former[slot] if former[slot, TAG] == anchors[slot, TAG] else anchors[slot]
+            borne += weights[slot] * (fix_at(anchors[slot], now_s, bound)[0] - fix_at(row, then_s, bound)[0])
+    return borne
 
 
 @kernel
@@ -98,7 +110,9 @@ class Lag:
         self._looked = -math.inf
         self._could_m = 0.0  # how far the fastest ice has moved since the survey began
         self._mode: Mode | None = None  # as of the last wake, with its time and its place in the world
-        self._now_s, self._world = 0.0, 0.0j
+        self._followed_s, self._world = 0.0, 0.0j
+        self._anchors = np.zeros((MAX_BEACONS, TAG + 1))  # and `Beacons.table` then
+        self._now_s, self._is_slipping = 0.0, False
         self._gained = deque([0.0j], LOOKS)  # the estimate's move against the anchors, from each look to the next
         self._drifted_m = 0.0  # their sum, beyond chance
         self._departed_m, self._departed_until = 0.0, 0.0  # the last shear that results showed, and until which round
@@ -119,7 +133,9 @@ class Lag:
         left = strain.unfollowed(place, neighbours.table, neighbours.clouds, self._looks[0], self._sigma_m)
         own_m = max(MARGIN_RANGES * radio_m * left, self._departed_m * (neighbours.round < self._departed_until))
         hops = _hops(anchors, self._now_s, self._model.bound_m_per_s, radio_m)
-        shown_m = _agreed_m(neighbours.table, own_m, 2 if self._hasty_m or len(neighbours.peers) < THIRD_VOICE else 3)
+        shown_m = _agreed_m(
+            neighbours.table, own_m, 2 if step_m > HASTIER_M or len(neighbours.peers) < THIRD_VOICE else 3
+        )
         behind_m = min(RESURVEY_M + HOP_ROUNDS * hops * step_m, FOLLOW_ROUNDS * step_m)
         self.sheared_m = min(max(own_m, shown_m), 3.0 * behind_m)
         unseen_m = UNSEEN_M + self._hasty_m
@@ -132,7 +148,7 @@ class Lag:
             self._unstrained = neighbours.round
         calm_m = far * math.hypot(unseen_m, STEADY * steady_m)
         gained_m = (neighbours.round - self._unstrained + NEWS_ROUNDS) * step_m
-        new_m = far**3 * (NEW * shown_m + NEWS_ROUNDS * step_m) if shown_m else 0.0
+        new_m = far**3 * (NEW * shown_m + NEWS_ROUNDS * step_m) if shown_m > ECHO_M else 0.0
         lag_m = min(math.hypot(calm_m, new_m), calm_m + gained_m, behind_m)
         self.m2 = (lag_m / LAG_DEVIATIONS) ** 2
 
@@ -152,25 +168,30 @@ class Lag:
             self._departed_until = neighbours.round + max(AGAIN_M / self._step_m, DEPARTED_ROUNDS)
         return new > 0
 
-    def look(self, now_s: float, modes: list[Mode], borne: complex, slipped_m2: float) -> None:
-        """Call it in every wake. A link newer than the oldest look has the first range that it was seen with.
-
-        `borne` is the velocity at which the anchors alone carry the stake. While it allows for a larger slip than its
-        lag, what its estimate and its ranges do belongs to that slip.
-        """
-        neighbours, is_slipping = self._neighbours, slipped_m2 > self.m2
+    def follow(self, modes: list[Mode], anchors: Floats, weights: Points) -> None:
+        """Call it at the end of every wake, with `Beacons.table` and the weights that tied the stake to it."""
         mode = modes[0] if modes and modes[0].age_s >= 0 else None
-        if mode and mode is self._mode and not is_slipping:
-            self._gained[-1] += mode.world.mean - self._world - borne * (now_s - self._now_s)
+        borne = _borne(anchors, weights, self._anchors, self._followed_s, self._now_s, self._model.bound_m_per_s)
+        if mode and mode is self._mode and not self._is_slipping:
+            self._gained[-1] += mode.world.mean - self._world - borne
             gained_m = min(abs(sum(self._gained)), self._window_m, self._could_m)
             self._drifted_m = math.sqrt(max(gained_m**2 - (mode.world.v - self.m2), 0.0))
-        self._mode, self._now_s, self._world = mode, now_s, mode.world.mean if mode else 0.0j
+        self._mode, self._followed_s, self._world = mode, self._now_s, mode.world.mean if mode else 0.0j
+        self._anchors[:] = anchors
+
+    def look(self, now_s: float, modes: list[Mode], slipped_m2: float) -> None:
+        """Call it at the start of every wake. A link newer than the oldest look has the first range that it had.
+
+        While a stake allows for a larger slip than its lag, what its estimate and its ranges do belongs to that slip.
+        """
+        neighbours, self._now_s = self._neighbours, now_s
+        is_slipping = self._is_slipping = slipped_m2 > self.m2
         if neighbours.round >= self._looked + self._look_rounds:
             self._looks[:-1], self._looks[-1], self._looked = self._looks[1:].copy(), 0.0, neighbours.round
             if not is_slipping:
                 self._gained.append(0.0j)
         if is_slipping:
             self._looks[:], self._unstrained = 0.0, neighbours.round
-        place, most_m = mode.rows[BEST][0] if mode else 0.0j, CAUGHT_UP_M + CAUGHT_UP_ROUNDS * self._step_m
+        place, most_m = modes[0].rows[BEST][0] if modes else 0.0j, CAUGHT_UP_M + CAUGHT_UP_ROUNDS * self._step_m
         _fill(self._looks, self._last_m, neighbours.table, neighbours.clouds, place, most_m, self.m2)
         self._could_m = self._model.bound_m_per_s * now_s

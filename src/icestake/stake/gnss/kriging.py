@@ -202,13 +202,13 @@ def correct(
     bent_m: float,
     spun: float,
     shift: Cloud,
-) -> tuple[float, float, float, complex, float, complex]:
+) -> tuple[float, float, float, complex, float, Points]:
     """Writes to `shift` what turns the mesh cloud `own` into a world cloud.
 
     `bent_m` is how far the ice may have sheared, over a kilometre, without the mesh following, and `spun` how far it
     may have turned, in radians. Returns the variance that the particles do not show, the residuals' variance factor,
     the fixes' mean age (negative if no GPS stake is in the mesh yet), the interpolated velocity with its variance,
-    and the velocity at which the fixes alone carry the stake.
+    and the weights by slot.
     """
     slots, n = np.zeros(len(table), np.int64), 0
     for slot in range(len(table)):
@@ -216,8 +216,9 @@ def correct(
             slots[n], n = slot, n + 1
     for k in range(PARTICLES + 1):
         shift[k] = 0.0
+    by_slot = np.zeros(len(table), np.complex128)
     if n == 0:
-        return 0.0, 1.0, -1.0, 0.0j, bound_m_per_s**2, 0.0j
+        return 0.0, 1.0, -1.0, 0.0j, bound_m_per_s**2, by_slot
     slots, residual, nugget, carried = slots[:n], np.zeros(n, np.complex128), np.zeros(n), np.zeros(n)
     arms, loose, tied = np.zeros(n, np.complex128), np.zeros(n), np.zeros(n)
     for a in range(n):
@@ -242,7 +243,7 @@ def correct(
         system[a, a] += nugget[a] + STALE_M2
     weights, lower = _weights(system)
     gap = age_s = mass = stale_m = stale_m2 = 0.0
-    lever = borne = 0.0j
+    lever = 0.0j
     for a in range(n):
         row, weight = table[slots[a]], weights[a]
         shift[0] += weight * residual[a]
@@ -251,11 +252,11 @@ def correct(
         for b in range(n):
             gap += dot(weight, weights[b]) * shape[a, b]
         stale_m2, stale_m = stale_m2 + norm2(weight) * carried[a] ** 2, stale_m + weight.real * carried[a]
-        lever, borne = lever + weight * arms[a], borne + weight * complex(row[VX], row[VY])
+        lever, by_slot[slots[a]] = lever + weight * arms[a], weight
         age_s, mass = age_s + length(weight) * max(now_s - row[TIME], 0.0), mass + length(weight)
     gap, spun_m2 = max(gap, 0.0), 0.5 * spun**2 * norm2(lever)
     velocity, speed_variance = flow(table, slots, shape, bound_m_per_s)
     unseen = (unmodelled - STEPPED * unexplained) * gap + max(stale_m**2, stale_m2) + spun_m2
     unseen += MISTIED * _mistied(tied, weights, unturned) + kept_m2
     unseen += OVERRULED * _denied(system, loose, residual, shift[0])
-    return unseen, _variance_factor(lower, residual, shift[0], tied), age_s / mass, velocity, speed_variance, borne
+    return unseen, _variance_factor(lower, residual, shift[0], tied), age_s / mass, velocity, speed_variance, by_slot
