@@ -2,6 +2,7 @@
 
 import math
 import tomllib
+from dataclasses import replace
 from pathlib import Path
 
 import numpy as np
@@ -69,7 +70,8 @@ def test_links_that_cannot_be_ranged_do_not_hold_the_ice_to_its_bank(tmp_path, n
     assert case(tmp_path, name).scores.usable[20:40].mean() > 0.8
 
 
-def test_nor_do_links_that_get_no_readings_since_an_end_is_full(tmp_path, monkeypatch):
+def with_a_full_bank(tmp_path, monkeypatch, **changed):
+    """The row that had no ranges has them, but from round 12 no room for readings."""
     folder, gap_s = CASES / "unranged-bank", Ration.gap_s
     settings = tomllib.loads((folder / "scenario.toml").read_text())
     bank = set(map(address, settings.pop("fault")[0]["select"]["ids"]))
@@ -79,8 +81,16 @@ def test_nor_do_links_that_get_no_readings_since_an_end_is_full(tmp_path, monkey
         return math.inf if is_full else gap_s(ration, peer)
 
     monkeypatch.setattr(Ration, "gap_s", rationed)
-    report = judged(tmp_path, Survey(read_stakes(folder / settings.pop("stakes")), settings).write(tmp_path))
-    assert report.scores.usable[20:40].mean() > 0.8
+    stakes = replace(read_stakes(folder / settings.pop("stakes")), **changed)
+    return judged(tmp_path, Survey(stakes, settings).write(tmp_path)).scores
+
+
+def test_nor_do_links_that_get_no_readings_since_an_end_is_full(tmp_path, monkeypatch):
+    assert with_a_full_bank(tmp_path, monkeypatch).usable[20:40].mean() > 0.8
+
+
+def test_a_full_stake_stays_usable_while_its_results_agree_with_its_ranges(tmp_path, monkeypatch):
+    assert with_a_full_bank(tmp_path, monkeypatch, vx_m_per_day=np.full(36, 2.9)).usable[-60:].mean() > 0.9
 
 
 def test_stakes_that_surged_unseen_and_return_without_gps_stay_covered(tmp_path):
