@@ -10,4 +10,7 @@ Entry: new
 
 **Fix.** An archive is unpacked, and each vector file in it is read as if it had been given alone, for outlines too. A link to another file is refused.
 
+A second tester (a model) broke the first version, which knew members by a list of suffixes: Esri JSON and a CSV with WKT were still dropped. GDAL is now asked about every other member.
+That version also refused a zip of documents beside the shapes, and a KML with an unbound prefix, as ArcGIS writes it.
+
 **Test.** The last two of `tests/field/test_avoid.py`.

@@ -186,12 +186,16 @@ def test_every_file_of_a_folder_or_a_zip_is_avoided_or_named(tmp_path, packed):
         wkb = np.array([shapely.Polygon(SQUARE + site.middle + (east_m, 0)).wkb], object)
         pyogrio.raw.write(folder / name, wkb, [], [], geometry_type="Polygon", crs=site.crs)
     (folder / "._a.shp").write_bytes(b"\0\5\26\7")
-    (folder / "about.json").write_text('{"by": "team 2"}')
+    (folder / "about.json").write_text('{"by": "team 2", "base": {"coordinates": "unknown"}}')
+    (folder / "c.csv").write_text(f'WKT,name\n"{shapely.Point(site.middle + np.array([0, 500])).wkt}",moulin\n')
+    with zipfile.ZipFile(folder / "more.zip", "w") as inner:
+        inner.writestr("notes.txt", "none")
+        inner.writestr("d.geojsonl", json.dumps({"type": "Point", "coordinates": site.degrees([[0, -500]])[0]}))
 
     def given():
         return Path(shutil.make_archive(folder, "zip", folder)) if packed else folder
 
-    assert site.area(given()).covers(shapely.MultiPoint([(0, 0), (500, 0)]))
+    assert site.area(given()).covers(shapely.MultiPoint([(0, 0), (500, 0), (0, 500), (0, -500)]))
     (folder / "2027" / "b.shx").unlink()
     with pytest.raises(UserError, match=r"areas(\.zip)?/2027/b\.shp: cannot be read"):
         site.read(given())
@@ -205,7 +209,8 @@ def test_a_kmz_is_read_unless_it_links_to_other_shapes(tmp_path):
         mark = f"<Placemark><LineString><coordinates>{corners}</coordinates></LineString></Placemark>"
         with zipfile.ZipFile(path, "w") as file:
             file.writestr(
-                "doc.kml", f'<kml xmlns="http://www.opengis.net/kml/2.2"><Document>{mark}{more}</Document></kml>'
+                "doc.kml",
+                f'<kml xmlns="http://www.opengis.net/kml/2.2" xsi:type=""><Document>{mark}{more}</Document></kml>',
             )
         return path
 

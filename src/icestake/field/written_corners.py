@@ -4,7 +4,9 @@ import json
 import re
 from collections.abc import Iterable, Iterator
 from pathlib import Path
-from xml.etree import ElementTree
+from xml.dom import expatbuilder
+from xml.dom.minidom import Document, Element, Text
+from xml.parsers.expat import ExpatError
 
 import numpy as np
 import shapely
@@ -35,14 +37,19 @@ def written_corners(path: Path) -> np.ndarray:
                 member, at = json.JSONDecoder(strict=False).raw_decode(text, gap.end())
                 corners += _positions(member)
         elif suffix == ".kml":
-            tree = ElementTree.parse(path)
-            if tree.find(".//{*}NetworkLink") is not None:
+            root = expatbuilder.parseString(path.read_bytes(), namespaces=False)  # ArcGIS leaves a prefix unbound
+            if _named(root, "NetworkLink"):
                 raise UserError(f"{path}: it links to shapes in another file; save them all in one")
-            for element in tree.iterfind(".//{*}Placemark//{*}coordinates"):
-                corners += [each.split(",")[:2] for each in re.sub(r"\s*,\s*", ",", element.text or "").split()]
+            for element in (each for mark in _named(root, "Placemark") for each in _named(mark, "coordinates")):
+                text = "".join(node.data for node in element.childNodes if isinstance(node, Text))
+                corners += [each.split(",")[:2] for each in re.sub(r"\s*,\s*", ",", text).split()]
         return np.array(corners, float).reshape(len(corners), 2)
-    except (ValueError, ElementTree.ParseError) as error:
+    except (ValueError, ExpatError) as error:
         raise UserError(f"{path}: is malformed or cut short ({error})") from error
+
+
+def _named(parent: Document | Element, name: str) -> list[Element]:
+    return [each for each in parent.getElementsByTagName("*") if each.tagName.rpartition(":")[2] == name]
 
 
 def _positions(member: object) -> Iterator[list]:

@@ -212,6 +212,14 @@ def test_rock_as_a_line_in_another_layer_is_refused_and_a_centre_line_is_not(tmp
         read_outline(path)
 
 
+def test_a_base_on_bedrock_and_a_radar_line_are_no_rock(tmp_path):
+    path = save(tmp_path / "ice.gpkg", SMALL)
+    for shape, name in ((ROCK.centroid, "bedrock"), (shapely.LineString(STAKES), "Rocky Glacier GPR line 3")):
+        wkb, kind = np.array([shape.wkb], object), shape.geom_type
+        pyogrio.raw.write(path, wkb, [np.array([name])], ["name"], layer=kind, geometry_type=kind, crs=CRS)
+    assert read_outline(path).ice.equals(SMALL)
+
+
 def test_rock_that_gdal_would_skip_is_refused(tmp_path):
     ice, rock = ({"type": "Feature", "geometry": each.__geo_interface__, "properties": {}} for each in (SMALL, ROCK))
     pasted = {"type": "FeatureCollection", "features": [ice, {"type": "FeatureCollection", "features": [rock]}]}

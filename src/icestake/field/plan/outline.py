@@ -1,5 +1,6 @@
 """A glacier's outline, read from any vector file and put into a CRS in which map metres are ground metres."""
 
+import math
 import re
 import warnings
 from dataclasses import dataclass
@@ -32,6 +33,7 @@ _NAMED_ICE = re.compile(
 _OF_SNOUT = re.compile("term|front|snout", re.IGNORECASE)  # attributes that say what a glacier ends in
 _OF_KIND = re.compile("(line_|feature_?|surface_?)?(type|kind|class)|surface|natural", re.IGNORECASE)
 _NEARLY = 0.99
+_LOOP_GAP = 0.35  # of its length: the most between the ends of a line that goes round something
 _POLYGON = 3  # shapely's type id
 
 
@@ -122,10 +124,12 @@ def _read_layers(path: Path) -> list[_Layer]:
 
 
 def _refuse_rock_without_area(path: Path | str, layer: _Layer, is_outline: bool) -> None:
-    """A line may be meant to go round it. A point that only hints at it is a place's name."""
+    """A line may be meant to go round it, and a loop needs only a hint. Other layers' points are places of interest."""
     for row in np.setdiff1d(np.arange(len(layer.shapes)), layer.areas()[1]).tolist():
         words = layer.words(row) | (set() if is_outline else {_word(layer.name)})
-        if marks := sorted(words & NOT_ICE) or _hints(words) * bool(shapely.length(layer.shapes[row]) > 0):
+        length, corners = shapely.length(layer.shapes[row]), shapely.get_coordinates(layer.shapes[row])
+        is_loop = length > 0 and math.dist(corners[0], corners[-1]) < _LOOP_GAP * length
+        if marks := sorted(words & NOT_ICE) * bool(is_outline or length > 0) or _hints(words) * bool(is_loop):
             where = "" if is_outline else f" of the layer {layer.name!r}"
             raise UserError(
                 f"{path}: feature {row + 1}{where} is marked {marks[0].replace('_', ' ')!r}, but is no polygon; "
