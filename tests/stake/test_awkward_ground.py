@@ -35,7 +35,7 @@ def two_rows(folder, seed: int) -> np.ndarray:
     return coverage(folder / str(seed), places.real + 4.2j * cells.imag, (0, 1, 10), 25, seed=seed)
 
 
-@pytest.mark.parametrize("seed", [*range(6), 22, 56, 61, 67])
+@pytest.mark.parametrize("seed", range(80))
 def test_two_rows_a_few_metres_apart_do_not_settle_on_their_mirror_image(tmp_path, seed):
     assert two_rows(tmp_path, seed)[10:].mean() >= 0.9
 
@@ -48,8 +48,9 @@ def test_a_corner_that_is_moved_nearly_out_of_earshot_gives_up_its_old_place(tmp
     assert not run(tmp_path, places, (0, 6, 16, 42), 75, seed=seed, fault=[move]).misleading[60:].any()
 
 
-def test_a_moved_group_too_deep_for_warnings_gives_up_its_old_place(tmp_path):
-    scores = judged(load_scenario(CASES / "deep-moved-group" / "scenario.toml"), tmp_path).scores
+@pytest.mark.parametrize("case", ["deep-moved-group", "replanted-corner"])
+def test_a_moved_group_gets_its_old_place_from_no_stale_range(tmp_path, case):
+    scores = judged(load_scenario(CASES / case / "scenario.toml"), tmp_path).scores
     assert scores.misleading[35:40].any() and not scores.misleading[65:].any()
 
 

@@ -1,10 +1,15 @@
 """Meshes that were founded apart, on ice that moved meanwhile, become one when they meet."""
 
-import numpy as np
+from pathlib import Path
 
-from tests.stake.test_stake_in_the_sim import run
+import numpy as np
+import pytest
+
+from icestake.world.scenario import load_scenario
+from tests.stake.test_stake_in_the_sim import judged, run
 from tests.world.support import fault
 
+CASES = Path(__file__).parents[1] / "cases"
 ROUND_S = 3600
 FAST = {"round_s": ROUND_S, "terrain": {"max_speed_m_per_day": 14.7}}
 GPS = {(0, 0), (0, 2), (2, 1), (6, 1), (8, 0), (8, 2)}
@@ -31,3 +36,23 @@ def test_a_part_that_restarts_out_of_earshot_of_the_rest_rejoins_it(tmp_path):
     middle = fault("crash", 70 * ROUND_S, 25 * ROUND_S, select={"box": [105, -50, 230, 150]})
     report = run(tmp_path, survey(), 120, fault=[east, middle], **FAST)
     assert report.series["open_share"][-5:].min() >= 0.9
+
+
+def test_a_half_that_slipped_in_a_partition_does_not_jump_back_when_it_heals(tmp_path):
+    report = judged(load_scenario(CASES / "slip-in-a-partition" / "scenario.toml"), tmp_path)
+    assert report.to_json()["promises"]["honest"]["holds"], report.text()
+
+
+@pytest.fixture(scope="module")
+def slid(tmp_path_factory):
+    return judged(load_scenario(CASES / "sliding-halves" / "scenario.toml"), tmp_path_factory.mktemp("slid"))
+
+
+def test_halves_that_slid_past_each_other_in_a_partition_reopen_honestly(slid):
+    assert slid.to_json()["promises"]["honest"]["holds"], slid.text()
+    assert slid.series["open_share"][-15:].mean() > 0.8
+
+
+@pytest.mark.xfail(reason="the two halves of the mesh take over 60 rounds to fit together again", strict=False)
+def test_halves_that_slid_past_each_other_in_a_partition_regain_their_accuracy(slid):
+    assert slid.to_json()["promises"]["recovery"]["holds"], slid.text()
