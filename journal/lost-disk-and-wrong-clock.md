@@ -8,8 +8,13 @@ Entry: H21
 must publish in its first wake, before it has heard anyone. Whatever epoch it gives then, an earlier life gave the same and counted on.
 Only an epoch that never changes would not fall.
 
-**The budget: a fix is left to try.** The bucket needs no disk, but for the head start of the survey's first 16 minutes, which goes by the
-clock. A clock set back to zero takes it twice, and one set forward on every stake skips its repayment. Without the head start the
-budget would hold under any clock. That halves the bytes of the cold start, so it changes every seeded run and the rounds to map.
+A neighbour may remember the old epoch, but its word comes a wake too late, and not at all if it was wiped too.
+
+**The budget: only giving up the head start mends it.** The bucket needs no disk, but for the head start of the survey's first 16 minutes, which goes by the
+clock. A clock set back to zero takes it twice, and one set forward on every stake skips its repayment. It cannot be earned from neighbours, since a survey that is wiped whole with its clocks at zero
+is a first boot for all of them. And any rule that lets a first boot outrun the flat rate can be made to repeat by a crash loop.
+
+Without it, on six layouts of 200 stakes for 90 rounds (seeds 701 to 706), the rounds to map rose from 10, 13, 11, 9, 10 and 27 to 22, 29, 18, 16, 17 and 26, and the mean open share fell from 0.903 to 0.843.
+It was not removed: every survey would pay that, for a pair of faults that the contract counts among those that no stake can detect.
 
 **Tests**, expected to fail: the last two of `tests/stake/test_clock.py`.
