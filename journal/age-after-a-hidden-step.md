@@ -24,7 +24,7 @@ to have gone back.
 **That broke campaign seed 100003,** in which wiped stakes crash in a loop before any evidence, once with a step of 61 s. Their age was already the whole life of their disk, so nothing was left to add.
 With no evidence the age is by definition the time since boot, and it need only keep counting until a neighbour is heard. From then on it now counts from the latest boot, which leaves the earlier lives as room.
 
-**Open.** A hidden step that is longer than the allowance still leaves the age too low, on an estimate that is the whole survey.
+**Open.** A hidden step that is longer than the allowance still leaves the age too low, on an estimate that is the whole survey. One such is a step of 2,017 s in a downtime of 1,720 s, on a disk of 50 minutes.
 
 **Tests** in `tests/stake/test_clock.py`: `test_a_restart_allows_for_a_hidden_downtime_of_half...`, `test_a_plain_restart_makes_no_evidence_older...`,
 `test_the_age_is_exact_again...`, `test_a_stake_that_has_heard_others...`, and the expected failure `test_the_age_allows_for_a_downtime_that_the_clock_hides_entirely`.

@@ -23,6 +23,7 @@ YOUNG_ROUNDS = 5  # times kept for spans this close are equally old
 LATELY_ROUNDS = 30
 CALL_ROUNDS, CALLERS = 2, 8  # a stake states its time at most this often, and in a crowd about this many do
 WHOLE_ROUNDS = 128  # the longest between two such statements
+LOST_ROUNDS = 8  # a new disk needs its bytes for its refill, and states its time only if it then still has no place
 NEAR_TICKS = 20  # at the edge of the tolerance only one of two stakes may dissent, so these are slewed to as well
 SLEW_RATE = 0.1  # seconds a second
 # A tick also shows a standing: its time began with the survey, or its sender is repaying the first hour's head start
@@ -68,7 +69,9 @@ class Timekeeper:
         self._rivals: list[Claim] = []
         # After so long a downtime, a clock that is whole turns ahead shows the right ticks.
         self._may_be_turns_off = self._is_unconfirmed = self.now_s - last_s >= self._turn_s
-        self._whole_wake = 1 if self._may_be_turns_off else 1 + own_address % WHOLE_ROUNDS
+        self._is_new_disk, self._whole_wake = not last_s, 1 + own_address % WHOLE_ROUNDS
+        if self._may_be_turns_off:
+            self._whole_wake = LOST_ROUNDS if self._is_new_disk else 1
         self._save()
 
     @property
@@ -94,7 +97,8 @@ class Timekeeper:
     def may_date(self) -> bool:
         """Whether the time is sure enough to be stored with a reading."""
         is_young = self._timer_s - self._kept_from_s < YOUNG_ROUNDS * self._round_s
-        return not (is_young and (self._is_guess or self._is_unconfirmed or self._disputed == self._wakes))
+        is_waiting = self._is_unconfirmed and not self._is_new_disk
+        return not (is_young and (self._is_guess or is_waiting or self._disputed == self._wakes))
 
     def between_wakes(self, clock_s: float) -> float:
         """The survey time of a reading of the clock, unless the clock has stepped since the last wake."""
@@ -179,6 +183,9 @@ class Timekeeper:
 
     def call(self) -> bytes:
         """This stake's claim, if it is due to state it in this wake, or else its word that the neighbours lag."""
+        if self._is_unconfirmed and self._is_new_disk and self._is_placed:
+            self._is_unconfirmed = False
+            self._whole_wake = self._wakes + (WHOLE_ROUNDS + self._own % WHOLE_ROUNDS) // 2
         if self._wakes >= self._whole_wake and self.now_s >= self._turn_s:
             is_early = self._is_unconfirmed and self._wakes < WHOLE_ROUNDS
             self._called, self._whole_wake = self._wakes, self._wakes + (self._wakes if is_early else WHOLE_ROUNDS)
