@@ -164,11 +164,21 @@ def test_a_gap_is_barred_from_the_second_rows_of_a_log_that_is_written_twice_a_d
     assert barred(split, 12.3).covers(GAP)
 
 
-@pytest.mark.parametrize(("wide_m", "narrow_m"), [(30, 15), (60, 6), (31, 3)])
-def test_a_gap_that_narrows_at_once_stays_barred_with_its_new_width(wide_m, narrow_m):
-    split = Split(lambda hour: (0 if hour < 7 else wide_m if hour < 9 else narrow_m, 0), np.arange(0.1, 30, 2), 21)
-    (crevasse,) = split.crevasses(29)
-    assert barred(split, 29).covers(GAP) and crevasse.opening_m.low <= narrow_m <= crevasse.opening_m.high
+@pytest.mark.parametrize(("wide_m", "narrow_m"), [(50, 5), (61, 6)])
+def test_a_gap_that_tore_most_links_and_narrows_has_its_new_width(wide_m, narrow_m):
+    def moved(hour):
+        return 0 if hour < 15 else wide_m if hour < 25 else narrow_m, 0
+
+    split = Split(moved, np.arange(0.1, 44, 2), 21, follows=False)
+    (crevasse,) = split.crevasses(43)
+    assert barred(split, 43).covers(GAP) and crevasse.opening_m.low <= narrow_m <= crevasse.opening_m.high
+
+
+def test_a_gap_whose_torn_links_return_as_it_narrows_is_no_glitch():
+    def moved(hour):
+        return np.interp(hour, (66, 102), (55.5, 5.5)) * (hour > 6), 0
+
+    assert barred(Split(moved, np.arange(0.1, 170, 12), 14, follows=False), 84.3).covers(GAP)
 
 
 def test_a_gap_whose_banks_slide_by_less_than_a_step_is_not_called_wider_than_it_is():
