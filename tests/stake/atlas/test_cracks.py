@@ -68,11 +68,22 @@ def test_a_small_gap_that_also_slips_is_barred(tmp_path):
     Glacier(tmp_path, 6, [move([1.5, 2.5])]).assert_barred_from(3)
 
 
-def test_stakes_with_six_neighbours_bar_a_crevasse_that_opens_steadily(tmp_path):
+@pytest.fixture(scope="module")
+def sparse(tmp_path_factory):
+    """Stakes with six neighbours, after a surge of the east side."""
     surge = {"kind": "surge", "start_s": 6 * HOUR_S, "duration_s": 24 * HOUR_S, "factor": 3, "select": EAST}
-    glacier = Glacier(tmp_path, 56, [surge], speed=1, stretch=1.2, round_s=600)
-    assert all(clear.area and not clear.intersection(LINE).length for clear in glacier.clear(48))
-    assert all((each["stake"] in glacier.west) != (each["about"] in glacier.west) for each in glacier.raised)
+    return Glacier(tmp_path_factory.mktemp("sparse"), 56, [surge], speed=1, stretch=1.2, round_s=600)
+
+
+def test_stakes_with_six_neighbours_bar_a_crevasse_that_opens_steadily(sparse):
+    assert all(clear.area and not clear.intersection(LINE).length for clear in sparse.clear(48))
+    assert sparse.standing
+    assert all((each["stake"] in sparse.west) != (each["about"] in sparse.west) for each in sparse.raised)
+
+
+@pytest.mark.xfail(raises=AssertionError, reason="the bars along long links leave little of a small, sparse survey")
+def test_stakes_with_six_neighbours_leave_a_hectare_clear_beside_the_crevasse(sparse):
+    sparse.assert_barred_from(48)
 
 
 def test_a_gap_that_closes_is_clear_again(tmp_path):
