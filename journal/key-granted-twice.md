@@ -22,7 +22,7 @@ abstains as a replaced one does. And a key was forgotten with its homes, though 
 that mirrors the reading record the key too, and a home whose informants have themselves lost their disks waits for every host.
 
 **Cost.** With three or four machines, one down and another restarted since, new keys whose homes they both are wait until the first is back or replaced.
-After several replacements at once they can wait for any host that is down. Two new kinds of packet, and one more sync for a key on up to three machines.
+After several replacements at once they can wait for any host that is down. `test_new_keys_are_granted_while_one_of_three...` shows the first, and is expected to fail. Two new kinds of packet, and one more sync for a key on up to three machines.
 
 **No fix exists** if every disk that has the key or its reading is lost: the survivors' state is then that of a survey in which the key was never used.
 

@@ -96,7 +96,8 @@ def test_what_a_killed_host_had_logged_is_recorded_once(share):
     assert sorted(Record(share.out).table("acks")["t_s"].to_pylist()) == [ack.t_s for ack in earlier]
 
 
-def test_a_replacement_and_the_folder_that_it_replaced_are_read_with_each_row_once(share, tmp_path):
+@pytest.fixture
+def old_and_new(share, tmp_path):
     with life(share, 1) as (acks, confirm):
         acks.add(history(5))
         confirm()
@@ -105,4 +106,13 @@ def test_a_replacement_and_the_folder_that_it_replaced_are_read_with_each_row_on
     shutil.copytree(share.out / "mirror", new.out / "mirror")  # as its buddy gives it back
     with life(new, 2) as (_, confirm):
         confirm()
-    assert [len(Record(runs).table("acks")) for runs in (share.out, new.out, [share.out, new.out])] == [5] * 3
+    return share.out, new.out
+
+
+def test_a_replacement_and_the_folder_that_it_replaced_are_read_with_each_row_once(old_and_new):
+    assert [len(Record(runs).table("acks")) for runs in (*old_and_new, old_and_new)] == [5] * 3
+
+
+@pytest.mark.xfail(strict=True, reason="a replacement cannot know which rows the lost folder has, and records them all")
+def test_a_replacement_repeats_no_row_of_the_folder_that_it_replaced(old_and_new):
+    assert sum(map(len, Record(old_and_new).batches("acks"))) == 5

@@ -181,6 +181,14 @@ def test_a_key_outlives_a_home_that_returns_to_a_backup_while_the_other_is_away(
     assert world.claim("new", (2, "second")) == [True]
 
 
+@pytest.mark.xfail(strict=True, reason="a restarted home cannot tell its disk from an old backup, and must catch up")
+def test_new_keys_are_granted_while_one_of_three_is_down_and_another_restarts(make):
+    world = make(3)
+    world.down = {0}
+    world.start(1)
+    assert world.claim("new", (2, "first")) == [True]
+
+
 def test_a_failure_to_open_the_votes_leaves_no_lock_to_wait_for(make, monkeypatch):
     def fail(_):
         raise OSError("no space")

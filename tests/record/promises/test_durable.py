@@ -250,8 +250,16 @@ def test_a_restored_stake_is_judged_before_its_backup_and_after_its_return(tmp_p
     assert dict(durable(run).counts) == {"counted_twice": 1}
 
 
-@pytest.mark.parametrize(("t_s", "counts"), [(90, {}), (600, {"counted_twice": 1})])
+@pytest.mark.parametrize(("t_s", "counts"), [(90, {}), (310, {"counted_twice": 1}), (600, {"counted_twice": 1})])
 def test_an_undeclared_replacement_is_judged_from_where_its_record_begins(tmp_path, t_s, counts):
     run = Planted(tmp_path, stakes=4, rounds=15, health={"first_s": 300.0}).reading(1, 2, t_s, [1, 2])
     run.traffic.pop()
     assert dict(durable(run).counts) == counts
+
+
+@pytest.mark.parametrize(("disk", "t_s"), [("old", 600), ("empty", 235)])
+def test_neither_a_false_clock_nor_a_lost_folder_that_turned_up_excuses_a_count(tmp_path, disk, t_s):
+    clock = fault("clock", 2, None, [1], step_s=900)
+    run = Planted(tmp_path, stakes=4, rounds=15, faults=[clock], declared=[wipe(5, [1], disk)])
+    run.reading(1, 2, t_s, [1, 2]).traffic.pop()
+    assert dict(durable(run).counts) == {"counted_twice": 1}

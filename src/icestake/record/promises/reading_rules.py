@@ -5,6 +5,7 @@ import pyarrow as pa
 import pyarrow.compute as pc
 
 from icestake.record.attendance import DECLARED_SLACK_ROUNDS, Attendance
+from icestake.record.promises.budget import MUTE_ROUNDS
 from icestake.record.promises.reach import Reach
 from icestake.record.run import Run
 from icestake.record.verdict import Verdict
@@ -89,17 +90,19 @@ def _may_be_unlogged(run: Run, askers: np.ndarray, measured: pa.Table) -> np.nda
     """A folder that really was lost or restored lacks some traffic, but gets its acknowledgements of that time back."""
     t_s, machines = measured["t_s"].to_numpy(), run.machines
     slack_s = DECLARED_SLACK_ROUNDS * run.round_s + run.scenario.hardware.radio.clock_error_s
-    first_s = np.where(has_false_clock(run, askers, t_s), np.nan, measured["first_s"].to_numpy())
-    begun_s = np.array([machines.first_s.get(host, 0.0) for host in machines.of_stake.tolist()])[askers]
-    may = (begun_s > 0) & ~(first_s > begun_s + slack_s)  # before the first life on record, declared or not
+    first_s = np.where(has_false_clock(run, askers, t_s), t_s, np.fmin(measured["first_s"].to_numpy(), t_s))
+    may = t_s < np.array([machines.first_s.get(host, 0.0) for host in machines.of_stake.tolist()])[askers]
     for incident in run.incidents:
+        fault = incident.fault
         if incident.declared and incident.loses_disk:
             logged_s = np.full(len(run.ids), -np.inf)
             for rows in run.record.batches("traffic"):
-                before = rows.filter(pc.less_equal(rows["t_s"], incident.fault.start_s))
+                before = rows.filter(pc.less_equal(rows["t_s"], fault.start_s))
                 np.maximum.at(logged_s, run.rows_of(before["stake"]), before["t_s"].to_numpy())
-            is_later = first_s > np.maximum(incident.fault.end_s, run.recorded_from_s[askers]) + slack_s
-            may |= np.isin(askers, incident.stakes) & (t_s > logged_s[askers]) & ~is_later
+            # A lost folder that has turned up leaves no hole.
+            is_short = (fault.disk == "old") | (logged_s < fault.start_s - MUTE_ROUNDS * run.round_s)
+            is_earlier = first_s <= np.maximum(fault.end_s, run.recorded_from_s[askers]) + slack_s
+            may |= np.isin(askers, incident.stakes) & is_short[askers] & (t_s > logged_s[askers]) & is_earlier
     return may
 
 
