@@ -41,6 +41,6 @@ and the move, and the rest seemed to hold. A link now holds only if it has no st
 
 **Tests.** `test_a_small_gap_that_also_slips_is_barred` and `test_stakes_with_six_neighbours_bar_a_crevasse_that_opens_steadily` in
 `tests/stake/atlas/test_cracks.py`, and the last of `test_tears.py`. The second first asked for a hectare of clear ground, in a survey that shows under three before
-the crevasse. Its bars leave 0.56, so that check is still expected to fail, in a test of its own. The rest asks for some ground in every round, and that every alarm is about a link across.
+the crevasse. Its bars left 0.56 in one draw and over 1 in another, so that check is still marked as expected to fail, in a test of its own. The rest asks for some ground in every round, and that every alarm is about a link across.
 
 **Cost.** Three more words for each new alarm. One of three valleys 300 m wide that sheared at 1.5 m a day for four days had two links barred falsely.

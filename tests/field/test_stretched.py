@@ -5,7 +5,10 @@ import shapely
 from benchmarks import staged
 from icestake.field.rates import link_rates, tame
 from icestake.field.stretched import stretched_ground
+from icestake.field.survey import Survey
 from icestake.stake.ports import DAY_S, DataSheet
+from icestake.world import builtin
+from icestake.world.tables import Stakes
 
 DAYS = 15
 
@@ -32,3 +35,20 @@ def test_a_valley_stays_clear_though_it_shears_or_has_one_crevasse(speed, openin
     rng = np.random.default_rng(3)
     xy = staged.grid(16, 16, rng)
     assert closed_share(staged.Flow(xy, speed, opening), xy, rng) == 0
+
+
+def test_the_map_leaves_such_ground_out(tmp_path):
+    rng = np.random.default_rng(8)
+    xy, zeros, round_s = staged.grid(16, 8, rng), np.zeros(128), DAY_S / 4
+    velocity = np.outer(0.1 * ((np.minimum(xy[:, 0], 300) + 22.5) // 45), (1, 0))
+    stakes = Stakes([f"S{row}" for row in range(128)], *xy.T, zeros, zeros == 0, *velocity.T, zeros, [()] * 128)
+    times_s = np.arange(4 * DAYS) * round_s
+
+    def track(t_s):
+        return xy + velocity * t_s / DAY_S
+
+    published = [staged.estimates(track(t_s), rng, t_s) for t_s in times_s + round_s / 2]
+    plan = builtin.Survey(stakes, {"duration_s": DAYS * DAY_S, "round_s": round_s})
+    run = staged.write_run(tmp_path, plan, published, staged.readings(track, times_s, rng))
+    clear = Survey([run]).at().ground([]).clear
+    assert not clear.intersects(shapely.box(50, 50, 200, 250)) and clear.covers(shapely.box(500, 50, 650, 250))

@@ -191,3 +191,10 @@ def test_a_gap_whose_banks_slide_by_less_than_a_step_is_not_called_wider_than_it
 def test_a_gap_that_tears_every_link_is_not_clear_an_hour_later():
     split = Split(lambda hour: (100 * (hour > 2.6), 0), np.arange(0.5, 12, 2), 2, follows=False)
     assert barred(split, 3.6).covers(GAP)
+
+
+@pytest.mark.parametrize(("wide_m", "narrow_m"), [(30, 15), (60, 6), (31, 3)])
+def test_a_gap_that_narrows_at_once_stays_barred_with_its_new_width(wide_m, narrow_m):
+    split = Split(lambda hour: (0 if hour < 7 else wide_m if hour < 9 else narrow_m, 0), np.arange(0.1, 30, 2), 21)
+    (crevasse,) = split.crevasses(29)
+    assert barred(split, 29).covers(GAP) and crevasse.opening_m.low <= narrow_m <= crevasse.opening_m.high
