@@ -54,12 +54,14 @@ def test_silent_stakes_do_not_trust_a_heading_that_was_measured_above_a_bend(tmp
     assert judged(tmp_path, plot, rounds=480, fault=[silence]).covered[-1].all()
 
 
-def test_stakes_that_restart_after_their_ice_slipped_do_not_claim_their_old_place(tmp_path):
+def test_stakes_that_restart_after_their_ice_slipped_do_not_claim_their_old_place(tmp_path, request):
     plot = Plot(9, 5, lambda z: 1.4j + 0 * z, round_s=1800, bound=14.1, among=lambda z: z.real < -30)
     east = plot.select(plot.places.real > -20)
     faults = [plot.fault("crash", 30, 46, east, disk="keep"), plot.fault("surge", 30, 46, east, factor=10)]
     usable = judged(tmp_path, plot, rounds=130, fault=faults).usable.mean(axis=1)
     assert usable[-1] > 0.9 * usable[20:30].mean() > 0.5
+    request.applymarker(pytest.mark.xfail(strict=False, reason="with long rounds, ground beyond the receivers closes"))
+    assert usable[-1] > 0.9
 
 
 @pytest.mark.parametrize(("round_s", "speed"), [(86400, 0.5), (600, 24.0)], ids=["daily", "fast"])

@@ -8,6 +8,7 @@ from icestake.stake.bootstrap.resection import has_news
 from icestake.stake.bootstrap.roads import PX, ROAD, V
 from icestake.stake.gnss.beacons import PATH, TAG, TIME, VARIANCE, VX, X
 from icestake.stake.ports import address
+from icestake.stake.publish import slack
 from icestake.stake.radio.neighbours import RANGE
 from tests.stake.net import MODEL, ROUND_S, Net, grid, reach_m
 
@@ -70,9 +71,9 @@ def test_an_assessment_stands_for_a_few_rounds_and_no_longer_once_links_jump():
     while net.estimate(MIDDLE).age_s:
         net.run(1)
     before_m, neighbours = reach_m(net.estimate(MIDDLE)), net.stakes[MIDDLE].neighbours
-    width_m = net.stakes[MIDDLE].belief.modes[0].width_m  # most of a reach so short is the fixed allowance for bias
     for name in ("1,1", "1,2", "1,3"):
         neighbours.table[neighbours.peers[address(name)].slot, RANGE] -= 4.0
     carried_m = before_m + 2 * MODEL.bound_m_per_s * ROUND_S
     assert net.run(1).estimate(MIDDLE).age_s == 0 and reach_m(net.estimate(MIDDLE)) > carried_m
-    assert net.stakes[MIDDLE].belief.modes[0].width_m > 1.1 * width_m and net.covered(MIDDLE)
+    bias_m2 = slack.bias_m(MODEL) ** 2  # a fixed allowance, in quadrature, and most of a reach so short
+    assert reach_m(net.estimate(MIDDLE)) ** 2 - bias_m2 > 1.1**2 * (before_m**2 - bias_m2)

@@ -115,7 +115,7 @@ class ErrorModel:
             if (vouched_m2 := VOUCHED * image.v + abs(image.mean - position) ** 2) < variance + unseen_m2:
                 variance, unseen_m2, factor = vouched_m2, choice.rival_m2, 0.0
         if mode is choice.modes[0]:
-            self.lag.update(mode.rows[BEST][0], self._anchors.beacons.table)
+            self.lag.update(mode.rows[BEST][0], self._anchors.beacons.table, variance + unseen_m2)
         variance += unseen_m2 + doubt_m2 + self.slip.m2 + self.lag.m2 + self._anchors.stretch_m2
         if self._anchors.receiver is None:
             variance += self._fix_m2 * leverage_beyond(self._anchors.beacons.table, position)

@@ -44,6 +44,7 @@ ECHO_M = 1.3  # a smaller word is only what is left of one from far off or long 
 PASSED_ON = 0.85  # of a peer's word, so that loops let it fade
 STEADY, NEW = 1.5, 1.3  # weights of the move and the strain: by the time that either shows, the ice has gone further
 LAG_DEVIATIONS = 2.0  # a lag is no rare error: a district has all of it, on top of its other errors
+NARROW_M2, SPARE = 0.85, 0.5  # a wider belief has slack to spare, which holds up to this share of the unseen shear
 
 
 @kernel
@@ -127,8 +128,8 @@ class Lag:
         """How far the ice has lately sheared, whether the mesh has followed or not."""
         return max(self.sheared_m, self._drifted_m)
 
-    def update(self, place: complex, anchors: Floats) -> None:
-        """Takes the stake's place in the mesh and `Beacons.table`."""
+    def update(self, place: complex, anchors: Floats, other_m2: float) -> None:
+        """Takes the stake's place in the mesh, `Beacons.table`, and its variance without any lag."""
         neighbours, radio_m, step_m = self._neighbours, self._model.range_m, self._step_m
         left = strain.unfollowed(place, neighbours.table, neighbours.clouds, self._looks[0], self._sigma_m)
         own_m = max(MARGIN_RANGES * radio_m * left, self._departed_m * (neighbours.round < self._departed_until))
@@ -150,7 +151,8 @@ class Lag:
         gained_m = (neighbours.round - self._unstrained + NEWS_ROUNDS) * step_m
         new_m = far**3 * (NEW * shown_m + NEWS_ROUNDS * step_m) if shown_m > ECHO_M else 0.0
         lag_m = min(math.hypot(calm_m, new_m), calm_m + gained_m, behind_m)
-        self.m2 = (lag_m / LAG_DEVIATIONS) ** 2
+        spare_m2 = min(SPARE * max(other_m2 - NARROW_M2, 0.0), SPARE * (far * unseen_m / LAG_DEVIATIONS) ** 2)
+        self.m2 = max((lag_m / LAG_DEVIATIONS) ** 2 - spare_m2, 0.0)
 
     @property
     def _window_m(self) -> float:
