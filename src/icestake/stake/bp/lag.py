@@ -40,7 +40,8 @@ NEWS_ROUNDS = 3  # word of a new strain is this late, and from then on the ice g
 MARGIN_RANGES = 3.0  # a strain is taken to reach across so many radio ranges
 HASTY_M, HASTY = 0.25, 0.8  # where ice can move further in a round, this share of the rest passes before any word
 THIRD_VOICE, HASTIER_M = 7, 0.3  # with so many peers it waits for a third to agree, unless a round's move is over this
-ECHO_M = 1.3  # a smaller word is only what is left of one from far off or long ago
+ECHO_M = 1.8  # chance gives smaller words, and a stake that has the time waits for more
+SECONDED = 2.0  # times its own word, for a stake whose results bear out a larger one
 PASSED_ON = 0.85  # of a peer's word, so that loops let it fade
 STEADY, NEW = 1.5, 1.3  # weights of the move and the strain: by the time that either shows, the ice has gone further
 LAG_DEVIATIONS = 2.0  # a lag is no rare error: a district has all of it, on top of its other errors
@@ -74,13 +75,16 @@ def _borne(anchors: Floats, weights: Points, former: Floats, then_s: float, now_
 
 @kernel
 def _agreed_m(peers: Floats, own_m: float, voices: int) -> float:
-    """The most that two or three `voices` tell of, among the stake's and its peers', so that noise does not spread."""
+    """The most that two or three `voices` tell of, among the stake's and its peers', so that noise does not spread.
+
+    Two will do for a word that is louder than chance could make it.
+    """
     first_m, second_m, third_m = own_m, 0.0, 0.0
     for slot in range(len(peers)):
         told_m = PASSED_ON * peers[slot, SHEARED] * (peers[slot, MODES] > 0)
         third_m = max(third_m, min(second_m, told_m))
         first_m, second_m = max(first_m, told_m), max(second_m, min(first_m, told_m))
-    return second_m if voices == 2 else third_m
+    return second_m if voices == 2 or second_m > PASSED_ON * DEPARTED_M else third_m
 
 
 @kernel
@@ -117,6 +121,7 @@ class Lag:
         self._gained = deque([0.0j], LOOKS)  # the estimate's move against the anchors, from each look to the next
         self._drifted_m = 0.0  # their sum, beyond chance
         self._departed_m, self._departed_until = 0.0, 0.0  # the last shear that results showed, and until which round
+        self._shown_m = 0.0  # the word that its peers last agreed on
         self._unstrained = 0  # the last round without word of a strain
         self._hasty_m = HASTY * max(step_m - HASTY_M, 0.0)
         self.is_watchful = UNSEEN_ROUNDS * step_m > UNSEEN_M  # the ice can shear too fast to wait for any one link
@@ -134,7 +139,7 @@ class Lag:
         left = strain.unfollowed(place, neighbours.table, neighbours.clouds, self._looks[0], self._sigma_m)
         own_m = max(MARGIN_RANGES * radio_m * left, self._departed_m * (neighbours.round < self._departed_until))
         hops = _hops(anchors, self._now_s, self._model.bound_m_per_s, radio_m)
-        shown_m = _agreed_m(
+        shown_m = self._shown_m = _agreed_m(
             neighbours.table, own_m, 2 if step_m > HASTIER_M or len(neighbours.peers) < THIRD_VOICE else 3
         )
         behind_m = min(RESURVEY_M + HOP_ROUNDS * hops * step_m, FOLLOW_ROUNDS * step_m)
@@ -149,7 +154,7 @@ class Lag:
             self._unstrained = neighbours.round
         calm_m = far * math.hypot(unseen_m, STEADY * steady_m)
         gained_m = (neighbours.round - self._unstrained + NEWS_ROUNDS) * step_m
-        new_m = far**3 * (NEW * shown_m + NEWS_ROUNDS * step_m) if shown_m > ECHO_M else 0.0
+        new_m = far**3 * (NEW * shown_m + NEWS_ROUNDS * step_m) if shown_m > ECHO_M * (step_m <= HASTIER_M) else 0.0
         lag_m = min(math.hypot(calm_m, new_m), calm_m + gained_m, behind_m)
         spare_m2 = min(SPARE * max(other_m2 - NARROW_M2, 0.0), SPARE * (far * unseen_m / LAG_DEVIATIONS) ** 2)
         self.m2 = max((lag_m / LAG_DEVIATIONS) ** 2 - spare_m2, 0.0)
@@ -167,6 +172,7 @@ class Lag:
         new = strain.shown(mode.rows[BEST][0], neighbours.table, neighbours.clouds, departures_m, sigma_m)
         if new:
             self._departed_m = min(MARGIN_RANGES * self._model.range_m * new, DEPARTED_M)
+            self._departed_m *= SECONDED if self._shown_m > ECHO_M else 1.0
             self._departed_until = neighbours.round + max(AGAIN_M / self._step_m, DEPARTED_ROUNDS)
         return new > 0
 
