@@ -28,6 +28,19 @@ def test_hazards_go_on_where_the_ice_has_carried_stakes_out_of_the_box(tmp_path)
     assert ground.vouched.intersects(rock) and ground.clear.intersection(rock).area < 1e-3
 
 
+def test_folders_may_have_saved_the_outline_again_but_must_agree_on_it(tmp_path):
+    save(tmp_path / "ice.gpkg", ice := shapely.box(X0 - 200, Y0 - 200, X0 + 900, Y0 + 300))
+    runs = Planted(tmp_path, machines=2, settings={"crs": CRS, "ground": {"outline": "ice.gpkg"}}).write()
+    (copy := next((runs[1] / "scenario").glob("*.gpkg"))).unlink()
+    save(copy, ice.reverse(), name=["again"])
+    assert Survey(runs).terrain.ice.equals(Survey(runs[:1]).terrain.ice)
+    copy.unlink()
+    save(copy, ice - shapely.Point(X0, Y0).buffer(20))
+    for order in (runs, runs[::-1]):
+        with pytest.raises(UserError, match="show different ground"):
+            Survey(order).at().ground()
+
+
 def test_a_stake_that_had_no_place_at_an_earlier_search_gets_one(tmp_path):
     planted = Planted(tmp_path, rounds=400)
     survey = Survey(planted.write(lambda number, i, estimate: None if number < 380 and i >= 30 else estimate))

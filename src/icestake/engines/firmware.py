@@ -13,7 +13,10 @@ from icestake.stake.bootstrap.outpost import place_outpost
 from icestake.stake.bootstrap.patch import unpack_patch
 from icestake.stake.bootstrap.pose import Pose
 from icestake.stake.bootstrap.resection import has_news
+from icestake.stake.bootstrap.roads import hop_noise
+from icestake.stake.bp import strain
 from icestake.stake.core.gaussian import mahalanobis2
+from icestake.stake.core.particles import new_clouds
 from icestake.stake.core.range_model import fault_log_odds
 from icestake.stake.model import model_of
 from icestake.stake.ports import DAY_S, DataSheet, Fix, Frame, StakeConfig
@@ -45,6 +48,8 @@ def _rehearse() -> Script:
     fault_log_odds(0.0, 1.0, 0.05, 3.0)  # only GPS stakes with weak ties do
     empty = np.zeros((0, 0))
     has_news(empty, empty, empty, empty, 0.0, 0.0)  # only stakes among many links do
+    hop_noise(np.zeros(8, complex), 1.0)  # only stakes at a neck do
+    strain.shown(0j, empty, new_clouds(1, 1), np.zeros(0), 1.0)  # only stakes whose links leave their trends do
     configs = [StakeConfig(f"rehearsal {i}", 0.0, _BOX, 60.0, DataSheet()) for i in range(len(_PLACES))]
     stakes = [Stake(config, MemoryDisk(config.id), 0.0) for config in configs]
     place_of = {stake.address: place for stake, place in zip(stakes, _PLACES, strict=True)}

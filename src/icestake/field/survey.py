@@ -1,5 +1,6 @@
 """A run as the field teams may know it: the stakes' estimates and readings, and the plan. Never the truth."""
 
+import filecmp
 import math
 import time
 from collections.abc import Iterator, Sequence
@@ -107,8 +108,21 @@ class Survey:
 
     @cached_property
     def terrain(self) -> Terrain:
-        names = self._ground.outline, self._ground.elevation
-        outline, elevation = (self.runs[0] / SCENARIO_FOLDER / name if name else None for name in names)
+        """Each host has its own copy of the files. They may have been saved again, but must show the same ground."""
+        first, *others = (run / SCENARIO_FOLDER for run in self.runs)
+        terrain = self._terrain_in(first)
+        names = [each.name for each in first.iterdir() if each.is_file()]
+        for other in others:
+            if any(filecmp.cmpfiles(first, other, names, shallow=False)[1:]) and not terrain.matches(
+                self._terrain_in(other)
+            ):
+                raise UserError(f"{first} and {other} show different ground; copy the right files over the others")
+        return terrain
+
+    def _terrain_in(self, folder: Path) -> Terrain:
+        outline, elevation = (
+            folder / name if name else None for name in (self._ground.outline, self._ground.elevation)
+        )
         return read_terrain(outline, elevation, self.crs, lambda: np.vstack([self._trodden, self._also_xy]))
 
     @cached_property

@@ -27,6 +27,14 @@ class Terrain(NamedTuple):
             return shapely.Polygon()
         return self.ice.difference(gentle_ground(self.elevation, max_slope_deg))
 
+    def matches(self, other: "Terrain") -> bool:
+        """Of two that were read with the same settings."""
+        if self.ice is None or other.ice is None:
+            return True
+        ours, theirs = (np.array([tile.z for tile in each.elevation or ()]) for each in (self, other))
+        is_alike = ours.shape == theirs.shape and np.allclose(ours, theirs, rtol=0, atol=0.01, equal_nan=True)
+        return is_alike and self.ice.symmetric_difference(other.ice).buffer(-HAIRLINE_M / 2).is_empty
+
     def hazards(self, box: tuple[float, float, float, float], max_slope_deg: float) -> list[Hazard]:
         if self.ice is None:
             return []
