@@ -71,6 +71,7 @@ class Net:
             self.nodes[i].neighbours.append(self.nodes[j])
             self.nodes[j].neighbours.append(self.nodes[i])
         self.round = 0
+        self.frames = 1  # at most, in a wake
         self.late_s = 0.0  # more jitter, of which the stakes are not told
         self.acks: list[tuple[float, Node, Reading]] = []
         self.used: set[Reading] = set()
@@ -123,6 +124,13 @@ class Net:
         self._sync(node, t_s)
         node.quiet_rounds += 1
         anyway = self.rng.random() < self.chatter or node.quiet_rounds >= 10
+        for _ in range(self.frames):
+            if not self._speak(node, t_s, anyway):
+                break
+            anyway = False
+
+    def _speak(self, node: Node, t_s: float, anyway: bool) -> bool:
+        ledger, now_s = node.ledger, t_s + node.clock_error_s
         room = min(self.room, node.budget.refill(now_s) - FRAME_BYTES)
         if (anyway or ledger.urgency(now_s) == 2) and room >= ledger.least_room(now_s):
             section = ledger.compose(now_s, room) if ledger.urgency(now_s) else b""
@@ -132,6 +140,8 @@ class Net:
             self.section_bytes += len(section)
             self.own_frames += not anyway
             self._broadcast(node, t_s, section)
+            return True
+        return False
 
     def _sync(self, node: Node, t_s: float) -> None:
         fresh, acks, notes = node.ledger.sync(t_s + node.clock_error_s)

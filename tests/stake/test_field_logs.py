@@ -2,6 +2,7 @@
 
 import itertools
 from collections import Counter
+from pathlib import Path
 
 import numpy as np
 import pyarrow.dataset as ds
@@ -10,17 +11,20 @@ import pytest
 from icestake.engines.sim import run_sim
 from icestake.record.check import check_runs
 from icestake.stake.ports import DAY_S, Logged
+from icestake.world.scenario import load_scenario
 from tests.stake.net import Net, grid
 from tests.stake.plots import Plot
+from tests.stake.test_stake_in_the_sim import judged
 
 HOUR_S = 3600
+CASES = Path(__file__).parents[1] / "cases"
 
 
 def valley(z):
     return 2.5 * np.maximum(1 - (z.imag / 125) ** 2, 0)
 
 
-def replay(folder, plot, times_of, rounds, moved=(-1, 0, 0), **settings):
+def log_of(plot, times_of, moved=(-1, 0, 0)):
     """`times_of` takes the way from one stake to another, and gives the times at which they were ranged.
 
     `moved` is a stake, a time and a distance east.
@@ -32,7 +36,11 @@ def replay(folder, plot, times_of, rounds, moved=(-1, 0, 0), **settings):
         for t_s in times_of(way) if abs(way) < 88 else ():
             move_m = moved[2] * (t_s >= moved[1]) * ((b == moved[0]) - (a == moved[0]))
             lines.append(f"{t_s},s{a},s{b},{abs(way + parting * t_s + move_m) + bias_m + rng.normal(0, 0.2):.3f}")
-    (folder / "log.csv").write_text("\n".join(lines))
+    return "\n".join(lines)
+
+
+def replay(folder, plot, times_of, rounds, moved=(-1, 0, 0), **settings):
+    (folder / "log.csv").write_text(log_of(plot, times_of, moved))
     run_sim(plot.scenario(folder, rounds, readings="log.csv", **settings), folder / "run", 1)
     report = check_runs(folder / "run", central=False)
     assert report.holds, report.text()
@@ -104,13 +112,25 @@ def test_links_that_a_log_keeps_up_do_not_vouch_for_those_that_it_leaves_out(tmp
 def test_a_restart_does_not_close_the_survey_until_the_logs_next_rows(tmp_path, disk, select):
     plot = Plot(6, 5, lambda z: 0.1 + 0 * z, bound=0.3)
     crash = plot.fault("crash", 50, 1, plot.select(select(plot)), disk=disk)
-    assert replay(tmp_path, plot, lambda _: [0], 115, fault=[crash]).usable[-10:].mean() > 0.9
+    assert replay(tmp_path, plot, lambda _: [0], 115, fault=[crash]).usable[-10:, select(plot)].mean() > 0.9
 
 
 def test_a_stake_that_was_moved_while_off_does_not_trust_its_old_rows(tmp_path):
     plot = Plot(6, 5, lambda z: 0.1 + 0 * z, bound=0.3)
     move = plot.fault("move", 30, 2, plot.select([12]), by_m=[18, 0])
     assert not replay(tmp_path, plot, lambda _: [0], 70, fault=[move]).misleading[34:].any()
+
+
+def test_no_stake_can_tell_a_restart_from_a_move_until_the_log_has_a_new_row(tmp_path):
+    """So a restarted stake that reopened sooner would mislead whenever it had been moved."""
+    plot, records = Plot(4, 4, lambda z: 0.1 + 0 * z, bound=0.3), []
+    for kind, keys in (("crash", {}), ("move", {"by_m": [18, 0]})):
+        (folder := tmp_path / kind).mkdir()
+        (folder / "log.csv").write_text(log_of(plot, lambda _: [0]))
+        fault = plot.fault(kind, 20, 1, plot.select(np.flatnonzero(~plot.gps)[:2]), **keys)
+        run_sim(plot.scenario(folder, 40, readings="log.csv", fault=[fault]), folder / "run", 1)
+        records.append(ds.dataset(folder / "run" / "estimates").to_table().sort_by("t_s"))
+    assert len(records[0]) > 600 and records[0].equals(records[1])
 
 
 def test_links_that_were_logged_once_do_not_close_a_survey_that_fresh_ones_hold(tmp_path):
@@ -125,3 +145,15 @@ def test_a_log_shows_a_stake_that_it_was_moved_within_30_rounds(tmp_path):
     plot = Plot(6, 5, lambda z: 0 * z)
     move = plot.fault("move", 62, 0, plot.select([12]), by_m=[12, 0])
     replay(tmp_path, plot, lambda _: range(0, 6600, 600), 110, moved=(12, 3720, 12), fault=[move])
+
+
+@pytest.mark.parametrize("case", ["moved-in-a-log", "replanted-in-a-log"])
+def test_one_stake_that_is_moved_in_a_field_log_closes_few_others(tmp_path, case):
+    scores = judged(load_scenario(CASES / case / "scenario.toml"), tmp_path).scores
+    assert (~scores.usable[40:]).sum(axis=1).max() <= 10
+
+
+@pytest.mark.xfail(reason="wrong rows on a few of a stake's links look like the rim of a moved group", strict=False)
+def test_a_few_mistyped_rows_close_few_stakes(tmp_path):
+    scores = judged(load_scenario(CASES / "mistyped-rows" / "scenario.toml"), tmp_path).scores
+    assert (~scores.usable[60:]).sum(axis=1).max() <= 10

@@ -62,8 +62,3 @@ def test_two_liars_that_feign_gps_cost_no_stake_its_true_side(tmp_path):
     outcome, rows = Outcome(scenario, check_runs(tmp_path / "run", central=False), []), np.array(sorted(honest))
     for t_s, now in outcome.published(rows):
         assert now.covers(places[rows].real, places[rows].imag).all(), t_s
-
-
-def test_one_stake_that_is_moved_in_a_field_log_closes_few_others(tmp_path):
-    scores = judged(load_scenario(CASES / "moved-in-a-log" / "scenario.toml"), tmp_path).scores
-    assert (~scores.usable[40:]).sum(axis=1).max() <= 10

@@ -228,3 +228,38 @@ def test_logs_agree_within_50_rounds_of_stalls_late_frames_and_old_disks_under_s
     assert {reading_id(each) for node in net.nodes for each in node.held()} <= {
         reading_id(each[2]) for each in net.acks
     }
+
+
+@pytest.mark.parametrize("seed", range(5))
+def test_a_submission_that_returns_with_an_old_disk_is_unused_until_acknowledged_within_30_rounds(seed):
+    net = with_history(grid(3), 10, seed=seed, loss=0.3)
+    asker, peer = net.nodes[:2]
+    asker.silent = True
+    net.submit(asker, "tape", peer, 40.0)
+    net.run(5)
+    old = {node: node.disk.copy() for node in net.nodes}
+    asker.silent = False
+    for node in net.nodes:
+        net.wipe(node)
+    net.run(40)
+    for node in net.nodes:
+        net.restart(node, old[node])
+    for _ in range(30):
+        net.run(1)
+        assert net.used <= {reading for _, _, reading in net.acks}
+    assert "tape" in {reading.key for _, _, reading in net.acks}
+
+
+def test_a_survey_stays_open_and_refills_a_disk_as_16_bit_round_stamps_wrap():
+    """After 45 days with rounds of a minute. The boot stamps wrap then too."""
+    net = bench.Net(bench.grid(4))
+    net.rounds = 2**16 - 90
+    for name in net.places:
+        net.boot(name, wiped=True)
+    held = set(net.run(88).disks["1,1"])
+    net.boot("1,1", wiped=True)
+    for _ in range(50):
+        net.run(1)
+        assert all(map(net.covered, net.places)) and sum(map(net.is_open, net.places)) >= 15
+    assert held and held <= set(net.disks["1,1"]) and net.is_open("1,1")
+    assert max(net.estimate(name).age_s for name in net.places) < 15 * ROUND_S
