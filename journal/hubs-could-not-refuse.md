@@ -26,3 +26,6 @@ full. The refusals, the longer tag and the wait for answers are all suspects, an
 **The property test** was run on seeds 12 to 249. Two failed, both with sections of 40 bytes and 100 s of jitter: one was still sending, and passes
 since; seed 160 loses nine readings. That bench sends one such section a round, while its ledgers are told that they have 140 bytes, so they take
 over twice what it could give back. There the two ends restarted five times in the 51 rounds, and the refill of 28 readings did not end. It is kept as an expected failure.
+
+**Tried since.** With those 40 bytes and that jitter, 31 of 398 refills take over 50 rounds; with sections of 200 bytes none of 559 takes over 35. Repeating cursors sooner, keeping a
+refill's age through restarts, and putting late refills ahead of all offers left 24 to 27, for the bench is simply full. Holding back new readings as a real stake does left 10. None of these was kept.

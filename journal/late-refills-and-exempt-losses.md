@@ -40,4 +40,10 @@ readings and say so, and `test_a_radio_of_five_bytes_a_round_takes_a_reading` is
 `python -m benchmarks.audit run hosts --seed 8802 --stakes 200` once called four submissions late, at 33 and 36 connected rounds. I looked at the three
 that were acknowledged last. Each was stored in round 64 to 67, as a silence began, and was still unanswered when both its ends lost their disks in
 round 120. Their machine came back in round 152 with old disks, which evidently held them, and they were acknowledged 19 to 21 rounds later. The audit
-counts from a reading's date, so also the rounds in which no disk had it. I did not identify the fourth.
+counts from a reading's date, so also the rounds in which no disk had it. Without those, all three are in time.
+
+The fourth took 33 rounds, of which 27 had a fault that lost 70% of frames, and its asker restarted twice. At that loss 7 of 400 submissions on a bench take over 30 rounds. Repeating
+them in every round made it 4, so that was not kept. No design can bound it, as the loss may be any share under 1.
+
+None of the four breaks a promise: the 30 rounds are for readings that an estimate uses, and none is used before it is acknowledged. The audit asks more, and was left as it is.
+`test_a_submission_that_returns_with_an_old_disk_is_unused_until_acknowledged_within_30_rounds` covers the first three.

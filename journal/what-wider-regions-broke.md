@@ -11,7 +11,6 @@ No fix was undone. Each mends lost data or false confidence, and these cost only
 | the four six-hour storms of `test_defences.py` | median reach 3.50 and 3.45 m against a limit of 3.43, which breaks `recovery`; traffic 1.3 to 1.6 times calm, against 1.25 | pass | [traced and mended](reach-after-a-long-storm.md) |
 | `test_most_estimates_are_carried_forward...` | 5 of 25 settled stakes reach an age of 10 or 11 rounds, and the test's is one | 2 of 25 reach 10 | an old fault that a redraw showed, [now mended](quiet-neighbours.md) |
 | `[small frames and budget]` | open share 0.69, 0.50, 0.81 after ten hours, on seeds 1 to 3 | 1.0, 0.62, 0.94 | it fell at e958c71 and at f1c73fd. Both versions end with about 48 links, and with half the ledgers full |
-| `test_sifting_changes_nothing...[True]` | two stakes' outputs differ with and without sifting, where frames collide | they are equal | not traced; the ledger's `fill` is among the differences |
 
 `test_a_track_keeps_its_time_and_place_over_any_road` asked for 1 mm, and [the wider grid](drift-off-the-grid.md) rounds by up to 1.1 mm across its diagonal.
 It now asks for half a step on each axis, which is 0.8 mm.
@@ -25,8 +24,5 @@ An independent reviewer (a model) read every changed test and checker. These sti
 | the audit's `record.age` | a restarted stake with no evidence yet may be a year older for each restart | an age must err old when the downtime cannot be known |
 | `check`'s `counted_twice` | unchecked for a stake that is declared to have an old disk | its restored folder lacks the traffic that the clause counts |
 | `test_a_baseline_whose_source_is_gone...` | `PATIENT_ROUNDS` is 0 | an old patch that still held the GPS stake was a real source |
-| `test_spares.py`, the quiet air | the daily comparison is off | it sends 25 bytes a link, and the test asks for none |
-| `test_memory_stays_flat` | it collects every 200 rounds | a full stake now refuses readings |
-| `test_a_hub_that_250...` | all 250 are taken only with a raised limit | the old form asked for an overfull hub |
 | `unless_stalled` | a client's call is made up to three times | a starved host misses its 2 s |
 | `test_dense_nets.py`, `test_lively_ice.py`, `test_awkward_ground.py` | 50 rounds for 25; a usable share of 0.5 for 0.9; 10 seeds for 80, and most corners for all | new tests, loosened after redraws |

@@ -319,7 +319,7 @@ def range_hub(net, spokes):
         net.run(1)
         fills.append(hub.ledger.load.fill)
     assert len(net.acks) == len(net.used) == sum(len(spoke.held()) for spoke in net.nodes[1:])
-    assert sum(spoke.ledger.backlog for spoke in spokes) == 0
+    assert sum(node.ledger.backlog for node in net.nodes) == 0
     return max(fills)
 
 
