@@ -9,7 +9,7 @@ readings in use, which an empty disk has yet to get back. The ledger could not s
 
 **Fix.** In two places, since either alone leaves a case.
 
-- A host that joins a run hands out no row from before that. This covers both ends losing their disks, when no stake can know the row any more.
+- A host that joins a run withholds the rows from before that until it has its readings back from the other hosts. This covers both ends losing their disks with their machine.
 - Word that a row is used can also be lost between two hosts. So the ledger treats two readings of one link with one value and nearly one time as twins. An acknowledged twin
   stands, or else that of the lower address; the other is refused before anything has used it. A reading that an earlier life may have acknowledged is never refused.
 
@@ -18,5 +18,6 @@ readings in use, which an empty disk has yet to get back. The ledger could not s
 **Tests.** The two of a row that is handed out again in `tests/stake/test_field_logs.py`, and `test_a_host_that_joins_a_run_hands_out_no_row_that_an_earlier_life_may_have`.
 The first two now tell their stakes that ranges are replayed, as every engine does, and still fail without the fix.
 
-**Cost.** A row that nobody had asked for when its host went down is passed over, unless the other end is on another host. It could not have
-[reopened a restarted stake](a-restart-in-a-replayed-log.md).
+**A first attempt** withheld those rows for good. Another independent tester (a model) started a host six rounds late, and none of a daily log's 87 rows became a reading.
+
+**Left.** Rows stay withheld while a machine that may keep this one's readings is out of reach. If both ends of a link have lost a reading for good, a restarted host hands its row out anew, under another id.

@@ -31,6 +31,15 @@ def test_a_host_that_joins_a_run_hands_out_no_row_that_an_earlier_life_may_have(
     assert [each for each in results if each] == ranges_m
 
 
+def test_the_rows_from_before_a_host_joined_are_handed_out_once_its_stakes_have_their_readings_back(tmp_path):
+    scenario = surveyed(tmp_path, 2, [(0, 0, 1, 10)], duration_s=900)
+    emulator, asked = Emulator(scenario), [[int(scenario.addresses[1])]]
+    emulator.join(300)
+    emulator.release_rows(480)
+    results = [emulator.measure(np.array([0]), np.array([t_s]), asked)[0][0] for t_s in range(360, 660, 60)]
+    assert results == [None, None, 10, None, None]
+
+
 def test_the_links_are_the_pairs_in_the_file(tmp_path):
     wakes = drive(surveyed(tmp_path, 4, [(0, 0, 1, 500), (9e9, 2, 1, 5)], duration_s=180), shares=4)
     assert {(origin(f)[0], wake.row) for wake in wakes for f in wake.frames} == {(0, 1), (1, 0), (1, 2), (2, 1)}

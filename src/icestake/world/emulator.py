@@ -98,9 +98,14 @@ class Emulator:
         self._clear_air = np.ones(len(known))  # the chance that nothing collides with an exchange
 
     def join(self, t_s: float) -> None:
-        """Takes up a run in progress. It cannot know which rows of a field log were handed out, so it repeats none."""
+        """Takes up a run in progress. An earlier life may have handed out a field log's rows so far, so they wait."""
         if isinstance(self._links, FieldLinks) and t_s >= FIRST_BOOT_ROUNDS * self._round_s:
-            self._links.used_until_s = t_s
+            self._links.doubted_s = t_s
+
+    def release_rows(self, t_s: float) -> None:
+        """By this time the stakes have that life's readings back, and so can tell a row that they hold."""
+        if isinstance(self._links, FieldLinks):
+            self._links.released_s = t_s
 
     def wake(self, step: int) -> Wakes:
         stakes, conditions = self._members[step % SLOTS], self._conditions

@@ -122,7 +122,8 @@ class FieldLinks:
             self._starts[:-1] + counts // 2
         ]
         self._used: set[int] = set()
-        self.used_until_s = -np.inf  # so are all the rows up to this time
+        self.doubted_s = -np.inf  # the rows up to this time are withheld ...
+        self.released_s = np.inf  # ... until this one
         senders, listeners = _both_ways(*np.divmod(self._pairs, self._known))
         heard = np.isin(listeners, own)
         self._listeners = _Listeners(senders[heard], listeners[heard], self._known)
@@ -141,7 +142,7 @@ class FieldLinks:
         pair = int(np.searchsorted(self._pairs, self._codes(np.array(a), np.array(b))))
         first = self._starts[pair]
         place = first + int(np.searchsorted(self._t_s[first : self._starts[pair + 1]], t_s, side="right")) - 1
-        if place < first or self._t_s[place] <= self.used_until_s:
+        if place < first or (self._t_s[place] <= self.doubted_s and t_s < self.released_s):
             return None
         if (number := int(self._numbers[place])) in self._used:
             return None

@@ -107,6 +107,10 @@ class EmulatorProcess:
         self.report()
         self._await((member for member in self._members.values() if member.pid), _LONG_PATIENCE_S)
 
+    def caught_up(self) -> None:
+        """All the readings of earlier lives have been sent to the stakes, which take them by their next wakes."""
+        self._air.world.release_rows(self._step_s + 2 * self._round_s)
+
     def practise(self, until_s: float) -> None:
         for member in self._members.values():
             member.send("practise", until_s)

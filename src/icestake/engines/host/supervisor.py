@@ -110,7 +110,7 @@ class Supervisor:
         self._emulators: list[_Emulator] = []
         self._addresses = share.scenario.addresses.tolist()
         self._first_step = 0
-        self._is_warm = False
+        self._is_warm = self._is_caught_up = False
 
     def run(self, connect: Callable[[Loop, Health], Network | None]) -> None:
         """Runs the share to its end. However it returns, no process that it started is left."""
@@ -212,6 +212,10 @@ class Supervisor:
                 if not (due := pace.take(time.time())):
                     self._serve(pace.wait_s(time.time()))
                     continue
+                if not self._is_caught_up and self.acks.is_whole:
+                    self._is_caught_up = True
+                    for emulator in self._emulators:
+                        emulator.channel.send("caught_up")
                 silent_hosts = self.exchange.silent_hosts()
                 for emulator, heard in zip(self._emulators, self.exchange.collect(), strict=True):
                     emulator.order("step", *due, heard, silent_hosts)
