@@ -16,3 +16,8 @@ Ageing and the patches alone mended the steady case, and left the surge at 75% a
 **Tests.** `test_unseen_motion.py`: `test_links_that_cannot_be_ranged...` and `test_nor_do_links_that_get_no_readings...`.
 
 **Cost.** One more exchange on each link for every 2 m that the bound allows. Ground that rests on such links closes.
+
+**Since then**, an independent tester (a model) found that a full stake's links aged even while its results agreed with them. Those now count as checks (`test_a_full_stake_stays_usable...`).
+
+**Still open**, from the same tester. A new life has no failed tries, so a restart during the outage gives old links their weight back, and coverage falls to 80% for six rounds.
+Ageing stored links by their readings' dates would close every restart on fast ice, since a sound link's newest reading can be a day old. I tried nothing else. `test_a_restart_does_not_refresh...` is an expected failure.

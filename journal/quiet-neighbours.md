@@ -8,7 +8,9 @@ Entry: new
 
 **Fix.** A settled stake wakes in the round of its heartbeat.
 
-**Tests.** `test_rest.py`: `test_no_settled_stake_is_without_evidence...` and `test_most_estimates_are_carried_forward...`.
+**Tests.** `test_rest.py`: `test_a_settled_stake_is_never_quiet_for_longer_than_a_heartbeat`.
 
 **Cost.** None that shows. On two calm surveys of 60 stakes, settled stakes sent 1,975 and 2,061 bytes an hour, from 2,016 and 2,091. The share of their rounds that count as silent fell from 0.045% to 0.01%.
-That rest is probably lost frames.
+
+**Still open.** I took the rest for lost frames, but it shows without loss, once in 5,000 rounds of stakes. A sleeping stake takes no evidence from frames that come before its beat,
+and if all its peers spoke just then, the next can be ten rounds later. `test_no_settled_stake_is_without_evidence...` is an expected failure.

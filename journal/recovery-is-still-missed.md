@@ -15,6 +15,17 @@ Entry: R3, R4, R5, R6, R7
 | R6 | `benchmarks.campaign --seeds 12080,12200` | both miss: 0.663 m against 0.601, and 1.126 against 1.022 |
 | R7 | `frostmark`, seed 5342 | misses, now on reach: 2.975 m against 2.963, as [the six-hour storms](what-wider-regions-broke.md) do. Open share is 0.923, and was 0.946 |
 
+**Noise or scar.** Each miss was run again without its faults, and with the ideal observer:
+
+| case | the stakes | their twin | the observer |
+|---|---|---|---|
+| a plain partition, seed 15 | miss | misses | misses |
+| the one miss in 40 fresh partitions | miss | misses | holds |
+| campaign 12080 and 12200 | miss | holds | holds |
+
+So neither partition's miss needs the partition, and both campaign faults leave a scar. R7's miss on reach [is traced](reach-after-a-long-storm.md).
+Of six fresh six-hour storms none misses on reach, and two miss on error: 0.853 m against 0.628, and 0.585 against 0.584.
+
 **Left to try:** pooling the receivers' velocities, which takes a fifth off the floor.
 
 **Tests:** the expected failures of `tests/benchmarks/test_recovery_misses.py`. R5 and R7 run only with `ICESTAKE_LONG_TESTS` set.

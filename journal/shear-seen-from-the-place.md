@@ -17,7 +17,7 @@ And the start of a tenfold surge between bank receivers still broke `honest`: in
 A steady strain says nothing of what the anchors take out, and the estimate's own move does. At the start of a surge neither shows: one link leaves its trend only after the ice has moved about 2.7 m.
 
 **Fix.**
-- A steady lag is measured by the estimate's move against the velocity at which its anchors carry it.
+- A steady lag is measured by the estimate's move against its anchors' fixes.
 - A strain counts only as far as the links' lengths in the mesh have not followed it.
 - With long rounds, a stake fits a strain to how far its newest results are off their trends. If that is beyond chance they become readings, and it tells its peers. Ice that has only slowed does not count.
 - From the first word, the allowance grows no faster than the speed bound lets the ice gain.
@@ -30,12 +30,20 @@ A steady strain says nothing of what the anchors take out, and the estimate's ow
 | results' strain at 2.4 times chance, not 2 | a surge at 0.5 m a round fell to 75% |
 | held for two looks, at its fitted size | three false alarms in 1,600 tests widened a whole survey for 20 rounds |
 | held for three rounds | 73 and 83%, between the end of the word and the start of the move |
-| a third stake must agree | kept where the ice moves under 0.25 m a round. Above that there is no time, and the unseen part grows with the round instead |
+| a third stake must agree | kept where the ice moves under 0.3 m a round. Above that there is no time, and the unseen part grows with the round instead |
+| the receivers' velocities, for their move | they follow a cold start or a surge late, so plain flow passed for 2 m of shear. Two tests of bad receivers fell to 55% usable |
+| every faint word heeded | chance closed a sixth of those surveys now and then |
+| no word under 1.8 m heeded | surges fell to 82 and 87% |
+| **and a stake whose results bear out a word doubles its own; two such will do** | those are 83 and 98% |
+| no unseen turn from one dead receiver of six | no gain |
 
 **Tests.** `test_lively_ice.py`: `test_regions_hold_the_start_of_a_surge...` (two lengths of round), `test_a_valley_with_receivers_on_its_ice...` and `test_a_receiver_that_is_blamed_for_outrunning...`.
 
-**Result**, on seeds that were not used to fit it: no breach of `honest` in 29 surveys of banks, surges, valleys and long waits. The worst round of six surges had 93%; of the seeds used in fitting, 90%.
+**Result**, before the last five rows, on seeds that were not used to fit it: no breach of `honest` in 29 surveys of banks, surges, valleys and long waits. The worst round of six surges had 93%; of the seeds used in fitting, 90%.
 Valleys, plugs and fault lines with receivers on the ice have open shares of 0.77 to 0.94.
+
+**Still open.** On one layout, whose middle is over a metre off before the surge, the word comes two rounds late and coverage falls to 83%. It held while every faint word was heeded.
+`test_regions_hold_the_start_of_a_surge_where_the_middle_is_already_well_off` is an expected failure.
 
 **Cost.** Where the bound allows over 0.25 m a round, stakes beyond 1.6 radio ranges from a receiver allow for 0.8 of the rest. At the default bound with six-hour rounds, a slow survey of 120 stakes
 ends with a median reach of 4.5 m where it had 4.1, and 70% usable. Such a survey should state a lower bound.
@@ -44,4 +52,4 @@ ends with a median reach of 4.5 m where it had 4.1, and 70% usable. Such a surve
 Ice within that bound can move 1.7 m between a fix and its use. At only 0.5 m a round, a surge put stakes 4.4 m off within eight rounds, and the first ranges that show it are all that a stake could go by.
 Taking the bound out of the images' variance gave 4.55 m for 4.8, and I left it in. So the tutorial states its bound.
 
-For the same reason `test_stakes_that_restart_after_their_ice_slipped...` asks for nine tenths of the usable share before the fault, and not for 0.9: its far end is two hops beyond the last receiver, at 0.3 m a round.
+For the same reason `test_stakes_that_restart_after_their_ice_slipped...` regains nine tenths of the usable share before the fault, and its floor of 0.9 is an expected failure: its far end is two hops beyond the last receiver, at 0.3 m a round.

@@ -70,6 +70,11 @@ def test_links_that_cannot_be_ranged_do_not_hold_the_ice_to_its_bank(tmp_path, n
     assert case(tmp_path, name).scores.usable[20:40].mean() > 0.8
 
 
+@pytest.mark.xfail(strict=False, raises=AssertionError, reason="a new life trusts stored links until five tries fail")
+def test_a_restart_does_not_refresh_links_that_cannot_be_ranged(tmp_path):
+    case(tmp_path, "unranged-restart")
+
+
 def with_a_full_bank(tmp_path, monkeypatch, **changed):
     """The row that had no ranges has them, but from round 12 no room for readings."""
     folder, gap_s = CASES / "unranged-bank", Ration.gap_s
