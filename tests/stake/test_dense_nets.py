@@ -28,12 +28,22 @@ def test_stakes_beside_a_tight_net_keep_their_other_neighbours(net):
         assert sum(each in peers for each in heard) >= min(len(heard), 11), name
 
 
-def test_a_survey_with_a_tight_net_maps_and_comes_back_after_a_restart(net):
-    assert all(map(net.is_open, net.places))
+@pytest.fixture(scope="module")
+def open_by(net) -> dict[int, bool]:
+    """Whether all stakes are open before a restart of them all, and so many rounds after it."""
+    before = all(map(net.is_open, net.places))
     for name in net.places:
         net.boot(name)
-    net.run(30)
-    assert all(map(net.is_open, net.places))
+    return {0: before, 25: all(map(net.run(25).is_open, net.places)), 30: all(map(net.run(5).is_open, net.places))}
+
+
+def test_a_survey_with_a_tight_net_maps_and_comes_back_after_a_restart(open_by):
+    assert open_by[0] and open_by[30]
+
+
+@pytest.mark.xfail(reason="beside a tight net, the last stake can need over 25 rounds to reopen", strict=False)
+def test_a_survey_with_a_tight_net_is_back_within_25_rounds(open_by):
+    assert open_by[25]
 
 
 @pytest.mark.parametrize(
