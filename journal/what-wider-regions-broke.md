@@ -26,3 +26,14 @@ An independent reviewer (a model) read every changed test and checker. These sti
 | `test_a_baseline_whose_source_is_gone...` | `PATIENT_ROUNDS` is 0 | an old patch that still held the GPS stake was a real source |
 | `unless_stalled` | a client's call is made up to three times | a starved host misses its 2 s |
 | `test_dense_nets.py`, `test_lively_ice.py`, `test_awkward_ground.py` | 50 rounds for 25; a usable share of 0.5 for 0.9; 10 seeds for 80, and most corners for all | new tests, loosened after redraws |
+
+## What became of them
+
+| | now |
+|---|---|
+| the six-hour storms, and sifting | mended, with their first limits; see [the shear](shear-seen-from-the-place.md) |
+| the real mesh, the settled stake's age, and small frames | still expected failures |
+| `record.age`, `source_is_gone`, `unless_stalled`, all corners and 80 seeds | as they first were |
+| the spares' quiet air, `test_memory_stays_flat`, the hub of 250 | replaced; a second reviewer (a model) found the replacements as strict |
+| 25 rounds for a dense net, and a usable share of 0.9 after a slip | the first limits are back, as expected failures |
+| `counted_twice` | **still an exemption that 0.7.0 lacked**, now only for readings whose results fall in a hole in a restored or replaced stake's traffic. Without it those were false breaches |
