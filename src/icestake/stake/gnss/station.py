@@ -35,6 +35,9 @@ OUT, IN = 0.95, 0.5  # the probability of being wrong at which a receiver is lef
 CLEARED = 0.1  # or this, by all the others: receivers that were left out one after another may be right together
 SETTLED = 0.01  # a former track that is less probable than this is forgotten
 ALARM_ROUNDS = 8  # baselines that came through a folded patch are mended within this time
+SUSPECT_LINKS = (
+    10.0  # a likely error of so many times a link's does not convict a receiver, but keeps an alarm standing
+)
 DEAD_FIXES = 3  # after a storm, the others' fixes may come this much sooner than its own
 
 
@@ -121,7 +124,8 @@ class Station:
         self._dead_s = math.inf if live else min(self._dead_s, now_s if self._dead else math.inf)
         self._named |= now_s > self._dead_s + DEAD_FIXES * model.sheet.gps.interval_s
         witnessed = len(fellows.slots) >= WITNESSES or self._rounds > UNWITNESSED_ROUNDS
-        self.cleared = witnessed and receiver.fixes >= CONFIRMED and not (self.alarm or self.verdict.excluded)
+        is_suspect = self.alarm or self.verdict.excluded or self.suspected_m > SUSPECT_LINKS * model.link_sigma_m
+        self.cleared = witnessed and receiver.fixes >= CONFIRMED and not is_suspect
 
     def _judge(self, receiver: Receiver, now_s: float, everyone: Fellows, alone: bool) -> Verdict:
         """Receivers that are left out cannot convict this one, but they can help to clear it."""
