@@ -12,6 +12,10 @@ Entry: T5
 and takes the scale that the others sign their packets with. At first it gave up after 10 s and guessed. It now waits, and refuses once the run is over.
 So that a survey whose hosts are all launched late still starts, each says that it has nothing, and they go on once all have said so.
 
-**Cost.** With a `crs`, an empty host cannot start while all that might speak to it are down, nor can a survey that is launched late without one of its hosts.
+A tester then found that one dead machine stalled such a launch for good. After 10 s, over half the hosts now suffice.
 
-**Tests:** `test_a_replacement_takes_the_maps_scale_...` in `tests/engines/test_processes_hosts.py` and the one after it, and the second and third of `tests/record/test_folders.py`.
+**Open.** So if most machines of a survey from 0.6.0 are replaced at once while the rest are down, they still guess. They cannot tell that from a late launch with a dead machine.
+
+**Cost.** With a `crs`, an empty host cannot start while all that might speak to it are down, nor can a survey that is launched late with half its hosts or fewer.
+
+**Tests:** `test_a_replacement_takes_the_maps_scale_...` in `tests/engines/test_processes_hosts.py` and the two after it, of which the last is expected to fail, and the second and third of `tests/record/test_folders.py`.

@@ -5,6 +5,7 @@ import re
 import shutil
 import signal
 import socket
+import time
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack
 from itertools import pairwise
@@ -14,7 +15,7 @@ from click.testing import CliRunner
 
 from icestake.cli import main
 from icestake.engines import processes
-from icestake.engines.host import client, keys, packets
+from icestake.engines.host import client, keys, newcomer, packets
 from icestake.engines.host.addresses import read_hosts
 from icestake.engines.host.pace import STALE_ROUNDS
 from icestake.engines.host.share import Share
@@ -259,15 +260,30 @@ def test_a_replacement_takes_the_maps_scale_that_the_run_began_with(tmp_path, mo
         client.submit(hosts.runs[0], "s5", "s6", 40.0, "tape", 120)
 
 
-def test_hosts_that_all_start_late_with_nothing_take_the_maps_true_scale(tmp_path):
+@pytest.mark.parametrize("started", [3, 2])
+def test_hosts_that_all_start_late_with_nothing_take_the_maps_true_scale(tmp_path, started):
     stakes = [stake | {"y": -1_200_000} for stake in line(12)]
     scenario = write(tmp_path / "scenario", stakes, duration_s=FOREVER_S, crs="EPSG:3413")
-    with fleet(tmp_path, scenario, 3, SPEEDUP, lead_s=-1) as hosts:
-        for stake in IDS[::4]:
+    with ExitStack() as stack:
+        hosts = Fleet(stack, tmp_path, scenario, 3, SPEEDUP, lead_s=-1)
+        for index in range(started):
+            hosts.start(index)
+        for stake in IDS[::4][:started]:
             answer(hosts.runs[0], stake)
         hosts.stop()
-    assert {load_run_scenario(run).map_scale for run in hosts.runs} == {load_scenario(scenario).map_scale} != {1}
-    assert not any(total(run, "packets_foreign") for run in hosts.runs)
+    runs = hosts.runs[:started]
+    assert {load_run_scenario(run).map_scale for run in runs} == {load_scenario(scenario).map_scale} != {1}
+    assert not any(total(run, "packets_foreign") for run in runs)
+
+
+@pytest.mark.xfail(strict=True, reason="most machines replaced at once, with the rest down, look like a new run")
+def test_most_hosts_that_are_replaced_while_the_rest_are_down_wait_for_the_maps_scale(tmp_path, monkeypatch):
+    monkeypatch.setattr(newcomer, "_PATIENCE_S", 1.0)
+    with ExitStack() as stack, ThreadPoolExecutor() as pool:
+        Fleet(stack, tmp_path, None, 3, SPEEDUP)
+        addresses, end_at = read_hosts(tmp_path / "hosts.txt"), time.time() + 10
+        waits = [pool.submit(newcomer.overheard_key, addresses, n, (b"new", b"old"), end_at) for n in (0, 1)]
+        assert all(isinstance(each.exception(), UserError) for each in waits)
 
 
 def test_a_frozen_host_stalls_nobody_and_wakes_to_nothing_stale(three):

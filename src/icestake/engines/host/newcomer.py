@@ -1,7 +1,7 @@
-"""How a host with an empty folder learns which of several keys a run in progress signs with, without guessing.
+"""How a host with an empty folder learns which of several keys a run in progress signs with.
 
 Running hosts keep sending to one that is down, so it need only listen. Meanwhile it tells all others that it has
-nothing. Once every one of them has said the same, the run has left no folder to agree with.
+nothing. The run is taken for a new one once all have said the same, or most have and no running host is heard.
 """
 
 import logging
@@ -36,7 +36,7 @@ def overheard_key(hosts: Sequence[Address], index: int, keys: Sequence[bytes], e
                     greeting = packets.seal(keys[0], host, Packet(Kind.BEAT, index, 0, 0, b""))
                     with suppress(OSError, IndexError):
                         end.sendto(packets.NEWCOMER + greeting, (ips[host][0], hosts[host].port))
-            if not unheard:
+            if not unheard or (now_s > warn_s and 2 * len(unheard) < len(hosts)):
                 return keys[0]
             if now_s > warn_s:
                 silent = f"host {min(unheard)} ({hosts[min(unheard)]})"
@@ -44,7 +44,8 @@ def overheard_key(hosts: Sequence[Address], index: int, keys: Sequence[bytes], e
                     raise UserError(f"the run is over, and {silent} does not say which map scale it had")
                 if not has_warned:
                     has_warned = True
-                    log.warning("waiting for a running host, such as %s, to say which map scale the run has", silent)
+                    advice = "for a new run, choose a later --start-at"
+                    log.warning("waiting for a running host, such as %s, to say the map's scale; %s", silent, advice)
             if select.select([end], [], [], _EVERY_S)[0]:
                 datagram = end.recv(packets.PACKET_BYTES + 1)
                 if key := next((key for key in keys if packets.unseal(key, index, datagram)), None):
