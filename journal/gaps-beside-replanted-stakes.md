@@ -9,7 +9,7 @@ gap that began at that step's range, it answers with a range of 0, and the other
 
 **A wrong guess.** Links that were first read just after the move counted as holding, so one of the test's two stakes did not know that it had been carried.
 
-**Still open.** With six of 56 stakes moved alike, 24 of 36 alarms stood (six seeds, before that last mend). A stake at the edge has no links on all sides. A larger group cannot be told from a block of ice that has slipped: the emulator makes both
+**Still open.** On five other seeds of the test's case, alarms still stood in two. In one, links that only seemed to hold later outvoted the move. With six of 56 stakes moved alike, 24 of 36 alarms stood (six seeds, before that last mend). A stake at the edge has no links on all sides. A larger group cannot be told from a block of ice that has slipped: the emulator makes both
 with the same fault.
 
 **Tests.** `test_two_stakes_that_are_replanted_at_once_take_back_the_gap_that_their_neighbour_sees`, and the same at the edge, which is expected to fail.

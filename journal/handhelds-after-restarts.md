@@ -44,3 +44,18 @@ Seeds 231, 233 and 235 are now nearly all of this kind: one round, in which ever
 
 That floor is 0.016% of the 0.064%. The rest is news that is slower than a perfect flood, by one to three rounds. Not tried: stakes that probe
 silent peers, which could find a patch that is down for several rounds before it restarts.
+
+## A second attempt, by cause
+
+Seeds 241 to 264 gave 0.115%, and 13 unsafe runs of 24. Restarted stakes were 98% of it. Those 13 runs had 3,864 unusable stake-rounds on clear ground:
+
+| part; they overlap | stake-rounds | what was done |
+| --- | --- | --- |
+| before any flood could have come | 737 | nothing can be |
+| in the stake's first unusable round | 2,076 | nothing. Its bucket starts empty, so up to a quarter could not pay for a recant in their first wake |
+| seed 241: handhelds inside 93% loss, for up to eight rounds | 1,455 | one that hears under four frames in seven rounds shows nothing. Now 819 |
+| seed 245: a handheld switched on among restarted stakes, which had lost their own alert | 15 | they recant again when asked |
+
+Fresh seeds 301 to 306 then gave 0.108%, of which 0.060% is the floor, and two unsafe runs of six. They were not run without the changes. The limit is still missed.
+
+**Tests.** `test_a_handheld_that_loses_most_frames_cannot_count_on_hearing_alerts` and `test_a_stake_that_has_restarted_says_so_again_to_a_handheld_that_asks`.
