@@ -19,7 +19,7 @@ from icestake.engines.host import client, keys, newcomer, packets
 from icestake.engines.host.addresses import read_hosts
 from icestake.engines.host.pace import STALE_ROUNDS
 from icestake.engines.host.share import Share
-from icestake.errors import UserError
+from icestake.errors import LaterError, UserError
 from icestake.record.folders import refuse_other_runs
 from icestake.record.reader import Record
 from icestake.storage.collected import read_collected
@@ -230,6 +230,34 @@ def test_a_lone_host_that_loses_its_folder_records_again_what_its_disks_hold(tmp
         hosts.stop()
     after = [(ack["reading"], ack["range_m"]) for ack in acks(hosts.runs[0])]
     assert len(before) > 1 and before <= set(after) and after.count(("tape", 40.0)) == 1
+
+
+def test_a_lone_host_keeps_its_readings_though_its_data_folder_is_cleaned_between_jobs(tmp_path):
+    with fleet(tmp_path, write(tmp_path / "scenario", line(4), duration_s=FOREVER_S), 1, SPEEDUP) as hosts:
+        for key in ("tape", "laser"):
+            answer(hosts.runs[0], "s1")
+            client.submit(hosts.runs[0], "s1", "s2", 40.0, key, 120)
+            hosts.stop()
+            shutil.rmtree(hosts.data[0])
+            hosts.start(0)
+        for stake in ("s1", "s2"):
+            answer(hosts.runs[0], stake)
+        client.collect(hosts.runs[0])
+    assert {"tape", "laser"} <= set(read_collected(hosts.runs)["reading"].to_pylist())
+
+
+@pytest.mark.xfail(strict=False, raises=LaterError, reason="the keys' votes go with the folders, so all hosts wait")
+def test_new_keys_are_granted_after_a_cleaning_while_one_of_six_hosts_is_dead(tmp_path):
+    with fleet(tmp_path, write(tmp_path / "scenario", line(12), duration_s=FOREVER_S), 6, SPEEDUP) as hosts:
+        answer(hosts.runs[0], "s0")
+        client.submit(hosts.runs[0], "s0", "s1", 40.0, "tape", 120)
+        hosts.stop()
+        for index in range(5):
+            shutil.rmtree(hosts.data[index])
+            hosts.start(index)
+        for index in range(5):
+            answer(hosts.runs[index], f"s{2 * index}")
+        client.submit(hosts.runs[0], "s0", "s1", 41.0, "laser", 30)
 
 
 def begun_without_a_scale(stack, folder, monkeypatch):

@@ -27,7 +27,7 @@ from icestake.files import FINISHED_FILE, write_whole
 from icestake.record.journal import recover
 from icestake.record.parts import close_lists
 from icestake.storage.ack_log import copy_logs
-from icestake.storage.copies import DISKS, LOGS, find_copies
+from icestake.storage.copies import DISKS, LOGS, copy_disks, find_copies, has_disks
 from icestake.storage.holdings import disk_folder
 from icestake.world.run_folder import RUN_FILE, has_copy, start_run
 from icestake.world.run_lock import sole_use
@@ -103,9 +103,16 @@ def _run(share: Share) -> None:
             if disks.absolute().parent != (share.data or out).absolute():
                 log.warning("the stakes' disks are in %s, and stay there", disks)
             _take_back_logs(out, disks)
+            is_alone = share.host_count == 1 and disks != out / DISKS  # then it has no log, and no other host a copy
+            if is_alone and not has_disks(disks):
+                with_room(partial(copy_disks, out / DISKS, disks))
             log.warning("starting %s stake processes; the first run also compiles their code", f"{len(share.rows):,}")
             try:
                 Supervisor(share, disks, check_signals).run(partial(_connect, share, _key(share, share.scenario.key)))
+            except BaseException:
+                if is_alone:
+                    with_room(partial(copy_disks, disks, out / DISKS))
+                raise
             finally:
                 with_room(partial(recover, out))
                 if disks != out / DISKS:  # `--data` may be cleaned, and other machines' readings would go with it
