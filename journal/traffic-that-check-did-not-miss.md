@@ -8,7 +8,14 @@ Entry: new
 a false `counted_twice`, the clause had been switched off for every stake declared to have an old disk. Now only the readings that may
 lie in the hole are left out: those acknowledged after the stake's last traffic on record before the crash, and begun before its return.
 The rest are counted as ever, also on a replaced machine, which was never judged. With a false clock, the acknowledgement dates the reading.
-The hole is still an exemption that 0.7.0 did not have; it checked counts only where there were normal points, and there gave the false breach.
+The hole was still an exemption that 0.7.0 did not have, and no checker may gain one, so it is gone: in a record with normal points,
+the only kind whose counts 0.7.0 checked, the hole excuses nothing. Without normal points it is printed as unchecked.
+
+**Open.** That brings back 0.7.0's false `counted_twice` for a restored backup or an undeclared replacement; the message now names that cause.
+The record cannot be made to hold the evidence. Copying each stake's count of exchanges to the mirrors would not do, since the far end of a link records
+its acknowledgements on another machine, and those can be newer than anything that left the lost one. Writing the missing traffic back from the readings
+would make the check pass by construction. Tests: `test_a_restored_backup_excuses_no_normal_point`, which fails with the exemption, and the
+expected failure after it.
 
 **A killed life's last parts.** A writer that was killed never closed its list, so its newest parts were excused as those of a folder
 copied too early, in silence. The part made from its journal was not listed at all. Now that part is listed, a host that rejoins closes

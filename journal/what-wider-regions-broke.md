@@ -36,7 +36,7 @@ An independent reviewer (a model) read every changed test and checker. These sti
 | `record.age`, `source_is_gone`, `unless_stalled`, all corners and 80 seeds | as they first were |
 | the spares' quiet air, `test_memory_stays_flat`, the hub of 250 | replaced; a second reviewer (a model) found the replacements as strict |
 | 25 rounds for a dense net, and a usable share of 0.9 after a slip | the first limits are back, as expected failures |
-| `counted_twice` | **still an exemption that 0.7.0 lacked**, now only for readings whose results fall in a hole in a restored or replaced stake's traffic. Without it those were false breaches |
+| `counted_twice` | as strict as 0.7.0 again, [false breach included](traffic-that-check-did-not-miss.md) |
 
 `test_clocks_that_are_a_day_off_come_to_agree` has since joined them. After a redraw it misses `recovery` on median error, 0.504 m against 0.476, and keeps the other promises.
 It fails with the fix for turned clocks switched off too. The cause is not traced, and only that promise is an expected failure.

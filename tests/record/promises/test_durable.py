@@ -243,6 +243,22 @@ def test_traffic_that_a_restored_backup_lacks_is_said_and_is_no_breach(tmp_path)
     assert verdict.holds and not verdict.is_whole
 
 
+def restored_with_a_point(tmp_path, count):
+    run = Planted(tmp_path, stakes=4, declared=[wipe(5, [1], "old")], traffic=[(10.0, 1, 16)] * 2)
+    return run.reading(1, 2, 100, [1, 2], count=count, lead_s=50.0, lag_s=50.0)
+
+
+def test_a_restored_backup_excuses_no_normal_point(tmp_path):
+    assert dict(durable(restored_with_a_point(tmp_path, 9)).counts) == {"counted_twice": 1}
+
+
+@pytest.mark.xfail(strict=True, reason="exchanges that were lost with a folder look like results counted twice")
+def test_a_sound_normal_point_whose_traffic_was_lost_is_no_breach(tmp_path):
+    run = restored_with_a_point(tmp_path, 3)
+    run.traffic.pop()
+    assert durable(run).holds
+
+
 @pytest.mark.parametrize("t_s", [90, 600])
 def test_a_restored_stake_is_judged_before_its_backup_and_after_its_return(tmp_path, t_s):
     run = Planted(tmp_path, stakes=4, rounds=15, declared=[wipe(5, [1], "old")], traffic=[(230.0, 1, 40)])

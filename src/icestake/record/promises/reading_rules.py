@@ -55,7 +55,7 @@ def check_normal_points(run: Run, acks: pa.Table, verdict: Verdict) -> None:
             message = f"has a {'normal point' if is_point[row] else 'reading'}, {acks['reading'][row]}, that {why}"
             verdict.name(clause, run.round_of(t_s[row]), run.ids[a[row]], message)
     if run.complete or is_point.any():
-        _check_counts(run, acks.filter(measured), verdict)
+        _check_counts(run, acks.filter(measured), bool(is_point.any()), verdict)
 
 
 def _overlaps(link: np.ndarray, first_s: np.ndarray, last_s: np.ndarray) -> np.ndarray:
@@ -68,8 +68,11 @@ def _overlaps(link: np.ndarray, first_s: np.ndarray, last_s: np.ndarray) -> np.n
     return overlaps
 
 
-def _check_counts(run: Run, measured: pa.Table, verdict: Verdict) -> None:
-    """Results are not recorded, but no stake can have had more of them than it began exchanges."""
+def _check_counts(run: Run, measured: pa.Table, has_points: bool, verdict: Verdict) -> None:
+    """Results are not recorded, but no stake can have had more of them than it began exchanges.
+
+    Nothing else shows a result that went into two normal points, so among those a hole in the traffic is no excuse.
+    """
     askers, counts = run.rows_of(measured["a"]), measured["count"].to_numpy()
     exchanges = np.zeros(len(run.ids), np.int64)
     for rows in run.record.batches("traffic"):
@@ -77,12 +80,15 @@ def _check_counts(run: Run, measured: pa.Table, verdict: Verdict) -> None:
         exchanges += np.bincount(run.rows_of(ranging), minlength=len(run.ids))
     counted = np.bincount(askers, counts * ~_may_be_unlogged(run, askers, measured), len(run.ids))
     is_over = (counted > exchanges) & np.isfinite(run.recorded_from_s)
-    is_open = (np.bincount(askers, counts, len(run.ids)) > exchanges) & ~is_over & (run.recorded_from_s == 0)
-    if count := int(is_open.sum()):
-        verdict.unchecked.append(f"{count:,} stakes have results from a time whose traffic their folder lacks")
-    over = np.flatnonzero(is_over)
+    claimed = np.bincount(askers, counts, len(run.ids))
+    is_open = (claimed > exchanges) & ~is_over & (run.recorded_from_s == 0)
+    if is_open.any() and not has_points:
+        verdict.unchecked.append(f"{is_open.sum():,} stakes have results from a time whose traffic their folder lacks")
+    over = np.flatnonzero(is_over | is_open & has_points)
     for row in over[: verdict.room("counted_twice", len(over))]:
-        message = f"has readings made of {counted[row]:.0f} results, but ranged {exchanges[row]} times"
+        message = f"has readings made of {claimed[row]:.0f} results, but {exchanges[row]} exchanges on record"
+        if is_open[row]:
+            message += "; its folder was restored or replaced, so give the former one too, if it is to be had"
         verdict.name("counted_twice", run.rounds, run.ids[row], message)
 
 
