@@ -13,4 +13,7 @@ Entry: new
 A second tester (a model) broke the first version, which knew members by a list of suffixes: Esri JSON and a CSV with WKT were still dropped. GDAL is now asked about every other member.
 That version also refused a zip of documents beside the shapes, and a KML with an unbound prefix, as ArcGIS writes it.
 
-**Test.** The last two of `tests/field/test_avoid.py`.
+A third (a model) showed that members which GDAL cannot open were still passed over: `.gpx.gz`, `.tcx`, a CSV of latitudes and longitudes, and a Shapefile without its `.shp`.
+`--avoid` now refuses every member that is not read, unless it is a known sidecar, document or picture. Outlines refuse only the Shapefile, since inventories come with tables and rasters.
+
+**Test.** The last three of `tests/field/test_avoid.py`.

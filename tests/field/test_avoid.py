@@ -86,6 +86,24 @@ def test_a_loop_that_was_driven_bars_its_inside_though_it_stops_short_or_oversho
     assert area.covers(shapely.Point(0, 0).buffer(55)) and shapely.Point(0, 0).buffer(70).covers(area)
 
 
+@pytest.mark.parametrize("seed", range(40))
+def test_a_loop_with_breaks_bars_its_inside_whatever_else_was_driven(tmp_path, seed):
+    rng, site, turns = np.random.default_rng(seed), Site(), np.linspace(0, 1, 300)
+    radii = rng.uniform(30, 200, 2)
+    lap = radii * np.column_stack([np.cos(2 * np.pi * turns), np.sin(2 * np.pi * turns)])
+    lap = np.roll(lap[:-1], rng.integers(300), axis=0) + rng.normal(0, 0.3, (299, 2))
+    pieces = np.array_split(lap, count := rng.integers(1, 5))
+    segments = [piece[: -28 // count][:: rng.choice([-1, 1])] for piece in pieces]
+    segments[0] = np.vstack([2 * segments[0][:1], segments[0]])  # the way there
+    segments.append(rng.uniform(500, 900, (3, 2)))
+    rng.shuffle(segments)
+    path = gpx(tmp_path, *map(site.degrees, segments))
+    if seed % 2:
+        path.write_text(path.read_text().replace("</trkseg><trkseg>", "</trkseg></trk><trk><trkseg>"))
+    area = site.area(path)
+    assert area.covers(shapely.Polygon(0.8 * lap)) and not area.intersects(shapely.Point(0, 450).buffer(40))
+
+
 def test_a_loop_on_the_way_is_barred_and_a_bend_or_a_row_of_lines_is_not(tmp_path):
     site = Site()
     on_the_way = np.array([(-500, 0), (50, 0), (50, 90), (-50, 90), (0, -50), (500, -50)])
@@ -199,6 +217,20 @@ def test_every_file_of_a_folder_or_a_zip_is_avoided_or_named(tmp_path, packed):
     (folder / "2027" / "b.shx").unlink()
     with pytest.raises(UserError, match=r"areas(\.zip)?/2027/b\.shp: cannot be read"):
         site.read(given())
+
+
+@pytest.mark.parametrize("name", ["b.gpx.gz", "b.tcx", "b.csv", "b.xlsx", "b.shx", "b.dbf", "b.7z", "b.tif"])
+def test_a_member_that_may_hold_shapes_and_cannot_be_read_is_named(tmp_path, name):
+    site, path = Site(), tmp_path / "areas.zip"
+    with zipfile.ZipFile(path, "w") as file:
+        file.write(gpx(tmp_path, site.degrees(SQUARE)), "a.gpx")
+        for harmless in ("README", "about.pdf", "photos/a.JPG", "a.qml", "__MACOSX/._a.gpx", ".git/a.pack"):
+            file.writestr(harmless, "none")
+    assert site.area(path).covers(shapely.Point(0, 0))
+    with zipfile.ZipFile(path, "a") as file:
+        file.writestr(name, "name,lat,lon\nmoulin,46.501,8.03\n")
+    with pytest.raises(UserError, match=f"areas.zip/{name}: "):
+        site.read(path)
 
 
 def test_a_kmz_is_read_unless_it_links_to_other_shapes(tmp_path):

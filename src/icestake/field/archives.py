@@ -15,21 +15,46 @@ from icestake.errors import UserError
 _ARCHIVES = {".zip", ".kmz"}
 _VECTORS = {".shp", ".gpkg", ".geojson", ".geojsonl", ".kml", ".gpx", ".gml", ".fgb", ".tab", ".mif", ".gdb"}
 _PARTS = {".shx", ".dbf", ".mid", ".dat", ".map", ".id", ".gdbtable"}  # GDAL would open their main file again
+_SIDECARS = {".prj", ".qpj", ".cpg", ".sbn", ".sbx", ".qix", ".fix", ".ind", ".gfs", ".xsd", ".csvt", ".gpkg-shm"}
+_SIDECARS |= {".qml", ".qmd", ".qgs", ".qgz", ".sld", ".lyr", ".lyrx"}
+_DOCUMENTS = {"", ".txt", ".md", ".rtf", ".pdf", ".doc", ".docx", ".odt", ".htm", ".html", ".xml", ".json", ".ini"}
+_DOCUMENTS |= {".png", ".jpg", ".jpeg", ".gif", ".bmp", ".svg", ".heic"}
 
 
 @contextmanager
-def vector_files(path: Path) -> Iterator[list[Path]]:
-    """Any other file stands for itself. A refusal names a member as a part of its archive."""
+def vector_files(path: Path, every_member: bool = False) -> Iterator[list[Path]]:
+    """Any other file stands for itself. A refusal names a member as a part of its archive.
+
+    With `every_member`, one that is neither read nor known to be a sidecar, a document or a picture is refused.
+    """
     with ExitStack() as stack:
-        yield _members(path, stack) or [path]
+        members = _members(path, stack)
+        vectors = [each for each in members if _is_vector(each)]
+        for each in sorted({*members} - {*vectors}):
+            _refuse_unread(each, vectors, every_member)
+        yield vectors or [path]
 
 
 def _members(path: Path, stack: ExitStack) -> list[Path]:
     """Without hidden files, such as the `._NAME` that macOS adds."""
     folder = stack.enter_context(_unpacked(path)) if _is_archive(path) else path
-    files = [each for each in sorted(folder.rglob("*")) if not each.name.startswith(".")]
+    files = [each for each in sorted(folder.rglob("*")) if "/." not in f"/{each.relative_to(folder)}"]
     inner = [member for each in files if _is_archive(each) for member in _members(each, stack)]
-    return [each for each in files if not _is_archive(each) and _is_vector(each)] + inner
+    return [each for each in files if not _is_archive(each)] + inner
+
+
+def _refuse_unread(path: Path, vectors: list[Path], every_member: bool) -> None:
+    suffix, stem = path.suffix.lower(), str(path.with_suffix("")).lower()
+    is_part = suffix in _PARTS | {".gpkg-wal"} and any(str(each.with_suffix("")).lower() == stem for each in vectors)
+    if is_part or path.is_dir() or path.parent.suffix.lower() == ".gdb" or path.name == "Thumbs.db":
+        return
+    if suffix == ".shx":
+        raise UserError(f"{path}: the .shp file that it belongs to is missing")
+    if every_member and suffix not in _SIDECARS | _DOCUMENTS:
+        raise UserError(
+            f"{path}: no shapes can be read from it; save it as GeoJSON, GeoPackage, Shapefile, KML or GPX, "
+            "or take it out if it holds none"
+        )
 
 
 def _is_archive(path: Path) -> bool:

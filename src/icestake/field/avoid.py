@@ -15,7 +15,7 @@ from pyproj import CRS, Transformer
 from icestake.errors import UserError
 from icestake.field.archives import vector_files
 from icestake.field.coordinates import Box, require_crs
-from icestake.field.enclosure import barred_by, outlines_of
+from icestake.field.enclosure import Outline, barred_by, barred_together, outlines_of
 from icestake.field.ground import Hazard
 from icestake.field.shapes import densified
 from icestake.field.written_corners import refuse_skipped
@@ -54,7 +54,7 @@ class _Layer(NamedTuple):
 
 def read_avoided(path: Path, crs: str | None, box: Box) -> Avoided:
     """Every feature of every layer. Where the survey or the layer has no CRS, coordinates are the survey's metres."""
-    with vector_files(path) as files:
+    with vector_files(path, every_member=True) as files:
         areas = np.array([area for file in files for area in _read_areas(file, crs, box)], object)
     if not len(areas):
         raise UserError(f"{path}: there is no feature in the file, so nothing would be avoided")
@@ -100,8 +100,19 @@ def _shape(wkb: bytes | None) -> shapely.Geometry | None:
     return shapely.MultiLineString(lines)
 
 
-def _areas(layer: _Layer, crs: str | None, box: Box) -> Iterator[shapely.Geometry]:
-    """What each feature bars of the box. One without any point is no feature."""
+def _areas(layer: _Layer, crs: str | None, box: Box) -> list[shapely.Geometry]:
+    """What each feature bars of the box. Some receivers begin a new track after each break, so those count together."""
+    features, survey = list(_outlines(layer, crs, box)), shapely.box(*box)
+    areas = [barred_by(outlines).intersection(survey) for outlines in features]
+    if (layer.driver, layer.name) == ("GPX", "tracks") and sum(map(bool, features)) > 1:
+        together = barred_together([outline for each in features for outline in each]).intersection(survey)
+        nearest = np.nan_to_num(shapely.distance(areas, together), nan=np.inf).argmin()
+        areas[nearest] = areas[nearest].union(together)
+    return areas
+
+
+def _outlines(layer: _Layer, crs: str | None, box: Box) -> Iterator[list[Outline]]:
+    """Of each feature, in the survey's metres; none if it is far away. One without any point is no feature."""
     shapes = layer.shapes
     layer.refuse(np.flatnonzero(shapely.is_missing(shapes)), "has no geometry that can be read; mend or remove it")
     stated = CRS(layer.crs) if layer.crs else None
@@ -121,19 +132,18 @@ def _areas(layer: _Layer, crs: str | None, box: Box) -> Iterator[shapely.Geometr
         owner[~np.isfinite(placed).all(axis=1)],
         f"has coordinates that are not valid in {layer.crs}; save it with the CRS that they are in",
     )
-    survey = shapely.box(*box)
     for shape, own in zip(shapes, np.split(placed, np.searchsorted(owner, np.arange(1, len(shapes)))), strict=True):
         if not len(own):
             continue
         if _outside_m(own, box).min() > 2 * np.ptp(own, axis=0).max() + _SIDE_M:
-            yield shapely.Polygon()
+            yield []
             continue
         outlines = outlines_of(shape)
         if move:
             outlines = [
                 each._replace(rings=[_moved(ring, move, in_degrees) for ring in each.rings]) for each in outlines
             ]
-        yield barred_by(outlines).intersection(survey)
+        yield outlines
 
 
 def _moved(corners: np.ndarray, move: Transformer, in_degrees: bool) -> np.ndarray:

@@ -1,14 +1,14 @@
 """The ground that a shape drawn by hand bars. GEOS's own repairs drop lobes and spurs, so shapes are taken apart."""
 
-from itertools import pairwise
 from typing import NamedTuple
 
 import numpy as np
 import shapely
 
+from icestake.field.pockets import pockets
+
 THIN_M = 1.0  # a line or a point bars this much ground around it
 _RIM_M = 0.05  # and the outline of an area this much, so that a spur of no width stays
-_RETURNED = 0.2  # of its furthest distance from its start: a track that comes back this near has gone round something
 
 
 class Outline(NamedTuple):
@@ -33,6 +33,11 @@ def barred_by(outlines: list[Outline]) -> shapely.Geometry:
     )
 
 
+def barred_together(outlines: list[Outline]) -> shapely.Geometry:
+    """What tracks go round between them."""
+    return barred_by([Outline([corners for each in outlines for corners in each.rings], False)])
+
+
 def _polygon(rings: list[np.ndarray]) -> list[shapely.Geometry]:
     """All that a ring goes round, either way and however often. A hole must lie alone inside its shell."""
     lines = [_ring(corners) for corners in rings]
@@ -51,22 +56,11 @@ def _polygon(rings: list[np.ndarray]) -> list[shapely.Geometry]:
 def _track(segments: list[np.ndarray]) -> list[shapely.Geometry]:
     """A loop is how GPX, which has no polygons, draws an area. One that was driven never ends just where it began."""
     lines = [_line(corners) for corners in segments]
-    runs = [[corners] for corners in segments] + [segments] * (len(segments) > 1)
-    loops = [_ring(corners) for run in runs if len(corners := _loop(run))]
-    inside = shapely.union_all([_enclosed(each) for each in (*loops, shapely.GeometryCollection(lines))])
+    corners = np.vstack(segments)
+    lap = [_ring(corners)] if np.hypot(*(corners[-1] - corners[0])) <= _RIM_M else []
+    inside = shapely.union_all([*map(_enclosed, (*lap, shapely.GeometryCollection(lines))), pockets(lines)])
     area = inside.buffer(_RIM_M if inside.area > THIN_M**2 else THIN_M, quad_segs=2)
     return [area, *shapely.buffer([line for line in lines if not area.covers(line)], THIN_M, quad_segs=2)]
-
-
-def _loop(segments: list[np.ndarray]) -> np.ndarray:
-    """The corners up to the last that is back at the start. Segments that lie apart are no loop unless they close."""
-    corners = np.vstack(segments)
-    away_m = np.hypot(*(corners - corners[0]).T)
-    near_m = _RETURNED * np.maximum.accumulate(away_m)
-    jumps_m = [np.hypot(*(after[0] - before[-1])) for before, after in pairwise(segments)]
-    if away_m[-1] > _RIM_M and max(jumps_m, default=0.0) > near_m[-1]:
-        return corners[:0]
-    return corners[: np.flatnonzero(away_m <= near_m)[-1] + 1]
 
 
 def _line(corners: np.ndarray) -> shapely.Geometry:
