@@ -28,6 +28,10 @@ the reading, and uses it and calls it saved once the echo is answered. An echo c
 **Tests.** In tests/stake/test_ledger_promises.py: `test_a_submission_that_either_end_called_saved_outlives_a_wipe_and_a_refusal`, and those
 on a failed commit, crossed submissions and an earlier release's disk.
 
+The testers' two scripts no longer reach their trigger, as no key exits 0 at the other end while its asker is down and undecided.
+tests/engines/test_other_end.py replaces them, on real processes: it repeats settled keys there as well, and wants every one that exited 0 on both disks.
+Release 0.7.0 loses 8 in each of its two cases.
+
 **Cost.** A key that timed out at an asker that is down now times out at the other end too. Each submission crosses the air twice. With
 eight peers flooded the median above is 18 rounds, against 16. The other end uses a submission at least six rounds later than its asker,
 so ranges that are metres wrong on several links can more often pass for a move.
