@@ -13,3 +13,16 @@ The tester's survey now has 99 to 100% coverage at worst, on two seeds. Of 16 ot
 `tests/stake/test_awkward_ground.py` shows the fix, and `test_known_misses.py` that miss.
 
 The mesh still uses the ranges as read, so the district is closed: open share in the tester's survey fell from 0.52 to 0.27. The radios are not named, since a patch at the edge cannot tell which they are.
+
+## The edge, and beyond it
+
+Only some patches of a district show the excess: at its edge half the links have half of it. And a sound stake whose road from the anchor crosses the district is out of place with no sign in its own patch.
+So a stake now tells its peers of its patch's excess, and of what excesses add up to along its road (`bootstrap/stretch.py`). A survey without such a patch sends nothing.
+
+| 28 fresh layouts of 80 to 140 stakes, with 12 to 70% of the radios off by -4 to 6 m | break `honest` | worst round | runs with a round under 97% |
+| --- | --- | --- | --- |
+| its own patch alone | 1 | 89.7% | 6 |
+| with its peers' word | 0 | 97.6% | 0 |
+
+The two known misses went from 90.0 and 85.6% to 100 and 98.9%, and are now plain tests in `test_awkward_ground.py`. No patch of three sound surveys of 500 stakes showed an excess.
+Open share in the faulty surveys fell from 0.36 to 0.31. The radios are still not named.

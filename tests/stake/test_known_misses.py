@@ -29,8 +29,6 @@ def missed(case: str, reason: str, *marks: pytest.MarkDecorator):
     "case",
     [
         missed("twisted-rows", "two rows 4 m apart can be outside their first regions"),
-        missed("very-long-radios", "stakes at the edge of a district whose radios read 4 m long do not allow for it"),
-        missed("half-long-radios", "a district whose radios read 4 m long is stretched beyond its regions"),
         missed("traverses-five-days", "a narrow traverse bends sideways by more than its regions allow", LONG),
     ],
 )

@@ -49,6 +49,7 @@ class Reception:
             wire.PATCH: anchors.frame.take_patch,
             wire.POSE: anchors.neck.hear,
             wire.HAND: anchors.hand.hear,
+            wire.STRETCH: anchors.frame.stretch.hear,
             wire.MOVED: footing.hear_warning,
             wire.MISSING: lambda peer, body: lookout.hear(peer.address, body),
         }

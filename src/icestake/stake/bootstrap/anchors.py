@@ -74,13 +74,13 @@ class Anchors:
         """A lone baseline fits neither hand of the pose. One of them is wrong, and nothing shows which."""
         return self.count == 1 and self.neck.pose is not None and not self.images
 
-    @property
-    def stretch_m2(self) -> float:
-        """What radios that all read long may add up to, on the road from the nearest GPS stake that is believed."""
-        if not (stretch := self.frame.stretch):
-            return 0.0
+    def _review_stretch(self, now_s: float) -> bool:
+        """See `Stretch.update`. The road is that from the nearest GPS stake that is believed."""
+        frame = self.frame
+        if frame.stretch.is_idle(frame.excess_m):
+            return False
         slots = [each.slot for each in self.beacons.held.values() if not each.verdict.excluded]
-        return (stretch * min(self.beacons.table[slots, PATH].tolist(), default=0.0)) ** 2
+        return frame.stretch.update(now_s, frame.excess_m, min(self.beacons.table[slots, PATH].tolist(), default=0.0))
 
     def take_fixes(self, fixes: Sequence[Fix], now_s: float) -> None:
         self.station.take_fixes(fixes, now_s, self.baselines.to_fellows(now_s), alone=not self._neighbours.peers)
@@ -102,11 +102,12 @@ class Anchors:
         frame.set_between_two(self.count == 2 and not self._early)
         beacons.thorough = self._neighbours.sparse
         frame_changed = frame.update(now_s, refresh_s, self.station.fitted, is_firm)
-        changed = self.baselines.update(frame_changed, refresh_s, third=self.count == 2) or beacons.changed
+        stretched = self._review_stretch(now_s)
+        changed = self.baselines.update(frame_changed or stretched, refresh_s, third=self.count == 2) or beacons.changed
         beacons.changed = False
         if changed and is_firm and frame.patch is patch and not self.station.fitted:
             changed = has_news(beacons.table, self.baselines.own, *self._resected_from, now_s, model.bound_m_per_s)
-        changed |= self.hand.update(frame_changed, self._log_odds) or self.neck.changed
+        changed |= self.hand.update(frame_changed, self._log_odds) or self.neck.changed or stretched
         if not changed and now < max(self._resected + RESECT_ROUNDS, self._firm_until):
             return False
         self._resected, self._firm_until = now, 0
@@ -201,7 +202,7 @@ class Anchors:
 
     def _along_arc(self, image: Gaussian) -> Gaussian:
         """A long image is really an arc around the nearest GPS stake, so it must be wider than its tangent."""
-        image = image._replace(v=image.v + self.stretch_m2)
+        image = image._replace(v=image.v + self.frame.stretch.error_m2)
         if image.v < 4.0:
             return image
         sag_m = 1.5 * image.major_m**2 / (self.beacons.nearest_m + 1.0)

@@ -146,7 +146,7 @@ class Baselines:
         rows = over_weak_joints(self.returns.allowed_for(rows)[slots], place, self._model.range_m)
         places = rows[:, PX] + 1j * rows[:, PY] - place
         sheared_m = SHEAR * self._model.bound_m_per_s * (now_s - rows[:, SURVEYED]) * np.minimum(abs(places) / 500, 1)
-        unsure_m2 = sheared_m**2 + (self._frame.stretch * abs(places)) ** 2
+        unsure_m2 = sheared_m**2 + (self._frame.stretch.share * abs(places)) ** 2
         covariances = np.r_[v, rows[:, V] + unsure_m2], np.r_[b, rows[:, BX] + 1j * rows[:, BY]]
         return Fellows(slots, Figure(np.r_[0j, places], *covariances), v if patch else None)
 
@@ -205,7 +205,7 @@ class Baselines:
             else:
                 around = self._offers[slot], frame.peer_ids, frame.links, neighbours.table
                 derive(self._beacons.table[slot], *around, *frame.patch, self._model.range_m, frame.built_s, edge, own)
-                own[V] += frame.excess_m**2 * (0 < own[ROAD] < math.inf)  # for the stakes beyond such radios
+                own[V] += frame.stretch.excess_m**2 * (0 < own[ROAD] < math.inf)  # for the stakes beyond such radios
                 if self._may_host(slot):
                     self._host(beacon, complex(frame.patch.points[0]))
             if self._is_held_down(slot):

@@ -22,6 +22,7 @@ from icestake.stake.bootstrap.patch import (
 )
 from icestake.stake.bootstrap.patch_graph import EARSHOT
 from icestake.stake.bootstrap.roads import edgeness
+from icestake.stake.bootstrap.stretch import Stretch
 from icestake.stake.core.gaussian import Gaussian
 from icestake.stake.model import Model
 from icestake.stake.radio import wire
@@ -48,7 +49,6 @@ WARY_ROUNDS, AWAITED_ROUNDS = 30, 7  # after news of a moved group, and after a 
 CROWD_SWAPS = 4  # links that a list may gain or lose in a crowd without a new patch
 SMALL_SWAPS, SMALL_M = 2, 2.0  # such changes in a peer's list mean little to a stake whose anchors are firm ...
 PATIENT_ROUNDS = 120  # ... so they wait until its patch is this old, or up to thrice: a storm puts all patches in step
-STRETCHED = 0.75  # a hop is two thirds of the range, and the sum of the excesses is two deviations
 STEEP = 0.4  # a patch knows no heights, and would blame only those links of such steepness that err on the long side
 LEFT_OUT = 0.15  # of the near pairs: outages and late readings leave out fewer
 EXPIRY_ROUNDS = 40  # how often a stake looks for links that have left its list by age alone
@@ -83,6 +83,7 @@ class LocalFrame:
         self.narrow = False  # the patch is much longer than wide: the stakes here are in a strip, however dense
         self.band_m = 0.0  # see `flat_band_m`
         self.excess_m = 0.0  # see `Built`
+        self.stretch = Stretch(neighbours, outbox, model)
         self.footed = True  # the patch does not rest on stored links that have yet to be checked
         self._refooted = False
         self.gps_tags: set[int] = set()  # of the anchors
@@ -112,11 +113,6 @@ class LocalFrame:
     def aligned(self) -> int:
         """The peers whose frames map into this one."""
         return int(np.count_nonzero(self.links[:, NOISE]))
-
-    @property
-    def stretch(self) -> float:
-        """The standard deviation of the error in a distance around here, as its share, if the radios read long."""
-        return STRETCHED * abs(self.excess_m) / self._model.range_m
 
     def take_lists(self, peer: Peer, data: bytes) -> None:
         while len(data) >= _LIST_HEAD.size:
@@ -226,6 +222,7 @@ class LocalFrame:
     def forget(self, peer: Peer) -> None:
         self.links[peer.slot, NOISE] = 0.0
         self._unaligned.discard(peer)
+        self.stretch.forget(peer)
         peer.patch, self.peer_ids[peer.slot] = b"", -1
         if self._relayed.pop(tag_of(peer.address), None):
             self._outbox.withdraw(wire.RANGES, tag_of(peer.address))

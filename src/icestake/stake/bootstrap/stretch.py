@@ -1,0 +1,78 @@
+"""What a district of radios that all read long, or short, may do to the places in it and beyond it.
+
+Only some patches in such a district show its excess, so stakes pass it on to their peers. A sound stake that is reached
+through the district is out of place too, so what the excess adds up to is passed on along the roads from the anchors.
+"""
+
+import math
+import struct
+from typing import NamedTuple
+
+from icestake.stake.model import Model
+from icestake.stake.radio import wire
+from icestake.stake.radio.neighbours import Neighbours, Peer
+from icestake.stake.radio.outbox import Outbox
+
+STRETCHED = 0.75  # a hop is two thirds of the range, and the sum of the excesses is two deviations
+DETOUR = 0.3  # of the radio's range: a peer is on the road from the anchor if the way through it is no longer than this
+NEWS, ROAD_STEP = 0.25, 0.1  # smaller changes are not sent: as a share, and for a road, of the radio's range
+_RECORD, _MOST_M = struct.Struct("<eef"), 60_000.0  # the largest of half precision
+
+
+class Word(NamedTuple):
+    """What a stake says of the radios around it."""
+
+    shown_m: float = 0.0  # the excess in its own patch
+    summed_m: float = 0.0  # what excesses add up to, as a standard deviation, ...
+    road_m: float = 0.0  # ... along this road from the nearest anchor that is believed
+
+    def differs(self, other: "Word") -> bool:
+        pairs = (self.shown_m, other.shown_m), (self.summed_m, other.summed_m)
+        return self.road_m != other.road_m or not all(math.isclose(*pair, rel_tol=NEWS) for pair in pairs)
+
+
+class Stretch:
+    def __init__(self, neighbours: Neighbours, outbox: Outbox, model: Model) -> None:
+        self._neighbours, self._outbox, self._radio_m = neighbours, outbox, model.range_m
+        self._heard: dict[Peer, Word] = {}
+        self._said = Word()
+        self.excess_m = 0.0  # that a link here may have
+        self.error_m2 = 0.0  # of this stake's place
+
+    @property
+    def share(self) -> float:
+        """The standard deviation of the error in a distance around here, as its share."""
+        return STRETCHED * self.excess_m / self._radio_m
+
+    def hear(self, peer: Peer, body: bytes) -> None:
+        if len(body) == _RECORD.size:
+            word = Word._make(_RECORD.unpack(body))
+            if 0 <= word.shown_m <= self._radio_m and 0 <= word.summed_m <= word.road_m < math.inf:
+                self._heard[peer] = word
+            if word == Word():
+                self.forget(peer)
+
+    def forget(self, peer: Peer) -> None:
+        self._heard.pop(peer, None)
+
+    def is_idle(self, shown_m: float) -> bool:
+        return not (shown_m or self._heard or self.error_m2 or self.excess_m) and self._said == Word()
+
+    def update(self, now_s: float, shown_m: float, road_m: float) -> bool:
+        """Takes the excess of the stake's own patch, and its road from an anchor. Returns whether there is news."""
+        heard = {peer: word for peer, word in self._heard.items() if not self._neighbours.absent(peer, now_s)}
+        excess_m, self.excess_m = self.excess_m, max([abs(shown_m), *(word.shown_m for word in heard.values())])
+        if abs(road_m - self._said.road_m) < ROAD_STEP * self._radio_m:  # peers must agree on who is further out
+            road_m = self._said.road_m
+        sums_m = [
+            word.summed_m + self.share * (road_m - word.road_m)
+            for peer, word in heard.items()
+            if peer.flat_m and road_m - word.road_m > max(0.5 * peer.flat_m, peer.flat_m - DETOUR * self._radio_m)
+        ]
+        summed_m = max([self.share * min(road_m, 0.5 * self._radio_m), *sums_m])
+        self.error_m2 = max(summed_m, self.share * road_m) ** 2
+        word = Word(min(abs(shown_m), _MOST_M), min(summed_m, _MOST_M), road_m) if shown_m or summed_m else Word()
+        if is_news := word.differs(self._said):
+            self._said = word
+            self._outbox.post(wire.STRETCH, None, _RECORD.pack(*word), eager=2)
+        return is_news or excess_m != self.excess_m
