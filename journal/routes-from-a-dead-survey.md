@@ -11,6 +11,8 @@ Entry: new
 **Fix.** Where the hosts' clock has left the record behind, the default time is the present, so regions grow and ground closes. Both engines hold a lock on the folder,
 and `status` calls an unfinished run stopped if nobody holds it.
 
-**Test.** `tests/field/test_stale_records.py`, the two tests of stopped runs.
+Another tester (a model) showed the same where every stake had crashed and the host ran on: the default was the newest estimate's round. It is now the run's newest, as in `status`.
+
+**Test.** `tests/field/test_stale_records.py`, the three tests of stopped runs.
 
 **Cost.** To study an old copy of an unfinished run, give `--at`.

@@ -61,6 +61,14 @@ def test_a_survey_whose_hosts_stopped_days_ago_is_routed_as_of_now(run):
     assert "Route:" in icestake("route", run, *WAY, "--at", "30m")
 
 
+def test_a_survey_whose_stakes_all_stopped_is_routed_as_of_its_last_round(tmp_path):
+    crash = {"kind": "crash", "start_s": 1800, "select": {"all": True}}
+    run_sim(Plot(6, 5, lambda z: 0.5 + 0 * z, receivers=6).scenario(tmp_path, 2880, fault=[crash]), tmp_path / "run", 1)
+    said = icestake("route", tmp_path / "run", *WAY, status=1)
+    assert "At 2 d 00 h" in said and "No route" in said
+    assert "Route:" in icestake("route", tmp_path / "run", *WAY, "--at", "30m")
+
+
 def test_a_run_that_was_killed_is_not_usable_now(run):
     assert "STOPPED" not in icestake("status", run)
     cut_short(run)

@@ -66,7 +66,8 @@ class Survey:
             raise UserError(f"{runs[0]} holds no estimates yet; try again after its first round")
         self.latest_s = max(math.ceil(self.record.last_t_s / self.round_s), 1) * self.round_s
         self.behind_s = behind_s(run, runs[0], now_s)
-        self.present_s = self.latest_s + math.floor(self.behind_s / self.round_s) * self.round_s
+        reached_s = max(self.latest_s, run.rounds * self.round_s)  # rounds go on though every stake has stopped
+        self.present_s = reached_s + math.floor(self.behind_s / self.round_s) * self.round_s
 
     @cached_property
     def box(self) -> tuple[float, float, float, float]:
