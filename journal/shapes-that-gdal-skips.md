@@ -11,6 +11,8 @@ inside the area. A placemark that is a `LinearRing` gave a traceback.
 
 **Fix.** Every corner in the text of a GeoJSON or KML file must be among those that GDAL read, or the file is refused with that corner. The `LinearRing` is refused by name.
 
-**Test.** `test_a_shape_that_gdal_would_skip_is_refused`.
+Another tester (a model) showed the same in GPX: points with no `<trkseg>`, with `lng=`, or with decimal commas. Its points are now compared too.
 
-**Cost.** GeoJSON must be strict JSON, with no comments. A zipped file is not checked.
+**Tests.** `test_a_shape_that_gdal_would_skip_is_refused` and `test_a_gpx_point_that_gdal_would_skip_or_misread_is_refused`.
+
+**Cost.** GeoJSON must be strict JSON, with no comments.

@@ -196,6 +196,26 @@ def test_a_shape_that_gdal_would_skip_is_refused(tmp_path):
     assert site.area(path).covers(shapely.Polygon(SQUARE))
 
 
+@pytest.mark.parametrize(
+    "slip",
+    [
+        lambda text: text.replace("<trkseg>", "").replace("</trkseg>", ""),
+        lambda text: text.replace("lon=", "lng=", 1),
+        lambda text: text.replace(".", ","),
+        lambda text: text.replace("<trk><trkseg>", "<rte>").replace("</trkseg></trk>", "</rte>"),
+        lambda text: '<wpt lat="46.5" lng="8.03"/>',
+    ],
+    ids=["no segment", "lng", "decimal commas", "track points in a route", "a waypoint with lng"],
+)
+def test_a_gpx_point_that_gdal_would_skip_or_misread_is_refused(tmp_path, slip):
+    site = Site()
+    track = gpx(tmp_path, site.degrees(SQUARE + 300)).read_text().partition(">")[2].removesuffix("</gpx>")
+    path = gpx(tmp_path, site.degrees(SQUARE))
+    path.write_text(path.read_text().replace("</gpx>", f"{slip(track)}</gpx>"))
+    with pytest.raises(UserError, match=r"mend or remove it|malformed"):
+        site.read(path)
+
+
 @pytest.mark.parametrize("packed", [False, True], ids=["folder", "zip"])
 def test_every_file_of_a_folder_or_a_zip_is_avoided_or_named(tmp_path, packed):
     site, folder = Site(), tmp_path / "areas"

@@ -1,4 +1,4 @@
-"""The corners in the text of a GeoJSON or KML file. GDAL skips members and parts that it cannot read, in silence."""
+"""The corners in the text of a GeoJSON, KML or GPX file. GDAL skips the parts that it cannot read, in silence."""
 
 import json
 import re
@@ -36,8 +36,11 @@ def written_corners(path: Path) -> np.ndarray:
             while (gap := _BETWEEN.match(text, at)) and gap.end() < len(text):
                 member, at = json.JSONDecoder(strict=False).raw_decode(text, gap.end())
                 corners += _positions(member)
+        elif suffix == ".gpx":
+            root = _xml(path)
+            corners = [_lon_lat(point) for name in ("wpt", "rtept", "trkpt") for point in _named(root, name)]
         elif suffix == ".kml":
-            root = expatbuilder.parseString(path.read_bytes(), namespaces=False)  # ArcGIS leaves a prefix unbound
+            root = _xml(path)
             if _named(root, "NetworkLink"):
                 raise UserError(f"{path}: it links to shapes in another file; save them all in one")
             for element in (each for mark in _named(root, "Placemark") for each in _named(mark, "coordinates")):
@@ -46,6 +49,16 @@ def written_corners(path: Path) -> np.ndarray:
         return np.array(corners, float).reshape(len(corners), 2)
     except (ValueError, ExpatError) as error:
         raise UserError(f"{path}: is malformed or cut short ({error})") from error
+
+
+def _xml(path: Path) -> Document:
+    return expatbuilder.parseString(path.read_bytes(), namespaces=False)  # ArcGIS leaves a prefix unbound
+
+
+def _lon_lat(point: Element) -> list[str]:
+    if not (point.hasAttribute("lon") and point.hasAttribute("lat")):
+        raise ValueError(f"a <{point.tagName}> lacks `lat` or `lon`")
+    return [point.getAttribute("lon"), point.getAttribute("lat")]
 
 
 def _named(parent: Document | Element, name: str) -> list[Element]:
