@@ -1,5 +1,6 @@
 """Patches and baselines of real stakes on the bench, against the true places."""
 
+import itertools
 import math
 from dataclasses import replace
 
@@ -9,7 +10,8 @@ import pytest
 from icestake.stake.bootstrap.roads import PX, PY, ROAD
 from icestake.stake.gnss.beacons import beacon_tag
 from icestake.stake.ports import Reading, address
-from icestake.stake.radio.neighbours import MARK_BITS, tag_of
+from icestake.stake.radio.neighbours import tag_of
+from icestake.stake.radio.range_list import MARK_BITS
 from tests.stake.net import ROUND_S, SHEET, Net, grid
 
 
@@ -42,15 +44,26 @@ def test_two_stakes_with_one_tag_do_not_fold_the_patch_between_them():
         assert np.abs(points[:, None] - points) == pytest.approx(np.abs(true[:, None] - true), abs=4.0)
 
 
-SAME_MARK = pytest.mark.xfail(reason="twin tags whose next three bits agree too are taken for one stake", strict=True)
+def twins_by(bits: int) -> tuple[str, str]:
+    """Two names whose addresses agree in these bits."""
+    seen = {}
+    for name in map("t{}".format, itertools.count()):
+        if (first := seen.setdefault(address(name) & bits, name)) != name:
+            return first, name
 
 
-@pytest.mark.parametrize("differs", [True, pytest.param(False, marks=SAME_MARK)], ids=["other_mark", "same_mark"])
-def test_two_stakes_with_one_tag_and_no_peer_in_common_are_not_taken_for_one(differs):
+SAME_MARK = pytest.mark.xfail(reason="twin tags whose eleven further bits agree too pass for one stake", strict=True)
+
+
+@pytest.mark.parametrize(
+    "bits",
+    [0xFFFF, 0xC001FFFF, 0xFFFFFF, pytest.param(0xFFFFFF | MARK_BITS << 24, marks=SAME_MARK)],
+    ids=["16 bits", "19 bits", "24 bits", "27 bits"],
+)
+def test_two_stakes_with_one_tag_and_no_peer_in_common_are_not_taken_for_one(bits):
     places = {f"{column},{row}": complex(42 * column, 40 * row + column) for column in range(6) for row in range(3)}
-    names = (f"t{n}" for n in range(10**7) if tag_of(address(f"t{n}")) == tag_of(address("0,1")))
-    twin = next(name for name in names if bool((address(name) ^ address("0,1")) >> 16 & MARK_BITS) == differs)
-    places[twin] = places.pop("5,1")
+    first, twin = twins_by(bits)
+    places[first], places[twin] = places.pop("0,1"), places.pop("5,1")
     frame = Net(places, gps=()).run(12).stakes["2,1"].anchors.frame
     links = np.frombuffer(frame.joined_lists(), np.uint16).reshape(-1, 2)
     ranges = links[links[:, 0] == tag_of(address(twin)), 1]

@@ -75,7 +75,7 @@ def _solve_a_hinge() -> None:
     model, lists = model_of(DataSheet(), _BOX, 60.0), b""
     for owner in (0, 1):
         ranges = {tag: abs(place - _HINGE[owner]) for tag, place in enumerate(_HINGE) if tag != owner}
-        lists += Neighbours(owner, 0, model).pack_list(ranges)
+        lists += Neighbours(owner, 0, model).pack_list(ranges).words
     near, far = ({tag: (_HINGE[tag], 0.1) for tag in side} for side in ((0, 1, 2, 3), (0, 1, 4, 5)))
     guess = Pose(0j, (0j, 0j), (1 + 0j, 1 + 0j), 1.0, 0.01, 0.0, 0.0)
     solve_hinge(guess, near, far, lists, 1.0, model)
@@ -84,7 +84,7 @@ def _solve_a_hinge() -> None:
 def _place_an_outpost() -> None:
     """Every GPS stake of the rehearsal is in a patch. Empty lists are enough to load the kernel."""
     model = model_of(DataSheet(), _BOX, 60.0)
-    place_outpost(1, unpack_patch(b"", model), Neighbours(0, 0, model).pack_list({}), True, model)
+    place_outpost(1, unpack_patch(b"", model), Neighbours(0, 0, model).pack_list({}).words, True, model)
 
 
 def _draw_a_sheet() -> None:

@@ -204,9 +204,11 @@ class Baselines:
                 own[ROAD] = math.inf
             else:
                 around = self._offers[slot], frame.peer_ids, frame.links, neighbours.table
-                derive(self._beacons.table[slot], *around, *frame.patch, self._model.range_m, frame.built_s, edge, own)
+                is_listed = frame.lists_anchor(int.from_bytes(beacon.tag, "little"))
+                patch = frame.patch if is_listed or beacon.tag == self._beacons.own_tag else frame.patch.unnamed()
+                derive(self._beacons.table[slot], *around, *patch, self._model.range_m, frame.built_s, edge, own)
                 own[V] += frame.stretch.excess_m**2 * (0 < own[ROAD] < math.inf)  # for the stakes beyond such radios
-                if self._may_host(slot):
+                if is_listed and self._may_host(slot):
                     self._host(beacon, complex(frame.patch.points[0]))
             if self._is_held_down(slot):
                 own[ROAD] = math.inf

@@ -27,17 +27,16 @@ from icestake.stake.core.gaussian import Gaussian
 from icestake.stake.model import Model
 from icestake.stake.radio import wire
 from icestake.stake.radio.neighbours import (
-    MARK_BITS,
     MAX_PEERS,
     MODES,
     MUTUAL,
     NLOS,
-    RANGE_BITS,
     Neighbours,
     Peer,
     tag_of,
 )
 from icestake.stake.radio.outbox import Outbox
+from icestake.stake.radio.range_list import RangeList, join_lists, long_tags, unpack_lists
 
 FRAME_IDS = 64
 MAX_LISTS = 40
@@ -52,23 +51,6 @@ PATIENT_ROUNDS = 120  # ... so they wait until its patch is this old, or up to t
 STEEP = 0.4  # a patch knows no heights, and would blame only those links of such steepness that err on the long side
 LEFT_OUT = 0.15  # of the near pairs: outages and late readings leave out fewer
 EXPIRY_ROUNDS = 40  # how often a stake looks for links that have left its list by age alone
-_LIST_HEAD = struct.Struct("<HH")
-
-
-def _ranges_in(body: bytes) -> dict[int, int]:
-    return {tag: word & RANGE_BITS for tag, word in _LIST_HEAD.iter_unpack(body[4:])}
-
-
-def _twins_marked(lists: list[bytes]) -> bytes:
-    """Joins range lists, without their marks. A tag that comes with two gets the range 0, which leaves it out."""
-    pairs = np.frombuffer(bytearray().join(lists), np.uint16).reshape(-1, 2)
-    is_link = pairs[:, 1] > 0
-    is_link[np.cumsum([0, *map(len, lists[:-1])]) // 4] = False  # the heads
-    tags = np.unique(pairs[is_link, 0].astype(np.int64) << 16 | pairs[is_link, 1] & MARK_BITS) >> 16
-    pairs[is_link, 1] &= RANGE_BITS
-    for twin in tags[1:][tags[1:] == tags[:-1]]:
-        pairs[is_link & (pairs[:, 0] == twin), 1] = 0
-    return pairs.tobytes()
 
 
 class LocalFrame:
@@ -96,9 +78,10 @@ class LocalFrame:
         neighbours.relist_m = RELIST_M
         self._listed: dict[int, float] = {}
         self._listed_s = 0.0
-        self._own_list = b""
-        self._relayed: dict[int, bytes] = {}
-        self._lists: dict[int, bytes] = {}
+        self._own_list = neighbours.pack_list({})
+        self._long_tags: set[int] = set()  # in the lists that the patch was built from
+        self._relayed: dict[int, RangeList] = {}
+        self._lists: dict[int, RangeList] = {}
         self._nlos: list[int] = []
         self._complete = True  # a link that the lists lack does not exist
         self._outposts: dict[int, Gaussian | None] = {}
@@ -115,28 +98,25 @@ class LocalFrame:
         return int(np.count_nonzero(self.links[:, NOISE]))
 
     def take_lists(self, peer: Peer, data: bytes) -> None:
-        while len(data) >= _LIST_HEAD.size:
-            owner, count = _LIST_HEAD.unpack_from(data)
-            body, data = data[: 4 + 4 * count], data[4 + 4 * count :]
-            if owner != self._tag and count <= MAX_PEERS and len(body) == 4 + 4 * count:
-                self._take_list(peer, owner, count, body)
+        for body in unpack_lists(data):
+            if body.owner != self._tag:
+                self._take_list(peer, body)
 
-    def _take_list(self, peer: Peer, owner: int, count: int, body: bytes) -> None:
+    def _take_list(self, peer: Peer, body: RangeList) -> None:
+        owner = body.owner
         if self._lists.get(owner) == body:
             return
         direct, sparse = owner == tag_of(peer.address), self._neighbours.sparse
         if (not direct and (not sparse or self._has_own_word(owner))) or owner in self._neighbours.unranged():
             return
-        old, self._lists[owner] = self._lists.pop(owner, b""), body
+        old, self._lists[owner] = self._lists.pop(owner, None), body
         if old:
-            self._compare(_ranges_in(old), _ranges_in(body))
-        else:
-            self._stale = True
+            self._compare(old.ranges(), body.ranges())
+        self._stale |= old is None or old.is_partial != body.is_partial
         if len(self._lists) > MAX_LISTS:
             del self._lists[next(iter(self._lists))]
         if direct:
-            listed = self._tag in struct.unpack_from(f"<{2 * count}H", body, 4)[::2]
-            self._neighbours.table[peer.slot, MUTUAL] = listed or count < MAX_PEERS - 2
+            self._neighbours.table[peer.slot, MUTUAL] = self._tag in body.tags or len(body.tags) < MAX_PEERS - 2
 
     def _compare(self, before: dict[int, int], after: dict[int, int]) -> None:
         """A mere refresh of a list waits for the stake's own.
@@ -247,6 +227,7 @@ class LocalFrame:
         self._review_awaited()
         if self._shifted or self._gone or neighbours.unranged():
             self._review_shifts(now_s)
+        neighbours.links_changed |= neighbours.lacks_links != self._own_list.is_partial
         if overdue or neighbours.links_changed or neighbours.round >= self._next_relist:
             self._next_relist = neighbours.round + EXPIRY_ROUNDS
             self._relist(now_s, overdue)
@@ -271,19 +252,23 @@ class LocalFrame:
 
     def is_listed(self, owner: int, other: int) -> bool:
         """Whether the newest range list of one stake has a link to another."""
-        return tag_of(other) in memoryview(self._lists.get(tag_of(owner), b"")).cast("H")[2::2]
+        return tag_of(owner) in self._lists and tag_of(other) in self._lists[tag_of(owner)].tags
+
+    def lists_anchor(self, tag: int) -> bool:
+        """Whether the patch's lists have a link to the GPS stake with this tag, and not just to a twin of it."""
+        return tag in self._long_tags
 
     def joined_lists(self) -> bytes:
         """The range lists that a patch would be built from now, this stake's first."""
-        return _twins_marked([self._own_list, *self._lists_in_use().values()])
+        return join_lists([self._own_list, *self._lists_in_use().values()])
 
-    def _lists_in_use(self) -> dict[int, bytes]:
+    def _lists_in_use(self) -> dict[int, RangeList]:
         """One at second hand is never refreshed once no peer has a link to its owner."""
         direct = {tag: self._lists[tag] for tag in self._listed if tag in self._lists}
         if not self._neighbours.sparse:
             return direct
         near = {tag_of(address) for address in self._neighbours.peers} - self._gone
-        near.update(*(memoryview(self._lists.get(tag, b"")).cast("H")[2::2] for tag in list(near)))
+        near.update(*[self._lists[tag].tags for tag in near if tag in self._lists])
         return {tag: body for tag, body in self._lists.items() if tag in near}
 
     def outpost(self, tag: int) -> Gaussian | None:
@@ -306,10 +291,11 @@ class LocalFrame:
             return
         neighbours.links_changed = False
         most_m = neighbours.relist_m
-        if overdue or ranges.keys() != listed.keys() or any(abs(ranges[t] - listed[t]) > most_m for t in ranges):
+        is_other = ranges.keys() != listed.keys() or neighbours.lacks_links != self._own_list.is_partial
+        if overdue or is_other or any(abs(ranges[t] - listed[t]) > most_m for t in ranges):
             self._listed, self._listed_s, self._stale = ranges, now_s, True
             self._own_list = neighbours.pack_list(ranges)
-            self._outbox.post(wire.RANGES, None, self._own_list, eager=2 if self.patch is None else 1)
+            self._outbox.post(wire.RANGES, None, self._own_list.pack(), eager=2 if self.patch is None else 1)
             for peer in neighbours.peers.values():
                 peer.listed_m = ranges.get(tag_of(peer.address), 0.0)
 
@@ -342,9 +328,10 @@ class LocalFrame:
         if model.replayed and self._complete and built and self._leaves_pairs_out(built.whole):
             self._complete, built = False, build(False)
         self._outposts.clear()
+        self._long_tags = long_tags([self._own_list, *lists.values()])
         self.narrow = is_narrow(built[0].points, model.range_m) if built else self.narrow
         self.band_m = flat_band_m(built[0].points, model.link_sigma_m) if built else self.band_m
-        links = sum(len(body) // 4 - 1 for body in lists.values()) / max(len(lists), 1)
+        links = sum(len(body.tags) for body in lists.values()) / max(len(lists), 1)
         self.thin, self.full = links < THIN_LINKS and not self.narrow, links >= FULL_LINKS and not self.narrow
         if built is None:
             lost, self.patch = self.patch is not None, None
@@ -373,7 +360,7 @@ class LocalFrame:
     def _leaves_pairs_out(self, patch: Patch) -> bool:
         """Whether many stakes that are near each other have no link, as in a field log of only some pairs."""
         lists = self._lists_in_use() | {self._tag: self._own_list}
-        linked = {owner: set(memoryview(body).cast("H")[2::2]) for owner, body in lists.items()}
+        linked = {owner: set(body.tags) for owner, body in lists.items()}
         points = [each for each in zip(patch.tags.tolist(), patch.points.tolist(), strict=True) if each[0] in linked]
         missing = [
             b not in linked[a] and a not in linked[b]
@@ -393,4 +380,4 @@ class LocalFrame:
         for tag in self._listed:
             if (body := self._lists.get(tag)) and self._relayed.get(tag) != body:
                 self._relayed[tag] = body
-                self._outbox.post(wire.RANGES, tag, body, eager=1, rank=1.5)
+                self._outbox.post(wire.RANGES, tag, body.pack(), eager=1, rank=1.5)

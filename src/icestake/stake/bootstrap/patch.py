@@ -47,6 +47,10 @@ class Patch(NamedTuple):
     points: Points
     variances: Floats
 
+    def unnamed(self) -> "Patch":
+        """The same points, under tags that match none."""
+        return self._replace(tags=np.full_like(self.tags, -1))
+
 
 @kernel
 def _unpack(data: bytes, unit_m: float) -> tuple[Ints, Points, Floats]:

@@ -13,16 +13,17 @@ from icestake.stake.model import Model
 from icestake.stake.ports import Reading
 from icestake.stake.radio import slope, wire
 from icestake.stake.radio.link import KEPT_READINGS, RANGE_AGAIN_M, RANGE_AGAIN_S, LinkRange, link_range
+from icestake.stake.radio.range_list import MAX_LINKS, RANGE_BITS, RangeList, mark_of
 from icestake.stake.radio.spacing import CLEAR, PACKED, UNTOLD, spacing_of
 
-MAX_PEERS = 16
+MAX_PEERS = MAX_LINKS
 MAX_STRAYS = 32
-RANGE_BITS, MARK_BITS = 0x3FFE, 0xC001  # of a listed range. The mark is more of the address, to tell twin tags apart
 GPS_PEERS = 4  # places that GPS stakes get whatever their address, or in a crowd nobody would hear them
 CROWD_PEERS = 5  # places that a tight crowd keeps, however many stakes stand clear of it
 MAX_MODES = 2
 SPARSE_PEERS = 8
 UNLUCKY_TRIES = 3  # a peer that is heard, but not ranged in so many, shows that links are being lost
+UNRANGED_ROUNDS = 5  # a peer that has no range after so many may never get one
 ABSENT_ROUNDS = 40  # several heartbeats
 VACANCY_ROUNDS = 8  # how often a crowded stake looks for absent peers to replace
 REJOIN_ROUNDS = 8  # a stake that heard nobody keeps their beliefs this long after it hears again
@@ -195,6 +196,11 @@ class Neighbours:
         absent = [tag_of(peer.address) for peer in self.peers.values() if self.absent(peer, now_s)]
         return unmet + (len(absent - self.range_list(now_s).keys()) if absent else 0) >= 2
 
+    @property
+    def lacks_links(self) -> bool:
+        """Whether a peer has gone unranged for longer than a start explains, as where a log or a budget is full."""
+        return any(peer.link is None and self.round - peer.met >= UNRANGED_ROUNDS for peer in self.peers.values())
+
     def take_readings(self, readings: Iterable[Reading]) -> None:
         """Readings with a stake that is not a peer wait in case it becomes one."""
         links: dict[int, set[Reading]] = {}
@@ -327,13 +333,15 @@ class Neighbours:
             if peer.link and (not self.absent(peer, now_s) or now_s - self.table[peer.slot, CHECKED] < valid_s)
         }
 
-    def pack_list(self, ranges: dict[int, float]) -> bytes:
+    def pack_list(self, ranges: dict[int, float]) -> RangeList:
         """A short list says that nobody else is in range. So one from a crowd is filled up with links to its owner."""
-        own, is_partial = tag_of(self.address), self.listens or (self.crowded and self._beside_crowd)
-        filling = [(own, self._model.range_m)] * (MAX_PEERS - len(ranges)) * is_partial
-        words = [own, len(ranges) + len(filling)]
-        marks = {tag_of(each): each >> 16 & MARK_BITS for each in (*self.peers, self.address)}
+        own, is_filled = tag_of(self.address), self.listens or (self.crowded and self._beside_crowd)
+        filling = [(own, self._model.range_m)] * (MAX_PEERS - len(ranges)) * is_filled
+        words, marks = [own, len(ranges) + len(filling)], bytearray()
+        addresses = {tag_of(each): each for each in (*self.peers, self.address)}
         for tag, range_m in sorted(ranges.items()) + filling:
             units = min(2 * max(round(0.5 * range_m / self._model.range_unit_m), 1), RANGE_BITS)
-            words += (tag, units | marks.get(tag, 0) if range_m else 0)
-        return struct.pack(f"<{len(words)}H", *words)
+            mark, bits = mark_of(addresses.get(tag, 0))
+            words += (tag, units | bits if range_m else 0)
+            marks.append(mark)
+        return RangeList(struct.pack(f"<{len(words)}H", *words), bytes(marks), self.lacks_links)

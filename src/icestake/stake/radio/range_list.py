@@ -1,0 +1,83 @@
+"""A stake's range list, on air and joined with others for a patch.
+
+A link is named by a tag of 16 bits and a mark of 11 more. Among 20,000 stakes several pairs are near enough to be in
+one patch and share a tag, and as one point they would fold it.
+"""
+
+import itertools
+import struct
+from collections.abc import Iterator, Sequence
+from typing import NamedTuple
+
+import numpy as np
+
+MAX_LINKS = 16
+RANGE_BITS, MARK_BITS = 0x3FFE, 0xC001  # of a link's word. The rest of its mark has a byte to itself
+PARTIAL = 0x8000  # beside the count
+_PAIR = struct.Struct("<HH")
+
+
+def mark_of(address: int) -> tuple[int, int]:
+    """The byte, which makes the tag an anchor's, and the bits for the word."""
+    return address >> 16 & 0xFF, address >> 24 & MARK_BITS
+
+
+class RangeList(NamedTuple):
+    words: bytes  # the owner's tag and the count, then each link's tag and word
+    marks: bytes
+    is_partial: bool  # its owner hears a stake that it has no range to, so a missing link says nothing
+
+    @property
+    def owner(self) -> int:
+        return int.from_bytes(self.words[:2], "little")
+
+    @property
+    def tags(self) -> Sequence[int]:
+        return memoryview(self.words).cast("H")[2::2]
+
+    def ranges(self) -> dict[int, int]:
+        return {tag: word & RANGE_BITS for tag, word in _PAIR.iter_unpack(self.words[_PAIR.size :])}
+
+    def pack(self) -> bytes:
+        head = _PAIR.pack(self.owner, len(self.marks) | PARTIAL * self.is_partial)
+        return head + self.words[_PAIR.size :] + self.marks
+
+
+def unpack_lists(data: bytes) -> Iterator[RangeList]:
+    while len(data) >= _PAIR.size:
+        owner, field = _PAIR.unpack_from(data)
+        count = field & ~PARTIAL
+        end = _PAIR.size * (1 + count)
+        links, marks, data = data[_PAIR.size : end], data[end : end + count], data[end + count :]
+        if len(marks) == count <= MAX_LINKS:
+            yield RangeList(_PAIR.pack(owner, count) + links, marks, field >= PARTIAL)
+
+
+def _marked_links(lists: Sequence[RangeList]) -> Iterator[tuple[int, int, int]]:
+    for each in lists:
+        for (tag, word), mark in zip(_PAIR.iter_unpack(each.words[_PAIR.size :]), each.marks, strict=True):
+            if word:
+                yield tag, mark, word & MARK_BITS
+
+
+def long_tags(lists: Sequence[RangeList]) -> set[int]:
+    """The 24 bits by which the listed stakes would be known as anchors."""
+    return {tag | mark << 16 for tag, mark, _ in _marked_links(lists)}
+
+
+def join_lists(lists: Sequence[RangeList]) -> bytes:
+    """The lists' words without marks, as the kernels read them.
+
+    A tag that comes with two marks gets the range 0, which leaves it out. A partial list is filled up with links to its
+    owner, since only a short one says that nobody else is in range.
+    """
+    tags = sorted(tag for tag, _, _ in set(_marked_links(lists)))
+    twins = {tag for tag, after in itertools.pairwise(tags) if tag == after}
+    words: list[int] = []
+    for each in lists:
+        filling = (MAX_LINKS - len(each.marks)) * each.is_partial
+        words += each.owner, len(each.marks) + filling
+        for tag, word in _PAIR.iter_unpack(each.words[_PAIR.size :]):
+            words += tag, 0 if tag in twins else word & RANGE_BITS
+        words += (each.owner, RANGE_BITS) * filling
+    return np.array(words, np.uint16).tobytes()
