@@ -26,7 +26,6 @@ def test_most_estimates_are_carried_forward_and_none_for_long(settled):
     assert all(settled.is_open(name) for name in settled.places)
 
 
-@pytest.mark.xfail(strict=False, reason="frames just before a beat are no evidence, and the next can be ten rounds off")
 def test_no_settled_stake_is_without_evidence_for_so_long_that_it_counts_as_silent(settled):
     settled.run(200)
     assert max(max(ages_s(settled, name, 200)) for name in settled.places) <= SILENT_ROUNDS * ROUND_S

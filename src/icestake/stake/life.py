@@ -161,6 +161,8 @@ class Life:
         output = Output(payloads, self._clock.vouch(estimate), *news)
         self._acks, self.notes, self._used = [], [], []
         if self._censor.settled and not self._framer.has_gps:
+            if not estimate.age_s:
+                rest.note_evidence(now_s)
             rest.lie_down(now_s, self._heard, self._speaker.heartbeat_round(self._unheard()))
         if self._reception.missed is not None or self.footing.is_in_doubt:
             rest.stir(AWAKE)
@@ -175,6 +177,8 @@ class Life:
             self._ranger.stir(now_s)
         self._framer.spacing = neighbours.review_spacing()
         self.belief.errors.radio_jump_m = self.footing.radio_jump_m(now_s)
+        if self._rest.needs_evidence:
+            self.belief.errors.expire()
         self.belief.update(now_s, self.anchors.update(now_s))
         self._alarms.set(self._address, "ranging", self.belief.errors.radio_faulty)
         if self.anchors.receiver is not None:

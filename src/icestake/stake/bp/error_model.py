@@ -65,6 +65,10 @@ class ErrorModel:
             self._misfit, 1.0
         )
 
+    def expire(self) -> None:
+        """The last assessment stands no longer."""
+        self._due = 0
+
     def pace(self, mode: Mode, former: Gaussian, links_misfit: float, now_s: float) -> None:
         """Call it after `assess`. The wait doubles each time that a lone mode comes out much as it was."""
         choice, width_m = self._choice, mode.width_m

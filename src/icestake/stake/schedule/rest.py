@@ -8,6 +8,7 @@ and floods still cross about one hop a round.
 from icestake.stake.model import Model
 from icestake.stake.radio.neighbours import Neighbours
 from icestake.stake.radio.wire import Message
+from icestake.stake.schedule.scheduler import HEARTBEAT_ROUNDS
 
 BEAT_ROUNDS = 5  # at most ...
 BEAT_M = 0.1  # ... and so few that the fastest ice moves no further than this between two
@@ -24,11 +25,19 @@ class Rest:
         self._beat = 0  # the round from which any peer's frame wakes the stake
         self._latest_s = 0.0  # it wakes then, frame or no frame
         self._heartbeat_round = 0  # ... and then
+        self._quiet_s = HEARTBEAT_ROUNDS * model.round_s
+        self._awaited: set[int] = set()  # peers that have not spoken since the last evidence, and soon must
+        self.needs_evidence = False  # the last of them has just spoken, so the next frame may be a heartbeat away
         self.state = AWAKE
 
     def stir(self, state: int) -> None:
         """This round, or the next if it is over, needs at least so much of the stake."""
         self.state = max(self.state, state)
+
+    def note_evidence(self, now_s: float) -> None:
+        """The estimate of this round is new."""
+        peers = self._neighbours.peers.values()
+        self._awaited = {peer.address for peer in peers if peer.heard_s > now_s - self._quiet_s}
 
     def lie_down(self, now_s: float, has_news: bool, heartbeat_round: int) -> None:
         """Ends a round. After a beat without news, the next frame is worth waking for.
@@ -47,8 +56,10 @@ class Rest:
 
         A beat waits for a frame, since a stake that hears nothing must only widen.
         """
-        neighbours = self._neighbours
-        is_due = now_s >= self._latest_s or neighbours.round == self._heartbeat_round
+        neighbours, was_awaiting = self._neighbours, bool(self._awaited)
+        self._awaited.difference_update(message.sender for message in messages)
+        self.needs_evidence = was_awaiting and not self._awaited and self.state != AWAKE
+        is_due = self.needs_evidence or now_s >= self._latest_s or neighbours.round == self._heartbeat_round
         if self.state == AWAKE or is_due or (neighbours.crowded and neighbours.vacancy(now_s)):
             self.state = AWAKE
         else:
