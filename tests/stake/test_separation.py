@@ -81,6 +81,13 @@ def test_five_links_outvote_a_gross_miss_unless_their_peers_are_in_a_line():
     assert 3.2 * added_m([-50, -20, 10, 30, 60]) >= 20.0
 
 
+def test_two_long_paths_that_fit_a_mirror_in_two_peers_leave_the_true_side_in_the_region():
+    """The stake stands at 0. Where it has settled, its two long links fit and a clear one is blamed."""
+    places = np.array([23 + 10j, 11 - 64j, -81 - 27j, -45 + 39j, 44 - 15j])
+    table = links(places, np.abs(places) + np.array([0.0, 11.3, 12.5, 0.2, 0.3]))
+    assert 3.2 * flip_m2(8.5 + 12.5j, *table, 0.05, 3.0, 90.0) ** 0.5 > 15.0
+
+
 def test_two_nlos_links_that_agree_do_not_outvote_two_clear_ones_with_the_help_of_a_follower():
     """The stake has settled 9 m west of its place. Its last peer, on two links, has gone with it."""
     places = np.array([-3 - 45j, -38 - 62j, -24 - 28j, 44 - 42j, 53 - 1j, 63 + 46j])
