@@ -75,6 +75,10 @@ def test_stakes_at_the_edge_of_such_a_district_and_beyond_it_allow_for_it_too(tm
     assert report.promises["honest"].holds and report.scores.covered.mean(axis=1).min() > 0.93, report.text()
 
 
+def test_two_rings_of_which_one_is_nlos_do_not_put_two_rows_outside_their_first_regions(tmp_path):
+    assert judged(load_scenario(CASES / "twisted-rows" / "scenario.toml"), tmp_path).scores.covered[:5].all()
+
+
 def test_a_pair_that_a_field_log_leaves_out_is_not_taken_to_be_out_of_range(tmp_path):
     report = judged(load_scenario(CASES / "unlogged-pairs" / "scenario.toml"), tmp_path)
     assert report.scores.covered.mean(axis=1).min() >= 0.9

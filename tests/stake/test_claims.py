@@ -15,8 +15,10 @@ from icestake.stake.bootstrap.patch import Patch
 from icestake.stake.bp.claims import Claims, one_off_the_line
 from icestake.stake.bp.messages import Messages
 from icestake.stake.core.particles import new_clouds
+from icestake.stake.gnss.beacons import Beacons
 from icestake.stake.radio import wire
 from icestake.stake.radio.neighbours import MODES, Neighbours
+from icestake.stake.radio.outbox import Outbox
 from icestake.world.builtin.scenarios import BUILT_IN
 from icestake.world.scenario import load_scenario
 from tests.stake.net import MODEL
@@ -80,7 +82,8 @@ def heard(claims: dict[int, complex], peers: int = 6) -> list[int]:
         neighbours.table[peer.slot, MODES] = 1
         neighbours.clouds[peer.slot, 0, 0] = 500 + claims.get(number, places[number])
     patch = Patch(np.arange(1, peers + 2), 1j * places.conj(), np.ones(peers + 1))
-    Claims(neighbours, Messages(neighbours, MODEL, new_clouds()), MODEL.range_m).mute_misplaced(patch)
+    messages, beacons = Messages(neighbours, MODEL, new_clouds()), Beacons(neighbours.address, Outbox(), MODEL)
+    Claims(neighbours, messages, beacons, MODEL.range_m).mute_misplaced(patch)
     return (1 + np.flatnonzero(neighbours.table[:, MODES])).tolist()
 
 

@@ -39,7 +39,7 @@ class Choice:
     ) -> None:
         self._neighbours, self._anchors, self._model, self._without = neighbours, anchors, model, without
         self._messages, self._datum, self._meshes = messages, datum, meshes
-        self._claims = Claims(neighbours, messages, model.range_m)
+        self._claims = Claims(neighbours, messages, anchors.beacons, model.range_m)
         self.modes: list[Mode] = []
         self.lobes: list[Gaussian] = []  # the neighbours' product in the world, when it is not compact
         self.confirmed = False  # one mode, and the anchors agree
@@ -233,7 +233,7 @@ class Choice:
         sideless = 1 not in (len(images), len(self._anchors.images))
         if mirror or sideless:
             self._claims.mute_lone(mirror)
-        if messages.count() < (QUORUM if self.hinged else 2):
+        if messages.count() < (QUORUM if self.hinged or messages.count(2) else 2):  # two rings need two sure centres
             return
         peaks = messages.peaks()
         if sideless and self._claims.rest_on_one():  # such a product may discredit the modes, but not choose them
@@ -259,6 +259,7 @@ class Choice:
         """Whether the anchors allow a peak. If so it becomes a lobe."""
         messages = self._messages
         unseen, _, age_s, *_ = self._datum.correct(messages.cloud_at(peak), self._shift)
+        unseen += self._model.nlos_mean_m**2 * (messages.count() < QUORUM)  # nothing checks two rings for NLOS
         lobe = Gaussian(peak.mean + complex(self._shift[0]), peak.v + messages.shared_variance() + unseen, peak.b)
         if self._anchors.rule_out(lobe, self._now_s):
             return False

@@ -10,7 +10,8 @@ from icestake.stake.core.arrays import Floats, Ints, Points
 from icestake.stake.core.gaussian import length
 from icestake.stake.core.jit import kernel
 from icestake.stake.core.particles import Cloud
-from icestake.stake.radio.neighbours import MODES, Neighbours, tag_of
+from icestake.stake.gnss.beacons import Beacons, beacon_tag
+from icestake.stake.radio.neighbours import MODES, Neighbours, Peer, tag_of
 
 IN_LINE = 0.065  # of the radio's range: places this near a line do not tell its sides apart
 MISS = 0.13  # of the radio's range: no NLOS path or bent patch puts two peers this far from their distance
@@ -18,8 +19,8 @@ WITNESSES = 3  # peers that must agree with each other and the patch
 
 
 class Claims:
-    def __init__(self, neighbours: Neighbours, messages: Messages, radio_m: float) -> None:
-        self._neighbours, self._messages, self._radio_m = neighbours, messages, radio_m
+    def __init__(self, neighbours: Neighbours, messages: Messages, beacons: Beacons, radio_m: float) -> None:
+        self._neighbours, self._messages, self._beacons, self._radio_m = neighbours, messages, beacons, radio_m
 
     def mute_lone(self, mirror: tuple[complex, complex] | None) -> None:
         """Forgets the belief of the only peer that claims a place, or the only one that does so off a known axis."""
@@ -55,8 +56,13 @@ class Claims:
     def _without_gps(self) -> np.ndarray:
         """The ranged peers that have one mode and no GPS to show for it."""
         claims = self._messages.placed(1)
-        claims[[peer.slot for peer in self._neighbours.peers.values() if peer.has_gps]] = False
+        claims[[peer.slot for peer in self._neighbours.peers.values() if self._has_fix(peer)]] = False
         return claims
+
+    def _has_fix(self, peer: Peer) -> bool:
+        """A receiver that has no beacon, or is left out, adds nothing to its stake's word."""
+        beacon = self._beacons.held.get(beacon_tag(peer.address)) if peer.has_gps else None
+        return beacon is not None and not beacon.verdict.excluded
 
 
 def one_off_the_line(claims: list[complex], fixes: list[complex], radio_m: float) -> bool:

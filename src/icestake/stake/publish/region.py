@@ -48,6 +48,11 @@ def _ellipse(lobe: Gaussian, along: float, across: float, bias_m: float = 0.0, l
     return _new(Ellipse, (_snap(mean.real), _snap(mean.imag), _snap(a), _snap(b), _snap(angle / 2)))
 
 
+def _twin_ellipse(mode: Mode) -> Ellipse:
+    """Two rings meet in two places, and nothing then checks either for an NLOS path."""
+    return _ellipse(mode.world, TWIN_RADIUS, TWIN_RADIUS, least_m=mode.bound_m)
+
+
 def _reach_m(region: tuple[Ellipse, ...], x: float, y: float) -> float:
     reach_m = 0.0
     for lobe_x, lobe_y, a, _, _ in region:
@@ -156,7 +161,7 @@ class Publisher:
             if len(modes) == 1:
                 region: tuple[Ellipse, ...] = (self._lone_ellipse(first),)
             else:
-                region = tuple([_ellipse(mode.world, TWIN_RADIUS, TWIN_RADIUS) for mode in modes])
+                region = tuple([_twin_ellipse(mode) for mode in modes])
         else:
             region = self._wide_region(now_s)
         if not self._widen:
