@@ -86,7 +86,7 @@ def test_a_patch_in_a_crowd_is_kept_when_a_peer_swaps_a_link_but_not_when_a_rang
 
     def rebuilds(changed: dict[int, float]) -> bool:
         stake.neighbours.round += 10
-        frame.take_lists(peer, theirs.pack_list(changed))
+        frame.take_lists(peer, theirs.pack_list(changed).pack())
         frame.update(now_s := stake.neighbours.round * ROUND_S, 1e9)
         return frame.built_s == now_s
 

@@ -43,3 +43,22 @@ def test_nearly_every_stake_has_a_patch_and_hardly_any_is_far_outside_its_varian
     worst = [worst_deviations(each, places) for places, patches in map(patches_of, range(100)) for each in patches]
     assert len(worst) > 0.92 * 100 * STAKES
     assert np.mean(np.array(worst) > 8.0) < 0.002
+
+
+def scarce_patch(seed: int) -> tuple[np.ndarray, Patch | None]:
+    """Twelve stakes in earshot of each other, with two in five of their links."""
+    rng = np.random.default_rng(seed)
+    places, pairs = 60 * (rng.random((12, 2)) @ (1, 1j)), (12, 12)
+    ranges_m = np.abs(places[:, None] - places) + rng.normal(0, MODEL.link_sigma_m, pairs)
+    units = np.triu(np.round(np.maximum(ranges_m, 0.1) / MODEL.range_unit_m) * (rng.random(pairs) < 0.4), 1)
+    lists = []
+    for owner, row in enumerate(units + units.T):
+        near = np.flatnonzero(row)
+        lists += [owner, len(near), *np.ravel([near, row[near]], "F")] * bool(len(near) or not owner)
+    built = build_patch(np.array(lists, np.uint16).tobytes(), True, False, MODEL) if units[0].any() else None
+    return places, built and built.whole
+
+
+def test_a_patch_on_a_few_of_the_links_in_earshot_is_seldom_folded():
+    worst = [worst_deviations(patch, places) for places, patch in map(scarce_patch, range(400)) if patch]
+    assert len(worst) > 250 and np.mean(np.array(worst) > 8.0) < 0.05

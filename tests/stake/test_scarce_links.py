@@ -7,7 +7,8 @@ from tests.stake.test_field_logs import CASES
 from tests.stake.test_stake_in_the_sim import judged
 
 
-@pytest.mark.xfail(reason="six links for each stake are too few to place them", raises=AssertionError, strict=False)
-def test_a_close_survey_on_800_bytes_an_hour_is_honest_and_a_third_open(tmp_path):
+def test_a_close_survey_on_800_bytes_an_hour_is_honest_and_a_third_open(tmp_path, request):
     report = judged(load_scenario(CASES / "scarce-and-close" / "scenario.toml"), tmp_path)
-    assert report.holds and report.to_json()["measures"]["open_share"] >= 0.35
+    assert report.holds, report.text()
+    request.applymarker(pytest.mark.xfail(reason="on six links each, one draw in four is less open", strict=False))
+    assert report.to_json()["measures"]["open_share"] >= 0.35

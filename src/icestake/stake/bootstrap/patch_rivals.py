@@ -12,6 +12,7 @@ import numpy as np
 from icestake.stake.bootstrap.odds import DECISIVE, rival_share
 from icestake.stake.bootstrap.patch_fit import normal_equations, procrustes, redundancy_of, take_step
 from icestake.stake.bootstrap.patch_graph import reachable
+from icestake.stake.bootstrap.patch_scatter import scatter, scattered_count
 from icestake.stake.core.arrays import Floats, Ints, Points
 from icestake.stake.core.gaussian import length, norm2, unit
 from icestake.stake.core.jit import inner
@@ -226,20 +227,25 @@ def search_layouts(
 
     That was fitted with the weights `used` to ranges `corrected` for faulty `radios`, and has the covariance `cov`.
     """
-    n, tried = len(z), MOST_MIRRORED + MOST_RESTORED
+    n, scattered = len(z), scattered_count(ranges, strangers)
+    tried = MOST_MIRRORED + MOST_RESTORED + scattered
     layouts, costs = np.zeros((1 + MOST_PASSES * tried, n), np.complex128), np.full(1 + MOST_PASSES * tried, math.inf)
     starts, soft = np.zeros((tried, n), np.complex128), _soft_links(z, ranges, used, cov, noise[0])
     offsets_m2, variances, best, count = np.zeros(n), np.zeros(n), 0, 1
     _copy(z, layouts[0])
     for turn in range(MOST_PASSES):
         mirrored, former = _mirror_starts(layouts[best], ranges, used, strangers, ring, noise, starts), best
-        for k in range(mirrored + len(soft) * (turn == 0)):
+        for k in range(mirrored + (len(soft) + scattered) * (turn == 0)):
             if turn == k == 0:
                 costs[0] = _settle(layouts[0], corrected, strangers, noise, len(BLURS_M2) - 1, 0)
                 costs[0] -= RADIO_LOG * (radios != 0)
-            if k >= mirrored:
+            held = 0
+            if k >= mirrored + len(soft):
+                scatter(ranges, noise[3], k, starts[k])
+            elif k >= mirrored:
                 _copy(z, starts[k])
-            cost, at = _settle(starts[k], ranges, strangers, noise, 0, 0 if k < mirrored else soft[k - mirrored]), 0
+                held = soft[k - mirrored]
+            cost, at = _settle(starts[k], ranges, strangers, noise, 0, held), 0
             if cost < costs[best] + 2.0 * DECISIVE:
                 while at < count and _offsets_m2(layouts[at], starts[k], noise[3], offsets_m2) > DISTINCT_M**2:
                     at += 1
