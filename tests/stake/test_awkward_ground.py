@@ -79,6 +79,10 @@ def test_two_rings_of_which_one_is_nlos_do_not_put_two_rows_outside_their_first_
     assert judged(load_scenario(CASES / "twisted-rows" / "scenario.toml"), tmp_path).scores.covered[:5].all()
 
 
+def test_a_stake_whose_two_long_paths_fit_another_side_is_never_usable_there(tmp_path):
+    assert not judged(load_scenario(CASES / "two-long-paths" / "scenario.toml"), tmp_path).scores.misleading.any()
+
+
 def test_a_pair_that_a_field_log_leaves_out_is_not_taken_to_be_out_of_range(tmp_path):
     report = judged(load_scenario(CASES / "unlogged-pairs" / "scenario.toml"), tmp_path)
     assert report.scores.covered.mean(axis=1).min() >= 0.9

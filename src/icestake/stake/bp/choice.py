@@ -22,6 +22,7 @@ LONG_ROUNDS = 25  # a piece that had two sides for this long has a mirror's axis
 SAVED_ROUNDS = 40  # after a restart, the saved cloud is of use for this long
 AWAITED_ROUNDS = 4  # a stake that has resumed is what its peers wait for, for this long
 REVIEW_ROUNDS = 8  # a mode is checked against its image, and for a reflection, at least this often
+FLIP_ROUNDS = 40  # a side that all the links left open stays so: a peer that shows it may give way for a while
 GPS_WAIT_ROUNDS = 4  # a GPS stake that joins late first listens for a mesh that is already there
 
 
@@ -58,6 +59,7 @@ class Choice:
         self._shift = new_clouds()
         self.rival_m2 = 0.0  # what a lone mode must allow for its own reflection, or for ...
         self._overruled: Gaussian | None = None  # ... an image that its peers deny
+        self._flip_m2, self._flip_round = 0.0, 0  # the widest such side of late
         self.links = 0  # that held a mode in its last step
 
     @property
@@ -113,7 +115,12 @@ class Choice:
         """Peers may overrule an image, but they may be wrong together. So the region holds both."""
         image = self._overruled
         image_m2 = (abs(image.mean - mode.world.mean) / DEVIATIONS) ** 2 + image.v if image else 0.0
-        return max(self._messages.flip_m2(mode), self._anchors.twin_m2, image_m2)
+        flip_m2, now = self._messages.flip_m2(mode), self._neighbours.round
+        if not self.held or now > self._flip_round + FLIP_ROUNDS:
+            self._flip_m2 = 0.0
+        if flip_m2 > 0.5 * self._flip_m2 and self.held and self._messages.all_placed():
+            self._flip_m2, self._flip_round = flip_m2, now
+        return max(flip_m2, self._flip_m2, self._anchors.twin_m2, image_m2)
 
     def clear(self) -> None:
         self.modes, self.confirmed = [], False

@@ -19,6 +19,7 @@ NEAR = 0.3  # of the radio's range: a further reflection has other stakes in ear
 YIELD = 2.0  # of a link's variance: the peers have bent towards the stake's present side
 BENT_M2 = 1.0  # ... and one on few links by up to this much more
 FEW = 6  # peers: with more, no two of them can outweigh the rest
+OTHER_SIDE_M = 6.0  # a nearer crossing is within reach of the linear accounts, in separation.py
 DEVIATIONS = 3.0  # at which the region must reach the other side
 
 
@@ -65,30 +66,39 @@ def _across(arms: Points) -> complex:
     return centre - unit(skew - len(arms) * centre * centre) * centre.conjugate()
 
 
+@inner
+def _crossing(one: complex, one_m: float, other: complex, other_m: float) -> complex:
+    """Where two rings meet, to the left of the way from `one` to `other`, or where they come nearest."""
+    apart_m = length(other - one) + 1e-9
+    along_m = 0.5 * (apart_m + (one_m**2 - other_m**2) / apart_m)
+    return one + unit(other - one) * complex(along_m, math.sqrt(max(one_m**2 - along_m**2, 0.0)))
+
+
 @kernel
 def flip_m2(place: complex, peers: Floats, clouds: Cloud, share: float, mean_m: float, radio_m: float) -> float:
-    """The variance that holds the stake's reflections, but for those that the log-odds rules out.
+    """The variance that holds the stake's other sides, but for those that the log-odds rules out.
 
-    The mirror is the line of all its peers, or of any two if they are few: the other links may all be NLOS.
+    One is its reflection in its peers' line. Among few peers, so is any crossing of two rings: the rest may be NLOS.
     """
-    arms, moves, count = np.zeros(len(peers), np.complex128), np.zeros(1 + FEW * FEW, np.complex128), 0
+    arms, ranges_m, count = np.zeros(len(peers), np.complex128), np.zeros(len(peers)), 0
     for slot in range(len(peers)):
         if peers[slot, MODES] == 1 and peers[slot, RANGE] > 0:
-            arms[count], count = clouds[slot, 0, 0] - place, count + 1
+            arms[count], ranges_m[count], count = clouds[slot, 0, 0] - place, peers[slot, RANGE], count + 1
     if count < 2:
         return 0.0
-    moves[0], tried, pair = _across(arms[:count]), 1, np.zeros(2, np.complex128)
+    moves, tried = np.zeros(FEW * FEW, np.complex128), 1
+    moves[0] = _across(arms[:count])
     for i in range(count * (2 < count <= FEW)):
-        for j in range(i):
-            pair[0], pair[1] = arms[i], arms[j]
-            moves[tried], tried = _across(pair), tried + 1
+        for j in range(count):
+            moves[tried] = _crossing(arms[i], ranges_m[i], arms[j], ranges_m[j])
+            tried += i != j and length(moves[tried]) > OTHER_SIDE_M
     here, cost, furthest_m = place, math.nan, 0.0
     for k in range(tried):
         if length(moves[k]) <= NEAR * radio_m:
             if math.isnan(cost):
                 here, cost = _settle(place, peers, clouds, share, mean_m)
             other, other_cost = _settle(place + moves[k], peers, clouds, share, mean_m)
-            is_credible = other_cost - cost < DECISIVE and not (k and _falls_short(other, peers, clouds))
-            if is_credible and length(other - here) > 1.0:
+            is_side = k == 0 or (length(other - here) > OTHER_SIDE_M and not _falls_short(other, peers, clouds))
+            if is_side and length(other - here) > 1.0 and other_cost - cost < DECISIVE:
                 furthest_m = max(furthest_m, length(other - place))
     return (furthest_m / DEVIATIONS) ** 2

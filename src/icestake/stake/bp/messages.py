@@ -71,6 +71,10 @@ class Messages:
         """The ranged peers with this many modes, or with any."""
         return int(np.count_nonzero(self.placed(modes)))
 
+    def all_placed(self) -> bool:
+        """Whether every ranged peer has one mode."""
+        return self.count(1) == np.count_nonzero(self._neighbours.table[:, RANGE])
+
     def placed(self, modes: int | None = None) -> np.ndarray:
         table = self._neighbours.table
         return (table[:, MODES] > 0 if modes is None else table[:, MODES] == modes) & (table[:, RANGE] > 0)
