@@ -76,7 +76,8 @@ def test_stakes_at_the_edge_of_such_a_district_and_beyond_it_allow_for_it_too(tm
 
 
 def test_two_rings_of_which_one_is_nlos_do_not_put_two_rows_outside_their_first_regions(tmp_path):
-    assert judged(load_scenario(CASES / "twisted-rows" / "scenario.toml"), tmp_path).scores.covered[:5].all()
+    report = judged(load_scenario(CASES / "twisted-rows" / "scenario.toml"), tmp_path)
+    assert report.to_json()["promises"]["honest"]["holds"], report.text()
 
 
 def test_a_stake_whose_two_long_paths_fit_another_side_is_never_usable_there(tmp_path):

@@ -15,6 +15,7 @@ from icestake.stake.publish import slack
 from icestake.stake.publish.velocity import VelocityFit
 
 TWIN_RADIUS = 4.5  # an ambiguous piece is a small survey of its own
+TWIN_BOUND = 0.4  # of what faulty links can do at a risk of 1 in 10,000: about that at 1 in 200
 HINGE_RADIUS = 3.6  # along twin lobes behind a neck: their error is one turn, and the hinge allows for NLOS paths
 FIX_FREEDOM = 15.0  # of a receiver's own track
 BETTER = 0.8  # once the links or the fixes are overdue, the belief is news only if it cuts the reach to this share ...
@@ -50,7 +51,7 @@ def _ellipse(lobe: Gaussian, along: float, across: float, bias_m: float = 0.0, l
 
 def _twin_ellipse(mode: Mode) -> Ellipse:
     """Two rings meet in two places, and nothing then checks either for an NLOS path."""
-    return _ellipse(mode.world, TWIN_RADIUS, TWIN_RADIUS, least_m=mode.bound_m)
+    return _ellipse(mode.world, TWIN_RADIUS, TWIN_RADIUS, least_m=TWIN_BOUND * mode.bound_m)
 
 
 def _reach_m(region: tuple[Ellipse, ...], x: float, y: float) -> float:
