@@ -2,12 +2,13 @@
 
 Entry: new
 
-**Found by** an independent tester (a model), on real processes. **Open.**
+**Found by** an independent tester (a model), on real processes.
 
 **How it showed.** Six hosts were stopped, their `--data` folders were cleaned, and five came back. Every new key got exit 75 until the sixth did too.
 
 **Cause.** The keys' votes are not copied into RUN with the logs. A host with none may not vote before it has caught up, and here none can.
 
-**Not tried yet:** copying the votes too. They would then count as a restored backup, which needs only enough others to catch up.
+**Fix.** A host that stops unites its votes with a copy in RUN, and one that starts takes them back. They count as a restored backup, which needs only enough others to catch up.
+The copy counts as whole only until the next start. Otherwise a host that was then killed, and lost its disk, would tell others that it had forgotten nothing.
 
-**Test.** `tests/engines/test_processes_hosts.py::test_new_keys_are_granted_after_a_cleaning_while_one_of_six_hosts_is_dead`, an expected failure.
+**Test.** `tests/engines/test_processes_hosts.py::test_new_keys_are_granted_after_a_cleaning_while_one_of_six_hosts_is_dead`.

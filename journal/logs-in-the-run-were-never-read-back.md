@@ -10,3 +10,7 @@ returned to a stake, and `collect` exited 0 without them.
 **Fix.** A host that starts first lays every log that its folder has or names over those beside its disks. That includes folders that it used before.
 
 **Test:** `test_readings_return_from_the_run_after_every_data_folder_was_cleaned` in `tests/engines/test_processes_hosts.py`. **Cost:** with `--data`, a start reads the logs once more.
+
+**Their keys.** A host learnt the keys in another's log only as it was offered, so not those of a log that it took back. If the log's owner was lost too, a key's homes could hear from every host and
+still not know the key. An independent tester (a model) read this from the code. A host now learns the keys in all its logs before it answers anyone:
+`test_a_host_knows_the_keys_in_the_logs_that_it_keeps_for_others` in `tests/engines/host/test_acks.py`.

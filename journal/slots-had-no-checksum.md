@@ -12,3 +12,6 @@ The lists of lost neighbours, of gaps and of unreported acknowledgements were as
 **Test.** `test_a_slot_with_a_flipped_bit_is_empty_and_one_of_an_earlier_release_is_read`.
 
 **Cost.** About 20 bytes a slot. The format stays 2.
+
+**After a rollback.** An independent tester (a model) suspected, and a test showed, that release 0.7.0 replaces a slot and leaves its checksum. After a second upgrade the lost neighbours and the clock's entry
+then counted as absent. A trigger in the file now removes a slot's checksum whenever any release writes the slot: `test_a_slot_that_an_earlier_release_rewrote_after_this_one_is_read`.

@@ -111,6 +111,16 @@ def test_an_earlier_list_is_kept_beside_one_that_may_lack_readings(tmp_path):
     assert [path.name for path in tmp_path.glob("*earlier*")] == ["out.earlier-1.csv"]
 
 
+@pytest.mark.parametrize(("key", "range_m", "is_kept"), [("=a", 40.1, False), ("b", 40.1, True), ("=a", 40.2, True)])
+def test_an_earlier_list_is_kept_if_it_has_a_reading_that_a_sound_run_lacks(tmp_path, key, range_m, is_kept):
+    for name, meant in (("newer", (40.1, "=a")), ("restored", (range_m, key))):
+        run, disk = new_run(tmp_path / name), MemoryDisk(IDS[0])
+        disk.commit(Changes(add=[Reading(address(IDS[0]), address(IDS[1]), 5.0, *meant)]))
+        dump_disks(run, "host0", [disk])
+        assert readings(run, "--out", tmp_path / "out.csv").exit_code == 0
+    assert (tmp_path / "out.earlier-1.csv").exists() == is_kept
+
+
 def test_an_earlier_list_is_kept_if_it_is_named_by_a_link(tmp_path):
     run = new_run(tmp_path / "a")
     readings(run, "--out", tmp_path / "dated.csv")

@@ -19,7 +19,7 @@ from icestake.engines.host import client, keys, newcomer, packets
 from icestake.engines.host.addresses import read_hosts
 from icestake.engines.host.pace import STALE_ROUNDS
 from icestake.engines.host.share import Share
-from icestake.errors import LaterError, UserError
+from icestake.errors import UserError
 from icestake.record.folders import refuse_other_runs
 from icestake.record.reader import Record
 from icestake.storage.collected import read_collected
@@ -217,13 +217,21 @@ def test_a_replacement_and_the_folder_that_it_replaced_list_a_faults_stakes_once
         assert sorted(Record(runs).table("faults")["stake"].to_pylist()) == IDS[:4]
 
 
-def test_a_lone_host_that_loses_its_folder_records_again_what_its_disks_hold(tmp_path):
+@pytest.mark.parametrize("has_backup", [False, True])
+def test_a_lone_host_that_loses_its_folder_records_again_what_its_disks_hold(tmp_path, has_backup):
     with fleet(tmp_path, write(tmp_path / "scenario", line(4), duration_s=FOREVER_S), 1, SPEEDUP) as hosts:
+        if has_backup:
+            answer(hosts.runs[0], "s1")
+            hosts.stop()
+            shutil.copytree(hosts.runs[0], tmp_path / "backup")
+            hosts.start(0)
         answer(hosts.runs[0], "s1", after_s=answer(hosts.runs[0], "s1")["t_s"] + 12 * ROUND_S)
         client.submit(hosts.runs[0], "s1", "s2", 40.0, "tape", 120)
         hosts.hosts[0].kill()
         before = {(ack["reading"], ack["range_m"]) for ack in acks(hosts.runs[0])}
         shutil.rmtree(hosts.runs[0])
+        if has_backup:
+            (tmp_path / "backup").rename(hosts.runs[0])
         hosts.start(0)
         answer(hosts.runs[0], "s1")
         client.submit(hosts.runs[0], "s1", "s2", 40.0, "tape", 120)
@@ -246,7 +254,28 @@ def test_a_lone_host_keeps_its_readings_though_its_data_folder_is_cleaned_betwee
     assert {"tape", "laser"} <= set(read_collected(hosts.runs)["reading"].to_pylist())
 
 
-@pytest.mark.xfail(strict=False, raises=LaterError, reason="the keys' votes go with the folders, so all hosts wait")
+@pytest.mark.parametrize("is_killed", [False, True])
+def test_a_lone_host_catches_up_when_its_data_folder_is_restored_from_a_backup(tmp_path, is_killed):
+    with fleet(tmp_path, write(tmp_path / "scenario", line(4), duration_s=FOREVER_S), 1, SPEEDUP) as hosts:
+        answer(hosts.runs[0], "s1")
+        hosts.stop()
+        shutil.copytree(hosts.data[0], tmp_path / "backup")
+        hosts.start(0)
+        answer(hosts.runs[0], "s1", after_s=answer(hosts.runs[0], "s1")["t_s"] + 8 * ROUND_S)
+        client.submit(hosts.runs[0], "s1", "s2", 40.0, "tape", 120)
+        hosts.hosts[0].kill() if is_killed else hosts.stop()
+        acknowledged = acks(hosts.runs[0])
+        shutil.rmtree(hosts.data[0])
+        (tmp_path / "backup").rename(hosts.data[0])
+        hosts.start(0)
+        for stake in IDS[:4]:
+            answer(hosts.runs[0], stake)
+        assert not client.collect(hosts.runs[0])["failed"]
+        hosts.stop()
+    assert_durable(hosts.runs, acknowledged)
+    assert {ack["reading"] for ack in acknowledged} <= set(read_collected(hosts.runs)["reading"].to_pylist())
+
+
 def test_new_keys_are_granted_after_a_cleaning_while_one_of_six_hosts_is_dead(tmp_path):
     with fleet(tmp_path, write(tmp_path / "scenario", line(12), duration_s=FOREVER_S), 6, SPEEDUP) as hosts:
         answer(hosts.runs[0], "s0")

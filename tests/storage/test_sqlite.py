@@ -232,3 +232,12 @@ def test_a_slot_with_a_flipped_bit_is_empty_and_one_of_an_earlier_release_is_rea
         if is_set_aside:
             disk.set_aside()
         assert [disk.slot(name) for name in ("survey", "sound", "earlier")] == [b"", b"kept", b"unchecked"]
+
+
+def test_a_slot_that_an_earlier_release_rewrote_after_this_one_is_read(path):
+    with closing(SqliteDisk(path)) as disk:
+        disk.commit(Changes(slots=[("lost", b"one")]))
+    with closing(sqlite3.connect(path, isolation_level=None)) as db:
+        db.execute("REPLACE INTO slots VALUES ('lost', ?)", (b"one, two",))
+    with closing(SqliteDisk(path)) as disk:
+        assert disk.slot("lost") == b"one, two"

@@ -24,7 +24,7 @@ def command(runs: tuple[Path, ...], out: Path) -> None:
     import pyarrow as pa
 
     from icestake.record.gathering import gather
-    from icestake.storage.csv_file import keep_earlier, refuse_other_table, write_csv
+    from icestake.storage.csv_file import count_lacking, keep_earlier, refuse_other_table, write_csv
     from icestake.world.run_folder import refuse_own_file
 
     refuse_own_file(out, runs)
@@ -35,9 +35,10 @@ def command(runs: tuple[Path, ...], out: Path) -> None:
     tables = [rows.add_column(at, "source", pa.repeat(name, len(rows))) for name, rows in sources.items()]
     for note in found.notes:
         click.echo(note, err=True)
-    if found.doubts and (earlier := keep_earlier(out)):
+    table = pa.concat_tables(tables)
+    if (found.doubts or count_lacking(out, table)) and (earlier := keep_earlier(out)):
         click.echo(f"The file that was there is now {earlier}.", err=True)
-    write_csv(pa.concat_tables(tables), out)
+    write_csv(table, out)
     disks = f"the disks of {found.stakes_read:,} of {found.stakes:,} stakes"
     more = f", and {count:,} from collections" if (count := len(found.collected)) else ""
     click.echo(f"Wrote {len(found.on_disks):,} rows to {out}, from {disks}{more}.")

@@ -10,7 +10,7 @@ from dataclasses import replace
 from functools import partial
 from pathlib import Path
 
-from icestake.engines.host import packets
+from icestake.engines.host import keeping, packets
 from icestake.engines.host.addresses import Address
 from icestake.engines.host.capacity import check_capacity
 from icestake.engines.host.channel import Loop
@@ -26,8 +26,6 @@ from icestake.errors import UserError
 from icestake.files import FINISHED_FILE, write_whole
 from icestake.record.journal import recover
 from icestake.record.parts import close_lists
-from icestake.storage.ack_log import copy_logs
-from icestake.storage.copies import DISKS, LOGS, copy_disks, find_copies, has_disks
 from icestake.storage.holdings import disk_folder
 from icestake.world.run_folder import RUN_FILE, has_copy, start_run
 from icestake.world.run_lock import sole_use
@@ -102,33 +100,18 @@ def _run(share: Share) -> None:
             disks = with_room(partial(disk_folder, out, f"host{share.index}", data))
             if disks.absolute().parent != (share.data or out).absolute():
                 log.warning("the stakes' disks are in %s, and stay there", disks)
-            _take_back_logs(out, disks)
-            is_alone = share.host_count == 1 and disks != out / DISKS  # then it has no log, and no other host a copy
-            if is_alone and not has_disks(disks):
-                with_room(partial(copy_disks, out / DISKS, disks))
+            keeping.take_back(share, disks)
             log.warning("starting %s stake processes; the first run also compiles their code", f"{len(share.rows):,}")
+            is_dumped = False
             try:
                 Supervisor(share, disks, check_signals).run(partial(_connect, share, _key(share, share.scenario.key)))
-            except BaseException:
-                if is_alone:
-                    with_room(partial(copy_disks, disks, out / DISKS))
-                raise
+                is_dumped = True
             finally:
                 with_room(partial(recover, out))
-                if disks != out / DISKS:  # `--data` may be cleaned, and other machines' readings would go with it
-                    with_room(partial(copy_logs, disks / LOGS, out / DISKS / LOGS))
+                keeping.save(out, disks, share.host_count == 1 and not is_dumped)
             with_room(partial(write_whole, out / FINISHED_FILE, b""))
     except OSError as error:
         raise UserError(f"the run cannot go on: {error}") from error
-
-
-def _take_back_logs(out: Path, disks: Path) -> None:
-    """Those in the run, or in folders that it used before, may be all that is left of what the stakes held."""
-    for folder in {path.parent for path in find_copies(out, []).logs} - {disks / LOGS}:
-        try:
-            copy_logs(folder, disks / LOGS)
-        except OSError as error:
-            log.warning("the readings in %s cannot be given back to the stakes: %s", folder, error)
 
 
 def _as_the_others_run(share: Share) -> Scenario:

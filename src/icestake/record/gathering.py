@@ -44,7 +44,7 @@ def gather(runs: Sequence[Path]) -> Gathered:
     on_disks = pa.concat_tables([holdings.table, holdings.strangers])
 
     notes = [f"This cannot be read whole: {problem}" for problem in (*holdings.problems, *damage, *in_record)]
-    notes += [f"{path} was set aside as damaged; its sound rows count." for path in holdings.set_aside]
+    notes += [f"{path} was set aside as {path.suffix[1:]}; its sound rows count." for path in holdings.set_aside]
     if holdings.from_backup:
         notes.append(f"{len(holdings.from_backup):,} disks are gone or out of date; the hosts' copies stand in.")
     if len(logged):

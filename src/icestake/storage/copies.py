@@ -111,16 +111,6 @@ def has_disks(folder: Path) -> bool:
     return bool(listed(folder, f"*{SUFFIX}"))
 
 
-def copy_disks(source: Path, target: Path) -> None:
-    """No stake may be running. A log never lies beside a file that it was not written for."""
-    for path in listed(source, f"*{SUFFIX}"):
-        log = path.with_name(f"{path.name}-wal")
-        for stale in (log.name, f"{path.name}-shm"):
-            (target / stale).unlink(missing_ok=True)
-        for each in filter(Path.exists, (path, log)):
-            write_whole(target / each.name, each.read_bytes())
-
-
 def _named_by(pointer: Path) -> Path:
     try:
         return Path(os.fsdecode(pointer.read_bytes().rstrip(b"\n").replace(b"\0", b"")))

@@ -42,15 +42,17 @@ def refuse_other_table(path: Path) -> None:
 
 
 def count_lacking(path: Path, readings: pa.Table) -> int:
-    """How many readings of an earlier list these would not replace."""
+    """How many readings of an earlier list these lack, or have with another value."""
     if not _has_content(path):
         return 0
-    only_ids = csv.ConvertOptions(include_columns=["reading"], column_types={"reading": pa.string()})
+    types = {"reading": pa.string(), "range_m": pa.float64()}
+    only = csv.ConvertOptions(include_columns=list(types), column_types=types)
     try:
-        earlier = csv.read_csv(path, parse_options=csv.ParseOptions(newlines_in_values=True), convert_options=only_ids)
-    except (OSError, pa.ArrowInvalid) as error:
+        earlier = csv.read_csv(path, parse_options=csv.ParseOptions(newlines_in_values=True), convert_options=only)
+    except (OSError, pa.ArrowInvalid, pa.ArrowKeyError) as error:
         raise UserError(f"{path} cannot be read ({error}), so it is left; choose another name") from error
-    return len(set(earlier["reading"].to_pylist()) - set(_as_text(readings["reading"]).to_pylist()))
+    new = pa.table([_as_text(readings["reading"]), readings["range_m"]], list(types))
+    return pc.count_distinct(earlier.join(new, list(types), join_type="left anti")["reading"]).as_py()
 
 
 def keep_earlier(path: Path) -> Path | None:

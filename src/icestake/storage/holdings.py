@@ -70,7 +70,7 @@ class Holdings(NamedTuple):
     table: pa.Table  # `HELD`, ordered by stake, then time
     stakes: list[str]  # those whose disk was read whole, even if it is empty, or has a backup
     problems: list[str]  # one line for each file or folder that should be there and could not be read whole
-    set_aside: list[Path]  # the damaged files whose sound rows count too
+    set_aside: list[Path]  # damaged or replaced files, whose sound rows count too
     from_backup: list[str]  # those of `stakes` for which a backup stands in, in whole or in part
     only_logged: pa.Table  # `HELD`: acknowledged readings that are in a host's log, and in no row of `table`
     strangers: pa.Table  # `HELD`: what is on the disks of stakes that were not asked for, by their addresses

@@ -9,9 +9,10 @@ from icestake.errors import UserError
 from icestake.stake.ledger.disk import DiskDamagedError, DiskError, Entry, each_once
 from icestake.stake.ports import Reading
 from icestake.storage import wal
-from icestake.storage.sqlite import SUFFIX, owner_of, read_disk, sound_entries
+from icestake.storage.sqlite import DAMAGED, REPLACED, SUFFIX, owner_of, read_disk, sound_entries
 
-DISK_NAME = re.compile(rf"(?P<disk>.*-[0-9a-f]{{12}}{re.escape(SUFFIX)})(?P<aside>(\.\d+)?\.damaged)?")
+_WHY = "|".join(map(re.escape, (DAMAGED, REPLACED)))
+DISK_NAME = re.compile(rf"(?P<disk>.*-[0-9a-f]{{12}}{re.escape(SUFFIX)})(?P<aside>(\.\d+)?(?P<why>{_WHY}))?")
 
 
 def named_owner(path: Path) -> int | None:
@@ -19,14 +20,19 @@ def named_owner(path: Path) -> int | None:
     return owner_of(match["disk"]) if (match := DISK_NAME.fullmatch(path.name)) else None
 
 
+def log_of(path: Path) -> Path:
+    """The write-ahead log of a disk, or of one that was set aside."""
+    return path.with_name(f"{SUFFIX}-wal".join(path.name.rsplit(SUFFIX, 1)))
+
+
 def salvage(path: Path) -> tuple[list[Reading], str | None]:
     """The readings, and why there may have been more."""
     match = DISK_NAME.fullmatch(path.name)
     assert match
-    owner, log = owner_of(match["disk"]), path.with_name(f"{match['disk']}-wal{match['aside'] or ''}")
+    owner, log = owner_of(match["disk"]), log_of(path)
     try:
         if match["aside"]:
-            raise DiskDamagedError(f"{path} was set aside as damaged")
+            raise DiskDamagedError(f"{path} was set aside")
         if wal.hides_commits(path, log):
             raise DiskDamagedError(f"{log} is damaged")
         with suppress(DiskError):  # its stake may have opened or closed it meanwhile

@@ -18,6 +18,7 @@ from icestake.stake.ports import Reading, address
 
 FORMAT_VERSION = 2
 SUFFIX = ".sqlite"
+DAMAGED, REPLACED = ".damaged", ".replaced"  # end the names of files that were set aside
 _SLOT_CRC = "#crc"  # ends the name of the slot that holds another's checksum
 _SALVAGED = ".salvaged"  # the file that is about to replace a damaged one
 
@@ -40,6 +41,9 @@ INSERT INTO stake SELECT NULL, NULL WHERE NOT EXISTS (SELECT * FROM stake);
 CREATE TABLE IF NOT EXISTS slots (name TEXT PRIMARY KEY, state BLOB) WITHOUT ROWID;
 DROP TABLE IF EXISTS readings;
 DROP TABLE IF EXISTS refills"""
+# Release 0.7.0 replaces a slot and leaves its checksum, so the file itself removes that.
+_DROP_STALE_CRC = f"""CREATE TRIGGER IF NOT EXISTS stale_crc AFTER INSERT ON slots
+BEGIN DELETE FROM slots WHERE name = NEW.name || '{_SLOT_CRC}'; END"""
 _HEADER = "SELECT *, (SELECT count(*) FROM sqlite_master) FROM pragma_user_version, pragma_application_id"
 _WRITE_VERSION_AT = 18
 _SELECT = "SELECT * FROM logs"
@@ -98,6 +102,8 @@ class SqliteDisk:
                 connection.execute("UPDATE stake SET evidence_s = ?", (changes.evidence_s,))
             if changes.memo is not None:
                 connection.execute("UPDATE stake SET memo = ?", (changes.memo,))
+            if changes.slots:
+                connection.execute(_DROP_STALE_CRC)
             checksums = [(name + _SLOT_CRC, _slot_crc(state)) for name, state in changes.slots]
             connection.executemany("REPLACE INTO slots VALUES (?, ?)", [*changes.slots, *checksums])
             connection.execute("COMMIT")
@@ -252,12 +258,39 @@ def snapshot_disk(path: Path, snapshot: Path) -> None:
             source.backup(target)
 
 
+def image_of(path: Path) -> bytes:
+    """A sound disk as of its last commit, as one file."""
+    read_disk(path)
+    with _disk_errors(path), closing(_connect_to_read(path)) as connection:
+        return connection.serialize() if connection.execute("PRAGMA page_count").fetchone()[0] else b""
+
+
 def replace_disk(path: Path, snapshot: Path | None = None) -> None:
     """Wipes the disk of a stake that is not running, and puts the snapshot in its place if there is one."""
+    put_image(path, snapshot.read_bytes() if snapshot is not None and snapshot.exists() else None)
+
+
+def put_image(path: Path, image: bytes | None) -> None:
     for part in (Path(f"{path}{_SALVAGED}"), *_parts(path)):
-        part.unlink(missing_ok=True)
-    if snapshot is not None and snapshot.exists():
-        write_whole(path, snapshot.read_bytes())  # later commits sync only the log
+        if part != path or image is None:
+            part.unlink(missing_ok=True)
+    if image is not None:
+        write_whole(path, image)  # later commits sync only the log
+
+
+def free_ending(path: Path, why: str) -> str:
+    """For a disk that is set aside, so that no earlier one is written over."""
+    endings = (f".{number}{why}" if number > 1 else why for number in itertools.count(1))
+    return next(each for each in endings if not os.path.exists(f"{path}{each}"))
+
+
+def move_aside(path: Path, why: str) -> None:
+    """It is safe to interrupt and repeat."""
+    ending = free_ending(path, why)
+    for part in _parts(path):
+        if part.exists():
+            part.replace(f"{part}{ending}")
+    sync_folder(path.parent)
 
 
 def _parts(path: Path) -> list[Path]:
@@ -287,13 +320,7 @@ def _salvage(path: Path) -> bytes:
 
 
 def _finish_setting_aside(path: Path) -> None:
-    """It is safe to interrupt and repeat. No earlier damaged file is written over."""
-    endings = (f".{number}.damaged" if number > 1 else ".damaged" for number in itertools.count(1))
-    ending = next(each for each in endings if not os.path.exists(f"{path}{each}"))
-    for part in _parts(path):
-        if part.exists():
-            part.replace(f"{part}{ending}")
-    sync_folder(path.parent)
+    move_aside(path, DAMAGED)
     Path(f"{path}{_SALVAGED}").replace(path)
     sync_folder(path.parent)
 

@@ -96,6 +96,13 @@ def test_what_a_killed_host_had_logged_is_recorded_once(share):
     assert sorted(Record(share.out).table("acks")["t_s"].to_pylist()) == [ack.t_s for ack in earlier]
 
 
+def test_a_host_knows_the_keys_in_the_logs_that_it_keeps_for_others(share):
+    (share.out / "mirror").mkdir()
+    (share.out / "mirror" / f"1-1{ack_log.SUFFIX}").write_bytes(b"".join(map(ack_log.encode, history(3))))
+    with life(share, 1) as (acks, _):
+        assert list(acks.meanings()) == [("tape", ("s0", "s1", 40.5))]
+
+
 @pytest.fixture
 def old_and_new(share, tmp_path):
     with life(share, 1) as (acks, confirm):

@@ -8,7 +8,7 @@ from types import SimpleNamespace
 
 import pytest
 
-from icestake.engines.host import keys
+from icestake.engines.host import keys, votes
 from icestake.engines.host.addresses import Address
 from icestake.engines.host.recall import PAGE
 
@@ -195,7 +195,7 @@ def test_a_failure_to_open_the_votes_leaves_no_lock_to_wait_for(make, monkeypatc
 
     world = make(1)
     with monkeypatch.context() as patch:
-        patch.setattr(keys, "sync_folder", fail)
+        patch.setattr(votes, "sync_folder", fail)
         assert world.keys[0].claim("k", "a") is None  # the log's record of the error keeps the connection alive
     assert world.keys[0].claim("k", "a")
 

@@ -1,17 +1,20 @@
 """The way from a stake's acknowledgement to the record and to clients: straight on one machine, else by the mirror."""
 
 import json
+import math
 import sys
 import time
 from collections import defaultdict
 from collections.abc import Callable, Iterator, Sequence
 from contextlib import suppress
 from dataclasses import dataclass, field
+from itertools import chain
 from pathlib import Path
 
 import pyarrow as pa
 import pyarrow.compute as pc
 
+from icestake.engines.host.backfill import Backfill
 from icestake.engines.host.homecoming import Homecoming
 from icestake.engines.host.meanings import Meaning, Meanings, meaning
 from icestake.engines.host.mirror import Mirror, Name
@@ -26,7 +29,7 @@ from icestake.stake.ledger.disk import DERIVED_ID, reading_id
 from icestake.stake.ports import Reading
 from icestake.storage.ack_log import Ack, encode
 from icestake.storage.copies import LOGS, has_disks
-from icestake.storage.holdings import MIRRORED, dump_disks, read_holdings
+from icestake.storage.holdings import MIRRORED, dump_disks, not_in, read_holdings
 
 RELEASED_FILE = "released.json"  # how much of the mirror's logs this folder's record holds, at least
 _NOBODY = 0  # the stake of a log's entry that is no acknowledgement
@@ -59,8 +62,8 @@ class Acknowledgements:
         self._meanings = Meanings()
         self._recent: set[tuple[str, Meaning]] = set()
         self._recall(earlier)
-        if not network and earlier.last_t_s is None and has_disks(disks):
-            self._record_disks()
+        if not network and has_disks(disks):
+            self._record_disks(earlier)
         if not earlier.table("faults").num_rows:
             self._record_faults()
         clear_owed(disks)
@@ -68,6 +71,7 @@ class Acknowledgements:
         self._mirror = network and Mirror(
             network, disks / LOGS, share.neighbours, self._release, self._restore, dict(self._saved)
         )
+        self._backfill = None if network else Backfill(earlier, self._restore)
         if network and self._mirror:
             self._mirror.on_copy = self._copied
             self._homecoming = Homecoming(
@@ -86,6 +90,8 @@ class Acknowledgements:
     @property
     def is_whole(self) -> bool:
         """Whether they are known to be back."""
+        if self._backfill:
+            return self._backfill.is_done
         return not (self._homecoming and self._homecoming.awaited) and (not self._mirror or self._mirror.has_restored)
 
     def add(self, acks: Sequence[Ack]) -> None:
@@ -104,7 +110,9 @@ class Acknowledgements:
         return self._meanings.get(key)
 
     def meanings(self) -> Iterator[tuple[str, Meaning]]:
-        return iter(self._meanings)
+        """Of the keys in the record and in the logs, other hosts' too, which may have come back from the run."""
+        logged = self._mirror.logged() if self._mirror else ()
+        return chain(self._meanings, ((each.key, self._meaning(each)) for _, _, each in logged if each.key))
 
     def has(self, reading: Reading, meant: Meaning) -> bool:
         """Whether a stake has acknowledged this submitted reading, with this meaning, in this life of the host."""
@@ -130,6 +138,8 @@ class Acknowledgements:
             self._mirror.work()
         if self._homecoming:
             self._homecoming.work()
+        if self._backfill:
+            self._backfill.work()
         self._commit()
         if time.monotonic() - self._saved_s >= _SAVE_EVERY_S:
             self._save_released()
@@ -198,12 +208,16 @@ class Acknowledgements:
                 for row in rows[share.host_of[rows] == share.index].tolist():
                     writer.fault(number, self._ids[row])
 
-    def _record_disks(self) -> None:
-        """A lone host has no log. If its record is lost, it acknowledged what is on both ends' disks."""
-        rows = read_holdings([self._share.out], self._ids).table
+    def _record_disks(self, earlier: Record) -> None:
+        """A lone host has no log. If its record is lost or old, it acknowledged what is on both ends' disks."""
+        rows = read_holdings([self._share.out], self._ids, []).table
+        end_s = -math.inf if earlier.last_t_s is None else earlier.last_t_s + self._share.scenario.round_s
+        if not pc.any(pc.greater(rows["last_s"], end_s)).as_py():
+            return
         at_b = rows.filter(pc.equal(rows["stake"], rows["b"]))
         at_a = rows.filter(pc.equal(rows["stake"], rows["a"]))["reading"].combine_chunks()
-        for batch in at_b.filter(pc.is_in(at_b["reading"], at_a)).to_batches(10_000):
+        at_both = at_b.filter(pc.is_in(at_b["reading"], at_a))
+        for batch in not_in(at_both, earlier.table("acks")).to_batches(10_000):
             for row in batch.to_pylist():
                 fields = [row[name] for name in SCHEMAS["acks"].names[1:]]
                 self._record.ack(row["last_s"], *fields)

@@ -32,11 +32,11 @@ from icestake.engines.host.packets import Kind
 from icestake.engines.host.room import with_room
 from icestake.engines.host.share import Share
 from icestake.engines.host.visitors import Visitors
+from icestake.engines.host.votes import has_past
 from icestake.errors import LaterError, UserError
 from icestake.files import write_whole
 from icestake.stake.ports import Ellipse, Estimate, Reading
 from icestake.storage.ack_log import Ack
-from icestake.storage.copies import has_disks
 
 _MAX_TICKETS = 10_000
 _READS_AT_ONCE = 64
@@ -79,7 +79,7 @@ class Desk:
         self._tickets: dict[int, tuple[Request, Reply]] = {}
         self._unmirrored: dict[int, Reading] = {}  # by ticket
         acks.on_submitted = self._acknowledged
-        self._keys = Keys(network, disks, ("kept" if has_disks(disks) else "lost") if share.is_rejoining else "none")
+        self._keys = Keys(network, disks, ("kept" if has_past(disks) else "lost") if share.is_rejoining else "none")
         if network:
             self._keys.remember(acks.meanings())
             acks.on_copied = self._keys.remember

@@ -16,7 +16,7 @@ import struct
 import time
 from collections import Counter, defaultdict
 from collections.abc import Callable, Iterable, Iterator, Sequence
-from contextlib import ExitStack, closing, contextmanager
+from contextlib import contextmanager
 from dataclasses import dataclass, field
 from itertools import islice
 from pathlib import Path
@@ -26,12 +26,11 @@ from icestake.engines.host.addresses import Address
 from icestake.engines.host.network import Network
 from icestake.engines.host.packets import Kind
 from icestake.engines.host.recall import END, PAGE, Page, Recall, Winners
-from icestake.files import sync_folder, write_whole
+from icestake.engines.host.votes import FILE, FORGETFUL_FILE, NEWS, open_votes
+from icestake.files import write_whole
 
 log = logging.getLogger(__name__)
 
-FILE = "keys.votes1"  # the digit is the format's version
-_FORGETFUL_FILE = "keys.recalling"  # there from a lost disk until every other host has told its winners
 GRACE_S = 1.0  # how long a majority waits for the other homes, one of which may know an earlier winner
 _MOST_CLAIMS = 10_000
 _LEARNT_AT_ONCE = 400
@@ -84,7 +83,7 @@ class Keys:
         self._claims: dict[tuple[bytes, bytes], _Claim] = {}
         self._db: sqlite3.Connection | None = None
         self._is_failing = False
-        self._mark = folder / _FORGETFUL_FILE
+        self._mark = folder / FORGETFUL_FILE
         self._may_have_forgotten = past != "none"
         self._is_blank = network is not None and (past == "lost" or self._mark.exists())
         if self._is_blank:
@@ -219,8 +218,7 @@ class Keys:
             return True
         with self._votes() as opened:
             rows = ", ".join(["(?, ?, 1)"] * len(winners))  # one statement, and so one sync
-            news = "ON CONFLICT DO UPDATE SET reading = excluded.reading, has_won = 1 WHERE NOT has_won"
-            opened().execute(f"INSERT INTO votes VALUES {rows} {news}", [part for each in winners for part in each])
+            opened().execute(f"INSERT INTO votes VALUES {rows} {NEWS}", [part for each in winners for part in each])
             return True
         return False
 
@@ -235,17 +233,8 @@ class Keys:
                 log.warning("cannot write to %s (%s); submitted keys that need it wait", self._path, error)
 
     def _open(self) -> sqlite3.Connection:
-        """It never waits for a lock, since this is the host's only thread, and leaves none behind if it fails."""
-        with ExitStack() as stack:
-            db = stack.enter_context(closing(sqlite3.connect(self._path, timeout=0, isolation_level=None)))
-            db.executescript(
-                "PRAGMA locking_mode = EXCLUSIVE; PRAGMA journal_mode = WAL; PRAGMA synchronous = FULL;"
-                "CREATE TABLE IF NOT EXISTS votes (key BLOB PRIMARY KEY, reading BLOB, has_won INTEGER) WITHOUT ROWID"
-            )
-            sync_folder(self._path.parent)
-            stack.pop_all()
-        self._db = db
-        return db
+        self._db = open_votes(self._path.parent)
+        return self._db
 
 
 def _leader(claim: _Claim) -> bytes | None:

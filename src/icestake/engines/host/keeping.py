@@ -1,0 +1,37 @@
+"""What a host keeps in its run of a `--data` folder, which may be cleaned, or restored from a backup, between jobs."""
+
+import logging
+from functools import partial
+from pathlib import Path
+
+from icestake.engines.host.room import with_room
+from icestake.engines.host.share import Share
+from icestake.engines.host.votes import save_votes, take_back_votes
+from icestake.storage.ack_log import copy_logs
+from icestake.storage.copies import DISKS, LOGS, find_copies
+from icestake.storage.saving import save_disks, take_back_disks
+
+log = logging.getLogger(__name__)
+
+
+def take_back(share: Share, disks: Path) -> None:
+    """What is in the run, or in folders that it used before, may be all that is left of what the stakes held."""
+    out = share.out
+    for folder in {path.parent for path in find_copies(out, []).logs} - {disks / LOGS}:
+        try:
+            copy_logs(folder, disks / LOGS)
+        except OSError as error:
+            log.warning("the readings in %s cannot be given back to the stakes: %s", folder, error)
+    if disks != out / DISKS:
+        with_room(partial(take_back_votes, out / DISKS, disks, not share.is_rejoining))
+        if share.host_count == 1:
+            with_room(partial(take_back_disks, out / DISKS, disks))
+
+
+def save(out: Path, disks: Path, with_disks: bool) -> None:
+    """The logs hold other machines' readings too. A lone host has none, and needs its disks unless it dumped them."""
+    if disks != out / DISKS:
+        with_room(partial(copy_logs, disks / LOGS, out / DISKS / LOGS))
+        if with_disks:
+            with_room(partial(save_disks, disks, out / DISKS))
+        with_room(partial(save_votes, disks, out / DISKS))

@@ -1,0 +1,89 @@
+"""Copies a lone host's disks between `--data` and its run. No stake may be running.
+
+Either side may be the older one, or damaged. A file that holds what its replacement lacks is set aside, and still read.
+"""
+
+import filecmp
+import glob
+from collections.abc import Iterator
+from contextlib import suppress
+from pathlib import Path
+
+from icestake.errors import UserError
+from icestake.files import listed, write_whole
+from icestake.stake.ledger.disk import DiskError, Entry
+from icestake.storage import wal
+from icestake.storage.salvage import DISK_NAME, log_of
+from icestake.storage.sqlite import (
+    DAMAGED,
+    REPLACED,
+    SUFFIX,
+    free_ending,
+    image_of,
+    move_aside,
+    owner_of,
+    put_image,
+    sound_entries,
+)
+
+
+def save_disks(data: Path, run: Path) -> None:
+    """Also those that are damaged or set aside, since `data` may be cleaned."""
+    for path in listed(data, f"*{SUFFIX}*"):
+        if (match := DISK_NAME.fullmatch(path.name)) and (match["aside"] or not _copy(path, run / path.name)):
+            _copy_aside(path, run / match["disk"], match["why"] or DAMAGED)
+
+
+def take_back_disks(run: Path, data: Path) -> None:
+    """Those that `data` lacks, or has in an older state. A stake never gives up a confirmed reading of its own."""
+    for saved in listed(run, f"*{SUFFIX}"):
+        if match := DISK_NAME.fullmatch(saved.name):
+            path, owner = data / saved.name, owner_of(match["disk"])
+            if not path.exists() or any(not (e.unconfirmed or e.is_copy(owner)) for e in _lacking(saved, path)):
+                _copy(saved, path)
+
+
+def _copy(source: Path, target: Path) -> bool:
+    """False, with nothing done, if the source cannot be read whole."""
+    if (image := _whole(source)) is None:
+        return False
+    owner = owner_of(target)
+    if target.exists():
+        if _whole(target) is None:
+            move_aside(target, DAMAGED)
+        elif not all(_may_be_refused(entry, owner) for entry in _lacking(target, source)):
+            move_aside(target, REPLACED)
+    put_image(target, image)
+    return True
+
+
+def _copy_aside(source: Path, disk: Path, why: str) -> None:
+    if not any(_is_same(source, each) for each in listed(disk.parent, f"{glob.escape(disk.name)}*{why}")):
+        target = Path(f"{disk}{free_ending(disk, why)}")
+        for part, copy in ((log_of(source), log_of(target)), (source, target)):
+            if part.exists():
+                write_whole(copy, part.read_bytes())
+
+
+def _is_same(one: Path, other: Path) -> bool:
+    pairs = ((one, other), (log_of(one), log_of(other)))
+    return all(not a.exists() or (b.exists() and filecmp.cmp(a, b, shallow=False)) for a, b in pairs)
+
+
+def _whole(path: Path) -> bytes | None:
+    with suppress(DiskError, UserError):
+        return None if wal.hides_commits(path, log_of(path)) else image_of(path)
+    return None
+
+
+def _lacking(path: Path, other: Path) -> Iterator[Entry]:
+    held = {entry.reading for entry in _entries(other)}
+    return (entry for entry in _entries(path) if entry.reading not in held)
+
+
+def _entries(path: Path) -> list[Entry]:
+    return sound_entries(path, owner_of(path))
+
+
+def _may_be_refused(entry: Entry, owner: int) -> bool:
+    return bool(entry.reading.key) and entry.unconfirmed and entry.is_asked_by(owner)

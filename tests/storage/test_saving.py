@@ -1,0 +1,56 @@
+"""A lone host's disks go to its run and back, and no file is lost to one that holds less."""
+
+import shutil
+
+import pytest
+
+from icestake.storage.holdings import disk_folder, read_holdings
+from icestake.storage.saving import save_disks, take_back_disks
+from icestake.storage.sqlite import SqliteDisk, disk_path, read_disk
+from tests.storage.test_copies import KEYS, TAPES, keys
+from tests.storage.test_holdings import sqlite_disk
+
+
+@pytest.fixture
+def folders(tmp_path):
+    (tmp_path / "data").mkdir()
+    return disk_folder(tmp_path / "run"), tmp_path / "data"
+
+
+@pytest.mark.parametrize(("live", "left"), [(TAPES[:2], 2), (TAPES[2:], 2), ([], 2), (TAPES, 1)])
+def test_a_saved_disk_is_kept_unless_the_next_holds_all_of_it(folders, live, left):
+    run, data = folders
+    sqlite_disk(run, "a", TAPES[:4]).close()
+    disk = sqlite_disk(data, "a", live)  # left open, so that its commits are in its log
+    for _ in range(2):
+        save_disks(data, run)
+    disk.close()
+    assert keys(read_holdings([run.parent], ["a"])) == sorted({*KEYS[:4], *(each.key for each in live)})
+    assert len(list(run.iterdir())) == left
+
+
+@pytest.mark.parametrize(("live", "wanted"), [(None, TAPES[:4]), (TAPES[:2], TAPES[:4]), (TAPES, TAPES)])
+def test_a_stake_starts_on_the_newer_of_its_disks(folders, live, wanted):
+    run, data = folders
+    sqlite_disk(run, "a", TAPES[:4]).close()
+    sqlite_disk(data, "b", []).close()
+    if live:
+        sqlite_disk(data, "a", live).close()
+    take_back_disks(run, data)
+    assert read_disk(disk_path(data, "a")) == wanted
+
+
+@pytest.mark.parametrize("is_set_aside", [False, True])
+def test_a_damaged_disk_replaces_nothing_and_outlives_a_cleaning(folders, is_set_aside):
+    run, data = folders
+    sqlite_disk(run, "a", TAPES[:2]).close()
+    sqlite_disk(data, "a", TAPES).close()
+    path = disk_path(data, "a")
+    path.write_bytes(path.read_bytes().replace(b"tape 0", b"tape 9"))
+    if is_set_aside:
+        SqliteDisk(path).set_aside()
+    for _ in range(2):
+        save_disks(data, run)
+    shutil.rmtree(data)
+    assert keys(read_holdings([run.parent], ["a"])) == KEYS
+    assert len(list(run.glob("*.sqlite*.damaged"))) == 1
