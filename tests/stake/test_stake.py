@@ -171,7 +171,7 @@ def test_a_settled_survey_falls_quiet_but_keeps_a_heartbeat():
 
 
 def test_a_life_with_the_same_boot_number_does_not_reuse_its_frame_ids():
-    """Peers cannot see such a restart, and would read the old life's baselines in the new life's frame."""
+    """A peer that missed such a restart would read the old life's baselines in the new life's frame."""
     net = Net(grid())
     first_id = net.stakes[INNER].anchors.frame.id
     net.run(251)
@@ -184,6 +184,15 @@ def test_a_life_with_the_same_boot_number_does_not_reuse_its_frame_ids():
     after = opened([Frame(0.0, payload) for output in net.outputs[INNER][251:] for payload in output.payloads])
     assert before[0].boot == after[0].boot
     assert all(map(net.is_open, net.places))
+
+
+def test_peers_forget_the_patch_of_a_stake_that_restarts_with_the_same_boot_number():
+    net = Net(grid()).run(251)
+    peer = net.stakes["0,0"].neighbours.peers[address(INNER)]
+    boot, patch = peer.boot, peer.patch
+    net.boot(INNER, wiped=True)
+    net.run(2)
+    assert patch and peer.boot == boot and peer.patch != patch and peer.met > 250
 
 
 def test_a_stake_that_hears_nobody_keeps_its_place_in_the_mesh_for_when_it_does():

@@ -63,11 +63,15 @@ class Reception:
             sender, boot, t_s, _, body, has_gps, _, _, spacing = message
             for_ledger = body[2 : 2 + body[1]] if len(body) > 1 and body[0] == wire.LEDGER else b""
             is_new_life, peer = hear(sender, for_ledger, t_s, boot), peers.get(sender)
-            if peer is None or peer.boot != boot or peer.heard_s < absent_s:
-                peer = self._greet(message, peer, now_s)
+            stamp = self._ledger.senders.stamp_of(sender) if is_new_life or peer is None else b""
+            # One restart in 251 keeps its boot number, and shows only in its stamp.
+            is_reborn = peer is not None and (peer.boot != boot or stamp not in (b"", peer.stamp))
+            if peer is None or is_reborn or peer.heard_s < absent_s:
+                peer = self._greet(message, peer, is_reborn, now_s)
                 if peer is None:
                     continue
-            if is_new_life:  # a restart that keeps its boot number shows only in this
+                peer.stamp = stamp or peer.stamp
+            if is_new_life:
                 self.missed = 0
             if has_gps > peer.has_gps or (spacing and spacing != peer.spacing):
                 peer.has_gps, peer.spacing = has_gps or peer.has_gps, spacing or peer.spacing
@@ -100,7 +104,7 @@ class Reception:
         if peer.flat_m and not self._belief.adrift:
             self._anchors.beacons.hear(body, peer.flat_m)
 
-    def _greet(self, message: wire.Message, peer: Peer | None, now_s: float) -> Peer | None:
+    def _greet(self, message: wire.Message, peer: Peer | None, is_reborn: bool, now_s: float) -> Peer | None:
         """Takes a stranger, or a peer that has restarted or been away. Returns None if a stranger stays one."""
         neighbours, missed = self._neighbours, 0
         if peer is None:
@@ -110,7 +114,7 @@ class Reception:
                 return None
             if ousted:
                 self._forget(ousted)
-        elif peer.boot != message.boot:
+        elif is_reborn:
             self._footing.meet(peer, now_s)
             self._censor.greet()
             self._forget(peer)

@@ -59,12 +59,13 @@ class Peer:
     __slots__ = (
         "address", "aged_m", "altitude", "asked", "asked_s", "boot", "era", "flat_m",
         "has_gps", "heard_s", "is_full", "link", "listed_m", "met", "patch", "readings",
-        "slant_m", "slot", "spacing", "steep", "tries",
+        "slant_m", "slot", "spacing", "stamp", "steep", "tries",
     )  # fmt: skip
 
     def __init__(self, address: int, slot: int, met: int, message: wire.Message) -> None:
         self.address, self.slot, self.met = address, slot, met
         self.altitude, self.boot = message.altitude, message.boot
+        self.stamp = b""  # of its boot, if it has restarted
         self.heard_s = self.asked_s = 0.0
         self.readings: list[Reading] = []
         self.link: LinkRange | None = None
