@@ -13,7 +13,7 @@ MODEL = model_of(DataSheet(), (0.0, 0.0, 1e3, 1e3), 60.0)
 OWN = 99
 
 
-def vote(*links):
+def vote(*links, crowded=False):
     """Each link is its ranges before, and those after."""
     histories = {}
     for peer, (before_m, after_m) in enumerate(links):
@@ -21,7 +21,9 @@ def vote(*links):
         first, *rest = (Reading(OWN, peer, *each) for each in zip(times_s, before_m + after_m, strict=False))
         histories[peer] = History(MODEL, first)
         assert all(map(histories[peer].take, rest))
-    return sorted(torn(histories, {}, Neighbours(OWN, 0, MODEL), MODEL, 7200.0)[0])
+    neighbours = Neighbours(OWN, 0, MODEL)
+    neighbours.crowded = crowded
+    return sorted(torn(histories, {}, neighbours, MODEL, 7200.0)[0])
 
 
 def link(change_m, readings=3):
@@ -57,6 +59,14 @@ SILENT = [70.0] * 3, []
 )
 def test_only_a_gap_names_links(links, named):
     assert vote(*links) == named
+
+
+def test_a_wild_first_result_beside_dead_links_is_no_gap():
+    assert not vote(link(35, readings=1), SILENT, SILENT, *HELD)
+
+
+def test_links_that_a_crowd_has_displaced_did_not_snap():
+    assert not vote(link(35), SILENT, SILENT, *HELD, crowded=True)
 
 
 def test_links_that_stepped_later_did_not_hold_through_a_move_that_a_seldom_read_link_shows():

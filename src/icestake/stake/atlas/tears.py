@@ -51,7 +51,8 @@ def torn(
             poll = _poll(step, histories, neighbours, model, now_s)
             voters, is_late = len(poll.changes_m), now_s >= step.by_s + VOTE_ROUNDS * model.round_s
             if (is_late or voters == len(histories)) and voters >= HEARD_SHARE * (voters + poll.awaited):
-                is_gap = _is_gap(step, poll, offsets, model)
+                may_be_wild = len(poll.grown) < FEWEST_TORN and step.after_s <= history.first_s  # its first result
+                is_gap = not may_be_wild and _is_gap(step, poll, offsets, model)
                 # A link that was first read meanwhile may have been read only afterwards.
                 seen_m = {at: m for at, m in poll.changes_m.items() if m or histories[at].first_s <= step.after_s}
                 if is_gap or _was_carried(seen_m, offsets):
@@ -92,7 +93,7 @@ def _poll(step: Step, histories: Mapping[int, History], neighbours: Neighbours, 
             changes_m[address] = 0.0
         elif peer and peer.heard_s >= step.by_s:
             awaited += 1
-        else:
+        elif peer or not neighbours.crowded:  # in a crowd, one that has lost its place as a peer is simply not ranged
             snapped += history.link.slant_m < model.sheet.radio.range_m < history.link.slant_m + step.size_m
     return _Poll(changes_m, grown, snapped, awaited, forgotten)
 
