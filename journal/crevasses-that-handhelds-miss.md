@@ -27,7 +27,22 @@ On 40 made lattices of 50 to 78 m, with exact places and the fit alone, these ha
 **A failed attempt.** I first followed a crack through any link that grew twice as fast as the one opposite. From one alarm that spread to 11 to 43 links
 of a sheared valley. The rule that was kept spread to at most 2.
 
-**Still open.** The holes above. `test_a_crack_that_slips_far_faster_than_it_opens_is_seen` is expected to fail: six links cannot tell such a line from a shear margin.
+**A second fix: both ends.** One stake cannot tell a slipping crack from the edge of a shear margin, but the two ends of a link can. If each finds that only links to the
+other's side change, all the strain lies between them. So a stake tells the far end of its suspicion, and two suspicions raise the alarm. On 16 made lattices each, the
+mean length of 400 m of crack that lay unbarred inside triangles of links:
+
+| slip over opening | spacing 52 to 62 m, before | after | 62 to 74 m, before | after |
+|---|---|---|---|---|
+| 0 | 0 | 0 | 0 | 0 |
+| 1.5 | 0 | 0 | 15 m | under 1 m |
+| 4 | 128 m | 3 m | 158 m | 7 m |
+
+Of six surveys in the sim, with slips of 1.5 to 8, three were barred 5 to 20 hours sooner, and one was left with a hole of 22 m in place of 68.
+
+It costs false bars at sharp margins. At the denser spacing, a valley 300 m wide that flows at 1.5 m a day had 15 links barred in place of 5, and one twice as wide 0.5 in place of 0.1.
+Letting one end's suspicion do beside a known crack closed few more holes, and tripled the false links. Dropping the test of even strain there closed hardly any.
+
+**Still open.** Those last holes, where all the links across shrink. `test_a_crack_that_slips_six_times_as_fast_as_it_opens_among_few_stakes_is_barred` is expected to fail.
 
 ## A small jump that also slips
 

@@ -1,7 +1,8 @@
 import numpy as np
 import pytest
 
-from icestake.stake.atlas.opening import crack, one_sided
+from icestake.stake.atlas.cracks import FEWEST_CHANGED
+from icestake.stake.atlas.opening import beyond_the_bank, crack, one_sided
 
 SIGMA, LEAST = 0.01, 0.02
 FLOWS = {  # velocity at a place, both complex; places are in cells, of which the radio's range has four
@@ -50,6 +51,35 @@ def test_beside_a_known_crack_one_of_six_links_shows_where_it_goes_on(name, name
     assert np.flatnonzero(one_sided(rates, np.full(6, SIGMA), LEAST)).tolist() == named
 
 
-@pytest.mark.xfail(strict=True, reason="a crack that mostly slips cannot be told from a shear margin by one stake")
+def agreed(flow, seed):
+    """Whether the stake at 0 raises it, alone or with the far end of a link."""
+    rng = np.random.default_rng(seed)
+    lattice = 2 * (np.add.outer(np.arange(-4, 5), 1j * np.arange(-4, 5)).ravel())
+    places = np.append(0, lattice[lattice != 0] + rng.uniform(-0.7, 0.7, (80, 2)) @ (1, 1j))
+
+    def suspected(stake):
+        peers = np.flatnonzero((np.abs(places - places[stake]) < 4) & (places != places[stake]))
+        offsets, moving = places[peers] - places[stake], flow(places)[peers] - flow(places)[stake]
+        rates = (moving * np.conj(offsets) / np.abs(offsets)).real + rng.normal(0, SIGMA, len(peers))
+        stretched, changed = beyond_the_bank(offsets, rates, np.full(len(peers), SIGMA), LEAST)
+        return dict.fromkeys(peers[stretched].tolist(), changed)
+
+    both = (own + theirs[0] for peer, own in suspected(0).items() if 0 in (theirs := suspected(peer)))
+    return len(raised(flow, seed)) > 0 or any(changed >= FEWEST_CHANGED for changed in both)
+
+
 def test_a_crack_that_slips_far_faster_than_it_opens_is_seen():
-    assert sum(len(raised(lambda at: (0.2 + 0.8j) * (at.real > 1), seed)) > 0 for seed in range(100)) >= 80
+    assert sum(agreed(lambda at: (0.2 + 0.8j) * (at.real > 1), seed) for seed in range(100)) >= 80
+
+
+@pytest.mark.parametrize(
+    "flow",
+    [
+        *(FLOWS[name] for name in ("rest", "stretching", "shear", "a crack that closes")),
+        lambda at: 0.3j * np.maximum(at.real - 1, 0),
+        lambda at: 0.4 * (np.abs(at - 2) < 1),
+    ],
+    ids=["rest", "stretching", "shear", "closing", "the edge of a shear margin", "one neighbour that slides"],
+)
+def test_the_two_ends_of_a_link_seldom_agree_on_sound_ice(flow):
+    assert sum(agreed(flow, seed) and not len(raised(flow, seed)) for seed in range(100)) <= 4

@@ -198,7 +198,8 @@ class Atlas:
             self._retell(now_s)
         if now_s >= self._cracks.due_s:
             speed = math.hypot(self._estimate.vx, self._estimate.vy) or self._estimate.growth_m_per_s / 2
-            self._cracks.look(now_s, self._place, speed)
+            if self._cracks.look(now_s, self._place, speed):
+                self._owe_gaps(now_s)
         if self._standing != self._marked and self._whereabouts() is not None:
             news, self._marked = self._standing - self._marked, set(self._standing)
             self._mark_hazards(news, is_new=True)

@@ -7,15 +7,15 @@ which may have lost its own. A new life also goes through the logs again, for th
 import contextlib
 import math
 import struct
-from collections.abc import Iterable
+from collections.abc import Iterable, Iterator
 from itertools import groupby
 
 import numpy as np
 
 from icestake.stake.atlas import tears
 from icestake.stake.atlas.history import History, Step
-from icestake.stake.atlas.opening import FEWEST_ACROSS, FEWEST_LINKS, LINK_SIGMAS, crack, one_sided
-from icestake.stake.atlas.vicinity import TAG, Vicinity, gap, gaps_in, tag_in
+from icestake.stake.atlas.opening import FEWEST_ACROSS, FEWEST_LINKS, LINK_SIGMAS, beyond_the_bank, crack, one_sided
+from icestake.stake.atlas.vicinity import TAG, Vicinity, gap, gaps_in, suspicion, suspicions_in, tag_in
 from icestake.stake.core.alarms import Alarms
 from icestake.stake.ledger.disk import Changes, Disk, DiskError, peer_of
 from icestake.stake.model import Model
@@ -32,6 +32,7 @@ MOST_LINKS = MAX_PEERS + MAX_STRAYS
 SOON_ROUNDS = 12  # until it looks through readings that came late
 VOTING_ROUNDS = 5 * tears.VOTE_ROUNDS  # after a step, the links are counted in every wake for so long
 WARNED_ROUNDS = 80  # after a neighbour has told of an open link; it does so again in each edition
+FEWEST_CHANGED = 3  # by the counts of a suspected link's two ends, which both count it. One link alone may misread
 STRANGERS = 3  # with so many peers, and none that it knew when it raised them, a stake has been carried elsewhere
 _SLOT, _COMPANY_SLOT = "opening", "opening company"
 _GAP, _ADDRESS = struct.Struct("<Qd"), struct.Struct("<Q")
@@ -56,6 +57,7 @@ class CrackWatch:
         self._denying: set[int] = set()  # those that have said since then that they were replanted ...
         self._excused_s: dict[int, float] = {}  # ... and until when their links' steps therefore count for nothing
         self._denied: set[int] = set()  # those to be told the same of this stake
+        self._suspected: dict[int, int] = {}  # links that wait for their far end's word, and how many change with each
         self._has_past = False  # the logs may hold readings that no look has seen
         self._warned_s = -math.inf  # until then
         self._look_s = self._voting_s = self.due_s = 0.0
@@ -79,7 +81,9 @@ class CrackWatch:
         closed_m = self._closed_m | dict.fromkeys(sorted(self._denied - self._closed_m.keys()), 0.0)
         present = [address for address in closed_m if address in self._neighbours.peers][:most]
         self._denied.difference_update(present)
-        return b"".join(gap(each & TAG, closed_m[each] / self._model.range_unit_m) for each in present)
+        records = [gap(each & TAG, closed_m[each] / self._model.range_unit_m) for each in present]
+        records += [suspicion(each & TAG, changed) for each, changed in self._suspected.items() if each not in closed_m]
+        return b"".join(records[:most])
 
     def is_open_to(self, tag: int) -> bool:
         return any(address & TAG == tag for address in self._closed_m)
@@ -98,15 +102,21 @@ class CrackWatch:
                 elif address not in self._closed_m:
                     self._told_m[address] = closed * self._model.range_unit_m
                 self.due_s = now_s
+        if changed := suspicions_in(body).get(self._vicinity.tag):
+            for address in self._suspected.keys() & self._histories.keys():
+                if address & TAG == tag_in(body) and changed + self._suspected[address] >= FEWEST_CHANGED:
+                    self._told_m[address], self.due_s = self._histories[address].least_m, now_s
 
-    def look(self, now_s: float, own: complex | None, speed_m_per_s: float) -> None:
-        """Call it from `due_s` on."""
+    def look(self, now_s: float, own: complex | None, speed_m_per_s: float) -> bool:
+        """Call it from `due_s` on. True if it has begun to suspect a link, whose far end should be told."""
         least, peers = max(LEAST_M_PER_S, ROUGH_SHARE * speed_m_per_s), self._neighbours.peers
         found, self._told_m, offsets = self._told_m, {}, self._offsets(own)
+        suspected = set(self._suspected)
         if now_s >= self._look_s:
             if 2 * len(offsets) > len(peers) and self._has_past:
                 found |= self._look_back(now_s, offsets, least)
             found = self._widening(offsets, least, now_s < self._warned_s) | found
+            self._suspected = self._breaking(offsets, least)
             self._look_s = now_s + (SOON_ROUNDS * self._model.round_s if self._has_past else LOOK_S)
         torn, moves = tears.torn(self._histories, offsets, self._neighbours, self._model, now_s)
         before = set(self._closed_m)
@@ -126,6 +136,7 @@ class CrackWatch:
             self._alarms.set(address, "opening", address in self._closed_m)
         self._save()
         self.due_s = now_s if now_s < self._voting_s else self._look_s
+        return bool(self._suspected.keys() - suspected - self._closed_m.keys())
 
     def _excuse(
         self, now_s: float, told_m: dict[int, float], torn: dict[int, list[Step]], moves: dict[int, list[Step]]
@@ -170,23 +181,33 @@ class CrackWatch:
             if own is not None and each and each.place and (offset := Vicinity.offset(each.place, own))
         }
 
-    def _widening(self, offsets: dict[int, complex], least: float, is_warned: bool) -> dict[int, float]:
-        """The links across a crack that widens now, each with the shortest range that it has had."""
+    def _stretching(self, offsets: dict[int, complex], least: float) -> Iterator[tuple[int, list[np.ndarray]]]:
+        """For the latest rates and the trends, if some are fast: how many; the addresses, offsets, rates and errors."""
         spans: tuple[list, list] = [], []
         for address, history in self._histories.items():
             for links, (rate, sigma) in zip(spans, history.rates(), strict=False):
                 if address in offsets:
                     links.append((address, offsets[address], rate, math.hypot(sigma, least / 10)))
-        across: list[int] = []
         for links in spans:
-            fast = sum(rate > max(least / 2, LINK_SIGMAS * sigma) for _, _, rate, sigma in links)
-            if fast and len(links) >= FEWEST_LINKS - is_warned:
-                addresses, bearings, rates, sigmas = map(np.array, zip(*links, strict=True))
-                if fast >= FEWEST_ACROSS and len(links) >= FEWEST_LINKS:
-                    across += addresses[crack(bearings, rates, sigmas, least)].tolist()
-                if is_warned:
-                    across += addresses[one_sided(rates, sigmas, least)].tolist()
+            if fast := sum(rate > max(least / 2, LINK_SIGMAS * sigma) for _, _, rate, sigma in links):
+                yield fast, list(map(np.array, zip(*links, strict=True)))
+
+    def _widening(self, offsets: dict[int, complex], least: float, is_warned: bool) -> dict[int, float]:
+        """The links across a crack that widens now, each with the shortest range that it has had."""
+        across: list[int] = []
+        for fast, (addresses, bearings, rates, sigmas) in self._stretching(offsets, least):
+            if fast >= FEWEST_ACROSS and len(rates) >= FEWEST_LINKS:
+                across += addresses[crack(bearings, rates, sigmas, least)].tolist()
+            if is_warned and len(rates) >= FEWEST_LINKS - 1:
+                across += addresses[one_sided(rates, sigmas, least)].tolist()
         return {address: self._histories[address].least_m for address in across}
+
+    def _breaking(self, offsets: dict[int, complex], least: float) -> dict[int, int]:
+        suspected: dict[int, int] = {}
+        for _, (addresses, bearings, rates, sigmas) in self._stretching(offsets, least):
+            stretched, changed = beyond_the_bank(bearings, rates, sigmas, least)
+            suspected |= dict.fromkeys(addresses[stretched].tolist(), changed)
+        return suspected
 
     def _look_back(self, now_s: float, offsets: dict[int, complex], least: float) -> dict[int, float]:
         """Builds the histories anew from the logs, and looks as often as a stake that had been running would have."""

@@ -19,16 +19,24 @@ HELD_SHARE, SHRUNK_SHARE = (
     0.15,
     0.6,
 )  # of the fastest rate: a link holds within the first, and shear shrinks one by more
+RIGID_SHARE, UNEVEN_SHARE = 0.25, 0.3  # the same: a bank's own links hold within it; no even strain fits within it
+SURE_SIGMAS, FEWEST_ROUND = 8.0, 4  # it takes so many links, of which the fastest rate is so many errors
 _UNKNOWNS = 5  # three of the strain, and two of the jump
 _NORMALS = np.repeat(np.exp(2j * np.pi * np.arange(18) / 18), 5)  # of the lines that are tried, and their distances
 _DISTANCES = np.tile(np.linspace(0.05, 0.65, 5) * RANGE_CELLS, 18)
+
+
+def _even_strains(offsets: np.ndarray) -> np.ndarray:
+    """What each of the three does to each link."""
+    lengths = np.abs(offsets)
+    return np.column_stack([lengths, (offsets**2).real / lengths, (offsets**2).imag / lengths])
 
 
 def crack(offsets: np.ndarray, rates: np.ndarray, sigmas: np.ndarray, least: float) -> np.ndarray:
     """Which links cross a crack that opens at `least` or more. `offsets` lead to their far ends, in cells."""
     lengths = np.abs(offsets)
     turns, fastest = offsets / lengths, max(np.abs(rates).max(), least)
-    strain = np.column_stack([np.ones(len(turns)), (turns**2).real, (turns**2).imag]) * (lengths / sigmas)[:, None]
+    strain = _even_strains(offsets) / sigmas[:, None]
     # Few links leave the strain open, so three more rows say that it is no more than the fastest link's.
     strain = np.vstack([strain, np.eye(3) * RANGE_CELLS / fastest])
     solver = np.linalg.pinv(strain)[:, : len(turns)]
@@ -63,3 +71,21 @@ def one_sided(rates: np.ndarray, sigmas: np.ndarray, least: float) -> np.ndarray
     held = np.abs(rates) < np.maximum(HELD_SHARE * rates.max(), 2 * sigmas)
     is_torn = 2 * held.sum() >= len(rates) - 1 and -rates[~held].min(initial=0) < SHRUNK_SHARE * rates.max()
     return stretched & is_torn
+
+
+def beyond_the_bank(offsets: np.ndarray, rates: np.ndarray, sigmas: np.ndarray, least: float) -> tuple[np.ndarray, int]:
+    """Which links stretch at `least` or more, if only those to one side change at all; and how many change.
+
+    One stake cannot tell that from the edge of a shear margin. But if the far end finds the same, all the strain
+    lies between the two: the ice has broken there, whether it opens or slips.
+    """
+    fastest, none = np.abs(rates).max(), (np.zeros(len(rates), bool), 0)
+    sure = SURE_SIGMAS * sigmas < fastest
+    changed = sure & (np.abs(rates) > RIGID_SHARE * fastest)
+    if sure.sum() < FEWEST_ROUND or not 0 < changed.sum() <= sure.sum() - 2:
+        return none
+    angles, strains = np.sort(np.angle(offsets[changed])), _even_strains(offsets[sure])
+    misfits = rates[sure] - strains @ np.linalg.lstsq(strains, rates[sure])[0]
+    if np.diff(angles, append=angles[0] + 2 * np.pi).max() <= np.pi or np.abs(misfits).max() < UNEVEN_SHARE * fastest:
+        return none
+    return changed & (rates > np.maximum(least, SIGMAS * sigmas)), int(changed.sum())

@@ -41,7 +41,20 @@ def gap(tag: int, closed: float) -> bytes:
 
 def gaps_in(body: bytes) -> dict[int, int]:
     """Those ranges, by the tag of each link's far end."""
-    return {about >> 8: closed for about, closed, _ in WORD.iter_unpack(body[WORD.size :]) if not about & 0xFF}
+    return {tag: closed for tag, closed, changed in _about_links(body) if not changed}
+
+
+def suspicion(tag: int, changed: int) -> bytes:
+    """The same record with a count: so many of the sender's links change, all on that stake's side."""
+    return WORD.pack(tag << 8, 0, changed)
+
+
+def suspicions_in(body: bytes) -> dict[int, int]:
+    return {tag: changed for tag, _, changed in _about_links(body) if changed}
+
+
+def _about_links(body: bytes) -> list[tuple[int, int, int]]:
+    return [(head >> 8, x, y) for head, x, y in WORD.iter_unpack(body[WORD.size :]) if not head & 0xFF]
 
 
 def pack_place(place: complex) -> bytes:
