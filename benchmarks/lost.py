@@ -21,6 +21,7 @@ EVENTS = {
     "one": ("crash", 1),
     "three": ("crash", 3),
     "five": ("crash", 5),
+    "twelve": ("crash", 12),
     "storm": ("silence", 40),
 }
 

@@ -34,4 +34,16 @@ stood in for the torn ones: none of it was barred. The allowance now ends at 10 
 
 **Tests.** `tests/field/test_sudden_gaps.py`.
 
-**Cost.** The line of a partition is uncertain ground from about three hours on, until links across it are read again.
+## Before any link is read again
+
+A gap that tore every link stayed clear for up to three hours, since only readings were on record. The stakes knew sooner: each missed
+several neighbours, took that for a storm, and said nothing. They now raise `cut` about those, at no cost on air. A cut link whose far end is not silent counts as torn, unless three
+links that were read since join its ends. Gaps of 60 and 100 m were closed 48 to 60 rounds after they opened. A faster alarm would have to rest on one missed heartbeat, which is common.
+
+Still open: those rounds, and a field log, whose links never fall silent. If the far bank's receivers jump with it, it keeps its old place on the map, so ground
+that is shown there can lie in the gap. No route leads to it from the near bank.
+
+**Tests.** `test_a_gap_that_tears_every_link_parts_the_central_map_within_the_hour` in `tests/stake/atlas/test_cracks.py`, and
+`test_the_links_across_a_partition_are_cut_until_it_ends` in `tests/stake/test_lookout.py`.
+
+**Cost.** The line of a partition is uncertain ground from about 50 rounds on, until it ends. A storm's rim raises about four `cut` alarms for each stake that it misses.

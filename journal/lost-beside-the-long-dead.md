@@ -23,3 +23,9 @@ after a neighbour that had drifted out of range, and was a witness days later wh
 
 The second also kept a stake that died within a partition unnamed for over 120 rounds after it, so neither was kept. The stakes that were named falsely
 were seen from pockets that the storm had cut off. Their witnesses missed four stakes and heard of no more, just as if those four had fallen in.
+
+## A power cut of twelve
+
+In four of six surveys of 60 stakes where twelve side by side were off for 80 rounds, one or two of them were named `lost`. Only stakes that were off were named, and each alarm cleared on their return.
+Those who raised it had word of two to six missing stakes in all. The rest had no running neighbour within three hops of them, so they heard what a few falling in would have given.
+Naming fewer would miss more real losses. `test_a_power_cut_of_twelve_stakes_names_none` is expected to fail.

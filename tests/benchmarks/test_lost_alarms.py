@@ -1,4 +1,4 @@
-"""The `lost` alarm in a mesh of seven neighbours, where it is known to err. The marks rest on the draws."""
+"""The `lost` alarm where it is known to err. The marks rest on the draws."""
 
 import pytest
 
@@ -15,3 +15,8 @@ def test_a_storm_names_no_stake():
 @pytest.mark.xfail(reason="five lost together can pass for a storm", raises=AssertionError, strict=False)
 def test_five_stakes_that_are_lost_together_are_all_named():
     assert all(run_event(("five", seed), neighbours=7).figures["named"] == 5 for seed in SEEDS)
+
+
+@pytest.mark.xfail(reason="from one side, a dozen dead stakes look like a few", raises=AssertionError, strict=False)
+def test_a_power_cut_of_twelve_stakes_names_none():
+    assert not any(run_event(("twelve", seed), neighbours=12).figures["named"] for seed in SEEDS)

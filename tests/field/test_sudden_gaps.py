@@ -187,7 +187,7 @@ def test_a_gap_whose_banks_slide_by_less_than_a_step_is_not_called_wider_than_it
     assert crevasse.opening_m.low <= 13.1 <= crevasse.opening_m.high
 
 
-@pytest.mark.xfail(strict=True, reason="until links are read again, a gap that tore them all leaves no trace on record")
+@pytest.mark.xfail(strict=True, reason="with no `cut` alarms, as from a field log, only later readings show such a gap")
 def test_a_gap_that_tears_every_link_is_not_clear_an_hour_later():
     split = Split(lambda hour: (100 * (hour > 2.6), 0), np.arange(0.5, 12, 2), 2, follows=False)
     assert barred(split, 3.6).covers(GAP)

@@ -66,6 +66,14 @@ def test_a_storm_loses_only_the_stake_that_does_not_come_back(tmp_path, kind):
 def test_dead_links_lose_nobody(tmp_path):
     record, _ = run(tmp_path, lambda ids: [], 400, radio={"outage_share": 0.1})
     assert not ever_lost(record)
+    assert not [row for row in record.table("alarms").to_pylist() if row["kind"] == "cut"]
+
+
+def test_the_links_across_a_partition_are_cut_until_it_ends(tmp_path):
+    record, ids = run(tmp_path, lambda ids: [fault("partition", 20, 70, ids[:25])], 130)
+    cuts = [each for each in standing_alarms(record, 85 * ROUND_S) if each.kind == "cut"]
+    assert len(cuts) > 50 and all((each.stake in ids[:25]) != (each.about in ids[:25]) for each in cuts)
+    assert not [each for each in standing_alarms(record) if each.kind == "cut"]
 
 
 @pytest.mark.parametrize("restarts", [[40], [20], [40, 70]])

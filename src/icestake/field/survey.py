@@ -23,10 +23,10 @@ from icestake.field.plan.terrain import Terrain, read_terrain
 from icestake.field.present import behind_s
 from icestake.field.rates import SUDDEN_DAYS, Ranging, Rates, link_rates, tame
 from icestake.field.stretched import stretched_ground
-from icestake.field.torn import torn_ground
+from icestake.field.torn import cut_since_s, torn_ground
 from icestake.field.vanished import GRACE_ROUNDS, find_vanished, reported_lost, vanished_hazards
 from icestake.field.zones import find_zones, is_silent
-from icestake.record.alarms import standing_alarms
+from icestake.record.alarms import Standing, standing_alarms
 from icestake.record.estimates import Estimates
 from icestake.record.run import open_run
 from icestake.stake.ports import DAY_S
@@ -188,9 +188,13 @@ class Moment:
     before: Estimates  # `GRACE_ROUNDS` earlier
 
     @cached_property
+    def _alarms(self) -> list[Standing]:
+        return standing_alarms(self.survey.record, self.t_s)
+
+    @cached_property
     def vanished(self) -> np.ndarray:
         survey = self.survey
-        reported = reported_lost(self.stakes, standing_alarms(survey.record, self.t_s), survey.round_s)
+        reported = reported_lost(self.stakes, self._alarms, survey.round_s)
         return reported | find_vanished(self.stakes, self.before, survey.links, self.t_s, survey.round_s, survey.log)
 
     @property
@@ -258,7 +262,8 @@ class Moment:
         zones = find_zones(self.stakes, links, t_s, survey.round_s, sheet, len(self.unpublished), self.vanished)
         hazards = [Hazard("crevasse", each.id, each.hazard) for each in crevasses if each.state != "closed"]
         hazards += vanished_hazards(self.stakes, self.vanished, links, t_s, sheet) + survey.fixed_hazards
-        torn = torn_ground(survey.ranging, t_s, self.places, survey.range_m)
+        cut_s = cut_since_s(survey.ranging.links, self._alarms, self.stakes, is_silent(self.stakes, survey.round_s))
+        torn = torn_ground(survey.ranging, t_s, self.places, survey.range_m, cut_s)
         doubted = torn.union(self._stretched)
         vouched = zones.clear if doubted.is_empty else zones.clear.difference(doubted)
         return Ground(

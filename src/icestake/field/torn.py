@@ -4,6 +4,7 @@ A wall that only radio cannot pass looks the same, so such ground is uncertain, 
 """
 
 from collections import defaultdict
+from collections.abc import Sequence
 
 import numpy as np
 import shapely
@@ -13,6 +14,8 @@ from scipy.spatial import cKDTree
 from icestake.field.breaks import breaks
 from icestake.field.histories import Histories
 from icestake.field.rates import Ranging
+from icestake.record.alarms import Standing
+from icestake.record.estimates import Estimates
 from icestake.stake.radio.link import RANGE_AGAIN_S
 
 # Lengths, in radio ranges:
@@ -23,8 +26,26 @@ _FEWEST_TORN, _FEWEST_FRESH = 4, 3
 _OVERDUE_HOPS, _BREAK_HOPS = 5, 3
 
 
-def torn_ground(ranging: Ranging, t_s: float, xy: np.ndarray, range_m: float) -> shapely.Geometry:
-    """Around links that no short chain of newer ones stands in for: long overdue, or unread since a break nearby."""
+def cut_since_s(links: Histories, alarms: Sequence[Standing], stakes: Estimates, silent: np.ndarray) -> np.ndarray:
+    """For each link, when a `cut` alarm about it was raised. In a storm its far end is silent, and raises none."""
+    cuts = [alarm for alarm in alarms if alarm.kind == "cut"]
+    place = dict(zip(stakes.ids, stakes.stake.tolist(), strict=True))
+    hearing = {*stakes.take(~silent).ids, *(alarm.stake for alarm in cuts)}
+    raised_s = {
+        frozenset((place[alarm.stake], place[alarm.about])): alarm.t_s
+        for alarm in cuts
+        if alarm.about in hearing and alarm.stake in place and alarm.about in place
+    }
+    since_s = np.full(len(links), -np.inf)
+    for link in np.flatnonzero(np.isin([links.a, links.b], list(set().union(*raised_s))).all(axis=0)):
+        since_s[link] = raised_s.get(frozenset((links.a[link], links.b[link])), -np.inf)
+    return since_s
+
+
+def torn_ground(
+    ranging: Ranging, t_s: float, xy: np.ndarray, range_m: float, cut_s: np.ndarray | float = -np.inf
+) -> shapely.Geometry:
+    """Around links that no short chain of newer ones stands in for: long overdue, or unread since a cut or a break."""
     links = ranging.links
     newest_s, ends = links.newest_s(t_s), np.stack([xy[links.a], xy[links.b]], axis=1)
     middles = ends.mean(axis=1)
@@ -32,7 +53,7 @@ def torn_ground(ranging: Ranging, t_s: float, xy: np.ndarray, range_m: float) ->
     is_near = length_m <= _PARTED * range_m
     if not is_near.any():
         return shapely.Polygon()
-    broke_s, sound_s = np.full(len(links), -np.inf), newest_s.copy()
+    broke_s, sound_s = np.full(len(links), cut_s), newest_s.copy()
     sound_s[ranging.steps.link[ranging.steps.known_s <= t_s]] = -np.inf
     for steps in breaks(ranging, t_s, xy, range_m):
         if steps.weight > 1:

@@ -2,7 +2,7 @@
 
 One silent link proves nothing, so a stake first asks. Whoever still hears the neighbour says so, and whoever misses it
 too says that. The alarm needs enough witnesses to rule out dead links, and none that lost a whole crowd of stakes at
-about the same time, as at the edge of a storm.
+about the same time, as at the edge of a storm. Then it raises `cut`, since a gap that tore every link looks the same.
 """
 
 import contextlib
@@ -26,11 +26,12 @@ CHANCE = 1e-3  # the most that dead links alone may explain of an alarm
 LEAST_DEAD_SHARE = 0.03  # runs of lost frames look like outages
 HEARING, ASKING, REMEMBERING = 0.5, 0.4, 1.5  # of the silence that makes a peer absent
 BEAT, TOGETHER = 0.25, 2.5  # the same: between two heartbeats; between the first words of two losses of one event
+ANSWERING = 0.15  # the same: until whoever hears a neighbour has said so
 MOST_RUMOURS = 64
 _HEARD, _HEARSAY = 0, 255  # in place of a count of missing stakes
 _TAG = 0xFFFFFF
 _RECORD = wire.Fields(24, 8)
-_SLOT, _WATCH_SLOT = "lost", "watched"
+_KINDS, _WATCH_SLOT = ("lost", "cut"), "watched"  # each kind of alarm has a slot of its name
 _WATCH = struct.Struct("<QdIdd")
 
 
@@ -83,11 +84,13 @@ class Lookout:
         self._vouched: dict[int, float] = {}  # when each peer that others still hear, or that left, was last heard here
         self._hearing_s = self._now_s = -math.inf  # since when this stake has heard anyone without a long gap
         self._storm = _NEVER  # that a neighbour misses a whole crowd
-        self._lost: dict[int, int] = {}
-        with contextlib.suppress(DiskError, struct.error):
-            self._lost = {each & _TAG: each for (each,) in struct.iter_unpack("<Q", disk.slot(_SLOT))}
-        for address in self._lost.values():
-            alarms.set(address, "lost", True)
+        self._named: dict[str, dict[int, int]] = {kind: {} for kind in _KINDS}  # the alarms' addresses
+        self._lost, self._cut = self._named.values()
+        for kind, named in self._named.items():
+            with contextlib.suppress(DiskError, struct.error):
+                named |= {each & _TAG: each for (each,) in struct.iter_unpack("<Q", disk.slot(kind))}
+            for address in named.values():
+                alarms.set(address, kind, True)
         self._awaited: dict[int, _Watch] = {}  # those that this life has had no word of
         self._saved: set[int] | None = None
         with contextlib.suppress(DiskError, struct.error):
@@ -99,12 +102,13 @@ class Lookout:
     def look(self, now_s: float, messages: Sequence[wire.Message]) -> None:
         """Call it in every wake, before the neighbours have taken the messages."""
         neighbours, self._now_s = self._neighbours, now_s
-        if self._cases or self._lost or self._awaited:
+        if self._cases or self._lost or self._cut or self._awaited:
             for message in messages:
                 self._awaited.pop(message.sender & _TAG, None)
                 if (tag := message.sender & _TAG) in self._cases or tag in self._lost:
                     self._found(tag)
                     self._say(tag, _HEARD, eager=1)
+                self._withdraw("cut", tag)
         if now_s - neighbours.heard_s > HEARING * neighbours.absent_s:
             self._hearing_s = now_s
             for tag in list(self._cases):
@@ -184,6 +188,8 @@ class Lookout:
         firsts_s |= {tag: case.first_s for tag, case in self._cases.items()}
         for tag, case in list(self._cases.items()):
             missing = sum(self._is_together(case, first_s) for first_s in firsts_s.values())
+            if now_s - case.first_s >= ANSWERING * absent_s and self._is_cut(case, missing):
+                self._raise("cut", case.address)
             if now_s - case.asked_s >= absent_s or _grade(case.told) != _grade(missing):
                 case.asked_s, case.told = now_s, missing
                 self._outbox.post(wire.MISSING, tag, _RECORD.pack(tag, min(missing, _HEARSAY - 1)), eager=1)
@@ -191,11 +197,11 @@ class Lookout:
                 continue
             elif self._is_proven(case):
                 self._close(tag)
-                self._lost[tag] = case.address
-                self._alarms.set(case.address, "lost", True)
-                self._save()
+                self._raise("lost", case.address)
+                self._withdraw("cut", tag)
             elif case.may_have_left and not self._is_together(case, now_s):  # or it would witness each later leaving
                 self._close(tag)
+                self._withdraw("cut", tag)
                 self._awaited.pop(tag, None)
                 self._vouched[tag] = case.heard_s
 
@@ -216,6 +222,12 @@ class Lookout:
         is_inside = len(case.witnesses) + 1 < CARRY_ON * case.links
         return missing > MOST_LOST or (missing > FEW_LOST and (is_beside or is_inside))
 
+    def _is_cut(self, case: _Case, missing: int) -> bool:
+        """Whether several are missed, by several, and no `lost` alarm is about to say so."""
+        if missing > FEW_LOST and self._is_in_storm(case, missing):
+            return True
+        return missing > 1 and bool(case.witnesses) and not self._is_proven(case)
+
     def _is_proven(self, case: _Case) -> bool:
         """Each other witness is a second dead link at the same time, and outages that last long are rare."""
         radio, absent_s = self._model.sheet.radio, self._neighbours.absent_s
@@ -232,14 +244,25 @@ class Lookout:
         self._awaited.pop(tag, None)
         if tag in self._cases:
             self._close(tag)
-        if address := self._lost.pop(tag, None):
-            self._alarms.set(address, "lost", False)
-            self._save()
+        for kind in _KINDS:
+            self._withdraw(kind, tag)
 
     def _close(self, tag: int) -> None:
         del self._cases[tag]
         self._outbox.withdraw(wire.MISSING, tag)
 
-    def _save(self) -> None:
+    def _raise(self, kind: str, address: int) -> None:
+        if address & _TAG not in self._named[kind]:
+            self._named[kind][address & _TAG] = address
+            self._alarms.set(address, kind, True)
+            self._save(kind)
+
+    def _withdraw(self, kind: str, tag: int) -> None:
+        if address := self._named[kind].pop(tag, None):
+            self._alarms.set(address, kind, False)
+            self._save(kind)
+
+    def _save(self, kind: str) -> None:
+        addresses = self._named[kind].values()
         with contextlib.suppress(DiskError):  # the ledger reports a failing disk
-            self._disk.commit(Changes(slots=[(_SLOT, struct.pack(f"<{len(self._lost)}Q", *self._lost.values()))]))
+            self._disk.commit(Changes(slots=[(kind, struct.pack(f"<{len(addresses)}Q", *addresses))]))

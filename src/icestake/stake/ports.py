@@ -156,7 +156,7 @@ class Estimate(NamedTuple):
 
 class Alarm(NamedTuple):
     about: int  # a radio address, which may be the stake's own
-    kind: str  # gps, ranging, moved, clock, lost or opening
+    kind: str  # gps, ranging, moved, clock, lost, cut or opening
     raised: bool  # or cleared
 
 

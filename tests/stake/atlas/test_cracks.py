@@ -6,6 +6,7 @@ import pytest
 import shapely
 
 from icestake.engines.sim import run_sim
+from icestake.field.survey import Survey
 from icestake.record.handhelds import read_handhelds
 from tests.world.support import make
 
@@ -17,11 +18,11 @@ MIDDLE = {"ids": ["s19"]}
 
 
 class Glacier:
-    def __init__(self, folder, hours, faults, speed=0, stretch=1, shear=0, **keys):
+    def __init__(self, folder, hours, faults, speed=0, stretch=1, shear=0, slip=0, **keys):
         rng = np.random.default_rng(1)
         stakes = [
             {"x": 50 * i + 25 * (j % 2) + rng.uniform(-5, 5), "y": 43.3 * j + rng.uniform(-5, 5)}
-            | {"gps": int((i, j) in GPS), "vx_m_per_day": speed + shear * 43.3 * j}
+            | {"gps": int((i, j) in GPS), "vx_m_per_day": speed + shear * 43.3 * j, "vy_m_per_day": slip * speed}
             for j in range(ROWS)
             for i in range(COLUMNS)
         ]
@@ -31,6 +32,7 @@ class Glacier:
         team = [{"id": "team", "at_s": HOUR_S, "x": 90, "y": 110}]
         scenario = make(folder, stakes, {}, duration_s=hours * HOUR_S, fault=faults, handheld=team, **keys)
         run_sim(scenario, folder / "run", 1)
+        self.run = folder / "run"
         self._rows = read_handhelds([folder / "run"])["team"]
         alarms = pyarrow.dataset.dataset(folder / "run" / "alarms").to_table().to_pylist()
         alarms = sorted((each for each in alarms if each["kind"] == "opening"), key=lambda each: each["t_s"])
@@ -84,6 +86,29 @@ def test_stakes_with_six_neighbours_bar_a_crevasse_that_opens_steadily(sparse):
 @pytest.mark.xfail(raises=AssertionError, reason="the bars along long links leave little of a small, sparse survey")
 def test_stakes_with_six_neighbours_leave_a_hectare_clear_beside_the_crevasse(sparse):
     sparse.assert_barred_from(48)
+
+
+def test_a_crevasse_that_slips_three_times_as_fast_as_it_opens_is_barred(tmp_path):
+    surge = {"kind": "surge", "start_s": 6 * HOUR_S, "factor": 3, "select": EAST}
+    glacier = Glacier(tmp_path, 44, [surge], speed=0.27, slip=-3, stretch=1.1, round_s=600)
+    assert glacier.standing
+    assert all((each["stake"] in glacier.west) != (each["about"] in glacier.west) for each in glacier.raised)
+    assert not any(clear.intersection(LINE).length for clear in glacier.clear(36))
+
+
+@pytest.mark.xfail(raises=AssertionError, reason="where all the links across a crack shrink, none is barred")
+def test_a_crack_that_slips_six_times_as_fast_as_it_opens_among_few_stakes_is_barred(tmp_path):
+    surge = {"kind": "surge", "start_s": 6 * HOUR_S, "factor": 3, "select": EAST}
+    glacier = Glacier(tmp_path, 50, [surge], speed=0.8 / 6, slip=-6, stretch=1.15, round_s=600, seed=5)
+    assert not any(clear.intersection(LINE).length for clear in glacier.clear(44))
+
+
+@pytest.mark.parametrize("width_m", [65, 100])
+def test_a_gap_that_tears_every_link_parts_the_central_map_within_the_hour(tmp_path, width_m):
+    survey = Survey([Glacier(tmp_path, 3.6, [move([width_m, 0], hour=2.6)]).run])
+    before, after = (moment.ground().clear for moment in survey.moments([2.6 * HOUR_S, 3.6 * HOUR_S]))
+    assert before.intersection(LINE).length > 200
+    assert not after.intersection(LINE).length and after.area > before.area / 2
 
 
 def test_a_gap_that_closes_is_clear_again(tmp_path):

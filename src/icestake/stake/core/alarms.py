@@ -4,7 +4,7 @@ from collections.abc import Sequence
 
 from icestake.stake.ports import Alarm
 
-_INFERRED = ("gps", "ranging", "moved", "lost")  # from what the neighbours say, or fail to
+_INFERRED = ("gps", "ranging", "moved", "lost", "cut")  # from what the neighbours say, or fail to
 
 
 class Alarms:
