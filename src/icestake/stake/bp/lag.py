@@ -24,7 +24,7 @@ from icestake.stake.model import Model
 from icestake.stake.radio.link import noise_m
 from icestake.stake.radio.neighbours import JOLT, MODES, RANGE, SHEARED, Neighbours
 
-HOP_ROUNDS = 2.5  # an image is behind by the age of its patches, and by this long for each hop of its baselines
+HOP_ROUNDS = 2.5  # baselines and word of a strain take this long for a hop. An image also has the age of its patches
 LOOKS, LOOK_ROUNDS = 4, (3, 10)  # ranges are compared with those of so many looks ago, about as old as an image
 UNSEEN_ROUNDS, UNSEEN_M = 25, 1.6  # the ice may shear at the bound for so long, or so far, before the links show it ...
 UNTRIED_M = 2.2  # ... or so far in a new survey ...
@@ -40,7 +40,7 @@ NEWS_ROUNDS = 3  # word of a new strain is this late, and from then on the ice g
 MARGIN_RANGES = 3.0  # a strain is taken to reach across so many radio ranges
 HASTY_M, HASTY = 0.25, 0.8  # where ice can move further in a round, this share of the rest passes before any word
 THIRD_VOICE, HASTIER_M = 7, 0.3  # with so many peers it waits for a third to agree, unless a round's move is over this
-ECHO_M = 1.8  # chance gives smaller words, and a stake that has the time waits for more
+ECHO_M = 1.8  # a smaller word may be chance, or a true one from afar: a stake that has the time heeds it in part
 SECONDED = 2.0  # times its own word, for a stake whose results bear out a larger one
 PASSED_ON = 0.85  # of a peer's word, so that loops let it fade
 STEADY, NEW = 1.5, 1.3  # weights of the move and the strain: by the time that either shows, the ice has gone further
@@ -144,7 +144,8 @@ class Lag:
         )
         behind_m = min(RESURVEY_M + HOP_ROUNDS * hops * step_m, FOLLOW_ROUNDS * step_m)
         self.sheared_m = min(max(own_m, shown_m), 3.0 * behind_m)
-        unseen_m = UNSEEN_M + self._hasty_m
+        on_its_way_m = min(HOP_ROUNDS * max(hops - FAR_HOPS, 0.0) * step_m, UNTRIED_M - UNSEEN_M)
+        unseen_m = UNSEEN_M + max(self._hasty_m, on_its_way_m)
         if self._could_m <= TRIED_M:
             unseen_m = min(max(UNTRIED_M, unseen_m), UNTRIED_SHARE * self._could_m)
         unseen_m = min(unseen_m, UNSEEN_ROUNDS * step_m) * (LOGGED if self._model.replayed else 1.0)
@@ -154,7 +155,8 @@ class Lag:
             self._unstrained = neighbours.round
         calm_m = far * math.hypot(unseen_m, STEADY * steady_m)
         gained_m = (neighbours.round - self._unstrained + NEWS_ROUNDS) * step_m
-        new_m = far**3 * (NEW * shown_m + NEWS_ROUNDS * step_m) if shown_m > ECHO_M * (step_m <= HASTIER_M) else 0.0
+        heeded = min(shown_m / ECHO_M, 1.0) if step_m <= HASTIER_M else float(shown_m > 0)
+        new_m = far**3 * heeded * (NEW * shown_m + NEWS_ROUNDS * step_m)
         lag_m = min(math.hypot(calm_m, new_m), calm_m + gained_m, behind_m)
         spare_m2 = min(SPARE * max(other_m2 - NARROW_M2, 0.0), SPARE * (far * unseen_m / LAG_DEVIATIONS) ** 2)
         self.m2 = max((lag_m / LAG_DEVIATIONS) ** 2 - spare_m2, 0.0)
