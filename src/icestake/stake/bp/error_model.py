@@ -8,6 +8,7 @@ The weights were fitted to true errors by likelihood (journal/one-error-model.md
 import math
 
 from icestake.stake.bootstrap.anchors import Anchors
+from icestake.stake.bp.bend import with_bend
 from icestake.stake.bp.choice import Choice
 from icestake.stake.bp.lag import Lag
 from icestake.stake.bp.lever import leverage_beyond
@@ -124,6 +125,8 @@ class ErrorModel:
         if self._anchors.receiver is None:
             variance += self._fix_m2 * leverage_beyond(self._anchors.beacons.table, position)
         mode.world = Gaussian(position, variance, factor * SAMPLED * v * shape_of(v, b))
+        if choice.confirmed and self._anchors.frame.narrow and self._anchors.receiver is None:
+            mode.world = with_bend(mode.world, sampled, self._anchors.images[0])
         mode.width_m = mode.world.major_m
         spare_links = min(0.5 * mean_links - 1.0, MOST_SPARE) / (1.0 + (mode.width_m / self._diluted_m) ** 4)
         mode.freedom = max(FREEDOM * spare_links, LEAST_FREEDOM)
