@@ -81,7 +81,6 @@ def test_regions_hold_the_start_of_a_surge_between_receivers_on_still_banks(tmp_
     judged(tmp_path, plot, rounds=80, fault=[plot.fault("surge", 45, None, EVERYONE, factor=9.9)])
 
 
-@pytest.mark.xfail(strict=False, raises=AssertionError, reason="word of a surge can come too late for a lagging middle")
 def test_regions_hold_the_start_of_a_surge_where_the_middle_is_already_well_off(tmp_path):
     plot = between_banks(2.4, 600, 25.2, seed=11)
     judged(tmp_path, plot, rounds=80, fault=[plot.fault("surge", 45, None, EVERYONE, factor=9.9)])

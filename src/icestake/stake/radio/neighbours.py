@@ -17,7 +17,7 @@ from icestake.stake.radio.range_list import MAX_LINKS, RANGE_BITS, RangeList, ma
 from icestake.stake.radio.spacing import CLEAR, PACKED, UNTOLD, spacing_of
 
 MAX_PEERS = MAX_LINKS
-MAX_STRAYS = 32
+MAX_STRAYS, CHOOSING_ROUNDS = 32, 60  # after a boot, any stored link may turn out to be a peer's for so long
 GPS_PEERS = 4  # places that GPS stakes get whatever their address, or in a crowd nobody would hear them
 CROWD_PEERS = 5  # places that a tight crowd keeps, however many stakes stand clear of it
 MAX_MODES = 2
@@ -139,6 +139,8 @@ class Neighbours:
                 return None, None
             ousted = self._first_absent(now_s) or self.peers[self._highest]
             del self.peers[ousted.address]
+            if ousted.readings and not self.absent(ousted, now_s):  # it may be taken again, and keeps its end of them
+                self._strays[ousted.address] = ousted.readings
             self.links_changed = True
         peer = Peer(message.sender, ousted.slot if ousted else len(self.peers), self.round, message)
         self.peers[peer.address] = peer
@@ -216,8 +218,8 @@ class Neighbours:
                 held[:] = kept
                 if peer:
                     self._measure(peer)
-            if len(self._strays) > MAX_STRAYS:
-                del self._strays[max(self._strays)]
+        while len(self._strays) > MAX_STRAYS and self.round > CHOOSING_ROUNDS:
+            del self._strays[max(self._strays)]
 
     def carry(self, to_s: float) -> None:
         """Carries each link forward at its own rate."""
