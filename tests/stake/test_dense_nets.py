@@ -41,6 +41,18 @@ def test_a_survey_with_a_tight_net_maps_and_comes_back_after_a_restart(open_by):
     assert open_by[0] and open_by[30]
 
 
+def test_both_ends_of_a_link_keep_its_readings_while_a_restarted_crowd_chooses_its_peers(net, open_by):
+    """Otherwise they differ on its range, and push the whole mesh ahead of its tie points."""
+    stakes = {address(name): stake.neighbours for name, stake in net.stakes.items()}
+    ends = [
+        (peer, stakes[other].peers[own])
+        for own, neighbours in stakes.items()
+        for other, peer in neighbours.peers.items()
+        if own in stakes[other].peers
+    ]
+    assert len(ends) > 100 and all(one.readings[:1] == other.readings[:1] for one, other in ends)
+
+
 @pytest.mark.xfail(reason="beside a tight net, the last stake can need over 25 rounds to reopen", strict=False)
 def test_a_survey_with_a_tight_net_is_back_within_25_rounds(open_by):
     assert open_by[25]
