@@ -18,7 +18,12 @@ The first version still lost readings in 1 of the tester's 4 runs. The only keep
 they were no longer late. In a model of that case the slowest of 30 runs took 64 rounds, and takes 47 now; the next took 48 before that
 change. So a full log on one link at 30% loss leaves little margin.
 
-**Tests.** `test_a_submission_that_times_out_does_not_put_the_second_copy_off_and_gets_none`,
+It did come back: a rerun of the tester's script lost 9 of 91 readings in 1 run of 4. With the fullest log, the model missed 50 rounds in 6 draws of 200, and
+a plain refill over that link in 2. A trace showed a sender idle with a full bucket: it waited two rounds for each lost batch, and repeated batches whose answers alone were lost.
+A late history now sends a batch in every round, and each in turn. Sending every round alone left 2 of 200. With both, 1 second copy in 1,000 fresh draws takes 51 rounds, and no refill over 50.
+The mean fell from 35 rounds to 32. Radios whose frames collide are left as they were.
+
+**Tests.** `test_the_fullest_log_crosses_the_worst_link_in_time_on_every_draw`, `test_a_submission_that_times_out_does_not_put_the_second_copy_off_and_gets_none`,
 `test_a_full_log_gets_its_second_copy_within_50_rounds_of_a_days_downtime` (6 of 8 seeds failed) and
 `test_a_peer_that_talks_but_cannot_store_counts_as_out_of_reach`.
 

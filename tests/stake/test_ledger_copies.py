@@ -4,7 +4,7 @@ from contextlib import suppress
 
 import pytest
 
-from icestake.errors import LaterError
+from icestake.errors import CollectFirstError, LaterError
 from icestake.stake.ledger.records import FIRST_NOTICED
 from icestake.stake.ledger.senders import CLOSED
 from tests.stake.test_ledger import TRIANGLE, with_history
@@ -86,20 +86,39 @@ def test_a_submission_that_times_out_does_not_put_the_second_copy_off_and_gets_n
     assert elsewhere(net, readings, node, lost) and not elsewhere(net, {node.disk.find("timed out")}, node)
 
 
-@pytest.mark.parametrize("seed", range(8))
-def test_a_full_log_gets_its_second_copy_within_50_rounds_of_a_days_downtime(seed):
+def with_full_log(seed, tries):
     net = with_history([(0, 1), (0, 2)], 1, seed=seed, loss=0.3)
     node, lost, _ = net.nodes
-    for number in range(85):
-        with suppress(LaterError):
+    for number in range(tries):
+        with suppress(LaterError, CollectFirstError):
             net.submit(node, f"{net.rng.getrandbits(144):036x}", lost, 45.0)
         net.run(2 + 60 * (number == 0))
     net.run(30)
-    lost.silent, readings = True, set(node.held(lost))
+    return net, node, lost, set(node.held(lost))
+
+
+def is_copied_after_downtime(net, node, lost, readings):
+    lost.silent = True
     net.round += DAY_ROUNDS + 60
     net.restart(node)
     net.run(50)
-    assert len(readings) > 80 and elsewhere(net, readings, node, lost)
+    return len(readings) > 80 and elsewhere(net, readings, node, lost)
+
+
+def is_refilled(net, node, wiped, readings):
+    net.wipe(wiped)
+    net.run(50)
+    return len(readings) > 80 and readings <= set(wiped.held(node))
+
+
+@pytest.mark.parametrize("seed", range(8))
+def test_a_full_log_gets_its_second_copy_within_50_rounds_of_a_days_downtime(seed):
+    assert is_copied_after_downtime(*with_full_log(seed, 85))
+
+
+@pytest.mark.parametrize("is_in_time", [is_copied_after_downtime, is_refilled])
+def test_the_fullest_log_crosses_the_worst_link_in_time_on_every_draw(is_in_time):
+    assert [seed for seed in range(200) if not is_in_time(*with_full_log(seed, 130))] == []
 
 
 def test_a_peer_that_talks_but_cannot_store_counts_as_out_of_reach():

@@ -468,12 +468,16 @@ class Outbox:
         if not flight.readings and link.doubted_s == NEVER and link.silent:  # a comparison can wait for its next turn
             link.asking = b""
             self.tidy(link)
+        is_hasty = self._is_hasty(link, flight, now_s)
+        if is_hasty and next(reversed(lane.owed.values())) is flight.cargo:  # it may be the answer that was lost
+            lane.owed.update([(reading, lane.owed.pop(reading)) for reading in flight.readings])
         if not is_fresh_start:
             return
         rounds: float = next(rounds for tries, rounds in RETRY_ROUNDS if link.tries <= tries)
         if is_first and not any(reading.key for reading in flight.readings):
             rounds = PATIENT_ROUNDS
-        if size < LEAST_ROOM and link.tries <= 2 * self._means.tries and link.is_late(now_s, self._round_s):
+        is_short = size < LEAST_ROOM and link.tries <= 2 * self._means.tries
+        if is_hasty or (is_short and link.is_late(now_s, self._round_s)):
             rounds = 1  # the last few need every chance
         if lane is link.offers and SINGLE_ROUNDS[0] <= (now_s - link.single_s) / self._round_s < SINGLE_ROUNDS[1]:
             rounds = 1
@@ -486,6 +490,11 @@ class Outbox:
         is_snubbed = link.snubs > STALLED_SNUBS and not link.is_late(now_s, self._round_s)
         lane.ride_s = self._after(now_s, max(rounds, SNUBBED_ROUNDS) if is_snubbed else rounds)
         lane.due_s = lane.ride_s if link.tries < GIVE_UP_TRIES else math.inf
+
+    def _is_hasty(self, link: Link, flight: Flight, now_s: float) -> bool:
+        """A late history waits for no answer: its batches go in turn, one a round, unless they would jam the air."""
+        is_history = flight.cargo in (Cargo.REFILL, Cargo.COPY) and not self._means.shared_bps
+        return is_history and not link.stalled and link.is_late(now_s, self._round_s)
 
     def _after(self, start_s: float, rounds: float) -> float:
         return start_s + (rounds - _EARLY_ROUNDS) * self._round_s
