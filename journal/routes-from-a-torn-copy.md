@@ -10,4 +10,10 @@ Entry: new
 
 **Fix.** `open_run` does both, for the tables that its caller reads. So `status` refuses too, and a copy without `traffic/` still gives routes.
 
-**Test.** `tests/field/test_stale_records.py::test_a_record_that_lacks_a_part_is_refused`.
+**A running folder.** Another tester (a model) copied one slowly, so that `acks/` was hours older than `estimates/`, and got a route over an 8 m crevasse.
+The newest parts of a writer that has not ended were excused. The field tools now refuse those of `acks/` and `alarms/`, and `status` those of `alarms/`.
+A host that was restored from such a copy would then have been refused for good, and never recorded those rows again. It now does, and marks the list `redone`.
+A copy that takes `parts/` before `acks/` cannot be told from a quiet survey.
+
+**Tests.** In `tests/field/test_stale_records.py`, `test_a_record_that_lacks_a_part_is_refused` and the next; and
+`test_a_host_that_rejoins_on_a_torn_copy_records_its_acknowledgements_again`.

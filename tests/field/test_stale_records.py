@@ -49,6 +49,12 @@ def test_a_record_that_lacks_a_part_is_refused(run, tmp_path, command):
     assert "the record lacks" in icestake(command, run, *words.get(command, ()), status=2)
 
 
+@pytest.mark.parametrize(("table", "command"), [("acks", "route"), ("alarms", "route"), ("alarms", "status")])
+def test_a_copy_of_a_running_folder_that_lacks_its_newest_readings_or_alarms_is_refused(run, table, command):
+    PartList(run, "running").add(table, "running-0-0", 60.0)
+    assert "the record lacks" in icestake(command, run, *WAY * (command == "route"), status=2)
+
+
 def test_a_route_needs_no_traffic(run):
     shutil.rmtree(run / "traffic")
     assert "Route:" in icestake("route", run, *WAY)

@@ -14,6 +14,7 @@ from icestake.field.present import behind_s, is_abandoned
 from icestake.field.zones import SILENT_ROUNDS, is_silent
 from icestake.record.alarms import standing_alarms
 from icestake.record.estimates import Estimates
+from icestake.record.parts import refuse_torn
 from icestake.record.promises.budget import WINDOW_S
 from icestake.record.run import Run, open_run
 
@@ -29,6 +30,7 @@ def read_status(runs: Sequence[Path]) -> Data:
     """As `icestake status --json` prints it. It covers the stakes that are planted and in these folders."""
     now_s, abandoned = time.time(), all(map(is_abandoned, runs))
     run = open_run(runs, tables=("estimates", "alarms", "traffic", "uncollected"))
+    refuse_torn(runs, ("alarms",))
     if not run.rounds:
         raise UserError(f"{runs[0]} holds no whole round yet; try again after its first")
     t_s, lag_s = run.rounds * run.round_s, behind_s(run, runs[0], now_s)

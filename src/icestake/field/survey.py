@@ -28,6 +28,7 @@ from icestake.field.vanished import GRACE_ROUNDS, find_vanished, reported_lost, 
 from icestake.field.zones import find_zones, is_silent
 from icestake.record.alarms import Standing, standing_alarms
 from icestake.record.estimates import Estimates
+from icestake.record.parts import refuse_torn
 from icestake.record.run import open_run
 from icestake.stake.ports import DAY_S
 from icestake.world.run_folder import SCENARIO_FOLDER, read_run
@@ -47,6 +48,7 @@ class Survey:
         """The ground is known near the folders' own stakes, and near `also_xy`."""
         self._also_xy = np.empty((0, 2)) if also_xy is None else also_xy
         now_s, run = time.time(), open_run(runs, tables=("estimates", "acks", "alarms"))
+        refuse_torn(runs, ("acks", "alarms"))
         scenario = run.scenario
         self.runs = list(runs)
         source = Path(read_run(runs[0]).get("scenario", "scenario"))

@@ -1,8 +1,9 @@
 """RUN/parts/: each writer's list of the parts that it has written, by which a missing one is known.
 
 A line is a table, a part and the time of its last row. One with no part says only how far the writer has come, and
-the line `closed` ends the list. Lists are not synced, and a line follows its part, so a list may be short but never
-names what was not written. Whoever turns a dead writer's journal into parts lists those too.
+the line `closed` ends the list. `redone` says that a later life has made up for its missing parts. Lists are not
+synced, and a line follows its part, so a list may be short but never names what was not written. Whoever turns a dead
+writer's journal into parts lists those too.
 """
 
 import math
@@ -17,7 +18,7 @@ from icestake.errors import UserError
 from icestake.record.tables import part_path
 
 FOLDER = "parts"
-_CLOSED = "closed"
+_CLOSED, _REDONE = "closed", "redone"
 
 
 class PartList:
@@ -40,6 +41,9 @@ class PartList:
     def close(self) -> None:
         self._append(_CLOSED)
 
+    def mark_redone(self) -> None:
+        self._append(_REDONE)
+
     def _append(self, line: str) -> None:
         with suppress(OSError), self._path.open("a", encoding="utf-8") as file:
             file.write(line + "\n")
@@ -49,6 +53,7 @@ class _Listed(NamedTuple):
     writer: str
     parts: list[tuple[str, str, float]]
     is_closed: bool
+    is_redone: bool
 
 
 def close_lists(run: Path) -> None:
@@ -66,11 +71,30 @@ def missing_parts(runs: Sequence[Path], tables: Container[str]) -> list[tuple[st
         newest = {table: part for table, part, _ in sorted(listed.parts) if (table, part) not in lacking}
         for table, part in lacking:
             if listed.is_closed or part < newest.get(table, ""):
-                raise UserError(
-                    f"the record lacks {table}/{part}.parquet, which the run wrote; copy the folder again, whole"
-                )
+                raise _lacks(table, part)
         missing += lacking
     return missing
+
+
+def refuse_torn(runs: Sequence[Path], tables: Container[str]) -> None:
+    """For a reader to whom even the newest parts matter: without them, old news would pass for the present's."""
+    for _, table, part in _torn(runs, tables):
+        raise _lacks(table, part)
+
+
+def torn_lists(run: Path, tables: Container[str]) -> list[PartList]:
+    return [PartList(run, writer) for writer in {writer for writer, _, _ in _torn([run], tables)}]
+
+
+def _torn(runs: Sequence[Path], tables: Container[str]) -> Iterator[tuple[str, str, str]]:
+    """The writer, table and name of each missing part that nobody has made up for."""
+    for listed in _lists(runs):
+        if not listed.is_redone:
+            yield from ((listed.writer, table, part) for table, part in _missing(runs, listed) if table in tables)
+
+
+def _lacks(table: str, part: str) -> UserError:
+    return UserError(f"the record lacks {table}/{part}.parquet, which the run wrote; copy the folder again, whole")
 
 
 def _missing(runs: Sequence[Path], listed: _Listed) -> list[tuple[str, str]]:
@@ -103,4 +127,4 @@ def _lists(runs: Sequence[Path]) -> Iterator[_Listed]:
             with suppress(ValueError):  # the closing line, or one that a full disk cut short
                 table, part, last_s = line.split("\t")
                 parts.append((table, part, float(last_s)))
-        yield _Listed(path.stem, parts, _CLOSED in lines)
+        yield _Listed(path.stem, parts, _CLOSED in lines, _REDONE in lines)

@@ -14,10 +14,13 @@ from icestake.engines.host.addresses import Address
 from icestake.engines.host.owed import Owed
 from icestake.engines.host.packets import Kind
 from icestake.engines.host.share import Share
+from icestake.record.parts import refuse_torn
 from icestake.record.reader import Record
+from icestake.stake.ledger.disk import Changes, Entry
 from icestake.stake.ports import Reading, address
 from icestake.storage import ack_log
 from icestake.storage.ack_log import Ack
+from icestake.storage.sqlite import SqliteDisk, disk_path
 from tests.engines.host.support import line
 from tests.world.support import make
 
@@ -101,6 +104,27 @@ def test_a_host_knows_the_keys_in_the_logs_that_it_keeps_for_others(share):
     (share.out / "mirror" / f"1-1{ack_log.SUFFIX}").write_bytes(b"".join(map(ack_log.encode, history(3))))
     with life(share, 1) as (acks, _):
         assert list(acks.meanings()) == [("tape", ("s0", "s1", 40.5))]
+
+
+@pytest.mark.parametrize("is_lone", [False, True])
+def test_a_host_that_rejoins_on_a_torn_copy_records_its_acknowledgements_again(share, is_lone):
+    with life(share, 1) as (acks, confirm):
+        acks.add(earlier := history(5))
+        confirm()
+    for path in (share.out / "parts").iterdir():
+        path.write_text(path.read_text().replace("closed\n", ""))
+    shutil.rmtree(share.out / "acks")
+    if is_lone:
+        (share.out / "disks").mkdir()
+        for name, peer in (("s0", B), ("s1", A)):
+            with closing(SqliteDisk(disk_path(share.out / "disks", name))) as disk:
+                disk.commit(Changes(enter=[Entry(peer, each.reading) for each in earlier]))
+        Acknowledgements(share, Record(share.out), None, share.out / "disks", lambda *_: None).close()
+    else:
+        with life(share, 2) as (_, confirm):
+            confirm()
+    assert len(Record(share.out).table("acks")) == 5
+    refuse_torn([share.out], ["acks"])
 
 
 @pytest.fixture

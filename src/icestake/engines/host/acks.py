@@ -22,6 +22,7 @@ from icestake.engines.host.network import Network
 from icestake.engines.host.owed import clear_owed, owe
 from icestake.engines.host.recorder import Recorder
 from icestake.engines.host.share import Share
+from icestake.record.parts import torn_lists
 from icestake.record.reader import Record
 from icestake.record.tables import SCHEMAS
 from icestake.record.writer import SAME_ROWS, RecordWriter, name_of
@@ -62,8 +63,13 @@ class Acknowledgements:
         self._meanings = Meanings()
         self._recent: set[tuple[str, Meaning]] = set()
         self._recall(earlier)
+        if torn := torn_lists(share.out, ("acks", "alarms")):  # it was restored from a copy made while it ran
+            (share.out / RELEASED_FILE).unlink(missing_ok=True)
         if not network and has_disks(disks):
-            self._record_disks(earlier)
+            self._record_disks(earlier, None if torn else earlier.last_t_s)
+            self._commit()
+        for listed in torn:
+            listed.mark_redone()
         if not earlier.table("faults").num_rows:
             self._record_faults()
         clear_owed(disks)
@@ -208,10 +214,10 @@ class Acknowledgements:
                 for row in rows[share.host_of[rows] == share.index].tolist():
                     writer.fault(number, self._ids[row])
 
-    def _record_disks(self, earlier: Record) -> None:
+    def _record_disks(self, earlier: Record, whole_until_s: float | None) -> None:
         """A lone host has no log. If its record is lost or old, it acknowledged what is on both ends' disks."""
         rows = read_holdings([self._share.out], self._ids, []).table
-        end_s = -math.inf if earlier.last_t_s is None else earlier.last_t_s + self._share.scenario.round_s
+        end_s = -math.inf if whole_until_s is None else whole_until_s + self._share.scenario.round_s
         if not pc.any(pc.greater(rows["last_s"], end_s)).as_py():
             return
         at_b = rows.filter(pc.equal(rows["stake"], rows["b"]))
