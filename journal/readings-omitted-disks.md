@@ -12,4 +12,7 @@ but left a script that polls with a stale file.
 
 Under faults, one call in 44 then exited 1 for a file that it could not open for a moment. A disk is now tried twice.
 
+Another tester (a model) showed T2's mistake here: any wipe in the scenario excused a missing reading, even one that was yet to come. A wipe now counts only if it came,
+after the reading, to a stake whose disk was read or that is still down. Such readings are counted in a note. A table that is cut short or an unreadable record no longer switches the test off.
+
 **Tests:** `tests/cli/test_readings_copies.py`, and the last of `tests/cli/test_readings.py`.

@@ -17,6 +17,7 @@ from icestake.storage.collected import save_collected
 from icestake.storage.holdings import disk_folder, dump_disks, held_table, read_holdings
 from icestake.storage.sqlite import SqliteDisk, disk_path, seal
 from icestake.world.run_folder import start_run
+from tests.record.planted import disc
 from tests.world.support import fault, make
 
 IDS = [f"{letter}{host}" for host in range(3) for letter in "st"]
@@ -133,6 +134,23 @@ def test_a_copy_of_a_folder_that_lacks_disks_does_not_pass_for_whole(survey):
     result, held = survey.readings(*runs)
     assert (result.exit_code, held["s1"]) == (1, keys(1, 3))
     assert "3 acknowledged readings" in result.stderr
+
+
+@pytest.mark.parametrize(
+    ("wiped_s", "has_disks", "code"),
+    [(600, True, 0), (600, False, 1), (9000, True, 1), (0, True, 1)],
+    ids=["it came", "the disks are not there", "it is yet to come", "it came before"],
+)
+def test_a_wipe_excuses_only_the_readings_that_it_can_have_taken(tmp_path, wiped_s, has_disks, code):
+    survey = Survey(tmp_path, duration_s=10_000, fault=[fault("crash", wiped_s, 1, disk="empty")])
+    runs = [survey.host(0, 0), survey.host(1), survey.host(2)]
+    with RecordWriter(runs[0], "later") as writer:
+        writer.acknowledged(500.0, "s0", tapes(0, 9)[-1], NAMES)
+        writer.estimate(1200.0, "s0", disc(0))
+    if not has_disks:
+        shutil.rmtree(runs[0] / "disks")
+    result, _ = survey.readings(*runs)
+    assert result.exit_code == code and "1 acknowledged readings" in result.stderr
 
 
 def test_a_missing_data_folder_is_named_and_an_earlier_list_survives(survey):

@@ -1,15 +1,18 @@
 """Every reading that a run's folders hold, with what could not be read, and whether a confirmed one may be missing."""
 
-from collections.abc import Sequence
+import math
+from collections.abc import Container, Sequence
 from pathlib import Path
 from typing import NamedTuple
 
+import numpy as np
 import pyarrow as pa
 import pyarrow.compute as pc
 
 from icestake.errors import noted_in
 from icestake.record.folders import refuse_other_runs
 from icestake.record.journal import recover_where_possible, refuse_damaged_journals
+from icestake.record.machines import read_machines
 from icestake.record.reader import Record
 from icestake.record.tables import SCHEMAS
 from icestake.storage.collected import read_collected
@@ -35,8 +38,10 @@ def gather(runs: Sequence[Path]) -> Gathered:
     recover_where_possible(runs)
     scenario = load_run_scenario(runs[0])
     acks, in_record, damage = SCHEMAS["acks"].empty_table(), list[str](), list[str]()
+    ran_s = 0.0
     with noted_in(in_record):
-        acks = Record(runs).table("acks")  # first, so that running stakes' disks are newer
+        acks = (record := Record(runs)).table("acks")  # first, so that running stakes' disks are newer
+        ran_s = max(record.last_t_s or 0.0, read_machines(runs, scenario.stakes, scenario.duration_s).ran_s)
         refuse_damaged_journals(runs)
     holdings = read_holdings(runs, scenario.stakes.ids, damage)
     collected = read_collected(runs, damage)
@@ -54,7 +59,15 @@ def gather(runs: Sequence[Path]) -> Gathered:
     doubts = _absences(holdings)
     if damage or holdings.problems:
         doubts.append("the files named above cannot be read whole")
-    if not strangers and (lost := _lost(scenario, not_in(acks, pa.concat_tables([on_disks, collected, logged])))):
+    if in_record and len(holdings.stakes) < len(scenario.stakes):
+        doubts.append("some stakes' disks were not found, and the record cannot say what they had acknowledged")
+    unheld = not_in(acks, pa.concat_tables([on_disks, collected, logged]))
+    if strangers:  # their rows name them otherwise than the record does
+        unheld = unheld.filter(pc.invert(pc.is_in(unheld["reading"], on_disks["reading"].combine_chunks())))
+    is_wiped = _wiped(scenario, unheld, ran_s, set(holdings.stakes))
+    if wiped := _count(unheld.filter(is_wiped)):
+        notes.append(f"{wiped:,} acknowledged readings are in no row, since the scenario's faults wiped both ends.")
+    if lost := _count(unheld.filter(~is_wiped)):
         doubts.append(f"{lost:,} acknowledged readings are on no disk that was read")
     return Gathered(on_disks, collected, logged, len(holdings.stakes), len(scenario.stakes), notes, doubts)
 
@@ -68,9 +81,20 @@ def _absences(holdings: Holdings) -> list[str]:
     return [f"the disks of host{'s' * (len(absent) > 1)} {names} are in none of these folders"]
 
 
-def _lost(scenario: Scenario, unheld: pa.Table) -> int:
-    """How many of these the scenario's own faults cannot have taken from both ends. `check` judges the others."""
-    rows = [row for fault, rows in scenario.faults if fault.kind == "crash" and fault.disk != "keep" for row in rows]
-    wiped = pa.array([scenario.stakes.ids[row] for row in rows], pa.string())
-    is_wiped = pc.and_(pc.is_in(unheld["a"], wiped), pc.is_in(unheld["b"], wiped))
-    return pc.count_distinct(unheld["reading"].filter(pc.invert(is_wiped))).as_py()
+def _wiped(scenario: Scenario, acks: pa.Table, ran_s: float, read: Container[str]) -> np.ndarray:
+    """Whether the scenario's own faults have since wiped both ends of each. `check` judges those.
+
+    A stake that has come back has a disk again, so a wipe does not excuse one that was not found.
+    """
+    wiped_s: dict[str, float] = {}
+    for fault, rows in scenario.faults:
+        if fault.kind == "crash" and fault.disk != "keep" and fault.start_s <= ran_s + scenario.round_s:
+            for stake in (scenario.stakes.ids[row] for row in rows):
+                if stake in read or fault.end_s > ran_s:
+                    wiped_s[stake] = max(wiped_s.get(stake, -math.inf), fault.end_s)
+    both_s = np.min([[wiped_s.get(stake, -math.inf) for stake in acks[end].to_pylist()] for end in "ab"], axis=0)
+    return both_s >= np.fmin(acks["t_s"].to_numpy(), acks["last_s"].to_numpy()) - scenario.round_s
+
+
+def _count(acks: pa.Table) -> int:
+    return int(pc.count_distinct(acks["reading"]).as_py())
