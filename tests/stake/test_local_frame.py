@@ -3,16 +3,19 @@
 import itertools
 import math
 from dataclasses import replace
+from pathlib import Path
 
 import numpy as np
 import pytest
 
+from icestake.stake.bootstrap.local_frame import LocalFrame
 from icestake.stake.bootstrap.roads import PX, PY, ROAD
 from icestake.stake.gnss.beacons import beacon_tag
 from icestake.stake.ports import Reading, address
-from icestake.stake.radio.neighbours import tag_of
+from icestake.stake.radio.neighbours import Neighbours, tag_of
+from icestake.stake.radio.outbox import Outbox
 from icestake.stake.radio.range_list import MARK_BITS
-from tests.stake.net import ROUND_S, SHEET, Net, grid
+from tests.stake.net import MODEL, ROUND_S, SHEET, Net, grid
 
 
 def twin_of(name: str) -> str:
@@ -118,6 +121,22 @@ def test_the_baselines_of_a_gps_stake_that_is_cut_off_die_out_though_outposts_ar
     net.silenced.add("0,0")
     net.run(60)
     assert not any(baseline_length_m(net, name, "0,0") for name in others)
+
+
+def test_a_patch_that_lies_folded_over_itself_is_not_kept(monkeypatch):
+    """Lists from a survey with six neighbours a stake, whose first layout had a part 195 m off."""
+    rows = np.loadtxt(Path(__file__).parents[1] / "cases" / "folded-lists.csv", delimiter=",", skiprows=1)
+    places = {int(peer): complex(x, y) for _, peer, _, x, y in rows}
+    own, *others = (
+        Neighbours(owner, 0, MODEL).pack_list({int(peer): range_m for peer, range_m in rows[rows[:, 0] == owner, 1:3]})
+        for owner in dict.fromkeys(rows[:, 0].astype(int).tolist())
+    )
+    frame = LocalFrame(Neighbours(own.owner, 0, MODEL), Outbox(), MODEL, 0)
+    frame._own_list = own
+    monkeypatch.setattr(frame, "_lists_in_use", lambda: {each.owner: each for each in others})
+    frame._rebuild(0.0, False)
+    points, true = frame.patch.points, np.array([places[tag] for tag in frame.patch.tags.tolist()])
+    assert np.abs(points[:, None] - points) == pytest.approx(np.abs(true[:, None] - true), abs=15.0)
 
 
 class NlosTip(Net):

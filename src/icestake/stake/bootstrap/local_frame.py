@@ -1,6 +1,5 @@
 """Keeps a stake's local frame current: range lists in, its own list and patch out, and maps from its peers' frames."""
 
-import itertools
 import math
 import struct
 from functools import partial
@@ -20,8 +19,8 @@ from icestake.stake.bootstrap.patch import (
     pack_patch,
     unpack_patch,
 )
-from icestake.stake.bootstrap.patch_graph import EARSHOT
 from icestake.stake.bootstrap.roads import edgeness
+from icestake.stake.bootstrap.silences import leaves_pairs_out
 from icestake.stake.bootstrap.stretch import Stretch
 from icestake.stake.core.gaussian import Gaussian
 from icestake.stake.model import Model
@@ -49,7 +48,6 @@ CROWD_SWAPS = 4  # links that a list may gain or lose in a crowd without a new p
 SMALL_SWAPS, SMALL_M = 2, 2.0  # such changes in a peer's list mean little to a stake whose anchors are firm ...
 PATIENT_ROUNDS = 120  # ... so they wait until its patch is this old, or up to thrice: a storm puts all patches in step
 STEEP = 0.4  # a patch knows no heights, and would blame only those links of such steepness that err on the long side
-LEFT_OUT = 0.15  # of the near pairs: outages and late readings leave out fewer
 EXPIRY_ROUNDS = 40  # how often a stake looks for links that have left its list by age alone
 
 
@@ -325,7 +323,7 @@ class LocalFrame:
             allows_kinks=self.allows_kinks,
         )
         built = build(self._complete)
-        if model.replayed and self._complete and built and self._leaves_pairs_out(built.whole):
+        if self._complete and built and leaves_pairs_out(built.whole, [self._own_list, *lists.values()], model):
             self._complete, built = False, build(False)
         self._outposts.clear()
         self._long_tags = long_tags([self._own_list, *lists.values()])
@@ -356,18 +354,6 @@ class LocalFrame:
         else:
             self._outbox.post(wire.PATCH, None, record, eager=2)
         return True
-
-    def _leaves_pairs_out(self, patch: Patch) -> bool:
-        """Whether many stakes that are near each other have no link, as in a field log of only some pairs."""
-        lists = self._lists_in_use() | {self._tag: self._own_list}
-        linked = {owner: set(body.tags) for owner, body in lists.items()}
-        points = [each for each in zip(patch.tags.tolist(), patch.points.tolist(), strict=True) if each[0] in linked]
-        missing = [
-            b not in linked[a] and a not in linked[b]
-            for (a, one), (b, other) in itertools.combinations(points, 2)
-            if abs(one - other) < EARSHOT * self._model.range_m
-        ]
-        return sum(missing) > LEFT_OUT * len(missing)
 
     def _doubts_gps(self, has_gps: bool) -> bool:
         """Every baseline to a GPS stake inherits such a doubt, and a second reading of its links often clears it."""

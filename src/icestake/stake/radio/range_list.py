@@ -35,6 +35,11 @@ class RangeList(NamedTuple):
     def tags(self) -> Sequence[int]:
         return memoryview(self.words).cast("H")[2::2]
 
+    @property
+    def is_short(self) -> bool:
+        """Whether it says that nobody else is in range."""
+        return len(self.marks) < MAX_LINKS and not self.is_partial
+
     def ranges(self) -> dict[int, int]:
         return {tag: word & RANGE_BITS for tag, word in _PAIR.iter_unpack(self.words[_PAIR.size :])}
 
