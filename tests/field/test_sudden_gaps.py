@@ -187,6 +187,13 @@ def test_a_gap_whose_banks_slide_by_less_than_a_step_is_not_called_wider_than_it
     assert crevasse.opening_m.low <= 13.1 <= crevasse.opening_m.high
 
 
+@pytest.mark.parametrize("seed", range(3))
+@pytest.mark.parametrize("by_m", [(4.4, 3.2), (3.8, -4)])
+def test_slip_is_not_counted_as_width_where_only_a_few_links_step(by_m, seed):
+    (crevasse,) = Split(lambda hour: np.multiply(by_m, hour > 5), np.arange(0.1, 14, 2), seed, False).crevasses(13)
+    assert 0 < crevasse.opening_m.low <= by_m[0]
+
+
 @pytest.mark.xfail(strict=True, reason="with no `cut` alarms, as from a field log, only later readings show such a gap")
 def test_a_gap_that_tears_every_link_is_not_clear_an_hour_later():
     split = Split(lambda hour: (100 * (hour > 2.6), 0), np.arange(0.5, 12, 2), 2, follows=False)

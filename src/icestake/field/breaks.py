@@ -70,26 +70,30 @@ def find_gaps(
         a, b = ranging.links.a[steps.link], ranging.links.b[steps.link]
         has_two_banks = np.bincount(np.append(a, b)).max() < len(a)
         is_news = steps.known_s.max() > since_s and steps.weight >= _LISTED_WEIGHT and has_two_banks
-        is_sighted = steps.weight > 1 and any(np.isin(steps.link, sighting.links).any() for sighting in sighted)
-        if not (is_news or is_sighted):
+        alike = [sighting.links for sighting in sighted if np.isin(steps.link, sighting.links).any()]
+        if not (is_news or (alike and steps.weight > 1)):
             continue
         spans = (xy[b] - xy[a]) @ (1, 1j)
         line = _line((xy[a] + xy[b]) @ (0.5, 0.5j), spans, range_m)
         across = shapely.multilinestrings(np.stack([xy[a], xy[b]], axis=1))
         hazard = strip_along(line, range_m).union(across.buffer(_PLACE_ERROR_M, quad_segs=2))
-        jump = _jump(steps.in_all(), ranging.links, xy, range_m)
+        whole, others = steps.in_all(), np.setdiff1d(np.concatenate([steps.link, *alike]), steps.link)
+        placed = np.isfinite(xy[ranging.links.a[others], 0] + xy[ranging.links.b[others], 0])
+        jump = _jump(whole, whole.with_changes_of(others[placed], ranging.links, t_s), ranging.links, xy, range_m)
         found.append(Sighting(line, hazard, steps.link, banks_of(line, xy, range_m), jump.width_m, _STRENGTH, jump))
     return found
 
 
-def _jump(steps: Steps, links: Histories, xy: np.ndarray, range_m: float) -> Jump:
+def _jump(steps: Steps, across: Steps, links: Histories, xy: np.ndarray, range_m: float) -> Jump:
+    """The steps alone show how far one bank moved. It takes more of the links `across` to tell how much was slip."""
     spans = (xy[links.b[steps.link]] - xy[links.a[steps.link]]) @ (1, 1j)
     is_square = (steps.after_m > steps.before_m).all()
-    width_m = aslant_m = _aslant_m(steps, links, xy, range_m)
+    width_m = aslant_m = _aslant_m(across, links, xy, range_m)
     if is_square:
         width_m = _width_m(steps, spans)
         if 0 < aslant_m.value < width_m.low:  # the banks slid too, though no link was shortened by a whole step
             width_m = Interval(aslant_m.value, max(aslant_m.low, 0.0), width_m.high)
+        width_m = width_m._replace(low=min(width_m.low, max(aslant_m.low, 0.0)))
     return Jump(float(steps.to_s.min()), width_m, steps)
 
 

@@ -39,6 +39,19 @@ class Steps(NamedTuple):
         saw_last, saw_first = whole.to_s > self.from_s.max(), whole.from_s < self.to_s.min()
         return whole.take(saw_last & saw_first if (saw_last & saw_first).any() else whole.to_s >= self.from_s.max())
 
+    def with_changes_of(self, others: np.ndarray, links: Histories, t_s: float) -> "Steps":
+        """These, and however little the `others` changed meanwhile, as known by `t_s`."""
+        links, found = links.take(others).until(t_s), []
+        for link, first, end in zip(others, links.offsets[:-1], links.offsets[1:], strict=True):
+            times_s = links.t_s[first:end]
+            before = first + np.searchsorted(times_s, self.from_s.max(), side="right") - 1
+            after = first + np.searchsorted(times_s, self.to_s.min())
+            if first <= before < after < end:
+                ends = [before, after]
+                found.append((link, *links.t_s[ends], links.known_s[after], *links.range_m[ends], False, [-1] * 4))
+        more = zip(self, zip(*found, strict=True), strict=True)
+        return Steps(*(np.concatenate([own, added]) for own, added in more)) if found else self
+
     def in_company(self, links: Histories) -> "Steps":
         """Those with an end at which another link stepped at the same time, as glitches seldom do."""
         stake, step = np.append(links.a[self.link], links.b[self.link]), np.tile(np.arange(len(self.link)), 2)
