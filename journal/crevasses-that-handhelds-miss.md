@@ -42,6 +42,9 @@ Of six surveys in the sim, with slips of 1.5 to 8, three were barred 5 to 20 hou
 It costs false bars at sharp margins. At the denser spacing, a valley 300 m wide that flows at 1.5 m a day had 15 links barred in place of 5, and one twice as wide 0.5 in place of 0.1.
 Letting one end's suspicion do beside a known crack closed few more holes, and tripled the false links. Dropping the test of even strain there closed hardly any.
 
+It first broke `test_one_stake_that_is_moved_or_misreads_is_no_crevasse`: a move of 8 m had leaked into rates of up to 68 m a day, and the moved stake agreed with its neighbour.
+A stake now suspects nothing while a rate is beyond the speed bound, nor a link that its own move stretched.
+
 **Still open.** Those last holes, where all the links across shrink. `test_a_crack_that_slips_six_times_as_fast_as_it_opens_among_few_stakes_is_barred` is expected to fail.
 
 ## A small jump that also slips

@@ -146,6 +146,7 @@ class CrackWatch:
         A gap that is older than the move began from another range, and stands.
         """
         for address, steps in moves.items():
+            self._suspected.pop(address, None)
             from_m = self._closed_m.get(address, told_m.get(address))
             if from_m and address not in torn and any(self._began_at(each, from_m) for each in steps):
                 self._denied.add(address)
@@ -203,8 +204,11 @@ class CrackWatch:
         return {address: self._histories[address].least_m for address in across}
 
     def _breaking(self, offsets: dict[int, complex], least: float) -> dict[int, int]:
+        """A rate that no ice could have hides a step, which the replanting of one end may have made."""
         suspected: dict[int, int] = {}
         for _, (addresses, bearings, rates, sigmas) in self._stretching(offsets, least):
+            if (np.abs(rates) - LINK_SIGMAS * sigmas > 2 * self._model.bound_m_per_s).any():
+                continue
             stretched, changed = beyond_the_bank(bearings, rates, sigmas, least)
             suspected |= dict.fromkeys(addresses[stretched].tolist(), changed)
         return suspected
