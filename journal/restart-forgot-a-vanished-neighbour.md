@@ -14,3 +14,13 @@ it at boot. A stake that finds that it was moved drops the list.
 move that is more than six, which looks like a storm for good, and would hide real losses.
 
 **Cost.** A few more writes in the cold start. **Test:** the last of `tests/stake/test_lookout.py`.
+
+## Disks that keep only their readings
+
+An independent tester (a model) found two ways to lose that list: an upgrade from 0.7.0, which never wrote it, and a cleaning of `--data`, after which only the logs come back.
+A stake that had vanished was then never `lost`, and a handheld routed over it.
+
+A new life now also waits for the stakes in its logs, but for three kinds: those from before its own move, those last read near the limit of range, and all in a crowd.
+The alarm comes again about 60 rounds after the restart. Until then a handheld can show the place as clear.
+
+**Test:** `test_a_vanished_stake_is_missed_by_neighbours_whose_disks_keep_only_readings`.

@@ -85,6 +85,14 @@ def test_a_vanished_stake_is_missed_by_neighbours_that_restart_before_the_alarm(
     assert lost(record, restarts[-1] + 80) == ever_lost(record) == {ids[0]}
 
 
+def test_a_vanished_stake_is_missed_by_neighbours_whose_disks_keep_only_readings(tmp_path, monkeypatch):
+    """As after an upgrade from 0.7.0, or when a host gets its logs back from the others."""
+    slot = MemoryDisk.slot
+    monkeypatch.setattr(MemoryDisk, "slot", lambda disk, name: b"" if name in ("watched", "lost") else slot(disk, name))
+    record, ids = run(tmp_path, lambda ids: [fault("crash", 20, None, ids[:1]), fault("crash", 40, 1, ids[1:])], 120)
+    assert lost(record, 120) == ever_lost(record) == {ids[0]}
+
+
 def test_a_stake_that_vanishes_beside_many_that_have_long_been_dead_is_lost(tmp_path):
     record, ids = run(
         tmp_path, lambda ids: [fault("crash", 20, None, ids[:9]), fault("crash", 180, None, ids[9:10])], 270

@@ -223,6 +223,7 @@ class Life:
         self._atlas.take([each for each in readings if each.last_s <= newest_s], self._clock.now_s)
         if move := self._move:
             readings = [each for each in readings if each.first_s >= move.t_s - 0.5 * self._model.round_s]
+        self._lookout.take(readings)
         self.neighbours.take_readings(each for each in readings if each.last_s <= newest_s)
 
     def _new_fill(self) -> float | None:

@@ -8,15 +8,16 @@ about the same time, as at the edge of a storm. Then it raises `cut`, since a ga
 import contextlib
 import math
 import struct
-from collections.abc import Sequence
+from collections.abc import Iterable, Sequence
 from dataclasses import dataclass, field
 from typing import NamedTuple
 
 from icestake.stake.core.alarms import Alarms
-from icestake.stake.ledger.disk import Changes, Disk, DiskError
+from icestake.stake.ledger.disk import Changes, Disk, DiskError, peer_of
 from icestake.stake.model import Model
+from icestake.stake.ports import Reading
 from icestake.stake.radio import wire
-from icestake.stake.radio.neighbours import FLAGS, LINKS, Neighbours, Peer
+from icestake.stake.radio.neighbours import ABSENT_ROUNDS, FLAGS, LINKS, Neighbours, Peer
 from icestake.stake.radio.outbox import Outbox
 
 LOOK_ROUNDS = 4
@@ -28,6 +29,7 @@ HEARING, ASKING, REMEMBERING = 0.5, 0.4, 1.5  # of the silence that makes a peer
 BEAT, TOGETHER = 0.25, 2.5  # the same: between two heartbeats; between the first words of two losses of one event
 ANSWERING = 0.15  # the same: until whoever hears a neighbour has said so
 MOST_RUMOURS = 64
+IN_EARSHOT = 0.9  # of the radio's range: a logged neighbour that was last further off may have drifted away
 _HEARD, _HEARSAY = 0, 255  # in place of a count of missing stakes
 _TAG = 0xFFFFFF
 _RECORD = wire.Fields(24, 8)
@@ -92,12 +94,20 @@ class Lookout:
             for address in named.values():
                 alarms.set(address, kind, True)
         self._awaited: dict[int, _Watch] = {}  # those that this life has had no word of
+        self._logged: dict[int, Reading] = {}  # by address: the newest with each stake that is no peer
         self._saved: set[int] | None = None
         with contextlib.suppress(DiskError, struct.error):
             watches = list(map(_Watch._make, _WATCH.iter_unpack(disk.slot(_WATCH_SLOT))))
             self._saved = {each.address for each in watches}
             if since_s is not None:
                 self._awaited = {each.address & _TAG: each._replace(heard_s=since_s) for each in watches}
+
+    def take(self, readings: Iterable[Reading]) -> None:
+        """The logs name the neighbours too, and outlast a disk."""
+        for reading in readings:
+            address = peer_of(reading, self._neighbours.address)
+            if address not in self._neighbours.peers and reading.t_s >= self._logged.get(address, reading).t_s:
+                self._logged[address] = reading
 
     def look(self, now_s: float, messages: Sequence[wire.Message]) -> None:
         """Call it in every wake, before the neighbours have taken the messages."""
@@ -115,6 +125,8 @@ class Lookout:
                 self._close(tag)
         elif neighbours.every(LOOK_ROUNDS):
             absent_s = now_s - neighbours.absent_s
+            if self._logged and neighbours.round > HEARING * ABSENT_ROUNDS:
+                self._await_the_logged()
             watches = [*filter(None, map(self._watch, neighbours.peers.values())), *self._awaited.values()]
             for watch in watches:
                 if watch.heard_s < absent_s and all(each.sender != watch.address for each in messages):
@@ -144,6 +156,16 @@ class Lookout:
                     if missing > MOST_LOST:
                         self._storm = self._renewed(self._storm)
                     self._take_witness(sender, tag, missing, peer)
+
+    def _await_the_logged(self) -> None:
+        """Not in a crowd, where most of them were never peers, and are not listened to."""
+        neighbours, model = self._neighbours, self._model
+        born_s = self._now_s - neighbours.round * model.round_s
+        for address, reading in () if neighbours.crowded else self._logged.items():
+            if address not in neighbours.peers and reading.range_m < IN_EARSHOT * model.range_m:
+                watch = _Watch(address, born_s, len(neighbours.peers), reading.range_m, reading.t_s)
+                self._awaited.setdefault(address & _TAG, watch)
+        self._logged = {}
 
     def _take_witness(self, sender: int, tag: int, missing: int, peer: Peer | None) -> None:
         if watch := self._watch(peer) if peer else self._awaited.get(tag):
