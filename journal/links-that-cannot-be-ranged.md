@@ -19,5 +19,6 @@ Ageing and the patches alone mended the steady case, and left the surge at 75% a
 
 **Since then**, an independent tester (a model) found that a full stake's links aged even while its results agreed with them. Those now count as checks (`test_a_full_stake_stays_usable...`).
 
-**Still open**, from the same tester. A new life has no failed tries, so a restart during the outage gives old links their weight back, and coverage falls to 80% for six rounds.
-Ageing stored links by their readings' dates would close every restart on fast ice, since a sound link's newest reading can be a day old. I tried nothing else. `test_a_restart_does_not_refresh...` is an expected failure.
+**After a restart**, from the same tester. A new life has no failed tries, so old links came back into its patch. Coverage fell to 72% after a day's outage, and to 56% after three.
+The mesh already waited for a fresh result on each stored link; the patches did not. A stored link that is old enough to bend a patch now stays off the range list, which says that it is partial, until a result has checked it.
+Four such runs then had full coverage. A sound survey that was off for 20 hours took two rounds longer to open. Test: `test_a_restart_does_not_refresh...`.

@@ -70,9 +70,13 @@ def test_links_that_cannot_be_ranged_do_not_hold_the_ice_to_its_bank(tmp_path, n
     assert case(tmp_path, name).scores.usable[20:40].mean() > 0.8
 
 
-@pytest.mark.xfail(strict=False, raises=AssertionError, reason="a new life trusts stored links until five tries fail")
-def test_a_restart_does_not_refresh_links_that_cannot_be_ranged(tmp_path):
-    case(tmp_path, "unranged-restart")
+@pytest.mark.parametrize("later_s", [0, 150_000])
+def test_a_restart_does_not_refresh_links_that_cannot_be_ranged(tmp_path, later_s):
+    folder = CASES / "unranged-restart"
+    settings = tomllib.loads((folder / "scenario.toml").read_text())
+    settings["fault"][1]["start_s"] += later_s
+    settings["duration_s"] += later_s
+    judged(tmp_path, Survey(read_stakes(folder / settings.pop("stakes")), settings).write(tmp_path))
 
 
 def with_a_full_bank(tmp_path, monkeypatch, **changed):

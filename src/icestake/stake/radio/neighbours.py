@@ -57,7 +57,7 @@ def tag_of(address: int) -> int:
 
 class Peer:
     __slots__ = (
-        "address", "aged_m", "altitude", "asked", "asked_s", "boot", "era", "flat_m",
+        "address", "admitted_s", "aged_m", "altitude", "asked", "asked_s", "boot", "era", "flat_m",
         "has_gps", "heard_s", "is_full", "link", "listed_m", "met", "patch", "readings",
         "slant_m", "slot", "spacing", "stamp", "steep", "tries",
     )  # fmt: skip
@@ -66,7 +66,7 @@ class Peer:
         self.address, self.slot, self.met = address, slot, met
         self.altitude, self.boot = message.altitude, message.boot
         self.stamp = b""  # of its boot, if it has restarted
-        self.heard_s = self.asked_s = 0.0
+        self.admitted_s = self.heard_s = self.asked_s = 0.0
         self.readings: list[Reading] = []
         self.link: LinkRange | None = None
         self.slant_m = self.flat_m = 0.0  # the range in use, and its horizontal part; 0 while unknown
@@ -143,7 +143,7 @@ class Neighbours:
                 self._strays[ousted.address] = ousted.readings
             self.links_changed = True
         peer = Peer(message.sender, ousted.slot if ousted else len(self.peers), self.round, message)
-        self.peers[peer.address] = peer
+        self.peers[peer.address], peer.admitted_s = peer, now_s
         self.review_round = 0
         self.rank_peers()
         self.table[peer.slot] = 0.0
@@ -195,6 +195,7 @@ class Neighbours:
     def misses_some(self, now_s: float) -> bool:
         """Whether stakes that are known to be in range are unheard or unranged. Then a missing link says nothing."""
         unranged = sum(peer.link is None and peer.tries >= UNLUCKY_TRIES for peer in self.peers.values())
+        unranged += sum(map(self.is_stale, self.peers.values()))
         unmet = 0 if self.crowded else len(self._strays) + unranged
         absent = [tag_of(peer.address) for peer in self.peers.values() if self.absent(peer, now_s)]
         return unmet + (len(absent - self.range_list(now_s).keys()) if absent else 0) >= 2
@@ -243,7 +244,19 @@ class Neighbours:
             checked_s = self.table.item(peer.slot, CHECKED)
         else:
             return 0.0
-        return AGED * max(model.bound_m_per_s * (self._carried_s - checked_s) - FRESH_M, 0.0)
+        return self._doubt_m(self._carried_s - checked_s)
+
+    def _doubt_m(self, unchecked_s: float) -> float:
+        return AGED * max(self._model.bound_m_per_s * unchecked_s - FRESH_M, 0.0)
+
+    def is_stale(self, peer: Peer) -> bool:
+        """Whether the link was old enough to bend a patch when its peer was met, and no result has checked it since.
+
+        A new life cannot tell a link that kept to its trend from one that could not be ranged.
+        """
+        if peer.link is None or self._model.replayed:
+            return False
+        return self._doubt_m(peer.admitted_s - self.table.item(peer.slot, CHECKED)) > self._model.link_sigma_m
 
     def unranged(self) -> set[int]:
         """The tags of peers whose links have had no range for so long that the old ones would bend a patch."""
@@ -334,6 +347,7 @@ class Neighbours:
             tag: max(peer.flat_m, model.range_unit_m) if tags.count(tag) == 1 else 0.0
             for tag, peer in zip(tags[1:], self.peers.values(), strict=False)
             if peer.link and (not self.absent(peer, now_s) or now_s - self.table[peer.slot, CHECKED] < valid_s)
+            if not self.is_stale(peer)
         }
 
     def pack_list(self, ranges: dict[int, float]) -> RangeList:

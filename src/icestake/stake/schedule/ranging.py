@@ -88,6 +88,7 @@ class Ranger:
                 is_new |= self._take_logged(peer, now_s, range_m)
             elif range_m is not None and self._neighbours.plausible(range_m):
                 self.results.append((peer, range_m))
+                self._neighbours.links_changed |= self._neighbours.is_stale(peer)  # it may now be listed
                 peer.tries, self._result_s, self._checks = 0, now_s, self._checks + 1
                 for reading in self._digest(peer, now_s, range_m):
                     self._ledger.record(reading)
