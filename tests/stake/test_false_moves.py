@@ -1,13 +1,8 @@
 """The `moved` alarm about stakes that stand where they were planted."""
 
-import pytest
-
 from tests.stake.test_lookout import fault, run
 
 
-@pytest.mark.xfail(
-    raises=AssertionError, reason="one broken link among many silent peers passes for the stake's own move"
-)
 def test_a_stake_that_loses_most_peers_while_a_neighbour_is_moved_does_not_call_itself_moved(tmp_path):
     def faults(ids):
         return [fault("pause", 40, 40, ids[2:20]), fault("move", 50, None, ids[1:2], duration_s=0, by_m=[9, 9])]

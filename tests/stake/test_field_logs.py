@@ -153,7 +153,6 @@ def test_one_stake_that_is_moved_in_a_field_log_closes_few_others(tmp_path, case
     assert (~scores.usable[40:]).sum(axis=1).max() <= 10
 
 
-@pytest.mark.xfail(reason="wrong rows on a few of a stake's links look like the rim of a moved group", strict=False)
 def test_a_few_mistyped_rows_close_few_stakes(tmp_path):
     scores = judged(load_scenario(CASES / "mistyped-rows" / "scenario.toml"), tmp_path).scores
     assert (~scores.usable[60:]).sum(axis=1).max() <= 10

@@ -28,12 +28,13 @@ WARY_ROUNDS = 60  # after a restart, old readings may come back from the neighbo
 SILENT_ROUNDS, OPEN_ROUNDS = 12, 25  # a peer that has missed a heartbeat is silent. A vote lapses after this long
 OVERDUE = 0.4  # of the time that makes a peer absent: no heartbeat is this late
 FRESH_ROUNDS = 4  # another stake's reading arrives within this time, unless it is an old one coming back
+MENDED = 0.25  # of an old range's misfit in the mesh: a new one with less is no sign of a move
 STRANGER_MISS = 0.12  # of the radio's range: few NLOS paths put a new peer this far from where it says it is
 
 
 class Move(NamedTuple):
     t_s: float  # when it first showed
-    is_sure: bool  # else the stake is at the rim of a group that was moved, and may be inside it or outside
+    is_sure: bool  # else it may only be beside stakes that were moved, and its new place must show it
     hops: int  # how far to warn, if several of its links hold: those peers may have been moved too
     left: Gaussian | None  # where it had been
 
@@ -75,6 +76,7 @@ class Footing:
         self._opened_s, self._opened, self._broke, self._doubted = 0.0, 0, 0, math.inf
         self._former_m: dict[Peer, float] = {}  # these links' ranges before they all jumped alike ...
         self._jumped_s = -math.inf  # ... at this time
+        self._seat: complex | None = None  # where the mesh had this stake when the vote opened
         self._era = choice.era  # of the mesh that the meetings are in
         self._noise_m = WILD_SIGMAS * noise_m(model)
 
@@ -157,7 +159,7 @@ class Footing:
     def move(self) -> Move | None:
         """Whether the stake has been moved. Call it at the start of a wake."""
         if self._era != self._choice.era:
-            self._era, self._strangers, self._misplaced = self._choice.era, {}, set()
+            self._era, self._strangers, self._misplaced, self._seat = self._choice.era, {}, set(), None
         if not self._is_open:
             return None
         self._meet_strangers()
@@ -177,13 +179,14 @@ class Footing:
         return jump_m if jump_m > self._noise_m else 0.0
 
     def was_moved(self, now_s: float) -> bool:
-        """The alarm, which stands for a day. At the rim of a group it waits until the new place differs."""
+        """The alarm, which stands for a day. If the vote was not sure, it waits until the new place differs."""
         last, choice = self._last, self._choice
         if last is None or now_s > last.t_s + DAY_S:
             return False
         if last.left and not last.is_sure and choice.confirmed and choice.modes and choice.age >= FRESH_ROUNDS:
             place = choice.modes[0].world
-            if abs(place.mean - last.left.mean) > 4 * math.hypot(place.major_m, last.left.major_m):
+            drifted_m = self._model.bound_m_per_s * (now_s - last.t_s)
+            if abs(place.mean - last.left.mean) > drifted_m + 4 * math.hypot(place.major_m, last.left.major_m):
                 self._last = last = last._replace(is_sure=True)
         return last.is_sure
 
@@ -191,8 +194,9 @@ class Footing:
         change_m = range_m - link.at(now_s)
         held_s = min(self._neighbours.table[peer.slot, CHECKED], link.at_s if link.disputed else math.inf)
         if abs(change_m) > self._noise_m + 2 * self._model.bound_m_per_s * (now_s - held_s):
-            self._open_vote(now_s)
-            self._break(peer, range_m, change_m)
+            if not self._is_mended(peer, range_m):
+                self._open_vote(now_s)
+                self._break(peer, range_m, change_m)
         elif abs(change_m) < self._noise_m:
             if peer in self._broken_m and link.disputed:  # it is back on its old trend
                 self._misplaced.discard(peer)
@@ -202,10 +206,23 @@ class Footing:
             if self._restarted_s is not None:
                 self._checked.add(peer)
 
+    def _is_mended(self, peer: Peer, range_m: float) -> bool:
+        """Whether a new range fits where both ends stood before any vote. Then it is the old one that was wrong."""
+        seat, neighbours = self._seat if self._is_open else self._mesh_place, self._neighbours
+        if seat is None or neighbours.table[peer.slot, MODES] != 1 or peer in self._broken_m:
+            return False
+        apart_m = abs(neighbours.clouds[peer.slot, 0, 0] - seat) + peer.slant_m - peer.flat_m
+        return bool(abs(range_m - apart_m) < min(MENDED * abs(peer.slant_m - apart_m), 2 * self._noise_m))
+
+    @property
+    def _mesh_place(self) -> complex | None:
+        return complex(self._choice.modes[0].rows[NOW][0]) if self._choice.held else None
+
     def _open_vote(self, now_s: float) -> None:
         if not self._is_open:
             self._opened_s, self._opened, self._doubted = now_s, self._neighbours.round, math.inf
             self._home = self._choice.modes[0].world if self._choice.held else self._home
+            self._seat = self._mesh_place
             self._sound.clear()
             self._excused.clear()
             self._acquaintances = {peer for peer in self._neighbours.present(now_s) if peer.link}
@@ -249,9 +266,9 @@ class Footing:
                 return self._at_rim()
         self._doubted = min(self._doubted, neighbours.round)
         if len(broken) + silent > holding:
-            return Move(
-                self._opened_s, True, WARNING_HOPS * (len(self._sound - broken.keys()) >= COMPANIONS), self._home
-            )
+            is_sure = len(broken) >= max(FOOTHOLDS, holding + 1) or self._home is None  # silence has other causes
+            hops = WARNING_HOPS * (len(self._sound - broken.keys()) >= COMPANIONS)
+            return Move(self._opened_s, is_sure, hops, self._home)
         if 3 * len(broken) >= holding and neighbours.round >= self._doubted + FRESH_ROUNDS:
             return Move(self._opened_s, False, WARNING_HOPS, self._home)
         return self._at_rim()
