@@ -15,8 +15,10 @@ One of the three had another cause, which the redraw only hid: two links that li
 
 **Test.** `test_one_stake_that_is_moved_in_a_field_log_closes_few_others`.
 
-## Mistyped rows: still open
+## Mistyped rows
 
 Another independent tester (a model) put 17 rows of 728 out by 10 m, and 30 stakes began again. The first of them has three such links. On two of them the wrong row is the first, so
-the next two agree on a jump of 10 m, in opposite senses, while its other links hold. That is just what the rim of a moved group shows. Asking more of a rim would miss true moves in
-the same logs, and a wrong answer is worse than closed ground, so I changed nothing. `test_a_few_mistyped_rows_close_few_stakes` is expected to fail.
+the next two agree on a jump of 10 m, in opposite senses, while its other links hold. That is just what the rim of a moved group shows.
+
+But the mesh tells them apart: after a move it fits the old range, and after a wrong row the new one. A jump to a range that fits where both ends stood before the vote no longer breaks its link.
+`test_a_few_mistyped_rows_close_few_stakes` shows it.

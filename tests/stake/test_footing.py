@@ -115,3 +115,30 @@ def test_a_group_that_is_moved_whole_is_found_from_its_rim_inwards():
     assert all(map(net.covered, net.run(30).places))
     assert moved_alarms(net) <= group and len(moved_alarms(net)) >= 5
     assert all(map(net.is_open, net.run(30).places.keys() & group))
+
+
+@pytest.mark.parametrize("group", [{"0,3", "0,4"}, {"0,2", "0,3", "0,4", "1,3"}], ids=len)
+def test_a_group_that_is_carried_out_of_everyones_earshot_stops_claiming_its_old_place(group):
+    net = settled()
+    for name in group:
+        net.places[name] -= 200
+    assert all(map(net.run(30).covered, group))
+
+
+def test_a_group_that_was_only_cut_off_opens_again_with_the_first_news():
+    net, group = settled(), {"0,3", "0,4"}
+    for name in group:
+        net.places[name] -= 200
+    lives = [net.stakes[name].life for name in group]
+    net.run(45)
+    for name in group:
+        net.places[name] += 200
+    assert all(map(net.run(15).is_open, group)) and lives == [net.stakes[name].life for name in group]
+
+
+def test_a_group_that_is_replanted_is_named_by_the_place_that_its_disks_remember():
+    net, group = settled(), {f"{column},{row}" for column in (2, 3, 4) for row in (2, 3, 4)}
+    for name in group:
+        net.places[name] += 12 - 16j
+        net.boot(name)
+    assert moved_alarms(net.run(60)) == group

@@ -11,17 +11,19 @@ from typing import NamedTuple
 import numpy as np
 
 from icestake.stake.bp.meshes import Saved
+from icestake.stake.core.gaussian import Gaussian
 from icestake.stake.core.particles import PARTICLES
+from icestake.stake.gnss.kriging import BOUND_DEVIATIONS
 from icestake.stake.gnss.receiver import Track
 from icestake.stake.gnss.station import Station
 from icestake.stake.ledger.disk import Changes, Disk, DiskError
 from icestake.stake.model import Model
 
-VERSION = 2
+VERSION = 3
 SAVE_ROUNDS = 15
 TRACK_VALID_M = 30.0  # a track expires when the fastest ice could have moved this far ...
 CLOUD_VALID_M = 1.2  # ... and a cloud much sooner, because the ice shears the mesh out of its saved shape
-_HEAD = struct.Struct("<BH?8d")  # version, the era of the mesh, whether there is a track, time, and the track
+_HEAD = struct.Struct("<BH?11d")  # version, the era of the mesh, whether there is a track, time, the track and the place
 _CLOUD_BYTES = 16 * (PARTICLES + 1)
 _ALARM_SLOT = "gps alarm"
 
@@ -30,6 +32,7 @@ class Checkpoint(NamedTuple):
     saved: Saved | None = None
     track: Track | None = None
     beacons: bytes = b""  # as `Beacons.remember` gave them, with the cloud
+    place: Gaussian | None = None  # in the world; as it is loaded, with what the ice may have done since
 
 
 _EMPTY = Checkpoint()
@@ -43,10 +46,11 @@ def _seal(body: bytes, model: Model) -> bytes:
 def save_checkpoint(
     disk: Disk, now_s: float, evidence_s: float | None, model: Model, memo: Checkpoint = _EMPTY
 ) -> None:
-    saved, track, beacons = memo
+    saved, track, beacons, place = memo
     t_s, position, velocity, noise_m, speed_sigma = track or Track(0.0, 0.0j, 0.0j, 0.0, 0.0)
-    parts = position.real, position.imag, velocity.real, velocity.imag
-    data = _HEAD.pack(VERSION, saved.era if saved else 0, track is not None, now_s, t_s, *parts, noise_m, speed_sigma)
+    parts = position.real, position.imag, velocity.real, velocity.imag, noise_m, speed_sigma
+    at = (place.mean.real, place.mean.imag, place.major_m) if place else (0.0, 0.0, 0.0)
+    data = _HEAD.pack(VERSION, saved.era if saved else 0, track is not None, now_s, t_s, *parts, *at)
     if saved:
         data += saved.cloud.astype("<c16").tobytes() + beacons
     with contextlib.suppress(DiskError):  # the ledger reports a failing disk
@@ -62,7 +66,7 @@ def load_checkpoint(disk: Disk, now_s: float, model: Model) -> Checkpoint:
     body = data[:-4]
     if len(body) < _HEAD.size or _seal(body, model) != data[-4:] or body[0] != VERSION:
         return _EMPTY
-    _, era, has_track, saved_s, t_s, x, y, vx, vy, noise_m, speed_sigma = _HEAD.unpack_from(body)
+    _, era, has_track, saved_s, t_s, x, y, vx, vy, noise_m, speed_sigma, *at, width_m = _HEAD.unpack_from(body)
     moved_m = (now_s - saved_s) * model.bound_m_per_s
     if not 0 <= moved_m <= TRACK_VALID_M:
         return _EMPTY
@@ -70,7 +74,8 @@ def load_checkpoint(disk: Disk, now_s: float, model: Model) -> Checkpoint:
     if len(body) >= _HEAD.size + _CLOUD_BYTES and moved_m <= CLOUD_VALID_M:
         saved = Saved(np.frombuffer(body, "<c16", PARTICLES + 1, offset=_HEAD.size).astype(np.complex128), era)
     track = Track(t_s, complex(x, y), complex(vx, vy), noise_m, speed_sigma) if has_track else None
-    return Checkpoint(saved, track, body[_HEAD.size + _CLOUD_BYTES :])
+    place = Gaussian(complex(*at), (width_m + moved_m / BOUND_DEVIATIONS) ** 2, 0j) if width_m else None
+    return Checkpoint(saved, track, body[_HEAD.size + _CLOUD_BYTES :], place)
 
 
 class ReceiverAlarm:

@@ -37,6 +37,7 @@ class Move(NamedTuple):
     is_sure: bool  # else it may only be beside stakes that were moved, and its new place must show it
     hops: int  # how far to warn, if several of its links hold: those peers may have been moved too
     left: Gaussian | None  # where it had been
+    least_m: float = 0.0  # how far it must have gone, if the links broke through its own move
 
 
 class _Meeting(NamedTuple):
@@ -55,11 +56,12 @@ class Footing:
         model: Model,
         restarted_s: float | None,
         last: Move | None,
+        stored: Gaussian | None,
     ) -> None:
-        """`last` is the move that ended an earlier life."""
+        """`last` is the move that ended an earlier life, and `stored` the place that the disk remembers."""
         self._neighbours, self._frame, self._choice, self._model = neighbours, frame, choice, model
         self._restarted_s = restarted_s  # None while all stored links are trusted
-        self._last, self._home = last, last.left if last else None
+        self._last, self._home = last, last.left if last else stored
         self._news = MoveNews(outbox, last.hops if last else None)
         frame.doubt_silence(bool(last and last.hops))
         self._warned: dict[Peer, int] = {}  # by these peers in the open vote, with the hops that each asks for
@@ -179,15 +181,16 @@ class Footing:
         return jump_m if jump_m > self._noise_m else 0.0
 
     def was_moved(self, now_s: float) -> bool:
-        """The alarm, which stands for a day. If the vote was not sure, it waits until the new place differs."""
+        """The alarm, which stands for a day. The new place can raise it, if the vote was not sure, or take it back."""
         last, choice = self._last, self._choice
         if last is None or now_s > last.t_s + DAY_S:
             return False
-        if last.left and not last.is_sure and choice.confirmed and choice.modes and choice.age >= FRESH_ROUNDS:
-            place = choice.modes[0].world
-            drifted_m = self._model.bound_m_per_s * (now_s - last.t_s)
-            if abs(place.mean - last.left.mean) > drifted_m + 4 * math.hypot(place.major_m, last.left.major_m):
-                self._last = last = last._replace(is_sure=True)
+        if last.left and choice.confirmed and choice.modes and choice.age >= FRESH_ROUNDS:
+            place, drifted_m = choice.modes[0].world, self._model.bound_m_per_s * (now_s - last.t_s)
+            apart_m = abs(place.mean - last.left.mean)
+            slack_m = drifted_m + 4 * math.hypot(place.major_m, last.left.major_m)
+            if apart_m > slack_m or apart_m + slack_m < last.least_m:
+                self._last = last = last._replace(is_sure=apart_m > slack_m)
         return last.is_sure
 
     def _compare(self, peer: Peer, link: LinkRange, range_m: float, now_s: float) -> None:
@@ -268,7 +271,8 @@ class Footing:
         if len(broken) + silent > holding:
             is_sure = len(broken) >= max(FOOTHOLDS, holding + 1) or self._home is None  # silence has other causes
             hops = WARNING_HOPS * (len(self._sound - broken.keys()) >= COMPANIONS)
-            return Move(self._opened_s, is_sure, hops, self._home)
+            least_m = median([abs(change_m) for _, change_m in broken.values()] or [0.0])
+            return Move(self._opened_s, is_sure, hops, self._home, least_m)
         if 3 * len(broken) >= holding and neighbours.round >= self._doubted + FRESH_ROUNDS:
             return Move(self._opened_s, False, WARNING_HOPS, self._home)
         return self._at_rim()

@@ -8,6 +8,7 @@ from icestake.stake.bp.belief import Belief
 from icestake.stake.bp.censor import Censor
 from icestake.stake.bp.meshes import Saved
 from icestake.stake.bp.mode import NOW
+from icestake.stake.castaway import Castaway
 from icestake.stake.checkpoint import SAVE_ROUNDS, Checkpoint, ReceiverAlarm, load_checkpoint, save_checkpoint
 from icestake.stake.clock.timekeeper import Timekeeper
 from icestake.stake.core.alarms import Alarms
@@ -84,7 +85,8 @@ class Life:
         ledger.copies.hears = anchors.frame.is_listed
         self.belief = belief = Belief(neighbours, anchors, outbox, model, without, memo.saved)
         restarted_s = now_s if now_s >= FIRST_BOOT_ROUNDS * model.round_s else None
-        self.footing = Footing(neighbours, anchors.frame, belief.choice, outbox, model, restarted_s, move)
+        self.footing = Footing(neighbours, anchors.frame, belief.choice, outbox, model, restarted_s, move, memo.place)
+        self._castaway = Castaway(neighbours, model.round_s)
         self._censor = Censor(belief, anchors, outbox, model, own, always="censoring" in without)
         if ledger.evidence_s is None:  # so that age keeps counting even if this life stores nothing else
             save_checkpoint(disk, now_s, now_s, model)
@@ -188,6 +190,8 @@ class Life:
         unheard, self._framer.calm = self._unheard(), self._censor.settled
         payloads = self._speaker.aside(wire.TIME, self._clock.call()) + self._speaker.speak(now_s, unheard)
         self._censor.settle(unheard)
+        if self._castaway.may_be_adrift(now_s, self.anchors.beacons.news_s):
+            self._publisher.forget()
         # A later life starts from the survey's circle, even if frames were waiting for its first wake.
         reborn = neighbours.round == 1 and now_s >= FIRST_BOOT_ROUNDS * self._model.round_s
         estimate = self._publisher.publish(now_s, self._heard and not reborn)
@@ -238,7 +242,8 @@ class Life:
         if len(modes) == 1:
             track = receiver.track(receiver.fixed_s) if receiver else None
             saved = Saved(modes[0].rows[NOW], self.belief.choice.era)
-            memo = Checkpoint(saved, track, self.anchors.beacons.remember())
+            place = modes[0].world if self.belief.choice.confirmed else None
+            memo = Checkpoint(saved, track, self.anchors.beacons.remember(), place)
             save_checkpoint(self._disk, self._now_s, self.ledger.evidence_s, self._model, memo)
 
     def _unheard(self) -> bool:

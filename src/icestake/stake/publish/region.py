@@ -107,6 +107,10 @@ class Publisher:
         circle = Ellipse(centre.real, centre.imag, radius_m, radius_m, 0.0)
         return Estimate(epoch, max(now_s - self.evidence_s, 0.0), circle.x, circle.y, 0.0, 0.0, growth, (circle,))
 
+    def forget(self) -> None:
+        """The last region may be anywhere from the truth, so it is not carried on."""
+        self._last = None
+
     def _better(self, fresh: Estimate | None) -> bool:
         last = self._last
         if fresh is None or last is None:
