@@ -2,7 +2,7 @@
 
 Entry: new
 
-**Found by** random campaigns. With a neighbour moved while 16 stakes near by were paused, a sound stake raised `moved` in 10 of 10 fresh runs.
+**Found by** random campaigns. With a neighbour moved while 16 stakes near by were paused, a sound stake raised `moved` in 12 of 12 fresh runs.
 
 **Causes.** Silent peers counted as broken links towards a sure vote, though a pause silences them as well. An alarm that waited for the new place compared it with the old one for a day, with no allowance for the ice.
 And no alarm was ever taken back.
