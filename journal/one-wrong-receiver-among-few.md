@@ -20,4 +20,12 @@ its own region took the doubt only at its next stamp, though the evidence had co
 Giving its own region the whole protection level also ends the misleading stake of seed 1072, but closes a sound GPS stake that hangs on one link. Two smaller parts of it left seed 1072 as it was.
 Seeds 1072 and 3036 still cover 63 and 65%, and seed 3003 has two rounds at 83%.
 
-**Test.** `test_bad_receivers.py::test_regions_hold_the_error_of_one_receiver_among_few`, an expected failure.
+## The hand that fits better
+
+Seed 1072 was not a weak test. Its three receivers are nearly in line, and the error bends them into their own mirror image. The protection level was taken in the hand that fitted better, where nothing is amiss,
+while the stakes held a lobe for each hand. So the true lobe had no doubt. The level is now the larger of the two hands', unless one is over 300 times less likely. Seed 1072 then covers 99% at worst.
+
+**Still open.** In seeds 3036 and 3038 the error is 6 to 7 m, along a direction in which the baselines are good to 5 m or worse, and the evidence leans towards "sound". Most sound receivers among three have such a direction,
+so regions that held it would close most of those surveys.
+
+**Test.** `test_bad_receivers.py::test_regions_hold_the_error_of_one_receiver_among_few`, where seed 3036 is expected to fail, and `test_integrity.py::test_an_error_that_makes_the_wrong_hand_fit...`.

@@ -24,6 +24,7 @@ SUBTLE_M = 6.0  # the deviation of an error that may pass the test ...
 SUBTLE_ODDS, SPARED_ODDS = 0.1, 0.03  # ... and its prior odds: among three receivers, and with one to spare
 CREDIBLE = 0.1  # regions hold the whole of an error this probable, and less of a less probable one
 SHOWN, HIDDEN = 0.9, 0.33  # of its squared estimate and of its variance: as a fix's variance, regions then hold it
+OPEN_HAND = 0.003  # a hand that fits this well, beside the other, is one that regions hold
 _UNHEEDED = 1e-8  # the weight of a wrong receiver, which settles only what the sound ones leave free
 
 
@@ -85,6 +86,8 @@ def protection_m2(figure: Figure, fixes: Points, scale_sigma: float) -> tuple[fl
 
     That is aviation's protection level. It is largest for a receiver far from the others or in line with them, whose
     error passes for a turn of the whole figure. Also returns the part of it that the misfit speaks for.
+
+    Nearly in line, an error can make the wrong hand fit better. Regions hold both hands then, so each needs its doubt.
     """
     count, fixes, fits = len(fixes), fixes - fixes.mean(), []
     centred, own = figure.places - figure.places.mean(), [0, count]
@@ -95,14 +98,20 @@ def protection_m2(figure: Figure, fixes: Points, scale_sigma: float) -> tuple[fl
         noise = np.diag(np.r_[figure.v + b.real, figure.v - b.real]) + np.diag(b.imag, count) + np.diag(b.imag, -count)
         precision = np.linalg.inv(noise + np.transpose(columns) @ columns)
         fits.append((misses @ precision @ misses, (precision @ misses)[own], precision[np.ix_(own, own)]))
-    _, pull, precision = min(fits, key=lambda fit: fit[0])
+    accounts = [_own_error(*fit, SUBTLE_ODDS if count < FEW else SPARED_ODDS) for fit in fits]
+    best = max(log_fit for log_fit, _, _ in accounts)
+    held = [(min(math.exp(log_fit - best) / OPEN_HAND, 1.0), *rest) for log_fit, *rest in accounts]
+    return max((share * doubt_m2, share * shown_m2) for share, doubt_m2, shown_m2 in held)
+
+
+def _own_error(chi2: float, pull: Floats, precision: Floats, odds: float) -> tuple[float, float, float]:
+    """In one hand: the log likelihood of the fixes, and `protection_m2`."""
     covariance = np.linalg.inv(precision + np.eye(2) / SUBTLE_M**2)
     error, (minor_m2, major_m2) = covariance @ pull, np.linalg.eigvalsh(covariance)
-    odds = SUBTLE_ODDS if count < FEW else SPARED_ODDS
     log_odds = 0.5 * (error @ pull + math.log(minor_m2 * major_m2)) + math.log(odds / SUBTLE_M**2)
     wrong = 0.5 + 0.5 * math.tanh(0.5 * log_odds)
     doubt_m2 = float(min(wrong / CREDIBLE, 1.0) * (SHOWN * error @ error + HIDDEN * major_m2))
-    return doubt_m2, doubt_m2 * -math.expm1(-0.5 * error @ pull)
+    return float(np.logaddexp(0.0, log_odds) - 0.5 * chi2), doubt_m2, doubt_m2 * -math.expm1(-0.5 * error @ pull)
 
 
 def examine(figure: Figure, fixes: Points, scale_sigma: float) -> Finding:
