@@ -20,3 +20,8 @@ The four now hold. Of 30 fresh moves one broke, by the last cause, and it holds 
 The news alone mended only two of the four. The hold-down was too slow until withdrawals went ahead of other records.
 
 It costs a byte in a warning, and three frames from each stake within seven hops. Open share in those runs is 0.77, against 0.76 on other seeds before. A group that keeps no link still cannot tell its move from a partition.
+
+## A rim that was never heard
+
+On another draw of the replanted corner, one stake took its old place back for good, 69 m off. It had one broken link, and three neighbours on its disk that this life never heard. Only peers counted as lost, so it saw no rim.
+After a restart such neighbours now count too. That draw holds, and so do twelve others.

@@ -120,6 +120,11 @@ class Neighbours:
         return len(self.peers) <= SPARSE_PEERS
 
     @property
+    def unheard(self) -> int:
+        """The stakes that it has readings with, but has not heard in this life. In a crowd it cannot tell."""
+        return 0 if self.crowded else len(self._strays)
+
+    @property
     def listens(self) -> bool:
         """Whether this stake is in a crowd, and outside its backbone."""
         return self.crowded and not self._outranks(self.address, False, self.spacing)
