@@ -24,6 +24,7 @@ Seeds 1072 and 3036 still cover 63 and 65%, and seed 3003 has two rounds at 83%.
 
 Seed 1072 was not a weak test. Its three receivers are nearly in line, and the error bends them into their own mirror image. The protection level was taken in the hand that fitted better, where nothing is amiss,
 while the stakes held a lobe for each hand. So the true lobe had no doubt. The level is now the larger of the two hands', unless one is over 300 times less likely. Seed 1072 then covers 99% at worst.
+Of 30 fresh sound surveys with three or four receivers, 28 kept their open share, and two with three lost most of it: the mean fell from 0.69 to 0.67.
 
 **Still open.** In seeds 3036 and 3038 the error is 6 to 7 m, along a direction in which the baselines are good to 5 m or worse, and the evidence leans towards "sound". Most sound receivers among three have such a direction,
 so regions that held it would close most of those surveys.

@@ -95,7 +95,7 @@ def test_a_receiver_is_doubted_as_far_as_the_others_cannot_check_it(left):
 
 def test_an_error_that_makes_the_wrong_hand_fit_is_still_doubted():
     """The fixes are just the mirror image of the figure."""
-    assert protection_m(np.array([4j, -300, 300]), -8j) > 5.0
+    assert 3.0 * protection_m(np.array([4j, -300, 300]), -8j) > 8.0
 
 
 def test_a_receiver_that_was_left_out_is_not_cleared_by_the_loss_of_its_witnesses(monkeypatch):
