@@ -23,7 +23,7 @@ VERSION = 3
 SAVE_ROUNDS = 15
 TRACK_VALID_M = 30.0  # a track expires when the fastest ice could have moved this far ...
 CLOUD_VALID_M = 1.2  # ... and a cloud much sooner, because the ice shears the mesh out of its saved shape
-_HEAD = struct.Struct("<BH?11d")  # version, the era of the mesh, whether there is a track, time, the track and the place
+_HEAD = struct.Struct("<BH?11d")  # version, the mesh's era, whether there is a track, time, the track and the place
 _CLOUD_BYTES = 16 * (PARTICLES + 1)
 _ALARM_SLOT = "gps alarm"
 

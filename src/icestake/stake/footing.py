@@ -282,7 +282,7 @@ class Footing:
         neighbours, broken = self._neighbours, self._broken_m
         sure_m = STRANGER_MISS * self._model.range_m  # a peer that doubts its radio is wider
         lost = sum(self._is_silent(peer) and peer.tries > 1 for peer in self._acquaintances - broken.keys())
-        if self._restarted_s is not None and neighbours.round > SILENT_ROUNDS:  # the move may have come while it was off
+        if self._restarted_s is not None and neighbours.round > SILENT_ROUNDS:  # it may have moved while it was off
             lost += neighbours.unheard
         awaited = self._strangers if lost <= RIM_SIGNS else {}  # beside a wider gap, they may never find a place
         changes_m = [
