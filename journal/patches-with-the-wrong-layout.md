@@ -47,3 +47,14 @@ A patch takes three to four times as long to lay. Thin surveys lose most: six gr
 
 In the model without the mesh, 4 of the 18 layouts that had failed among 1,400 still do. Three are errors of 4 to 8 deviations with no wrong patch, and one is a wrong mirror behind a neck. Their ranges, replayed in the sim, break nothing, so no test shows them.
 A contradiction across a seam still undoes a fold only as fast as the mesh relaxes. Flooding a doubt from the seam was not built: the wrong place is published some rounds before the seam exists.
+
+## A patch folded over itself
+
+After a redraw, `six-neighbours` seed 3005 had 48 stakes 130 to 310 m off and outside their wide regions, for up to 11 rounds. All had a baseline through one patch, in which 35 pairs of stakes
+lay side by side without a link. Missing links chose between layouts, but nothing asked whether the winner respected them.
+
+A patch in which a quarter of the near pairs have no link is now laid again, on the ranges alone, as one from a field log already was (`bootstrap/silences.py`). It then keeps only its firm part.
+Seed 3005 is fully covered, and `test_local_frame.py` has the lists.
+
+Of 6,892 patches in the first 15 rounds of three such surveys, 7 had a part over 20 m off. This catches the two worst, of 146 and 195 m. The other five, of 33 to 80 m, hang loosely on one or two stakes and put few strangers together.
+None of them moved a stake out of its region.

@@ -11,3 +11,15 @@ Each listed range now carries three more bits of the address. A patch leaves out
 The first try put the bits at the low end of the range. Its steps of 9 cm made a spur send its poses again late. Two of them now take the unused top of the word, so a listed range ends at twice the radio's, in steps of 2 cm.
 
 It costs no bytes. One pair of twins in eight has the same three bits, and is still taken for one stake.
+
+## Eleven bits
+
+One pair in eight was too many, for about eight pairs in a full survey. A listed link now has a byte more of its address, and a list is 4 + 5 bytes a link.
+The same byte tells a GPS stake from a twin of it, before a patch's point becomes a baseline. The test has twins of 16, 19 and 24 bits.
+
+Twins of all 27 bits are still taken for one stake, in about one full survey of 250. That test is an expected failure. The whole address would take three more bytes a link.
+
+## The same boot number
+
+One restart in 251 keeps its boot number, and peers kept its old patch and baselines. Every frame of a later life has the ledger's boot stamp, so peers now go by that too.
+`test_stake.py` shows it. It costs no bytes.

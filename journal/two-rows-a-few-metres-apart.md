@@ -18,4 +18,11 @@ A patch now knows when it is that flat (`flat_band_m`). Its log-odds then count 
 
 At 1.1 the tester's own survey still missed for five rounds, since a twisted stake may be reflected in the band's edge. So in a band this wide only the GPS stakes are usable now.
 The run that is left has 75% in its second round. `tests/stake/test_awkward_ground.py` has four seeds that failed before,
-and `test_known_misses.py` that run.
+and that run.
+
+## The run that was left
+
+It had nothing to do with the band. In round 1 a stake had ranges to two GPS stakes, one over a path 10 m long, and both crossings of the rings were 14 m off. Two more stakes built on those, and were 30 m off.
+
+Two rings now count only if both peers have one mode, and their lobes allow for an NLOS path. The first try held such a path at a risk of 1 in 10,000, which made the two lobes of a sound stake overlap. It is now about 1 in 200.
+No stake with two lobes is usable, so it costs no open share.
