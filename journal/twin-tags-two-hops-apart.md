@@ -23,3 +23,8 @@ Twins of all 27 bits are still taken for one stake, in about one full survey of 
 
 One restart in 251 keeps its boot number, and peers kept its old patch and baselines. Every frame of a later life has the ledger's boot stamp, so peers now go by that too.
 `test_stake.py` shows it. It costs no bytes.
+
+## What the byte costs
+
+Sixteen stakes that are planted while the first hour's budget is lean took 18.7 rounds to map, against 17.4 (36 runs). Some of the slow runs had taken late beacons for newly planted GPS stakes, and waited ten rounds.
+A cold start is now counted from the first beacon, and not from the boot. That gave 18.1. Two of the 36 take over 25 rounds, and one did before.

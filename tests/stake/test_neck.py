@@ -258,3 +258,19 @@ def test_small_errors_add_up_along_a_long_spur_and_faster_in_a_strip(narrow):
 def test_a_slightly_firmer_hinge_reaches_the_stakes_behind_it():
     hops = [Hop(f"hop {i}", False) for i in range(4)]
     assert turn_at_the_end(hops, 6e-4) > turn_at_the_end(hops, 5.5e-4)
+
+
+def test_no_pose_comes_from_a_peer_whose_patch_has_the_stake_at_another_range():
+    """As when a group has been moved, and a peer outside it still has the group where it was."""
+    net = spur_net()[0].run(30)
+
+    def poses() -> list[Pose]:
+        anchors = [stake.anchors for stake in net.stakes.values() if stake.anchors.frame.patch]
+        return [pose for each in anchors for pose in each.neck._crossings.poses(each.frame.patch, 1800.0)]
+
+    assert poses()
+    for stake in net.stakes.values():
+        stake.anchors.frame.built_s += 1.0
+        for peer in stake.neighbours.peers.values():
+            peer.flat_m += 90.0
+    assert not poses()

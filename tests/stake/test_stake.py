@@ -195,6 +195,15 @@ def test_peers_forget_the_patch_of_a_stake_that_restarts_with_the_same_boot_numb
     assert patch and peer.boot == boot and peer.patch != patch and peer.met > 250
 
 
+@pytest.mark.parametrize("is_linked", [False, True])
+def test_a_mode_outlasts_its_image_only_if_links_have_held_it(is_linked):
+    stake = Net(grid(), without=["particles"] * (not is_linked)).run(20).stakes[INNER]
+    assert stake.belief.choice.confirmed
+    stake.anchors.images = []
+    stake.belief.choice.update(20 * ROUND_S, True)
+    assert len(stake.belief.modes) == is_linked
+
+
 def test_a_stake_that_hears_nobody_keeps_its_place_in_the_mesh_for_when_it_does():
     net = Net(grid()).run(40)
     net.silenced = {INNER}

@@ -115,6 +115,7 @@ class Baselines:
         self._sent = np.full((MAX_BEACONS, 8), math.inf)
         self._young_until = [0] * MAX_BEACONS
         self._new_until: dict[int, int] = {}  # by slot, while the patches may still take its GPS stake in
+        self._first_beacon = math.inf  # the round that began the cold start, however long the stake had waited
         self._least_m = [math.inf] * MAX_BEACONS  # the shortest road since the stake became wary
         self._held_until: dict[int, int] = {}
         self.returns = Returns(beacons, model)
@@ -172,6 +173,7 @@ class Baselines:
             self._heard[slot], self._least_m[slot] = -1, math.inf
             self._held_until.pop(slot, None)
             self._new_until[slot] = self._neighbours.round + HOST_ROUNDS
+            self._first_beacon = min(self._first_beacon, self._neighbours.round)
             self._dirty |= 1 << slot
 
     def _review_new(self) -> None:
@@ -254,7 +256,7 @@ class Baselines:
 
         Two other baselines cannot outvote that one, so it waits. In a cold start `Anchors` does the waiting.
         """
-        return self._new_until.get(slot, 0) > 2 * HOST_ROUNDS
+        return self._new_until.get(slot, 0) > self._first_beacon + 2 * HOST_ROUNDS
 
     def _unstarted(self, slot: int) -> bool:
         """Whether there is no baseline yet to a GPS stake that the patch could hold."""

@@ -20,6 +20,7 @@ from icestake.stake.radio.neighbours import Neighbours, Peer, tag_of
 
 MOST_CROSSINGS = 4
 LOOSEST_RAD = 0.25  # a looser hinge says no more than the road does
+RANGE_MISS = 0.15  # of the radio's range: few NLOS paths are longer
 TIP_TURN = 1.5  # measured: a patch at a tip of the ice turns this much more, in variance, than its anchors say
 ROAD_PER_RAD = 30.0  # radio ranges: a loose crossing counts as further from the neck, so it listens to firmer ones
 ON_THE_LINE = 2.0  # ... as does one by way of a peer on the line, whose patch can fold there
@@ -80,6 +81,8 @@ class Crossings:
             if (line := shared_line(theirs, patch)) and line.turn_rad2 < LOOSEST_RAD**2:
                 headings = tuple(line.their_direction / handed(hand, line.direction) for hand in HANDS)
                 laid[peer] = Pose(line.middle, (line.their_middle,) * 2, headings, line.shift_m2, line.turn_rad2, 0, 0)
+        me = complex(patch.points[0])
+        laid = {peer: pose for peer, pose in laid.items() if self._fits_range(pose, me, peer, patches[peer])}
         if not laid:
             return []
         solved = self._solve(patch, {peer: patches[peer] for peer in laid}, laid)
@@ -90,6 +93,11 @@ class Crossings:
             for peer, pose in (solved or laid).items()
         ]
         return sorted(spans, key=lambda span: span.pose.turn_rad2 * span.detour**2)[:MOST_CROSSINGS]
+
+    def _fits_range(self, pose: Pose, me: complex, peer: Peer, theirs: Patch) -> bool:
+        """A peer's patch may still have the line where it stood before it was moved, and this stake with it."""
+        miss_m = min(abs(abs(pose.in_world(hand, me) - theirs.points[0]) - peer.flat_m) for hand in HANDS)
+        return not peer.flat_m or miss_m < RANGE_MISS * self._model.range_m + 3.0 * math.sqrt(pose.variance_at(me))
 
     def _solve(self, patch: Patch, patches: dict[Peer, Patch], laid: dict[Peer, Pose]) -> dict[Peer, Pose]:
         """One hinge, in the frame of the patch that shows most of the far side and of each that can be laid over it."""

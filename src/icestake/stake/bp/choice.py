@@ -60,6 +60,7 @@ class Choice:
         self.rival_m2 = 0.0  # what a lone mode must allow for its own reflection, or for ...
         self._overruled: Gaussian | None = None  # ... an image that its peers deny
         self._flip_m2, self._flip_round = 0.0, 0  # the widest such side of late
+        self._was_linked = False  # two links or more have held a mode, since there was last none
         self.links = 0  # that held a mode in its last step
 
     @property
@@ -100,6 +101,7 @@ class Choice:
 
     def update(self, now_s: float, new_images: bool) -> None:
         self._now_s = now_s
+        self._was_linked = bool(self.modes) and (self._was_linked or self.links > 1)
         if self.once_two_sided and (patch := self._anchors.frame.patch):
             self._claims.mute_misplaced(patch)
         is_due = new_images or self._neighbours.every(REVIEW_ROUNDS)
@@ -143,12 +145,13 @@ class Choice:
 
     def _review(self, new_images: bool) -> None:
         images = self._anchors.images[:1] if "modes" in self._without else self._anchors.images
-        was_mirrored, self.confirmed, self.mirrored = self.mirrored, False, False
+        was_mirrored, was_confirmed, self.confirmed, self.mirrored = self.mirrored, self.confirmed, False, False
         self._overruled = None
         compact = any(image.major_m < COMPACT * self._model.range_m for image in images)
         if self._saved and self._resume(self._saved, placed=compact and len(images) == 1):
             return
-        if self._anchors.frame.is_wary and not images:  # the peers may all have been moved with it
+        is_baseless = was_confirmed and not self._was_linked  # the image that has gone was all that the mode had
+        if not images and (is_baseless or self._anchors.frame.is_wary):  # the peers may all have been moved with it
             self._set([])
             self.lobes = []
             return
