@@ -5,6 +5,7 @@
 
 The observer is central, starts at the truth, and loses nothing to any fault. It knows every link's range but for
 its fixed bias, and follows each receiver with the stakes' own filter. The checker judges what it publishes.
+With `--loses-fixes` it goes without the fixes that no stake took, and forgets its tracks when every disk is wiped.
 """
 
 import math
@@ -30,18 +31,26 @@ from icestake.stake.ports import Ellipse, Estimate, Fix, Frame, Output, StakeCon
 from icestake.stake.publish import slack
 from icestake.world.builtin import NAMES, Survey
 from icestake.world.builtin.scenarios import BUILT_IN
+from icestake.world.conditions import NO_GPS, Conditions
 from icestake.world.instruments import Receivers
 from icestake.world.scenario import Scenario, load_scenario
 
 
-def solutions(scenario: Scenario, knows_flow: bool) -> list[Central]:
+def _is_wiped(scenario: Scenario, t_s: float) -> bool:
+    """Whether every disk was lost at once since the fix before."""
+    since_s, everyone = t_s - scenario.hardware.gps.interval_s, len(scenario.stakes.ids)
+    wipes = (fault for fault, rows in scenario.faults if fault.disk == "empty" and len(rows) == everyone)
+    return any(since_s < fault.end_s <= t_s for fault in wipes)
+
+
+def solutions(scenario: Scenario, knows_flow: bool, loses_fixes: bool = False) -> list[Central]:
     """One after each fix, with the ice's motion taken out. To know the flow is to average all fixes so far."""
     hardware, gps = scenario.hardware, scenario.hardware.gps
     exact = replace(hardware, ranging=replace(hardware.ranging, sigma_m=0.0, glitch_share=0.0))
     network = read_network(replace(scenario, hardware=exact))
     rows, model = network.rows[network.gps], model_of(scenario.sheet, scenario.box, scenario.round_s)
     receivers, filters = Receivers(scenario, rows), [Receiver(model) for _ in rows]
-    total, solved = np.zeros((len(rows), 2)), []
+    total, solved, conditions = np.zeros((len(rows), 2)), [], Conditions(scenario, rows)
     for count, t_s in enumerate(np.arange(0.0, scenario.duration_s + 1, gps.interval_s).tolist(), 1):
         fixes, truth = (
             receivers.positions(np.arange(len(rows)), np.full(len(rows), t_s)),
@@ -50,8 +59,13 @@ def solutions(scenario: Scenario, knows_flow: bool) -> list[Central]:
         total += fixes - truth
         errors, noise_m = total / count, gps.sigma_m / math.sqrt(count)
         if not knows_flow:
-            for each, (x, y) in zip(filters, fixes.tolist(), strict=True):
-                each.take(Fix(t_s, x, y))
+            at_s = np.full(len(rows), t_s)
+            lost = conditions.hit(NO_GPS, np.arange(len(rows)), at_s, at_s) & loses_fixes
+            if loses_fixes and _is_wiped(scenario, t_s):
+                filters = [each if is_lost else Receiver(model) for each, is_lost in zip(filters, lost, strict=True)]
+            for each, (x, y), is_lost in zip(filters, fixes.tolist(), lost, strict=True):
+                if not (is_lost and each.fixes):
+                    each.take(Fix(t_s, x, y))
             tracks = [each.track(t_s) for each in filters]
             errors = np.array([(track.position.real, track.position.imag) for track in tracks]) - truth
             noise_m = float(np.median([track.noise_m for track in tracks]))
@@ -83,11 +97,12 @@ class Mouthpiece:
         return Output([], Estimate(int(self._now_s), 0.0, x, y, 0.0, 0.0, 0.0, region), [], [])
 
 
-def observe(named: tuple[str, Survey], knows_flow: bool = False) -> Trial:
+def observe(named: tuple[str, Survey], knows_flow: bool = False, loses_fixes: bool = False) -> Trial:
     """Every stake must be planted from the start."""
     with tempfile.TemporaryDirectory(prefix="icestake-ideal-") as folder:
         scenario, out = load_scenario(named[1].write(folder)), Path(folder) / "run"
-        run_sim(scenario, out, 1, make_stake=partial(Mouthpiece, scenario, solutions(scenario, knows_flow)))
+        solved = solutions(scenario, knows_flow, loses_fixes)
+        run_sim(scenario, out, 1, make_stake=partial(Mouthpiece, scenario, solved))
         report = check_runs(out, central=False)
         return Trial(named[0], report.to_json(), 0.0, small.measure(report, out))
 
@@ -108,9 +123,11 @@ JOBS = click.option("--jobs", type=click.IntRange(1), default=4, show_default=Tr
     "--scenario", type=click.Choice([name for name in NAMES if name.startswith("storm")]), help="Default: the campaign."
 )
 @click.option("--knows-flow", is_flag=True, help="Also tell the observer how the ice moves.")
-def recovery(seeds: list[int], jobs: int, scenario: str | None, knows_flow: bool) -> None:
+@click.option("--loses-fixes", is_flag=True, help="Let faults cost it the fixes that no stake could have kept.")
+def recovery(seeds: list[int], jobs: int, scenario: str | None, knows_flow: bool, loses_fixes: bool) -> None:
     draw = BUILT_IN[scenario] if scenario else campaign.draw
-    trials = in_parallel(partial(observe, knows_flow=knows_flow), [(str(seed), draw(seed)) for seed in seeds], jobs)
+    run = partial(observe, knows_flow=knows_flow, loses_fixes=loses_fixes)
+    trials = in_parallel(run, [(str(seed), draw(seed)) for seed in seeds], jobs)
     broken = [trial.name for trial in trials if "recovery" in trial.broken]
     click.echo(f"{len(broken)} of {len(seeds)} break recovery: {', '.join(broken)}")
 
