@@ -10,7 +10,7 @@ from icestake.stake.bootstrap.local_frame import LocalFrame
 from icestake.stake.bootstrap.neck import Neck
 from icestake.stake.bootstrap.odds import hands_left, rival_share
 from icestake.stake.bootstrap.resection import contradicted, has_news, misled, resect, road_cost
-from icestake.stake.bootstrap.roads import over_weak_joints
+from icestake.stake.bootstrap.roads import ROAD, SURVEYED, over_weak_joints
 from icestake.stake.core import particles
 from icestake.stake.core.arrays import Floats
 from icestake.stake.core.gaussian import Gaussian
@@ -27,6 +27,8 @@ from icestake.stake.radio.outbox import Outbox
 RESURVEY_M = 2.5  # patches are rebuilt when the ice has moved this far, at most hourly ...
 CHEAP_BYTES = 27_000  # ... or half as far, if it can outrun the mesh and the budget gives so many bytes meanwhile
 OUTRUN_M = 0.025  # ice that may move further in a round can outrun the mesh, though all its anchors stand still
+HOP_ROUNDS = 2.5  # baselines and word of a strain take this long for a hop
+STALE_REFRESHES = 2.0  # a patch can be one old when it is used, and a baseline nearly another before it is sent
 RESECT_ROUNDS = 8
 FIRM_ROUNDS, FIRM_M = 60, 0.3  # without news, a firm image stands for this long, or until the ice has moved this far
 ALIKE = 0.09  # of the radio's range: images this near are one place, whichever hand is right
@@ -55,7 +57,7 @@ class Anchors:
         self.is_mending = False  # see `Returns.is_mending`
         self.own_draws = particles.draws(particles.OWN, neighbours.address)
         self._log_odds = 0.0  # of the right hand, by this stake's own anchors
-        self._resected = 0
+        self._resected, self._refresh_s = 0, math.inf
         self._firm_until = 0  # a round
         self._resected_from = self.beacons.table.copy(), self.baselines.own.copy()
         self._first_resected = math.inf  # the round in which baselines first gave an image
@@ -82,6 +84,14 @@ class Anchors:
         slots = [each.slot for each in self.beacons.held.values() if not each.verdict.excluded]
         return frame.stretch.update(now_s, frame.excess_m, min(self.beacons.table[slots, PATH].tolist(), default=0.0))
 
+    def are_stale(self, now_s: float) -> bool | None:
+        """Whether even the newest baseline is far older than an open road would leave it. None if there is none."""
+        own, model = self.baselines.own, self._model
+        if not (held := own[:, ROAD] < math.inf).any():
+            return None
+        travel_s = HOP_ROUNDS * model.round_s * self.beacons.nearest_m / model.range_m
+        return bool(now_s - own[held, SURVEYED].max() > STALE_REFRESHES * self._refresh_s + travel_s)
+
     def take_fixes(self, fixes: Sequence[Fix], now_s: float) -> None:
         self.station.take_fixes(fixes, now_s, self.baselines.to_fellows(now_s), alone=not self._neighbours.peers)
         self.receiver = self.station.receiver
@@ -94,7 +104,7 @@ class Anchors:
         is_firm, patch = self._firm_until > self._resected, frame.patch
         cheap_s = 3600.0 * CHEAP_BYTES / max(model.sheet.radio.budget_bytes_per_hour, 1)
         cheap_s = cheap_s if model.bound_m_per_s * model.round_s > OUTRUN_M else math.inf
-        refresh_s = max(min(resurvey_s, cheap_s), 0.5 * resurvey_s, 3600.0, 0.5 * model.round_s)
+        refresh_s = self._refresh_s = max(min(resurvey_s, cheap_s), 0.5 * resurvey_s, 3600.0, 0.5 * model.round_s)
         self.baselines.returns.update(now_s)
         self.is_mending = self.count >= CHECKED and self.baselines.returns.is_mending(now_s)
         if beacons.changed:

@@ -13,6 +13,7 @@ from icestake.stake.bp.choice import Choice
 from icestake.stake.bp.datum import Datum
 from icestake.stake.bp.error_model import ErrorModel
 from icestake.stake.bp.gait import PLAIN, SETTLING, Gait, gait_of
+from icestake.stake.bp.lead import Lead
 from icestake.stake.bp.meshes import Meshes, Saved
 from icestake.stake.bp.messages import Messages
 from icestake.stake.bp.mode import MOMENTUM, SHIFT, STEP, TOLD, Mode, advance, coast
@@ -46,7 +47,7 @@ class Belief:
         self._neighbours, self._anchors, self._model, self._without = neighbours, anchors, model, without
         self._messages = Messages(neighbours, model, anchors.own_draws)
         self._datum = Datum(anchors, model)
-        self._tie = Tie(neighbours, anchors, self._datum, model)
+        self._tie, self._lead = Tie(neighbours, anchors, self._datum, model), Lead()
         self.meshes = Meshes(neighbours, anchors, self._datum, outbox, model)
         self.choice = Choice(neighbours, anchors, self._messages, self._datum, self.meshes, model, without, saved)
         self.errors = ErrorModel(neighbours, anchors, self.choice, model)
@@ -122,14 +123,22 @@ class Belief:
         self._messages.keep_momentum(mode.rows[MOMENTUM], rounds, False)
         coast(mode.clouds, rounds, gait.drag, gait.particle_drag)
 
-    def tie_point(self) -> TiePoint | None:
-        """A GPS stake's tie point, if it has one that should be announced. Called once a round, after `update`."""
+    def tie_point(self, is_rare: bool) -> TiePoint | None:
+        """A GPS stake's tie point, if it has one that should be announced. Called once a round, after `update`.
+
+        It `is_rare` unless it may go out in every round.
+        """
         receiver = self._anchors.receiver
         if receiver is None or len(self.modes) != 1:
             return None
         tie_point = self._tie.tie_point(self._now_s, self.modes[0], self.choice.links, receiver)
         slipped_m2 = SLIPPED_ALIKE * self.errors.slip.m2 * (self.errors.slip.ranged_s is not None)
-        return tie_point and TiePoint(tie_point.cloud, tie_point.loose_m2 + self.errors.radio_jump_m**2 + slipped_m2)
+        if tie_point is None:
+            self._lead.forget()
+            return None
+        cloud = tie_point.cloud.copy()
+        cloud[0] += is_rare * self._lead.after(complex(cloud[0]))
+        return TiePoint(cloud, tie_point.loose_m2 + self.errors.radio_jump_m**2 + slipped_m2)
 
     def end_round(self, stepped: bool, settled: bool) -> None:
         """A stake that sent its modes has taken its step. One that did not coasts, as its peers expect it to."""
@@ -177,6 +186,7 @@ class Belief:
             return True
         former, unseen = mode.world, self._unseen_m2 + doubt + curved_m2 + choice.rival_m2
         errors.assess(mode, Gaussian(position, v, b), max(self.misfit, 0.5 * misfit), self._anchors_misfit, unseen)
+        errors.allow_for_parting(mode, Gaussian(position, v, b), self._now_s)
         if "alignment" in self._without:
             mode.world = Gaussian(position, mode.local_m2, 0.0j)
             mode.width_m, mode.bound_m = mode.world.major_m, 0.0

@@ -122,8 +122,9 @@ class Censor:
 
     def tie_point(self) -> None:
         """A GPS stake tells everyone where the mesh has it, when that has changed."""
-        model, now, tie_point = self._model, self._outbox.round, self._belief.tie_point()
-        if tie_point is None:
+        model, now = self._model, self._outbox.round
+        hurried = model.round_s * model.bound_m_per_s > TIE_POINT_M
+        if (tie_point := self._belief.tie_point(not hurried)) is None:
             return
         stale_m2 = spread(tie_point.cloud, self._tie_point, -1.0)[0]  # old particles only widen regions, by this much
         moved_m = max(abs(tie_point.cloud[0] - self._tie_point[0]), math.sqrt(stale_m2))
@@ -131,7 +132,6 @@ class Censor:
             moved_m += TIE_POINT_M
         if not self._anchors.beacons.tied:
             moved_m = math.inf
-        hurried = model.round_s * model.bound_m_per_s > TIE_POINT_M
         if moved_m > 10 * TIE_POINT_M or (moved_m > TIE_POINT_M and (hurried or now - self._tied >= TIE_POINT_ROUNDS)):
             self._tie_point[:], self._tied = tie_point.cloud, now
             self._tie_point_m2 = tie_point.loose_m2

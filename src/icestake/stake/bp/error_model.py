@@ -13,6 +13,7 @@ from icestake.stake.bp.choice import Choice
 from icestake.stake.bp.lag import Lag
 from icestake.stake.bp.lever import leverage_beyond
 from icestake.stake.bp.mode import BEST, Mode
+from icestake.stake.bp.parting import Parting
 from icestake.stake.bp.process_noise import Slip
 from icestake.stake.bp.separation import RIVAL_DEVIATIONS, link_faults
 from icestake.stake.core.gaussian import Gaussian
@@ -48,6 +49,7 @@ class ErrorModel:
         self._due, self._wait, self._misfit = 0, 1, 1.0  # a round, the rounds before it, and the links' last misfit
         self._fix_m2 = model.sheet.gps.sigma_m**2 + model.sheet.gps.bias_sigma_m**2
         self._diluted_m = DILUTION * model.link_sigma_m
+        self._parting = Parting(model, self._diluted_m)
 
     @property
     def radio_faulty(self) -> bool:
@@ -130,6 +132,15 @@ class ErrorModel:
         mode.width_m = mode.world.major_m
         spare_links = min(0.5 * mean_links - 1.0, MOST_SPARE) / (1.0 + (mode.width_m / self._diluted_m) ** 4)
         mode.freedom = max(FREEDOM * spare_links, LEAST_FREEDOM)
+
+    def allow_for_parting(self, mode: Mode, sampled: Gaussian, now_s: float) -> None:
+        """Call it after `assess`. A stake with a receiver is parting from nothing."""
+        if mode is self._choice.modes[0]:
+            sampled_m = sampled.major_m if self._anchors.receiver is None else 0.0
+            self._parting.take(now_s, mode.width_m, sampled_m, self.lag.outrun_m, self._anchors.are_stale(now_s))
+        if (short_m2 := self._parting.least_m(now_s) ** 2 - mode.width_m**2) > 0.0:
+            mode.world = mode.world._replace(v=mode.world.v + short_m2)
+            mode.width_m = mode.world.major_m
 
     def _kept(self, shown_m2: float, unchecked: bool) -> float:
         """Links can clear a lone mode's doubt, but the loss of links cannot.

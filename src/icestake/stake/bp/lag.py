@@ -10,7 +10,7 @@ from collections import deque
 
 import numpy as np
 
-from icestake.stake.bootstrap.anchors import RESURVEY_M
+from icestake.stake.bootstrap.anchors import HOP_ROUNDS, RESURVEY_M
 from icestake.stake.bp import strain
 from icestake.stake.bp.datum import FOLLOW_ROUNDS
 from icestake.stake.bp.mode import BEST, Mode
@@ -24,7 +24,6 @@ from icestake.stake.model import Model
 from icestake.stake.radio.link import noise_m
 from icestake.stake.radio.neighbours import JOLT, MODES, RANGE, SHEARED, Neighbours
 
-HOP_ROUNDS = 2.5  # baselines and word of a strain take this long for a hop. An image also has the age of its patches
 LOOKS, LOOK_ROUNDS = 4, (3, 10)  # ranges are compared with those of so many looks ago, about as old as an image
 UNSEEN_ROUNDS, UNSEEN_M = 25, 1.6  # the ice may shear at the bound for so long, or so far, before the links show it ...
 UNTRIED_M = 2.2  # ... or so far in a new survey ...
