@@ -170,6 +170,16 @@ def test_a_fifth_of_the_stakes_get_300_readings_back_within_50_rounds(room):
     assert len(net.acks) == acks
 
 
+def test_a_refill_in_small_frames_goes_on_though_each_has_an_answer_in_it():
+    net = with_history([(0, 1), (0, 2)], 40, loss=0, room=40)
+    giver, wiped, talker = net.nodes
+    net.wipe(wiped)
+    for number in range(30):
+        talker.ledger.measured(giver.address, net.t_s, 45.0 + number)
+        net.run(1)
+    assert len(wiped.held()) == 40
+
+
 def test_when_an_area_is_wiped_its_edge_gets_back_what_survives():
     net = with_history(grid(6), 25)
     for node in net.nodes[:18]:

@@ -155,6 +155,7 @@ class Outbox:
         self._is_repairs_turn = self._is_hushed = self._has_submissions = False
         self._leisure_s = -math.inf
         self._window_bytes = max(means.round_bytes, LEAST_ROOM)  # a lane sends more while less than this is unanswered
+        self._scrap_bytes = min(2 * LEAST_ROOM, means.batch_room // 2)  # so that small frames can spare it too
         self._crossing_s = _CROSSING_TRIPS * means.trip_s
 
     def hush(self, is_hushed: bool) -> None:
@@ -449,7 +450,7 @@ class Outbox:
             return link.asking if len(link.asking) <= room else b"", []
         room = min(room, self._room_for(link, readings[0])) if link.stalled else room
         record, count = wire.pack_batch(self._own, link.peer, lane.owed[readings[0]], readings, room)
-        is_worth_it = is_first or count == len(readings) or room >= 2 * LEAST_ROOM or link.stalled
+        is_worth_it = is_first or count == len(readings) or room >= self._scrap_bytes or link.stalled
         return record * is_worth_it, readings[:count]
 
     def _sent(self, link: Link, lane: Lane, flight: Flight, record: bytes, now_s: float) -> None:
