@@ -7,7 +7,7 @@ import signal
 import socket
 import time
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import ExitStack
+from contextlib import ExitStack, suppress
 from itertools import pairwise
 
 import pytest
@@ -19,7 +19,7 @@ from icestake.engines.host import client, keys, newcomer, packets
 from icestake.engines.host.addresses import read_hosts
 from icestake.engines.host.pace import STALE_ROUNDS
 from icestake.engines.host.share import Share
-from icestake.errors import UserError
+from icestake.errors import LaterError, UserError
 from icestake.record.folders import refuse_other_runs
 from icestake.record.reader import Record
 from icestake.storage.collected import read_collected
@@ -217,14 +217,19 @@ def test_a_replacement_and_the_folder_that_it_replaced_list_a_faults_stakes_once
         assert sorted(Record(runs).table("faults")["stake"].to_pylist()) == IDS[:4]
 
 
+def back_up(hosts, folder):
+    """Between two jobs of a lone host."""
+    answer(hosts.runs[0], "s1")
+    hosts.stop()
+    shutil.copytree(folder, folder.with_name("backup"))
+    hosts.start(0)
+
+
 @pytest.mark.parametrize("has_backup", [False, True])
 def test_a_lone_host_that_loses_its_folder_records_again_what_its_disks_hold(tmp_path, has_backup):
     with fleet(tmp_path, write(tmp_path / "scenario", line(4), duration_s=FOREVER_S), 1, SPEEDUP) as hosts:
         if has_backup:
-            answer(hosts.runs[0], "s1")
-            hosts.stop()
-            shutil.copytree(hosts.runs[0], tmp_path / "backup")
-            hosts.start(0)
+            back_up(hosts, hosts.runs[0])
         answer(hosts.runs[0], "s1", after_s=answer(hosts.runs[0], "s1")["t_s"] + 12 * ROUND_S)
         client.submit(hosts.runs[0], "s1", "s2", 40.0, "tape", 120)
         hosts.hosts[0].kill()
@@ -257,10 +262,7 @@ def test_a_lone_host_keeps_its_readings_though_its_data_folder_is_cleaned_betwee
 @pytest.mark.parametrize("is_killed", [False, True])
 def test_a_lone_host_catches_up_when_its_data_folder_is_restored_from_a_backup(tmp_path, is_killed):
     with fleet(tmp_path, write(tmp_path / "scenario", line(4), duration_s=FOREVER_S), 1, SPEEDUP) as hosts:
-        answer(hosts.runs[0], "s1")
-        hosts.stop()
-        shutil.copytree(hosts.data[0], tmp_path / "backup")
-        hosts.start(0)
+        back_up(hosts, hosts.data[0])
         answer(hosts.runs[0], "s1", after_s=answer(hosts.runs[0], "s1")["t_s"] + 8 * ROUND_S)
         client.submit(hosts.runs[0], "s1", "s2", 40.0, "tape", 120)
         hosts.hosts[0].kill() if is_killed else hosts.stop()
@@ -278,7 +280,8 @@ def test_a_lone_host_catches_up_when_its_data_folder_is_restored_from_a_backup(t
 
 def test_new_keys_are_granted_after_a_cleaning_while_one_of_six_hosts_is_dead(tmp_path):
     with fleet(tmp_path, write(tmp_path / "scenario", line(12), duration_s=FOREVER_S), 6, SPEEDUP) as hosts:
-        answer(hosts.runs[0], "s0")
+        for stake in IDS[::2]:
+            answer(hosts.runs[0], stake)
         client.submit(hosts.runs[0], "s0", "s1", 40.0, "tape", 120)
         hosts.stop()
         for index in range(5):
@@ -287,6 +290,36 @@ def test_new_keys_are_granted_after_a_cleaning_while_one_of_six_hosts_is_dead(tm
         for index in range(5):
             answer(hosts.runs[index], f"s{2 * index}")
         client.submit(hosts.runs[0], "s0", "s1", 41.0, "laser", 30)
+
+
+def test_new_keys_are_granted_while_one_of_three_hosts_is_dead_and_the_others_restart(three):
+    client.submit(three.runs[0], "s0", "s1", 40.0, "tape", 120)
+    for index in (0, 1):
+        three.hosts[index].kill()
+    three.start(1)
+    answer(three.runs[2], "s5")
+    client.submit(three.runs[2], "s9", "s10", 40.0, "laser", 60)
+    three.stop()
+    for index in (1, 2):
+        shutil.rmtree(three.data[index])
+        three.start(index)
+    answer(three.runs[2], "s5")
+    client.submit(three.runs[2], "s5", "s6", 40.0, "radar", 60)
+    with pytest.raises(UserError, match="already names another reading"):
+        client.submit(three.runs[2], "s9", "s10", 41.0, "tape", 60)
+
+
+def test_a_lone_host_keeps_the_key_of_a_waiting_submission_through_a_cleaning(tmp_path):
+    with fleet(tmp_path, write(tmp_path / "scenario", line(6), duration_s=FOREVER_S), 1, SPEEDUP) as hosts:
+        answer(hosts.runs[0], "s0")
+        with suppress(LaterError):  # the ends are out of range
+            client.submit(hosts.runs[0], "s0", "s5", 200.0, "tape", 3)
+        hosts.stop()
+        shutil.rmtree(hosts.data[0])
+        hosts.start(0)
+        answer(hosts.runs[0], "s1")
+        with pytest.raises(UserError, match="already names another reading"):
+            client.submit(hosts.runs[0], "s1", "s2", 40.0, "tape", 120)
 
 
 def begun_without_a_scale(stack, folder, monkeypatch):

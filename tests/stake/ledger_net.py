@@ -160,3 +160,23 @@ class Net:
                     receiver.inbox.append(
                         (t_s + 0.5 + self.rng.uniform(0, self.jitter_s + self.late_s), sender.address, section)
                     )
+
+
+class Mishaps:
+    """Random restarts of a net's stakes, on their own disks, on empty ones, or on backups that are taken at random."""
+
+    def __init__(self, net: Net, rng: random.Random, restarts: float, backups: float) -> None:
+        """A throw under `restarts` restarts a stake, and any other under `backups` copies its disk."""
+        self._net, self._rng, self._restarts, self._backups = net, rng, restarts, backups
+        self._old = {node: node.disk.copy() for node in net.nodes}
+
+    def throw(self) -> tuple[Node, float]:
+        node, dice = self._rng.choice(self._net.nodes), self._rng.random()
+        if dice < self._restarts:
+            self._net.restart(node)
+        elif dice < self._backups:
+            self._old[node] = node.disk.copy()
+        return node, dice
+
+    def lose_disk(self, node: Node) -> None:
+        self._net.restart(node, self._rng.choice([MemoryDisk(node.name), self._old[node].copy()]))

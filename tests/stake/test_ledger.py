@@ -17,7 +17,7 @@ from icestake.stake.ports import Reading, address
 from icestake.stake.radio.budget import Supply
 from icestake.storage.memory import MemoryDisk
 from icestake.storage.sqlite import SqliteDisk, disk_path
-from tests.stake.ledger_net import ROUND_S, Net, grid
+from tests.stake.ledger_net import ROUND_S, Mishaps, Net, grid
 
 PAIR, TRIANGLE = [(0, 1)], [(0, 1), (1, 2), (0, 2)]
 
@@ -137,18 +137,14 @@ STARVED = pytest.mark.xfail(
 def test_only_losing_both_disks_within_50_rounds_loses_a_reading(seed):
     rng = random.Random(seed)
     net = Net(grid(3), seed, loss=0.3, room=rng.choice([40, 200]), jitter_s=rng.choice([2, 100]))
-    losses, old = {node: [] for node in net.nodes}, {node: node.disk.copy() for node in net.nodes}
+    losses, mishaps = {node: [] for node in net.nodes}, Mishaps(net, rng, restarts=0.2, backups=0.3)
     for step in range(400):
-        node, dice = rng.choice(net.nodes), rng.random()
-        if dice < 0.2:
-            net.restart(node)
-        elif dice < 0.3:
-            old[node] = node.disk.copy()
-        elif dice < 0.5:
+        node, dice = mishaps.throw()
+        if 0.3 <= dice < 0.5:
             with suppress(CollectFirstError, LaterError):
                 net.submit(node, f"k{step}", rng.choice(node.neighbours), rng.random())
-        elif dice < 0.7 and all(net.round - last >= 50 for peer in node.neighbours for last in losses[peer]):
-            net.restart(node, rng.choice([MemoryDisk(node.name), old[node].copy()]))
+        elif 0.5 <= dice < 0.7 and all(net.round - last >= 50 for peer in node.neighbours for last in losses[peer]):
+            mishaps.lose_disk(node)
             losses[node].append(net.round)
         net.run(1, ranging=0.3)
     net.run(50)

@@ -14,7 +14,7 @@ from icestake.stake.ports import Reading, StakeConfig, address
 from icestake.stake.stake import Stake
 from icestake.storage.memory import MemoryDisk
 from tests.stake import net as bench
-from tests.stake.ledger_net import ROUND_S, Net, grid
+from tests.stake.ledger_net import ROUND_S, Mishaps, Net, grid
 from tests.stake.test_ledger import PAIR, TRIANGLE, assert_settled, deliver, submit, with_history
 from tests.stake.test_ledger_disks import Flaky
 from tests.stake.test_ledger_season import DAY_ROUNDS, collect
@@ -203,18 +203,14 @@ def test_logs_agree_within_50_rounds_of_stalls_late_frames_and_old_disks_under_s
     """As on overloaded hosts, stakes skip wakes, and frames are rounds later than the data sheet says."""
     net, rng = Net(grid(3), seed, loss=0.3), random.Random(seed)
     net.run(70, ranging=0.2)
-    old, victims, asks, saved = {node: node.disk.copy() for node in net.nodes}, rng.sample(net.nodes, 4), [], set()
+    mishaps, victims, asks, saved = Mishaps(net, rng, restarts=0.1, backups=0.2), rng.sample(net.nodes, 4), [], set()
     net.late_s = 200.0
     for _ in range(120):
-        node, dice = rng.choice(net.nodes), rng.random()
-        if dice < 0.1:
-            net.restart(node)
-        elif dice < 0.2:
-            old[node] = node.disk.copy()
-        elif dice < 0.3:
+        node, dice = mishaps.throw()
+        if 0.2 <= dice < 0.3:
             node.stalled_until = net.round + rng.randrange(12)
-        elif dice < 0.36 and node in victims:
-            net.restart(node, rng.choice([MemoryDisk(node.name), old[node].copy()]))
+        elif 0.3 <= dice < 0.36 and node in victims:
+            mishaps.lose_disk(node)
         asks.append((node, rng.choice(node.neighbours), f"{rng.getrandbits(60):x}"))
         for *ends, key in (asks[-1], rng.choice(asks[-12:])):
             a, b = rng.sample(ends, 2)

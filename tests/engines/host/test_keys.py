@@ -10,7 +10,7 @@ import pytest
 
 from icestake.engines.host import keys, votes
 from icestake.engines.host.addresses import Address
-from icestake.engines.host.recall import PAGE
+from icestake.engines.host.recall import PAGE, START
 
 
 class World:
@@ -21,16 +21,31 @@ class World:
         for index in range(count):
             self.start(index)
 
-    def start(self, index, is_empty=False):
-        past = "lost" if is_empty else "kept" if index in self.networks else "none"
+    def start(self, index, is_empty=False, is_rebooted=False, with_run=False):
+        is_new, folder, witness = index not in self.networks, self.folder / str(index), self.folder / f"memory{index}"
         if index in self.keys:
             self.keys[index].close()
         if is_empty:
-            shutil.rmtree(self.folder / str(index))
-        (self.folder / str(index)).mkdir(exist_ok=True)
+            shutil.rmtree(folder)
+        if is_empty or is_rebooted:
+            witness.unlink(missing_ok=True)
+        folder.mkdir(exist_ok=True)
+        (run := self.folder / f"run{index}").mkdir(exist_ok=True)
         network = SimpleNamespace(hosts=self.hosts, index=index, handlers={}, send=partial(self._send, index))
         self.networks[index] = network
-        self.keys[index] = keys.Keys(network, self.folder / str(index), past, lambda: self.now_s)
+        places = votes.Places(folder, run if with_run else None, witness)
+        self.keys[index] = keys.Keys(network, places, is_new, lambda: self.now_s)
+
+    def back_up(self, index):
+        shutil.copytree(self.folder / str(index), self.folder / f"backup{index}")
+
+    def restore(self, index, is_snapshot=False):
+        """A snapshot of the whole disk leaves the seal's time as it was."""
+        self.keys.pop(index).close()
+        for path in (self.folder / str(index)).glob("*.votes*" if is_snapshot else "*"):
+            path.unlink()
+        for path in (self.folder / f"backup{index}").glob("*.votes*" if is_snapshot else "*"):
+            shutil.copy2(path, self.folder / str(index))
 
     def _send(self, sender, host, kind, body):
         if not {sender, host} & self.down:
@@ -124,7 +139,7 @@ def test_keys_outlive_the_replacement_of_every_machine_in_turn(make, count):
         world.start(index, is_empty=True)
         world.claim("none", steps=300)
     assert all(world.claim(name, (1, "second")) == [False] for name in names)
-    assert not list(world.folder.glob("*/*.recalling"))
+    assert not any(each.winners_for(0, START).is_blank for each in world.keys.values())
 
 
 def test_a_replaced_home_abstains_while_the_only_one_that_remembers_is_out_of_reach(make):
@@ -164,16 +179,17 @@ def test_a_key_outlives_all_the_homes_that_recorded_it(make):
     assert world.claim("k", (2, "second")) != [True]
 
 
-def test_a_key_outlives_a_home_that_returns_to_a_backup_while_the_other_is_away(make, tmp_path):
+@pytest.mark.parametrize("is_rebooted", [False, True])
+@pytest.mark.parametrize("is_snapshot", [False, True])
+def test_a_key_outlives_a_home_that_returns_to_a_backup_while_the_other_is_away(make, is_snapshot, is_rebooted):
     world = make(3)
     world.down = {2}
-    shutil.copytree(tmp_path / "1", tmp_path / "backup")
+    world.back_up(1)
     assert world.claim("k", (0, "first")) == [True]
-    world.keys.pop(1).close()
-    shutil.rmtree(tmp_path / "1")
-    shutil.move(tmp_path / "backup", tmp_path / "1")
+    world.restore(1, is_snapshot)
     world.down = {0}
-    world.start(1)
+    for _ in range(2):
+        world.start(1, is_rebooted=is_rebooted)
     assert world.claim("k", (2, "second")) != [True]
     world.down = set()
     assert world.claim("k", (2, "second")) == [False]
@@ -181,12 +197,68 @@ def test_a_key_outlives_a_home_that_returns_to_a_backup_while_the_other_is_away(
     assert world.claim("new", (2, "second")) == [True]
 
 
-@pytest.mark.xfail(strict=True, reason="a restarted home cannot tell its disk from an old backup, and must catch up")
-def test_new_keys_are_granted_while_one_of_three_is_down_and_another_restarts(make):
+NO_TRACE = pytest.mark.xfail(strict=True, reason="after a reboot, nothing tells a disk from an old snapshot of it")
+
+
+@pytest.mark.parametrize(
+    ("is_snapshot", "is_rebooted"),
+    [(False, False), (False, True), (True, False), pytest.param(True, True, marks=NO_TRACE)],
+)
+def test_homes_that_all_return_to_backups_wait_for_the_one_that_remembers(make, is_snapshot, is_rebooted):
+    world = make(5)
+    for index in range(1, 5):
+        world.back_up(index)
+    assert world.claim("k", (0, "first")) == [True]
+    world.down = {0}
+    for index in range(1, 5):
+        world.restore(index, is_snapshot)
+        world.start(index, is_rebooted=is_rebooted)
+    assert world.claim("k", (1, "second")) == [None]
+    world.down = set()
+    assert world.claim("k", (1, "second")) == [False]
+
+
+@pytest.mark.parametrize("is_rebooted", [False, pytest.param(True, marks=NO_TRACE)])
+def test_new_keys_are_granted_while_one_of_three_is_down_and_another_restarts(make, is_rebooted):
     world = make(3)
     world.down = {0}
+    for number, indexes in enumerate(([1], [1], [2], [1, 2])):
+        for index in indexes:
+            world.start(index, is_rebooted=is_rebooted)
+        assert world.claim(f"new {number}", (2, "first")) == [True]
+
+
+def test_a_machine_that_returns_after_another_took_its_place_is_not_believed(make, tmp_path):
+    world = make(3)
+    world.claim("none")
+    world.keys.pop(1).close()
+    for name in ("1", "memory1"):
+        (tmp_path / name).rename(tmp_path / f"aside {name}")
     world.start(1)
-    assert world.claim("new", (2, "first")) == [True]
+    world.claim("none")
+    world.down = {2}
+    assert world.claim("k", (0, "first")) == [True]
+    world.keys.pop(1).close()
+    shutil.rmtree(tmp_path / "1")
+    for name in ("1", "memory1"):
+        (tmp_path / f"aside {name}").replace(tmp_path / name)
+    world.down = {0}
+    for _ in range(2):
+        world.start(1)
+        assert world.claim("k", (2, "second")) == [None]
+
+
+@pytest.mark.parametrize("is_killed", [False, True])
+def test_the_runs_copy_of_the_votes_is_whole_only_if_their_last_life_saved_it(make, tmp_path, is_killed):
+    world = make(1)
+    world.start(0, with_run=True)
+    assert world.claim("k", (0, "first")) == [True]
+    world.start(0, with_run=True)
+    if is_killed:
+        world.keys.pop(0)._votes._db.close()
+    world.start(0, is_empty=True, with_run=True)
+    assert world.keys[0].winners_for(0, START).is_blank == is_killed
+    assert world.claim("k", (0, "second")) == [False]
 
 
 def test_a_failure_to_open_the_votes_leaves_no_lock_to_wait_for(make, monkeypatch):
@@ -196,13 +268,16 @@ def test_a_failure_to_open_the_votes_leaves_no_lock_to_wait_for(make, monkeypatc
     world = make(1)
     with monkeypatch.context() as patch:
         patch.setattr(votes, "sync_folder", fail)
+        world.start(0)
         assert world.keys[0].claim("k", "a") is None  # the log's record of the error keeps the connection alive
     assert world.keys[0].claim("k", "a")
 
 
 def test_a_home_whose_disk_fails_does_not_vote(make, caplog):
     world = make(2)
-    (world.folder / "1" / keys.FILE).mkdir()
+    world.keys[1].close()
+    (world.folder / "1" / votes.FILE).unlink()
+    (world.folder / "1" / votes.FILE).mkdir()
     assert world.claim("k", (0, "a")) == [None]
     assert "cannot write" in caplog.text
 

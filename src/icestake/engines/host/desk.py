@@ -32,11 +32,12 @@ from icestake.engines.host.packets import Kind
 from icestake.engines.host.room import with_room
 from icestake.engines.host.share import Share
 from icestake.engines.host.visitors import Visitors
-from icestake.engines.host.votes import has_past
+from icestake.engines.host.votes import MEMORY, Places
 from icestake.errors import LaterError, UserError
 from icestake.files import write_whole
 from icestake.stake.ports import Ellipse, Estimate, Reading
 from icestake.storage.ack_log import Ack
+from icestake.storage.copies import DISKS
 
 _MAX_TICKETS = 10_000
 _READS_AT_ONCE = 64
@@ -72,6 +73,7 @@ class Desk:
         send: Callable[..., None],
     ) -> None:
         self.closed_because = "the stakes are still starting"
+        self.is_over = False
         self.round_wall_s = share.round_wall_s
         self._share, self._network, self._acks, self._send = share, network, acks, send
         self._ids = share.scenario.stakes.ids
@@ -79,7 +81,7 @@ class Desk:
         self._tickets: dict[int, tuple[Request, Reply]] = {}
         self._unmirrored: dict[int, Reading] = {}  # by ticket
         acks.on_submitted = self._acknowledged
-        self._keys = Keys(network, disks, ("kept" if has_past(disks) else "lost") if share.is_rejoining else "none")
+        self._keys = Keys(network, _places(share, network, disks), not share.is_rejoining)
         if network:
             self._keys.remember(acks.meanings())
             acks.on_copied = self._keys.remember
@@ -100,7 +102,7 @@ class Desk:
     def close(self) -> None:
         self._control.unlink(missing_ok=True)
         self._socket.close()
-        self._keys.close()
+        self._keys.close(self.is_over)
 
     def absent(self, ticket: int, why: str) -> None:
         if held := self._tickets.get(ticket):
@@ -289,3 +291,8 @@ class Desk:
 
     def _address(self, row: int) -> int:
         return int(self._share.scenario.addresses[row])
+
+
+def _places(share: Share, network: Network | None, disks: Path) -> Places:
+    saved = share.out / DISKS
+    return Places(disks, saved if saved != disks else None, network and MEMORY / f"icestake-{network.name}")

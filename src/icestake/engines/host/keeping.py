@@ -6,7 +6,6 @@ from pathlib import Path
 
 from icestake.engines.host.room import with_room
 from icestake.engines.host.share import Share
-from icestake.engines.host.votes import save_votes, take_back_votes
 from icestake.storage.ack_log import copy_logs
 from icestake.storage.copies import DISKS, LOGS, find_copies
 from icestake.storage.saving import save_disks, take_back_disks
@@ -22,10 +21,8 @@ def take_back(share: Share, disks: Path) -> None:
             copy_logs(folder, disks / LOGS)
         except OSError as error:
             log.warning("the readings in %s cannot be given back to the stakes: %s", folder, error)
-    if disks != out / DISKS:
-        with_room(partial(take_back_votes, out / DISKS, disks, not share.is_rejoining))
-        if share.host_count == 1:
-            with_room(partial(take_back_disks, out / DISKS, disks))
+    if disks != out / DISKS and share.host_count == 1:
+        with_room(partial(take_back_disks, out / DISKS, disks))
 
 
 def save(out: Path, disks: Path, with_disks: bool) -> None:
@@ -34,4 +31,3 @@ def save(out: Path, disks: Path, with_disks: bool) -> None:
         with_room(partial(copy_logs, disks / LOGS, out / DISKS / LOGS))
         if with_disks:
             with_room(partial(save_disks, disks, out / DISKS))
-        with_room(partial(save_votes, disks, out / DISKS))

@@ -3,40 +3,34 @@
 A hash of the key picks its homes: up to five machines. Each votes for the first reading that it hears of under that
 key. A reading that a majority voted for has won, and goes to its stake once a majority has also synced that it has.
 If all have voted and none has a majority, the most votes win. So the dead among a key's homes delay it only while they
-are half or more. A home cannot tell an old backup from its own disk, so after any restart it abstains until it has
-learnt the others' winners. Every host that holds a reading knows its key too, so a key outlives all its homes. The
+are half or more. A home that restarts may be on an old disk, so it abstains until it has learnt the others' winners,
+unless its machine and another home both show that it is not.
+Every host that holds a reading knows its key too, so a key outlives all its homes. The
 client's repeated requests drive the retries.
 """
 
 import hashlib
 import heapq
-import logging
-import sqlite3
 import struct
 import time
 from collections import Counter, defaultdict
-from collections.abc import Callable, Iterable, Iterator, Sequence
-from contextlib import contextmanager
+from collections.abc import Callable, Iterable, Sequence
 from dataclasses import dataclass, field
 from itertools import islice
-from pathlib import Path
-from typing import Literal, NamedTuple
+from typing import NamedTuple
 
 from icestake.engines.host.addresses import Address
 from icestake.engines.host.network import Network
 from icestake.engines.host.packets import Kind
-from icestake.engines.host.recall import END, PAGE, Page, Recall, Winners
-from icestake.engines.host.votes import FILE, FORGETFUL_FILE, NEWS, open_votes
-from icestake.files import write_whole
-
-log = logging.getLogger(__name__)
+from icestake.engines.host.recall import END, PAGE, Life, Page, Recall, Winners
+from icestake.engines.host.votes import NEWS, Places, Votes
 
 GRACE_S = 1.0  # how long a majority waits for the other homes, one of which may know an earlier winner
+_MOST_HOMES = 5
 _MOST_CLAIMS = 10_000
 _LEARNT_AT_ONCE = 400
 _MESSAGE = struct.Struct("<16s16s16s?")  # digests of the key, the claimed reading and the one voted for; whether it won
 
-Past = Literal["none", "kept", "lost"]  # of a host's disk, as it starts
 Waiter = tuple[Callable[[int], None], int]  # a function, and what to call it with
 
 
@@ -57,7 +51,7 @@ class _Claim:
 
 def homes(machines: Sequence[Sequence[int]], key: bytes) -> list[int]:
     """One host on each of five machines, or of three, or of all if there are fewer."""
-    count = 5 if len(machines) >= 5 else 3
+    count = _MOST_HOMES if len(machines) >= _MOST_HOMES else 3
     chosen = heapq.nsmallest(count, machines, key=lambda hosts: _digest((key, hosts[0])))
     return [hosts[int.from_bytes(key) % len(hosts)] for hosts in chosen]
 
@@ -72,24 +66,14 @@ def group(hosts: Sequence[Address]) -> list[list[int]]:
 
 class Keys:
     def __init__(
-        self,
-        network: Network | None,
-        folder: Path,
-        past: Past = "none",
-        clock: Callable[[], float] = time.monotonic,
+        self, network: Network | None, places: Places, is_new: bool = True, clock: Callable[[], float] = time.monotonic
     ) -> None:
-        self._network, self._path, self._clock = network, folder / FILE, clock
+        self._network, self._clock, self._is_new = network, clock, is_new
         self._index, self._machines = (network.index, group(network.hosts)) if network else (0, [[0]])
         self._claims: dict[tuple[bytes, bytes], _Claim] = {}
-        self._db: sqlite3.Connection | None = None
-        self._is_failing = False
-        self._mark = folder / FORGETFUL_FILE
-        self._may_have_forgotten = past != "none"
-        self._is_blank = network is not None and (past == "lost" or self._mark.exists())
-        if self._is_blank:
-            with self._votes():
-                write_whole(self._mark, b"")
-        self._recall = network and Recall(network, self._winners_for, self._learn, clock)
+        self._votes = Votes(places, is_new)
+        self._unlearnt: list[Winners] = []  # that the disk would not take
+        self._recall = network and Recall(network, self, clock)
         if network:
             network.handlers |= {Kind.CLAIM: self._claimed, Kind.VOTE: self._voted}
 
@@ -114,26 +98,46 @@ class Keys:
         if (verdict := self._verdict(claim, name[1])) is None and waiter:
             claim.waiters.add(waiter)
         if verdict and self._index not in claim.homes:
-            self._learn([name])
+            self.learn([name])
         return verdict
 
     def remember(self, readings: Iterable[tuple[str, object]]) -> None:
         """Takes the keys and meanings of readings that this host holds, for homes that have lost their disks."""
         winners = ((_digest(key), _digest(meaning)) for key, meaning in readings)
         while lot := list(islice(winners, _LEARNT_AT_ONCE)):
-            self._learn(lot)
+            if not self.learn(lot):
+                self._unlearnt.append(lot)
 
     def work(self) -> None:
         if self._recall:
             self._recall.work()
-            if self._is_blank and self._recall.is_done:
-                self._is_blank = False
-                with self._votes():
-                    self._mark.unlink(missing_ok=True)
+            if self._recall.is_done:
+                self._votes.note_all_learnt()
 
-    def close(self) -> None:
-        if self._db:
-            self._db.close()
+    def close(self, is_over: bool = False) -> None:
+        self._votes.close(is_over)
+
+    @property
+    def life(self) -> Life:
+        return Life(self._votes.chain, not self._votes.is_current or bool(self._recall and self._recall.is_done))
+
+    def meet(self, host: int, life: Life) -> bool | None:
+        """With five homes, most of the others can answer though one is down, so chains are not followed."""
+        return self._votes.meet(host, *life) if len(self._machines) < _MOST_HOMES else False
+
+    def winners_for(self, host: int, after: bytes) -> Page | None:
+        if not self._has_learnt_all():
+            return None
+        with self._votes.reading() as opened:
+            query = "SELECT key, reading FROM votes WHERE has_won AND key > ? ORDER BY key LIMIT ?"
+            page = opened().execute(query, (after, PAGE)).fetchall()
+            wanted = [winner for winner in page if host in homes(self._machines, winner[0])]
+            return Page(wanted, page[-1][0] if len(page) == PAGE else END, not self._votes.is_whole)
+        return None
+
+    def learn(self, winners: Winners) -> bool:
+        statement = f"INSERT INTO votes VALUES (?, ?, 1) {NEWS}"
+        return not winners or self._votes.write(lambda db: db.executemany(statement, winners))
 
     def _verdict(self, claim: _Claim, reading: bytes) -> bool | None:
         rivals = [vote for vote in claim.votes.values() if vote.reading != reading]
@@ -185,56 +189,36 @@ class Keys:
 
     def _vote(self, key: bytes, wanted: Vote) -> Vote | None:
         """This home's synced vote, which only news of a winner changes. None if its disk fails, or it abstains."""
-        with self._votes() as opened:
-            db = opened()
-            held = db.execute("SELECT reading, has_won FROM votes WHERE key = ?", (key,)).fetchone()
+        with self._votes.reading() as opened:
+            held = opened().execute("SELECT reading, has_won FROM votes WHERE key = ?", (key,)).fetchone()
             if held and held[1] >= wanted.has_won:
                 return Vote(held[0], bool(held[1]))
-            if not (wanted.has_won or self._may_vote_on(key)):
-                return None
-            db.execute("REPLACE INTO votes VALUES (?, ?, ?)", (key, *wanted))
-            return wanted
+            if (wanted.has_won or self._may_vote_on(key)) and self._votes.write(
+                lambda db: db.execute("REPLACE INTO votes VALUES (?, ?, ?)", (key, *wanted))
+            ):
+                return wanted
         return None
 
     def _may_vote_on(self, key: bytes) -> bool:
-        """After a restart, only once it has the winners of some other member of every majority, or of every host."""
-        if not (self._recall and self._may_have_forgotten) or self._recall.is_done:
+        """After a restart, only once it has the winners of some other member of every majority, or of every host.
+
+        Or if it has the votes of its last life on this machine, and no life elsewhere can have voted since. Such a life
+        would have met most of the other homes.
+        """
+        if not self._has_learnt_all():
+            return False
+        if not self._recall or self._is_new or self._recall.is_done:
             return True
         others = set(homes(self._machines, key)) - {self._index}
+        if self._votes.is_current and 2 * sum(map(self._recall.is_known_to, others)) >= len(others):
+            return True
         return sum(map(self._recall.has_all_of, others)) > len(others) // 2
 
-    def _winners_for(self, host: int, after: bytes) -> Page | None:
-        if not (self._db or self._path.exists()):
-            return Page([], END, self._is_blank)
-        with self._votes() as opened:
-            query = "SELECT key, reading FROM votes WHERE has_won AND key > ? ORDER BY key LIMIT ?"
-            page = opened().execute(query, (after, PAGE)).fetchall()
-            wanted = [winner for winner in page if host in homes(self._machines, winner[0])]
-            return Page(wanted, page[-1][0] if len(page) == PAGE else END, self._is_blank)
-        return None
-
-    def _learn(self, winners: Winners) -> bool:
-        if not winners:
-            return True
-        with self._votes() as opened:
-            rows = ", ".join(["(?, ?, 1)"] * len(winners))  # one statement, and so one sync
-            opened().execute(f"INSERT INTO votes VALUES {rows} {NEWS}", [part for each in winners for part in each])
-            return True
-        return False
-
-    @contextmanager
-    def _votes(self) -> Iterator[Callable[[], sqlite3.Connection]]:
-        """Yields a function that opens them. If the disk fails, the rest of the block is skipped."""
-        try:
-            yield lambda: self._db or self._open()
-        except (sqlite3.Error, OSError) as error:
-            if not self._is_failing:
-                self._is_failing = True
-                log.warning("cannot write to %s (%s); submitted keys that need it wait", self._path, error)
-
-    def _open(self) -> sqlite3.Connection:
-        self._db = open_votes(self._path.parent)
-        return self._db
+    def _has_learnt_all(self) -> bool:
+        """Of the keys that it was told to remember."""
+        while self._unlearnt and self.learn(self._unlearnt[-1]):
+            self._unlearnt.pop()
+        return not self._unlearnt
 
 
 def _leader(claim: _Claim) -> bytes | None:

@@ -57,6 +57,7 @@ class Network:
         self, loop: Loop, hosts: Sequence[Address], index: int, key: bytes, beat_s: float, counts: Counter[str]
     ) -> None:
         self.hosts, self.index, self.beat_s = hosts, index, beat_s
+        self.name = f"{packets.run_key(key).hex()[:24]}-host{index}"  # the same in each life, and in no other run
         self.life = time.time_ns() // 1000
         self.watched: set[int] = set()  # these get a packet at least every `beat_s`, and answer in kind
         self.handlers: dict[int, Callable[[int, bytes], None]] = {Kind.BEAT: lambda host, body: None}

@@ -6,12 +6,13 @@ It asks every other host for its winners, a page at a time, and goes on asking t
 import struct
 from collections import deque
 from collections.abc import Callable
-from typing import NamedTuple
+from typing import NamedTuple, Protocol
 
 from icestake.engines.host.network import Network
 from icestake.engines.host.packets import BODY_BYTES, Kind
 
-_PLACE = struct.Struct("<16s16s?")  # the key that a page follows, its `last` and its `is_blank`
+_ASKING = struct.Struct("<16sq?")  # the key that a page is to follow, and the asker's `Life`
+_PLACE = struct.Struct("<16s16s??q?")  # that key, `last`, `is_blank`, whether the asker is known, the giver's `Life`
 _WINNER = struct.Struct("<16s16s")  # digests of a key and its reading
 PAGE = (BODY_BYTES - _PLACE.size) // _WINNER.size
 START, END = bytes(16), b"\xff" * 16
@@ -23,22 +24,35 @@ Winners = list[tuple[bytes, bytes]]
 class Page(NamedTuple):
     winners: Winners
     last: bytes
-    is_blank: bool  # its giver has lost its own disk, and has not heard from every host since
+    is_blank: bool  # its giver's own disk was lost or old, and it has not heard from every host since
+
+
+class Life(NamedTuple):
+    """As `Votes.meet` takes it."""
+
+    chain: int
+    is_fresh: bool
+
+
+class Home(Protocol):
+    @property
+    def life(self) -> Life: ...
+
+    def meet(self, host: int, life: Life) -> bool | None: ...
+
+    def winners_for(self, host: int, after: bytes) -> Page | None: ...
+
+    def learn(self, winners: Winners) -> bool:
+        """Whether they are synced."""
 
 
 class Recall:
-    def __init__(
-        self,
-        network: Network,
-        give: Callable[[int, bytes], Page | None],
-        take: Callable[[Winners], bool],
-        clock: Callable[[], float],
-    ) -> None:
-        """`give` has a host's page after a key. `take` says whether it has synced a page."""
-        self._network, self._give, self._take, self._clock = network, give, take, clock
+    def __init__(self, network: Network, home: Home, clock: Callable[[], float]) -> None:
+        self._network, self._home, self._clock = network, home, clock
         self._after = {host: START for host in range(len(network.hosts)) if host != network.index}
         self._turns = deque(sorted(self._after, key=lambda host: (host - network.index) % len(network.hosts)))
         self._blank: set[int] = set()
+        self._knowing: set[int] = set()
         self._due_s = clock()
         network.handlers |= {Kind.RECALL: self._asked, Kind.WINNERS: self._answered}
 
@@ -50,27 +64,39 @@ class Recall:
         """Whether it has every winner that this host ever recorded."""
         return host not in self._after and host not in self._blank
 
+    def is_known_to(self, host: int) -> bool:
+        """Whether that host vouches for this one's chain of lives."""
+        return host in self._knowing and self.has_all_of(host)
+
     def work(self) -> None:
         if self._after and self._clock() >= self._due_s:
             self._due_s = self._clock() + _EVERY_S
             self._turns = deque(host for host in self._turns if host in self._after)
             for _ in range(min(_AT_ONCE, len(self._turns))):
-                self._network.send(self._turns[0], Kind.RECALL, self._after[self._turns[0]])
+                self._ask(self._turns[0])
                 self._turns.rotate(-1)
 
-    def _asked(self, host: int, after: bytes) -> None:
-        if page := self._give(host, after):
-            winners = b"".join(_WINNER.pack(*winner) for winner in page.winners)
-            self._network.send(host, Kind.WINNERS, _PLACE.pack(after, page.last, page.is_blank) + winners)
+    def _ask(self, host: int) -> None:
+        self._network.send(host, Kind.RECALL, _ASKING.pack(self._after[host], *self._home.life))
+
+    def _asked(self, host: int, body: bytes) -> None:
+        after, *life = _ASKING.unpack(body)
+        is_known = self._home.meet(host, Life(*life))
+        if is_known is not None and (page := self._home.winners_for(host, after)):
+            place = _PLACE.pack(after, page.last, page.is_blank, is_known, *self._home.life)
+            self._network.send(host, Kind.WINNERS, place + b"".join(_WINNER.pack(*winner) for winner in page.winners))
 
     def _answered(self, host: int, body: bytes) -> None:
-        after, last, is_blank = _PLACE.unpack_from(body)
-        if self._after.get(host) != after or not self._take(list(_WINNER.iter_unpack(body[_PLACE.size :]))):
+        after, last, is_blank, is_known, *life = _PLACE.unpack_from(body)
+        if self._after.get(host) != after or not self._home.learn(list(_WINNER.iter_unpack(body[_PLACE.size :]))):
             return
+        self._home.meet(host, Life(*life))
+        if is_known:
+            self._knowing.add(host)
         if is_blank:
             self._blank.add(host)
         if last == END:
             del self._after[host]
         else:
             self._after[host] = last
-            self._network.send(host, Kind.RECALL, last)
+            self._ask(host)

@@ -230,7 +230,7 @@ class Supervisor:
 
     def _finish(self) -> None:
         self._write_health()
-        self.desk.closed_because = "the run is ending"
+        self.desk.closed_because, self.desk.is_over = "the run is ending", True
         ended_s = time.monotonic()
         while self._network and time.monotonic() - ended_s < _LINGER_S[bool(self.acks.held_back)]:
             self._serve(_POLL_S)

@@ -1,64 +1,226 @@
-"""The file of a host's votes on keys, and its copy in the run."""
+"""A host's votes on keys, and what it can tell of their age when it starts again.
+
+Each write has a rising stamp, which is also kept in the machine's memory, and in the run at each start and stop. A file
+with a lower stamp is old. So may be one that was copied into place, which changes the time of the seal beside it. Only
+the machine's memory shows that a file is *not* old, since a snapshot of the whole disk leaves no trace on it.
+"""
 
 import errno
 import logging
+import os
+import secrets
 import sqlite3
-from contextlib import ExitStack, closing
+import struct
+import time
+from collections.abc import Callable, Iterator
+from contextlib import ExitStack, closing, contextmanager, suppress
+from functools import partial
 from pathlib import Path
+from typing import NamedTuple
 
+from icestake.engines.host.room import with_room
 from icestake.files import sync_folder, write_whole
 from icestake.storage.copies import has_disks
 
 log = logging.getLogger(__name__)
 
 FILE = "keys.votes1"  # the digit is the format's version
-FORGETFUL_FILE = "keys.recalling"  # there from a lost disk until every other host has told its winners
-_WHOLE_FILE = "keys.saved"  # beside votes that lack none; in the run, only from a stop to the next start
+MEMORY = Path("/dev/shm")
 NEWS = "ON CONFLICT DO UPDATE SET reading = excluded.reading, has_won = 1 WHERE excluded.has_won AND NOT has_won"
+_SEAL_FILE = "keys.seal"
+_SCHEMA = """
+PRAGMA locking_mode = EXCLUSIVE; PRAGMA journal_mode = WAL; PRAGMA synchronous = FULL;
+CREATE TABLE IF NOT EXISTS votes (key BLOB PRIMARY KEY, reading BLOB, has_won INTEGER) WITHOUT ROWID;
+CREATE TABLE IF NOT EXISTS state (one INTEGER PRIMARY KEY, stamp INTEGER, chain INTEGER, seal INTEGER);
+CREATE TABLE IF NOT EXISTS chains (host INTEGER PRIMARY KEY, chain INTEGER)"""
+_WITNESSED = struct.Struct("<qq")  # stamp, chain
 
 
-def open_votes(folder: Path) -> sqlite3.Connection:
+class Places(NamedTuple):
+    folder: Path
+    saved: Path | None = None  # in the run, if the folder is not
+    witness: Path | None = None  # a file in memory, which outlives a process but no disk's rollback touches
+
+
+class _State(NamedTuple):
+    stamp: int = 0
+    is_whole: bool = False
+    chain: int = 0
+
+
+class Votes:
+    """A *chain* is a series of lives on one machine, each of which started on the votes that the last one left."""
+
+    def __init__(self, places: Places, is_new: bool) -> None:
+        self._folder, self._saved, self._witness = places
+        self._db: sqlite3.Connection | None = None
+        self._is_new, self._is_failing = is_new, False
+        self._seal = 0
+        found = _State()
+        with self.reading() as opened:
+            found = _state(opened(), self._folder)
+        found = self._take_back(found)
+        stamp, chain = _witnessed(self._witness)
+        self.is_current = found.stamp >= stamp and found.chain == chain != 0
+        self.is_whole = is_new or self.is_current or (found.stamp >= stamp and found.is_whole)  # as far as it can tell
+        self.chain = chain if self.is_current else 1 + secrets.randbits(62)
+        self._has_all = is_new or self.is_current
+        self._stamp = max(found.stamp, stamp)
+        self._save(is_last=False)
+        self.write(lambda db: None)
+
+    def note_all_learnt(self) -> None:
+        if not self._has_all:
+            self.is_whole = self._has_all = True
+            self.write(lambda db: None)
+
+    @contextmanager
+    def reading(self) -> Iterator[Callable[[], sqlite3.Connection]]:
+        """Yields a function that opens them. If the disk fails, the rest of the block is skipped."""
+        try:
+            yield self._open
+        except (sqlite3.Error, OSError) as error:
+            if not self._is_failing:
+                self._is_failing = True
+                log.warning("cannot write to %s (%s); submitted keys that need it wait", self._folder / FILE, error)
+
+    def write(self, change: Callable[[sqlite3.Connection], object]) -> bool:
+        """Whether it is synced."""
+        with self.reading() as opened:
+            with _transaction(opened()) as db:
+                change(db)
+                self._seal = self._seal or (_new_seal(self._folder) if self.is_whole else 0)
+                self._put_state(db, self.chain, self._seal)
+            _witness(self._witness, self._stamp, self.chain * self._has_all)
+            return True
+        return False
+
+    def meet(self, host: int, chain: int, is_fresh: bool) -> bool | None:
+        """Notes another host's life. Whether no life of another chain has come between; None if the disk fails.
+
+        A life `is_fresh` if it does not rely on its chain. One that does is known from an earlier life, or as the
+        first that was ever met.
+        """
+        with self.reading() as opened:
+            row = opened().execute("SELECT chain FROM chains WHERE host = ?", (host,)).fetchone()
+            is_known = is_fresh or (row[0] == chain if row else self._is_new)
+            noted = host, chain * is_known
+            if row == noted[1:] or self.write(lambda db: db.execute("REPLACE INTO chains VALUES (?, ?)", noted)):
+                return is_known
+        return None
+
+    def close(self, is_over: bool = False) -> None:
+        self._save(is_last=True)
+        if self._db:
+            self._db.close()
+            self._db = None
+        if self._witness and is_over:
+            with suppress(OSError):
+                self._witness.unlink()
+
+    def _put_state(self, db: sqlite3.Connection, chain: int, seal: int) -> None:
+        self._stamp = max(self._stamp + 1, time.time_ns())
+        db.execute("REPLACE INTO state VALUES (1, ?, ?, ?)", (self._stamp, chain, seal))
+
+    def _take_back(self, found: _State) -> _State:
+        """Adds the run's copy, and returns the state of the newer of the two."""
+        if self._saved and (self._saved / FILE).exists():
+            try:
+                with closing(_open(self._saved)) as saved, _transaction(self._open()) as db:
+                    newer = max(found, _state(saved, self._saved))
+                    _unite(saved, db, is_newer=newer != found)
+                    return newer
+            except (sqlite3.Error, OSError) as error:
+                log.warning("the keys in %s cannot be taken back: %s", self._saved, error)
+        return found
+
+    def _save(self, is_last: bool) -> None:
+        """The run's copy is whole only from a stop to the next start."""
+
+        def save(folder: Path) -> None:
+            with _as_os_error(), closing(_open(folder)) as saved, _transaction(saved):
+                if is_last:
+                    _unite(self._open(), saved, is_newer=True)
+                self._put_state(saved, self.chain * is_last, _new_seal(folder) if is_last and self.is_whole else 0)
+
+        if self._saved:
+            try:
+                with_room(partial(save, self._saved))
+            except OSError as error:
+                log.warning("the keys cannot be saved in %s: %s", self._saved, error)
+
+    def _open(self) -> sqlite3.Connection:
+        self._db = self._db or _open(self._folder)
+        return self._db
+
+
+def _open(folder: Path) -> sqlite3.Connection:
     """It never waits for a lock, since a host has only one thread, and leaves none behind if it fails."""
     with ExitStack() as stack:
         db = stack.enter_context(closing(sqlite3.connect(folder / FILE, timeout=0, isolation_level=None)))
-        db.executescript(
-            "PRAGMA locking_mode = EXCLUSIVE; PRAGMA journal_mode = WAL; PRAGMA synchronous = FULL;"
-            "CREATE TABLE IF NOT EXISTS votes (key BLOB PRIMARY KEY, reading BLOB, has_won INTEGER) WITHOUT ROWID"
-        )
+        db.executescript(_SCHEMA)
         sync_folder(folder)
         stack.pop_all()
     return db
 
 
-def has_past(folder: Path) -> bool:
-    """Whether the votes of earlier lives are there, as far as a host can tell."""
-    return has_disks(folder) or (folder / _WHOLE_FILE).exists()
+@contextmanager
+def _transaction(db: sqlite3.Connection) -> Iterator[sqlite3.Connection]:
+    db.execute("BEGIN")
+    with db:
+        yield db
 
 
-def save_votes(data: Path, run: Path) -> None:
-    if _unite(data, run) and has_past(data) and not (data / FORGETFUL_FILE).exists():
-        write_whole(run / _WHOLE_FILE, b"")
-
-
-def take_back_votes(run: Path, data: Path, is_new: bool) -> None:
-    if _unite(run, data) and (is_new or (run / _WHOLE_FILE).exists()):
-        write_whole(data / _WHOLE_FILE, b"")
-    (run / _WHOLE_FILE).unlink(missing_ok=True)
-    sync_folder(run)
-
-
-def _unite(source: Path, target: Path) -> bool:
-    """Only news of a winner changes a vote. False if either file cannot be used."""
-    if not (source / FILE).exists():
-        return True
+@contextmanager
+def _as_os_error() -> Iterator[None]:
     try:
-        with closing(open_votes(source)) as old, closing(open_votes(target)) as new:
-            new.execute("BEGIN")
-            new.executemany(f"INSERT INTO votes VALUES (?, ?, ?) {NEWS}", old.execute("SELECT * FROM votes"))
-            new.execute("COMMIT")
+        yield
     except sqlite3.Error as error:
-        if getattr(error, "sqlite_errorcode", None) == sqlite3.SQLITE_FULL:
-            raise OSError(errno.ENOSPC, f"{target} is on a full disk") from error
-        log.warning("the keys in %s cannot be copied to %s: %s", source, target, error)
-        return False
-    return True
+        is_full = getattr(error, "sqlite_errorcode", None) == sqlite3.SQLITE_FULL
+        raise OSError(errno.ENOSPC if is_full else errno.EIO, str(error)) from error
+
+
+def _unite(source: sqlite3.Connection, target: sqlite3.Connection, is_newer: bool) -> None:
+    target.executemany(f"INSERT INTO votes VALUES (?, ?, ?) {NEWS}", source.execute("SELECT * FROM votes"))
+    if is_newer:
+        target.executemany("REPLACE INTO chains VALUES (?, ?)", source.execute("SELECT * FROM chains"))
+
+
+def _state(db: sqlite3.Connection, folder: Path) -> _State:
+    path = folder / _SEAL_FILE
+    if not (row := db.execute("SELECT stamp, chain, seal FROM state").fetchone()):
+        return _State(is_whole=has_disks(folder) and not path.exists())  # as release 0.7.0 left it
+    stamp, chain, seal = row
+    return _State(stamp, path.exists() and path.stat().st_ctime_ns == seal, chain)
+
+
+def _new_seal(folder: Path) -> int:
+    write_whole(folder / _SEAL_FILE, b"")
+    return (folder / _SEAL_FILE).stat().st_ctime_ns
+
+
+def _witnessed(path: Path | None) -> tuple[int, ...]:
+    if path:
+        with suppress(OSError, struct.error), open(_open_own(path, os.O_RDONLY), "rb") as file:
+            return _WITNESSED.unpack(file.read())
+    return 0, 0
+
+
+def _witness(path: Path | None, stamp: int, chain: int) -> None:
+    """One that cannot be brought up to date must not be believed."""
+    if path:
+        try:
+            with open(_open_own(path, os.O_WRONLY | os.O_CREAT), "wb") as file:
+                file.write(_WITNESSED.pack(stamp, chain))
+        except OSError:
+            with suppress(OSError):
+                path.unlink()
+
+
+def _open_own(path: Path, flags: int) -> int:
+    """Any user may put a file in that folder."""
+    fd = os.open(path, flags | os.O_NOFOLLOW | os.O_NONBLOCK, 0o600)
+    if os.fstat(fd).st_uid != os.geteuid():
+        os.close(fd)
+        raise PermissionError(f"{path} is another user's")
+    return fd
