@@ -21,10 +21,25 @@ majority. It cannot tell such a disk from its own: inode numbers and change time
 abstains as a replaced one does. And a key was forgotten with its homes, though its reading lived on elsewhere. Now the stake's host and each machine
 that mirrors the reading record the key too, and a home whose informants have themselves lost their disks waits for every host.
 
-**Cost.** With three or four machines, one down and another restarted since, new keys whose homes they both are wait until the first is back or replaced.
-After several replacements at once they can wait for any host that is down. `test_new_keys_are_granted_while_one_of_three...` shows the first, and is expected to fail. Two new kinds of packet, and one more sync for a key on up to three machines.
+**That broke P48:** of three machines, with one down and another restarted, no new key was granted. And it was not enough. An independent tester (a model) restored four of five hosts from backups while
+the fifth was down. They vouched for each other, and granted a key twice. Both need a host to know how old its votes are:
+
+- Each write has a rising stamp, which is also kept in `/dev/shm`. No restore or snapshot of a disk touches that, so a match proves the file current on this machine.
+- Another machine may have stood in meanwhile. It must have met the other homes before it voted, so they note each host's chain of lives, and one of them must vouch for it. Then the host votes at once.
+- A file whose stamp is behind that, or behind the run's, counts as a lost disk. So does one beside a seal whose change time has moved, as any copying moves it. That works after a reboot too.
+- The keys of readings in the logs are learnt before any vote or answer, and again if the disk refused them.
+
+I first designed a pact, in which two homes promise to grant nothing without each other while the third is silent. It would cover a reboot, but not two hosts that die together, and it stalls the other
+pair if the partner dies before it is released. It was not built. Trusting the seal alone would have let one snapshot grant a key twice.
+
+**What is left, and why.** After a reboot, a disk and an old snapshot of it are the same bytes, and a home that was cut off from both others has heard the same in either case. So with three or four machines,
+one down and another *rebooted or replaced* since, new keys wait. With five or more they are granted after a power cut with one machine dead, and so a key can be granted twice if four of its homes
+return to snapshots while the fifth is down. Both have expected failures.
+
+**Cost.** After several replacements or restores at once, or after `--data` was copied by hand, new keys can wait for any host that is down. Two new kinds of packet, one more sync for a key on up to three machines,
+and 16 bytes in `/dev/shm` for each host until its run ends.
 
 **No fix exists** if every disk that has the key or its reading is lost: the survivors' state is then that of a survey in which the key was never used.
 
-**Tests:** `test_a_claim_that_is_made_again_...` in `tests/engines/host/test_keys.py` and the five after it, of which the one for that last case is expected to
-fail; and `test_a_key_outlives_every_machine_but_one...` in `tests/engines/test_processes_hosts.py`.
+**Tests:** `test_a_claim_that_is_made_again_...` in `tests/engines/host/test_keys.py` and the nine after it, of which the one for that last case is expected to
+fail; and `test_a_key_outlives_every_machine_but_one...` and `test_new_keys_are_granted_while_one_of_three_hosts...` in `tests/engines/test_processes_hosts.py`.

@@ -295,4 +295,4 @@ class Desk:
 
 def _places(share: Share, network: Network | None, disks: Path) -> Places:
     saved = share.out / DISKS
-    return Places(disks, saved if saved != disks else None, network and MEMORY / f"icestake-{network.name}")
+    return Places(disks, saved if saved != disks else None, MEMORY / f"icestake-{network.name}" if network else None)
