@@ -20,4 +20,10 @@ The first two now tell their stakes that ranges are replayed, as every engine do
 
 **A first attempt** withheld those rows for good. Another independent tester (a model) started a host six rounds late, and none of a daily log's 87 rows became a reading.
 
-**Left.** Rows stay withheld while a machine that may keep this one's readings is out of reach. If both ends of a link have lost a reading for good, a restarted host hands its row out anew, under another id.
+**A dead host** did the same to every host that restarted, as a third tester (a model) found. One that has its own disk now waits only 5 s for a silent machine:
+`test_a_host_that_kept_its_disk_waits_only_a_while_for_a_dead_keeper` in `tests/engines/host/test_acks.py`.
+
+**At the upgrade from 0.7.0** about 60 of 68 rows were stored twice, as a fourth found. That release dated a row by the wake that took it, rounds later than a twin may be. A stake is only ever handed a pair's newest row, so
+a reading of that value from any later time is that row: `test_a_logs_row_that_an_earlier_release_dated_by_its_wake_is_not_stored_again` in `tests/stake/test_ledger.py`.
+
+**Left.** A replaced host withholds those rows while a machine that may keep its readings is out of reach. If both ends of a link have lost a reading for good, a restarted host hands its row out anew, under another id.

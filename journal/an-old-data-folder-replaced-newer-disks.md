@@ -25,3 +25,6 @@ cleaned, a damaged disk, or a kill while the copies were being taken back did th
 `tests/storage/test_saving.py`, and `test_an_earlier_list_is_kept_if_it_has_a_reading...` in `tests/cli/test_readings.py`.
 
 **Cost.** A lone host reads its disks and `acks/` when it starts again, and both copies of its disks when it stops.
+
+**With several hosts** only the logs were saved, which hold no slots. Another independent tester (a model) cleaned the folders, and a standing `lost` alarm was gone for good. Every host now saves its disks:
+`test_a_stakes_slots_outlive_a_cleaning_among_several_hosts`.

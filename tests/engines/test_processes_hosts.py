@@ -7,7 +7,7 @@ import signal
 import socket
 import time
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import ExitStack, suppress
+from contextlib import ExitStack, closing, suppress
 from itertools import pairwise
 
 import pytest
@@ -15,15 +15,17 @@ from click.testing import CliRunner
 
 from icestake.cli import main
 from icestake.engines import processes
-from icestake.engines.host import client, keys, newcomer, packets
+from icestake.engines.host import client, keys, newcomer, packets, votes
 from icestake.engines.host.addresses import read_hosts
 from icestake.engines.host.pace import STALE_ROUNDS
 from icestake.engines.host.share import Share
 from icestake.errors import LaterError, UserError
 from icestake.record.folders import refuse_other_runs
 from icestake.record.reader import Record
+from icestake.stake.ledger.disk import Changes
 from icestake.storage.collected import read_collected
 from icestake.storage.holdings import read_holdings
+from icestake.storage.sqlite import SqliteDisk, disk_path
 from icestake.world.run_folder import load_run_scenario, start_run
 from icestake.world.scenario import load_scenario
 from tests.engines.host.support import (
@@ -309,17 +311,38 @@ def test_new_keys_are_granted_while_one_of_three_hosts_is_dead_and_the_others_re
         client.submit(three.runs[2], "s9", "s10", 41.0, "tape", 60)
 
 
-def test_a_lone_host_keeps_the_key_of_a_waiting_submission_through_a_cleaning(tmp_path):
+@pytest.mark.parametrize("loses_votes", [False, True])
+def test_a_lone_host_keeps_the_key_of_a_waiting_submission_through_a_cleaning(tmp_path, loses_votes):
     with fleet(tmp_path, write(tmp_path / "scenario", line(6), duration_s=FOREVER_S), 1, SPEEDUP) as hosts:
         answer(hosts.runs[0], "s0")
         with suppress(LaterError):  # the ends are out of range
             client.submit(hosts.runs[0], "s0", "s5", 200.0, "tape", 3)
         hosts.stop()
         shutil.rmtree(hosts.data[0])
+        if loses_votes:
+            (hosts.runs[0] / "disks" / votes.FILE).write_bytes(b"junk" * 500)
         hosts.start(0)
         answer(hosts.runs[0], "s1")
         with pytest.raises(UserError, match="already names another reading"):
             client.submit(hosts.runs[0], "s1", "s2", 40.0, "tape", 120)
+
+
+def test_a_stakes_slots_outlive_a_cleaning_among_several_hosts(three):
+    def disk():
+        return closing(SqliteDisk(disk_path(next(three.data[1].iterdir()), "s5")))
+
+    client.submit(three.runs[1], "s5", "s6", 40.0, "tape", 120)
+    three.stop()
+    with disk() as before:
+        before.commit(Changes(slots=[("lost", b"a neighbour")]))
+    for is_cleaned in (False, True):
+        if is_cleaned:
+            shutil.rmtree(three.data[1])
+        three.start(1)
+        answer(three.runs[1], "s5")
+        three.stop()
+    with disk() as after:
+        assert after.slot("lost") == b"a neighbour"
 
 
 def begun_without_a_scale(stack, folder, monkeypatch):

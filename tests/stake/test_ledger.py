@@ -13,7 +13,8 @@ from icestake.stake.ledger import records as wire
 from icestake.stake.ledger.capacity import Means
 from icestake.stake.ledger.disk import Changes, reading_id
 from icestake.stake.ledger.ledger import Ledger
-from icestake.stake.ports import Reading, address
+from icestake.stake.ledger.twins import Twins
+from icestake.stake.ports import RadioSheet, Reading, address
 from icestake.stake.radio.budget import Supply
 from icestake.storage.memory import MemoryDisk
 from icestake.storage.sqlite import SqliteDisk, disk_path
@@ -120,6 +121,16 @@ def test_an_unanswered_reading_holds_up_more_ranging_the_scarcer_the_supply(supp
     ledger.sync(0.0)
     assert ledger.may_range([2, 3], ROUND_S) == free
     assert ledger.may_range([2, 3], 5 * ROUND_S) == set()
+
+
+@pytest.mark.parametrize(("row_s", "range_m", "count"), [(0.0, 50.0, 1), (0.0, 50.2, 2), (900.0, 50.0, 2)])
+def test_a_logs_row_that_an_earlier_release_dated_by_its_wake_is_not_stored_again(row_s, range_m, count):
+    a, b, disk = address("a"), address("b"), MemoryDisk("a")
+    disk.commit(Changes(add=[Reading(b, a, 300.0, 50.0)]))
+    ledger = Ledger(a, disk, ROUND_S, 3600.0, Means(twins=Twins(RadioSheet())))
+    ledger.record(Reading(a, b, row_s, range_m))
+    ledger.sync(3600.0)
+    assert len(disk.log(b)) == count
 
 
 def test_a_first_boot_has_nothing_to_say():

@@ -1,4 +1,4 @@
-"""A lone host's disks go to its run and back, and no file is lost to one that holds less."""
+"""A host's disks go to its run and back, and no file is lost to one that holds less."""
 
 import shutil
 

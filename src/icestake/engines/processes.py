@@ -100,7 +100,7 @@ def _run(share: Share) -> None:
             disks = with_room(partial(disk_folder, out, f"host{share.index}", data))
             if disks.absolute().parent != (share.data or out).absolute():
                 log.warning("the stakes' disks are in %s, and stay there", disks)
-            keeping.take_back(share, disks)
+            keeping.take_back(out, disks)
             log.warning("starting %s stake processes; the first run also compiles their code", f"{len(share.rows):,}")
             is_dumped = False
             try:
@@ -108,7 +108,7 @@ def _run(share: Share) -> None:
                 is_dumped = True
             finally:
                 with_room(partial(recover, out))
-                keeping.save(out, disks, share.host_count == 1 and not is_dumped)
+                keeping.save(out, disks, with_disks=not is_dumped)
             with_room(partial(write_whole, out / FINISHED_FILE, b""))
     except OSError as error:
         raise UserError(f"the run cannot go on: {error}") from error

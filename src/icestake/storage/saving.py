@@ -1,4 +1,4 @@
-"""Copies a lone host's disks between `--data` and its run. No stake may be running.
+"""Copies a host's disks between `--data` and its run. No stake may be running.
 
 Either side may be the older one, or damaged. A file that holds what its replacement lacks is set aside, and still read.
 """

@@ -138,7 +138,7 @@ class SqliteDisk:
 
     def set_aside(self) -> None:
         self.close()
-        with _disk_errors(self.path):
+        with disk_errors(self.path):
             write_whole(Path(self._file + _SALVAGED), _salvage(self.path))
             _finish_setting_aside(self.path)
 
@@ -168,7 +168,7 @@ class SqliteDisk:
             self.close()
         connection = self._connection or self._connect(to_write)
         try:
-            with _disk_errors(self._file):
+            with disk_errors(self._file):
                 yield connection
         except DiskError as error:
             if not self._rolls_back(error):
@@ -177,10 +177,10 @@ class SqliteDisk:
 
     def _connect(self, to_write: bool) -> sqlite3.Connection:
         try:
-            with _disk_errors(self._file):
+            with disk_errors(self._file):
                 if os.path.exists(self._file + _SALVAGED):
                     _finish_setting_aside(self.path)
-                _check_write_version(self._file)
+                check_write_version(self._file)
                 self._connection = sqlite3.connect(self._file, isolation_level=None, cached_statements=16)
                 self._prepare(self._connection)
                 _lengthen_log(self._file)
@@ -209,7 +209,7 @@ class SqliteDisk:
         version = _version(connection, self._file)
         connection.executescript(_SETTINGS)
         if version:
-            _check_integrity(connection, self._file)
+            check_integrity(connection, self._file)
         rows = [_row(entry) for entry in _entries(connection, version, self._file) if version != FORMAT_VERSION]
         _write_log_again(self._file)
         if version != FORMAT_VERSION:
@@ -219,10 +219,10 @@ class SqliteDisk:
 
 def read_disk(path: Path) -> list[Reading]:
     """Every reading in a stake's file, once, whether the stake is running, paused, killed or finished."""
-    with _disk_errors(path), closing(_connect_to_read(path)) as connection:
+    with disk_errors(path), closing(_connect_to_read(path)) as connection:
         connection.execute("BEGIN")  # the stake may be rewriting an earlier format
         readings = each_once(_entries(connection, _version(connection, path), path), owner_of(path))
-        _check_integrity(connection, path)
+        check_integrity(connection, path)
         return readings
 
 
@@ -251,7 +251,7 @@ def snapshot_disk(path: Path, snapshot: Path) -> None:
     """Copies a disk as of its last commit into one file. The stake may be running. No disk gives no snapshot."""
     if path.exists():
         with (
-            _disk_errors(path),
+            disk_errors(path),
             closing(_connect_to_read(path)) as source,
             closing(sqlite3.connect(snapshot)) as target,
         ):
@@ -261,7 +261,7 @@ def snapshot_disk(path: Path, snapshot: Path) -> None:
 def image_of(path: Path) -> bytes:
     """A sound disk as of its last commit, as one file."""
     read_disk(path)
-    with _disk_errors(path), closing(_connect_to_read(path)) as connection:
+    with disk_errors(path), closing(_connect_to_read(path)) as connection:
         return connection.serialize() if connection.execute("PRAGMA page_count").fetchone()[0] else b""
 
 
@@ -354,12 +354,12 @@ def _version(connection: sqlite3.Connection, path: Path | str) -> int:
     return version
 
 
-def _check_integrity(connection: sqlite3.Connection, path: Path | str) -> None:
+def check_integrity(connection: sqlite3.Connection, path: Path | str) -> None:
     if connection.execute("PRAGMA integrity_check(1)").fetchone() != ("ok",):
         raise DiskDamagedError(f"{path} fails SQLite's integrity check")
 
 
-def _check_write_version(path: str) -> None:
+def check_write_version(path: str) -> None:
     """SQLite would take damage to this byte for a file of its own future, and open it read-only for good."""
     with suppress(FileNotFoundError), open(path, "rb", buffering=0) as file:
         if file.read(_WRITE_VERSION_AT + 1)[_WRITE_VERSION_AT:] > b"\2":
@@ -436,7 +436,7 @@ def _verified(
 
 
 @contextmanager
-def _disk_errors(path: Path | str) -> Iterator[None]:
+def disk_errors(path: Path | str) -> Iterator[None]:
     try:
         yield
     except (sqlite3.Error, UnicodeDecodeError) as error:

@@ -8,7 +8,7 @@ from types import SimpleNamespace
 
 import pytest
 
-from icestake.engines.host import mirror
+from icestake.engines.host import homecoming, mirror
 from icestake.engines.host.acks import RELEASED_FILE, Acknowledgements
 from icestake.engines.host.addresses import Address
 from icestake.engines.host.owed import Owed
@@ -97,6 +97,13 @@ def test_what_a_killed_host_had_logged_is_recorded_once(share):
         acks.add([earlier[0]._replace(t_s=9e4)])
         confirm()
     assert sorted(Record(share.out).table("acks")["t_s"].to_pylist()) == [ack.t_s for ack in earlier]
+
+
+def test_a_host_that_kept_its_disk_waits_only_a_while_for_a_dead_keeper(share, monkeypatch):
+    with life(replace(share, start_at=1.0), 1) as (acks, _):
+        assert not acks.has_all_to_be_had(had_own_disk=True)
+        monkeypatch.setattr(homecoming, "_PATIENCE_S", 0.0)
+        assert [acks.has_all_to_be_had(had_own_disk) for had_own_disk in (True, False)] == [True, False]
 
 
 def test_a_host_knows_the_keys_in_the_logs_that_it_keeps_for_others(share):

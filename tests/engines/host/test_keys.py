@@ -288,3 +288,24 @@ def test_homes_are_on_different_machines_and_evenly_spread():
     assert all(len({hosts[host].name for host in homes}) == 5 for homes in chosen)
     shares = Counter(host for homes in chosen for host in homes)
     assert 150 < min(shares[host] for host in range(30)) <= max(shares.values()) < 250
+
+
+@pytest.mark.parametrize("place", ["key", 0, 18, 100, *(share / 12 for share in range(1, 12))])
+def test_a_bad_bit_in_a_homes_votes_stops_no_key_and_frees_none(make, tmp_path, place):
+    world = make(3)
+    world.down = {2}
+    assert world.claim("k", (0, "first")) == [True]
+    world.keys.pop(1).close()
+    data = bytearray((path := tmp_path / "1" / votes.FILE).read_bytes())
+    used = [at for at, byte in enumerate(data) if byte]
+    if isinstance(place, float):
+        place = used[int(place * len(used))]
+    data[data.index(keys._digest("k")) if place == "key" else place] ^= 4
+    path.write_bytes(data)
+    world.down = {0}
+    world.start(1)
+    assert world.claim("k", (2, "second")) != [True]
+    world.down = set()
+    for index in (0, 2):
+        world.start(index, is_rebooted=True)
+    assert world.claim("new", (1, "first")) == [True]

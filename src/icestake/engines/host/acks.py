@@ -22,6 +22,7 @@ from icestake.engines.host.network import Network
 from icestake.engines.host.owed import clear_owed, owe
 from icestake.engines.host.recorder import Recorder
 from icestake.engines.host.share import Share
+from icestake.files import listed
 from icestake.record.parts import torn_lists
 from icestake.record.reader import Record
 from icestake.record.tables import SCHEMAS
@@ -31,6 +32,8 @@ from icestake.stake.ports import Reading
 from icestake.storage.ack_log import Ack, encode
 from icestake.storage.copies import LOGS, has_disks
 from icestake.storage.holdings import MIRRORED, dump_disks, not_in, read_holdings
+from icestake.storage.salvage import named_owner, salvage
+from icestake.storage.sqlite import SUFFIX
 
 RELEASED_FILE = "released.json"  # how much of the mirror's logs this folder's record holds, at least
 _NOBODY = 0  # the stake of a log's entry that is no acknowledgement
@@ -68,8 +71,8 @@ class Acknowledgements:
         if not network and has_disks(disks):
             self._record_disks(earlier, None if torn else earlier.last_t_s)
             self._commit()
-        for listed in torn:
-            listed.mark_redone()
+        for part_list in torn:
+            part_list.mark_redone()
         if not earlier.table("faults").num_rows:
             self._record_faults()
         clear_owed(disks)
@@ -100,6 +103,11 @@ class Acknowledgements:
             return self._backfill.is_done
         return not (self._homecoming and self._homecoming.awaited) and (not self._mirror or self._mirror.has_restored)
 
+    def has_all_to_be_had(self, had_own_disk: bool) -> bool:
+        """A host that kept its disk needs nothing of a machine that stays silent."""
+        is_restored = bool(self._mirror and self._mirror.has_restored)
+        return self.is_whole or (had_own_disk and is_restored and not self.is_catching_up)
+
     def add(self, acks: Sequence[Ack]) -> None:
         acks = [ack for ack in acks if not ack.reading.key or self._is_news(ack)]
         if self._mirror:
@@ -119,6 +127,11 @@ class Acknowledgements:
         """Of the keys in the record and in the logs, other hosts' too, which may have come back from the run."""
         logged = self._mirror.logged() if self._mirror else ()
         return chain(self._meanings, ((each.key, self._meaning(each)) for _, _, each in logged if each.key))
+
+    def meanings_on_disks(self) -> Iterator[tuple[str, Meaning]]:
+        """Those of submissions that still wait for their other end too. No stake may be running."""
+        disks = (path for path in listed(self._disks, f"*{SUFFIX}") if named_owner(path) is not None)
+        return ((each.key, self._meaning(each)) for path in disks for each in salvage(path)[0] if each.key)
 
     def has(self, reading: Reading, meant: Meaning) -> bool:
         """Whether a stake has acknowledged this submitted reading, with this meaning, in this life of the host."""

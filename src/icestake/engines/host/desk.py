@@ -82,6 +82,9 @@ class Desk:
         self._unmirrored: dict[int, Reading] = {}  # by ticket
         acks.on_submitted = self._acknowledged
         self._keys = Keys(network, _places(share, network, disks), not share.is_rejoining)
+        self.had_own_disk = self._keys.had_own_disk
+        if not self.had_own_disk:
+            self._keys.remember(acks.meanings_on_disks())
         if network:
             self._keys.remember(acks.meanings())
             acks.on_copied = self._keys.remember

@@ -5,7 +5,6 @@ from functools import partial
 from pathlib import Path
 
 from icestake.engines.host.room import with_room
-from icestake.engines.host.share import Share
 from icestake.storage.ack_log import copy_logs
 from icestake.storage.copies import DISKS, LOGS, find_copies
 from icestake.storage.saving import save_disks, take_back_disks
@@ -13,20 +12,19 @@ from icestake.storage.saving import save_disks, take_back_disks
 log = logging.getLogger(__name__)
 
 
-def take_back(share: Share, disks: Path) -> None:
+def take_back(out: Path, disks: Path) -> None:
     """What is in the run, or in folders that it used before, may be all that is left of what the stakes held."""
-    out = share.out
     for folder in {path.parent for path in find_copies(out, []).logs} - {disks / LOGS}:
         try:
             copy_logs(folder, disks / LOGS)
         except OSError as error:
             log.warning("the readings in %s cannot be given back to the stakes: %s", folder, error)
-    if disks != out / DISKS and share.host_count == 1:
+    if disks != out / DISKS:
         with_room(partial(take_back_disks, out / DISKS, disks))
 
 
 def save(out: Path, disks: Path, with_disks: bool) -> None:
-    """The logs hold other machines' readings too. A lone host has none, and needs its disks unless it dumped them."""
+    """The logs hold other machines' readings too, and the disks what is in no log, such as standing alarms."""
     if disks != out / DISKS:
         with_room(partial(copy_logs, disks / LOGS, out / DISKS / LOGS))
         if with_disks:

@@ -23,7 +23,7 @@ from icestake.engines.host.addresses import Address
 from icestake.engines.host.network import Network
 from icestake.engines.host.packets import Kind
 from icestake.engines.host.recall import END, PAGE, Life, Page, Recall, Winners
-from icestake.engines.host.votes import NEWS, Places, Votes
+from icestake.engines.host.votes import Places, Votes
 
 GRACE_S = 1.0  # how long a majority waits for the other homes, one of which may know an earlier winner
 _MOST_HOMES = 5
@@ -72,6 +72,7 @@ class Keys:
         self._index, self._machines = (network.index, group(network.hosts)) if network else (0, [[0]])
         self._claims: dict[tuple[bytes, bytes], _Claim] = {}
         self._votes = Votes(places, is_new)
+        self.had_own_disk = self._votes.is_whole  # as it started, and as far as it can tell
         self._unlearnt: list[Winners] = []  # that the disk would not take
         self._recall = network and Recall(network, self, clock)
         if network:
@@ -136,8 +137,7 @@ class Keys:
         return None
 
     def learn(self, winners: Winners) -> bool:
-        statement = f"INSERT INTO votes VALUES (?, ?, 1) {NEWS}"
-        return not winners or self._votes.write(lambda db: db.executemany(statement, winners))
+        return not winners or self._votes.put((*winner, True) for winner in winners)
 
     def _verdict(self, claim: _Claim, reading: bytes) -> bool | None:
         rivals = [vote for vote in claim.votes.values() if vote.reading != reading]
@@ -193,9 +193,7 @@ class Keys:
             held = opened().execute("SELECT reading, has_won FROM votes WHERE key = ?", (key,)).fetchone()
             if held and held[1] >= wanted.has_won:
                 return Vote(held[0], bool(held[1]))
-            if (wanted.has_won or self._may_vote_on(key)) and self._votes.write(
-                lambda db: db.execute("REPLACE INTO votes VALUES (?, ?, ?)", (key, *wanted))
-            ):
+            if (wanted.has_won or self._may_vote_on(key)) and self._votes.put([(key, *wanted)]):
                 return wanted
         return None
 

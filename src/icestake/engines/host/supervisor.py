@@ -212,7 +212,7 @@ class Supervisor:
                 if not (due := pace.take(time.time())):
                     self._serve(pace.wait_s(time.time()))
                     continue
-                if not self._is_caught_up and self.acks.is_whole:
+                if not self._is_caught_up and self.acks.has_all_to_be_had(self.desk.had_own_disk):
                     self._is_caught_up = True
                     for emulator in self._emulators:
                         emulator.channel.send("caught_up")

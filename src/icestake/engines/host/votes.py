@@ -12,7 +12,8 @@ import secrets
 import sqlite3
 import struct
 import time
-from collections.abc import Callable, Iterator
+import zlib
+from collections.abc import Callable, Iterable, Iterator
 from contextlib import ExitStack, closing, contextmanager, suppress
 from functools import partial
 from pathlib import Path
@@ -20,20 +21,24 @@ from typing import NamedTuple
 
 from icestake.engines.host.room import with_room
 from icestake.files import sync_folder, write_whole
+from icestake.stake.ledger.disk import DiskDamagedError, DiskError
 from icestake.storage.copies import has_disks
+from icestake.storage.sqlite import DAMAGED, check_integrity, check_write_version, disk_errors, move_aside
 
 log = logging.getLogger(__name__)
 
 FILE = "keys.votes1"  # the digit is the format's version
 MEMORY = Path("/dev/shm")
-NEWS = "ON CONFLICT DO UPDATE SET reading = excluded.reading, has_won = 1 WHERE excluded.has_won AND NOT has_won"
 _SEAL_FILE = "keys.seal"
 _SCHEMA = """
 PRAGMA locking_mode = EXCLUSIVE; PRAGMA journal_mode = WAL; PRAGMA synchronous = FULL;
 CREATE TABLE IF NOT EXISTS votes (key BLOB PRIMARY KEY, reading BLOB, has_won INTEGER) WITHOUT ROWID;
-CREATE TABLE IF NOT EXISTS state (one INTEGER PRIMARY KEY, stamp INTEGER, chain INTEGER, seal INTEGER);
+CREATE TABLE IF NOT EXISTS state (one INTEGER PRIMARY KEY, stamp INTEGER, chain INTEGER, seal INTEGER, total INTEGER);
+INSERT INTO state SELECT 1, 0, 0, 0, 0 WHERE NOT EXISTS (SELECT * FROM state);
 CREATE TABLE IF NOT EXISTS chains (host INTEGER PRIMARY KEY, chain INTEGER)"""
 _WITNESSED = struct.Struct("<qq")  # stamp, chain
+
+Row = tuple[bytes, bytes, bool]  # digests of a key and a reading, and whether that has won
 
 
 class Places(NamedTuple):
@@ -57,8 +62,8 @@ class Votes:
         self._is_new, self._is_failing = is_new, False
         self._seal = 0
         found = _State()
-        with self.reading() as opened:
-            found = _state(opened(), self._folder)
+        with self.reading():
+            found = _examine(self._folder)
         found = self._take_back(found)
         stamp, chain = _witnessed(self._witness)
         self.is_current = found.stamp >= stamp and found.chain == chain != 0
@@ -67,24 +72,28 @@ class Votes:
         self._has_all = is_new or self.is_current
         self._stamp = max(found.stamp, stamp)
         self._save(is_last=False)
-        self.write(lambda db: None)
+        self._write(lambda db: None)
 
     def note_all_learnt(self) -> None:
         if not self._has_all:
             self.is_whole = self._has_all = True
-            self.write(lambda db: None)
+            self._write(lambda db: None)
 
     @contextmanager
     def reading(self) -> Iterator[Callable[[], sqlite3.Connection]]:
         """Yields a function that opens them. If the disk fails, the rest of the block is skipped."""
         try:
             yield self._open
-        except (sqlite3.Error, OSError) as error:
+        except (sqlite3.Error, OSError, DiskError) as error:
             if not self._is_failing:
                 self._is_failing = True
                 log.warning("cannot write to %s (%s); submitted keys that need it wait", self._folder / FILE, error)
 
-    def write(self, change: Callable[[sqlite3.Connection], object]) -> bool:
+    def put(self, votes: Iterable[Row]) -> bool:
+        """Whether they are synced. Only news of a winner changes a vote."""
+        return self._write(partial(_put, votes=votes))
+
+    def _write(self, change: Callable[[sqlite3.Connection], object]) -> bool:
         """Whether it is synced."""
         with self.reading() as opened:
             with _transaction(opened()) as db:
@@ -105,7 +114,7 @@ class Votes:
             row = opened().execute("SELECT chain FROM chains WHERE host = ?", (host,)).fetchone()
             is_known = is_fresh or (row[0] == chain if row else self._is_new)
             noted = host, chain * is_known
-            if row == noted[1:] or self.write(lambda db: db.execute("REPLACE INTO chains VALUES (?, ?)", noted)):
+            if row == noted[1:] or self._write(lambda db: db.execute("REPLACE INTO chains VALUES (?, ?)", noted)):
                 return is_known
         return None
 
@@ -120,17 +129,18 @@ class Votes:
 
     def _put_state(self, db: sqlite3.Connection, chain: int, seal: int) -> None:
         self._stamp = max(self._stamp + 1, time.time_ns())
-        db.execute("REPLACE INTO state VALUES (1, ?, ?, ?)", (self._stamp, chain, seal))
+        db.execute("UPDATE state SET stamp = ?, chain = ?, seal = ?", (self._stamp, chain, seal))
 
     def _take_back(self, found: _State) -> _State:
         """Adds the run's copy, and returns the state of the newer of the two."""
         if self._saved and (self._saved / FILE).exists():
             try:
+                found = found if found.stamp else _State()  # no earlier release's, since this one has run here
+                newer = max(found, _examine(self._saved))
                 with closing(_open(self._saved)) as saved, _transaction(self._open()) as db:
-                    newer = max(found, _state(saved, self._saved))
                     _unite(saved, db, is_newer=newer != found)
                     return newer
-            except (sqlite3.Error, OSError) as error:
+            except (sqlite3.Error, OSError, DiskError) as error:
                 log.warning("the keys in %s cannot be taken back: %s", self._saved, error)
         return found
 
@@ -181,17 +191,48 @@ def _as_os_error() -> Iterator[None]:
 
 
 def _unite(source: sqlite3.Connection, target: sqlite3.Connection, is_newer: bool) -> None:
-    target.executemany(f"INSERT INTO votes VALUES (?, ?, ?) {NEWS}", source.execute("SELECT * FROM votes"))
+    _put(target, source.execute("SELECT * FROM votes"))
     if is_newer:
         target.executemany("REPLACE INTO chains VALUES (?, ?)", source.execute("SELECT * FROM chains"))
 
 
-def _state(db: sqlite3.Connection, folder: Path) -> _State:
-    path = folder / _SEAL_FILE
-    if not (row := db.execute("SELECT stamp, chain, seal FROM state").fetchone()):
-        return _State(is_whole=has_disks(folder) and not path.exists())  # as release 0.7.0 left it
-    stamp, chain, seal = row
-    return _State(stamp, path.exists() and path.stat().st_ctime_ns == seal, chain)
+def _put(db: sqlite3.Connection, votes: Iterable[Row]) -> None:
+    change = 0
+    for vote in votes:
+        held = db.execute("SELECT * FROM votes WHERE key = ?", vote[:1]).fetchone()
+        if not held or held[2] < vote[2]:
+            db.execute("REPLACE INTO votes VALUES (?, ?, ?)", vote)
+            change += _crc(vote) - (_crc(held) if held else 0)
+    db.execute("UPDATE state SET total = total + ?", (change,))
+
+
+def _crc(vote: Row) -> int:
+    """SQLite checks the structure of its pages, not the values in them."""
+    return zlib.crc32(vote[0] + vote[1] + bytes([vote[2]]))
+
+
+def _examine(folder: Path) -> _State:
+    """A file that cannot be read is set aside. One whose values have changed may lack a vote, and so is not whole."""
+    path, seal_path = folder / FILE, folder / _SEAL_FILE
+    try:
+        with disk_errors(path):
+            check_write_version(str(path))
+            with closing(_open(folder)) as db:
+                check_integrity(db, path)
+                stamp, chain, seal, total = db.execute("SELECT stamp, chain, seal, total FROM state").fetchone()
+                dict(db.execute("SELECT host, chain FROM chains"))
+                found = sum(map(_crc, db.execute("SELECT key, reading, has_won FROM votes")))
+                if found != total:
+                    db.execute("UPDATE state SET chain = 0, seal = 0, total = ?", (found,))
+                    chain = seal = 0
+        if not stamp:  # as release 0.7.0 left it, or not there
+            return _State(is_whole=has_disks(folder) and not seal_path.exists())
+        return _State(int(stamp), seal_path.exists() and seal_path.stat().st_ctime_ns == seal, int(chain))
+    except (DiskDamagedError, TypeError, ValueError) as error:
+        log.warning("%s is damaged (%s); it is set aside, and the keys are learnt again", path, error)
+        _new_seal(folder)
+        move_aside(path, DAMAGED)
+        return _State()
 
 
 def _new_seal(folder: Path) -> int:

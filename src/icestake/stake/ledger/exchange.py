@@ -339,7 +339,7 @@ class Exchange:
         self.book.add(entry)
 
     def _is_new(self, entry: Entry) -> bool:
-        return self.book.version_of(entry) is None and self.book.twin_of(entry) is None
+        return self.book.version_of(entry) is None and not (self.book.twin_of(entry) or self.book.has_later_twin(entry))
 
     def _give_up(self, twin: Entry | None) -> None:
         """Drops my reading of a row, which the peer will refuse. After a restart, it may have been acknowledged."""

@@ -104,6 +104,13 @@ class Book:
         held = (each for each in (*self.waiting, *near) if each.peer == peer and each[:2] not in self._drop)
         return next((each for each in held if each.reading != reading and twins.match(each.reading, reading)), None)
 
+    def has_later_twin(self, entry: Entry) -> bool:
+        """Takes a pair's newest row. Release 0.7.0 dated a row by the wake that took it, so that reading is later."""
+        if (twins := self._twins) is None:
+            return False
+        later = self._disk.log(entry.peer, int(entry.reading.t_s))
+        return any(twins.match(each.reading._replace(t_s=entry.reading.t_s), entry.reading) for each in later)
+
     def is_waiting(self, entry: Entry) -> bool:
         return self._name(entry) in self._enter
 
