@@ -27,6 +27,7 @@ the fifth was down. They vouched for each other, and granted a key twice. Both n
 - Each write has a rising stamp, which is also kept in `/dev/shm`. No restore or snapshot of a disk touches that, so a match proves the file current on this machine.
 - Another machine may have stood in meanwhile. It must have met the other homes before it voted, so they note each host's chain of lives, and one of them must vouch for it. Then the host votes at once.
 - A file whose stamp is behind that, or behind the run's, counts as a lost disk. So does one beside a seal whose change time has moved, as any copying moves it. That works after a reboot too.
+- A replaced host vouched for nobody until every host had answered, so with one of five dead, two later restarts stopped all keys. It now does once it may itself vote on any key, and is asked again until then.
 - The keys of readings in the logs are learnt before any vote or answer, and again if the disk refused them.
 
 I first designed a pact, in which two homes promise to grant nothing without each other while the third is silent. It would cover a reboot, but not two hosts that die together, and it stalls the other
@@ -41,5 +42,5 @@ and 16 bytes in `/dev/shm` for each host until its run ends.
 
 **No fix exists** if every disk that has the key or its reading is lost: the survivors' state is then that of a survey in which the key was never used.
 
-**Tests:** `test_a_claim_that_is_made_again_...` in `tests/engines/host/test_keys.py` and the nine after it, of which the one for that last case is expected to
+**Tests:** `test_a_claim_that_is_made_again_...` in `tests/engines/host/test_keys.py` and those after it, of which the one for that last case is expected to
 fail; and `test_a_key_outlives_every_machine_but_one...` and `test_new_keys_are_granted_while_one_of_three_hosts...` in `tests/engines/test_processes_hosts.py`.

@@ -228,6 +228,17 @@ def test_new_keys_are_granted_while_one_of_three_is_down_and_another_restarts(ma
         assert world.claim(f"new {number}", (2, "first")) == [True]
 
 
+@pytest.mark.parametrize("steps", [0, 100])
+def test_five_homes_with_one_dead_grant_keys_after_a_replacement_and_two_reboots(make, steps):
+    world = make(5)
+    world.down = {0}
+    world.start(1, is_empty=True)
+    world.claim("none", steps=steps)
+    for index in (2, 3):
+        world.start(index, is_rebooted=True)
+    assert world.claim("new", (4, "first"), steps=200) == [True]
+
+
 def test_a_machine_that_returns_after_another_took_its_place_is_not_believed(make, tmp_path):
     world = make(3)
     world.claim("none")

@@ -112,8 +112,8 @@ class Keys:
     def work(self) -> None:
         if self._recall:
             self._recall.work()
-            if self._recall.is_done:
-                self._votes.note_all_learnt()
+            if self._recall.is_done or (not self._votes.is_whole and self._may_vote_on_any(self._recall)):
+                self._votes.note_caught_up(self._recall.is_done)
 
     def close(self, is_over: bool = False) -> None:
         self._votes.close(is_over)
@@ -211,6 +211,14 @@ class Keys:
         if self._votes.is_current and 2 * sum(map(self._recall.is_known_to, others)) >= len(others):
             return True
         return sum(map(self._recall.has_all_of, others)) > len(others) // 2
+
+    def _may_vote_on_any(self, recall: Recall) -> bool:
+        """Of a key's four other homes, it can do without one."""
+        if len(self._machines) < _MOST_HOMES:
+            return False
+        others = (hosts for hosts in self._machines if self._index not in hosts)
+        lacking = (hosts for hosts in others if not all(map(recall.has_all_of, hosts)))
+        return len(list(islice(lacking, 2))) < 2
 
     def _has_learnt_all(self) -> bool:
         """Of the keys that it was told to remember."""

@@ -1,6 +1,7 @@
 """Gives a host that starts the winners of the keys whose home it is, since it may have lost them with its disk.
 
-It asks every other host for its winners, a page at a time, and goes on asking those that do not answer.
+It asks every other host for its winners, a page at a time, and goes on asking those that do not answer. Meanwhile it
+asks those that had lost their own whether they have caught up.
 """
 
 import struct
@@ -24,7 +25,7 @@ Winners = list[tuple[bytes, bytes]]
 class Page(NamedTuple):
     winners: Winners
     last: bytes
-    is_blank: bool  # its giver's own disk was lost or old, and it has not heard from every host since
+    is_blank: bool  # its giver's own disk was lost or old, and it has not caught up since
 
 
 class Life(NamedTuple):
@@ -51,25 +52,25 @@ class Recall:
         self._network, self._home, self._clock = network, home, clock
         self._after = {host: START for host in range(len(network.hosts)) if host != network.index}
         self._turns = deque(sorted(self._after, key=lambda host: (host - network.index) % len(network.hosts)))
-        self._blank: set[int] = set()
+        self._unheard, self._blank = set(self._after), set[int]()
         self._knowing: set[int] = set()
         self._due_s = clock()
         network.handlers |= {Kind.RECALL: self._asked, Kind.WINNERS: self._answered}
 
     @property
     def is_done(self) -> bool:
-        return not self._after
+        return not self._unheard
 
     def has_all_of(self, host: int) -> bool:
         """Whether it has every winner that this host ever recorded."""
-        return host not in self._after and host not in self._blank
+        return host not in self._after
 
     def is_known_to(self, host: int) -> bool:
         """Whether that host vouches for this one's chain of lives."""
         return host in self._knowing and self.has_all_of(host)
 
     def work(self) -> None:
-        if self._after and self._clock() >= self._due_s:
+        if self._unheard and self._clock() >= self._due_s:
             self._due_s = self._clock() + _EVERY_S
             self._turns = deque(host for host in self._turns if host in self._after)
             for _ in range(min(_AT_ONCE, len(self._turns))):
@@ -95,8 +96,13 @@ class Recall:
             self._knowing.add(host)
         if is_blank:
             self._blank.add(host)
+        elif after == END:
+            self._blank.discard(host)
+            last = START
         if last == END:
-            del self._after[host]
-        else:
-            self._after[host] = last
+            self._unheard.discard(host)
+        self._after[host] = last
+        if last != END:
             self._ask(host)
+        elif host not in self._blank:
+            del self._after[host]

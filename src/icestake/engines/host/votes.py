@@ -74,9 +74,10 @@ class Votes:
         self._save(is_last=False)
         self._write(lambda db: None)
 
-    def note_all_learnt(self) -> None:
-        if not self._has_all:
-            self.is_whole = self._has_all = True
+    def note_caught_up(self, has_all: bool) -> None:
+        """It may vote on any key. It `has_all` once every host has answered, and only then does its chain begin."""
+        if not self.is_whole or has_all > self._has_all:
+            self.is_whole, self._has_all = True, self._has_all or has_all
             self._write(lambda db: None)
 
     @contextmanager
