@@ -103,6 +103,21 @@ def test_links_that_a_log_keeps_up_do_not_vouch_for_those_that_it_leaves_out(tmp
     assert replay(tmp_path, Plot(6, 6, valley, round_s=HOUR_S), times_of, 96).usable[10].mean() > 0.9
 
 
+def test_a_block_that_the_log_no_longer_ties_to_the_rest_widens_as_it_slides(tmp_path):
+    plot = Plot(8, 5, lambda z: 2.7j * (z.real > 0), round_s=HOUR_S // 2)
+    plot.gps = np.isin(np.arange(40), [0, 4, 7, 15, 19])
+    in_block = {name for name, place in zip(plot.ids, plot.places, strict=True) if place.real > 0}
+    head, *rows = log_of(plot, lambda _: range(0, 100 * HOUR_S, 2 * HOUR_S)).split("\n")
+
+    def is_logged(t_s, a, b, _):
+        return int(t_s) <= 12 * HOUR_S or (a in in_block) == (b in in_block)
+
+    (tmp_path / "log.csv").write_text("\n".join([head, *(row for row in rows if is_logged(*row.split(",")))]))
+    report = judged(plot.scenario(tmp_path, 200, readings="log.csv"), tmp_path)
+    assert report.promises["honest"].holds, report.text()
+    assert report.scores.usable[-1, plot.places.real < 0].mean() > 0.7
+
+
 @pytest.mark.parametrize(
     ("disk", "select"), [("keep", lambda plot: plot.places.real > 0), ("empty", lambda plot: [7, 22])]
 )

@@ -101,7 +101,8 @@ class Reception:
             self.missed, self._repeated = None, outbox.round
 
     def _hear_beacons(self, peer: Peer, body: bytes) -> None:
-        if peer.flat_m and not self._belief.adrift:
+        """News of an anchor vouches for a place only as far as fresh ranges carry it."""
+        if peer.flat_m and not (self._belief.adrift or self._neighbours.left_behind_m(peer)):
             self._anchors.beacons.hear(body, peer.flat_m)
 
     def _greet(self, message: wire.Message, peer: Peer | None, is_reborn: bool, now_s: float) -> Peer | None:

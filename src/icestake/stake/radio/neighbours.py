@@ -1,5 +1,6 @@
 """Whom a stake listens to. Its work is bounded by MAX_PEERS, however many stakes it can hear."""
 
+import heapq
 import math
 import struct
 from array import array
@@ -112,7 +113,7 @@ class Neighbours:
         self._hearing_s = 0.0  # since when there has been no lull
         slow_s = 3600.0 * 2000 / max(model.sheet.radio.budget_bytes_per_hour, 1)  # small budgets speak less often
         self.absent_s = max(ABSENT_ROUNDS * model.round_s, slow_s)
-        self._carried_s = -math.inf
+        self._carried_s = self._logged_s = -math.inf  # the second is when a field log last had two of its links
         self.range_again_s = max(min(RANGE_AGAIN_M / model.bound_m_per_s, RANGE_AGAIN_S), 0.5 * model.round_s)
 
     @property
@@ -258,11 +259,18 @@ class Neighbours:
     def is_stale(self, peer: Peer) -> bool:
         """Whether the link was old enough to bend a patch when its peer was met, and no result has checked it since.
 
-        A new life cannot tell a link that kept to its trend from one that could not be ranged.
+        A new life cannot tell a link that kept to its trend from one that could not be ranged. In a field log, it is
+        whether the log has left the link so far behind.
         """
-        if peer.link is None or self._model.replayed:
+        if peer.link is None:
             return False
+        if self._model.replayed:
+            return self.left_behind_m(peer) > self._model.link_sigma_m
         return self._doubt_m(peer.admitted_s - self.table.item(peer.slot, CHECKED)) > self._model.link_sigma_m
+
+    def left_behind_m(self, peer: Peer) -> float:
+        """The doubt that a logged link had gained when the log last had the stake's others."""
+        return self._doubt_m(self._logged_s - peer.link.t_s) if peer.link and self._model.replayed else 0.0
 
     def unranged(self) -> set[int]:
         """The tags of peers whose links have had no range for so long that the old ones would bend a patch."""
@@ -273,6 +281,9 @@ class Neighbours:
         link = peer.link = link_range(peer.readings, self._model)
         row, peer.tries, self.review_round = self.table[peer.slot], 0, 0
         self._spaced = False
+        if self._model.replayed:
+            self._logged_s = min(heapq.nlargest(2, (each.link.t_s for each in self.peers.values() if each.link)))
+            self.links_changed = True
         row[CHECKED], row[SHAKE] = max(row[CHECKED], link.t_s), max(row[SHAKE], link.jump_m**2)
         self._set_range(peer, link)
 
