@@ -29,3 +29,9 @@ over twice what it could give back. There the two ends restarted five times in t
 
 **Tried since.** With those 40 bytes and that jitter, 31 of 398 refills take over 50 rounds; with sections of 200 bytes none of 559 takes over 35. Repeating cursors sooner, keeping a
 refill's age through restarts, and putting late refills ahead of all offers left 24 to 27, for the bench is simply full. Holding back new readings as a real stake does left 10. None of these was kept.
+
+**A fifth attempt found a real fault.** A trace of seed 160 showed a stake that owed 27 readings, and sent none for ten rounds in frames that were half empty. A part of a refill waited for 64 bytes of room unless it came
+first, and a small frame never has that beside an answer. Offers, which fit, went ahead. It now needs half of the radio's best frame at most.
+`test_a_refill_in_small_frames_goes_on_though_each_has_an_answer_in_it` got none of 40 readings back before, and seed 160 now passes. Only radios with small frames or collisions are affected.
+
+On 30 fresh seeds of the worst bench, refills over 50 rounds fell from 20 of 360 to 15 of 381, and the longest from 119 rounds to 75. If that bench lets a stake spend its budget, as the scheduler does, none of 461 takes over 46.

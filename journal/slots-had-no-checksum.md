@@ -15,3 +15,5 @@ The lists of lost neighbours, of gaps and of unreported acknowledgements were as
 
 **After a rollback.** An independent tester (a model) suspected, and a test showed, that release 0.7.0 replaces a slot and leaves its checksum. After a second upgrade the lost neighbours and the clock's entry
 then counted as absent. A trigger in the file now removes a slot's checksum whenever any release writes the slot: `test_a_slot_that_an_earlier_release_rewrote_after_this_one_is_read`.
+
+That one more statement made `test_memory_stays_flat` fail. Python's connections list their dead cursors until there are 200, so the test saw a sawtooth of up to 32 KB. A disk now keeps one cursor.

@@ -81,6 +81,7 @@ class SqliteDisk:
         self._file = str(path)  # the use of `pathlib` would cost each stake's process twenty pages
         self.owner = owner_of(path)
         self._connection: sqlite3.Connection | None = None
+        self._cursor: sqlite3.Cursor | None = None  # one for all, since a connection lists up to 200 that are dead
         self._is_read_only = False
 
     @property
@@ -88,25 +89,25 @@ class SqliteDisk:
         return Path(self._file)
 
     def commit(self, changes: Changes) -> None:
-        with self._open(to_write=True) as connection:
-            connection.execute("BEGIN IMMEDIATE")
+        with self._open(to_write=True) as cursor:
+            cursor.execute("BEGIN IMMEDIATE")
             for entry in changes.drop:
-                connection.execute(f"DELETE FROM logs {_ONE_ROW}", _row_key(entry))
+                cursor.execute(f"DELETE FROM logs {_ONE_ROW}", _row_key(entry))
             for entry in changes.new_entries(self.owner):
-                connection.execute(_INSERT, _row(entry))
+                cursor.execute(_INSERT, _row(entry))
             for entry in changes.confirmed:
-                self._mark(connection, entry, unconfirmed=False)
+                self._mark(cursor, entry, unconfirmed=False)
             for entry in changes.collected:
-                self._mark(connection, entry, collected=True)
+                self._mark(cursor, entry, collected=True)
             if changes.evidence_s is not None:
-                connection.execute("UPDATE stake SET evidence_s = ?", (changes.evidence_s,))
+                cursor.execute("UPDATE stake SET evidence_s = ?", (changes.evidence_s,))
             if changes.memo is not None:
-                connection.execute("UPDATE stake SET memo = ?", (changes.memo,))
+                cursor.execute("UPDATE stake SET memo = ?", (changes.memo,))
             if changes.slots:
-                connection.execute(_DROP_STALE_CRC)
+                cursor.execute(_DROP_STALE_CRC)
             checksums = [(name + _SLOT_CRC, _slot_crc(state)) for name, state in changes.slots]
-            connection.executemany("REPLACE INTO slots VALUES (?, ?)", [*changes.slots, *checksums])
-            connection.execute("COMMIT")
+            cursor.executemany("REPLACE INTO slots VALUES (?, ?)", [*changes.slots, *checksums])
+            cursor.execute("COMMIT")
 
     def log(self, peer: int, first_s: int = ALL_TIME_S[0], last_s: int = ALL_TIME_S[1]) -> list[Entry]:
         return self._select("peer = ? AND t_s BETWEEN ? AND ? ORDER BY t_s, a, b, key", peer, first_s, last_s)
@@ -116,17 +117,17 @@ class SqliteDisk:
         return next((entry.reading for entry in entries if not entry.is_copy(self.owner)), None)
 
     def peers(self) -> list[int]:
-        with self._open() as connection:
-            return [peer for (peer,) in connection.execute("SELECT DISTINCT peer FROM logs ORDER BY peer")]
+        with self._open() as cursor:
+            return [peer for (peer,) in cursor.execute("SELECT DISTINCT peer FROM logs ORDER BY peer")]
 
     def memo(self) -> bytes:
         return self._cell("stake", "memo", "blob") or b""
 
     def slot(self, name: str) -> bytes:
         """One that fails its checksum is empty. Earlier releases wrote none."""
-        with self._open() as connection:
+        with self._open() as cursor:
             query = "SELECT max(state) FROM slots WHERE name = ? AND typeof(state) = 'blob'"
-            state, crc = (connection.execute(query, (each,)).fetchone()[0] or b"" for each in (name, name + _SLOT_CRC))
+            state, crc = (cursor.execute(query, (each,)).fetchone()[0] or b"" for each in (name, name + _SLOT_CRC))
             return state if crc in (b"", _slot_crc(state)) else b""
 
     def evidence_s(self) -> float | None:
@@ -145,31 +146,32 @@ class SqliteDisk:
     def close(self) -> None:
         if self._connection is not None:
             self._connection.close()
-            self._connection, self._is_read_only = None, False
+            self._connection, self._cursor, self._is_read_only = None, None, False
 
-    def _mark(self, connection: sqlite3.Connection, entry: Entry, **marks: bool) -> None:
-        for held in list(_verified(connection.execute(f"{_SELECT} {_ONE_ROW}", _row_key(entry)), self._file)):
+    def _mark(self, cursor: sqlite3.Cursor, entry: Entry, **marks: bool) -> None:
+        for held in list(_verified(cursor.execute(f"{_SELECT} {_ONE_ROW}", _row_key(entry)), self._file)):
             update = f"UPDATE logs SET unconfirmed = ?, collected = ?, crc = ? {_ONE_ROW}"
-            connection.execute(update, (*_row(held._replace(**marks))[-3:], *_row_key(entry)))  # type: ignore[arg-type]
+            cursor.execute(update, (*_row(held._replace(**marks))[-3:], *_row_key(entry)))  # type: ignore[arg-type]
 
     def _cell(self, table: str, column: str, kind: str) -> Any:
         """From a table of one row. None if it is missing or of another kind."""
-        with self._open() as connection:
+        with self._open() as cursor:
             query = f"SELECT max({column}) FROM {table} WHERE typeof({column}) = '{kind}'"
-            return connection.execute(query).fetchone()[0]
+            return cursor.execute(query).fetchone()[0]
 
     def _select(self, condition: str, *values: object) -> list[Entry]:
-        with self._open() as connection:
-            return list(_verified(connection.execute(f"{_SELECT} WHERE {condition}", values), self._file))
+        with self._open() as cursor:
+            return list(_verified(cursor.execute(f"{_SELECT} WHERE {condition}", values), self._file))
 
     @contextmanager
-    def _open(self, to_write: bool = False) -> Iterator[sqlite3.Connection]:
+    def _open(self, to_write: bool = False) -> Iterator[sqlite3.Cursor]:
         if to_write and self._is_read_only:
             self.close()
         connection = self._connection or self._connect(to_write)
         try:
             with disk_errors(self._file):
-                yield connection
+                self._cursor = self._cursor or connection.cursor()
+                yield self._cursor
         except DiskError as error:
             if not self._rolls_back(error):
                 self.close()  # which also rolls back a half-made commit
