@@ -11,6 +11,7 @@ from icestake.stake.gnss.kriging import correct
 from icestake.stake.model import Model
 
 PULL_M = 0.35  # ice that moves this far in a round pulls a mode half way to the anchors' image
+MENDING, MOST_PULL = 2.0, 0.6  # the pull is so many times as strong while two parts of a mesh fit together again
 HELD_ROUNDS = 15  # baselines improve for this long, and the mesh would keep the long bend of the first ones ...
 HELD_M, HELD_PULL = 1.8, 0.15  # ... so a mode wider than this stays tied to its image
 FOLLOW_ROUNDS = 100  # how long the mesh takes to follow a shear of the ice
@@ -28,7 +29,7 @@ class Datum:
         if not in_mesh:
             self._seated_s = now_s
         moved_m2 = (speed_m_per_s * model.round_s) ** 2  # ice that outruns the mesh makes it lean on the anchors
-        self._least_pull = min(moved_m2 / (moved_m2 + PULL_M**2) + 1e-9, 0.6)
+        self._least_pull = min(moved_m2 / (moved_m2 + PULL_M**2) + 1e-9, MOST_PULL)
         lag_s = min(now_s - self._seated_s, FOLLOW_ROUNDS * model.round_s, model.round_s / self._least_pull)
         self._bent_m = SHEAR * speed_m_per_s * lag_s
 
@@ -46,6 +47,7 @@ class Datum:
 
     def pull(self, age_rounds: int, width_m: float) -> float:
         """The least share by which a mode moves to the anchors' image in a round."""
+        least = min(MENDING * self._least_pull, MOST_PULL) if self._anchors.is_mending else self._least_pull
         if age_rounds >= HELD_ROUNDS or self._anchors.frame.thin:
-            return self._least_pull
-        return max(self._least_pull, HELD_PULL * min(width_m - HELD_M, 1.0))
+            return least
+        return max(least, HELD_PULL * min(width_m - HELD_M, 1.0))
