@@ -111,6 +111,11 @@ class Exchange:
             is_echo = batch.cargo in (Cargo.ECHO, Cargo.PROMPT_ECHO)
             if not all([self._take_back(entry, heard_s, is_echo) for entry in entries]):
                 return
+        if batch.cargo is Cargo.REFILL and (link := self.outbox.links.get(sender)):  # it has no need of mine, then
+            held = [each for each in batch.readings if link.repairs.owed.get(each) is Cargo.REFILL]
+            if held:
+                self.outbox.withdraw(link, held)
+                self._take_answer(link, Flight(held, 0, Cargo.REFILL), Reply.HELD, heard_s)
         is_long = sum(map(rough_bytes, batch.readings)) > LEAST_ROOM and batch.cargo is not Cargo.ECHO
         self._answers.append((reply, batch.code, True, 1 + is_long))
 

@@ -1,0 +1,18 @@
+"""A crowd whose frames collide, restarted with every disk kept."""
+
+import pytest
+
+from icestake.engines.sim import run_sim
+from icestake.record.reader import Record
+from tests.stake.plots import SPACING_M, Plot
+
+BACK = 48  # the round
+
+
+@pytest.mark.parametrize("seed", range(2))
+def test_a_restart_that_loses_no_disk_reopens_a_crowd_within_50_rounds(tmp_path, seed):
+    crash = {"kind": "crash", "start_s": 60 * BACK - 180, "duration_s": 180, "select": {"all": True}}
+    plot = Plot(8, 7, lambda z: 0.5 + 0 * z, receivers=6, seed=seed)
+    plot.places *= 20 / SPACING_M
+    run_sim(plot.scenario(tmp_path, BACK + 50, radio={"collisions": True}, fault=[crash]), tmp_path / "run", 1)
+    assert Record(tmp_path / "run").snapshot(60.0 * (BACK + 50)).usable.mean() > 0.9
