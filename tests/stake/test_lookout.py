@@ -11,13 +11,14 @@ from icestake.record.reader import Record
 from icestake.stake.core.alarms import Alarms
 from icestake.stake.lookout import Lookout
 from icestake.stake.model import model_of
-from icestake.stake.ports import DataSheet
+from icestake.stake.ports import DataSheet, address
 from icestake.stake.radio import wire
 from icestake.stake.radio.neighbours import Neighbours
 from icestake.stake.radio.outbox import Outbox
 from icestake.storage.memory import MemoryDisk
 from icestake.world.builtin import Layout, survey
 from icestake.world.scenario import load_scenario
+from tests.stake.net import Net, grid, shared
 
 ROUND_S = 60
 
@@ -91,6 +92,32 @@ def test_a_vanished_stake_is_missed_by_neighbours_whose_disks_keep_only_readings
     monkeypatch.setattr(MemoryDisk, "slot", lambda disk, name: b"" if name in ("watched", "lost") else slot(disk, name))
     record, ids = run(tmp_path, lambda ids: [fault("crash", 20, None, ids[:1]), fault("crash", 40, 1, ids[1:])], 120)
     assert lost(record, 120) == ever_lost(record) == {ids[0]}
+
+
+def restored(net, rounds):
+    """The alarms so long after every disk is lost, and its readings come back from a backup."""
+    backups = {name: [r for peer in net.places for r in shared(net.disks[name], address(peer))] for name in net.places}
+    for name in net.places:
+        net.boot(name, wiped=True)
+    net.run(1)
+    assert all(net.stakes[name].restore(readings) for name, readings in backups.items())
+    net.run(rounds)
+    return {name: stake.alarms.standing for name, stake in net.stakes.items()}
+
+
+def test_readings_from_a_backup_bring_back_the_alarm_about_a_vanished_stake():
+    net = Net(grid(4)).run(30)
+    net.silenced = {"1,1"}
+    assert set().union(*restored(net, 75).values()) == {(address("1,1"), "lost")}
+
+
+def test_readings_from_a_backup_bring_back_the_alarms_about_a_gap():
+    net = Net(grid(4)).run(50)
+    net.places |= {name: place + 3 for name, place in net.places.items() if name >= "2"}
+    alarms = restored(net.run(150), 40)
+    east = {address(name) for name in net.places if name >= "2"}
+    named = [(name, about) for name, standing in alarms.items() for about, kind in standing if kind == "opening"]
+    assert len(named) > 8 and all((name >= "2") != (about in east) for name, about in named)
 
 
 def test_a_stake_that_vanishes_beside_many_that_have_long_been_dead_is_lost(tmp_path):

@@ -222,13 +222,23 @@ class Life:
             self.footing.hear(self._now_s, fresh)
             self._use(fresh)
 
+    def restore(self, readings: Sequence[Reading]) -> bool:
+        if is_synced := self.ledger.restore(readings):
+            self._look_for_hazards(readings)
+        return is_synced
+
     def _use(self, readings: list[Reading]) -> None:
+        self.neighbours.take_readings(self._look_for_hazards(readings))
+
+    def _look_for_hazards(self, readings: Sequence[Reading]) -> list[Reading]:
+        """Returns those that were taken where the stake now stands."""
         newest_s = self._clock.now_s + self._clock.tolerance_s  # any later was dated by a wrong clock
-        self._atlas.take([each for each in readings if each.last_s <= newest_s], self._clock.now_s)
+        dated = [each for each in readings if each.last_s <= newest_s]
+        self._atlas.take(dated, self._clock.now_s)
         if move := self._move:
-            readings = [each for each in readings if each.first_s >= move.t_s - 0.5 * self._model.round_s]
-        self._lookout.take(readings)
-        self.neighbours.take_readings(each for each in readings if each.last_s <= newest_s)
+            dated = [each for each in dated if each.first_s >= move.t_s - 0.5 * self._model.round_s]
+        self._lookout.take(dated)
+        return dated
 
     def _new_fill(self) -> float | None:
         fill = self.ledger.load.fill

@@ -82,7 +82,7 @@ class Stake:
 
     def restore(self, readings: Sequence[Reading]) -> bool:
         """Takes acknowledged readings from a backup, between wakes. True once they are synced."""
-        return self.life.ledger.restore(readings)
+        return self.life.restore(readings)
 
     def _begin_again(self, move: Move | None, why: str) -> None:
         for about, kind in sorted(self.alarms.standing):
