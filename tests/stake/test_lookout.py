@@ -18,7 +18,7 @@ from icestake.stake.radio.outbox import Outbox
 from icestake.storage.memory import MemoryDisk
 from icestake.world.builtin import Layout, survey
 from icestake.world.scenario import load_scenario
-from tests.stake.net import Net, grid, shared
+from tests.stake.net import MODEL, Net, grid, shared
 
 ROUND_S = 60
 
@@ -140,3 +140,13 @@ def test_a_neighbour_that_drifted_out_of_range_is_not_lost_when_it_leaves_others
         for witness in (3, 4) if number == witnessed_round else ():
             lookout.hear(witness, wire.Fields(24, 8).pack(gone, 1))
     assert alarms.standing == ({(gone, "lost")} if is_lost else set())
+
+
+@pytest.mark.parametrize("was_moved", [False, True])
+def test_a_cut_outlives_a_restart_but_not_a_replanting(was_moved):
+    net = Net(grid(5)).run(30)
+    net.silenced = {name for name in net.places if name >= "3"}
+    standing, alarms = net.run(60).stakes["2,2"].alarms.standing, Alarms()
+    neighbours = Neighbours(address("2,2"), 0, MODEL)
+    Lookout(neighbours, Outbox(), alarms, net.disks["2,2"], MODEL, None if was_moved else 90 * ROUND_S)
+    assert {kind for _, kind in standing} == {"cut"} and alarms.standing == (set() if was_moved else standing)

@@ -91,8 +91,6 @@ class Lookout:
         for kind, named in self._named.items():
             with contextlib.suppress(DiskError, struct.error):
                 named |= {each & _TAG: each for (each,) in struct.iter_unpack("<Q", disk.slot(kind))}
-            for address in named.values():
-                alarms.set(address, kind, True)
         self._awaited: dict[int, _Watch] = {}  # those that this life has had no word of
         self._logged: dict[int, Reading] = {}  # by address: the newest with each stake that is no peer
         self._saved: set[int] | None = None
@@ -101,6 +99,11 @@ class Lookout:
             self._saved = {each.address for each in watches}
             if since_s is not None:
                 self._awaited = {each.address & _TAG: each._replace(heard_s=since_s) for each in watches}
+        for tag in self._cut.keys() - self._awaited.keys():  # nobody would ask after it
+            del self._cut[tag]
+        for kind, named in self._named.items():
+            for address in named.values():
+                alarms.set(address, kind, True)
 
     def take(self, readings: Iterable[Reading]) -> None:
         """The logs name the neighbours too, and outlast a disk."""
