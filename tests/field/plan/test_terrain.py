@@ -243,3 +243,16 @@ def test_a_polar_grid_of_degrees_keeps_its_slope(tmp_path, latitude, slope_deg, 
         file.write(800 + np.tan(np.radians(slope_deg)) * (y - middle.y), 1)
     terrain = read_terrain(save(tmp_path / "ice.gpkg", ice), tmp_path / "z.tif", CRS, lambda: np.array(middle.coords))
     assert terrain.steep(25).area / ice.area == pytest.approx(barred, abs=1e-3)
+
+
+@pytest.mark.parametrize(("slope_deg", "barred"), [(24.5, 0), (25.5, 1)])
+def test_a_slope_is_judged_on_the_ground_and_not_on_a_stretched_map(tmp_path, slope_deg, barred):
+    crs = "EPSG:3413"
+    middle = shapely.Point(pyproj.Transformer.from_crs(4326, crs, always_xy=True).transform(-45, 60.5))
+    ice, scale = middle.buffer(200, cap_style="square"), pyproj.Proj(crs).get_factors(-45, 60.5).meridional_scale
+    place = {"crs": crs, "transform": from_origin(middle.x - 500, middle.y + 500, 10, 10), "dtype": "float32"}
+    with rasterio.open(tmp_path / "z.tif", "w", "GTiff", 100, 100, 1, **place) as file:
+        file.write(800 + np.tan(np.radians(slope_deg)) * np.tile(np.arange(100) * 10 / scale, (100, 1)), 1)
+    outline = save(tmp_path / "ice.gpkg", ice, crs=crs)
+    terrain = read_terrain(outline, tmp_path / "z.tif", crs, lambda: np.array(middle.coords))
+    assert terrain.steep(25).area / ice.area == pytest.approx(barred, abs=1e-3)

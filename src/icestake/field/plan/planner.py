@@ -17,8 +17,7 @@ from icestake.field.plan import advice, surface
 from icestake.field.plan.margins import Margins, Outcome, margins
 from icestake.field.plan.outline import Outline
 from icestake.field.plan.receivers import least_variance
-from icestake.field.plan.slope import sample_tiles
-from icestake.field.plan.terrain import Terrain, write_terrain
+from icestake.field.plan.terrain import Terrain, terrain_of, write_terrain
 from icestake.record.central import Central, central_bound
 from icestake.stake.ports import RadioSheet, TerrainSheet
 from icestake.world.builtin import Survey, sites
@@ -125,7 +124,7 @@ def plan_survey(
     for name, members in risks.items():
         stakes = with_group(stakes, name, members)
     warnings += advice.warnings(stakes, central, risks)
-    terrain = Terrain(outline.ice, sample_tiles(elevation, outline, xy) if elevation else None)
+    terrain = terrain_of(outline, elevation, lambda: xy)
     return Plan(outline, Survey(stakes, settings), central, warnings, terrain, max_slope_deg, margins(central, rng))
 
 

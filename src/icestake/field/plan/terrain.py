@@ -12,6 +12,7 @@ from pyproj import CRS, Transformer
 from icestake.field.ground import Hazard
 from icestake.field.plan.outline import Outline, read_outline
 from icestake.field.plan.slope import Tile, gentle_ground, sample_tiles, write_tiles
+from icestake.world.map_scale import grid_scales
 
 OUTLINE_FILE, ELEVATION_FILE = "outline.gpkg", "elevation.tif"
 HAIRLINE_M = 0.5  # a narrower crack in an outline comes of projecting basins that touch, and is ice
@@ -20,12 +21,14 @@ HAIRLINE_M = 0.5  # a narrower crack in an outline comes of projecting basins th
 class Terrain(NamedTuple):
     ice: shapely.Geometry | None = None
     elevation: list[Tile] | None = None
+    map_scale: float = 1.0  # a stretched map makes slopes look gentler
 
     def steep(self, max_slope_deg: float) -> shapely.Geometry:
         """The ice that is too steep, or whose slope is not known."""
         if self.ice is None or self.elevation is None:
             return shapely.Polygon()
-        return self.ice.difference(gentle_ground(self.elevation, max_slope_deg))
+        on_map_deg = np.degrees(np.arctan(np.tan(np.radians(max_slope_deg)) / self.map_scale))
+        return self.ice.difference(gentle_ground(self.elevation, on_map_deg))
 
     def matches(self, other: "Terrain") -> bool:
         """Of two that were read with the same settings."""
@@ -56,9 +59,14 @@ def read_terrain(
     move = Transformer.from_crs(read.crs, crs, always_xy=True).transform
     ice = shapely.make_valid(shapely.transform(read.ice, move, interleaved=False), method="structure")
     ice = ice.buffer(HAIRLINE_M / 2, join_style="mitre").buffer(-HAIRLINE_M / 2, join_style="mitre")
+    return terrain_of(Outline(ice, CRS(crs), read.source_crs), elevation, stakes_xy)
+
+
+def terrain_of(outline: Outline, elevation: Path | None, stakes_xy: Callable[[], np.ndarray]) -> Terrain:
     if elevation is None:
-        return Terrain(ice)
-    return Terrain(ice, sample_tiles(elevation, Outline(ice, CRS(crs), read.source_crs), stakes_xy()))
+        return Terrain(outline.ice)
+    scales = grid_scales(outline.crs, shapely.get_coordinates(outline.ice.envelope))
+    return Terrain(outline.ice, sample_tiles(elevation, outline, stakes_xy()), float(np.nanmax(scales)))
 
 
 def write_terrain(folder: Path, terrain: Terrain, crs: CRS) -> dict[str, str]:
