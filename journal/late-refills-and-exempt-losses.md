@@ -15,6 +15,7 @@ any frame that is over three rounds late. So a slightly overloaded host stays th
 budget on repeats. That fits all that the audits saw, but I have shown only the lag:
 `test_a_slightly_overloaded_host_stays_near_enough_for_its_frames_to_count` showed it. A host that is over two rounds late, and gains nothing in five, now skips
 rounds to stay within two. That costs it one or two more skipped rounds at first, or up to eight at high speed-ups. The audits were not run again.
+`test_an_overloaded_hosts_readings_are_acknowledged_by_the_next_host_within_30_rounds` joins that pace to two real ledgers. Without the skipping, most of its readings are never acknowledged.
 
 The ledgers' runs did show that with 400 s of *declared* jitter, a repair was repeated only every twelfth round: 13 of 300 runs took 54 to 120 rounds. A repeat now waits
 three rounds more at most, which leaves two, at 53 and 55. Two ways to lose a debt are closed as well: a cursor's answer discarded copies that were

@@ -14,8 +14,10 @@ So that a survey whose hosts are all launched late still starts, each says that 
 
 A tester then found that one dead machine stalled such a launch for good. After 10 s, over half the hosts now suffice.
 
-**Open.** So if most machines of a survey from 0.6.0 are replaced at once while the rest are down, they still guess. They cannot tell that from a late launch with a dead machine.
+So if most machines of a survey from 0.6.0 were replaced at once while the rest were down, they still guessed. The run's age tells the two apart in practice: over half now suffice only within 15 minutes of the start.
 
-**Cost.** With a `crs`, an empty host cannot start while all that might speak to it are down, nor can a survey that is launched late with half its hosts or fewer.
+**Open.** They still guess if a survey is begun, upgraded and loses most of its machines within that time. They are then told exactly what a late launch with a dead machine is.
 
-**Tests:** `test_a_replacement_takes_the_maps_scale_...` in `tests/engines/test_processes_hosts.py` and the two after it, of which the last is expected to fail, and the second and third of `tests/record/test_folders.py`.
+**Cost.** With a `crs`, an empty host cannot start while all that might speak to it are down. Nor can a survey that is launched late with half its hosts or fewer, or over 15 minutes late without them all; it needs a later `--start-at`.
+
+**Tests:** `test_a_replacement_takes_the_maps_scale_...` in `tests/engines/test_processes_hosts.py` and the two after it, of which a case of the last is expected to fail, and the second and third of `tests/record/test_folders.py`.

@@ -389,13 +389,16 @@ def test_hosts_that_all_start_late_with_nothing_take_the_maps_true_scale(tmp_pat
     assert not any(total(run, "packets_foreign") for run in runs)
 
 
-@pytest.mark.xfail(strict=True, reason="most machines replaced at once, with the rest down, look like a new run")
-def test_most_hosts_that_are_replaced_while_the_rest_are_down_wait_for_the_maps_scale(tmp_path, monkeypatch):
+LIKE_A_LATE_LAUNCH = pytest.mark.xfail(strict=True, reason="so soon after the start, they look like a new run")
+
+
+@pytest.mark.parametrize("age_s", [3600, pytest.param(60, marks=LIKE_A_LATE_LAUNCH)])
+def test_most_hosts_that_are_replaced_while_the_rest_are_down_wait_for_the_maps_scale(tmp_path, monkeypatch, age_s):
     monkeypatch.setattr(newcomer, "_PATIENCE_S", 1.0)
     with ExitStack() as stack, ThreadPoolExecutor() as pool:
         Fleet(stack, tmp_path, None, 3, SPEEDUP)
-        addresses, end_at = read_hosts(tmp_path / "hosts.txt"), time.time() + 10
-        waits = [pool.submit(newcomer.overheard_key, addresses, n, (b"new", b"old"), end_at) for n in (0, 1)]
+        addresses, times = read_hosts(tmp_path / "hosts.txt"), (time.time() - age_s, time.time() + 10)
+        waits = [pool.submit(newcomer.overheard_key, addresses, n, (b"new", b"old"), *times) for n in (0, 1)]
         assert all(isinstance(each.exception(), UserError) for each in waits)
 
 

@@ -122,8 +122,9 @@ def _as_the_others_run(share: Share) -> Scenario:
     if (share.out / RUN_FILE).exists() or has_copy(share.out, scenario):
         return scenario
     own, plain = (_key(share, (scenario.essence, scale)) for scale in (scenario.map_scale, 1.0))
-    end_at = (share.start_at or 0.0) + scenario.rounds * share.round_wall_s
-    heard = overheard_key(share.hosts, share.index, (own, plain), end_at)
+    start_at = share.start_at or 0.0
+    end_at = start_at + scenario.rounds * share.round_wall_s
+    heard = overheard_key(share.hosts, share.index, (own, plain), start_at, end_at)
     return unscaled(scenario) if heard == plain else scenario
 
 

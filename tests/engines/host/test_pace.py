@@ -4,6 +4,7 @@ from types import SimpleNamespace
 import pytest
 
 from icestake.engines.host.pace import STALE_ROUNDS, Pace
+from tests.stake.ledger_net import ROUND_S, Net
 
 START_AT = 1000.0
 
@@ -101,16 +102,51 @@ def test_a_slightly_overloaded_host_stays_near_enough_for_its_frames_to_count():
     assert (now_s - START_AT) / 0.5 - (taken[-1] + 1) / 8 < STALE_ROUNDS
 
 
+def lags_of(round_wall_s, load):
+    """In rounds, for each step that a host runs if its steps take `load` times as long as they should."""
+    pace, _ = make(round_wall_s=round_wall_s, join_at=START_AT)
+    now_s, lags = START_AT, {}
+    while not pace.is_over:
+        if due := pace.take(now_s):
+            lags[due[0]] = (now_s - START_AT) / round_wall_s - due[0] / 8
+        now_s += load * round_wall_s / 8 if due else 0.001
+    return lags
+
+
 @pytest.mark.parametrize("round_wall_s", [0.1, 0.25, 0.5, 1.0])
 @pytest.mark.parametrize("load", [1.05, 1.1, 1.5, 3.0])
 def test_a_lasting_overload_ends_within_the_stale_limit(round_wall_s, load):
-    pace, _ = make(round_wall_s=round_wall_s, join_at=START_AT)
-    now_s, lags = START_AT, []
-    while not pace.is_over:
-        if due := pace.take(now_s):
-            lags.append((now_s - START_AT) / round_wall_s - due[0] / 8)
-        now_s += load * round_wall_s / 8 if due else 0.001
+    lags = list(lags_of(round_wall_s, load).values())
     assert max(lags[len(lags) // 2 :]) < STALE_ROUNDS
+
+
+class Border(Net):
+    """The first stake's host runs each round so many rounds late, or skips it. The other's drops stale frames."""
+
+    def __init__(self, lags):
+        super().__init__([(0, 1)], loss=0)
+        self._lags = lags
+
+    def _wake(self, node, t_s, exchanges):
+        if node is not self.nodes[0] or 8 * self.round in self._lags:
+            super()._wake(node, t_s, exchanges)
+
+    def _broadcast(self, sender, t_s, section):
+        lag = self._lags[8 * self.round] if sender is self.nodes[0] else 0.0
+        if lag < STALE_ROUNDS:
+            super()._broadcast(sender, t_s + lag * ROUND_S, section)
+
+
+@pytest.mark.parametrize("load", [1.1, 1.5])
+def test_an_overloaded_hosts_readings_are_acknowledged_by_the_next_host_within_30_rounds(load):
+    net = Border(lags_of(0.25, load))
+    slow, prompt = net.nodes
+    for number in range(10):
+        net.run(7)
+        slow.ledger.measured(prompt.address, net.t_s, 40.0 + number)
+    net.run(30)
+    waits = [(t_s - reading.t_s) / ROUND_S for t_s, _, reading in net.acks]
+    assert len(waits) == 10 and max(waits) <= 30
 
 
 def test_clients_are_told_how_long_an_overloaded_hosts_rounds_really_take():

@@ -1,7 +1,8 @@
 """How a host with an empty folder learns which of several keys a run in progress signs with.
 
 Running hosts keep sending to one that is down, so it need only listen. Meanwhile it tells all others that it has
-nothing. The run is taken for a new one once all have said the same, or most have and no running host is heard.
+nothing. The run is taken for a new one once all have said the same, or, soon after its start, once most have and no
+running host is heard. Later they are more likely to be replacements.
 """
 
 import logging
@@ -19,14 +20,15 @@ from icestake.errors import UserError
 log = logging.getLogger(__name__)
 
 _EVERY_S = 0.5
+_YOUNG_S = 900.0  # from a run's start, for a launch that is merely late
 _PATIENCE_S = 10.0  # for other hosts that are starting at the same time
 
 
-def overheard_key(hosts: Sequence[Address], index: int, keys: Sequence[bytes], end_at: float) -> bytes:
-    """The first of the keys is a new run's. `end_at` is the Unix time at which the run is over."""
+def overheard_key(hosts: Sequence[Address], index: int, keys: Sequence[bytes], start_at: float, end_at: float) -> bytes:
+    """The first of the keys is a new run's. The run lasts between the two Unix times."""
     unheard, ips = set(range(len(hosts))) - {index}, dict[int, tuple[str, ...]]()
     due_s, warn_s = 0.0, time.monotonic() + _PATIENCE_S
-    has_warned = False
+    has_warned, is_young = False, time.time() < start_at + _YOUNG_S
     with listen(hosts[index]) as end:
         while True:
             if (now_s := time.monotonic()) >= due_s or not unheard:
@@ -36,7 +38,7 @@ def overheard_key(hosts: Sequence[Address], index: int, keys: Sequence[bytes], e
                     greeting = packets.seal(keys[0], host, Packet(Kind.BEAT, index, 0, 0, b""))
                     with suppress(OSError, IndexError):
                         end.sendto(packets.NEWCOMER + greeting, (ips[host][0], hosts[host].port))
-            if not unheard or (now_s > warn_s and 2 * len(unheard) < len(hosts)):
+            if not unheard or (is_young and now_s > warn_s and 2 * len(unheard) < len(hosts)):
                 return keys[0]
             if now_s > warn_s:
                 silent = f"host {min(unheard)} ({hosts[min(unheard)]})"
