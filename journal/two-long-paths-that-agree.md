@@ -24,3 +24,9 @@ and a peer on few links may have bent by 1 m. A side that all the links left ope
 **Tests.** `test_separation.py` has the five links, and `test_awkward_ground.py` the survey.
 
 **Cost.** Eight other thin grids had an open share of 0.647, against 0.653.
+
+## Crowds whose frames collide
+
+Their misleading stakes [were traced](doubt-that-only-links-clear.md#still-wrong) to the same thing: a path blocked by 10 m or more, among three to six links that nearly all fit the wrong place.
+I could not show it there again. Release 0.7.0 has no misleading stake on seed 114 or 411, nor in 15 runs of seeds 412 to 416, and nor has the new code in those 19 runs.
+So `tests/benchmarks/test_colliding_crowd.py` only guards the case: it passes without the fix too. A side over 27 m away is still left to the patch and the anchors.

@@ -19,6 +19,7 @@ def missed(case: str, reason: str, *marks: pytest.MarkDecorator):
 @pytest.mark.parametrize(
     "case",
     [
+        missed("kinked-strip", "short NLOS paths that fit kink a strip by three and a half deviations"),
         missed("traverses-five-days", "a narrow traverse bends sideways by more than its regions allow", LONG),
     ],
 )
