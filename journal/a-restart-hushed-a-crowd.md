@@ -22,6 +22,6 @@ A dozen links that were simply out then kept everyone quiet for 36 more, since a
 **Test.** `tests/stake/test_crowd_restart.py`.
 
 `test_memory_stays_flat` then failed, by 16,923 bytes against 15,000. Over four spans the total went 24, 41, 35 and 38 kB, all in Python's list of dead SQLite cursors, which
-swings by 16 kB for each connection. The test now empties that list before it measures; its limit and workload are the same.
+swings by 16 kB for each connection. A disk now keeps one cursor, and the test is unchanged.
 
 **Cost.** The last repairs after old disks go on in a crowd that talks again. After a wipe the hush is as it was, and so is its slow recovery.

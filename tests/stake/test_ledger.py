@@ -366,15 +366,6 @@ def test_a_hub_that_250_stakes_range_at_once_takes_what_it_can_give_back_and_the
         assert net.missing() == 0
 
 
-def drop_dead_cursors(disk):
-    """Python's sqlite3 keeps up to 16 kB of dead references to cursors, and drops them at every 200th."""
-    for _ in range(201):
-        before = tracemalloc.get_traced_memory()[0]
-        disk.peers()
-        if tracemalloc.get_traced_memory()[0] < before - 8000:
-            return
-
-
 def test_memory_stays_flat(tmp_path, monkeypatch):
     monkeypatch.setattr(Means, "limit_bytes", lambda *_: 50_000.0)  # as of a radio that can protect all these
     net = Net(PAIR, new_disk=lambda name: SqliteDisk(disk_path(tmp_path, name)))
@@ -386,8 +377,6 @@ def test_memory_stays_flat(tmp_path, monkeypatch):
         net.run(20)
         for kept_by_the_test in (net.acks, net.used, *(node.fresh for node in net.nodes)):
             kept_by_the_test.clear()
-        for node in net.nodes:
-            drop_dead_cursors(node.disk)
         gc.collect()  # also empties the free lists, whose size depends on the tests that ran before
         traces = tracemalloc.take_snapshot().filter_traces([tracemalloc.Filter(True, "*/icestake/*")]).traces
         sizes.append(sum(trace.size for trace in traces))
