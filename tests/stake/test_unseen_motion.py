@@ -17,6 +17,7 @@ from icestake.world.builtin import Layout, Survey, survey
 from icestake.world.builtin.scenarios import FAST_BOUND
 from icestake.world.scenario import load_scenario
 from icestake.world.tables import read_stakes
+from tests.stake.plots import Plot
 
 CASES = Path(__file__).parents[1] / "cases"
 
@@ -68,6 +69,16 @@ def test_when_ranges_end_regions_widen_and_tell_the_age_of_the_last(tmp_path):
 @pytest.mark.parametrize("name", ["unranged-bank", "unranged-receivers"])
 def test_links_that_cannot_be_ranged_do_not_hold_the_ice_to_its_bank(tmp_path, name):
     assert case(tmp_path, name).scores.usable[20:40].mean() > 0.8
+
+
+def test_fixes_that_no_range_ties_to_the_ice_do_not_hold_it_still(tmp_path):
+    plot = Plot(8, 6, lambda z: 2.5 + 0 * z, round_s=1800, receivers=6)
+    plot.velocities[plot.gps] = 0.0
+    outage = plot.fault("ranging_outage", 30, 140, plot.select(plot.gps))
+    run_sim(plot.scenario(tmp_path, 200, fault=[outage]), tmp_path / "run", 1)
+    report = check_runs(tmp_path / "run", central=False)
+    assert report.promises["honest"].holds, report.text()
+    assert report.scores.usable[-1].mean() > 0.7
 
 
 @pytest.mark.parametrize("later_s", [0, 150_000])

@@ -97,6 +97,7 @@ class Belief:
         self._catch_up()
         choice.update(now_s, new_images)
         self._was_held |= choice.confirmed and choice.held
+        self._anchors.beacons.set_adrift(self.adrift)
         may_stand = choice.confirmed and not new_images and choice.age > 0
         for mode in choice.modes:
             if choice.mirrored:

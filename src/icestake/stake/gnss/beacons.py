@@ -102,7 +102,7 @@ class Beacons:
         self.clouds = new_clouds(MAX_BEACONS, 3)
         self.news_s = -math.inf  # when a stamp last advanced ...
         self.fixed_s = -math.inf  # ... and when one last brought a new fix
-        self.changed = False
+        self.changed = self._is_adrift = False
         self.replaced: list[int] = []  # slots that now hold another GPS stake
         self._lined: tuple[bytes, bool] | None = None  # the furthest beacon, and whether the others are in a line
         self.remembered = b""  # from before a restart
@@ -351,11 +351,19 @@ class Beacons:
             self._reword(beacon)
 
     def _reword(self, beacon: Beacon) -> None:
-        self._outbox.reword(wire.BEACONS, beacon.tag, beacon.record())
+        if not (self._is_adrift and beacon.tag == self.own_tag):
+            self._outbox.reword(wire.BEACONS, beacon.tag, beacon.record())
 
     def _post(self, beacon: Beacon, eager: int) -> None:
-        beacon.told = beacon.path
-        self._outbox.post(wire.BEACONS, beacon.tag, beacon.record(), eager, self.rank(beacon))
+        if not (self._is_adrift and beacon.tag == self.own_tag):
+            beacon.told = beacon.path
+            self._outbox.post(wire.BEACONS, beacon.tag, beacon.record(), eager, self.rank(beacon))
+
+    def set_adrift(self, is_adrift: bool) -> None:
+        """A fix says nothing of the other stakes while no range ties it to them, so it is kept from them meanwhile."""
+        is_back, self._is_adrift = self._is_adrift and not is_adrift, is_adrift
+        if is_back and (own := self.held.get(self.own_tag)):
+            self._post(own, eager=2)
 
     def rank(self, beacon: Beacon) -> float:
         """Nearer GPS stakes go first."""

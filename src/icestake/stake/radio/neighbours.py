@@ -265,12 +265,18 @@ class Neighbours:
         if peer.link is None:
             return False
         if self._model.replayed:
-            return self.left_behind_m(peer) > self._model.link_sigma_m
+            return self._left_behind_m(peer.link) > self._model.link_sigma_m
         return self._doubt_m(peer.admitted_s - self.table.item(peer.slot, CHECKED)) > self._model.link_sigma_m
 
-    def left_behind_m(self, peer: Peer) -> float:
+    def is_unwatched(self, peer: Peer) -> bool:
+        """Whether the ice may have changed the link unseen: its rangings fail, or a field log has left it behind."""
+        if self._model.replayed:
+            return peer.link is not None and self._left_behind_m(peer.link) > 0
+        return peer.aged_m > 0 and peer.tries >= VAIN_TRIES
+
+    def _left_behind_m(self, link: LinkRange) -> float:
         """The doubt that a logged link had gained when the log last had the stake's others."""
-        return self._doubt_m(self._logged_s - peer.link.t_s) if peer.link and self._model.replayed else 0.0
+        return self._doubt_m(self._logged_s - link.t_s)
 
     def unranged(self) -> set[int]:
         """The tags of peers whose links have had no range for so long that the old ones would bend a patch."""
