@@ -11,6 +11,6 @@ so its peers also take no beacons over a link whose rangings have long failed.
 
 The tester's three surveys then had full coverage. Five more had 96% or more in every round: with four or five of the six out, with a restart of those or of all, and with an outage that ends.
 
-**Cost.** The survey closes as in a GPS outage.
+**Cost.** The survey closes as in a GPS outage. After a slip of 7 m it reopens in about 36 rounds. Retrying the links sooner changed nothing: that is the time for which a mending mesh stays wide.
 
 **Test.** `test_unseen_motion.py::test_fixes_that_no_range_ties_to_the_ice_do_not_hold_it_still`.

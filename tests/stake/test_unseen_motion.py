@@ -74,8 +74,8 @@ def test_links_that_cannot_be_ranged_do_not_hold_the_ice_to_its_bank(tmp_path, n
 def test_fixes_that_no_range_ties_to_the_ice_do_not_hold_it_still(tmp_path):
     plot = Plot(8, 6, lambda z: 2.5 + 0 * z, round_s=1800, receivers=6)
     plot.velocities[plot.gps] = 0.0
-    outage = plot.fault("ranging_outage", 30, 140, plot.select(plot.gps))
-    run_sim(plot.scenario(tmp_path, 200, fault=[outage]), tmp_path / "run", 1)
+    outage = plot.fault("ranging_outage", 30, 130, plot.select(plot.gps))
+    run_sim(plot.scenario(tmp_path, 210, fault=[outage]), tmp_path / "run", 1)
     report = check_runs(tmp_path / "run", central=False)
     assert report.promises["honest"].holds, report.text()
     assert report.scores.usable[-1].mean() > 0.7

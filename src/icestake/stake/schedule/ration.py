@@ -46,7 +46,7 @@ class Ration:
             self._counted, self._counted_round = load.census, neighbours.round
         if neighbours.crowded and self._growing and (load.share(1) < 1.0 or load.jammed):
             return []  # it is too early to know how many links are due, or with whom
-        new = [peer for peer in new if load.fill_with(peer.address) < 1.0]
+        new = [peer for peer in new if self.gap_s(peer) < math.inf]
         return self._choose_links(new, now_s) if new and neighbours.listens and not has_gps else new
 
     def _choose_links(self, new: list[Peer], now_s: float) -> list[Peer]:
