@@ -137,6 +137,8 @@ def test_readings_return_from_the_run_after_every_data_folder_was_cleaned(three)
     acknowledged = acks(*three.runs)
     for index, folder in enumerate(three.data):
         shutil.rmtree(folder)
+        for saved in (three.runs[index] / "disks").glob("*.sqlite"):  # so that only the logs have them
+            saved.unlink()
         three.start(index)
     for stake in IDS:
         answer(three.runs[0], stake)
