@@ -293,6 +293,13 @@ def test_a_home_whose_disk_fails_does_not_vote(make, caplog):
     assert "cannot write" in caplog.text
 
 
+def test_a_home_that_can_only_read_its_disk_lets_a_rebooted_one_catch_up(make):
+    world = make(3)
+    world.keys[2]._votes._db.execute("PRAGMA query_only = ON")
+    world.start(1, is_rebooted=True)
+    assert world.claim("k", (0, "a")) == [True]
+
+
 def test_homes_are_on_different_machines_and_evenly_spread():
     hosts = [Address(f"machine{n // 3}", n) for n in range(30)]
     chosen = [keys.homes(keys.group(hosts), random.Random(n).randbytes(16)) for n in range(1200)]

@@ -122,9 +122,9 @@ class Keys:
     def life(self) -> Life:
         return Life(self._votes.chain, not self._votes.is_current or bool(self._recall and self._recall.is_done))
 
-    def meet(self, host: int, life: Life) -> bool | None:
+    def meet(self, host: int, life: Life) -> bool:
         """With five homes, most of the others can answer though one is down, so chains are not followed."""
-        return self._votes.meet(host, *life) if len(self._machines) < _MOST_HOMES else False
+        return len(self._machines) < _MOST_HOMES and self._votes.meet(host, *life)
 
     def winners_for(self, host: int, after: bytes) -> Page | None:
         if not self._has_learnt_all():

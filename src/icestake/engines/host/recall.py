@@ -39,7 +39,7 @@ class Home(Protocol):
     @property
     def life(self) -> Life: ...
 
-    def meet(self, host: int, life: Life) -> bool | None: ...
+    def meet(self, host: int, life: Life) -> bool: ...
 
     def winners_for(self, host: int, after: bytes) -> Page | None: ...
 
@@ -83,7 +83,7 @@ class Recall:
     def _asked(self, host: int, body: bytes) -> None:
         after, *life = _ASKING.unpack(body)
         is_known = self._home.meet(host, Life(*life))
-        if is_known is not None and (page := self._home.winners_for(host, after)):
+        if page := self._home.winners_for(host, after):
             place = _PLACE.pack(after, page.last, page.is_blank, is_known, *self._home.life)
             self._network.send(host, Kind.WINNERS, place + b"".join(_WINNER.pack(*winner) for winner in page.winners))
 

@@ -71,14 +71,18 @@ class Votes:
         self.chain = chain if self.is_current else 1 + secrets.randbits(62)
         self._has_all = is_new or self.is_current
         self._stamp = max(found.stamp, stamp)
+        self._chains, self._has_met = dict[int, int](), True  # the other hosts', and whether the file lacks any
+        if self.is_current:
+            with self.reading() as opened:
+                self._chains = dict(opened().execute("SELECT * FROM chains"))
         self._save(is_last=False)
-        self._write(lambda db: None)
+        self._write()
 
     def note_caught_up(self, has_all: bool) -> None:
         """It may vote on any key. It `has_all` once every host has answered, and only then does its chain begin."""
         if not self.is_whole or has_all > self._has_all:
             self.is_whole, self._has_all = True, self._has_all or has_all
-            self._write(lambda db: None)
+            self._write()
 
     @contextmanager
     def reading(self) -> Iterator[Callable[[], sqlite3.Connection]]:
@@ -92,32 +96,23 @@ class Votes:
 
     def put(self, votes: Iterable[Row]) -> bool:
         """Whether they are synced. Only news of a winner changes a vote."""
-        return self._write(partial(_put, votes=votes))
-
-    def _write(self, change: Callable[[sqlite3.Connection], object]) -> bool:
-        """Whether it is synced."""
         with self.reading() as opened:
-            with _transaction(opened()) as db:
-                change(db)
-                self._seal = self._seal or (_new_seal(self._folder) if self.is_whole else 0)
-                self._put_state(db, self.chain, self._seal)
-            _witness(self._witness, self._stamp, self.chain * self._has_all)
-            return True
+            news = [vote for vote in votes if _is_news(vote, _held(opened(), vote))]
+            return not news or self._write(news)
         return False
 
-    def meet(self, host: int, chain: int, is_fresh: bool) -> bool | None:
-        """Notes another host's life. Whether no life of another chain has come between; None if the disk fails.
+    def meet(self, host: int, chain: int, is_fresh: bool) -> bool:
+        """Notes another host's life. Whether no life of another chain has come between.
 
         A life `is_fresh` if it does not rely on its chain. One that does is known from an earlier life, or as the
         first that was ever met.
         """
-        with self.reading() as opened:
-            row = opened().execute("SELECT chain FROM chains WHERE host = ?", (host,)).fetchone()
-            is_known = is_fresh or (row[0] == chain if row else self._is_new)
-            noted = host, chain * is_known
-            if row == noted[1:] or self._write(lambda db: db.execute("REPLACE INTO chains VALUES (?, ?)", noted)):
-                return is_known
-        return None
+        is_known = is_fresh or self._chains.get(host, chain * self._is_new) == chain
+        if self._chains.get(host) != chain * is_known:
+            self._chains[host], self._has_met = chain * is_known, True
+            if not self._write():
+                _witness(self._witness, self._stamp, 0)  # so that the next life does not trust its list
+        return is_known
 
     def close(self, is_over: bool = False) -> None:
         self._save(is_last=True)
@@ -127,6 +122,19 @@ class Votes:
         if self._witness and is_over:
             with suppress(OSError):
                 self._witness.unlink()
+
+    def _write(self, votes: Iterable[Row] = ()) -> bool:
+        with self.reading() as opened:
+            with _transaction(opened()) as db:
+                _put(db, votes)
+                if self._has_met:
+                    _put_chains(db, self._chains.items())
+                self._seal = self._seal or (_new_seal(self._folder) if self.is_whole else 0)
+                self._put_state(db, self.chain, self._seal)
+            self._has_met = False
+            _witness(self._witness, self._stamp, self.chain * self._has_all)
+            return True
+        return False
 
     def _put_state(self, db: sqlite3.Connection, chain: int, seal: int) -> None:
         self._stamp = max(self._stamp + 1, time.time_ns())
@@ -194,17 +202,29 @@ def _as_os_error() -> Iterator[None]:
 def _unite(source: sqlite3.Connection, target: sqlite3.Connection, is_newer: bool) -> None:
     _put(target, source.execute("SELECT * FROM votes"))
     if is_newer:
-        target.executemany("REPLACE INTO chains VALUES (?, ?)", source.execute("SELECT * FROM chains"))
+        _put_chains(target, source.execute("SELECT * FROM chains"))
 
 
 def _put(db: sqlite3.Connection, votes: Iterable[Row]) -> None:
     change = 0
     for vote in votes:
-        held = db.execute("SELECT * FROM votes WHERE key = ?", vote[:1]).fetchone()
-        if not held or held[2] < vote[2]:
+        if _is_news(vote, held := _held(db, vote)):
             db.execute("REPLACE INTO votes VALUES (?, ?, ?)", vote)
             change += _crc(vote) - (_crc(held) if held else 0)
     db.execute("UPDATE state SET total = total + ?", (change,))
+
+
+def _held(db: sqlite3.Connection, vote: Row) -> Row | None:
+    return db.execute("SELECT * FROM votes WHERE key = ?", vote[:1]).fetchone()
+
+
+def _is_news(vote: Row, held: Row | None) -> bool:
+    return not held or held[2] < vote[2]
+
+
+def _put_chains(db: sqlite3.Connection, chains: Iterable[tuple[int, int]]) -> None:
+    db.execute("DELETE FROM chains")
+    db.executemany("INSERT INTO chains VALUES (?, ?)", chains)
 
 
 def _crc(vote: Row) -> int:
