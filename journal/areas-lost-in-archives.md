@@ -16,4 +16,6 @@ That version also refused a zip of documents beside the shapes, and a KML with a
 A third (a model) showed that members which GDAL cannot open were still passed over: `.gpx.gz`, `.tcx`, a CSV of latitudes and longitudes, and a Shapefile without its `.shp`.
 `--avoid` now refuses every member that is not read, unless it is a known sidecar, document or picture. Outlines refuse only the Shapefile, since inventories come with tables and rasters.
 
-**Test.** The last three of `tests/field/test_avoid.py`.
+A fourth (a model) broke that: a KMZ with a style sheet was refused, and a damaged `.json` with one feature, or a linked folder, was still passed over. All three are mended.
+
+**Test.** The last four of `tests/field/test_avoid.py`.

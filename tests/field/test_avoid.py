@@ -244,13 +244,26 @@ def test_a_member_that_may_hold_shapes_and_cannot_be_read_is_named(tmp_path, nam
     site, path = Site(), tmp_path / "areas.zip"
     with zipfile.ZipFile(path, "w") as file:
         file.write(gpx(tmp_path, site.degrees(SQUARE)), "a.gpx")
-        for harmless in ("README", "about.pdf", "photos/a.JPG", "a.qml", "__MACOSX/._a.gpx", ".git/a.pack"):
+        for harmless in ("README", "about.pdf", "photos/a.JPG", "a.qml", "a.xsl", "__MACOSX/._a.gpx", ".git/a.pack"):
             file.writestr(harmless, "none")
     assert site.area(path).covers(shapely.Point(0, 0))
     with zipfile.ZipFile(path, "a") as file:
         file.writestr(name, "name,lat,lon\nmoulin,46.501,8.03\n")
     with pytest.raises(UserError, match=f"areas.zip/{name}: "):
         site.read(path)
+
+
+def test_a_damaged_feature_or_a_linked_folder_beside_a_sound_file_is_named(tmp_path):
+    site, folder = Site(), tmp_path / "areas"
+    folder.mkdir()
+    gpx(folder, site.degrees(SQUARE))
+    (folder / "b.json").write_text(json.dumps(polygon(site.degrees(SQUARE + 300)))[:-9])
+    with pytest.raises(UserError, match=r"b\.json: "):
+        site.read(folder)
+    (folder / "b.json").unlink()
+    (folder / "today").symlink_to(tmp_path)
+    with pytest.raises(UserError, match="today: is a link"):
+        site.read(folder)
 
 
 def test_a_kmz_is_read_unless_it_links_to_other_shapes(tmp_path):

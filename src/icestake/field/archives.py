@@ -1,5 +1,6 @@
 """The vector files in a zip, a KMZ or a folder. GDAL passes over those in subfolders, and those that it cannot open."""
 
+import re
 import warnings
 import zipfile
 from collections.abc import Iterator
@@ -18,7 +19,8 @@ _PARTS = {".shx", ".dbf", ".mid", ".dat", ".map", ".id", ".gdbtable"}  # GDAL wo
 _SIDECARS = {".prj", ".qpj", ".cpg", ".sbn", ".sbx", ".qix", ".fix", ".ind", ".gfs", ".xsd", ".csvt", ".gpkg-shm"}
 _SIDECARS |= {".qml", ".qmd", ".qgs", ".qgz", ".sld", ".lyr", ".lyrx"}
 _DOCUMENTS = {"", ".txt", ".md", ".rtf", ".pdf", ".doc", ".docx", ".odt", ".htm", ".html", ".xml", ".json", ".ini"}
-_DOCUMENTS |= {".png", ".jpg", ".jpeg", ".gif", ".bmp", ".svg", ".heic"}
+_DOCUMENTS |= {".png", ".jpg", ".jpeg", ".gif", ".bmp", ".svg", ".heic", ".webp", ".xsl", ".css", ".js", ".dae"}
+_SHAPES_IN_JSON = re.compile(rb'"(features|geometry|geometries)"|"coordinates"\s*:\s*\[')
 
 
 @contextmanager
@@ -46,6 +48,8 @@ def _members(path: Path, stack: ExitStack) -> list[Path]:
 def _refuse_unread(path: Path, vectors: list[Path], every_member: bool) -> None:
     suffix, stem = path.suffix.lower(), str(path.with_suffix("")).lower()
     is_part = suffix in _PARTS | {".gpkg-wal"} and any(str(each.with_suffix("")).lower() == stem for each in vectors)
+    if path.is_symlink() and path.is_dir():
+        raise UserError(f"{path}: is a link to a folder, which is not followed; put the files themselves here")
     if is_part or path.is_dir() or path.parent.suffix.lower() == ".gdb" or path.name == "Thumbs.db":
         return
     if suffix == ".shx":
@@ -69,7 +73,7 @@ def _is_vector(path: Path) -> bool:
         with warnings.catch_warnings(action="ignore"):
             return any(kind for _, kind in pyogrio.list_layers(path))
     except DataSourceError:
-        return suffix == ".json" and b'"features"' in path.read_bytes()
+        return suffix == ".json" and bool(_SHAPES_IN_JSON.search(path.read_bytes()))
 
 
 @contextmanager
