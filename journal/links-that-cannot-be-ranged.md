@@ -22,3 +22,8 @@ Ageing and the patches alone mended the steady case, and left the surge at 75% a
 **After a restart**, from the same tester. A new life has no failed tries, so old links came back into its patch. Coverage fell to 72% after a day's outage, and to 56% after three.
 The mesh already waited for a fresh result on each stored link; the patches did not. A stored link that is old enough to bend a patch now stays off the range list, which says that it is partial, until a result has checked it.
 Four such runs then had full coverage. A sound survey that was off for 20 hours took two rounds longer to open. Test: `test_a_restart_does_not_refresh...`.
+
+## Full links were checked too seldom
+
+After a redraw, two stakes of a full row lost their ranges though the ice was steady. A full link was checked only by the stake's watch, which takes one link in 12 rounds, and none while any other result comes in.
+It is now checked when the ice could have moved 2 m, like a link that the other end keeps. That costs a full stake a fifth of its budget at most. `test_a_full_stake_stays_usable...` shows it.

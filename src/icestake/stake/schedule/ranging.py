@@ -219,8 +219,9 @@ class Ranger:
 
     def _due_s(self, peer: Peer, link: LinkRange, interval: Interval) -> float:
         peer.is_full = (gap_s := self._ration.gap_s(peer)) == math.inf
-        if peer.is_full:
-            return interval.probe_s
+        if peer.is_full:  # it gets no reading, but a result that agrees keeps its range in use
+            looked_s = max(self._neighbours.table.item(peer.slot, CHECKED), peer.asked_s)
+            return min(interval.probe_s, math.inf if self._replayed else looked_s + self._unchecked_s)
         is_mine, round_s = self._is_mine(peer), self._model.round_s
         if link.disputed:
             return min(interval.probe_s, link.t_s + round_s * (0.5 if peer.readings[-1].b == peer.address else 5))
