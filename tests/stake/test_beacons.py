@@ -30,6 +30,7 @@ from icestake.stake.gnss.verdict import SOUND, Verdict
 from icestake.stake.ports import Frame, address
 from icestake.stake.radio import wire
 from icestake.stake.radio.outbox import Outbox
+from icestake.stake.radio.range_list import unpack_lists
 from tests.stake.net import BOX, MODEL, ROUND_S, Net, grid, opened
 
 BOUND = MODEL.bound_m_per_s
@@ -172,7 +173,7 @@ def test_baselines_carried_through_many_frames_keep_their_length_and_know_their_
 
 def test_sections_have_the_documented_sizes_and_order(wide):
     sizes = {  # a fixed part, and a unit
-        wire.RANGES: (0, 4),
+        wire.RANGES: (0, 1),
         wire.PATCH: (0, 2),
         wire.BEACONS: (0, 20),
         wire.BASELINES: (0, 16),
@@ -189,6 +190,7 @@ def test_sections_have_the_documented_sizes_and_order(wide):
         for kind, body in sections:
             fixed, unit = sizes.get(kind, (0, 1))
             assert not body or (len(body) - fixed) % unit == 0
+            assert kind != wire.RANGES or sum(4 + 5 * len(each.tags) for each in unpack_lists(body)) == len(body)
             met.add(kind)
     assert met == {wire.LEDGER, *sizes}
 
