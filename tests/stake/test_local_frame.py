@@ -12,7 +12,7 @@ from icestake.stake.bootstrap.local_frame import LocalFrame
 from icestake.stake.bootstrap.roads import PX, PY, ROAD
 from icestake.stake.gnss.beacons import beacon_tag
 from icestake.stake.ports import Reading, address
-from icestake.stake.radio.neighbours import Neighbours, tag_of
+from icestake.stake.radio.neighbours import FLAGS, LINKS, Neighbours, tag_of
 from icestake.stake.radio.outbox import Outbox
 from icestake.stake.radio.range_list import MARK_BITS
 from tests.stake.net import MODEL, ROUND_S, SHEET, Net, grid
@@ -137,6 +137,16 @@ def test_a_patch_that_lies_folded_over_itself_is_not_kept(monkeypatch):
     frame._rebuild(0.0, False)
     points, true = frame.patch.points, np.array([places[tag] for tag in frame.patch.tags.tolist()])
     assert np.abs(points[:, None] - points) == pytest.approx(np.abs(true[:, None] - true), abs=15.0)
+
+
+@pytest.mark.parametrize(("blamed", "is_doubted"), [(1, False), (2, True)])
+def test_a_stake_on_few_links_doubts_its_place_beside_a_peer_with_two_of_its_few_blamed(blamed, is_doubted):
+    net = Net(grid(4, 58.0)).run(30)
+    stake = net.stakes["1,0"]
+    peer, choice = stake.neighbours.peers[address("2,0")], stake.belief.choice
+    stake.neighbours.table[peer.slot, FLAGS] = LINKS * (stake.anchors.frame.links_of(peer) - blamed)
+    choice.update(30 * ROUND_S, True)
+    assert choice.held and (choice.rival_m2 > 2.0) == is_doubted
 
 
 class NlosTip(Net):

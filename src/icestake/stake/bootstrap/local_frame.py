@@ -252,6 +252,11 @@ class LocalFrame:
         """Whether the newest range list of one stake has a link to another."""
         return tag_of(owner) in self._lists and tag_of(other) in self._lists[tag_of(owner)].tags
 
+    def links_of(self, peer: Peer) -> int:
+        """How many links the peer's list has, or 0 unless that is all its links."""
+        listed = self._lists.get(tag_of(peer.address))
+        return len(listed.tags) if listed and listed.is_short else 0
+
     def lists_anchor(self, tag: int) -> bool:
         """Whether the patch's lists have a link to the GPS stake with this tag, and not just to a twin of it."""
         return tag in self._long_tags

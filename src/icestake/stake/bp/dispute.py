@@ -1,0 +1,23 @@
+"""What a stake on few links inherits from a peer whose own links are in dispute.
+
+Where two of five or six links are blamed, the wrong two may be. The peer then stands metres off, and its neighbours,
+with too few links to resist, go with it. All their links fit, so nothing of their own shows it.
+"""
+
+from icestake.stake.bootstrap.local_frame import LocalFrame
+from icestake.stake.radio.neighbours import FLAGS, LINKS, MODES, NLOS, Neighbours
+
+BLAMED, MOST_LEFT = 2, 4  # of a peer's links
+NOTICED = 1.5  # a path that is long enough to be blamed, in mean lengths
+
+
+def inherited_m2(neighbours: Neighbours, frame: LocalFrame, links: int, nlos_mean_m: float) -> float:
+    """A stake follows one peer by two parts in as many as it has `links`."""
+    if not neighbours.sparse:
+        return 0.0
+    disputed = 0
+    for peer in neighbours.peers.values():
+        row = neighbours.table[peer.slot]
+        left = int(row[FLAGS]) // LINKS
+        disputed += bool(row[MODES] == 1 and not row[NLOS] and left <= min(MOST_LEFT, frame.links_of(peer) - BLAMED))
+    return disputed * (NOTICED * nlos_mean_m * 2 / max(links, 2)) ** 2
