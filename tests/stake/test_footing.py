@@ -9,6 +9,7 @@ from icestake.record.check import check_runs
 from icestake.stake.footing import WARNING_HOPS
 from icestake.stake.ports import address
 from icestake.stake.radio import wire
+from icestake.world.builtin import Layout, survey
 from icestake.world.scenario import load_scenario
 from tests.stake.net import Net, grid, reach_m
 
@@ -142,3 +143,17 @@ def test_a_group_that_is_replanted_is_named_by_the_place_that_its_disks_remember
         net.places[name] += 12 - 16j
         net.boot(name)
     assert moved_alarms(net.run(60)) == group
+
+
+def test_heavy_loss_does_not_pass_for_a_group_that_was_carried_away(tmp_path):
+    loss = {"kind": "loss", "loss": 0.9, "start_s": 1800, "select": {"all": True}}
+    run_sim(load_scenario(survey(Layout(100, 5, 3), 90, fault=[loss]).write(tmp_path)), tmp_path / "run", 1)
+    assert check_runs(tmp_path / "run", central=False).scores.usable[50:].mean() > 0.9
+
+
+@pytest.mark.xfail(raises=AssertionError, reason="a stake that has lost no peer has the inputs of a GPS outage")
+def test_a_stake_deep_in_a_group_that_is_carried_away_stops_claiming_its_old_place():
+    net, group = settled(), {f"{column},{row}" for column in (0, 1, 2) for row in range(1, 6)}
+    for name in group:
+        net.places[name] -= 300
+    assert all(map(net.run(30).covered, group))
