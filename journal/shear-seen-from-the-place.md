@@ -42,8 +42,19 @@ A steady strain says nothing of what the anchors take out, and the estimate's ow
 **Result**, before the last five rows, on seeds that were not used to fit it: no breach of `honest` in 29 surveys of banks, surges, valleys and long waits. The worst round of six surges had 93%; of the seeds used in fitting, 90%.
 Valleys, plugs and fault lines with receivers on the ice have open shares of 0.77 to 0.94.
 
-**Still open.** On one layout, whose middle is over a metre off before the surge, the word comes two rounds late and coverage falls to 83%. It held while every faint word was heeded.
-`test_regions_hold_the_start_of_a_surge_where_the_middle_is_already_well_off` is an expected failure.
+**A middle that is already well off.** On one layout, over a metre off before the surge, coverage still fell to 83%. The margins spoke 10 rounds into the surge, with a word of 2.4 m. It took 4 more rounds
+to reach the middle, and had faded to between 0.8 and 1.5 m on the way, so for another 3 it passed for chance. The stakes that trail most are the ones that hear last and least.
+
+- A word under 1.8 m is now heeded in proportion.
+- Beyond 1.6 hops from an anchor, the unseen shear includes what the ice can do while word travels the rest, up to 2.2 m in all.
+
+| surges at 0.17 m a round | worst round before | after | open share before | after |
+| --- | --- | --- | --- | --- |
+| that layout | 83% | 98% | 0.77 | 0.77 |
+| 12 fresh layouts of its kind | 97% | 97% | 0.712 | 0.699 |
+| 6 valleys half as wide again | 92% | 97% | 0.368 | 0.347 |
+
+The test is `test_regions_hold_the_start_of_a_surge_where_the_middle_is_already_well_off`.
 
 **Cost.** Where the bound allows over 0.25 m a round, stakes beyond 1.6 radio ranges from a receiver allow for 0.8 of the rest. At the default bound with six-hour rounds, a slow survey of 120 stakes
 ends with a median reach of 4.5 m where it had 4.1, and 70% usable. Such a survey should state a lower bound.

@@ -11,7 +11,7 @@ It is no cure for errors of many deviations. `tests/stake/test_known_misses.py` 
 |---|---|---|---|
 | A district 25 to 70 m off | 2 of 40 layouts at random, one for a round only | Its baselines all come through one wrong patch. The links across the seam miss by 40 m, and count as wild | Holding an overruled image in the region. Here the images agree with the mesh, so it changed nothing |
 | A part of a thin grid turned, 10 to 14 m | 0 of 30 fresh grids, and one known | Links that miss by metres are blamed one by one, and the misfit leaves blamed links out | The slack |
-| A traverse bent sideways after five days | one known | The images are 2 m off and the mesh 3.5 m, against a reach of 2.8 to 3.5 m | The slack. It still breaks `honest` |
+| A traverse bent sideways after five days | one known | The images are 2 m off and the mesh 3.5 m, against a reach of 2.8 to 3.5 m | The slack, in vain. [The cause was another](a-traverse-bends.md) |
 
 Spreading a doubt from a torn seam would close the stakes near it, but the error grows away from the seam, so it was not built.
 

@@ -1,0 +1,27 @@
+# A narrow traverse bends out of its regions
+
+Entry: H23
+
+**Found by** an independent tester (a model). On a ladder of traverses three stakes wide, the middle of an 870 m span between two receivers drifted 3.5 m sideways over five calm days.
+Its regions reached 2.8 to 3.5 m, and coverage of its group fell to 80%.
+
+**Cause.** Nothing drifts: the mesh slowly arrives where its links say. A central solve of the same links is 3.2 m off sideways there, with a deviation of 1.54 m. So the error is an ordinary one, and the region was too small.
+
+| sideways deviation in mid-span (m) | the ladder | its top traverse alone, six seeds |
+| --- | --- | --- |
+| a central solve | 1.54 | 1.7 |
+| the particles | 0.80 | 1.35 to 1.96 |
+| as published | 0.74 | 1.22 to 1.69 |
+| the anchors' image, on an average axis | 1.14 | 1.28 to 1.76 |
+
+A span's error is one bend. Sixteen particles measure one error poorly, and the kriging's weights are partly fitted to them. The error model then takes more off, because the links fit well and because it makes ovals rounder.
+Both suit a sheet. But links fit a bent strip as well as a straight one.
+
+**Fix.** In a strip, the variance along the particles' major axis is at least the image's, up to twice the particles' own (`bp/bend.py`). There the mesh has hardly a link that the baselines have not used.
+[More slack](slack-given-back.md) had been tried, and was not enough.
+
+**Result.** The reach in mid-span is 3.7 m after four hours, where it was 2.7, and about 4.2 m from the second day on.
+
+**Tests.** `tests/stake/test_bend.py`. The five days are in `test_known_misses.py`, and run with `ICESTAKE_LONG_TESTS` set.
+
+**Cost.** Four drawn strips with receivers every few hundred metres have an open share of 0.831, from 0.833. The middle of a longer span closes sooner.
