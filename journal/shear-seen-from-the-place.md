@@ -56,6 +56,10 @@ to reach the middle, and had faded to between 0.8 and 1.5 m on the way, so for a
 
 The test is `test_regions_hold_the_start_of_a_surge_where_the_middle_is_already_well_off`.
 
+**Beside a receiver.** An independent tester (a model) then ran a steady shear of 22 m a day with hourly rounds and receivers on the ice. Coverage fell to 83 to 90% on two seeds of three.
+Stakes 40 m from a receiver were 6 m off with a reach of 5 m. Their own move against the anchors showed the lag, but it was scaled down for their nearness, though it falls to nothing at an anchor by itself.
+That discount now fades as the bound nears a metre a round. Four seeds have 96 to 98%, and an open share of 0.10, from 0.12. The test is `test_regions_beside_a_receiver_hold_ice...`.
+
 **Cost.** Where the bound allows over 0.25 m a round, stakes beyond 1.6 radio ranges from a receiver allow for 0.8 of the rest. At the default bound with six-hour rounds, a slow survey of 120 stakes
 ends with a median reach of 4.5 m where it had 4.1, and 70% usable. Such a survey should state a lower bound.
 

@@ -31,6 +31,7 @@ TRIED_M = 7.5  # ... whose links have no trends until the ice could have moved t
 UNTRIED_SHARE = 0.6  # of that move, at most: its first ranges were read some way into it
 LOGGED = 0.6  # of it, with a field log: each row moves its link, where a live result first has to leave the trend
 FAR_HOPS = 1.6  # nearer to an anchor the mesh follows sooner, and a strain has less room to add up
+OUTPACED_M = 1.0  # ... unless the ice can move this far in a round: even a stake's own patch is some rounds old
 FIRM_M = 1.0  # each further so much in the deviation of a fix is worth a hop
 CAUGHT_UP_M, CAUGHT_UP_ROUNDS = 1.5, 4  # a watched range is behind by no more than this, and these rounds of the ice
 DEPARTED_M = 3.5  # results that leave their trends together show a shear of this size at most; few links overrate it
@@ -152,7 +153,7 @@ class Lag:
         far = min(hops / FAR_HOPS, 1.0)
         if not shown_m:
             self._unstrained = neighbours.round
-        calm_m = far * math.hypot(unseen_m, STEADY * steady_m)
+        calm_m = math.hypot(far * unseen_m, max(far, min(step_m / OUTPACED_M, 1.0)) * STEADY * steady_m)
         gained_m = (neighbours.round - self._unstrained + NEWS_ROUNDS) * step_m
         heeded = min(shown_m / ECHO_M, 1.0) if step_m <= HASTIER_M else float(shown_m > 0)
         new_m = far**3 * heeded * (NEW * shown_m + NEWS_ROUNDS * step_m)
