@@ -6,7 +6,9 @@ Entry: new
 
 **Cause.** A damaged file was treated as a full disk. Its host answered nobody, so the others never finished catching up. And a bad bit inside a key or a reading went unseen.
 
-**Fix.** The file is examined at each start, in `--data` and in the run. One that cannot be read is set aside. One whose rows no longer add up to their checksum is kept. Either counts as a lost disk, and
+**Fix.** The file is examined at each start, in `--data` and in the run. One that cannot be read, or whose rows no longer add up to their checksum, is set aside. It counts as a lost disk, and
 the host learns the keys again: from the others, and from its stakes' disks, which also hold the submissions that are still waiting. Damage that shows while a host runs keeps it from voting until its next start.
+
+At first the rows of such a file were kept. Another tester (a model) flipped a bit in a winner, and a retry of the stored reading was then refused.
 
 **Tests.** `test_a_bad_bit_in_a_homes_votes_stops_no_key_and_frees_none` in `tests/engines/host/test_keys.py`, and `test_a_lone_host_keeps_the_key_of_a_waiting_submission...` in `tests/engines/test_processes_hosts.py`.

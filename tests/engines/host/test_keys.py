@@ -2,6 +2,7 @@
 
 import random
 import shutil
+import time
 from collections import Counter
 from functools import partial
 from types import SimpleNamespace
@@ -40,12 +41,12 @@ class World:
         shutil.copytree(self.folder / str(index), self.folder / f"backup{index}")
 
     def restore(self, index, is_snapshot=False):
-        """A snapshot of the whole disk leaves the seal's time as it was."""
+        """A snapshot of the whole disk leaves no trace in the files' times."""
         self.keys.pop(index).close()
         for path in (self.folder / str(index)).glob("*.votes*" if is_snapshot else "*"):
             path.unlink()
         for path in (self.folder / f"backup{index}").glob("*.votes*" if is_snapshot else "*"):
-            shutil.copy2(path, self.folder / str(index))
+            (shutil.copy if is_snapshot else shutil.copy2)(path, self.folder / str(index))
 
     def _send(self, sender, host, kind, body):
         if not {sender, host} & self.down:
@@ -239,6 +240,18 @@ def test_five_homes_with_one_dead_grant_keys_after_a_replacement_and_two_reboots
     assert world.claim("new", (4, "first"), steps=200) == [True]
 
 
+def test_a_restore_of_only_the_files_that_changed_is_noticed_after_a_reboot(make, tmp_path):
+    world = make(1)
+    world.back_up(0)
+    assert world.claim("k", (0, "first")) == [True]
+    world.keys.pop(0).close()
+    time.sleep(0.2)
+    for path in (tmp_path / "backup0").glob("*.votes*"):
+        shutil.copy2(path, tmp_path / "0")
+    world.start(0, is_rebooted=True)
+    assert not world.keys[0].had_own_disk
+
+
 def test_a_machine_that_returns_after_another_took_its_place_is_not_believed(make, tmp_path):
     world = make(3)
     world.claim("none")
@@ -308,7 +321,7 @@ def test_homes_are_on_different_machines_and_evenly_spread():
     assert 150 < min(shares[host] for host in range(30)) <= max(shares.values()) < 250
 
 
-@pytest.mark.parametrize("place", ["key", 0, 18, 100, *(share / 12 for share in range(1, 12))])
+@pytest.mark.parametrize("place", ["k", "first", 0, 18, 100, *(share / 12 for share in range(1, 12))])
 def test_a_bad_bit_in_a_homes_votes_stops_no_key_and_frees_none(make, tmp_path, place):
     world = make(3)
     world.down = {2}
@@ -318,7 +331,7 @@ def test_a_bad_bit_in_a_homes_votes_stops_no_key_and_frees_none(make, tmp_path, 
     used = [at for at, byte in enumerate(data) if byte]
     if isinstance(place, float):
         place = used[int(place * len(used))]
-    data[data.index(keys._digest("k")) if place == "key" else place] ^= 4
+    data[data.index(keys._digest(place)) if isinstance(place, str) else place] ^= 4
     path.write_bytes(data)
     world.down = {0}
     world.start(1)
@@ -326,4 +339,4 @@ def test_a_bad_bit_in_a_homes_votes_stops_no_key_and_frees_none(make, tmp_path, 
     world.down = set()
     for index in (0, 2):
         world.start(index, is_rebooted=True)
-    assert world.claim("new", (1, "first")) == [True]
+    assert world.claim("new", (1, "first")) == world.claim("k", (1, "first")) == [True]

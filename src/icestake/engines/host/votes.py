@@ -1,7 +1,7 @@
 """A host's votes on keys, and what it can tell of their age when it starts again.
 
 Each write has a rising stamp, which is also kept in the machine's memory, and in the run at each start and stop. A file
-with a lower stamp is old. So may be one that was copied into place, which changes the time of the seal beside it. Only
+with a lower stamp is old. So may be one that was copied into place, which changes its time or its seal's. Only
 the machine's memory shows that a file is *not* old, since a snapshot of the whole disk leaves no trace on it.
 """
 
@@ -36,6 +36,7 @@ CREATE TABLE IF NOT EXISTS votes (key BLOB PRIMARY KEY, reading BLOB, has_won IN
 CREATE TABLE IF NOT EXISTS state (one INTEGER PRIMARY KEY, stamp INTEGER, chain INTEGER, seal INTEGER, total INTEGER);
 INSERT INTO state SELECT 1, 0, 0, 0, 0 WHERE NOT EXISTS (SELECT * FROM state);
 CREATE TABLE IF NOT EXISTS chains (host INTEGER PRIMARY KEY, chain INTEGER)"""
+_SAME_TIME_S = 0.1
 _WITNESSED = struct.Struct("<qq")  # stamp, chain
 
 Row = tuple[bytes, bytes, bool]  # digests of a key and a reading, and whether that has won
@@ -159,13 +160,14 @@ class Votes:
         def save(folder: Path) -> None:
             with _as_os_error(), closing(_open(folder)) as saved, _transaction(saved):
                 if is_last:
+                    _check_total(self._open())
                     _unite(self._open(), saved, is_newer=True)
                 self._put_state(saved, self.chain * is_last, _new_seal(folder) if is_last and self.is_whole else 0)
 
         if self._saved:
             try:
                 with_room(partial(save, self._saved))
-            except OSError as error:
+            except (OSError, DiskError, TypeError, ValueError) as error:
                 log.warning("the keys cannot be saved in %s: %s", self._saved, error)
 
     def _open(self) -> sqlite3.Connection:
@@ -232,23 +234,38 @@ def _crc(vote: Row) -> int:
     return zlib.crc32(vote[0] + vote[1] + bytes([vote[2]]))
 
 
+def _check_total(db: sqlite3.Connection) -> None:
+    found = sum(map(_crc, db.execute("SELECT key, reading, has_won FROM votes")))
+    stamp, total = db.execute("SELECT stamp, total FROM state").fetchone()
+    if not stamp:  # release 0.7.0 kept none
+        db.execute("UPDATE state SET total = ?", (found,))
+    elif found != total:
+        raise DiskDamagedError("the votes fail their checksum")
+
+
+def _was_put_back(path: Path) -> bool:
+    """A restore that passes over unchanged files, and so over the seal, gives the others their old times."""
+    return path.exists() and (stat := path.stat()).st_ctime - stat.st_mtime > _SAME_TIME_S
+
+
 def _examine(folder: Path) -> _State:
-    """A file that cannot be read is set aside. One whose values have changed may lack a vote, and so is not whole."""
+    """A damaged file is set aside."""
     path, seal_path = folder / FILE, folder / _SEAL_FILE
     try:
         with disk_errors(path):
+            is_copy = any(map(_was_put_back, (path, Path(f"{path}-wal"))))
             check_write_version(str(path))
             with closing(_open(folder)) as db:
                 check_integrity(db, path)
-                stamp, chain, seal, total = db.execute("SELECT stamp, chain, seal, total FROM state").fetchone()
+                _check_total(db)
+                stamp, chain, seal = db.execute("SELECT stamp, chain, seal FROM state").fetchone()
                 dict(db.execute("SELECT host, chain FROM chains"))
-                found = sum(map(_crc, db.execute("SELECT key, reading, has_won FROM votes")))
-                if found != total:
-                    db.execute("UPDATE state SET chain = 0, seal = 0, total = ?", (found,))
-                    chain = seal = 0
+                if is_copy:
+                    db.execute("UPDATE state SET seal = 0")
         if not stamp:  # as release 0.7.0 left it, or not there
-            return _State(is_whole=has_disks(folder) and not seal_path.exists())
-        return _State(int(stamp), seal_path.exists() and seal_path.stat().st_ctime_ns == seal, int(chain))
+            return _State(is_whole=has_disks(folder) and not (is_copy or seal_path.exists()))
+        is_sealed = seal_path.exists() and seal_path.stat().st_ctime_ns == seal
+        return _State(int(stamp), is_sealed and not is_copy, int(chain))
     except (DiskDamagedError, TypeError, ValueError) as error:
         log.warning("%s is damaged (%s); it is set aside, and the keys are learnt again", path, error)
         _new_seal(folder)
