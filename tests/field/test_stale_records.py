@@ -55,6 +55,24 @@ def test_a_copy_of_a_running_folder_that_lacks_its_newest_readings_or_alarms_is_
     assert "the record lacks" in icestake(command, run, *WAY * (command == "route"), status=2)
 
 
+def test_a_copy_whose_lists_are_older_than_its_estimates_is_refused(run):
+    PartList(run, "running").begin()
+    for number, status in enumerate((0, 2)):
+        shutil.copy(next((run / "estimates").glob("*.parquet")), run / "estimates" / f"running-00000{number}.parquet")
+        said = icestake("route", run, *WAY, status=status)
+    assert "older than the estimates" in said
+
+
+def test_a_torn_copy_is_taken_once_a_later_life_has_made_up_for_it(run):
+    listed = PartList(run, "running")
+    for number in range(2):
+        listed.add("acks", f"running-00000{number}", 60.0)
+    shutil.copy(next((run / "acks").glob("*.parquet")), run / "acks" / "running-000001.parquet")  # from its journal
+    icestake("route", run, *WAY, status=2)
+    listed.mark_redone()
+    assert "Route:" in icestake("route", run, *WAY)
+
+
 def test_a_route_needs_no_traffic(run):
     shutil.rmtree(run / "traffic")
     assert "Route:" in icestake("route", run, *WAY)
@@ -89,3 +107,11 @@ def test_a_route_is_not_written_over_the_areas_that_it_avoids(run, tmp_path):
     for out in (areas, link):
         assert "is an input" in icestake("route", run, *WAY, "--avoid", areas, "--out", out, status=2)
     assert areas.read_text() == text
+
+
+@pytest.mark.xfail(strict=True, reason="with a list as old as the readings, it looks like a survey that has none new")
+def test_a_copy_that_took_its_lists_and_readings_one_part_before_its_estimates_is_refused(run):
+    for listed in (run / "parts").iterdir():
+        listed.write_text("")
+    shutil.rmtree(run / "acks")
+    icestake("route", run, *WAY, status=2)

@@ -18,7 +18,8 @@ from icestake.errors import UserError
 from icestake.record.tables import part_path
 
 FOLDER = "parts"
-_CLOSED, _REDONE = "closed", "redone"
+REDONE = "acks", "alarms", "estimates"  # tables in which a later life makes up for lost rows
+_CLOSED, _REDONE_LINE = "closed", "redone"
 
 
 class PartList:
@@ -42,7 +43,7 @@ class PartList:
         self._append(_CLOSED)
 
     def mark_redone(self) -> None:
-        self._append(_REDONE)
+        self._append(_REDONE_LINE)
 
     def _append(self, line: str) -> None:
         with suppress(OSError), self._path.open("a", encoding="utf-8") as file:
@@ -58,8 +59,9 @@ class _Listed(NamedTuple):
 
 def close_lists(run: Path) -> None:
     """Ends each list whose parts are all there, so that any later loss is refused. No writer may be running."""
+    outrun = set(_outrun([run]))
     for listed in _lists([run]):
-        if not (listed.is_closed or _missing([run], listed)):
+        if not (listed.is_closed or _missing([run], listed) or listed.writer in outrun):
             PartList(run, listed.writer).close()
 
 
@@ -70,7 +72,8 @@ def missing_parts(runs: Sequence[Path], tables: Container[str]) -> list[tuple[st
         lacking = [each for each in _missing(runs, listed) if each[0] in tables]
         newest = {table: part for table, part, _ in sorted(listed.parts) if (table, part) not in lacking}
         for table, part in lacking:
-            if listed.is_closed or part < newest.get(table, ""):
+            was_newest = listed.is_redone and table in REDONE  # until its journal was made a part
+            if listed.is_closed or (part < newest.get(table, "") and not was_newest):
                 raise _lacks(table, part)
         missing += lacking
     return missing
@@ -80,10 +83,26 @@ def refuse_torn(runs: Sequence[Path], tables: Container[str]) -> None:
     """For a reader to whom even the newest parts matter: without them, old news would pass for the present's."""
     for _, table, part in _torn(runs, tables):
         raise _lacks(table, part)
+    for writer in _outrun(runs):
+        raise UserError(
+            f"{FOLDER}/{writer}.txt is older than the estimates, so readings may be missing too; copy the folder "
+            "again, whole. If the machine lost power and this is its own folder, remove that list"
+        )
 
 
-def torn_lists(run: Path, tables: Container[str]) -> list[PartList]:
-    return [PartList(run, writer) for writer in {writer for writer, _, _ in _torn([run], tables)}]
+def torn_lists(run: Path) -> list[PartList]:
+    writers = {writer for writer, _, _ in _torn([run], REDONE)}.union(_outrun([run]))
+    return [PartList(run, writer) for writer in writers]
+
+
+def _outrun(runs: Sequence[Path]) -> Iterator[str]:
+    """Writers with estimates well beyond their lists. One part may be on its way into a list."""
+    names = {path.stem for run in runs for path in (run / "estimates").glob("[!.]*.parquet")}  # before the lists
+    for listed in _lists(runs):
+        newest = max((part for _, part, _ in listed.parts), default="")
+        beyond = sum(name.rpartition("-")[0] == listed.writer and name > newest for name in names)
+        if beyond > 1 and not (listed.is_closed or listed.is_redone):
+            yield listed.writer
 
 
 def _torn(runs: Sequence[Path], tables: Container[str]) -> Iterator[tuple[str, str, str]]:
@@ -127,4 +146,4 @@ def _lists(runs: Sequence[Path]) -> Iterator[_Listed]:
             with suppress(ValueError):  # the closing line, or one that a full disk cut short
                 table, part, last_s = line.split("\t")
                 parts.append((table, part, float(last_s)))
-        yield _Listed(path.stem, parts, _CLOSED in lines, _REDONE in lines)
+        yield _Listed(path.stem, parts, _CLOSED in lines, _REDONE_LINE in lines)

@@ -66,7 +66,7 @@ class Acknowledgements:
         self._meanings = Meanings()
         self._recent: set[tuple[str, Meaning]] = set()
         self._recall(earlier)
-        if torn := torn_lists(share.out, ("acks", "alarms")):  # it was restored from a copy made while it ran
+        if torn := torn_lists(share.out):  # it was restored from a copy made while it ran
             (share.out / RELEASED_FILE).unlink(missing_ok=True)
         if not network and has_disks(disks):
             self._record_disks(earlier, None if torn else earlier.last_t_s)
