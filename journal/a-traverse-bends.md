@@ -17,7 +17,7 @@ Its regions reached 2.8 to 3.5 m, and coverage of its group fell to 80%.
 A span's error is one bend. Sixteen particles measure one error poorly, and the kriging's weights are partly fitted to them. The error model then takes more off, because the links fit well and because it makes ovals rounder.
 Both suit a sheet. But links fit a bent strip as well as a straight one.
 
-**Fix.** In a strip, the variance along the particles' major axis is at least the image's, up to twice the particles' own (`bp/bend.py`). There the mesh has hardly a link that the baselines have not used.
+**Fix.** In a strip, the variance along the particles' major axis is at least the image's along it, up to four times the particles' own (`bp/bend.py`). There the mesh has hardly a link that the baselines have not used.
 [More slack](slack-given-back.md) had been tried, and was not enough.
 
 **Result.** The reach in mid-span is 3.7 m after four hours, where it was 2.7, and about 4.2 m from the second day on.
