@@ -40,6 +40,8 @@ A gap that tore every link stayed clear for up to three hours, since only readin
 several neighbours, took that for a storm, and said nothing. They now raise `cut` about those, at no cost on air. A cut link whose far end is not silent counts as torn, unless three
 links that were read since join its ends. Gaps of 60 and 100 m were closed 48 to 60 rounds after they opened. A faster alarm would have to rest on one missed heartbeat, which is common.
 
+That missed links whose far end had given up its place, as the rim of a bank that is carried off now does: 23 m of the line stayed clear. Such an end is put where it stood before the cut.
+
 Still open: those rounds, and a field log, whose links never fall silent. If the far bank's receivers jump with it, it keeps its old place on the map, so ground
 that is shown there can lie in the gap. No route leads to it from the near bank.
 

@@ -80,4 +80,10 @@ def test_the_hazard_lies_around_the_stake_however_wide_its_region_has_grown(radi
 def test_a_lost_alarm_counts_unless_its_raiser_is_silent_and_the_stake_is_not():
     stakes = survey(NOW_S, [(np.isin(ROWS, [2, 4, 5]), 600, np.inf)])
     said = [("S0", "S1", "lost"), ("S2", "S3", "lost"), ("S4", "S5", "lost"), ("S6", "S7", "gps")]
-    assert stakes.take(reported_lost(stakes, [Standing(0, *alarm) for alarm in said], 60)).ids == ["S1", "S5"]
+    assert stakes.take(reported_lost(stakes, [Standing(0, *alarm) for alarm in said], 60, 90)).ids == ["S1", "S5"]
+
+
+def test_a_lost_alarm_from_far_off_counts_only_while_the_stake_is_silent():
+    stakes = survey(NOW_S, [(ROWS == 21, 600, np.inf)])
+    said = [Standing(0, "S0", about, "lost") for about in ("S1", "S20", "S21")]
+    assert stakes.take(reported_lost(stakes, said, 60, 90)).ids == ["S1", "S21"]

@@ -31,6 +31,7 @@ from icestake.record.estimates import Estimates
 from icestake.record.parts import refuse_torn
 from icestake.record.run import open_run
 from icestake.stake.ports import DAY_S
+from icestake.stake.radio.neighbours import ABSENT_ROUNDS
 from icestake.world.run_folder import SCENARIO_FOLDER, read_run
 
 STATES = ("usable", "silent", "ambiguous", "wide", "lost", "vanished")
@@ -64,6 +65,7 @@ class Survey:
         self._due_s = np.array([run.machines.first_s.get(host, np.inf) for host in hosts]) + GRACE_ROUNDS * self.round_s
         self._held_readings = partial(held_readings, run, self.runs)
         self._places: dict[float, np.ndarray] = {}  # at the inventory's search times
+        self._past_places: dict[float, np.ndarray] = {}
         if self.record.last_t_s is None:
             raise UserError(f"{runs[0]} holds no estimates yet; try again after its first round")
         self.latest_s = max(math.ceil(self.record.last_t_s / self.round_s), 1) * self.round_s
@@ -132,6 +134,11 @@ class Survey:
     def fixed_hazards(self) -> list[Hazard]:
         return self.terrain.hazards(self.box, self.max_slope_deg)
 
+    def places_at(self, t_s: float) -> np.ndarray:
+        if t_s not in self._past_places:
+            self._past_places[t_s] = places_of(self.record.snapshot(t_s), self.range_m)
+        return self._past_places[t_s]
+
     def date(self, t_s: float) -> str | None:
         """In ISO 8601, if the scenario has a `start`."""
         return (self.start + timedelta(seconds=round(t_s))).isoformat() if self.start else None
@@ -196,7 +203,7 @@ class Moment:
     @cached_property
     def vanished(self) -> np.ndarray:
         survey = self.survey
-        reported = reported_lost(self.stakes, self._alarms, survey.round_s)
+        reported = reported_lost(self.stakes, self._alarms, survey.round_s, survey.range_m)
         return reported | find_vanished(self.stakes, self.before, survey.links, self.t_s, survey.round_s, survey.log)
 
     @property
@@ -265,12 +272,24 @@ class Moment:
         hazards = [Hazard("crevasse", each.id, each.hazard) for each in crevasses if each.state != "closed"]
         hazards += vanished_hazards(self.stakes, self.vanished, links, t_s, sheet) + survey.fixed_hazards
         cut_s = cut_since_s(survey.ranging.links, self._alarms, self.stakes, is_silent(self.stakes, survey.round_s))
-        torn = torn_ground(survey.ranging, t_s, self.places, survey.range_m, cut_s)
+        torn = torn_ground(survey.ranging, t_s, self._places_of_banks(cut_s), survey.range_m, cut_s)
         doubted = torn.union(self._stretched)
         vouched = zones.clear if doubted.is_empty else zones.clear.difference(doubted)
         return Ground(
             t_s, survey.crs, survey.box, vouched, hazards, survey.terrain.ice, zones.unplaced, survey.map_scale
         )
+
+    def _places_of_banks(self, cut_s: np.ndarray) -> np.ndarray:
+        """The end of a cut link may have given up its place since. It is then put where it stood before the cut."""
+        survey, xy = self.survey, self.places.copy()
+        links, span_s = survey.ranging.links, ABSENT_ROUNDS * survey.round_s
+        is_wanted = np.isfinite(cut_s) & np.isnan(xy[links.a, 0] + xy[links.b, 0])
+        for then_s in np.unique(cut_s[is_wanted] // span_s - 1) * span_s:
+            rows = is_wanted & (cut_s < then_s + 2 * span_s)
+            ends = np.union1d(links.a[rows], links.b[rows])
+            ends = ends[np.isnan(xy[ends, 0])]
+            xy[ends] = survey.places_at(max(then_s, span_s / 2))[ends]
+        return xy
 
     def caution(self, crevasses: Sequence[Crevasse]) -> str:
         """What goes with every route."""

@@ -17,6 +17,7 @@ _QUIET_S, _QUIET_ROUNDS = 3600.0, (2, 8)  # an hour, but within so many rounds; 
 _STORM_SHARE = 0.75  # of a stake's neighbours: if so many fell quiet with it, it is inside a storm
 _STORM_NEIGHBOURS = 3
 _FRINGE_HOPS = 2
+_FAR_OFF = 2.0  # in radio ranges
 _RADIUS = 0.4  # in radio ranges, like the strip beside a crevasse
 
 
@@ -51,16 +52,24 @@ def find_vanished(
     return stopped | (((outlived > 0) & ~storm)[stakes.stake] & unheard_since)
 
 
-def reported_lost(stakes: Estimates, alarms: Sequence[Standing], round_s: float) -> np.ndarray:
+def reported_lost(stakes: Estimates, alarms: Sequence[Standing], round_s: float, range_m: float) -> np.ndarray:
     """Stakes that a neighbour's `lost` alarm names. One with GPS may have fresh evidence and a dead radio.
 
-    A silent neighbour cannot take its alarm back, so its word counts only while the stake is silent too.
+    A neighbour that is silent, or now stands far off, cannot take its alarm back. So its word counts only while the
+    stake is silent too.
     """
     lost = [alarm for alarm in alarms if alarm.kind == "lost"]
     if not lost:
         return np.zeros(len(stakes), bool)
     heard = {*stakes.take(stakes.age_s <= _quiet_s(round_s)).ids}
-    named = {alarm.about for alarm in lost if alarm.stake in heard or alarm.about not in heard}
+    usable = stakes.take(stakes.usable)
+    places = dict(zip(usable.ids, (usable.x + 1j * usable.y).tolist(), strict=True))
+
+    def could_hear(alarm: Standing) -> bool:
+        apart_m = abs(places.get(alarm.stake, np.nan) - places.get(alarm.about, np.nan))
+        return alarm.stake in heard and not apart_m > _FAR_OFF * range_m
+
+    named = {alarm.about for alarm in lost if could_hear(alarm) or alarm.about not in heard}
     return np.array([name in named for name in stakes.ids], bool)
 
 
