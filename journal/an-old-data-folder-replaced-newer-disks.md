@@ -11,7 +11,8 @@ cleaned, a damaged disk, or a kill while the copies were being taken back did th
 
 **Fix.**
 
-- Each stake starts on the run's copy if its own file is missing, or lacks a confirmed reading of that copy.
+- Each stake starts on the run's copy if its own file is missing, lacks a confirmed reading of that copy, or is in a folder from before the last save. At first only readings counted, and a tester
+  (a model) lost a standing alarm in a job that took none.
 - A file that holds what its replacement lacks, or cannot be read whole, is renamed, and readers still unite it. A damaged file replaces nothing.
 - A lone host gives its stakes back all that is in `acks/`, as other hosts do from their logs. That covers a host that was killed outright, and so saved nothing. `collect` waits for it.
 

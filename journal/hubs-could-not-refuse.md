@@ -35,3 +35,6 @@ first, and a small frame never has that beside an answer. Offers, which fit, wen
 `test_a_refill_in_small_frames_goes_on_though_each_has_an_answer_in_it` got none of 40 readings back before, and seed 160 now passes. Only radios with small frames or collisions are affected.
 
 On 30 fresh seeds of the worst bench, refills over 50 rounds fell from 20 of 360 to 15 of 381, and the longest from 119 rounds to 75. If that bench lets a stake spend its budget, as the scheduler does, none of 461 takes over 46.
+
+**Still open.** Fresh seeds 2000 to 2449 of the property test all pass. But of 329 more that draw the worst bench, 4 lose readings. I traced two: the giver restarts three times, and its one frame a round is full of new offers, which a
+real stake would not have taken. Seed 7069 is one, and is a second expected failure.

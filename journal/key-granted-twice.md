@@ -26,6 +26,7 @@ the fifth was down. They vouched for each other, and granted a key twice. Both n
 
 - Each write has a rising stamp, which is also kept in `/dev/shm`. No restore or snapshot of a disk touches that, so a match proves the file current on this machine.
 - Another machine may have stood in meanwhile. It must have met the other homes before it voted, so they note each host's chain of lives, and one of them must vouch for it. Then the host votes at once.
+  A replaced home knows no chains, and at first never learnt those of hosts that started with it. It now asks until they have caught up.
 - A file whose stamp is behind that, or behind the run's, counts as a lost disk. So does one beside a seal whose change time has moved, as any copying moves it. That works after a reboot too.
   A further tester (a model) restored with `rsync -a`, which skips the unchanged seal. So a file whose change time is later than its modification time counts as lost too.
 - A replaced host vouched for nobody until every host had answered, so with one of five dead, two later restarts stopped all keys. It now does once it may itself vote on any key, and is asked again until then.

@@ -144,7 +144,7 @@ STARVED = pytest.mark.xfail(
 )
 
 
-@pytest.mark.parametrize("seed", [*range(12), pytest.param(160, marks=STARVED)])
+@pytest.mark.parametrize("seed", [*range(12), *(pytest.param(seed, marks=STARVED) for seed in (160, 7069))])
 def test_only_losing_both_disks_within_50_rounds_loses_a_reading(seed):
     rng = random.Random(seed)
     net = Net(grid(3), seed, loss=0.3, room=rng.choice([40, 200]), jitter_s=rng.choice([2, 100]))

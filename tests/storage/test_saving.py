@@ -1,9 +1,11 @@
 """A host's disks go to its run and back, and no file is lost to one that holds less."""
 
 import shutil
+from contextlib import closing
 
 import pytest
 
+from icestake.stake.ledger.disk import Changes
 from icestake.storage.holdings import disk_folder, read_holdings
 from icestake.storage.saving import save_disks, take_back_disks
 from icestake.storage.sqlite import SqliteDisk, disk_path, read_disk
@@ -26,7 +28,7 @@ def test_a_saved_disk_is_kept_unless_the_next_holds_all_of_it(folders, live, lef
         save_disks(data, run)
     disk.close()
     assert keys(read_holdings([run.parent], ["a"])) == sorted({*KEYS[:4], *(each.key for each in live)})
-    assert len(list(run.iterdir())) == left
+    assert len(list(run.glob("*.sqlite*"))) == left
 
 
 @pytest.mark.parametrize(("live", "wanted"), [(None, TAPES[:4]), (TAPES[:2], TAPES[:4]), (TAPES, TAPES)])
@@ -38,6 +40,27 @@ def test_a_stake_starts_on_the_newer_of_its_disks(folders, live, wanted):
         sqlite_disk(data, "a", live).close()
     take_back_disks(run, data)
     assert read_disk(disk_path(data, "a")) == wanted
+
+
+@pytest.mark.parametrize("is_restored", [False, True])
+def test_the_newer_disk_is_known_though_both_have_the_same_readings(folders, is_restored):
+    def note(state):
+        with closing(SqliteDisk(disk_path(data, "a"))) as disk:
+            disk.commit(Changes(slots=[("lost", state)]))
+
+    run, data = folders
+    note(b"first job")
+    save_disks(data, run)
+    backup = shutil.copytree(data, data.with_name("backup"))
+    note(b"second job")
+    save_disks(data, run)
+    note(b"killed job")
+    if is_restored:
+        shutil.rmtree(data)
+        backup.rename(data)
+    take_back_disks(run, data)
+    with closing(SqliteDisk(disk_path(data, "a"))) as disk:
+        assert disk.slot("lost") == (b"second job" if is_restored else b"killed job")
 
 
 @pytest.mark.parametrize("is_set_aside", [False, True])

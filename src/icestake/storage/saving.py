@@ -5,6 +5,7 @@ Either side may be the older one, or damaged. A file that holds what its replace
 
 import filecmp
 import glob
+import time
 from collections.abc import Iterator
 from contextlib import suppress
 from pathlib import Path
@@ -26,21 +27,39 @@ from icestake.storage.sqlite import (
     sound_entries,
 )
 
+_SAVED_FILE = "saved"  # in both folders: the time of the last save that their disks have come through
+
 
 def save_disks(data: Path, run: Path) -> None:
     """Also those that are damaged or set aside, since `data` may be cleaned."""
+    stamp = b"%d" % max(time.time_ns(), _stamp(run) + 1, _stamp(data) + 1)
+    write_whole(data / _SAVED_FILE, stamp)
     for path in listed(data, f"*{SUFFIX}*"):
         if (match := DISK_NAME.fullmatch(path.name)) and (match["aside"] or not _copy(path, run / path.name)):
             _copy_aside(path, run / match["disk"], match["why"] or DAMAGED)
+    write_whole(run / _SAVED_FILE, stamp)
 
 
 def take_back_disks(run: Path, data: Path) -> None:
-    """Those that `data` lacks, or has in an older state. A stake never gives up a confirmed reading of its own."""
+    """All if `data` is from before the last save, and else those that it lacks, or has in an older state."""
+    is_old = _stamp(data) < _stamp(run)
     for saved in listed(run, f"*{SUFFIX}"):
-        if match := DISK_NAME.fullmatch(saved.name):
-            path, owner = data / saved.name, owner_of(match["disk"])
-            if not path.exists() or any(not (e.unconfirmed or e.is_copy(owner)) for e in _lacking(saved, path)):
-                _copy(saved, path)
+        if DISK_NAME.fullmatch(saved.name) and (is_old or _is_behind(data / saved.name, saved)):
+            _copy(saved, data / saved.name)
+    if is_old:
+        write_whole(data / _SAVED_FILE, b"%d" % _stamp(run))
+
+
+def _stamp(folder: Path) -> int:
+    with suppress(FileNotFoundError, ValueError):
+        return int((folder / _SAVED_FILE).read_bytes())
+    return 0
+
+
+def _is_behind(path: Path, saved: Path) -> bool:
+    """A stake never gives up a confirmed reading of its own."""
+    owner = owner_of(path)
+    return not path.exists() or any(not (each.unconfirmed or each.is_copy(owner)) for each in _lacking(saved, path))
 
 
 def _copy(source: Path, target: Path) -> bool:

@@ -240,6 +240,21 @@ def test_five_homes_with_one_dead_grant_keys_after_a_replacement_and_two_reboots
     assert world.claim("new", (4, "first"), steps=200) == [True]
 
 
+@pytest.mark.parametrize("restarted", [1, 2])
+def test_a_replacement_comes_to_vouch_for_hosts_that_started_with_it(make, restarted):
+    world = make(3)
+    world.claim("none")
+    for index in range(3):
+        world.start(index, is_empty=index == 0)
+    world.down = {3 - restarted}
+    world.claim("none")
+    world.down = set()
+    world.claim("none")
+    world.down = {3 - restarted}
+    world.start(restarted)
+    assert world.claim("new", (0, "first")) == [True]
+
+
 def test_a_restore_of_only_the_files_that_changed_is_noticed_after_a_reboot(make, tmp_path):
     world = make(1)
     world.back_up(0)

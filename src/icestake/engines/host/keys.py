@@ -124,7 +124,7 @@ class Keys:
 
     def meet(self, host: int, life: Life) -> bool:
         """With five homes, most of the others can answer though one is down, so chains are not followed."""
-        return len(self._machines) < _MOST_HOMES and self._votes.meet(host, *life)
+        return len(self._machines) >= _MOST_HOMES or self._votes.meet(host, *life)
 
     def winners_for(self, host: int, after: bytes) -> Page | None:
         if not self._has_learnt_all():
@@ -208,7 +208,8 @@ class Keys:
         if not self._recall or self._is_new or self._recall.is_done:
             return True
         others = set(homes(self._machines, key)) - {self._index}
-        if self._votes.is_current and 2 * sum(map(self._recall.is_known_to, others)) >= len(others):
+        has_chain = self._votes.is_current and len(self._machines) < _MOST_HOMES
+        if has_chain and 2 * sum(map(self._recall.is_known_to, others)) >= len(others):
             return True
         return sum(map(self._recall.has_all_of, others)) > len(others) // 2
 

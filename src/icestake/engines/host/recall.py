@@ -53,7 +53,7 @@ class Recall:
         self._after = {host: START for host in range(len(network.hosts)) if host != network.index}
         self._turns = deque(sorted(self._after, key=lambda host: (host - network.index) % len(network.hosts)))
         self._unheard, self._blank = set(self._after), set[int]()
-        self._knowing: set[int] = set()
+        self._knowing, self._strangers = set[int](), set[int]()
         self._due_s = clock()
         network.handlers |= {Kind.RECALL: self._asked, Kind.WINNERS: self._answered}
 
@@ -70,28 +70,38 @@ class Recall:
         return host in self._knowing and self.has_all_of(host)
 
     def work(self) -> None:
-        if self._unheard and self._clock() >= self._due_s:
+        if (self._unheard or self._strangers) and self._clock() >= self._due_s:
             self._due_s = self._clock() + _EVERY_S
-            self._turns = deque(host for host in self._turns if host in self._after)
+            self._turns = deque(host for host in self._turns if host in self._after and self._unheard)
             for _ in range(min(_AT_ONCE, len(self._turns))):
                 self._ask(self._turns[0])
                 self._turns.rotate(-1)
+            for host in self._strangers.difference(self._turns):
+                self._ask(host)
 
     def _ask(self, host: int) -> None:
-        self._network.send(host, Kind.RECALL, _ASKING.pack(self._after[host], *self._home.life))
+        self._network.send(host, Kind.RECALL, _ASKING.pack(self._after.get(host, END), *self._home.life))
+
+    def _meet(self, host: int, life: Life) -> bool:
+        """A host whose chain it cannot vouch for is asked again, until that one has caught up."""
+        if is_known := self._home.meet(host, life):
+            self._strangers.discard(host)
+        else:
+            self._strangers.add(host)
+        return is_known
 
     def _asked(self, host: int, body: bytes) -> None:
         after, *life = _ASKING.unpack(body)
-        is_known = self._home.meet(host, Life(*life))
+        is_known = self._meet(host, Life(*life))
         if page := self._home.winners_for(host, after):
             place = _PLACE.pack(after, page.last, page.is_blank, is_known, *self._home.life)
             self._network.send(host, Kind.WINNERS, place + b"".join(_WINNER.pack(*winner) for winner in page.winners))
 
     def _answered(self, host: int, body: bytes) -> None:
         after, last, is_blank, is_known, *life = _PLACE.unpack_from(body)
+        self._meet(host, Life(*life))
         if self._after.get(host) != after or not self._home.learn(list(_WINNER.iter_unpack(body[_PLACE.size :]))):
             return
-        self._home.meet(host, Life(*life))
         if is_known:
             self._knowing.add(host)
         if is_blank:
