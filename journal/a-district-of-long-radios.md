@@ -26,3 +26,14 @@ So a stake now tells its peers of its patch's excess, and of what excesses add u
 
 The two known misses went from 90.0 and 85.6% to 100 and 98.9%, and are now plain tests in `test_awkward_ground.py`. No patch of three sound surveys of 500 stakes showed an excess.
 Open share in the faulty surveys fell from 0.36 to 0.31. The radios are still not named.
+
+## Radios that read 12 to 15 m long
+
+An independent tester (a model) found that this change had made those worse: 78% coverage over one run. It had dropped any excess over 27 m as absurd, and a link between two such radios has 30.
+
+| three layouts, three seeds each | break `honest` | worst round |
+| --- | --- | --- |
+| no limit | 7 | 75% |
+| no limit, and a second step for an excess over 4.5 m | 2 | 82% |
+
+The first step is linear, from a layout that the excess has bent. **Still open:** both breaches are in a band of 12 m with all receivers on one side (`band-of-long-radios`, an expected failure).

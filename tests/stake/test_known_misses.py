@@ -20,6 +20,7 @@ def missed(case: str, reason: str, *marks: pytest.MarkDecorator):
     "case",
     [
         missed("kinked-strip", "short NLOS paths that fit kink a strip by three and a half deviations"),
+        missed("band-of-long-radios", "stakes beyond a band of radios that read 12 m long can miss for some rounds"),
         missed("traverses-five-days", "a narrow traverse bends sideways by more than its regions allow", LONG),
     ],
 )
