@@ -1,4 +1,4 @@
-"""A crowd whose frames collide, restarted with every disk kept."""
+"""A crowd whose frames collide, restarted with nearly every disk kept."""
 
 import pytest
 
@@ -9,10 +9,12 @@ from tests.stake.plots import SPACING_M, Plot
 BACK = 48  # the round
 
 
+@pytest.mark.parametrize("wiped", [0, 1])
 @pytest.mark.parametrize("seed", range(2))
-def test_a_restart_that_loses_no_disk_reopens_a_crowd_within_50_rounds(tmp_path, seed):
-    crash = {"kind": "crash", "start_s": 60 * BACK - 180, "duration_s": 180, "select": {"all": True}}
+def test_a_restart_that_loses_one_disk_at_most_reopens_a_crowd_within_50_rounds(tmp_path, seed, wiped):
     plot = Plot(8, 7, lambda z: 0.5 + 0 * z, receivers=6, seed=seed)
     plot.places *= 20 / SPACING_M
-    run_sim(plot.scenario(tmp_path, BACK + 50, radio={"collisions": True}, fault=[crash]), tmp_path / "run", 1)
+    faults = [plot.fault("crash", BACK - 3, 3, plot.select(slice(wiped, None)))]
+    faults += [plot.fault("crash", BACK - 3, 3, plot.select([0]), disk="empty")] * wiped
+    run_sim(plot.scenario(tmp_path, BACK + 50, radio={"collisions": True}, fault=faults), tmp_path / "run", 1)
     assert Record(tmp_path / "run").snapshot(60.0 * (BACK + 50)).usable.mean() > 0.9

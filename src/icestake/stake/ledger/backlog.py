@@ -6,7 +6,7 @@ import random
 from icestake.stake.ledger import records as wire
 from icestake.stake.ledger.capacity import FIRST_HOUR_S, FIRST_HOUR_SHARE, LAST_QUARTER_S, LAST_QUARTER_SHARE, Means
 from icestake.stake.ledger.log import LOG_BYTES, Book, refill_bytes
-from icestake.stake.ledger.pending import NEVER, STALLED_SNUBS, STALLED_TRIES, Outbox
+from icestake.stake.ledger.pending import STALLED_SNUBS, STALLED_TRIES, Outbox
 from icestake.stake.ledger.senders import Senders
 
 CROWD = 20  # with fewer links, a stake's neighbours fill up as it does; with fewer in earshot, the air has room
@@ -103,20 +103,23 @@ class Load:
         return self._means.is_slow and self.jammed and self.saving
 
     def _is_pressed(self, outbox: Outbox, now_s: float, is_stretched: bool) -> bool:
-        # If no disk was lost, few lack anything. A link that is out must not then keep a whole crowd from mapping.
-        is_mere_doubt = self.jammed and not self._senders.has_emptied(now_s)
-        tries = STALLED_TRIES + 1 if is_mere_doubt else self._means.tries
-        doubted = (link for link in outbox.links.values() if link.doubted_s > NEVER)
-        links = [link for link in doubted if link.tries < tries and link.snubs <= STALLED_SNUBS]
-        owed = [(size, link.doubted_s - link.unknown_s) for link in links if (size := link.repair_bytes)]
+        emptied = self._senders.emptied(now_s) if self.jammed else set()
+        is_wipe = not self.jammed or self._senders.is_much(emptied)
+        owed = []
+        for link in outbox.links.values():
+            # A peer that kept its disk seldom lacks anything. If its link is out, the crowd must not wait for it.
+            is_dire = is_wipe or link.peer in emptied
+            is_tried = link.tries >= (self._means.tries if is_dire else STALLED_TRIES + 1)
+            if not is_tried and link.snubs <= STALLED_SNUBS and (size := link.repair_bytes):
+                owed.append((size, link.doubted_s - link.unknown_s, is_dire))
         if not owed:
             return False
-        owed_bytes = sum(size for size, _ in owed)
+        owed_bytes = sum(size for size, _, _ in owed)
         if self.jammed:
             first, last = (now_s - rounds * self._round_s for rounds in JAMMED_ROUNDS)
-            first = last if is_mere_doubt else first
-            return sum(size if since_s > first else math.inf for size, since_s in owed if since_s > last) > JAMMED_BYTES
-        spent_rounds = (now_s - min(since_s for _, since_s in owed)) / self._round_s
+            sizes = (math.inf if is_dire and at_s <= first else size for size, at_s, is_dire in owed if at_s > last)
+            return sum(sizes) > JAMMED_BYTES
+        spent_rounds = (now_s - min(since_s for _, since_s, _ in owed)) / self._round_s
         ends_after = spent_rounds + owed_bytes / self._means.delivered_bytes + self._means.last_tries_rounds
         return ends_after > (STRETCHED_ROUNDS if is_stretched else PRESSED_ROUNDS)
 

@@ -67,10 +67,14 @@ class Senders:
         age_s = wire.age_s(stamp, now_s, self._round_s) if (stamp := self.stamp_of(sender)) else math.inf
         return now_s - age_s if age_s < REFILL_ROUNDS * self._round_s else None
 
-    def has_emptied(self, now_s: float) -> bool:
-        """Whether any that was heard came back with an empty disk so lately that its refill may be under way."""
-        emptied = (sender for sender, life in self.lives.items() if wire.began_empty(life[1:]))
-        return any(self.restarted_s(sender, now_s) is not None for sender in emptied)
+    def emptied(self, now_s: float) -> set[int]:
+        """Those that came back with an empty disk so lately that their refills may be under way."""
+        ever = (sender for sender, life in self.lives.items() if wire.began_empty(life[1:]))
+        return {sender for sender in ever if self.restarted_s(sender, now_s) is not None}
+
+    def is_much(self, some: set[int]) -> bool:
+        """Whether these are so many that what befell them has presumably befallen the unheard too."""
+        return len(some) > MANY * len(self.lives)
 
     def fill_of(self, sender: int) -> float:
         return notice.fill if (notice := self.notices.get(sender)) else 0.0
