@@ -26,4 +26,6 @@ The first two now tell their stakes that ranges are replayed, as every engine do
 **At the upgrade from 0.7.0** about 60 of 68 rows were stored twice, as a fourth found. That release dated a row by the wake that took it, rounds later than a twin may be. A stake is only ever handed a pair's newest row, so
 a reading of that value from any later time is that row: `test_a_logs_row_that_an_earlier_release_dated_by_its_wake_is_not_stored_again` in `tests/stake/test_ledger.py`.
 
-**Left.** A replaced host withholds those rows while a machine that may keep its readings is out of reach. If both ends of a link have lost a reading for good, a restarted host hands its row out anew, under another id.
+**Left.** A row that 0.7.0 had yet to deliver at the upgrade is still stored twice if the other end is handed it first: 1 or 2 rows at 60% loss, as a fifth tester (a model) found, and an expected failure.
+Its offer looks like a later row of the same value. Not tried: having the asker refuse the other's offer, which it may not do once that is repeated after a restart.
+A replaced host withholds those rows while a machine that may keep its readings is out of reach. If both ends of a link have lost a reading for good, a restarted host hands its row out anew, under another id.

@@ -11,7 +11,7 @@ import pytest
 from icestake.errors import CollectFirstError, LaterError, UserError
 from icestake.stake.ledger import records as wire
 from icestake.stake.ledger.capacity import Means
-from icestake.stake.ledger.disk import Changes, reading_id
+from icestake.stake.ledger.disk import Changes, Entry, reading_id
 from icestake.stake.ledger.ledger import Ledger
 from icestake.stake.ledger.twins import Twins
 from icestake.stake.ports import RadioSheet, Reading, address
@@ -131,6 +131,19 @@ def test_a_logs_row_that_an_earlier_release_dated_by_its_wake_is_not_stored_agai
     ledger.record(Reading(a, b, row_s, range_m))
     ledger.sync(3600.0)
     assert len(disk.log(b)) == count
+
+
+@pytest.mark.xfail(strict=True, reason="the earlier release's offer looks like a later row of the same value")
+def test_a_logs_row_that_an_earlier_release_had_yet_to_deliver_is_not_stored_again():
+    net = Net(PAIR, loss=0)
+    net.round = 60
+    asker, peer = net.nodes
+    asker.disk.commit(Changes(enter=[Entry(peer.address, Reading(asker.address, peer.address, 220.0, 50.0), True)]))
+    for node in net.nodes:
+        node.ledger = Ledger(node.address, node.disk, ROUND_S, net.t_s, Means(twins=Twins(RadioSheet())))
+    peer.ledger.record(Reading(peer.address, asker.address, 0.0, 50.0))
+    net.run(30)
+    assert len(asker.held()) == len(peer.held()) == 1
 
 
 def test_a_first_boot_has_nothing_to_say():
