@@ -45,3 +45,11 @@ def test_a_kink_near_one_end_of_a_long_strip_stays_within_its_lobes(tmp_path):
     report = check_runs(tmp_path / "run", central=False)
     assert report.holds, report.text()
     assert (report.scores.reach_m[-1] < 1000).mean() > 0.9  # lobes, not the discs that come before them
+
+
+def test_a_spur_is_not_turned_out_of_its_lobes_by_baselines_that_swing_on_a_loose_joint(tmp_path):
+    plan = BUILT_IN["ridge-small"](9006)
+    run_sim(
+        load_scenario(Survey(plan.stakes, plan.settings | {"duration_s": 960}).write(tmp_path)), tmp_path / "run", 1
+    )
+    assert check_runs(tmp_path / "run", central=False).scores.covered.mean(axis=1).min() >= 0.9

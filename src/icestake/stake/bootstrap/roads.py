@@ -26,6 +26,7 @@ DETOUR = 1.7  # a point whose road is this much longer than the straight line on
 PATCH_RANGES = 2.5  # a GPS stake with a longer road than this many radio ranges is never taken from the stake's patch
 PARENT_GATE = 16.0
 WEAK_JOINT = 6e-5  # see `_looseness`: no road through a full sheet is this loose
+SAG, STRAIGHT_RAD = 3.0, 0.04  # a turn of three deviations costs 4.5 times its variance, and is held at 1.5
 BASELINE = 0.6  # of the radio's range: one parent this far to the side says as much of a heading as all their frames
 
 
@@ -191,6 +192,13 @@ def _looseness(baseline: Floats, arm: complex, radio_m: float) -> float:
     return 2.0 * math.hypot(baseline[BX], baseline[BY]) * radio_m / (length(arm) + radio_m / 4) ** 3
 
 
+@inner
+def _sag_m(b: complex, arm: complex, radio_m: float) -> float:
+    """A very loose baseline swings on an arc about its joint, so its length is in doubt too."""
+    sideways_m = math.sqrt(2.0 * length(b))
+    return SAG * sideways_m * max(sideways_m / (length(arm) + radio_m) - STRAIGHT_RAD, 0.0)
+
+
 @kernel
 def over_weak_joints(baselines: Floats, me: complex, radio_m: float) -> Floats:
     """The baselines, as if each were a witness of its own.
@@ -210,4 +218,6 @@ def over_weak_joints(baselines: Floats, me: complex, radio_m: float) -> Floats:
         if sharing:
             out[i, V] += sharing * length(b)
             out[i, BX], out[i, BY] = (1.0 + sharing) * b.real, (1.0 + sharing) * b.imag
+        if baselines[i, ROAD] < math.inf:
+            out[i, V] += _sag_m(b, arm, radio_m) ** 2
     return out
