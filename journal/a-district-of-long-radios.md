@@ -34,6 +34,8 @@ An independent tester (a model) found that this change had made those worse: 78%
 | three layouts, three seeds each | break `honest` | worst round |
 | --- | --- | --- |
 | no limit | 7 | 75% |
-| no limit, and a second step for an excess over 4.5 m | 2 | 82% |
+| a limit of 54 m, and a second step for an excess over 4.5 m | 2 | 82% |
 
-The first step is linear, from a layout that the excess has bent. **Still open:** both breaches are in a band of 12 m with all receivers on one side (`band-of-long-radios`, an expected failure).
+The first step is linear, from a layout that the excess has bent. **Still open:** both breaches are beyond a band of such radios (`band-of-long-radios`, an expected failure).
+
+With the second step and no limit, an absurd excess made a GPS stake's verdict NaN and crashed it, in 4 of 28 fresh layouts (`short-radios`). With the limit those four hold, as did the other 24.

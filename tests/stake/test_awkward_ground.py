@@ -69,7 +69,7 @@ def test_a_district_of_radios_that_read_long_or_short_from_the_start_stays_cover
     assert coverage(tmp_path, places, (0, 6, 31, 63, 69), 40, fault=[batch]).min() >= 0.9
 
 
-@pytest.mark.parametrize("name", ["very-long-radios", "half-long-radios", "longest-radios"])
+@pytest.mark.parametrize("name", ["very-long-radios", "half-long-radios", "longest-radios", "short-radios"])
 def test_stakes_at_the_edge_of_such_a_district_and_beyond_it_allow_for_it_too(tmp_path, name):
     report = judged(load_scenario(CASES / name / "scenario.toml"), tmp_path)
     assert report.promises["honest"].holds and report.scores.covered.mean(axis=1).min() > 0.93, report.text()

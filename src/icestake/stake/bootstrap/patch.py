@@ -29,6 +29,7 @@ NARROW, ELONGATED = 0.38, 0.55  # a strip's standard deviation across, in radio 
 # An excess on all links is tried at this chi-square, and this far beyond the data sheet's. It stands if it saves this
 # much chi-square, and leaves this share.
 EXCESS_HINT, EXCESS_SIGMAS, EXCESS_GAIN, EXCESS_SHARE = 12.0, 4.0, 25.0, 0.8
+MOST_EXCESS = 0.6  # of the radio's range: more would shrink the links to nothing, and such a patch fits any ranges
 LINEAR_EXCESS = 0.05  # of the radio's range: a larger one bends the first layout, and takes a second step to find
 FLAT_SIGMAS = 4.0  # of a link
 FIRM_M2, TOGETHER = 1.0, 4.0  # a point's variance beyond the first is shared with about so many others
@@ -113,8 +114,10 @@ def build_patch(
     solved, excess_m = solve(0.0), 0.0
     cost, left_m, precision = solved[5:]
     is_hinted = left_m**2 * precision > EXCESS_HINT and abs(left_m) > EXCESS_SIGMAS * model.sheet.ranging.offset_sigma_m
+    is_hinted &= abs(left_m) < MOST_EXCESS * model.range_m
     if is_hinted and abs(left_m) > LINEAR_EXCESS * model.range_m:
-        left_m += solve(left_m)[6]
+        refined_m = left_m + solve(left_m)[6]
+        left_m = refined_m if abs(refined_m) < MOST_EXCESS * model.range_m else left_m
     if is_hinted and (shortened := solve(left_m))[5] < min(cost - EXCESS_GAIN, EXCESS_SHARE * cost):
         solved, excess_m = shortened, left_m
     tags, points, variances, ring, dropped = solved[:5]
