@@ -25,3 +25,5 @@ It costs a byte in a warning, and three frames from each stake within seven hops
 
 On another draw of the replanted corner, one stake took its old place back for good, 69 m off. It had one broken link, and three neighbours on its disk that this life never heard. Only peers counted as lost, so it saw no rim.
 After a restart such neighbours now count too. That draw holds, and so do twelve others.
+
+**Still open.** Seven stakes that were moved 31 m while sixteen neighbours were paused misled for 33 or 34 rounds, on three draws of eight. I have not traced it. `moved-beside-a-pause` is an expected failure.
