@@ -21,8 +21,8 @@ An independent tester (a model) found two ways to lose that list: an upgrade fro
 A stake that had vanished was then never `lost`, and a handheld routed over it.
 
 A new life now also waits for the stakes in its logs, but for three kinds: those from before its own move, those last read near the limit of range, and all in a crowd.
-The alarm comes again about 60 rounds after the restart. Until then a handheld can show the place as clear.
+The alarm comes again about 60 rounds after the restart, and in a crowd it does not. In three small surveys, a handheld showed no ground at all for that long.
 
 That mended only the upgrade, since readings from a host's backup went to the disk unseen. They now reach the lookout, and the search for cracks, which had the same fault.
 
-**Tests:** `test_a_vanished_stake_is_missed_by_neighbours_whose_disks_keep_only_readings` and the two after it.
+**Tests:** `test_a_vanished_stake_is_missed_by_neighbours_whose_disks_keep_only_readings` and the three after it. That of a crowd is expected to fail.

@@ -111,6 +111,13 @@ def test_readings_from_a_backup_bring_back_the_alarm_about_a_vanished_stake():
     assert set().union(*restored(net, 75).values()) == {(address("1,1"), "lost")}
 
 
+@pytest.mark.xfail(raises=AssertionError, reason="in a crowd, the logs do not say which stakes were peers")
+def test_readings_from_a_backup_bring_back_that_alarm_in_a_crowd():
+    net = Net(grid(5, 12.0)).run(30)
+    net.silenced = {gone := min(net.places.keys() - net.gps, key=address)}
+    assert (address(gone), "lost") in set().union(*restored(net, 75).values())
+
+
 def test_readings_from_a_backup_bring_back_the_alarms_about_a_gap():
     net = Net(grid(4)).run(50)
     net.places |= {name: place + 3 for name, place in net.places.items() if name >= "2"}
