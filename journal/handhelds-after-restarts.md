@@ -59,3 +59,18 @@ Seeds 241 to 264 gave 0.115%, and 13 unsafe runs of 24. Restarted stakes were 98
 Fresh seeds 301 to 306 then gave 0.108%, of which 0.060% is the floor, and two unsafe runs of six. They were not run without the changes. The limit is still missed.
 
 **Tests.** `test_a_handheld_that_loses_most_frames_cannot_count_on_hearing_alerts` and `test_a_stake_that_has_restarted_says_so_again_to_a_handheld_that_asks`.
+
+## A third attempt
+
+Seeds 240, 249 and 401 to 412 gave 0.116%, and four unsafe runs. On a later build, 240, 249 and 421 to 430 gave 0.120%, and two. Seeds 240 and 249, which had once been
+reported as breaking a promise, kept all five in both. The benchmark lists a run with an unsafe handheld among those too, and 249 had one the second time.
+
+**Fixed: a handheld that had one stake's word.** In seed 424 all 13 stakes round a handheld fell silent, and it showed its map for 38 more rounds. It waits for 40 rounds over the number
+of stakes in range, but counts only those that gave a word, and while that ground was recovering there was one. It now shows nothing after 11 rounds without a frame, which is a heartbeat.
+That handheld was over half of the second figure. I did not run the seeds again. **Cost:** beside a single stake, the map goes blank now and then.
+**Test:** `test_a_handheld_that_has_had_one_stakes_word_does_not_outwait_a_heartbeat`.
+
+**Not built: watching for silence between editions.** Seed 412 had 87 stakes off for 28 rounds between two drawings, and its flood was about a round behind the ideal one. But heartbeats come every ten rounds
+and a fifth are lost, so five silent peers mean something only after about 21. Few outages last so long without meeting a drawing.
+
+Showing only near ground would not meet the limit for each handheld either. A stake in its range can restart just after the handheld's wake, and that round counts.

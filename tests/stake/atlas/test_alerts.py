@@ -90,13 +90,13 @@ def shows(handheld, number, *frames):
     return bool((handheld.chart().until_s > now_s).any())
 
 
-def handheld_and_map():
+def handheld_and_map(stakes=13):
     handheld = Handheld(CONFIG, 0.0, 0.0, 55.0 * ROUND_S)
     sheet = Sheet(Grid(model_of(CONFIG.sheet, CONFIG.box, ROUND_S)).place(0.0, 0.0))
     near = sheet.marks[tiles.NEARNESS] == tiles.HOME
     sheet.tiles[near, : tiles.CLEAR_LEAVES], sheet.marks[tiles.OWED, near] = 0xFFFF, 1
     ground = TILES, sheet.compose(tiles.FAR, 600, 600, 17, 238)[0]
-    words = [(WORD, word(tag, VOUCHES, 0j)) for tag in range(1, 14)]
+    words = [(WORD, word(tag, VOUCHES, 0j)) for tag in range(1, stakes + 1)]
     assert all(shows(handheld, number, ground, *words) for number in range(55, 61))
     return handheld, ground
 
@@ -143,6 +143,13 @@ def test_a_handheld_that_loses_most_frames_cannot_count_on_hearing_alerts():
         now_s = (number + 0.9) * ROUND_S
         handheld.wake(now_s, [Frame(now_s, b"\1")] * (number % 3 == 0))
         assert number < 68 or not (handheld.chart().until_s > now_s).any()
+
+
+def test_a_handheld_that_has_had_one_stakes_word_does_not_outwait_a_heartbeat():
+    handheld, _ = handheld_and_map(stakes=1)
+    for number in range(61, 80):
+        handheld.wake(now_s := (number + 0.9) * ROUND_S, [])
+        assert number == 71 or (handheld.chart().until_s > now_s).any() == (number < 71)
 
 
 def test_a_stake_that_has_restarted_says_so_again_to_a_handheld_that_asks():

@@ -20,6 +20,7 @@ from icestake.stake.radio.budget import Budget
 FIRST_ASKS = 4  # in its first wakes
 FEW_STAKES = 7  # among so few in range, there may be no relay
 SILENT_ROUNDS, HEARTBEATS_ROUNDS = 4, 40  # it hears nothing for the first, or for the second over the stakes in range
+QUIET_ROUNDS = 11  # but never for longer than a heartbeat: stakes that give no word are not counted
 FAINT_FRAMES, FAINT_TIMES = 4, 1.75  # or fewer frames than this in so many times as long: most are then being lost
 RESTARTS, RESTARTS_ROUNDS = 2, 12  # after so many in range, none may be left that can raise an alert or pass one on
 MISSED, MISSED_SHARE = 4, 2 / 3  # of its stakes. If more give no word, the rest may be cut off from the alerts
@@ -134,7 +135,8 @@ class Handheld:
 
     @property
     def _shows_nothing(self) -> bool:
-        return self._is_cut_off or self._now_s < self._wary_s
+        is_quiet = self._now_s - self._heard_s[-1] > QUIET_ROUNDS * self._round_s
+        return is_quiet or self._is_cut_off or self._now_s < self._wary_s
 
     def _new_sheet(self) -> Sheet:
         """It keeps whatever it hears, as finely as it hears it."""
