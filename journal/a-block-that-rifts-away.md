@@ -26,4 +26,4 @@ Stakes that were always loose, or that lose peers on still ice, keep their width
 
 **Tests.** `tests/stake/test_parting.py`.
 
-**Cost.** A district that comes loose in a shear and stays so widens without end, even if the ice then stops. Its reach was over 5 m already.
+**Cost.** A district that comes loose in a shear and stays so widens without end, even if the ice then stops. Its reach was about 5 m or more already.

@@ -55,6 +55,8 @@ to reach the middle, and had faded to between 0.8 and 1.5 m on the way, so for a
 | 6 valleys half as wide again | 92% | 97% | 0.368 | 0.347 |
 
 The test is `test_regions_hold_the_start_of_a_surge_where_the_middle_is_already_well_off`.
+It costs most where long rounds meet far receivers. The tutorial's season of 300 stakes, at 0.25 m a round, falls from an open share of 0.870 to 0.765, all for the second change.
+A survey whose receiver dies before a surge dips to 0.78 for some rounds, where it had 0.90.
 
 **Beside a receiver.** An independent tester (a model) then ran a steady shear of 22 m a day with hourly rounds and receivers on the ice. Coverage fell to 83 to 90% on two seeds of three.
 Stakes 40 m from a receiver were 6 m off with a reach of 5 m. Their own move against the anchors showed the lag, but it was scaled down for their nearness, though it falls to nothing at an anchor by itself.
