@@ -18,7 +18,7 @@ A new life takes the first 16 stakes that it hears, and then ousts them for bett
 | readings kept | 0.516; 2 | 0.509; 2 |
 | and tie points that lead | 0.456; 1 | 0.499; 0 |
 
-Both surveys that showed it now recover. Of 14 fresh restarts 4 missed before, and 2 with the readings kept. These are small samples, and the five nets include those two misses.
+Both surveys that showed it now recover. Of 14 fresh restarts 4 missed before, 2 with the readings kept, and another 2 with both changes and all later ones. Their error after fell from 0.441 to 0.407 m, against 0.40 before the fault. These are small samples, and the five nets include those two misses.
 
 **Tests.** `test_dense_nets.py::test_both_ends_of_a_link_keep_its_readings...` and `test_lead.py`.
 

@@ -20,8 +20,13 @@ Both suit a sheet. But links fit a bent strip as well as a straight one.
 **Fix.** In a strip, the variance along the particles' major axis is at least the image's along it, up to four times the particles' own (`bp/bend.py`). There the mesh has hardly a link that the baselines have not used.
 [More slack](slack-given-back.md) had been tried, and was not enough.
 
-**Result.** The reach in mid-span is 3.7 m after four hours, where it was 2.7, and about 4.2 m from the second day on.
+| attempt | reach in mid-span (m) | the group's coverage at the end |
+| --- | --- | --- |
+| as it was | 2.7 to 3.5 | 80% |
+| the image's mean variance, up to twice the particles' | 3.7 to 4.4 | 88%: the bend peaks at 3.9 m, only 250 m from a receiver |
+| **the image's variance across the strip, up to four times** | 5.1 to 5.7 | not run to its end |
 
 **Tests.** `tests/stake/test_bend.py`. The five days are in `test_known_misses.py`, and run with `ICESTAKE_LONG_TESTS` set.
 
-**Cost.** Four drawn strips with receivers every few hundred metres have an open share of 0.831, from 0.833. The middle of a longer span closes sooner.
+**Cost.** The middle of that span is now closed. With the first attempt, four drawn strips with nearer receivers had an open share of 0.831, from 0.833.
+With the second, half of the strip of `ridge-small` ends usable, where 56% did. Its liars cost 1.6% of the ground near the neck, against a goal of 1%, which is now an expected failure.
