@@ -24,6 +24,8 @@ Stakes that were always loose, or that lose peers on still ice, keep their width
 | stale baselines alone | 95 to 97% on three seeds | 90 and 85%: an anchor beside the rift stays in the block's patches, so its baseline looks new |
 | **or loosened in a shear** | 100% on a fourth | 90, 95, 100 and 97% |
 
+The case itself, as one process a stake, now has 100% in every round.
+
 **Tests.** `tests/stake/test_parting.py`.
 
 **Cost.** A district that comes loose in a shear and stays so widens without end, even if the ice then stops. Its reach was about 5 m or more already.
