@@ -104,11 +104,11 @@ class Load:
 
     def _is_pressed(self, outbox: Outbox, now_s: float, is_stretched: bool) -> bool:
         emptied = self._senders.emptied(now_s) if self.jammed else set()
-        is_wipe = not self.jammed or self._senders.is_much(emptied)
+        are_all_dire = not (self.jammed and self._means.is_brisk) or self._senders.is_much(emptied)
         owed = []
         for link in outbox.links.values():
             # A peer that kept its disk seldom lacks anything. If its link is out, the crowd must not wait for it.
-            is_dire = is_wipe or link.peer in emptied
+            is_dire = are_all_dire or link.peer in emptied
             is_tried = link.tries >= (self._means.tries if is_dire else STALLED_TRIES + 1)
             if not is_tried and link.snubs <= STALLED_SNUBS and (size := link.repair_bytes):
                 owed.append((size, link.doubted_s - link.unknown_s, is_dire))

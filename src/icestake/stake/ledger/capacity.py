@@ -29,6 +29,7 @@ SCARCE_ROUNDS = 10  # a radio is scarce if paying for them takes longer
 COLLIDING_S = 0.4  # where frames collide, longer ones rarely get through a crowd ...
 UNCOLLIDED = 0.34  # ... and of these, this share does
 SLOW_SHARE = 1 / 40  # of a round: stakes that wake at about the same time collide often if a short frame takes longer
+BRISK_SHARE = 1 / 200  # the default radio is within this
 
 
 @dataclass(frozen=True)
@@ -45,6 +46,7 @@ class Means:
     shared_bps: float = 0.0  # the channel's bandwidth, if frames collide on it
     is_slow: bool = False  # ... and so slowly that two stakes which spoke in every round could jam each other for good
     twins: Twins | None = None  # if ranges come from a field log
+    is_brisk: bool = True  # its frames are so short that a last repair gets through a crowd that talks
 
     @cached_property
     def tries(self) -> int:
@@ -98,6 +100,7 @@ def means_of(
     if radio.collisions:
         whole, passes = min(whole, COLLIDING_S * radio.bandwidth_bps / 8), passes * UNCOLLIDED
     batch_room = min(max(int(whole) - frame_bytes, LEAST_ROOM), max_room)
+    short_share = 8 * (frame_bytes + LEAST_ROOM) / radio.bandwidth_bps / round_s
     return Means(
         max_room,
         trip_s,
@@ -107,6 +110,7 @@ def means_of(
         round_bytes,
         1.0 - passes,
         radio.bandwidth_bps * radio.collisions,
-        radio.collisions and 8 * (frame_bytes + LEAST_ROOM) / radio.bandwidth_bps > SLOW_SHARE * round_s,
+        radio.collisions and short_share > SLOW_SHARE,
         Twins(radio) if replayed else None,
+        short_share < BRISK_SHARE,
     )
