@@ -9,7 +9,7 @@ from benchmarks.refills import crowd
 from benchmarks.trial import run_trial
 from icestake.engines.sim import run_sim
 from icestake.stake.bp.mode import NOW
-from icestake.stake.radio.neighbours import CORE, FLAGS, MUTUAL
+from icestake.stake.radio.neighbours import CORE
 from icestake.stake.stake import Stake
 from icestake.world.builtin import Survey
 from icestake.world.scenario import load_scenario
@@ -40,10 +40,6 @@ def run(survey: Survey, folder: Path) -> tuple[list[Stake], float]:
     return list(stakes.values()), abs(np.angle(np.vdot(truth - truth.mean(), mesh - mesh.mean())))
 
 
-def links_to_the_core(stake: Stake) -> int:
-    return sum(bool(row[MUTUAL] and int(row[FLAGS]) & CORE) for row in stake.neighbours.table)
-
-
 def test_a_crowds_mesh_hardly_turns(tmp_path):
     assert run(twisted(60), tmp_path)[1] < 0.05
 
@@ -52,10 +48,7 @@ def test_gps_stakes_at_the_fringe_and_stakes_that_mute_a_peer_stay_out_of_the_co
     """Three stakes of this backbone take themselves to be behind a neck. In the core, they turned it by 0.067 rad."""
     stakes, turn_rad = run(twisted(100, seed=11), tmp_path)
     assert turn_rad < 0.04
-    with_gps = [stake for stake in stakes if stake.anchors.receiver]
-    at_the_fringe = [stake for stake in with_gps if links_to_the_core(stake) < 12]
-    assert len(with_gps) == 6 and len(at_the_fringe) > 3
-    assert not any(stake.belief.flags & CORE for stake in at_the_fringe)
+    assert [stake.belief.flags & CORE for stake in stakes if stake.anchors.receiver] == [0] * 6
     assert sum(stake.belief.flags & CORE == CORE for stake in stakes) >= 12
 
 
