@@ -131,13 +131,14 @@ def test_readings_outlive_each_machine_in_turn(three):
     assert {"on 0", "on 1"} <= {ack["reading"] for ack in acks(*three.runs)}
 
 
-def test_readings_return_from_the_run_after_every_data_folder_was_cleaned(three):
+@pytest.mark.parametrize("only_logs", [False, True])
+def test_readings_return_from_the_run_after_every_data_folder_was_cleaned(three, only_logs):
     client.submit(three.runs[1], "s5", "s6", 40.0, "tape", 120)
     three.stop()
     acknowledged = acks(*three.runs)
     for index, folder in enumerate(three.data):
         shutil.rmtree(folder)
-        for saved in (three.runs[index] / "disks").glob("*.sqlite"):  # so that only the logs have them
+        for saved in (three.runs[index] / "disks").glob("*.sqlite") if only_logs else ():
             saved.unlink()
         three.start(index)
     for stake in IDS:

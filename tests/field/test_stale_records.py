@@ -71,6 +71,8 @@ def test_a_torn_copy_is_taken_once_a_later_life_has_made_up_for_it(run):
     icestake("route", run, *WAY, status=2)
     listed.mark_redone()
     assert "Route:" in icestake("route", run, *WAY)
+    (run / "acks" / "running-000001.parquet").unlink()
+    icestake("route", run, *WAY, status=2)
 
 
 def test_a_route_needs_no_traffic(run):

@@ -76,6 +76,7 @@ def test_clocks_that_are_a_day_off_come_to_agree(tmp_path, request):
     report = check_runs(tmp_path / "run", central=False)
     broken = {name: each.breaches for name, each in report.promises.items() if not each.holds}
     assert set(broken) <= {"recovery"} and report.series["usable_share"][-1] >= 0.9
+    assert all("median error" in each.message for each in broken.get("recovery", ()))
     request.applymarker(
         pytest.mark.xfail(strict=False, reason="median error can stay high after half the disks are wiped")
     )

@@ -86,11 +86,11 @@ def test_a_submission_that_times_out_does_not_put_the_second_copy_off_and_gets_n
     assert elsewhere(net, readings, node, lost) and not elsewhere(net, {node.disk.find("timed out")}, node)
 
 
-def with_full_log(seed, tries):
+def with_full_log(seed, tries, *refusals):
     net = with_history([(0, 1), (0, 2)], 1, seed=seed, loss=0.3)
     node, lost, _ = net.nodes
     for number in range(tries):
-        with suppress(LaterError, CollectFirstError):
+        with suppress(LaterError, *refusals):
             net.submit(node, f"{net.rng.getrandbits(144):036x}", lost, 45.0)
         net.run(2 + 60 * (number == 0))
     net.run(30)
@@ -118,7 +118,7 @@ def test_a_full_log_gets_its_second_copy_within_50_rounds_of_a_days_downtime(see
 
 @pytest.mark.parametrize("is_in_time", [is_copied_after_downtime, is_refilled])
 def test_the_fullest_log_crosses_the_worst_link_in_time_on_every_draw(is_in_time):
-    assert [seed for seed in range(200) if not is_in_time(*with_full_log(seed, 130))] == []
+    assert [seed for seed in range(200) if not is_in_time(*with_full_log(seed, 130, CollectFirstError))] == []
 
 
 def test_a_peer_that_talks_but_cannot_store_counts_as_out_of_reach():

@@ -76,4 +76,4 @@ def test_an_assessment_stands_for_a_few_rounds_and_no_longer_once_links_jump():
     carried_m = before_m + 2 * MODEL.bound_m_per_s * ROUND_S
     assert net.run(1).estimate(MIDDLE).age_s == 0 and reach_m(net.estimate(MIDDLE)) > carried_m
     bias_m2 = slack.bias_m(MODEL) ** 2  # a fixed allowance, in quadrature, and most of a reach so short
-    assert reach_m(net.estimate(MIDDLE)) ** 2 - bias_m2 > 1.1**2 * (before_m**2 - bias_m2)
+    assert reach_m(net.estimate(MIDDLE)) ** 2 - bias_m2 > 1.1**2 * (before_m**2 - bias_m2) and net.covered(MIDDLE)

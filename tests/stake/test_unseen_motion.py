@@ -110,7 +110,8 @@ def test_nor_do_links_that_get_no_readings_since_an_end_is_full(tmp_path, monkey
 
 
 def test_a_full_stake_stays_usable_while_its_results_agree_with_its_ranges(tmp_path, monkeypatch):
-    assert with_a_full_bank(tmp_path, monkeypatch, vx_m_per_day=np.full(36, 2.9)).usable[-60:, :6].mean() > 0.9
+    usable = with_a_full_bank(tmp_path, monkeypatch, vx_m_per_day=np.full(36, 2.9)).usable[-60:]
+    assert usable.mean() > 0.9 and usable[:, :6].mean() > 0.9
 
 
 def test_stakes_that_surged_unseen_and_return_without_gps_stay_covered(tmp_path):

@@ -1,7 +1,7 @@
 """RUN/parts/: each writer's list of the parts that it has written, by which a missing one is known.
 
 A line is a table, a part and the time of its last row. One with no part says only how far the writer has come, and
-the line `closed` ends the list. `redone` says that a later life has made up for its missing parts. Lists are not
+the line `closed` ends the list. `redone` and a part say that a later life made up for it. Lists are not
 synced, and a line follows its part, so a list may be short but never names what was not written. Whoever turns a dead
 writer's journal into parts lists those too.
 """
@@ -18,7 +18,7 @@ from icestake.errors import UserError
 from icestake.record.tables import part_path
 
 FOLDER = "parts"
-REDONE = "acks", "alarms", "estimates"  # tables in which a later life makes up for lost rows
+REDONE = "acks", "alarms", "estimates"  # a later life records readings again, and renews the others
 _CLOSED, _REDONE_LINE = "closed", "redone"
 
 
@@ -43,7 +43,12 @@ class PartList:
         self._append(_CLOSED)
 
     def mark_redone(self) -> None:
+        """For the parts that are missing now, and no others."""
+        run, own = self._path.parents[1], self._path.stem
         self._append(_REDONE_LINE)
+        for writer, table, part in list(_torn([run], REDONE)):
+            if writer == own:
+                self._append(f"{_REDONE_LINE} {table}/{part}")
 
     def _append(self, line: str) -> None:
         with suppress(OSError), self._path.open("a", encoding="utf-8") as file:
@@ -54,7 +59,10 @@ class _Listed(NamedTuple):
     writer: str
     parts: list[tuple[str, str, float]]
     is_closed: bool
-    is_redone: bool
+    lines: frozenset[str]
+
+    def is_redone(self, table: str, part: str) -> bool:
+        return f"{_REDONE_LINE} {table}/{part}" in self.lines
 
 
 def close_lists(run: Path) -> None:
@@ -72,7 +80,7 @@ def missing_parts(runs: Sequence[Path], tables: Container[str]) -> list[tuple[st
         lacking = [each for each in _missing(runs, listed) if each[0] in tables]
         newest = {table: part for table, part, _ in sorted(listed.parts) if (table, part) not in lacking}
         for table, part in lacking:
-            was_newest = listed.is_redone and table in REDONE  # until its journal was made a part
+            was_newest = listed.is_redone(table, part)  # until its journal was made a part
             if listed.is_closed or (part < newest.get(table, "") and not was_newest):
                 raise _lacks(table, part)
         missing += lacking
@@ -101,15 +109,16 @@ def _outrun(runs: Sequence[Path]) -> Iterator[str]:
     for listed in _lists(runs):
         newest = max((part for _, part, _ in listed.parts), default="")
         beyond = sum(name.rpartition("-")[0] == listed.writer and name > newest for name in names)
-        if beyond > 1 and not (listed.is_closed or listed.is_redone):
+        if beyond > 1 and not (listed.is_closed or _REDONE_LINE in listed.lines):
             yield listed.writer
 
 
 def _torn(runs: Sequence[Path], tables: Container[str]) -> Iterator[tuple[str, str, str]]:
     """The writer, table and name of each missing part that nobody has made up for."""
     for listed in _lists(runs):
-        if not listed.is_redone:
-            yield from ((listed.writer, table, part) for table, part in _missing(runs, listed) if table in tables)
+        for table, part in _missing(runs, listed):
+            if table in tables and not listed.is_redone(table, part):
+                yield listed.writer, table, part
 
 
 def _lacks(table: str, part: str) -> UserError:
@@ -146,4 +155,4 @@ def _lists(runs: Sequence[Path]) -> Iterator[_Listed]:
             with suppress(ValueError):  # the closing line, or one that a full disk cut short
                 table, part, last_s = line.split("\t")
                 parts.append((table, part, float(last_s)))
-        yield _Listed(path.stem, parts, _CLOSED in lines, _REDONE_LINE in lines)
+        yield _Listed(path.stem, parts, _CLOSED in lines, frozenset(lines))

@@ -76,12 +76,13 @@ def make(tmp_path):
         each.close()
 
 
+@pytest.mark.parametrize("is_rebooted", [False, True])
 @pytest.mark.parametrize("count", [1, 2, 3, 4, 9])
-def test_the_first_reading_keeps_its_key_from_any_host_and_across_restarts(make, count):
+def test_the_first_reading_keeps_its_key_from_any_host_and_across_restarts(make, count, is_rebooted):
     world = make(count)
     assert world.claim("k", (0, "first")) == [True]
     for index in range(count):
-        world.start(index)
+        world.start(index, is_rebooted=is_rebooted)
     for index in range(count):
         assert world.claim("k", (index, "second")) == [False]
         assert world.claim("k", (index, "first")) == [True]

@@ -68,6 +68,14 @@ def agreed(flow, seed):
     return len(raised(flow, seed)) > 0 or any(changed >= FEWEST_CHANGED for changed in both)
 
 
+SLIP = pytest.mark.xfail(strict=True, reason="a sharp slip with no opening passes for a crack that mostly slips")
+
+
+@pytest.mark.parametrize("name", [pytest.param(name, marks=[SLIP] * ("slip" in name)) for name in FLOWS])
+def test_sound_ice_seldom_raises_the_whole_detector(name):
+    assert sum(agreed(FLOWS[name], seed) for seed in range(200)) <= 4
+
+
 def test_a_crack_that_slips_far_faster_than_it_opens_is_seen():
     assert sum(agreed(lambda at: (0.2 + 0.8j) * (at.real > 1), seed) for seed in range(100)) >= 80
 
