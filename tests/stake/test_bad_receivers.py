@@ -144,7 +144,8 @@ def test_a_receiver_that_dies_before_a_surge_is_named_and_its_last_fix_misleads_
     surge = {"kind": "surge", "factor": 2, "start_s": 18_000, "select": {"all": True}}
     report, alarms = run(tmp_path, "gps-frozen", duration_s=72_000, fault=[outage, surge])
     assert alarms == [("G1", True)] and not report.scores.misleading.any()
-    assert (least := report.series["open_share"][15:].min()) > 0.8  # 0.9 is the limit; this guards the known miss
+    least = report.series["open_share"][15:].min()
+    assert least > 0.8  # 0.9 is the limit; this guards the known miss
     if not least > 0.9:
         pytest.xfail("the allowance for a mesh that trails the surge closes up to a fifth of the survey")
 

@@ -18,7 +18,7 @@ from icestake.stake.radio.budget import Budget, Supply
 
 REFILL_ROUNDS = 50
 BULK_ROUNDS, LEARNING_ROUNDS = 30, 10
-SLOW_TRIES, LEAST_BULK_ROUNDS = 0.75, 16  # on a slow channel: see `limit_bytes`
+SLOW_TRIES, LEAST_BULK_ROUNDS = 0.75, 8  # on a slow channel: see `limit_bytes`
 FIRST_HOUR_S, FIRST_HOUR_SHARE = 3600.0, 0.8  # its later rounds have only two thirds of the usual bytes
 LAST_QUARTER_S, LAST_QUARTER_SHARE = 2700.0, 0.9  # a refill that begins then has most of its rounds after it
 BATCH_ROUNDS = 12  # a stake saves up for a fuller frame this long at most
