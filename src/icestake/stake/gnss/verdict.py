@@ -26,8 +26,9 @@ class Verdict(NamedTuple):
 
     @property
     def code(self) -> int:
-        steps = round(_STEPS_PER_DOUBLING * math.log2(max(self.doubt_m / _UNIT_M, 1.0)))
-        return _CHECKED * self.checked | _EXCLUDED * self.excluded | min(steps, _DOUBT)
+        steps = _STEPS_PER_DOUBLING * math.log2(max(self.doubt_m / _UNIT_M, 1.0))
+        doubt = round(steps) if steps < _DOUBT else _DOUBT  # one that garbled baselines left unknown is the widest
+        return _CHECKED * self.checked | _EXCLUDED * self.excluded | doubt
 
     def worse_than(self, other: Self) -> bool:
         """By enough to be news."""
