@@ -28,3 +28,8 @@ One restart in 251 keeps its boot number, and peers kept its old patch and basel
 
 Sixteen stakes that are planted while the first hour's budget is lean took 18.7 rounds to map, against 17.4 (36 runs). Some of the slow runs had taken late beacons for newly planted GPS stakes, and waited ten rounds.
 A cold start is now counted from the first beacon, and not from the boot. That gave 18.1. Two of the 36 take over 25 rounds, and one did before.
+
+## Eight more bits in a large survey
+
+Twins of 27 bits need many stakes, and many stakes need room. Where the survey's box has a radius of 3 km or more, a listed link now carries one more byte of its address, so a full survey has such twins about once in 64,000.
+A smaller box holds about 2,000 stakes at the usual spacing, which gives one survey in 2,500, and its lists stay as they were. `test_local_frame.py` has both, the second as an expected failure.

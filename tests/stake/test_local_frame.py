@@ -15,7 +15,7 @@ from icestake.stake.ports import Reading, address
 from icestake.stake.radio.neighbours import FLAGS, LINKS, Neighbours, tag_of
 from icestake.stake.radio.outbox import Outbox
 from icestake.stake.radio.range_list import MARK_BITS
-from tests.stake.net import MODEL, ROUND_S, SHEET, Net, grid
+from tests.stake.net import BOX, MODEL, ROUND_S, SHEET, Net, grid
 
 
 def twin_of(name: str) -> str:
@@ -55,15 +55,21 @@ def twins_by(bits: int) -> tuple[str, str]:
             return first, name
 
 
-SAME_MARK = pytest.mark.xfail(reason="twin tags whose eleven further bits agree too pass for one stake", strict=True)
+SAME_MARK = pytest.mark.xfail(reason="in a small survey, twins in all 27 bits pass for one stake", strict=True)
+WHOLE_MARK, LARGE_BOX = 0xFFFFFF | MARK_BITS << 24, (-1000.0, -1000.0, 4000.0, 4000.0)
 
 
 @pytest.mark.parametrize(
-    "bits",
-    [0xFFFF, 0xC001FFFF, 0xFFFFFF, pytest.param(0xFFFFFF | MARK_BITS << 24, marks=SAME_MARK)],
-    ids=["16 bits", "19 bits", "24 bits", "27 bits"],
+    ("bits", "box"),
+    [
+        *((bits, BOX) for bits in (0xFFFF, 0xC001FFFF, 0xFFFFFF)),
+        pytest.param(WHOLE_MARK, BOX, marks=SAME_MARK),
+        (WHOLE_MARK, LARGE_BOX),
+    ],
+    ids=["16 bits", "19 bits", "24 bits", "27 bits", "27 bits in a large survey"],
 )
-def test_two_stakes_with_one_tag_and_no_peer_in_common_are_not_taken_for_one(bits):
+def test_two_stakes_with_one_tag_and_no_peer_in_common_are_not_taken_for_one(monkeypatch, bits, box):
+    monkeypatch.setattr("tests.stake.net.BOX", box)
     places = {f"{column},{row}": complex(42 * column, 40 * row + column) for column in range(6) for row in range(3)}
     first, twin = twins_by(bits)
     places[first], places[twin] = places.pop("0,1"), places.pop("5,1")

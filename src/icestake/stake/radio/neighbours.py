@@ -14,7 +14,7 @@ from icestake.stake.model import Model
 from icestake.stake.ports import Reading
 from icestake.stake.radio import slope, wire
 from icestake.stake.radio.link import KEPT_READINGS, RANGE_AGAIN_M, RANGE_AGAIN_S, LinkRange, link_range
-from icestake.stake.radio.range_list import MAX_LINKS, RANGE_BITS, RangeList, mark_of
+from icestake.stake.radio.range_list import LARGE_SURVEY_M, MAX_LINKS, RANGE_BITS, RangeList, extension_of, mark_of
 from icestake.stake.radio.spacing import CLEAR, PACKED, UNTOLD, spacing_of
 
 MAX_PEERS = MAX_LINKS
@@ -384,4 +384,6 @@ class Neighbours:
             mark, bits = mark_of(addresses.get(tag, 0))
             words += (tag, units | bits if range_m else 0)
             marks.append(mark)
-        return RangeList(struct.pack(f"<{len(words)}H", *words), bytes(marks), self.lacks_links)
+        is_long = self._model.box_radius_m >= LARGE_SURVEY_M
+        extensions = bytes(extension_of(addresses.get(tag, 0)) for tag in words[2::2]) if is_long else b""
+        return RangeList(struct.pack(f"<{len(words)}H", *words), bytes(marks), self.lacks_links, extensions)

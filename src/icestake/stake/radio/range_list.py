@@ -1,7 +1,7 @@
 """A stake's range list, on air and joined with others for a patch.
 
 A link is named by a tag of 16 bits and a mark of 11 more. Among 20,000 stakes several pairs are near enough to be in
-one patch and share a tag, and as one point they would fold it.
+one patch and share a tag, and as one point they would fold it. In a survey with room for so many, a mark has 8 more.
 """
 
 import itertools
@@ -13,7 +13,8 @@ import numpy as np
 
 MAX_LINKS = 16
 RANGE_BITS, MARK_BITS = 0x3FFE, 0xC001  # of a link's word. The rest of its mark has a byte to itself
-PARTIAL = 0x8000  # beside the count
+PARTIAL, LONG = 0x8000, 0x4000  # beside the count
+LARGE_SURVEY_M = 3000.0  # the radius of a box from which marks are long
 _PAIR = struct.Struct("<HH")
 
 
@@ -22,10 +23,16 @@ def mark_of(address: int) -> tuple[int, int]:
     return address >> 16 & 0xFF, address >> 24 & MARK_BITS
 
 
+def extension_of(address: int) -> int:
+    """The further byte of a long mark."""
+    return address >> 40
+
+
 class RangeList(NamedTuple):
     words: bytes  # the owner's tag and the count, then each link's tag and word
     marks: bytes
     is_partial: bool  # its owner hears a stake that it has no range to, so a missing link says nothing
+    extensions: bytes = b""  # of the marks, if they are long
 
     @property
     def owner(self) -> int:
@@ -44,25 +51,26 @@ class RangeList(NamedTuple):
         return {tag: word & RANGE_BITS for tag, word in _PAIR.iter_unpack(self.words[_PAIR.size :])}
 
     def pack(self) -> bytes:
-        head = _PAIR.pack(self.owner, len(self.marks) | PARTIAL * self.is_partial)
-        return head + self.words[_PAIR.size :] + self.marks
+        head = _PAIR.pack(self.owner, len(self.marks) | PARTIAL * self.is_partial | LONG * bool(self.extensions))
+        return head + self.words[_PAIR.size :] + self.marks + self.extensions
 
 
 def unpack_lists(data: bytes) -> Iterator[RangeList]:
     while len(data) >= _PAIR.size:
         owner, field = _PAIR.unpack_from(data)
-        count = field & ~PARTIAL
-        end = _PAIR.size * (1 + count)
-        links, marks, data = data[_PAIR.size : end], data[end : end + count], data[end + count :]
-        if len(marks) == count <= MAX_LINKS:
-            yield RangeList(_PAIR.pack(owner, count) + links, marks, field >= PARTIAL)
+        count = field & ~(PARTIAL | LONG)
+        end, size = _PAIR.size * (1 + count), count * (2 if field & LONG else 1)
+        links, marks, data = data[_PAIR.size : end], data[end : end + size], data[end + size :]
+        if len(marks) == size and count <= MAX_LINKS:
+            yield RangeList(_PAIR.pack(owner, count) + links, marks[:count], field >= PARTIAL, marks[count:])
 
 
 def _marked_links(lists: Sequence[RangeList]) -> Iterator[tuple[int, int, int]]:
     for each in lists:
-        for (tag, word), mark in zip(_PAIR.iter_unpack(each.words[_PAIR.size :]), each.marks, strict=True):
+        links = _PAIR.iter_unpack(each.words[_PAIR.size :])
+        for (tag, word), mark, extension in zip(links, each.marks, each.extensions or bytes(MAX_LINKS), strict=False):
             if word:
-                yield tag, mark, word & MARK_BITS
+                yield tag, mark, word & MARK_BITS | extension << 16
 
 
 def long_tags(lists: Sequence[RangeList]) -> set[int]:
