@@ -30,3 +30,29 @@ Of 30 fresh sound surveys with three or four receivers, 28 kept their open share
 so regions that held it would close most of those surveys.
 
 **Test.** `test_bad_receivers.py::test_regions_hold_the_error_of_one_receiver_among_few`, where seed 3036 is expected to fail, and `test_integrity.py::test_an_error_that_makes_the_wrong_hand_fit...`.
+
+## Every account that cannot be ruled out
+
+Three more causes, each traced in the verdicts of the GPS stakes.
+
+| survey | cause | now |
+| --- | --- | --- |
+| `three-in-line` (44% coverage) | the middle receiver saw the misfit and doubted itself. The wrong one, at an end, had poor baselines and saw nothing | among three, a doubt passes to the receivers that face shorter sides, in the ratio of the sides |
+| seed 3003 (84%) | the first verdict rested on the first baselines: 0.4 m of doubt, and 5.9 m a round later | among few, a fix counts as checked from its second verdict with witnesses |
+| seeds 3036 and 3038 (69 and 85%) | an error that could not be ruled out got a fifth of its protection level | the prior odds of a subtle error are 0.3 among three and 0.1 among four, where they were 0.1 and 0.03 |
+
+Those four now cover 96% or more in every round. For a harder test I drew 40 fresh layouts of 110 stakes, and turned each error across the line to the other receivers, where it shows least. Runs last 30 rounds.
+
+| prior odds among three | break, of 20 with three receivers | usable at the end, in 8 sound surveys with three |
+| --- | --- | --- |
+| as it was | 2 | 0.78 |
+| 0.1, with the first two changes | 2 | 0.77 |
+| **0.3** | 1 | 0.48 |
+| 0.8 | that one still has 89%; I ran no other | 0.36 |
+
+Among four, one of 20 broke (85%), and has 99% now. Eight sound surveys with four went from 0.94 to 0.92 usable.
+
+**Cost.** Sound surveys with three receivers lose about a third of their open ground, and three of the eight close wholly, where one nearly did before. A sound receiver that the others place no better than to 5 m has the very inputs of one that is 6 m off.
+
+**Still open.** In the layout that is left, two receivers stand 50 m apart, and the third's error of 10 m only turns the survey about them. That fix fits all other evidence, as it would among two receivers.
+`unchecked-receiver` in `test_known_misses.py` is an expected failure. Seeds 3003 and 3036 are plain tests, and `three-in-line` is in `test_awkward_ground.py`.

@@ -154,10 +154,7 @@ def test_a_receiver_that_is_in_doubt_does_not_mislead_its_own_stake_until_the_ne
     assert not among_few(tmp_path, 4002).scores.misleading.any()
 
 
-HIDDEN = pytest.mark.xfail(reason="an error of 6 m that three receivers' baselines cannot show is believed")
-
-
-@pytest.mark.parametrize("seed", [1072, pytest.param(3036, marks=HIDDEN)])
+@pytest.mark.parametrize("seed", [1072, 3003, 3036])
 def test_regions_hold_the_error_of_one_receiver_among_few(tmp_path, seed):
     assert among_few(tmp_path, seed).promises["honest"].holds
 

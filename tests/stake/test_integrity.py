@@ -3,7 +3,7 @@
 import numpy as np
 import pytest
 
-from icestake.stake.gnss.integrity import Figure, examine, protection_m2, with_shared_road
+from icestake.stake.gnss.integrity import Figure, examine, implied_m, protection_m2, with_shared_road
 from icestake.stake.gnss.station import Fellows
 from icestake.stake.gnss.verdict import Verdict
 from tests.stake.net import Net, grid
@@ -96,6 +96,12 @@ def test_a_receiver_is_doubted_as_far_as_the_others_cannot_check_it(left):
 def test_an_error_that_makes_the_wrong_hand_fit_is_still_doubted():
     """The fixes are just the mirror image of the figure."""
     assert 3.0 * protection_m(np.array([4j, -300, 300]), -8j) > 8.0
+
+
+def test_a_doubt_passes_from_the_middle_one_of_three_to_the_ends_and_not_back():
+    end, middle = np.array([0, 300 + 20j, 600]), np.array([0, -300 - 20j, 300 - 20j])
+    assert implied_m(end, np.array([4.0, 0.0])) > 4.0
+    assert implied_m(end, np.array([1.5, 6.0])) == implied_m(middle, np.array([6.0, 6.0])) == 0.0
 
 
 def test_a_receiver_that_was_left_out_is_not_cleared_by_the_loss_of_its_witnesses(monkeypatch):

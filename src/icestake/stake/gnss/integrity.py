@@ -21,10 +21,11 @@ KEENNESS = {3: 3.0, 4: 2.0}  # so few receivers absorb most of an error: their m
 FEW = 4  # among so few receivers, each places so much of the survey that it must allow for what no test could show
 SMALL_SURVEY_M = 3000.0  # the radius of a box that is one district. In a larger one, news of most receivers comes late
 SUBTLE_M = 6.0  # the deviation of an error that may pass the test ...
-SUBTLE_ODDS, SPARED_ODDS = 0.1, 0.03  # ... and its prior odds: among three receivers, and with one to spare
+SUBTLE_ODDS, SPARED_ODDS = 0.3, 0.1  # ... and its prior odds: among three receivers, and with one to spare
 CREDIBLE = 0.1  # regions hold the whole of an error this probable, and less of a less probable one
 SHOWN, HIDDEN = 0.9, 0.33  # of its squared estimate and of its variance: as a fix's variance, regions then hold it
 OPEN_HAND = 0.003  # a hand that fits this well, beside the other, is one that regions hold
+COMMON_M, SHARPER = 2.0, 1.05  # sound receivers often have this doubt. Sides nearer in length may rank either way
 _UNHEEDED = 1e-8  # the weight of a wrong receiver, which settles only what the sound ones leave free
 
 
@@ -112,6 +113,19 @@ def _own_error(chi2: float, pull: Floats, precision: Floats, odds: float) -> tup
     wrong = 0.5 + 0.5 * math.tanh(0.5 * log_odds)
     doubt_m2 = float(min(wrong / CREDIBLE, 1.0) * (SHOWN * error @ error + HIDDEN * major_m2))
     return float(np.logaddexp(0.0, log_odds) - 0.5 * chi2), doubt_m2, doubt_m2 * -math.expm1(-0.5 * error @ pull)
+
+
+def implied_m(places: Points, doubts_m: Floats) -> float:
+    """The doubt about the first of three receivers that follows from `doubts_m`, the others' about themselves.
+
+    Three have one shape to check, so what looks like one's error may be another's, in the ratio of the opposite sides.
+    A receiver that faces a longer side has shorter baselines, and sees what this one may not. Doubt passes only that
+    way, so it cannot come back and keep itself alive.
+    """
+    opposite_m = np.abs(np.roll(places, 1) - np.roll(places, 2))
+    ratios = opposite_m[1:] / (opposite_m[0] + 1.0)
+    beyond_m = np.sqrt(np.maximum(doubts_m**2 - COMMON_M**2, 0.0))
+    return min(float((ratios * beyond_m * (ratios > SHARPER)).max()), SUBTLE_M)
 
 
 def examine(figure: Figure, fixes: Points, scale_sigma: float) -> Finding:

@@ -13,7 +13,15 @@ import numpy as np
 
 from icestake.stake.core.arrays import Points
 from icestake.stake.gnss.beacons import PATH, Beacon, Beacons
-from icestake.stake.gnss.integrity import FEW, SMALL_SURVEY_M, Figure, examine, protection_m2, with_shared_road
+from icestake.stake.gnss.integrity import (
+    FEW,
+    SMALL_SURVEY_M,
+    Figure,
+    examine,
+    implied_m,
+    protection_m2,
+    with_shared_road,
+)
 from icestake.stake.gnss.kriging import fix_at
 from icestake.stake.gnss.receiver import Receiver
 from icestake.stake.gnss.screen import CONFIRMED, Screen
@@ -153,13 +161,24 @@ class Station:
         blinded = witnesses < self._witnesses and receiver is self._announced and not is_cleared
         if blinded and self.verdict.worse_than(Verdict(True, wrong > IN, math.sqrt(error_m2))):
             return self.verdict  # witnesses can clear a doubt, but the loss of them cannot
+        is_first = self._witnesses < WITNESSES
         self.suspected_m, self._witnesses = math.sqrt(error_m2), min(witnesses, WITNESSES)
         heard_all = waited or self._model.box_radius_m < SMALL_SURVEY_M
-        if witnesses and heard_all and WITNESSES < len(self._beacons.held) <= FEW:
+        is_among_few = heard_all and WITNESSES < len(self._beacons.held) <= FEW
+        if witnesses and is_among_few:
             protected_m2, shown_m2 = protection_m2(*self._evidence(receiver, now_s, fellows))
-            self._shown_m, error_m2 = math.sqrt(shown_m2), max(error_m2, protected_m2)
-        checked = waited or witnesses >= WITNESSES or self.verdict.checked
+            self._shown_m = max(math.sqrt(shown_m2), self._implied_m(fellows))
+            error_m2 = max(error_m2, protected_m2, self._shown_m**2)
+        is_early = is_first and is_among_few  # the first baselines to arrive are poor, and nobody outvotes this fix
+        checked = waited or (witnesses >= WITNESSES and not is_early) or self.verdict.checked
         return Verdict.of(checked, wrong > (IN if self.verdict.excluded else OUT), math.sqrt(error_m2))
+
+    def _implied_m(self, fellows: Fellows) -> float:
+        """See `integrity.implied_m`."""
+        if len(fellows.slots) != WITNESSES:
+            return 0.0
+        doubts_m = {each.slot: each.verdict.doubt_m for each in self._beacons.trusted()}
+        return implied_m(fellows.figure.places, np.array([doubts_m[slot] for slot in fellows.slots]))
 
     def _all_jumped(self, jump_m: float) -> bool:
         """Then nothing says whether they went wrong together or came right, and regions must hold both accounts."""
