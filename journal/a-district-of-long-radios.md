@@ -36,6 +36,13 @@ An independent tester (a model) found that this change had made those worse: 78%
 | no limit | 7 | 75% |
 | a limit of 54 m, and a second step for an excess over 4.5 m | 2 | 82% |
 
-The first step is linear, from a layout that the excess has bent. **Still open:** both breaches are beyond a band of such radios (`band-of-long-radios`, an expected failure).
+The first step is linear, from a layout that the excess has bent. Both breaches were beyond a band of such radios.
 
 With the second step and no limit, an absurd excess made a GPS stake's verdict NaN and crashed it, in 4 of 28 fresh layouts (`short-radios`). With the limit those four hold, as did the other 24.
+
+## Beyond a band
+
+Two gaps were left. A stake with no compact mode published its neighbours' product without the allowance: 18 m of reach, where the allowance alone was 34 m. And a stake whose own road skirted the band got none, though its links pulled it after peers that had crossed it.
+The product now has the allowance, and a stake takes 0.8 of the sum of any peer that is nearer to the anchor.
+
+On nine fresh draws of two of the tester's layouts, breaches of `honest` went from one to none, and the mean of the worst rounds from 94.9 to 97.9%. Their open share fell from 0.24 to 0.20. `band-of-long-radios` is in `test_awkward_ground.py`.

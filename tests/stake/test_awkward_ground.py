@@ -75,6 +75,12 @@ def test_stakes_at_the_edge_of_such_a_district_and_beyond_it_allow_for_it_too(tm
     assert report.promises["honest"].holds and report.scores.covered.mean(axis=1).min() > 0.93, report.text()
 
 
+@pytest.mark.parametrize("case", ["kinked-strip", "band-of-long-radios", "three-in-line"])
+def test_regions_hold_an_error_that_only_other_stakes_can_see(tmp_path, case):
+    report = judged(load_scenario(CASES / case / "scenario.toml"), tmp_path)
+    assert report.promises["honest"].holds, report.text()
+
+
 def test_two_rings_of_which_one_is_nlos_do_not_put_two_rows_outside_their_first_regions(tmp_path):
     report = judged(load_scenario(CASES / "twisted-rows" / "scenario.toml"), tmp_path)
     assert report.to_json()["promises"]["honest"]["holds"], report.text()

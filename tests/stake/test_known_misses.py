@@ -19,8 +19,7 @@ def missed(case: str, reason: str, *marks: pytest.MarkDecorator):
 @pytest.mark.parametrize(
     "case",
     [
-        missed("kinked-strip", "short NLOS paths that fit kink a strip by three and a half deviations"),
-        missed("band-of-long-radios", "stakes beyond a band of radios that read 12 m long can miss for some rounds"),
+        missed("unchecked-receiver", "two receivers side by side cannot show a third's error across their line"),
         missed("moved-beside-a-pause", "a group that is moved while its neighbours are paused misleads for 33 rounds"),
         missed("traverses-five-days", "a narrow traverse bends sideways by more than its regions allow", LONG),
     ],

@@ -40,6 +40,7 @@ from icestake.stake.radio.range_list import RangeList, join_lists, long_tags, un
 FRAME_IDS = 64
 MAX_LISTS = 40
 THIN_LINKS, FULL_LINKS = 7.5, 9.0  # a stake, on average. A sheet between them gets neither slack nor credit
+THIN_STRIP = 1.35  # on so few links, a strip this many times as wide as a narrow one bends as easily
 RELIST_M = 0.7  # a range that has moved this much is listed again at once
 DOUBTED_M2, FINE_M = 1.0, 0.1  # or this much, beside a GPS stake that the patch places this loosely
 SHIFTED_M, GONE_ROUNDS = 4.0, 12  # a peer whose other links jump this far, and that stays silent, was carried away
@@ -61,6 +62,7 @@ class LocalFrame:
         self.patch: Patch | None = None
         self.built_s = 0.0
         self.narrow = False  # the patch is much longer than wide: the stakes here are in a strip, however dense
+        self.bends = False  # it is narrow, or a thin strip of a row more
         self.band_m = 0.0  # see `flat_band_m`
         self.excess_m = 0.0  # see `Built`
         self.stretch = Stretch(neighbours, outbox, model)
@@ -336,6 +338,8 @@ class LocalFrame:
         self.band_m = flat_band_m(built[0].points, model.link_sigma_m) if built else self.band_m
         links = sum(len(body.tags) for body in lists.values()) / max(len(lists), 1)
         self.thin, self.full = links < THIN_LINKS and not self.narrow, links >= FULL_LINKS and not self.narrow
+        if built:
+            self.bends = self.narrow or (self.thin and is_narrow(built[0].points, THIN_STRIP * model.range_m))
         if built is None:
             lost, self.patch = self.patch is not None, None
             if lost:

@@ -15,6 +15,7 @@ from icestake.stake.radio.outbox import Outbox
 
 STRETCHED = 0.75  # a hop is two thirds of the range, and the sum of the excesses is two deviations
 DETOUR = 0.3  # of the radio's range: a peer is on the road from the anchor if the way through it is no longer than this
+ASIDE = 0.8  # of what a peer beside the road has summed: links pull a stake after it, and baselines come that way too
 NEWS, ROAD_STEP = 0.25, 0.1  # smaller changes are not sent: as a share, and for a road, of the radio's range
 _RECORD, _MOST_M = struct.Struct("<eef"), 60_000.0  # the largest of half precision
 
@@ -69,6 +70,7 @@ class Stretch:
             for peer, word in heard.items()
             if peer.flat_m and road_m - word.road_m > max(0.5 * peer.flat_m, peer.flat_m - DETOUR * self._radio_m)
         ]
+        sums_m += [ASIDE * word.summed_m for peer, word in heard.items() if peer.flat_m and word.road_m < road_m]
         summed_m = max([self.share * min(road_m, 0.5 * self._radio_m), *sums_m])
         self.error_m2 = max(summed_m, self.share * road_m) ** 2
         word = Word(min(abs(shown_m), _MOST_M), min(summed_m, _MOST_M), road_m) if shown_m or summed_m else Word()

@@ -278,5 +278,5 @@ class Choice:
         if images and not any(self._same_mode(lobe, image) for image in images):
             return False
         if age_s >= 0 and not self.hinged:
-            self.lobes.append(lobe)
+            self.lobes.append(lobe._replace(v=lobe.v + self._anchors.frame.stretch.error_m2))
         return True

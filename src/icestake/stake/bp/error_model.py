@@ -127,7 +127,7 @@ class ErrorModel:
         if self._anchors.receiver is None:
             variance += self._fix_m2 * leverage_beyond(self._anchors.beacons.table, position)
         mode.world = Gaussian(position, variance, factor * SAMPLED * v * shape_of(v, b))
-        if choice.confirmed and self._anchors.frame.narrow and self._anchors.receiver is None:
+        if choice.confirmed and self._anchors.frame.bends and self._anchors.receiver is None:
             mode.world = with_bend(mode.world, sampled, self._anchors.images[0])
         mode.width_m = mode.world.major_m
         spare_links = min(0.5 * mean_links - 1.0, MOST_SPARE) / (1.0 + (mode.width_m / self._diluted_m) ** 4)
