@@ -26,4 +26,10 @@ It costs a byte in a warning, and three frames from each stake within seven hops
 On another draw of the replanted corner, one stake took its old place back for good, 69 m off. It had one broken link, and three neighbours on its disk that this life never heard. Only peers counted as lost, so it saw no rim.
 After a restart such neighbours now count too. That draw holds, and so do twelve others.
 
-**Still open.** Seven stakes that were moved 31 m while sixteen neighbours were paused misled for 33 or 34 rounds, on three draws of eight. I have not traced it. `moved-beside-a-pause` is an expected failure.
+## Beside paused stakes
+
+Seven stakes that were moved 31 m while sixteen neighbours were paused misled for 33 to 40 rounds. The group's only live neighbours had lost their other peers to the pause, so they took the move for their own and began again.
+The group waited to hear their new places, which never came. It now waits 12 rounds from the last broken link, and then counts those links as a rim.
+
+Of five fresh draws four broke `honest`, and now none does: the last misleading stake comes 16 to 18 rounds after the move. Twenty fresh moves of one to seven stakes hold before and after, and their open share falls by 0.005.
+`test_false_moves.py` has the survey.

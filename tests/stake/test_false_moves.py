@@ -1,6 +1,10 @@
 """The `moved` alarm about stakes that stand where they were planted."""
 
+from icestake.record.reader import Record
+from icestake.world.scenario import load_scenario
+from tests.stake.test_awkward_ground import CASES
 from tests.stake.test_lookout import fault, run
+from tests.stake.test_stake_in_the_sim import judged
 
 
 def test_a_stake_that_loses_most_peers_while_a_neighbour_is_moved_does_not_call_itself_moved(tmp_path):
@@ -9,3 +13,16 @@ def test_a_stake_that_loses_most_peers_while_a_neighbour_is_moved_does_not_call_
 
     record, ids = run(tmp_path, faults, 100)
     assert {row["about"] for row in record.table("alarms").to_pylist() if row["kind"] == "moved"} <= {ids[1]}
+
+
+def judged_with_false_alarms(case: str, folder):
+    scenario = load_scenario(CASES / case / "scenario.toml")
+    report, moved = judged(scenario, folder), {scenario.stakes.ids[row] for row in scenario.faults[0].stakes}
+    alarms = Record(folder).table("alarms").to_pylist()
+    return report, {row["about"] for row in alarms if row["kind"] == "moved"} - moved
+
+
+def test_a_moved_group_gives_up_its_place_though_its_neighbours_take_the_move_for_their_own(tmp_path):
+    """Their other peers are paused."""
+    report, named = judged_with_false_alarms("moved-beside-a-pause", tmp_path)
+    assert report.promises["honest"].holds and not named, report.text()

@@ -20,7 +20,6 @@ def missed(case: str, reason: str, *marks: pytest.MarkDecorator):
     "case",
     [
         missed("unchecked-receiver", "two receivers side by side cannot show a third's error across their line"),
-        missed("moved-beside-a-pause", "a group that is moved while its neighbours are paused misleads for 33 rounds"),
         missed("traverses-five-days", "a narrow traverse bends sideways by more than its regions allow", LONG),
     ],
 )

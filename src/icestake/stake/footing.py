@@ -23,6 +23,7 @@ from icestake.stake.radio.outbox import Outbox
 FOOTHOLDS = 3  # checked links that it takes to fix a place, and broken ones to show a move
 COMPANIONS = 2  # sound links that show a moved stake to be one of a group
 RIM_SIGNS, RIM_ROUNDS = 2, 6  # lost links beside a broken one mark a rim, if its peer owns to nothing in this time
+SEEKING_ROUNDS = 12  # a peer that owns to a move may be wrong, and has this long to show a new place
 WARNING_HOPS = 2  # each reaches deeper into a group, and restarts another ring of stakes outside it
 WARY_ROUNDS = 60  # after a restart, old readings may come back from the neighbours' disks for this long
 SILENT_ROUNDS, OPEN_ROUNDS = 12, 25  # a peer that has missed a heartbeat is silent. A vote lapses after this long
@@ -269,7 +270,7 @@ class Footing:
                 return self._at_rim()
         self._doubted = min(self._doubted, neighbours.round)
         if len(broken) + silent > holding:
-            is_sure = len(broken) >= max(FOOTHOLDS, holding + 1) or self._home is None  # silence has other causes
+            is_sure = len(broken) >= max(FOOTHOLDS, holding + silent + 1) or self._home is None  # silent ones may hold
             hops = WARNING_HOPS * (len(self._sound - broken.keys()) >= COMPANIONS)
             least_m = median([abs(change_m) for _, change_m in broken.values()] or [0.0])
             return Move(self._opened_s, is_sure, hops, self._home, least_m)
@@ -284,7 +285,8 @@ class Footing:
         lost = sum(self._is_silent(peer) and peer.tries > 1 for peer in self._acquaintances - broken.keys())
         if self._restarted_s is not None and neighbours.round > SILENT_ROUNDS:  # it may have moved while it was off
             lost += neighbours.unheard
-        awaited = self._strangers if lost <= RIM_SIGNS else {}  # beside a wider gap, they may never find a place
+        is_overdue = lost > RIM_SIGNS or neighbours.round >= self._broke + SEEKING_ROUNDS  # they may never find a place
+        awaited = {} if is_overdue else self._strangers
         changes_m = [
             change_m
             for peer, (range_m, change_m) in broken.items()
