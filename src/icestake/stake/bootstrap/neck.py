@@ -25,7 +25,7 @@ from icestake.stake.radio.outbox import Outbox
 
 WAIT_ROUNDS = 3  # for baselines, before a stake takes a failed alignment for a neck
 LONGEST_DETOUR = 1.4  # a crossing with this much more road than the best is left out
-RESEND, STALE_M = 0.03, 0.3  # a chi-square, and a drift of the ice, that are worth sending
+RESEND, RESEND_OLD, STALE_M = 0.03, 0.15, 0.3  # a chi-square, and a drift of the ice, that are worth sending
 RESEND_TURN, RESEND_OLD_TURN = 0.05, 0.16  # and a share of the turn's variance: what each hop keeps back adds up
 OLD_ROUNDS = 65  # by then the ranges have settled, and small changes can wait for a repeat
 MISFIT = 20.0  # chi-square with the stake's baselines beyond which the pose is not believed
@@ -139,7 +139,7 @@ class Neck:
         if self._sent and self._sent[0] == frame.id:
             sent, old = self._sent[1], self._neighbours.round >= self._needed_from + OLD_ROUNDS
             if (
-                pose.apart(sent, complex(frame.patch.points[0])) < RESEND
+                pose.apart(sent, complex(frame.patch.points[0])) < (RESEND_OLD if old else RESEND)
                 and abs(math.log(pose.turn_rad2 / sent.turn_rad2)) < (RESEND_OLD_TURN if old else RESEND_TURN)
                 and 0.9 < pose.road_m / sent.road_m < 1.1
                 and speed_m_per_s * (pose.resected_s - sent.resected_s) < STALE_M
