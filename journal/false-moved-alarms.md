@@ -13,3 +13,11 @@ A sure alarm is cleared if the new place is too near the old one to explain the 
 **Cost.** An alarm that waits for the new place comes 30 rounds or more after the move of a group, and not at all if the stake finds no place. A replanted group whose links all hold or fall silent is closed, but not named.
 
 **Tests.** `test_false_moves.py`, and `test_footing.py::test_a_group_that_is_replanted_is_named...`.
+
+## Silent peers may hold
+
+Beside a pause, three broken links still made a sure vote if the other peers were silent. A vote is now sure only if the broken links outnumber the silent ones and those that hold together.
+On five fresh draws of `moved-beside-a-pause`, four had a false alarm before and none after. Of 20 fresh moves one has it, before and after, and as many moved stakes are named.
+
+**Still open.** In that one a paused stake resumes, and most of its peers were moved together. It has the inputs of its own move until it finds its old place, and clears the alarm 8 rounds later.
+Counting absent peers too changed nothing: it has four peers, and three were moved. An alarm that always waited for the new place would never come for a stake that finds none, so I did not build that. `resumed-beside-a-move` is an expected failure.

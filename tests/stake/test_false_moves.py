@@ -1,5 +1,7 @@
 """The `moved` alarm about stakes that stand where they were planted."""
 
+import pytest
+
 from icestake.record.reader import Record
 from icestake.world.scenario import load_scenario
 from tests.stake.test_awkward_ground import CASES
@@ -26,3 +28,8 @@ def test_a_moved_group_gives_up_its_place_though_its_neighbours_take_the_move_fo
     """Their other peers are paused."""
     report, named = judged_with_false_alarms("moved-beside-a-pause", tmp_path)
     assert report.promises["honest"].holds and not named, report.text()
+
+
+@pytest.mark.xfail(raises=AssertionError, reason="until it finds its old place, it has the inputs of its own move")
+def test_a_stake_whose_peers_were_moved_together_does_not_call_itself_moved(tmp_path):
+    assert not judged_with_false_alarms("resumed-beside-a-move", tmp_path)[1]
