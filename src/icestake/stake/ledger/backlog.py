@@ -4,7 +4,14 @@ import math
 import random
 
 from icestake.stake.ledger import records as wire
-from icestake.stake.ledger.capacity import FIRST_HOUR_S, FIRST_HOUR_SHARE, LAST_QUARTER_S, LAST_QUARTER_SHARE, Means
+from icestake.stake.ledger.capacity import (
+    FIRST_HOUR_S,
+    FIRST_HOUR_SHARE,
+    LAST_QUARTER_S,
+    LAST_QUARTER_SHARE,
+    REFILL_ROUNDS,
+    Means,
+)
 from icestake.stake.ledger.log import LOG_BYTES, Book, refill_bytes
 from icestake.stake.ledger.pending import STALLED_SNUBS, STALLED_TRIES, Outbox
 from icestake.stake.ledger.senders import Senders
@@ -15,10 +22,12 @@ HUSH_ROUNDS = 5  # where a crowd's frames collide, new readings wait so long aft
 PRESSED_ROUNDS = 25  # repairs that would end later than this take all the bytes. Until then, beliefs go first
 STRETCHED_ROUNDS = 10  # the same for a hub or a scarce radio, whose last links take long
 JAMMED_ROUNDS = 12, 44  # in a crowd whose frames collide, any repair of this age does, and hushes the crowd
+SLOW_JAMMED_ROUNDS = 0, REFILL_ROUNDS  # on a slow channel, where little else gets through
 SAVING_ROUNDS = 6  # the same for a queue of submissions
 SPREAD_ROUNDS = 2  # ... and for one that several peers wait for, which goes in full frames
 JAMMED_BYTES = 25  # ... and so do any more than this that are younger
 REFILLER_ROUNDS = 8  # a stake that was refilling counts as such for this long after it was heard
+QUEUE_TURN, GIVER_TURN, TAKER_TURN = 2, 4, 6  # on a slow channel a stake speaks in one of so many rounds
 SINGLE_BYTES = 3.7  # of one result in a log
 FILLING = "holds three quarters of the uncollected readings that it can protect, and now takes fewer: collect them"
 FULL = "holds all the uncollected readings that it can protect, and takes no more until they are collected"
@@ -43,9 +52,13 @@ class Load:
         self._own, self._means, self._senders, self._round_s = own_address, means, senders, round_s
         self._hush_s = HUSH_ROUNDS * (1 + own_address % 16 / 16) * round_s  # or all the full buckets would go at once
         self._is_too_scarce = means.bulk_rounds * means.delivered_bytes < LOG_BYTES + SINGLE_BYTES
+        self._booted_s, self._began_empty, self._turn_rounds = -math.inf, False, QUEUE_TURN
         self._warned = self._own_bytes = self._hub_bytes = 0.0
         self._take_census()
         self.limit_bytes = self.lasting_limit_bytes = self._own_bytes  # now, and after the first hour
+
+    def note_boot(self, now_s: float, empty: bool) -> None:
+        self._booted_s, self._began_empty = now_s, empty
 
     def review(self, book: Book, outbox: Outbox, now_s: float) -> list[str]:
         """Returns any notes for the log."""
@@ -72,7 +85,10 @@ class Load:
             outbox.hush(hushed)
         self.late = self.jammed and any(link.is_late(now_s, self._round_s) for link in outbox.links.values())
         self.saving |= self.late or hushed
-        self.is_hub = self.late or (hushed and len(book.tallies) > CROWD)
+        self.is_hub = self.late or (hushed and len(book.tallies) > CROWD) or (self.pressed and self._takes_turns)
+        if self._takes_turns:
+            is_refill = self.late or hushed
+            self._turn_rounds = (TAKER_TURN if self._is_taker(now_s) else GIVER_TURN) if is_refill else QUEUE_TURN
         self.refillers = 0
         if self.pressed and self._takes_turns and self.census <= CROWD:  # more would go unheard, and overfill the air
             self.refillers = 1 + self._senders.refillers(now_s - REFILLER_ROUNDS * self._round_s)
@@ -86,9 +102,9 @@ class Load:
         return []
 
     def sits_out(self, now_s: float) -> bool:
-        """On a slow channel it leaves one round in two, at random, to stakes whose frames its own would overlap."""
-        pair, second = divmod(int(now_s // self._round_s), 2)
-        return self._takes_turns and random.Random(self._own + pair).getrandbits(1) == second
+        """On a slow channel it speaks in one round of a few, at random. The rest are for stakes that wake with it."""
+        turn, place = divmod(int(now_s // self._round_s), self._turn_rounds)
+        return self._takes_turns and random.Random(self._own + turn).randrange(self._turn_rounds) != place
 
     def share(self, readings: int) -> float:
         """The part of the stakes in earshot that a backbone stake could refill, with this many readings each."""
@@ -101,6 +117,13 @@ class Load:
     @property
     def _takes_turns(self) -> bool:
         return self._means.is_slow and self.jammed and self.saving
+
+    def _is_taker(self, now_s: float) -> bool:
+        """Whether it has restarted, and others are likelier to hold what it lacks than to lack what it holds."""
+        if now_s >= self._booted_s + REFILL_ROUNDS * self._round_s:
+            return False
+        senders = self._senders
+        return self._began_empty or (senders.is_much(senders.unbroken(now_s)) and not senders.emptied(now_s))
 
     def _is_pressed(self, outbox: Outbox, now_s: float, is_stretched: bool) -> bool:
         emptied = self._senders.emptied(now_s) if self.jammed else set()
@@ -116,7 +139,8 @@ class Load:
             return False
         owed_bytes = sum(size for size, _, _ in owed)
         if self.jammed:
-            first, last = (now_s - rounds * self._round_s for rounds in JAMMED_ROUNDS)
+            ages = SLOW_JAMMED_ROUNDS if self._means.is_slow else JAMMED_ROUNDS
+            first, last = (now_s - rounds * self._round_s for rounds in ages)
             sizes = (math.inf if is_dire and at_s <= first else size for size, at_s, is_dire in owed if at_s > last)
             return sum(sizes) > JAMMED_BYTES
         spent_rounds = (now_s - min(since_s for _, since_s, _ in owed)) / self._round_s

@@ -19,7 +19,7 @@ from icestake.stake.ledger.copies import Copies
 from icestake.stake.ledger.disk import Disk, DiskError, Entry, log_order, peer_of
 from icestake.stake.ledger.log import UNASKED_BYTES, Book
 from icestake.stake.ledger.packing import rough_bytes
-from icestake.stake.ledger.pending import Flight, Link, Outbox
+from icestake.stake.ledger.pending import NEVER, Flight, Link, Outbox
 from icestake.stake.ledger.records import Answers, Batch, Cargo, Cursor, Reply
 from icestake.stake.ledger.spares import Spares
 from icestake.stake.ledger.unreported import Unreported
@@ -135,6 +135,12 @@ class Exchange:
             self._owe_only(link, entries, now_s)
         else:
             self._ask(link, entries, is_reply=False)
+
+    def acquit(self, peer: int, now_s: float) -> None:
+        """Takes back a doubt, since the peer has not restarted after all."""
+        if link := self.outbox.links.get(peer):
+            link.asking, link.doubted_s, link.unknown_s = b"", NEVER, 0.0
+            self._owe_only(link, [], now_s)
 
     def compare(self, peer: int) -> None:
         """The same in no hurry, when nothing is known to be amiss."""

@@ -31,6 +31,7 @@ HUSHED_ROUNDS = 6  # ... or this seldom, once a crowd knows of a loss
 MAX_BACKLOG = 20  # of readings that await an answer; with more, ranging waits. A poor stake allows none
 KEY_OVERHEAD_BYTES = 22  # of a section with one submitted reading, for times under four years
 LEAST_RANGE_M = -1.0  # of a submission; a radio can read slightly negative
+SLOW_ROOM = 56  # few frames get through on a slow channel, so each carries the repairs of about four links
 _MARK_BYTES = 8  # for each reading that a collection takes
 
 _T = TypeVar("_T")
@@ -54,7 +55,7 @@ class Ledger:
         self.load = Load(own_address, means, self.senders, round_s)
         self.copies = Copies(own_address, self.senders, self.load, means, round_s, now_s)
         self.admission = Admission(self.load, self.senders, means, round_s)
-        self._roll_call = RollCall(self.senders, round_s)
+        self._roll_call = RollCall(self.senders, round_s, means.is_slow)
         self._rota = Rota(own_address, self.senders, round_s, now_s)
         self._own, self._tag = own_address, wire.tag(own_address)
         self._disk, self._round_s, self._now_s = disk, round_s, now_s
@@ -226,7 +227,9 @@ class Ledger:
     def least_room(self, now_s: float) -> int:
         """The smallest `room` that is worth composing: everything that is waiting can make progress in it."""
         head, most = len(self.head), None
-        if self.load.pressed or self.load.queued or self.overdue(now_s):
+        if self.load.pressed and self.means.is_slow:
+            most = SLOW_ROOM - head
+        elif self.load.pressed or self.load.queued or self.overdue(now_s):
             most = self.means.batch_room - head
         elif self.hurried(now_s):
             most = LEAST_ROOM
@@ -299,6 +302,7 @@ class Ledger:
         self._announcements, self._composed = self.means.tries, 0
         self._unsure_before_s = self._now_s + self._round_s
         self.admission.note_boot(self._now_s, empty)
+        self.load.note_boot(self._now_s, empty)
 
     def _review(self) -> None:
         """Brings the load and the head up to date, and says how long the ledger can be left alone."""
@@ -344,6 +348,9 @@ class Ledger:
                     else:  # all that it sends from here on is from this life
                         self._doubts.pop(sender, None)
                     cursors.pop(sender, None)
+                elif sender in self._roll_call.presumed:
+                    exchange.acquit(sender, self._now_s)
+                self._roll_call.presumed.discard(sender)
                 records = self._take(exchange, sender, section, heard_s)
                 cursors.update((sender, record) for record in records if isinstance(record, wire.Cursor))
                 spares += [record for record in records if isinstance(record, wire.Spare)]
@@ -363,6 +370,7 @@ class Ledger:
     def _pay_doubts(self, exchange: Exchange) -> None:
         """Each stays until its log has been read."""
         for peer, emptied in list(self._doubts.items()):
+            self._roll_call.presumed.discard(peer)
             if exchange.book.knows(peer):
                 exchange.doubt(peer, self._now_s, emptied, self.senders.restarted_s(peer, self._now_s))
             del self._doubts[peer]
@@ -399,9 +407,12 @@ class Ledger:
         unheard = [peer for peer in self._roll_call.close() if peer not in self._doubts]
         self._doubt(unheard)
         for peer in unheard:
+            is_owed = (link := self._links.get(peer)) and (link.repair_bytes or link.repairs.owed)
             exchange.outbox.restart(peer, self._roll_call.begun_s)
             exchange.doubt(peer, self._roll_call.begun_s)
             del self._doubts[peer]
+            if not is_owed:
+                self._roll_call.presumed.add(peer)
 
     def _compare(self, exchange: Exchange) -> None:
         if (peer := self._rota.take_turn(exchange.book.tallies, self._now_s)) is not None:

@@ -454,7 +454,6 @@ class Outbox:
         return record * is_worth_it, readings[:count]
 
     def _sent(self, link: Link, lane: Lane, flight: Flight, record: bytes, now_s: float) -> None:
-        is_again = lane.sent_s == now_s
         is_first = lane.sent_s == -math.inf and (link.doubted_s == NEVER or not flight.readings)
         self._changed()
         is_fresh_start = not lane.flights or lane.ride_s <= now_s
@@ -487,7 +486,7 @@ class Outbox:
         if size > LEAST_ROOM or lane is link.repairs:  # a needless repeat would be long, so it waits for a slow answer
             rounds += min(self._crossing_s // self._round_s, SLOW_ROUNDS)
         if self._is_hushed and self._means.is_slow and link.doubted_s > NEVER and link.tries <= 2 * self._means.tries:
-            rounds = int(is_again)  # a second frame outlasts those of others that wake with it; more would deafen them
+            rounds = 1  # in each of its turns
         is_snubbed = link.snubs > STALLED_SNUBS and not link.is_late(now_s, self._round_s)
         lane.ride_s = self._after(now_s, max(rounds, SNUBBED_ROUNDS) if is_snubbed else rounds)
         lane.due_s = lane.ride_s if link.tries < GIVE_UP_TRIES else math.inf

@@ -14,6 +14,7 @@ from icestake.stake.radio.air import BACKBONE
 CLOSED = 0.85  # of its limit: a fuller stake takes no submissions, and keeps the rest for following the ice
 MAX_SENDERS = 4096
 ROLL_CALL_ROUNDS = 15  # of the 50 for a refill
+SLOW_ROLL_CALL_ROUNDS = 4  # on a slow channel the tries need nearly all of them
 LEAST_CHECK_ROUNDS = 20
 MANY = 0.1  # of a crowd
 
@@ -72,6 +73,10 @@ class Senders:
         ever = (sender for sender, life in self.lives.items() if wire.began_empty(life[1:]))
         return {sender for sender in ever if self.restarted_s(sender, now_s) is not None}
 
+    def unbroken(self, now_s: float) -> set[int]:
+        """Those that have not restarted lately, so that their disks are whole."""
+        return {sender for sender in self.lives if self.restarted_s(sender, now_s) is None}
+
     def is_much(self, some: set[int]) -> bool:
         """Whether these are so many that what befell them has presumably befallen the unheard too."""
         return len(some) > MANY * len(self.lives)
@@ -97,15 +102,16 @@ class RollCall:
     The backbone is never quiet by choice, so any of it that went unheard is presumed to have restarted regardless.
     """
 
-    def __init__(self, senders: Senders, round_s: float) -> None:
+    def __init__(self, senders: Senders, round_s: float, is_slow: bool) -> None:
         self.begun_s = self.due_s = math.inf
-        self._senders, self._round_s = senders, round_s
-        self._restarts = 0
+        self.presumed: set[int] = set()  # those that are in doubt only because they have not been heard since
+        self._senders = senders
+        self._restarts, self._wait_s = 0, (SLOW_ROLL_CALL_ROUNDS if is_slow else ROLL_CALL_ROUNDS) * round_s
 
     def count(self, others: Iterable[int], at_s: float) -> None:
         """Takes the time of one stake's restart, and the peers that have not just been heard to restart."""
         if self.due_s == math.inf:
-            self.begun_s, self.due_s = at_s, at_s + ROLL_CALL_ROUNDS * self._round_s
+            self.begun_s, self.due_s = at_s, at_s + self._wait_s
             self._restarts, self._senders.unheard = 0, set(others)
         self._restarts += 1
 
