@@ -397,11 +397,12 @@ class Ledger:
         return records
 
     def _call_roll(self, exchange: Exchange, sender: int, news: News) -> None:
-        if self.load.jammed and (news is News.RESTARTED or self.senders.restarted_s(sender, self._now_s) is not None):
+        restarted_s = self.senders.restarted_s(sender, self._now_s)
+        if self.load.jammed and (news is News.RESTARTED or restarted_s is not None):
             if self._roll_call.due_s == math.inf:
                 self.usual.clear()
             peers = {sender for sender, _, _, news in self._inbox if news in (News.MET, News.RESTARTED)}
-            self._roll_call.count(exchange.book.tallies.keys() - peers, self._now_s)
+            self._roll_call.count(exchange.book.tallies.keys() - peers, self._now_s, restarted_s)
 
     def _repair_unheard(self, exchange: Exchange) -> None:
         unheard = [peer for peer in self._roll_call.close() if peer not in self._doubts]

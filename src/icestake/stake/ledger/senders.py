@@ -15,6 +15,7 @@ CLOSED = 0.85  # of its limit: a fuller stake takes no submissions, and keeps th
 MAX_SENDERS = 4096
 ROLL_CALL_ROUNDS = 15  # of the 50 for a refill
 SLOW_ROLL_CALL_ROUNDS = 4  # on a slow channel the tries need nearly all of them
+STAMP_ROUNDS = 2  # a restart may be so much later than its stamp and the two clocks make it
 LEAST_CHECK_ROUNDS = 20
 MANY = 0.1  # of a crowd
 
@@ -100,6 +101,7 @@ class RollCall:
 
     So when one neighbour restarts, all are counted. If many have restarted, then so, presumably, have the unheard.
     The backbone is never quiet by choice, so any of it that went unheard is presumed to have restarted regardless.
+    News of a restart can come late, and then casts no doubt on a neighbour that has been heard since it happened.
     """
 
     def __init__(self, senders: Senders, round_s: float, is_slow: bool) -> None:
@@ -107,9 +109,11 @@ class RollCall:
         self.presumed: set[int] = set()  # those that are in doubt only because they have not been heard since
         self._senders = senders
         self._restarts, self._wait_s = 0, (SLOW_ROLL_CALL_ROUNDS if is_slow else ROLL_CALL_ROUNDS) * round_s
+        self._newest_s, self._stamp_s = -math.inf, STAMP_ROUNDS * round_s
 
-    def count(self, others: Iterable[int], at_s: float) -> None:
-        """Takes the time of one stake's restart, and the peers that have not just been heard to restart."""
+    def count(self, others: Iterable[int], at_s: float, restarted_s: float | None) -> None:
+        """Takes news of one stake's restart, and the peers that have not just been heard to restart."""
+        self._newest_s = max(self._newest_s, at_s if restarted_s is None else restarted_s)
         if self.due_s == math.inf:
             self.begun_s, self.due_s = at_s, at_s + self._wait_s
             self._restarts, self._senders.unheard = 0, set(others)
@@ -120,7 +124,8 @@ class RollCall:
         unheard, self._senders.unheard, self.due_s = self._senders.unheard, set(), math.inf
         if self._restarts <= MANY * len(self._senders.lives):
             unheard.intersection_update(heapq.nsmallest(BACKBONE, self._senders.lives))
-        return sorted(unheard)
+        since_s = self._newest_s + self._stamp_s
+        return sorted(peer for peer in unheard if self._senders.heard_s.get(peer, -math.inf) <= since_s)
 
 
 class Rota:
