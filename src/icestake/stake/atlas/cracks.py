@@ -204,14 +204,17 @@ class CrackWatch:
         return {address: self._histories[address].least_m for address in across}
 
     def _breaking(self, offsets: dict[int, complex], least: float) -> dict[int, int]:
-        """A rate that no ice could have hides a step, which the replanting of one end may have made."""
+        """A rate that no ice could have hides a step, which the replanting of one end may have made.
+
+        Both ends hold the same readings, so they agree on a rate that is only noise. The link must have grown too.
+        """
         suspected: dict[int, int] = {}
         for _, (addresses, bearings, rates, sigmas) in self._stretching(offsets, least):
             if (np.abs(rates) - LINK_SIGMAS * sigmas > 2 * self._model.bound_m_per_s).any():
                 continue
             stretched, changed = beyond_the_bank(bearings, rates, sigmas, least)
             suspected |= dict.fromkeys(addresses[stretched].tolist(), changed)
-        return suspected
+        return {at: count for at, count in suspected.items() if not self._is_back(at, self._histories[at].least_m)}
 
     def _look_back(self, now_s: float, offsets: dict[int, complex], least: float) -> dict[int, float]:
         """Builds the histories anew from the logs, and looks as often as a stake that had been running would have."""

@@ -126,7 +126,8 @@ class History:
                 trend.take(reading, link, sigma_m)
         if link.results < FEWEST_RESULTS or link.t_s <= link.since_s:
             return []
-        self.least_m = min(self.least_m, link.slant_m, link.at(link.since_s))
+        shortest_m = min(each.range_m for each in self._readings)  # a rate that has just changed does not reach back
+        self.least_m = min(self.least_m, link.slant_m, max(link.at(link.since_s), shortest_m))
         rates = [(link.rate_m_per_s, sigma_m * math.sqrt(12 / link.results) / (link.t_s - link.since_s))]
         if trend.spread > 0:
             rates.append((trend.moment / trend.spread, sigma_m / math.sqrt(trend.spread)))
