@@ -76,6 +76,28 @@ def test_a_declared_gap_is_not_clear_and_a_plan_keeps_it_so(tmp_path, cell_m, ce
     assert (steep(tmp_path / names["outline"], tmp_path / names["elevation"]) ^ barred).area < 1
 
 
+@pytest.mark.parametrize(("cell_m", "width_m", "turn"), [(1, 4, 0), (2, 4, 0), (2, 5, 0.7), (1, 4, 0.1), (3, 3, 0)])
+def test_a_long_slit_in_fine_elevations_is_not_clear_but_specks_are(tmp_path, cell_m, width_m, turn):
+    line = shapely.LineString([(300, 200), (300 + 200 * np.sin(turn), 200 + 200 * np.cos(turn))])
+    slit, rng = line.buffer(width_m / 2), np.random.default_rng(1)
+
+    def z_of(x, y):
+        return np.where(shapely.intersects_xy(slit, x, y) | (rng.random(x.shape) < 0.002), -9999, 2000)
+
+    barred = steep(save(tmp_path / "ice.gpkg", SMALL), raster(tmp_path / "z.tif", z_of, cell_m, nodata=-9999))
+    assert barred.contains(shapely.transform(line, lambda xy: xy + np.array([EAST, NORTH])))
+    assert barred.area < SMALL.area / 10
+
+
+@pytest.mark.xfail(strict=True, reason="a void that is under 10 m wide and 20 m long passes for a speck")
+def test_a_small_hole_in_fine_elevations_is_not_clear(tmp_path):
+    def z_of(x, y):
+        return np.where(np.hypot(x - 300, y - 300) < 4, -9999, 2000)
+
+    barred = steep(save(tmp_path / "ice.gpkg", SMALL), raster(tmp_path / "z.tif", z_of, 2, nodata=-9999))
+    assert shapely.contains_xy(barred, EAST + 300, NORTH + 300)
+
+
 def test_ice_beyond_the_elevations_is_not_clear(tmp_path):
     barred = steep(save(tmp_path / "ice.gpkg", HUGE), raster(tmp_path / "z.tif", lambda x, _: 0 * x + 2000, 30))
     assert shapely.intersects_xy(barred, EAST + np.array([660, 692, 9000]), NORTH + 300).tolist() == [False, True, True]
@@ -137,6 +159,14 @@ def test_slow_ice_with_no_unit_is_refused_until_it_has_one(tmp_path):
     with pytest.raises(UserError, match="metres a year or a day"):
         velocity([path], outline, STAKES)
     assert velocity([path], outline, STAKES, 1.0)[0][0] == pytest.approx([4, 0], abs=1e-6)
+
+
+@pytest.mark.xfail(strict=True, reason="over 20, speeds in metres a day look like an Alpine glacier's in metres a year")
+def test_an_outlet_that_flows_30_metres_a_day_is_not_read_as_metres_a_year(tmp_path):
+    rows = [f"{EAST + x},{NORTH + y},30,0" for x in range(0, 601, 100) for y in range(0, 601, 100)]
+    (path := tmp_path / "flow.csv").write_text("\n".join(["x,y,vx,vy", *rows]))
+    with pytest.raises(UserError, match="metres a year or a day"):
+        velocity([path], read_outline(save(tmp_path / "ice.gpkg", SMALL)), STAKES)
 
 
 @pytest.mark.xfail(strict=True, reason="a position that is mistyped by a few km passes for a lone stake")

@@ -51,7 +51,7 @@ def sample_tiles(path: Path, outline: Outline, stakes_xy: np.ndarray) -> list[Ti
             part = Outline(
                 shapely.box(*xy.min(axis=0) - CELL_M, *xy.max(axis=0) + CELL_M), outline.crs, outline.source_crs
             )
-            z[wanted] = measured_elevation_m(path, part, xy, _RASTER_SIDE)
+            z[wanted] = measured_elevation_m(path, part, xy, CELL_M, _RASTER_SIDE)
         return z
 
     batches = [corners] if is_table(path) else list(corners[:, None])  # a table cannot be read in part

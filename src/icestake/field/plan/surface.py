@@ -10,6 +10,8 @@ from pathlib import Path
 import numpy as np
 from pyproj import CRS, Transformer
 from scipy.interpolate import LinearNDInterpolator
+from scipy.sparse import coo_array
+from scipy.sparse.csgraph import connected_components
 from scipy.spatial import QhullError, cKDTree
 
 from icestake.errors import UserError
@@ -23,6 +25,7 @@ TABLE_SUFFIXES = (".csv", ".tsv", ".txt")
 NEAREST = 8
 IN_A_ROW = 0.2  # samples whose spread across is under this share of their spread along
 DOUBTFUL_SPEED = 20.0  # ice that is no faster than this in metres a year could as well be in metres a day
+LONG_VOID_M = 20.0  # from end to end; lidar leaves many shorter ones on sound ice
 GAP_SPACINGS = 2.0  # a stake this many sample spacings from the data is in a gap
 
 
@@ -39,8 +42,11 @@ def elevation_m(path: Path | str, outline: Outline, xy: np.ndarray) -> tuple[np.
     return _in_metres(path, z.grid, z.values[:, 0]), z.in_gap
 
 
-def measured_elevation_m(path: Path, outline: Outline, xy: np.ndarray, side: int) -> np.ndarray:
-    """NaN wherever the file's nearest cell has no value. At most `side` of a raster's cells are read across."""
+def measured_elevation_m(path: Path, outline: Outline, xy: np.ndarray, cell_m: float, side: int) -> np.ndarray:
+    """At the middles of square cells. NaN where the file's nearest value is missing, or a long void crosses the cell.
+
+    At most `side` of a raster's cells are read across.
+    """
     z_m = np.full(len(xy), np.nan)
     try:
         grid = _read_table(path, ("z",), outline) if is_table(path) else read_raster(path, ("z",), outline, side)
@@ -52,6 +58,7 @@ def measured_elevation_m(path: Path, outline: Outline, xy: np.ndarray, side: int
         in_gap |= is_table(path) and _beside_no_row(points[known], xy)
         empty = points[~known & np.isfinite(points).all(axis=1)]
         in_gap |= _nearest_m(empty, xy) + 1e-3 < _nearest_m(points[known], xy)
+        in_gap |= _nearest_m(_long_voids(empty, points[known], cell_m), xy, np.inf) < cell_m / 2
         if not in_gap.all():
             z_m[~in_gap] = _in_metres(path, grid, values[~in_gap, 0])
     return z_m
@@ -71,8 +78,23 @@ def _beside_no_row(points: np.ndarray, xy: np.ndarray) -> np.ndarray:
     return _nearest_m(xy[is_deep], xy) <= usual_m / 2  # with the rim of the missing cells
 
 
-def _nearest_m(points: np.ndarray, xy: np.ndarray) -> np.ndarray:
-    return cKDTree(points, balanced_tree=False).query(xy)[0]
+def _long_voids(empty: np.ndarray, known: np.ndarray, cell_m: float) -> np.ndarray:
+    """The empty points of data finer than a cell, less its specks. A crevasse often shows as such a slit."""
+    every = np.vstack([empty, known])
+    around_m = cKDTree(every, balanced_tree=False).query(known[:: len(known) // 100 + 1], [2, 9])[0]
+    nearest_m, diagonal_m = np.median(around_m, axis=0)
+    if not len(empty) or nearest_m > 0.99 * cell_m:
+        return empty[:0]
+    a, b = cKDTree(empty).query_pairs(min(1.01 * diagonal_m, 2 * cell_m), output_type="ndarray").T
+    count, voids = connected_components(coo_array((np.ones(len(a)), (a, b)), shape=(len(empty),) * 2), directed=False)
+    low, high = np.full((count, 2), np.inf), np.full((count, 2), -np.inf)
+    np.minimum.at(low, voids, empty)
+    np.maximum.at(high, voids, empty)
+    return empty[np.hypot(*(high - low).T)[voids] >= LONG_VOID_M]
+
+
+def _nearest_m(points: np.ndarray, xy: np.ndarray, norm: float = 2) -> np.ndarray:
+    return cKDTree(points, balanced_tree=False).query(xy, p=norm)[0]
 
 
 def _in_metres(path: Path | str, grid: Grid, z: np.ndarray) -> np.ndarray:
