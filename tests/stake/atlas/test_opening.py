@@ -114,7 +114,7 @@ def test_one_noisy_mean_on_calm_ice_is_no_crack_to_either_end_of_its_link():
                 Reading(99, peer, t_s, 50.0 if peer else range_m, "", count, half_s, half_s) for peer in offsets
             ]
             watch.take(readings, t_s)
-            found = watch._breaking(offsets, LEAST / DAY_S)
+            found = watch._breaking(offsets, LEAST / DAY_S, False)
         return list(found), watch._histories[0].least_m
 
     found, closed_m = suspected([each[1] for each in means])

@@ -45,7 +45,8 @@ class CrackWatch:
         self._neighbours, self._vicinity, self._alarms = neighbours, vicinity, alarms
         self._disk, self._model = disk, model
         self._histories: dict[int, History] = {}  # this and the next are by address
-        self._closed_m: dict[int, float] = {}  # the standing alarms: each link's range before it opened
+        # The standing alarms: each link's range before it opened. It is negative if the crack's slip shrinks the link.
+        self._closed_m: dict[int, float] = {}
         self._company: set[int] = set()
         with contextlib.suppress(DiskError, struct.error):
             self._closed_m = dict(_GAP.iter_unpack(disk.slot(_SLOT)))
@@ -105,7 +106,7 @@ class CrackWatch:
         if changed := suspicions_in(body).get(self._vicinity.tag):
             for address in self._suspected.keys() & self._histories.keys():
                 if address & TAG == tag_in(body) and changed + self._suspected[address] >= FEWEST_CHANGED:
-                    self._told_m[address], self.due_s = self._histories[address].least_m, now_s
+                    self._told_m[address], self.due_s = self._sound_m(address), now_s
 
     def look(self, now_s: float, own: complex | None, speed_m_per_s: float) -> bool:
         """Call it from `due_s` on. True if it has begun to suspect a link, whose far end should be told."""
@@ -116,7 +117,7 @@ class CrackWatch:
             if 2 * len(offsets) > len(peers) and self._has_past:
                 found |= self._look_back(now_s, offsets, least)
             found = self._widening(offsets, least, now_s < self._warned_s) | found
-            self._suspected = self._breaking(offsets, least)
+            self._suspected = self._breaking(offsets, least, now_s < self._warned_s)
             self._look_s = now_s + (SOON_ROUNDS * self._model.round_s if self._has_past else LOOK_S)
         torn, moves = tears.torn(self._histories, offsets, self._neighbours, self._model, now_s)
         before = set(self._closed_m)
@@ -203,10 +204,11 @@ class CrackWatch:
                 across += addresses[one_sided(rates, sigmas, least)].tolist()
         return {address: self._histories[address].least_m for address in across}
 
-    def _breaking(self, offsets: dict[int, complex], least: float) -> dict[int, int]:
+    def _breaking(self, offsets: dict[int, complex], least: float, is_warned: bool) -> dict[int, int]:
         """A rate that no ice could have hides a step, which the replanting of one end may have made.
 
-        Both ends hold the same readings, so they agree on a rate that is only noise. The link must have grown too.
+        Both ends hold the same readings, so they agree on a rate that is only noise. The range must have changed too.
+        Where a known crack mostly slips, every link across a stretch of it may shrink.
         """
         suspected: dict[int, int] = {}
         for _, (addresses, bearings, rates, sigmas) in self._stretching(offsets, least):
@@ -214,7 +216,17 @@ class CrackWatch:
                 continue
             stretched, changed = beyond_the_bank(bearings, rates, sigmas, least)
             suspected |= dict.fromkeys(addresses[stretched].tolist(), changed)
-        return {at: count for at, count in suspected.items() if not self._is_back(at, self._histories[at].least_m)}
+            if is_warned:
+                shrunk, changed = beyond_the_bank(bearings, -rates, sigmas, least)
+                suspected |= {each: changed for each in addresses[shrunk].tolist() if self._sound_m(each) < 0}
+        return {each: changed for each, changed in suspected.items() if not self._is_back(each, self._sound_m(each))}
+
+    def _sound_m(self, address: int) -> float:
+        """A suspected link's range before the ice broke. A crack that closes leaves it no shorter than at first."""
+        history = self._histories[address]
+        has_shrunk = history.link.slant_m < history.first_m - self._closed_within_m < math.inf and not history.steps
+        has_grown = history.link.slant_m > history.least_m + self._closed_within_m
+        return -history.first_m if has_shrunk and not has_grown else history.least_m
 
     def _look_back(self, now_s: float, offsets: dict[int, complex], least: float) -> dict[int, float]:
         """Builds the histories anew from the logs, and looks as often as a stake that had been running would have."""
@@ -234,7 +246,8 @@ class CrackWatch:
     def _is_back(self, address: int, from_m: float) -> bool:
         if (history := self._histories.get(address)) is None:
             return False
-        return history.link.slant_m - from_m < self._closed_within_m
+        off_m = history.link.slant_m - abs(from_m)
+        return (off_m if from_m > 0 else abs(off_m)) < self._closed_within_m
 
     def _has_closed(self, address: int, from_m: float, least: float) -> bool:
         if not self._is_back(address, from_m) or (history := self._histories[address]).link.disputed:

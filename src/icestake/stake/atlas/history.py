@@ -76,13 +76,13 @@ class _Trend:
 
 
 class History:
-    __slots__ = ("_link", "_model", "_readings", "_trend", "first_s", "least_m", "steps")
+    __slots__ = ("_link", "_model", "_readings", "_trend", "first_m", "first_s", "least_m", "steps")
 
     def __init__(self, model: Model, first: Reading) -> None:
         self._model, self._readings, self._trend = model, [first], _Trend()
         self._link: LinkRange | None = None
         self.first_s = first.t_s
-        self.least_m = math.inf  # the shortest that it has surely been
+        self.first_m = self.least_m = math.inf  # its first sure range, and the shortest that it has surely been
         self.steps: list[Step] = []
 
     @property
@@ -126,6 +126,8 @@ class History:
                 trend.take(reading, link, sigma_m)
         if link.results < FEWEST_RESULTS or link.t_s <= link.since_s:
             return []
+        if self.first_m == math.inf:
+            self.first_m = link.slant_m
         shortest_m = min(each.range_m for each in self._readings)  # a rate that has just changed does not reach back
         self.least_m = min(self.least_m, link.slant_m, max(link.at(link.since_s), shortest_m))
         rates = [(link.rate_m_per_s, sigma_m * math.sqrt(12 / link.results) / (link.t_s - link.since_s))]

@@ -14,6 +14,7 @@ WORD = struct.Struct("<IHH")
 PLACE = struct.Struct("<HH")
 VOUCHES, NO_PLACE = 0, 255
 UNITS, _WRAP = 16, 1 << 16  # to a cell
+_HALF = _WRAP // 2
 TAG = 0xFFFFFF
 PAD_M = 6.0  # round where a stake was last known to stand
 MOST_KNOWN = 1024
@@ -34,14 +35,14 @@ def tag_in(body: bytes) -> int:
 def gap(tag: int, closed: float) -> bytes:
     """After a word, a record with no doubt says that the link to that stake has opened, and from what range.
 
-    A range of 0 says that it has not: the sender was replanted.
+    A range of 0 says that it has not: the sender was replanted. It is negative if the link has shrunk from it.
     """
-    return WORD.pack(tag << 8, int(min(max(closed, 0), _WRAP - 1)), 0)
+    return WORD.pack(tag << 8, int(min(max(closed, -_HALF), _HALF - 1)) % _WRAP, 0)
 
 
 def gaps_in(body: bytes) -> dict[int, int]:
     """Those ranges, by the tag of each link's far end."""
-    return {tag: closed for tag, closed, changed in _about_links(body) if not changed}
+    return {tag: (closed + _HALF) % _WRAP - _HALF for tag, closed, changed in _about_links(body) if not changed}
 
 
 def suspicion(tag: int, changed: int) -> bytes:
