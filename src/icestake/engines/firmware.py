@@ -93,6 +93,7 @@ def _draw_a_sheet() -> None:
     drawing.must_relay(alone)
     drawing.draw(alone, 0.0, 0.0, 0.0, sheet.tiles, sheet.marks, 1)
     sheet.bar(tiles.LOST, 0j, 1.0, is_new=True)
+    tiles.owes_hazard(sheet.tiles, sheet.marks)
     sheet.compose(tiles.FAR, 100, 100, 0, 100)
     sheet.hear([])
     sheet.mend(sheet.base + b"\0\0" + sheet.complaint(sheet, 100))

@@ -35,6 +35,7 @@ class Bench:
             for name, (cell, on) in handhelds.items()
         ]
         workers, self._reach_m, self._alarms = keys.pop("workers", 1), reach_m, alarms or (lambda *_: [])
+        self._is_busy = keys.pop("is_busy", lambda *_: False)  # by column, row and round: it spends all that it can
         path = write(folder, stakes, {}, duration_s=rounds * ROUND_S, handheld=tables, **keys)
         self.run = folder / "run"
         run_sim(load_scenario(path), self.run, workers, make_stake=lambda *arguments: _Stake(self, *arguments))
@@ -77,4 +78,6 @@ class _Stake:
             self._alarms.set(address(f"s{bench.cells.index(about)}"), kind, True)
         heartbeat = [b"\1"] * ((number + self._own) % 4 == 0 and self._budget.available >= 13)
         self._budget.spend(13 * len(heartbeat))
+        self._budget.is_busy = bench._is_busy(*self._cell, number)
+        self._budget.spend(self._budget.available * self._budget.is_busy)
         return Output(heartbeat + self._atlas.speak(self._now_s, estimate), estimate, [], [])

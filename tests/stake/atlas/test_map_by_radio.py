@@ -84,6 +84,18 @@ def test_a_hazard_is_known_a_kilometre_away_in_twenty_rounds_and_stays_known(tmp
         assert (24, 5) in bench.on(name, number, "hazards") - bench.on(name, number)
 
 
+def test_a_hazard_crosses_stakes_that_spend_all_their_bytes_on_finding_their_places(tmp_path):
+    def alarms(column, row, number):
+        return [((24, 5), "opening")] * ((column, row) == (23, 5) and number >= 88)
+
+    def is_busy(column, _, number):
+        return 8 <= column <= 17 and number >= 86
+
+    bench = Bench(tmp_path, COLUMNS, ROWS, 110, WEST, alarms=alarms, is_busy=is_busy)
+    assert (24, 5) in bench.on("west", 87) and (24, 5) in bench.on("west", 108, "hazards")
+    assert bench.check().promises["budget"].holds
+
+
 def test_the_handhelds_record_does_not_depend_on_the_workers(tmp_path):
     one, three = (Bench(tmp_path / str(workers), 12, 8, 70, WEST, workers=workers) for workers in (1, 3))
     assert one.rows == three.rows and len(one.on("west", 69)) > 40

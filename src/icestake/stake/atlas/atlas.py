@@ -10,7 +10,7 @@ from icestake.stake.atlas.cracks import CrackWatch
 from icestake.stake.atlas.frames import ALERT, ASK, FIRST, MEND, RECANT, RECRUIT, RUMOUR, TILES, WORD, Editions
 from icestake.stake.atlas.grid import RANGE_CELLS, Grid
 from icestake.stake.atlas.purse import Purse
-from icestake.stake.atlas.sheet import Sheet
+from icestake.stake.atlas.sheet import BASE_BYTES, Sheet
 from icestake.stake.atlas.vicinity import NO_PLACE, PAD_M, TAG, VOUCHES, Vicinity
 from icestake.stake.core.alarms import Alarms
 from icestake.stake.ledger.disk import Disk
@@ -413,6 +413,8 @@ class Atlas:
                     self._purse.spend(self._frame_cost + len(body))
                     self._out.append(self._editions.seal(TILES, edition, body))
                 self._owes |= sheet.may_owe
+        is_late = any(sheet.owes_hazard for sheet in self._sheets.values())
+        self._purse.hold(is_late * (self._frame_cost + BASE_BYTES + tiles.LONGEST_BYTES))
         if not self._owes and self._first_wanted != FIRST:
             self._sheets.pop(self._edition, None)
 

@@ -48,6 +48,10 @@ class Sheet:
         tiles.bar(self.tiles, self.marks, plane, centre.real, centre.imag, radius, int(is_new))
         self.may_owe = True
 
+    @property
+    def owes_hazard(self) -> bool:
+        return self.may_owe and tiles.owes_hazard(self.tiles, self.marks)
+
     def forget_clear(self) -> None:
         """What bars ground stays."""
         self.tiles[:, : tiles.CLEAR_LEAVES] = 0

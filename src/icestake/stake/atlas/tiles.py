@@ -127,16 +127,31 @@ def _count_copy(marks: np.ndarray, name: int) -> None:
         marks[URGENT, name] = 0
 
 
+@inner
+def _has_hazard(tiles: np.ndarray, name: int) -> bool:
+    hazards = 0
+    for leaf in range(LOST, LEAVES):
+        hazards |= tiles[name, leaf]
+    return hazards > 0
+
+
+@kernel
+def owes_hazard(tiles: np.ndarray, marks: np.ndarray) -> bool:
+    """Whether an urgent tile with a lost stake or a crack has yet to go."""
+    count = 0
+    for name in range(NAMES**2):
+        count += marks[URGENT, name] > 0 and marks[OWED, name] > 0 and _has_hazard(tiles, name)
+    return count > 0
+
+
 @kernel
 def weight(tiles: np.ndarray, name: int) -> int:
     """The quads that are clear throughout, and more for a hazard."""
-    quads, hazards = 0, 0
+    quads = 0
     for leaf in range(CLEAR_LEAVES):
         for quad in range(4):
             quads += tiles[name, leaf] >> 4 * quad & 15 == 15
-    for leaf in range(LOST, LEAVES):
-        hazards |= tiles[name, leaf]
-    return quads + _HAZARD_QUADS * (hazards > 0)
+    return quads + _HAZARD_QUADS * _has_hazard(tiles, name)
 
 
 @kernel
@@ -184,7 +199,7 @@ def compose(
 ) -> int:
     """Packs owed tiles for the `nth` frame of a wake. Returns its size, at most `room`, or -1 if nothing is owed.
 
-    `out` is two longest tiles longer than a frame's room. Hazards go first, then other urgent tiles.
+    `out` is two longest tiles longer than a frame's room. Hazards go first, then doubts, then other urgent tiles.
     The rest go if they are at `least` so near, and within `usual_room`.
     """
     tile, at = np.empty(LEAVES + PLANE_LEAVES, np.uint16), 0
@@ -193,11 +208,11 @@ def compose(
         marks[SENT, name] *= nth > 0
         owed[count] = name
         count += marks[OWED, name] > 0
-    for turn in range(3):
+    for turn in range(4):
         for place in range(count):
             name = int(owed[place])
             urgent, bars = marks[URGENT, name], marks[HELD, name] & BARS
-            if marks[SENT, name] or turn != (2 if not urgent else 0 if bars else 1):
+            if marks[SENT, name] or turn != (3 if not urgent else 2 - (bars > 0) - _has_hazard(tiles, name)):
                 continue
             if urgent or marks[NEARNESS, name] >= least:
                 for leaf in range(LEAVES):
