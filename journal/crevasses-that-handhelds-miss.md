@@ -45,7 +45,22 @@ Letting one end's suspicion do beside a known crack closed few more holes, and t
 It first broke `test_one_stake_that_is_moved_or_misreads_is_no_crevasse`: a move of 8 m had leaked into rates of up to 68 m a day, and the moved stake agreed with its neighbour.
 A stake now suspects nothing while a rate is beyond the speed bound, nor a link that its own move stretched.
 
-**Still open.** Those last holes, where all the links across shrink. `test_a_crack_that_slips_six_times_as_fast_as_it_opens_among_few_stakes_is_barred` is expected to fail.
+**A third fix: links that shrink.** The holes lay where slip shrinks all the links across. Beside a known crack, two ends that suspect a link now bar it if it has shrunk by 0.5 m too,
+until it is as long as at first. A crack that merely closes leaves no link shorter than that. Of 60 fresh lattices of 62 to 74 m each, with the map's own quads:
+
+| slip over opening | lattices with a hole, before | after | mean length unbarred, before | after |
+|---|---|---|---|---|
+| 4 | 14 | 4 | 6.6 m | 2.5 m |
+| 6 | 23 | 8 | 15 m | 4.7 m |
+| 10 | 30 | 9 | 21 m | 6.6 m |
+
+The narrow valley's false links go from 16 to 21, and the wide one's do not change. Filling gaps of one or two quads on the handheld instead closed only a third of the holes.
+The tests are the last three of `tests/stake/atlas/test_both_ends.py`.
+
+**A line that only slips is barred too, and stays so.** A slip of four times the opening is a pure slip along a line that is turned by 14°. Stakes 50 m apart do not know a line's
+direction that well, and a crevasse that is shown as clear is worse than a detour. `test_sound_ice_seldom_raises_the_whole_detector` is expected to fail for that flow.
+
+**Still open.** The last holes. `test_a_crack_that_slips_six_times_as_fast_as_it_opens_among_few_stakes_is_barred` is expected to fail.
 
 ## A small jump that also slips
 

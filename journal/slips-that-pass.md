@@ -11,4 +11,4 @@ sake of the few outlets that are faster than 20 m a day.
 **A position mistyped by a few km: open.** Without a log of ranges nothing contradicts it. The file is the same as that of a survey with one lone stake,
 which the contract allows, and which stays honest: it publishes the whole survey. Refusing it would refuse documented input.
 
-**Tests:** the last two of `tests/field/plan/test_terrain.py`; the second is expected to fail.
+**Tests:** `test_slow_ice_with_no_unit_is_refused_until_it_has_one` in `tests/field/plan/test_terrain.py`, and the two after it, which are expected to fail.

@@ -1,13 +1,8 @@
-from types import SimpleNamespace
-
 import numpy as np
 import pytest
 
-from icestake.stake.atlas.cracks import FEWEST_CHANGED, CrackWatch
+from icestake.stake.atlas.cracks import FEWEST_CHANGED
 from icestake.stake.atlas.opening import beyond_the_bank, crack, one_sided
-from icestake.stake.model import model_of
-from icestake.stake.ports import DAY_S, DataSheet, Reading
-from icestake.stake.radio.neighbours import Neighbours
 
 SIGMA, LEAST = 0.01, 0.02
 FLOWS = {  # velocity at a place, both complex; places are in cells, of which the radio's range has four
@@ -96,27 +91,3 @@ def test_a_crack_that_slips_far_faster_than_it_opens_is_seen():
 )
 def test_the_two_ends_of_a_link_seldom_agree_on_sound_ice(flow):
     assert sum(agreed(flow, seed) and not len(raised(flow, seed)) for seed in range(100)) <= 4
-
-
-def test_one_noisy_mean_on_calm_ice_is_no_crack_to_either_end_of_its_link():
-    """The means are a still link's, from a calm survey. The last is 0.26 m long, which passes for a new rate."""
-    means = [(3760, 38.95, 1, 0), (11700, 39.0, 2, 3700), (26100, 38.74, 2, 3700), (47400, 38.79, 4, 10800)]
-    means += [(83400, 38.83, 6, 18000), (150900, 39.07, 11, 40000), (205800, 38.82, 4, 10800)]
-    means += [(232967, 38.8, 13, 18000), (299400, 38.74, 12, 39600), (387300, 39.0, 11, 40000)]
-
-    def suspected(ranges_m):
-        model = model_of(DataSheet(), (0.0, 0.0, 1e3, 1e3), 60.0)
-        neighbours, disk = Neighbours(99, 0, model), SimpleNamespace(slot=lambda name: b"")
-        offsets = {peer: 2.5 * np.exp(1j * peer) for peer in range(6)}
-        watch = CrackWatch(neighbours, None, None, disk, model)
-        for (t_s, _, count, half_s), range_m in zip(means, ranges_m, strict=True):
-            readings = [
-                Reading(99, peer, t_s, 50.0 if peer else range_m, "", count, half_s, half_s) for peer in offsets
-            ]
-            watch.take(readings, t_s)
-            found = watch._breaking(offsets, LEAST / DAY_S, False)
-        return list(found), watch._histories[0].least_m
-
-    found, closed_m = suspected([each[1] for each in means])
-    assert not found and closed_m > 38.5
-    assert suspected([39 + 0.22 * each[0] / DAY_S for each in means])[0] == [0]

@@ -184,15 +184,15 @@ class CrackWatch:
         }
 
     def _stretching(self, offsets: dict[int, complex], least: float) -> Iterator[tuple[int, list[np.ndarray]]]:
-        """For the latest rates and the trends, if some are fast: how many; the addresses, offsets, rates and errors."""
+        """For the latest rates and the trends, if any is fast: how many grow; addresses, offsets, rates, errors."""
         spans: tuple[list, list] = [], []
         for address, history in self._histories.items():
             for links, (rate, sigma) in zip(spans, history.rates(), strict=False):
                 if address in offsets:
                     links.append((address, offsets[address], rate, math.hypot(sigma, least / 10)))
         for links in spans:
-            if fast := sum(rate > max(least / 2, LINK_SIGMAS * sigma) for _, _, rate, sigma in links):
-                yield fast, list(map(np.array, zip(*links, strict=True)))
+            if fast := [rate for _, _, rate, sigma in links if abs(rate) > max(least / 2, LINK_SIGMAS * sigma)]:
+                yield sum(rate > 0 for rate in fast), list(map(np.array, zip(*links, strict=True)))
 
     def _widening(self, offsets: dict[int, complex], least: float, is_warned: bool) -> dict[int, float]:
         """The links across a crack that widens now, each with the shortest range that it has had."""
