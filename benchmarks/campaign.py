@@ -134,7 +134,7 @@ def run_seed(
     instruments: bool = True,
     twin: bool = False,
 ) -> Trial:
-    """With `twin`, the trial's figures are its episodes' scars, by their place."""
+    """With `twin`, the trial's figures are its episodes' scars, by their place, and which of them the twin misses."""
     drawn = draw(seed, stakes, instruments)
     trial = run_trial(f"seed-{seed}", drawn, keep, engine)
     if twin and trial.check:
@@ -142,7 +142,10 @@ def run_seed(
         if (other := run_trial(f"seed-{seed}-twin", calm, keep)).check is None:
             return replace(other, name=trial.name)
         scars = enumerate(scars_m(trial.check, other.check))
-        return replace(trial, figures={str(place): scar_m for place, scar_m in scars if scar_m is not None})
+        figures = {str(place): scar_m for place, scar_m in scars if scar_m is not None}
+        episodes = enumerate(other.check["promises"]["recovery"]["episodes"])
+        missed = {f"twin misses {place}": 1.0 for place, each in episodes if each["status"] == "broken"}
+        return replace(trial, figures=figures | missed)
     return trial
 
 
@@ -161,7 +164,10 @@ def outcome(seed: int, trial: Trial, stakes: int | None, engine: str, instrument
         "breaches": trial.breaches() if trial.broken else "",
         "kinds": sorted({fault["kind"] for fault in draw(seed, stakes, instruments).settings["fault"]}),
         "open_share": trial.check["measures"]["open_share"] if trial.check else None,
-        "episodes": [each | {"scar_m": trial.figures.get(str(place))} for place, each in enumerate(episodes)],
+        "episodes": [
+            each | {"scar_m": trial.figures.get(str(place)), "twin_misses": f"twin misses {place}" in trial.figures}
+            for place, each in enumerate(episodes)
+        ],
         "replay": replay_command(seed, stakes, engine, instruments),
     }
 
@@ -182,7 +188,10 @@ def summary(runs: list[Table]) -> Iterator[str]:
     episodes = [(run["seed"], each) for run in runs for each in run["episodes"]]
     for seed, each in episodes:
         if each["status"] == "broken":
-            yield f"missed recovery: seed {seed}, episode to {each['end_s']:g} s, scar {_scar(each)}"
+            too = ", and its twin misses too" if each.get("twin_misses") else ""
+            yield f"missed recovery: seed {seed}, episode to {each['end_s']:g} s, scar {_scar(each)}{too}"
+    if twins := {seed for seed, each in episodes if each.get("twin_misses")}:
+        yield f"{len(twins)} twins miss recovery"
     if scars := sorted((each["scar_m"], seed) for seed, each in episodes if each["scar_m"] is not None):
         worst = ", ".join(f"{scar_m:+.3f} m (seed {seed})" for scar_m, seed in scars[:-6:-1])
         yield f"scar of {len(scars)} episodes: mean {np.mean([scar_m for scar_m, _ in scars]):+.4f} m; worst {worst}"

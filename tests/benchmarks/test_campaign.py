@@ -86,11 +86,11 @@ def test_shards_are_summed_up_with_their_scars_and_misses(tmp_path):
     for seed, status, scar_m in ((2, "broken", 0.07), (1, "recovered", -0.01)):
         run = {"seed": seed, "summary": "", "breaches": "", "kinds": [], "replay": "", "open_share": 0.9}
         run["broken"] = ["recovery"] * (status == "broken")
-        run["episodes"] = [{"status": status, "end_s": 600, "scar_m": scar_m}]
+        run["episodes"] = [{"status": status, "end_s": 600, "scar_m": scar_m, "twin_misses": seed == 2}]
         (tmp_path / f"{seed}.jsonl").write_text(json.dumps(run))
     result = CliRunner().invoke(main, ["--read", tmp_path / "2.jsonl", "--read", tmp_path / "1.jsonl"])
     assert result.exit_code == 1
-    assert "missed recovery: seed 2, episode to 600 s, scar +0.070 m" in result.output
+    assert "missed recovery: seed 2, episode to 600 s, scar +0.070 m, and its twin misses too" in result.output
     assert "mean +0.0300 m; worst +0.070 m (seed 2)" in result.output
 
 
