@@ -21,3 +21,4 @@ On five fresh draws of `moved-beside-a-pause`, four had a false alarm before and
 
 **Still open.** In that one a paused stake resumes, and most of its peers were moved together. It has the inputs of its own move until it finds its old place, and clears the alarm 8 rounds later.
 Counting absent peers too changed nothing: it has four peers, and three were moved. An alarm that always waited for the new place would never come for a stake that finds none, so I did not build that. `resumed-beside-a-move` is an expected failure.
+Larger groups do it more often: 3 of 12 fresh moves of 3 to 17 stakes had one or two false alarms at the rim, and those three had them before this change too.
