@@ -54,5 +54,8 @@ Among four, one of 20 broke (85%), and has 99% now. Eight sound surveys with fou
 
 **Cost.** Sound surveys with three receivers lose about a third of their open ground, and three of the eight close wholly, where one nearly did before. A sound receiver that the others place no better than to 5 m has the very inputs of one that is 6 m off.
 
+**A slip of mine.** The new odds and the passed doubt also applied while baselines to a further receiver were on their way. Those doubts were soon revised, each revision cost a flood, and a late start on a lean budget took 19.0 rounds to map, against 18.1 before (36 draws).
+A test's draw went from 25 rounds to 27, and failed. Both now apply only once a stake has baselines to all the receivers that it knows, and those are three. It took three steps to find all of that, and only the last brought the draw back to 25. That test has no margin.
+
 **Still open.** In the layout that is left, two receivers stand 50 m apart, and the third's error of 10 m only turns the survey about them. That fix fits all other evidence, as it would among two receivers.
 `unchecked-receiver` in `test_known_misses.py` is an expected failure. Seeds 3003 and 3036 are plain tests, and `three-in-line` is in `test_awkward_ground.py`.

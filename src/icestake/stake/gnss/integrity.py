@@ -21,7 +21,7 @@ KEENNESS = {3: 3.0, 4: 2.0}  # so few receivers absorb most of an error: their m
 FEW = 4  # among so few receivers, each places so much of the survey that it must allow for what no test could show
 SMALL_SURVEY_M = 3000.0  # the radius of a box that is one district. In a larger one, news of most receivers comes late
 SUBTLE_M = 6.0  # the deviation of an error that may pass the test ...
-SUBTLE_ODDS, SPARED_ODDS = 0.3, 0.1  # ... and its prior odds: among three receivers, and with one to spare
+SUBTLE_ODDS, SPARED_ODDS = 0.3, 0.1  # ... and its prior odds: among three receivers, and with one to spare or to come
 CREDIBLE = 0.1  # regions hold the whole of an error this probable, and less of a less probable one
 SHOWN, HIDDEN = 0.9, 0.33  # of its squared estimate and of its variance: as a fix's variance, regions then hold it
 OPEN_HAND = 0.003  # a hand that fits this well, beside the other, is one that regions hold
@@ -82,13 +82,14 @@ def _misses(figure: Figure, fixes: Points, sound: Floats, scale_sigma: float) ->
     return np.abs(miss) ** 2, np.abs(whitened(miss)) ** 2, step[:, 3] ** 2
 
 
-def protection_m2(figure: Figure, fixes: Points, scale_sigma: float) -> tuple[float, float]:
+def protection_m2(figure: Figure, fixes: Points, scale_sigma: float, awaited: int = 0) -> tuple[float, float]:
     """The doubt that makes regions hold an error of this stake's fix which the others are too weak to rule out.
 
     That is aviation's protection level. It is largest for a receiver far from the others or in line with them, whose
     error passes for a turn of the whole figure. Also returns the part of it that the misfit speaks for.
 
     Nearly in line, an error can make the wrong hand fit better. Regions hold both hands then, so each needs its doubt.
+    `awaited` counts further receivers that the survey rests on, to which there is no baseline yet.
     """
     count, fixes, fits = len(fixes), fixes - fixes.mean(), []
     centred, own = figure.places - figure.places.mean(), [0, count]
@@ -99,7 +100,7 @@ def protection_m2(figure: Figure, fixes: Points, scale_sigma: float) -> tuple[fl
         noise = np.diag(np.r_[figure.v + b.real, figure.v - b.real]) + np.diag(b.imag, count) + np.diag(b.imag, -count)
         precision = np.linalg.inv(noise + np.transpose(columns) @ columns)
         fits.append((misses @ precision @ misses, (precision @ misses)[own], precision[np.ix_(own, own)]))
-    accounts = [_own_error(*fit, SUBTLE_ODDS if count < FEW else SPARED_ODDS) for fit in fits]
+    accounts = [_own_error(*fit, SUBTLE_ODDS if count < FEW and not awaited else SPARED_ODDS) for fit in fits]
     best = max(log_fit for log_fit, _, _ in accounts)
     held = [(min(math.exp(log_fit - best) / OPEN_HAND, 1.0), *rest) for log_fit, *rest in accounts]
     return max((share * doubt_m2, share * shown_m2) for share, doubt_m2, shown_m2 in held)

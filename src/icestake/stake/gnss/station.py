@@ -166,7 +166,8 @@ class Station:
         heard_all = waited or self._model.box_radius_m < SMALL_SURVEY_M
         is_among_few = heard_all and WITNESSES < len(self._beacons.held) <= FEW
         if witnesses and is_among_few:
-            protected_m2, shown_m2 = protection_m2(*self._evidence(receiver, now_s, fellows))
+            awaited = len(self._beacons.trusted()) - witnesses
+            protected_m2, shown_m2 = protection_m2(*self._evidence(receiver, now_s, fellows), awaited)
             self._shown_m = max(math.sqrt(shown_m2), self._implied_m(fellows))
             error_m2 = max(error_m2, protected_m2, self._shown_m**2)
         is_early = is_first and is_among_few  # the first baselines to arrive are poor, and nobody outvotes this fix
@@ -174,10 +175,10 @@ class Station:
         return Verdict.of(checked, wrong > (IN if self.verdict.excluded else OUT), math.sqrt(error_m2))
 
     def _implied_m(self, fellows: Fellows) -> float:
-        """See `integrity.implied_m`."""
-        if len(fellows.slots) != WITNESSES:
-            return 0.0
+        """See `integrity.implied_m`. If there is a fourth receiver, the others' doubts are about other shapes."""
         doubts_m = {each.slot: each.verdict.doubt_m for each in self._beacons.trusted()}
+        if not len(fellows.slots) == len(doubts_m) == WITNESSES:
+            return 0.0
         return implied_m(fellows.figure.places, np.array([doubts_m[slot] for slot in fellows.slots]))
 
     def _all_jumped(self, jump_m: float) -> bool:
