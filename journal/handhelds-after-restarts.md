@@ -74,3 +74,16 @@ That handheld was over half of the second figure. I did not run the seeds again.
 and a fifth are lost, so five silent peers mean something only after about 21. Few outages last so long without meeting a drawing.
 
 Showing only near ground would not meet the limit for each handheld either. A stake in its range can restart just after the handheld's wake, and that round counts.
+
+## A fourth look
+
+With that fix, fresh seeds 501 to 512 gave **0.29%**, of which 0.19% came before any news could have. Six runs of twelve had an unsafe handheld, the worst at 4.2%. The three large spells:
+
+| seed | stake-rounds | what happened |
+| --- | --- | --- |
+| 503 | 2,372 | A band of 146 stakes was off for 18 rounds between two drawings, and cut the survey in two. Stakes beyond it restarted, and no frame could cross. |
+| 505 | 274 | 154 stakes were off for 15 rounds between two drawings. All handhelds were blank two rounds after they restarted. |
+| 501 | 274 | Most of it: a scattered 39% of the stakes were cut off just after giving their word. Some passed 5 m 20 rounds later, and nobody could hear them recant. |
+
+In each, only silence could have warned a handheld. A heartbeat comes every ten rounds, so no watch knows of it sooner, and over half of seed 503's count falls within ten rounds. After one missed heartbeat, at a fifth lost,
+five of twelve peers look silent 7% of the time. After two it is still 1 stake in 1,000, which would keep a large survey's handhelds blank. So nothing was changed, and the limit is missed.
