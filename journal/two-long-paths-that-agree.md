@@ -30,3 +30,5 @@ and a peer on few links may have bent by 1 m. A side that all the links left ope
 Their misleading stakes [were traced](doubt-that-only-links-clear.md#still-wrong) to the same thing: a path blocked by 10 m or more, among three to six links that nearly all fit the wrong place.
 I could not show it there again. Release 0.7.0 has no misleading stake on seed 114 or 411, nor in 15 runs of seeds 412 to 416, and nor has the new code in those 19 runs.
 So `tests/benchmarks/test_colliding_crowd.py` only guards the case: it passes without the fix too. A side over 27 m away is still left to the patch and the anchors.
+
+A later try drew 24 more crowds (seeds 7101 to 7124, eight for each of three orders of wipe). None had a misleading stake, no usable stake was over 3.7 m off, and the worst round covered 98.5%.
