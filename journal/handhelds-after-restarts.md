@@ -87,3 +87,5 @@ With that fix, fresh seeds 501 to 512 gave **0.29%**, of which 0.19% came before
 
 In each, only silence could have warned a handheld. A heartbeat comes every ten rounds, so no watch knows of it sooner, and over half of seed 503's count falls within ten rounds. After one missed heartbeat, at a fifth lost,
 five of twelve peers look silent 7% of the time. After two it is still 1 stake in 1,000, which would keep a large survey's handhelds blank. So nothing was changed, and the limit is missed.
+
+On the last build, seeds 601 to 612 gave 0.018%, and two unsafe runs. No rule for restarts changed between the two batches, so the difference is the draw of faults.

@@ -8,7 +8,7 @@ Entry: new
 after restarts, spends all that it has, and only the bytes of one word were kept from it. The news waited until those stakes were calm. A surge unsettles stakes too, just when crevasses open.
 
 **Fix.** A stake that owes a new hazard keeps the bytes of one tile from the mesh, at once and then every fourth round until it has gone. Hazards now go before tiles that hold only doubt.
-The 13 cases of those seeds then took 12.6 rounds at the median and 20.1 at worst. The first batch was not run again.
+The 13 cases of those seeds then took 12.6 rounds at the median and 20.1 at worst. Fresh seeds 601 to 612 gave 6.1 and 13.8 over 40 cases, with no control. The first batch was not run again.
 
 **Cost.** Up to 86 bytes in four rounds, a seventh of the default budget, at a settling stake that owes such news.
 
