@@ -81,3 +81,16 @@ def test_a_mean_weighs_as_many_results_as_it_holds():
     )
     assert np.nanmedian((mean.high - mean.low) / (single.high - single.low)) == pytest.approx(1, abs=0.1)
     assert 0.92 <= staged.interval_coverage(mean, flow).mean() <= 0.98
+
+
+def test_many_taped_ranges_do_not_erase_the_step_that_the_radio_saw():
+    hours = np.array([0, 1, 2, 3, 4, 5, *np.linspace(4.5, 6, 10)])
+    ranges_m = np.array([53.0] * 3 + [61] * 3 + [58] * 10)
+    links = gather(np.zeros(16, int), np.ones(16, int), 3600 * hours, ranges_m, np.arange(16) < 6)
+    assert links.range_m.tolist() == [53] * 3 + [61] * (len(links.t_s) - 3) and links.t_s[-1] == 6 * 3600
+
+
+def test_taped_ranges_go_on_where_a_radio_has_stopped():
+    days = np.arange(12)
+    rates = rates_of(days, 60 + 0.1 * days + 3 * (days < 4), by_radio=days < 4)
+    assert rates.m_per_day == pytest.approx(0.1, abs=0.02) and rates.to_s == 11 * DAY_S

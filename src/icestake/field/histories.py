@@ -12,6 +12,7 @@ from icestake.record.reader import Record
 from icestake.stake.ledger.disk import DERIVED_ID
 
 _TIME_IN_ID = len("r-aaaaaaaaaaaa-bbbbbbbbbbbb-")
+_BIASES_M = (-1.5, 15.0)  # a blocked path reads long. Any other difference from a tape is a change of the link
 
 
 @dataclass(frozen=True)
@@ -84,7 +85,8 @@ def gather(
 ) -> Histories:
     """Sorts readings into links. One that was acknowledged twice counts once.
 
-    A radio's readings all carry the link's bias and a tape's do not, so a link keeps only its commoner kind.
+    A radio's readings all carry the link's bias and a tape's do not, so the two are never mixed. A tape's only go on
+    from the ends of the radio's, and only if they are the commoner kind.
     """
     size = int(max(a.max(initial=0), b.max(initial=0))) + 1
     pair = np.minimum(a, b).astype(np.int64) * size + np.maximum(a, b)
@@ -100,10 +102,25 @@ def gather(
     if not by_radio.all():
         by_radio, counts = by_radio[order], np.diff(offsets)
         radio_leads = 2 * np.add.reduceat(by_radio, offsets[:-1], dtype=np.int64) >= counts
-        unwanted |= by_radio != np.repeat(radio_leads, counts)
+        unwanted |= ~by_radio & np.repeat(radio_leads, counts)
+        for link in np.flatnonzero(~radio_leads & np.logical_or.reduceat(by_radio, offsets[:-1])):
+            rows = slice(offsets[link], offsets[link + 1])
+            unwanted[rows] |= _splice(t_s[rows], range_m[rows], by_radio[rows])
     results = np.ones(len(pair), np.float32) if results is None else results[order].astype(np.float32)
     known_s = t_s if acked_s is None else _earliest_from_here_on(acked_s[order], first)
     return Histories(pair[first] // size, pair[first] % size, offsets, t_s, range_m, results, known_s).without(unwanted)
+
+
+def _splice(t_s: np.ndarray, range_m: np.ndarray, by_radio: np.ndarray) -> np.ndarray:
+    """Gives one link's taped ranges the radio's bias, in place. Returns those that lie among the radio's."""
+    taped, (first, last) = np.flatnonzero(~by_radio), np.flatnonzero(by_radio)[[0, -1]]
+    before_m, after_m = (
+        np.clip(range_m[end] - range_m[taped[np.abs(t_s[taped] - t_s[end]).argmin()]], *_BIASES_M)
+        for end in (first, last)
+    )
+    range_m[:first] += before_m
+    range_m[last + 1 :] += after_m
+    return ~by_radio & (first < np.arange(len(t_s))) & (np.arange(len(t_s)) < last)
 
 
 def _earliest_from_here_on(times_s: np.ndarray, first: np.ndarray) -> np.ndarray:
