@@ -11,3 +11,5 @@ Entry: new
 **Fix.** An output that is the same file as any input is refused, and `handheld` takes the same guard.
 
 **Test.** `tests/field/test_stale_records.py::test_a_route_is_not_written_over_the_areas_that_it_avoids`.
+
+**A folder.** An independent tester (a model) gave `--avoid` a folder, and `--out` a file in it, which was replaced. That is now refused too: `test_a_route_is_not_written_over_a_file_in_the_folder_that_it_avoids`.

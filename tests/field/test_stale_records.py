@@ -3,7 +3,9 @@
 import json
 import re
 import shutil
+import sqlite3
 import time
+from contextlib import closing
 
 import pytest
 
@@ -117,3 +119,18 @@ def test_a_copy_that_took_its_lists_and_readings_one_part_before_its_estimates_i
         listed.write_text("")
     shutil.rmtree(run / "acks")
     icestake("route", run, *WAY, status=2)
+
+
+def test_a_route_is_not_written_over_a_file_in_the_folder_that_it_avoids(run, tmp_path):
+    (tmp_path / "areas").mkdir()
+    (out := tmp_path / "areas" / "a.geojson").write_text(text := '{"type": "Point", "coordinates": [900, 900]}')
+    assert "an input" in icestake("route", run, *WAY, "--avoid", out.parent, "--out", out, status=2)
+    assert out.read_text() == text
+
+
+def test_a_geopackage_that_another_program_has_open_is_not_replaced(run, tmp_path):
+    icestake("export", run, "--out", out := tmp_path / "survey.gpkg")
+    with closing(sqlite3.connect(out, isolation_level=None)) as gis:
+        gis.executescript("PRAGMA journal_mode=WAL; CREATE TABLE notes (text)")
+        assert "has it open" in icestake("export", run, "--out", out, status=2)
+    icestake("export", run, "--out", out)

@@ -51,6 +51,12 @@ def replacing(path: Path) -> Iterator[Path]:
         with tempfile.TemporaryDirectory(prefix=".icestake-", dir=path.parent) as folder:
             scratch = Path(folder) / f"out{path.suffix.lower()}"
             yield scratch
+            for journal in (Path(f"{path}-{suffix}") for suffix in ("wal", "journal")):
+                if journal.exists():  # SQLite would lay its pages, even later ones, over the new file
+                    raise UserError(
+                        f"{path} has a {journal.name} beside it, so another program has it open or has crashed; "
+                        "close it there (or open and close it), or choose another --out"
+                    )
             scratch.replace(path)
     except (OSError, pyogrio.errors.DataSourceError, pyogrio.errors.DataLayerError) as error:
         raise UserError(f"cannot write {path}: {getattr(error, 'strerror', None) or error}") from error

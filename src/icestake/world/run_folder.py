@@ -75,6 +75,11 @@ def refuse_own_file(out: Path, runs: Sequence[Path], inputs: Sequence[Path] = ()
     if out.exists() and any(each.exists() and out.samefile(each) for each in (*runs, *inputs)):
         raise UserError(f"{out} is an input of this command, and would be replaced; choose another --out")
     place = Path(os.path.realpath(out))
+    for folder in (each for each in inputs if each.is_dir()):
+        if out.exists() and place.is_relative_to(os.path.realpath(folder)):
+            raise UserError(
+                f"{out} is in {folder}, an input of this command, and would be replaced; choose another --out"
+            )
     for folder in place.parents:
         if place.relative_to(folder).parts[0] in _OWN and os.path.isfile(folder / RUN_FILE):
             raise UserError(f"{out} would be among the own files of the run in {folder}; choose another --out")
