@@ -11,6 +11,7 @@ from scipy.sparse.csgraph import connected_components, dijkstra
 from scipy.spatial import cKDTree
 
 from icestake.field.cracks import Window, find_cracks
+from icestake.field.drift import Drift
 from icestake.field.gape import Banks, banks_of, links_on, relocate, settle
 from icestake.field.opening import OUT_OF_DATE_S, Interval, Jump
 from icestake.field.rates import SUDDEN_DAYS, Rates, Slopes
@@ -44,6 +45,7 @@ class Sighting(NamedTuple):
     m_per_day: Interval  # how fast they part at the widest, beyond the stretching of the ice around
     strength: float  # as a multiple of what the test asks
     jump: Jump | None = None  # if it opened wide at once
+    drift: Drift | None = None  # up to the inventory's search, if that is a later one
 
 
 class _Candidate(NamedTuple):

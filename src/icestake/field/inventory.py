@@ -4,7 +4,7 @@ The record is searched at fixed times, each with the readings known by then, so 
 """
 
 from bisect import bisect_right
-from collections.abc import Mapping, Sequence
+from collections.abc import Callable, Mapping, Sequence
 from itertools import count, pairwise, takewhile
 from typing import NamedTuple
 
@@ -15,6 +15,7 @@ from scipy.spatial import cKDTree
 from icestake.field.breaks import find_gaps
 from icestake.field.cores import on_cores
 from icestake.field.crevasses import Sighting, find_crevasses
+from icestake.field.drift import Drift, eve_of_replanting_s, last_flow
 from icestake.field.opening import Gauge, Interval, Jump
 from icestake.field.rates import Ranging, link_rates
 from icestake.stake.ports import DAY_S
@@ -60,14 +61,27 @@ def search_times(until_s: float) -> list[float]:
 
 
 class Inventory:
-    """`places` holds every stake's x and y, NaN if it is not placed, at each search time that will be needed."""
+    """`places` holds every stake's x and y, NaN if it is not placed, at each search time that will be needed.
 
-    def __init__(self, ranging: Ranging, places: Mapping[float, np.ndarray], range_m: float) -> None:
+    With `places_at`, which gives the same for any time, the eve of a replanting is searched too. Any later search
+    would put what the older readings show where the stakes now stand.
+    """
+
+    def __init__(
+        self,
+        ranging: Ranging,
+        places: Mapping[float, np.ndarray],
+        range_m: float,
+        places_at: Callable[[float], np.ndarray] | None = None,
+    ) -> None:
         self._ranging, self._places, self._range_m = ranging, places, range_m
+        self._places_at, self._m_per_day = places_at, ranging.fastest_m_per_day / 2
         self._entries: dict[float, list[_Entry]] = {}
+        self._eves: dict[float, np.ndarray] = {}
 
     def at(self, t_s: float, xy: np.ndarray) -> list[Crevasse]:
         """Oldest first, closed ones too."""
+        self._find_eves(t_s, xy)
         entries = self._entries_at(t_s, xy)
         return self._described(entries, t_s, xy, _HISTORY_POINTS)
 
@@ -80,8 +94,18 @@ class Inventory:
 
         return [*on_cores(frame, range(len(times_s) - 1), _MEASURE_S + _LINK_S * len(self._ranging.links)), newest]
 
+    def _searches(self, t_s: float, xy: np.ndarray) -> dict[float, np.ndarray]:
+        return {search_s: self._places[search_s] for search_s in search_times(t_s)} | {t_s: xy}
+
+    def _find_eves(self, t_s: float, xy: np.ndarray) -> None:
+        for span in map(dict, pairwise(self._searches(t_s, xy).items())):
+            is_new = max(span) not in self._entries and not any(min(span) < each < max(span) for each in self._eves)
+            if self._places_at and is_new and (eve_s := eve_of_replanting_s(self._places_at, span, self._m_per_day)):
+                self._eves[eve_s] = self._places_at(eve_s)
+
     def _entries_at(self, t_s: float, xy: np.ndarray) -> list[_Entry]:
-        places = {search_s: self._places[search_s] for search_s in search_times(t_s)} | {t_s: xy}
+        places = self._eves | self._searches(t_s, xy)
+        places = {search_s: places[search_s] for search_s in sorted(places) if search_s <= t_s}
         due = [search_s for search_s in reversed(places) if search_s not in self._entries]  # the slowest first
 
         def search(search_s: float) -> list[Sighting]:
@@ -91,12 +115,25 @@ class Inventory:
         entries: list[_Entry] = []
         for last_s, search_s in pairwise([0.0, *places]):
             if search_s in found:
+                entries = [self._drifted(entry, last_s, search_s, places) for entry in entries]
                 gaps = find_gaps(self._ranging, last_s, search_s, places[search_s], self._range_m, found[search_s])
                 for sightings in (found[search_s], gaps):
                     entries = self._entered(entries, sightings, last_s, search_s, places[search_s])
                 self._entries[search_s] = entries
             entries = self._entries[search_s]
         return entries
+
+    def _drifted(self, entry: _Entry, last_s: float, t_s: float, places: Mapping[float, np.ndarray]) -> _Entry:
+        if self._places_at:  # `places` may have been filled in from later ones, which shows no motion
+            places = {at_s: self._places_at(at_s) if at_s in self._places else xy for at_s, xy in places.items()}
+        earlier = {then_s: xy for then_s, xy in places.items() if then_s < t_s}
+
+        def drifted(sighting: Sighting) -> Sighting:
+            banks, drift = sighting.banks, sighting.drift or Drift.none(places[last_s][sighting.banks.stakes])
+            shift_m, flow = places[t_s][banks.stakes] - banks.xy, last_flow(earlier, banks.stakes, self._m_per_day)
+            return sighting._replace(drift=drift.after((t_s - last_s) / DAY_S, shift_m, self._m_per_day, flow))
+
+        return entry._replace(sightings=list(map(drifted, entry.sightings)))
 
     def _entered(
         self, entries: list[_Entry], found: list[Sighting], last_s: float, t_s: float, xy: np.ndarray
@@ -174,7 +211,7 @@ class Inventory:
         then = np.full(xy.shape, np.nan)
         then[sighting.banks.stakes] = sighting.banks.xy
         beside = [other for other in others if np.isin(other.banks.stakes, sighting.banks.stakes).any()]
-        lines = [_carried(other.line, other, then) for other in beside]
+        lines = [_carried(other.line, other._replace(drift=None), then) for other in beside]
         return Gauge(sighting.banks, lines, self._ranging, t_s, places_at, jumps)
 
 
@@ -196,12 +233,14 @@ def _state(measured: list[tuple[Interval, Interval]], just_seen: bool) -> str:
 
 
 def _carried(shape: shapely.Geometry, sighting: Sighting, xy: np.ndarray) -> shapely.Geometry:
-    """A shape of the sighting's time, moved with the ice to where its stakes now stand."""
-    banks = sighting.banks
-    shift = xy[banks.stakes] - banks.xy
+    """A shape of the sighting's time, moved with the ice. Its stakes now stand at `xy`."""
+    banks, drift = sighting.banks, sighting.drift
+    shift = xy[banks.stakes] - banks.xy - (drift.replanted_m if drift else 0.0)
     placed = np.isfinite(shift[:, 0])
     if not placed.any():
-        return shape
+        if not drift:
+            return shape
+        shift, placed = drift.ice_m, ~placed
     tree, ranks = cKDTree(banks.xy[placed]), range(1, min(_CARRIERS, placed.sum()) + 1)
     shape = shapely.segmentize(shape, banks.scale_m)
     return shapely.transform(shape, lambda at: at + np.median(shift[placed][tree.query(at, ranks)[1]], axis=1))

@@ -23,7 +23,7 @@ from icestake.field.plan.terrain import Terrain, read_terrain
 from icestake.field.present import behind_s
 from icestake.field.rates import SUDDEN_DAYS, Ranging, Rates, link_rates, tame
 from icestake.field.stretched import stretched_ground
-from icestake.field.torn import cut_since_s, torn_ground
+from icestake.field.torn import cut_since_s, opened_ground, torn_ground
 from icestake.field.vanished import GRACE_ROUNDS, find_vanished, reported_lost, vanished_hazards
 from icestake.field.zones import find_zones, is_silent
 from icestake.record.alarms import Standing, standing_alarms
@@ -109,7 +109,7 @@ class Survey:
 
     @cached_property
     def inventory(self) -> Inventory:
-        return Inventory(self.ranging, self._places, self.range_m)
+        return Inventory(self.ranging, self._places, self.range_m, self.places_at)
 
     @cached_property
     def terrain(self) -> Terrain:
@@ -164,7 +164,7 @@ class Survey:
                 if search_s < t_s:
                     fill_places(then, xy)
             if t_s in searches_s:
-                self._places[t_s] = xy
+                self._places[t_s], self._past_places[t_s] = xy, xy.copy()
             if t_s in before:
                 yield Moment(self, t_s, self._with_the_unheard(stakes, t_s), before.pop(t_s))
             if t_s in waiting:
@@ -273,7 +273,9 @@ class Moment:
         hazards += vanished_hazards(self.stakes, self.vanished, links, t_s, sheet) + survey.fixed_hazards
         cut_s = cut_since_s(survey.ranging.links, self._alarms, self.stakes, is_silent(self.stakes, survey.round_s))
         torn = torn_ground(survey.ranging, t_s, self._places_of_banks(cut_s), survey.range_m, cut_s)
-        doubted = torn.union(self._stretched)
+        listed = [each.line for each in crevasses if each.state != "closed"]
+        opened = opened_ground(self._alarms, self.stakes, self.places, survey.range_m, listed)
+        doubted = shapely.union_all([torn, opened, self._stretched])
         vouched = zones.clear if doubted.is_empty else zones.clear.difference(doubted)
         return Ground(
             t_s, survey.crs, survey.box, vouched, hazards, survey.terrain.ice, zones.unplaced, survey.map_scale

@@ -75,8 +75,22 @@ def torn_ground(
     company = cKDTree(middles[overdue])
     _, line = connected_components(company.sparse_distance_matrix(company, _ALONG * range_m))
     torn = np.union1d(overdue[np.bincount(line)[line] >= _FEWEST_TORN], unread)
-    inner = middles[torn, None] + (ends[torn] - middles[torn, None]) / 2
-    return shapely.union_all(shapely.buffer(shapely.linestrings(inner), _HALF_WIDTH * range_m, quad_segs=2))
+    return _beside((ends[torn] + middles[torn, None]) / 2, range_m)
+
+
+def opened_ground(
+    alarms: Sequence[Standing], stakes: Estimates, xy: np.ndarray, range_m: float, listed: Sequence[shapely.Geometry]
+) -> shapely.Geometry:
+    """Around links under an `opening` alarm that no `listed` line crosses. Stakes see gaps that the searches miss."""
+    place = dict(zip(stakes.ids, stakes.stake.tolist(), strict=True))
+    pairs = {(each.stake, each.about) for each in alarms if each.kind == "opening"}
+    ends = xy[np.array([(place[a], place[b]) for a, b in pairs if a in place and b in place], int).reshape(-1, 2)]
+    ends = ends[np.hypot(*(ends[:, 0] - ends[:, 1]).T) <= _PARTED * range_m]
+    return _beside(ends[~shapely.intersects(shapely.union_all(listed), shapely.linestrings(ends))], range_m)
+
+
+def _beside(ends: np.ndarray, range_m: float) -> shapely.Geometry:
+    return shapely.union_all(shapely.buffer(shapely.linestrings(ends), _HALF_WIDTH * range_m, quad_segs=2))
 
 
 def _ranged_on_s(links: Histories, newest_s: np.ndarray, stakes: int) -> np.ndarray:

@@ -1,0 +1,68 @@
+"""How far the ice has carried a crevasse, though its stakes were replanted or have died since."""
+
+from collections.abc import Callable, Mapping
+from itertools import pairwise
+from typing import NamedTuple
+
+import numpy as np
+
+from icestake.stake.ports import DAY_S
+
+_SLACK_M = 15.0  # for the errors of two places
+_FEWEST_REPLANTED, _IN_PLACE = 6, 0.75
+_STEADY_DAYS = 5.0  # any shorter drift is mostly error, and is not continued
+_HALVINGS = 12
+
+
+class Drift(NamedTuple):
+    """Since a sighting, for each stake of its banks."""
+
+    ice_m: np.ndarray  # of the ice where it then stood
+    replanted_m: np.ndarray  # of the stake over the ice; NaN until it has had a place
+    unseen_days: np.ndarray
+
+    @classmethod
+    def none(cls, xy: np.ndarray) -> "Drift":
+        """`xy` is NaN for a stake that had no place of its own then."""
+        return cls(np.zeros(xy.shape), 0 * xy, np.zeros(len(xy)))
+
+    def after(self, days: float, shift_m: np.ndarray, m_per_day: float, flow: np.ndarray) -> "Drift":
+        """`shift_m` is how far each stake is now from its place at the sighting, or NaN.
+
+        The ice is no faster than `m_per_day`. Where no stake has ridden with it, it is taken to keep its last `flow`.
+        """
+        steps_m, unseen_days = shift_m - self.replanted_m - self.ice_m, self.unseen_days + days
+        rides, is_placed = _rode(steps_m, unseen_days, m_per_day), np.isfinite(shift_m[:, 0])
+        is_fresh = rides & (self.unseen_days == 0)
+        steps_m[~rides] = np.median(steps_m[is_fresh], axis=0) if is_fresh.any() else flow * days
+        ice_m = self.ice_m + steps_m
+        replanted_m = np.where(is_placed[:, None], shift_m - ice_m, self.replanted_m)
+        return Drift(ice_m, replanted_m, unseen_days * ~is_placed)
+
+
+def last_flow(places: Mapping[float, np.ndarray], stakes: np.ndarray, m_per_day: float) -> np.ndarray:
+    """These stakes' velocity in metres a day, between the last two of the rising times that show it; or none."""
+    for first_s, last_s in reversed(list(pairwise(places))):
+        steps_m, days = places[last_s][stakes] - places[first_s][stakes], (last_s - first_s) / DAY_S
+        if days >= _STEADY_DAYS and (rides := _rode(steps_m, days, m_per_day)).any():
+            return np.median(steps_m[rides], axis=0) / days
+    return np.zeros(2)
+
+
+def _rode(steps_m: np.ndarray, days: np.ndarray | float, m_per_day: float) -> np.ndarray:
+    return np.hypot(*steps_m.T) <= m_per_day * days + _SLACK_M
+
+
+def eve_of_replanting_s(
+    places_at: Callable[[float], np.ndarray], places: dict[float, np.ndarray], m_per_day: float
+) -> float | None:
+    """If several stakes outran the ice between the two times of `places`, the last at which most had not yet."""
+    (first_s, before), (high_s, after) = places.items()
+    steps_m = after[: len(before)] - before
+    gone = np.flatnonzero(np.isfinite(steps_m[:, 0]) & ~_rode(steps_m, (high_s - first_s) / DAY_S, m_per_day))
+    low_s = first_s
+    for _ in range(_HALVINGS * (len(gone) >= _FEWEST_REPLANTED)):
+        t_s = float(round((low_s + high_s) / 2))
+        stayed = _rode(places_at(t_s)[gone] - before[gone], (t_s - first_s) / DAY_S, m_per_day)
+        low_s, high_s = (t_s, high_s) if stayed.mean() >= _IN_PLACE else (low_s, t_s)
+    return low_s if low_s > first_s else None

@@ -1,0 +1,64 @@
+"""A crevasse at x = 247 rides with ice that flows east at 0.4 m a day, whatever becomes of its stakes."""
+
+from itertools import combinations
+
+import numpy as np
+import pytest
+import shapely
+
+from benchmarks import staged
+from icestake.field.inventory import Inventory, search_times
+from icestake.field.places import fill_places
+from icestake.field.rates import tame
+from icestake.stake.ports import DAY_S, DataSheet
+
+
+def crevasses(day, fate, read_days=None):
+    """It opens by 2 m from day 11 to day 13. `fate(day)` is added to every stake's x."""
+    rng = np.random.default_rng(3)
+    xy = staged.grid(12, 9, rng)
+
+    def track(t_s):
+        return xy + np.outer(0.4 * t_s / DAY_S + (xy[:, 0] > 247) * np.clip(t_s / DAY_S - 11, 0, 2), (1, 0))
+
+    def places(t_s):
+        return staged.places(track, t_s, rng) + np.outer(fate(t_s / DAY_S), (1, 0))
+
+    links = staged.readings(track, np.arange(1, 4 * (read_days or day)) * DAY_S / 4, rng)
+    known = {t_s: places(t_s) for t_s in search_times(day * DAY_S)}
+    for then, later in combinations(known.values(), 2):
+        fill_places(then, later)
+    return Inventory(tame(links, DataSheet()), known, staged.RANGE_M, places).at(day * DAY_S, places(day * DAY_S))
+
+
+def is_barred(found, day):
+    line = shapely.LineString([(248 + 0.4 * day, 60), (248 + 0.4 * day, 300)])
+    return any(each.state != "closed" and each.hazard.covers(line) for each in found)
+
+
+@pytest.mark.parametrize(("replanted", "day"), [(23, 26), (23, 44), (16, 18), (16, 33)])
+def test_a_crevasse_stays_in_the_ice_when_the_stakes_are_replanted(replanted, day):
+    """On day 16, no fixed search has seen it yet."""
+    assert is_barred(crevasses(day, lambda now: -120 * (now > replanted)), day)
+
+
+def test_a_crevasse_rides_on_when_its_stakes_are_dead():
+    assert is_barred(crevasses(250, lambda now: np.nan if now > 31 else 0, read_days=31), 250)
+
+
+def test_places_that_were_filled_in_from_a_later_season_do_not_hold_a_crevasse_back():
+    """Every other stake dies on day 31, and the rest are planted on day 245."""
+
+    def fate(day):
+        return np.where([day < 31, day > 245] * 54, 0, np.nan)
+
+    assert is_barred(crevasses(250, fate, read_days=31), 250)
+
+
+def test_a_crevasse_is_where_its_stakes_are_after_a_storm_has_hidden_them():
+    assert is_barred(crevasses(64, lambda now: np.nan if 24 < now < 55 else 0), 64)
+
+
+@pytest.mark.xfail(strict=True, reason="between two searches, the ice could have carried the stakes as far")
+def test_a_crevasse_stays_in_the_ice_when_the_stakes_are_replanted_by_40_m():
+    assert is_barred(crevasses(33, lambda now: -40 * (now > 23)), 33)
