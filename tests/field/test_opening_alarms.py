@@ -1,6 +1,7 @@
 """The central map believes the stakes' own `opening` alarms, where its searches find nothing."""
 
-import numpy as np
+import random
+
 import pytest
 import shapely
 
@@ -13,9 +14,9 @@ from tests.world.support import make
 def survey(tmp_path_factory):
     """Two gaps of 3 m, with one row of stakes between them."""
     tmp_path = tmp_path_factory.mktemp("gaps")
-    rng, receivers = np.random.default_rng(1), {(column, row) for column in (0, 3, 6) for row in (0, 6)}
+    rng, receivers = random.Random(1), {(column, row) for column in (0, 3, 6) for row in (0, 6)}
     stakes = [
-        {"x": 50 * i + 25 * (j % 2) + rng.uniform(-5, 5), "y": 43.3 * j + rng.uniform(-5, 5)}
+        {"id": f"S{j}_{i}", "x": 50 * i + 25 * (j % 2) + rng.uniform(-5, 5), "y": 43.3 * j + rng.uniform(-5, 5)}
         | {"gps": int((i, j) in receivers)}
         for j in range(7)
         for i in range(7)
