@@ -43,7 +43,7 @@ I tried taking the heavy tail off wide regions. The peaks fell from 12.3 to 8.5 
 | R6, campaign 12200 | 0.93 to 1.33 | holds, narrowly: 1.12 | 0.89 to 0.97, and misses on coverage | All receivers are out for 38 rounds. Links agree and the mesh is still; the tracks' common error grows from 0.5 to 0.8 m |
 | `clock-day`, seed 6 | misses by 2 cm in the wiped half | holds | cannot follow its clocks | The mesh rings for an hour while refills take its bytes |
 | a block that slipped 10 m | 0.61 to 0.77 | misses, 0.90 | holds | The twin's ranging works, so it is the surge that does it. The images are as far off as the mesh |
-| R4, a wiped crowd whose frames collide | still misses on seed 411 | | | Not traced |
+| R4, a wiped crowd whose frames collide | still misses on seed 411 | | | [The hush for its refills](a-second-roll-call.md) outlasts the 50 rounds |
 | R7, `frostmark` 5342 | not run again | | | |
 
 **Pooled velocities** were tried, and left out. Each receiver corrected its announced place by the others' velocities, weighted by distance.
@@ -54,5 +54,34 @@ I tried taking the heavy tail off wide regions. The peaks fell from 12.3 to 8.5 
 | pooled | 0.396; 1 | 0.567; 3 |
 
 It helped the first and harmed the second, probably because it pooled the velocities as announced, which each filter has drawn towards zero. Pooling them without their priors, as `gnss/flow.py` does, is left to try.
+
+## On 300 fresh seeds
+
+`benchmarks.campaign --seeds 42001-42300` at commit `ea262fb`: 15 surveys miss, all on median error, and 6 of the 300 twins. One breaks [`honest`](a-mirror-behind-unranged-stakes.md), and none any other promise.
+The scar of 387 episodes has a mean of 0.004 m and a deviation of 0.051, from −0.15 to +0.20 m (seed 42018, which recovers).
+
+| misses | seeds, each with its scar in cm | verdict |
+|---|---|---|
+| the twin and the observer miss too | 42190 (+2), 42288 (−5) | noise |
+| the observer misses too | 42074 (+5) | noise |
+| it ends better than its twin, which holds | 42195 (−4) | no scar |
+| both hold | 42049 (+2), 42185 (+2), 42164 (+3), 42073 (+4), 42069 (+5), 42112 (+5), 42179 (+6), 42266 (+6), 42265 (+7), 42238 (+8), 42293 (+10) | not traced, and not shown to be noise |
+
+Those 11 scars are within two deviations of the mean, so they may be redraws of the error. But faults do more than double the rate of misses. With `--loses-fixes` the observer misses the same three.
+
+**A wrong guess.** Among the first 63 seeds (41001 and 141001 on), several of the worst scars followed a restart of every stake. Such a survey has no first hour's head start: beliefs flow from about round 22 after it, and
+tie points reach everyone by round 40. I tried three changes on 10 surveys of 200 stakes that start so, and kept none.
+
+| median error (m) in rounds | 30 to 39 | 40 to 49 | 50 to 59 |
+|---|---|---|---|
+| as it is | 0.595 | 0.533 | 0.490 |
+| beliefs go ahead of anchor records after 4 rounds, not 15 | 0.606 | 0.550 | 0.500 |
+| first tie points are announced sooner, and go ahead | 0.566 | 0.525 | 0.497 |
+| repeats rank twice as far behind | 0.563 | 0.525 | 0.495 |
+
+The 300 seeds then showed no such scar: −0.009 ± 0.009 m after 39 restarts of every stake, −0.001 ± 0.011 m after 20 wipes of all, and +0.005 ± 0.003 m after the other episodes.
+I also suspected that the mesh worsens once it settles, as it does on 12080 and 12200. Over nine calm surveys its part of the error was 0.42 m in rounds 50 to 59, and 0.42 m in rounds 160 to 169.
+
+Of 38 fresh `long-waits` surveys (41001-41040, two of which did not finish in time), 7 miss: 5 on reach and 2 on error. All 7 twins miss in the same way.
 
 **Tests:** the expected failures of `tests/benchmarks/test_recovery_misses.py`. R5 and R7 run only with `ICESTAKE_LONG_TESTS` set.

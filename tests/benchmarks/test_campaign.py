@@ -9,7 +9,7 @@ from click.testing import CliRunner
 from benchmarks.campaign import draw, main, replay_command, run_seed
 from benchmarks.instrument_faults import WIDE_SEEDS
 from benchmarks.trial import run_trial
-from icestake.world.builtin import Layout, survey
+from icestake.world.builtin import Layout, Survey, survey
 from icestake.world.scenario import load_scenario
 
 STAKES = 120
@@ -25,6 +25,13 @@ def test_random_faults_break_no_promise(seed):
 def test_random_faults_of_instruments_too_break_no_promise(seed):
     trial = run_seed(seed, STAKES)
     assert not trial.broken, f"{trial.breaches()}\nreplay: {replay_command(seed, STAKES)}"
+
+
+@pytest.mark.xfail(raises=AssertionError, reason="patches fold beside wiped stakes that cannot range, and mirror it")
+def test_a_wiped_district_that_hangs_on_stakes_without_ranges_stays_in_its_regions():
+    drawn = draw(42189)
+    trial = run_trial("mirrored", Survey(drawn.stakes, drawn.settings | {"duration_s": 115 * 60}))
+    assert "honest" not in trial.broken, trial.breaches()
 
 
 def test_wide_seeds_draw_what_the_lower_ones_leave_out(tmp_path):
