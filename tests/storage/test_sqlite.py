@@ -72,6 +72,25 @@ def test_commits_do_not_lengthen_the_log_and_each_survives_a_crash(path, tmp_pat
     assert len(sizes) == 1
 
 
+@pytest.mark.parametrize("commit", [0, 3, 8])
+def test_a_stake_that_boots_on_a_damaged_log_sets_it_aside_and_keeps_the_commits_behind(path, tmp_path, commit):
+    disk, log, ends = SqliteDisk(path), Path(f"{path}-wal"), []
+    for count in range(10):
+        disk.commit(Changes(add=some(1, count)))
+        ends.append(len(log.read_bytes().rstrip(b"\0")))
+    data = bytearray(log.read_bytes())
+    data[ends[commit] - 500] ^= 1
+    (crashed := tmp_path / "crashed").mkdir()
+    shutil.copy(path, crashed)
+    (crashed / log.name).write_bytes(data)
+    with closing(SqliteDisk(crashed / path.name)) as restarted:
+        with pytest.raises(DiskDamagedError):
+            restarted.peers()
+        restarted.set_aside()
+        assert sorted(entry.reading for peer in PEERS for entry in restarted.log(peer)) == sorted(some(10))
+    assert (crashed / f"{log.name}.damaged").read_bytes() == data
+
+
 def test_a_stake_that_restarts_beside_an_unfinished_read_goes_on_writing(path):
     disk = SqliteDisk(path)
     disk.commit(Changes(add=some(5)))

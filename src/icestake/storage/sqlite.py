@@ -15,12 +15,14 @@ from icestake.errors import UserError
 from icestake.files import sync_folder, write_whole
 from icestake.stake.ledger.disk import ALL_TIME_S, Changes, DiskDamagedError, DiskError, Entry, each_once
 from icestake.stake.ports import Reading, address
+from icestake.storage import wal
 
 FORMAT_VERSION = 2
 SUFFIX = ".sqlite"
 DAMAGED, REPLACED = ".damaged", ".replaced"  # end the names of files that were set aside
 _SLOT_CRC = "#crc"  # ends the name of the slot that holds another's checksum
 _SALVAGED = ".salvaged"  # the file that is about to replace a damaged one
+_WHOLE = ".whole"  # the file as its damaged log would leave it, while that is read
 
 _SETTINGS = """
 PRAGMA page_size = 1024;
@@ -183,6 +185,7 @@ class SqliteDisk:
                 if os.path.exists(self._file + _SALVAGED):
                     _finish_setting_aside(self.path)
                 check_write_version(self._file)
+                _check_log(self._file)
                 self._connection = sqlite3.connect(self._file, isolation_level=None, cached_statements=16)
                 self._prepare(self._connection)
                 _lengthen_log(self._file)
@@ -312,12 +315,18 @@ def _create(connection: sqlite3.Connection, rows: Iterable[tuple]) -> None:
 
 def _salvage(path: Path) -> bytes:
     """A sound file with what can be trusted of a damaged one. Slots are checked when they are read."""
+    log, whole, states = Path(f"{path}-wal"), Path(f"{path}{_WHOLE}"), [path]
+    if path.exists() and wal.hides_commits(path, log):
+        whole.write_bytes(wal.with_whole_log(path, log))
+        states.append(whole)
     with closing(sqlite3.connect(":memory:", isolation_level=None)) as new:
         new.executescript(f"{_SETTINGS} BEGIN")
-        _create(new, map(_row, sound_entries(path, owner_of(path))))
-        with suppress(sqlite3.Error, UnicodeDecodeError), closing(_connect_to_read(path)) as old:
-            new.executemany("REPLACE INTO slots VALUES (?, ?)", old.execute("SELECT name, state FROM slots"))
-            new.executemany("UPDATE stake SET evidence_s = ?", old.execute("SELECT evidence_s FROM stake"))
+        _create(new, (_row(entry) for state in states for entry in sound_entries(state, owner_of(path))))
+        for state in states:
+            with suppress(sqlite3.Error, UnicodeDecodeError), closing(_connect_to_read(state)) as old:
+                new.executemany("REPLACE INTO slots VALUES (?, ?)", old.execute("SELECT name, state FROM slots"))
+                new.executemany("UPDATE stake SET evidence_s = ?", old.execute("SELECT evidence_s FROM stake"))
+        whole.unlink(missing_ok=True)
         return new.serialize()
 
 
@@ -366,6 +375,12 @@ def check_write_version(path: str) -> None:
     with suppress(FileNotFoundError), open(path, "rb", buffering=0) as file:
         if file.read(_WRITE_VERSION_AT + 1)[_WRITE_VERSION_AT:] > b"\2":
             raise DiskDamagedError(f"{path} has a damaged header")
+
+
+def _check_log(path: str) -> None:
+    """SQLite would take a damaged frame for the log's end, and write over the commits behind it."""
+    if os.path.exists(f"{path}-wal") and wal.hides_commits(Path(path), Path(f"{path}-wal")):
+        raise DiskDamagedError(f"{path} has a damaged log")
 
 
 def _write_log_again(path: str) -> None:
