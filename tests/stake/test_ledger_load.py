@@ -2,6 +2,7 @@
 
 import pytest
 
+from icestake.errors import CollectFirstError, LaterError
 from icestake.stake.ledger import records as wire
 from icestake.stake.ledger.backlog import FILLING, FULL, TOO_SCARCE
 from icestake.stake.ledger.capacity import Means
@@ -248,3 +249,12 @@ def test_a_radio_of_five_bytes_a_round_takes_a_reading():
     offer = wire.pack_batch(PEERS[0], HUB, Cargo.OFFER, [Reading(PEERS[0], HUB, 60.0, 40.0)], 200)[0]
     ledger.hear(PEERS[0], offer, 60.0)
     assert ledger.sync(60.0).acks
+
+
+@pytest.mark.parametrize(("now_s", "refusal"), [(660.0, LaterError), (3660.0, CollectFirstError)])
+def test_a_wiped_stake_refuses_no_key_for_good_that_its_full_peer_may_yet_give_back(now_s, refusal):
+    ledger = Ledger(HUB, MemoryDisk("hub"), ROUND_S, 600.0)
+    ledger.hear(PEERS[0], wire.pack_notice(0.9, refilling=False), now_s)
+    ledger.sync(now_s)
+    with pytest.raises(refusal):
+        ledger.submit(now_s, "tape", PEERS[0], 40.0)

@@ -1,0 +1,13 @@
+# A wiped stake refused a reading that it was about to get back
+
+Entry: new
+
+**Found by** an independent tester (a model). After a machine was replaced, `submit` of an acknowledged key from that end exited 3, since the other end was full.
+
+**Cause.** The wiped stake went by its peer's notice, though that peer held the reading.
+
+**Fix.** For the 50 rounds of its refill, a stake that began empty answers "later" for a full peer.
+
+**Test.** `test_a_wiped_stake_refuses_no_key_for_good_that_its_full_peer_may_yet_give_back`.
+
+**Cost.** A new key for that peer exits 75 in those rounds, and 3 only afterwards.
