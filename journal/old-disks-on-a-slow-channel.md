@@ -22,3 +22,28 @@ On a slow channel a stake's limit left at least 16 rounds for its histories, eve
 **Tests.** `test_a_dense_crowd_loses_no_reading_to_old_disks_and_a_later_wipe`. Its two seeds at 125 lost readings before; the one at 250 is an expected failure.
 
 **Cost.** Such crowds take fewer readings. Their open share was 0.12 and 0.17, and is the same.
+
+## Traced
+
+In the late runs the giver's frames all collided. Stakes wake in fixed eighths of a round, and where eight or ten share one, under a tenth of their frames arrive. Three things wasted the rest:
+
+- the hush began only when a repair was 12 rounds old, and ended at 44;
+- everyone spoke in every second round, twice;
+- a roll call presumed every hushed stake to have restarted, and went on repairing it after it was heard in its old life.
+
+**Fix.** On a slow channel any repair hushes the crowd from its first round to its fiftieth, and the roll call waits 4 rounds. A stake speaks in one round of four, or of six if it is likelier to
+lack readings than to hold them, with up to four links in a frame. On any colliding channel a presumed restart is taken back when the peer is heard unchanged.
+
+| runs not refilled in 50 rounds, of 24 fresh layouts, before and after | 42 stakes at 250 bits a second | 30 at 125 |
+| --- | --- | --- |
+| half on old disks | 1, 0 | 5, 0 |
+| half wiped | 1, 1 | 6, 1 |
+| half wiped, and the rest restarted | 9, 2 | 12, 7 |
+
+Twenty stakes 45 m apart at 125 had none of 12 either way, and took 25 rounds on average where they took 21.
+
+**Tried, with no gain.** Frames of six links; a smaller share of the air for late listeners, which was worse; wiped peers ahead of kept ones. Turns by rank among those that wake together, which a stake cannot know, still left 1 run in 24 late.
+
+**Still open.** A link gets about 12 tries, and in a crowded part of the round all can fail.
+
+**Tests.** `tests/stake/test_ledger_slow.py`. **Cost.** On a slow channel even one restart hushes the crowd until its repairs are answered.

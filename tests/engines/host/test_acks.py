@@ -14,6 +14,7 @@ from icestake.engines.host.addresses import Address
 from icestake.engines.host.owed import Owed
 from icestake.engines.host.packets import Kind
 from icestake.engines.host.share import Share
+from icestake.errors import UserError
 from icestake.record.parts import refuse_torn
 from icestake.record.reader import Record
 from icestake.stake.ledger.disk import Changes, Entry
@@ -154,3 +155,15 @@ def test_a_replacement_and_the_folder_that_it_replaced_are_read_with_each_row_on
 @pytest.mark.xfail(strict=True, reason="a replacement cannot know which rows the lost folder has, and records them all")
 def test_a_replacement_repeats_no_row_of_the_folder_that_it_replaced(old_and_new):
     assert sum(map(len, Record(old_and_new).batches("acks"))) == 5
+
+
+@pytest.mark.xfail(strict=True, raises=UserError, reason="a damaged part is refused, though the logs hold its rows")
+def test_a_host_starts_though_an_old_part_of_its_acknowledgements_is_damaged(share):
+    with life(share, 1) as (acks, confirm):
+        acks.add(history(100))
+        confirm()
+    part = next((share.out / "acks").glob("*.parquet"))
+    part.write_bytes(part.read_bytes()[:-1] + b"?")
+    with life(share, 2) as (acks, confirm):
+        confirm()
+        assert acks.meaning_of("tape") == ("s0", "s1", 40.5)
