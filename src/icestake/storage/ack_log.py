@@ -1,15 +1,19 @@
 """An append-only file of acknowledged readings, which other machines copy byte for byte."""
 
+import logging
 import os
 import re
 import struct
 import zlib
 from collections.abc import Iterator, Sequence
+from contextlib import suppress
 from pathlib import Path
 from typing import NamedTuple
 
 from icestake.files import listed, sync_folder, write_at, write_whole
 from icestake.stake.ports import Reading
+
+log = logging.getLogger(__name__)
 
 SUFFIX = ".acks1"  # the digit is the format's version
 _FIELDS = struct.Struct("<dQQQddB")  # time, stake, a, b, the reading's time, range, length of the key that follows
@@ -57,6 +61,16 @@ def decode(data: bytes) -> Iterator[tuple[int, Ack]]:
         start = end
 
 
+def _with_a_bit_turned(data: bytes) -> bytes | None:
+    """The sound entry that differs from the start of `data` in one bit."""
+    number = int.from_bytes(data)
+    for bit in range(8 * len(data)):
+        turned = (number ^ 1 << bit).to_bytes(len(data))
+        if end := next(entry_ends(turned), 0):
+            return turned[:end]
+    return None
+
+
 class AckLog:
     """What one life of one host acknowledged. Only that life adds entries, so copies agree where they overlap."""
 
@@ -68,6 +82,7 @@ class AckLog:
         while whole := max(entry_ends(os.pread(self._fd, _CHUNK_BYTES, self.size)), default=0):
             self.size += whole
         self._synced = 0
+        self._beyond_repair: set[int] = set()  # offsets of damaged entries
 
     def append(self, entries: bytes) -> None:
         """Raises `OSError` if they do not all fit, and then counts as not made."""
@@ -83,18 +98,34 @@ class AckLog:
 
     def read(self, start: int, most_bytes: int) -> bytes:
         """The whole entries from `start` that fit."""
-        data = self._bytes(min(most_bytes, self.size - start), start)
+        data = self._mended(min(most_bytes, self.size - start), start)
         return data[: max(entry_ends(data), default=0)]
 
     def pieces(self, start: int = 0, stop: int | None = None) -> Iterator[tuple[int, list[Ack]]]:
         """The entries between two offsets, a few thousand at a time, each lot with the offset at which it ends."""
         stop = self.size if stop is None else min(stop, self.size)
-        while start < stop and (lot := list(decode(self._bytes(min(_CHUNK_BYTES, stop - start), start)))):
+        while start < stop and (lot := list(decode(self._mended(min(_CHUNK_BYTES, stop - start), start)))):
             start += lot[-1][0]
             yield start, [ack for _, ack in lot]
 
     def close(self) -> None:
         os.close(self._fd)
+
+    def _mended(self, count: int, start: int) -> bytes:
+        """Takes the offset of an entry. If one of its bits has turned since it was written, its checksum says which."""
+        if start >= self.size or start in self._beyond_repair:
+            return self._bytes(max(count, 0), start)
+        entry = self._bytes(min(_LONGEST_BYTES, self.size - start), start)
+        if not any(entry_ends(entry)):
+            if (sound := _with_a_bit_turned(entry)) is None:
+                self._beyond_repair.add(start)
+                log.warning("%s is damaged at byte %d, and is not copied beyond; restart this host", self._path, start)
+            else:
+                log.warning("%s had a bad bit in the entry at byte %d, which is mended", self._path, start)
+                with suppress(OSError):
+                    write_at(self._fd, sound, start)
+                    os.fdatasync(self._fd)
+        return self._bytes(count, start)
 
     def _bytes(self, count: int, start: int) -> bytes:
         return os.pread(self._fd, count, start)

@@ -216,3 +216,24 @@ def test_readings_that_a_full_disk_kept_from_the_stakes_at_a_restart_come_later(
     assert not machine.mirror.has_restored
     world.run(10)
     assert machine.restored == acks and machine.mirror.has_restored
+
+
+STALLED = pytest.mark.xfail(strict=True, reason="a checksum locates one bad bit only, and no copy is asked for")
+
+
+@pytest.mark.parametrize("bits", [0x10, pytest.param(0xFF, marks=STALLED)])
+def test_a_log_that_rots_while_its_host_runs_still_reaches_new_buddies(world, bits):
+    owner, acks = world.machines[0], some_acks(0, 0, 50)
+    owner.mirror.add(acks)
+    world.run(10)
+    with (world.folder / "0" / f"0-{owner.life}{ack_log.SUFFIX}").open("r+b") as file:
+        data = bytearray(file.read())
+        data[len(data.rstrip(b"\0")) // 2] ^= bits
+        file.seek(0)
+        file.write(data)
+    for replaced in (range(1, len(HOSTS)), [0]):
+        for index in replaced:
+            world.lose(index)
+            world.start(index)
+        world.run(30)
+    assert set(world.machines[0].restored) >= set(acks)
