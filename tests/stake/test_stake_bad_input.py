@@ -83,6 +83,7 @@ def fuzz(kinds: list[int], seed: int, calm_rounds: int) -> Net:
     return net.run(30)
 
 
+@pytest.mark.filterwarnings("error::RuntimeWarning")
 @pytest.mark.parametrize("seed", range(3))
 @pytest.mark.parametrize("kind", [*KINDS, "all"])
 def test_mutated_sections_never_crash_a_stake_or_spread_a_nan(kind, seed):

@@ -34,6 +34,7 @@ STAMP_M = 0.3  # ... and whenever the fastest ice could have moved this far
 FIRM_M2 = 0.5  # the baselines and the particles already allow for a tie as loose as this
 LOOSEST_M2 = 25.0  # no patch holds a looser stake: it is an outpost, and its baselines carry that doubt
 LEAST_M2 = 0.01  # rounding on air leaves this much, whatever the hardware
+THINNEST = 1e-12  # of a vast doubt's long axis, in variance: floats round a shorter one to nothing, or below
 WITNESSES = 2  # other receivers that it takes to check a track, whichever way it is off
 PATIENCE_ROUNDS, ALONE_ROUNDS = 20, 2  # a track waits this long for them, or this long if no stake is in earshot
 UNWITNESSED_ROUNDS = 100  # a receiver that was named before a restart waits this long for them
@@ -197,7 +198,8 @@ class Station:
         own_m2 = track.noise_m**2 + model.sheet.gps.bias_sigma_m**2
         figure = with_shared_road(fellows.figure, beacons.table[fellows.slots, PATH])
         v = figure.v + np.r_[own_m2, beacons.plain_m2[fellows.slots] + np.square(carried_m)]
-        return figure._replace(v=v + LEAST_M2), np.r_[track.position, fixes], model.scale_sigma
+        v = np.maximum(v + LEAST_M2, (1.0 + THINNEST) * np.abs(figure.b))
+        return figure._replace(v=v), np.r_[track.position, fixes], model.scale_sigma
 
     def _outrun(self, position: complex, now_s: float) -> tuple[float, float]:
         """As `_examine`, where no baseline reaches: a fix is at least no further from another than the road is long."""
