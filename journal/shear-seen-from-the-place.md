@@ -70,3 +70,8 @@ Ice within that bound can move 1.7 m between a fix and its use. At only 0.5 m a 
 Taking the bound out of the images' variance gave 4.55 m for 4.8, and I left it in. So the tutorial states its bound.
 
 For the same reason `test_stakes_that_restart_after_their_ice_slipped...` regains nine tenths of the usable share before the fault, and its floor of 0.9 is an expected failure: its far end is two hops beyond the last receiver, at 0.3 m a round.
+
+**Open: a strong surge, one hop from the banks.** An independent tester (a model) surged a valley of 63 stakes to twenty times its speed, with rounds of half an hour, and one of six surveys fell to 87%.
+On that layout, 4 of 12 fresh seeds break `honest`, for one or two rounds about ten rounds into the surge, with 82.5% at worst. None of the four has a misleading stake.
+The stakes that miss stand one or two rows from the receivers on the banks. Their error grows from 1 m to 4 m while their reach stays at 3 to 4 m, and `Lag.update` scales word of a new strain by the cube of their nearness to an anchor.
+The expected failure is `test_the_regions_are_honest[strong-surge]`, on the worst of those seeds.
