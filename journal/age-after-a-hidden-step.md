@@ -28,3 +28,7 @@ With no evidence the age is by definition the time since boot, and it need only 
 
 **Tests** in `tests/stake/test_clock.py`: `test_a_restart_allows_for_a_hidden_downtime_of_half...`, `test_a_plain_restart_makes_no_evidence_older...`,
 `test_the_age_is_exact_again...`, `test_a_stake_that_has_heard_others...`, and the expected failure `test_the_age_allows_for_a_downtime_that_the_clock_hides_entirely`.
+
+**A step a little longer than the downtime.** Seed 23016 of a sweep of clock faults sets clocks back 2,094 s in a downtime of 1,632 s. Three stakes then give an age 116 to 158 s too low.
+Their clocks boot 462 s before their crash, so this is not strictly the impossible case. From the code, they miss the step because the logbook's last entry can be 20 rounds old.
+An entry in every wake should show it, at the cost of a write each round. That was not tried, and it would not show a step that is shorter than the downtime.

@@ -75,3 +75,5 @@ For the same reason `test_stakes_that_restart_after_their_ice_slipped...` regain
 On that layout, 4 of 12 fresh seeds break `honest`, for one or two rounds about ten rounds into the surge, with 82.5% at worst. None of the four has a misleading stake.
 The stakes that miss stand one or two rows from the receivers on the banks. Their error grows from 1 m to 4 m while their reach stays at 3 to 4 m, and `Lag.update` scales word of a new strain by the cube of their nearness to an anchor.
 The expected failure is `test_the_regions_are_honest[strong-surge]`, on the worst of those seeds.
+One change was tried, on eight of those seeds: where a round's move is over 0.3 m, that scale is at least the move in metres, up to 1. The worst round rose to 98.4%, and the mean open share fell from 0.66 to 0.54 (one seed from 0.62 to 0.33).
+It is not in the release, because it was measured on no other layout and on no calm survey.
