@@ -282,3 +282,60 @@ def test_a_kmz_is_read_unless_it_links_to_other_shapes(tmp_path):
     assert site.area(save("")).covers(shapely.Point(0, 0))
     with pytest.raises(UserError, match="links to shapes in another file"):
         site.read(save("<NetworkLink><Link><href>b.kml</href></Link></NetworkLink>"))
+
+
+GARMIN = '<gpx version="1.1" creator="test" xmlns:gpxx="http://www.garmin.com/xmlschemas/GpxExtensions/v3">{}</gpx>'
+
+
+def test_a_garmin_route_is_not_shrunk_to_its_via_points(tmp_path):
+    site, path = Site(), tmp_path / "a.gpx"
+    first, *course = (f'lat="{lat}" lon="{lon}"' for lon, lat in site.degrees(SQUARE))
+    between = "".join(f"<gpxx:rpt {each}/>" for each in course)
+    path.write_text(
+        GARMIN.format(f"<rte><rtept {first}><extensions>{between}</extensions></rtept><rtept {first}/></rte>")
+    )
+    with pytest.raises(UserError, match="save a route as a track"):
+        site.read(path)
+
+
+@pytest.mark.parametrize("form", ["gpx", "property", "quoted", "member", "gpkg"])
+@pytest.mark.parametrize("radius", [0, 60])
+def test_a_circle_is_not_shrunk_to_its_centre(tmp_path, form, radius):
+    site, path = Site(), tmp_path / f"a.{form if form.startswith('gp') else 'geojson'}"
+    ((lon, lat),) = site.degrees(np.zeros((1, 2)))
+    point = {"type": "Point", "coordinates": [lon, lat]}
+    if form == "gpx":
+        near = f"<extensions><gpxx:Proximity>{radius}</gpxx:Proximity></extensions>"
+        path.write_text(GARMIN.format(f'<wpt lat="{lat}" lon="{lon}">{near}</wpt>'))
+    elif form == "gpkg":
+        wkb = np.array([shapely.Point(lon, lat).wkb], object)
+        pyogrio.raw.write(path, wkb, [np.array([radius])], ["Radius_m"], geometry_type="Point", crs="EPSG:4326")
+    elif form == "member":
+        path.write_text(json.dumps(point | {"radius": radius}))
+    else:
+        properties = {"radius": f"{radius} m" if form == "quoted" else radius}
+        path.write_text(json.dumps({"type": "Feature", "properties": properties, "geometry": point}))
+    with pytest.raises(UserError, match="draw its circle as a polygon") if radius else nullcontext():
+        assert site.area(path).covers(shapely.Point(0, 0))
+
+
+def test_a_quoted_member_of_a_multipolygon_is_not_dropped(tmp_path):
+    site = Site()
+    members = [[site.degrees(SQUARE + 300)], [np.array(site.degrees(SQUARE)).astype(str).tolist()]]
+    with pytest.raises(UserError, match="mend or remove it"):
+        site.read(geojson(tmp_path, both={"type": "MultiPolygon", "coordinates": members}))
+
+
+@pytest.mark.parametrize("stale", [[".dbf"], [".shx"], [".shx", ".dbf"]])
+def test_a_shapefile_beside_older_parts_does_not_lose_its_newer_shapes(tmp_path, stale):
+    site = Site()
+    wkb = np.array([shapely.Polygon(SQUARE + site.middle + (east_m, 0)).wkb for east_m in (0, 500)], object)
+    for name, count in (("old.shp", 1), ("new.shp", 2)):
+        pyogrio.raw.write(
+            tmp_path / name, wkb[:count], [np.arange(count)], ["n"], geometry_type="Polygon", crs=site.crs
+        )
+    assert site.read(tmp_path / "new.shp").features == 2
+    for suffix in stale:
+        shutil.copy(tmp_path / f"old{suffix}", tmp_path / f"new{suffix}")
+    with pytest.raises(UserError, match=f"new{stale[0]} lists other shapes"):
+        site.read(tmp_path / "new.shp")

@@ -1,5 +1,6 @@
 """A team's own no-go areas, from any vector file. Each feature is avoided whole, or the file is refused by its name."""
 
+import re
 import struct
 import warnings
 from collections.abc import Iterator
@@ -7,6 +8,7 @@ from pathlib import Path
 from typing import NamedTuple
 
 import numpy as np
+import pyarrow as pa
 import pyogrio
 import shapely
 from pyogrio.errors import DataLayerError, DataSourceError
@@ -18,13 +20,14 @@ from icestake.field.coordinates import Box, require_crs
 from icestake.field.enclosure import Outline, barred_by, barred_together, outlines_of
 from icestake.field.ground import Hazard
 from icestake.field.shapes import densified
-from icestake.field.written_corners import refuse_skipped
+from icestake.field.written_corners import HAS_RADIUS, refuse_skipped
 from icestake.world.datum import from_degrees
 
 _SIDE_DEGREES, _SIDE_M = 0.01, 1000.0  # a side that is straight in the file's CRS is curved in the survey's
 _MOST_PIECES = 100_000
 _FAR_M = 50_000.0  # a corner this far off, which some slip would put in the survey, is taken for that slip
 _COPIES_IN_GPX = ("route_points", "track_points")  # GDAL lists each line's points again
+_OF_RADIUS = re.compile("radius|diameter|proximity", re.IGNORECASE)
 _WKB_LINE, _WKB_LINES = 2, 5
 _WKB_HEAD = 9  # bytes: order, kind and count
 
@@ -42,11 +45,14 @@ class _Layer(NamedTuple):
     crs: str | None
     shapes: np.ndarray
 
+    def attributes(self) -> pa.Table:
+        with warnings.catch_warnings(action="ignore"):
+            return pyogrio.read_arrow(self.path, self.name, read_geometry=False)[1]
+
     def refuse(self, features: np.ndarray, cause: str) -> None:
         """Names the first of these features, if there is any."""
         for row in features[:1].tolist():
-            with warnings.catch_warnings(action="ignore"):
-                table = pyogrio.read_arrow(self.path, self.name, read_geometry=False)[1]
+            table = self.attributes()
             names = [table[column][row].as_py() for column in table.column_names if column.lower() == "name"]
             called = f" ({names[0]!r})" if names and names[0] else ""
             raise UserError(f"{self.path}: feature {row + 1}{called} of the layer {self.name!r} {cause}")
@@ -115,6 +121,7 @@ def _outlines(layer: _Layer, crs: str | None, box: Box) -> Iterator[list[Outline
     """Of each feature, in the survey's metres; none if it is far away. One without any point is no feature."""
     shapes = layer.shapes
     layer.refuse(np.flatnonzero(shapely.is_missing(shapes)), "has no geometry that can be read; mend or remove it")
+    _refuse_circles(layer)
     stated = CRS(layer.crs) if layer.crs else None
     if stated and stated.name.startswith("Undefined"):  # a GeoPackage's own entries for "no CRS"
         stated = None
@@ -157,6 +164,15 @@ def _moved(corners: np.ndarray, move: Transformer, in_degrees: bool) -> np.ndarr
     if in_degrees:
         corners[:, 0] = (corners[:, 0] + 180) % 360 - 180
     return np.column_stack(move.transform(*corners.T))
+
+
+def _refuse_circles(layer: _Layer) -> None:
+    """Web maps save a circle as a point with an attribute, whose unit is theirs alone."""
+    if (points := shapely.get_dimensions(layer.shapes) == 0).any():
+        table = layer.attributes()
+        for name in filter(_OF_RADIUS.search, table.column_names):
+            sized = [bool(re.search("[1-9]", str(each))) for each in table[name].to_pylist()]
+            layer.refuse(np.flatnonzero(points & sized), f"{HAS_RADIUS}, or remove the attribute {name!r}")
 
 
 def _refuse_degrees(layer: _Layer, in_degrees: bool) -> None:

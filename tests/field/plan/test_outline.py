@@ -113,3 +113,40 @@ def test_files_that_hold_no_one_outline_are_refused(tmp_path):
     for name, cause in causes.items():
         with pytest.raises(UserError, match=f"{name}: .*{cause}"):
             read_outline(tmp_path / name)
+
+
+def cover(path, *shapes_and_properties):
+    members = [
+        {"type": "Feature", "properties": properties, "geometry": shape.__geo_interface__}
+        for shape, properties in shapes_and_properties
+    ]
+    path.write_text(json.dumps({"type": "FeatureCollection", "features": members}))
+    return read_outline(path, "EPSG:32632").ice
+
+
+@pytest.mark.parametrize("radius_m", [100, 40])
+def test_a_polygon_in_a_hole_is_ice_only_if_it_says_so(tmp_path, radius_m):
+    path, inner = tmp_path / "a.geojson", shapely.Point(431_000, 5_150_500).buffer(radius_m)
+    with pytest.raises(UserError, match="feature 2 lies in a hole of another"):
+        cover(path, (ICE, {"objektart": "Gletscher"}), (inner, {"objektart": "Fels"}))
+    assert cover(path, (ICE, {}), (inner, {"type": "rock"})).area == pytest.approx(ICE.area)
+    assert cover(path, (ICE, {}), (inner, {"type": "ice"})).area == pytest.approx(ICE.area + inner.area)
+    assert cover(path, (shapely.MultiPolygon([ICE, inner]), {})).area == pytest.approx(ICE.area + inner.area)
+
+
+@pytest.mark.parametrize(
+    ("glacier", "other"),
+    [({"natural": "glacier"}, {"natural": "fell"}), ({"rock": 0}, {"rock": 1}), ({}, {"a": "scree"})],
+)
+def test_other_land_cover_beside_the_ice_is_not_taken_for_it(tmp_path, glacier, other):
+    path, beside = tmp_path / "a.geojson", shapely.box(432_000, 5_150_000, 433_000, 5_151_000)
+    with pytest.raises(UserError, match=r"feature 2 is called .*, so it may not be ice"):
+        cover(path, (ICE, glacier), (beside, other))
+    assert cover(path, (ICE, glacier), (beside, {})).area == pytest.approx(ICE.area + beside.area)
+
+
+@pytest.mark.xfail(reason="rock beside the ice, labelled in another language, passes for a second glacier", strict=True)
+def test_rock_beside_the_ice_in_another_language_is_refused(tmp_path):
+    beside = shapely.box(432_000, 5_150_000, 433_000, 5_151_000)
+    with pytest.raises(UserError):
+        cover(tmp_path / "a.geojson", (ICE, {"objektart": "Gletscher"}), (beside, {"objektart": "Fels"}))

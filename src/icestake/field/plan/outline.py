@@ -16,6 +16,7 @@ from pyproj import CRS, Transformer
 
 from icestake.errors import UserError
 from icestake.field.archives import vector_files
+from icestake.field.shapes import polygons_of
 from icestake.field.written_corners import refuse_skipped
 from icestake.world.map_scale import TRUE_TO_SCALE, grid_scales, utm_zone
 
@@ -26,12 +27,15 @@ DEBRIS = {"debris_cov", "debris"}
 ICE = {"ice", "glacier", "glac_bound"}
 _HINTS = re.compile(
     r"(?<![a-z])(rock(s|y|face|wall)?|bedrock|outcrops?|nunataks?|lakes?|ponds?|tarns?|water|moraines?)(?![a-z])"
+    r"|(?<![a-z])(scree|talus)(?![a-z])"
 )
 _NAMED_ICE = re.compile(
     r"(?!rock_glacier$|.*_(of|at|on|by|near|below)_).*(glacier|ice_?field|ice_cap)$"
 )  # as in "Lake Glacier"
 _OF_SNOUT = re.compile("term|front|snout", re.IGNORECASE)  # attributes that say what a glacier ends in
 _OF_KIND = re.compile("(line_|feature_?|surface_?)?(type|kind|class)|surface|natural", re.IGNORECASE)
+_SET, _BLANK = {"1", "1.0", "true", "yes"}, {"", "none", "nan"}
+_SAY_WHICH = 'Give it an attribute "type" that is just "lake", "rock" or "ice", or remove it'
 _NEARLY = 0.99
 _LOOP_GAP = 0.35  # of its length: the most between the ends of a line that goes round something
 _POLYGON = 3  # shapely's type id
@@ -60,10 +64,18 @@ class _Layer(NamedTuple):
     def words(self, row: int) -> set[str]:
         return {_word(field[row]) for name, field in self.fields.items() if not _OF_SNOUT.match(name)}
 
+    def kinds(self) -> list[np.ndarray]:
+        """The attributes that say what each feature is."""
+        return [field for name, field in self.fields.items() if _OF_KIND.fullmatch(name)]
+
+    def flags(self, row: int) -> set[str]:
+        """The names of its attributes that are set, as in `rock = 1`."""
+        return {_word(name) for name, field in self.fields.items() if _word(field[row]) in _SET}
+
 
 def read_outline(path: Path | str, crs: str | None = None) -> Outline:
     """All the ice in the file, as one shape. `crs` stands in for the CRS that the file states."""
-    polygons, kinds, stated = _read_polygons(path)
+    polygons, kinds, features, stated = _read_polygons(path)
     if not (name := crs or stated):
         raise UserError(f"{path}: the file states no coordinate system; name it with --crs, such as --crs EPSG:32632")
     try:
@@ -85,11 +97,11 @@ def read_outline(path: Path | str, crs: str | None = None) -> Outline:
             "keep one glacier in the file, or name the right system with --crs"
         )
     polygons = shapely.make_valid(polygons, method="structure", keep_collapsed=False)
-    return Outline(_ice(path, polygons, kinds), target, source)
+    return Outline(_ice(path, polygons, kinds, features), target, source)
 
 
-def _read_polygons(path: Path | str) -> tuple[np.ndarray, np.ndarray, str | None]:
-    """The polygons, what the attributes of each call it, and the file's CRS."""
+def _read_polygons(path: Path | str) -> tuple[np.ndarray, np.ndarray, np.ndarray, str | None]:
+    """The polygons, what the attributes of each call it, the feature of each, and the file's CRS."""
     with vector_files(Path(path)) as files:
         layers = [layer for file in files for layer in _read_layers(file)]
     outlines = [layer for layer in layers if layer.areas()[0].size]
@@ -102,8 +114,9 @@ def _read_polygons(path: Path | str) -> tuple[np.ndarray, np.ndarray, str | None
     for each in layers:
         _refuse_rock_without_area(path, each, is_outline=each is layer)
     polygons, rows = layer.areas()
-    kinds = [_kind(path, layer, row) for row in rows.tolist()]
-    return polygons, np.array(kinds), layer.crs
+    classes = [field for field in layer.kinds() if ICE & {*map(_word, field)}]
+    kinds = [_kind(path, layer, row, classes) for row in rows.tolist()]
+    return polygons, np.array(kinds), rows, layer.crs
 
 
 def _read_layers(path: Path) -> list[_Layer]:
@@ -137,16 +150,20 @@ def _refuse_rock_without_area(path: Path | str, layer: _Layer, is_outline: bool)
             )
 
 
-def _kind(path: Path | str, layer: _Layer, row: int) -> str:
+def _kind(path: Path | str, layer: _Layer, row: int, classes: list[np.ndarray]) -> str:
+    """`classes` are the attributes that call some feature ice. What they call anything else is in doubt."""
     if (words := layer.words(row)) & (NOT_ICE | DEBRIS):
         return "rock" if words & NOT_ICE else "debris"
-    is_ice = any(_word(field[row]) in ICE for name, field in layer.fields.items() if _OF_KIND.fullmatch(name))
-    if (hints := _hints(words)) and not is_ice and len(layer.shapes) > 1:
+    if any(_word(field[row]) in ICE for field in layer.kinds()):
+        return "ice"
+    others = {_word(field[row]) for field in classes} - _BLANK | layer.flags(row) & NOT_ICE
+    if (hints := _hints(words) or sorted(each for each in others if not _NAMED_ICE.match(each))) and len(
+        layer.shapes
+    ) > 1:
         raise UserError(
-            f"{path}: feature {row + 1} is called {hints[0].replace('_', ' ')!r}, so it may not be ice. "
-            'Give it an attribute "type" that is just "lake", "rock" or "ice", or remove it'
+            f"{path}: feature {row + 1} is called {hints[0].replace('_', ' ')!r}, so it may not be ice. {_SAY_WHICH}"
         )
-    return "ice"
+    return "unmarked"
 
 
 def _hints(words: set[str]) -> list[str]:
@@ -157,21 +174,36 @@ def _word(value: object) -> str:
     return re.sub(r" |(?<=[a-z])(?=[A-Z])", "_", str(value).strip()).lower()
 
 
-def _ice(path: Path | str, polygons: np.ndarray, kinds: np.ndarray) -> shapely.Geometry:
-    """The union of the ice, less the rock."""
-    ice = polygons[kinds == "ice"]
-    area = shapely.area(ice)
-    inner, outer = pairs = shapely.STRtree(ice).query(ice, "intersects")
-    inner, outer = pairs[:, area[inner] < _NEARLY * area[outer]]
-    for row in inner[shapely.area(shapely.intersection(ice[inner], ice[outer])) > _NEARLY * area[inner]]:
+def _ice(path: Path | str, polygons: np.ndarray, kinds: np.ndarray, features: np.ndarray) -> shapely.Geometry:
+    """The union of the ice, less the rock. Land-cover layers draw rock twice: as a hole, and as a polygon in it."""
+    ice = np.flatnonzero(np.isin(kinds, ("ice", "unmarked")))
+    for row, _ in _inside(polygons, ice, polygons[ice], smaller=True):
         raise UserError(
-            f"{path}: polygon {np.flatnonzero(kinds == 'ice')[row] + 1}, of {area[row]:,.0f} m2, lies inside another. "
-            'If it is rock, make it a hole or give it an attribute "rock"; if it is ice, remove it'
+            f"{path}: polygon {row + 1}, of {polygons[row].area:,.0f} m2, lies inside another. "
+            'If it is rock, make it a hole or give it an attribute "type" that is "rock"; if it is ice, remove it'
         )
+    holes = [
+        (row, shapely.Polygon(ring)) for row in ice for each in polygons_of(polygons[row]) for ring in each.interiors
+    ]
+    for row, hole in _inside(polygons, np.flatnonzero(kinds == "unmarked"), np.array([h for _, h in holes], object)):
+        if features[row] != features[holes[hole][0]]:
+            raise UserError(
+                f"{path}: feature {features[row] + 1} lies in a hole of another, so it may not be ice. {_SAY_WHICH}"
+            )
     whole = shapely.union_all(polygons[kinds != "rock"]).difference(shapely.union_all(polygons[kinds == "rock"]))
     if not whole.area:
         raise UserError(f"{path}: there is no polygon of ice in the file; an outline must enclose an area")
     return whole
+
+
+def _inside(polygons: np.ndarray, rows: np.ndarray, others: np.ndarray, smaller: bool = False) -> np.ndarray:
+    """Pairs of one of these rows and one of the others that holds nearly all of it."""
+    inner, outer = shapely.STRtree(others).query(polygons[rows], "intersects")
+    pairs = np.column_stack([rows[inner], outer])
+    if smaller:
+        pairs = pairs[shapely.area(polygons[pairs[:, 0]]) < _NEARLY * shapely.area(others[outer])]
+    held, holder = polygons[pairs[:, 0]], others[pairs[:, 1]]
+    return pairs[shapely.area(shapely.intersection(held, holder)) > _NEARLY * shapely.area(held)]
 
 
 def _true_to_scale(crs: CRS, middle: np.ndarray) -> bool:

@@ -1,0 +1,16 @@
+# No-go areas that shrank to a point
+
+Entry: new
+
+**Found by** an independent tester (a model), at 85e7417.
+
+**How it showed.** `route --avoid` said "Avoiding 1 features" and ended inside the area, for a BaseCamp route, a Garmin proximity waypoint, a web map's circle,
+and a MultiPolygon with one member in quotes. A Shapefile beside an older `.dbf` or `.shx` lost its newer shapes.
+
+**Cause.** GDAL reads none of those parts, and says nothing. The check of written corners knew only plain GPX points and unquoted numbers, and nothing looked for a radius.
+
+**Fix.** Each is refused, with what to do. A radius is not buffered, since no format says its unit. The check of a Shapefile's parts also serves `plan`.
+
+**A wrong guess.** The same tester suspected that clipping an area to the survey's box lets a route pass round it. The box is a kilometre wider than any stake, so no clear ground lies there.
+
+**Tests.** `tests/field/test_avoid.py`: `..garmin_route..`, `..circle..`, `..quoted_member..`, `..older_parts..`.
