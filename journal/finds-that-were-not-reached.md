@@ -11,5 +11,3 @@ Entry: new
 | After a `range_error` of 1 m on all stakes ends, only GPS stakes are usable for a day | `Footing` records the fault's end as the radio's jump |
 | A restart while the GPS stakes' radios read 8 m short: coverage 60% for 2 to 6 rounds | not traced |
 | An RTK receiver at five decimals has a false `gps` alarm in 10 to 27% of rounds | one chance repeat counts as frozen |
-| A route crosses an 8 m gap whose readings are held back | old disks in RUN, or none at all, make `Copies.has_disks` true |
-| With six-hour rounds, a host that died 2.5 days ago passes for the present | `behind_s` ignores ten rounds of lag |

@@ -10,6 +10,7 @@ from contextlib import closing
 import pytest
 
 from icestake.engines.sim import run_sim
+from icestake.field.survey import Survey
 from icestake.record.parts import PartList
 from icestake.stake.ports import DAY_S
 from icestake.world.run_lock import sole_use
@@ -87,6 +88,15 @@ def test_a_survey_whose_hosts_stopped_days_ago_is_routed_as_of_now(run):
     said = icestake("route", run, *WAY, status=1)
     assert "STOPPED 2 d 23 h" in said and "No route" in said
     assert "Route:" in icestake("route", run, *WAY, "--at", "30m")
+
+
+@pytest.mark.parametrize(("late_rounds", "rounds_on"), [(-0.5, 0), (0.5, 1), (1.5, 2), (6.5, 7)])
+def test_with_long_rounds_the_present_is_the_round_that_the_clock_is_in(tmp_path, late_rounds, rounds_on):
+    round_s, plot = DAY_S / 4, Plot(6, 5, lambda z: 0.5 + 0 * z, receivers=6)
+    run_sim(plot.scenario(tmp_path, 24, round_s=round_s, duration_s=24 * round_s), run := tmp_path / "run", 1)
+    cut_short(run, start_at=time.time() - (24 + late_rounds) * round_s, speedup=1.0)
+    assert Survey([run]).at().t_s == (24 + rounds_on) * round_s
+    assert ("STOPPED" in icestake("status", run)) == (late_rounds > 1)
 
 
 def test_a_survey_whose_stakes_all_stopped_is_routed_as_of_its_last_round(tmp_path):

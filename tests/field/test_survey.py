@@ -1,6 +1,7 @@
 """What the field tools make of records that are written by hand."""
 
 import math
+import shutil
 from contextlib import nullcontext
 
 import numpy as np
@@ -61,6 +62,33 @@ def test_overdue_readings_on_disks_that_are_out_of_reach_give_no_answer(tmp_path
     (run / "disks" / "host0.folder").write_text(str(tmp_path / "data"))
     with pytest.raises(UserError, match="may show a crevasse") if rounds > 30 else nullcontext():
         assert Survey([run]).links.range_m.tolist() == [40.0]
+
+
+def holding_back(folder, held_s, round_s=60):
+    """A host whose last acknowledgement is from round 2. Its disks, as dumped, also hold a later reading."""
+    planted = Planted(folder, rounds=80, health={"acks_held_back": 1}, settings={"round_s": round_s})
+    return planted.reading(1, 2, 60, [1, 2]).reading(1, 2, held_s, [1, 2], held_m=43.0, wait_s=None).write()[0]
+
+
+@pytest.mark.parametrize("is_there", [False, True])
+@pytest.mark.parametrize(("held_s", "is_old"), [(300, True), (4700, False), (90_000, True)])
+def test_disks_that_an_earlier_stop_saved_stand_in_only_while_they_are_new(tmp_path, held_s, is_old, is_there):
+    run = holding_back(tmp_path, held_s)
+    (run / "disks" / "host0.folder").write_text(str(data := tmp_path / "data"))
+    if is_there:
+        data.mkdir()
+    with pytest.raises(UserError, match="may show a crevasse") if is_old else nullcontext():
+        assert Survey([run]).links.range_m.tolist() == [40.0, 43.0]
+
+
+@pytest.mark.parametrize("round_s", [60, 1200])
+def test_a_copy_without_the_disks_that_hold_overdue_readings_gives_no_answer(tmp_path, round_s):
+    run = holding_back(tmp_path, 300, round_s)
+    (run / "finished").touch()
+    assert Survey([run]).links.range_m.tolist() == [40.0, 43.0]
+    shutil.rmtree(run / "disks")
+    with pytest.raises(UserError, match="may show a crevasse"):
+        Survey([run]).at().ground()
 
 
 def test_with_a_daily_log_a_stake_beside_a_receiver_has_not_vanished(tmp_path):

@@ -8,6 +8,7 @@ from icestake.world.run_folder import read_run
 from icestake.world.run_lock import is_in_use
 
 _LATE_WALL_S = 2.0  # a running host may be this late
+_MOST_GRACE_S = 600.0  # in which regions grow by centimetres
 
 
 def is_abandoned(folder: Path) -> bool:
@@ -17,10 +18,26 @@ def is_abandoned(folder: Path) -> bool:
 
 
 def behind_s(run: Run, folder: Path, now_s: float) -> float:
-    """0 unless the hosts have stopped before the end, or the folder is an old copy."""
+    """How long ago the last whole round ended. 0 unless the hosts have stopped, or the folder is an old copy."""
+    clock_s = _clock_s(run, folder, now_s, run.ran_s, max(_grace_s(run), run.round_s))
+    return 0.0 if clock_s is None else clock_s - run.rounds * run.round_s
+
+
+def present_s(run: Run, folder: Path, now_s: float, latest_s: float) -> float:
+    """The end of the newest round on record, or of the one that the clock is in, if it has left that behind."""
+    reached_s = max(latest_s, run.rounds * run.round_s)  # rounds go on though every stake has stopped
+    clock_s = _clock_s(run, folder, now_s, reached_s, _grace_s(run))
+    return reached_s if clock_s is None else run.rounds_begun(clock_s) * run.round_s
+
+
+def _grace_s(run: Run) -> float:
+    return min(SILENT_ROUNDS * run.round_s, _MOST_GRACE_S)
+
+
+def _clock_s(run: Run, folder: Path, now_s: float, reached_s: float, grace_s: float) -> float | None:
+    """The time by the hosts' clock, if that is over `grace_s` past `reached_s`."""
     about = read_run(folder)
     if not about.get("start_at") or run.complete:
-        return 0.0
-    present_s = min((now_s - about["start_at"]) * about["speedup"], run.scenario.duration_s)
-    lag_s = present_s - run.rounds * run.round_s
-    return lag_s if lag_s > max(SILENT_ROUNDS * run.round_s, _LATE_WALL_S * about["speedup"]) else 0.0
+        return None
+    clock_s: float = min((now_s - about["start_at"]) * about["speedup"], run.scenario.duration_s)
+    return clock_s if clock_s - reached_s > max(grace_s, _LATE_WALL_S * about["speedup"]) else None

@@ -20,7 +20,7 @@ from icestake.field.histories import Histories, read_histories
 from icestake.field.inventory import Crevasse, Inventory, search_times
 from icestake.field.places import fill_places, longest_axis_m
 from icestake.field.plan.terrain import Terrain, read_terrain
-from icestake.field.present import behind_s
+from icestake.field.present import behind_s, present_s
 from icestake.field.rates import SUDDEN_DAYS, Ranging, Rates, link_rates, tame
 from icestake.field.stretched import stretched_ground
 from icestake.field.torn import cut_since_s, opened_ground, torn_ground
@@ -70,8 +70,7 @@ class Survey:
             raise UserError(f"{runs[0]} holds no estimates yet; try again after its first round")
         self.latest_s = max(math.ceil(self.record.last_t_s / self.round_s), 1) * self.round_s
         self.behind_s = behind_s(run, runs[0], now_s)
-        reached_s = max(self.latest_s, run.rounds * self.round_s)  # rounds go on though every stake has stopped
-        self.present_s = reached_s + math.floor(self.behind_s / self.round_s) * self.round_s
+        self.present_s = present_s(run, runs[0], now_s, self.latest_s)
 
     @cached_property
     def box(self) -> tuple[float, float, float, float]:

@@ -36,6 +36,7 @@ class Copies(NamedTuple):
     backups: list[Path]
     missing: list[Path]  # folders that it names, and that are not there
     is_finished: bool
+    named: list[Path]  # where the disks in use are, if outside the run
 
     @property
     def has_disks(self) -> bool:
@@ -76,6 +77,7 @@ def find_copies(run: Path, problems: list[str] | None) -> Copies:
         inside(run / MIRRORED / DISKS, "*.parquet"),
         [folder for folder in named if not os.path.isdir(folder)],
         (run / FINISHED_FILE).exists(),
+        named,
     )
 
 
