@@ -71,23 +71,55 @@ def _with_a_bit_turned(data: bytes) -> bytes | None:
     return None
 
 
+def _first_entry(data: bytes, start: int) -> int | None:
+    """Where the first sound entry from this offset on starts."""
+    zeros = len(data) - len(data.lstrip(b"\0"))
+    places = range(max(start, zeros - _LONGEST_BYTES), len(data.rstrip(b"\0")))
+    return next((at for at in places if any(entry_ends(data[at : at + _LONGEST_BYTES]))), None)
+
+
 class AckLog:
-    """What one life of one host acknowledged. Only that life adds entries, so copies agree where they overlap."""
+    """What one life of one host acknowledged. Only that life adds entries, so copies agree where they overlap.
+
+    A gap is a run of entries that this copy lacks, since it is damaged or was made from a damaged one.
+    """
 
     def __init__(self, folder: Path, host: int, life: int) -> None:
         self.host, self.life = host, life
         self._path = folder / f"{host}-{life}{SUFFIX}"
         self._fd = os.open(self._path, os.O_RDWR | os.O_CREAT, 0o644)
-        self.size = 0
-        while whole := max(entry_ends(os.pread(self._fd, _CHUNK_BYTES, self.size)), default=0):
-            self.size += whole
-        self._synced = 0
-        self._beyond_repair: set[int] = set()  # offsets of damaged entries
+        self.size = self._synced = 0
+        self.gaps: dict[int, int] = {}  # from where to where, as far as they have been met
+        while (start := self._next_entry(self.size, os.fstat(self._fd).st_size)) is not None:
+            if start > self.size:
+                self._mend(self.size, start)
+            self.size = self.gap_end(self.size) or self.size + max(entry_ends(self._bytes(_CHUNK_BYTES, self.size)))
 
     def append(self, entries: bytes) -> None:
         """Raises `OSError` if they do not all fit, and then counts as not made."""
         write_at(self._fd, entries, self.size)
         self.size += len(entries)
+
+    def skip_to(self, end: int) -> None:
+        self.gaps[self.size], self.size = end, end
+
+    def gap_end(self, offset: int) -> int | None:
+        return next((end for start, end in self.gaps.items() if start <= offset < end), None)
+
+    def lacking(self, start: int, entries: bytes) -> tuple[int, bytes]:
+        """The first run of these entries that lies in a gap, and its offset."""
+        stop = start + len(entries)
+        for first, end in sorted(self.gaps.items()):
+            if (at := max(first, start)) < min(end, stop):
+                return at, entries[at - start : end - start]
+        return stop, b""
+
+    def fill(self, start: int, entries: bytes) -> None:
+        """Takes what `lacking` gave, and syncs it."""
+        self._overwrite(entries, start)
+        first = max(at for at in self.gaps if at <= start)
+        rest = (first, start), (start + len(entries), self.gaps.pop(first))
+        self.gaps.update((at, end) for at, end in rest if at < end)
 
     def sync(self) -> None:
         if self._synced < self.size:
@@ -97,35 +129,55 @@ class AckLog:
             self._synced = self.size
 
     def read(self, start: int, most_bytes: int) -> bytes:
-        """The whole entries from `start` that fit."""
+        """The whole entries from `start` that fit. There are none in a gap."""
         data = self._mended(min(most_bytes, self.size - start), start)
         return data[: max(entry_ends(data), default=0)]
 
     def pieces(self, start: int = 0, stop: int | None = None) -> Iterator[tuple[int, list[Ack]]]:
-        """The entries between two offsets, a few thousand at a time, each lot with the offset at which it ends."""
+        """The entries between two offsets, a few thousand at a time, each lot with the offset at which it ends.
+
+        A gap is an empty lot.
+        """
         stop = self.size if stop is None else min(stop, self.size)
-        while start < stop and (lot := list(decode(self._mended(min(_CHUNK_BYTES, stop - start), start)))):
-            start += lot[-1][0]
+        while start < stop:
+            lot = list(decode(self._mended(min(_CHUNK_BYTES, stop - start), start)))
+            if not (end := start + lot[-1][0] if lot else self.gap_end(start)):
+                return
+            start = end
             yield start, [ack for _, ack in lot]
 
     def close(self) -> None:
         os.close(self._fd)
 
     def _mended(self, count: int, start: int) -> bytes:
-        """Takes the offset of an entry. If one of its bits has turned since it was written, its checksum says which."""
-        if start >= self.size or start in self._beyond_repair:
-            return self._bytes(max(count, 0), start)
-        entry = self._bytes(min(_LONGEST_BYTES, self.size - start), start)
-        if not any(entry_ends(entry)):
-            if (sound := _with_a_bit_turned(entry)) is None:
-                self._beyond_repair.add(start)
-                log.warning("%s is damaged at byte %d, and is not copied beyond; restart this host", self._path, start)
-            else:
-                log.warning("%s had a bad bit in the entry at byte %d, which is mended", self._path, start)
-                with suppress(OSError):
-                    write_at(self._fd, sound, start)
-                    os.fdatasync(self._fd)
-        return self._bytes(count, start)
+        """Takes the offset of an entry. Gives nothing in a gap."""
+        if start < self.size and not self.gap_end(start):
+            entry = self._bytes(min(_LONGEST_BYTES, self.size - start), start)
+            if not any(entry_ends(entry)):
+                self._mend(start, min([self.size, *(at for at in self.gaps if at > start)]))
+        return b"" if self.gap_end(start) else self._bytes(max(count, 0), start)
+
+    def _mend(self, start: int, stop: int) -> None:
+        """If one bit of this entry has turned, its checksum says which. Wider damage is a gap."""
+        if sound := _with_a_bit_turned(self._bytes(min(_LONGEST_BYTES, stop - start), start)):
+            log.warning("%s had a bad bit in the entry at byte %d, which is mended", self._path, start)
+            with suppress(OSError):
+                self._overwrite(sound, start)
+            if self._bytes(len(sound), start) == sound:
+                return
+        self.gaps[start] = end = self._next_entry(start + 1, stop) or stop
+        log.warning("%s is damaged from byte %d to %d; other hosts are asked for that part", self._path, start, end)
+
+    def _next_entry(self, start: int, stop: int) -> int | None:
+        for at in range(start, stop, _CHUNK_BYTES):
+            found = _first_entry(self._bytes(min(_CHUNK_BYTES + _LONGEST_BYTES, stop - at), at), 0)
+            if found is not None and found < _CHUNK_BYTES:
+                return at + found
+        return None
+
+    def _overwrite(self, entries: bytes, start: int) -> None:
+        write_at(self._fd, entries, start)
+        os.fdatasync(self._fd)
 
     def _bytes(self, count: int, start: int) -> bytes:
         return os.pread(self._fd, count, start)
@@ -135,8 +187,9 @@ class OwnLog(AckLog):
     """The log of this life. Entries stay in memory until they are synced, so they can be copied from a full disk."""
 
     def __init__(self, folder: Path, host: int, life: int) -> None:
+        self._tail = bytearray()
         super().__init__(folder, host, life)
-        self._synced, self._tail = self.size, bytearray()
+        self._synced = self.size
 
     @property
     def synced(self) -> int:
@@ -153,7 +206,10 @@ class OwnLog(AckLog):
             self._tail.clear()
 
     def _bytes(self, count: int, start: int) -> bytes:
-        data = super()._bytes(max(min(count, self._synced - start), 0), start)
+        if not self._tail:
+            return super()._bytes(count, start)
+        on_disk = max(min(count, self._synced - start), 0)
+        data = super()._bytes(on_disk, start).ljust(on_disk, b"\0")  # the file may have been cut short
         return data + self._tail[max(start - self._synced, 0) : max(start + count - self._synced, 0)]
 
 
@@ -175,12 +231,10 @@ def open_logs(folder: Path) -> Sequence[AckLog]:
 
 def stretches(data: bytes, start: int = 0) -> Iterator[tuple[int, list[tuple[int, Ack]]]]:
     """Where each run of sound entries starts, and what `decode` gives from there. Damage lies between two runs."""
-    used = len(data.rstrip(b"\0"))
     while True:
         acks = list(decode(data[start:]))
         yield start, acks
-        later = range(start + (acks[-1][0] if acks else 0) + 1, used)
-        if not (start := next((at for at in later if any(entry_ends(data[at : at + _LONGEST_BYTES]))), 0)):
+        if not (start := _first_entry(data, start + (acks[-1][0] if acks else 0) + 1) or 0):
             return
 
 

@@ -2,10 +2,12 @@
 
 import re
 import tempfile
+from collections.abc import Iterator
 from contextlib import suppress
 from pathlib import Path
 
 from icestake.errors import UserError
+from icestake.files import listed
 from icestake.stake.ledger.disk import DiskDamagedError, DiskError, Entry, each_once
 from icestake.stake.ports import Reading
 from icestake.storage import wal
@@ -23,6 +25,13 @@ def named_owner(path: Path) -> int | None:
 def log_of(path: Path) -> Path:
     """The write-ahead log of a disk, or of one that was set aside."""
     return path.with_name(f"{SUFFIX}-wal".join(path.name.rsplit(SUFFIX, 1)))
+
+
+def own_entries(folder: Path) -> Iterator[tuple[int, list[Entry]]]:
+    """For each disk in use, its stake's address and the sound entries of that stake's own links."""
+    for path in listed(folder, f"*{SUFFIX}"):
+        if (owner := named_owner(path)) is not None:
+            yield owner, [entry for entry in sound_entries(path, owner) if not entry.is_copy(owner)]
 
 
 def salvage(path: Path) -> tuple[list[Reading], str | None]:

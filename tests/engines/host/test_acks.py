@@ -135,6 +135,24 @@ def test_a_host_that_rejoins_on_a_torn_copy_records_its_acknowledgements_again(s
     refuse_torn([share.out], ["acks"])
 
 
+def test_what_a_gap_in_the_only_log_held_is_logged_again_from_the_disks(share, monkeypatch):
+    monkeypatch.setattr(mirror, "_MENDING_S", 0.0)
+    earlier, refusable = history(100), Reading(A, B, 1.0, 41.0, "unanswered")
+    for name, peer in (("s0", B), ("s1", A)):
+        with closing(SqliteDisk(disk_path(share.out, name))) as disk:
+            disk.commit(Changes(enter=[Entry(peer, refusable, True), *(Entry(peer, each.reading) for each in earlier)]))
+    with life(share, 1) as (acks, confirm):
+        acks.add(earlier)
+        confirm()
+    with (share.out / "mirror" / f"0-1{ack_log.SUFFIX}").open("r+b") as file:
+        file.write(bytes(1000))
+    for number in (2, 3):
+        with life(share, number) as (acks, confirm):
+            confirm()
+            assert sorted(ack.reading for ack in acks._mirror.logged()) == [ack.reading for ack in earlier]
+    assert len(Record(share.out).table("acks")) == len(earlier)
+
+
 @pytest.fixture
 def old_and_new(share, tmp_path):
     with life(share, 1) as (acks, confirm):

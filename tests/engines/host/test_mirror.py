@@ -218,22 +218,72 @@ def test_readings_that_a_full_disk_kept_from_the_stakes_at_a_restart_come_later(
     assert machine.restored == acks and machine.mirror.has_restored
 
 
-STALLED = pytest.mark.xfail(strict=True, reason="a checksum locates one bad bit only, and no copy is asked for")
+def rot(world, holder, owner, bits=0xFF, count=1):
+    """Damages the middle of one machine's copy of a log."""
+    with next((world.folder / str(holder)).glob(f"{owner}-*")).open("r+b") as file:
+        data = file.read()
+        file.seek(at := len(data.rstrip(b"\0")) // 2)
+        file.write(bytes(byte ^ bits for byte in data[at : at + count]))
 
 
-@pytest.mark.parametrize("bits", [0x10, pytest.param(0xFF, marks=STALLED)])
-def test_a_log_that_rots_while_its_host_runs_still_reaches_new_buddies(world, bits):
-    owner, acks = world.machines[0], some_acks(0, 0, 50)
-    owner.mirror.add(acks)
+def replace(world, index):
+    world.lose(index)
+    world.start(index)
+    world.run(30)
+
+
+@pytest.mark.parametrize(("bits", "count"), [(0x10, 1), (0xFF, 1), (0xFF, 4096), (0xFF, 10**6)])
+def test_a_log_that_rots_while_its_host_runs_still_reaches_new_buddies(world, bits, count):
+    world.machines[0].mirror.add(acks := some_acks(0, 0, 200))
     world.run(10)
-    with (world.folder / "0" / f"0-{owner.life}{ack_log.SUFFIX}").open("r+b") as file:
-        data = bytearray(file.read())
-        data[len(data.rstrip(b"\0")) // 2] ^= bits
-        file.seek(0)
-        file.write(data)
-    for replaced in (range(1, len(HOSTS)), [0]):
-        for index in replaced:
-            world.lose(index)
-            world.start(index)
-        world.run(30)
+    rot(world, 0, 0, bits, count)
+    for index in (*range(1, len(HOSTS)), 0):
+        replace(world, index)
     assert set(world.machines[0].restored) >= set(acks)
+
+
+def test_one_bad_bit_is_mended_with_no_other_copy(world):
+    world.machines[0].mirror.add(acks := some_acks(0, 0, 50))
+    world.run(10)
+    rot(world, 0, 0, 0x10)
+    for index in range(1, len(HOSTS)):
+        world.lose(index)
+        world.start(index)
+    world.run(30)
+    replace(world, 0)
+    assert set(world.machines[0].restored) >= set(acks)
+
+
+def test_a_gap_that_is_in_every_copy_stops_nothing_and_is_reported_once(world):
+    owner, acks, losses = world.machines[0], some_acks(0, 0, 200), []
+    owner.mirror.on_loss = lambda: losses.append(world.now_s)
+    owner.mirror.add(acks[:100])
+    world.run(10)
+    rot(world, 0, 0)
+    for index in range(1, len(HOSTS)):
+        world.lose(index)
+        world.start(index)
+    owner.mirror.add(acks[100:])
+    world.run(30)
+    assert owner.released == acks and len(losses) == 1
+    replace(world, 0)
+    assert len(set(acks) - set(world.machines[0].restored)) == 1
+    assert not any(world.machines[index].mirror.owes(0) for index in range(1, len(HOSTS)))
+
+
+@pytest.mark.parametrize("has_restarted", [False, True])
+def test_a_gap_from_one_keeper_is_filled_when_the_other_returns(world, has_restarted):
+    world.machines[0].mirror.add(acks := some_acks(0, 0, 200))
+    world.run(10)
+    rot(world, 1, 0, count=2000)
+    for index in range(1 if has_restarted else 2, len(HOSTS)):
+        world.machines.pop(index).mirror.close()
+    if has_restarted:
+        world.start(1)
+    replace(world, 0)
+    again = world.machines[0]
+    assert acks[-1] in again.restored and len(set(again.restored)) < len(acks)
+    world.start(2)
+    world.run(30)
+    assert set(again.restored) == set(acks) and sorted(again.released) == acks
+    assert list(world.machines[1].mirror.logged()) == acks

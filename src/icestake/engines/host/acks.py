@@ -21,6 +21,7 @@ from icestake.engines.host.mirror import Mirror, Name
 from icestake.engines.host.network import Network
 from icestake.engines.host.owed import clear_owed, owe
 from icestake.engines.host.recorder import Recorder
+from icestake.engines.host.relogging import unlogged
 from icestake.engines.host.share import Share
 from icestake.files import listed
 from icestake.record.parts import torn_lists
@@ -60,6 +61,7 @@ class Acknowledgements:
         self._record = Recorder(share.out, f"host{share.index}", 1)
         self._is_dirty = False
         self._homecoming: Homecoming | None = None
+        self._unlogged: Iterator[list[Reading]] = iter(())
         self._submitted: dict[Reading, bool] = {}  # in this life, and whether each is released
         self.on_submitted: Callable[[Reading, Meaning], None] = lambda *_: None  # when either end first acknowledges it
         self.on_copied: Callable[[list[tuple[str, Meaning]]], None] = lambda _: None  # from another machine
@@ -82,7 +84,7 @@ class Acknowledgements:
         )
         self._backfill = None if network else Backfill(earlier, self._restore)
         if network and self._mirror:
-            self._mirror.on_copy = self._copied
+            self._mirror.on_copy, self._mirror.on_loss = self._copied, self._log_again
             self._homecoming = Homecoming(
                 network, self._mirror.keepers() if share.is_rejoining else (), self._mirror.owes
             )
@@ -139,7 +141,7 @@ class Acknowledgements:
 
     def is_released(self, reading: Reading) -> bool:
         """Whether a submitted reading that was added may be called acknowledged, once `work` has synced the record."""
-        return self._submitted[reading]
+        return self._submitted.get(reading, False)
 
     def secure(self) -> int:
         """Makes all that was added outlive this process. On a full disk that takes until this much is `secured`."""
@@ -153,6 +155,8 @@ class Acknowledgements:
         return self._mirror.secured if self._mirror else 0
 
     def work(self) -> None:
+        if readings := next(self._unlogged, None):
+            self.guard(max(reading.t_s for reading in readings), readings)
         if self._mirror:
             self._mirror.work()
         if self._homecoming:
@@ -265,6 +269,12 @@ class Acknowledgements:
             if is_news:
                 self._record.acknowledged(t_s, name_of(stake, self._share.ids), reading, self._share.ids)
                 self._is_dirty = True
+
+    def _log_again(self) -> None:
+        """A submission that was not yet released is added again when its client repeats it."""
+        assert self._mirror
+        self._submitted = {reading: True for reading, is_released in self._submitted.items() if is_released}
+        self._unlogged = unlogged(self._mirror.own_lots(), self._disks)
 
     def _copied(self, acks: Sequence[Ack]) -> None:
         self.on_copied([(reading.key, self._meaning(reading)) for _, _, reading in acks if reading.key])

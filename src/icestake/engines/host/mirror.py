@@ -4,11 +4,13 @@ A host appends what its stakes acknowledge to a log, and offers that log to two 
 acknowledgement is released, to the record and to clients, once either buddy has synced it. When a host starts a new
 life, whoever holds the logs of its earlier lives offers them back, and their readings return to the stakes' disks.
 While a host is not heard, whoever holds its logs keeps them on other machines in its stead.
+A damaged part of a log is passed over, and whoever lacks it keeps asking the log's other holders.
 Logs are read a piece at a time, so memory does not grow with them.
 """
 
 import logging
 import math
+import random
 import struct
 import time
 from collections import Counter
@@ -26,10 +28,13 @@ log = logging.getLogger(__name__)
 COPIES = 2
 MAX_CANDIDATES = 8
 _PLACE = struct.Struct("<HQQ")  # a log's host and life, and an offset in it
+_SPAN = struct.Struct("<HQQQ")  # the same, and a later offset
 _WINDOW_BYTES = 32 * BODY_BYTES
 _RETRY_S = 0.2
 _RESTORE_AGAIN_S = 2.0
 _SILENT_BEATS = 5
+_WANT_AGAIN_S, _WANTS_AT_ONCE = 0.25, 16
+_MENDING_S = 2.0  # after this long a gap may be in every copy, and is asked for less often
 
 Name = tuple[int, int]  # of a log: host and life
 
@@ -42,6 +47,15 @@ class _Stream:
     sent: int = 0
     moved_s: float = 0.0
     is_known: bool = False  # until the machine says how much it has, one packet at a time is enough
+
+
+@dataclass
+class _Damage:
+    """The gaps of one log."""
+
+    found_s: float
+    asked_s: float = -math.inf
+    given_up: frozenset[int] = frozenset()  # their ends
 
 
 def candidates(hosts: Sequence[tuple[str, int]], index: int, neighbours: Sequence[int]) -> list[int]:
@@ -73,6 +87,7 @@ class Mirror:
         """`release` gets acknowledgements that are now on two machines, from the offsets in `released` on."""
         self.released = released or {}
         self.on_copy: Callable[[Sequence[Ack]], None] = lambda _: None  # gets all that other machines give it
+        self.on_loss: Callable[[], None] = lambda: None  # when no other machine has filled a gap in this host's logs
         self._network, self._folder, self._release, self._restore = network, folder, release, restore
         self._candidates = candidates(network.hosts, network.index, neighbours)
         self._tried = COPIES
@@ -84,6 +99,8 @@ class Mirror:
         self._safe: dict[Name, int] = {}  # how much of each of this host's logs another machine is known to hold
         self._waiting_s: dict[int, float] = {}  # since when each machine has taken nothing that it was offered
         self._heirs: dict[int, list[int]] = {}  # the candidates for the logs of each host that is not heard
+        self._damage: dict[Name, _Damage] = {}
+        self._passed_over: list[tuple[Name, range]] = []  # gaps whose entries were not released in their turn
         self._is_failing = False
         # From where each earlier life's log has yet to go back to the stakes.
         self._unrestored = {name: 0 for name in self._logs if name[0] == network.index}
@@ -93,6 +110,7 @@ class Mirror:
         self._own = self._logs[network.index, network.life] = OwnLog(folder, network.index, network.life)
         network.watched.update(self._candidates[:COPIES])
         network.handlers |= {Kind.OFFER: self._offered, Kind.HAVE: self._has}
+        network.handlers |= {Kind.GAP: self._told_of_gap, Kind.WANT: self._wanted}
         network.on_new_life = self._forget
 
     @property
@@ -127,9 +145,10 @@ class Mirror:
         if self._own.synced < self._own.size:
             self.secure()
         self._restore_own()
+        self._ask_for_gaps()
         try:
-            while self._owed_replies:
-                host, name = self._owed_replies.pop()
+            for host, name in [owed for owed in self._owed_replies if not self._is_mending(owed[1])]:
+                self._owed_replies.remove((host, name))
                 self._logs[name].sync()
                 self._network.send(host, Kind.HAVE, _PLACE.pack(*name, self._logs[name].size))
         except OSError as error:
@@ -137,6 +156,8 @@ class Mirror:
         for held, start in self._unreleased():
             name = held.host, held.life
             if piece := next(held.pieces(start, self._safe.get(name, 0)), None):
+                if not piece[1]:
+                    self._passed_over.append((name, range(start, piece[0])))
                 self._release(piece[1])
                 self.released[name] = piece[0]
         buddies = self._buddies()
@@ -166,6 +187,11 @@ class Mirror:
         """What any host has acknowledged, as far as this machine has their logs."""
         return (ack for held in self._logs.values() for _, acks in held.pieces() for ack in acks)
 
+    def own_lots(self) -> Iterator[list[Ack]]:
+        """What a replacement of this machine would be given."""
+        own = [held for held in self._logs.values() if held.host == self._network.index]
+        return (acks for held in own for _, acks in held.pieces())
+
     def close(self) -> None:
         try:
             self._own.sync()
@@ -186,6 +212,28 @@ class Mirror:
         except OSError as error:
             self._restore_s = time.monotonic() + _RESTORE_AGAIN_S
             self._fail(error)
+
+    def _ask_for_gaps(self) -> None:
+        network, now_s = self._network, time.monotonic()
+        for name, held in self._logs.items():
+            if not held.gaps:
+                self._damage.pop(name, None)
+                continue
+            damage, is_own = self._damage.setdefault(name, _Damage(now_s)), held.host == network.index
+            if now_s - damage.asked_s < (_WANT_AGAIN_S if self._is_mending(name) else _MENDING_S):
+                continue
+            damage.asked_s = now_s
+            holders = self.keepers() if is_own else {held.host, *candidates(network.hosts, held.host, ())}
+            for gap in random.sample(list(held.gaps.items()), min(len(held.gaps), _WANTS_AT_ONCE)):
+                for host in holders - {network.index}:
+                    network.send(host, Kind.WANT, _SPAN.pack(*name, *gap))
+            if is_own and not self._is_mending(name) and (ends := frozenset(held.gaps.values())) - damage.given_up:
+                damage.given_up = ends
+                self.on_loss()
+
+    def _is_mending(self, name: Name) -> bool:
+        """Meanwhile this machine does not say that it has the log."""
+        return name in self._damage and time.monotonic() - self._damage[name].found_s < _MENDING_S
 
     def _unreleased(self) -> list[tuple[AckLog, int]]:
         """This host's logs that have entries yet to be released, and where those start."""
@@ -236,11 +284,39 @@ class Mirror:
         if stream.sent <= stream.held or now_s - stream.moved_s > _RETRY_S:
             stream.sent, stream.moved_s = stream.held, now_s
         while stream.sent < min(held.size, stream.held + (_WINDOW_BYTES if stream.is_known else 1)):
-            if not (entries := held.read(stream.sent, BODY_BYTES - _PLACE.size)):
-                return  # damaged since it was written
-            self._network.send(host, Kind.OFFER, _PLACE.pack(*name, stream.sent) + entries)
-            stream.sent += len(entries)
+            if end := self._send_entries(host, name, stream.sent):
+                stream.sent = end
+            elif end := held.gap_end(stream.sent):
+                self._network.send(host, Kind.GAP, _SPAN.pack(*name, stream.sent, end))
+                stream.sent = end
+            else:
+                return
             self._waiting_s.setdefault(host, now_s)
+
+    def _send_entries(self, host: int, name: Name, start: int) -> int | None:
+        """A packet of them, if there are any at this offset. Returns where they end."""
+        if not (entries := self._logs[name].read(start, BODY_BYTES - _PLACE.size)):
+            return None
+        self._network.send(host, Kind.OFFER, _PLACE.pack(*name, start) + entries)
+        return start + len(entries)
+
+    def _wanted(self, host: int, body: bytes) -> None:
+        owner, life, start, end = _SPAN.unpack(body)
+        if held := self._logs.get((owner, life)):
+            for _ in range(_WINDOW_BYTES // BODY_BYTES):
+                if start < min(end, held.size):
+                    start = self._send_entries(host, (owner, life), start) or held.gap_end(start) or end
+
+    def _told_of_gap(self, host: int, body: bytes) -> None:
+        owner, life, start, end = _SPAN.unpack(body)
+        if owner >= len(self._network.hosts):
+            raise ValueError("malformed gap")
+        try:
+            if start <= (held := self._log((owner, life))).size < end:
+                held.skip_to(end)
+            self._owed_replies.add((host, (owner, life)))
+        except OSError as error:
+            self._fail(error)
 
     def _offered(self, host: int, body: bytes) -> None:
         owner, life, start = _PLACE.unpack_from(body)
@@ -250,16 +326,26 @@ class Mirror:
         try:
             held = self._log(name)
             self._network.watched.update({owner} - {self._network.index})
+            while (lacking := held.lacking(start, entries))[1]:
+                self._fill(held, *lacking)
             if start <= held.size < start + len(entries):
-                entries = entries[held.size - start :]
-                self.on_copy(acks := [ack for _, ack in ack_log.decode(entries)])
-                if owner == self._network.index:
-                    self._restore(acks)
+                self._take(owner, entries := entries[held.size - start :])
                 held.append(entries)
                 self._safe[name] = max(self._safe.get(name, 0), held.size)
             self._owed_replies.add((host, name))
         except OSError as error:
             self._fail(error)
+
+    def _fill(self, held: AckLog, start: int, entries: bytes) -> None:
+        self._take(held.host, entries)
+        held.fill(start, entries)
+        passed = [span for name, span in self._passed_over if name == (held.host, held.life)]
+        self._release([ack for end, ack in ack_log.decode(entries) if any(start + end - 1 in span for span in passed)])
+
+    def _take(self, owner: int, entries: bytes) -> None:
+        self.on_copy(acks := [ack for _, ack in ack_log.decode(entries)])
+        if owner == self._network.index:
+            self._restore(acks)
 
     def _has(self, host: int, body: bytes) -> None:
         owner, life, size = _PLACE.unpack(body)

@@ -36,6 +36,7 @@ _FOR_CLIENTS = (
     Kind.WINNERS,
     Kind.OWING,
     Kind.REPAID,
+    Kind.WANT,
 )
 
 

@@ -32,6 +32,8 @@ class Kind(IntEnum):
     WINNERS = 11
     OWING = 12
     REPAID = 13
+    GAP = 14
+    WANT = 15
 
 
 class Packet(NamedTuple):
