@@ -88,3 +88,35 @@ def test_a_receiver_that_is_noisier_than_its_data_sheet_keeps_one_honest_track(w
         assert not feed.give(0j).faulty and feed.screen.current is track
         errors.append(abs(feed.place) / track.track(feed.t_s).noise_m)
     assert sum(error < 2.45 for error in errors) > 0.85 * len(errors)
+
+
+def repeat(screen: Screen, first_s: float, count: int, x: float = 1.0) -> Screen:
+    for t_s in (first_s + INTERVAL_S * number for number in range(count)):
+        screen.take(Fix(t_s, x, 2.0), t_s - ROUND_S, t_s)
+    return screen
+
+
+@pytest.mark.parametrize("earlier", [0, 5], ids=["a restart", "a pause"])
+def test_a_place_that_first_comes_after_a_gap_and_then_repeats_leaves_no_track(earlier):
+    screen = Feed().give(0j, earlier)
+    assert repeat(screen, 3 * DAY_S, 1).current is not None
+    assert repeat(screen, 3 * DAY_S + INTERVAL_S, 1).current is None and screen.faulty
+    assert repeat(screen, 4 * DAY_S, 1, x=9.0).current.fixes == 1 and not screen.faulty
+
+
+def test_a_receiver_that_freezes_between_two_fixes_keeps_its_track():
+    feed = Feed()
+    track = feed.give(0j, 500).current
+    assert repeat(feed.screen, feed.t_s + INTERVAL_S, 9, x=0.0).current is track and feed.screen.faulty
+
+
+def test_an_rtk_receiver_at_five_decimals_is_not_called_frozen_until_it_is():
+    screen, rng = Screen(model_of(replace(SHEET, gps=replace(SHEET.gps, sigma_m=0.01)), BOX, ROUND_S)), random.Random(1)
+    for t_s in range(0, 5000 * int(INTERVAL_S), int(INTERVAL_S)):
+        x, y = (unit_m * round(rng.gauss(0.0, 0.01) / unit_m) for unit_m in (0.0185, 0.013))
+        screen.take(Fix(t_s, x, y), t_s - ROUND_S, t_s)
+        assert not screen.faulty
+    fixes = screen.current.fixes
+    for later_s in range(t_s, t_s + 20 * int(INTERVAL_S), int(INTERVAL_S)):
+        screen.take(Fix(later_s, x, y), later_s - ROUND_S, later_s)
+    assert screen.faulty and screen.current.fixes == fixes > 3000

@@ -13,6 +13,7 @@ import numpy as np
 from icestake.stake.bp.meshes import Saved
 from icestake.stake.core.gaussian import Gaussian
 from icestake.stake.core.particles import PARTICLES
+from icestake.stake.gnss.charge import Charge
 from icestake.stake.gnss.kriging import BOUND_DEVIATIONS
 from icestake.stake.gnss.receiver import Track
 from icestake.stake.gnss.station import Station
@@ -25,7 +26,7 @@ TRACK_VALID_M = 30.0  # a track expires when the fastest ice could have moved th
 CLOUD_VALID_M = 1.2  # ... and a cloud much sooner, because the ice shears the mesh out of its saved shape
 _HEAD = struct.Struct("<BH?11d")  # version, the mesh's era, whether there is a track, time, the track and the place
 _CLOUD_BYTES = 16 * (PARTICLES + 1)
-_ALARM_SLOT = "gps alarm"
+_ALARM_SLOT, _CHARGE_SLOT = "gps alarm", "gps charge"
 
 
 class Checkpoint(NamedTuple):
@@ -79,19 +80,28 @@ def load_checkpoint(disk: Disk, now_s: float, model: Model) -> Checkpoint:
 
 
 class ReceiverAlarm:
-    """The `gps` alarm. A restart does not mend a receiver."""
+    """The `gps` alarm, and the charge behind it. A restart does not mend a receiver."""
 
-    def __init__(self, station: Station, disk: Disk) -> None:
+    def __init__(self, station: Station, disk: Disk, now_s: float, has_moved: bool) -> None:
         self._station, self._disk, self.raised = station, disk, False
+        self._stored: Charge | None = None
         with contextlib.suppress(DiskError):
-            self.raised = bool(disk.slot(_ALARM_SLOT))
-        self._inherited = self.raised
+            self.raised, self._stored = bool(disk.slot(_ALARM_SLOT)), Charge.unpack(disk.slot(_CHARGE_SLOT))
+        self._inherited, self._is_stored = self.raised, True
+        charge = None if has_moved and not self.raised else self._stored  # a move looks like a jump of the receiver
+        if charge and charge.former and (has_moved or charge.former.t_s >= now_s):
+            charge = charge._replace(former=None)
+        station.inherit(charge, self.raised)
 
     def update(self) -> bool:
         """Returns whether it is raised. One from an earlier life stands until this life has cleared the receiver."""
         self._inherited &= not self._station.cleared
-        if (raised := self._inherited or self._station.alarm) != self.raised:
-            self.raised = raised
+        raised, charge, stored = self._inherited or self._station.alarm, self._station.charge, self._stored
+        is_like = charge.is_like(stored) if charge and stored else charge is stored
+        if raised != self.raised or not is_like or not self._is_stored:
+            self.raised, self._stored, self._is_stored = raised, charge, False
+            slots = [(_ALARM_SLOT, b"\x01" * raised), (_CHARGE_SLOT, charge.pack() if charge else b"")]
             with contextlib.suppress(DiskError):  # the ledger reports a failing disk
-                self._disk.commit(Changes(slots=[(_ALARM_SLOT, b"\x01" * raised)]))
+                self._disk.commit(Changes(slots=slots))
+                self._is_stored = True
         return raised

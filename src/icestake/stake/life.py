@@ -76,7 +76,7 @@ class Life:
         self._crowd = Crowd(neighbours, ledger)
         self._ranger = Ranger(neighbours, ledger, budget, self._speaker, model, config.replayed)
         self.anchors = anchors = Anchors(neighbours, outbox, model, first_frame_id)
-        self._receiver_alarm = ReceiverAlarm(anchors.station, disk)
+        self._receiver_alarm = ReceiverAlarm(anchors.station, disk, now_s, move is not None)
         alarms.set(own, "gps", self._receiver_alarm.raised)
         memo = Checkpoint() if move else load_checkpoint(disk, now_s, model)
         anchors.beacons.own_echo, anchors.beacons.remembered = memo.track, memo.beacons

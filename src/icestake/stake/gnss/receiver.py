@@ -65,15 +65,18 @@ class Receiver:
         if not (len(first) == self.fixes > 0 and track.t_s < first[0].t_s):
             return
         self._first, was = [], (self.fixed_s, self._position, self._velocity, self._pp, self._pv, self._vv)
-        self.fixed_s, self._position, self._velocity = track.t_s, track.position, track.velocity
-        self._pp, self._vv = track.noise_m**2, track.speed_sigma**2
-        self._pv = 0.7 * track.noise_m * track.speed_sigma
+        self.start_from(track)
         if self.miss(first[0]) > gate:
             self.fixed_s, self._position, self._velocity, self._pp, self._pv, self._vv = was
             return
         self.fixes += 1
         for fix in first:
             self._update(fix.t_s, complex(fix.x, fix.y), self._fix_variance)
+
+    def start_from(self, track: Track) -> None:
+        self.fixed_s, self._position, self._velocity = track.t_s, track.position, track.velocity
+        self._pp, self._vv = track.noise_m**2, track.speed_sigma**2
+        self._pv = 0.7 * track.noise_m * track.speed_sigma
 
     def _predict(self, dt: float) -> tuple[float, float, float]:
         q = self._wander

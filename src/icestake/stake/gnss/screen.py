@@ -20,6 +20,8 @@ LEAST_STEPS, STEPS = 3, 64  # from which a receiver's scatter is learnt
 JUMP = 7.0  # of the mean square of a step: a longer one is no noise ...
 NOISIEST = 25.0  # ... and that mean is at most this many times the data sheet's
 CHANCE = 4.0  # standard errors by which the steps must pass the data sheet
+GRID_M = 0.0185  # the coarsest that a receiver may round to: five decimals of a minute
+FLUKE = 1e-7  # a sound receiver's rounding makes one more repeat than marks it frozen less often than this
 
 
 class Screen:
@@ -29,7 +31,13 @@ class Screen:
         self.former: Receiver | None = None  # the track from before a jump, while it may still be the right one
         self.faulty = False  # the newest fix cannot have come from a sound receiver
         self._rival: Receiver | None = None  # the newest fix, if it fitted neither
+        self.is_wary = False  # it was named in an earlier life, so its first fix may be a frozen one
         self._last: Fix | None = None
+        self._last_s = 0.0  # when that came. Of a life's first, the survey's start is all that is known
+        self._exposed: Receiver | None = None  # took the newest fix after a gap, in which the receiver may have frozen
+        self._repeats = 0
+        alike = math.erf(GRID_M / math.sqrt(8.0) / max(model.sheet.gps.sigma_m, 0.01)) ** 2
+        self._frozen_repeats = max(math.floor(math.log(FLUKE) / math.log(alike)), 1)
         self._scatter = Scatter(model)
 
     def take(self, fix: Fix, since_s: float, now_s: float) -> None:
@@ -39,24 +47,47 @@ class Screen:
             return
         t_s = min(max(fix.t_s, since_s), now_s)
         misdated_s = abs(fix.t_s - t_s)
-        frozen = last is not None and fix[1:] == last[1:] and model.sheet.gps.sigma_m > 0
+        gap_s, self._last_s = now_s - self._last_s - model.sheet.gps.interval_s - model.round_s, now_s
+        if last is not None and fix[1:] == last[1:] and model.sheet.gps.sigma_m > 0:
+            self._take_repeat()
+            return
+        self._repeats, self._exposed = 0, None
         strayed_m = abs(complex(fix.x, fix.y) - model.centre) - model.box_radius_m
         most_m = min(model.bound_m_per_s * now_s, model.room_m - model.box_radius_m)
-        if frozen or not strayed_m <= most_m or not math.isfinite(misdated_s):
+        if not strayed_m <= most_m or not math.isfinite(misdated_s):
             self.faulty = True
             return
         doubt_m = model.bound_m_per_s * misdated_s  # in case it is the stamp that is right
         self.faulty = misdated_s > DATED_ROUNDS * model.round_s
-        if doubt_m <= max(model.sheet.gps.sigma_m, model.bound_m_per_s * model.round_s):
+        slight_m = max(model.sheet.gps.sigma_m, model.bound_m_per_s * model.round_s)
+        if doubt_m <= slight_m and not (self.is_wary and last is None):
             fix = fix._replace(t_s=t_s)
-            self._sort(fix, doubt_m**2 + self._scatter.excess_m2(fix))
+            taker = self._sort(fix, doubt_m**2 + self._scatter.excess_m2(fix))
+            self._exposed = taker if model.bound_m_per_s * gap_s > slight_m else None
+
+    def recall(self, former: Track) -> Receiver:
+        """Takes back the track from before a jump in an earlier life. Call it before the first fix."""
+        self.former = Receiver(self._model)
+        self.former.start_from(former)
+        self.former.fixes = CONFIRMED
+        return self.former
 
     def resume(self, track: Track) -> None:
         """Takes back the averaging of an earlier life, if this life's fixes continue it."""
         if self.current is not None:
             self.current.resume(track, GATE)
 
-    def _sort(self, fix: Fix, doubt_m2: float) -> None:
+    def _take_repeat(self) -> None:
+        """A repeat is no news. If the place first came after a gap, it may be as old as the gap: its track is void."""
+        self._repeats += 1
+        self.faulty |= self._repeats >= self._frozen_repeats
+        if self.current is self._exposed:
+            self.current = None
+        if self._rival is self._exposed:
+            self._rival = None
+
+    def _sort(self, fix: Fix, doubt_m2: float) -> Receiver:
+        """Returns the track that took the fix."""
         tracks = [each for each in (self.current, self.former, self._rival) if each is not None]
         misses = {each: each.miss(fix, doubt_m2) for each in tracks}
         fitting = [each for each in tracks if misses[each] <= GATE]
@@ -65,8 +96,10 @@ class Screen:
         nearest = min(fitting, key=lambda each: (each is self._rival, misses[each]), default=None)
         taker, self._rival = nearest or Receiver(self._model), None
         taker.take(fix, doubt_m2)
-        if self.current is None or taker is self.former:
+        if taker is self.former:
             self.current, self.former = taker, None
+        elif self.current is None:
+            self.current = taker
         elif taker is self.current:
             if self.former is not None and self._supersedes(taker, self.former, doubt_m2):
                 self.former = None
@@ -76,6 +109,7 @@ class Screen:
             self.current = taker
         else:
             self._rival = taker
+        return taker
 
     @staticmethod
     def _supersedes(current: Receiver, former: Receiver, doubt_m2: float) -> bool:

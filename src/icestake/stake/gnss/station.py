@@ -13,6 +13,7 @@ import numpy as np
 
 from icestake.stake.core.arrays import Points
 from icestake.stake.gnss.beacons import PATH, Beacon, Beacons
+from icestake.stake.gnss.charge import Charge
 from icestake.stake.gnss.integrity import (
     FEW,
     SMALL_SURVEY_M,
@@ -77,6 +78,10 @@ class Station:
         self.cleared = False  # several fixes agree with each other, and with the other receivers
         self._woke_s = -math.inf
         self._witnesses = 0  # behind the verdict, up to those that it takes
+        self._awaits_retrial = False  # the verdict is an earlier life's, and this one has heard less than that did
+        self._recalled: Receiver | None = None  # the track from before the jump that led to it
+        self._recalled_until_s = -math.inf  # from then on the ice could have closed that jump
+        self.charge: Charge | None = None  # what a later life must know
         self._rounds = 0  # since the first track began
         self._stamped = self._judged = -(2**40)
         self._out_s = self._dead_s = math.inf  # since when it has been left out, and dead
@@ -107,6 +112,16 @@ class Station:
     def alarm(self) -> bool:
         return self._screen.faulty or self._named
 
+    def inherit(self, charge: Charge | None, was_named: bool) -> None:
+        """Takes what an earlier life held against the receiver. Call it before the first fix."""
+        self.charge, self._screen.is_wary = charge, was_named
+        if charge:
+            self.verdict, self.suspected_m = charge.verdict, charge.verdict.doubt_m
+            self._witnesses, self._awaits_retrial = charge.witnesses, True
+            if charge.former:
+                self._recalled = self._screen.recall(charge.former)
+                self._recalled_until_s = charge.former.t_s + 0.5 * self.suspected_m / self._model.bound_m_per_s
+
     def take_fixes(self, fixes: Sequence[Fix], now_s: float, fellows: Fellows, alone: bool) -> None:
         """Called in every wake from the first fix on."""
         model, screen, self.fitted = self._model, self._screen, True
@@ -116,7 +131,12 @@ class Station:
             screen.take(fix, since_s, now_s)
         receiver = screen.current
         if receiver is None:
+            if self._announced is not None and not self._told.excluded:  # its track has turned out to be void
+                self.verdict = self.verdict._replace(excluded=True)
+                self._stamp(self._announced, now_s, self._stamped_tie_m)
             return
+        if receiver is self._recalled and now_s < self._recalled_until_s:  # it has come right
+            self._recalled, self._awaits_retrial, self._witnesses = None, False, 0
         if self._beacons.own_echo:
             screen.resume(self._beacons.own_echo)
         self._rounds += 1
@@ -135,6 +155,16 @@ class Station:
         witnessed = len(fellows.slots) >= WITNESSES or self._rounds > UNWITNESSED_ROUNDS
         is_suspect = self.alarm or self.verdict.excluded or self.suspected_m > SUSPECT_LINKS * model.link_sigma_m
         self.cleared = witnessed and receiver.fixes >= CONFIRMED and not is_suspect
+        self.charge = self._charge()
+
+    def _charge(self) -> Charge | None:
+        doubt_m = min(self.verdict.doubt_m, max(self.suspected_m, self._shown_m))
+        is_grave = self.verdict.excluded or doubt_m > SUSPECT_LINKS * self._model.link_sigma_m
+        if not (is_grave and (self._awaits_retrial or self._beacons.witnesses())):  # nobody could clear a lone one
+            return None
+        former = self._screen.former
+        track = former.track(former.fixed_s) if former and former.fixes >= CONFIRMED else None
+        return Charge(self.verdict, self._witnesses, track)
 
     def _judge(self, receiver: Receiver, now_s: float, everyone: Fellows, alone: bool) -> Verdict:
         """Receivers that are left out cannot convict this one, but they can help to clear it."""
@@ -155,15 +185,20 @@ class Station:
             jump_m = abs(receiver.track(now_s).position - former.track(now_s).position)
             if is_cleared and min(receiver.fixes, former.fixes) >= CONFIRMED and self._all_jumped(jump_m):
                 wrong, error_m2 = IN, jump_m**2
-            elif jump_wrong < SETTLED or (waited and len(self._beacons.held) < 2):
+            elif jump_wrong < SETTLED or (waited and len(self._beacons.held) < 2 and not self._awaits_retrial):
                 screen.former = None
             else:
                 wrong, error_m2 = max(wrong, jump_wrong), max(error_m2, jump_wrong * jump_m**2)
+        is_tried = witnesses >= self._witnesses and bool(witnesses or (waited and self._beacons.trusted()))
+        self._awaits_retrial &= not (is_tried or is_cleared)
         blinded = witnesses < self._witnesses and receiver is self._announced and not is_cleared
-        if blinded and self.verdict.worse_than(Verdict(True, wrong > IN, math.sqrt(error_m2))):
+        if (blinded or self._awaits_retrial) and self.verdict.worse_than(
+            Verdict(True, wrong > IN, math.sqrt(error_m2))
+        ):
             return self.verdict  # witnesses can clear a doubt, but the loss of them cannot
         is_first = self._witnesses < WITNESSES
-        self.suspected_m, self._witnesses = math.sqrt(error_m2), min(witnesses, WITNESSES)
+        self.suspected_m = math.sqrt(error_m2)
+        self._witnesses = self._witnesses if self._awaits_retrial else min(witnesses, WITNESSES)
         heard_all = waited or self._model.box_radius_m < SMALL_SURVEY_M
         is_among_few = heard_all and WITNESSES < len(self._beacons.held) <= FEW
         if witnesses and is_among_few:

@@ -1,0 +1,22 @@
+# A restart acquitted a receiver
+
+Entry: new
+
+**Found by** an independent tester (a model), on real processes at 85e7417, each case with a passing control.
+
+**Frozen receivers.** Six froze and were named. After a plain restart four days later, coverage was 0% and 8 of 30 stakes were misleading.
+`Screen` knew a frozen fix only by the one before it. So the new life's first fix founded a track dated now, which the next fix did not withdraw.
+
+- A stake whose disk holds a `gps` alarm uses no fix until it has seen another place. That costs one fix interval, and works on the disks of 0.7.0.
+- A place that first comes after a gap (a restart with any disk, a pause, an outage) and then repeats may be as old as the gap. Its track is dropped, and announced as left out.
+
+With an old or empty disk nothing can tell before the second fix, so only the other receivers check the first.
+
+**Wrong receivers.** One that was 27 m off was named and left out. It restarted in a partition, waited its 20 rounds for witnesses, and claimed 2.35 m.
+The disk had the alarm but not the verdict. The slot `gps charge` now has the verdict, the number of witnesses behind it, and the track from before the jump.
+The verdict stands until as many witnesses are heard, or the receiver is back on that track. Only a verdict that leaves the receiver out,
+or suspects ten times a link's error, is stored, so runs with sound receivers do not change. A stake that was moved keeps it only if the alarm was raised, and never keeps the track.
+
+**Cost.** If every receiver is frozen or left out, stakes publish the survey's circle after a restart. They no longer widen from their last place.
+
+**Tests.** `tests/stake/test_restarted_receivers.py`, and `test_a_place_that_first_comes_after_a_gap_and_then_repeats_leaves_no_track`.
