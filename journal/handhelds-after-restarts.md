@@ -89,3 +89,19 @@ In each, only silence could have warned a handheld. A heartbeat comes every ten 
 five of twelve peers look silent 7% of the time. After two it is still 1 stake in 1,000, which would keep a large survey's handhelds blank. So nothing was changed, and the limit is missed.
 
 On the last build, seeds 601 to 612 gave 0.018%, and two unsafe runs. No rule for restarts changed between the two batches, so the difference is the draw of faults.
+
+## Stakes that widen with no restart
+
+Campaign seeds 142034 and 142060 each have one handheld, which showed 11 of 3,624 and 5 of 1,431 stake-rounds as clear that were not usable. Three were restarts, in their first round.
+
+| stake-rounds | what happened |
+| --- | --- |
+| 5 | Five stakes jumped from under 4 m to 10 m or more. Each was shown for that one round. |
+| 4 | One jumped from 3.1 to 8.3 m, 400 m away. It recanted at once, and the news went at the usual speed of a flood. |
+| 4 | One widened to 5.8 m, 430 m away, four rounds after 61 stakes had restarted. It recanted at once, but the relays were settling and owed up to nine urgent tiles each. It was shown in the sixth to ninth rounds. |
+
+No recant was missing. A word cannot foresee such a jump, so the argument for restarts holds here too.
+
+**Tried, and not kept.** Settling stakes gave up a frame in four rounds for any barred tile, as they do for a hazard. These two seeds and 141013 were all still unsafe (10, 3 and 26 stake-rounds), and their open share fell by 0.5 to 1.9 points.
+
+**Test.** `test_each_handheld_is_safe_when_far_stakes_widen_at_once`, expected to fail.

@@ -71,7 +71,7 @@ Those 11 scars are within two deviations of the mean, so they may be redraws of 
 
 Of 100 seeds that draw all that the contract allows (142001-142100, run without twins), 12 miss, and none breaks another promise. These misses are not classified.
 In 2 of the 26 that have a handheld, `check` calls it unsafe (142034, 142060). It showed 11 and 5 stake-rounds as clear that were not usable, and only 3 of those were just after a restart.
-All but one of the others had a reach of 5 to 14 m and an error under 1.3 m. That is not traced.
+All but one of the others had a reach of 5 to 14 m and an error under 1.3 m. [The handhelds' entry](handhelds-after-restarts.md#stakes-that-widen-with-no-restart) traces them.
 
 **A wrong guess.** Among the first 63 seeds (41001 and 141001 on), several of the worst scars followed a restart of every stake. Such a survey has no first hour's head start: beliefs flow from about round 22 after it, and
 tie points reach everyone by round 40. I tried three changes on 10 surveys of 200 stakes that start so, and kept none.

@@ -12,6 +12,10 @@ had seen before the replanting would be found only at the new places, so the las
 
 **A wrong guess.** The first version left the second case as it was. Next season's stakes had been filled into the earlier searches at their later places, and seemed to stand still. Only published places now count.
 
-**Still open.** A move of under 45 m in ten days passes for flow at the default bound, and one in the first six hours is not seen. Any later search also lists the old readings' crevasse where the stakes now stand.
+**Shorter moves.** At first, one of under 45 m in ten days passed for flow at the default bound. Where six stakes are over 15 m from where their last velocity would have them, the drift is now taken in ten steps,
+and the eve is searched. The steps alone left 10 of 32 staged moves of 20 to 40 m unbarred: 7 for want of the eve, and 3 because a later sighting at the new places replaced the true one. The earlier now comes first, and all 32 are barred.
+It costs one more search, and about 20 reads of the record, for each such move or surge.
+
+**Still open.** A move of under about 18 m passes for flow, and several of them add up. One in the first six hours is not seen. Any later search also lists the old readings' crevasse where the stakes now stand.
 
 **Tests.** `tests/field/test_drift.py`; the last is expected to fail.

@@ -59,6 +59,18 @@ def test_a_crevasse_is_where_its_stakes_are_after_a_storm_has_hidden_them():
     assert is_barred(crevasses(64, lambda now: np.nan if 24 < now < 55 else 0), 64)
 
 
-@pytest.mark.xfail(strict=True, reason="between two searches, the ice could have carried the stakes as far")
-def test_a_crevasse_stays_in_the_ice_when_the_stakes_are_replanted_by_40_m():
-    assert is_barred(crevasses(33, lambda now: -40 * (now > 23)), 33)
+@pytest.mark.parametrize(("replanted", "day", "by_m"), [(23, 33, -40), (23, 26, 27), (16, 18, -40), (16, 23, 20)])
+def test_a_crevasse_stays_in_the_ice_when_the_stakes_are_replanted_nearby(replanted, day, by_m):
+    """The ice could have gone as far between two searches, but not in a day."""
+    assert is_barred(crevasses(day, lambda now: by_m * (now > replanted)), day)
+
+
+def test_a_crevasse_rides_with_a_surge():
+    (found,) = crevasses(33, lambda now: 2.8 * np.clip(now - 20, 0, 10))
+    (calm,) = crevasses(33, lambda now: 0)
+    assert found.line.centroid.x - calm.line.centroid.x == pytest.approx(28, abs=5)
+
+
+@pytest.mark.xfail(strict=True, reason="a move of under 15 m passes for the error of two places")
+def test_a_crevasse_stays_in_the_ice_when_the_stakes_are_replanted_by_12_m_three_times():
+    assert is_barred(crevasses(48, lambda now: 12 * np.searchsorted([23, 33, 43], now)), 48)

@@ -5,6 +5,7 @@ from itertools import pairwise
 from typing import NamedTuple
 
 import numpy as np
+from scipy.spatial import cKDTree
 
 from icestake.stake.ports import DAY_S
 
@@ -25,6 +26,14 @@ class Drift(NamedTuple):
     def none(cls, xy: np.ndarray) -> "Drift":
         """`xy` is NaN for a stake that had no place of its own then."""
         return cls(np.zeros(xy.shape), 0 * xy, np.zeros(len(xy)))
+
+    @property
+    def was_replanted(self) -> bool:
+        return _are_far(self.replanted_m)
+
+    def strays(self, days: float, shift_m: np.ndarray, flow: np.ndarray) -> bool:
+        """Whether several stakes are far from where `flow` would have them. The arguments are those of `after`."""
+        return _are_far(shift_m - self.replanted_m - self.ice_m - flow * days)
 
     def after(self, days: float, shift_m: np.ndarray, m_per_day: float, flow: np.ndarray) -> "Drift":
         """`shift_m` is how far each stake is now from its place at the sighting, or NaN.
@@ -53,6 +62,10 @@ def _rode(steps_m: np.ndarray, days: np.ndarray | float, m_per_day: float) -> np
     return np.hypot(*steps_m.T) <= m_per_day * days + _SLACK_M
 
 
+def _are_far(off_m: np.ndarray) -> bool:
+    return bool((np.hypot(*off_m.T) > _SLACK_M).sum() >= _FEWEST_REPLANTED)
+
+
 def eve_of_replanting_s(
     places_at: Callable[[float], np.ndarray], places: dict[float, np.ndarray], m_per_day: float
 ) -> float | None:
@@ -60,9 +73,36 @@ def eve_of_replanting_s(
     (first_s, before), (high_s, after) = places.items()
     steps_m = after[: len(before)] - before
     gone = np.flatnonzero(np.isfinite(steps_m[:, 0]) & ~_rode(steps_m, (high_s - first_s) / DAY_S, m_per_day))
+
+    def stayed(t_s: float) -> np.ndarray:
+        return _rode(places_at(t_s)[gone] - before[gone], (t_s - first_s) / DAY_S, m_per_day)
+
+    return _last_s(stayed, first_s, high_s) if len(gone) >= _FEWEST_REPLANTED else None
+
+
+def eve_of_straying_s(
+    places_at: Callable[[float], np.ndarray], places: dict[float, np.ndarray], earlier: dict[float, np.ndarray]
+) -> float | None:
+    """The same if a group left the course that it had between the `earlier` times. It may have surged instead."""
+    (first_s, before), (high_s, after) = places.items()
+    m_per_s = (before[: len(start := earlier[min(earlier)])] - start) / (first_s - min(earlier))
+
+    def off_m(xy: np.ndarray, t_s: float, rows: np.ndarray) -> np.ndarray:
+        return np.hypot(*(xy[rows] - before[rows] - m_per_s[rows] * (t_s - first_s)).T)
+
+    rows = np.flatnonzero(np.isfinite(m_per_s[:, 0] + after[: len(start), 0]))
+    is_far = off_m(after, high_s, rows) > _SLACK_M
+    if is_far.sum() < _FEWEST_REPLANTED:
+        return None
+    nearest = cKDTree(before[rows]).query(before[rows], _FEWEST_REPLANTED)[1]
+    gone = rows[np.unique(nearest[is_far[nearest].all(axis=1)])]  # a lone one may only be badly placed
+    return _last_s(lambda t_s: off_m(places_at(t_s), t_s, gone) <= _SLACK_M, first_s, high_s) if len(gone) else None
+
+
+def _last_s(stayed: Callable[[float], np.ndarray], first_s: float, high_s: float) -> float | None:
+    """When most stakes last `stayed`, if that is after `first_s`."""
     low_s = first_s
-    for _ in range(_HALVINGS * (len(gone) >= _FEWEST_REPLANTED)):
+    for _ in range(_HALVINGS):
         t_s = float(round((low_s + high_s) / 2))
-        stayed = _rode(places_at(t_s)[gone] - before[gone], (t_s - first_s) / DAY_S, m_per_day)
-        low_s, high_s = (t_s, high_s) if stayed.mean() >= _IN_PLACE else (low_s, t_s)
+        low_s, high_s = (t_s, high_s) if stayed(t_s).mean() >= _IN_PLACE else (low_s, t_s)
     return low_s if low_s > first_s else None

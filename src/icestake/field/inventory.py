@@ -15,7 +15,7 @@ from scipy.spatial import cKDTree
 from icestake.field.breaks import find_gaps
 from icestake.field.cores import on_cores
 from icestake.field.crevasses import Sighting, find_crevasses
-from icestake.field.drift import Drift, eve_of_replanting_s, last_flow
+from icestake.field.drift import Drift, eve_of_replanting_s, eve_of_straying_s, last_flow
 from icestake.field.opening import Gauge, Interval, Jump
 from icestake.field.rates import Ranging, link_rates
 from icestake.stake.ports import DAY_S
@@ -24,6 +24,7 @@ SHUT_M = 0.5  # a closed crevasse is surely narrower than this, and may have no 
 _EARLY_DAYS = (0.25, 1.0, 2.5, 5.0)
 _EVERY_DAYS = 10.0
 _DATING_STEPS = 10  # between two searches, in which a new crevasse's first day is sought
+_DRIFT_STEPS = 10  # likewise, to tell a replanting from a surge
 _HISTORY_POINTS = 12
 _LINK_S, _DATING_S, _MEASURE_S = 1 / 8000, 1.0, 0.1  # rough times: of a search for each link, and for one crevasse
 _CARRIERS = 5  # a point moves with the median of its nearest stakes
@@ -98,10 +99,16 @@ class Inventory:
         return {search_s: self._places[search_s] for search_s in search_times(t_s)} | {t_s: xy}
 
     def _find_eves(self, t_s: float, xy: np.ndarray) -> None:
+        earlier = None
         for span in map(dict, pairwise(self._searches(t_s, xy).items())):
             is_new = max(span) not in self._entries and not any(min(span) < each < max(span) for each in self._eves)
-            if self._places_at and is_new and (eve_s := eve_of_replanting_s(self._places_at, span, self._m_per_day)):
-                self._eves[eve_s] = self._places_at(eve_s)
+            if (places_at := self._places_at) and is_new:
+                eve_s = eve_of_replanting_s(places_at, span, self._m_per_day)
+                if earlier and not eve_s:
+                    eve_s = eve_of_straying_s(places_at, span, earlier)
+                if eve_s:
+                    self._eves[eve_s] = places_at(eve_s)
+            earlier = span
 
     def _entries_at(self, t_s: float, xy: np.ndarray) -> list[_Entry]:
         places = self._eves | self._searches(t_s, xy)
@@ -130,8 +137,13 @@ class Inventory:
 
         def drifted(sighting: Sighting) -> Sighting:
             banks, drift = sighting.banks, sighting.drift or Drift.none(places[last_s][sighting.banks.stakes])
-            shift_m, flow = places[t_s][banks.stakes] - banks.xy, last_flow(earlier, banks.stakes, self._m_per_day)
-            return sighting._replace(drift=drift.after((t_s - last_s) / DAY_S, shift_m, self._m_per_day, flow))
+            flow, days = last_flow(earlier, banks.stakes, self._m_per_day), (t_s - last_s) / DAY_S
+            stops = [places[t_s]]
+            if self._places_at and drift.strays(days, places[t_s][banks.stakes] - banks.xy, flow):
+                stops[:0] = map(self._places_at, np.linspace(last_s, t_s, _DRIFT_STEPS + 1)[1:-1].round().tolist())
+            for then in stops:
+                drift = drift.after(days / len(stops), then[banks.stakes] - banks.xy, self._m_per_day, flow)
+            return sighting._replace(drift=drift)
 
         return entry._replace(sightings=list(map(drifted, entry.sightings)))
 
@@ -262,8 +274,13 @@ def _same(new: Sighting, known: list[Sighting], xy: np.ndarray) -> bool:
 
 
 def _telling(sightings: list[Sighting], xy: np.ndarray) -> list[Sighting]:
+    """One from before a replanting comes first, since later ones put the old readings at the stakes' new places."""
+
+    def rank(sighting: Sighting) -> tuple[bool, float]:
+        return bool(sighting.drift and sighting.drift.was_replanted), sighting.strength * sighting.line.length
+
     kept: list[Sighting] = []
-    for sighting in sorted(sightings, key=lambda sighting: -sighting.strength * sighting.line.length):
+    for sighting in sorted(sightings, key=rank, reverse=True):
         line = _carried(sighting.line, sighting, xy)
         alike = [each for each in kept if bool(each.jump) == bool(sighting.jump)]  # steps do not show a gap's tips
         if not alike or line.difference(_strip(alike, xy)).length > min(

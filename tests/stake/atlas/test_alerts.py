@@ -186,6 +186,14 @@ def test_each_handheld_is_safe_when_a_far_patch_restarts_at_once(tmp_path):
     assert bench.check().handhelds["safe"]
 
 
+@pytest.mark.xfail(raises=AssertionError, reason="a stake whose region widens is shown until its recant has arrived")
+def test_each_handheld_is_safe_when_far_stakes_widen_at_once(tmp_path):
+    def reach_m(column, row, number, _):
+        return 12.0 if number >= 66 and column in EAST else 2.5
+
+    assert Bench(tmp_path, COLUMNS, ROWS, 76, WEST, reach_m).check().handhelds["safe"]
+
+
 @pytest.mark.parametrize(("quiet", "unheard", "origin"), [(5, 5, 10.25 + 0j), (4, 8, None), (8, 4, None)])
 def test_five_peers_that_give_no_word_and_send_nothing_else_are_suspect(quiet, unheard, origin):
     model, now_s = model_of(DataSheet(), (0.0, 0.0, 1e3, 1e3), ROUND_S), 78.0 * ROUND_S
