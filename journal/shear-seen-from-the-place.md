@@ -71,9 +71,25 @@ Taking the bound out of the images' variance gave 4.55 m for 4.8, and I left it 
 
 For the same reason `test_stakes_that_restart_after_their_ice_slipped...` regains nine tenths of the usable share before the fault, and its floor of 0.9 is an expected failure: its far end is two hops beyond the last receiver, at 0.3 m a round.
 
-**Open: a strong surge, one hop from the banks.** An independent tester (a model) surged a valley of 63 stakes to twenty times its speed, with rounds of half an hour, and one of six surveys fell to 87%.
-On that layout, 4 of 12 fresh seeds break `honest`, for one or two rounds about ten rounds into the surge, with 82.5% at worst. None of the four has a misleading stake.
-The stakes that miss stand one or two rows from the receivers on the banks. Their error grows from 1 m to 4 m while their reach stays at 3 to 4 m, and `Lag.update` scales word of a new strain by the cube of their nearness to an anchor.
-The expected failure is `test_the_regions_are_honest[strong-surge]`, on the worst of those seeds.
-One change was tried, on eight of those seeds: where a round's move is over 0.3 m, that scale is at least the move in metres, up to 1. The worst round rose to 98.4%, and the mean open share fell from 0.66 to 0.54 (one seed from 0.62 to 0.33).
-It is not in the release, because it was measured on no other layout and on no calm survey.
+**A strong surge, one hop from the banks.** An independent tester (a model) surged a valley of 63 stakes to twenty times its speed, with rounds of half an hour, and one of six surveys fell to 87%.
+On that layout 4 of 12 fresh seeds broke `honest`, and narrower valleys did far worse. The stakes that missed stand one or two rows from the receivers on the banks.
+They heard a word of 5 m or more some four rounds before they missed, but `Lag.update` scaled it by the cube of their hops. Their true lag is in proportion to the hops: 2.7 m at half a hop, and 4.6 m at one.
+
+Where the bound allows over 0.3 m a round, that power now falls from 3 to 1 as the word grows from 1.8 m to 3.6 m. Other surveys, such as `frostmark` and the tutorial's, are unchanged bit for bit.
+
+| attempt | what went wrong |
+| --- | --- |
+| any word counts at least as much as a round's move in metres | 98% in the surge, but chance words left only the GPS stakes usable, on some seeds before it began |
+| a loud word's power falls to 1.5 | half the cost, but one survey fell to 88.6%, and single stakes stayed outside for ten rounds |
+
+| surges between banks | runs | worst round before | after | open share before | after |
+| --- | --- | --- | --- | --- | --- |
+| the tester's layout, two of its bad seeds | 2 | 82.5% | 98.4% | 0.65 | 0.58 |
+| 7 rows, 0.5 m a round | 4 | 77% | 97% | 0.72 | 0.65 |
+| 9 rows, 0.8 m a round | 4 | 80% | 96% | 0.55 | 0.52 |
+| 6 rows, 0.7 m a round | 2 | 60% | 90% | 0.77 | 0.72 |
+| 7 rows, 1 m a round | 2 | 69% | 91% | 0.58 | 0.57 |
+
+On 12 more seeds of 6 rows, at 0.5 to 2 m a round, the worst round had 90%. That is no margin: it comes two or three rounds into the surge, before any word, so some surveys of 30 stakes will still dip below it.
+A steady shear of 0.3 m a round also makes loud words. Three such valleys fell from an open share of 0.63 to 0.49. A calm survey with six-hour rounds lost nothing.
+The test is `test_regions_beside_a_receiver_hold_ice...[strong-surge]`.

@@ -22,7 +22,6 @@ def missed(case: str, reason: str, *marks: pytest.MarkDecorator):
     "case",
     [
         missed("unchecked-receiver", "two receivers side by side cannot show a third's error across their line"),
-        missed("strong-surge", "with long rounds, regions widen too late for a surge to twenty times the speed"),
         missed("traverses-five-days", "a narrow traverse bends sideways by more than its regions allow", LONG),
     ],
 )

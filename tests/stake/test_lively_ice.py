@@ -88,8 +88,9 @@ def test_regions_hold_the_start_of_a_surge_where_the_middle_is_already_well_off(
     judged(tmp_path, plot, rounds=80, fault=[plot.fault("surge", 45, None, EVERYONE, factor=9.9)])
 
 
-def test_regions_beside_a_receiver_hold_ice_that_shears_by_a_metre_a_round(tmp_path):
-    run_sim(load_scenario(CASES / "fast-shear" / "scenario.toml"), tmp_path, 1)
+@pytest.mark.parametrize("case", ["fast-shear", "strong-surge"])
+def test_regions_beside_a_receiver_hold_ice_that_shears_by_up_to_a_metre_a_round(tmp_path, case):
+    run_sim(load_scenario(CASES / case / "scenario.toml"), tmp_path, 1)
     report = check_runs(tmp_path, central=False)
     assert report.promises["honest"].holds, report.text()
 

@@ -41,6 +41,7 @@ MARGIN_RANGES = 3.0  # a strain is taken to reach across so many radio ranges
 HASTY_M, HASTY = 0.25, 0.8  # where ice can move further in a round, this share of the rest passes before any word
 THIRD_VOICE, HASTIER_M = 7, 0.3  # with so many peers it waits for a third to agree, unless a round's move is over this
 ECHO_M = 1.8  # a smaller word may be chance, or a true one from afar: a stake that has the time heeds it in part
+FAINT_POWER = 3.0  # a faint word's lag goes with this power of the hops; a loud one's, on hasty ice, with the first
 SECONDED = 2.0  # times its own word, for a stake whose results bear out a larger one
 PASSED_ON = 0.85  # of a peer's word, so that loops let it fade
 STEADY, NEW = 1.5, 1.3  # weights of the move and the strain: by the time that either shows, the ice has gone further
@@ -156,7 +157,8 @@ class Lag:
         calm_m = math.hypot(far * unseen_m, max(far, min(step_m / OUTPACED_M, 1.0)) * STEADY * steady_m)
         gained_m = (neighbours.round - self._unstrained + NEWS_ROUNDS) * step_m
         heeded = min(shown_m / ECHO_M, 1.0) if step_m <= HASTIER_M else float(shown_m > 0)
-        new_m = far**3 * heeded * (NEW * shown_m + NEWS_ROUNDS * step_m)
+        loud = min(max(shown_m / ECHO_M - 1.0, 0.0), 1.0) * (step_m > HASTIER_M)
+        new_m = far ** (FAINT_POWER - (FAINT_POWER - 1.0) * loud) * heeded * (NEW * shown_m + NEWS_ROUNDS * step_m)
         lag_m = min(math.hypot(calm_m, new_m), calm_m + gained_m, behind_m)
         spare_m2 = min(SPARE * max(other_m2 - NARROW_M2, 0.0), SPARE * (far * unseen_m / LAG_DEVIATIONS) ** 2)
         self.m2 = max((lag_m / LAG_DEVIATIONS) ** 2 - spare_m2, 0.0)
