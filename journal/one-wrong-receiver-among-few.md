@@ -59,3 +59,34 @@ A test's draw went from 25 rounds to 27, and failed. Both now apply only once a 
 
 **Still open.** In the layout that is left, two receivers stand 50 m apart, and the third's error of 10 m only turns the survey about them. That fix fits all other evidence, as it would among two receivers.
 `unchecked-receiver` in `test_known_misses.py` is an expected failure. Seeds 3003 and 3036 are plain tests, and `three-in-line` is in `test_awkward_ground.py`.
+
+## Caution only for a grave error
+
+**Found by** CI: four tests failed on sound surveys with three or four receivers. Bisecting put two on the higher odds above. The other two passed until a later redraw, and pass with the former odds.
+The threefold odds applied to every receiver, whatever the size of the error in question.
+
+| test's survey | the doubt that closed it | rested on |
+| --- | --- | --- |
+| four receivers, in a thin mesh or with rare ranges | 1.2 to 2.2 m on most receivers | loose baselines alone: χ² under 1 |
+| four, after a restart | 2.7 m on a receiver that was 0.5 m off | a chance misfit of 2.6 m, counted twice |
+| three, campaign seed 100003 | 2.2 m on the middle one, passed to an end as 2.9 m | a chance misfit of 1.6 m, counted three times |
+
+In the layouts among four that need the higher odds, the misfit shows 3.6 to 5 m. So the higher odds, and the keener misfit of few receivers, now set in between 2.5 and 3.5 m (`integrity._gravity`).
+Among four, that size is the error that the misfit shows. Among three, it includes what the geometry could hide: seeds 3036 and 3038 show a χ² under 1, as sound receivers do.
+
+Fresh layouts of 110 stakes, 30 rounds each: 12 sound ones and 24 with an error in its least visible direction, for each number of receivers. I chose the rule on these.
+
+| | sound, usable at the end: three, four | break `honest`: three, four | seeds 3036 and 3038 |
+| --- | --- | --- | --- |
+| the former odds, and no passed doubt | 0.88, 0.94 | 0, 2 | 70%, 83% |
+| threefold odds for all | 0.71, 0.92 | 0, 0 | 97%, 99% |
+| those, with the doubt falling as the square of the probability | 0.81, 0.94 | 0, 2 | 83%, holds |
+| by the shown error alone, among three too | 0.87, 0.93 | 0, 0 | 73%, 83% |
+| **as above** | 0.74, 0.94 | 0, 0 | 94%, 99% |
+
+The eight earlier sound surveys with three, on which I chose nothing, end 0.66 usable, and one closes wholly. Among four the cost is gone. Of 40 draws of the restart, 2 closed a stake while the keener misfit still applied to slight errors, and none does now.
+
+**Still open.** Among three, most of the cost stays, and I found no way round it. The wrong receiver of seed 3038 and the sound ones of seed 6004 have the same misfit and the same deviations.
+I kept the doubt, since a region that misses is worse than closed ground.
+
+**Test.** The four that failed, and in `test_integrity.py`, `test_a_misfit_that_noise_can_feign...` and `test_loose_baselines_that_fit...`.

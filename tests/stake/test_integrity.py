@@ -93,6 +93,23 @@ def test_a_receiver_is_doubted_as_far_as_the_others_cannot_check_it(left):
     assert 3.0 * protection_m(amid, 6.0, left) > 6.0
 
 
+SQUARE = np.array([0, 300, 300 + 300j, 300j])
+
+
+def test_a_misfit_that_noise_can_feign_brings_little_doubt_and_a_grave_one_brings_it_all():
+    def doubts_m(error_m):
+        error = error_m * np.exp(0.25j * np.pi)
+        return protection_m(SQUARE, error), examined(SQUARE, [error], sigma_m=0.0).error_m2 ** 0.5
+
+    assert max(doubts_m(2.0)) < 1.0 and min(doubts_m(5.0)) > 4.0
+
+
+@pytest.mark.parametrize(("count", "least_m", "most_m"), [(3, 2.0, 4.0), (4, 0.0, 1.5)])
+def test_loose_baselines_that_fit_bring_much_doubt_only_with_no_receiver_to_spare(count, least_m, most_m):
+    figure = Figure(SQUARE[:count], np.full(count, 15.0), np.zeros(count, complex))
+    assert least_m < protection_m2(figure, SQUARE[:count], 0.001)[0] ** 0.5 < most_m
+
+
 def test_an_error_that_makes_the_wrong_hand_fit_is_still_doubted():
     """The fixes are just the mirror image of the figure."""
     assert 3.0 * protection_m(np.array([4j, -300, 300]), -8j) > 8.0

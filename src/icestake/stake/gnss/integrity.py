@@ -22,6 +22,9 @@ FEW = 4  # among so few receivers, each places so much of the survey that it mus
 SMALL_SURVEY_M = 3000.0  # the radius of a box that is one district. In a larger one, news of most receivers comes late
 SUBTLE_M = 6.0  # the deviation of an error that may pass the test ...
 SUBTLE_ODDS, SPARED_ODDS = 0.3, 0.1  # ... and its prior odds: among three receivers, and with one to spare or to come
+SLIGHT_M, GRAVE_M = 2.5, 3.5  # sound receivers often seem off by the first. Caution among few is whole from the second
+SLIGHT_SHARE = 0.3  # of the prior odds, for a slight error
+UNSEEN = 0.5  # of an error's variance counts towards its size among three, where no misfit need show it
 CREDIBLE = 0.1  # regions hold the whole of an error this probable, and less of a less probable one
 SHOWN, HIDDEN = 0.9, 0.33  # of its squared estimate and of its variance: as a fix's variance, regions then hold it
 OPEN_HAND = 0.003  # a hand that fits this well, beside the other, is one that regions hold
@@ -82,6 +85,11 @@ def _misses(figure: Figure, fixes: Points, sound: Floats, scale_sigma: float) ->
     return np.abs(miss) ** 2, np.abs(whitened(miss)) ** 2, step[:, 3] ** 2
 
 
+def _gravity(size_m2: Floats) -> Floats:
+    """From 0 for an error that the noise of fixes and baselines can feign, to 1 for one that regions would miss."""
+    return np.clip((np.sqrt(size_m2) - SLIGHT_M) / (GRAVE_M - SLIGHT_M), 0.0, 1.0)
+
+
 def protection_m2(figure: Figure, fixes: Points, scale_sigma: float, awaited: int = 0) -> tuple[float, float]:
     """The doubt that makes regions hold an error of this stake's fix which the others are too weak to rule out.
 
@@ -100,16 +108,18 @@ def protection_m2(figure: Figure, fixes: Points, scale_sigma: float, awaited: in
         noise = np.diag(np.r_[figure.v + b.real, figure.v - b.real]) + np.diag(b.imag, count) + np.diag(b.imag, -count)
         precision = np.linalg.inv(noise + np.transpose(columns) @ columns)
         fits.append((misses @ precision @ misses, (precision @ misses)[own], precision[np.ix_(own, own)]))
-    accounts = [_own_error(*fit, SUBTLE_ODDS if count < FEW and not awaited else SPARED_ODDS) for fit in fits]
+    accounts = [_own_error(*fit, has_spare=count >= FEW or awaited > 0) for fit in fits]
     best = max(log_fit for log_fit, _, _ in accounts)
     held = [(min(math.exp(log_fit - best) / OPEN_HAND, 1.0), *rest) for log_fit, *rest in accounts]
     return max((share * doubt_m2, share * shown_m2) for share, doubt_m2, shown_m2 in held)
 
 
-def _own_error(chi2: float, pull: Floats, precision: Floats, odds: float) -> tuple[float, float, float]:
+def _own_error(chi2: float, pull: Floats, precision: Floats, has_spare: bool) -> tuple[float, float, float]:
     """In one hand: the log likelihood of the fixes, and `protection_m2`."""
     covariance = np.linalg.inv(precision + np.eye(2) / SUBTLE_M**2)
     error, (minor_m2, major_m2) = covariance @ pull, np.linalg.eigvalsh(covariance)
+    odds, unseen_m2 = (SPARED_ODDS, 0.0) if has_spare else (SUBTLE_ODDS, UNSEEN * major_m2)
+    odds *= SLIGHT_SHARE + (1.0 - SLIGHT_SHARE) * float(_gravity(error @ error + unseen_m2))
     log_odds = 0.5 * (error @ pull + math.log(minor_m2 * major_m2)) + math.log(odds / SUBTLE_M**2)
     wrong = 0.5 + 0.5 * math.tanh(0.5 * log_odds)
     doubt_m2 = float(min(wrong / CREDIBLE, 1.0) * (SHOWN * error @ error + HIDDEN * major_m2))
@@ -142,6 +152,6 @@ def examine(figure: Figure, fixes: Points, scale_sigma: float) -> Finding:
         return logs, (1.0 - sound[:, 0]) * np.exp(logs - np.logaddexp.reduce(logs))
 
     logs, own_wrong = weighed(1.0)
-    doubted = weighed(KEENNESS.get(len(fixes), 1.0))[1]
+    doubted = own_wrong + _gravity(miss_m2[:, 0]) * (weighed(KEENNESS.get(len(fixes), 1.0))[1] - own_wrong)
     log_fit = np.logaddexp.reduce(logs[sound[:, 0] > 0])
     return Finding(float(own_wrong.sum()), float(doubted @ miss_m2[:, 0]), float(log_fit))
