@@ -1,4 +1,4 @@
-# A damaged part of `acks/` keeps a host down
+# A damaged part of `acks/` kept a host down
 
 Entry: new
 
@@ -6,6 +6,11 @@ Entry: new
 
 **Cause.** A host reads all its acknowledgements at a start, and a damaged part is refused.
 
-**Open.** No fix was tried, for lack of time. A missing part is already made up for from the logs, so setting the damaged one aside may be enough.
+**Fix.** A start first verifies what it will read: `acks/`, `faults/` and the footers of `estimates/`. A damaged part is renamed, and its readings are recorded again from the logs, or on a lone host from the disks.
+Rows that the record still has are not repeated. Readers refuse the record for the missing part, since nothing shows that every row came back.
 
-**Test.** `test_a_host_starts_though_an_old_part_of_its_acknowledgements_is_damaged` is expected to fail.
+The same mistake elsewhere: `released.json` was believed though the record was older, as in a slow copy or after a damaged journal, so those rows never returned. It now also says how many rows the record had.
+
+**Tests.** `test_a_host_starts_though_an_old_part_of_its_acknowledgements_is_damaged`, `test_a_record_that_is_older_than_its_note_of_what_was_released_is_made_whole`.
+
+**Cost.** A start reads `acks/` twice more.

@@ -250,6 +250,27 @@ def test_a_lone_host_that_loses_its_folder_records_again_what_its_disks_hold(tmp
     assert len(before) > 1 and before <= set(after) and after.count(("tape", 40.0)) == 1
 
 
+@pytest.mark.parametrize("has_backup", [False, True])
+def test_what_was_collected_into_a_folder_that_is_lost_is_collected_again(tmp_path, has_backup):
+    with fleet(tmp_path, write(tmp_path / "scenario", line(4), duration_s=FOREVER_S), 1, SPEEDUP) as hosts:
+        (run,) = hosts.runs
+        if has_backup:
+            back_up(hosts, run)
+        answer(run, "s1")
+        client.submit(run, "s1", "s2", 40.0, "tape", 120)
+        eventually(lambda: not client.collect(run)["failed"])
+        hosts.hosts[0].kill()
+        before = set(read_collected([run])["reading"].to_pylist())
+        shutil.rmtree(run)
+        if has_backup:
+            (tmp_path / "backup").rename(run)
+        hosts.start(0)
+        for stake in IDS[:4]:
+            answer(run, stake)
+        eventually(lambda: not client.collect(run)["failed"])
+    assert "tape" in before and before <= set(read_collected([run])["reading"].to_pylist())
+
+
 def test_a_lone_host_keeps_its_readings_though_its_data_folder_is_cleaned_between_jobs(tmp_path):
     with fleet(tmp_path, write(tmp_path / "scenario", line(4), duration_s=FOREVER_S), 1, SPEEDUP) as hosts:
         for key in ("tape", "laser"):

@@ -18,6 +18,7 @@ from icestake.engines.host.console import operator_log, signal_check
 from icestake.engines.host.health import Health
 from icestake.engines.host.network import Network
 from icestake.engines.host.newcomer import overheard_key
+from icestake.engines.host.recollection import collect_lost_parts
 from icestake.engines.host.room import with_room
 from icestake.engines.host.share import STAKE_MODULE, Share
 from icestake.engines.host.supervisor import Supervisor
@@ -101,6 +102,7 @@ def _run(share: Share) -> None:
             if disks.absolute().parent != (share.data or out).absolute():
                 log.warning("the stakes' disks are in %s, and stay there", disks)
             keeping.take_back(out, disks)
+            collect_lost_parts(share, disks)
             log.warning("starting %s stake processes; the first run also compiles their code", f"{len(share.rows):,}")
             is_dumped = False
             try:
@@ -108,7 +110,7 @@ def _run(share: Share) -> None:
                 is_dumped = True
             finally:
                 with_room(partial(recover, out))
-                keeping.save(out, disks, with_disks=not is_dumped)
+                keeping.save(out, disks, is_dumped)
             with_room(partial(write_whole, out / FINISHED_FILE, b""))
     except OSError as error:
         raise UserError(f"the run cannot go on: {error}") from error

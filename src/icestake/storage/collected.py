@@ -18,14 +18,16 @@ _PART = HELD.append(pa.field("collected_s", pa.float64()))  # true time
 _SAME = ["stake", "reading", "a", "b", "range_m"]
 
 
-def save_collected(run: Path, writer: str, t_s: float, held: pa.Table) -> None:
-    """Adds a part, and returns once it is synced. Only then may the stakes be told."""
+def save_collected(run: Path, writer: str, t_s: float, held: pa.Table) -> Path | None:
+    """Adds a part, and returns it once it is synced. Only then may the stakes be told."""
     if not len(held):
-        return
+        return None
     (run / FOLDER).mkdir(exist_ok=True)
     sync_folder(run)
-    with parquet.writing(run / FOLDER / f"{t_s:012.0f}-{writer}-{secrets.token_hex(5)}.parquet", _PART) as file:
+    path = run / FOLDER / f"{t_s:012.0f}-{writer}-{secrets.token_hex(5)}.parquet"
+    with parquet.writing(path, _PART) as file:
         file.write_table(held.append_column(_PART.field(-1), pa.repeat(float(t_s), len(held))))
+    return path
 
 
 def read_collected(runs: Sequence[Path], problems: list[str] | None = None) -> pa.Table:

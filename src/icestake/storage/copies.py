@@ -22,6 +22,7 @@ from icestake.storage.sqlite import SUFFIX
 
 DISKS, LOGS = "disks", "mirror"
 MIRRORED = "mirrored"
+_STOPPED_FILE = "stopped.json"
 
 
 class Copies(NamedTuple):
@@ -36,6 +37,7 @@ class Copies(NamedTuple):
     backups: list[Path]
     missing: list[Path]  # folders that it names, and that are not there
     is_finished: bool
+    is_saved: bool  # its host has stopped, and copied its disks and logs into the run
     named: list[Path]  # where the disks in use are, if outside the run
 
     @property
@@ -77,6 +79,7 @@ def find_copies(run: Path, problems: list[str] | None) -> Copies:
         inside(run / MIRRORED / DISKS, "*.parquet"),
         [folder for folder in named if not os.path.isdir(folder)],
         (run / FINISHED_FILE).exists(),
+        _json(run / DISKS / _STOPPED_FILE, bool),
         named,
     )
 
@@ -107,6 +110,11 @@ def disk_folder(run: Path, name: str = "host", data: Path | None = None) -> Path
             data.symlink_to(folder.name)
     write_whole(pointer, os.fsencode(folder.absolute()))
     return folder
+
+
+def mark_saved(run: Path, is_saved: bool) -> None:
+    """The mark is changed and not removed, so that it cannot linger in a copy that is only added to."""
+    write_whole(run / DISKS / _STOPPED_FILE, json.dumps(is_saved).encode())
 
 
 def has_disks(folder: Path) -> bool:

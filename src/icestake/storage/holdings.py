@@ -146,7 +146,7 @@ def _own_disks(found: Sequence[Copies], problems: list[str], damage: list[str] |
         owners = disks["owner"].filter(is_whole).combine_chunks()
         problems += disks["problem"].filter(pc.invert(pc.is_in(disks["owner"], owners))).to_pylist()
         aside = pa.concat_tables([_DUMP.empty_table(), *_read_files(each.set_aside)])
-        if not each.is_finished:
+        if not (each.is_finished or (each.is_saved and each.files)):
             problems += [f"{folder}, which holds the disks of {each.run}, is not there" for folder in each.missing]
         parts += [disks, aside]
     return pa.concat_tables(parts)

@@ -27,11 +27,11 @@ def log_of(path: Path) -> Path:
     return path.with_name(f"{SUFFIX}-wal".join(path.name.rsplit(SUFFIX, 1)))
 
 
-def own_entries(folder: Path) -> Iterator[tuple[int, list[Entry]]]:
-    """For each disk in use, its stake's address and the sound entries of that stake's own links."""
+def entries_in(folder: Path) -> Iterator[tuple[int, list[Entry]]]:
+    """For each disk in use, its stake's address and its sound entries."""
     for path in listed(folder, f"*{SUFFIX}"):
         if (owner := named_owner(path)) is not None:
-            yield owner, [entry for entry in sound_entries(path, owner) if not entry.is_copy(owner)]
+            yield owner, sound_entries(path, owner)
 
 
 def salvage(path: Path) -> tuple[list[Reading], str | None]:

@@ -14,7 +14,6 @@ from icestake.engines.host.addresses import Address
 from icestake.engines.host.owed import Owed
 from icestake.engines.host.packets import Kind
 from icestake.engines.host.share import Share
-from icestake.errors import UserError
 from icestake.record.parts import refuse_torn
 from icestake.record.reader import Record
 from icestake.stake.ledger.disk import Changes, Entry
@@ -175,13 +174,38 @@ def test_a_replacement_repeats_no_row_of_the_folder_that_it_replaced(old_and_new
     assert sum(map(len, Record(old_and_new).batches("acks"))) == 5
 
 
-@pytest.mark.xfail(strict=True, raises=UserError, reason="a damaged part is refused, though the logs hold its rows")
-def test_a_host_starts_though_an_old_part_of_its_acknowledgements_is_damaged(share):
-    with life(share, 1) as (acks, confirm):
-        acks.add(history(100))
-        confirm()
-    part = next((share.out / "acks").glob("*.parquet"))
-    part.write_bytes(part.read_bytes()[:-1] + b"?")
-    with life(share, 2) as (acks, confirm):
+@pytest.mark.parametrize("at", [-1, 200])
+def test_a_host_starts_though_an_old_part_of_its_acknowledgements_is_damaged(share, at):
+    earlier = history(300)
+    for number in (1, 2):
+        with life(share, number) as (acks, confirm):
+            acks.add(earlier[:50] if number == 1 else earlier[50:])
+            confirm()
+    part = min((share.out / "acks").glob("*.parquet"), key=lambda path: path.stat().st_size)
+    data = bytearray(part.read_bytes())
+    data[at] ^= 1
+    part.write_bytes(data)
+    with life(share, 3) as (acks, confirm):
         confirm()
         assert acks.meaning_of("tape") == ("s0", "s1", 40.5)
+    assert sorted(Record(share.out).table("acks")["t_s"].to_pylist()) == [ack.t_s for ack in earlier]
+    assert [path.read_bytes() for path in (share.out / "acks").glob(".*.damaged")] == [data]
+    refuse_torn([share.out], ["acks"])
+
+
+def test_a_record_that_is_older_than_its_note_of_what_was_released_is_made_whole(share, tmp_path):
+    earlier = history(300)
+    with life(share, 1) as (acks, confirm):
+        acks.add(earlier[:200])
+        confirm()
+    for name in ("acks", "parts"):
+        shutil.copytree(share.out / name, tmp_path / name)
+    with life(share, 2) as (acks, confirm):
+        acks.add(earlier[200:])
+        confirm()
+    for name in ("acks", "parts"):
+        shutil.rmtree(share.out / name)
+        (tmp_path / name).rename(share.out / name)
+    with life(share, 3) as (_, confirm):
+        confirm()
+    assert sorted(Record(share.out).table("acks")["t_s"].to_pylist()) == [ack.t_s for ack in earlier]

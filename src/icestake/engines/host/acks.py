@@ -22,6 +22,7 @@ from icestake.engines.host.network import Network
 from icestake.engines.host.owed import clear_owed, owe
 from icestake.engines.host.recorder import Recorder
 from icestake.engines.host.relogging import unlogged
+from icestake.engines.host.rot import set_aside_damaged
 from icestake.engines.host.share import Share
 from icestake.files import listed
 from icestake.record.parts import torn_lists
@@ -66,19 +67,26 @@ class Acknowledgements:
         self.on_submitted: Callable[[Reading, Meaning], None] = lambda *_: None  # when either end first acknowledges it
         self.on_copied: Callable[[list[tuple[str, Meaning]]], None] = lambda _: None  # from another machine
         self._meanings = Meanings()
-        self._recent: set[tuple[str, Meaning]] = set()
-        self._recall(earlier)
-        if torn := torn_lists(share.out):  # it was restored from a copy made while it ran
+        self._recent: set[int] = set()  # hashes of measured readings that are in the record, and may come again
+        if was_damaged := set_aside_damaged(share.out):
+            earlier = Record(share.out)
+        self.last_published_s = earlier.last_t_s
+        self._rows = sum(map(len, earlier.batches("acks")))
+        torn = torn_lists(share.out)  # it was restored from a copy made while it ran
+        self._saved, rows = self._load_released()
+        if is_short := bool(was_damaged or torn or self._rows < rows):
+            self._saved = {}
             (share.out / RELEASED_FILE).unlink(missing_ok=True)
+        self._recall(earlier, whole=bool(network) and not self._saved)
         if not network and has_disks(disks):
-            self._record_disks(earlier, None if torn else earlier.last_t_s)
+            self._record_disks(earlier, None if is_short else earlier.last_t_s)
             self._commit()
         for part_list in torn:
             part_list.mark_redone()
         if not earlier.table("faults").num_rows:
             self._record_faults()
         clear_owed(disks)
-        self._saved, self._saved_s = self._load_released(), time.monotonic()
+        self._saved_s = time.monotonic()
         self._mirror = network and Mirror(
             network, disks / LOGS, share.neighbours, self._release, self._restore, dict(self._saved)
         )
@@ -194,25 +202,26 @@ class Acknowledgements:
             self._is_dirty = False
             self._record.commit()
 
-    def _recall(self, earlier: Record) -> None:
-        """Keeps every submitted key, and of the measured readings only the last few rounds'."""
+    def _recall(self, earlier: Record, whole: bool) -> None:
+        """Keeps every submitted key. Of the measured readings only the last few rounds', unless all will come again."""
         share = self._share
         recent_s = max(_RECENT_ROUNDS * share.scenario.round_s, 3 * _SAVE_EVERY_S * (share.speedup or 0))
-        since_s = (earlier.newest_s("acks") or 0.0) - recent_s
+        since_s = -math.inf if whole else (earlier.newest_s("acks") or 0.0) - recent_s
         for rows in earlier.batches("acks"):
             is_measured = pc.match_substring_regex(rows["reading"], f"^(?:{DERIVED_ID.pattern})$")
             for t_s, key, meant in _meanings(rows.filter(pc.invert(is_measured))):
                 self._meanings.record(t_s, key, meant)
             recent = rows.filter(pc.and_(is_measured, pc.greater_equal(rows["t_s"], since_s)))
-            self._recent.update((name, meant) for _, name, meant in _meanings(recent))
+            self._recent.update(hash((name, meant)) for _, name, meant in _meanings(recent))
 
-    def _load_released(self) -> dict[Name, int]:
+    def _load_released(self) -> tuple[dict[Name, int], int]:
+        """Also how many rows the record had then. A copy's journal may be older than this file, or damaged."""
         try:
-            return {
-                (host, life): size for host, life, size in json.loads((self._share.out / RELEASED_FILE).read_bytes())
-            }
+            places = json.loads((self._share.out / RELEASED_FILE).read_bytes())
+            rows = max((int(count) for place in places for count in place[3:]), default=0)
+            return {(host, life): size for host, life, size, *_ in places}, rows
         except (OSError, ValueError, TypeError):
-            return {}
+            return {}, 0
 
     def _save_released(self) -> None:
         """It is not synced: without it, acknowledgements are only recorded a second time."""
@@ -220,7 +229,7 @@ class Acknowledgements:
         if self._mirror and self._mirror.released != self._saved:
             self._saved, unfinished = dict(self._mirror.released), self._share.out / f".{RELEASED_FILE}"
             with suppress(OSError):
-                unfinished.write_text(json.dumps([(*name, size) for name, size in self._saved.items()]))
+                unfinished.write_text(json.dumps([(*name, size, self._rows) for name, size in self._saved.items()]))
                 unfinished.replace(self._share.out / RELEASED_FILE)
 
     def _record_faults(self) -> None:
@@ -265,10 +274,10 @@ class Acknowledgements:
                 if reading in self._submitted:
                     self._submitted[reading] = True
             else:
-                is_news = not self._recent or (reading_id(reading), self._meaning(reading)) not in self._recent
+                is_news = not self._recent or hash((reading_id(reading), self._meaning(reading))) not in self._recent
             if is_news:
                 self._record.acknowledged(t_s, name_of(stake, self._share.ids), reading, self._share.ids)
-                self._is_dirty = True
+                self._is_dirty, self._rows = True, self._rows + 1
 
     def _log_again(self) -> None:
         """A submission that was not yet released is added again when its client repeats it."""

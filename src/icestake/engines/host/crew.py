@@ -10,6 +10,7 @@ from dataclasses import dataclass, field
 
 from icestake.engines.host import system
 from icestake.engines.host.member import Member, Row
+from icestake.engines.host.recollection import note_part
 from icestake.engines.host.share import Share
 from icestake.storage.collected import PART_ROWS, save_collected
 from icestake.storage.holdings import held_table
@@ -87,11 +88,13 @@ class Crew:
         taken, self._taken = self._taken, []
         held = held_table([(member.id, readings) for member, _, readings, _ in taken], self._share.ids)
         try:
-            save_collected(self._share.out, self._name, visit.t_s, held)
+            part = save_collected(self._share.out, self._name, visit.t_s, held)
         except OSError as error:
             self._warn(f"cannot save collected readings ({error}); {len(taken)} stakes keep them as uncollected")
             visit.counts["failed"] += len(taken)
             return
+        if part:
+            note_part(taken[0][0].path.parent, part)
         visit.counts["readings"] += len(held)
         for member, pid, _, mark in taken:
             if member.pid == pid:  # a later life may be on another disk

@@ -6,7 +6,7 @@ from pathlib import Path
 
 from icestake.engines.host.room import with_room
 from icestake.storage.ack_log import copy_logs
-from icestake.storage.copies import DISKS, LOGS, find_copies
+from icestake.storage.copies import DISKS, LOGS, find_copies, has_disks, mark_saved
 from icestake.storage.saving import save_disks, take_back_disks
 
 log = logging.getLogger(__name__)
@@ -20,12 +20,17 @@ def take_back(out: Path, disks: Path) -> None:
         except OSError as error:
             log.warning("the readings in %s cannot be given back to the stakes: %s", folder, error)
     if disks != out / DISKS:
+        with_room(partial(mark_saved, out, False))
         with_room(partial(take_back_disks, out / DISKS, disks))
 
 
-def save(out: Path, disks: Path, with_disks: bool) -> None:
-    """The logs hold other machines' readings too, and the disks what is in no log, such as standing alarms."""
+def save(out: Path, disks: Path, is_dumped: bool) -> None:
+    """The logs hold other machines' readings too, and the disks what is in no log, such as standing alarms.
+
+    A dump stands for the disks, but those of an earlier stop must not stay beside it as they were.
+    """
     if disks != out / DISKS:
         with_room(partial(copy_logs, disks / LOGS, out / DISKS / LOGS))
-        if with_disks:
+        if not is_dumped or has_disks(out / DISKS):
             with_room(partial(save_disks, disks, out / DISKS))
+            with_room(partial(mark_saved, out, True))

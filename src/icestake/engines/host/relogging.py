@@ -8,7 +8,7 @@ import numpy as np
 
 from icestake.stake.ports import Reading
 from icestake.storage.ack_log import Ack
-from icestake.storage.salvage import own_entries
+from icestake.storage.salvage import entries_in
 
 
 def unlogged(lots: Iterable[Sequence[Ack]], disks: Path) -> Iterator[list[Reading]]:
@@ -18,8 +18,9 @@ def unlogged(lots: Iterable[Sequence[Ack]], disks: Path) -> Iterator[list[Readin
         hashes.extend(hash(ack.reading) for ack in acks)
         yield []
     logged, given = np.sort(hashes), set[int]()
-    for _, entries in own_entries(disks):
-        readings = {hash(entry.reading): entry.reading for entry in entries if not entry.unconfirmed}
+    for owner, entries in entries_in(disks):
+        own = (entry for entry in entries if not entry.is_copy(owner))
+        readings = {hash(entry.reading): entry.reading for entry in own if not entry.unconfirmed}
         found = np.fromiter(readings, np.int64)
         lacking = set(found[np.searchsorted(logged, found) == np.searchsorted(logged, found, "right")].tolist()) - given
         given |= lacking

@@ -120,13 +120,12 @@ class Supervisor:
                 stack.enter_context(closing(network))
             self._network = network
             self._start_processes(stack)
-            earlier = Record(self._share.out)
             self.exchange = Exchange(self._share, network)
-            self.acks = Acknowledgements(self._share, earlier, network, self._disks, self._send)
+            self.acks = Acknowledgements(self._share, Record(self._share.out), network, self._disks, self._send)
             stack.enter_context(closing(self.acks))
             self.desk = Desk(self._share, self.loop, network, self.acks, self._disks, self._send)
             stack.enter_context(closing(self.desk))
-            self._boot(earlier.last_t_s)
+            self._boot(self.acks.last_published_s)
             try:
                 self._run_steps()
                 self._finish()
