@@ -4,7 +4,7 @@ Entry: new
 
 **Found by** an independent tester (a model), on real hosts. The log was never copied beyond a bad bit, in silence. When every machine had been replaced in turn, an acknowledged submission was gone.
 
-**Cause.** Copies agree byte for byte, so the mirror could neither skip an entry nor send a damaged one. A restart cut the log off at the damage.
+**Cause.** Copies agree byte for byte, so the mirror could neither skip an entry nor send a damaged one. A restart cut the log off at the damage, even at one bit: a second tester lost 38 of 89 readings so, with two hosts. The warnings never reached `host.log`.
 
 **Fix.** An entry's checksum locates a single bad bit, which is mended in place. Wider damage is a *gap*, up to the next sound entry. It is sent as such (`GAP`), so the rest is copied,
 and each machine with a gap keeps asking the log's other holders for it (`WANT`). For the first 2 s it does not say that it has the log, so a replaced host is not called whole too soon.

@@ -119,6 +119,20 @@ def test_any_id_gives_a_plain_file_name(tmp_path_factory, stake_id):
     assert owner_of(path) == address(stake_id)
 
 
+@pytest.mark.parametrize("ending", ["", "-wal", "*", "folder"])
+def test_a_commit_is_on_disk_though_the_open_files_were_removed(tmp_path, ending):
+    (folder := tmp_path / "data").mkdir()
+    with closing(SqliteDisk(path := disk_path(folder, "own"))) as disk:
+        disk.commit(Changes(add=some(5), slots=[("lost", b"state")]))
+        for start in (5, 10):
+            if ending == "folder":
+                shutil.rmtree(folder)
+            for each in list(folder.glob(path.name + ending)):
+                each.unlink()
+            disk.commit(Changes(add=some(5, start)))
+            assert sorted(read_disk(path)) == sorted(some(start + 5)) and disk.slot("lost") == b"state"
+
+
 def test_a_snapshot_of_a_running_disk_rolls_it_back(path):
     disk = SqliteDisk(path)
     disk.commit(Changes(add=some(5)))

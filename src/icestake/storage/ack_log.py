@@ -10,10 +10,10 @@ from contextlib import suppress
 from pathlib import Path
 from typing import NamedTuple
 
-from icestake.files import listed, sync_folder, write_at, write_whole
+from icestake.files import identity, listed, make_folder, replacing, sync_folder, write_at, write_whole
 from icestake.stake.ports import Reading
 
-log = logging.getLogger(__name__)
+log = logging.getLogger("icestake.engines.host.mirror")  # whose messages go to host.log
 
 SUFFIX = ".acks1"  # the digit is the format's version
 _FIELDS = struct.Struct("<dQQQddB")  # time, stake, a, b, the reading's time, range, length of the key that follows
@@ -124,9 +124,21 @@ class AckLog:
     def sync(self) -> None:
         if self._synced < self.size:
             os.fdatasync(self._fd)
+            self.keep_in_place()
             if not self._synced:
                 sync_folder(self._path.parent)
             self._synced = self.size
+
+    def keep_in_place(self) -> None:
+        """Writes the log anew if its file was removed or replaced while open."""
+        if identity(self._path) != identity(self._fd):
+            make_folder(self._path.parent)
+            with replacing(self._path, 0o644) as file:
+                for start in range(0, self.size, _CHUNK_BYTES):
+                    file.write(os.pread(self._fd, _CHUNK_BYTES, start))
+            fd, self._fd = self._fd, os.open(self._path, os.O_RDWR)
+            os.close(fd)
+            log.warning("%s was removed while in use, and is written again", self._path)
 
     def read(self, start: int, most_bytes: int) -> bytes:
         """The whole entries from `start` that fit. There are none in a gap."""

@@ -12,7 +12,7 @@ from pathlib import Path
 from typing import Any
 
 from icestake.errors import UserError
-from icestake.files import sync_folder, write_whole
+from icestake.files import identity, make_folder, sync_folder, write_whole
 from icestake.stake.ledger.disk import ALL_TIME_S, Changes, DiskDamagedError, DiskError, Entry, each_once
 from icestake.stake.ports import Reading, address
 from icestake.storage import wal
@@ -85,6 +85,7 @@ class SqliteDisk:
         self._connection: sqlite3.Connection | None = None
         self._cursor: sqlite3.Cursor | None = None  # one for all, since a connection lists up to 200 that are dead
         self._is_read_only = False
+        self._opened: tuple[object, object] | None = None  # the identities of the file and its log
 
     @property
     def path(self) -> Path:
@@ -110,6 +111,16 @@ class SqliteDisk:
             checksums = [(name + _SLOT_CRC, _slot_crc(state)) for name, state in changes.slots]
             cursor.executemany("REPLACE INTO slots VALUES (?, ?)", [*changes.slots, *checksums])
             cursor.execute("COMMIT")
+        self.keep_in_place()
+
+    def keep_in_place(self) -> None:
+        """Writes the disk anew if its files were removed or replaced while open. SQLite would never notice."""
+        with disk_errors(self._file):
+            if self._connection and not self._is_read_only and self._opened and self._opened != self._identities():
+                make_folder(self.path.parent)
+                write_whole(Path(self._file + _SALVAGED), self._connection.serialize())
+                self._disconnect()
+                self._connect(to_write=True)
 
     def log(self, peer: int, first_s: int = ALL_TIME_S[0], last_s: int = ALL_TIME_S[1]) -> list[Entry]:
         return self._select("peer = ? AND t_s BETWEEN ? AND ? ORDER BY t_s, a, b, key", peer, first_s, last_s)
@@ -142,13 +153,21 @@ class SqliteDisk:
     def set_aside(self) -> None:
         self.close()
         with disk_errors(self.path):
+            make_folder(self.path.parent)
             write_whole(Path(self._file + _SALVAGED), _salvage(self.path))
             _finish_setting_aside(self.path)
 
     def close(self) -> None:
+        self._opened = None
+        self._disconnect()
+
+    def _disconnect(self) -> None:
         if self._connection is not None:
             self._connection.close()
             self._connection, self._cursor, self._is_read_only = None, None, False
+
+    def _identities(self) -> tuple[object, object]:
+        return identity(self._file), identity(self._file + "-wal")
 
     def _mark(self, cursor: sqlite3.Cursor, entry: Entry, **marks: bool) -> None:
         for held in list(_verified(cursor.execute(f"{_SELECT} {_ONE_ROW}", _row_key(entry)), self._file)):
@@ -168,7 +187,7 @@ class SqliteDisk:
     @contextmanager
     def _open(self, to_write: bool = False) -> Iterator[sqlite3.Cursor]:
         if to_write and self._is_read_only:
-            self.close()
+            self._disconnect()
         connection = self._connection or self._connect(to_write)
         try:
             with disk_errors(self._file):
@@ -176,7 +195,7 @@ class SqliteDisk:
                 yield self._cursor
         except DiskError as error:
             if not self._rolls_back(error):
-                self.close()  # which also rolls back a half-made commit
+                self._disconnect()  # which also rolls back a half-made commit
             raise
 
     def _connect(self, to_write: bool) -> sqlite3.Connection:
@@ -184,21 +203,24 @@ class SqliteDisk:
             with disk_errors(self._file):
                 if os.path.exists(self._file + _SALVAGED):
                     _finish_setting_aside(self.path)
+                if self._opened and not os.path.exists(self._file):
+                    raise DiskDamagedError(f"{self._file} was removed")
                 check_write_version(self._file)
                 _check_log(self._file)
                 self._connection = sqlite3.connect(self._file, isolation_level=None, cached_statements=16)
                 self._prepare(self._connection)
                 _lengthen_log(self._file)
+                self._opened = self._identities()
                 return self._connection
         except (DiskError, UserError) as error:
-            self.close()
+            self._disconnect()
             if to_write or type(error) is not DiskError:
                 raise
             with suppress(sqlite3.Error, DiskError):
                 self._connection, self._is_read_only = _connect_to_read(self.path), True
                 if _version(self._connection, self._file) == FORMAT_VERSION:
                     return self._connection
-            self.close()
+            self._disconnect()
             raise
 
     def _rolls_back(self, error: Exception) -> bool:

@@ -287,3 +287,17 @@ def test_a_gap_from_one_keeper_is_filled_when_the_other_returns(world, has_resta
     world.run(30)
     assert set(again.restored) == set(acks) and sorted(again.released) == acks
     assert list(world.machines[1].mirror.logged()) == acks
+
+
+def test_logs_that_are_removed_while_in_use_are_written_again(world):
+    world.machines[0].mirror.add(acks := some_acks(0, 0, 50))
+    world.run(10)
+    for index in world.machines:
+        shutil.rmtree(world.folder / str(index))
+    world.run(2)
+    for index in range(len(HOSTS)):
+        world.machines.pop(index).mirror.close()
+    for index in (0, 1):
+        world.start(index)
+    replace(world, 0)
+    assert world.machines[0].restored == acks

@@ -1,12 +1,17 @@
 import math
+import shutil
 import socket
+from contextlib import closing
+from types import SimpleNamespace
 
 import pytest
 
 from icestake.engines.firmware import Stake, warm_up
 from icestake.engines.host import channel
 from icestake.engines.host.stake_process import StakeProcess
-from icestake.storage.sqlite import disk_path
+from icestake.stake.ledger.disk import Changes
+from icestake.stake.ports import Reading
+from icestake.storage.sqlite import SqliteDisk, disk_path, read_disk
 
 
 def replies(folder, *practice):
@@ -31,3 +36,15 @@ def replies(folder, *practice):
 def test_practice_ends_in_time_and_changes_nothing_that_the_stake_says(tmp_path, until_s, wakes):
     said, rounds = replies(tmp_path / "practised", until_s)
     assert said == replies(tmp_path / "plain")[0] and rounds == [12, wakes]
+
+
+def test_a_stake_that_commits_nothing_puts_its_removed_disk_back_in_its_next_wake(tmp_path):
+    (folder := tmp_path / "data").mkdir()
+    ours, theirs = socket.socketpair()
+    with ours, theirs, closing(SqliteDisk(disk_path(folder, "own"))) as disk:
+        disk.commit(Changes(add=[reading := Reading(disk.owner, 7, 60.0, 40.0)]))
+        process = StakeProcess(theirs.fileno(), lambda *_: SimpleNamespace(listen=lambda *_: [7]), None, lambda _: disk)
+        process.boot(SimpleNamespace(id="own"), "", 0.0)
+        shutil.rmtree(folder)
+        process.wake(60.0, [], [], [], 60.0)
+        assert read_disk(disk.path) == [reading]

@@ -10,7 +10,7 @@ import pyproj
 
 from icestake.engines.device.config import Config
 from icestake.errors import LaterError, UserError
-from icestake.files import sync_folder
+from icestake.files import make_folder
 from icestake.stake.ledger.disk import Changes, DiskError
 from icestake.storage.sqlite import SqliteDisk
 
@@ -23,9 +23,7 @@ def own_disk(config: Config) -> Iterator[SqliteDisk]:
     path = config.disk
     with ExitStack() as stack:
         try:
-            for folder in reversed([each for each in path.parents if not each.exists()]):
-                folder.mkdir(exist_ok=True)
-                sync_folder(folder.parent)
+            make_folder(path.parent)
             fcntl.flock(stack.enter_context(open(path.with_suffix(".lock"), "ab")), fcntl.LOCK_EX | fcntl.LOCK_NB)
         except BlockingIOError as error:
             raise LaterError(f"stake {config.told.id!r} is already running on {path}") from error

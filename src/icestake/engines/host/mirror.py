@@ -32,6 +32,7 @@ _SPAN = struct.Struct("<HQQQ")  # the same, and a later offset
 _WINDOW_BYTES = 32 * BODY_BYTES
 _RETRY_S = 0.2
 _RESTORE_AGAIN_S = 2.0
+_LOOK_EVERY_S = 1.0
 _SILENT_BEATS = 5
 _WANT_AGAIN_S, _WANTS_AT_ONCE = 0.25, 16
 _MENDING_S = 2.0  # after this long a gap may be in every copy, and is asked for less often
@@ -104,7 +105,7 @@ class Mirror:
         self._is_failing = False
         # From where each earlier life's log has yet to go back to the stakes.
         self._unrestored = {name: 0 for name in self._logs if name[0] == network.index}
-        self._restore_s = -math.inf
+        self._restore_s = self._look_s = -math.inf
         self._restore_own()
         network.watched.update({host for host, _ in self._logs} - {network.index})
         self._own = self._logs[network.index, network.life] = OwnLog(folder, network.index, network.life)
@@ -146,6 +147,7 @@ class Mirror:
             self.secure()
         self._restore_own()
         self._ask_for_gaps()
+        self._keep_in_place()
         try:
             for host, name in [owed for owed in self._owed_replies if not self._is_mending(owed[1])]:
                 self._owed_replies.remove((host, name))
@@ -212,6 +214,15 @@ class Mirror:
         except OSError as error:
             self._restore_s = time.monotonic() + _RESTORE_AGAIN_S
             self._fail(error)
+
+    def _keep_in_place(self) -> None:
+        if time.monotonic() >= self._look_s:
+            self._look_s = time.monotonic() + _LOOK_EVERY_S
+            try:
+                for held in self._logs.values():
+                    held.keep_in_place()
+            except OSError as error:
+                self._fail(error)
 
     def _ask_for_gaps(self) -> None:
         network, now_s = self._network, time.monotonic()

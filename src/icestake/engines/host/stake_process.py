@@ -76,6 +76,7 @@ class StakeProcess:
         self, now_s: float, arrivals_s: list[float], payloads: list[bytes], fixes: list[Row], timer_s: float
     ) -> None:
         self._now_s = now_s
+        self._keep_disk()
         peers = self._stake.listen(now_s, frames_of(arrivals_s, payloads), list(map(Fix._make, fixes)), timer_s)
         if peers:
             self._is_ranging = True
@@ -124,8 +125,14 @@ class StakeProcess:
         self._send("restored", is_done, self._uncollected() > before)
 
     def stop(self) -> None:
+        self._keep_disk()
         self._disk.close()
         os._exit(0)
+
+    def _keep_disk(self) -> None:
+        """A stake may go hours without a commit. The next one reports a failure."""
+        with suppress(DiskError):
+            self._disk.keep_in_place()
 
     def _uncollected(self) -> int:
         with suppress(DiskError):
