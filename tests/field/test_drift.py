@@ -13,13 +13,14 @@ from icestake.field.rates import tame
 from icestake.stake.ports import DAY_S, DataSheet
 
 
-def crevasses(day, fate, read_days=None):
-    """It opens by 2 m from day 11 to day 13. `fate(day)` is added to every stake's x."""
+def crevasses(day, fate, read_days=None, reset_day=np.inf):
+    """It opens by 2 m from day 11 to day 13. `fate(day)` is added to every stake's x. A reset restores the grid."""
     rng = np.random.default_rng(3)
     xy = staged.grid(12, 9, rng)
 
     def track(t_s):
-        return xy + np.outer(0.4 * t_s / DAY_S + (xy[:, 0] > 247) * np.clip(t_s / DAY_S - 11, 0, 2), (1, 0))
+        gap_m = np.clip(t_s / DAY_S - 11, 0, 2) * (t_s <= reset_day * DAY_S)
+        return xy + np.outer(0.4 * t_s / DAY_S + (xy[:, 0] > 247) * gap_m, (1, 0))
 
     def places(t_s):
         return staged.places(track, t_s, rng) + np.outer(fate(t_s / DAY_S), (1, 0))
@@ -40,6 +41,16 @@ def is_barred(found, day):
 def test_a_crevasse_stays_in_the_ice_when_the_stakes_are_replanted(replanted, day):
     """On day 16, no fixed search has seen it yet."""
     assert is_barred(crevasses(day, lambda now: -120 * (now > replanted)), day)
+
+
+@pytest.mark.parametrize(("replanted", "day", "by_m"), [(23, 36, -120), (16, 28, -120), (23, 36, -25)])
+def test_a_crevasse_does_not_close_when_the_stakes_are_reset_to_their_grid(replanted, day, by_m):
+    found = crevasses(day, lambda now: by_m * (now > replanted), reset_day=replanted)
+    assert is_barred(found, day) and found[0].opening_m.low < 2 < found[0].opening_m.high
+
+
+def test_a_crevasse_that_has_closed_stays_closed_under_stakes_that_ride_on():
+    assert [each.state for each in crevasses(46, lambda now: 0, reset_day=23)] == ["closed"]
 
 
 def test_a_crevasse_rides_on_when_its_stakes_are_dead():

@@ -3,6 +3,7 @@
 import math
 import shutil
 from contextlib import nullcontext
+from itertools import combinations, product
 
 import numpy as np
 import pytest
@@ -89,6 +90,18 @@ def test_a_copy_without_the_disks_that_hold_overdue_readings_gives_no_answer(tmp
     shutil.rmtree(run / "disks")
     with pytest.raises(UserError, match="may show a crevasse"):
         Survey([run]).at().ground()
+
+
+@pytest.mark.parametrize("days", [15, 200])
+def test_a_new_crevasse_is_still_listed_and_rides_on_when_every_region_has_widened(tmp_path, days):
+    planted = Planted(tmp_path, rounds=40)
+    for (a, b), t_s in product(combinations(range(40), 2), (300, 600, 1500, 1800)):
+        ends = [np.add(place(i), (8 * (i % 20 > 9 and t_s > 900), 0)) for i in (a, b)]
+        if (range_m := math.dist(*ends)) < 90:
+            planted.reading(a, b, t_s, [a, b], range_m, range_m)
+    survey = Survey(planted.write(lambda number, i, estimate: estimate._replace(vy=1 / DAY_S)))
+    (now,), (later,) = (survey.at(t_s).crevasses for t_s in (2400, 2400 + days * DAY_S))
+    assert later.state != "closed" and later.line.centroid.y - now.line.centroid.y == pytest.approx(days)
 
 
 def test_with_a_daily_log_a_stake_beside_a_receiver_has_not_vanished(tmp_path):

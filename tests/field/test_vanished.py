@@ -7,7 +7,7 @@ import shapely
 from benchmarks import staged
 from icestake.field.vanished import GRACE_ROUNDS, find_vanished, reported_lost, vanished_hazards
 from icestake.record.alarms import Standing
-from icestake.stake.ports import DataSheet
+from icestake.stake.ports import DAY_S, DataSheet
 from icestake.world.scenario import FieldReadings
 
 NOW_S = 43_200.0
@@ -15,7 +15,7 @@ RNG = np.random.default_rng(1)
 XY = staged.grid(24, 24, RNG)
 LINKS = staged.readings(lambda _: XY, np.zeros(1), RNG, heard=1)
 STORM = np.hypot(*(XY - 300).T) < 260
-ROWS = np.arange(len(XY))
+ROWS, EAST = np.arange(len(XY)), np.array([1, 0])
 INSIDE, OUTSIDE = 7 * 24 + 7, 19 * 24 + 19
 
 
@@ -87,3 +87,28 @@ def test_a_lost_alarm_from_far_off_counts_only_while_the_stake_is_silent():
     stakes = survey(NOW_S, [(ROWS == 21, 600, np.inf)])
     said = [Standing(0, "S0", about, "lost") for about in ("S1", "S20", "S21")]
     assert stakes.take(reported_lost(stakes, said, 60, 90)).ids == ["S1", "S21"]
+
+
+@pytest.mark.parametrize(("by_m", "reach_m"), [(140, 0), (60, 0), (-120, 9000)])
+def test_the_hazard_rides_with_the_ice_when_the_neighbours_are_replanted(by_m, reach_m):
+    """Its nearest is, or all within `reach_m`, on day 23. The stake's own velocity is 0.4 m a day too high."""
+    apart_m = np.where(ROWS == OUTSIDE, np.inf, np.hypot(*(XY - XY[OUTSIDE]).T))
+    moved = np.outer(apart_m <= max(reach_m, apart_m.min()), (by_m, 0))
+    past = {day * DAY_S: XY + 0.5 * day * EAST + moved * (day > 23) for day in range(0, 101, 10)}
+    for xy in past.values():
+        xy[OUTSIDE] = np.nan
+    xy = np.where(ROWS[:, None] == OUTSIDE, XY + 90 * EAST, past[t_s := 100 * DAY_S])
+    stakes = staged.estimates(xy, RNG, t_s)
+    stakes.ellipses[OUTSIDE, 2:4] = 302
+    each = {"age_s": t_s, "growth_m_per_s": 3 / DAY_S, "vx": 0.9 / DAY_S, "vy": 0}
+    stakes = replace(stakes, **{name: value * (ROWS == OUTSIDE) for name, value in each.items()})
+    (hazard,) = vanished_hazards(stakes, ROWS == OUTSIDE, LINKS, t_s, DataSheet(), past)
+    assert hazard.area.covers(shapely.Point(XY[OUTSIDE] + 50 * EAST).buffer(30))
+
+
+def test_one_neighbour_that_was_replanted_does_not_carry_off_a_stake_with_no_place():
+    nearest = np.argsort(np.hypot(*(XY - XY[INSIDE]).T))[1]
+    xy = XY + np.outer(nearest == ROWS, (240, 0))
+    stakes = staged.estimates(xy, RNG, radius_m=np.where(ROWS == INSIDE, 9000, 2))
+    (hazard,) = vanished_hazards(stakes, ROWS == INSIDE, LINKS, NOW_S, DataSheet())
+    assert hazard.area.covers(shapely.Point(XY[INSIDE]).buffer(30))

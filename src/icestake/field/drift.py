@@ -1,4 +1,4 @@
-"""How far the ice has carried a crevasse, though its stakes were replanted or have died since."""
+"""How far the ice has carried a hazard, though the stakes beside it were replanted or have died since."""
 
 from collections.abc import Callable, Mapping
 from itertools import pairwise
@@ -13,6 +13,7 @@ _SLACK_M = 15.0  # for the errors of two places
 _FEWEST_REPLANTED, _IN_PLACE = 6, 0.75
 _STEADY_DAYS = 5.0  # any shorter drift is mostly error, and is not continued
 _HALVINGS = 12
+_CARRIERS = 8
 
 
 class Drift(NamedTuple):
@@ -21,11 +22,12 @@ class Drift(NamedTuple):
     ice_m: np.ndarray  # of the ice where it then stood
     replanted_m: np.ndarray  # of the stake over the ice; NaN until it has had a place
     unseen_days: np.ndarray
+    away_days: np.ndarray  # since it was last seen in its ice, if it has been replanted; else NaN
 
     @classmethod
     def none(cls, xy: np.ndarray) -> "Drift":
         """`xy` is NaN for a stake that had no place of its own then."""
-        return cls(np.zeros(xy.shape), 0 * xy, np.zeros(len(xy)))
+        return cls(np.zeros(xy.shape), 0 * xy, np.zeros(len(xy)), np.full(len(xy), np.nan))
 
     @property
     def was_replanted(self) -> bool:
@@ -43,10 +45,11 @@ class Drift(NamedTuple):
         steps_m, unseen_days = shift_m - self.replanted_m - self.ice_m, self.unseen_days + days
         rides, is_placed = _rode(steps_m, unseen_days, m_per_day), np.isfinite(shift_m[:, 0])
         is_fresh = rides & (self.unseen_days == 0)
+        away_days = np.fmax(self.away_days + days, np.where(np.isfinite(steps_m[:, 0]) & ~rides, unseen_days, np.nan))
         steps_m[~rides] = np.median(steps_m[is_fresh], axis=0) if is_fresh.any() else flow * days
         ice_m = self.ice_m + steps_m
         replanted_m = np.where(is_placed[:, None], shift_m - ice_m, self.replanted_m)
-        return Drift(ice_m, replanted_m, unseen_days * ~is_placed)
+        return Drift(ice_m, replanted_m, unseen_days * ~is_placed, away_days)
 
 
 def last_flow(places: Mapping[float, np.ndarray], stakes: np.ndarray, m_per_day: float) -> np.ndarray:
@@ -56,6 +59,25 @@ def last_flow(places: Mapping[float, np.ndarray], stakes: np.ndarray, m_per_day:
         if days >= _STEADY_DAYS and (rides := _rode(steps_m, days, m_per_day)).any():
             return np.median(steps_m[rides], axis=0) / days
     return np.zeros(2)
+
+
+def ridden(xy: np.ndarray, flow: np.ndarray, since_s: np.ndarray, places: Mapping[float, np.ndarray]) -> np.ndarray:
+    """Where the ice of each point is at the last of these rising times. At `since_s` it had `flow`, in metres a day.
+
+    It goes with the nearest stakes, but for those that leave that course.
+    """
+    xy = xy + flow * np.maximum(min(places) - since_s, 0)[:, None] / DAY_S
+    for first_s, last_s in pairwise(places):
+        before, days, m_per_day = places[first_s], (last_s - first_s) / DAY_S, flow.copy()
+        steps_m = places[last_s][: len(before)] - before
+        if last_s > since_s.min() and len(rows := np.flatnonzero(np.isfinite(steps_m[:, 0]))):
+            steps_m = steps_m[rows[cKDTree(before[rows]).query(xy, range(1, min(_CARRIERS, len(rows)) + 1))[1]]]
+            steps_m[np.linalg.norm(steps_m - flow[:, None] * days, axis=2) > _SLACK_M] = np.nan
+            is_led = np.isfinite(steps_m[..., 0]).any(axis=1) & (since_s < last_s)
+            m_per_day[is_led] = np.nanmedian(steps_m[is_led], axis=1) / days
+        xy = xy + m_per_day * np.clip((last_s - since_s) / DAY_S, 0, days)[:, None]
+        flow = m_per_day if days >= _STEADY_DAYS else flow
+    return xy
 
 
 def _rode(steps_m: np.ndarray, days: np.ndarray | float, m_per_day: float) -> np.ndarray:

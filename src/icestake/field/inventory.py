@@ -80,18 +80,21 @@ class Inventory:
         self._entries: dict[float, list[_Entry]] = {}
         self._eves: dict[float, np.ndarray] = {}
 
-    def at(self, t_s: float, xy: np.ndarray) -> list[Crevasse]:
-        """Oldest first, closed ones too."""
+    def at(self, t_s: float, xy: np.ndarray, carried: np.ndarray | None = None) -> list[Crevasse]:
+        """Oldest first, closed ones too. They are drawn where the stakes have been `carried` since, if given."""
         self._find_eves(t_s, xy)
         entries = self._entries_at(t_s, xy)
-        return self._described(entries, t_s, xy, _HISTORY_POINTS)
+        return self._described(entries, t_s, xy, xy if carried is None else carried, _HISTORY_POINTS)
 
-    def replay(self, times_s: Sequence[float], places: Sequence[np.ndarray]) -> list[list[Crevasse]]:
+    def replay(
+        self, times_s: Sequence[float], places: Sequence[np.ndarray], carried: Sequence[np.ndarray] = ()
+    ) -> list[list[Crevasse]]:
         """What `at` gives at each of these rising times. Only the last has their history."""
-        newest = self.at(times_s[-1], places[-1])
+        carried = carried or places
+        newest = self.at(times_s[-1], places[-1], carried[-1])
 
         def frame(at: int) -> list[Crevasse]:
-            return self._described(self._entries_at(times_s[at], places[at]), times_s[at], places[at], 1)
+            return self._described(self._entries_at(times_s[at], places[at]), times_s[at], places[at], carried[at], 1)
 
         return [*on_cores(frame, range(len(times_s) - 1), _MEASURE_S + _LINK_S * len(self._ranging.links)), newest]
 
@@ -187,7 +190,9 @@ class Inventory:
                 return step_s
         return t_s
 
-    def _described(self, entries: list[_Entry], t_s: float, xy: np.ndarray, history_points: int) -> list[Crevasse]:
+    def _described(
+        self, entries: list[_Entry], t_s: float, xy: np.ndarray, carried: np.ndarray, history_points: int
+    ) -> list[Crevasse]:
         def describe(entry: _Entry) -> Crevasse:
             others = [other.sightings[0] for other in entries if other is not entry]
             gauges = [self._gauge(sighting, others, t_s, xy, entry.jumps) for sighting in entry.sightings]
@@ -198,8 +203,8 @@ class Inventory:
                 f"crevasse {entry.numbers[0]}",
                 entry.first_seen_s,
                 _state(measured, just_seen=entry.last_seen_s == t_s),
-                entry.line(xy),
-                _strip(entry.sightings, xy),
+                entry.line(carried),
+                _strip(entry.sightings, carried),
                 opening_m,
                 m_per_day,
                 np.unique(np.concatenate([sighting.links for sighting in entry.sightings])),
@@ -224,7 +229,18 @@ class Inventory:
         then[sighting.banks.stakes] = sighting.banks.xy
         beside = [other for other in others if np.isin(other.banks.stakes, sighting.banks.stakes).any()]
         lines = [_carried(other.line, other._replace(drift=None), then) for other in beside]
-        return Gauge(sighting.banks, lines, self._ranging, t_s, places_at, jumps)
+        return Gauge(sighting.banks, lines, _in_place(self._ranging, sighting, t_s), t_s, places_at, jumps)
+
+
+def _in_place(ranging: Ranging, sighting: Sighting, t_s: float) -> Ranging:
+    """Less the readings of its stakes since they were replanted, which say nothing of it."""
+    if not sighting.drift or np.isnan(sighting.drift.away_days).all():
+        return ranging
+    links, stakes = ranging.links, sighting.banks.stakes
+    left_s = np.full(max(links.b.max(), stakes.max()) + 1, np.nan)
+    left_s[stakes] = t_s - sighting.drift.away_days * DAY_S
+    until_s = np.repeat(np.fmin(left_s[links.a], left_s[links.b]), np.diff(links.offsets))
+    return ranging._replace(links=links.without(links.t_s > until_s + 1))
 
 
 def _successive(jumps: list[Jump | None]) -> list[Jump]:

@@ -151,6 +151,11 @@ def _rings(
     first, stop = np.searchsorted(own, rows), np.searchsorted(own, rows, side="right")
     picks = first[:, None] + np.arange(_ANCHORS)
     picks = order[np.where(picks < stop[:, None], picks, first[:, None])]
+    at = (stakes.x + 1j * stakes.y)[ranges.peer[chosen][picks]]
+    # One that stands too far from the others has been replanted since, and may not come first.
+    is_far = np.abs(at[:, :, None] - at[:, None]) > high_m[picks][:, :, None] + high_m[picks][:, None]
+    is_real = first[:, None] + np.arange(_ANCHORS) < stop[:, None]
+    picks = np.take_along_axis(picks, np.argsort((is_far & is_real[:, None]).sum(axis=2), kind="stable"), axis=1)
     return ranges.peer[chosen][picks], low_m[picks], high_m[picks]
 
 

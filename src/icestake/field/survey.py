@@ -259,8 +259,18 @@ class Moment:
 
     @cached_property
     def crevasses(self) -> list[Crevasse]:
-        """Closed ones too. Past the end of the record there is nothing new to search."""
-        return self.survey.inventory.at(min(self.t_s, self.survey.latest_s), self.places)
+        """Closed ones too."""
+        return self.survey.inventory.at(*self.search)
+
+    @cached_property
+    def search(self) -> tuple[float, np.ndarray, np.ndarray]:
+        """The time to search, the stakes' places then, and theirs now. Past the record's end there is nothing new."""
+        if self.t_s <= (latest_s := self.survey.latest_s):
+            return self.t_s, self.places, self.places
+        xy = self.survey.places_at(latest_s)
+        carried = np.full(xy.shape, np.nan)
+        carried[self.stakes.stake] = np.column_stack([self.stakes.x, self.stakes.y])
+        return latest_s, xy, carried + 0 * xy
 
     def ground(self, crevasses: Sequence[Crevasse] | None = None) -> Ground:
         """`crevasses` saves the search, if they are known already."""
@@ -269,7 +279,9 @@ class Moment:
         links, sheet = survey.links, survey.sheet
         zones = find_zones(self.stakes, links, t_s, survey.round_s, sheet, len(self.unpublished), self.vanished)
         hazards = [Hazard("crevasse", each.id, each.hazard) for each in crevasses if each.state != "closed"]
-        hazards += vanished_hazards(self.stakes, self.vanished, links, t_s, sheet) + survey.fixed_hazards
+        past = {then_s: survey.places_at(then_s) for then_s in search_times(min(t_s, survey.latest_s))}
+        hazards += vanished_hazards(self.stakes, self.vanished, links, t_s, sheet, past | {t_s: self.places})
+        hazards += survey.fixed_hazards
         cut_s = cut_since_s(survey.ranging.links, self._alarms, self.stakes, is_silent(self.stakes, survey.round_s))
         torn = torn_ground(survey.ranging, t_s, self._places_of_banks(cut_s), survey.range_m, cut_s)
         listed = [each.line for each in crevasses if each.state != "closed"]

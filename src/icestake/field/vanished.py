@@ -1,15 +1,17 @@
 """Stakes that fell quiet while their neighbours carried on. They may have fallen in."""
 
-from collections.abc import Sequence
+from collections.abc import Mapping, Sequence
 
 import numpy as np
+import shapely
 
+from icestake.field.drift import ridden
 from icestake.field.ground import Hazard
 from icestake.field.histories import Histories
-from icestake.field.places import likely_places
+from icestake.field.places import PAD_M, TIGHT_M, likely_places, longest_axis_m
 from icestake.record.alarms import Standing
 from icestake.record.estimates import Estimates
-from icestake.stake.ports import DataSheet
+from icestake.stake.ports import DAY_S, DataSheet
 from icestake.world.scenario import FieldReadings
 
 GRACE_ROUNDS = 2  # after a storm, stakes are not all heard again in the same round
@@ -74,10 +76,27 @@ def reported_lost(stakes: Estimates, alarms: Sequence[Standing], round_s: float,
 
 
 def vanished_hazards(
-    stakes: Estimates, vanished: np.ndarray, links: Histories, t_s: float, sheet: DataSheet
+    stakes: Estimates,
+    vanished: np.ndarray,
+    links: Histories,
+    t_s: float,
+    sheet: DataSheet,
+    past: Mapping[float, np.ndarray] | None = None,
 ) -> list[Hazard]:
-    """The ground around wherever each may be. One that has no place at all gives none."""
+    """The ground around wherever each may be. One that has no place at all gives none.
+
+    Its last ranges mislead once its neighbours are replanted, so its last place also rides on with the ice. `past` has
+    every stake's place at rising times, up to `t_s`.
+    """
     places = likely_places(stakes, np.flatnonzero(vanished), links, t_s, sheet)
+    had_place = stakes.reach_m - stakes.growth_m_per_s * stakes.age_s <= TIGHT_M
+    if len(rows := np.flatnonzero(vanished & had_place & (longest_axis_m(stakes) > TIGHT_M))):
+        own = stakes.take(rows)
+        velocity = np.column_stack([own.vx, own.vy])
+        then = np.column_stack([own.x, own.y]) - velocity * own.age_s[:, None]
+        now = ridden(then, velocity * DAY_S, t_s - own.age_s, past or {t_s: np.empty((0, 2))})
+        for row, disc in zip(rows.tolist(), shapely.buffer(shapely.points(now), PAD_M, quad_segs=2), strict=True):
+            places[row] = disc.union(places.get(row, disc))
     radius_m = _RADIUS * sheet.radio.range_m
     return [
         Hazard("vanished", stakes.names[stakes.stake[row]], place.buffer(radius_m, quad_segs=3))

@@ -60,8 +60,7 @@ def draw_frames(survey: Survey, times_s: list[float], step: Callable[[str], None
         step("reading estimates")
         moments.append(moment)
     step("looking for crevasses")
-    known_s = [min(t_s, survey.latest_s) for t_s in times_s]
-    crevasses = survey.inventory.replay(known_s, [moment.places for moment in moments])
+    crevasses = survey.inventory.replay(*zip(*(moment.search for moment in moments), strict=True))
     frames = []
     with ThreadPoolExecutor(min(4, os.cpu_count() or 1)) as pool:
         for frame in map(Frame, moments, pool.map(Moment.ground, moments, crevasses), crevasses):
