@@ -17,6 +17,9 @@ The disk had the alarm but not the verdict. The slot `gps charge` now has the ve
 The verdict stands until as many witnesses are heard, or the receiver is back on that track. Only a verdict that leaves the receiver out,
 or suspects ten times a link's error, is stored, so runs with sound receivers do not change. A stake that was moved keeps it only if the alarm was raised, and never keeps the track.
 
+**A fault that this exposed.** In 60 surveys with random receiver faults and restarts, three with two receivers had a stake that claimed 2 cm while 12 m off, for ten rounds.
+Images from two first baselines are as wide as the road to the nearest GPS stake. That was 0 for a stake whose own receiver was out. It now takes the road to another.
+
 **Cost.** If every receiver is frozen or left out, stakes publish the survey's circle after a restart. They no longer widen from their last place.
 
 **Tests.** `tests/stake/test_restarted_receivers.py`, and `test_a_place_that_first_comes_after_a_gap_and_then_repeats_leaves_no_track`.

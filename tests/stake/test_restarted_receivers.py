@@ -55,3 +55,10 @@ def test_a_charge_is_read_as_it_was_written_or_not_at_all(former):
     charge = Charge(Verdict.of(True, True, 27.0), 2, former)
     assert Charge.unpack(charge.pack()) == charge
     assert Charge.unpack(charge.pack()[:-1]) is Charge.unpack(b"") is None
+
+
+def test_a_stake_whose_receiver_is_out_claims_no_exact_place_from_one_other(tmp_path):
+    plot = Plot(5, 4, lambda z: 0.5 + 0 * z, round_s=600, receivers=2)
+    wrong = plot.fault("gps_error", 25, None, plot.select([0]), offset_m=[26, 6])
+    scores = judged(plot, tmp_path, 60, [wrong, plot.fault("crash", 45, 1, ALL)]).scores
+    assert scores.reach_m[45:].min() > 0.5 and not scores.misleading[45:].any()

@@ -179,7 +179,8 @@ class Anchors:
         if not cmath.isfinite(self.clouds.sum()):  # nonsense from a peer has broken the resection
             return
         if self.unchecked:  # either baseline, or either fix, may be wrong by any amount
-            self.images = [as_gaussian(cloud)._replace(v=self.beacons.nearest_m**2, b=0j) for cloud in self.clouds]
+            road_m = self.beacons.nearest_m or self.beacons.span_m  # the nearest may be its own, left out or dead
+            self.images = [as_gaussian(cloud)._replace(v=road_m**2, b=0j) for cloud in self.clouds]
             return
         known, ice = (self.beacons.table, self.baselines.own), (now_s, model.bound_m_per_s, model.range_m)
         if len(hands_left(log_odds)) > 1:
