@@ -27,7 +27,6 @@ def test_random_faults_of_instruments_too_break_no_promise(seed):
     assert not trial.broken, f"{trial.breaches()}\nreplay: {replay_command(seed, STAKES)}"
 
 
-@pytest.mark.xfail(raises=AssertionError, reason="patches fold beside wiped stakes that cannot range, and mirror it")
 def test_a_wiped_district_that_hangs_on_stakes_without_ranges_stays_in_its_regions():
     drawn = draw(42189)
     trial = run_trial("mirrored", Survey(drawn.stakes, drawn.settings | {"duration_s": 115 * 60}))

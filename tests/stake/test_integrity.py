@@ -104,7 +104,7 @@ def test_a_misfit_that_noise_can_feign_brings_little_doubt_and_a_grave_one_bring
     assert max(doubts_m(2.0)) < 1.0 and min(doubts_m(5.0)) > 4.0
 
 
-@pytest.mark.parametrize(("count", "least_m", "most_m"), [(3, 2.0, 4.0), (4, 0.0, 1.5)])
+@pytest.mark.parametrize(("count", "least_m", "most_m"), [(3, 2.0, 4.0), (4, 0.0, 1.0)])
 def test_loose_baselines_that_fit_bring_much_doubt_only_with_no_receiver_to_spare(count, least_m, most_m):
     figure = Figure(SQUARE[:count], np.full(count, 15.0), np.zeros(count, complex))
     assert least_m < protection_m2(figure, SQUARE[:count], 0.001)[0] ** 0.5 < most_m

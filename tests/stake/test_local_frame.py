@@ -187,3 +187,11 @@ def test_a_missing_link_decides_a_flip_only_where_frames_do_not_collide(collisio
     net = Net(grid() | {"tip": -80 + 20j}, gps=(), sheet=sheet).run(15)
     assert len(net.stakes["tip"].neighbours.peers) == 2
     assert (tag_of(address("tip")) in net.stakes["0,1"].anchors.frame.patch.tags) != collisions
+
+
+def test_a_list_does_not_deny_a_peer_whose_rangings_fail(monkeypatch):
+    net, ends = Net(grid()), {"1,1", "1,2"}
+    ranged = net._range_m
+    monkeypatch.setattr(net, "_range_m", lambda a, b: None if {a, b} == ends else ranged(a, b))
+    net.run(8)
+    assert {name for name, stake in net.stakes.items() if stake.anchors.frame._own_list.is_partial} == ends

@@ -208,9 +208,13 @@ class Neighbours:
 
     @property
     def lacks_links(self) -> bool:
-        """Whether a peer has gone unranged for longer than a start explains, as where a log or a budget is full."""
-        peers = self.peers.values()
-        return any(self.is_stale(peer) if peer.link else self.round - peer.met >= UNRANGED_ROUNDS for peer in peers)
+        """Whether a peer is unranged, and no start explains it: rangings fail, or a log or a budget is full."""
+        return any(
+            self.is_stale(peer)
+            if peer.link
+            else peer.tries >= UNLUCKY_TRIES or self.round - peer.met >= UNRANGED_ROUNDS
+            for peer in self.peers.values()
+        )
 
     def take_readings(self, readings: Iterable[Reading]) -> None:
         """Readings with a stake that is not a peer wait in case it becomes one."""
