@@ -29,6 +29,8 @@ CREDIBLE = 0.1  # regions hold the whole of an error this probable, and less of 
 SHOWN, HIDDEN = 0.9, 0.33  # of its squared estimate and of its variance: as a fix's variance, regions then hold it
 OPEN_HAND = 0.003  # a hand that fits this well, beside the other, is one that regions hold
 COMMON_M, SHARPER = 2.0, 1.05  # sound receivers often have this doubt. Sides nearer in length may rank either way
+BATCH = 0.03  # the odds that several given receivers share an offset, as when they are set to another datum
+CLEAR_OFFSET = 30.0  # the chi-square from which such an offset is told from a bend of the baselines
 _UNHEEDED = 1e-8  # the weight of a wrong receiver, which settles only what the sound ones leave free
 
 
@@ -139,8 +141,44 @@ def implied_m(places: Points, doubts_m: Floats) -> float:
     return min(float((ratios * beyond_m * (ratios > SHARPER)).max()), SUBTLE_M)
 
 
+def tied_m(figure: Figure, fixes: Points, scale_sigma: float, awaited: int = 0) -> float:
+    """The offset between two halves of the receivers, if that explains the fixes best; else 0.
+
+    Either half may then be the wrong one, and only noise would decide a vote. `awaited` counts further receivers,
+    to which there is no baseline yet: they could even the sides.
+    """
+    count, subsets = len(fixes), _subsets(len(fixes))
+    if count < FEW:
+        return 0.0
+    half = subsets[(subsets[:, 0] == 0) & (subsets.sum(axis=1) > 1) & (subsets.sum(axis=1) < count - 1)]
+    left = np.arange(len(half))[:, None] >= len(half) // 2
+    places, fixes = np.where(left, figure.places.conj(), figure.places), fixes - fixes[0]
+    weights = [side / figure.v for side in (half, 1.0 - half)]
+
+    def means(z: Points) -> list[Points]:
+        return [(each * z).sum(axis=1, keepdims=True) / each.sum(axis=1, keepdims=True) for each in weights]
+
+    inner = (fixes - np.where(half, *means(fixes))) * (places - np.where(half, *means(places))).conj()
+    turn = np.exp(1j * np.angle((inner / figure.v).sum(axis=1, keepdims=True)))
+    offsets = np.subtract(*means(fixes - turn * places))
+    _, chi2, scale_chi2 = _misses(figure, fixes - half * offsets, np.ones_like(half), scale_sigma)
+    offset_chi2 = np.abs(offsets[:, 0]) ** 2 / sum(1.0 / each.sum(axis=1) for each in weights)
+    logs = np.log(BATCH / DECADES / (1.0 + offset_chi2))
+    logs -= 0.5 * (FREEDOM + 2 * count - 5) * np.log1p((chi2.sum(axis=1) + scale_chi2) / FREEDOM)
+    best = logs.argmax()
+    is_even = abs(2 * half[best].sum() - count) <= awaited
+    if is_even and offset_chi2[best] > CLEAR_OFFSET and logs[best] > _weigh(figure, fixes, scale_sigma)[1]:
+        return float(abs(offsets[best, 0]))
+    return 0.0
+
+
 def examine(figure: Figure, fixes: Points, scale_sigma: float) -> Finding:
     """`figure.v` includes the variance of the fixes. An error that fits all the other evidence counts as none."""
+    return _weigh(figure, fixes, scale_sigma)[0]
+
+
+def _weigh(figure: Figure, fixes: Points, scale_sigma: float) -> tuple[Finding, float]:
+    """Also returns the log fit of the fixes under all the hypotheses together."""
     sound = _subsets(len(fixes))
     miss_m2, chi2, scale_chi2 = _misses(figure, fixes - fixes[0], sound, scale_sigma)
     redundancy = np.maximum(2.0 * sound.sum(axis=1) - 3.0, 0.0)
@@ -154,4 +192,5 @@ def examine(figure: Figure, fixes: Points, scale_sigma: float) -> Finding:
     logs, own_wrong = weighed(1.0)
     doubted = own_wrong + _gravity(miss_m2[:, 0]) * (weighed(KEENNESS.get(len(fixes), 1.0))[1] - own_wrong)
     log_fit = np.logaddexp.reduce(logs[sound[:, 0] > 0])
-    return Finding(float(own_wrong.sum()), float(doubted @ miss_m2[:, 0]), float(log_fit))
+    finding = Finding(float(own_wrong.sum()), float(doubted @ miss_m2[:, 0]), float(log_fit))
+    return finding, float(np.logaddexp.reduce(logs))

@@ -21,6 +21,7 @@ from icestake.stake.gnss.integrity import (
     examine,
     implied_m,
     protection_m2,
+    tied_m,
     with_shared_road,
 )
 from icestake.stake.gnss.kriging import fix_at
@@ -43,6 +44,7 @@ JUDGE_ROUNDS = 3  # a verdict of no doubt stands for this long
 JUMP_ODDS = 30.0  # that a jump is the receiver going wrong, rather than coming right or being moved
 OUT, IN = 0.95, 0.5  # the probability of being wrong at which a receiver is left out, and let in again
 CLEARED = 0.1  # or this, by all the others: receivers that were left out one after another may be right together
+TIED = 3.0  # of a disputed offset's square: three may share it, and stakes average their doubts as if none did
 SETTLED = 0.01  # a former track that is less probable than this is forgotten
 ALARM_ROUNDS = 8  # baselines that came through a folded patch are mended within this time
 SUSPECT_LINKS = (
@@ -74,6 +76,7 @@ class Station:
         self._shown_m = 0.0  # among few receivers, the error that their misfit makes credible
         self._noise_m = 0.0  # of the track that was last announced
         self._announced: Receiver | None = None
+        self._jumper: Receiver | None = None  # the last track that its own jump convicted, which breaks a tie
         self._named = False
         self.cleared = False  # several fixes agree with each other, and with the other receivers
         self._woke_s = -math.inf
@@ -178,6 +181,10 @@ class Station:
         is_cleared = by_all[0] < CLEARED and len(everyone.slots) >= max(self._witnesses, 1)
         if is_cleared:
             wrong, error_m2 = min((wrong, error_m2), by_all[:2])
+        voters = everyone if wrong > IN or not waited else fellows  # by then, any that a tie left out are back in
+        awaited = 0 if waited else len(self._beacons.witnesses()) - len(voters.slots)
+        if receiver is not self._jumper and (offset_m := self._tied_m(receiver, now_s, voters, awaited)):
+            wrong, error_m2, is_cleared = IN, TIED * offset_m**2, False
         if (former := screen.former) is not None:
             log_odds = self._examine(former, now_s, fellows)[2] - log_fit
             log_odds += math.log(JUMP_ODDS) if former.fixes >= CONFIRMED else 0.0
@@ -189,6 +196,7 @@ class Station:
                 screen.former = None
             else:
                 wrong, error_m2 = max(wrong, jump_wrong), max(error_m2, jump_wrong * jump_m**2)
+                self._jumper = receiver if jump_wrong > OUT and former.fixes >= CONFIRMED else None
         is_tried = witnesses >= self._witnesses and bool(witnesses or (waited and self._beacons.trusted()))
         self._awaits_retrial &= not (is_tried or is_cleared)
         blinded = witnesses < self._witnesses and receiver is self._announced and not is_cleared
@@ -209,6 +217,10 @@ class Station:
         is_early = is_first and is_among_few  # the first baselines to arrive are poor, and nobody outvotes this fix
         checked = waited or (witnesses >= WITNESSES and not is_early) or self.verdict.checked
         return Verdict.of(checked, wrong > (IN if self.verdict.excluded else OUT), math.sqrt(error_m2))
+
+    def _tied_m(self, receiver: Receiver, now_s: float, fellows: Fellows, awaited: int) -> float:
+        """See `integrity.tied_m`."""
+        return tied_m(*self._evidence(receiver, now_s, fellows), awaited) if fellows.slots else 0.0
 
     def _implied_m(self, fellows: Fellows) -> float:
         """See `integrity.implied_m`. If there is a fourth receiver, the others' doubts are about other shapes."""

@@ -1,0 +1,53 @@
+"""Half the receivers share an offset from their first fix, so nothing says which half is right."""
+
+import numpy as np
+import pytest
+
+from icestake.engines.sim import run_sim
+from icestake.record.check import check_runs
+from icestake.stake.gnss.integrity import Figure, tied_m
+from tests.stake.plots import Plot
+
+PLACES = np.array([0, 220, 180j, 215 + 185j, 100 + 90j, 110 - 5j])
+
+
+@pytest.mark.parametrize("is_mirrored", [False, True])
+@pytest.mark.parametrize(
+    ("count", "wrong", "awaited", "is_tied"),
+    [
+        (6, [0, 2, 4], 0, True),
+        (6, [1, 2, 3], 0, True),
+        (4, [0, 3], 0, True),
+        (5, [1, 3], 1, True),
+        (5, [1, 3], 0, False),
+        (6, [1, 3], 0, False),
+        (4, [0], 2, False),
+        (6, [], 0, False),
+    ],
+)
+def test_only_an_offset_between_even_sides_is_a_tie(count, wrong, awaited, is_tied, is_mirrored):
+    places, noise = PLACES[:count], np.random.default_rng(1).normal(0.0, 0.7, (count, 2)) @ [1, 1j]
+    fixes = places * np.exp(0.7j) + 5e5 + noise + (15 + 5j) * np.isin(np.arange(count), wrong)
+    figure = Figure(places.conj() if is_mirrored else places, np.full(count, 0.5), np.zeros(count, complex))
+    assert tied_m(figure, fixes, 1e-3, awaited) == pytest.approx(15.8 * is_tied, abs=2.5)
+
+
+@pytest.fixture(scope="module")
+def scores(tmp_path_factory):
+    """For each half in turn as the wrong one. Whichever a vote would favour, it is wrong in one of the runs."""
+    plot, both = Plot(6, 5, lambda z: 0.5 + 0 * z, receivers=6), []
+    for half, offset_m in zip(np.split(np.flatnonzero(plot.gps), 2), ([38, 12], [-38, -12]), strict=True):
+        folder = tmp_path_factory.mktemp("tie")
+        fault = plot.fault("gps_error", 0, None, plot.select(half), offset_m=offset_m)
+        run_sim(plot.scenario(folder, 45, fault=[fault]), folder / "run", 1)
+        both.append(check_runs(folder / "run", central=False).scores)
+    return both
+
+
+def test_regions_come_to_hold_both_accounts(scores):
+    assert all(each.covered[20:].mean(axis=1).min() >= 0.9 and not each.misleading[20:].any() for each in scores)
+
+
+@pytest.mark.xfail(strict=False, reason="receivers that agree are believed until the baselines to the rest arrive")
+def test_they_do_so_from_the_first_round(scores):
+    assert all(each.covered.mean(axis=1).min() >= 0.9 for each in scores)
