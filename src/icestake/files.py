@@ -12,6 +12,7 @@ from icestake.errors import UserError
 
 FINISHED_FILE = "finished"  # in a run's folder, once its host has saved everything
 STARTING_FILE = ".starting"  # there from its host's launch, long before `run.json`
+_PAGE_BYTES = 4096
 _SPARE_BYTES = 128 << 10
 
 
@@ -36,6 +37,28 @@ def identity(file: str | Path | int) -> tuple[int, int] | None:
     except (FileNotFoundError, NotADirectoryError):
         return None
     return found.st_dev, found.st_ino
+
+
+def read_around(fd: int, count: int, start: int) -> tuple[bytes, bool]:
+    """Zeros stand in for sectors that cannot be read. Also whether there were any."""
+    try:
+        data = os.pread(fd, count, start)
+        while len(data) < count and (more := os.pread(fd, count - len(data), start + len(data))):
+            data += more  # a read stops short of a bad sector
+        return data, False
+    except OSError as error:
+        if error.errno != errno.EIO:
+            raise
+    stop = min(start + count, os.fstat(fd).st_size)
+    if (middle := ((start + stop) // 2 + _PAGE_BYTES // 2) // _PAGE_BYTES * _PAGE_BYTES) <= start or middle >= stop:
+        return bytes(max(stop - start, 0)), True
+    return read_around(fd, middle - start, start)[0] + read_around(fd, stop - middle, middle)[0], True
+
+
+def readable_bytes(path: Path) -> bytes:
+    """A whole file, as `read_around` gives it."""
+    with path.open("rb", buffering=0) as file:
+        return read_around(file.fileno(), os.fstat(file.fileno()).st_size, 0)[0]
 
 
 def sync_folder(folder: Path) -> None:

@@ -10,7 +10,17 @@ from contextlib import suppress
 from pathlib import Path
 from typing import NamedTuple
 
-from icestake.files import identity, listed, make_folder, replacing, sync_folder, write_at, write_whole
+from icestake.files import (
+    identity,
+    listed,
+    make_folder,
+    read_around,
+    readable_bytes,
+    replacing,
+    sync_folder,
+    write_at,
+    write_whole,
+)
 from icestake.stake.ports import Reading
 
 log = logging.getLogger("icestake.engines.host.mirror")  # whose messages go to host.log
@@ -89,11 +99,14 @@ class AckLog:
         self._path = folder / f"{host}-{life}{SUFFIX}"
         self._fd = os.open(self._path, os.O_RDWR | os.O_CREAT, 0o644)
         self.size = self._synced = 0
+        self._found: int | None = None  # the size at which it was opened
+        self._has_bad_sector = False
         self.gaps: dict[int, int] = {}  # from where to where, as far as they have been met
         while (start := self._next_entry(self.size, os.fstat(self._fd).st_size)) is not None:
             if start > self.size:
                 self._mend(self.size, start)
             self.size = self.gap_end(self.size) or self.size + max(entry_ends(self._bytes(_CHUNK_BYTES, self.size)))
+        self._found = self.size
 
     def append(self, entries: bytes) -> None:
         """Raises `OSError` if they do not all fit, and then counts as not made."""
@@ -122,23 +135,31 @@ class AckLog:
         self.gaps.update((at, end) for at, end in rest if at < end)
 
     def sync(self) -> None:
+        """The kernel still shows the pages of a failed sync, but no later sync carries them unless they are written.
+
+        So the end that an earlier life left is written again, and what this one fails to sync is taken back.
+        """
         if self._synced < self.size:
-            os.fdatasync(self._fd)
+            if self._found and not self._synced:
+                start = max(self._found - _CHUNK_BYTES, 0)
+                write_at(self._fd, self._bytes(self._found - start, start), start)
+            self._sync_data()
             self.keep_in_place()
             if not self._synced:
                 sync_folder(self._path.parent)
             self._synced = self.size
 
     def keep_in_place(self) -> None:
-        """Writes the log anew if its file was removed or replaced while open."""
-        if identity(self._path) != identity(self._fd):
+        """Writes the log anew if its file was removed or replaced while open, or has a bad sector."""
+        if self._has_bad_sector or identity(self._path) != identity(self._fd):
             make_folder(self._path.parent)
             with replacing(self._path, 0o644) as file:
                 for start in range(0, self.size, _CHUNK_BYTES):
-                    file.write(os.pread(self._fd, _CHUNK_BYTES, start))
+                    file.write(read_around(self._fd, _CHUNK_BYTES, start)[0])
             fd, self._fd = self._fd, os.open(self._path, os.O_RDWR)
             os.close(fd)
-            log.warning("%s was removed while in use, and is written again", self._path)
+            self._has_bad_sector = False
+            log.warning("%s was removed or unreadable, and is written again", self._path)
 
     def read(self, start: int, most_bytes: int) -> bytes:
         """The whole entries from `start` that fit. There are none in a gap."""
@@ -189,10 +210,24 @@ class AckLog:
 
     def _overwrite(self, entries: bytes, start: int) -> None:
         write_at(self._fd, entries, start)
-        os.fdatasync(self._fd)
+        self._sync_data()
+
+    def _sync_data(self) -> None:
+        try:
+            os.fdatasync(self._fd)
+        except OSError:
+            self._take_back()
+            raise
+
+    def _take_back(self) -> None:
+        if self._found is not None:
+            self.size = max(self._synced, self._found)
+            self.gaps = {start: end for start, end in self.gaps.items() if start < self.size}
 
     def _bytes(self, count: int, start: int) -> bytes:
-        return os.pread(self._fd, count, start)
+        data, has_bad_sector = read_around(self._fd, count, start)
+        self._has_bad_sector |= has_bad_sector
+        return data
 
 
 class OwnLog(AckLog):
@@ -216,6 +251,9 @@ class OwnLog(AckLog):
             write_at(self._fd, bytes(self._tail), self._synced)
             super().sync()
             self._tail.clear()
+
+    def _take_back(self) -> None:
+        """Its tail is written again instead."""
 
     def _bytes(self, count: int, start: int) -> bytes:
         if not self._tail:
@@ -254,7 +292,7 @@ def copy_logs(source: Path, target: Path) -> None:
     """Lays the sound entries of each log over those of its copy, so that neither's damage costs the other anything."""
     for path in log_files(source):
         copy = target / path.name
-        held, data = copy.read_bytes() if copy.exists() else b"", path.read_bytes()
+        held, data = readable_bytes(copy) if copy.exists() else b"", readable_bytes(path)
         if held.startswith(data):
             continue
         united = bytearray(held)

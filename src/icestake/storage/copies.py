@@ -92,13 +92,12 @@ def disk_folder(run: Path, name: str = "host", data: Path | None = None) -> Path
     inside = run / DISKS
     inside.mkdir(parents=True, exist_ok=True)
     pointer, folder = inside / f"{name}.folder", data
-    if pointer.exists():
-        known = _named_by(pointer)
+    if pointer.exists() and (known := _named_by(pointer)).name:
         places = [data.with_name(known.name), known] if data else [known]
         folder = next(chain(filter(has_disks, places), filter(Path.is_dir, places)), data)
         if folder is None or folder.absolute() != known:  # it may only be unmounted, or `data` mistyped
             write_whole(inside / f"{name}.{zlib.crc32(os.fsencode(known)):08x}.former", os.fsencode(known))
-    elif has_disks(inside):
+    elif has_disks(inside) and not pointer.exists():  # one that is damaged says that they were elsewhere
         folder = None
     if folder is None:
         pointer.unlink(missing_ok=True)

@@ -7,7 +7,7 @@ from contextlib import suppress
 from pathlib import Path
 
 from icestake.errors import UserError
-from icestake.files import listed
+from icestake.files import listed, readable_bytes
 from icestake.stake.ledger.disk import DiskDamagedError, DiskError, Entry, each_once
 from icestake.stake.ports import Reading
 from icestake.storage import wal
@@ -62,9 +62,9 @@ def _sound_rows(path: Path, log: Path, owner: int) -> list[Reading]:
         whole, usual, alone = (Path(folder) / name for name in ("whole", "usual", "alone"))
         whole.write_bytes(wal.with_whole_log(path, log))
         for copy in (usual, alone):
-            copy.write_bytes(path.read_bytes())
+            copy.write_bytes(readable_bytes(path))
         if log.exists():
-            Path(f"{usual}-wal").write_bytes(log.read_bytes())
+            Path(f"{usual}-wal").write_bytes(readable_bytes(log))
         for copy in (alone, usual, whole):
             entries |= {(each.peer, each.reading.key or each.reading): each for each in sound_entries(copy, owner)}
     return each_once(entries.values(), owner)

@@ -11,7 +11,7 @@ from contextlib import suppress
 from pathlib import Path
 
 from icestake.errors import UserError
-from icestake.files import listed, write_whole
+from icestake.files import listed, readable_bytes, write_whole
 from icestake.stake.ledger.disk import DiskError, Entry
 from icestake.storage import wal
 from icestake.storage.salvage import DISK_NAME, log_of
@@ -81,7 +81,7 @@ def _copy_aside(source: Path, disk: Path, why: str) -> None:
         target = Path(f"{disk}{free_ending(disk, why)}")
         for part, copy in ((log_of(source), log_of(target)), (source, target)):
             if part.exists():
-                write_whole(copy, part.read_bytes())
+                write_whole(copy, readable_bytes(part))
 
 
 def _is_same(one: Path, other: Path) -> bool:

@@ -12,7 +12,7 @@ from pathlib import Path
 from typing import Any
 
 from icestake.errors import UserError
-from icestake.files import identity, make_folder, sync_folder, write_whole
+from icestake.files import identity, make_folder, read_around, sync_folder, write_whole
 from icestake.stake.ledger.disk import ALL_TIME_S, Changes, DiskDamagedError, DiskError, Entry, each_once
 from icestake.stake.ports import Reading, address
 from icestake.storage import wal
@@ -32,6 +32,7 @@ PRAGMA wal_autocheckpoint = 64;
 PRAGMA cache_size = 32;
 """
 _LOG_BYTES = 70 << 10  # about the length at which that checkpoint makes the log start over
+_READ_BYTES = 1 << 14
 _TABLES = """
 CREATE TABLE logs (
     peer INTEGER, t_s INTEGER, a INTEGER, b INTEGER, key TEXT, range_m REAL, count INTEGER, lead_s INTEGER,
@@ -205,6 +206,8 @@ class SqliteDisk:
                     _finish_setting_aside(self.path)
                 if self._opened and not os.path.exists(self._file):
                     raise DiskDamagedError(f"{self._file} was removed")
+                if _has_bad_sector(self._file):
+                    raise DiskDamagedError(f"{self._file} or its log has a sector that cannot be read")
                 check_write_version(self._file)
                 _check_log(self._file)
                 self._connection = sqlite3.connect(self._file, isolation_level=None, cached_statements=16)
@@ -338,7 +341,7 @@ def _create(connection: sqlite3.Connection, rows: Iterable[tuple]) -> None:
 def _salvage(path: Path) -> bytes:
     """A sound file with what can be trusted of a damaged one. Slots are checked when they are read."""
     log, whole, states = Path(f"{path}-wal"), Path(f"{path}{_WHOLE}"), [path]
-    if path.exists() and wal.hides_commits(path, log):
+    if path.exists() and (_has_bad_sector(str(path)) or wal.hides_commits(path, log)):
         whole.write_bytes(wal.with_whole_log(path, log))
         states.append(whole)
     with closing(sqlite3.connect(":memory:", isolation_level=None)) as new:
@@ -397,6 +400,16 @@ def check_write_version(path: str) -> None:
     with suppress(FileNotFoundError), open(path, "rb", buffering=0) as file:
         if file.read(_WRITE_VERSION_AT + 1)[_WRITE_VERSION_AT:] > b"\2":
             raise DiskDamagedError(f"{path} has a damaged header")
+
+
+def _has_bad_sector(path: str) -> bool:
+    """A disk reports most damage so, and SQLite takes it for a failure that will pass."""
+    for name in (path, f"{path}-wal"):
+        with suppress(FileNotFoundError, NotADirectoryError), open(name, "rb", buffering=0) as file:
+            starts = range(0, os.fstat(file.fileno()).st_size, _READ_BYTES)
+            if any(read_around(file.fileno(), _READ_BYTES, start)[1] for start in starts):
+                return True
+    return False
 
 
 def _check_log(path: str) -> None:

@@ -8,6 +8,8 @@ from itertools import dropwhile
 from pathlib import Path
 from typing import NamedTuple
 
+from icestake.files import readable_bytes
+
 _HEADER_BYTES = 32
 _FRAME = struct.Struct(">II8sII")  # the page's number, the file's pages if this ends a commit, salt, checksum
 _INDEX = struct.Struct("=16xI12x8s")  # the start of the `-shm` file: the frames committed, and their salt
@@ -33,7 +35,7 @@ def hides_commits(path: Path, log: Path) -> bool:
 
 def with_whole_log(path: Path, log: Path) -> bytes:
     """The file as every commit in its log leaves it, whatever their checksums say."""
-    image, committed = bytearray(path.read_bytes()), b""
+    image, committed = bytearray(readable_bytes(path)), b""
     frames = _current(_read(log))
     for frame in frames:
         if 0 < frame.number <= len(image) // _PAGE_BYTES + len(frames):
@@ -51,14 +53,16 @@ def _first_hidden(path: Path, log: Path) -> bytes | None:
     A write that a crash cut short is in the last transaction, and the index does not count it.
     """
     index, data = _read(Path(f"{path}-shm")).ljust(_INDEX.size, b"\0"), _read(log)
-    if not (frames := _current(data)):
+    indexed, indexed_salt = _INDEX.unpack_from(index)
+    if not (frames := _current(data)) and not (indexed and data):
         return None
     salt = data[16:24]
-    is_header_sound = _checksum(data[:24], (0, 0)) == struct.unpack_from(">II", data, 24)
+    is_header_sound = _is_header_sound(data)
     rest = list(dropwhile(lambda frame: is_header_sound and frame.is_sound and frame.salt == salt, frames))
-    if not rest:
-        return None
-    indexed, indexed_salt = _INDEX.unpack_from(index)
+    if not rest:  # zeros may have taken the place of the last frames, or of all
+        after = data[_HEADER_BYTES + len(frames) * (_FRAME.size + _PAGE_BYTES) :]
+        is_hole = indexed_salt == salt and not any(after[8:16]) and bool(after.strip(b"\0"))
+        return b"" if indexed > len(frames) and (is_hole or not any(salt)) else None
     is_indexed = indexed_salt == _salt(data) and indexed > len(frames) - len(rest)
     return rest[0].page if is_indexed or any(frame.is_commit for frame in rest[:-1]) else None
 
@@ -66,16 +70,21 @@ def _first_hidden(path: Path, log: Path) -> bytes | None:
 def _current(data: bytes) -> list[_Frame]:
     """The frames since the log last started over. Those of earlier laps follow them, with other salts."""
     frames, salt = list(_frames(data)), _salt(data)
-    while frames and _bits_apart(frames[-1].salt, salt) > 1:
+    while frames and (_bits_apart(frames[-1].salt, salt) > 1 or not any(frames[-1].salt)):
         frames.pop()
     return frames
 
 
 def _salt(data: bytes) -> bytes:
-    """The header's, unless the first frame's differs from it by a bad bit."""
-    own, first = data[16:24], data[_HEADER_BYTES + 8 : _HEADER_BYTES + 16]
-    is_header_sound = len(data) >= _HEADER_BYTES and _checksum(data[:24], (0, 0)) == struct.unpack(">II", data[24:32])
-    return own if is_header_sound else first
+    """The header's, or if that is damaged, that of the first frame that has one."""
+    if _is_header_sound(data):
+        return data[16:24]
+    return next((frame.salt for frame in _frames(data) if any(frame.salt)), bytes(8))
+
+
+def _is_header_sound(data: bytes) -> bool:
+    header = data[:_HEADER_BYTES].ljust(_HEADER_BYTES, b"\0")
+    return any(header) and _checksum(header[:24], (0, 0)) == struct.unpack_from(">II", header, 24)
 
 
 def _frames(data: bytes) -> Iterator[_Frame]:
@@ -83,9 +92,8 @@ def _frames(data: bytes) -> Iterator[_Frame]:
     for at in range(_HEADER_BYTES, len(data) - _FRAME.size - _PAGE_BYTES + 1, _FRAME.size + _PAGE_BYTES):
         number, size, salt, *stored = _FRAME.unpack_from(data, at)
         page = data[at + _FRAME.size : at + _FRAME.size + _PAGE_BYTES]
-        if not (number or any(salt)):
-            return  # the zeros that a log is lengthened with
-        yield _Frame(number, size > 0, salt, _checksum(data[at : at + 8] + page, before) == tuple(stored), page)
+        is_sound = any(salt) and _checksum(data[at : at + 8] + page, before) == tuple(stored)  # zeros lengthen a log
+        yield _Frame(number, size > 0, salt, is_sound, page)
         before = tuple(stored)
 
 
@@ -104,5 +112,5 @@ def _bits_apart(one: bytes, other: bytes) -> int:
 
 def _read(path: Path) -> bytes:
     with suppress(FileNotFoundError):
-        return path.read_bytes()
+        return readable_bytes(path)
     return b""

@@ -1,0 +1,17 @@
+# A keeper vouched for a failed sync, and an unreadable sector was never set aside
+
+Entry: new
+
+**Found by** an independent tester (a model), on real hosts with a failing disk played by a preloaded library.
+
+| how it showed | cause | fix |
+|---|---|---|
+| After one failed `fdatasync` on the keeper, `submit` exited 0, and the reading went with its owner's machine | the retry had nothing left to write, and succeeded | the log takes back what it failed to sync, so it is sent again. A log's last 256 kB are written again before a new life vouches for it |
+| A stake with an unreadable sector in its `-wal` stayed wide and unrefilled for good | every `OSError` counted as passing | both files are read through when they are opened, and `EIO` there is damage. Salvage reads zeros for such a sector |
+| The same in a kept log stopped its host from starting | the error was let out | the sector is a gap, and the log is written to a new file |
+| With the first sector of a `-wal` zeroed, `readings` exited 0 without the commits in it, and the stake booted on it | a frame of zeros passed for the log's end | the frames behind zeros are read too, and the index is held against a hole at the end |
+| A zeroed `host0.folder` gave a traceback | its empty name was used | `--data` is used |
+
+**Tests.** `tests/storage/test_bad_media.py`.
+
+**Cost.** A stake reads its file once more at each start. A read error that would have passed costs a refill; the old file is kept.

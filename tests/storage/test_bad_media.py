@@ -1,0 +1,113 @@
+"""Disks and logs on a medium that fails a sync, or cannot read a sector."""
+
+import errno
+import os
+from contextlib import closing
+
+import pytest
+
+from icestake.stake.ledger.disk import Changes, DiskDamagedError
+from icestake.storage import ack_log
+from icestake.storage.copies import disk_folder
+from icestake.storage.salvage import salvage
+from icestake.storage.sqlite import SqliteDisk, disk_path, read_disk
+from tests.engines.host.test_mirror import some_acks
+from tests.storage.test_sqlite import some
+
+ACKS = some_acks(0, 0, 300)
+ENTRIES = b"".join(map(ack_log.encode, ACKS))
+
+
+@pytest.fixture
+def spoil(monkeypatch):
+    """Makes a file's second page unreadable to `pread`."""
+
+    def spoil(path, real=os.pread):
+        def pread(fd, count, start):
+            if os.path.samestat(os.fstat(fd), found) and start < 8192 and start + count > 4096:
+                raise OSError(errno.EIO, "Input/output error")
+            return real(fd, count, start)
+
+        held.append(os.open(path, os.O_RDONLY))
+        found = os.fstat(held[-1])
+        monkeypatch.setattr(os, "pread", pread)
+
+    held = []  # so that no later file takes its number
+    yield spoil
+    for fd in held:
+        os.close(fd)
+
+
+def test_a_log_takes_back_what_it_failed_to_sync(tmp_path, monkeypatch):
+    def fail(_):
+        raise OSError(errno.EIO, "Input/output error")
+
+    with closing(ack_log.AckLog(tmp_path, 0, 1)) as log:
+        log.append(first := ack_log.encode(ACKS[0]))
+        log.sync()
+        log.append(ENTRIES[len(first) :])
+        with monkeypatch.context() as patch, pytest.raises(OSError):
+            patch.setattr(os, "fdatasync", fail)
+            log.sync()
+        log.sync()
+        assert log.size == len(first)
+
+
+def test_a_log_writes_the_end_that_an_earlier_life_left_again_before_it_calls_it_synced(tmp_path, monkeypatch):
+    (tmp_path / f"0-1{ack_log.SUFFIX}").write_bytes(ENTRIES)
+    written = []
+    monkeypatch.setattr(ack_log, "write_at", lambda _, data, at: written.append((at, data)))
+    with closing(ack_log.AckLog(tmp_path, 0, 1)) as log:
+        log.sync()
+    assert written == [(0, ENTRIES)]
+
+
+def test_an_unreadable_sector_of_a_log_is_a_gap_that_can_be_filled(tmp_path, spoil):
+    (path := tmp_path / f"0-1{ack_log.SUFFIX}").write_bytes(ENTRIES)
+    spoil(path)
+    with closing(ack_log.AckLog(tmp_path, 0, 1)) as log:
+        log.keep_in_place()
+        start, entries = log.lacking(0, ENTRIES)
+        assert 4096 <= len(entries) < 4600
+        log.fill(start, entries)
+        assert [ack for _, acks in log.pieces() for ack in acks] == ACKS
+
+
+@pytest.mark.parametrize("ending", ["", "-wal"])
+def test_a_disk_with_an_unreadable_sector_is_set_aside(tmp_path, spoil, ending):
+    path = disk_path(tmp_path, "own")
+    with closing(SqliteDisk(path)) as disk:
+        disk.commit(Changes(add=some(200)))
+    path.with_name(f"{path.name}-wal").write_bytes(bytes(70_000))
+    spoil(f"{path}{ending}")
+    with closing(SqliteDisk(path)) as disk:
+        with pytest.raises(DiskDamagedError):
+            disk.peers()
+        disk.set_aside()
+        disk.commit(Changes(add=some(1, start=200)))
+    assert set(some(1, start=200)) < set(read_disk(path))
+
+
+@pytest.mark.parametrize("commits", [3, 40])  # in the log's first lap, and in a later one
+@pytest.mark.parametrize("size", [512, 4096])
+def test_a_sector_of_zeros_hides_no_commit_in_silence(tmp_path, commits, size):
+    (live := tmp_path / "live").mkdir()
+    with closing(SqliteDisk(disk_path(live, "own"))) as disk:
+        for start in range(commits):
+            disk.commit(Changes(add=some(3, 3 * start)))
+        files = {path.name: path.read_bytes() for path in live.iterdir()}
+    log = files[name := f"{disk.path.name}-wal"]
+    for at in range(0, len(log.rstrip(b"\0")) - 2 * 4096, size):
+        (folder := tmp_path / str(at)).mkdir()
+        for each, data in (files | {name: log[:at] + bytes(size) + log[at + size :]}).items():
+            (folder / each).write_bytes(data)
+        readings, problem = salvage(disk_path(folder, "own"))
+        assert problem or len(readings) == 3 * commits, at
+
+
+def test_a_host_finds_its_data_folder_though_the_note_of_it_is_damaged(tmp_path):
+    run, data = tmp_path / "run", tmp_path / "data"
+    disk_path(disk_folder(run, "host0", data), "own").touch()
+    disk_path(run / "disks", "own").touch()  # from an earlier stop
+    (run / "disks" / "host0.folder").write_bytes(bytes(40))
+    assert disk_folder(run, "host0", data) == disk_folder(run, "host0") == data
