@@ -1,4 +1,4 @@
-"""What a stake held against its receiver outlives a restart."""
+"""What a stake held against its receiver outlives a restart, and the silence of the others."""
 
 import pytest
 
@@ -62,3 +62,17 @@ def test_a_stake_whose_receiver_is_out_claims_no_exact_place_from_one_other(tmp_
     wrong = plot.fault("gps_error", 25, None, plot.select([0]), offset_m=[26, 6])
     scores = judged(plot, tmp_path, 60, [wrong, plot.fault("crash", 45, 1, ALL)]).scores
     assert scores.reach_m[45:].min() > 0.5 and not scores.misleading[45:].any()
+
+
+@pytest.mark.parametrize("restarts", [[], [0]], ids=["running", "restarted"])
+def test_a_wrong_receiver_stays_out_for_as_long_as_the_others_are_silent(tmp_path, restarts):
+    plot = Plot(5, 4, lambda z: 0.5 + 0 * z, round_s=21_600)
+    faults = [
+        plot.fault("gps_error", 20, 65, plot.select([0]), offset_m=[14, 8]),
+        plot.fault("gps_outage", 35, 50, plot.select(plot.gps & (plot.ids != "s0"))),
+        *(plot.fault("crash", 65, 1, plot.select([stake])) for stake in restarts),
+    ]
+    report = judged(plot, tmp_path, 110, faults)
+    assert report.promises["honest"].holds, report.text()
+    stake = list(report.run.ids).index("s0")
+    assert report.scores.reach_m[-1, stake] < 1.2 * report.scores.reach_m[15, stake]  # it is used again once mended

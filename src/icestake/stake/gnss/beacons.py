@@ -59,6 +59,7 @@ def beacon_tag(address: int) -> bytes:
 class Beacon:
     __slots__ = (
         "copies",
+        "fixed_s",
         "last",
         "overdue",
         "passed",
@@ -83,6 +84,7 @@ class Beacon:
         self.path = self.told = 0xFFFF
         self.copies = self.tie_point_copies = 0
         self.variance = 0.0  # that its error in each world was drawn for
+        self.fixed_s = -math.inf  # when its newest fix came, as `Beacons.fixed_s`
         self.last: Track | None = None  # `track`, unpacked
         self.passed: Track | None = None  # the last track that was passed on
         self.verdict, self.overdue = Verdict(checked=False), False
@@ -268,6 +270,8 @@ class Beacons:
         speed_m_per_s = 0.0 if verdict.excluded else abs(velocity)
         self._speeds[slot], self._sure_speeds[slot] = speed_m_per_s, max(speed_m_per_s - speed_sigma, 0.0)
         self.speed_m_per_s, self.sure_m_per_s = max(self._speeds), max(self._sure_speeds)
+        if not last or t_s > last.t_s:
+            beacon.fixed_s = self._arrival_s(t_s, path)
         if not verdict.excluded:
             self._note_news(stamp, t_s, path)
         revised = verdict is not told and self.revises(verdict, told)
@@ -277,15 +281,17 @@ class Beacons:
         else:
             self._reword(beacon)
 
-    def _note_news(self, stamp: int, fixed_s: float, path: int) -> None:
+    def _arrival_s(self, made_s: float, path: int) -> float:
         """News dates from its arrival, but is no fresher than its hops allow."""
-        round_s, trip_s = self._model.round_s, (4 + path / _PATH_UNITS) * self._hop_s
+        return min(self._now_s, made_s + (4 + path / _PATH_UNITS) * self._hop_s)
+
+    def _note_news(self, stamp: int, fixed_s: float, path: int) -> None:
         if fixed_s > self._newest_fix_s:
             self._newest_fix_s = fixed_s
-            self.fixed_s = max(self.fixed_s, min(self._now_s, fixed_s + trip_s))
+            self.fixed_s = max(self.fixed_s, self._arrival_s(fixed_s, path))
         if stamp > self._newest_stamp:
             self._newest_stamp = stamp
-            self.news_s = max(self.news_s, min(self._now_s, stamp * round_s + trip_s))
+            self.news_s = max(self.news_s, self._arrival_s(stamp * self._model.round_s, path))
             self._mark_overdue()
 
     def _add_doubt(self, beacon: Beacon) -> None:

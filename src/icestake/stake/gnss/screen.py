@@ -65,12 +65,11 @@ class Screen:
             taker = self._sort(fix, doubt_m**2 + self._scatter.excess_m2(fix))
             self._exposed = taker if model.bound_m_per_s * gap_s > slight_m else None
 
-    def recall(self, former: Track) -> Receiver:
+    def recall(self, former: Track) -> None:
         """Takes back the track from before a jump in an earlier life. Call it before the first fix."""
         self.former = Receiver(self._model)
         self.former.start_from(former)
         self.former.fixes = CONFIRMED
-        return self.former
 
     def resume(self, track: Track) -> None:
         """Takes back the averaging of an earlier life, if this life's fixes continue it."""

@@ -45,6 +45,7 @@ JUMP_ODDS = 30.0  # that a jump is the receiver going wrong, rather than coming 
 OUT, IN = 0.95, 0.5  # the probability of being wrong at which a receiver is left out, and let in again
 CLEARED = 0.1  # or this, by all the others: receivers that were left out one after another may be right together
 TIED = 3.0  # of a disputed offset's square: three may share it, and stakes average their doubts as if none did
+QUIET_ROUNDS, BLURRED = 2, 0.1  # a witness whose fix is this late, and has aged by this share of a doubt, is lost
 SETTLED = 0.01  # a former track that is less probable than this is forgotten
 ALARM_ROUNDS = 8  # baselines that came through a folded patch are mended within this time
 SUSPECT_LINKS = (
@@ -81,7 +82,9 @@ class Station:
         self.cleared = False  # several fixes agree with each other, and with the other receivers
         self._woke_s = -math.inf
         self._witnesses = 0  # behind the verdict, up to those that it takes
-        self._awaits_retrial = False  # the verdict is an earlier life's, and this one has heard less than that did
+        self._awaits_retrial = (
+            False  # the verdict's witnesses were lost, as in a restart, and have not been heard since
+        )
         self._recalled: Receiver | None = None  # the track from before the jump that led to it
         self._recalled_until_s = -math.inf  # from then on the ice could have closed that jump
         self.charge: Charge | None = None  # what a later life must know
@@ -120,10 +123,16 @@ class Station:
         self.charge, self._screen.is_wary = charge, was_named
         if charge:
             self.verdict, self.suspected_m = charge.verdict, charge.verdict.doubt_m
-            self._witnesses, self._awaits_retrial = charge.witnesses, True
+            self._witnesses = charge.witnesses
             if charge.former:
-                self._recalled = self._screen.recall(charge.former)
-                self._recalled_until_s = charge.former.t_s + 0.5 * self.suspected_m / self._model.bound_m_per_s
+                self._screen.recall(charge.former)
+            self._adjourn()
+
+    def _adjourn(self) -> None:
+        """The verdict stands until witnesses are back, or the receiver is on its former track."""
+        self._awaits_retrial, self._recalled = True, self._screen.former
+        if self._recalled:
+            self._recalled_until_s = self._recalled.fixed_s + 0.5 * self.verdict.doubt_m / self._model.bound_m_per_s
 
     def take_fixes(self, fixes: Sequence[Fix], now_s: float, fellows: Fellows, alone: bool) -> None:
         """Called in every wake from the first fix on."""
@@ -174,11 +183,15 @@ class Station:
         fellows = everyone.among(self._beacons.trusted())
         screen, witnesses = self._screen, len(fellows.slots)
         waited = self._rounds > (ALONE_ROUNDS if alone else PATIENCE_ROUNDS)
+        lost = self._lost(now_s) if self.charge else set()
+        present = len(set(fellows.slots) - lost)
+        if self.charge and present < self._witnesses and receiver is self._announced and not self._awaits_retrial:
+            self._adjourn()
         wrong, error_m2, log_fit = self._examine(receiver, now_s, fellows)
         if waited and not witnesses:
             wrong, error_m2 = self._outrun(receiver.track(now_s).position, now_s)
         by_all = self._examine(receiver, now_s, everyone) if len(everyone.slots) > witnesses else (wrong, error_m2)
-        is_cleared = by_all[0] < CLEARED and len(everyone.slots) >= max(self._witnesses, 1)
+        is_cleared = by_all[0] < CLEARED and len(set(everyone.slots) - lost) >= max(self._witnesses, 1)
         if is_cleared:
             wrong, error_m2 = min((wrong, error_m2), by_all[:2])
         voters = everyone if wrong > IN or not waited else fellows  # by then, any that a tie left out are back in
@@ -197,12 +210,12 @@ class Station:
             else:
                 wrong, error_m2 = max(wrong, jump_wrong), max(error_m2, jump_wrong * jump_m**2)
                 self._jumper = receiver if jump_wrong > OUT and former.fixes >= CONFIRMED else None
-        is_tried = witnesses >= self._witnesses and bool(witnesses or (waited and self._beacons.trusted()))
+        by_road = waited and any(each.slot not in lost for each in self._beacons.trusted())
+        is_tried = present >= self._witnesses and bool(present or by_road)
         self._awaits_retrial &= not (is_tried or is_cleared)
         blinded = witnesses < self._witnesses and receiver is self._announced and not is_cleared
-        if (blinded or self._awaits_retrial) and self.verdict.worse_than(
-            Verdict(True, wrong > IN, math.sqrt(error_m2))
-        ):
+        is_milder = self.verdict.worse_than(Verdict(True, wrong > IN, math.sqrt(error_m2)))
+        if is_milder and (blinded or self._awaits_retrial):
             return self.verdict  # witnesses can clear a doubt, but the loss of them cannot
         is_first = self._witnesses < WITNESSES
         self.suspected_m = math.sqrt(error_m2)
@@ -217,6 +230,14 @@ class Station:
         is_early = is_first and is_among_few  # the first baselines to arrive are poor, and nobody outvotes this fix
         checked = waited or (witnesses >= WITNESSES and not is_early) or self.verdict.checked
         return Verdict.of(checked, wrong > (IN if self.verdict.excluded else OUT), math.sqrt(error_m2))
+
+    def _lost(self, now_s: float) -> set[int]:
+        """The slots of silent receivers. Their fixes only grow vaguer, until any error would fit them."""
+        model, beacons = self._model, self._beacons
+        due_s = now_s - model.sheet.gps.interval_s - QUIET_ROUNDS * model.round_s
+        silent = [each.slot for each in beacons.witnesses() if each.fixed_s < due_s]
+        most_m = BLURRED * self.verdict.doubt_m
+        return {slot for slot in silent if fix_at(beacons.table[slot], now_s, model.bound_m_per_s)[1] > most_m}
 
     def _tied_m(self, receiver: Receiver, now_s: float, fellows: Fellows, awaited: int) -> float:
         """See `integrity.tied_m`."""
