@@ -6,7 +6,7 @@ from icestake.errors import CollectFirstError, LaterError
 from icestake.stake.ledger import records as wire
 from icestake.stake.ledger.backlog import FILLING, FULL, TOO_SCARCE
 from icestake.stake.ledger.capacity import Means
-from icestake.stake.ledger.disk import Changes
+from icestake.stake.ledger.disk import Changes, Entry
 from icestake.stake.ledger.ledger import Ledger
 from icestake.stake.ledger.records import Cargo, Cursor, Reply
 from icestake.stake.ports import Reading, address
@@ -271,3 +271,25 @@ def test_nor_does_one_whose_disk_may_be_old(later_s, refusal, is_full_itself, ro
     ledger.sync(now_s)
     with pytest.raises(refusal):
         ledger.submit(now_s, "tape", PEERS[0], 40.0)
+
+
+@pytest.mark.xfail(strict=True, reason="a refusal is on neither disk, and an old offer looks like a client's repeat")
+def test_an_old_disk_does_not_revive_a_submission_that_was_refused():
+    def talk(ledgers, start_s):
+        for now_s in (start_s + ROUND_S * n for n in range(30)):
+            for (sender, one), (_, other) in (ledgers, ledgers[::-1]):
+                one.sync(now_s)
+                other.hear(sender, one.compose(now_s, 200), now_s)
+
+    peer, full, is_kept = PEERS[0], MemoryDisk("peer 0"), []
+    full.commit(Changes(add=[Reading(peer, PEERS[1], float(n), 40.0, f"{n:036}") for n in range(200)]))
+    waiting = Changes(
+        enter=[Entry(peer, Reading(HUB, peer, 0.0, 40.0, "tape"), unconfirmed=True)], slots=[("inherited", b"\1")]
+    )
+    for start_s in (600.0, 6000.0):  # the second time from a backup, after a collection
+        (disk := MemoryDisk("hub")).commit(waiting)
+        asked = Ledger(peer, full, ROUND_S, start_s)
+        talk([(HUB, Ledger(HUB, disk, ROUND_S, start_s)), (peer, asked)], start_s)
+        asked.collected(asked.uncollected()[1])
+        is_kept.append(bool(disk.find("tape") or full.find("tape")))
+    assert is_kept == [False, False]

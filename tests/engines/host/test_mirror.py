@@ -301,3 +301,14 @@ def test_logs_that_are_removed_while_in_use_are_written_again(world):
         world.start(index)
     replace(world, 0)
     assert world.machines[0].restored == acks
+
+
+def test_a_lost_machines_only_copy_is_mended_while_there_is_time(world):
+    for index in range(2, len(HOSTS)):
+        world.lose(index)
+    world.machines[0].mirror.add(acks := some_acks(0, 0, 50))
+    world.run(10)
+    rot(world, 1, 0)
+    world.run(60)
+    replace(world, 0)
+    assert world.machines[0].restored == acks

@@ -32,7 +32,7 @@ _SPAN = struct.Struct("<HQQQ")  # the same, and a later offset
 _WINDOW_BYTES = 32 * BODY_BYTES
 _RETRY_S = 0.2
 _RESTORE_AGAIN_S = 2.0
-_LOOK_EVERY_S = 1.0
+_LOOK_EVERY_S, _LOOK_BYTES = 1.0, 1 << 16
 _SILENT_BEATS = 5
 _WANT_AGAIN_S, _WANTS_AT_ONCE = 0.25, 16
 _MENDING_S = 2.0  # after this long a gap may be in every copy, and is asked for less often
@@ -102,6 +102,7 @@ class Mirror:
         self._heirs: dict[int, list[int]] = {}  # the candidates for the logs of each host that is not heard
         self._damage: dict[Name, _Damage] = {}
         self._passed_over: list[tuple[Name, range]] = []  # gaps whose entries were not released in their turn
+        self._looks = self._read_through()
         self._is_failing = False
         # From where each earlier life's log has yet to go back to the stakes.
         self._unrestored = {name: 0 for name in self._logs if name[0] == network.index}
@@ -147,7 +148,7 @@ class Mirror:
             self.secure()
         self._restore_own()
         self._ask_for_gaps()
-        self._keep_in_place()
+        self._look_after_logs()
         try:
             for host, name in [owed for owed in self._owed_replies if not self._is_mending(owed[1])]:
                 self._owed_replies.remove((host, name))
@@ -215,14 +216,27 @@ class Mirror:
             self._restore_s = time.monotonic() + _RESTORE_AGAIN_S
             self._fail(error)
 
-    def _keep_in_place(self) -> None:
+    def _look_after_logs(self) -> None:
         if time.monotonic() >= self._look_s:
             self._look_s = time.monotonic() + _LOOK_EVERY_S
             try:
                 for held in self._logs.values():
                     held.keep_in_place()
+                next(self._looks)
             except OSError as error:
+                self._looks = self._read_through()
                 self._fail(error)
+
+    def _read_through(self) -> Iterator[None]:
+        """Reads the logs over and over, a little in each step, so that damage is met while another copy is sound."""
+        while True:
+            for held in list(self._logs.values()):
+                start = 0
+                while start < held.size:
+                    entries = held.read(start, _LOOK_BYTES)
+                    start = start + len(entries) if entries else held.gap_end(start) or held.size
+                    yield
+            yield
 
     def _ask_for_gaps(self) -> None:
         network, now_s = self._network, time.monotonic()
