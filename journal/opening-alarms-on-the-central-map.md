@@ -11,6 +11,6 @@ Each time `status` showed `opening` alarms along the gap.
 
 **Cost.** False alarms now close central ground too: along a line that only slips, at a very sharp shear margin, and round a group that was replanted.
 
-**Still open.** Such gaps are closed, but may not be listed.
+**Still open.** Such gaps under 5 m are closed, but may not be listed. [Wider ones are](gaps-side-by-side-hid-each-other.md).
 
 **Tests.** `tests/field/test_opening_alarms.py`; the second is expected to fail. Its layout is the tester's, since the searches list the pair on some others.

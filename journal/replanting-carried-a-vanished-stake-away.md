@@ -8,6 +8,8 @@ Entry: new
 
 **Fix.** Its last place also rides on with the nearest stakes that keep their course, and is barred too. That holds if all are replanted. The ring is now drawn round the neighbour that is in reach of most others.
 
-**Tests.** The last two of `tests/field/test_vanished.py`.
+A first version did this for every dead stake, which would have closed the ground of last year's whole array. One that has no place otherwise still gives no hazard.
+
+**Tests.** The last three of `tests/field/test_vanished.py`.
 
 **Cost.** After a replanting two places may be barred for one stake.

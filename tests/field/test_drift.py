@@ -57,6 +57,22 @@ def test_a_crevasse_rides_on_when_its_stakes_are_dead():
     assert is_barred(crevasses(250, lambda now: np.nan if now > 31 else 0, read_days=31), 250)
 
 
+@pytest.mark.parametrize("summer", [-0.15, 0.8])
+def test_a_crevasse_is_barred_though_the_ice_changed_its_speed_when_the_stakes_had_died(summer):
+    """It went so much faster until then."""
+    found = crevasses(250, lambda now: np.nan if now > 31 else summer * (now - 31), read_days=31)
+    assert is_barred(found, 250)
+
+
+@pytest.mark.parametrize("by_m", [-160, -60, 0, 120])
+def test_a_crevasse_stays_barred_when_the_stakes_are_replanted_after_a_winter(by_m):
+    """The ice carries them 60 m meanwhile."""
+    reset_day = 100 if by_m else np.inf
+    found = crevasses(184, lambda now: np.nan if 24 < now < 175 else by_m * (now > 24), reset_day=reset_day)
+    assert is_barred(found, 184)
+    assert by_m or found[0].hazard.area < 1.2 * crevasses(24, lambda now: 0)[0].hazard.area
+
+
 def test_places_that_were_filled_in_from_a_later_season_do_not_hold_a_crevasse_back():
     """Every other stake dies on day 31, and the rest are planted on day 245."""
 
@@ -80,6 +96,11 @@ def test_a_crevasse_rides_with_a_surge():
     (found,) = crevasses(33, lambda now: 2.8 * np.clip(now - 20, 0, 10))
     (calm,) = crevasses(33, lambda now: 0)
     assert found.line.centroid.x - calm.line.centroid.x == pytest.approx(28, abs=5)
+
+
+@pytest.mark.xfail(strict=True, reason="unseen ice is allowed only twice its last speed")
+def test_a_crevasse_is_barred_if_the_ice_went_four_times_as_fast_once_the_stakes_had_died():
+    assert is_barred(crevasses(250, lambda now: np.nan if now > 31 else -0.3 * (now - 31), read_days=31), 250)
 
 
 @pytest.mark.xfail(strict=True, reason="a move of under 15 m passes for the error of two places")

@@ -76,6 +76,28 @@ def test_ground_is_not_clear_where_every_link_has_torn(width_m):
     assert split.torn(6).difference(GAP.buffer(80)).is_empty
 
 
+@pytest.mark.parametrize("seed", range(3))
+def test_two_wide_gaps_with_one_row_of_stakes_between_them_are_listed(seed):
+    def part(xy):
+        return np.searchsorted([247, 292], xy[:, 0])
+
+    (crevasse,) = Split(lambda hour: (8 * (hour > 2), 0), np.arange(0.5, 5), seed, part=part).crevasses(5)
+    assert crevasse.hazard.covers(GAP) and crevasse.hazard.covers(shapely.affinity.translate(GAP, 53))
+
+
+ONE_ROW = pytest.mark.xfail(strict=True, reason="a slab of one row passes for stakes that were replanted")
+
+
+@pytest.mark.parametrize("slab_m", [pytest.param(45, marks=ONE_ROW), 90, 135])
+def test_the_gap_behind_a_slab_that_slides_is_listed(slab_m):
+    def part(xy):
+        return (xy[:, 0] > 247) & (xy[:, 0] < 247 + slab_m)
+
+    for seed in range(4):
+        found = Split(lambda hour: (20 * (hour > 2), 0), np.arange(0.5, 5), seed, part=part).crevasses(5)
+        assert any(each.hazard.covers(GAP) for each in found)
+
+
 def test_one_stake_that_was_moved_is_no_gap():
     split = Split(lambda hour: (20 * (hour > 2), 0), np.arange(0.5, 12), 3, part=lambda xy: np.arange(len(xy)) == 4)
     assert split.crevasses(11) == [] and split.torn(11).is_empty

@@ -112,3 +112,10 @@ def test_one_neighbour_that_was_replanted_does_not_carry_off_a_stake_with_no_pla
     stakes = staged.estimates(xy, RNG, radius_m=np.where(ROWS == INSIDE, 9000, 2))
     (hazard,) = vanished_hazards(stakes, ROWS == INSIDE, LINKS, NOW_S, DataSheet())
     assert hazard.area.covers(shapely.Point(XY[INSIDE]).buffer(30))
+
+
+def test_an_array_that_has_been_dead_for_a_year_bars_no_ground():
+    stakes = staged.estimates(XY, RNG, 365 * DAY_S)
+    stakes.ellipses[:, 2:4], stakes.age_s[:] = 1097, 365 * DAY_S
+    stakes = replace(stakes, vx=np.zeros(len(XY)), vy=np.zeros(len(XY)))
+    assert vanished_hazards(stakes, ROWS >= 0, LINKS, 365 * DAY_S, DataSheet()) == []

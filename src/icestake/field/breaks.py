@@ -18,8 +18,10 @@ from icestake.field.steps import Steps
 
 _TOGETHER = 2.0  # in radio ranges: steps this near each other, at one time, have one cause
 _MOSTLY = 0.75  # of a gap's steps lengthen their links; a slide shortens as many
+_APART = 0.8  # of the steps nearest to those that lengthen do so too, behind a slab
 _OWN_STEPS = 4
 _ONE_SIDED = 0.4  # the least length of the mean direction of a bank stake's steps, from three on
+_FEWEST_IN_A_ROW = 3
 _LISTED_WEIGHT = 4
 _FEWEST_ASLANT = 4
 _PLACE_ERROR_M, _STEP_ERROR_M = 3.0, 0.5
@@ -44,8 +46,16 @@ def breaks(ranging: Ranging, t_s: float, xy: np.ndarray, range_m: float) -> Iter
         grew = own.after_m > own.before_m
         if not grew.all() and grew.any() and _aslant_m(own, links, xy, range_m).low > 0:
             yield own
-        elif grew.any() and grew.mean() >= _MOSTLY:
+        elif grew.any() and (grew.mean() >= _MOSTLY or _lie_apart(grew, xy[links.a[own.link]], xy[links.b[own.link]])):
             yield own.take(grew)
+
+
+def _lie_apart(grew: np.ndarray, a: np.ndarray, b: np.ndarray) -> bool:
+    """Links grow behind a slab and shrink before it. Along a line that only slips, the two kinds are mixed."""
+    if grew.sum() < _FEWEST_ASLANT:
+        return False
+    middles = (a + b) / 2
+    return bool(grew[cKDTree(middles).query(middles[grew], (2, 3, 4))[1]].mean() >= _APART)
 
 
 def _between_banks(steps: Steps, links: Histories, newest_s: np.ndarray, xy: np.ndarray) -> Steps:
@@ -53,12 +63,27 @@ def _between_banks(steps: Steps, links: Histories, newest_s: np.ndarray, xy: np.
     kept = newest_s >= steps.to_s.min()
     kept[steps.link] = False
     a, b = links.a[steps.link], links.b[steps.link]
-    ends, turn = np.append(a, b), np.exp(1j * np.angle((xy[b] - xy[a]) @ (1, 1j)))
+    ends = np.append(a, b)
     stepped, others = (np.bincount(own, minlength=len(xy)) for own in (ends, np.append(links.a[kept], links.b[kept])))
-    pull = np.zeros(len(xy), complex)
-    np.add.at(pull, ends, np.append(turn, -turn))
-    is_alone = (stepped >= _OWN_STEPS * np.maximum(others, 1)) | (np.abs(pull) < _ONE_SIDED * stepped * (stepped > 2))
+    is_alone = (stepped >= _OWN_STEPS * np.maximum(others, 1)) | _step_all_round(a, b, xy)
+    shrank = steps.after_m < steps.before_m
+    is_alone &= ~_in_rows(is_alone & ~np.isin(np.arange(len(xy)), [a[shrank], b[shrank]]), links, kept)
     return steps.take(~is_alone[a] & ~is_alone[b])
+
+
+def _step_all_round(a: np.ndarray, b: np.ndarray, xy: np.ndarray) -> np.ndarray:
+    """The stakes whose links, among these, lie on no one side."""
+    ends, turn = np.append(a, b), np.exp(1j * np.angle((xy[b] - xy[a]) @ (1, 1j)))
+    stepped, pull = np.bincount(ends, minlength=len(xy)), np.zeros(len(xy), complex)
+    np.add.at(pull, ends, np.append(turn, -turn))
+    return np.abs(pull) < _ONE_SIDED * stepped * (stepped > 2)
+
+
+def _in_rows(is_parted: np.ndarray, links: Histories, kept: np.ndarray) -> np.ndarray:
+    """Stakes that have parted from all sides, but keep their links to each other, stand between two gaps."""
+    rows = kept & is_parted[links.a] & is_parted[links.b]
+    _, row = connected_components(coo_array((rows[rows], (links.a[rows], links.b[rows])), (len(is_parted),) * 2))
+    return np.bincount(row)[row] >= _FEWEST_IN_A_ROW
 
 
 def find_gaps(
@@ -77,6 +102,8 @@ def find_gaps(
         line = _line((xy[a] + xy[b]) @ (0.5, 0.5j), spans, range_m)
         across = shapely.multilinestrings(np.stack([xy[a], xy[b]], axis=1))
         hazard = strip_along(line, range_m).union(across.buffer(_PLACE_ERROR_M, quad_segs=2))
+        if _step_all_round(a, b, xy).sum() >= _FEWEST_IN_A_ROW:  # two gaps, with the line between them
+            hazard = hazard.union(across.buffer(range_m / 2).buffer(_PLACE_ERROR_M - range_m / 2))
         whole, others = steps.in_all(), np.setdiff1d(np.concatenate([steps.link, *alike]), steps.link)
         placed = np.isfinite(xy[ranging.links.a[others], 0] + xy[ranging.links.b[others], 0])
         jump = _jump(whole, whole.with_changes_of(others[placed], ranging.links, t_s), ranging.links, xy, range_m)

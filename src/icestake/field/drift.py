@@ -5,6 +5,7 @@ from itertools import pairwise
 from typing import NamedTuple
 
 import numpy as np
+import shapely
 from scipy.spatial import cKDTree
 
 from icestake.stake.ports import DAY_S
@@ -12,6 +13,7 @@ from icestake.stake.ports import DAY_S
 _SLACK_M = 15.0  # for the errors of two places
 _FEWEST_REPLANTED, _IN_PLACE = 6, 0.75
 _STEADY_DAYS = 5.0  # any shorter drift is mostly error, and is not continued
+_SHEAR = 0.1  # of the speed bound: how fast an unseen stake may part from the others
 _HALVINGS = 12
 _CARRIERS = 8
 
@@ -23,11 +25,13 @@ class Drift(NamedTuple):
     replanted_m: np.ndarray  # of the stake over the ice; NaN until it has had a place
     unseen_days: np.ndarray
     away_days: np.ndarray  # since it was last seen in its ice, if it has been replanted; else NaN
+    blind_m: np.ndarray  # the part of the drift that has been guessed, since any stake was last seen
+    doubts_m: tuple[np.ndarray, ...]  # left by earlier such spells: the ice may be any part of each further on
 
     @classmethod
     def none(cls, xy: np.ndarray) -> "Drift":
         """`xy` is NaN for a stake that had no place of its own then."""
-        return cls(np.zeros(xy.shape), 0 * xy, np.zeros(len(xy)), np.full(len(xy), np.nan))
+        return cls(np.zeros(xy.shape), 0 * xy, np.zeros(len(xy)), np.full(len(xy), np.nan), np.zeros(2), ())
 
     @property
     def was_replanted(self) -> bool:
@@ -41,15 +45,42 @@ class Drift(NamedTuple):
         """`shift_m` is how far each stake is now from its place at the sighting, or NaN.
 
         The ice is no faster than `m_per_day`. Where no stake has ridden with it, it is taken to keep its last `flow`.
+        Stakes that come back elsewhere may have been carried by the ice or by a crew, so a doubt remains.
         """
         steps_m, unseen_days = shift_m - self.replanted_m - self.ice_m, self.unseen_days + days
-        rides, is_placed = _rode(steps_m, unseen_days, m_per_day), np.isfinite(shift_m[:, 0])
-        is_fresh = rides & (self.unseen_days == 0)
-        away_days = np.fmax(self.away_days + days, np.where(np.isfinite(steps_m[:, 0]) & ~rides, unseen_days, np.nan))
-        steps_m[~rides] = np.median(steps_m[is_fresh], axis=0) if is_fresh.any() else flow * days
+        is_seen, is_placed = np.isfinite(steps_m[:, 0]), np.isfinite(shift_m[:, 0])
+        rides = _rode(steps_m, days + _SHEAR * self.unseen_days, m_per_day)
+        leads, is_back = rides & (self.unseen_days == 0), is_seen & (self.unseen_days > 0)
+        blind_m, doubts_m = self.blind_m + flow * days, self.doubts_m
+        if is_back.any() and not leads.any():
+            off_m = np.median(steps_m[is_back], axis=0) - flow * days
+            could_ride = _rode(steps_m, unseen_days, m_per_day) & is_back
+            if could_ride.any() and (not flow.any() or _is_a_season(off_m, blind_m)):
+                rides = leads = could_ride
+                doubts_m += (-off_m,) * bool(np.hypot(*off_m) > _SLACK_M)
+            else:
+                rides = leads
+                doubts_m += (blind_m, -blind_m) + (off_m,) * bool(could_ride.any())
+        away_days = np.fmax(self.away_days + days, np.where(is_seen & ~rides, unseen_days, np.nan))
+        steps_m[~rides] = np.median(steps_m[leads], axis=0) if leads.any() else flow * days
         ice_m = self.ice_m + steps_m
         replanted_m = np.where(is_placed[:, None], shift_m - ice_m, self.replanted_m)
-        return Drift(ice_m, replanted_m, unseen_days * ~is_placed, away_days)
+        blind_m *= not (leads | is_back).any()
+        return Drift(ice_m, replanted_m, unseen_days * ~is_placed, away_days, blind_m, doubts_m)
+
+    def swept(self, area: shapely.Geometry) -> shapely.Geometry:
+        """Wherever it may be. Ice that nobody saw may have stood still, or gone twice as fast as before."""
+        for by_m in (*self.doubts_m, self.blind_m, -self.blind_m):
+            if np.hypot(*by_m) > 1:
+                corners = shapely.get_coordinates(area)
+                sides = np.stack([corners[:-1], corners[1:], corners[:-1] + by_m, corners[1:] + by_m], axis=1)
+                area = shapely.union_all([area, *shapely.convex_hull(shapely.multipoints(sides))]).buffer(0)
+        return area
+
+
+def _is_a_season(off_m: np.ndarray, guessed_m: np.ndarray) -> bool:
+    """Whether ice that ends so far from the guess has kept its course, at up to three times its speed."""
+    return bool(np.hypot(*(off_m - guessed_m / 2)) <= _SLACK_M + 1.5 * np.hypot(*guessed_m))
 
 
 def last_flow(places: Mapping[float, np.ndarray], stakes: np.ndarray, m_per_day: float) -> np.ndarray:

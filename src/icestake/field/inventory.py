@@ -52,6 +52,15 @@ class _Entry(NamedTuple):
     sightings: list[Sighting]  # the clearest and longest, then those that reach other ground
     jumps: list[Jump]  # oldest first
 
+    @property
+    def is_in_doubt(self) -> bool:
+        """Whether its stakes may no longer stand beside it."""
+        return any(each.drift and each.drift.doubts_m for each in self.sightings)
+
+    def hazard(self, xy: np.ndarray) -> shapely.Geometry:
+        strips = [(each.drift, _strip([each], xy)) for each in self.sightings]
+        return shapely.union_all([drift.swept(strip) if drift else strip for drift, strip in strips])
+
     def line(self, xy: np.ndarray) -> shapely.LineString:
         return _carried(self.sightings[0].line, self.sightings[0], xy)
 
@@ -202,9 +211,9 @@ class Inventory:
             return Crevasse(
                 f"crevasse {entry.numbers[0]}",
                 entry.first_seen_s,
-                _state(measured, just_seen=entry.last_seen_s == t_s),
+                _state(measured, may_close=entry.last_seen_s != t_s and not entry.is_in_doubt),
                 entry.line(carried),
-                _strip(entry.sightings, carried),
+                entry.hazard(carried),
                 opening_m,
                 m_per_day,
                 np.unique(np.concatenate([sighting.links for sighting in entry.sightings])),
@@ -252,9 +261,9 @@ def _successive(jumps: list[Jump | None]) -> list[Jump]:
     return sorted(kept, key=lambda jump: jump.t_s)
 
 
-def _state(measured: list[tuple[Interval, Interval]], just_seen: bool) -> str:
+def _state(measured: list[tuple[Interval, Interval]], may_close: bool) -> str:
     """From the opening and the rate of each of its stretches. It is closed only if all of them are."""
-    if all(total.low == 0 and total.high < SHUT_M and rate.low <= 0 for total, rate in measured) and not just_seen:
+    if all(total.low == 0 and total.high < SHUT_M and rate.low <= 0 for total, rate in measured) and may_close:
         return "closed"
     rate = measured[0][1]
     return "opening" if rate.low > 0 else "closing" if rate.high < 0 else "open"

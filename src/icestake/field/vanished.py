@@ -90,13 +90,14 @@ def vanished_hazards(
     """
     places = likely_places(stakes, np.flatnonzero(vanished), links, t_s, sheet)
     had_place = stakes.reach_m - stakes.growth_m_per_s * stakes.age_s <= TIGHT_M
-    if len(rows := np.flatnonzero(vanished & had_place & (longest_axis_m(stakes) > TIGHT_M))):
+    rows = np.array([*places], int)
+    if len(rows := rows[(had_place & (longest_axis_m(stakes) > TIGHT_M))[rows]]):
         own = stakes.take(rows)
         velocity = np.column_stack([own.vx, own.vy])
         then = np.column_stack([own.x, own.y]) - velocity * own.age_s[:, None]
         now = ridden(then, velocity * DAY_S, t_s - own.age_s, past or {t_s: np.empty((0, 2))})
         for row, disc in zip(rows.tolist(), shapely.buffer(shapely.points(now), PAD_M, quad_segs=2), strict=True):
-            places[row] = disc.union(places.get(row, disc))
+            places[row] = disc.union(places[row])
     radius_m = _RADIUS * sheet.radio.range_m
     return [
         Hazard("vanished", stakes.names[stakes.stake[row]], place.buffer(radius_m, quad_segs=3))

@@ -1,0 +1,19 @@
+# A crevasse was carried on by guesswork over a winter
+
+Entry: new
+
+**Found by** an independent tester (a model), on real processes, twice. With its stakes dead, a crevasse rode on at summer speed for 190 days, and was listed 124 m from its place.
+In another run the stakes were off for 98 days and came back 120 m away, and it went with them. Routes crossed both.
+
+**Cause.** A guessed drift was drawn as sharply as a measured one. And any step within the speed bound over all the unseen days passed for flow.
+
+**Fix.** The strip is swept along the guess, from no drift to twice as much. If stakes come back within 15 m of the guess, that ends. Otherwise the ice or a crew may have moved them, so the ground between both places stays barred,
+and their readings cannot close it. The line goes with them only if the ice could have kept its course, at up to three times its speed, or if no speed was known.
+
+**Not built.** A disc that grows at the speed bound would be sure, but is 1.2 km wide after one winter.
+
+**Cost.** A crevasse whose stakes died on ice of 0.8 m a day bars 320 m more after 200 days.
+
+**Still open.** Ice that more than doubles its speed unseen, or whose speed was never measured, leaves the strip.
+
+**Tests.** In `tests/field/test_drift.py`: `..._changed_its_speed_...`, `..._replanted_after_a_winter`, and `..._four_times_as_fast_...`, which is expected to fail.
