@@ -339,3 +339,23 @@ def test_a_shapefile_beside_older_parts_does_not_lose_its_newer_shapes(tmp_path,
         shutil.copy(tmp_path / f"old{suffix}", tmp_path / f"new{suffix}")
     with pytest.raises(UserError, match=f"new{stale[0]} lists other shapes"):
         site.read(tmp_path / "new.shp")
+
+
+@pytest.mark.parametrize(
+    ("name", "content"),
+    [
+        ("b.json", json.dumps(polygon(Site().degrees(SQUARE + 300))).encode("utf-16")),
+        ("b.json", b""),
+        ("b.gpx.xml", b'<?xml version="1.0"?><gp'),
+        (".b.gpx.icloud", b"bplist00"),
+    ],
+    ids=["utf-16", "empty", "renamed and cut", "in the cloud"],
+)
+def test_a_file_of_shapes_does_not_pass_for_a_document(tmp_path, name, content):
+    site = Site()
+    gpx(tmp_path, site.degrees(SQUARE))
+    (tmp_path / "about.json").write_text('{"by": "team 2"}', "utf-16")
+    assert site.read(tmp_path).features == 1
+    (tmp_path / name).write_bytes(content)
+    with pytest.raises(UserError, match=f"{name}: "):
+        site.read(tmp_path)

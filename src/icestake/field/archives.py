@@ -1,5 +1,6 @@
 """The vector files in a zip, a KMZ or a folder. GDAL passes over those in subfolders, and those that it cannot open."""
 
+import json
 import re
 import warnings
 import zipfile
@@ -15,12 +16,13 @@ from icestake.errors import UserError
 
 _ARCHIVES = {".zip", ".kmz"}
 _VECTORS = {".shp", ".gpkg", ".geojson", ".geojsonl", ".kml", ".gpx", ".gml", ".fgb", ".tab", ".mif", ".gdb"}
+_RENAMED = re.compile(r"\.(geojson|kml|gpx)\.(xml|txt)$", re.IGNORECASE)  # as browsers and editors save them
 _PARTS = {".shx", ".dbf", ".mid", ".dat", ".map", ".id", ".gdbtable"}  # GDAL would open their main file again
 _SIDECARS = {".prj", ".qpj", ".cpg", ".sbn", ".sbx", ".qix", ".fix", ".ind", ".gfs", ".xsd", ".csvt", ".gpkg-shm"}
 _SIDECARS |= {".qml", ".qmd", ".qgs", ".qgz", ".sld", ".lyr", ".lyrx"}
 _DOCUMENTS = {"", ".txt", ".md", ".rtf", ".pdf", ".doc", ".docx", ".odt", ".htm", ".html", ".xml", ".json", ".ini"}
 _DOCUMENTS |= {".png", ".jpg", ".jpeg", ".gif", ".bmp", ".svg", ".heic", ".webp", ".xsl", ".css", ".js", ".dae"}
-_SHAPES_IN_JSON = re.compile(rb'"(features|geometry|geometries)"|"coordinates"\s*:\s*\[')
+_SHAPES_IN_JSON = re.compile(r'"(features|geometry|geometries)"|"coordinates"\s*:\s*\[')
 
 
 @contextmanager
@@ -40,6 +42,8 @@ def vector_files(path: Path, every_member: bool = False) -> Iterator[list[Path]]
 def _members(path: Path, stack: ExitStack) -> list[Path]:
     """Without hidden files, such as the `._NAME` that macOS adds."""
     folder = stack.enter_context(_unpacked(path)) if _is_archive(path) else path
+    for stub in folder.rglob(".*.icloud"):
+        raise UserError(f"{stub}: stands for a file that is only in iCloud; download it")
     files = [each for each in sorted(folder.rglob("*")) if "/." not in f"/{each.relative_to(folder)}"]
     inner = [member for each in files if _is_archive(each) for member in _members(each, stack)]
     return [each for each in files if not _is_archive(each)] + inner
@@ -73,7 +77,15 @@ def _is_vector(path: Path) -> bool:
         with warnings.catch_warnings(action="ignore"):
             return any(kind for _, kind in pyogrio.list_layers(path))
     except DataSourceError:
-        return suffix == ".json" and bool(_SHAPES_IN_JSON.search(path.read_bytes()))
+        return bool(_RENAMED.search(path.name)) or (suffix == ".json" and _may_hold_shapes(path))
+
+
+def _may_hold_shapes(path: Path) -> bool:
+    """Only sound JSON shows that it has none."""
+    try:
+        return bool(_SHAPES_IN_JSON.search(json.dumps(json.loads(path.read_bytes()))))
+    except ValueError:
+        return True
 
 
 @contextmanager
