@@ -6,5 +6,4 @@ Entry: new
 
 | how it showed | cause, from the code |
 |---|---|
-| After a `range_error` of 1 m on all stakes ends, only GPS stakes are usable for a day | `Footing` records the fault's end as the radio's jump |
 | A restart while the GPS stakes' radios read 8 m short: coverage 60% for 2 to 6 rounds | not traced |

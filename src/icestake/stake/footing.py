@@ -68,6 +68,8 @@ class Footing:
         self._warned: dict[Peer, int] = {}  # by these peers in the open vote, with the hops that each asks for
         self._sound: set[Peer] = set()  # links that results have shown to hold, in the open vote
         self._excused: set[Peer] = set()  # broken links that fit the peer's new place
+        self._returned: set[Peer] = set()  # and those that are back where they were before a jump
+        self._excess_m = 0.0  # that its patch showed in all ranges, when the first link broke
         self._silent = 0  # peers, as of the last review
         self._unchecked = False  # there are signs of a move that the links have not been checked for
         self._checked: set[Peer] = set()
@@ -181,6 +183,13 @@ class Footing:
         jump_m = abs(median(peer.slant_m - range_m for peer, range_m in self._former_m.items()))
         return jump_m if jump_m > self._noise_m else 0.0
 
+    def has_come_right(self, now_s: float) -> bool:
+        """Whether every live link is back where it was before that jump."""
+        if now_s > self._jumped_s + DAY_S:
+            return False
+        offs_m = [abs(peer.slant_m - range_m) for peer, range_m in self._former_m.items() if not self._is_silent(peer)]
+        return max(offs_m, default=math.inf) < self._noise_m
+
     def was_moved(self, now_s: float) -> bool:
         """The alarm, which stands for a day. The new place can raise it, if the vote was not sure, or take it back."""
         last, choice = self._last, self._choice
@@ -200,6 +209,10 @@ class Footing:
         if abs(change_m) > self._noise_m + 2 * self._model.bound_m_per_s * (now_s - held_s):
             if not self._is_mended(peer, range_m):
                 self._open_vote(now_s)
+                if not self._broken_m:
+                    self._excess_m = self._frame.excess_m
+                if peer not in self._broken_m and self._has_returned(peer, link, range_m, now_s):
+                    self._returned.add(peer)
                 self._break(peer, range_m, change_m)
         elif abs(change_m) < self._noise_m:
             if peer in self._broken_m and link.disputed:  # it is back on its old trend
@@ -209,6 +222,16 @@ class Footing:
                 self._sound.add(peer)
             if self._restarted_s is not None:
                 self._checked.add(peer)
+
+    def _has_returned(self, peer: Peer, link: LinkRange, range_m: float, now_s: float) -> bool:
+        """Whether a new range undoes the link's last jump, as when a radio's fault ends.
+
+        The stored readings show a recent jump that no vote saw whole, and the patch a fault that was always there.
+        """
+        oldest, formers_m = peer.readings[0], [self._former_m.get(peer, math.inf), link.at(now_s) - self._excess_m]
+        if link.since_s > now_s - DAY_S:
+            formers_m.append(oldest.range_m + link.rate_m_per_s * (now_s - oldest.t_s))
+        return min(abs(range_m - former_m) for former_m in formers_m) < 0.5 * abs(range_m - link.at(now_s))
 
     def _is_mended(self, peer: Peer, range_m: float) -> bool:
         """Whether a new range fits where both ends stood before any vote. Then it is the old one that was wrong."""
@@ -229,6 +252,7 @@ class Footing:
             self._seat = self._mesh_place
             self._sound.clear()
             self._excused.clear()
+            self._returned.clear()
             self._acquaintances = {peer for peer in self._neighbours.present(now_s) if peer.link}
 
     def _meet_strangers(self) -> None:
@@ -256,12 +280,7 @@ class Footing:
         if warnings := [hops for peer, hops in self._warned.items() if peer not in broken]:
             return Move(self._opened_s, False, max(warnings) - 1, self._home)  # hops fall, or it would never end
         if len(broken) >= FOOTHOLDS or len(broken) > max(holding, 1):
-            ranges_m, changes_m = zip(*broken.values(), strict=True)
-            is_stuck = 2 * max(map(ranges_m.count, ranges_m)) > len(ranges_m)  # two alike may be chance
-            if is_stuck or max(changes_m) - min(changes_m) < self._noise_m:
-                if not is_stuck and len(broken) > holding and not self.radio_jump_m(self._opened_s):
-                    self._former_m = {peer: range_m - change_m for peer, (range_m, change_m) in broken.items()}
-                    self._jumped_s = self._opened_s
+            if self._blames_radio(holding):
                 return None
         else:
             ripe = neighbours.round >= self._opened + FRESH_ROUNDS
@@ -277,6 +296,23 @@ class Footing:
         if 3 * len(broken) >= holding and neighbours.round >= self._doubted + FRESH_ROUNDS:
             return Move(self._opened_s, False, WARNING_HOPS, self._home)
         return self._at_rim()
+
+    def _blames_radio(self, holding: int) -> bool:
+        """Whether the broken links show a radio's fault or its end. Notes the ranges before a fault."""
+        broken, returned = self._broken_m, self._returned & self._broken_m.keys()
+        ranges_m, changes_m = zip(*broken.values(), strict=True)
+        is_stuck = 2 * max(map(ranges_m.count, ranges_m)) > len(ranges_m)  # two alike may be chance
+        if is_stuck or 2 * len(returned) > len(broken):
+            return True
+        # A fault that ends within the vote breaks its last links the other way.
+        onsets_m = [-change_m if peer in returned else change_m for peer, (_, change_m) in broken.items()]
+        if all(max(each) - min(each) >= self._noise_m for each in (changes_m, onsets_m)):
+            return False
+        is_seeking = self._last is not None and self._seat is None  # its ranges since the move have never placed it
+        if len(broken) > max(holding, 2 * len(returned)) and not (is_seeking or self.radio_jump_m(self._opened_s)):
+            self._former_m = {peer: now_m - by_m * (peer not in returned) for peer, (now_m, by_m) in broken.items()}
+            self._jumped_s = self._opened_s
+        return True
 
     def _at_rim(self) -> Move | None:
         """One end of a broken link has moved. If the other end does not own to it, both must begin again."""

@@ -179,6 +179,7 @@ class Life:
             self._ranger.stir(now_s)
         self._framer.spacing = neighbours.review_spacing()
         self.belief.errors.radio_jump_m = self.footing.radio_jump_m(now_s)
+        self.belief.errors.radio_came_right = self.footing.has_come_right(now_s)
         if self._rest.needs_evidence:
             self.belief.errors.expire()
         self.belief.update(now_s, self.anchors.update(now_s))

@@ -45,6 +45,7 @@ class ErrorModel:
         self._doubt_m2, self._first = 0.0, True
         self._faulty_rounds = 0
         self.radio_jump_m = 0.0  # see `Footing.radio_jump_m`
+        self.radio_came_right = False  # stakes that are all muted cannot clear each other's doubt, so this ends it
         self._stands_rounds = min(STANDS_ROUNDS, int(STANDS_M / (model.bound_m_per_s * model.round_s)))
         self._due, self._wait, self._misfit = 0, 1, 1.0  # a round, the rounds before it, and the links' last misfit
         self._fix_m2 = model.sheet.gps.sigma_m**2 + model.sheet.gps.bias_sigma_m**2
@@ -105,6 +106,7 @@ class ErrorModel:
         if len(choice.modes) == 1:
             doubt_m2 = self._kept(doubt_m2, unchecked)
             unsettled = self.radio_faulty and (radio > CLEAR or doubt_m2 > model.link_sigma_m**2)
+            unsettled = unsettled and not self.radio_came_right
             self._faulty_rounds = self._faulty_rounds + 1 if radio > RAISE or unsettled else 0
         position, v, b = sampled
         factor = PRIOR + LINKS * links_misfit + ANCHORS * anchors_misfit
