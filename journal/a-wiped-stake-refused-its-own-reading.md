@@ -8,7 +8,7 @@ Entry: new
 
 **Fix.** For the 50 rounds of its refill, a stake that began empty answers "later" for a full peer. An old disk cannot be told from a current one, so any restarted stake does the same,
 and for 10 rounds after each reading that comes back meanwhile. 25 rounds were tried first: on real hosts the keys came back after 25 to 29, and one run of two still exited 3.
-A stake that is full itself waits 25 rounds, which is less than `submit`'s 40, so a new key there still ends in exit 3.
+The same holds if the stake is full itself, as its old disk may be.
 
 **Test.** `test_a_wiped_stake_refuses_no_key_for_good_that_its_full_peer_may_yet_give_back`, and `test_nor_does_one_whose_disk_may_be_old`.
 

@@ -260,10 +260,10 @@ def test_a_wiped_stake_refuses_no_key_for_good_that_its_full_peer_may_yet_give_b
         ledger.submit(now_s, "tape", PEERS[0], 40.0)
 
 
-@pytest.mark.parametrize(("is_full_itself", "rounds"), [(False, 50), (True, 25)])
+@pytest.mark.parametrize("is_full_itself", [False, True])
 @pytest.mark.parametrize(("later_s", "refusal"), [(-60.0, LaterError), (60.0, CollectFirstError)])
-def test_nor_does_one_whose_disk_may_be_old(later_s, refusal, is_full_itself, rounds):
-    disk, now_s = MemoryDisk("hub"), 600.0 + rounds * ROUND_S + later_s
+def test_nor_does_one_whose_disk_may_be_old(later_s, refusal, is_full_itself):
+    disk, now_s = MemoryDisk("hub"), 600.0 + 50 * ROUND_S + later_s
     count = 200 if is_full_itself else 1
     disk.commit(Changes(add=[Reading(HUB, PEERS[0], float(n), 40.0, f"{n:036}") for n in range(count)]))
     ledger = Ledger(HUB, disk, ROUND_S, 600.0)

@@ -43,7 +43,6 @@ class Admission:
         self._catching_up_until_s = -math.inf  # until then the stake does not know its own debt ...
         self._taken_bytes = 0.0  # ... and has taken this much on trust
         self._refilled_s = -math.inf  # when a lost or old disk should have all its readings back
-        self._own_fill_s = -math.inf  # when it goes by its own fill again, which an operator needs to hear of sooner
         self._refused_there: dict[str, tuple[int, Reply, float]] = {}  # by key: the peer, its reply, and when
         self._refused_here: dict[bytes, Reply] = {}  # by code: the asker may have dropped it, so a late copy gets this
         self._maybe_collected: set[int] = set()  # peers whose word that they are full may be older than a crew's visit
@@ -51,11 +50,10 @@ class Admission:
     def note_boot(self, now_s: float, empty: bool) -> None:
         self._catch_up(now_s, REFILL_ROUNDS / 2 if empty else CATCH_UP_ROUNDS)
         self._refilled_s = now_s + REFILL_ROUNDS * self._round_s
-        self._own_fill_s = now_s + REFILL_ROUNDS / 2 * self._round_s
 
     def note_refill(self, entry: Entry, now_s: float) -> None:
         if now_s < self._refilled_s:
-            self._own_fill_s = self._refilled_s = max(self._refilled_s, now_s + CATCH_UP_ROUNDS * self._round_s)
+            self._refilled_s = max(self._refilled_s, now_s + CATCH_UP_ROUNDS * self._round_s)
         if not entry.collected:
             self._catch_up(now_s, CATCH_UP_ROUNDS)
 
@@ -90,7 +88,7 @@ class Admission:
             raise UserError(f"reading {reading.key!r} was not taken: this radio could not protect so long a key")
         # Until it is refilled, the other end may have this very reading to give back.
         if (reply := self._judge(reading, book, now_s)) is not Reply.HELD:
-            raise _refusal(reading, "this stake", reply if now_s >= self._own_fill_s else Reply.LATER)
+            raise _refusal(reading, "this stake", reply if now_s >= self._refilled_s else Reply.LATER)
         if self._senders.fill_of(reading.b) >= CLOSED and reading.b not in self._maybe_collected:
             raise _refusal(reading, "the other stake", Reply.FULL if now_s >= self._refilled_s else Reply.LATER)
         if self._senders.was_closed(reading.b, now_s):
