@@ -30,5 +30,6 @@ With no evidence the age is by definition the time since boot, and it need only 
 `test_the_age_is_exact_again...`, `test_a_stake_that_has_heard_others...`, and the expected failure `test_the_age_allows_for_a_downtime_that_the_clock_hides_entirely`.
 
 **A step a little longer than the downtime.** Seed 23016 of a sweep of clock faults sets clocks back 2,094 s in a downtime of 1,632 s. Three stakes then give an age 116 to 158 s too low.
-Their clocks boot 462 s before their crash, so this is not strictly the impossible case. From the code, they miss the step because the logbook's last entry can be 20 rounds old.
-An entry in every wake should show it, at the cost of a write each round. That was not tried, and it would not show a step that is shorter than the downtime.
+Their clocks boot 462 s before their crash, so this is not strictly the impossible case. They miss the step because the logbook's last entry can be 20 rounds old.
+With an entry in every wake that seed keeps `widening`, and its 81 stakes make 14,512 commits where they made 4,778. A step of 2,094 s in a downtime of 2,200 s breaks it as before.
+That change is not in the release: it triples the synced writes of every run, and was tried only in the sim. The expected failure is `test_a_step_back_that_is_two_rounds_longer...`.

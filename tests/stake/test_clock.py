@@ -313,6 +313,14 @@ def test_the_age_allows_for_a_downtime_that_the_clock_hides_entirely(hidden_down
     assert not hidden_downtime.breaches
 
 
+@pytest.mark.xfail(strict=False, raises=AssertionError, reason="the disk's last time can be some rounds old")
+def test_a_step_back_that_is_two_rounds_longer_than_the_downtime_is_seen(tmp_path):
+    drawn, everyone = survey(Layout(20, gps=4, seed=3), 80), {"all": True}
+    drawn.settings["fault"] = [crash(2700, everyone, 2000), clock(2800, everyone, step_s=-2120)]
+    run_sim(load_scenario(drawn.write(tmp_path)), tmp_path / "run", 1)
+    assert check_runs(tmp_path / "run", central=False).promises["widening"].holds
+
+
 def test_a_plain_restart_makes_no_evidence_older_than_its_stake(tmp_path):
     rows = silent_restart(tmp_path, 100, 0.001).run.record.table("estimates").to_pylist()
     assert all(row["age_s"] <= row["t_s"] + 0.01 for row in rows)
