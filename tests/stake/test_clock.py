@@ -109,10 +109,12 @@ def test_a_clock_that_is_whole_turns_of_the_ticks_ahead_is_found_out(tmp_path, r
     report, ids = run(tmp_path, faults, 90)
     assert alarmed(report) == set(ids[:wrong])
     assert report.scores.usable[-1].mean() >= 0.9
-    if disk == "empty":
-        request.applymarker(pytest.mark.xfail(reason="one draw in four has a stake still wide 24 rounds after a wipe"))
-    assert report.scores.reach_m[-1].max() < 20
     assert wrong > 1 or max(report.run.record.table("acks")["last_s"].to_pylist()) < DAY_S
+    assert report.scores.reach_m[-1].max() < 90  # every stake is placed to within the radio's range
+    if disk == "empty":
+        reason = "one draw in four has a stake still wide 24 rounds after a wipe"
+        request.applymarker(pytest.mark.xfail(reason=reason, raises=AssertionError))
+    assert report.scores.reach_m[-1].max() < 20
 
 
 def test_a_clock_that_is_a_whole_turn_behind_is_found_out():

@@ -22,7 +22,7 @@ def missed(case: str, reason: str, *marks: pytest.MarkDecorator):
     "case",
     [
         missed("unchecked-receiver", "two receivers side by side cannot show a third's error across their line"),
-        missed("traverses-five-days", "a narrow traverse bends sideways by more than its regions allow", LONG),
+        missed("traverses-five-days", "the allowance for a traverse's bend was fitted on this survey alone", LONG),
     ],
 )
 def test_the_regions_are_honest(tmp_path, case):
