@@ -28,3 +28,5 @@ The mean fell from 35 rounds to 32. Radios whose frames collide are left as they
 `test_a_peer_that_talks_but_cannot_store_counts_as_out_of_reach`.
 
 **Cost.** A stake with full logs may copy some after a long storm whose peers were only slow to be heard. Those are released again.
+
+**Still open.** With the fullest log at 30% loss, 3 of 796 draws miss the 50 rounds, by 1 to 9. `test_the_fullest_log_gets_its_second_copy_in_time_on_the_unluckiest_draws` has them, and is expected to fail.

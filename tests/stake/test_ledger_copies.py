@@ -121,6 +121,11 @@ def test_the_fullest_log_crosses_the_worst_link_in_time_on_every_draw(is_in_time
     assert [seed for seed in range(200) if not is_in_time(*with_full_log(seed, 130, CollectFirstError))] == []
 
 
+@pytest.mark.xfail(strict=False, reason="a run of lost frames can take more than the rounds that the limit leaves over")
+def test_the_fullest_log_gets_its_second_copy_in_time_on_the_unluckiest_draws():
+    assert all(is_copied_after_downtime(*with_full_log(seed, 130, CollectFirstError)) for seed in (304, 483, 633))
+
+
 def test_a_peer_that_talks_but_cannot_store_counts_as_out_of_reach():
     net = with_history([(0, 1), (0, 2)], 20, new_disk=Flaky)
     node, deaf, _ = net.nodes

@@ -246,6 +246,15 @@ def test_a_submission_that_returns_with_an_old_disk_is_unused_until_acknowledged
     assert "tape" in {reading.key for _, _, reading in net.acks}
 
 
+@pytest.mark.xfail(strict=False, reason="an offer and its answer both get through only one time in eleven")
+def test_a_submission_is_acknowledged_within_30_rounds_at_70_percent_loss():
+    for seed in range(200):
+        net = with_history([(0, 1)], 0, seed=seed, loss=0.7)
+        net.submit(net.nodes[0], "tape", net.nodes[1], 40.0)
+        net.run(30)
+        assert "tape" in {reading.key for _, _, reading in net.acks}
+
+
 def test_a_survey_stays_open_and_refills_a_disk_as_16_bit_round_stamps_wrap():
     """After 45 days with rounds of a minute. The boot stamps wrap then too."""
     net = bench.Net(bench.grid(4))
