@@ -19,5 +19,7 @@ An independent reviewer (a model) read every changed test. Two are weaker than i
 | `test_a_receiver_that_dies_before_a_surge...` | least open share 0.9 | 0.82 | 0.8 | the allowance for late word of a surge |
 | the ridge with liars | 1% of the ground near the neck lost | 1.6% | 3% | the allowance for a strip's bend |
 
+The marks on the neck's poses and on the ridge's 1% have since come off, and both tests have their released limits again. Both still rest on their draws.
+
 It also showed that a sharp slip with no opening now raises `opening` on 200 of 200 made lattices, against 2. That is the price of barring cracks that mostly slip, and
 `test_sound_ice_seldom_raises_the_whole_detector` shows it. Its other points were restored as it asked.

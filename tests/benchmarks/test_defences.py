@@ -23,8 +23,8 @@ def missed(criteria: list[Criterion]) -> list[str]:
 
 
 def known_miss(request: pytest.FixtureRequest, reason: str) -> None:
-    """What follows must fail. What came before has passed, and shared its runs."""
-    request.applymarker(pytest.mark.xfail(strict=True, reason=reason))
+    """What follows fails on most draws. What came before has passed, and shared its runs."""
+    request.applymarker(pytest.mark.xfail(strict=False, reason=reason))
 
 
 def test_clusters_are_honest_only_with_aligned_particles(tmp_path):

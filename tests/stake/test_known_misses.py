@@ -30,6 +30,18 @@ def test_the_regions_are_honest(tmp_path, case):
     assert report.to_json()["promises"]["honest"]["holds"], report.text()
 
 
+@pytest.mark.xfail(raises=AssertionError, reason="one long path turns the four stakes that a move leaves on a neck")
+def test_regions_hold_long_after_a_pair_was_replanted(tmp_path):
+    report = judged(load_scenario(CASES / "replanted-pair" / "scenario.toml"), tmp_path)
+    assert report.scores.covered[30:].mean(axis=1).min() >= 0.9
+
+
+@pytest.mark.xfail(raises=AssertionError, reason="on few bytes a round, news from before the cut is still arriving")
+def test_regions_grow_from_30_rounds_into_a_partition_with_short_rounds(tmp_path):
+    report = judged(load_scenario(CASES / "short-rounds-partition" / "scenario.toml"), tmp_path)
+    assert report.promises["widening"].holds, report.text()
+
+
 def block(net: Net, these: set[str], those: set[str], extra_m: float) -> Net:
     """Makes every path between the two sets that much longer."""
     clear = net._range_m
