@@ -6,4 +6,3 @@ Entry: new
 
 | how it showed | cause, from the code |
 |---|---|
-| A restart while the GPS stakes' radios read 8 m short: coverage 60% for 2 to 6 rounds | not traced |

@@ -10,6 +10,7 @@ from icestake.stake.gnss.verdict import Verdict
 from tests.stake.plots import Plot
 
 ALL = {"all": True}
+LONG_RADIOS = "a new life lays its patches on the faulty links, and can bend further than their error"
 
 
 def judged(plot, folder, rounds, faults):
@@ -76,3 +77,13 @@ def test_a_wrong_receiver_stays_out_for_as_long_as_the_others_are_silent(tmp_pat
     assert report.promises["honest"].holds, report.text()
     stake = list(report.run.ids).index("s0")
     assert report.scores.reach_m[-1, stake] < 1.2 * report.scores.reach_m[15, stake]  # it is used again once mended
+
+
+@pytest.mark.parametrize("extra_m", [-8, pytest.param(6, marks=pytest.mark.xfail(strict=False, reason=LONG_RADIOS))])
+def test_the_faulty_radios_of_gps_stakes_are_allowed_for_after_a_restart(tmp_path, extra_m):
+    plot = Plot(6, 5, lambda z: 0.5 + 0 * z, receivers=6, seed=8 if extra_m < 0 else 1)
+    faults = [
+        plot.fault("range_error", 35, None, plot.select(plot.gps), extra_m=extra_m),
+        plot.fault("crash", 65, 1, ALL),
+    ]
+    assert judged(plot, tmp_path, 100, faults).scores.covered[65:].mean(axis=1).min() >= 0.9

@@ -81,6 +81,7 @@ class Footing:
         self._opened_s, self._opened, self._broke, self._doubted = 0.0, 0, 0, math.inf
         self._former_m: dict[Peer, float] = {}  # these links' ranges before they all jumped alike ...
         self._jumped_s = -math.inf  # ... at this time
+        self._unmet_m: dict[int, float] = {}  # an earlier life's former ranges, by address, until their peers are met
         self._seat: complex | None = None  # where the mesh had this stake when the vote opened
         self._era = choice.era  # of the mesh that the meetings are in
         self._noise_m = WILD_SIGMAS * noise_m(model)
@@ -140,6 +141,9 @@ class Footing:
         """
         if self._restarted_s is not None:
             self._withhold_links(self._restarted_s)
+        for address in self._unmet_m.keys() & self._neighbours.peers.keys():
+            if (met := self._neighbours.peers[address]).link:
+                self._former_m[met] = self._unmet_m.pop(address)
         self._news.review()
         table = self._neighbours.table
         outvoted = len(self._broken_m) < FOOTHOLDS <= len(self._acquaintances) - len(self._broken_m)
@@ -173,12 +177,25 @@ class Footing:
         self._broken_m, self._strangers, self._misplaced, self._warned = {}, {}, set(), {}
         return None
 
+    @property
+    def jumped_s(self) -> float:
+        """When its ranges last jumped alike."""
+        return self._jumped_s
+
+    def former_ranges_m(self) -> dict[int, float]:
+        """What they were before that, by the peer's address."""
+        return {peer.address: range_m for peer, range_m in self._former_m.items()}
+
+    def recall_jump(self, jumped_s: float, former_m: dict[int, float]) -> None:
+        """Takes both back from an earlier life."""
+        self._jumped_s, self._unmet_m = jumped_s, former_m
+
     def radio_jump_m(self, now_s: float) -> float:
         """How far its ranges still are from where they were before they jumped alike, for a day; else 0.
 
         At the edge of a mesh such ranges fit a place further in or out, and only their past shows the fault.
         """
-        if now_s > self._jumped_s + DAY_S:
+        if now_s > self._jumped_s + DAY_S or not self._former_m:
             return 0.0
         jump_m = abs(median(peer.slant_m - range_m for peer, range_m in self._former_m.items()))
         return jump_m if jump_m > self._noise_m else 0.0
@@ -311,7 +328,7 @@ class Footing:
         is_seeking = self._last is not None and self._seat is None  # its ranges since the move have never placed it
         if len(broken) > max(holding, 2 * len(returned)) and not (is_seeking or self.radio_jump_m(self._opened_s)):
             self._former_m = {peer: now_m - by_m * (peer not in returned) for peer, (now_m, by_m) in broken.items()}
-            self._jumped_s = self._opened_s
+            self._jumped_s, self._unmet_m = self._opened_s, {}
         return True
 
     def _at_rim(self) -> Move | None:

@@ -13,6 +13,7 @@ from icestake.stake.checkpoint import SAVE_ROUNDS, Checkpoint, ReceiverAlarm, lo
 from icestake.stake.clock.timekeeper import Timekeeper
 from icestake.stake.core.alarms import Alarms
 from icestake.stake.footing import Footing, Move
+from icestake.stake.kept_jump import KeptJump
 from icestake.stake.ledger.capacity import means_of
 from icestake.stake.ledger.disk import Disk
 from icestake.stake.ledger.ledger import FIRST_BOOT_ROUNDS, Ledger
@@ -86,6 +87,7 @@ class Life:
         self.belief = belief = Belief(neighbours, anchors, outbox, model, without, memo.saved)
         restarted_s = now_s if now_s >= FIRST_BOOT_ROUNDS * model.round_s else None
         self.footing = Footing(neighbours, anchors.frame, belief.choice, outbox, model, restarted_s, move, memo.place)
+        self._kept_jump = KeptJump(self.footing, disk, now_s, move is not None)
         self._castaway = Castaway(neighbours, model.round_s)
         self._censor = Censor(belief, anchors, outbox, model, own, always="censoring" in without)
         if ledger.evidence_s is None:  # so that age keeps counting even if this life stores nothing else
@@ -180,6 +182,8 @@ class Life:
         self._framer.spacing = neighbours.review_spacing()
         self.belief.errors.radio_jump_m = self.footing.radio_jump_m(now_s)
         self.belief.errors.radio_came_right = self.footing.has_come_right(now_s)
+        self._kept_jump.update()
+        self.anchors.station.least_tie_m = self.belief.errors.radio_jump_m * self._kept_jump.is_recalled
         if self._rest.needs_evidence:
             self.belief.errors.expire()
         self.belief.update(now_s, self.anchors.update(now_s))

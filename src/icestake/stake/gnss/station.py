@@ -73,6 +73,7 @@ class Station:
         self.fitted = False  # it has a receiver, sound or not
         self.verdict = self._told = Verdict(checked=False)
         self.tie_m2: float | None = None  # the doubt about its links, once other GPS stakes have checked them
+        self.least_tie_m = 0.0  # an error in all its links, which every baseline to it inherits
         self.suspected_m = 0.0  # the part of the verdict's doubt that has evidence behind it
         self._shown_m = 0.0  # among few receivers, the error that their misfit makes credible
         self._noise_m = 0.0  # of the track that was last announced
@@ -161,7 +162,7 @@ class Station:
         self._named = persists and now_s >= self._out_s + ALARM_ROUNDS * model.round_s
         live = now_s - receiver.fixed_s <= model.sheet.gps.interval_s + model.round_s
         if live or self.verdict.excluded > self._told.excluded:  # a stamp says that the receiver still works
-            self._stamp(receiver, now_s, self._tie_m(fellows))
+            self._stamp(receiver, now_s, max(self._tie_m(fellows), self.least_tie_m))
         self._dead_s = math.inf if live else min(self._dead_s, now_s if self._dead else math.inf)
         self._named |= now_s > self._dead_s + DEAD_FIXES * model.sheet.gps.interval_s
         witnessed = len(fellows.slots) >= WITNESSES or self._rounds > UNWITNESSED_ROUNDS
