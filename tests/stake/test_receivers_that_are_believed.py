@@ -1,0 +1,67 @@
+"""Receivers' faults that are known to break a promise. The README describes each."""
+
+import numpy as np
+import pytest
+
+from icestake.engines.sim import run_sim
+from icestake.record.check import check_runs
+from tests.stake.plots import Plot
+
+ALL = {"all": True}
+
+
+def known(reason):
+    return pytest.mark.xfail(strict=False, raises=AssertionError, reason=reason)
+
+
+def survey(columns=5, rows=4, seed=1):
+    return Plot(columns, rows, lambda z: 0.5 + 0 * z, receivers=6, seed=seed)
+
+
+def judged(plot, folder, rounds, faults, **settings):
+    run_sim(plot.scenario(folder, rounds, fault=faults, **settings), folder / "run", 1)
+    return check_runs(folder / "run", central=False)
+
+
+@known("the verdict was on the disk, and no other receiver is heard")
+@pytest.mark.parametrize("disk", ["old", "empty"])
+def test_a_wrong_receiver_stays_out_after_its_disk_is_lost_in_a_partition(tmp_path, disk):
+    plot = survey()
+    corner = plot.select(abs(plot.places - plot.places[0]) < 80)
+    faults = [
+        plot.fault("gps_error", 35, None, plot.select([0]), offset_m=[25, 10]),
+        plot.fault("partition", 55, None, corner),
+        plot.fault("crash", 58, 1, corner, disk=disk),
+    ]
+    assert not judged(plot, tmp_path, 95, faults).scores.misleading[58:].any()
+
+
+@known("the majority wins")
+def test_four_of_six_that_share_an_offset_mislead_nobody(tmp_path):
+    plot = survey()
+    fault = plot.fault("gps_error", 0, None, plot.select(np.flatnonzero(plot.gps)[:4]), offset_m=[15, 5])
+    assert not judged(plot, tmp_path, 40, [fault]).scores.misleading[30:].any()
+
+
+@known("the mesh stays with one half, and its regions are narrower than the offset")
+def test_regions_hold_both_halves_of_the_receivers_that_are_300_m_apart(tmp_path):
+    plot = survey(6, 5, seed=21)
+    fault = plot.fault("gps_error", 0, None, {"ids": ["s0", "s29", "s12"]}, offset_m=[169.46, -247.56])
+    assert judged(plot, tmp_path, 40, [fault]).scores.covered[30:].mean(axis=1).min() >= 0.9
+
+
+@known("a fix counts as checked after 20 rounds, though no baseline has come")
+def test_a_wrong_first_fix_waits_for_witnesses_that_are_slow(tmp_path):
+    plot = survey()
+    faults = [
+        plot.fault("gps_error", 0, None, plot.select([0]), offset_m=[25, 10]),
+        plot.fault("ranging_outage", 0, None, ALL),
+    ]
+    assert not judged(plot, tmp_path, 40, faults).scores.misleading.any()
+
+
+@known("a new life places nobody until a receiver gives a fix")
+def test_the_map_is_back_within_50_rounds_of_a_restart_between_hourly_fixes(tmp_path):
+    plot = survey()
+    report = judged(plot, tmp_path, 125, [plot.fault("crash", 62, 2, ALL)], gps={"interval_s": 3600})
+    assert report.scores.usable[114:].mean(axis=1).min() >= 0.8
