@@ -22,4 +22,6 @@ Images from two first baselines are as wide as the road to the nearest GPS stake
 
 **Cost.** If every receiver is frozen or left out, stakes publish the survey's circle after a restart. They no longer widen from their last place.
 
+**Still open.** If a stake and all in its earshot lose their disks while no other receiver is heard, nothing that they hold shows the error. `test_a_wrong_receiver_stays_out_after_its_disk_is_lost_in_a_partition` is an expected failure.
+
 **Tests.** `tests/stake/test_restarted_receivers.py`, and `test_a_place_that_first_comes_after_a_gap_and_then_repeats_leaves_no_track`.
