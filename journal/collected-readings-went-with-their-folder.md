@@ -7,7 +7,7 @@ When its stakes were later wiped, 50 acknowledged readings were in no row, a sub
 
 **Cause.** The disks still called them collected, so no crew was given them, and no stake protected them.
 
-**Fix.** Each part's name is noted beside the disks before the stakes are told. A host that starts without one of those parts, or with no record at all, writes what its disks call collected and `collected/` lacks.
+**Fix.** Each part's name is noted beside the disks before the stakes are told, and in `RUN/disks/` too, since a tester lost the list with a cleaned `--data`. A host that starts without one of those parts, or with no record at all, writes what its disks call collected and `collected/` lacks.
 Comparing the two at every start would read a season's readings.
 
 **Tests.** `test_what_was_collected_into_a_folder_that_is_lost_is_collected_again`, `test_a_new_run_takes_what_disks_without_a_list_call_collected_once`.

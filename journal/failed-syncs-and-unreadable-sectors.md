@@ -10,6 +10,7 @@ Entry: new
 | A stake with an unreadable sector in its `-wal` stayed wide and unrefilled for good | every `OSError` counted as passing | both files are read through when they are opened, and `EIO` there is damage. Salvage reads zeros for such a sector |
 | The same in a kept log stopped its host from starting | the error was let out | the sector is a gap, and the log is written to a new file |
 | With the first sector of a `-wal` zeroed, `readings` exited 0 without the commits in it, and the stake booted on it | a frame of zeros passed for the log's end | the frames behind zeros are read too, and the index is held against a hole at the end |
+| After that fix, a file that was set aside made every later save fail, so its host never finished | it was compared with its saved copy by a plain read | that read takes zeros too |
 | A zeroed `host0.folder` gave a traceback | its empty name was used | `--data` is used |
 
 **Tests.** `tests/storage/test_bad_media.py`.

@@ -10,6 +10,7 @@ from icestake.stake.ledger.disk import Changes, DiskDamagedError
 from icestake.storage import ack_log
 from icestake.storage.copies import disk_folder
 from icestake.storage.salvage import salvage
+from icestake.storage.saving import save_disks
 from icestake.storage.sqlite import SqliteDisk, disk_path, read_disk
 from tests.engines.host.test_mirror import some_acks
 from tests.storage.test_sqlite import some
@@ -103,6 +104,15 @@ def test_a_sector_of_zeros_hides_no_commit_in_silence(tmp_path, commits, size):
             (folder / each).write_bytes(data)
         readings, problem = salvage(disk_path(folder, "own"))
         assert problem or len(readings) == 3 * commits, at
+
+
+def test_a_file_that_was_set_aside_for_a_bad_sector_is_saved_once(tmp_path, spoil):
+    run, data = disk_folder(tmp_path / "run"), disk_folder(tmp_path / "data")
+    (aside := data / f"{disk_path(data, 'own').name}.damaged").write_bytes(ENTRIES)
+    spoil(aside)
+    for _ in range(2):
+        save_disks(data, run)
+    assert [path.name for path in run.glob("*.damaged")] == [aside.name]
 
 
 def test_a_host_finds_its_data_folder_though_the_note_of_it_is_damaged(tmp_path):

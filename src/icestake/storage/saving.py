@@ -1,9 +1,8 @@
-"""Copies a host's disks between `--data` and its run. No stake may be running.
+"""Copies a host's disks between `--data` and its run. No stake may be running meanwhile.
 
 Either side may be the older one, or damaged. A file that holds what its replacement lacks is set aside, and still read.
 """
 
-import filecmp
 import glob
 import time
 from collections.abc import Iterator
@@ -50,6 +49,12 @@ def take_back_disks(run: Path, data: Path) -> None:
         write_whole(data / _SAVED_FILE, b"%d" % _stamp(run))
 
 
+def keep_stamp(run: Path, data: Path) -> None:
+    """For a running host. Disks that were removed and written again must not pass for older than the last save."""
+    if not (data / _SAVED_FILE).exists() and (stamp := _stamp(run)):
+        write_whole(data / _SAVED_FILE, b"%d" % stamp)
+
+
 def _stamp(folder: Path) -> int:
     with suppress(FileNotFoundError, ValueError):
         return int((folder / _SAVED_FILE).read_bytes())
@@ -86,7 +91,7 @@ def _copy_aside(source: Path, disk: Path, why: str) -> None:
 
 def _is_same(one: Path, other: Path) -> bool:
     pairs = ((one, other), (log_of(one), log_of(other)))
-    return all(not a.exists() or (b.exists() and filecmp.cmp(a, b, shallow=False)) for a, b in pairs)
+    return all(not a.exists() or (b.exists() and readable_bytes(a) == readable_bytes(b)) for a, b in pairs)
 
 
 def _whole(path: Path) -> bytes | None:

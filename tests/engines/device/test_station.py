@@ -3,10 +3,11 @@
 import dataclasses
 import os
 import select
+import shutil
 import socket
 import subprocess
 import sys
-from contextlib import closing
+from contextlib import ExitStack, closing
 from datetime import UTC, datetime, timedelta
 
 import pytest
@@ -19,6 +20,7 @@ from icestake.engines.device.config import load_config
 from icestake.engines.device.disk import own_disk
 from icestake.engines.device.port import Port
 from icestake.engines.device.radio import Radio, pack
+from icestake.engines.device.upkeep import put_back
 from icestake.errors import LaterError, UserError
 from icestake.stake.ledger.disk import Changes
 from icestake.stake.model import model_of
@@ -210,6 +212,17 @@ class Script:
     def hear(self, cable, held_ms=0):
         cable.write(pack("HEARD", held_ms, "01"))
         assert self.wait([self.port], [], [], 60)[0]
+
+
+def test_a_stake_whose_folder_was_removed_has_its_disk_its_lock_and_its_socket_again(config):
+    with ExitStack() as stack:
+        disk = stack.enter_context(own_disk(config))
+        stack.enter_context(hatch.listening(config.disk))
+        assert put_back(stack, config, disk) is None
+        shutil.rmtree(config.disk.parent)
+        assert put_back(stack, config, disk) and hatch.is_there(config.disk) and config.disk.exists()
+        with pytest.raises(LaterError, match="already running"), own_disk(config):
+            pass
 
 
 def test_a_step_of_the_clock_moves_neither_the_wakes_nor_the_timer(config, cable, monkeypatch):

@@ -6,7 +6,7 @@ from contextlib import closing
 import pytest
 
 from icestake.engines.host import keeping
-from icestake.engines.host.recollection import collect_lost_parts
+from icestake.engines.host.recollection import collect_lost_parts, note_part
 from icestake.engines.host.share import Share
 from icestake.stake.ledger.disk import Changes, Entry
 from icestake.stake.ports import Reading, address
@@ -58,3 +58,31 @@ def test_a_new_run_takes_what_disks_without_a_list_call_collected_once(folders, 
         collect_lost_parts(Share(make(tmp_path, line(2)), run), data)
     assert read_collected([run])["reading"].to_pylist() == ["old"]
     assert len(list((run / "collected").iterdir())) == 1
+
+
+def test_a_part_that_is_lost_with_the_data_folder_is_made_up_from_the_saved_disks(folders, tmp_path):
+    run, data = folders
+    share = Share(make(tmp_path, line(2)), run)
+    (run / "estimates").mkdir()
+    (run / "estimates" / "earlier.parquet").touch()
+    commit(data, enter=[OLD._replace(collected=True)])
+    note_part(run, data, run / "collected" / "lost.parquet")
+    keeping.save(run, data, False)
+    shutil.rmtree(data)
+    keeping.take_back(run, disk_folder(run, "host0", data))
+    collect_lost_parts(share, data)
+    assert read_collected([run])["reading"].to_pylist() == ["old"]
+
+
+def test_disks_that_were_written_again_after_a_removal_outrank_those_of_the_last_stop(folders):
+    run, data = folders
+    commit(data, slots=[("lost", b"at the stop")])
+    keeping.save(run, data, False)
+    with closing(SqliteDisk(disk_path(data, "s0"))) as disk:
+        disk.peers()
+        shutil.rmtree(data)
+        disk.commit(Changes(slots=[("lost", b"later")]))
+        keeping.look_after(run, data)
+    keeping.take_back(run, data)
+    with closing(SqliteDisk(disk_path(data, "s0"))) as disk:
+        assert disk.slot("lost") == b"later"

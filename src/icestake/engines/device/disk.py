@@ -5,6 +5,7 @@ import json
 from collections.abc import Iterator
 from contextlib import ExitStack, closing, contextmanager, suppress
 from datetime import UTC
+from pathlib import Path
 
 import pyproj
 
@@ -19,21 +20,30 @@ _SLOT = "survey"
 
 @contextmanager
 def own_disk(config: Config) -> Iterator[SqliteDisk]:
+    with locked(config), closing(_SurveyDisk(config)) as disk:
+        with suppress(DiskError):  # the stake reports a failing disk, and sets a damaged one aside
+            if disk.is_unmarked():
+                disk.commit(Changes())
+        yield disk
+
+
+def lock_file(config: Config) -> Path:
+    return config.disk.with_suffix(".lock")
+
+
+@contextmanager
+def locked(config: Config) -> Iterator[None]:
     """The kernel holds the lock, so that a kill or a power cut leaves none behind."""
     path = config.disk
     with ExitStack() as stack:
         try:
             make_folder(path.parent)
-            fcntl.flock(stack.enter_context(open(path.with_suffix(".lock"), "ab")), fcntl.LOCK_EX | fcntl.LOCK_NB)
+            fcntl.flock(stack.enter_context(open(lock_file(config), "ab")), fcntl.LOCK_EX | fcntl.LOCK_NB)
         except BlockingIOError as error:
             raise LaterError(f"stake {config.told.id!r} is already running on {path}") from error
         except OSError as error:
             raise UserError(f"devices.data: cannot write in {path.parent}: {error.strerror}") from error
-        disk = stack.enter_context(closing(_SurveyDisk(config)))
-        with suppress(DiskError):  # the stake reports a failing disk, and sets a damaged one aside
-            if disk.is_unmarked():
-                disk.commit(Changes())
-        yield disk
+        yield
 
 
 class _SurveyDisk(SqliteDisk):

@@ -41,6 +41,10 @@ def listening(disk: Path) -> Iterator[socket.socket]:
             Path(name).unlink(missing_ok=True)
 
 
+def is_there(disk: Path) -> bool:
+    return os.path.exists(disk.with_suffix(".socket"))
+
+
 def serve_one(listener: socket.socket, answer: Callable[[Message], Message]) -> None:
     with suppress(OSError, ValueError), listener.accept()[0] as client:
         client.settimeout(_CLIENT_S)

@@ -9,6 +9,7 @@ import select
 import socket
 from collections.abc import Callable
 from contextlib import ExitStack, closing, suppress
+from functools import partial
 from pathlib import Path
 from typing import Any
 
@@ -21,6 +22,7 @@ from icestake.engines.device.port import RETRY_S, Port
 from icestake.engines.device.radio import Radio
 from icestake.engines.device.start import Start
 from icestake.engines.device.status import Status
+from icestake.engines.device.upkeep import put_back
 from icestake.engines.secret import read_secret
 from icestake.stake.clock import logbook
 from icestake.stake.clock.slew import QUEUE_S
@@ -53,6 +55,7 @@ def run(config: Config, speedup: float = 1.0, publish: Callable[[hatch.Message],
             receiver = Receiver(gps_port, config, clock)
         listener = stack.enter_context(hatch.listening(disk.path))
         station = Station(config, clock, Radio(radio_port, config.told, clock, secret), receiver, listener)
+        station.upkeep = partial(put_back, stack, config, disk)
         _tell_systemd(b"READY=1")
         station.await_start(logbook.has_entry(disk))
         station.live(lambda now_s: Stake(config.told, disk, now_s), publish)
@@ -70,6 +73,7 @@ class Station:
     ) -> None:
         self._config, self._clock, self._radio, self._receiver = config, clock, radio, receiver
         self._listener = listener
+        self.upkeep: Callable[[], socket.socket | None] = lambda: None  # before each wake; may give a new listener
         self._status = Status(config, clock, radio, receiver)
         self._stake: StakeLike | None = None
         self._booted_s, self._polled_s = 0.0, clock.timer_s()
@@ -102,6 +106,7 @@ class Station:
             self._poll(0.0, takes_requests=True)
             while (left_s := due_s - clock.timer_s()) > 0:
                 self._poll(left_s, takes_requests=True)
+            self._listener = self.upkeep() or self._listener
             acks = self._wake(stake)
             if publish:
                 publish(self._status.report() | {"acks": acks})

@@ -94,7 +94,7 @@ class Crew:
             visit.counts["failed"] += len(taken)
             return
         if part:
-            note_part(taken[0][0].path.parent, part)
+            note_part(self._share.out, taken[0][0].path.parent, part)
         visit.counts["readings"] += len(held)
         for member, pid, _, mark in taken:
             if member.pid == pid:  # a later life may be on another disk

@@ -1,13 +1,14 @@
 """What a host keeps in its run of a `--data` folder, which may be cleaned, or restored from a backup, between jobs."""
 
 import logging
+from contextlib import suppress
 from functools import partial
 from pathlib import Path
 
 from icestake.engines.host.room import with_room
 from icestake.storage.ack_log import copy_logs
 from icestake.storage.copies import DISKS, LOGS, find_copies, has_disks, mark_saved
-from icestake.storage.saving import save_disks, take_back_disks
+from icestake.storage.saving import keep_stamp, save_disks, take_back_disks
 
 log = logging.getLogger(__name__)
 
@@ -22,6 +23,12 @@ def take_back(out: Path, disks: Path) -> None:
     if disks != out / DISKS:
         with_room(partial(mark_saved, out, False))
         with_room(partial(take_back_disks, out / DISKS, disks))
+
+
+def look_after(out: Path, disks: Path) -> None:
+    """While the host runs."""
+    with suppress(OSError):
+        keep_stamp(out / DISKS, disks)
 
 
 def save(out: Path, disks: Path, is_dumped: bool) -> None:

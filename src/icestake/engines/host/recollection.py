@@ -11,10 +11,11 @@ from pathlib import Path
 
 from icestake.engines.host.room import with_room
 from icestake.engines.host.share import Share
-from icestake.files import listed, write_whole
+from icestake.files import listed, readable_bytes, write_whole
 from icestake.stake.ledger.disk import each_once
 from icestake.stake.ports import Reading
 from icestake.storage.collected import FOLDER, PART_ROWS, read_collected, save_collected
+from icestake.storage.copies import DISKS
 from icestake.storage.holdings import held_table, not_in
 from icestake.storage.salvage import entries_in
 
@@ -23,25 +24,35 @@ log = logging.getLogger(__name__)
 _LIST = "collected.txt"
 
 
-def note_part(disks: Path, part: Path) -> None:
+def note_part(run: Path, disks: Path, part: Path) -> None:
     """Before the stakes are told. If their disk is full, they cannot be."""
-    with suppress(OSError), (disks / _LIST).open("a", encoding="utf-8") as file:
-        file.write(f"{part.name}\n")
-        file.flush()
-        os.fdatasync(file.fileno())
+    for path in _lists(run, disks):
+        with suppress(OSError), path.open("a", encoding="utf-8") as file:
+            file.write(f"{part.name}\n")
+            file.flush()
+            os.fdatasync(file.fileno())
 
 
 def collect_lost_parts(share: Share, disks: Path) -> None:
     """No stake may be running. Disks from an earlier release have no list, so a run with no record is enough."""
-    noted: set[str] = set()
-    with suppress(FileNotFoundError):
-        noted = set((disks / _LIST).read_text(encoding="utf-8", errors="replace").split())
-    parts = _parts(share.out)
-    if noted - parts or not (parts or listed(share.out / "estimates", "*.parquet")):
+    noted, parts = {path: _noted(path) for path in _lists(share.out, disks)}, _parts(share.out)
+    if any(names - parts for names in noted.values()) or not (parts or listed(share.out / "estimates", "*.parquet")):
         _collect(share, disks)
-    if (parts := _parts(share.out)) != noted:
+    parts = _parts(share.out)
+    for path in (path for path, names in noted.items() if names != parts):
         with suppress(OSError):
-            write_whole(disks / _LIST, "".join(f"{name}\n" for name in sorted(parts)).encode())
+            write_whole(path, "".join(f"{name}\n" for name in sorted(parts)).encode())
+
+
+def _lists(run: Path, disks: Path) -> set[Path]:
+    """The one in the run goes with the disks that are saved there."""
+    return {disks / _LIST, run / DISKS / _LIST}
+
+
+def _noted(path: Path) -> set[str]:
+    with suppress(FileNotFoundError):
+        return set(readable_bytes(path).decode(errors="replace").split())
+    return set()
 
 
 def _parts(run: Path) -> set[str]:

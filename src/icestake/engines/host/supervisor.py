@@ -17,7 +17,7 @@ from pathlib import Path
 
 from tqdm import tqdm
 
-from icestake.engines.host import emulator_process, system
+from icestake.engines.host import emulator_process, keeping, system
 from icestake.engines.host.acks import Acknowledgements
 from icestake.engines.host.channel import Channel, Loop
 from icestake.engines.host.console import STDERR, log_fds
@@ -43,6 +43,7 @@ _POLL_S = 0.05
 _CROWD = 200  # more stakes than this would keep the emulators, and so the clients, waiting for a core
 _MOST_HELD = 1000  # lots of frames; older ones would come too late anyway
 _REPORT_EVERY_S = 10.0
+_LOOK_EVERY_S = 0.5
 _LINGER_S = (1.5, 10.0)  # after the last step: the least, for others' acknowledgements, and the most, for our own
 _EXIT_PATIENCE_S = 20.0
 _SETTLING_S = 3.0  # stakes practise until this long before the start, at the latest
@@ -195,7 +196,7 @@ class Supervisor:
         self.desk.closed_because = ""
 
     def _run_steps(self) -> None:
-        pace, report_s = self._pace, time.monotonic() + 1.0
+        pace, report_s, look_s = self._pace, time.monotonic() + 1.0, 0.0
         every_s = 0.2 if sys.stderr.isatty() else 10.0
         rounds, first_round = self._share.scenario.rounds, self._first_step // SLOTS
         with tqdm(
@@ -215,6 +216,9 @@ class Supervisor:
                     self._is_caught_up = True
                     for emulator in self._emulators:
                         emulator.channel.send("caught_up")
+                if (now_s := time.monotonic()) >= look_s:
+                    look_s = now_s + _LOOK_EVERY_S
+                    keeping.look_after(self._share.out, self._disks)
                 silent_hosts = self.exchange.silent_hosts()
                 for emulator, heard in zip(self._emulators, self.exchange.collect(), strict=True):
                     emulator.order("step", *due, heard, silent_hosts)
