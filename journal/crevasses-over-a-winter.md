@@ -17,3 +17,14 @@ and their readings cannot close it. The line goes with them only if the ice coul
 **Still open.** Ice that more than doubles its speed unseen, or whose speed was never measured, leaves the strip.
 
 **Tests.** In `tests/field/test_drift.py`: `..._changed_its_speed_...`, `..._replanted_after_a_winter`, and `..._four_times_as_fast_...`, which is expected to fail.
+
+## Two more of the kind
+
+The same tester showed both on real processes, each with a route over an 8 m gap.
+
+| how it showed | cause | fix | test |
+| --- | --- | --- | --- |
+| A gap was forgotten when its stakes died four days before the next fixed search. | Their regions had grown too wide to count as places. | A search ignores the growth of up to ten silent days. | `test_a_crevasse_is_kept_if_its_stakes_die_before_the_next_search` |
+| On still ice, a gap whose stakes had died flew 160 m in 100 days. | One bank's jump passed for its velocity. | Across a jump, the slower bank gives it. | `test_a_gaps_own_jump_is_not_taken_for_flow` |
+
+The slower half of the stakes was tried first, and failed where most stood on the bank that jumped.

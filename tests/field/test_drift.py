@@ -1,6 +1,6 @@
 """A crevasse at x = 247 rides with ice that flows east at 0.4 m a day, whatever becomes of its stakes."""
 
-from itertools import combinations
+from itertools import combinations, product
 
 import numpy as np
 import pytest
@@ -53,6 +53,57 @@ def test_a_crevasse_that_has_closed_stays_closed_under_stakes_that_ride_on():
     assert [each.state for each in crevasses(46, lambda now: 0, reset_day=23)] == ["closed"]
 
 
+def watched(day, first_days, last_days, gap_m, per_day=8, more=()):
+    """Each stake runs between its two days, which are given by its x and y. `gap_m(day, x)` is how far it has gone."""
+    rng = np.random.default_rng(5)
+    xy = np.vstack([staged.grid(12, 9, rng), *more])
+    first_s, last_s = (DAY_S * np.broadcast_to(days(*xy.T), len(xy)) for days in (first_days, last_days))
+
+    def track(t_s):
+        return xy + np.outer(gap_m(t_s / DAY_S, xy[:, 0]), (1, 0))
+
+    def places(t_s):
+        return np.where(((first_s <= t_s) & (t_s <= last_s))[:, None], staged.places(track, t_s, rng), np.nan)
+
+    links = staged.readings(track, np.arange(1, per_day * min(day, last_s.max() / DAY_S)) * DAY_S / per_day, rng)
+    link = links.link_of(np.arange(len(links.t_s)))
+    ends = np.array([links.a[link], links.b[link]])
+    links = links.without(((links.t_s < first_s[ends]) | (links.t_s > last_s[ends])).any(axis=0))
+    links = links.take(np.flatnonzero(np.diff(links.offsets)))
+    known = {t_s: places(t_s) for t_s in search_times(day * DAY_S)}
+    for then, later in combinations(known.values(), 2):
+        fill_places(then, later)
+    return Inventory(tame(links, DataSheet()), known, staged.RANGE_M, places).at(day * DAY_S, places(day * DAY_S))
+
+
+def test_more_stakes_beside_a_crevasse_do_not_move_the_start_of_its_opening():
+    def gap_m(day, x):
+        return (x > 247) * np.clip(day - 1, 0, 4) / 2
+
+    more = list(product((228, 266), range(0, 361, 12)))
+    (found,) = watched(26, lambda x, y: 6 * (np.arange(len(x)) >= 108), lambda x, y: 99, gap_m, more=more)
+    assert found.state != "closed" and found.opening_m.low < 2 < found.opening_m.high
+
+
+def test_new_stakes_do_not_close_what_the_old_ones_saw_open():
+    """It opens by 1 m under the old, and by 3 m more under the new, and those 3 m shut again."""
+
+    def gap_m(day, x):
+        return (x > 247) * np.interp(day, [1, 5, 21, 29, 31, 33], [0, 1, 1, 4, 4, 1])
+
+    def is_new(x, y):
+        return np.arange(len(x)) >= 108
+
+    more = [staged.grid(12, 9, np.random.default_rng(6))]
+    found = watched(56, lambda x, y: 14 * is_new(x, y), lambda x, y: np.where(is_new(x, y), 99, 11), gap_m, more=more)
+    assert any(each.state != "closed" for each in found)
+
+
+def test_a_gaps_own_jump_is_not_taken_for_flow():
+    (found,) = watched(110, lambda x, y: 99 * (x < 190), lambda x, y: 11, lambda day, x: 8 * (x > 247) * (day > 6))
+    assert abs(found.line.centroid.x - 251) < 30
+
+
 def test_a_crevasse_rides_on_when_its_stakes_are_dead():
     assert is_barred(crevasses(250, lambda now: np.nan if now > 31 else 0, read_days=31), 250)
 
@@ -103,6 +154,31 @@ def test_a_crevasse_is_barred_if_the_ice_went_four_times_as_fast_once_the_stakes
     assert is_barred(crevasses(250, lambda now: np.nan if now > 31 else -0.3 * (now - 31), read_days=31), 250)
 
 
-@pytest.mark.xfail(strict=True, reason="a move of under 15 m passes for the error of two places")
+@pytest.mark.xfail(raises=AssertionError, reason="a move of under 15 m passes for the error of two places")
 def test_a_crevasse_stays_in_the_ice_when_the_stakes_are_replanted_by_12_m_three_times():
     assert is_barred(crevasses(48, lambda now: 12 * np.searchsorted([23, 33, 43], now)), 48)
+
+
+@pytest.mark.xfail(raises=AssertionError, reason="a later search puts the old readings where the stakes now stand")
+def test_a_crevasse_is_listed_once_after_a_replanting():
+    assert len(crevasses(26, lambda now: -120 * (now > 23))) == 1
+
+
+@pytest.mark.xfail(raises=AssertionError, reason="stakes that were replanted no longer measure it")
+def test_a_crevasse_that_shuts_after_a_short_replanting_is_closed():
+    assert {each.state for each in crevasses(56, lambda now: -25 * (now > 23), reset_day=33)} == {"closed"}
+
+
+@pytest.mark.xfail(raises=AssertionError, reason="no two searches are five days apart, so the ice is taken to stand")
+def test_a_crevasse_rides_on_if_its_stakes_died_before_their_speed_was_measured():
+    (found,) = watched(110, lambda x, y: 0, lambda x, y: 7, lambda day, x: day + 8 * (x > 247) * (day > 2))
+    assert found.hazard.intersects(shapely.Point(251 + 110, 180))
+
+
+@pytest.mark.xfail(raises=AssertionError, reason="no search comes before the sixth hour")
+def test_a_crevasse_stays_in_the_ice_when_the_stakes_are_replanted_in_the_first_hours():
+    def gap_m(day, x):
+        return 8 * (x > 247) * (day > 0.08) - 120 * (day > 0.2)
+
+    found = watched(1, lambda x, y: 0, lambda x, y: 9, gap_m, per_day=48)
+    assert any(each.hazard.intersects(shapely.Point(251, 180)) for each in found)

@@ -39,3 +39,11 @@ def test_two_gaps_with_one_row_of_stakes_between_them_are_not_clear(survey):
 @pytest.mark.xfail(raises=AssertionError, reason="a row that steps to both sides passes for stakes that were moved")
 def test_two_gaps_with_one_row_of_stakes_between_them_are_listed(survey):
     assert survey.at().crevasses
+
+
+@pytest.mark.xfail(raises=AssertionError, reason="the alarms go with the disks, and no search has listed the gaps")
+def test_such_gaps_stay_closed_when_no_alarm_stands_any_more(survey, monkeypatch):
+    """As after both banks have lost their disks."""
+    monkeypatch.setattr("icestake.field.survey.standing_alarms", lambda *_: [])
+    lines = shapely.multilinestrings([[(30, y), (300, y)] for y in (110, 156)])
+    assert not survey.at().ground().clear.intersection(lines).length

@@ -227,3 +227,25 @@ def test_a_gap_that_narrows_at_once_stays_barred_with_its_new_width(wide_m, narr
     split = Split(lambda hour: (0 if hour < 7 else wide_m if hour < 9 else narrow_m, 0), np.arange(0.1, 30, 2), 21)
     (crevasse,) = split.crevasses(29)
     assert barred(split, 29).covers(GAP) and crevasse.opening_m.low <= narrow_m <= crevasse.opening_m.high
+
+
+@pytest.mark.xfail(raises=AssertionError, reason="stakes that are replanted together look like a block that slides")
+def test_two_stakes_that_were_replanted_together_are_no_gap():
+    for seed in range(4):
+        split = Split(
+            lambda hour: (12 * (hour > 2), 0), np.arange(0.5, 5), seed, part=lambda _: np.arange(108) // 2 == 25
+        )
+        assert split.crevasses(5) == []
+
+
+@pytest.mark.xfail(raises=AssertionError, reason="with one row on each bank, a gap under 5 m looks like even strain")
+def test_a_narrow_gap_along_a_traverse_of_two_rows_is_listed():
+    for seed in range(4):
+        rng = np.random.default_rng(seed)
+        xy = staged.grid(9, 2, rng, 0.1)
+
+        def track(t_s, xy=xy):
+            return xy + np.outer(xy[:, 1] > 22, (0, 3 * (t_s > 2 * HOUR_S)))
+
+        ranging = tame(staged.readings(track, np.arange(0.5, 5) * HOUR_S, rng, 0.95), DataSheet())
+        assert Inventory(ranging, {}, staged.RANGE_M).at(5 * HOUR_S, staged.places(track, 5 * HOUR_S, rng))

@@ -92,13 +92,27 @@ def test_a_copy_without_the_disks_that_hold_overdue_readings_gives_no_answer(tmp
         Survey([run]).at().ground()
 
 
-@pytest.mark.parametrize("days", [15, 200])
-def test_a_new_crevasse_is_still_listed_and_rides_on_when_every_region_has_widened(tmp_path, days):
-    planted = Planted(tmp_path, rounds=40)
+def with_a_gap(folder, rounds):
+    """Of 8 m, from round 16."""
+    planted = Planted(folder, rounds=rounds)
     for (a, b), t_s in product(combinations(range(40), 2), (300, 600, 1500, 1800)):
         ends = [np.add(place(i), (8 * (i % 20 > 9 and t_s > 900), 0)) for i in (a, b)]
         if (range_m := math.dist(*ends)) < 90:
             planted.reading(a, b, t_s, [a, b], range_m, range_m)
+    return planted
+
+
+def test_a_crevasse_is_kept_if_its_stakes_die_before_the_next_search(tmp_path):
+    def dying(number, i, estimate):
+        return estimate if i == 0 else estimate._replace(growth_m_per_s=200 / DAY_S) if number <= 40 else None
+
+    survey = Survey(with_a_gap(tmp_path, 400).write(dying))
+    assert [len(survey.at(t_s).crevasses) for t_s in (2400, 21_000, 24_000, 30 * DAY_S)] == [1] * 4
+
+
+@pytest.mark.parametrize("days", [15, 200])
+def test_a_new_crevasse_is_still_listed_and_rides_on_when_every_region_has_widened(tmp_path, days):
+    planted = with_a_gap(tmp_path, 40)
     survey = Survey(planted.write(lambda number, i, estimate: estimate._replace(vy=1 / DAY_S)))
     (now,), (later,) = (survey.at(t_s).crevasses for t_s in (2400, 2400 + days * DAY_S))
     assert later.state != "closed" and later.line.centroid.y - now.line.centroid.y == pytest.approx(days)

@@ -67,10 +67,13 @@ class _Piece(NamedTuple):
         return self.rate >= max(min_rate, sigmas * self.sigma)
 
 
-def places_of(stakes: Estimates, range_m: float) -> np.ndarray:
-    """Every stake's x and y, or NaN unless it is placed to within a third of the radio's range."""
+def places_of(stakes: Estimates, range_m: float, silent_s: float = 0.0) -> np.ndarray:
+    """Every stake's x and y, or NaN unless it is placed to within a third of the radio's range.
+
+    What its region has grown in a silence of up to `silent_s` is not held against it.
+    """
     xy = np.full((len(stakes.names), 2), np.nan)
-    placed = stakes.reach_m <= range_m / 3
+    placed = stakes.reach_m - stakes.growth_m_per_s * stakes.age_s * (stakes.age_s <= silent_s) <= range_m / 3
     xy[stakes.stake[placed]] = np.column_stack([stakes.x, stakes.y])[placed]
     return xy
 

@@ -1,6 +1,6 @@
 """How far the ice has carried a hazard, though the stakes beside it were replanted or have died since."""
 
-from collections.abc import Callable, Mapping
+from collections.abc import Callable, Mapping, Sequence
 from itertools import pairwise
 from typing import NamedTuple
 
@@ -8,6 +8,7 @@ import numpy as np
 import shapely
 from scipy.spatial import cKDTree
 
+from icestake.field.gape import Banks
 from icestake.stake.ports import DAY_S
 
 _SLACK_M = 15.0  # for the errors of two places
@@ -83,12 +84,21 @@ def _is_a_season(off_m: np.ndarray, guessed_m: np.ndarray) -> bool:
     return bool(np.hypot(*(off_m - guessed_m / 2)) <= _SLACK_M + 1.5 * np.hypot(*guessed_m))
 
 
-def last_flow(places: Mapping[float, np.ndarray], stakes: np.ndarray, m_per_day: float) -> np.ndarray:
-    """These stakes' velocity in metres a day, between the last two of the rising times that show it; or none."""
+def last_flow(
+    places: Mapping[float, np.ndarray], banks: Banks, m_per_day: float, jumps_s: Sequence[float]
+) -> np.ndarray:
+    """The banks' velocity in metres a day, between the last two of the rising times that show it; or none.
+
+    A gap's own jump is no flow, so across one the slower bank counts.
+    """
+    side = banks.opening @ banks.opening[np.hypot(*banks.opening.T).argmax()]
     for first_s, last_s in reversed(list(pairwise(places))):
-        steps_m, days = places[last_s][stakes] - places[first_s][stakes], (last_s - first_s) / DAY_S
+        steps_m, days = places[last_s][banks.stakes] - places[first_s][banks.stakes], (last_s - first_s) / DAY_S
         if days >= _STEADY_DAYS and (rides := _rode(steps_m, days, m_per_day)).any():
-            return np.median(steps_m[rides], axis=0) / days
+            has_jumped = any(first_s < t_s <= last_s for t_s in jumps_s)
+            groups = [rides & (side > 0), rides & (side <= 0)] if has_jumped else [rides]
+            flows = np.array([np.median(steps_m[each], axis=0) for each in groups if each.any()]) / days
+            return flows[np.hypot(*flows.T).argmin()]
     return np.zeros(2)
 
 

@@ -16,6 +16,7 @@ from icestake.field.breaks import find_gaps
 from icestake.field.cores import on_cores
 from icestake.field.crevasses import Sighting, find_crevasses
 from icestake.field.drift import Drift, eve_of_replanting_s, eve_of_straying_s, last_flow
+from icestake.field.histories import Histories
 from icestake.field.opening import Gauge, Interval, Jump
 from icestake.field.rates import Ranging, link_rates
 from icestake.stake.ports import DAY_S
@@ -23,11 +24,13 @@ from icestake.stake.ports import DAY_S
 SHUT_M = 0.5  # a closed crevasse is surely narrower than this, and may have no width at all
 _EARLY_DAYS = (0.25, 1.0, 2.5, 5.0)
 _EVERY_DAYS = 10.0
+SEARCH_EVERY_S = _EVERY_DAYS * DAY_S  # a stake that has died since the last search has readings to show
 _DATING_STEPS = 10  # between two searches, in which a new crevasse's first day is sought
 _DRIFT_STEPS = 10  # likewise, to tell a replanting from a surge
 _HISTORY_POINTS = 12
 _LINK_S, _DATING_S, _MEASURE_S = 1 / 8000, 1.0, 0.1  # rough times: of a search for each link, and for one crevasse
 _CARRIERS = 5  # a point moves with the median of its nearest stakes
+_EARLIER_S = DAY_S  # a sighting whose links were read so much sooner measures what the others missed
 _NEW_SHARE = 0.3  # of a sighting's line: with so much outside the known strip, it adds to the crevasse
 
 
@@ -149,8 +152,8 @@ class Inventory:
 
         def drifted(sighting: Sighting) -> Sighting:
             banks, drift = sighting.banks, sighting.drift or Drift.none(places[last_s][sighting.banks.stakes])
-            flow, days = last_flow(earlier, banks.stakes, self._m_per_day), (t_s - last_s) / DAY_S
-            stops = [places[t_s]]
+            flow = last_flow(earlier, banks, self._m_per_day, [jump.t_s for jump in entry.jumps])
+            days, stops = (t_s - last_s) / DAY_S, [places[t_s]]
             if self._places_at and drift.strays(days, places[t_s][banks.stakes] - banks.xy, flow):
                 stops[:0] = map(self._places_at, np.linspace(last_s, t_s, _DRIFT_STEPS + 1)[1:-1].round().tolist())
             for then in stops:
@@ -170,7 +173,9 @@ class Inventory:
                 new.append(sighting)
                 continue
             numbers = sorted(number for entry in same for number in entry.numbers)
-            sightings = _telling([*(each for entry in same for each in entry.sightings), sighting], xy)
+            sightings = _telling(
+                [*(each for entry in same for each in entry.sightings), sighting], xy, self._ranging.links
+            )
             entries = [entry for entry in entries if entry.numbers[0] not in numbers]
             jumps = _successive([sighting.jump, *(jump for entry in same for jump in entry.jumps)])
             first_seen_s = min(same[0].first_seen_s, jumps[0].known_s if jumps else t_s)
@@ -298,8 +303,12 @@ def _same(new: Sighting, known: list[Sighting], xy: np.ndarray) -> bool:
     )
 
 
-def _telling(sightings: list[Sighting], xy: np.ndarray) -> list[Sighting]:
+def _telling(sightings: list[Sighting], xy: np.ndarray, links: Histories) -> list[Sighting]:
     """One from before a replanting comes first, since later ones put the old readings at the stakes' new places."""
+
+    def first_s(sighting: Sighting) -> float:
+        rows = sighting.links[links.offsets[sighting.links + 1] > links.offsets[sighting.links]]
+        return float(links.t_s[links.offsets[rows]].min(initial=np.inf))
 
     def rank(sighting: Sighting) -> tuple[bool, float]:
         return bool(sighting.drift and sighting.drift.was_replanted), sighting.strength * sighting.line.length
@@ -308,8 +317,8 @@ def _telling(sightings: list[Sighting], xy: np.ndarray) -> list[Sighting]:
     for sighting in sorted(sightings, key=rank, reverse=True):
         line = _carried(sighting.line, sighting, xy)
         alike = [each for each in kept if bool(each.jump) == bool(sighting.jump)]  # steps do not show a gap's tips
-        if not alike or line.difference(_strip(alike, xy)).length > min(
-            _NEW_SHARE * line.length, sighting.banks.scale_m
-        ):
+        is_first = all(first_s(sighting) + _EARLIER_S < first_s(each) for each in alike)
+        new_m = min(_NEW_SHARE * line.length, sighting.banks.scale_m)
+        if is_first or line.difference(_strip(alike, xy)).length > new_m:
             kept.append(sighting)
     return kept

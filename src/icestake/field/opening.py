@@ -77,6 +77,13 @@ class _Lines(NamedTuple):
     misfit: np.ndarray  # in noise variances
 
 
+def _baseline_s(first_s: np.ndarray, gap_s: float) -> float:
+    """When the links across began to be read. Those that came much later do not count, however many they are."""
+    usual_s = float(np.quantile(first_s, 0.25))
+    earlier_s = first_s[first_s < usual_s - gap_s]
+    return _baseline_s(earlier_s, gap_s) if len(earlier_s) >= _LEAST_LINKS else usual_s
+
+
 class Gauge:
     """The links on one crevasse's banks, as known at `t_s`. `places` gives every stake's x and y at a time.
 
@@ -118,8 +125,8 @@ class Gauge:
         if jump:
             self.first_s = self.last_s = jump.t_s
         if read.any():
-            self.first_s, self.last_s = float(np.quantile(first_s, 0.25)), float(np.quantile(last_s, 0.75))
             gap_s = float(np.median((last_s - first_s) / (sizes[read] - 1)))
+            self.first_s, self.last_s = _baseline_s(first_s, gap_s), float(np.quantile(last_s, 0.75))
             self._near_s = max(min(_LEVEL_S, (self.last_s - self.first_s) / 3), 2.5 * gap_s)
 
     def total_m(self, t_s: float) -> Interval:

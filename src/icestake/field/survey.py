@@ -17,7 +17,7 @@ from icestake.field.crevasses import places_of, slowest_shown
 from icestake.field.ground import Ground, Hazard
 from icestake.field.held_back import held_readings
 from icestake.field.histories import Histories, read_histories
-from icestake.field.inventory import Crevasse, Inventory, search_times
+from icestake.field.inventory import SEARCH_EVERY_S, Crevasse, Inventory, search_times
 from icestake.field.places import fill_places, longest_axis_m
 from icestake.field.plan.terrain import Terrain, read_terrain
 from icestake.field.present import behind_s, present_s
@@ -138,6 +138,11 @@ class Survey:
             self._past_places[t_s] = places_of(self.record.snapshot(t_s), self.range_m)
         return self._past_places[t_s]
 
+    @cached_property
+    def last_places(self) -> np.ndarray:
+        """For the search at the record's end."""
+        return places_of(self.record.snapshot(self.latest_s), self.range_m, SEARCH_EVERY_S)
+
     def date(self, t_s: float) -> str | None:
         """In ISO 8601, if the scenario has a `start`."""
         return (self.start + timedelta(seconds=round(t_s))).isoformat() if self.start else None
@@ -163,7 +168,7 @@ class Survey:
                 if search_s < t_s:
                     fill_places(then, xy)
             if t_s in searches_s:
-                self._places[t_s], self._past_places[t_s] = xy, xy.copy()
+                self._places[t_s], self._past_places[t_s] = places_of(stakes, self.range_m, SEARCH_EVERY_S), xy
             if t_s in before:
                 yield Moment(self, t_s, self._with_the_unheard(stakes, t_s), before.pop(t_s))
             if t_s in waiting:
@@ -266,8 +271,9 @@ class Moment:
     def search(self) -> tuple[float, np.ndarray, np.ndarray]:
         """The time to search, the stakes' places then, and theirs now. Past the record's end there is nothing new."""
         if self.t_s <= (latest_s := self.survey.latest_s):
-            return self.t_s, self.places, self.places
-        xy = self.survey.places_at(latest_s)
+            xy = places_of(self.stakes, self.survey.range_m, SEARCH_EVERY_S)
+            return self.t_s, xy, xy
+        xy = self.survey.last_places
         carried = np.full(xy.shape, np.nan)
         carried[self.stakes.stake] = np.column_stack([self.stakes.x, self.stakes.y])
         return latest_s, xy, carried + 0 * xy

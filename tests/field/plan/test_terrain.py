@@ -98,6 +98,16 @@ def test_a_small_hole_in_fine_elevations_is_not_clear(tmp_path):
     assert shapely.contains_xy(barred, EAST + 300, NORTH + 300)
 
 
+@pytest.mark.xfail(strict=True, reason="a void that is under 4 m wide is lost when fine elevations are thinned, however long")
+def test_a_hairline_void_in_fine_elevations_is_not_clear(tmp_path):
+    def z_of(x, y):
+        return np.where(np.isin(x, slits) & (abs(y - 300) < 100), -9999, 2000)
+
+    slits = 100.25 + 100.5 * np.arange(4)
+    barred = steep(save(tmp_path / "ice.gpkg", SMALL), raster(tmp_path / "z.tif", z_of, 0.5, nodata=-9999))
+    assert shapely.contains_xy(barred, EAST + slits, NORTH + 300).all()
+
+
 def test_ice_beyond_the_elevations_is_not_clear(tmp_path):
     barred = steep(save(tmp_path / "ice.gpkg", HUGE), raster(tmp_path / "z.tif", lambda x, _: 0 * x + 2000, 30))
     assert shapely.intersects_xy(barred, EAST + np.array([660, 692, 9000]), NORTH + 300).tolist() == [False, True, True]
