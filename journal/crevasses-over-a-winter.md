@@ -28,3 +28,6 @@ The same tester showed both on real processes, each with a route over an 8 m gap
 | On still ice, a gap whose stakes had died flew 160 m in 100 days. | One bank's jump passed for its velocity. | Across a jump, the slower bank gives it. | `test_a_gaps_own_jump_is_not_taken_for_flow` |
 
 The slower half of the stakes was tried first, and failed where most stood on the bank that jumped.
+
+That search then broke the case of the stakes that came back elsewhere. Searches of the winter, filled in with next season's places, found the old readings again and displaced the true sighting.
+One with no new reading now changes no known crevasse, and a sighting that is in doubt is never dropped.

@@ -124,6 +124,16 @@ def test_a_crevasse_stays_barred_when_the_stakes_are_replanted_after_a_winter(by
     assert by_m or found[0].hazard.area < 1.2 * crevasses(24, lambda now: 0)[0].hazard.area
 
 
+@pytest.mark.parametrize("day", [104, 124])
+def test_a_crevasse_stays_barred_if_its_stakes_fade_one_by_one_and_come_back_elsewhere(day):
+    """The searches in between are filled in with next season's places."""
+
+    def fate(now):
+        return np.where(now > 100, -160, np.where(now < 27 + 6 * (np.arange(108) % 3 > 0), 0, np.nan))
+
+    assert is_barred(crevasses(day, fate, read_days=24), day)
+
+
 def test_places_that_were_filled_in_from_a_later_season_do_not_hold_a_crevasse_back():
     """Every other stake dies on day 31, and the rest are planted on day 245."""
 

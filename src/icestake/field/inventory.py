@@ -172,6 +172,9 @@ class Inventory:
             if not same:
                 new.append(sighting)
                 continue
+            links = self._ranging.links.take(sighting.links)
+            if (links.counts_until(last_s) == links.counts_until(t_s)).all() and same[0].last_seen_s < t_s:
+                continue  # it shows nothing new, and its places may be from another season
             numbers = sorted(number for entry in same for number in entry.numbers)
             sightings = _telling(
                 [*(each for entry in same for each in entry.sightings), sighting], xy, self._ranging.links
@@ -319,6 +322,7 @@ def _telling(sightings: list[Sighting], xy: np.ndarray, links: Histories) -> lis
         alike = [each for each in kept if bool(each.jump) == bool(sighting.jump)]  # steps do not show a gap's tips
         is_first = all(first_s(sighting) + _EARLIER_S < first_s(each) for each in alike)
         new_m = min(_NEW_SHARE * line.length, sighting.banks.scale_m)
-        if is_first or line.difference(_strip(alike, xy)).length > new_m:
+        is_in_doubt = bool(sighting.drift and sighting.drift.doubts_m)
+        if is_first or is_in_doubt or line.difference(_strip(alike, xy)).length > new_m:
             kept.append(sighting)
     return kept

@@ -98,7 +98,9 @@ def test_a_small_hole_in_fine_elevations_is_not_clear(tmp_path):
     assert shapely.contains_xy(barred, EAST + 300, NORTH + 300)
 
 
-@pytest.mark.xfail(strict=True, reason="a void that is under 4 m wide is lost when fine elevations are thinned, however long")
+@pytest.mark.xfail(
+    strict=True, reason="a void that is under 4 m wide is lost when fine elevations are thinned, however long"
+)
 def test_a_hairline_void_in_fine_elevations_is_not_clear(tmp_path):
     def z_of(x, y):
         return np.where(np.isin(x, slits) & (abs(y - 300) < 100), -9999, 2000)
