@@ -65,3 +65,17 @@ def test_the_map_is_back_within_50_rounds_of_a_restart_between_hourly_fixes(tmp_
     plot = survey()
     report = judged(plot, tmp_path, 125, [plot.fault("crash", 62, 2, ALL)], gps={"interval_s": 3600})
     assert report.scores.usable[114:].mean(axis=1).min() >= 0.8
+
+
+@known("only the second fix of a new life can show that the first was frozen")
+def test_receivers_that_freeze_while_their_stakes_are_off_mislead_nobody(tmp_path):
+    plot = Plot(4, 4, lambda z: 2.7 + 0 * z, round_s=3600)
+    faults = [plot.fault("gps_error", 20, None, ALL, frozen=True), plot.fault("crash", 20, 100, ALL)]
+    assert judged(plot, tmp_path, 145, faults, gps={"interval_s": 43_200}).scores.covered[120:].mean() >= 0.9
+
+
+@known("the other two cannot rule out each other's error")
+def test_the_ground_stays_open_when_one_of_three_is_left_out(tmp_path):
+    plot = Plot(6, 4, lambda z: 0.5 + 0 * z, receivers=3)
+    fault = plot.fault("gps_error", 20, None, plot.select([0]), offset_m=[-6, 15])
+    assert judged(plot, tmp_path, 60, [fault]).scores.usable[-1].mean() >= 0.7

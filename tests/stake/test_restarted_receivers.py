@@ -1,5 +1,6 @@
 """What a stake held against its receiver outlives a restart, and the silence of the others."""
 
+import numpy as np
 import pytest
 
 from icestake.engines.sim import run_sim
@@ -53,7 +54,7 @@ def test_one_that_comes_back_to_its_old_track_is_used_again_though_no_other_is_h
 
 @pytest.mark.parametrize("former", [None, Track(600.0, 3 - 4j, 1e-6j, 0.3, 1e-7)])
 def test_a_charge_is_read_as_it_was_written_or_not_at_all(former):
-    charge = Charge(Verdict.of(True, True, 27.0), 2, former)
+    charge = Charge(Verdict.of(True, True, 27.0), 2, 5, former)
     assert Charge.unpack(charge.pack()) == charge
     assert Charge.unpack(charge.pack()[:-1]) is Charge.unpack(b"") is None
 
@@ -87,3 +88,39 @@ def test_the_faulty_radios_of_gps_stakes_are_allowed_for_after_a_restart(tmp_pat
         plot.fault("crash", 65, 1, ALL),
     ]
     assert judged(plot, tmp_path, 100, faults).scores.covered[65:].mean(axis=1).min() >= 0.9
+
+
+def test_three_that_are_out_do_not_clear_each_other_while_the_sound_ones_are_silent(tmp_path):
+    plot = Plot(6, 4, lambda z: 0.5 + 0 * z, receivers=8)
+    receivers = np.flatnonzero(plot.gps)
+    faults = [
+        plot.fault("gps_error", 0, None, plot.select(receivers[::3]), offset_m=[25, 10]),
+        plot.fault("gps_outage", 55, None, plot.select(np.setdiff1d(receivers, receivers[::3]))),
+        plot.fault("crash", 65, 1, ALL),
+    ]
+    assert not judged(plot, tmp_path, 110, faults).scores.misleading[55:].any()
+
+
+def test_a_wrong_fix_that_the_ice_carries_onto_its_old_track_has_not_come_right(tmp_path):
+    plot = Plot(5, 4, lambda z: 2.7 + 0 * z, round_s=7200)
+    faults = [
+        plot.fault("gps_error", 20, None, plot.select([0]), offset_m=[-16, 0]),
+        plot.fault("gps_outage", 35, None, plot.select(plot.gps & (plot.ids != "s0"))),
+        plot.fault("crash", 47, 1, ALL),
+    ]
+    assert not judged(plot, tmp_path, 65, faults).scores.misleading[35:].any()
+
+
+def test_one_wild_fix_does_not_lock_out_receivers_that_give_one_fix_a_life(tmp_path):
+    plot = Plot(4, 4, lambda z: 0.3 + 0 * z, round_s=3600, bound=1.0)
+    nights = [plot.fault("crash", first, 11, ALL) for first in (21, 45)]
+    faults = [plot.fault("gps_error", 11, 3, ALL, offset_m=[30, 0]), *nights]
+    run_sim(plot.scenario(tmp_path, 69, fault=faults, gps={"interval_s": 43_200}), tmp_path / "run", 1)
+    assert np.median(check_runs(tmp_path / "run", central=False).scores.reach_m[-1]) < 10.0
+
+
+def test_a_frozen_receiver_founds_no_track_after_a_restart_though_its_fixes_are_rare(tmp_path):
+    plot = Plot(4, 4, lambda z: 2.7 + 0 * z, round_s=3600)
+    faults = [plot.fault("gps_error", 15, None, ALL, frozen=True), plot.fault("crash", 30, 90, ALL)]
+    run_sim(plot.scenario(tmp_path, 145, fault=faults, gps={"interval_s": 43_200}), tmp_path / "run", 1)
+    assert check_runs(tmp_path / "run", central=False).scores.covered[120:].mean(axis=1).min() >= 0.9

@@ -26,7 +26,8 @@ TRACK_VALID_M = 30.0  # a track expires when the fastest ice could have moved th
 CLOUD_VALID_M = 1.2  # ... and a cloud much sooner, because the ice shears the mesh out of its saved shape
 _HEAD = struct.Struct("<BH?11d")  # version, the mesh's era, whether there is a track, time, the track and the place
 _CLOUD_BYTES = 16 * (PARTICLES + 1)
-_ALARM_SLOT, _CHARGE_SLOT = "gps alarm", "gps charge"
+_ALARM_SLOT, _CHARGE_SLOT, _FROZEN_SLOT = "gps alarm", "gps charge", "gps frozen"
+_PLACE = struct.Struct("<2d")
 
 
 class Checkpoint(NamedTuple):
@@ -85,22 +86,27 @@ class ReceiverAlarm:
     def __init__(self, station: Station, disk: Disk, now_s: float, has_moved: bool) -> None:
         self._station, self._disk, self.raised = station, disk, False
         self._stored: Charge | None = None
+        self._frozen_at: complex | None = None
         with contextlib.suppress(DiskError):
             self.raised, self._stored = bool(disk.slot(_ALARM_SLOT)), Charge.unpack(disk.slot(_CHARGE_SLOT))
+            if len(place := disk.slot(_FROZEN_SLOT)) == _PLACE.size:
+                self._frozen_at = complex(*_PLACE.unpack(place))
         self._inherited, self._is_stored = self.raised, True
         charge = None if has_moved and not self.raised else self._stored  # a move looks like a jump of the receiver
         if charge and charge.former and (has_moved or charge.former.t_s >= now_s):
             charge = charge._replace(former=None)
-        station.inherit(charge, self.raised)
+        station.inherit(charge, self._frozen_at)
 
     def update(self) -> bool:
         """Returns whether it is raised. One from an earlier life stands until this life has cleared the receiver."""
         self._inherited &= not self._station.cleared
         raised, charge, stored = self._inherited or self._station.alarm, self._station.charge, self._stored
         is_like = charge.is_like(stored) if charge and stored else charge is stored
-        if raised != self.raised or not is_like or not self._is_stored:
-            self.raised, self._stored, self._is_stored = raised, charge, False
+        frozen_at = self._station.frozen_at
+        if (raised, frozen_at) != (self.raised, self._frozen_at) or not is_like or not self._is_stored:
+            self.raised, self._stored, self._frozen_at, self._is_stored = raised, charge, frozen_at, False
             slots = [(_ALARM_SLOT, b"\x01" * raised), (_CHARGE_SLOT, charge.pack() if charge else b"")]
+            slots.append((_FROZEN_SLOT, b"" if frozen_at is None else _PLACE.pack(frozen_at.real, frozen_at.imag)))
             with contextlib.suppress(DiskError):  # the ledger reports a failing disk
                 self._disk.commit(Changes(slots=slots))
                 self._is_stored = True

@@ -31,7 +31,6 @@ class Screen:
         self.former: Receiver | None = None  # the track from before a jump, while it may still be the right one
         self.faulty = False  # the newest fix cannot have come from a sound receiver
         self._rival: Receiver | None = None  # the newest fix, if it fitted neither
-        self.is_wary = False  # it was named in an earlier life, so its first fix may be a frozen one
         self._last: Fix | None = None
         self._last_s = 0.0  # when that came. Of a life's first, the survey's start is all that is known
         self._exposed: Receiver | None = None  # took the newest fix after a gap, in which the receiver may have frozen
@@ -39,6 +38,15 @@ class Screen:
         alike = math.erf(GRID_M / math.sqrt(8.0) / max(model.sheet.gps.sigma_m, 0.01)) ** 2
         self._frozen_repeats = max(math.floor(math.log(FLUKE) / math.log(alike)), 1)
         self._scatter = Scatter(model)
+
+    @property
+    def frozen_at(self) -> complex | None:
+        """The place that a frozen receiver repeats."""
+        return complex(*self._last[1:]) if self._last and self._repeats >= self._frozen_repeats else None
+
+    def recall_frozen(self, place: complex) -> None:
+        """Takes that back from an earlier life. Call it before the first fix."""
+        self._last, self._repeats = Fix(-math.inf, place.real, place.imag), self._frozen_repeats
 
     def take(self, fix: Fix, since_s: float, now_s: float) -> None:
         """A fix that was handed over between two wakes. Whatever its stamp says, it is taken to be from then."""
@@ -60,7 +68,7 @@ class Screen:
         doubt_m = model.bound_m_per_s * misdated_s  # in case it is the stamp that is right
         self.faulty = misdated_s > DATED_ROUNDS * model.round_s
         slight_m = max(model.sheet.gps.sigma_m, model.bound_m_per_s * model.round_s)
-        if doubt_m <= slight_m and not (self.is_wary and last is None):
+        if doubt_m <= slight_m:
             fix = fix._replace(t_s=t_s)
             taker = self._sort(fix, doubt_m**2 + self._scatter.excess_m2(fix))
             self._exposed = taker if model.bound_m_per_s * gap_s > slight_m else None

@@ -26,7 +26,7 @@ from icestake.stake.gnss.integrity import (
 )
 from icestake.stake.gnss.kriging import fix_at
 from icestake.stake.gnss.receiver import Receiver
-from icestake.stake.gnss.screen import CONFIRMED, Screen
+from icestake.stake.gnss.screen import CONFIRMED, WILD, Screen
 from icestake.stake.gnss.verdict import SOUND, Verdict
 from icestake.stake.model import Model
 from icestake.stake.ports import Fix
@@ -46,6 +46,7 @@ OUT, IN = 0.95, 0.5  # the probability of being wrong at which a receiver is lef
 CLEARED = 0.1  # or this, by all the others: receivers that were left out one after another may be right together
 TIED = 3.0  # of a disputed offset's square: three may share it, and stakes average their doubts as if none did
 QUIET_ROUNDS, BLURRED = 2, 0.1  # a witness whose fix is this late, and has aged by this share of a doubt, is lost
+SURELY = 0.8  # of the doubt about a receiver that has jumped: the jump is at least this long
 SETTLED = 0.01  # a former track that is less probable than this is forgotten
 ALARM_ROUNDS = 8  # baselines that came through a folded patch are mended within this time
 SUSPECT_LINKS = (
@@ -83,9 +84,8 @@ class Station:
         self.cleared = False  # several fixes agree with each other, and with the other receivers
         self._woke_s = -math.inf
         self._witnesses = 0  # behind the verdict, up to those that it takes
-        self._awaits_retrial = (
-            False  # the verdict's witnesses were lost, as in a restart, and have not been heard since
-        )
+        self._heard = 0  # other receivers with baselines: the most that there have been, while there is a charge
+        self._awaits_retrial = False  # the verdict's witnesses were lost, as in a restart, and are not back yet
         self._recalled: Receiver | None = None  # the track from before the jump that led to it
         self._recalled_until_s = -math.inf  # from then on the ice could have closed that jump
         self.charge: Charge | None = None  # what a later life must know
@@ -119,12 +119,18 @@ class Station:
     def alarm(self) -> bool:
         return self._screen.faulty or self._named
 
-    def inherit(self, charge: Charge | None, was_named: bool) -> None:
+    @property
+    def frozen_at(self) -> complex | None:
+        return self._screen.frozen_at
+
+    def inherit(self, charge: Charge | None, frozen_at: complex | None) -> None:
         """Takes what an earlier life held against the receiver. Call it before the first fix."""
-        self.charge, self._screen.is_wary = charge, was_named
+        self.charge = charge
+        if frozen_at is not None:
+            self._screen.recall_frozen(frozen_at)
         if charge:
             self.verdict, self.suspected_m = charge.verdict, charge.verdict.doubt_m
-            self._witnesses = charge.witnesses
+            self._witnesses, self._heard = charge.witnesses, charge.heard
             if charge.former:
                 self._screen.recall(charge.former)
             self._adjourn()
@@ -133,7 +139,9 @@ class Station:
         """The verdict stands until witnesses are back, or the receiver is on its former track."""
         self._awaits_retrial, self._recalled = True, self._screen.former
         if self._recalled:
-            self._recalled_until_s = self._recalled.fixed_s + 0.5 * self.verdict.doubt_m / self._model.bound_m_per_s
+            model = self._model  # the ice can carry a wrong fix towards the track while the track's gate widens
+            clear_m = SURELY * self.verdict.doubt_m - WILD * model.sheet.gps.sigma_m
+            self._recalled_until_s = self._recalled.fixed_s + clear_m / (2.0 * model.bound_m_per_s)
 
     def take_fixes(self, fixes: Sequence[Fix], now_s: float, fellows: Fellows, alone: bool) -> None:
         """Called in every wake from the first fix on."""
@@ -177,7 +185,7 @@ class Station:
             return None
         former = self._screen.former
         track = former.track(former.fixed_s) if former and former.fixes >= CONFIRMED else None
-        return Charge(self.verdict, self._witnesses, track)
+        return Charge(self.verdict, self._witnesses, self._heard, track)
 
     def _judge(self, receiver: Receiver, now_s: float, everyone: Fellows, alone: bool) -> Verdict:
         """Receivers that are left out cannot convict this one, but they can help to clear it."""
@@ -185,14 +193,16 @@ class Station:
         screen, witnesses = self._screen, len(fellows.slots)
         waited = self._rounds > (ALONE_ROUNDS if alone else PATIENCE_ROUNDS)
         lost = self._lost(now_s) if self.charge else set()
-        present = len(set(fellows.slots) - lost)
+        present, heard = len(set(fellows.slots) - lost), len(set(everyone.slots) - lost)
+        self._heard = max(heard, self._heard if self.charge else 0)
         if self.charge and present < self._witnesses and receiver is self._announced and not self._awaits_retrial:
             self._adjourn()
         wrong, error_m2, log_fit = self._examine(receiver, now_s, fellows)
         if waited and not witnesses:
             wrong, error_m2 = self._outrun(receiver.track(now_s).position, now_s)
         by_all = self._examine(receiver, now_s, everyone) if len(everyone.slots) > witnesses else (wrong, error_m2)
-        is_cleared = by_all[0] < CLEARED and len(set(everyone.slots) - lost) >= max(self._witnesses, 1)
+        is_cleared = by_all[0] < CLEARED and heard >= max(self._witnesses, 1)
+        is_cleared &= 2 * heard > self._heard or not self._awaits_retrial  # a few that are out may be wrong together
         if is_cleared:
             wrong, error_m2 = min((wrong, error_m2), by_all[:2])
         voters = everyone if wrong > IN or not waited else fellows  # by then, any that a tie left out are back in
