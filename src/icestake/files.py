@@ -55,9 +55,17 @@ def read_around(fd: int, count: int, start: int) -> tuple[bytes, bool]:
     return read_around(fd, middle - start, start)[0] + read_around(fd, stop - middle, middle)[0], True
 
 
+def refuse_unreadable(fd: int, path: Path | str) -> None:
+    """A file that fails at both ends has no bad sector. Its storage is away, and may come back."""
+    size = os.fstat(fd).st_size
+    if size > 2 * _PAGE_BYTES and all(read_around(fd, 1, start)[1] for start in (0, size - 1)):
+        raise OSError(errno.EIO, os.strerror(errno.EIO), str(path))
+
+
 def readable_bytes(path: Path) -> bytes:
     """A whole file, as `read_around` gives it."""
     with path.open("rb", buffering=0) as file:
+        refuse_unreadable(file.fileno(), path)
         return read_around(file.fileno(), os.fstat(file.fileno()).st_size, 0)[0]
 
 

@@ -2,18 +2,22 @@
 
 import errno
 import os
+import shutil
 from contextlib import closing
+from itertools import permutations
+from pathlib import Path
 
 import pytest
 
-from icestake.stake.ledger.disk import Changes, DiskDamagedError
+from icestake.stake.ledger.disk import Changes, DiskDamagedError, DiskError, Entry
+from icestake.stake.ports import Reading
 from icestake.storage import ack_log
 from icestake.storage.copies import disk_folder
 from icestake.storage.salvage import salvage
-from icestake.storage.saving import save_disks
+from icestake.storage.saving import save_disks, take_back_disks
 from icestake.storage.sqlite import SqliteDisk, disk_path, read_disk
 from tests.engines.host.test_mirror import some_acks
-from tests.storage.test_sqlite import some
+from tests.storage.test_sqlite import OWN, PEERS, some
 
 ACKS = some_acks(0, 0, 300)
 ENTRIES = b"".join(map(ack_log.encode, ACKS))
@@ -67,7 +71,6 @@ def test_an_unreadable_sector_of_a_log_is_a_gap_that_can_be_filled(tmp_path, spo
     (path := tmp_path / f"0-1{ack_log.SUFFIX}").write_bytes(ENTRIES)
     spoil(path)
     with closing(ack_log.AckLog(tmp_path, 0, 1)) as log:
-        log.keep_in_place()
         start, entries = log.lacking(0, ENTRIES)
         assert 4096 <= len(entries) < 4600
         log.fill(start, entries)
@@ -113,6 +116,53 @@ def test_a_file_that_was_set_aside_for_a_bad_sector_is_saved_once(tmp_path, spoi
     for _ in range(2):
         save_disks(data, run)
     assert [path.name for path in run.glob("*.damaged")] == [aside.name]
+
+
+def test_a_disk_of_which_nothing_can_be_read_is_left_until_its_storage_is_back(tmp_path, monkeypatch):
+    def fail(*_):
+        raise OSError(errno.EIO, "Input/output error")
+
+    with closing(SqliteDisk(path := disk_path(tmp_path, "own"))) as disk:
+        disk.commit(Changes(add=some(200)))
+        disk.close()
+        with monkeypatch.context() as patch, pytest.raises(DiskError) as failure:
+            patch.setattr(os, "pread", fail)
+            disk.commit(Changes())
+        assert failure.type is DiskError
+    assert len(read_disk(path)) == 200
+
+
+def test_a_damaged_log_does_not_bring_back_a_submission_that_the_other_ends_replaced(tmp_path):
+    (live := tmp_path / "live").mkdir()
+    mine, theirs = (Entry(PEERS[0], Reading(*ends, 60.0, 40.0, "tape")) for ends in permutations((OWN, PEERS[0])))
+    with closing(SqliteDisk(disk_path(live, "own"))) as disk:
+        disk.commit(Changes(enter=[mine]))
+        at = len((live / (name := f"{disk.path.name}-wal")).read_bytes().rstrip(b"\0")) + 500
+        for changes in (Changes(add=some(3)), Changes(drop=[mine], enter=[theirs]), Changes(add=some(3, 3))):
+            disk.commit(changes)
+        copy = shutil.copytree(live, tmp_path / "killed")
+    data = bytearray((copy / name).read_bytes())
+    data[at] ^= 1
+    (copy / name).write_bytes(data)
+    with closing(SqliteDisk(disk_path(copy, "own"))) as disk:
+        disk.set_aside()
+    assert [each for each in read_disk(disk.path) if each.key] == [theirs.reading]
+
+
+@pytest.mark.xfail(strict=True, raises=OSError, reason="without its stamp, the newer disks would pass for the older")
+def test_a_host_starts_though_the_stamp_of_its_last_save_cannot_be_read(tmp_path, monkeypatch):
+    def read_bytes(path, real=Path.read_bytes):
+        if path == data / "saved":
+            raise OSError(errno.EIO, "Input/output error")
+        return real(path)
+
+    run, data = disk_folder(tmp_path / "run"), disk_folder(tmp_path / "data")
+    with closing(SqliteDisk(disk_path(data, "own"))) as disk:
+        disk.commit(Changes(add=some(3)))
+    save_disks(data, run)
+    monkeypatch.setattr(Path, "read_bytes", read_bytes)
+    take_back_disks(run, data)
+    assert len(read_disk(disk.path)) == 3
 
 
 def test_a_host_finds_its_data_folder_though_the_note_of_it_is_damaged(tmp_path):

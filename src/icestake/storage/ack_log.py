@@ -16,6 +16,7 @@ from icestake.files import (
     make_folder,
     read_around,
     readable_bytes,
+    refuse_unreadable,
     replacing,
     sync_folder,
     write_at,
@@ -100,7 +101,7 @@ class AckLog:
         self._fd = os.open(self._path, os.O_RDWR | os.O_CREAT, 0o644)
         self.size = self._synced = 0
         self._found: int | None = None  # the size at which it was opened
-        self._has_bad_sector = False
+        refuse_unreadable(self._fd, self._path)
         self.gaps: dict[int, int] = {}  # from where to where, as far as they have been met
         while (start := self._next_entry(self.size, os.fstat(self._fd).st_size)) is not None:
             if start > self.size:
@@ -127,8 +128,15 @@ class AckLog:
                 return at, entries[at - start : end - start]
         return stop, b""
 
+    def read_again(self, start: int) -> bytes:
+        """The sound entries at the start of a gap, which there are if it came of a read error that has passed."""
+        data = self._bytes(min(self.gaps[start] - start, _CHUNK_BYTES), start)
+        return data[: max(entry_ends(data), default=0)]
+
     def fill(self, start: int, entries: bytes) -> None:
-        """Takes what `lacking` gave, and syncs it."""
+        """Takes what `lacking` gave, and syncs it. A bad sector cannot be written in part."""
+        if read_around(self._fd, len(entries), start)[1]:
+            self._write_anew()
         self._overwrite(entries, start)
         first = max(at for at in self.gaps if at <= start)
         rest = (first, start), (start + len(entries), self.gaps.pop(first))
@@ -142,7 +150,9 @@ class AckLog:
         if self._synced < self.size:
             if self._found and not self._synced:
                 start = max(self._found - _CHUNK_BYTES, 0)
-                write_at(self._fd, self._bytes(self._found - start, start), start)
+                end, is_unreadable = read_around(self._fd, self._found - start, start)
+                if not is_unreadable:
+                    write_at(self._fd, end, start)
             self._sync_data()
             self.keep_in_place()
             if not self._synced:
@@ -150,16 +160,10 @@ class AckLog:
             self._synced = self.size
 
     def keep_in_place(self) -> None:
-        """Writes the log anew if its file was removed or replaced while open, or has a bad sector."""
-        if self._has_bad_sector or identity(self._path) != identity(self._fd):
-            make_folder(self._path.parent)
-            with replacing(self._path, 0o644) as file:
-                for start in range(0, self.size, _CHUNK_BYTES):
-                    file.write(read_around(self._fd, _CHUNK_BYTES, start)[0])
-            fd, self._fd = self._fd, os.open(self._path, os.O_RDWR)
-            os.close(fd)
-            self._has_bad_sector = False
-            log.warning("%s was removed or unreadable, and is written again", self._path)
+        """Writes the log anew if its file was removed or replaced while open."""
+        if identity(self._path) != identity(self._fd):
+            self._write_anew()
+            log.warning("%s was removed while in use, and is written again", self._path)
 
     def read(self, start: int, most_bytes: int) -> bytes:
         """The whole entries from `start` that fit. There are none in a gap."""
@@ -208,6 +212,17 @@ class AckLog:
                 return at + found
         return None
 
+    def _write_anew(self) -> None:
+        """Without its bad sectors. Storage that is away meanwhile leaves the old file in place."""
+        refuse_unreadable(self._fd, self._path)
+        make_folder(self._path.parent)
+        with replacing(self._path, 0o644) as file:
+            for start in range(0, self.size, _CHUNK_BYTES):
+                file.write(read_around(self._fd, _CHUNK_BYTES, start)[0])
+                refuse_unreadable(self._fd, self._path)
+        fd, self._fd = self._fd, os.open(self._path, os.O_RDWR)
+        os.close(fd)
+
     def _overwrite(self, entries: bytes, start: int) -> None:
         write_at(self._fd, entries, start)
         self._sync_data()
@@ -225,9 +240,7 @@ class AckLog:
             self.gaps = {start: end for start, end in self.gaps.items() if start < self.size}
 
     def _bytes(self, count: int, start: int) -> bytes:
-        data, has_bad_sector = read_around(self._fd, count, start)
-        self._has_bad_sector |= has_bad_sector
-        return data
+        return read_around(self._fd, count, start)[0]
 
 
 class OwnLog(AckLog):

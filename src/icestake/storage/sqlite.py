@@ -12,7 +12,7 @@ from pathlib import Path
 from typing import Any
 
 from icestake.errors import UserError
-from icestake.files import identity, make_folder, read_around, sync_folder, write_whole
+from icestake.files import identity, make_folder, read_around, refuse_unreadable, sync_folder, write_whole
 from icestake.stake.ledger.disk import ALL_TIME_S, Changes, DiskDamagedError, DiskError, Entry, each_once
 from icestake.stake.ports import Reading, address
 from icestake.storage import wal
@@ -346,13 +346,20 @@ def _salvage(path: Path) -> bytes:
         states.append(whole)
     with closing(sqlite3.connect(":memory:", isolation_level=None)) as new:
         new.executescript(f"{_SETTINGS} BEGIN")
-        _create(new, (_row(entry) for state in states for entry in sound_entries(state, owner_of(path))))
+        entries = (entry for state in states for entry in sound_entries(state, owner_of(path)))
+        _create(new, map(_row, {_meant(entry): entry for entry in entries}.values()))
         for state in states:
             with suppress(sqlite3.Error, UnicodeDecodeError), closing(_connect_to_read(state)) as old:
                 new.executemany("REPLACE INTO slots VALUES (?, ?)", old.execute("SELECT name, state FROM slots"))
                 new.executemany("UPDATE stake SET evidence_s = ?", old.execute("SELECT evidence_s FROM stake"))
         whole.unlink(missing_ok=True)
         return new.serialize()
+
+
+def _meant(entry: Entry) -> object:
+    """A later commit may have replaced a submission by the other end's, which has another time and direction."""
+    reading = entry.reading
+    return (entry.peer, reading.key, frozenset(reading[:2])) if reading.key else _row_key(entry)
 
 
 def _finish_setting_aside(path: Path) -> None:
@@ -404,8 +411,9 @@ def check_write_version(path: str) -> None:
 
 def _has_bad_sector(path: str) -> bool:
     """A disk reports most damage so, and SQLite takes it for a failure that will pass."""
-    for name in (path, f"{path}-wal"):
+    for name in (f"{path}-wal", path):
         with suppress(FileNotFoundError, NotADirectoryError), open(name, "rb", buffering=0) as file:
+            refuse_unreadable(file.fileno(), name)
             starts = range(0, os.fstat(file.fileno()).st_size, _READ_BYTES)
             if any(read_around(file.fileno(), _READ_BYTES, start)[1] for start in starts):
                 return True

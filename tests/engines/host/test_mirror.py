@@ -312,3 +312,17 @@ def test_a_lost_machines_only_copy_is_mended_while_there_is_time(world):
     world.run(60)
     replace(world, 0)
     assert world.machines[0].restored == acks
+
+
+def test_read_errors_that_pass_cost_no_machine_its_logs(world, monkeypatch):
+    def fail(*_):
+        raise OSError(errno.EIO, "Input/output error")
+
+    world.machines[0].mirror.add(acks := some_acks(0, 0, 200))
+    world.run(10)
+    with monkeypatch.context() as patch:
+        patch.setattr(os, "pread", fail)
+        world.run(8)
+    world.run(10)
+    replace(world, 0)
+    assert world.machines[0].restored == acks

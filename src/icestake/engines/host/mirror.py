@@ -250,11 +250,21 @@ class Mirror:
             damage.asked_s = now_s
             holders = self.keepers() if is_own else {held.host, *candidates(network.hosts, held.host, ())}
             for gap in random.sample(list(held.gaps.items()), min(len(held.gaps), _WANTS_AT_ONCE)):
-                for host in holders - {network.index}:
-                    network.send(host, Kind.WANT, _SPAN.pack(*name, *gap))
+                if not self._fills_itself(held, gap[0]):
+                    for host in holders - {network.index}:
+                        network.send(host, Kind.WANT, _SPAN.pack(*name, *gap))
             if is_own and not self._is_mending(name) and (ends := frozenset(held.gaps.values())) - damage.given_up:
                 damage.given_up = ends
                 self.on_loss()
+
+    def _fills_itself(self, held: AckLog, start: int) -> bool:
+        try:
+            if start in held.gaps and (entries := held.read_again(start)):
+                self._fill(held, start, entries)
+                return True
+        except OSError as error:
+            self._fail(error)
+        return False
 
     def _is_mending(self, name: Name) -> bool:
         """Meanwhile this machine does not say that it has the log."""
