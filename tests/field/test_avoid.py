@@ -359,3 +359,27 @@ def test_a_file_of_shapes_does_not_pass_for_a_document(tmp_path, name, content):
     (tmp_path / name).write_bytes(content)
     with pytest.raises(UserError, match=f"{name}: "):
         site.read(tmp_path)
+
+
+@pytest.mark.parametrize("has_cpg", [False, True])
+def test_points_with_attributes_in_a_windows_code_page_are_avoided(tmp_path, has_cpg):
+    site, path = Site(), tmp_path / "a.shp"
+    wkb, values = np.array([shapely.Point(site.middle).wkb], object), [np.array(["Mühle"], object)]
+    pyogrio.raw.write(path, wkb, values, ["Höhe"], geometry_type="Point", crs=site.crs, encoding="cp1252")
+    if not has_cpg:
+        path.with_suffix(".cpg").unlink()
+    assert site.area(path).covers(shapely.Point(0, 0))
+
+
+def test_a_files_metadata_is_not_taken_for_a_renamed_file(tmp_path):
+    site = Site()
+    gpx(tmp_path, site.degrees(SQUARE)).with_suffix(".gpx.xml").write_text("<metadata/>")
+    assert site.read(tmp_path).features == 1
+
+
+@pytest.mark.parametrize("column", ["name", "Höhe"])
+def test_a_table_that_is_not_utf_8_is_refused_with_the_cause(tmp_path, column):
+    site, path = Site(), tmp_path / "a.csv"
+    path.write_text(f'WKT,{column}\n"{shapely.Point(site.middle).wkt}",Mühle\n', "cp1252")
+    with pytest.raises(UserError, match="save it as UTF-8"):
+        site.read(path)

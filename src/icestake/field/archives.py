@@ -77,7 +77,8 @@ def _is_vector(path: Path) -> bool:
         with warnings.catch_warnings(action="ignore"):
             return any(kind for _, kind in pyogrio.list_layers(path))
     except DataSourceError:
-        return bool(_RENAMED.search(path.name)) or (suffix == ".json" and _may_hold_shapes(path))
+        is_renamed = bool(_RENAMED.search(path.name)) and not path.with_suffix("").exists()  # or it is metadata
+        return is_renamed or (suffix == ".json" and _may_hold_shapes(path))
 
 
 def _may_hold_shapes(path: Path) -> bool:

@@ -8,7 +8,6 @@ from pathlib import Path
 from typing import NamedTuple
 
 import numpy as np
-import pyarrow as pa
 import pyogrio
 import shapely
 from pyogrio.errors import DataLayerError, DataSourceError
@@ -45,15 +44,15 @@ class _Layer(NamedTuple):
     crs: str | None
     shapes: np.ndarray
 
-    def attributes(self) -> pa.Table:
+    def attributes(self) -> dict[str, np.ndarray]:
         with warnings.catch_warnings(action="ignore"):
-            return pyogrio.read_arrow(self.path, self.name, read_geometry=False)[1]
+            meta, _, _, columns = pyogrio.raw.read(self.path, self.name, read_geometry=False, datetime_as_string=True)
+        return dict(zip(meta["fields"], columns, strict=True))
 
     def refuse(self, features: np.ndarray, cause: str) -> None:
         """Names the first of these features, if there is any."""
         for row in features[:1].tolist():
-            table = self.attributes()
-            names = [table[column][row].as_py() for column in table.column_names if column.lower() == "name"]
+            names = [str(column[row] or "") for name, column in self.attributes().items() if name.lower() == "name"]
             called = f" ({names[0]!r})" if names and names[0] else ""
             raise UserError(f"{self.path}: feature {row + 1}{called} of the layer {self.name!r} {cause}")
 
@@ -71,9 +70,12 @@ def read_avoided(path: Path, crs: str | None, box: Box) -> Avoided:
 
 
 def _read_areas(path: Path, crs: str | None, box: Box) -> Iterator[shapely.Geometry]:
-    layers = _read_layers(path)
-    for layer in layers:
-        yield from _areas(layer, crs, box)
+    try:
+        layers = _read_layers(path)
+        for layer in layers:
+            yield from _areas(layer, crs, box)
+    except UnicodeDecodeError as error:
+        raise UserError(f"{path}: its text is not UTF-8; save it as UTF-8") from error
     refuse_skipped(path, [layer.shapes for layer in layers])
 
 
@@ -170,8 +172,8 @@ def _refuse_circles(layer: _Layer) -> None:
     """Web maps save a circle as a point with an attribute, whose unit is theirs alone."""
     if (points := shapely.get_dimensions(layer.shapes) == 0).any():
         table = layer.attributes()
-        for name in filter(_OF_RADIUS.search, table.column_names):
-            sized = [bool(re.search("[1-9]", str(each))) for each in table[name].to_pylist()]
+        for name in filter(_OF_RADIUS.search, table):
+            sized = [bool(re.search("[1-9]", str(each))) for each in table[name]]
             layer.refuse(np.flatnonzero(points & sized), f"{HAS_RADIUS}, or remove the attribute {name!r}")
 
 
