@@ -33,3 +33,11 @@ def test_a_moved_group_gives_up_its_place_though_its_neighbours_take_the_move_fo
 @pytest.mark.xfail(raises=AssertionError, reason="until it finds its old place, it has the inputs of its own move")
 def test_a_stake_whose_peers_were_moved_together_does_not_call_itself_moved(tmp_path):
     assert not judged_with_false_alarms("resumed-beside-a-move", tmp_path)[1]
+
+
+@pytest.mark.xfail(raises=AssertionError, reason="in a moved group, only some stakes find out that they were moved")
+def test_every_stake_of_a_moved_group_raises_the_alarm(tmp_path):
+    scenario = load_scenario(CASES / "moved-beside-a-pause" / "scenario.toml")
+    judged(scenario, tmp_path)
+    named = {row["about"] for row in Record(tmp_path).table("alarms").to_pylist() if row["kind"] == "moved"}
+    assert named >= {scenario.stakes.ids[row] for row in scenario.faults[0].stakes}
