@@ -24,10 +24,13 @@ Images from two first baselines are as wide as the road to the nearest GPS stake
 
 - At first, any stored `gps` alarm made a life drop its first fix. After one wild fix, stakes that are off at night and get one fix a life never had a place again. The stored place replaced that rule.
 - A fix 16 m up-glacier was carried by the ice into the gate of its old track, and passed for mended (coverage 8%). The time in which a return counts now allows for the gate.
+- The doubt that follows a jump of all receivers was stored with the old track, so a restart no longer opened the ground once they were put right. Only a receiver that is out now keeps that track.
 - Three of eight that were out cleared each other once the sound five were silent (coverage 0%). Receivers that are out now clear a waiting verdict only if over half of those heard before are present.
 
 **Cost.** If every receiver is frozen or left out, stakes publish the survey's circle after a restart. They no longer widen from their last place.
 
 **Still open.** If a stake and all in its earshot lose their disks while no other receiver is heard, nothing that they hold shows the error. `test_a_wrong_receiver_stays_out_after_its_disk_is_lost_in_a_partition` is an expected failure.
+So is a disk of 0.7.0, which has the alarm but no verdict. So are three neighbours of eight that jumped a week before: their old tracks have lapsed, and a restart takes coverage to 62%.
+Making the retrial wait for as many receivers as were heard before still missed on two of three seeds, and was not kept.
 
 **Tests.** `tests/stake/test_restarted_receivers.py`, and `test_a_place_that_first_comes_after_a_gap_and_then_repeats_leaves_no_track`.

@@ -1,13 +1,18 @@
 """Receivers' faults that are known to break a promise. The README describes each."""
 
+from pathlib import Path
+
 import numpy as np
 import pytest
 
 from icestake.engines.sim import run_sim
 from icestake.record.check import check_runs
+from icestake.stake.gnss.charge import Charge
+from icestake.world.scenario import load_scenario
 from tests.stake.plots import Plot
 
 ALL = {"all": True}
+CASES = Path(__file__).parents[1] / "cases"
 
 
 def known(reason):
@@ -79,3 +84,22 @@ def test_the_ground_stays_open_when_one_of_three_is_left_out(tmp_path):
     plot = Plot(6, 4, lambda z: 0.5 + 0 * z, receivers=3)
     fault = plot.fault("gps_error", 20, None, plot.select([0]), offset_m=[-6, 15])
     assert judged(plot, tmp_path, 60, [fault]).scores.usable[-1].mean() >= 0.7
+
+
+@known("release 0.7.0 stored the alarm alone")
+def test_a_named_receiver_stays_out_in_a_partition_if_its_disk_has_only_the_alarm(tmp_path, monkeypatch):
+    monkeypatch.setattr(Charge, "pack", lambda _: b"")
+    plot = survey()
+    corner = plot.select(abs(plot.places - plot.places[0]) < 80)
+    faults = [
+        plot.fault("gps_error", 35, None, plot.select([0]), offset_m=[25, 10]),
+        plot.fault("partition", 55, None, corner),
+        plot.fault("crash", 58, 1, corner),
+    ]
+    assert not judged(plot, tmp_path, 95, faults).scores.misleading[58:].any()
+
+
+@known("their jump is forgotten within a week, and after a restart they hear each other first")
+def test_three_of_eight_that_jumped_a_week_ago_do_not_vouch_for_each_other_after_a_restart(tmp_path):
+    run_sim(load_scenario(CASES / "three-jumped-a-week-ago" / "scenario.toml"), tmp_path / "run", 1)
+    assert check_runs(tmp_path / "run", central=False).scores.covered[60:].mean(axis=1).min() >= 0.9

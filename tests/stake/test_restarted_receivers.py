@@ -80,11 +80,12 @@ def test_a_wrong_receiver_stays_out_for_as_long_as_the_others_are_silent(tmp_pat
     assert report.scores.reach_m[-1, stake] < 1.2 * report.scores.reach_m[15, stake]  # it is used again once mended
 
 
-@pytest.mark.parametrize("extra_m", [-8, pytest.param(6, marks=pytest.mark.xfail(strict=False, reason=LONG_RADIOS))])
+@pytest.mark.parametrize("extra_m", [-8, pytest.param(8, marks=pytest.mark.xfail(strict=False, reason=LONG_RADIOS))])
 def test_the_faulty_radios_of_gps_stakes_are_allowed_for_after_a_restart(tmp_path, extra_m):
-    plot = Plot(6, 5, lambda z: 0.5 + 0 * z, receivers=6, seed=8 if extra_m < 0 else 1)
+    plot = Plot(6, 5, lambda z: 0.5 + 0 * z, receivers=6, seed=8 if extra_m < 0 else 18)
+    faulty = np.flatnonzero(plot.gps)[: 6 if extra_m < 0 else 4]
     faults = [
-        plot.fault("range_error", 35, None, plot.select(plot.gps), extra_m=extra_m),
+        plot.fault("range_error", 35, None, plot.select(faulty), extra_m=extra_m),
         plot.fault("crash", 65, 1, ALL),
     ]
     assert judged(plot, tmp_path, 100, faults).scores.covered[65:].mean(axis=1).min() >= 0.9
@@ -124,3 +125,10 @@ def test_a_frozen_receiver_founds_no_track_after_a_restart_though_its_fixes_are_
     faults = [plot.fault("gps_error", 15, None, ALL, frozen=True), plot.fault("crash", 30, 90, ALL)]
     run_sim(plot.scenario(tmp_path, 145, fault=faults, gps={"interval_s": 43_200}), tmp_path / "run", 1)
     assert check_runs(tmp_path / "run", central=False).scores.covered[120:].mean(axis=1).min() >= 0.9
+
+
+def test_a_restart_opens_the_ground_once_all_receivers_are_put_right(tmp_path):
+    plot = Plot(6, 4, lambda z: 0.5 + 0 * z, round_s=600, receivers=6)
+    faults = [plot.fault("gps_error", 0, 30, ALL, offset_m=[25, 10]), plot.fault("crash", 45, 1, ALL)]
+    scores = judged(plot, tmp_path, 90, faults).scores
+    assert (scores.usable[-1] & scores.covered[-1]).mean() > 0.8

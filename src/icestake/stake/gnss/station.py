@@ -183,7 +183,7 @@ class Station:
         is_grave = self.verdict.excluded or doubt_m > SUSPECT_LINKS * self._model.link_sigma_m
         if not (is_grave and (self._awaits_retrial or self._beacons.witnesses())):  # nobody could clear a lone one
             return None
-        former = self._screen.former
+        former = self._screen.former if self.verdict.excluded else None  # a restart settles a jump of all receivers
         track = former.track(former.fixed_s) if former and former.fixes >= CONFIRMED else None
         return Charge(self.verdict, self._witnesses, self._heard, track)
 
