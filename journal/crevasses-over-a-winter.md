@@ -8,7 +8,7 @@ In another run the stakes were off for 98 days and came back 120 m away, and it 
 **Cause.** A guessed drift was drawn as sharply as a measured one. And any step within the speed bound over all the unseen days passed for flow.
 
 **Fix.** The strip is swept along the guess, from no drift to twice as much. If stakes come back within 15 m of the guess, that ends. Otherwise the ice or a crew may have moved them, so the ground between both places stays barred,
-and their readings cannot close it. The line goes with them only if the ice could have kept its course, at up to three times its speed, or if no speed was known.
+and their readings cannot close it. The line goes with them only if the ice could have kept its course, or if no course was known.
 
 **Not built.** A disc that grows at the speed bound would be sure, but is 1.2 km wide after one winter.
 
@@ -31,3 +31,13 @@ The slower half of the stakes was tried first, and failed where most stood on th
 
 That search then broke the case of the stakes that came back elsewhere. Searches of the winter, filled in with next season's places, found the old readings again and displaced the true sighting.
 One with no new reading now changes no known crevasse, and a sighting that is in doubt is never dropped.
+
+## A surge in a silence passed for a replanting
+
+**Found by** an independent tester (a model) of these fixes, which caused it. After 17 silent days of a surge, a crevasse was listed 50 m off and no longer measured. Its bar still reached it.
+
+**Cause.** The places that silent stakes carry forward counted as sightings, so the time unseen was nine days short. And ice was allowed only three times its last speed.
+
+**Fix.** The time counts from a stake's newest evidence, and any speed within the bound will do along the old course.
+
+**Test.** `test_a_crevasse_rides_with_a_surge_that_its_stakes_were_silent_through`.

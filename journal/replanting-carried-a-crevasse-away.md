@@ -16,6 +16,9 @@ had seen before the replanting would be found only at the new places, so the las
 and the eve is searched. The steps alone left 10 of 32 staged moves of 20 to 40 m unbarred: 7 for want of the eve, and 3 because a later sighting at the new places replaced the true one. The earlier now comes first, and all 32 are barred.
 It costs one more search, and about 20 reads of the record, for each such move or surge.
 
+**Several moves.** A third tester (a model) replanted one array before a gap opened in another, and then that one too. Only one eve was searched between two fixed searches, so the gap went with its stakes.
+Each group that leaves now has its own, about 16 at most. A group of under a sixteenth of those moved may share the next one's.
+
 **Still open.** A move of under about 18 m passes for flow, and several of them add up. One in the first six hours is not seen. Any later search also lists the old readings' crevasse where the stakes now stand.
 
 **Tests.** `tests/field/test_drift.py`; the last is expected to fail.

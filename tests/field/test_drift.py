@@ -13,7 +13,7 @@ from icestake.field.rates import tame
 from icestake.stake.ports import DAY_S, DataSheet
 
 
-def crevasses(day, fate, read_days=None, reset_day=np.inf):
+def crevasses(day, fate, read_days=None, reset_day=np.inf, silent_days=lambda day: 0):
     """It opens by 2 m from day 11 to day 13. `fate(day)` is added to every stake's x. A reset restores the grid."""
     rng = np.random.default_rng(3)
     xy = staged.grid(12, 9, rng)
@@ -29,7 +29,11 @@ def crevasses(day, fate, read_days=None, reset_day=np.inf):
     known = {t_s: places(t_s) for t_s in search_times(day * DAY_S)}
     for then, later in combinations(known.values(), 2):
         fill_places(then, later)
-    return Inventory(tame(links, DataSheet()), known, staged.RANGE_M, places).at(day * DAY_S, places(day * DAY_S))
+
+    def ages(t_s):
+        return np.full(len(xy), silent_days(t_s / DAY_S) * DAY_S)
+
+    return Inventory(tame(links, DataSheet()), known, staged.RANGE_M, places, ages).at(day * DAY_S, places(day * DAY_S))
 
 
 def is_barred(found, day):
@@ -151,6 +155,26 @@ def test_a_crevasse_is_where_its_stakes_are_after_a_storm_has_hidden_them():
 def test_a_crevasse_stays_in_the_ice_when_the_stakes_are_replanted_nearby(replanted, day, by_m):
     """The ice could have gone as far between two searches, but not in a day."""
     assert is_barred(crevasses(day, lambda now: by_m * (now > replanted)), day)
+
+
+@pytest.mark.parametrize("days", [8, 17])
+def test_a_crevasse_rides_with_a_surge_that_its_stakes_were_silent_through(days):
+    """They publish their old course for nine days, and then have no place."""
+
+    def fate(now):
+        return 2.5 * days if now >= 22 + days else np.nan if now > 31 else 0
+
+    (found, *_), (calm,) = (
+        crevasses(44, each, silent_days=lambda now: (now - 22) * (22 < now < 22 + days)) for each in (fate, lambda _: 0)
+    )
+    assert found.line.centroid.x - calm.line.centroid.x == pytest.approx(2.5 * days, abs=5)
+    assert found.m_per_day.high < 0.1
+
+
+def test_a_crevasse_stays_in_the_ice_if_other_stakes_were_replanted_before_it_opened():
+    """All between the same two searches."""
+    replanted = np.where(np.arange(108) < 36, 10.5, 16)
+    assert is_barred(crevasses(18, lambda now: np.where(replanted < 16, -300, -120) * (now > replanted)), 18)
 
 
 def test_a_crevasse_rides_with_a_surge():

@@ -12,7 +12,8 @@ from icestake.field.gape import Banks
 from icestake.stake.ports import DAY_S
 
 _SLACK_M = 15.0  # for the errors of two places
-_FEWEST_REPLANTED, _IN_PLACE = 6, 0.75
+_FEWEST_REPLANTED, _MOST_EVES = 6, 16
+_TOGETHER = 0.02  # of the time between two searches: stakes that leave within it share an eve
 _STEADY_DAYS = 5.0  # any shorter drift is mostly error, and is not continued
 _SHEAR = 0.1  # of the speed bound: how fast an unseen stake may part from the others
 _HALVINGS = 12
@@ -38,6 +39,10 @@ class Drift(NamedTuple):
     def was_replanted(self) -> bool:
         return _are_far(self.replanted_m)
 
+    def silent_for(self, days: np.ndarray) -> "Drift":
+        """The place that a silent stake publishes is only carried forward."""
+        return self._replace(unseen_days=np.maximum(self.unseen_days, days * (days >= 1)))
+
     def strays(self, days: float, shift_m: np.ndarray, flow: np.ndarray) -> bool:
         """Whether several stakes are far from where `flow` would have them. The arguments are those of `after`."""
         return _are_far(shift_m - self.replanted_m - self.ice_m - flow * days)
@@ -56,7 +61,7 @@ class Drift(NamedTuple):
         if is_back.any() and not leads.any():
             off_m = np.median(steps_m[is_back], axis=0) - flow * days
             could_ride = _rode(steps_m, unseen_days, m_per_day) & is_back
-            if could_ride.any() and (not flow.any() or _is_a_season(off_m, blind_m)):
+            if could_ride.any() and _keeps_course(off_m + blind_m, flow):
                 rides = leads = could_ride
                 doubts_m += (-off_m,) * bool(np.hypot(*off_m) > _SLACK_M)
             else:
@@ -79,9 +84,12 @@ class Drift(NamedTuple):
         return area
 
 
-def _is_a_season(off_m: np.ndarray, guessed_m: np.ndarray) -> bool:
-    """Whether ice that ends so far from the guess has kept its course, at up to three times its speed."""
-    return bool(np.hypot(*(off_m - guessed_m / 2)) <= _SLACK_M + 1.5 * np.hypot(*guessed_m))
+def _keeps_course(gone_m: np.ndarray, flow: np.ndarray) -> bool:
+    """Whether ice could have gone so, at any speed. With no `flow` known, it could."""
+    if not flow.any():
+        return True
+    turned_m = complex(*gone_m) * abs(complex(*flow)) / complex(*flow)
+    return turned_m.real >= -_SLACK_M and abs(turned_m.imag) <= _SLACK_M + max(turned_m.real, 0) / 2
 
 
 def last_flow(
@@ -129,10 +137,10 @@ def _are_far(off_m: np.ndarray) -> bool:
     return bool((np.hypot(*off_m.T) > _SLACK_M).sum() >= _FEWEST_REPLANTED)
 
 
-def eve_of_replanting_s(
+def eves_of_replanting_s(
     places_at: Callable[[float], np.ndarray], places: dict[float, np.ndarray], m_per_day: float
-) -> float | None:
-    """If several stakes outran the ice between the two times of `places`, the last at which most had not yet."""
+) -> list[float]:
+    """If several stakes outran the ice between the two times of `places`, the last before each group did."""
     (first_s, before), (high_s, after) = places.items()
     steps_m = after[: len(before)] - before
     gone = np.flatnonzero(np.isfinite(steps_m[:, 0]) & ~_rode(steps_m, (high_s - first_s) / DAY_S, m_per_day))
@@ -140,12 +148,12 @@ def eve_of_replanting_s(
     def stayed(t_s: float) -> np.ndarray:
         return _rode(places_at(t_s)[gone] - before[gone], (t_s - first_s) / DAY_S, m_per_day)
 
-    return _last_s(stayed, first_s, high_s) if len(gone) >= _FEWEST_REPLANTED else None
+    return _eves_s(stayed, len(gone), first_s, high_s) if len(gone) >= _FEWEST_REPLANTED else []
 
 
-def eve_of_straying_s(
+def eves_of_straying_s(
     places_at: Callable[[float], np.ndarray], places: dict[float, np.ndarray], earlier: dict[float, np.ndarray]
-) -> float | None:
+) -> list[float]:
     """The same if a group left the course that it had between the `earlier` times. It may have surged instead."""
     (first_s, before), (high_s, after) = places.items()
     m_per_s = (before[: len(start := earlier[min(earlier)])] - start) / (first_s - min(earlier))
@@ -156,16 +164,22 @@ def eve_of_straying_s(
     rows = np.flatnonzero(np.isfinite(m_per_s[:, 0] + after[: len(start), 0]))
     is_far = off_m(after, high_s, rows) > _SLACK_M
     if is_far.sum() < _FEWEST_REPLANTED:
-        return None
+        return []
     nearest = cKDTree(before[rows]).query(before[rows], _FEWEST_REPLANTED)[1]
     gone = rows[np.unique(nearest[is_far[nearest].all(axis=1)])]  # a lone one may only be badly placed
-    return _last_s(lambda t_s: off_m(places_at(t_s), t_s, gone) <= _SLACK_M, first_s, high_s) if len(gone) else None
+    return _eves_s(lambda t_s: off_m(places_at(t_s), t_s, gone) <= _SLACK_M, len(gone), first_s, high_s)
 
 
-def _last_s(stayed: Callable[[float], np.ndarray], first_s: float, high_s: float) -> float | None:
-    """When most stakes last `stayed`, if that is after `first_s`."""
-    low_s = first_s
-    for _ in range(_HALVINGS):
-        t_s = float(round((low_s + high_s) / 2))
-        low_s, high_s = (t_s, high_s) if stayed(t_s).mean() >= _IN_PLACE else (low_s, t_s)
-    return low_s if low_s > first_s else None
+def _eves_s(stayed: Callable[[float], np.ndarray], count: int, first_s: float, last_s: float) -> list[float]:
+    """Before each group of these stakes left, the last time at which it had `stayed`."""
+    eves_s, low_s, is_due = [], first_s, np.ones(count, bool)
+    group = max(_FEWEST_REPLANTED // 2, count // _MOST_EVES)
+    while is_due.sum() >= group and low_s < last_s:
+        high_s = last_s
+        for _ in range(_HALVINGS):
+            t_s = float(round((low_s + high_s) / 2))
+            low_s, high_s = (t_s, high_s) if (is_due & ~stayed(t_s)).sum() < group else (low_s, t_s)
+        eves_s += [low_s] * (low_s > first_s)
+        low_s = float(round(high_s + _TOGETHER * (last_s - first_s)))
+        is_due &= stayed(min(low_s, last_s))
+    return eves_s

@@ -15,7 +15,7 @@ from scipy.spatial import cKDTree
 from icestake.field.breaks import find_gaps
 from icestake.field.cores import on_cores
 from icestake.field.crevasses import Sighting, find_crevasses
-from icestake.field.drift import Drift, eve_of_replanting_s, eve_of_straying_s, last_flow
+from icestake.field.drift import Drift, eves_of_replanting_s, eves_of_straying_s, last_flow
 from icestake.field.histories import Histories
 from icestake.field.opening import Gauge, Interval, Jump
 from icestake.field.rates import Ranging, link_rates
@@ -77,7 +77,7 @@ class Inventory:
     """`places` holds every stake's x and y, NaN if it is not placed, at each search time that will be needed.
 
     With `places_at`, which gives the same for any time, the eve of a replanting is searched too. Any later search
-    would put what the older readings show where the stakes now stand.
+    would put what the older readings show where the stakes now stand. `ages_at` gives the age of each stake's evidence.
     """
 
     def __init__(
@@ -86,9 +86,11 @@ class Inventory:
         places: Mapping[float, np.ndarray],
         range_m: float,
         places_at: Callable[[float], np.ndarray] | None = None,
+        ages_at: Callable[[float], np.ndarray] | None = None,
     ) -> None:
         self._ranging, self._places, self._range_m = ranging, places, range_m
         self._places_at, self._m_per_day = places_at, ranging.fastest_m_per_day / 2
+        self._ages_at = ages_at
         self._entries: dict[float, list[_Entry]] = {}
         self._eves: dict[float, np.ndarray] = {}
 
@@ -118,11 +120,10 @@ class Inventory:
         for span in map(dict, pairwise(self._searches(t_s, xy).items())):
             is_new = max(span) not in self._entries and not any(min(span) < each < max(span) for each in self._eves)
             if (places_at := self._places_at) and is_new:
-                eve_s = eve_of_replanting_s(places_at, span, self._m_per_day)
-                if earlier and not eve_s:
-                    eve_s = eve_of_straying_s(places_at, span, earlier)
-                if eve_s:
-                    self._eves[eve_s] = places_at(eve_s)
+                eves_s = eves_of_replanting_s(places_at, span, self._m_per_day)
+                if earlier and not eves_s:
+                    eves_s = eves_of_straying_s(places_at, span, earlier)
+                self._eves |= {eve_s: places_at(eve_s) for eve_s in eves_s if eve_s < max(span)}
             earlier = span
 
     def _entries_at(self, t_s: float, xy: np.ndarray) -> list[_Entry]:
@@ -153,11 +154,15 @@ class Inventory:
         def drifted(sighting: Sighting) -> Sighting:
             banks, drift = sighting.banks, sighting.drift or Drift.none(places[last_s][sighting.banks.stakes])
             flow = last_flow(earlier, banks, self._m_per_day, [jump.t_s for jump in entry.jumps])
-            days, stops = (t_s - last_s) / DAY_S, [places[t_s]]
-            if self._places_at and drift.strays(days, places[t_s][banks.stakes] - banks.xy, flow):
-                stops[:0] = map(self._places_at, np.linspace(last_s, t_s, _DRIFT_STEPS + 1)[1:-1].round().tolist())
-            for then in stops:
-                drift = drift.after(days / len(stops), then[banks.stakes] - banks.xy, self._m_per_day, flow)
+            stops = {last_s: places[last_s], t_s: places[t_s]}
+            if self._places_at and drift.strays((t_s - last_s) / DAY_S, places[t_s][banks.stakes] - banks.xy, flow):
+                between_s = np.linspace(last_s, t_s, _DRIFT_STEPS + 1)[1:-1].round().tolist()
+                stops = {at_s: self._places_at(at_s) for at_s in between_s} | stops
+            for from_s, to_s in pairwise(sorted(stops)):
+                if self._ages_at:
+                    drift = drift.silent_for(self._ages_at(from_s)[banks.stakes] / DAY_S)
+                shift_m = stops[to_s][banks.stakes] - banks.xy
+                drift = drift.after((to_s - from_s) / DAY_S, shift_m, self._m_per_day, flow)
             return sighting._replace(drift=drift)
 
         return entry._replace(sightings=list(map(drifted, entry.sightings)))

@@ -65,7 +65,7 @@ class Survey:
         self._due_s = np.array([run.machines.first_s.get(host, np.inf) for host in hosts]) + GRACE_ROUNDS * self.round_s
         self._held_readings = partial(held_readings, run, self.runs)
         self._places: dict[float, np.ndarray] = {}  # at the inventory's search times
-        self._past_places: dict[float, np.ndarray] = {}
+        self._past: dict[float, tuple[np.ndarray, np.ndarray]] = {}  # places as published, and their ages
         if self.record.last_t_s is None:
             raise UserError(f"{runs[0]} holds no estimates yet; try again after its first round")
         self.latest_s = max(math.ceil(self.record.last_t_s / self.round_s), 1) * self.round_s
@@ -108,7 +108,7 @@ class Survey:
 
     @cached_property
     def inventory(self) -> Inventory:
-        return Inventory(self.ranging, self._places, self.range_m, self.places_at)
+        return Inventory(self.ranging, self._places, self.range_m, self.places_at, self._ages_at)
 
     @cached_property
     def terrain(self) -> Terrain:
@@ -134,9 +134,15 @@ class Survey:
         return self.terrain.hazards(self.box, self.max_slope_deg)
 
     def places_at(self, t_s: float) -> np.ndarray:
-        if t_s not in self._past_places:
-            self._past_places[t_s] = places_of(self.record.snapshot(t_s), self.range_m)
-        return self._past_places[t_s]
+        return (self._past.get(t_s) or self._remember(t_s, self.record.snapshot(t_s)))[0]
+
+    def _ages_at(self, t_s: float) -> np.ndarray:
+        return (self._past.get(t_s) or self._remember(t_s, self.record.snapshot(t_s)))[1]
+
+    def _remember(self, t_s: float, stakes: Estimates) -> tuple[np.ndarray, np.ndarray]:
+        ages_s = np.zeros(len(stakes.names))
+        ages_s[stakes.stake] = stakes.age_s
+        return self._past.setdefault(t_s, (places_of(stakes, self.range_m), ages_s))
 
     @cached_property
     def last_places(self) -> np.ndarray:
@@ -168,7 +174,8 @@ class Survey:
                 if search_s < t_s:
                     fill_places(then, xy)
             if t_s in searches_s:
-                self._places[t_s], self._past_places[t_s] = places_of(stakes, self.range_m, SEARCH_EVERY_S), xy
+                self._places[t_s] = places_of(stakes, self.range_m, SEARCH_EVERY_S)
+                self._remember(t_s, stakes)
             if t_s in before:
                 yield Moment(self, t_s, self._with_the_unheard(stakes, t_s), before.pop(t_s))
             if t_s in waiting:
