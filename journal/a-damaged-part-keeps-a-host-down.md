@@ -13,4 +13,6 @@ The same mistake elsewhere: `released.json` was believed though the record was o
 
 **Tests.** `test_a_host_starts_though_an_old_part_of_its_acknowledgements_is_damaged`, `test_a_record_that_is_older_than_its_note_of_what_was_released_is_made_whole`.
 
+**Open.** A damaged copy in `scenario/` is not mended, though the host was given the sound files. No fix was tried, and `test_a_host_that_rejoins_mends_a_damaged_copy_of_its_scenario` is expected to fail.
+
 **Cost.** A start reads `acks/` twice more.

@@ -18,6 +18,9 @@ dropped real bank stakes, whose last links run nearly along the gap, and widened
 **Tests.** `test_the_few_readings_before_a_step_are_not_taken_for_wild_ones`, `test_a_step_late_in_a_season_is_listed_from_the_first_readings_after_it`
 and `test_neighbouring_radios_that_begin_to_read_long_are_no_gap`.
 
+Faulty radios side by side can still pass for a gap. Three in a row that began to read 3 m long were listed in 5 of 8 staged layouts, and a whole row at the edge in all 8.
+`test_three_radios_in_a_row_that_begin_to_read_3_m_long_are_no_gap` is expected to fail.
+
 **Open**, each with a test that is expected to fail:
 
 - **Short and slow.** 2 cm a day over 150 m is within the noise after ten days. [Lower thresholds](shear-or-opening.md) gave 70 times the false lines.

@@ -143,6 +143,19 @@ def test_neighbouring_radios_that_begin_to_read_long_are_no_gap():
     assert find_gaps(tame(links, DataSheet()), 0, 8 * HOUR_S, xy, staged.RANGE_M) == []
 
 
+@pytest.mark.xfail(raises=AssertionError, reason="the links across a row of long radios step like those across a gap")
+def test_three_radios_in_a_row_that_begin_to_read_3_m_long_are_no_gap():
+    for seed in range(4):
+        rng = np.random.default_rng(seed)
+        xy = staged.grid(12, 9, rng, 0.2)
+        links = staged.readings(lambda _, xy=xy: xy, np.arange(8) * HOUR_S, rng, heard=1, wild=0)
+        is_faulty = (abs(xy - (225, 180)) < (22, 67)).all(axis=1)
+        ends = is_faulty[np.array([links.a, links.b])].sum(axis=0)[links.link_of(np.arange(len(links.t_s)))]
+        links.range_m[:] += 3 * (links.t_s > 3.5 * HOUR_S) * ends
+        inventory = Inventory(tame(links, DataSheet()), dict.fromkeys(search_times(8 * HOUR_S), xy), staged.RANGE_M)
+        assert inventory.at(8 * HOUR_S, xy) == []
+
+
 @pytest.mark.parametrize("width_m", [30, 42, 50])
 @pytest.mark.parametrize("days_off", [10, 30])
 def test_a_gap_that_tore_most_links_while_the_stakes_were_off_is_barred_with_its_width(width_m, days_off):

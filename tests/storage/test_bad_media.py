@@ -109,6 +109,20 @@ def test_a_sector_of_zeros_hides_no_commit_in_silence(tmp_path, commits, size):
         assert problem or len(readings) == 3 * commits, at
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="with only zeros behind them, they pass for unused room")
+def test_zeros_over_the_last_commit_of_a_logs_first_lap_are_named(tmp_path):
+    (live := tmp_path / "live").mkdir()
+    with closing(SqliteDisk(disk_path(live, "own"))) as disk:
+        disk.commit(Changes(add=some(3)))
+        at = len((live / (name := f"{disk.path.name}-wal")).read_bytes().rstrip(b"\0"))
+        disk.commit(Changes(add=some(3, 3)))
+        copy = shutil.copytree(live, tmp_path / "killed")
+    data = (copy / name).read_bytes()
+    (copy / name).write_bytes(data[:at].ljust(len(data), b"\0"))
+    readings, problem = salvage(disk_path(copy, "own"))
+    assert problem or len(readings) == 6
+
+
 def test_a_file_that_was_set_aside_for_a_bad_sector_is_saved_once(tmp_path, spoil):
     run, data = disk_folder(tmp_path / "run"), disk_folder(tmp_path / "data")
     (aside := data / f"{disk_path(data, 'own').name}.damaged").write_bytes(ENTRIES)

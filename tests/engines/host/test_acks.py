@@ -14,13 +14,16 @@ from icestake.engines.host.addresses import Address
 from icestake.engines.host.owed import Owed
 from icestake.engines.host.packets import Kind
 from icestake.engines.host.share import Share
+from icestake.record.gathering import gather
 from icestake.record.parts import refuse_torn
 from icestake.record.reader import Record
 from icestake.stake.ledger.disk import Changes, Entry
 from icestake.stake.ports import Reading, address
 from icestake.storage import ack_log
 from icestake.storage.ack_log import Ack
+from icestake.storage.copies import disk_folder
 from icestake.storage.sqlite import SqliteDisk, disk_path
+from icestake.world.run_folder import start_run
 from tests.engines.host.support import line
 from tests.world.support import make
 
@@ -150,6 +153,29 @@ def test_what_a_gap_in_the_only_log_held_is_logged_again_from_the_disks(share, m
             confirm()
             assert sorted(ack.reading for ack in acks._mirror.logged()) == [ack.reading for ack in earlier]
     assert len(Record(share.out).table("acks")) == len(earlier)
+
+
+def test_a_gap_whose_readings_were_logged_again_leaves_no_doubt(share, tmp_path, monkeypatch, request):
+    monkeypatch.setattr(mirror, "_MENDING_S", 0.0)
+    earlier = history(100)
+    start_run(share.scenario, run := tmp_path / "saved", {})
+    for name, peer in (("s0", B), ("s1", A)):
+        with closing(SqliteDisk(disk_path(share.out, name))) as disk:
+            disk.commit(Changes(enter=[Entry(peer, each.reading) for each in earlier]))
+        shutil.copy(disk.path, disk_folder(run))
+    with life(share, 1) as (acks, confirm):
+        acks.add(earlier)
+        confirm()
+    with (share.out / "mirror" / f"0-1{ack_log.SUFFIX}").open("r+b") as file:
+        file.write(bytes(1000))
+    with life(share, 2) as (_, confirm):
+        confirm()
+    assert not gather([run]).doubts
+    shutil.copytree(share.out / "mirror", disk_folder(run) / "mirror")
+    found = gather([run])
+    assert len(found.on_disks) == 2 * len(earlier)
+    request.applymarker(pytest.mark.xfail(strict=True, reason="nothing records that a gap was made up for"))
+    assert not found.doubts
 
 
 @pytest.fixture
