@@ -146,6 +146,21 @@ def test_a_disk_of_which_nothing_can_be_read_is_left_until_its_storage_is_back(t
     assert len(read_disk(path)) == 200
 
 
+@pytest.mark.xfail(strict=True, raises=OSError, reason="a file that fails at both ends passes for storage that is away")
+def test_a_log_of_which_nothing_can_be_read_is_a_gap_if_its_folder_is_sound(tmp_path, monkeypatch):
+    def pread(fd, count, start, real=os.pread):
+        if os.path.samestat(os.fstat(fd), spoilt):
+            raise OSError(errno.EIO, "Input/output error")
+        return real(fd, count, start)
+
+    for host in (0, 1):
+        (tmp_path / f"{host}-1{ack_log.SUFFIX}").write_bytes(ENTRIES)
+    spoilt = (tmp_path / f"0-1{ack_log.SUFFIX}").stat()
+    monkeypatch.setattr(os, "pread", pread)
+    with closing(ack_log.AckLog(tmp_path, 0, 1)) as log:
+        assert [ack for _, acks in log.pieces() for ack in acks] == []
+
+
 def test_a_damaged_log_does_not_bring_back_a_submission_that_the_other_ends_replaced(tmp_path):
     (live := tmp_path / "live").mkdir()
     mine, theirs = (Entry(PEERS[0], Reading(*ends, 60.0, 40.0, "tape")) for ends in permutations((OWN, PEERS[0])))

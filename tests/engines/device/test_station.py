@@ -225,6 +225,20 @@ def test_a_stake_whose_folder_was_removed_has_its_disk_its_lock_and_its_socket_a
             pass
 
 
+@pytest.mark.xfail(
+    strict=True, raises=pytest.fail.Exception, reason="the copy has the lock's name, which passes for it"
+)
+def test_a_stake_whose_folder_was_replaced_by_a_copy_has_its_lock_again(config, tmp_path):
+    with ExitStack() as stack:
+        disk = stack.enter_context(own_disk(config))
+        copy = shutil.copytree(config.disk.parent, tmp_path / "backup")
+        shutil.rmtree(config.disk.parent)
+        copy.rename(config.disk.parent)
+        put_back(stack, config, disk)
+        with pytest.raises(LaterError, match="already running"), own_disk(config):
+            pass
+
+
 def test_a_step_of_the_clock_moves_neither_the_wakes_nor_the_timer(config, cable, monkeypatch):
     script = Script(monkeypatch)
 
