@@ -383,3 +383,19 @@ def test_a_table_that_is_not_utf_8_is_refused_with_the_cause(tmp_path, column):
     path.write_text(f'WKT,{column}\n"{shapely.Point(site.middle).wkt}",Mühle\n', "cp1252")
     with pytest.raises(UserError, match="save it as UTF-8"):
         site.read(path)
+
+
+def test_a_point_with_a_list_of_booleans_among_its_attributes_is_avoided(tmp_path):
+    site, path = Site(), tmp_path / "a.geojson"
+    point = {"type": "Point", "coordinates": site.degrees(np.zeros((1, 2)))[0]}
+    path.write_text(json.dumps({"type": "Feature", "properties": {"checked": [True, False]}, "geometry": point}))
+    assert site.area(path).covers(shapely.Point(0, 0))
+
+
+def test_a_circle_is_refused_though_its_column_is_in_a_windows_code_page(tmp_path):
+    site, path = Site(), tmp_path / "a.shp"
+    wkb, values = np.array([shapely.Point(site.middle).wkb], object), [np.array([5]), np.array([60])]
+    pyogrio.raw.write(path, wkb, values, ["Höhe", "Radius_ä"], geometry_type="Point", crs=site.crs, encoding="cp1252")
+    path.with_suffix(".cpg").unlink()
+    with pytest.raises(UserError, match="draw its circle as a polygon"):
+        site.read(path)

@@ -45,8 +45,14 @@ class _Layer(NamedTuple):
     shapes: np.ndarray
 
     def attributes(self) -> dict[str, np.ndarray]:
+        """Only names and radii, since the reader fails on some kinds of list."""
         with warnings.catch_warnings(action="ignore"):
-            meta, _, _, columns = pyogrio.raw.read(self.path, self.name, read_geometry=False, datetime_as_string=True)
+            fields = pyogrio.read_info(self.path, self.name)["fields"]
+            if not (wanted := [name for name in fields if name.lower() == "name" or _OF_RADIUS.search(name)]):
+                return {}
+            meta, _, _, columns = pyogrio.raw.read(
+                self.path, self.name, columns=wanted, read_geometry=False, datetime_as_string=True
+            )
         return dict(zip(meta["fields"], columns, strict=True))
 
     def refuse(self, features: np.ndarray, cause: str) -> None:
