@@ -128,6 +128,13 @@ def test_a_crevasse_stays_barred_when_the_stakes_are_replanted_after_a_winter(by
     assert by_m or found[0].hazard.area < 1.2 * crevasses(24, lambda now: 0)[0].hazard.area
 
 
+@pytest.mark.xfail(raises=AssertionError, reason="stakes that return on the ice's course end the doubt about its speed")
+def test_a_crevasse_stays_barred_if_the_ice_sped_up_and_its_stakes_were_set_back():
+    """For 300 unseen days the ice goes 1.85 times as fast. The stakes are set back to where they died."""
+    found = crevasses(334, lambda now: np.nan if 24 < now < 325 else -120 * (now > 24), reset_day=100)
+    assert is_barred(found, 334 + 0.85 * 300)
+
+
 @pytest.mark.parametrize("day", [104, 124])
 def test_a_crevasse_stays_barred_if_its_stakes_fade_one_by_one_and_come_back_elsewhere(day):
     """The searches in between are filled in with next season's places."""
