@@ -260,7 +260,7 @@ class Mirror:
     def _fills_itself(self, held: AckLog, start: int) -> bool:
         try:
             if start in held.gaps and (entries := held.read_again(start)):
-                self._fill(held, start, entries)
+                self.add(self._fill(held, start, entries))  # the buddies may have only the gap, so these wait anew
                 return True
         except OSError as error:
             self._fail(error)
@@ -362,7 +362,7 @@ class Mirror:
             held = self._log(name)
             self._network.watched.update({owner} - {self._network.index})
             while (lacking := held.lacking(start, entries))[1]:
-                self._fill(held, *lacking)
+                self._release(self._fill(held, *lacking))
             if start <= held.size < start + len(entries):
                 self._take(owner, entries := entries[held.size - start :])
                 held.append(entries)
@@ -371,11 +371,12 @@ class Mirror:
         except OSError as error:
             self._fail(error)
 
-    def _fill(self, held: AckLog, start: int, entries: bytes) -> None:
+    def _fill(self, held: AckLog, start: int, entries: bytes) -> list[Ack]:
+        """Returns those that were not released in their turn."""
         self._take(held.host, entries)
         held.fill(start, entries)
         passed = [span for name, span in self._passed_over if name == (held.host, held.life)]
-        self._release([ack for end, ack in ack_log.decode(entries) if any(start + end - 1 in span for span in passed)])
+        return [ack for end, ack in ack_log.decode(entries) if any(start + end - 1 in span for span in passed)]
 
     def _take(self, owner: int, entries: bytes) -> None:
         self.on_copy(acks := [ack for _, ack in ack_log.decode(entries)])

@@ -1,0 +1,16 @@
+# A gap that filled itself released readings that no other machine had
+
+Entry: new
+
+**Found by** an independent tester (a model), on three real hosts in 2 runs of 2. A host could not read its log for 8 s, and was cut off before and after. It then recorded the waiting readings as acknowledged, and 4 of 19 went with its machine.
+
+**Cause.** It came with the fix for [read errors that pass](failed-syncs-and-unreadable-sectors.md). The host sent a gap, and its buddies confirmed the log up to the gap's end.
+Entries that were passed over were released when the gap was filled. That is sound if another machine sent them, but not if the host read them again from its own file.
+
+**Fix.** Such entries are added to the log again, and released once a buddy has synced that.
+
+**Left**, by the code and not seen in a run. A gap that fills itself just after a buddy has confirmed it, and before its turn to be released, is still released.
+
+**Test.** `test_what_was_unreadable_when_it_was_offered_is_released_only_once_a_buddy_has_it`.
+
+**Cost.** Those entries are in the log twice.
