@@ -4,7 +4,9 @@ import pytest
 
 from icestake.engines.sim import run_sim
 from icestake.record.check import check_runs
+from icestake.world.scenario import load_scenario
 from tests.stake.plots import Plot
+from tests.stake.test_awkward_ground import CASES
 
 EVERYONE = {"all": True}
 
@@ -31,3 +33,9 @@ def test_the_survey_recovers_in_time(tmp_path):
     fault = plot.fault("range_error", 40, 30, EVERYONE, extra_m=-2)
     run_sim(plot.scenario(tmp_path, 135, fault=[fault]), tmp_path / "run", 1)
     assert check_runs(tmp_path / "run", central=False).promises["recovery"].holds
+
+
+@pytest.mark.xfail(strict=False, raises=AssertionError, reason="the end of an unseen fault is stored as a fault")
+def test_a_restart_clears_radios_that_were_wrong_from_the_start_and_came_right(tmp_path):
+    run_sim(load_scenario(CASES / "right-before-a-restart" / "scenario.toml"), tmp_path / "run", 1)
+    assert check_runs(tmp_path / "run", central=False).scores.usable[-1].mean() >= 0.9
