@@ -8,6 +8,7 @@ It raised no second alarm, and was misleading for up to 15 rounds. In the sim th
 **Cause**, from the code. It came with the fix for [radios that come right](radios-that-come-right.md). A restart reloads the readings from before the first move, so the links count as returned.
 `Footing._blames_radio` accepts a majority of such links before it asks whether they changed alike. Here some grew and others shrank, which no radio does.
 
-**Open.** No fix was tried. The earlier fix stays, since without it a survey could be closed for a day.
+**Fix.** Returned links speak for a radio only if all changed the same way. On eight fresh layouts in the sim, the second alarm came in none before, and in all after, within 4 to 23 rounds.
+The tester's script passes on real processes. A stake whose neighbours all stand on one side can still pass for a radio, as it can in a first move.
 
-**Test.** `test_a_stake_that_is_put_back_after_a_restart_raises_the_alarm_again` is expected to fail.
+**Test.** `test_a_stake_that_is_put_back_after_a_restart_raises_the_alarm_again`.

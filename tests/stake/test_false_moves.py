@@ -43,11 +43,9 @@ def test_every_stake_of_a_moved_group_raises_the_alarm(tmp_path):
     assert named >= {scenario.stakes.ids[row] for row in scenario.faults[0].stakes}
 
 
-def test_a_stake_that_is_put_back_after_a_restart_raises_the_alarm_again(tmp_path, request):
+def test_a_stake_that_is_put_back_after_a_restart_raises_the_alarm_again(tmp_path):
     scenario = load_scenario(CASES / "put-back" / "scenario.toml")
     judged(scenario, tmp_path)
     alarms = Record(tmp_path).table("alarms").to_pylist()
     raised_s = [row["t_s"] for row in alarms if (row["about"], row["kind"], row["raised"]) == ("S22", "moved", True)]
-    assert raised_s
-    request.applymarker(pytest.mark.xfail(strict=False, reason="ranges that return pass for a radio that came right"))
     assert max(raised_s) >= 95 * scenario.round_s

@@ -319,7 +319,8 @@ class Footing:
         broken, returned = self._broken_m, self._returned & self._broken_m.keys()
         ranges_m, changes_m = zip(*broken.values(), strict=True)
         is_stuck = 2 * max(map(ranges_m.count, ranges_m)) > len(ranges_m)  # two alike may be chance
-        if is_stuck or 2 * len(returned) > len(broken):
+        ways = {broken[peer][1] > 0 for peer in returned}  # a stake that is put back returns links from both sides
+        if is_stuck or (2 * len(returned) > len(broken) and len(ways) == 1):
             return True
         # A fault that ends within the vote breaks its last links the other way.
         onsets_m = [-change_m if peer in returned else change_m for peer, (_, change_m) in broken.items()]
