@@ -9,6 +9,6 @@ It raised no second alarm, and was misleading for up to 15 rounds. In the sim th
 `Footing._blames_radio` accepts a majority of such links before it asks whether they changed alike. Here some grew and others shrank, which no radio does.
 
 **Fix.** Returned links speak for a radio only if all changed the same way. On eight fresh layouts in the sim, the second alarm came in none before, and in all after, within 4 to 23 rounds.
-The tester's script passes on real processes. A stake whose neighbours all stand on one side can still pass for a radio, as it can in a first move.
+The tester's script passes on real processes. A stake whose neighbours all stand on one side can still pass for a radio: another tester showed that at a survey's rim, where `honest` held. That is open, with an expected failure, `..at_the_rim..`.
 
 **Test.** `test_a_stake_that_is_put_back_after_a_restart_raises_the_alarm_again`.

@@ -18,3 +18,4 @@ and a MultiPolygon with one member in quotes. A Shapefile beside an older `.dbf`
 **A bug of the fix.** A second independent tester (a model) found that the search for a radius crashed on a Shapefile with no `.cpg` and a column called `Höhe`.
 The Arrow reader takes names for UTF-8; the plain reader, which the shapes come from, decodes them. Test: `..windows_code_page..`.
 That reader in turn crashed on a list of booleans in any column, as a third tester (a model) found. Only names and radii are read now, so only a list in one of those can still do it. Test: `..list_of_booleans..`.
+A list under `name` crashed the refusal's message. Test: `..list_of_names..`. A list of booleans under `name` or a radius still ends in a traceback, with no route; it has no test.

@@ -399,3 +399,11 @@ def test_a_circle_is_refused_though_its_column_is_in_a_windows_code_page(tmp_pat
     path.with_suffix(".cpg").unlink()
     with pytest.raises(UserError, match="draw its circle as a polygon"):
         site.read(path)
+
+
+def test_a_point_with_a_list_of_names_is_refused_with_the_cause(tmp_path):
+    site, path = Site(), tmp_path / "a.geojson"
+    point = {"type": "Point", "coordinates": site.degrees(np.zeros((1, 2)))[0]}
+    path.write_text(json.dumps({"type": "Feature", "properties": {"name": ["a", "b"], "radius": 5}, "geometry": point}))
+    with pytest.raises(UserError, match="draw its circle as a polygon"):
+        site.read(path)

@@ -43,9 +43,18 @@ def test_every_stake_of_a_moved_group_raises_the_alarm(tmp_path):
     assert named >= {scenario.stakes.ids[row] for row in scenario.faults[0].stakes}
 
 
+def last_moved_round(case: str, folder):
+    scenario = load_scenario(CASES / case / "scenario.toml")
+    judged(scenario, folder)
+    wanted = scenario.stakes.ids[scenario.faults[0].stakes[0]], "moved", True
+    alarms = Record(folder).table("alarms").to_pylist()
+    return max(row["t_s"] for row in alarms if (row["about"], row["kind"], row["raised"]) == wanted) / scenario.round_s
+
+
 def test_a_stake_that_is_put_back_after_a_restart_raises_the_alarm_again(tmp_path):
-    scenario = load_scenario(CASES / "put-back" / "scenario.toml")
-    judged(scenario, tmp_path)
-    alarms = Record(tmp_path).table("alarms").to_pylist()
-    raised_s = [row["t_s"] for row in alarms if (row["about"], row["kind"], row["raised"]) == ("S22", "moved", True)]
-    assert max(raised_s) >= 95 * scenario.round_s
+    assert last_moved_round("put-back", tmp_path) >= 95
+
+
+@pytest.mark.xfail(strict=False, raises=AssertionError, reason="its ranges all return one way, as a radio's would")
+def test_a_stake_that_is_put_back_at_the_rim_raises_the_alarm_again(tmp_path):
+    assert last_moved_round("put-back-at-the-rim", tmp_path) >= 95

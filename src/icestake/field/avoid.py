@@ -58,8 +58,8 @@ class _Layer(NamedTuple):
     def refuse(self, features: np.ndarray, cause: str) -> None:
         """Names the first of these features, if there is any."""
         for row in features[:1].tolist():
-            names = [str(column[row] or "") for name, column in self.attributes().items() if name.lower() == "name"]
-            called = f" ({names[0]!r})" if names and names[0] else ""
+            names = [column[row] for name, column in self.attributes().items() if name.lower() == "name"]
+            called = f" ({names[0]!r})" if names and isinstance(names[0], str) and names[0] else ""
             raise UserError(f"{self.path}: feature {row + 1}{called} of the layer {self.name!r} {cause}")
 
 

@@ -350,3 +350,27 @@ def test_what_was_unreadable_when_it_was_offered_is_released_only_once_a_buddy_h
     assert owner.released == acks
     replace(world, 0)
     assert set(world.machines[0].restored) == set(acks)
+
+
+def test_a_late_answer_to_a_gap_does_not_confirm_what_has_filled_it_since(world, monkeypatch):
+    def pread(fd, count, start, real=os.pread):
+        if os.path.samestat(os.fstat(fd), spoilt):
+            raise OSError(errno.EIO, "Input/output error")
+        return real(fd, count, start)
+
+    owner = world.machines[0]
+    owner.mirror.add(acks := some_acks(0, 0, 20))
+    owner.mirror.secure()
+    world.in_flight.clear()
+    (spoilt,) = (path.stat() for path in (world.folder / "0").iterdir())
+    with monkeypatch.context() as patch:
+        patch.setattr(os, "pread", pread)
+        world.run(1)
+    with monkeypatch.context() as patch:
+        patch.setattr(owner, "send", lambda *_: None)
+        world.run(10)
+    assert owner.released == []
+    world.run(20)
+    assert owner.released == acks
+    replace(world, 0)
+    assert set(world.machines[0].restored) == set(acks)

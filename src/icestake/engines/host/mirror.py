@@ -102,6 +102,7 @@ class Mirror:
         self._heirs: dict[int, list[int]] = {}  # the candidates for the logs of each host that is not heard
         self._damage: dict[Name, _Damage] = {}
         self._passed_over: list[tuple[Name, range]] = []  # gaps whose entries were not released in their turn
+        self._told_gaps: dict[Name, int] = {}  # where the last gap that was offered in each log ends
         self._looks = self._read_through()
         self._is_failing = False
         # From where each earlier life's log has yet to go back to the stakes.
@@ -258,6 +259,11 @@ class Mirror:
                 self.on_loss()
 
     def _fills_itself(self, held: AckLog, start: int) -> bool:
+        """A gap that a buddy may yet confirm waits to be passed over, or that answer would release what fills it."""
+        name = held.host, held.life
+        is_told = held.host == self._network.index and start < self._told_gaps.get(name, 0)
+        if is_told and self.released.get(name, 0) < held.gaps.get(start, 0):
+            return False
         try:
             if start in held.gaps and (entries := held.read_again(start)):
                 self.add(self._fill(held, start, entries))  # the buddies may have only the gap, so these wait anew
@@ -323,6 +329,7 @@ class Mirror:
                 stream.sent = end
             elif end := held.gap_end(stream.sent):
                 self._network.send(host, Kind.GAP, _SPAN.pack(*name, stream.sent, end))
+                self._told_gaps[name] = max(end, self._told_gaps.get(name, 0))
                 stream.sent = end
             else:
                 return
