@@ -10,7 +10,7 @@ Entries that were passed over were released when the gap was filled. That is sou
 **Fix.** Such entries are added to the log again, and released once a buddy has synced that.
 
 **A hole in that fix.** Another independent tester (a model) lost 2 to 5 readings in 3 runs of 3, when the gap filled itself in the 2 s before the buddies' answer. Nothing had been passed over yet, so the answer released it.
-A gap that was offered now waits to be passed over before it is read again. Test: `test_a_late_answer_to_a_gap_does_not_confirm_what_has_filled_it_since`.
+A gap that was offered now waits to be passed over before it is read again. The test below has both cases.
 
 **Left**, by the code and not seen in a run. A host that restarts in those 2 s forgets that it offered the gap. The buddies then ask for it at once, so it takes a cut and a lost machine as well.
 

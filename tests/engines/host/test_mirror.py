@@ -328,7 +328,8 @@ def test_read_errors_that_pass_cost_no_machine_its_logs(world, monkeypatch):
     assert world.machines[0].restored == acks
 
 
-def test_what_was_unreadable_when_it_was_offered_is_released_only_once_a_buddy_has_it(world, monkeypatch):
+@pytest.mark.parametrize("unreadable_s", [10, 1], ids=["answered", "before the answer"])
+def test_what_was_unreadable_when_it_was_offered_is_released_only_once_a_buddy_has_it(world, monkeypatch, unreadable_s):
     def pread(fd, count, start, real=os.pread):
         if os.path.samestat(os.fstat(fd), spoilt):
             raise OSError(errno.EIO, "Input/output error")
@@ -341,31 +342,7 @@ def test_what_was_unreadable_when_it_was_offered_is_released_only_once_a_buddy_h
     (spoilt,) = (path.stat() for path in (world.folder / "0").iterdir())
     with monkeypatch.context() as patch:
         patch.setattr(os, "pread", pread)
-        world.run(10)
-    with monkeypatch.context() as patch:
-        patch.setattr(owner, "send", lambda *_: None)
-        world.run(10)
-    assert owner.released == []
-    world.run(20)
-    assert owner.released == acks
-    replace(world, 0)
-    assert set(world.machines[0].restored) == set(acks)
-
-
-def test_a_late_answer_to_a_gap_does_not_confirm_what_has_filled_it_since(world, monkeypatch):
-    def pread(fd, count, start, real=os.pread):
-        if os.path.samestat(os.fstat(fd), spoilt):
-            raise OSError(errno.EIO, "Input/output error")
-        return real(fd, count, start)
-
-    owner = world.machines[0]
-    owner.mirror.add(acks := some_acks(0, 0, 20))
-    owner.mirror.secure()
-    world.in_flight.clear()
-    (spoilt,) = (path.stat() for path in (world.folder / "0").iterdir())
-    with monkeypatch.context() as patch:
-        patch.setattr(os, "pread", pread)
-        world.run(1)
+        world.run(unreadable_s)
     with monkeypatch.context() as patch:
         patch.setattr(owner, "send", lambda *_: None)
         world.run(10)
