@@ -2,7 +2,7 @@ import numpy as np
 import pytest
 
 from icestake.world.clocks import Clocks
-from icestake.world.instruments import stake_configs
+from icestake.world.instruments import Receivers, stake_configs
 from tests.world.support import drive, make, origin, pairs, partner
 
 
@@ -64,6 +64,29 @@ def test_gps_has_fixed_bias_and_fresh_noise(tmp_path):
     errors = fixes[..., 1:] - scenario.ice.xy[:, None]
     assert errors.var(axis=1, ddof=1).mean(axis=0) == pytest.approx([0.25, 0.25], rel=0.06)
     assert np.cov(errors.mean(axis=1).T) == pytest.approx((0.09 + 0.025) * np.eye(2), abs=0.017)
+
+
+def gps_errors_m(scenario, t_s):
+    """By receiver, time and axis."""
+    rows = np.arange(len(scenario.stakes))
+    xy = Receivers(scenario, rows).positions(np.repeat(rows, len(t_s)), np.tile(t_s, len(rows)))
+    return xy.reshape(len(rows), len(t_s), 2) - scenario.ice.xy[:, None]
+
+
+def test_each_receiver_wanders_alone_with_the_stated_correlation(tmp_path):
+    stakes = [{"x": 100.0 * n, "gps": 1} for n in range(4000)]
+    t_s = np.array([0, 600, 3600, 10800, 54000, 57000, 60000, 3e7])  # the process has a knot at 57,600 s
+    errors = gps_errors_m(make(tmp_path, stakes, gps={"wander_sigma_m": 2, "correlation_s": 3600}), t_s)
+    expected = np.kron(np.exp(-np.abs(t_s - t_s[:, None]) / 3600), np.eye(2))
+    assert np.cov(errors.reshape(len(stakes), -1).T) / 4 == pytest.approx(expected, abs=0.07)
+
+
+def test_all_receivers_share_one_slow_error(tmp_path):
+    scenario = make(tmp_path, [{"gps": 1}, {"x": 5000, "gps": 1}], gps={"shared_sigma_m": 2})
+    here, there = gps_errors_m(scenario, 10800.0 * np.arange(5000))
+    assert here == pytest.approx(there)
+    expected = np.kron([[1, np.exp(-1)], [np.exp(-1), 1]], np.eye(2))
+    assert np.cov(np.hstack([here[1:], here[:-1]]).T) / 4 == pytest.approx(expected, abs=0.07)
 
 
 def test_every_fix_since_planting_is_handed_over_once_with_its_own_time_and_place(tmp_path):

@@ -81,7 +81,8 @@ def solve(network: Network) -> Central:
             break
     del inverse  # frees the first factors before the last are made
     xy, ranges = network.xy + state[:-2].reshape(-1, 2), diags_array(np.sqrt(weights)) @ jacobian
-    return Central(network, xy, Inverse(information).blocks(), ambiguous, information, ranges)
+    covariance = Inverse(information).blocks() + network.shared_sigma_m**2 * np.eye(2)
+    return Central(network, xy, covariance, ambiguous, information, ranges)
 
 
 def clear_chance(network: Network, residual_m: np.ndarray, sigma_m: np.ndarray) -> np.ndarray:

@@ -1,5 +1,6 @@
 """The evidence that a central solver is given: one reading on every link and one fix per receiver."""
 
+import math
 from dataclasses import dataclass
 
 import numpy as np
@@ -30,6 +31,7 @@ class Network:
     offset_sigma_m: float
     ranging: RangingSheet
     radio_range_m: float
+    shared_sigma_m: float = 0.0  # of the error that all fixes share, which shifts the whole solve
 
     def ambiguous(self, links: np.ndarray, gps: np.ndarray) -> np.ndarray:
         """Which stakes would be mirror-ambiguous with these links and receivers."""
@@ -64,10 +66,9 @@ def read_network(scenario: Scenario, t_s: float = 0.0) -> Network:
     range_m, sigma_m = range_m * scenario.map_scale, sigma_m * scenario.map_scale
     gps = np.flatnonzero(scenario.stakes.gps[rows])
     fixes = Receivers(scenario, rows).positions(gps, np.full(len(gps), float(t_s)))
-    gps_sigma_m = max(float(np.hypot(hardware.gps.sigma_m, hardware.gps.bias_sigma_m)), _LEAST_SIGMA_M)
-    return Network(
-        rows, xy, links, range_m, sigma_m, gps, fixes, gps_sigma_m, offset_m, hardware.ranging, hardware.radio.range_m
-    )
+    own_m = math.hypot(hardware.gps.sigma_m, hardware.gps.bias_sigma_m, hardware.gps.wander_sigma_m)
+    noise = max(own_m, _LEAST_SIGMA_M), offset_m, hardware.ranging, hardware.radio.range_m, hardware.gps.shared_sigma_m
+    return Network(rows, xy, links, range_m, sigma_m, gps, fixes, *noise)
 
 
 def _nearest_readings(readings: FieldReadings, rows: np.ndarray, t_s: float) -> tuple[np.ndarray, np.ndarray]:

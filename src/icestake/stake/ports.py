@@ -55,6 +55,9 @@ class GpsSheet:
     sigma_m: float = 0.5
     bias_sigma_m: float = 0.3
     interval_s: float = 600.0
+    wander_sigma_m: float = 0.0  # per axis: each receiver's own slow error ...
+    shared_sigma_m: float = 0.0  # ... and one that all receivers share
+    correlation_s: float = 10800.0  # both are first-order Gauss-Markov, with this time constant
 
 
 @dataclass(frozen=True)

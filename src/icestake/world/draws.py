@@ -43,6 +43,8 @@ class Of(IntEnum):
     EXCHANGE = 24
     SPOILED_FIX = 25
     DRIFT = 26
+    GPS_SLOW_X = 27
+    GPS_SLOW_Y = 28
 
 
 def _mix(z: np.ndarray) -> np.ndarray:

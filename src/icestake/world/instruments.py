@@ -9,6 +9,7 @@ from icestake.world.clocks import Clocks
 from icestake.world.conditions import NO_GPS, Conditions
 from icestake.world.draws import Of, derive, link_keys, normal, stake_keys, uniform, world_key
 from icestake.world.faults import Fault
+from icestake.world.gauss_markov import gauss_markov
 from icestake.world.ragged import spread
 from icestake.world.scenario import Scenario
 
@@ -37,6 +38,7 @@ class Receivers:
         self._gps = scenario.hardware.gps
         self._ice = scenario.ice.subset(known)
         self._keys = stake_keys(scenario.seed, scenario.addresses[known])
+        self._sky_key = world_key(scenario.seed)
         self._clocks = Clocks(scenario, known)
         self._conditions = Conditions(scenario, known)
         self._errors = [
@@ -52,7 +54,13 @@ class Receivers:
         fresh = derive(keys, t_s)
         bias = np.column_stack([normal(keys, Of.GPS_BIAS_X), normal(keys, Of.GPS_BIAS_Y)])
         noise = np.column_stack([normal(fresh, Of.GPS_X), normal(fresh, Of.GPS_Y)])
-        return self._ice.positions(t_s, stakes) + self._gps.bias_sigma_m * bias + self._gps.sigma_m * noise
+        gps = self._gps
+        xy = self._ice.positions(t_s, stakes) + gps.bias_sigma_m * bias + gps.sigma_m * noise
+        for sigma_m, whose in ((gps.wander_sigma_m, keys), (gps.shared_sigma_m, self._sky_key)):
+            if sigma_m:
+                slow = [gauss_markov(whose, axis, t_s, gps.correlation_s) for axis in (Of.GPS_SLOW_X, Of.GPS_SLOW_Y)]
+                xy += sigma_m * np.column_stack(slow)
+        return xy
 
     def fixes(self, stakes: np.ndarray, after_s: np.ndarray, until_s: np.ndarray) -> list[list[Fix]]:
         """Each stake's fixes in its span, stamped by its own clock."""

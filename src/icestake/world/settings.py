@@ -31,6 +31,8 @@ def _table_of(sheet: type) -> type[Table]:
         limits: dict[str, Any] = {} if key.type is bool else {"gt" if key.name in _POSITIVE else "ge": 0}
         if key.name == "map_scale":
             limits = {"ge": 0.9, "le": 1.1}
+        elif key.name == "correlation_s":
+            limits = {"ge": 1, "le": _LARGEST}
         elif key.name in _SHARES:
             limits["le"] = 1
         elif key.type is not bool:
