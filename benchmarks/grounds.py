@@ -12,7 +12,15 @@ from benchmarks.realworld import worse_hardware
 from icestake.field.plan import read_outline
 from icestake.world.builtin import Layout, Survey, sites, survey
 from icestake.world.builtin.layout import CENTRE_M, CRS, STAKES_PER_GPS, numbered_ids, with_group
-from icestake.world.builtin.scenarios import FAST_BOUND, FAST_ICE_M_PER_DAY, ROUND_S, frostmark
+from icestake.world.builtin.scenarios import (
+    FAST_BOUND,
+    FAST_ICE_M_PER_DAY,
+    ROUND_S,
+    demo,
+    frostmark,
+    storm,
+    storm_fault,
+)
 from icestake.world.tables import Stakes
 
 SPACING_M = 45.0
@@ -118,8 +126,64 @@ def settled(seed: int, *_: object, speed_m_per_day: float) -> Survey:
     return survey(Layout(1000, 5, seed, speed_m_per_day=speed_m_per_day), 240, **bound)
 
 
+def _with_handheld(made: Survey) -> Survey:
+    """One is switched on in round 30, beside the stake that is nearest to the middle."""
+    xy = made.stakes.xy
+    x, y = (xy[np.hypot(*(xy - xy.mean(axis=0)).T).argmin()] + 5).tolist()
+    handheld = {"id": "team", "at_s": 30 * ROUND_S, "x": x, "y": y}
+    return replace(made, settings=made.settings | {"handheld": [handheld]})
+
+
+def frostmark_storm(seed: int, *_: object) -> Survey:
+    """1,200 stakes with `frostmark`'s ice, times and storm, and one cluster."""
+    layout = Layout(1200, 6, seed, speed_m_per_day=FAST_ICE_M_PER_DAY, clusters=(90,), cluster_neighbours=60, storm=240)
+    return _with_handheld(survey(layout, 480, terrain=FAST_BOUND, fault=[storm_fault("silence", 120, 240)]))
+
+
+def strain_nets(seed: int, *_: object) -> Survey:
+    """Two dense nets, far from GPS, in a survey of the usual spacing."""
+    return survey(Layout(1100, 6, seed, clusters=(250, 80), cluster_neighbours=200), 90)
+
+
+def cross_profiles(seed: int, *_: object) -> Survey:
+    """Uneven rows across a valley, with four receivers and collisions, for two days of five-minute rounds."""
+    rng = np.random.default_rng(seed)
+    rows = []
+    for along_m in np.cumsum(rng.uniform(45, 75, 9)):
+        across_m = np.cumsum(rng.uniform(20, 50, rng.integers(9, 14)))
+        rows.append(np.column_stack([rng.normal(along_m, 6, len(across_m)), across_m - across_m.mean()]))
+    xy = np.vstack(rows)
+    made = _survey(xy, sites.spread(xy, 4, rng), _smooth_flow(xy, rng), seed, 2880)
+    return replace(made, settings=made.settings | {"round_s": 300, "radio": {"collisions": True}})
+
+
+def colliding_crowd(seed: int, *_: object) -> Survey:
+    return survey(Layout(400, 6, seed, clusters=(150,)), 120, radio={"collisions": True})
+
+
+def three_receivers(seed: int, *_: object) -> Survey:
+    return survey(Layout(300, 3, seed), 120)
+
+
+def noisy_gps(seed: int, *_: object) -> Survey:
+    return survey(Layout(150, 6, seed), 360, gps={"sigma_m": 2.0})
+
+
+def heavy_loss(seed: int, *_: object) -> Survey:
+    return _with_handheld(survey(Layout(200, 6, seed), 180, radio={"loss": 0.5, "edge_loss": 0.7}))
+
+
 GROUNDS: dict[str, Ground] = {
     "frostmark": built_in,
+    "frostmark-storm": frostmark_storm,
+    "demo": lambda seed, *_: _with_handheld(demo(seed)),
+    "storm-and-surge": lambda seed, *_: _with_handheld(storm(seed, small=True)),
+    "strain-nets": strain_nets,
+    "cross-profiles": cross_profiles,
+    "colliding-crowd": colliding_crowd,
+    "three-receivers": three_receivers,
+    "noisy-gps": noisy_gps,
+    "heavy-loss": heavy_loss,
     "branching": branching,
     "ice-cap": ice_cap,
     "strip": winding_strip,
