@@ -109,7 +109,6 @@ def test_a_sector_of_zeros_hides_no_commit_in_silence(tmp_path, commits, size):
         assert problem or len(readings) == 3 * commits, at
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="with only zeros behind them, they pass for unused room")
 def test_zeros_over_the_last_commit_of_a_logs_first_lap_are_named(tmp_path):
     (live := tmp_path / "live").mkdir()
     with closing(SqliteDisk(disk_path(live, "own"))) as disk:
@@ -178,7 +177,6 @@ def test_a_damaged_log_does_not_bring_back_a_submission_that_the_other_ends_repl
     assert [each for each in read_disk(disk.path) if each.key] == [theirs.reading]
 
 
-@pytest.mark.xfail(strict=True, raises=OSError, reason="without its stamp, the newer disks would pass for the older")
 def test_a_host_starts_though_the_stamp_of_its_last_save_cannot_be_read(tmp_path, monkeypatch):
     def read_bytes(path, real=Path.read_bytes):
         if path == data / "saved":

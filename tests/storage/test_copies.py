@@ -151,20 +151,22 @@ def test_damage_inside_a_disks_log_is_named_and_a_torn_end_is_not(tmp_path):
         assert bool(read_holdings([folder.parent], ["a"]).problems) == (number >= 2)
 
 
-LIKE_A_POWER_CUT = pytest.mark.xfail(strict=True, reason="a power cut during that commit leaves the very same bytes")
-
-
-@pytest.mark.parametrize("has_index", [True, pytest.param(False, marks=LIKE_A_POWER_CUT)])
-def test_a_blank_sector_in_a_disks_last_commit_is_named(tmp_path, has_index):
+@pytest.mark.parametrize("has_index", [True, False])
+@pytest.mark.parametrize("size", [512, 4096])
+def test_a_blank_sector_in_a_disks_last_commit_loses_nothing_in_silence(tmp_path, has_index, size):
     disk = sqlite_disk(disk_folder(tmp_path / "live"), "a", TAPES[:-1])
+    first = len(Path(f"{disk.path}-wal").read_bytes().rstrip(b"\0"))
     disk.commit(Changes(add=TAPES[-1:]))
-    log, folder = bytearray(Path(f"{disk.path}-wal").read_bytes()), disk_folder(tmp_path / "copy")
-    start = (len(log.rstrip(b"\0")) - 1) // 512 * 512
-    log[start : start + 512] = bytes(512)
-    (folder / f"{disk.path.name}-wal").write_bytes(log)
-    for ending in ("", "-shm")[: 1 + has_index]:
-        shutil.copy(f"{disk.path}{ending}", folder)
-    assert read_holdings([folder.parent], ["a"]).problems
+    log = Path(f"{disk.path}-wal").read_bytes()
+    starts = range(first // size * size, len(log.rstrip(b"\0")), size)
+    assert len(starts) > 1
+    for start in starts:
+        folder = disk_folder(tmp_path / str(start))
+        (folder / f"{disk.path.name}-wal").write_bytes(log[:start] + bytes(size) + log[start + size :])
+        for ending in ("", "-shm")[: 1 + has_index]:
+            shutil.copy(f"{disk.path}{ending}", folder)
+        found = read_holdings([folder.parent], ["a"])
+        assert found.problems or keys(found) == KEYS, start
 
 
 def test_a_disk_whose_pages_disagree_is_named_and_gives_its_sound_rows(tmp_path):

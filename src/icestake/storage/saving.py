@@ -3,6 +3,7 @@
 Either side may be the older one, or damaged. A file that holds what its replacement lacks is set aside, and still read.
 """
 
+import errno
 import glob
 import time
 from collections.abc import Iterator
@@ -31,7 +32,7 @@ _SAVED_FILE = "saved"  # in both folders: the time of the last save that their d
 
 def save_disks(data: Path, run: Path) -> None:
     """Also those that are damaged or set aside, since `data` may be cleaned."""
-    stamp = b"%d" % max(time.time_ns(), _stamp(run) + 1, _stamp(data) + 1)
+    stamp = b"%d" % max(time.time_ns(), (_stamp(run) or 0) + 1, (_stamp(data) or 0) + 1)
     write_whole(data / _SAVED_FILE, stamp)
     for path in listed(data, f"*{SUFFIX}*"):
         if (match := DISK_NAME.fullmatch(path.name)) and (match["aside"] or not _copy(path, run / path.name)):
@@ -40,13 +41,14 @@ def save_disks(data: Path, run: Path) -> None:
 
 
 def take_back_disks(run: Path, data: Path) -> None:
-    """All if `data` is from before the last save, and else those that it lacks, or has in an older state."""
-    is_old = _stamp(data) < _stamp(run)
+    """All if `data` is known to be from before the last save, else those that it lacks, or has in an older state."""
+    own, saved_at = _stamp(data), _stamp(run) or 0
+    is_old = own is not None and own < saved_at
     for saved in listed(run, f"*{SUFFIX}"):
         if DISK_NAME.fullmatch(saved.name) and (is_old or _is_behind(data / saved.name, saved)):
             _copy(saved, data / saved.name)
-    if is_old:
-        write_whole(data / _SAVED_FILE, b"%d" % _stamp(run))
+    if is_old or own is None:
+        write_whole(data / _SAVED_FILE, b"%d" % saved_at)
 
 
 def keep_stamp(run: Path, data: Path) -> None:
@@ -55,10 +57,18 @@ def keep_stamp(run: Path, data: Path) -> None:
         write_whole(data / _SAVED_FILE, b"%d" % stamp)
 
 
-def _stamp(folder: Path) -> int:
-    with suppress(FileNotFoundError, ValueError):
+def _stamp(folder: Path) -> int | None:
+    """0 if the folder has come through no save. None if its stamp is damaged."""
+    try:
         return int((folder / _SAVED_FILE).read_bytes())
-    return 0
+    except FileNotFoundError:
+        return 0
+    except ValueError:
+        return None
+    except OSError as error:
+        if error.errno != errno.EIO:
+            raise
+        return None
 
 
 def _is_behind(path: Path, saved: Path) -> bool:

@@ -28,10 +28,10 @@ _SETTINGS = """
 PRAGMA page_size = 1024;
 PRAGMA journal_mode = WAL;
 PRAGMA synchronous = FULL;
-PRAGMA wal_autocheckpoint = 64;
+PRAGMA wal_autocheckpoint = 256;
 PRAGMA cache_size = 32;
 """
-_LOG_BYTES = 70 << 10  # about the length at which that checkpoint makes the log start over
+_LOG_BYTES = 288 << 10  # about the length at which that checkpoint makes the log start over
 _READ_BYTES = 1 << 14
 _TABLES = """
 CREATE TABLE logs (
@@ -47,6 +47,8 @@ DROP TABLE IF EXISTS refills"""
 # Release 0.7.0 replaces a slot and leaves its checksum, so the file itself removes that.
 _DROP_STALE_CRC = f"""CREATE TRIGGER IF NOT EXISTS stale_crc AFTER INSERT ON slots
 BEGIN DELETE FROM slots WHERE name = NEW.name || '{_SLOT_CRC}'; END"""
+# A commit that changes nothing. Damage to a log's last commit looks like a power cut, so that must hold no reading.
+_WITNESS = f"PRAGMA user_version = {FORMAT_VERSION}"
 _HEADER = "SELECT *, (SELECT count(*) FROM sqlite_master) FROM pragma_user_version, pragma_application_id"
 _WRITE_VERSION_AT = 18
 _SELECT = "SELECT * FROM logs"
@@ -112,6 +114,8 @@ class SqliteDisk:
             checksums = [(name + _SLOT_CRC, _slot_crc(state)) for name, state in changes.slots]
             cursor.executemany("REPLACE INTO slots VALUES (?, ?)", [*changes.slots, *checksums])
             cursor.execute("COMMIT")
+            if changes.drop or changes.add or changes.enter or changes.confirmed:
+                cursor.execute(_WITNESS)
         self.keep_in_place()
 
     def keep_in_place(self) -> None:
@@ -210,7 +214,7 @@ class SqliteDisk:
                     raise DiskDamagedError(f"{self._file} or its log has a sector that cannot be read")
                 check_write_version(self._file)
                 _check_log(self._file)
-                self._connection = sqlite3.connect(self._file, isolation_level=None, cached_statements=16)
+                self._connection = _connect_to_write(self._file)
                 self._prepare(self._connection)
                 _lengthen_log(self._file)
                 self._opened = self._identities()
@@ -241,10 +245,12 @@ class SqliteDisk:
         if version:
             check_integrity(connection, self._file)
         rows = [_row(entry) for entry in _entries(connection, version, self._file) if version != FORMAT_VERSION]
-        _write_log_again(self._file)
+        has_log = _write_log_again(self._file)
         if version != FORMAT_VERSION:
             connection.execute("BEGIN IMMEDIATE")
             _create(connection, rows)
+        if has_log or rows:  # an earlier life may have died between a commit and its witness
+            connection.execute(_WITNESS)
 
 
 def read_disk(path: Path) -> list[Reading]:
@@ -368,6 +374,12 @@ def _finish_setting_aside(path: Path) -> None:
     sync_folder(path.parent)
 
 
+def _connect_to_write(path: str) -> sqlite3.Connection:
+    """A power cut can spoil the whole 4 KiB block that is being written, so SQLite must keep synced data out of it."""
+    escaped = os.path.abspath(path).replace("%", "%25").replace("?", "%3f").replace("#", "%23")
+    return sqlite3.connect(f"file://{escaped}?psow=0", uri=True, isolation_level=None, cached_statements=16)
+
+
 def _connect_to_read(path: Path) -> sqlite3.Connection:
     uri = path.absolute().as_uri()
     # With no log beside it the file is complete, and SQLite need not create one in a folder that may be read-only.
@@ -426,13 +438,18 @@ def _check_log(path: str) -> None:
         raise DiskDamagedError(f"{path} has a damaged log")
 
 
-def _write_log_again(path: str) -> None:
-    """The kernel goes on showing the pages of a failed sync, but no later sync carries them unless they are written."""
+def _write_log_again(path: str) -> bool:
+    """The kernel goes on showing the pages of a failed sync, but no later sync carries them unless they are written.
+
+    Returns whether there was a log.
+    """
     with suppress(FileNotFoundError, NotADirectoryError), open(f"{path}-wal", "r+b", buffering=0) as file:
         if data := file.read():
             if os.pwrite(file.fileno(), data, 0) < len(data):
                 raise DiskError(f"{path}: its log could not be written whole")
             os.fsync(file.fileno())
+            return True
+    return False
 
 
 def _lengthen_log(path: str) -> None:

@@ -4,7 +4,7 @@ import struct
 import time
 from collections.abc import Iterator
 from contextlib import suppress
-from itertools import dropwhile
+from itertools import islice, pairwise, takewhile
 from pathlib import Path
 from typing import NamedTuple
 
@@ -14,6 +14,7 @@ _HEADER_BYTES = 32
 _FRAME = struct.Struct(">II8sII")  # the page's number, the file's pages if this ends a commit, salt, checksum
 _INDEX = struct.Struct("=16xI12x8s")  # the start of the `-shm` file: the frames committed, and their salt
 _PAGE_BYTES = 1024
+_BLOCK_BYTES = 4096  # SQLite repeats a commit's last frame until the log passes a multiple of this
 _SECOND_LOOK_S = 0.05
 
 
@@ -23,6 +24,7 @@ class _Frame(NamedTuple):
     salt: bytes
     is_sound: bool  # its checksum follows from the one stored before it
     page: bytes
+    is_padding: bool  # it repeats a commit's last frame, as far as it lies in the block that was synced
 
 
 def hides_commits(path: Path, log: Path) -> bool:
@@ -50,7 +52,8 @@ def with_whole_log(path: Path, log: Path) -> bytes:
 def _first_hidden(path: Path, log: Path) -> bytes | None:
     """The page at which SQLite stops, if that is too soon.
 
-    A write that a crash cut short is in the last transaction, and the index does not count it.
+    A write that a crash cut short is in the last transaction, and the index does not count it. Nor does a crash spare
+    the frame that pads the commit before, since that reaches into the block which was being written.
     """
     index, data = _read(Path(f"{path}-shm")).ljust(_INDEX.size, b"\0"), _read(log)
     indexed, indexed_salt = _INDEX.unpack_from(index)
@@ -58,13 +61,22 @@ def _first_hidden(path: Path, log: Path) -> bytes | None:
         return None
     salt = data[16:24]
     is_header_sound = _is_header_sound(data)
-    rest = list(dropwhile(lambda frame: is_header_sound and frame.is_sound and frame.salt == salt, frames))
-    if not rest:  # zeros may have taken the place of the last frames, or of all
+    sound = sum(1 for _ in takewhile(lambda frame: is_header_sound and frame.is_sound and frame.salt == salt, frames))
+    first_lost = next(islice(_frames(data), sound, None), None)
+    spared = int(is_header_sound and first_lost is not None and first_lost.is_padding)
+    if not (rest := frames[sound:]):  # zeros may have taken the place of the last frames, or of all
         after = data[_HEADER_BYTES + len(frames) * (_FRAME.size + _PAGE_BYTES) :]
-        is_hole = indexed_salt == salt and not any(after[8:16]) and bool(after.strip(b"\0"))
-        return b"" if indexed > len(frames) and (is_hole or not any(salt)) else None
-    is_indexed = indexed_salt == _salt(data) and indexed > len(frames) - len(rest)
-    return rest[0].page if is_indexed or any(frame.is_commit for frame in rest[:-1]) else None
+        is_hole = indexed_salt == salt and not any(after[8:16])
+        return b"" if indexed > sound + spared and (is_hole or not any(salt)) else None
+    is_indexed = indexed_salt == _salt(data) and indexed > sound + spared
+    is_followed = any(_begins_transaction(*pair, _salt(data)) for pair in pairwise(rest[spared:]))
+    return rest[0].page if is_indexed or is_followed else None
+
+
+def _begins_transaction(before: _Frame, frame: _Frame, salt: bytes) -> bool:
+    """If so, the one before it was synced. A transaction's pages are written in ascending order."""
+    is_after_commit = before.is_commit and before.salt == salt
+    return frame.salt == salt and not frame.is_padding and (is_after_commit or frame.number == 1)
 
 
 def _current(data: bytes) -> list[_Frame]:
@@ -89,12 +101,15 @@ def _is_header_sound(data: bytes) -> bool:
 
 def _frames(data: bytes) -> Iterator[_Frame]:
     before = struct.unpack(">II", data[24:_HEADER_BYTES].ljust(8, b"\0"))
+    commit = None  # the numbers and the page of the frame before, if it ends a commit
     for at in range(_HEADER_BYTES, len(data) - _FRAME.size - _PAGE_BYTES + 1, _FRAME.size + _PAGE_BYTES):
         number, size, salt, *stored = _FRAME.unpack_from(data, at)
         page = data[at + _FRAME.size : at + _FRAME.size + _PAGE_BYTES]
         is_sound = any(salt) and _checksum(data[at : at + 8] + page, before) == tuple(stored)  # zeros lengthen a log
-        yield _Frame(number, size > 0, salt, is_sound, page)
-        before = tuple(stored)
+        synced = page[: max(-at % _BLOCK_BYTES - _FRAME.size, 0)]
+        is_padding = commit is not None and commit[:2] == (number, size) and commit[2].startswith(synced)
+        yield _Frame(number, size > 0, salt, is_sound, page, is_padding)
+        before, commit = tuple(stored), (number, size, page) if size else None
 
 
 def _checksum(data: bytes, start: tuple[int, ...]) -> tuple[int, int]:

@@ -5,6 +5,7 @@ import os
 import select
 import shutil
 import socket
+import stat
 import subprocess
 import sys
 from contextlib import ExitStack, closing
@@ -22,7 +23,7 @@ from icestake.engines.device.port import Port
 from icestake.engines.device.radio import Radio, pack
 from icestake.engines.device.upkeep import put_back
 from icestake.errors import LaterError, UserError
-from icestake.stake.ledger.disk import Changes
+from icestake.stake.ledger.disk import Changes, DiskError
 from icestake.stake.model import model_of
 from icestake.stake.ports import Alarm, Ellipse, Estimate, Frame, Output, Reading, address
 from icestake.stake.radio import wire
@@ -225,9 +226,6 @@ def test_a_stake_whose_folder_was_removed_has_its_disk_its_lock_and_its_socket_a
             pass
 
 
-@pytest.mark.xfail(
-    strict=True, raises=pytest.fail.Exception, reason="the copy has the lock's name, which passes for it"
-)
 def test_a_stake_whose_folder_was_replaced_by_a_copy_has_its_lock_again(config, tmp_path):
     with ExitStack() as stack:
         disk = stack.enter_context(own_disk(config))
@@ -237,6 +235,30 @@ def test_a_stake_whose_folder_was_replaced_by_a_copy_has_its_lock_again(config, 
         put_back(stack, config, disk)
         with pytest.raises(LaterError, match="already running"), own_disk(config):
             pass
+
+
+def test_a_stake_listens_again_if_a_copy_of_its_socket_took_the_name(config):
+    with ExitStack() as stack:
+        disk = stack.enter_context(own_disk(config))
+        stack.enter_context(hatch.listening(config.disk))
+        (name := config.disk.with_suffix(".socket")).unlink()
+        os.mknod(name, stat.S_IFSOCK)  # as `cp -a` does
+        assert put_back(stack, config, disk) and put_back(stack, config, disk) is None
+
+
+def test_a_stake_leaves_the_files_alone_if_another_was_first_to_start_on_the_copy(config, tmp_path):
+    with ExitStack() as stack:
+        first = stack.enter_context(own_disk(config))
+        copy = shutil.copytree(config.disk.parent, tmp_path / "backup")
+        shutil.rmtree(config.disk.parent)
+        copy.rename(config.disk.parent)
+        with own_disk(config) as second:
+            second.commit(Changes(slots=[("writer", b"second")]))
+            assert put_back(stack, config, first) is None
+            with pytest.raises(DiskError, match="already running"):
+                first.commit(Changes(slots=[("writer", b"first")]))
+    with own_disk(config) as disk:
+        assert disk.slot("writer") == b"second"
 
 
 def test_a_step_of_the_clock_moves_neither_the_wakes_nor_the_timer(config, cable, monkeypatch):

@@ -5,13 +5,13 @@ import json
 from collections.abc import Iterator
 from contextlib import ExitStack, closing, contextmanager, suppress
 from datetime import UTC
-from pathlib import Path
+from typing import BinaryIO
 
 import pyproj
 
 from icestake.engines.device.config import Config
 from icestake.errors import LaterError, UserError
-from icestake.files import make_folder
+from icestake.files import identity, make_folder
 from icestake.stake.ledger.disk import Changes, DiskError
 from icestake.storage.sqlite import SqliteDisk
 
@@ -20,46 +20,65 @@ _SLOT = "survey"
 
 @contextmanager
 def own_disk(config: Config) -> Iterator[SqliteDisk]:
-    with locked(config), closing(_SurveyDisk(config)) as disk:
-        with suppress(DiskError):  # the stake reports a failing disk, and sets a damaged one aside
-            if disk.is_unmarked():
-                disk.commit(Changes())
-        yield disk
+    with closing(_Lock(config)) as lock:
+        lock.hold()
+        with closing(_SurveyDisk(config, lock)) as disk:
+            with suppress(DiskError):  # the stake reports a failing disk, and sets a damaged one aside
+                if disk.is_unmarked():
+                    disk.commit(Changes())
+            yield disk
 
 
-def lock_file(config: Config) -> Path:
-    return config.disk.with_suffix(".lock")
+class _Lock:
+    """The kernel holds it, so that a kill or a power cut leaves none behind."""
 
+    def __init__(self, config: Config) -> None:
+        self._config, self._path = config, config.disk.with_suffix(".lock")
+        self._file: BinaryIO | None = None
 
-@contextmanager
-def locked(config: Config) -> Iterator[None]:
-    """The kernel holds the lock, so that a kill or a power cut leaves none behind."""
-    path = config.disk
-    with ExitStack() as stack:
-        try:
-            make_folder(path.parent)
-            fcntl.flock(stack.enter_context(open(lock_file(config), "ab")), fcntl.LOCK_EX | fcntl.LOCK_NB)
-        except BlockingIOError as error:
-            raise LaterError(f"stake {config.told.id!r} is already running on {path}") from error
-        except OSError as error:
-            raise UserError(f"devices.data: cannot write in {path.parent}: {error.strerror}") from error
-        yield
+    def hold(self) -> None:
+        """Takes the lock, unless it still has the very file of that name. A copy of the file locks nothing."""
+        if self._file and identity(self._file.fileno()) == identity(self._path):
+            return
+        config = self._config
+        with ExitStack() as stack:
+            try:
+                make_folder(self._path.parent)
+                fcntl.flock(file := stack.enter_context(open(self._path, "ab")), fcntl.LOCK_EX | fcntl.LOCK_NB)
+            except BlockingIOError as error:
+                raise LaterError(f"stake {config.told.id!r} is already running on {config.disk}") from error
+            except OSError as error:
+                raise UserError(f"devices.data: cannot write in {self._path.parent}: {error.strerror}") from error
+            stack.pop_all()
+        self.close()
+        self._file = file
+
+    def close(self) -> None:
+        if self._file:
+            self._file.close()
 
 
 class _SurveyDisk(SqliteDisk):
     """Its times and places would be silently wrong under another start or CRS, so its first commit names them."""
 
-    def __init__(self, config: Config) -> None:
+    def __init__(self, config: Config, lock: _Lock) -> None:
         super().__init__(config.disk)
+        self._lock = lock
         self._start, self._crs, self._is_marked = config.start.astimezone(UTC).isoformat(), config.crs, False
 
     def commit(self, changes: Changes) -> None:
+        self._hold_lock()
         if not self._is_marked and self.is_unmarked():
             changes = changes._replace(slots=[*changes.slots, (_SLOT, json.dumps([self._start, self._crs]).encode())])
         super().commit(changes)
         self._is_marked = True
 
+    def keep_in_place(self) -> None:
+        self._hold_lock()
+        super().keep_in_place()
+
     def set_aside(self) -> None:
+        self._hold_lock()
         self._is_marked = False
         super().set_aside()
 
@@ -75,3 +94,10 @@ class _SurveyDisk(SqliteDisk):
             f"{self.path} is from a survey with start = {start} and crs = {crs}. "
             "Put those back, or give the new survey another folder in devices.data"
         )
+
+    def _hold_lock(self) -> None:
+        """Another process may have started on a copy that took the folder's place. Its files are left alone."""
+        try:
+            self._lock.hold()
+        except (UserError, OSError) as error:
+            raise DiskError(str(error)) from error

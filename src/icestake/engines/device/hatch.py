@@ -42,7 +42,16 @@ def listening(disk: Path) -> Iterator[socket.socket]:
 
 
 def is_there(disk: Path) -> bool:
-    return os.path.exists(disk.with_suffix(".socket"))
+    """Whether a process listens under the socket's name. A copy of the folder may have the name alone."""
+    try:
+        with _socket_name(disk) as name, socket.socket(socket.AF_UNIX) as probe:
+            probe.setblocking(False)
+            probe.connect(name)
+    except BlockingIOError:  # clients are queueing
+        return True
+    except OSError:
+        return False
+    return True
 
 
 def serve_one(listener: socket.socket, answer: Callable[[Message], Message]) -> None:

@@ -1,12 +1,10 @@
-"""A running stake puts back what is removed from its folder: its lock, its socket and its disk."""
+"""A running stake puts back its lock, its socket and its disk, if they are removed or replaced by copies."""
 
-import os
 import socket
 from contextlib import ExitStack, suppress
 
 from icestake.engines.device import hatch
 from icestake.engines.device.config import Config
-from icestake.engines.device.disk import lock_file, locked
 from icestake.errors import UserError
 from icestake.stake.ledger.disk import DiskError
 from icestake.storage.sqlite import SqliteDisk
@@ -15,9 +13,7 @@ from icestake.storage.sqlite import SqliteDisk
 def put_back(stack: ExitStack, config: Config, disk: SqliteDisk) -> socket.socket | None:
     """The new listener, if one was needed. What fails is tried again at the next call."""
     with suppress(UserError, OSError, DiskError):
-        if not os.path.exists(lock_file(config)):
-            stack.enter_context(locked(config))
-        disk.keep_in_place()
-        if not hatch.is_there(disk.path):
-            return stack.enter_context(hatch.listening(disk.path))
+        disk.keep_in_place()  # and its lock, without which this raises
+        if not hatch.is_there(config.disk):
+            return stack.enter_context(hatch.listening(config.disk))
     return None

@@ -1,0 +1,104 @@
+"""What a power cut can leave of a stake's disk on a card that spoils the whole block that it was writing."""
+
+import shutil
+import sqlite3
+import struct
+from contextlib import closing
+from pathlib import Path
+
+import pytest
+
+from icestake.stake.ledger.disk import Changes, DiskDamagedError
+from icestake.storage.salvage import salvage
+from icestake.storage.sqlite import SqliteDisk, disk_path
+from tests.storage.test_sqlite import PEERS, some
+
+BLOCK_BYTES, FRAME_BYTES = 4096, 24 + 1024
+
+
+def log_end(path):
+    return 32 + FRAME_BYTES * struct.unpack_from("=I", Path(f"{path}-shm").read_bytes(), 16)[0]
+
+
+def copy_of(path, folder):
+    shutil.rmtree(folder, ignore_errors=True)
+    return shutil.copytree(path.parent, folder) / path.name
+
+
+def spoil_block(path, at, filler):
+    with open(path, "r+b") as file:
+        file.seek(at // BLOCK_BYTES * BLOCK_BYTES)
+        file.write(filler * BLOCK_BYTES)
+
+
+@pytest.fixture
+def disk(tmp_path):
+    (live := tmp_path / "live").mkdir()
+    with closing(SqliteDisk(disk_path(live, "own"))) as disk:
+        disk.commit(Changes())
+        yield disk
+
+
+@pytest.mark.parametrize("filler", [b"\0", b"\xff"])
+@pytest.mark.parametrize("is_index_old", [False, True])
+def test_a_torn_block_at_the_logs_end_takes_no_synced_commit_and_is_no_damage(disk, tmp_path, filler, is_index_old):
+    for count in range(1, 61):  # several laps of the log
+        index = Path(f"{disk.path}-shm").read_bytes()
+        disk.commit(Changes(add=some(count % 2, count), slots=[("count", b"%d" % count)]))
+        copy = copy_of(disk.path, tmp_path / "cut")
+        spoil_block(f"{copy}-wal", log_end(copy), filler)
+        if is_index_old:
+            Path(f"{copy}-shm").write_bytes(index)
+        with closing(SqliteDisk(copy)) as rebooted:
+            assert rebooted.slot("count") == b"%d" % count
+
+
+def test_a_torn_block_of_the_file_during_a_checkpoint_is_mended_by_the_log(disk, tmp_path):
+    disk.commit(Changes(add=some(400)))
+    disk.close()
+    before = disk.path.read_bytes()
+    disk.commit(Changes(add=some(1, 400)))
+    killed = copy_of(disk.path, tmp_path / "killed")
+    disk.close()
+    after = disk.path.read_bytes()
+    blocks = [at for at in range(0, len(before), BLOCK_BYTES) if before[at:][:BLOCK_BYTES] != after[at:][:BLOCK_BYTES]]
+    assert blocks
+    for at in blocks:
+        spoil_block(copy := copy_of(killed, tmp_path / "cut"), at, b"\xff")
+        with closing(SqliteDisk(copy)) as rebooted:
+            try:
+                rebooted.peers()
+            except DiskDamagedError:
+                rebooted.set_aside()
+            assert sum(len(rebooted.log(peer)) for peer in PEERS) == 401
+
+
+def test_a_commit_whose_blocks_reached_the_card_out_of_order_is_no_damage(disk, tmp_path):
+    disk.commit(Changes(add=some(3)))
+    start, index = log_end(disk.path), Path(f"{disk.path}-shm").read_bytes()
+    disk.commit(Changes(memo=bytes(range(256)) * 40))
+    for at in range(start, log_end(disk.path), BLOCK_BYTES):
+        copy = copy_of(disk.path, tmp_path / "cut")
+        spoil_block(f"{copy}-wal", at, b"\0")
+        Path(f"{copy}-shm").write_bytes(index)
+        readings, problem = salvage(copy)
+        assert (len(readings), problem) == (3, None)
+
+
+def test_a_commit_that_an_earlier_life_left_last_is_followed_by_another_before_it_is_shown(disk, tmp_path):
+    with closing(sqlite3.connect(disk.path, isolation_level=None)) as earlier:
+        earlier.execute("UPDATE stake SET evidence_s = 60.0")
+        end, killed = log_end(disk.path), copy_of(disk.path, tmp_path / "killed")
+    with closing(SqliteDisk(killed)) as rebooted:
+        assert rebooted.evidence_s() == 60.0
+        copy = copy_of(killed, tmp_path / "rotted")
+    spoil_block(f"{copy}-wal", end - 2 * FRAME_BYTES, b"\0")
+    Path(f"{copy}-shm").unlink()
+    assert salvage(copy)[1]
+
+
+def test_a_disks_folder_may_have_any_name(tmp_path):
+    (folder := tmp_path / "a b?mode=ro#%41é").mkdir()
+    with closing(SqliteDisk(path := disk_path(folder, "own"))) as disk:
+        disk.commit(Changes(add=some(3)))
+    assert len(salvage(path)[0]) == 3
