@@ -190,7 +190,7 @@ def test_sections_have_the_documented_sizes_and_order(wide):
         for kind, body in sections:
             fixed, unit = sizes.get(kind, (0, 1))
             assert not body or (len(body) - fixed) % unit == 0
-            assert kind != wire.RANGES or sum(4 + 5 * len(each.tags) for each in unpack_lists(body)) == len(body)
+            assert kind != wire.RANGES or sum(4 + 6 * len(each.tags) for each in unpack_lists(body)) == len(body)
             met.add(kind)
     assert met == {wire.LEDGER, *sizes}
 

@@ -55,15 +55,13 @@ def twins_by(bits: int) -> tuple[str, str]:
             return first, name
 
 
-SAME_MARK = pytest.mark.xfail(reason="in a small survey, twins in all 27 bits pass for one stake", strict=True)
 WHOLE_MARK, LARGE_BOX = 0xFFFFFF | MARK_BITS << 24, (-1000.0, -1000.0, 4000.0, 4000.0)
 
 
 @pytest.mark.parametrize(
     ("bits", "box"),
     [
-        *((bits, BOX) for bits in (0xFFFF, 0xC001FFFF, 0xFFFFFF)),
-        pytest.param(WHOLE_MARK, BOX, marks=SAME_MARK),
+        *((bits, BOX) for bits in (0xFFFF, 0xC001FFFF, 0xFFFFFF, WHOLE_MARK)),
         (WHOLE_MARK, LARGE_BOX),
     ],
     ids=["16 bits", "19 bits", "24 bits", "27 bits", "27 bits in a large survey"],

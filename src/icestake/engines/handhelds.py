@@ -71,7 +71,9 @@ class Handhelds:
         if team.on is None:
             from icestake.stake.atlas.handheld import Handheld  # loads Numba, which an emulator does not need otherwise
 
-            config = StakeConfig(table.id, 0.0, scenario.box, scenario.round_s, scenario.sheet)
+            config = StakeConfig(
+                table.id, 0.0, scenario.box, scenario.round_s, scenario.sheet, survey=scenario.designation
+            )
             guest = self._guests.admit(table.x, table.y, address(f"handheld {table.id}"))
             team.on = Handheld(config, table.x, table.y, t_s), guest, step
         handheld, guest, first_step = team.on

@@ -61,7 +61,8 @@ class Life:
         self._used: list[Reading] = []
         self._fill = -1.0  # as last reported
         self.notes: list[str] = []
-        radio, altitude, seed = config.sheet.radio, wire.altitude_code(config.altitude_m), wire.survey_seed(model)
+        radio, altitude = config.sheet.radio, wire.altitude_code(config.altitude_m)
+        seed = wire.survey_seed(model, config.survey)
         boot, without, trip_s = (own + int(now_s) * 167) % 251, config.without, longest_trip_s(radio)
         first_frame_id = boot + 5 * (int(now_s) // 251)  # two lives that share a boot number must not share this too
         payload = radio.max_frame_bytes - radio.frame_overhead_bytes

@@ -19,6 +19,11 @@ def address(stake_id: str) -> int:
     return int.from_bytes(hashlib.blake2b(stake_id.encode(), digest_size=ADDRESS_BYTES).digest(), "little")
 
 
+def ranging_address(stake_address: int, survey: str) -> int:
+    """What a stake's radio answers ranging for. A stake of another survey may have the same id."""
+    return stake_address ^ address(survey)
+
+
 @dataclass(frozen=True)
 class RadioSheet:
     range_m: float = 90.0
@@ -88,6 +93,7 @@ class StakeConfig:
     sheet: DataSheet
     without: frozenset[str] = frozenset()  # defences that a benchmark has switched off
     replayed: bool = False  # ranging returns field readings from a file, each of which is kept as it is
+    survey: str = ""  # its name, start and CRS, which keep it apart from others on the same channel
 
 
 class Fix(NamedTuple):

@@ -23,7 +23,14 @@ def altitudes_m(scenario: Scenario, rows: np.ndarray) -> np.ndarray:
 
 
 def stake_configs(scenario: Scenario, rows: np.ndarray, without: frozenset[str] = frozenset()) -> list[StakeConfig]:
-    common = scenario.box, scenario.round_s, scenario.sheet, without, scenario.readings is not None
+    common = (
+        scenario.box,
+        scenario.round_s,
+        scenario.sheet,
+        without,
+        scenario.readings is not None,
+        scenario.designation,
+    )
     return [
         StakeConfig(scenario.stakes.ids[row], altitude_m, *common)
         for row, altitude_m in zip(rows, altitudes_m(scenario, rows).tolist(), strict=True)

@@ -21,7 +21,7 @@ from icestake.world.document import read_bytes, read_document
 from icestake.world.faults import Selected, select_all
 from icestake.world.ice import Ice, make_ice
 from icestake.world.map_scale import TRUE_TO_SCALE, survey_scale
-from icestake.world.settings import GroundFiles, HandheldTable, Settings
+from icestake.world.settings import GroundFiles, HandheldTable, Settings, designation_of
 from icestake.world.sidecars import sidecars
 from icestake.world.tables import Readings, Stakes, read_errors, read_readings, read_stakes, stakes_csv, without_padding
 from icestake.world.visits import Visit, visits
@@ -49,6 +49,7 @@ class Scenario:
     seed: int
     duration_s: float
     round_s: float
+    survey: str | None
     crs: str | None
     hardware: DataSheet  # what the world does
     sheet: DataSheet  # what stakes are told
@@ -78,6 +79,10 @@ class Scenario:
     @property
     def map_range_m(self) -> float:
         return self.hardware.radio.range_m * self.map_scale
+
+    @cached_property
+    def designation(self) -> str:
+        return designation_of(self.survey, self.start, self.crs)
 
     @cached_property
     def box(self) -> tuple[float, float, float, float]:
@@ -165,6 +170,7 @@ def _load(name: str, path: Path, seed: int | None, as_run: bool) -> Scenario:
         seed=settings.seed,
         duration_s=settings.duration_s,
         round_s=settings.round_s,
+        survey=settings.survey,
         crs=settings.crs,
         hardware=settings.hardware(),
         sheet=settings.sheet(),

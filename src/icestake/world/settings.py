@@ -97,6 +97,16 @@ def _check_crs(name: str) -> str:
 
 StartTime = Annotated[datetime, BeforeValidator(_read_start)]
 ProjectedCrs = Annotated[str, AfterValidator(_check_crs)]
+SurveyName = Annotated[str, Field(min_length=1)]
+
+
+def designation_of(survey: str | None, start: datetime | None, crs: str | None) -> str:
+    """What tells one survey from another on the air. It is the same however the start and the CRS are spelled."""
+    if crs:
+        import pyproj
+
+        crs = pyproj.CRS.from_user_input(crs).to_string()
+    return "|".join([survey or "", start.astimezone(UTC).isoformat() if start else "", crs or ""]).rstrip("|")
 
 
 class _Overrides(Table):
@@ -127,6 +137,7 @@ class Settings(Table):
     seed: int = 1
     duration_s: float = Field(21600.0, gt=0)
     round_s: float = Field(60.0, gt=0)
+    survey: SurveyName | None = None
     crs: ProjectedCrs | None = None
     readings: str | None = None
     start: StartTime | None = None

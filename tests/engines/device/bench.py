@@ -22,6 +22,7 @@ from icestake.engines.device.clock import Clock
 from icestake.engines.device.config import config_text
 from icestake.engines.device.port import Lines
 from icestake.engines.device.radio import pack, unpack
+from icestake.stake.ports import ranging_address
 from icestake.world.emulator import Emulator
 from icestake.world.instruments import Receivers
 from icestake.world.schedule import SLOTS, step_start_s
@@ -194,19 +195,22 @@ class Bench:
         radio, rows = self.computers[row].radio, np.array([row])
         t_s = np.array([self.clock.now_s()])
         for _, address in (line for line in lines if line[0] == "ADDR"):
-            assert int(address, 16) == self.scenario.addresses[row]
+            assert self._stake_address(address) == self.scenario.addresses[row]
             radio.write(pack("READY", address))
         asked = [line[1:] for line in lines if line[0] == "RANGE"]
-        (ranges_m,) = self._emulator.measure(rows, t_s, [[int(peer, 16) for _, peer in asked]])
+        (ranges_m,) = self._emulator.measure(rows, t_s, [[self._stake_address(peer) for _, peer in asked]])
         unpowered = {self.scenario.addresses[n] for n, each in enumerate(self.computers) if each.radio.fd is None}
         for (number, peer), range_m in zip(asked, ranges_m, strict=True):
-            has_failed = range_m is None or int(peer, 16) in unpowered
+            has_failed = range_m is None or self._stake_address(peer) in unpowered
             radio.write(pack("RANGED", number, peer, "" if has_failed else f"{range_m:.3f}"))
         traffic, sent = self._emulator.send(
             rows, t_s, [[bytes.fromhex(each[1]) for each in lines if each[0] == "SEND"]]
         )
         self.traffic[row] += [(handed_s, size) for size in traffic.size_bytes.tolist()]
         self._emulator.hear(sent)
+
+    def _stake_address(self, digits):
+        return ranging_address(int(digits, 16), self.scenario.designation)
 
     def _deliver(self, wakes):
         for row, t_s, now_s, frames in zip(wakes.rows, wakes.t_s, wakes.now_s, wakes.frames, strict=False):

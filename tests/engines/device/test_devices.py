@@ -17,7 +17,7 @@ from icestake.engines.secret import signed
 from icestake.stake.ports import Frame, address
 from tests.engines.device.bench import gga, sentence
 
-OWN = f"{address('S1'):012x}"
+OWN = f"{address('S1') ^ address('|2026-07-03T00:00:00+00:00|EPSG:32632'):012x}"
 
 
 class Timer:
@@ -100,10 +100,28 @@ def test_an_answer_counts_only_for_its_own_question(cable, port, config):
     assert radio.take_ranges() == [None]
     radio.ask_ranges([7, 8, 9])
     (_, number, _), (_, *second), (_, *third) = heard(cable, 3)
-    stray = pack("RANGED", *late, 11.0) + pack("RANGED", number, "000000000008", 12.0)
+    stray = pack("RANGED", *late, 11.0) + pack("RANGED", number, second[1], 12.0)
     tell(cable, radio, stray + pack("RANGED", *third, 43.21) + pack("RANGED", *second, ""))
     assert radio.is_ranging
     assert radio.take_ranges() == [None, None, 43.21]
+
+
+@pytest.mark.parametrize(
+    ("old", "new", "is_ours"),
+    [
+        ("crs =", 'survey = "other"\ncrs =', False),
+        ("2026-07-03", "2025-07-03", False),
+        ("EPSG:32632", "EPSG:25832", False),
+        ("EPSG:32632", "epsg:32632", True),
+        ("T00:00:00Z", "T02:00:00+02:00", True),
+    ],
+)
+def test_a_stake_of_another_survey_with_the_same_id_is_not_ranged(cable, port, path, config, old, new, is_ours):
+    path.write_text(path.read_text().replace(old, new))
+    Radio(port, load_config(path).told, Timer()).greet()
+    Radio(port, config.told, Timer()).ask_ranges([address("S1")])
+    (_, answers_for), (_, _, asked_for) = heard(cable, 2)
+    assert (answers_for == asked_for) == is_ours
 
 
 def test_a_radio_is_handed_no_more_than_the_budget(cable, port, config):
@@ -154,7 +172,7 @@ def test_a_radio_behind_udp(config):
             assert radio.take_frames() == [Frame(1000.0, b"\7")]
 
 
-@pytest.mark.parametrize("quality", [1, 2, 4, 5])
+@pytest.mark.parametrize("quality", [1, 2, 4, 5, 9])
 @pytest.mark.parametrize("place", [(9.01, 46.5), (-73.5, -49.25)])
 def test_a_measured_fix_is_taken(quality, place):
     assert read_gga(gga(*place, quality, talker="GP"), 5.0)[:2] == pytest.approx(place, abs=1e-8)

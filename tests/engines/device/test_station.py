@@ -100,6 +100,16 @@ def test_a_disk_serves_one_process_and_one_survey(config):
         pass
 
 
+def test_a_disk_of_a_survey_without_a_name_takes_one_and_then_no_other(config):
+    with own_disk(config) as disk:
+        disk.commit(Changes(slots=[("kept", b"1")]))
+    with own_disk(config._replace(survey="east")) as disk:
+        assert disk.slot("kept") == b"1"
+    for other in ("west", None):
+        with pytest.raises(UserError, match='with survey = "east"'), own_disk(config._replace(survey=other)):
+            pass
+
+
 def test_a_disk_that_was_set_aside_still_names_its_survey(config):
     config.disk.parent.mkdir()
     config.disk.write_bytes(b"ruined" * 1000)
@@ -348,9 +358,8 @@ def test_a_stake_that_has_run_is_not_silenced_by_a_clock_before_the_start(config
 def test_two_running_neighbours_show_that_an_early_clock_is_wrong(config, cable, monkeypatch, running, boot_s):
     frames = []
     for sender in running:
-        framer = wire.Framer(
-            sender, 0, 0, wire.survey_seed(model_of(config.told.sheet, config.told.box, config.told.round_s)), 243, 12
-        )
+        model = model_of(config.told.sheet, config.told.box, config.told.round_s)
+        framer = wire.Framer(sender, 0, 0, wire.survey_seed(model, config.told.survey), 243, 12)
         framer.tick = 1
         frames += [Frame(0.0, payload) for payload in framer.frames(b"")]
     monkeypatch.setattr(Radio, "take_frames", lambda *_: frames)

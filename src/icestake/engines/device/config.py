@@ -23,7 +23,9 @@ from icestake.world.settings import (
     RadioTable,
     RangingTable,
     StartTime,
+    SurveyName,
     TerrainTable,
+    designation_of,
     sheet_of,
 )
 
@@ -70,6 +72,7 @@ class _File(Table):
     altitude_m: float = Field(ge=-500, le=9000)
     box: list[float]
     round_s: float = Field(default=60.0, ge=1, le=86400)
+    survey: SurveyName | None = None
     crs: ProjectedCrs
     start: StartTime
     devices: Devices
@@ -101,6 +104,7 @@ class Config(NamedTuple):
     crs: str
     start: datetime
     devices: Devices  # with whole paths
+    survey: str | None = None
 
     @property
     def disk(self) -> Path:
@@ -122,8 +126,9 @@ def load_config(path: Path) -> Config:
         sheet = dataclasses.replace(sheet, radio=dataclasses.replace(sheet.radio, frame_overhead_bytes=overhead_bytes))
     names = file.devices.model_dump(include={"radio", "gps", "data", "secret"}, exclude_none=True)
     whole = {key: str(path.parent.absolute() / name) for key, name in names.items() if not name.startswith(UDP)}
-    told = StakeConfig(file.id, file.altitude_m, (x0, y0, x1, y1), file.round_s, sheet)
-    return Config(told, file.crs, file.start, file.devices.model_copy(update=whole))
+    designation = designation_of(file.survey, file.start, file.crs)
+    told = StakeConfig(file.id, file.altitude_m, (x0, y0, x1, y1), file.round_s, sheet, survey=designation)
+    return Config(told, file.crs, file.start, file.devices.model_copy(update=whole), file.survey)
 
 
 def config_text(scenario: "Scenario", stake_id: str, devices: dict[str, str]) -> str:
@@ -141,5 +146,6 @@ def config_text(scenario: "Scenario", stake_id: str, devices: dict[str, str]) ->
         sheet["terrain"]["map_scale"] = survey_scale(scenario.crs, places, float(np.median(scenario.stakes.z)))
     usual = {"radio": "/dev/ttyUSB0", **({"gps": "/dev/ttyACM0"} if scenario.stakes.gps[row] else {}), "data": DATA}
     document: dict[str, Any] = {"id": stake_id, "altitude_m": float(scenario.stakes.z[row]), "box": scenario.box}
+    document |= {"survey": scenario.survey} if scenario.survey else {}
     document |= {"round_s": scenario.round_s, "crs": scenario.crs, "start": scenario.start, "devices": usual | devices}
     return tomli_w.dumps(document | sheet)

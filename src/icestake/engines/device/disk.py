@@ -59,17 +59,19 @@ class _Lock:
 
 
 class _SurveyDisk(SqliteDisk):
-    """Its times and places would be silently wrong under another start or CRS, so its first commit names them."""
+    """Its peers, times and places would be silently wrong in another survey, so its first commit names its own."""
 
     def __init__(self, config: Config, lock: _Lock) -> None:
         super().__init__(config.disk)
         self._lock = lock
         self._start, self._crs, self._is_marked = config.start.astimezone(UTC).isoformat(), config.crs, False
+        self._name = [config.survey] if config.survey else []
 
     def commit(self, changes: Changes) -> None:
         self._hold_lock()
         if not self._is_marked and self.is_unmarked():
-            changes = changes._replace(slots=[*changes.slots, (_SLOT, json.dumps([self._start, self._crs]).encode())])
+            mark = json.dumps([self._start, self._crs, *self._name]).encode()
+            changes = changes._replace(slots=[*changes.slots, (_SLOT, mark)])
         super().commit(changes)
         self._is_marked = True
 
@@ -83,15 +85,17 @@ class _SurveyDisk(SqliteDisk):
         super().set_aside()
 
     def is_unmarked(self) -> bool:
-        """Raises `UserError` if it is another survey's."""
+        """Raises `UserError` if it is another survey's. One of a survey without a name may be given one."""
         try:
-            start, crs = json.loads(self.slot(_SLOT))
-            if start == self._start and (crs == self._crs or pyproj.CRS(crs) == pyproj.CRS(self._crs)):
-                return False
+            start, crs, *name = json.loads(self.slot(_SLOT))
+            is_same_crs = crs == self._crs or pyproj.CRS(crs) == pyproj.CRS(self._crs)
+            if start == self._start and is_same_crs and name in ([], self._name):
+                return name != self._name
         except (ValueError, TypeError, pyproj.exceptions.CRSError):
             return True
+        named = f'survey = "{name[0]}", ' if name else ""
         raise UserError(
-            f"{self.path} is from a survey with start = {start} and crs = {crs}. "
+            f"{self.path} is from a survey with {named}start = {start} and crs = {crs}. "
             "Put those back, or give the new survey another folder in devices.data"
         )
 

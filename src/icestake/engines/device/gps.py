@@ -13,7 +13,7 @@ from icestake.engines.device.port import Port
 from icestake.stake.ports import DAY_S, Fix
 from icestake.world.datum import from_degrees
 
-MEASURED = (1, 2, 3, 4, 5)  # qualities: plain, differential, precise, RTK fixed and float
+MEASURED = (1, 2, 3, 4, 5, 9)  # qualities: plain, differential, precise, RTK fixed and float, and NovAtel's SBAS
 _NOT_MEASURED = {0: "it has no fix", 6: "it is dead reckoning", 7: "its position is manual", 8: "it is simulating"}
 LEAST_SATELLITES = 4  # with three, a receiver assumes its height, and an error in that moves it sideways
 _FIELDS = 8  # up to the HDOP

@@ -11,7 +11,7 @@ from icestake.engines.device.clock import Clock
 from icestake.engines.device.port import Port
 from icestake.engines.secret import signed, verified
 from icestake.stake.clock.slew import QUEUE_S
-from icestake.stake.ports import Frame, StakeConfig, address
+from icestake.stake.ports import Frame, StakeConfig, address, ranging_address
 
 HOUR_S = 3600.0
 MOST_FRAMES = 4096  # kept for one wake
@@ -62,7 +62,8 @@ class Radio:
 
     def __init__(self, port: Port, config: StakeConfig, clock: Clock, secret: bytes = b"") -> None:
         self.port, self._clock, self._sheet, self._secret = port, clock, config.sheet, secret
-        self._address = f"{address(config.id):012x}"
+        self._survey = config.survey
+        self._address = f"{ranging_address(address(config.id), config.survey):012x}"
         self.meter = Meter(config.sheet.radio.budget_bytes_per_hour)
         self._frames: deque[Frame] = deque(maxlen=MOST_FRAMES)
         self._number = secrets.randbits(32)  # so that an answer to an earlier life is not taken for one to this
@@ -103,7 +104,7 @@ class Radio:
         self._results, self._ranging_until_s = [None] * len(peers), until_s
         if self._clock.timer_s() > until_s:
             return
-        for place, peer in enumerate(peers):
+        for place, peer in enumerate(ranging_address(each, self._survey) for each in peers):
             self._number = (self._number + 1) & 0xFFFFFFFF
             if self._hand_over(self._sheet.ranging.exchange_bytes, "RANGE", self._number, f"{peer:012x}"):
                 self._awaited[self._number, peer] = place

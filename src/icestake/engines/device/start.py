@@ -20,7 +20,7 @@ class Start:
         self._clock, self._has_run = clock, has_run
         self._earliest_s = (EARLIEST - config.start).total_seconds() * clock.speedup
         told = config.told
-        seed = wire.survey_seed(model_of(told.sheet, told.box, told.round_s))
+        seed = wire.survey_seed(model_of(told.sheet, told.box, told.round_s), told.survey)
         self._deframer = wire.Deframer(address(told.id), seed, told.round_s)
         self._running: set[int] = set()
 

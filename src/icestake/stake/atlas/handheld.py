@@ -36,7 +36,7 @@ class Handheld:
     def __init__(self, config: StakeConfig, x: float, y: float, now_s: float) -> None:
         model, radio = model_of(config.sheet, config.box, config.round_s), config.sheet.radio
         self._grid, self._calendar, self._round_s = Grid(model), Calendar(model), config.round_s
-        self._place, self._survey = self._grid.place(x, y), wire.survey_seed(model)
+        self._place, self._survey = self._grid.place(x, y), wire.survey_seed(model, config.survey)
         self._budget = Budget(radio, config.round_s, now_s - config.round_s)  # its radio has been off
         self._overhead_bytes = radio.frame_overhead_bytes
         self._sheets: dict[int, Sheet] = {}  # by edition

@@ -14,7 +14,7 @@ from icestake.stake.model import Model
 from icestake.stake.ports import Reading
 from icestake.stake.radio import slope, wire
 from icestake.stake.radio.link import KEPT_READINGS, RANGE_AGAIN_M, RANGE_AGAIN_S, LinkRange, link_range
-from icestake.stake.radio.range_list import LARGE_SURVEY_M, MAX_LINKS, RANGE_BITS, RangeList, extension_of, mark_of
+from icestake.stake.radio.range_list import MAX_LINKS, RANGE_BITS, RangeList, mark_of
 from icestake.stake.radio.spacing import CLEAR, PACKED, UNTOLD, spacing_of
 
 MAX_PEERS = MAX_LINKS
@@ -381,13 +381,11 @@ class Neighbours:
         """A short list says that nobody else is in range. So one from a crowd is filled up with links to its owner."""
         own, is_filled = tag_of(self.address), self.listens or (self.crowded and self._beside_crowd)
         filling = [(own, self._model.range_m)] * (MAX_PEERS - len(ranges)) * is_filled
-        words, marks = [own, len(ranges) + len(filling)], bytearray()
+        words, marks = [own, len(ranges) + len(filling)], []
         addresses = {tag_of(each): each for each in (*self.peers, self.address)}
         for tag, range_m in sorted(ranges.items()) + filling:
             units = min(2 * max(round(0.5 * range_m / self._model.range_unit_m), 1), RANGE_BITS)
             mark, bits = mark_of(addresses.get(tag, 0))
             words += (tag, units | bits if range_m else 0)
             marks.append(mark)
-        is_long = self._model.box_radius_m >= LARGE_SURVEY_M
-        extensions = bytes(extension_of(addresses.get(tag, 0)) for tag in words[2::2]) if is_long else b""
-        return RangeList(struct.pack(f"<{len(words)}H", *words), bytes(marks), self.lacks_links, extensions)
+        return RangeList(struct.pack(f"<{len(words)}H", *words), tuple(marks), self.lacks_links)

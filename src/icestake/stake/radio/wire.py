@@ -8,8 +8,9 @@ from typing import NamedTuple
 from icestake.stake.model import Model
 from icestake.stake.ports import ADDRESS_BYTES, Frame
 
-VERSION = 7
-_WHOLE, _FRAGMENT = VERSION << 1, VERSION << 1 | 1
+VERSION = 8
+_WHOLE = VERSION % 8 << 1  # a fourth bit would let a format byte pass for one of the map's kinds
+_FRAGMENT = _WHOLE | 1
 _VERSION_BITS, _SPACING_AT, _HAS_GPS = 0x1E, 5, 0x80  # in the format byte
 _CALM = 0x80  # in the serial byte
 _HEADER = struct.Struct("<BIHBBHH")  # format, address (low, high), boot, serial, altitude, tick
@@ -79,10 +80,14 @@ def marks_of(form: int) -> tuple[bool, int]:
     return form >= _HAS_GPS, form >> _SPACING_AT & 3
 
 
-def survey_seed(model: Model) -> int:
-    """Seeds the checksum, so that frames in other units count as damaged. Real stakes differ in their map scales."""
+def survey_seed(model: Model, survey: str = "") -> int:
+    """Seeds the checksum, so that frames of another survey, or in other units, count as damaged.
+
+    The map's scale is left out, since real stakes differ in it.
+    """
     place = model.centre.real, model.centre.imag, model.box_radius_m
-    return zlib.crc32(struct.pack("<3d3f", *place, model.round_s, model.bound_m_per_s, model.sheet.radio.range_m))
+    units = struct.pack("<B3d3f", VERSION, *place, model.round_s, model.bound_m_per_s, model.sheet.radio.range_m)
+    return zlib.crc32(units + survey.encode())
 
 
 class Framer:
