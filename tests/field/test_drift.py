@@ -128,7 +128,6 @@ def test_a_crevasse_stays_barred_when_the_stakes_are_replanted_after_a_winter(by
     assert by_m or found[0].hazard.area < 1.2 * crevasses(24, lambda now: 0)[0].hazard.area
 
 
-@pytest.mark.xfail(raises=AssertionError, reason="stakes that return on the ice's course end the doubt about its speed")
 def test_a_crevasse_stays_barred_if_the_ice_sped_up_and_its_stakes_were_set_back():
     """For 300 unseen days the ice goes 1.85 times as fast. The stakes are set back to where they died."""
     found = crevasses(334, lambda now: np.nan if 24 < now < 325 else -120 * (now > 24), reset_day=100)
@@ -190,14 +189,18 @@ def test_a_crevasse_rides_with_a_surge():
     assert found.line.centroid.x - calm.line.centroid.x == pytest.approx(28, abs=5)
 
 
-@pytest.mark.xfail(strict=True, reason="unseen ice is allowed only twice its last speed")
 def test_a_crevasse_is_barred_if_the_ice_went_four_times_as_fast_once_the_stakes_had_died():
     assert is_barred(crevasses(250, lambda now: np.nan if now > 31 else -0.3 * (now - 31), read_days=31), 250)
 
 
-@pytest.mark.xfail(raises=AssertionError, reason="a move of under 15 m passes for the error of two places")
 def test_a_crevasse_stays_in_the_ice_when_the_stakes_are_replanted_by_12_m_three_times():
     assert is_barred(crevasses(48, lambda now: 12 * np.searchsorted([23, 33, 43], now)), 48)
+
+
+@pytest.mark.parametrize("by_m", [-12, -4, 5])
+def test_short_replantings_do_not_add_up(by_m):
+    """So regular that they look like a steady flow from one search to the next."""
+    assert is_barred(crevasses(148, lambda now: by_m * np.searchsorted(range(23, 148, 10), now), read_days=24), 148)
 
 
 @pytest.mark.xfail(raises=AssertionError, reason="a later search puts the old readings where the stakes now stand")
@@ -210,7 +213,6 @@ def test_a_crevasse_that_shuts_after_a_short_replanting_is_closed():
     assert {each.state for each in crevasses(56, lambda now: -25 * (now > 23), reset_day=33)} == {"closed"}
 
 
-@pytest.mark.xfail(raises=AssertionError, reason="no two searches are five days apart, so the ice is taken to stand")
 def test_a_crevasse_rides_on_if_its_stakes_died_before_their_speed_was_measured():
     (found,) = watched(110, lambda x, y: 0, lambda x, y: 7, lambda day, x: day + 8 * (x > 247) * (day > 2))
     assert found.hazard.intersects(shapely.Point(251 + 110, 180))

@@ -9,12 +9,18 @@ import shapely
 from scipy.spatial import cKDTree
 
 from icestake.field.gape import Banks
+from icestake.field.shapes import polygons_of
 from icestake.stake.ports import DAY_S
 
-_SLACK_M = 15.0  # for the errors of two places
+_SLACK_M = 5.0  # for the errors of two places of one stake
+_JUMP_M = 2.5  # the same for the median of many stakes, which share about half of their error
+_FAR_M = 15.0  # under half of a bar's half-width: a hazard that is drawn so far off is still barred
 _FEWEST_REPLANTED, _MOST_EVES = 6, 16
 _TOGETHER = 0.02  # of the time between two searches: stakes that leave within it share an eve
 _STEADY_DAYS = 5.0  # any shorter drift is mostly error, and is not continued
+_FLOW_DAYS = 10.0  # the flow is the mean velocity of about this long
+_FLOW_ERROR_M_PER_DAY = 0.1  # a metre in those days
+_LEAST_TURN = np.radians(10)  # by which unseen ice may leave its course, however well that was measured
 _SHEAR = 0.1  # of the speed bound: how fast an unseen stake may part from the others
 _HALVINGS = 12
 _CARRIERS = 8
@@ -27,61 +33,128 @@ class Drift(NamedTuple):
     replanted_m: np.ndarray  # of the stake over the ice; NaN until it has had a place
     unseen_days: np.ndarray
     away_days: np.ndarray  # since it was last seen in its ice, if it has been replanted; else NaN
-    blind_m: np.ndarray  # the part of the drift that has been guessed, since any stake was last seen
-    doubts_m: tuple[np.ndarray, ...]  # left by earlier such spells: the ice may be any part of each further on
+    flow: np.ndarray  # of the ice, in metres a day, with no jump of the stakes in it
+    timed_days: float = 0.0  # that the flow was measured over
+    has_jumped: bool = False  # in the last step
+    m_per_day: float = 0.0  # the speed bound
+    doubts_m: tuple[np.ndarray, ...] = ()  # left by stakes that came back elsewhere: the corners of where it may be
+    slips_m: tuple[np.ndarray, ...] = ()  # the same for short moves, after which the stakes still stand beside it
 
     @classmethod
     def none(cls, xy: np.ndarray) -> "Drift":
         """`xy` is NaN for a stake that had no place of its own then."""
-        return cls(np.zeros(xy.shape), 0 * xy, np.zeros(len(xy)), np.full(len(xy), np.nan), np.zeros(2), ())
+        return cls(np.zeros(xy.shape), 0 * xy, np.zeros(len(xy)), np.full(len(xy), np.nan), np.zeros(2))
 
     @property
     def was_replanted(self) -> bool:
-        return _are_far(self.replanted_m)
+        return bool(self.slips_m) or _are_far(self.replanted_m, _FAR_M)
 
     def silent_for(self, days: np.ndarray) -> "Drift":
         """The place that a silent stake publishes is only carried forward."""
         return self._replace(unseen_days=np.maximum(self.unseen_days, days * (days >= 1)))
 
     def strays(self, days: float, shift_m: np.ndarray, flow: np.ndarray) -> bool:
-        """Whether several stakes are far from where `flow` would have them. The arguments are those of `after`."""
-        return _are_far(shift_m - self.replanted_m - self.ice_m - flow * days)
+        """Whether the stakes have left the ice's course, or ever slipped from it. The arguments are `after`'s."""
+        off_m = shift_m - self.replanted_m - self.ice_m - self._knowing(flow)._steady_flow * days
+        off_m = off_m[np.isfinite(off_m[:, 0])]
+        has_slipped = len(off_m) and (self.slips_m or np.hypot(*np.median(off_m, axis=0)) > _JUMP_M)
+        return bool(has_slipped) or _are_far(off_m, _SLACK_M)
 
     def after(self, days: float, shift_m: np.ndarray, m_per_day: float, flow: np.ndarray) -> "Drift":
-        """`shift_m` is how far each stake is now from its place at the sighting, or NaN.
+        """`shift_m` is how far each stake is now from its place at the sighting, or NaN. `flow` is the ice's before it.
 
-        The ice is no faster than `m_per_day`. Where no stake has ridden with it, it is taken to keep its last `flow`.
+        The ice is no faster than `m_per_day`. Where no stake has ridden with it, it is taken to keep its flow.
         Stakes that come back elsewhere may have been carried by the ice or by a crew, so a doubt remains.
         """
+        drift = self._knowing(flow)._replace(m_per_day=m_per_day)
+        flow = drift._steady_flow
         steps_m, unseen_days = shift_m - self.replanted_m - self.ice_m, self.unseen_days + days
         is_seen, is_placed = np.isfinite(steps_m[:, 0]), np.isfinite(shift_m[:, 0])
-        rides = _rode(steps_m, days + _SHEAR * self.unseen_days, m_per_day)
+        rides = _rode(steps_m, days + _SHEAR * self.unseen_days, m_per_day, _SLACK_M)
         leads, is_back = rides & (self.unseen_days == 0), is_seen & (self.unseen_days > 0)
-        blind_m, doubts_m = self.blind_m + flow * days, self.doubts_m
-        if is_back.any() and not leads.any():
-            off_m = np.median(steps_m[is_back], axis=0) - flow * days
-            could_ride = _rode(steps_m, unseen_days, m_per_day) & is_back
-            if could_ride.any() and _keeps_course(off_m + blind_m, flow):
-                rides = leads = could_ride
-                doubts_m += (-off_m,) * bool(np.hypot(*off_m) > _SLACK_M)
-            else:
-                rides = leads
-                doubts_m += (blind_m, -blind_m) + (off_m,) * bool(could_ride.any())
+        if leads.any():
+            drift = drift._led(days, np.median(steps_m[leads], axis=0))
+        elif is_back.any():
+            off_m, blind_days = np.median(steps_m[is_back], axis=0) - flow * days, unseen_days.min()
+            could_ride = _rode(steps_m, unseen_days, m_per_day, _SLACK_M) & is_back
+            has_ridden = could_ride.any() and _keeps_course(off_m + flow * blind_days, flow)
+            rides = leads = could_ride & has_ridden
+            reach_m = np.vstack([_unseen_reach_m(flow, blind_days, m_per_day), off_m * could_ride.any()])
+            error_m = blind_days * min(_FLOW_ERROR_M_PER_DAY, np.hypot(*flow) / 4)
+            if has_ridden and flow.any() and np.hypot(*off_m) <= _FAR_M + error_m:
+                drift = drift._slipped(-off_m * (1 - error_m / max(np.hypot(*off_m), error_m)))
+            elif np.abs(reach_m).max() > _FAR_M or np.hypot(*off_m) > _FAR_M:
+                drift = drift._replace(doubts_m=(*self.doubts_m, reach_m - off_m * has_ridden))
         away_days = np.fmax(self.away_days + days, np.where(is_seen & ~rides, unseen_days, np.nan))
         steps_m[~rides] = np.median(steps_m[leads], axis=0) if leads.any() else flow * days
         ice_m = self.ice_m + steps_m
         replanted_m = np.where(is_placed[:, None], shift_m - ice_m, self.replanted_m)
-        blind_m *= not (leads | is_back).any()
-        return Drift(ice_m, replanted_m, unseen_days * ~is_placed, away_days, blind_m, doubts_m)
+        return drift._replace(
+            ice_m=ice_m, replanted_m=replanted_m, unseen_days=unseen_days * ~is_placed, away_days=away_days
+        )
+
+    @property
+    def doubt_m(self) -> np.ndarray:
+        """Corners round every further shift that the ice may have had."""
+        unseen_m = _unseen_reach_m(self._steady_flow, self.unseen_days.min(), self.m_per_day)
+        return _summed([*self.doubts_m, *self.slips_m, unseen_m])
 
     def swept(self, area: shapely.Geometry) -> shapely.Geometry:
-        """Wherever it may be. Ice that nobody saw may have stood still, or gone twice as fast as before."""
-        for by_m in (*self.doubts_m, self.blind_m, -self.blind_m):
-            if np.hypot(*by_m) > 1:
-                corners = shapely.get_coordinates(area)
-                sides = np.stack([corners[:-1], corners[1:], corners[:-1] + by_m, corners[1:] + by_m], axis=1)
-                area = shapely.union_all([area, *shapely.convex_hull(shapely.multipoints(sides))]).buffer(0)
+        """Wherever it may be."""
+        return swept(area, self.doubt_m)
+
+    @property
+    def _steady_flow(self) -> np.ndarray:
+        return self.flow * (self.timed_days >= _STEADY_DAYS)
+
+    def _knowing(self, flow: np.ndarray) -> "Drift":
+        is_better = self.timed_days < _STEADY_DAYS and flow.any()
+        return self._replace(flow=flow, timed_days=_FLOW_DAYS) if is_better else self
+
+    def _led(self, days: float, step_m: np.ndarray) -> "Drift":
+        """A jump may be a crew's short move, so it is no part of the flow. A second one in a row is a new pace."""
+        off_m = step_m - self._steady_flow * days
+        if np.hypot(*off_m) <= _JUMP_M:
+            timed_days = self.timed_days + days
+            flow = (self.flow * self.timed_days + step_m) / timed_days
+            return self._replace(flow=flow, timed_days=min(timed_days, _FLOW_DAYS), has_jumped=False)
+        if self.has_jumped:
+            return self._slipped(-off_m)._replace(flow=step_m / days, timed_days=_STEADY_DAYS)
+        return self._slipped(-off_m)._replace(has_jumped=True)
+
+    def _slipped(self, by_m: np.ndarray) -> "Drift":
+        return self._replace(slips_m=(*self.slips_m, by_m[None])) if np.hypot(*by_m) > _JUMP_M else self
+
+
+def _unseen_reach_m(flow: np.ndarray, days: float, m_per_day: float) -> np.ndarray:
+    """Corners of where unseen ice may be, from where its `flow` would have it.
+
+    It may have stood still, or gone on at the speed bound. The slower it was, the less is known of its course.
+    """
+    speed = float(np.hypot(*flow))
+    turn = max(np.arcsin(_FLOW_ERROR_M_PER_DAY / speed), _LEAST_TURN) if speed > _FLOW_ERROR_M_PER_DAY else np.pi
+    angles = np.arctan2(flow[1], flow[0]) + np.linspace(-turn, turn, 9)
+    rim = max(m_per_day, speed) / np.cos(turn / 8) * np.column_stack([np.cos(angles), np.sin(angles)])
+    return days * (np.vstack([rim, (0, 0)]) - flow)
+
+
+def _summed(doubts_m: Sequence[np.ndarray]) -> np.ndarray:
+    """Corners round every sum of one shift from each doubt, or of none."""
+    corners = np.zeros((1, 2))
+    for doubt_m in doubts_m:
+        sums = np.vstack([corners, *(corners + by_m for by_m in doubt_m)])
+        corners = shapely.get_coordinates(shapely.multipoints(sums).convex_hull.simplify(0.1))
+    return corners
+
+
+def swept(area: shapely.Geometry, corners_m: np.ndarray) -> shapely.Geometry:
+    """The area under every shift that these corners go round, as they do round no shift at all."""
+    if np.abs(corners_m).max() < 1:
         return area
+    corners, ring = shapely.get_coordinates(shapely.get_rings(polygons_of(area)), return_index=True)
+    sides = np.stack([corners[:-1], corners[1:]], axis=1)[np.diff(ring) == 0]
+    bands = shapely.multipoints((sides[:, :, None] + corners_m).reshape(len(sides), -1, 2))
+    return shapely.union_all([area, *shapely.convex_hull(bands)]).buffer(0)
 
 
 def _keeps_course(gone_m: np.ndarray, flow: np.ndarray) -> bool:
@@ -89,7 +162,7 @@ def _keeps_course(gone_m: np.ndarray, flow: np.ndarray) -> bool:
     if not flow.any():
         return True
     turned_m = complex(*gone_m) * abs(complex(*flow)) / complex(*flow)
-    return turned_m.real >= -_SLACK_M and abs(turned_m.imag) <= _SLACK_M + max(turned_m.real, 0) / 2
+    return turned_m.real >= -_FAR_M and abs(turned_m.imag) <= _FAR_M + max(turned_m.real, 0) / 2
 
 
 def last_flow(
@@ -121,7 +194,7 @@ def ridden(xy: np.ndarray, flow: np.ndarray, since_s: np.ndarray, places: Mappin
         steps_m = places[last_s][: len(before)] - before
         if last_s > since_s.min() and len(rows := np.flatnonzero(np.isfinite(steps_m[:, 0]))):
             steps_m = steps_m[rows[cKDTree(before[rows]).query(xy, range(1, min(_CARRIERS, len(rows)) + 1))[1]]]
-            steps_m[np.linalg.norm(steps_m - flow[:, None] * days, axis=2) > _SLACK_M] = np.nan
+            steps_m[np.linalg.norm(steps_m - flow[:, None] * days, axis=2) > _FAR_M] = np.nan
             is_led = np.isfinite(steps_m[..., 0]).any(axis=1) & (since_s < last_s)
             m_per_day[is_led] = np.nanmedian(steps_m[is_led], axis=1) / days
         xy = xy + m_per_day * np.clip((last_s - since_s) / DAY_S, 0, days)[:, None]
@@ -129,12 +202,12 @@ def ridden(xy: np.ndarray, flow: np.ndarray, since_s: np.ndarray, places: Mappin
     return xy
 
 
-def _rode(steps_m: np.ndarray, days: np.ndarray | float, m_per_day: float) -> np.ndarray:
-    return np.hypot(*steps_m.T) <= m_per_day * days + _SLACK_M
+def _rode(steps_m: np.ndarray, days: np.ndarray | float, m_per_day: float, slack_m: float = _FAR_M) -> np.ndarray:
+    return np.hypot(*steps_m.T) <= m_per_day * days + slack_m
 
 
-def _are_far(off_m: np.ndarray) -> bool:
-    return bool((np.hypot(*off_m.T) > _SLACK_M).sum() >= _FEWEST_REPLANTED)
+def _are_far(off_m: np.ndarray, slack_m: float) -> bool:
+    return bool((np.hypot(*off_m.T) > slack_m).sum() >= _FEWEST_REPLANTED)
 
 
 def eves_of_replanting_s(
@@ -162,12 +235,12 @@ def eves_of_straying_s(
         return np.hypot(*(xy[rows] - before[rows] - m_per_s[rows] * (t_s - first_s)).T)
 
     rows = np.flatnonzero(np.isfinite(m_per_s[:, 0] + after[: len(start), 0]))
-    is_far = off_m(after, high_s, rows) > _SLACK_M
+    is_far = off_m(after, high_s, rows) > _FAR_M
     if is_far.sum() < _FEWEST_REPLANTED:
         return []
     nearest = cKDTree(before[rows]).query(before[rows], _FEWEST_REPLANTED)[1]
     gone = rows[np.unique(nearest[is_far[nearest].all(axis=1)])]  # a lone one may only be badly placed
-    return _eves_s(lambda t_s: off_m(places_at(t_s), t_s, gone) <= _SLACK_M, len(gone), first_s, high_s)
+    return _eves_s(lambda t_s: off_m(places_at(t_s), t_s, gone) <= _FAR_M, len(gone), first_s, high_s)
 
 
 def _eves_s(stayed: Callable[[float], np.ndarray], count: int, first_s: float, last_s: float) -> list[float]:
