@@ -2,9 +2,14 @@
 
 import math
 import signal
+from contextlib import suppress
 from pathlib import Path
+from typing import TYPE_CHECKING
 
 import click
+
+if TYPE_CHECKING:
+    from icestake.world.scenario import Scenario
 
 
 @click.command("run")
@@ -45,15 +50,26 @@ def command(
     loaded = load_scenario(scenario, seed)
     click.echo(f"{scenario}: {len(loaded.stakes):,} stakes, {loaded.rounds:,} rounds, seed {loaded.seed}", err=True)
     if engine == "sim":
-        from icestake.engines.sim import run_sim
-
-        try:
-            run_sim(loaded, out, workers)
-        except KeyboardInterrupt:
-            click.echo(f"stopped; the record so far is in {out}", err=True)
-            raise SystemExit(128 + signal.SIGINT) from None
+        _simulate(loaded, out, workers)
     else:
         from icestake.engines.processes import run_processes
 
         run_processes(loaded, out, speedup)
     click.echo(check_runs([out], progress=True).text())
+
+
+def _simulate(scenario: "Scenario", out: Path, workers: int | None) -> None:
+    from icestake.engines.sim import run_sim
+    from icestake.engines.sim.stops import heeded_stops
+
+    def stop(number: int, _: object) -> None:
+        with suppress(OSError):  # the terminal may be gone
+            click.echo(f"stopped; the record so far is in {out}", err=True)
+        raise SystemExit(128 + number)
+
+    handlers = {each: signal.signal(each, stop) for each in heeded_stops()}
+    try:
+        run_sim(scenario, out, workers)
+    finally:
+        for each, handler in handlers.items():
+            signal.signal(each, handler)

@@ -1,8 +1,12 @@
+import csv
 import hashlib
 import json
 import multiprocessing
 import os
 import signal
+import subprocess
+import sys
+import time
 
 import pyarrow.parquet as pq
 import pytest
@@ -13,7 +17,7 @@ from icestake.errors import UserError
 from icestake.stake.ledger.disk import Changes
 from icestake.stake.ports import Ellipse, Estimate, Output, Reading, address
 from icestake.storage.holdings import read_holdings
-from tests.world.support import DEFAULTS, every_fault, fault, field, make, pairs
+from tests.world.support import DEFAULTS, every_fault, fault, field, make, pairs, write
 
 
 class Diarist:
@@ -136,3 +140,20 @@ def test_real_stakes_give_the_same_record_on_any_number_of_workers(tmp_path):
         run_sim(scenario, tmp_path / str(workers), workers)
     for name in ("estimates", "traffic", "acks"):
         assert table(tmp_path / "1", name) == table(tmp_path / "3", name) != []
+
+
+@pytest.mark.parametrize("workers", [1, 2])
+@pytest.mark.parametrize("stop", [signal.SIGTERM, signal.SIGHUP])
+def test_a_sim_whose_whole_group_is_told_to_stop_writes_its_disks(tmp_path, stop, workers):
+    stakes = [stake | {"vx_m_per_day": 0} for stake in field(40)]
+    scenario, run = write(tmp_path, stakes, DEFAULTS, duration_s=30 * 86400), tmp_path / "run"
+    command = [sys.executable, "-m", "icestake", "run", scenario, "--out", run, "--engine", "sim", "--workers"]
+    with subprocess.Popen([*command, str(workers)], start_new_session=True) as sim:
+        while sim.poll() is None and not list(run.glob("acks/*.parquet")):
+            time.sleep(0.1)
+        os.killpg(sim.pid, stop)
+    assert sim.returncode == 128 + stop
+    subprocess.run([*command[:3], "readings", run, "--out", tmp_path / "readings.csv"], check=True)
+    with (tmp_path / "readings.csv").open() as file:
+        held = {row["reading"] for row in csv.DictReader(file)}
+    assert held >= {row["reading"] for row in table(run, "acks")} != set()

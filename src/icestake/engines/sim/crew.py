@@ -2,20 +2,18 @@
 
 import multiprocessing
 import signal
-import threading
-import time
 import traceback
 from collections import defaultdict
-from collections.abc import Iterator
-from contextlib import contextmanager, suppress
+from contextlib import suppress
 from multiprocessing.connection import Connection
 from multiprocessing.process import BaseProcess
 from typing import Any
 
 from icestake.engines.sim.share import Job, Share, Spent
+from icestake.engines.sim.stops import STOPS
 from icestake.errors import UserError
 
-_GRACE_S = 20.0
+_EXIT_WAIT_S = 20.0
 
 
 class WorkerError(RuntimeError):
@@ -29,16 +27,13 @@ class Solo:
         self._share = Share(job, 0)
 
     def step(self, step: int) -> None:
-        with _interrupt_put_off():
-            self._share.step(step, [])
+        self._share.step(step, [])
 
     def finish(self) -> list[Spent]:
-        with _interrupt_put_off():
-            return [self._share.finish()]
+        return [self._share.finish()]
 
-    def disband(self, keep_record: bool) -> None:
-        if keep_record:
-            self._share.finish()
+    def close(self) -> None:
+        """There is no process to end."""
 
 
 class Crew:
@@ -58,7 +53,7 @@ class Crew:
                 self._processes.append(process)
                 theirs.close()
         except BaseException:
-            self.disband(keep_record=False)
+            self.close()
             raise
 
     def step(self, step: int) -> None:
@@ -71,19 +66,13 @@ class Crew:
     def finish(self) -> list[Spent]:
         return self._ask([None] * len(self._pipes))
 
-    def disband(self, keep_record: bool) -> None:
-        """Ends every worker. With `keep_record` they first get a moment to write out what they hold."""
-        try:
-            for pipe in self._pipes:
-                pipe.close()
-            deadline_s = time.monotonic() + _GRACE_S * keep_record
-            for process in self._processes:
-                process.join(max(0.0, deadline_s - time.monotonic()))
-        finally:
-            for process in self._processes:
-                process.kill()
-            for process in self._processes:
-                process.join()
+    def close(self) -> None:
+        for process in self._processes:
+            process.kill()
+        for process in self._processes:
+            process.join()
+        for pipe in self._pipes:
+            pipe.close()
 
     def _ask(self, orders: list[Any]) -> list[Any]:
         for pipe, order in zip(self._pipes, orders, strict=True):
@@ -96,7 +85,7 @@ class Crew:
             answer = self._pipes[number].recv()
         except (EOFError, ConnectionError):
             process = self._processes[number]
-            process.join(_GRACE_S)
+            process.join(_EXIT_WAIT_S)
             hint = ", most likely for lack of memory" if process.exitcode == -signal.SIGKILL else ""
             raise UserError(f"sim worker {number} died with exit code {process.exitcode}{hint}") from None
         if isinstance(answer, Exception):
@@ -104,25 +93,10 @@ class Crew:
         return answer
 
 
-@contextmanager
-def _interrupt_put_off() -> Iterator[None]:
-    """Holds Ctrl-C until the block ends, so that it never leaves half a row in the record."""
-    if threading.current_thread() is not threading.main_thread():
-        yield
-        return
-    caught = []
-    handler = signal.signal(signal.SIGINT, lambda *_: caught.append(True))
-    try:
-        yield
-    finally:
-        signal.signal(signal.SIGINT, handler)
-    if caught:
-        signal.raise_signal(signal.SIGINT)
-
-
 def _work(job: Job, number: int, pipe: Connection, parents_ends: list[Connection]) -> None:
     """Carries out orders until the pipe closes, which also happens if the parent is killed."""
-    signal.signal(signal.SIGINT, signal.SIG_IGN)
+    for stop in STOPS:  # they reach the whole group, and the parent orders the end
+        signal.signal(stop, signal.SIG_IGN)
     for end in parents_ends:
         end.close()
     try:

@@ -5,7 +5,7 @@ import json
 import os
 import time
 from collections.abc import Iterator
-from contextlib import contextmanager
+from contextlib import closing, contextmanager
 from pathlib import Path
 from typing import NamedTuple
 
@@ -15,6 +15,7 @@ from tqdm import tqdm
 from icestake.engines.machine import MIB, free_memory_bytes
 from icestake.engines.sim.crew import Crew, Solo
 from icestake.engines.sim.share import Job, MakeStake, Spent
+from icestake.engines.sim.stops import held_stops
 from icestake.errors import UserError
 from icestake.files import write_whole
 from icestake.record.machines import USAGE_FILE
@@ -54,6 +55,7 @@ def run_sim(
     """Writes the record of a run into `out`. A single worker runs in this process.
 
     `without` names defences to switch off. `make_stake(config, disk, now_s)` stands in for the real stake.
+    SIGINT, SIGTERM and SIGHUP take effect once the record so far and the disks are written.
     """
     out, stakes = Path(out), len(scenario.stakes)
     workers = min(workers, stakes) if workers else min(_cores(), max(1, stakes // _MIN_STAKES_PER_WORKER))
@@ -85,18 +87,13 @@ def _check_memory(stakes: int, workers: int) -> None:
 
 
 def _run(job: Job, workers: int) -> list[Spent]:
-    crew = Crew(job, workers) if workers > 1 else Solo(job)
-    keep_record = False
-    try:
+    with held_stops() as stops, closing(Crew(job, workers) if workers > 1 else Solo(job)) as crew:
         for number in tqdm(range(job.scenario.rounds), unit="round", disable=None, leave=False):
             for slot in range(SLOTS):
                 crew.step(number * SLOTS + slot)
+                if stops:
+                    return crew.finish()
         return crew.finish()
-    except KeyboardInterrupt:
-        keep_record = True
-        raise
-    finally:
-        crew.disband(keep_record)
 
 
 def share_out(scenario: Scenario, workers: int) -> np.ndarray:
