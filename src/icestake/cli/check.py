@@ -16,7 +16,7 @@ def command(runs: tuple[Path, ...], as_json: bool, faults: Path | None) -> None:
     """Judge a run's five promises and print its measures.
 
     Give the folders of all machines of one run together. Exits 0 if no promise is broken and no handheld is unsafe,
-    1 otherwise, and 2 if the record is damaged, lacks a part or holds no round.
+    1 otherwise, and 2 if the record is damaged, lacks a part or holds no round, or lacks traffic that a verdict needs.
     The last rows of a killed host, which are in its journal, are saved as Parquet if its folder is writable.
     """
     from icestake.errors import UserError
@@ -30,4 +30,4 @@ def command(runs: tuple[Path, ...], as_json: bool, faults: Path | None) -> None:
     if not report.run.rounds:
         raise UserError(f"{runs[0]} holds no whole round, so there is nothing to judge")
     click.echo(json.dumps(report.to_json(), allow_nan=False) if as_json else report.text())
-    raise SystemExit(0 if report.holds else 1)
+    raise SystemExit(1 if report.is_broken else 2 if report.unjudged else 0)

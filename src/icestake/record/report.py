@@ -31,9 +31,18 @@ class Report:
 
     @property
     def holds(self) -> bool:
-        """No promise is broken, and no handheld is unsafe or over its budget."""
+        """Nothing is broken, and no missing row keeps a breach from being ruled out."""
+        return not self.is_broken and not self.unjudged
+
+    @property
+    def is_broken(self) -> bool:
+        """A promise is broken, or a handheld is unsafe or over its budget."""
         is_safe = not self.handhelds or (self.handhelds["safe"] and self.handhelds["within_budget"])
-        return self.keeps_promises and is_safe
+        return not (self.keeps_promises and is_safe)
+
+    @property
+    def unjudged(self) -> list[str]:
+        return [what for verdict in self.promises.values() for what in verdict.unjudged]
 
     @property
     def keeps_promises(self) -> bool:

@@ -27,6 +27,8 @@ def _conclusion(report: Data) -> str:
         partly += ["handhelds"] * bool(handhelds["unchecked"])
     if broken:
         return f"Broken: {', '.join(broken)}."
+    if unjudged := [what for verdict in promises.values() for what in verdict["unjudged"]]:
+        return f"Cannot judge: {'; '.join(unjudged)}."
     if not (partly or report["notes"]):
         return "All five promises hold."
     what = "every promise" if report["notes"] else ", ".join(partly)
@@ -126,7 +128,7 @@ def _machines(totals: Data) -> Iterator[tuple[str, str]]:
 
 def _promise(name: str, verdict: Data) -> Iterator[str]:
     total = sum(verdict["breach_counts"].values())
-    state = "holds" if verdict["checked"] else "unchecked"
+    state = "cannot be judged" if verdict["unjudged"] else "holds" if verdict["checked"] else "unchecked"
     yield f"{name:<10}{f'BROKEN ({total:,})' if total else state}"
     for breach in verdict["breaches"]:
         yield f"  round {breach['round']}, stake {breach['stake']!r}: {breach['message']}"

@@ -22,6 +22,7 @@ class Verdict:
     breaches: list[Breach] = field(default_factory=list)  # the first few of each clause
     counts: Counter[str] = field(default_factory=Counter)  # all of them, by clause
     unchecked: list[str] = field(default_factory=list)
+    unjudged: list[str] = field(default_factory=list)  # what would be a breach, unless rows that are missing excuse it
     beyond: list[str] = field(default_factory=list)  # clauses that no one run can show
     figures: dict[str, Any] = field(default_factory=dict)
     checked: bool = True  # False if no part of the promise could be judged
@@ -33,7 +34,7 @@ class Verdict:
     @property
     def is_whole(self) -> bool:
         """Whether all that a run can show was judged."""
-        return self.checked and not self.unchecked
+        return self.checked and not self.unchecked and not self.unjudged
 
     def room(self, clause: str, count: int) -> int:
         """Counts breaches, and says how many of them should be described with `name`."""
@@ -57,5 +58,6 @@ class Verdict:
             "breaches": [asdict(breach) for breach in self.breaches],
             "whole": self.is_whole,
             "unchecked": self.beyond + self.unchecked,
+            "unjudged": self.unjudged,
             **self.figures,
         }

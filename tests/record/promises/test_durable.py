@@ -1,5 +1,7 @@
 import pytest
+from click.testing import CliRunner
 
+from icestake.cli import main
 from icestake.record.check import check_runs
 from tests.record.planted import Planted, breaches, fault, only
 
@@ -249,14 +251,31 @@ def restored_with_a_point(tmp_path, count):
 
 
 def test_a_restored_backup_excuses_no_normal_point(tmp_path):
-    assert dict(durable(restored_with_a_point(tmp_path, 9)).counts) == {"counted_twice": 1}
+    report = restored_with_a_point(tmp_path, 9).check()
+    assert not report.holds and not report.promises["durable"].is_whole
+    assert report.text().splitlines()[-1].startswith("Cannot judge: 1 stakes have results from a time whose traffic")
+    assert (
+        CliRunner()
+        .invoke(main, ["check", *map(str, report.run.record.runs), "--faults", str(tmp_path / "declared.toml")])
+        .exit_code
+        == 2
+    )
 
 
-@pytest.mark.xfail(strict=True, reason="exchanges that were lost with a folder look like results counted twice")
 def test_a_sound_normal_point_whose_traffic_was_lost_is_no_breach(tmp_path):
     run = restored_with_a_point(tmp_path, 3)
     run.traffic.pop()
     assert durable(run).holds
+
+
+@pytest.mark.parametrize(("t_s", "is_judged"), [(390, False), (90, True), (800, True)])
+def test_a_restore_that_nobody_declared_is_known_by_readings_from_rounds_that_the_folder_lacks(
+    tmp_path, t_s, is_judged
+):
+    run = Planted(tmp_path, stakes=4, rounds=15, health={"skipped_rounds": 5})
+    run.reading(1, 2, t_s, [1, 2], count=3, lead_s=5.0, lag_s=5.0)
+    verdict = durable(run, edit=lambda number, _, estimate: None if 5 <= number < 10 else estimate)
+    assert ("counted_twice" in verdict.counts, bool(verdict.unjudged)) == (is_judged, not is_judged)
 
 
 @pytest.mark.parametrize("t_s", [90, 600])

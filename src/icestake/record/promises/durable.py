@@ -55,7 +55,7 @@ def check_durable(run: Run, attendance: Attendance) -> Verdict:
     verdict.beyond.append("that readings delivered twice give the same estimates, which takes a second run")
     verdict.beyond.append("that estimates use readings alone, and no others than their stakes report in used/")
     _check_ids(run, acks, verdict)
-    check_normal_points(run, table, verdict)
+    check_normal_points(run, table, attendance, verdict)
     check_in_use(run, table, reach, attendance, verdict)
     if not run.complete and not holdings.stakes:
         verdict.checked = False

@@ -30,7 +30,7 @@ def has_false_clock(run: Run, askers: np.ndarray, t_s: np.ndarray) -> np.ndarray
     return t_s >= from_s[askers]
 
 
-def check_normal_points(run: Run, acks: pa.Table, verdict: Verdict) -> None:
+def check_normal_points(run: Run, acks: pa.Table, attendance: Attendance, verdict: Verdict) -> None:
     """`acks` has each acknowledged reading once."""
     a, b, measured = run.rows_of(acks["a"]), run.rows_of(acks["b"]), is_measured(acks["reading"])
     t_s, count, first_s, last_s = (acks[name].to_numpy() for name in ("t_s", "count", "first_s", "last_s"))
@@ -55,7 +55,7 @@ def check_normal_points(run: Run, acks: pa.Table, verdict: Verdict) -> None:
             message = f"has a {'normal point' if is_point[row] else 'reading'}, {acks['reading'][row]}, that {why}"
             verdict.name(clause, run.round_of(t_s[row]), run.ids[a[row]], message)
     if run.complete or is_point.any():
-        _check_counts(run, acks.filter(measured), bool(is_point.any()), verdict)
+        _check_counts(run, acks.filter(measured), bool(is_point.any()), attendance, verdict)
 
 
 def _overlaps(link: np.ndarray, first_s: np.ndarray, last_s: np.ndarray) -> np.ndarray:
@@ -68,28 +68,48 @@ def _overlaps(link: np.ndarray, first_s: np.ndarray, last_s: np.ndarray) -> np.n
     return overlaps
 
 
-def _check_counts(run: Run, measured: pa.Table, has_points: bool, verdict: Verdict) -> None:
+def _check_counts(run: Run, measured: pa.Table, has_points: bool, attendance: Attendance, verdict: Verdict) -> None:
     """Results are not recorded, but no stake can have had more of them than it began exchanges.
 
-    Nothing else shows a result that went into two normal points, so among those a hole in the traffic is no excuse.
+    Nothing else shows a result that went into two normal points, so a hole in the traffic leaves those unjudged.
     """
     askers, counts = run.rows_of(measured["a"]), measured["count"].to_numpy()
     exchanges = np.zeros(len(run.ids), np.int64)
     for rows in run.record.batches("traffic"):
         ranging = rows["stake"].filter(pc.equal(rows["bytes"], run.scenario.hardware.ranging.exchange_bytes))
         exchanges += np.bincount(run.rows_of(ranging), minlength=len(run.ids))
-    counted = np.bincount(askers, counts * ~_may_be_unlogged(run, askers, measured), len(run.ids))
+    unlogged = _may_be_unlogged(run, askers, measured) | _in_forgotten_rounds(run, askers, measured, attendance)
+    counted = np.bincount(askers, counts * ~unlogged, len(run.ids))
     is_over = (counted > exchanges) & np.isfinite(run.recorded_from_s)
     claimed = np.bincount(askers, counts, len(run.ids))
     is_open = (claimed > exchanges) & ~is_over & (run.recorded_from_s == 0)
-    if is_open.any() and not has_points:
-        verdict.unchecked.append(f"{is_open.sum():,} stakes have results from a time whose traffic their folder lacks")
-    over = np.flatnonzero(is_over | is_open & has_points)
+    if is_open.any():
+        what = f"{is_open.sum():,} stakes have results from a time whose traffic their folder lacks"
+        if has_points:
+            verdict.unjudged.append(
+                f"{what}, so some may be counted twice. The folder was restored or replaced; give the former one too"
+            )
+        else:
+            verdict.unchecked.append(what)
+    over = np.flatnonzero(is_over)
     for row in over[: verdict.room("counted_twice", len(over))]:
         message = f"has readings made of {claimed[row]:.0f} results, but {exchanges[row]} exchanges on record"
-        if is_open[row]:
-            message += "; its folder was restored or replaced, so give the former one too, if it is to be had"
         verdict.name("counted_twice", run.rounds, run.ids[row], message)
+
+
+def _in_forgotten_rounds(run: Run, askers: np.ndarray, measured: pa.Table, attendance: Attendance) -> np.ndarray:
+    """A restore that nobody declared: the folder has a machine off in rounds in which its stakes took readings."""
+    t_s, off = measured["t_s"].to_numpy(), attendance.excused
+    if not off.any():
+        return np.zeros(len(askers), bool)
+    spans_s = np.nan_to_num([np.fmin(measured[name].to_numpy(), t_s) for name in ("first_s", "last_s")])
+    first, last = np.clip(spans_s // run.round_s, 0, run.rounds - 1).astype(np.int64)
+    near = np.clip(last[:, None] + (-1, 0, 1), 0, run.rounds - 1)  # clocks err, and a kill takes a round's last rows
+    is_witness = off[near, askers[:, None]].all(axis=1) & ~has_false_clock(run, askers, t_s)
+    hosts = run.machines.of_stake[askers]
+    rounds_off = np.cumsum(off, axis=0, dtype=np.int32)
+    touches = off[first, askers] | (rounds_off[near[:, -1], askers] > rounds_off[first, askers])
+    return touches & np.isin(hosts, hosts[is_witness])
 
 
 def _may_be_unlogged(run: Run, askers: np.ndarray, measured: pa.Table) -> np.ndarray:
