@@ -124,7 +124,7 @@ def test_errors_in_millimetres_are_refused(tmp_path):
 @pytest.mark.parametrize(
     "stakes",
     [
-        retyped(6, x=480_000),  # isolated
+        retyped(6, x=480_000, group="lone"),  # isolated
         GRID + [stake | {"y": stake["y"] + 300_000} for stake in GRID[:4]],  # split
         [{"x": 5000 * n} for n in range(3)],  # sparse
         [{"x": n % 7 / 7, "y": n // 7 / 7} for n in range(49)],  # still in their crate

@@ -25,7 +25,11 @@ _OUTPUTS = ("scenario.toml", "stakes.csv", "plan.png", "outline.gpkg", "elevatio
     multiple=True,
     help="A GeoTIFF, NetCDF or CSV file with vx and vy. Give it twice for one FILE[:VARIABLE] of vx and one of vy.",
 )
-@click.option("--velocity-unit", type=click.Choice(list(_DAYS)), help="For files that state none.  [default: m/yr]")
+@click.option(
+    "--velocity-unit",
+    type=click.Choice(list(_DAYS)),
+    help="For files that state none. Needed unless some speed is over 100.",
+)
 @click.option("--range-m", type=float, default=90.0, show_default=True, help="The radio's range.")
 @click.option(
     "--max-slope",
@@ -36,6 +40,13 @@ _OUTPUTS = ("scenario.toml", "stakes.csv", "plan.png", "outline.gpkg", "elevatio
     help="Degrees. Routes avoid steeper ice.",
 )
 @click.option("--crs", help="The CRS of the outline and of CSV tables.  [default: the one that the outline states]")
+@click.option(
+    "--ice",
+    "choice",
+    multiple=True,
+    metavar="ATTRIBUTE=VALUE|all",
+    help="Which of the outline's polygons are ice, where it has several. May be repeated.",
+)
 @click.option("--seed", type=int, default=1, show_default=True, help="Draws the layout, and is the scenario's seed.")
 @click.option("--overwrite", is_flag=True, help="Replace a plan that is already in the folder.")
 def command(
@@ -49,6 +60,7 @@ def command(
     range_m: float,
     max_slope_deg: float,
     crs: str | None,
+    choice: tuple[str, ...],
     seed: int,
     overwrite: bool,
 ) -> None:
@@ -65,7 +77,7 @@ def command(
     from icestake.field.plan import plan_survey, read_outline
     from icestake.field.plan.picture import draw
 
-    ice = read_outline(outline, crs)
+    ice = read_outline(outline, crs, choice)
     plan = plan_survey(
         ice, stakes, gps, seed, elevation, velocity, _DAYS.get(velocity_unit or ""), range_m, max_slope_deg
     )

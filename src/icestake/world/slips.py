@@ -13,6 +13,8 @@ from icestake.world.tables import UNIX_FROM_S, Readings, Stakes
 
 MAX_RADIUS_M = 1_000_000.0  # positions on air are then rounded to a third of a metre
 STRAY_M, STRAY_STAKES = 100_000.0, 3  # so few stakes, so far from all others, are typing errors
+LONE_GROUP = "lone"  # says that a stake far from all others is meant to stand there
+LONE_M, LONE_RANGES = 1000.0, 10  # "far" is over both; the second counts radio ranges
 ALTITUDES_M = (-500.0, 9000.0)
 MAX_RATIO = 1.5  # of ranges to distances, either way; feet give 3.3
 _UNIX_UNTIL_S = 4e9
@@ -40,6 +42,10 @@ def check_stakes(stakes: Stakes, path: Path, settings: Settings) -> None:
         place = int((far_m * stray).argmax())
         cause = f"lies {far_m[place] / 1000:,.0f} km from the middle of the survey; check its x and y"
         raise _refusal(stakes, path, rows[place], cause)
+    for row in rows[is_lone(xy, settings.radio.range_m)].tolist():
+        if LONE_GROUP not in stakes.groups[row]:
+            cause = f"is far from every other; check its x and y. If they are right, give it the group {LONE_GROUP!r}"
+            raise _refusal(stakes, path, row, cause)
     for row in np.flatnonzero((stakes.z < ALTITUDES_M[0]) | (stakes.z > ALTITUDES_M[1])).tolist():
         raise _refusal(stakes, path, row, f"has a z of {stakes.z[row]:g}, which is no altitude in metres")
     if np.abs(xy).max() > 20_000 or len(places := np.unique(xy, axis=0)) < 2:
@@ -55,6 +61,12 @@ def check_stakes(stakes: Stakes, path: Path, settings: Settings) -> None:
         f"{path}: neighbouring stakes are {spacing * 1000:.3g} mm apart, so x and y look like {unit}; "
         "are x and y in metres? Give them in a projected system such as UTM"
     )
+
+
+def is_lone(xy: np.ndarray, range_m: float) -> np.ndarray:
+    """The stakes that are as far from all others as a mistyped digit would put them, where most are not."""
+    is_far = KDTree(xy).query(xy, [2])[0][:, 0] > max(LONE_M, LONE_RANGES * range_m)
+    return is_far & (2 * is_far.sum() < len(xy))
 
 
 def check_times(readings: Readings, path: Path, settings: Settings) -> None:

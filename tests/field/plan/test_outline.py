@@ -145,8 +145,23 @@ def test_other_land_cover_beside_the_ice_is_not_taken_for_it(tmp_path, glacier, 
     assert cover(path, (ICE, glacier), (beside, {})).area == pytest.approx(ICE.area + beside.area)
 
 
-@pytest.mark.xfail(reason="rock beside the ice, labelled in another language, passes for a second glacier", strict=True)
-def test_rock_beside_the_ice_in_another_language_is_refused(tmp_path):
+@pytest.mark.parametrize("width_m", [1000, 5000])
+@pytest.mark.parametrize(("glacier", "rock"), [("Gletscher", "Fels"), ("ледник", "скала"), (7, 12)])
+def test_rock_beside_the_ice_in_another_language_is_refused(tmp_path, glacier, rock, width_m):
+    path, beside = tmp_path / "a.geojson", shapely.box(432_000, 5_150_000, 432_000 + width_m, 5_151_000)
+    with pytest.raises(UserError, match=r"may not be ice.*--ice"):
+        cover(path, (ICE, {"objektart": glacier}), (beside, {"objektart": rock}))
+    assert read_outline(path, "EPSG:32632", [f"objektart={glacier}"]).ice.area == pytest.approx(ICE.area)
+    assert read_outline(path, "EPSG:32632", ["all"]).ice.area == pytest.approx(ICE.area + beside.area)
+    for choice, cause in (("art=Eis", "The attributes are: objektart"), ("objektart=Eis", "no feature has that value")):
+        with pytest.raises(UserError, match=cause):
+            read_outline(path, "EPSG:32632", [choice])
+
+
+@pytest.mark.parametrize(
+    "ids", [("RGI60-11.01450", "RGI60-11.01451"), ("RGI2000-v7.0-G-11-02596", "G008032E46504N"), ("Fee Glacier", "")]
+)
+def test_an_inventorys_glaciers_are_all_ice(tmp_path, ids):
     beside = shapely.box(432_000, 5_150_000, 433_000, 5_151_000)
-    with pytest.raises(UserError):
-        cover(tmp_path / "a.geojson", (ICE, {"objektart": "Gletscher"}), (beside, {"objektart": "Fels"}))
+    ice = cover(tmp_path / "a.geojson", (ICE, {"name": ids[0]}), (beside, {"name": ids[1]}))
+    assert ice.area == pytest.approx(ICE.area + beside.area)

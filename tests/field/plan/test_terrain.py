@@ -77,19 +77,35 @@ def test_a_declared_gap_is_not_clear_and_a_plan_keeps_it_so(tmp_path, cell_m, ce
 
 
 @pytest.mark.parametrize(("cell_m", "width_m", "turn"), [(1, 4, 0), (2, 4, 0), (2, 5, 0.7), (1, 4, 0.1), (3, 3, 0)])
-def test_a_long_slit_in_fine_elevations_is_not_clear_but_specks_are(tmp_path, cell_m, width_m, turn):
+def test_a_long_slit_in_fine_elevations_is_not_clear(tmp_path, cell_m, width_m, turn):
     line = shapely.LineString([(300, 200), (300 + 200 * np.sin(turn), 200 + 200 * np.cos(turn))])
-    slit, rng = line.buffer(width_m / 2), np.random.default_rng(1)
+    slit = line.buffer(width_m / 2)
 
     def z_of(x, y):
-        return np.where(shapely.intersects_xy(slit, x, y) | (rng.random(x.shape) < 0.002), -9999, 2000)
+        return np.where(shapely.intersects_xy(slit, x, y), -9999, 2000)
 
     barred = steep(save(tmp_path / "ice.gpkg", SMALL), raster(tmp_path / "z.tif", z_of, cell_m, nodata=-9999))
     assert barred.contains(shapely.transform(line, lambda xy: xy + np.array([EAST, NORTH])))
     assert barred.area < SMALL.area / 10
 
 
-@pytest.mark.xfail(strict=True, reason="a void that is under 10 m wide and 20 m long passes for a speck")
+@pytest.mark.parametrize("cell_m", [0.3, 1, 2.5, 7])
+@pytest.mark.parametrize(("fill", "layout"), [(-9999, {"nodata": -9999}), (-9999, {}), (np.nan, {}), (0, {})])
+def test_every_empty_cell_is_barred_however_it_is_marked_and_a_plan_says_so(tmp_path, cell_m, fill, layout):
+    specks = np.random.default_rng(3).uniform(20, 580, (12, 2))
+
+    def z_of(x, y):
+        z = 2000 + 0.1 * x
+        z[((690 - specks[:, 1]) // cell_m).astype(int), ((specks[:, 0] + 90) // cell_m).astype(int)] = fill
+        return z
+
+    path = raster(tmp_path / "z.tif", z_of, cell_m, **layout)
+    terrain = read_terrain(save(tmp_path / "ice.gpkg", SMALL), path, CRS, lambda: STAKES)
+    barred = terrain.steep(25.0)
+    assert shapely.contains_xy(barred, *(specks + np.array([EAST, NORTH])).T).all() and barred.area < SMALL.area / 10
+    assert "Any void may be a hole" in terrain.warnings()[0]
+
+
 def test_a_small_hole_in_fine_elevations_is_not_clear(tmp_path):
     def z_of(x, y):
         return np.where(np.hypot(x - 300, y - 300) < 4, -9999, 2000)
@@ -98,9 +114,6 @@ def test_a_small_hole_in_fine_elevations_is_not_clear(tmp_path):
     assert shapely.contains_xy(barred, EAST + 300, NORTH + 300)
 
 
-@pytest.mark.xfail(
-    strict=True, reason="a void that is under 4 m wide is lost when fine elevations are thinned, however long"
-)
 def test_a_hairline_void_in_fine_elevations_is_not_clear(tmp_path):
     def z_of(x, y):
         return np.where(np.isin(x, slits) & (abs(y - 300) < 100), -9999, 2000)
@@ -149,7 +162,7 @@ def test_a_polygon_that_may_not_be_ice_is_refused_by_its_name(tmp_path, name):
     beside = shapely.box(EAST + 600, NORTH, EAST + 900, NORTH + 600)
     with pytest.raises(UserError, match=f"feature 2 is called '{name.lower()}'"):
         read_outline(save(tmp_path / "ice.gpkg", SMALL, beside, name=["Lake Glacier", name]))
-    marked = save(tmp_path / "marked.gpkg", SMALL, beside, name=["Blakeley", name], kind=["", "ice"])
+    marked = save(tmp_path / "marked.gpkg", SMALL, beside, name=["Blakeley Glacier", name], kind=["", "ice"])
     assert read_outline(marked).ice.area == 900 * 600
 
 
@@ -173,7 +186,6 @@ def test_slow_ice_with_no_unit_is_refused_until_it_has_one(tmp_path):
     assert velocity([path], outline, STAKES, 1.0)[0][0] == pytest.approx([4, 0], abs=1e-6)
 
 
-@pytest.mark.xfail(strict=True, reason="over 20, speeds in metres a day look like an Alpine glacier's in metres a year")
 def test_an_outlet_that_flows_30_metres_a_day_is_not_read_as_metres_a_year(tmp_path):
     rows = [f"{EAST + x},{NORTH + y},30,0" for x in range(0, 601, 100) for y in range(0, 601, 100)]
     (path := tmp_path / "flow.csv").write_text("\n".join(["x,y,vx,vy", *rows]))
@@ -181,13 +193,14 @@ def test_an_outlet_that_flows_30_metres_a_day_is_not_read_as_metres_a_year(tmp_p
         velocity([path], read_outline(save(tmp_path / "ice.gpkg", SMALL)), STAKES)
 
 
-@pytest.mark.xfail(strict=True, reason="a position that is mistyped by a few km passes for a lone stake")
 def test_a_position_mistyped_by_a_few_kilometres_is_refused(tmp_path):
     stakes = [
         {"x": EAST + 45 * (n % 6) + 3000 * (n == 7), "y": NORTH + 45 * (n // 6), "gps": int(n < 3)} for n in range(36)
     ]
     with pytest.raises(UserError, match="check its x and y"):
         support.make(tmp_path, stakes, {}, crs=CRS)
+    stakes[7]["group"] = "lone"
+    assert len(support.make(tmp_path, stakes, {}, crs=CRS).stakes) == 36
 
 
 def test_rock_that_is_drawn_as_a_line_is_refused_and_a_glacier_may_end_in_a_lake(tmp_path):

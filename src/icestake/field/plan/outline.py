@@ -3,6 +3,7 @@
 import math
 import re
 import warnings
+from collections.abc import Sequence
 from dataclasses import dataclass
 from pathlib import Path
 from typing import NamedTuple
@@ -20,6 +21,7 @@ from icestake.field.shapes import polygons_of
 from icestake.field.written_corners import refuse_skipped
 from icestake.world.map_scale import TRUE_TO_SCALE, grid_scales, utm_zone
 
+ALL = "all"
 MAX_EXTENT_M = 500_000.0
 NOT_ICE = {"intrnl_rock", "pro_lake", "supra_lake"}  # as GLIMS calls them
 NOT_ICE |= {"rock", "internal_rock", "rock_outcrop", "bedrock", "nunatak", "lake"}
@@ -34,8 +36,10 @@ _NAMED_ICE = re.compile(
 )  # as in "Lake Glacier"
 _OF_SNOUT = re.compile("term|front|snout", re.IGNORECASE)  # attributes that say what a glacier ends in
 _OF_KIND = re.compile("(line_|feature_?|surface_?)?(type|kind|class)|surface|natural", re.IGNORECASE)
-_SET, _BLANK = {"1", "1.0", "true", "yes"}, {"", "none", "nan"}
+_INVENTORY_ID = re.compile(r"rgi\d.*\d|g\d{6}e\d{5}[ns]")  # of the Randolph Glacier Inventory, and of GLIMS
+_BLANK = {"", "none", "nan"}
 _SAY_WHICH = 'Give it an attribute "type" that is just "lake", "rock" or "ice", or remove it'
+_CHOOSE = "`plan` also takes --ice ATTRIBUTE=VALUE or --ice all"
 _NEARLY = 0.99
 _LOOP_GAP = 0.35  # of its length: the most between the ends of a line that goes round something
 _POLYGON = 3  # shapely's type id
@@ -68,14 +72,13 @@ class _Layer(NamedTuple):
         """The attributes that say what each feature is."""
         return [field for name, field in self.fields.items() if _OF_KIND.fullmatch(name)]
 
-    def flags(self, row: int) -> set[str]:
-        """The names of its attributes that are set, as in `rock = 1`."""
-        return {_word(name) for name, field in self.fields.items() if _word(field[row]) in _SET}
 
+def read_outline(path: Path | str, crs: str | None = None, choice: Sequence[str] = ()) -> Outline:
+    """All the ice in the file, as one shape. `crs` stands in for the CRS that the file states.
 
-def read_outline(path: Path | str, crs: str | None = None) -> Outline:
-    """All the ice in the file, as one shape. `crs` stands in for the CRS that the file states."""
-    polygons, kinds, features, stated = _read_polygons(path)
+    `choice` says which features are ice, each as ATTRIBUTE=VALUE, or is `all`.
+    """
+    polygons, kinds, features, stated = _read_polygons(path, choice)
     if not (name := crs or stated):
         raise UserError(f"{path}: the file states no coordinate system; name it with --crs, such as --crs EPSG:32632")
     try:
@@ -100,7 +103,7 @@ def read_outline(path: Path | str, crs: str | None = None) -> Outline:
     return Outline(_ice(path, polygons, kinds, features), target, source)
 
 
-def _read_polygons(path: Path | str) -> tuple[np.ndarray, np.ndarray, np.ndarray, str | None]:
+def _read_polygons(path: Path | str, choice: Sequence[str]) -> tuple[np.ndarray, np.ndarray, np.ndarray, str | None]:
     """The polygons, what the attributes of each call it, the feature of each, and the file's CRS."""
     with vector_files(Path(path)) as files:
         layers = [layer for file in files for layer in _read_layers(file)]
@@ -114,9 +117,7 @@ def _read_polygons(path: Path | str) -> tuple[np.ndarray, np.ndarray, np.ndarray
     for each in layers:
         _refuse_rock_without_area(path, each, is_outline=each is layer)
     polygons, rows = layer.areas()
-    classes = [field for field in layer.kinds() if ICE & {*map(_word, field)}]
-    kinds = [_kind(path, layer, row, classes) for row in rows.tolist()]
-    return polygons, np.array(kinds), rows, layer.crs
+    return polygons, np.array(_kinds(path, layer, choice))[rows], rows, layer.crs
 
 
 def _read_layers(path: Path) -> list[_Layer]:
@@ -150,20 +151,46 @@ def _refuse_rock_without_area(path: Path | str, layer: _Layer, is_outline: bool)
             )
 
 
-def _kind(path: Path | str, layer: _Layer, row: int, classes: list[np.ndarray]) -> str:
-    """`classes` are the attributes that call some feature ice. What they call anything else is in doubt."""
-    if (words := layer.words(row)) & (NOT_ICE | DEBRIS):
-        return "rock" if words & NOT_ICE else "debris"
-    if any(_word(field[row]) in ICE for field in layer.kinds()):
-        return "ice"
-    others = {_word(field[row]) for field in classes} - _BLANK | layer.flags(row) & NOT_ICE
-    if (hints := _hints(words) or sorted(each for each in others if not _NAMED_ICE.match(each))) and len(
-        layer.shapes
-    ) > 1:
-        raise UserError(
-            f"{path}: feature {row + 1} is called {hints[0].replace('_', ' ')!r}, so it may not be ice. {_SAY_WHICH}"
-        )
-    return "unmarked"
+def _kinds(path: Path | str, layer: _Layer, choice: Sequence[str]) -> list[str]:
+    """For each feature: ice, rock, debris, unmarked, or the words that put it in doubt, in quotes."""
+    words = [layer.words(row) for row in range(len(layer.shapes))]
+    is_chosen = _chosen(path, layer, choice)
+    rows = np.unique(layer.areas()[1]).tolist()
+    kinds = ["unmarked"] * len(words)
+    for row in rows:
+        if words[row] & (NOT_ICE | DEBRIS):
+            kinds[row] = "rock" if words[row] & NOT_ICE else "debris"
+        elif choice:
+            kinds[row] = "ice" if is_chosen[row] else "rock"
+        elif any(_word(field[row]) in ICE for field in layer.kinds()):
+            kinds[row] = "ice"
+    rows = [row for row in rows if kinds[row] not in ("rock", "debris")]
+    varying = {name: field for name, field in layer.fields.items() if len({*map(_word, field[rows])}) > 1}
+    for row in rows if len(words) > 1 else ():
+        if kinds[row] == "unmarked":
+            is_named = any(_NAMED_ICE.match(word) or _INVENTORY_ID.fullmatch(word) for word in words[row])
+            labels = [f"{name} = {field[row]}" for name, field in varying.items() if _is_label(name, field[row])]
+            if doubts := [word.replace("_", " ") for word in _hints(words[row])] or labels * (not is_named):
+                kinds[row] = repr(", ".join(doubts[:3]))
+    return kinds
+
+
+def _is_label(name: str, value: object) -> bool:
+    """A blank says nothing, nor does a flag such as `rock = 0`."""
+    return _word(value) not in _BLANK and not (_word(name) in NOT_ICE and not value)
+
+
+def _chosen(path: Path | str, layer: _Layer, choice: Sequence[str]) -> np.ndarray:
+    is_chosen = np.full(len(layer.shapes), ALL in choice)
+    for each in (each for each in choice if each != ALL):
+        name, _, value = (part.strip() for part in each.partition("="))
+        if name not in layer.fields:
+            names = ", ".join(layer.fields) or "none"
+            raise UserError(f"{path}: --ice {each}: give {ALL}, or ATTRIBUTE=VALUE. The attributes are: {names}")
+        if not any(matches := [_word(cell) == _word(value) for cell in layer.fields[name]]):
+            raise UserError(f"{path}: --ice {each}: no feature has that value")
+        is_chosen |= matches
+    return is_chosen
 
 
 def _hints(words: set[str]) -> list[str]:
@@ -176,7 +203,7 @@ def _word(value: object) -> str:
 
 def _ice(path: Path | str, polygons: np.ndarray, kinds: np.ndarray, features: np.ndarray) -> shapely.Geometry:
     """The union of the ice, less the rock. Land-cover layers draw rock twice: as a hole, and as a polygon in it."""
-    ice = np.flatnonzero(np.isin(kinds, ("ice", "unmarked")))
+    ice = np.flatnonzero(~np.isin(kinds, ("rock", "debris")))
     for row, _ in _inside(polygons, ice, polygons[ice], smaller=True):
         raise UserError(
             f"{path}: polygon {row + 1}, of {polygons[row].area:,.0f} m2, lies inside another. "
@@ -185,11 +212,16 @@ def _ice(path: Path | str, polygons: np.ndarray, kinds: np.ndarray, features: np
     holes = [
         (row, shapely.Polygon(ring)) for row in ice for each in polygons_of(polygons[row]) for ring in each.interiors
     ]
-    for row, hole in _inside(polygons, np.flatnonzero(kinds == "unmarked"), np.array([h for _, h in holes], object)):
+    for row, hole in _inside(polygons, ice[kinds[ice] != "ice"], np.array([h for _, h in holes], object)):
         if features[row] != features[holes[hole][0]]:
             raise UserError(
                 f"{path}: feature {features[row] + 1} lies in a hole of another, so it may not be ice. {_SAY_WHICH}"
             )
+    if len(doubted := ice[~np.isin(kinds[ice], ("ice", "unmarked"))]):
+        row = doubted[shapely.area(polygons[doubted]).argmin()]
+        raise UserError(
+            f"{path}: feature {features[row] + 1} is called {kinds[row]}, so it may not be ice. {_SAY_WHICH}; {_CHOOSE}"
+        )
     whole = shapely.union_all(polygons[kinds != "rock"]).difference(shapely.union_all(polygons[kinds == "rock"]))
     if not whole.area:
         raise UserError(f"{path}: there is no polygon of ice in the file; an outline must enclose an area")

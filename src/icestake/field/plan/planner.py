@@ -24,12 +24,12 @@ from icestake.world.builtin import Survey, sites
 from icestake.world.builtin.layout import numbered_ids, with_group
 from icestake.world.scenario import load_scenario
 from icestake.world.settings import GroundFiles
+from icestake.world.slips import LONE_GROUP, is_lone
 from icestake.world.tables import Stakes
 
 MAX_STAKES = 200_000
 MAX_LINKS = 2_000_000
 MAX_LATTICE_POINTS = 20_000_000
-MAX_SPEED_M_PER_DAY = 100.0  # twice the fastest glaciers
 JITTER = 0.1  # of the spacing: no stake is planted exactly on its mark
 SPEED_MARGIN = 2.0  # maps give yearly means, and ice is faster in summer
 
@@ -119,12 +119,14 @@ def plan_survey(
         "radio": {"range_m": range_m},
         "terrain": {"max_speed_m_per_day": float(bound)},
     }
+    stakes = with_group(stakes, LONE_GROUP, is_lone(xy, range_m))
     central = central_of(Survey(stakes, settings))
     risks = advice.risks(central)
     for name, members in risks.items():
         stakes = with_group(stakes, name, members)
     warnings += advice.warnings(stakes, central, risks)
     terrain = terrain_of(outline, elevation, lambda: xy)
+    warnings += terrain.warnings()
     return Plan(outline, Survey(stakes, settings), central, warnings, terrain, max_slope_deg, margins(central, rng))
 
 
@@ -160,7 +162,7 @@ def _ground(
         z, gaps["elevation"] = surface.elevation_m(elevation, outline, xy)
     if velocity:
         flow, gaps["velocity"] = surface.velocity(velocity, outline, xy, velocity_days)
-        if (fastest := np.hypot(*flow.T).max()) > MAX_SPEED_M_PER_DAY:
+        if (fastest := np.hypot(*flow.T).max()) > surface.MAX_SPEED_M_PER_DAY:
             raise UserError(
                 f"{velocity[0]}: the ice would move {fastest:,.0f} m a day; check --velocity-unit, "
                 "and mark missing cells as empty or as the raster's no-data value"

@@ -21,6 +21,7 @@ NAMES = {  # of variables and bands: ITS_LIVE, MEaSUREs, PROMICE, BedMachine, ic
 _NO_COMPONENT = re.compile("speed|dir|angle|azimuth|magnitude", re.IGNORECASE)
 _SECOND = re.compile("north|(?<![a-z])[yv]$", re.IGNORECASE)  # a first band of this name is vy
 _TYPE_LIMITS = (-(2**31), -(2**31) + 1, -(2**15), -(2**15) + 1, 2**15 - 1, 2**16 - 1, 2**31 - 1)
+_STRIP_CELLS = 4_000_000  # read at a time in the search for voids
 _CLIFF_M = 200.0  # higher than any ice front
 
 
@@ -64,8 +65,13 @@ def split_variable(path: Path) -> tuple[Path, str]:
     return Path(file), variable
 
 
-def read_raster(path: Path, columns: tuple[str, ...], outline: Outline, side: int = MAX_RASTER_SIDE) -> Grid:
-    """At most `side` cells across, inside a rim of cells with no value."""
+def read_raster(
+    path: Path, columns: tuple[str, ...], outline: Outline, side: int = MAX_RASTER_SIDE, keep_voids: bool = False
+) -> Grid:
+    """At most `side` cells across, inside a rim of cells with no value.
+
+    With `keep_voids`, a cell that stands for several has no value if any of those has none.
+    """
     import rasterio  # slow to load
 
     file, variable = split_variable(path)
@@ -76,7 +82,7 @@ def read_raster(path: Path, columns: tuple[str, ...], outline: Outline, side: in
             bands = _choose(file, [_Band(part, n) for part in parts for n in part.indexes], columns, variable)
             crs = _crs_of(bands[0], outline)
             cells = [
-                _cells(file, band, column, crs.to_2d(), outline, side)
+                _cells(file, band, column, crs.to_2d(), outline, side, keep_voids)
                 for band, column in zip(bands, columns, strict=True)
             ]
             height_unit = crs.axis_info[2].unit_name if len(crs.axis_info) > 2 and columns == ("z",) else ""
@@ -136,7 +142,7 @@ def _crs_of(band: _Band, outline: Outline) -> CRS:
     return CRS.from_epsg(4326) if "degrees_east" in band.raster.tags().values() else outline.source_crs
 
 
-def _cells(file: Path, band: _Band, column: str, crs: CRS, outline: Outline, side: int) -> np.ndarray:
+def _cells(file: Path, band: _Band, column: str, crs: CRS, outline: Outline, side: int, keep_voids: bool) -> np.ndarray:
     """Rows of x, y and value. In degrees, the outline may lie a turn to either side, or at both edges."""
     from rasterio.windows import Window
 
@@ -151,6 +157,8 @@ def _cells(file: Path, band: _Band, column: str, crs: CRS, outline: Outline, sid
         if (span > 0).all():
             width, height = np.minimum(span, side).astype(int)
             cells = raster.read(band.number, window=Window(*low, *span), out_shape=(height, width), masked=True)
+            if keep_voids and (span > side).any():
+                cells[_voids(band, column, low.astype(int), span.astype(int), width, height)] = np.ma.masked
             down, along = np.mgrid[-1 : height + 1, -1 : width + 1].reshape(2, -1) + 0.5
             x, y = raster.transform * (low[0] + along * span[0] / width, low[1] + down * span[1] / height)
             pieces.append([x, y, np.pad(cells.astype(float).filled(np.nan), 1, constant_values=np.nan).ravel()])
@@ -161,3 +169,18 @@ def _cells(file: Path, band: _Band, column: str, crs: CRS, outline: Outline, sid
     if (scale, offset) == (1, 0):  # a GeoTIFF made from NetCDF may keep its packing only as tags
         scale, offset = float(band.tag("scale_factor") or 1), float(band.tag("add_offset") or 0)
     return np.array([x, y, without_fill(stored, column) * scale + offset])
+
+
+def _voids(band: _Band, column: str, low: np.ndarray, span: np.ndarray, width: int, height: int) -> np.ndarray:
+    """Which cells of a thinned window hold an empty one. An undeclared fill is its cell's least or greatest value."""
+    from rasterio.windows import Window
+
+    columns, rows = np.arange(width) * span[0] // width, np.arange(height + 1) * span[1] // height
+    extremes = np.empty((2, height, width))
+    for strip in np.array_split(np.arange(height), min(height, span.prod() // _STRIP_CELLS + 1)):
+        top, bottom = rows[strip[0]], rows[strip[-1] + 1]
+        cells = band.raster.read(band.number, window=Window(low[0], low[1] + top, span[0], bottom - top), masked=True)
+        values = cells.astype(float).filled(np.nan)
+        for extreme, pick in zip(extremes, (np.minimum, np.maximum), strict=True):
+            extreme[strip] = pick.reduceat(pick.reduceat(values, rows[strip] - top, axis=0), columns, axis=1)
+    return np.isnan(without_fill(extremes, column)).any(axis=0)

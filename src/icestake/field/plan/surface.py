@@ -10,8 +10,6 @@ from pathlib import Path
 import numpy as np
 from pyproj import CRS, Transformer
 from scipy.interpolate import LinearNDInterpolator
-from scipy.sparse import coo_array
-from scipy.sparse.csgraph import connected_components
 from scipy.spatial import QhullError, cKDTree
 
 from icestake.errors import UserError
@@ -24,8 +22,7 @@ from icestake.world.slips import ALTITUDES_M, DEGREE_M
 TABLE_SUFFIXES = (".csv", ".tsv", ".txt")
 NEAREST = 8
 IN_A_ROW = 0.2  # samples whose spread across is under this share of their spread along
-DOUBTFUL_SPEED = 20.0  # ice that is no faster than this in metres a year could as well be in metres a day
-LONG_VOID_M = 20.0  # from end to end; lidar leaves many shorter ones on sound ice
+MAX_SPEED_M_PER_DAY = 100.0  # twice the fastest glaciers, so only a number above it cannot be in metres a day
 GAP_SPACINGS = 2.0  # a stake this many sample spacings from the data is in a gap
 
 
@@ -43,13 +40,13 @@ def elevation_m(path: Path | str, outline: Outline, xy: np.ndarray) -> tuple[np.
 
 
 def measured_elevation_m(path: Path, outline: Outline, xy: np.ndarray, cell_m: float, side: int) -> np.ndarray:
-    """At the middles of square cells. NaN where the file's nearest value is missing, or a long void crosses the cell.
+    """At the middles of square cells. NaN where the file's nearest value is missing, or any within the cell is.
 
     At most `side` of a raster's cells are read across.
     """
     z_m = np.full(len(xy), np.nan)
     try:
-        grid = _read_table(path, ("z",), outline) if is_table(path) else read_raster(path, ("z",), outline, side)
+        grid = _read_table(path, ("z",), outline) if is_table(path) else read_raster(path, ("z",), outline, side, True)
     except NoOverlapError:
         return z_m
     points, known = _placed(grid, outline)
@@ -58,7 +55,7 @@ def measured_elevation_m(path: Path, outline: Outline, xy: np.ndarray, cell_m: f
         in_gap |= is_table(path) and _beside_no_row(points[known], xy)
         empty = points[~known & np.isfinite(points).all(axis=1)]
         in_gap |= _nearest_m(empty, xy) + 1e-3 < _nearest_m(points[known], xy)
-        in_gap |= _nearest_m(_long_voids(empty, points[known], cell_m), xy, np.inf) < cell_m / 2
+        in_gap |= _nearest_m(empty, xy, np.inf) <= cell_m / 2
         if not in_gap.all():
             z_m[~in_gap] = _in_metres(path, grid, values[~in_gap, 0])
     return z_m
@@ -76,21 +73,6 @@ def _beside_no_row(points: np.ndarray, xy: np.ndarray) -> np.ndarray:
     # The second limit serves a grid whose rows are much further apart than its columns.
     is_deep = (usual_m < 1.02 * low_m) & (nearest_m > max(0.75 * usual_m, 1.4 * np.quantile(nearest_m, 0.8)))
     return _nearest_m(xy[is_deep], xy) <= usual_m / 2  # with the rim of the missing cells
-
-
-def _long_voids(empty: np.ndarray, known: np.ndarray, cell_m: float) -> np.ndarray:
-    """The empty points of data finer than a cell, less its specks. A crevasse often shows as such a slit."""
-    every = np.vstack([empty, known])
-    around_m = cKDTree(every, balanced_tree=False).query(known[:: len(known) // 100 + 1], [2, 9])[0]
-    nearest_m, diagonal_m = np.median(around_m, axis=0)
-    if not len(empty) or nearest_m > 0.99 * cell_m:
-        return empty[:0]
-    a, b = cKDTree(empty).query_pairs(min(1.01 * diagonal_m, 2 * cell_m), output_type="ndarray").T
-    count, voids = connected_components(coo_array((np.ones(len(a)), (a, b)), shape=(len(empty),) * 2), directed=False)
-    low, high = np.full((count, 2), np.inf), np.full((count, 2), -np.inf)
-    np.minimum.at(low, voids, empty)
-    np.maximum.at(high, voids, empty)
-    return empty[np.hypot(*(high - low).T)[voids] >= LONG_VOID_M]
 
 
 def _nearest_m(points: np.ndarray, xy: np.ndarray, norm: float = 2) -> np.ndarray:
@@ -132,7 +114,7 @@ def velocity(
     sizes = [_speed_unit(file, unit, days) for file, part in zip(files, parts, strict=True) for unit in part.grid.units]
     vx, vy = (np.hstack([part.values for part in parts]) * sizes).T
     fastest = np.hypot(vx, vy).max() * units.DAYS_PER_YEAR
-    if not days and not all(unit for part in parts for unit in part.grid.units) and 0 < fastest <= DOUBTFUL_SPEED:
+    if not days and not all(unit for part in parts for unit in part.grid.units) and 0 < fastest <= MAX_SPEED_M_PER_DAY:
         raise UserError(
             f"{files[0]} states no unit, and its fastest ice, {fastest:.3g}, could be in metres a year or a day; "
             "give --velocity-unit m/yr or m/day"

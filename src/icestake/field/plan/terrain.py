@@ -15,6 +15,8 @@ from icestake.field.plan.slope import Tile, gentle_ground, sample_tiles, write_t
 from icestake.world.map_scale import grid_scales
 
 OUTLINE_FILE, ELEVATION_FILE = "outline.gpkg", "elevation.tif"
+NOTED_VOID_SHARE = 0.02  # of the ice: `plan` says so if more is barred for want of elevations
+_SHEER_DEG = 89.9  # only a missing elevation is steeper
 HAIRLINE_M = 0.5  # a narrower crack in an outline comes of projecting basins that touch, and is ice
 
 
@@ -29,6 +31,14 @@ class Terrain(NamedTuple):
             return shapely.Polygon()
         on_map_deg = np.degrees(np.arctan(np.tan(np.radians(max_slope_deg)) / self.map_scale))
         return self.ice.difference(gentle_ground(self.elevation, on_map_deg))
+
+    def warnings(self) -> list[str]:
+        if self.ice is None or (share := self.steep(_SHEER_DEG).area / self.ice.area) < NOTED_VOID_SHARE:
+            return []
+        return [
+            f"{share:.0%} of the ice is barred because it has no elevation, or lies beside a cell that has none. "
+            "Any void may be a hole. Fill those that you know to be sound ice, as with gdal_fillnodata, and plan again."
+        ]
 
     def matches(self, other: "Terrain") -> bool:
         """Of two that were read with the same settings."""
