@@ -10,9 +10,12 @@ from contextlib import closing
 import pytest
 
 from icestake.engines.sim import run_sim
+from icestake.errors import UserError
 from icestake.field.survey import Survey
 from icestake.record.parts import PartList
-from icestake.stake.ports import DAY_S
+from icestake.record.torn import refuse_torn, torn_lists
+from icestake.record.writer import RecordWriter
+from icestake.stake.ports import DAY_S, Ellipse, Estimate
 from icestake.world.run_lock import sole_use
 from icestake.world.scenario import load_scenario
 from tests.field.test_commands import icestake
@@ -123,7 +126,6 @@ def test_a_route_is_not_written_over_the_areas_that_it_avoids(run, tmp_path):
     assert areas.read_text() == text
 
 
-@pytest.mark.xfail(strict=True, reason="with a list as old as the readings, it looks like a survey that has none new")
 def test_a_copy_that_took_its_lists_and_readings_one_part_before_its_estimates_is_refused(run):
     for listed in (run / "parts").iterdir():
         listed.write_text("")
@@ -144,3 +146,25 @@ def test_a_geopackage_that_another_program_has_open_is_not_replaced(run, tmp_pat
         gis.executescript("PRAGMA journal_mode=WAL; CREATE TABLE notes (text)")
         assert "has it open" in icestake("export", run, "--out", out, status=2)
     icestake("export", run, "--out", out)
+
+
+@pytest.mark.parametrize("late", ["estimates", "journal"])
+def test_a_slow_copy_of_a_host_whose_readings_have_their_own_writer_is_refused(tmp_path, late):
+    live, copy = tmp_path / "live", tmp_path / "copy"
+    acks, estimates = RecordWriter(live, "host0"), RecordWriter(live, "host0-e0")
+    shutil.copytree(live, copy)
+    for t_s in (60.0, 120.0):
+        acks.ack(t_s, "a", str(t_s), "a", "b", 50.0)
+        acks.commit()
+        estimates.estimate(t_s, "a", Estimate(1, 0.0, 0.0, 0.0, 0.0, 0.0, 1e-5, (Ellipse(0.0, 0.0, 1.0, 1.0, 0.0),)))
+        estimates.commit()
+        if t_s == 60:
+            acks.flush()
+            estimates.flush()
+        refuse_torn([live], ["acks"])
+    shutil.copytree(live / late, copy / late, dirs_exist_ok=True)
+    with pytest.raises(UserError, match="lacks 1 rows of acks/"):
+        refuse_torn([copy], ["acks"])
+    for listed in torn_lists(copy):
+        listed.mark_redone()
+    refuse_torn([copy], ["acks"])

@@ -94,7 +94,7 @@ def test_one_bad_bit_costs_one_entry_and_check_names_the_journal(tmp_path, entry
     for number in range(5):
         writer.traffic(1.0, "s0", -1 - number)  # so that no entry ends in zeros
         writer.commit()
-    (live,) = (tmp_path / "live" / "journal").iterdir()
+    (live,) = (tmp_path / "live" / "journal").glob("*.wal")
     data = bytearray(live.read_bytes())
     at = 512
     for _ in range(entry):

@@ -14,9 +14,9 @@ from icestake.field.present import behind_s, is_abandoned
 from icestake.field.zones import SILENT_ROUNDS, is_silent
 from icestake.record.alarms import standing_alarms
 from icestake.record.estimates import Estimates
-from icestake.record.parts import refuse_torn
 from icestake.record.promises.budget import WINDOW_S
 from icestake.record.run import Run, open_run
+from icestake.record.torn import refuse_torn
 
 MOST_STAKE_ROUNDS = 1_500_000  # that the mean share is taken over, though it always has `_LEAST_ROUNDS`
 _LEAST_ROUNDS, _MOST_ROUNDS = 2 * SILENT_ROUNDS, 1440

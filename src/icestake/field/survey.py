@@ -28,8 +28,8 @@ from icestake.field.vanished import GRACE_ROUNDS, find_vanished, reported_lost, 
 from icestake.field.zones import find_zones, is_silent
 from icestake.record.alarms import Standing, standing_alarms
 from icestake.record.estimates import Estimates
-from icestake.record.parts import refuse_torn
 from icestake.record.run import open_run
+from icestake.record.torn import refuse_torn
 from icestake.stake.ports import DAY_S
 from icestake.stake.radio.neighbours import ABSENT_ROUNDS
 from icestake.world.run_folder import SCENARIO_FOLDER, read_run

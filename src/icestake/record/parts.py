@@ -46,7 +46,7 @@ class PartList:
         """For the parts that are missing now, and no others."""
         run, own = self._path.parents[1], self._path.stem
         self._append(_REDONE_LINE)
-        for writer, table, part in list(_torn([run], REDONE)):
+        for writer, table, part in list(torn_parts([run], REDONE)):
             if writer == own:
                 self._append(f"{_REDONE_LINE} {table}/{part}")
 
@@ -67,9 +67,9 @@ class _Listed(NamedTuple):
 
 def close_lists(run: Path) -> None:
     """Ends each list whose parts are all there, so that any later loss is refused. No writer may be running."""
-    outrun = set(_outrun([run]))
+    behind = set(outrun([run]))
     for listed in _lists([run]):
-        if not (listed.is_closed or _missing([run], listed) or listed.writer in outrun):
+        if not (listed.is_closed or _missing([run], listed) or listed.writer in behind):
             PartList(run, listed.writer).close()
 
 
@@ -82,28 +82,17 @@ def missing_parts(runs: Sequence[Path], tables: Container[str]) -> list[tuple[st
         for table, part in lacking:
             was_newest = listed.is_redone(table, part)  # until its journal was made a part
             if listed.is_closed or (part < newest.get(table, "") and not was_newest):
-                raise _lacks(table, part)
+                raise lacks(table, part)
         missing += lacking
     return missing
 
 
-def refuse_torn(runs: Sequence[Path], tables: Container[str]) -> None:
-    """For a reader to whom even the newest parts matter: without them, old news would pass for the present's."""
-    for _, table, part in _torn(runs, tables):
-        raise _lacks(table, part)
-    for writer in _outrun(runs):
-        raise UserError(
-            f"{FOLDER}/{writer}.txt is older than the estimates, so readings may be missing too; copy the folder "
-            "again, whole. If the machine lost power and this is its own folder, remove that list"
-        )
+def settled_writers(runs: Sequence[Path]) -> set[str]:
+    """Those whose lists are whole, and those that a later life has made up for."""
+    return {listed.writer for listed in _lists(runs) if listed.is_closed or _REDONE_LINE in listed.lines}
 
 
-def torn_lists(run: Path) -> list[PartList]:
-    writers = {writer for writer, _, _ in _torn([run], REDONE)}.union(_outrun([run]))
-    return [PartList(run, writer) for writer in writers]
-
-
-def _outrun(runs: Sequence[Path]) -> Iterator[str]:
+def outrun(runs: Sequence[Path]) -> Iterator[str]:
     """Writers with estimates well beyond their lists. One part may be on its way into a list."""
     names = {path.stem for run in runs for path in (run / "estimates").glob("[!.]*.parquet")}  # before the lists
     for listed in _lists(runs):
@@ -113,7 +102,7 @@ def _outrun(runs: Sequence[Path]) -> Iterator[str]:
             yield listed.writer
 
 
-def _torn(runs: Sequence[Path], tables: Container[str]) -> Iterator[tuple[str, str, str]]:
+def torn_parts(runs: Sequence[Path], tables: Container[str]) -> Iterator[tuple[str, str, str]]:
     """The writer, table and name of each missing part that nobody has made up for."""
     for listed in _lists(runs):
         for table, part in _missing(runs, listed):
@@ -121,7 +110,7 @@ def _torn(runs: Sequence[Path], tables: Container[str]) -> Iterator[tuple[str, s
                 yield listed.writer, table, part
 
 
-def _lacks(table: str, part: str) -> UserError:
+def lacks(table: str, part: str) -> UserError:
     return UserError(f"the record lacks {table}/{part}.parquet, which the run wrote; copy the folder again, whole")
 
 

@@ -80,6 +80,15 @@ class Record:
         """A table in pieces of bounded size, in no particular order. Rows from before `since_s` may be left out."""
         return (rows for rows, _ in self._batches(table, math.inf, since_s))
 
+    def rows_by_writer(self, table: str) -> dict[str, dict[int, int]]:
+        """The rows of each writer's parts, by their numbers."""
+        rows: dict[str, dict[int, int]] = defaultdict(dict)
+        for name, source in self._sources[table].items():
+            if isinstance(name, str) and PART_NAME.fullmatch(name):
+                writer, _, number = name.rpartition("-")
+                rows[writer][int(number)] = sum(chunk.rows for chunk in _list_chunks(source))
+        return rows
+
     def snapshot(self, t_s: float) -> Estimates:
         """The newest estimate of each stake that has published by `t_s`, carried forward to then."""
         return next(self.snapshots([t_s]))

@@ -83,7 +83,7 @@ def part_path(run: Path, table: str, part: str) -> Path:
     return run / table / f"{part}.parquet"
 
 
-def write_part(path: Path, table: pa.Table) -> None:
+def write_part(path: Path, table: pa.Table, footer: dict[str, str] | None = None) -> None:
     """Values are stored bit for bit, as any rounding could undo a region's containment of the one before it.
 
     Splitting floats into byte streams lets the compressor drop the bits that a publisher leaves at zero.
@@ -99,3 +99,5 @@ def write_part(path: Path, table: pa.Table) -> None:
         store_schema=False,
     ) as writer:
         writer.write_table(table, ROW_GROUP_ROWS)
+        if footer:
+            writer.add_key_value_metadata(footer)

@@ -11,6 +11,7 @@ from typing import Self
 from icestake.record.journal import Journal
 from icestake.record.parts import PartList
 from icestake.record.tables import SCHEMAS, Rows, part_path, write_part
+from icestake.record.tallies import TALLIED, Tally, footer, save_tally
 from icestake.stake.ledger.disk import reading_id
 from icestake.stake.ports import Estimate, Reading
 
@@ -40,6 +41,9 @@ class RecordWriter:
             (self._run / table).mkdir(parents=True, exist_ok=True)
         self._list = PartList(self._run, self._prefix)
         self._list.begin()
+        self._rows = {table: Rows() for table in SCHEMAS}
+        self._begun: Tally = [0] * (1 + len(TALLIED))  # of the parts before this one
+        self._saved_tallies: tuple[Tally, Tally] | None = None
         self._start_part()
 
     def estimate(self, t_s: float, stake: str, estimate: Estimate) -> None:
@@ -114,10 +118,13 @@ class RecordWriter:
         if self._waiting:
             self._journal = self._journal or Journal(self._run, self._part, self._attempt)
             self._journal.append(self._rows, sync)
+            if sync and (tallies := (self._begun, self._tally())) != self._saved_tallies:
+                save_tally(self._run, self._prefix, *tallies)
+                self._saved_tallies = tallies
 
     def flush(self) -> None:
         """Writes the waiting rows as synced Parquet parts."""
-        self._write_part(self._part, self._rows, self._journal)
+        self._write_part(self._part, self._rows, self._journal, self._tally())
         self._start_part()
 
     def reach(self, t_s: float) -> None:
@@ -138,18 +145,27 @@ class RecordWriter:
     def _attempt(self, write: Callable[[], object]) -> object:
         return write()
 
-    def _write_part(self, part: str, tables: Mapping[str, Rows], journal: Journal | None) -> None:
+    def _tally(self) -> Tally:
+        """With the rows of this part."""
+        before = zip(TALLIED, self._begun[1:], strict=True)
+        return [self._parts, *(count + self._rows[table].count(table) for table, count in before)]
+
+    def _write_part(self, part: str, tables: Mapping[str, Rows], journal: Journal | None, tally: Tally) -> None:
+        """The estimates come last, since their footer counts the other rows as saved."""
         if journal:
             journal.append(tables, sync=False)
-        for table, rows in tables.items():
-            if rows.texts:
-                self._attempt(partial(write_part, part_path(self._run, table, part), written := rows.to_table(table)))
+        for table in sorted(tables, key=lambda name: name == "estimates"):
+            if tables[table].texts:
+                written = tables[table].to_table(table)
+                about = footer(self._run, self._prefix, tally) if table == "estimates" else None
+                self._attempt(partial(write_part, part_path(self._run, table, part), written, about))
                 self._list.add_rows(table, part, written)
         if journal:
             journal.discard()
 
     def _start_part(self) -> None:
         self._part = f"{self._prefix}-{self._parts:06d}"
+        self._begun = self._tally()
         self._parts += 1
         self._rows = {table: Rows() for table in SCHEMAS}
         self._waiting = 0

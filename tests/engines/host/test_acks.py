@@ -15,8 +15,8 @@ from icestake.engines.host.owed import Owed
 from icestake.engines.host.packets import Kind
 from icestake.engines.host.share import Share
 from icestake.record.gathering import gather
-from icestake.record.parts import refuse_torn
 from icestake.record.reader import Record
+from icestake.record.torn import refuse_torn
 from icestake.stake.ledger.disk import Changes, Entry
 from icestake.stake.ports import Reading, address
 from icestake.storage import ack_log

@@ -25,9 +25,9 @@ from icestake.engines.host.relogging import unlogged
 from icestake.engines.host.rot import set_aside_damaged
 from icestake.engines.host.share import Share
 from icestake.files import listed
-from icestake.record.parts import torn_lists
 from icestake.record.reader import Record
 from icestake.record.tables import SCHEMAS
+from icestake.record.torn import torn_lists
 from icestake.record.writer import SAME_ROWS, RecordWriter, name_of
 from icestake.stake.ledger.disk import DERIVED_ID, reading_id
 from icestake.stake.ports import Reading

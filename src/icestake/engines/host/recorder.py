@@ -25,7 +25,7 @@ class Recorder(RecordWriter):
         """Writes a part in the background, if one is due. Its rows are safe in their journal meanwhile."""
         if (now_s := time.monotonic()) >= self._due_s or 2 * self._waiting > self._flush_rows:
             self.commit()
-            self._background.begin(partial(self._write_part, self._part, self._rows, self._journal))
+            self._background.begin(partial(self._write_part, self._part, self._rows, self._journal, self._tally()))
             self._start_part()
             self._due_s = now_s + max(self._least_s, _PERIOD_SHARE * (now_s - self._born_s))
 

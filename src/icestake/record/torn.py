@@ -1,0 +1,50 @@
+"""Finds a copy of a running folder whose estimates are newer than its readings or alarms."""
+
+from collections.abc import Container, Iterable, Iterator, Sequence
+from pathlib import Path
+
+from icestake.errors import UserError
+from icestake.record.parts import FOLDER, REDONE, PartList, lacks, outrun, settled_writers, torn_parts
+from icestake.record.reader import Record
+from icestake.record.tallies import TALLIED, Tally, expected, saved_tallies
+
+
+def refuse_torn(runs: Sequence[Path], tables: Container[str]) -> None:
+    """For a reader to whom even the newest rows matter: without them, old news would pass for the present's."""
+    for _, table, part in torn_parts(runs, tables):
+        raise lacks(table, part)
+    for writer in outrun(runs):
+        raise UserError(
+            f"{FOLDER}/{writer}.txt is older than the estimates, so readings may be missing too; copy the folder "
+            "again, whole. If the machine lost power and this is its own folder, remove that list"
+        )
+    for writer, table, count in _short(runs, tables, expected(runs)):
+        raise UserError(
+            f"the record lacks {count:,} rows of {table}/ that {writer} wrote before the newest estimates; "
+            "copy the folder again, whole"
+        )
+
+
+def torn_lists(run: Path) -> list[PartList]:
+    """Of the writers whose rows a host that rejoins must make up for."""
+    tallies = [*expected([run]), *((writer, synced) for writer, _, synced in saved_tallies(run))]
+    found = [*torn_parts([run], REDONE), *_short([run], TALLIED, tallies)]
+    return [PartList(run, writer) for writer in {writer for writer, _, _ in found}.union(outrun([run]))]
+
+
+def _short(
+    runs: Sequence[Path], tables: Container[str], tallies: Iterable[tuple[str, Tally]]
+) -> Iterator[tuple[str, str, int]]:
+    """Each writer and table with fewer rows than were counted, and how many fewer."""
+    settled = settled_writers(runs)
+    if not (tallies := [(writer, tally) for writer, tally in tallies if writer not in settled]):
+        return
+    record = Record(runs)  # after the counts were read, so that a running writer has at least those
+    for place, table in enumerate(TALLIED):
+        if table not in tables:
+            continue
+        held = record.rows_by_writer(table)
+        for writer, (parts, *counts) in tallies:
+            missing = counts[place] - sum(rows for number, rows in held[writer].items() if number < parts)
+            if missing > 0:
+                yield writer, table, missing
