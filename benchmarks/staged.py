@@ -11,8 +11,9 @@ from scipy.spatial import Delaunay, cKDTree
 
 from icestake.field.crevasses import Sighting, find_crevasses, places_of
 from icestake.field.histories import Histories, gather
-from icestake.field.inventory import Crevasse, Inventory, search_times
+from icestake.field.inventory import Crevasse, Inventory
 from icestake.field.rates import Rates, link_rates, tame
+from icestake.field.searches import Published
 from icestake.record.estimates import Estimates
 from icestake.record.tables import ELLIPSE, SCHEMAS, part_path, write_part
 from icestake.stake.ports import DAY_S, DataSheet
@@ -106,12 +107,21 @@ def search(track: Track, links: Histories, t_s: float, rng: np.random.Generator)
     return find_crevasses(link_rates(tame(links, DataSheet()), t_s), places(track, t_s, rng), RANGE_M)
 
 
+def inventory(links: Histories, places_at: Track, ages_at: Callable[[float], float] = lambda _: 0.0) -> Inventory:
+    """`places_at` gives what the stakes publish at a time, and `ages_at` the age of their evidence."""
+
+    def published(t_s: float) -> Published:
+        xy = places_at(t_s)
+        return Published(xy, xy, np.full(len(xy), ages_at(t_s)))
+
+    return Inventory(links, DataSheet(), RANGE_M, published)
+
+
 def season(track: Track, days: int, rng: np.random.Generator) -> Callable[[float], list[Crevasse]]:
     """Four results a day on each link. Returns the inventory on any day."""
     links = readings(track, np.arange(1, 4 * days + 1) * DAY_S / 4, rng)
-    known = {t_s: places(track, t_s, rng) for t_s in search_times(days * DAY_S)}
-    inventory = Inventory(tame(links, DataSheet()), known, RANGE_M)
-    return lambda day: inventory.at(day * DAY_S, places(track, day * DAY_S, rng))
+    listed = inventory(links, lambda t_s: places(track, t_s, rng))
+    return lambda day: listed.at(day * DAY_S)
 
 
 def lengths(xy: np.ndarray, a: np.ndarray, b: np.ndarray) -> np.ndarray:

@@ -1,16 +1,13 @@
 """A crevasse at x = 247 rides with ice that flows east at 0.4 m a day, whatever becomes of its stakes."""
 
-from itertools import combinations, product
+from itertools import product
 
 import numpy as np
 import pytest
 import shapely
 
 from benchmarks import staged
-from icestake.field.inventory import Inventory, search_times
-from icestake.field.places import fill_places
-from icestake.field.rates import tame
-from icestake.stake.ports import DAY_S, DataSheet
+from icestake.stake.ports import DAY_S
 
 
 def crevasses(day, fate, read_days=None, reset_day=np.inf, silent_days=lambda day: 0):
@@ -26,14 +23,7 @@ def crevasses(day, fate, read_days=None, reset_day=np.inf, silent_days=lambda da
         return staged.places(track, t_s, rng) + np.outer(fate(t_s / DAY_S), (1, 0))
 
     links = staged.readings(track, np.arange(1, 4 * (read_days or day)) * DAY_S / 4, rng)
-    known = {t_s: places(t_s) for t_s in search_times(day * DAY_S)}
-    for then, later in combinations(known.values(), 2):
-        fill_places(then, later)
-
-    def ages(t_s):
-        return np.full(len(xy), silent_days(t_s / DAY_S) * DAY_S)
-
-    return Inventory(tame(links, DataSheet()), known, staged.RANGE_M, places, ages).at(day * DAY_S, places(day * DAY_S))
+    return staged.inventory(links, places, lambda t_s: silent_days(t_s / DAY_S) * DAY_S).at(day * DAY_S)
 
 
 def is_barred(found, day):
@@ -74,10 +64,7 @@ def watched(day, first_days, last_days, gap_m, per_day=8, more=()):
     ends = np.array([links.a[link], links.b[link]])
     links = links.without(((links.t_s < first_s[ends]) | (links.t_s > last_s[ends])).any(axis=0))
     links = links.take(np.flatnonzero(np.diff(links.offsets)))
-    known = {t_s: places(t_s) for t_s in search_times(day * DAY_S)}
-    for then, later in combinations(known.values(), 2):
-        fill_places(then, later)
-    return Inventory(tame(links, DataSheet()), known, staged.RANGE_M, places).at(day * DAY_S, places(day * DAY_S))
+    return staged.inventory(links, places).at(day * DAY_S)
 
 
 def test_more_stakes_beside_a_crevasse_do_not_move_the_start_of_its_opening():
@@ -218,7 +205,6 @@ def test_a_crevasse_rides_on_if_its_stakes_died_before_their_speed_was_measured(
     assert found.hazard.intersects(shapely.Point(251 + 110, 180))
 
 
-@pytest.mark.xfail(raises=AssertionError, reason="no search comes before the sixth hour")
 def test_a_crevasse_stays_in_the_ice_when_the_stakes_are_replanted_in_the_first_hours():
     def gap_m(day, x):
         return 8 * (x > 247) * (day > 0.08) - 120 * (day > 0.2)

@@ -102,7 +102,6 @@ def test_the_interval_holds_after_a_sudden_opening_and_once_no_link_reaches_acro
     assert 0 < crevasse.opening_m.low <= opened_m(day) <= crevasse.opening_m.high
 
 
-@pytest.mark.xfail(reason="a crevasse that only the time asked shows takes the next id, which another may get later")
 def test_an_id_is_never_given_to_another_crevasse():
     rng = np.random.default_rng(6)
     xy = staged.grid(18, 12, rng)
@@ -115,3 +114,43 @@ def test_an_id_is_never_given_to_another_crevasse():
     places = {}
     for crevasse in (*inventory(15.3), *inventory(24)):
         assert places.setdefault(crevasse.id, crevasse.line).distance(crevasse.line) < 100
+
+
+def test_a_crevasse_that_opened_and_stopped_under_stakes_without_a_place_is_listed_once_they_have_one():
+    """As when a machine is replaced: its readings come back, and its estimates do not."""
+    rng = np.random.default_rng(7)
+    xy = staged.grid(12, 9, rng)
+
+    def track(t_s):
+        return xy + np.outer(0.3 * t_s / DAY_S + (xy[:, 0] > 247) * np.clip(t_s / DAY_S - 2, 0, 2), (1, 0))
+
+    def places(t_s):
+        return np.where((xy[:, 1:] > 130) & (t_s < 45 * DAY_S), np.nan, staged.places(track, t_s, rng))
+
+    inventory = staged.inventory(staged.readings(track, np.arange(1, 92) * DAY_S / 2, rng), places)
+    (before,), (after,) = inventory.at(44 * DAY_S), inventory.at(46 * DAY_S)
+    line = shapely.LineString([(262, 30), (262, 330)])
+    assert not before.hazard.covers(line) and after.hazard.covers(line) and after.id == before.id
+    assert after.opening_m.low <= 2 <= after.opening_m.high
+
+
+def test_the_inventory_at_a_time_depends_on_nothing_later_and_on_no_other_question():
+    """Some stakes restart over the search of day 10, and all are replanted on day 14."""
+    rng = np.random.default_rng(8)
+    xy = staged.grid(12, 9, rng)
+
+    def track(t_s):
+        return xy + np.outer((0.3 + 0.1 * (xy[:, 0] > 247)) * t_s / DAY_S, (1, 0))
+
+    def places(t_s):
+        own = staged.places(track, t_s, np.random.default_rng(round(t_s))) - (50 * (t_s > 14 * DAY_S), 0)
+        return np.where((abs(xy[:, 1:] - 180) < 70) & (9 < t_s / DAY_S < 12), np.nan, own)
+
+    def facts(crevasses):
+        return [each._replace(links=each.links.tolist(), history=None) for each in crevasses]
+
+    links, times_s = staged.readings(track, np.arange(1, 88) * DAY_S / 4, rng), DAY_S * np.array([10, 11, 13, 15, 22])
+    alone = [facts(staged.inventory(links.until(t_s), places).at(t_s)) for t_s in times_s]
+    asked = staged.inventory(links, places)
+    assert all(alone) and [facts(asked.at(t_s)) for t_s in times_s] == alone
+    assert list(map(facts, staged.inventory(links, places).replay(times_s, [None] * 5))) == alone

@@ -1,13 +1,15 @@
 """Crevasses that a slope through a link's readings does not show, or shows wrongly."""
 
+from functools import partial
+
 import numpy as np
 import pytest
 import shapely
 
 from benchmarks import staged
 from icestake.field.breaks import find_gaps
-from icestake.field.inventory import Inventory, search_times
 from icestake.field.rates import tame
+from icestake.field.searches import search_times
 from icestake.field.torn import torn_ground
 from icestake.stake.ports import DataSheet
 
@@ -26,12 +28,14 @@ class Split:
             return xy + np.outer(part(xy), np.array(moved(t_s / HOUR_S)) * (1.0, 1.0))
 
         self.mapped = track if follows else lambda _: xy
-        self.ranging = tame(staged.readings(track, np.array(hours) * HOUR_S, rng, heard), DataSheet())
-        places = {t_s: staged.places(self.mapped, t_s, rng) for t_s in search_times(hours[-1] * HOUR_S)}
-        self.inventory = Inventory(self.ranging, places, staged.RANGE_M)
+        links = staged.readings(track, np.array(hours) * HOUR_S, rng, heard)
+        self.ranging = tame(links, DataSheet())
+        self.places = {t_s: staged.places(self.mapped, t_s, rng) for t_s in search_times(hours[-1] * HOUR_S)}
+        self.inventory = staged.inventory(links, lambda t_s: self.places.get(t_s, self.mapped(t_s)))
 
     def crevasses(self, hour):
-        return self.inventory.at(hour * HOUR_S, staged.places(self.mapped, hour * HOUR_S, self.rng))
+        self.places.setdefault(hour * HOUR_S, staged.places(self.mapped, hour * HOUR_S, self.rng))
+        return self.inventory.at(hour * HOUR_S)
 
     def torn(self, hour):
         t_s = hour * HOUR_S
@@ -152,8 +156,7 @@ def test_three_radios_in_a_row_that_begin_to_read_3_m_long_are_no_gap():
         is_faulty = (abs(xy - (225, 180)) < (22, 67)).all(axis=1)
         ends = is_faulty[np.array([links.a, links.b])].sum(axis=0)[links.link_of(np.arange(len(links.t_s)))]
         links.range_m[:] += 3 * (links.t_s > 3.5 * HOUR_S) * ends
-        inventory = Inventory(tame(links, DataSheet()), dict.fromkeys(search_times(8 * HOUR_S), xy), staged.RANGE_M)
-        assert inventory.at(8 * HOUR_S, xy) == []
+        assert staged.inventory(links, lambda _, xy=xy: xy).at(8 * HOUR_S) == []
 
 
 @pytest.mark.parametrize("width_m", [30, 42, 50])
@@ -260,5 +263,5 @@ def test_a_narrow_gap_along_a_traverse_of_two_rows_is_listed():
         def track(t_s, xy=xy):
             return xy + np.outer(xy[:, 1] > 22, (0, 3 * (t_s > 2 * HOUR_S)))
 
-        ranging = tame(staged.readings(track, np.arange(0.5, 5) * HOUR_S, rng, 0.95), DataSheet())
-        assert Inventory(ranging, {}, staged.RANGE_M).at(5 * HOUR_S, staged.places(track, 5 * HOUR_S, rng))
+        links = staged.readings(track, np.arange(0.5, 5) * HOUR_S, rng, 0.95)
+        assert staged.inventory(links, partial(staged.places, track, rng=rng)).at(5 * HOUR_S)

@@ -15,7 +15,7 @@ from icestake.field.survey import Survey
 from icestake.stake.atlas.grid import Chart
 from icestake.stake.ports import DAY_S
 from tests.field.plan.test_terrain import CRS, save
-from tests.record.planted import X0, Y0, Planted, disc, place
+from tests.record.planted import X0, Y0, Planted, place
 
 
 def test_hazards_go_on_where_the_ice_has_carried_stakes_out_of_the_box(tmp_path):
@@ -41,13 +41,6 @@ def test_folders_may_have_saved_the_outline_again_but_must_agree_on_it(tmp_path)
     for order in (runs, runs[::-1]):
         with pytest.raises(UserError, match="show different ground"):
             Survey(order).at().ground()
-
-
-def test_a_stake_that_had_no_place_at_an_earlier_search_gets_one(tmp_path):
-    planted = Planted(tmp_path, rounds=400)
-    survey = Survey(planted.write(lambda number, i, estimate: None if number < 380 and i >= 30 else estimate))
-    survey.at()
-    assert survey._places[DAY_S / 4] == pytest.approx(np.array([disc(i)[2:4] for i in range(40)]))
 
 
 def test_readings_whose_acknowledgements_are_held_back_count(tmp_path):

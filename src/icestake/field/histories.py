@@ -48,6 +48,10 @@ class Histories:
         newest_s[counts > 0] = self.t_s[(self.offsets[:-1] + counts - 1)[counts > 0]]
         return newest_s
 
+    def has_news(self, since_s: float, t_s: float) -> np.ndarray:
+        """Whether each link had a reading acknowledged between these times."""
+        return self.counts_until(since_s) < self.counts_until(t_s)
+
     def last_gap_s(self, t_s: float) -> float:
         """The time between a link's two newest readings by then, that three in four keep within."""
         counts = self.counts_until(t_s)

@@ -78,7 +78,8 @@ def _lone(links: Histories, sound: np.ndarray, longest_m: float) -> np.ndarray:
     """The first reading of each link that has no sound one. It gives no slope, but shows that there was a link."""
     rows = np.flatnonzero((links.range_m > 0) & (links.range_m < longest_m) & ~sound)
     owners, firsts = np.unique(links.link_of(rows), return_index=True)
-    return rows[firsts[~np.logical_or.reduceat(sound, links.offsets[:-1])[owners]]] if len(rows) else rows
+    has_sound = np.diff(np.append(0, np.cumsum(sound))[links.offsets]) > 0
+    return rows[firsts[~has_sound[owners]]]
 
 
 def link_rates(

@@ -17,11 +17,12 @@ from icestake.field.crevasses import places_of, slowest_shown
 from icestake.field.ground import Ground, Hazard
 from icestake.field.held_back import held_readings
 from icestake.field.histories import Histories, read_histories
-from icestake.field.inventory import SEARCH_EVERY_S, Crevasse, Inventory, search_times
-from icestake.field.places import fill_places, longest_axis_m
+from icestake.field.inventory import Crevasse, Inventory
+from icestake.field.places import longest_axis_m
 from icestake.field.plan.terrain import Terrain, read_terrain
 from icestake.field.present import behind_s, present_s
 from icestake.field.rates import SUDDEN_DAYS, Ranging, Rates, link_rates, tame
+from icestake.field.searches import SEARCH_EVERY_S, Published, search_times, start_times
 from icestake.field.stretched import stretched_ground
 from icestake.field.torn import cut_since_s, opened_ground, torn_ground
 from icestake.field.vanished import GRACE_ROUNDS, find_vanished, reported_lost, vanished_hazards
@@ -64,8 +65,7 @@ class Survey:
         hosts = run.machines.of_stake.tolist()
         self._due_s = np.array([run.machines.first_s.get(host, np.inf) for host in hosts]) + GRACE_ROUNDS * self.round_s
         self._held_readings = partial(held_readings, run, self.runs)
-        self._places: dict[float, np.ndarray] = {}  # at the inventory's search times
-        self._past: dict[float, tuple[np.ndarray, np.ndarray]] = {}  # places as published, and their ages
+        self._past: dict[float, Published] = {}
         if self.record.last_t_s is None:
             raise UserError(f"{runs[0]} holds no estimates yet; try again after its first round")
         self.latest_s = max(math.ceil(self.record.last_t_s / self.round_s), 1) * self.round_s
@@ -108,7 +108,7 @@ class Survey:
 
     @cached_property
     def inventory(self) -> Inventory:
-        return Inventory(self.ranging, self._places, self.range_m, self.places_at, self._ages_at)
+        return Inventory(self.links, self.sheet, self.range_m, self.published)
 
     @cached_property
     def terrain(self) -> Terrain:
@@ -134,20 +134,16 @@ class Survey:
         return self.terrain.hazards(self.box, self.max_slope_deg)
 
     def places_at(self, t_s: float) -> np.ndarray:
-        return (self._past.get(t_s) or self._remember(t_s, self.record.snapshot(t_s)))[0]
+        return self.published(t_s).xy
 
-    def _ages_at(self, t_s: float) -> np.ndarray:
-        return (self._past.get(t_s) or self._remember(t_s, self.record.snapshot(t_s)))[1]
+    def published(self, t_s: float) -> Published:
+        return self._past.get(t_s) or self._remember(t_s, self.record.snapshot(t_s))
 
-    def _remember(self, t_s: float, stakes: Estimates) -> tuple[np.ndarray, np.ndarray]:
+    def _remember(self, t_s: float, stakes: Estimates) -> Published:
         ages_s = np.zeros(len(stakes.names))
         ages_s[stakes.stake] = stakes.age_s
-        return self._past.setdefault(t_s, (places_of(stakes, self.range_m), ages_s))
-
-    @cached_property
-    def last_places(self) -> np.ndarray:
-        """For the search at the record's end."""
-        return places_of(self.record.snapshot(self.latest_s), self.range_m, SEARCH_EVERY_S)
+        places = places_of(stakes, self.range_m), places_of(stakes, self.range_m, SEARCH_EVERY_S)
+        return self._past.setdefault(t_s, Published(*places, ages_s))
 
     def date(self, t_s: float) -> str | None:
         """In ISO 8601, if the scenario has a `start`."""
@@ -165,16 +161,12 @@ class Survey:
             )
         grace_s = GRACE_ROUNDS * self.round_s
         waiting = {t_s - grace_s: t_s for t_s in times_s}
-        searches_s = {*search_times(min(times_s[-1], self.latest_s))} - {*self._places}
+        end_s = min(times_s[-1], self.latest_s)
+        searches_s = {*start_times(end_s), *search_times(end_s), *(min(t_s, end_s) for t_s in times_s)} - {*self._past}
         every_s = sorted({*times_s, *waiting, *searches_s})
         before: dict[float, Estimates] = {}
         for t_s, stakes in zip(every_s, self.record.snapshots(every_s), strict=True):
-            xy = places_of(stakes, self.range_m)
-            for search_s, then in self._places.items():
-                if search_s < t_s:
-                    fill_places(then, xy)
             if t_s in searches_s:
-                self._places[t_s] = places_of(stakes, self.range_m, SEARCH_EVERY_S)
                 self._remember(t_s, stakes)
             if t_s in before:
                 yield Moment(self, t_s, self._with_the_unheard(stakes, t_s), before.pop(t_s))
@@ -275,15 +267,14 @@ class Moment:
         return self.survey.inventory.at(*self.search)
 
     @cached_property
-    def search(self) -> tuple[float, np.ndarray, np.ndarray]:
-        """The time to search, the stakes' places then, and theirs now. Past the record's end there is nothing new."""
+    def search(self) -> tuple[float, np.ndarray | None]:
+        """The time to search. Past the record's end there is nothing new, but the stakes have been carried on."""
         if self.t_s <= (latest_s := self.survey.latest_s):
-            xy = places_of(self.stakes, self.survey.range_m, SEARCH_EVERY_S)
-            return self.t_s, xy, xy
-        xy = self.survey.last_places
+            return self.t_s, None
+        xy = self.survey.published(latest_s).searched_xy
         carried = np.full(xy.shape, np.nan)
         carried[self.stakes.stake] = np.column_stack([self.stakes.x, self.stakes.y])
-        return latest_s, xy, carried + 0 * xy
+        return latest_s, carried + 0 * xy
 
     def ground(self, crevasses: Sequence[Crevasse] | None = None) -> Ground:
         """`crevasses` saves the search, if they are known already."""
