@@ -28,7 +28,7 @@ SHUT_M = 0.5  # a closed crevasse is surely narrower than this, and may have no 
 _DATING_STEPS = 10  # between two searches, in which a new crevasse's first day is sought
 _DRIFT_STEPS = 10  # likewise, to tell a replanting from a surge
 _HISTORY_POINTS = 12
-_FEWEST_NEW_LINKS = 3  # across a line, for a repeated search to have shown more than is known
+_FEWEST_NEW_LINKS = 3  # between other stakes, for a repeated search to have shown more than is known
 _LINK_S, _DATING_S, _MEASURE_S = 1 / 8000, 1.0, 0.1  # rough times: of a search for each link, and for one crevasse
 
 _Found = tuple[list[Sighting], list[Sighting]]
@@ -125,9 +125,10 @@ class Inventory:
             entries = [self._drifted(entry, searches) for entry in entries]
             if len(own):
                 fill_places(searches[-1].xy, search.xy)
-                known = np.concatenate([[], *(entry.links for entry in (*stock.entries, *entries))])
+                known = np.concatenate([own[:0], *(entry.links for entry in (*stock.entries, *entries))])
+                is_new = ~np.isin([links.a, links.b], [links.a[known], links.b[known]]).any(axis=0)
                 for sightings in self._sight(searches[-1], own):
-                    new = [each for each in sightings if len(np.setdiff1d(each.links, known)) >= _FEWEST_NEW_LINKS]
+                    new = [each for each in sightings if is_new[each.links].sum() >= _FEWEST_NEW_LINKS]
                     entries = self._entered(entries, new, searches[-1])
         searches.append(search)
         return searches, [self._drifted(entry, searches) for entry in entries]

@@ -56,7 +56,7 @@ def searches_up_to(t_s: float, published: Callable[[float], Published], m_per_da
     def span(*ends_s: float) -> dict[float, np.ndarray]:
         return {at_s: published(at_s).searched_xy for at_s in ends_s}
 
-    eves_s = []
+    eves_s: list[float] = []
     for first_s in fixed_s[-1:] or start_times(t_s):
         if first_s > max(eves_s, default=0):
             eves_s += eves_of_replanting_s(places_at, span(first_s, t_s), m_per_day)
