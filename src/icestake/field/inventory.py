@@ -126,7 +126,8 @@ class Inventory:
             if len(own):
                 fill_places(searches[-1].xy, search.xy)
                 known = np.concatenate([own[:0], *(entry.links for entry in (*stock.entries, *entries))])
-                is_new = ~np.isin([links.a, links.b], [links.a[known], links.b[known]]).any(axis=0)
+                beside = np.append(links.a[known], links.b[known])
+                is_new = ~np.isin(links.a, beside) & ~np.isin(links.b, beside)
                 for sightings in self._sight(searches[-1], own):
                     new = [each for each in sightings if is_new[each.links].sum() >= _FEWEST_NEW_LINKS]
                     entries = self._entered(entries, new, searches[-1])
