@@ -544,8 +544,8 @@ def test_a_program_that_knows_only_the_command_line_cannot_speak_for_a_dead_host
         share = Share(loaded := load_scenario(scenario), tmp_path, SPEEDUP, hosts.start_at, addresses)
         key = processes._key(share, loaded.key)
         stranger = stack.enter_context(socket.socket(socket.AF_INET, socket.SOCK_DGRAM))
-        stranger.bind(addresses[1])
-        stranger.sendto(packets.seal(key, 0, packets.Packet(packets.Kind.BEAT, 1, 1, 0, b"")), addresses[0])
+        stranger.bind(addresses[1][:2])
+        stranger.sendto(packets.seal(key, 0, packets.Packet(packets.Kind.BEAT, 1, 1, 0, b"")), addresses[0][:2])
         answer(hosts.runs[0], "s0", after_s=hosts.now_s() + 2 * ROUND_S)
         hosts.stop()
     assert total(hosts.runs[0], "packets_received") == 0

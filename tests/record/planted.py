@@ -60,6 +60,7 @@ class Planted:
     planted_s: dict = field(default_factory=dict)
     settings: dict = field(default_factory=lambda: {"radio": {"outage_share": 0.0}})
     machines: int = 1  # stakes are dealt to them in equal blocks
+    racks: list | None = None  # of each machine, if they say
     lag_s: float = 0.0  # how late machine 0 ran
     health: dict = field(default_factory=dict)  # what else each machine reports
     has_truth: bool = True
@@ -102,6 +103,8 @@ class Planted:
             (run / "hosts" / f"{machine}.stakes.json").write_text(json.dumps([f"s{i}" for i in own]))
             health = {"host": machine, "hosts": self.machines, "packets_lost": 3, "late_rounds": 1}
             health |= {"speedup": 30.0, "worst_lag_wall_s": (machine == 0) * self.lag_s / 30} | self.health
+            if self.racks:
+                health |= {"machine": f"m{machine}", "rack": self.racks[machine]}
             (run / "hosts" / f"{machine}-0.json").write_text(json.dumps(health))
             disks = {i: Disk(f"s{i}") for i in own}
             with RecordWriter(run, "planted") as writer:

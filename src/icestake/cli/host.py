@@ -9,7 +9,13 @@ from icestake.files import STARTING_FILE, marked
 @click.command()
 @click.argument("scenario")
 @click.option("--out", required=True, type=click.Path(path_type=Path), metavar="RUN", help="This machine's run folder.")
-@click.option("--hosts", required=True, type=click.Path(path_type=Path), metavar="FILE", help="One host[:port] a line.")
+@click.option(
+    "--hosts",
+    required=True,
+    type=click.Path(path_type=Path),
+    metavar="FILE",
+    help="One host[:port] a line. rack=NAME and weight=N may follow.",
+)
 @click.option("--index", required=True, type=int, metavar="I", help="This machine's place in FILE, from 0.")
 @click.option("--start-at", required=True, type=float, metavar="UNIXTIME", help="When simulated time is 0.")
 @click.option("--speedup", required=True, type=float, metavar="X", help="Simulated seconds a wall second.")

@@ -23,7 +23,8 @@ from icestake.engines.host import client
 def command(run: Path, a: str, b: str, range_m: float, reading: str, timeout: float | None) -> None:
     """Hand running stake A a range to B, in metres.
 
-    Exits 0 only once the reading is on the disks of both stakes, and with several machines on two machines.
+    Exits 0 only once the reading is on the disks of both stakes, and copied to two other machines, or to one if
+    no more can be reached.
 
     \b
     75  try again later, with the same KEY: time ran out, and the reading may still get there

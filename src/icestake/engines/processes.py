@@ -73,6 +73,8 @@ def run_host(
         raise UserError("--start-at must be a Unix time in seconds, at most a week ahead")
     launched_at = launched_at or time.time()
     share = Share(scenario, Path(out), speedup, start_at, hosts, index, data, frozenset(), stake_module, launched_at)
+    if share.weights and (idle := set(range(len(hosts))) - set(share.host_of.tolist())):
+        raise UserError(f"the weight of host {min(idle)} ({hosts[min(idle)]}) is too small to give it a stake")
     _run(replace(share, secret=read_secret(secret)) if secret else share)
 
 
@@ -93,11 +95,8 @@ def _run(share: Share) -> None:
                 return
             with_room(partial(recover, out))
             close_lists(out)
-            data = (
-                share.data
-                and share.data
-                / f"icestake-{_key(replace(share, secret=b''), share.scenario.digest).hex()[:12]}-host{share.index}"
-            )
+            name = f"icestake-{_run_key(share, share.scenario.digest).hex()[:12]}-host{share.index}"
+            data = share.data and share.data / name
             disks = with_room(partial(disk_folder, out, f"host{share.index}", data))
             if disks.absolute().parent != (share.data or out).absolute():
                 log.warning("the stakes' disks are in %s, and stay there", disks)
@@ -136,12 +135,20 @@ def _details(share: Share) -> dict[str, object]:
         details["without"] = sorted(share.without)
     if share.hosts:
         details |= {"start_at": share.start_at, "hosts": len(share.hosts), "host": share.index}
+        details["weights"] = share.weights  # other weights would part stakes from their disks
     return details
 
 
-def _key(share: Share, scenario: object) -> bytes:
+def _run_key(share: Share, scenario: object) -> bytes:
     times = [float(number or 0) for number in (share.start_at, share.speedup)]
-    key = packets.run_key(scenario, times, list(map(str, share.hosts)))
+    return packets.run_key(scenario, times, list(map(str, share.hosts)))
+
+
+def _key(share: Share, scenario: object) -> bytes:
+    """Of the packets. Labels and a secret change it, but not the name of a `--data` folder."""
+    key, racks = _run_key(share, scenario), [host.rack for host in share.hosts]
+    if any(racks) or share.weights:
+        key = packets.run_key(key, racks, share.weights)
     return hmac.digest(share.secret, key, "sha256") if share.secret else key
 
 

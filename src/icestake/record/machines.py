@@ -4,7 +4,7 @@ import json
 import math
 from collections.abc import Iterator, Sequence
 from contextlib import contextmanager
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from pathlib import Path
 from typing import Any, NamedTuple
 
@@ -42,6 +42,13 @@ class Life(NamedTuple):
     lost_wakes: int  # of single stakes that were slow or died
 
 
+class Site(NamedTuple):
+    """From a host's line of the hosts file."""
+
+    machine: str
+    rack: str
+
+
 @dataclass(frozen=True)
 class Machines:
     of_stake: np.ndarray  # each stake's machine; UNKNOWN if that machine's folder is missing
@@ -51,6 +58,7 @@ class Machines:
     totals: dict[str, float]  # empty unless real processes ran
     lives: list[Life]  # likewise
     ran_s: float  # how far some machine says that it has run
+    sites: dict[int, Site] = field(default_factory=dict)  # of the hosts that say where they are
 
 
 def read_machines(runs: Sequence[Path], stakes: Stakes, end_s: float) -> Machines:
@@ -78,7 +86,9 @@ def read_machines(runs: Sequence[Path], stakes: Stakes, end_s: float) -> Machine
     spans = [_life(life, end_s) for life in lives]
     ran_s = max((life.last_s for life in spans if life.first_s < life.last_s < math.inf), default=0.0)
     is_over = any((run / USAGE_FILE).exists() for run in runs)
-    return Machines(of_stake, missing, first_s, lag_s, totals, spans, end_s if is_over else ran_s)
+    by_start = sorted(lives, key=lambda life: life.get("first_s") or 0.0)
+    sites = {life["host"]: Site(life["machine"], life["rack"]) for life in by_start if "machine" in life}
+    return Machines(of_stake, missing, first_s, lag_s, totals, spans, end_s if is_over else ran_s, sites)
 
 
 def current_folders(runs: Sequence[Path], t_s: float) -> list[Path]:

@@ -5,7 +5,7 @@ import os
 import re
 import struct
 import zlib
-from collections.abc import Iterator, Sequence
+from collections.abc import Iterable, Iterator, Sequence
 from contextlib import suppress
 from pathlib import Path
 from typing import NamedTuple
@@ -30,6 +30,8 @@ SUFFIX = ".acks1"  # the digit is the format's version
 _FIELDS = struct.Struct("<dQQQddB")  # time, stake, a, b, the reading's time, range, length of the key that follows
 _NORMAL_POINT = 255  # in place of that length: what follows is `_SPAN`
 _SPAN = struct.Struct("<Idd")  # count, lead, lag
+_NOTE = 2**64 - 1  # in place of a stake's address, which is shorter
+_UNBROKEN = ".unbroken"
 _CHUNK_BYTES = 1 << 18
 _CRC = struct.Struct("<I")
 _LONGEST_BYTES = _FIELDS.size + _NORMAL_POINT + _CRC.size
@@ -39,6 +41,22 @@ class Ack(NamedTuple):
     t_s: float  # true time
     stake: int  # the address of the stake that acknowledged
     reading: Reading
+
+
+def made_up(life: int, start: int, end: int) -> Ack:
+    """An entry which says that what a gap in that life's log held is in earlier entries of this one."""
+    return Ack(0.0, _NOTE, Reading(life, 0, start, end))
+
+
+def gap_made_up(entry: Ack) -> tuple[int, int, int] | None:
+    """Undoes `made_up`. None for a reading's entry."""
+    life, _, start, end, *_ = entry.reading
+    return (life, int(start), int(end)) if entry.stake == _NOTE else None
+
+
+def without_notes(entries: Iterable[tuple[int, Ack]]) -> list[Ack]:
+    """Takes what `decode` gives."""
+    return [ack for _, ack in entries if ack.stake != _NOTE]
 
 
 def encode(ack: Ack) -> bytes:
@@ -114,7 +132,20 @@ class AckLog:
         write_at(self._fd, entries, self.size)
         self.size += len(entries)
 
+    @property
+    def is_unbroken(self) -> bool:
+        """Whether every entry was once sound in this folder, so that the disks beside it were given them all."""
+        return self._path.with_suffix(_UNBROKEN).exists()
+
+    def mark_unbroken(self) -> None:
+        """For a log that begins here. Copies of the folder's logs leave the mark behind."""
+        with suppress(OSError):
+            self._path.with_suffix(_UNBROKEN).touch()
+
     def skip_to(self, end: int) -> None:
+        if self.is_unbroken:
+            self._path.with_suffix(_UNBROKEN).unlink()
+            sync_folder(self._path.parent)
         self.gaps[self.size], self.size = end, end
 
     def gap_end(self, offset: int) -> int | None:
@@ -181,7 +212,7 @@ class AckLog:
             if not (end := start + lot[-1][0] if lot else self.gap_end(start)):
                 return
             start = end
-            yield start, [ack for _, ack in lot]
+            yield start, without_notes(lot)
 
     def close(self) -> None:
         os.close(self._fd)

@@ -1,7 +1,9 @@
 """The hosts' logs of acknowledged readings, as a reader finds them: in several copies, some short and some damaged."""
 
+import sys
 from collections import defaultdict
 from collections.abc import Iterable, Iterator, Mapping, Sequence
+from itertools import pairwise
 from pathlib import Path
 from typing import NamedTuple
 
@@ -20,16 +22,32 @@ def read_logs(files: Iterable[Path], homes: Mapping[int, set[Path]], problems: l
     copies: dict[tuple[int, int], list[Path]] = defaultdict(list)
     for path in files:
         copies[ack_log.name_of(path)].append(path)
-    for (host, _), paths in copies.items():
+    holed: list[tuple[tuple[int, int], list[range], list[str]]] = []
+    made_up: dict[tuple[int, int], list[range]] = defaultdict(list)
+    for (host, life), paths in copies.items():
         at_home = [path for path in paths if path in homes.get(host, ())]
         entries: dict[int, Ack] = {}
         flaws: list[str] = []
         sound = _unite(at_home, b"", entries, flaws)
         home_count = len(entries)
         _unite([path for path in paths if path not in at_home], sound, entries, flaws)
-        if flaws and not (sound and sum(len(ack_log.encode(ack)) for ack in entries.values()) == max(entries)):
-            problems += flaws  # no other copy makes up for them
-        yield from (Logged(host, place < home_count, ack) for place, ack in enumerate(entries.values()))
+        if flaws:
+            holed.append(((host, life), _holes(entries), flaws))
+        for place, ack in enumerate(entries.values()):
+            if gap := ack_log.gap_made_up(ack):
+                made_up[host, gap[0]].append(range(*gap[1:]))
+            else:
+                yield Logged(host, place < home_count, ack)
+    for name, holes, flaws in holed:
+        if not all(any(hole[0] in gap and hole[-1] in gap for gap in made_up[name]) for hole in holes):
+            problems += flaws  # neither another copy nor later entries make up for them
+
+
+def _holes(entries: Mapping[int, Ack]) -> list[range]:
+    """The bytes between entries. With no entry, any may be missing."""
+    ends = sorted(entries)
+    spans = (range(last, end - len(ack_log.encode(entries[end]))) for last, end in pairwise([0, *ends]))
+    return list(filter(None, spans)) if entries else [range(sys.maxsize)]
 
 
 def _unite(paths: Sequence[Path], sound: bytes, entries: dict[int, Ack], problems: list[str]) -> bytes:

@@ -1,5 +1,7 @@
 """Sharing stakes out by geography, so that most links stay inside a share."""
 
+from collections.abc import Sequence
+
 import numpy as np
 from scipy.sparse import coo_array
 from scipy.sparse.csgraph import dijkstra
@@ -8,13 +10,17 @@ from icestake.world.scenario import Scenario
 
 
 def place(
-    scenario: Scenario, shares: int, rows: np.ndarray | None = None, weights: np.ndarray | None = None
+    scenario: Scenario, shares: int | Sequence[float], rows: np.ndarray | None = None, weights: np.ndarray | None = None
 ) -> np.ndarray:
-    """A share for each of `rows`, or of all stakes. Shares are compact, and equal in size or in weight."""
+    """A share for each of `rows`, or of all stakes. Shares are compact, and equal in size or in weight.
+
+    In place of their number, `shares` may give the proportion of each.
+    """
+    sizes = np.ones(shares) if isinstance(shares, int) else np.asarray(shares)
     xy = _rough_positions(scenario)[slice(None) if rows is None else rows]
     owners = np.zeros(len(xy), np.int64)
     weights = np.ones(len(xy)) if weights is None else weights
-    pending = [(np.arange(len(xy)), 0, shares)]
+    pending = [(np.arange(len(xy)), 0, len(sizes))]
     while pending:
         members, first, count = pending.pop()
         if count == 1 or not len(members):
@@ -24,7 +30,8 @@ def place(
         members = members[np.argsort(xy[members, longer], kind="stable")]
         half = count // 2
         weight = weights[members]
-        cut = np.searchsorted(np.cumsum(weight) - weight / 2, weight.sum() * half / count)
+        wanted = weight.sum() * sizes[first : first + half].sum() / sizes[first : first + count].sum()
+        cut = np.searchsorted(np.cumsum(weight) - weight / 2, wanted)
         pending += [(members[:cut], first, half), (members[cut:], first + half, count - half)]
     return owners
 

@@ -47,7 +47,7 @@ def share(tmp_path):
 def life(share, number):
     """Yields the acknowledgements, and a function that lets the buddy confirm them all."""
     network = SimpleNamespace(hosts=HOSTS, index=0, life=number, beat_s=1, watched=set(), handlers={})
-    network.silent_s, network.send = lambda host: 0, lambda *_: None
+    network.silent_s, network.send, network.life_of = lambda host: 0, lambda *_: None, lambda host: 1
 
     def confirm():
         for _ in range(40):
@@ -155,7 +155,7 @@ def test_what_a_gap_in_the_only_log_held_is_logged_again_from_the_disks(share, m
     assert len(Record(share.out).table("acks")) == len(earlier)
 
 
-def test_a_gap_whose_readings_were_logged_again_leaves_no_doubt(share, tmp_path, monkeypatch, request):
+def test_a_gap_whose_readings_were_logged_again_leaves_no_doubt(share, tmp_path, monkeypatch):
     monkeypatch.setattr(mirror, "_MENDING_S", 0.0)
     earlier = history(100)
     start_run(share.scenario, run := tmp_path / "saved", {})
@@ -174,7 +174,6 @@ def test_a_gap_whose_readings_were_logged_again_leaves_no_doubt(share, tmp_path,
     shutil.copytree(share.out / "mirror", disk_folder(run) / "mirror")
     found = gather([run])
     assert len(found.on_disks) == 2 * len(earlier)
-    request.applymarker(pytest.mark.xfail(strict=True, reason="nothing records that a gap was made up for"))
     assert not found.doubts
 
 

@@ -5,8 +5,10 @@ from icestake.errors import UserError
 
 
 def test_a_file_as_editors_save_it(tmp_path):
-    (tmp_path / "hosts").write_bytes(b"\xef\xbb\xbf# rack 1\r\nAlpha\r\n\r\n 10.0.0.2:9000  # spare\r\n")
-    assert read_hosts(tmp_path / "hosts") == [("alpha", DEFAULT_PORT), ("10.0.0.2", 9000)]
+    (tmp_path / "hosts").write_bytes(
+        b"\xef\xbb\xbf# rack 1\r\nAlpha\r\n\r\n 10.0.0.2:9000\track=Ny-\xc3\x85 weight=1.5  # spare\r\n"
+    )
+    assert read_hosts(tmp_path / "hosts") == [("alpha", DEFAULT_PORT, "", 1), ("10.0.0.2", 9000, "ny-å", 1.5)]
 
 
 @pytest.mark.parametrize(
@@ -16,6 +18,12 @@ def test_a_file_as_editors_save_it(tmp_path):
         ("a\nb:0", "line 2: 'b:0' is not a host"),
         ("a:70000", "line 1"),
         ("node[1-4]", "line 1"),
+        ("a slots=4", "'slots=4' is neither rack=NAME nor weight=N"),
+        ("a rack = 1", "without blanks"),
+        ("a rack=1,weight=2", "is neither"),
+        ("a rack=1 rack=2", "rack is given twice"),
+        *((f"a weight={weight}", "must be a positive number") for weight in ("0", "-1", "nan", "inf", "1,5")),
+        ("a rack=1\na rack=2", "already on line 1"),
         (f"a\nb\nA:{DEFAULT_PORT}", "line 3: .* already on line 1"),
     ],
 )

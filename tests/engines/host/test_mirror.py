@@ -10,12 +10,17 @@ import pytest
 
 from icestake.engines.host import mirror
 from icestake.engines.host.addresses import Address
-from icestake.engines.host.packets import BODY_BYTES
+from icestake.engines.host.keepers import Keepers
+from icestake.engines.host.packets import BODY_BYTES, Kind
 from icestake.stake.ports import Reading
 from icestake.storage import ack_log
 from icestake.storage.ack_log import Ack
 
 HOSTS = [Address(f"machine{n}", 1) for n in range(6)]
+
+
+def buddies(index):
+    return Keepers(HOSTS, index, index).usual
 
 
 def some_acks(host, first, count):
@@ -25,14 +30,13 @@ def some_acks(host, first, count):
 
 
 class Machine:
-    """Plays the part of a host's `Network`. The hosts lie in a line."""
+    """Plays the part of a host's `Network`."""
 
     def __init__(self, world, index):
-        self.hosts, self.index, self.life, self.beat_s = HOSTS, index, round(1000 * world.now_s), 0.1
+        self.hosts, self.index, self.life, self.beat_s = world.hosts, index, round(1000 * world.now_s), 0.1
         self.watched, self.handlers, self.heard = set(), {}, {}
         self.released, self.restored, self._world = [], [], world
-        neighbours = [host for host in (index - 1, index + 1) if 0 <= host < len(HOSTS)]
-        self.mirror = mirror.Mirror(self, world.folder / str(index), neighbours, self._release, self.restored.extend)
+        self.mirror = mirror.Mirror(self, world.folder / str(index), self._release, self.restored.extend)
 
     def _release(self, acks):
         self.released += acks
@@ -59,7 +63,7 @@ class Machine:
 class World:
     def __init__(self, folder, seed):
         self.folder, self.random, self.now_s = folder, random.Random(seed), 1.0
-        self.machines, self.in_flight = {}, []
+        self.hosts, self.machines, self.in_flight = HOSTS, {}, []
 
     def start(self, index):
         self.machines[index] = Machine(self, index)
@@ -111,7 +115,7 @@ def test_what_was_released_comes_back_to_each_lost_machine_in_turn(world):
 
 
 def test_dead_buddies_are_replaced_by_a_machine_further_off(world):
-    for index in (1, 3):
+    for index in buddies(2):
         world.lose(index)
     world.run(2)
     world.machines[2].mirror.add(acks := some_acks(2, 0, 100))
@@ -119,7 +123,8 @@ def test_dead_buddies_are_replaced_by_a_machine_further_off(world):
     assert world.machines[2].released == acks
     world.lose(2)
     world.run(2)
-    assert (world.machines[4].mirror.lost_hosts(), list(world.machines[4].mirror.logged())) == ({2}, acks)
+    further = [machine.mirror for machine in world.machines.values()]
+    assert [(each.lost_hosts(), list(each.logged())) for each in further].count(({2}, acks)) >= 2
     replacement = world.start(2)
     world.run(20)
     assert replacement.restored == acks
@@ -132,13 +137,6 @@ def test_a_host_that_is_cut_off_keeps_what_it_secured_through_a_power_cut(world,
     alone.add(acks := some_acks(2, 0, 10))
     alone.secure()
     assert [ack for _, ack in ack_log.decode(synced[-1])] == acks
-
-
-def test_a_buddy_is_on_another_machine_if_there_is_one():
-    hosts = [Address(name, port) for name in "ab" for port in (1, 2, 3)]
-    assert mirror.candidates(hosts, 1, [0, 2]) == [3, 4, 5]
-    assert mirror.candidates(hosts[:3], 1, [0]) == [0, 2]
-    assert len(mirror.candidates([Address(f"m{n}", 1) for n in range(1000)], 500, [7])) == mirror.MAX_CANDIDATES
 
 
 def test_a_log_cut_at_any_byte_keeps_its_whole_entries(tmp_path):
@@ -168,15 +166,11 @@ def test_buddies_that_are_heard_and_store_nothing_are_passed_over(world, monkeyp
     def full(*_):
         raise OSError("no space")
 
-    for index in (1, 3):
+    for index in buddies(2):
         monkeypatch.setattr(world.machines[index].mirror, "_log", full)
     world.machines[2].mirror.add(acks := some_acks(2, 0, 20))
     world.run(20)
     assert world.machines[2].released == acks
-
-
-def test_the_first_buddies_are_on_different_machines():
-    assert mirror.candidates([Address(name, port) for name in "abc" for port in (1, 2)], 1, [0, 2])[:2] == [2, 4]
 
 
 def test_a_machine_whose_own_disk_is_full_is_secured_by_its_buddies_alone(world, monkeypatch):
@@ -212,7 +206,7 @@ def test_readings_that_a_full_disk_kept_from_the_stakes_at_a_restart_come_later(
     machine.mirror.add(acks)
     machine.mirror.close()
     machine.life += 1
-    machine.mirror = mirror.Mirror(machine, world.folder / "2", [1, 3], machine._release, restore)
+    machine.mirror = mirror.Mirror(machine, world.folder / "2", machine._release, restore)
     assert not machine.mirror.has_restored
     world.run(10)
     assert machine.restored == acks and machine.mirror.has_restored
@@ -220,7 +214,7 @@ def test_readings_that_a_full_disk_kept_from_the_stakes_at_a_restart_come_later(
 
 def rot(world, holder, owner, bits=0xFF, count=1):
     """Damages the middle of one machine's copy of a log."""
-    with next((world.folder / str(holder)).glob(f"{owner}-*")).open("r+b") as file:
+    with next((world.folder / str(holder)).glob(f"{owner}-*{ack_log.SUFFIX}")).open("r+b") as file:
         data = file.read()
         file.seek(at := len(data.rstrip(b"\0")) // 2)
         file.write(bytes(byte ^ bits for byte in data[at : at + count]))
@@ -275,18 +269,19 @@ def test_a_gap_that_is_in_every_copy_stops_nothing_and_is_reported_once(world):
 def test_a_gap_from_one_keeper_is_filled_when_the_other_returns(world, has_restarted):
     world.machines[0].mirror.add(acks := some_acks(0, 0, 200))
     world.run(10)
-    rot(world, 1, 0, count=2000)
-    for index in range(1 if has_restarted else 2, len(HOSTS)):
+    first, second = buddies(0)
+    rot(world, first, 0, count=2000)
+    for index in set(range(1, len(HOSTS))) - (set() if has_restarted else {first}):
         world.machines.pop(index).mirror.close()
     if has_restarted:
-        world.start(1)
+        world.start(first)
     replace(world, 0)
     again = world.machines[0]
     assert acks[-1] in again.restored and len(set(again.restored)) < len(acks)
-    world.start(2)
+    world.start(second)
     world.run(30)
     assert set(again.restored) == set(acks) and sorted(again.released) == acks
-    assert list(world.machines[1].mirror.logged()) == acks
+    assert list(world.machines[first].mirror.logged()) == acks
 
 
 def test_logs_that_are_removed_while_in_use_are_written_again(world):
@@ -297,7 +292,7 @@ def test_logs_that_are_removed_while_in_use_are_written_again(world):
     world.run(2)
     for index in range(len(HOSTS)):
         world.machines.pop(index).mirror.close()
-    for index in (0, 1):
+    for index in (0, buddies(0)[0]):
         world.start(index)
     replace(world, 0)
     assert world.machines[0].restored == acks
@@ -339,7 +334,7 @@ def test_what_was_unreadable_when_it_was_offered_is_released_only_once_a_buddy_h
     owner.mirror.add(acks := some_acks(0, 0, 20))
     owner.mirror.secure()
     world.in_flight.clear()
-    (spoilt,) = (path.stat() for path in (world.folder / "0").iterdir())
+    (spoilt,) = (path.stat() for path in ack_log.log_files(world.folder / "0"))
     with monkeypatch.context() as patch:
         patch.setattr(os, "pread", pread)
         world.run(unreadable_s)
@@ -351,3 +346,100 @@ def test_what_was_unreadable_when_it_was_offered_is_released_only_once_a_buddy_h
     assert owner.released == acks
     replace(world, 0)
     assert set(world.machines[0].restored) == set(acks)
+
+
+def test_a_host_that_restarts_after_offering_a_gap_releases_only_what_a_buddy_has(world, monkeypatch):
+    def pread(fd, count, start, real=os.pread):
+        if os.path.samestat(os.fstat(fd), spoilt):
+            raise OSError(errno.EIO, "Input/output error")
+        return real(fd, count, start)
+
+    def send(host, kind, body=b""):
+        """Its entries do not get through, but for the first, which lies before the gap."""
+        if kind == Kind.OFFER:
+            body = body[: mirror._PLACE.size] + ack_log.encode(acks[0]) * (mirror._PLACE.unpack_from(body)[2] == 0)
+        Machine.send(again, host, kind, body)
+
+    owner = world.machines[0]
+    owner.mirror.add(acks := some_acks(0, 0, 20))
+    owner.mirror.secure()
+    world.in_flight.clear()
+    (spoilt,) = (path.stat() for path in ack_log.log_files(world.folder / "0"))
+    with monkeypatch.context() as patch:
+        patch.setattr(os, "pread", pread)
+        world.run(1)
+    world.machines.pop(0).mirror.close()
+    again = world.start(0)
+    with monkeypatch.context() as patch:
+        patch.setattr(again, "send", send)
+        world.run(10)
+    assert set(again.released) <= {acks[0]}
+    world.run(20)
+    assert again.released == acks
+
+
+def anew(world, hosts):
+    for index in list(world.machines):
+        world.lose(index)
+    world.hosts, world.in_flight = hosts, []
+    for index in range(len(hosts)):
+        world.start(index)
+
+
+@pytest.mark.parametrize("racks", ["aaaaaaaab", "abcabcabc", "aaabbbccc", "aabbbbbbb"])
+def test_at_the_moment_of_its_release_a_reading_is_on_three_machines_in_two_racks(world, racks):
+    def release(acks):
+        for ack in acks:
+            holders = {index for index, each in world.machines.items() if ack in each.mirror.logged()}
+            assert len(holders) >= 3 and len({racks[index] for index in holders}) >= 2
+        released.extend(acks)
+
+    anew(world, [Address(f"machine{n}", 1, rack) for n, rack in enumerate(racks)])
+    released = []
+    for index, machine in world.machines.items():
+        machine.mirror._release = release
+        machine.mirror.add(some_acks(index, 0, 5))
+    world.run(3)
+    world.lose(3)
+    world.run(2)
+    for index, machine in world.machines.items():
+        machine.mirror.add(some_acks(index, 5, 5))
+    world.run(10)
+    assert len(released) >= 8 * 10
+
+
+def test_a_host_that_reaches_one_other_of_forty_acknowledges_and_spreads_its_copies_when_more_return(world):
+    anew(world, [Address(f"machine{n}", 1, f"rack{n // 20}") for n in range(40)])
+    for index in range(2, 40):
+        world.lose(index)
+    world.machines[0].mirror.add(acks := some_acks(0, 0, 20))
+    world.run(10)
+    assert world.machines[0].released == acks
+    world.start(39)
+    world.run(10)
+    assert list(world.machines[39].mirror.logged()) == acks
+
+
+def test_logs_come_back_from_wherever_they_were_placed(world):
+    anew(world, [Address(f"machine{n}", 1) for n in range(20)])
+    stranger = 1  # the next line, where releases up to 0.8.0 put them
+    assert stranger not in world.machines[0].mirror.keepers()
+    world.machines.pop(stranger).mirror.close()
+    log = world.folder / str(stranger) / f"0-1{ack_log.SUFFIX}"
+    log.write_bytes(b"".join(map(ack_log.encode, acks := some_acks(0, 0, 20))))
+    world.start(stranger)
+    world.run(10)
+    assert world.machines[0].restored == world.machines[0].released == acks
+
+
+def test_a_gap_that_came_back_with_the_log_is_not_said_to_be_made_up_for(world):
+    world.machines[0].mirror.add(some_acks(0, 0, 200))
+    world.run(10)
+    for holder in (0, *buddies(0)):
+        rot(world, holder, 0)
+    world.run(30)
+    assert len(world.machines[0].mirror.notes_of_gaps()) == 1
+    replace(world, 0)
+    world.machines.pop(0).mirror.close()
+    again = world.start(0).mirror
+    assert any(held.gaps for held in again._logs.values()) and not again.notes_of_gaps()

@@ -68,6 +68,31 @@ def test_the_loss_of_one_machine_exempts_nothing(tmp_path, lost, a, b, holds):
     assert durable(run).holds == holds
 
 
+@pytest.mark.parametrize(
+    ("racks", "declared", "exempt"),
+    [
+        ([""] * 6, [wipe(15, [0, 1])], False),
+        ([""] * 6, [wipe(15, [0]), wipe(18, [1])], False),
+        ([""] * 6, [wipe(15, [0, 1, 2])], True),
+        ("aaabbb", [wipe(15, [0, 1, 2])], False),
+        ("abcabc", [wipe(15, [0, 1])], False),
+        ("aaabbb", [wipe(15, [0, 1, 2]), wipe(18, [3])], True),
+        ("aaaaaa", [wipe(15, [0, 1])], True),
+        ("aaabbb", [fault("partition", 2, 4, [0, 1, 2]), wipe(15, [0, 1])], True),
+        ("aaabbb", [fault("partition", 2, 4, [0, 1, 3]), wipe(15, [0, 1])], False),
+        ("aaabbb", [fault("pause", 2, 4, [2, 3, 4, 5]), wipe(15, [0, 1])], True),
+        ("aaabbb", [fault("pause", 8, 4, [2, 3, 4, 5]), wipe(15, [0, 1])], False),
+        (None, [wipe(15, [0, 1])], True),  # a record that does not say where its hosts were
+    ],
+)
+def test_one_rack_or_two_machines_exempt_nothing_if_three_machines_in_two_racks_were_in_reach(
+    tmp_path, racks, declared, exempt
+):
+    run = Planted(tmp_path, stakes=6, rounds=24, machines=6, racks=racks, declared=declared).reading(0, 1, 90, [])
+    verdict = durable(run)
+    assert (verdict.counts["lost"], verdict.figures["exempt"]) == (not exempt, exempt)
+
+
 @pytest.mark.parametrize(("holders", "holds"), [([1], True), ([], False)])
 def test_an_end_on_a_missing_machine_is_unchecked(tmp_path, holders, holds):
     verdict = durable(Planted(tmp_path, stakes=4, machines=2).reading(2, 1, 90, holders), given=[0])

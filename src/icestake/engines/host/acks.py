@@ -87,9 +87,7 @@ class Acknowledgements:
             self._record_faults()
         clear_owed(disks)
         self._saved_s = time.monotonic()
-        self._mirror = network and Mirror(
-            network, disks / LOGS, share.neighbours, self._release, self._restore, dict(self._saved)
-        )
+        self._mirror = network and Mirror(network, disks / LOGS, self._release, self._restore, dict(self._saved))
         self._backfill = None if network else Backfill(earlier, self._restore)
         if network and self._mirror:
             self._mirror.on_copy, self._mirror.on_loss = self._copied, self._log_again
@@ -283,7 +281,11 @@ class Acknowledgements:
         """A submission that was not yet released is added again when its client repeats it."""
         assert self._mirror
         self._submitted = {reading: True for reading, is_released in self._submitted.items() if is_released}
-        self._unlogged = unlogged(self._mirror.own_lots(), self._disks)
+        self._unlogged = self._relog(self._mirror, self._mirror.notes_of_gaps())
+
+    def _relog(self, mirror: Mirror, notes: Sequence[Ack]) -> Iterator[list[Reading]]:
+        yield from unlogged(mirror.own_lots(), self._disks)
+        mirror.add(notes)
 
     def _copied(self, acks: Sequence[Ack]) -> None:
         self.on_copied([(reading.key, self._meaning(reading)) for _, _, reading in acks if reading.key])

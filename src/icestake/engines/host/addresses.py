@@ -1,4 +1,4 @@
-"""The hosts file: one `host[:port]` a line."""
+"""The hosts file: one `host[:port] [rack=NAME] [weight=N]` a line."""
 
 import re
 from pathlib import Path
@@ -9,11 +9,14 @@ from icestake.errors import UserError
 DEFAULT_PORT = 7946
 MAX_HOSTS = 65_535
 _LINE = re.compile(r"([A-Za-z0-9_-]{1,63}(?:\.[A-Za-z0-9_-]{1,63})*\.?)(?::([0-9]{1,5}))?")
+_WEIGHT = re.compile(r"[0-9]{1,9}(\.[0-9]+)?")
 
 
 class Address(NamedTuple):
     name: str
     port: int
+    rack: str = ""  # hosts without one count as a rack together
+    weight: float = 1.0  # its share of the stakes, against the other hosts' weights
 
     def __str__(self) -> str:
         return f"{self.name}:{self.port}"
@@ -27,21 +30,32 @@ def read_hosts(path: Path) -> list[Address]:
         raise UserError(f"cannot read {path}: {error.strerror}") from error
     except UnicodeDecodeError as error:
         raise UserError(f"{path} is not UTF-8 text") from error
-    listed_on: dict[Address, int] = {}
+    hosts, listed_on = list[Address](), dict[str, int]()
     for number, line in enumerate(lines, 1):
-        if not (text := line.partition("#")[0].strip()):
+        if not (words := line.partition("#")[0].split()):
             continue
-        match = _LINE.fullmatch(text)
-        if not match or not 0 < int(match[2] or DEFAULT_PORT) < 65_536:
+        hosts.append(address := _address(words, f"{path}, line {number}"))
+        if listed_on.setdefault(str(address), number) != number:
             raise UserError(
-                f"{path}, line {number}: {text!r} is not a host name or IPv4 address with an optional :port"
-            )
-        address = Address(match[1].lower(), int(match[2] or DEFAULT_PORT))
-        if listed_on.setdefault(address, number) != number:
-            raise UserError(
-                f"{path}, line {number}: {address} is already on line {listed_on[address]}; "
+                f"{path}, line {number}: {address} is already on line {listed_on[str(address)]}; "
                 "give hosts on one machine different ports"
             )
-    if not 0 < len(listed_on) <= MAX_HOSTS:
+    if not 0 < len(hosts) <= MAX_HOSTS:
         raise UserError(f"{path} must list from 1 to {MAX_HOSTS:,} hosts")
-    return list(listed_on)
+    return hosts
+
+
+def _address(words: list[str], where: str) -> Address:
+    match = _LINE.fullmatch(words[0])
+    if not match or not 0 < int(match[2] or DEFAULT_PORT) < 65_536:
+        raise UserError(f"{where}: {words[0]!r} is not a host name or IPv4 address with an optional :port")
+    labels: dict[str, str] = {}
+    for word in words[1:]:
+        label, _, value = word.partition("=")
+        if label not in ("rack", "weight") or not value or "=" in value:
+            raise UserError(f"{where}: {word!r} is neither rack=NAME nor weight=N, each written without blanks")
+        if labels.setdefault(label, value) != value:
+            raise UserError(f"{where}: {label} is given twice")
+    if not _WEIGHT.fullmatch(weight := labels.get("weight", "1")) or not float(weight):
+        raise UserError(f"{where}: a weight must be a positive number, such as 2 or 0.5, not {weight!r}")
+    return Address(match[1].lower(), int(match[2] or DEFAULT_PORT), labels.get("rack", "").casefold(), float(weight))

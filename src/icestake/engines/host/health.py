@@ -68,6 +68,9 @@ class Health:
             "engine_cpu_s": round(engine_cpu_s, 3),
             **{name: counts[name] for name in COUNTS},
         }
+        if self._share.hosts:
+            address = self._share.hosts[self._share.index]
+            report |= {"machine": address.name, "rack": address.rack}
         self._background.begin(partial(self._write, report, [pid for usage in usages for pid in usage.pids]))
 
     def finish(self) -> None:

@@ -14,9 +14,13 @@ _PATIENCE_S = 5.0
 
 class Homecoming:
     def __init__(self, network: Network, keepers: Iterable[int], owes: Callable[[int], bool]) -> None:
-        """`owes` says whether this machine has logs of a host that it has yet to give back."""
+        """`owes` says whether this machine has logs of a host that it has yet to give back.
+
+        Any host may have stood in for the `keepers`. One that did keeps sending to this one, and is then asked too.
+        """
         self.awaited = set(keepers)
         self._network, self._owes = network, owes
+        self._is_returning, self._asked_hosts = bool(self.awaited), set(self.awaited)
         self._moved_s = self._due_s = time.monotonic()
         network.handlers |= {Kind.OWING: self._asked, Kind.REPAID: self._answered}
 
@@ -29,6 +33,10 @@ class Homecoming:
         self._moved_s = time.monotonic()
 
     def work(self) -> None:
+        if self._is_returning:
+            heard = {host for host in self._network.watched - self._asked_hosts if self._network.life_of(host)}
+            self.awaited |= heard
+            self._asked_hosts |= heard
         if self.awaited and (now_s := time.monotonic()) >= self._due_s:
             self._due_s = now_s + _ASK_EVERY_S
             for host in self.awaited:

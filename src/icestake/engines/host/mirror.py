@@ -1,7 +1,8 @@
-"""Keeps every acknowledged reading on a second machine, since most links have both their ends on one.
+"""Keeps every acknowledged reading on two other machines, since most links have both their ends on one.
 
 A host appends what its stakes acknowledge to a log, and offers that log to two buddies that it can hear. An
-acknowledgement is released, to the record and to clients, once either buddy has synced it. When a host starts a new
+acknowledgement is released, to the record and to clients, once both say that they have synced those very bytes. Fewer
+or closer buddies do only when no other host has answered a search. When a host starts a new
 life, whoever holds the logs of its earlier lives offers them back, and their readings return to the stakes' disks.
 While a host is not heard, whoever holds its logs keeps them on other machines in its stead.
 A damaged part of a log is passed over, and whoever lacks it keeps asking the log's other holders.
@@ -13,11 +14,11 @@ import math
 import random
 import struct
 import time
-from collections import Counter
 from collections.abc import Callable, Iterator, Sequence
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from pathlib import Path
 
+from icestake.engines.host.keepers import Keepers
 from icestake.engines.host.network import Network
 from icestake.engines.host.packets import BODY_BYTES, Kind
 from icestake.storage import ack_log
@@ -25,10 +26,11 @@ from icestake.storage.ack_log import Ack, AckLog, OwnLog
 
 log = logging.getLogger(__name__)
 
-COPIES = 2
-MAX_CANDIDATES = 8
+_LIKELY = 8  # candidates that are asked before all the rest
 _PLACE = struct.Struct("<HQQ")  # a log's host and life, and an offset in it
 _SPAN = struct.Struct("<HQQQ")  # the same, and a later offset
+_GAP = struct.Struct("<QQ")
+_MOST_GAPS = (BODY_BYTES - _PLACE.size) // _GAP.size
 _WINDOW_BYTES = 32 * BODY_BYTES
 _RETRY_S = 0.2
 _RESTORE_AGAIN_S = 2.0
@@ -48,6 +50,20 @@ class _Stream:
     sent: int = 0
     moved_s: float = 0.0
     is_known: bool = False  # until the machine says how much it has, one packet at a time is enough
+    gaps: list[tuple[int, int]] = field(default_factory=list)  # what it lacks of the bytes that it is said to hold
+    refilled_s: float = -math.inf
+
+    def sound_to(self, start: int) -> int:
+        """Where the machine's unbroken run of entries from this offset ends."""
+        return min([self.held, *(max(first, start) for first, end in self.gaps if end > start)])
+
+
+@dataclass
+class _Search:
+    """For better keepers of one host's logs."""
+
+    begun_s: float
+    asked_s: float = -math.inf
 
 
 @dataclass
@@ -59,50 +75,31 @@ class _Damage:
     given_up: frozenset[int] = frozenset()  # their ends
 
 
-def candidates(hosts: Sequence[tuple[str, int]], index: int, neighbours: Sequence[int]) -> list[int]:
-    """Possible buddies, best first: on another machine, one of each machine, already a neighbour, near in the list."""
-    near = {(index + step) % len(hosts) for step in range(-MAX_CANDIDATES, MAX_CANDIDATES + 1)}
-    elsewhere = [host for host in range(len(hosts)) if hosts[host][0] != hosts[index][0]]
-    pool = elsewhere or sorted((near | set(neighbours)) - {index})
-    ranked, taken, turns = (
-        sorted(pool, key=lambda host: (host not in neighbours, abs(host - index), -host)),
-        Counter[str](),
-        {},
-    )
-    for host in ranked:
-        turns[host] = taken[hosts[host][0]]
-        taken[hosts[host][0]] += 1
-    return sorted(ranked, key=turns.__getitem__)[:MAX_CANDIDATES]
-
-
 class Mirror:
     def __init__(
         self,
         network: Network,
         folder: Path,
-        neighbours: Sequence[int],
         release: Callable[[Sequence[Ack]], None],
         restore: Callable[[Sequence[Ack]], None],
         released: dict[Name, int] | None = None,
     ) -> None:
-        """`release` gets acknowledgements that are now on two machines, from the offsets in `released` on."""
+        """`release` gets acknowledgements that the buddies now have, from the offsets in `released` on."""
         self.released = released or {}
         self.on_copy: Callable[[Sequence[Ack]], None] = lambda _: None  # gets all that other machines give it
         self.on_loss: Callable[[], None] = lambda: None  # when no other machine has filled a gap in this host's logs
         self._network, self._folder, self._release, self._restore = network, folder, release, restore
-        self._candidates = candidates(network.hosts, network.index, neighbours)
-        self._tried = COPIES
-        self._widened_s = time.monotonic()
+        self._keepers: dict[int, Keepers] = {}  # of this host's logs, and of those of each host that is not heard
+        self._searches: dict[int, _Search] = {}  # by the same hosts, while their keepers could be better
+        self._started_s = time.monotonic()
         self._silent_s = max(1.0, _SILENT_BEATS * network.beat_s)
         self._logs = {(found.host, found.life): found for found in ack_log.open_logs(folder)}
         self._streams: dict[tuple[int, Name], _Stream] = {}
         self._owed_replies: set[tuple[int, Name]] = set()
-        self._safe: dict[Name, int] = {}  # how much of each of this host's logs another machine is known to hold
+        self._copied = 0  # how much of this life's log another machine is known to hold
         self._waiting_s: dict[int, float] = {}  # since when each machine has taken nothing that it was offered
-        self._heirs: dict[int, list[int]] = {}  # the candidates for the logs of each host that is not heard
         self._damage: dict[Name, _Damage] = {}
         self._passed_over: list[tuple[Name, range]] = []  # gaps whose entries were not released in their turn
-        self._told_gaps: dict[Name, int] = {}  # where the last gap that was offered in each log ends
         self._looks = self._read_through()
         self._is_failing = False
         # From where each earlier life's log has yet to go back to the stakes.
@@ -111,7 +108,8 @@ class Mirror:
         self._restore_own()
         network.watched.update({host for host, _ in self._logs} - {network.index})
         self._own = self._logs[network.index, network.life] = OwnLog(folder, network.index, network.life)
-        network.watched.update(self._candidates[:COPIES])
+        self._own.mark_unbroken()
+        self._keepers_of(network.index)
         network.handlers |= {Kind.OFFER: self._offered, Kind.HAVE: self._has}
         network.handlers |= {Kind.GAP: self._told_of_gap, Kind.WANT: self._wanted}
         network.on_new_life = self._forget
@@ -123,7 +121,7 @@ class Mirror:
     @property
     def secured(self) -> int:
         """How much of this life's log is synced, here or on another machine."""
-        return max(self._own.synced, self._safe.get((self._own.host, self._own.life), 0))
+        return max(self._own.synced, self._copied)
 
     @property
     def has_restored(self) -> bool:
@@ -136,7 +134,7 @@ class Mirror:
     def secure(self) -> int:
         """Sends what was added on its way to the buddies, and syncs it here. It is safe once this much is `secured`."""
         try:
-            for buddy in self._buddies():
+            for buddy in self._takers(self._network.index):
                 self._offer(buddy, (self._own.host, self._own.life))
             self._own.sync()
         except OSError as error:
@@ -154,30 +152,29 @@ class Mirror:
             for host, name in [owed for owed in self._owed_replies if not self._is_mending(owed[1])]:
                 self._owed_replies.remove((host, name))
                 self._logs[name].sync()
-                self._network.send(host, Kind.HAVE, _PLACE.pack(*name, self._logs[name].size))
+                self._network.send(host, Kind.HAVE, _holding(self._logs[name]))
         except OSError as error:
             self._fail(error)
-        for held, start in self._unreleased():
-            name = held.host, held.life
-            if piece := next(held.pieces(start, self._safe.get(name, 0)), None):
-                if not piece[1]:
-                    self._passed_over.append((name, range(start, piece[0])))
-                self._release(piece[1])
-                self.released[name] = piece[0]
-        buddies = self._buddies()
+        self._release_what_is_kept()
+        takers = {self._network.index: self._takers(self._network.index)}
         for name, held in self._logs.items():
-            if held.host == self._network.index:
-                for buddy in buddies:
-                    self._offer(buddy, name)
-            elif not self._is_heard(held.host):
-                for heir in self._heirs_of(held.host):
-                    self._offer(heir, name)
+            if held.host == self._network.index or not self._is_heard(held.host):
+                if held.host not in takers:
+                    takers[held.host] = self._takers(held.host)
+                for host in takers[held.host]:
+                    self._offer(host, name)
             elif self._is_owed_back(held):
                 self._offer(held.host, name)
+        self._searches = {owner: search for owner, search in self._searches.items() if owner in takers}
 
     def keepers(self) -> set[int]:
-        """The hosts that may hold this one's logs, as its buddies or in its stead."""
-        return {*self._candidates, *candidates(self._network.hosts, self._network.index, ())}
+        """The hosts that are likely to hold this one's logs, as its buddies or in its stead."""
+        return self._likely(self._network.index)
+
+    def notes_of_gaps(self) -> list[Ack]:
+        """To `add` once the disks have been logged again. Gaps that the disks may never have had are left out."""
+        own = (held for held in self._logs.values() if held.host == self._network.index and held.is_unbroken)
+        return [ack_log.made_up(held.life, *gap) for held in own for gap in held.gaps.items()]
 
     def owes(self, host: int) -> bool:
         return any(held.host == host and self._is_owed_back(held) for held in self._logs.values())
@@ -249,7 +246,7 @@ class Mirror:
             if now_s - damage.asked_s < (_WANT_AGAIN_S if self._is_mending(name) else _MENDING_S):
                 continue
             damage.asked_s = now_s
-            holders = self.keepers() if is_own else {held.host, *candidates(network.hosts, held.host, ())}
+            holders = {held.host, *self._likely(held.host), *network.watched}
             for gap in random.sample(list(held.gaps.items()), min(len(held.gaps), _WANTS_AT_ONCE)):
                 if not self._fills_itself(held, gap[0]):
                     for host in holders - {network.index}:
@@ -259,14 +256,9 @@ class Mirror:
                 self.on_loss()
 
     def _fills_itself(self, held: AckLog, start: int) -> bool:
-        """A gap that a buddy may yet confirm waits to be passed over, or that answer would release what fills it."""
-        name = held.host, held.life
-        is_told = held.host == self._network.index and start < self._told_gaps.get(name, 0)
-        if is_told and self.released.get(name, 0) < held.gaps.get(start, 0):
-            return False
         try:
             if start in held.gaps and (entries := held.read_again(start)):
-                self.add(self._fill(held, start, entries))  # the buddies may have only the gap, so these wait anew
+                self._fill(held, start, entries)
                 return True
         except OSError as error:
             self._fail(error)
@@ -283,29 +275,71 @@ class Mirror:
         )
         return [(held, start) for held, start in own if start < held.size]
 
-    def _buddies(self) -> list[int]:
-        """The best candidates that take copies. While too few do, one more is tried from time to time."""
-        chosen = self._first_keepers(self._candidates[: self._tried], COPIES)
-        if sum(map(self._is_taking, chosen)) == COPIES or not (self._own.size or self._unreleased()):
-            self._widened_s = time.monotonic()
-        elif time.monotonic() - self._widened_s > self._silent_s:
-            self._widened_s, self._tried = time.monotonic(), self._tried + 1
-            self._network.watched.update(self._candidates[: self._tried])
+    def _release_what_is_kept(self) -> None:
+        if not (buddies := self._settled_keepers(self._network.index)):
+            return
+
+        def copies(name: Name) -> list[_Stream]:
+            return [self._streams.get((buddy, name)) or _Stream() for buddy in buddies]
+
+        def release(name: Name, start: int, stop: int) -> int:
+            """A lot of entries that are here and at every buddy. Returns where it ends."""
+            held, stop = self._logs[name], min(stop, *(copy.sound_to(start) for copy in copies(name)))
+            end, acks = next(held.pieces(start, stop), (start, []))
+            if held.gap_end(start):
+                return start
+            self._release(acks)
+            return end
+
+        rests = ((name, range(release(name, span.start, span.stop), span.stop)) for name, span in self._passed_over)
+        self._passed_over = [(name, span) for name, span in rests if span]
+        for held, start in self._unreleased():
+            name = held.host, held.life
+            self.released[name] = release(name, start, held.size)
+            if (end := held.gap_end(start)) and all(copy.held >= end for copy in copies(name)):
+                self._passed_over.append((name, range(start, end)))
+                self.released[name] = end
+
+    def _keepers_of(self, owner: int) -> Keepers:
+        if owner not in self._keepers:
+            self._keepers[owner] = Keepers(self._network.hosts, owner, self._network.index)
+            self._network.watched.update(self._keepers[owner].usual)
+        return self._keepers[owner]
+
+    def _likely(self, owner: int) -> set[int]:
+        keepers = self._keepers_of(owner)
+        return {*keepers.usual, *keepers.candidates[:_LIKELY]}
+
+    def _takers(self, owner: int) -> set[int]:
+        """Those to whom its logs are offered: the keepers, and better ones that may take them again."""
+        keepers = self._keepers_of(owner)
+        takers = set(self._chosen(owner))
+        if stalled := {host for host in self._waiting_s if not self._is_taking(host)}:
+            takers |= {host for host in stalled.intersection(keepers.candidates) if self._is_heard(host)}
+            for host in stalled - takers:
+                del self._waiting_s[host]
+        self._network.watched.update(takers)
+        return takers
+
+    def _chosen(self, owner: int) -> list[int]:
+        """The best keepers that take copies. While there could be better ones, all silent candidates are called."""
+        keepers, now_s = self._keepers_of(owner), time.monotonic()
+        chosen = keepers.among(lambda host: self._is_heard(host) and self._is_taking(host))
+        if keepers.are_best(chosen):
+            self._searches.pop(owner, None)
+        elif now_s - (search := self._searches.setdefault(owner, _Search(now_s))).asked_s >= self._silent_s / 5:
+            is_first, search.asked_s = search.asked_s < search.begun_s, now_s
+            for host in self._likely(owner) if is_first else keepers.candidates:
+                if not self._is_heard(host):
+                    self._network.send(host, Kind.PING)
         return chosen
 
-    def _heirs_of(self, owner: int) -> list[int]:
-        """All who hold its logs choose alike, so that those spread to a few machines only."""
-        if owner not in self._heirs:
-            self._heirs[owner] = candidates(self._network.hosts, owner, ())
-            self._network.watched.update(set(self._heirs[owner]) - {self._network.index})
-        return self._first_keepers([host for host in self._heirs[owner] if host != self._network.index], COPIES)
-
-    def _first_keepers(self, hosts: Sequence[int], count: int) -> list[int]:
-        """Those that are heard, up to the one with which so many take what they are offered."""
-        chosen: list[int] = []
-        for host in filter(self._is_heard, hosts):
-            if sum(map(self._is_taking, chosen)) < count:
-                chosen.append(host)
+    def _settled_keepers(self, owner: int) -> list[int]:
+        """None until better ones have had their time to answer. The usual ones have been called since the start."""
+        keepers, chosen = self._keepers_of(owner), self._chosen(owner)
+        if search := self._searches.get(owner):
+            since_s = self._started_s if len(keepers.usual) == len(keepers.candidates) else search.begun_s
+            return chosen if time.monotonic() - since_s >= self._silent_s else []
         return chosen
 
     def _is_taking(self, host: int) -> bool:
@@ -321,7 +355,11 @@ class Mirror:
 
     def _offer(self, host: int, name: Name) -> None:
         held, now_s = self._logs[name], time.monotonic()
-        stream = self._streams.get((host, name)) or self._streams.setdefault((host, name), _Stream())
+        stream = self._stream(host, name)
+        if stream.gaps and now_s - stream.refilled_s > _RETRY_S:  # each packet also draws a new list of them
+            stream.refilled_s = now_s
+            for gap in random.sample(stream.gaps, min(len(stream.gaps), _WANTS_AT_ONCE)):
+                self._send_span(host, name, *gap, 1)
         if stream.sent <= stream.held or now_s - stream.moved_s > _RETRY_S:
             stream.sent, stream.moved_s = stream.held, now_s
         while stream.sent < min(held.size, stream.held + (_WINDOW_BYTES if stream.is_known else 1)):
@@ -329,7 +367,6 @@ class Mirror:
                 stream.sent = end
             elif end := held.gap_end(stream.sent):
                 self._network.send(host, Kind.GAP, _SPAN.pack(*name, stream.sent, end))
-                self._told_gaps[name] = max(end, self._told_gaps.get(name, 0))
                 stream.sent = end
             else:
                 return
@@ -344,10 +381,15 @@ class Mirror:
 
     def _wanted(self, host: int, body: bytes) -> None:
         owner, life, start, end = _SPAN.unpack(body)
-        if held := self._logs.get((owner, life)):
-            for _ in range(_WINDOW_BYTES // BODY_BYTES):
-                if start < min(end, held.size):
-                    start = self._send_entries(host, (owner, life), start) or held.gap_end(start) or end
+        if (owner, life) in self._logs:
+            self._send_span(host, (owner, life), start, end, _WINDOW_BYTES // BODY_BYTES)
+
+    def _send_span(self, host: int, name: Name, start: int, end: int, packets: int) -> None:
+        """The first entries that this machine has between two offsets."""
+        held = self._logs[name]
+        while packets and start < min(end, held.size):
+            sent = self._send_entries(host, name, start)
+            start, packets = sent or held.gap_end(start) or end, packets - bool(sent)
 
     def _told_of_gap(self, host: int, body: bytes) -> None:
         owner, life, start, end = _SPAN.unpack(body)
@@ -369,41 +411,48 @@ class Mirror:
             held = self._log(name)
             self._network.watched.update({owner} - {self._network.index})
             while (lacking := held.lacking(start, entries))[1]:
-                self._release(self._fill(held, *lacking))
+                self._fill(held, *lacking)
             if start <= held.size < start + len(entries):
                 self._take(owner, entries := entries[held.size - start :])
                 held.append(entries)
-                self._safe[name] = max(self._safe.get(name, 0), held.size)
             self._owed_replies.add((host, name))
         except OSError as error:
             self._fail(error)
 
-    def _fill(self, held: AckLog, start: int, entries: bytes) -> list[Ack]:
-        """Returns those that were not released in their turn."""
+    def _fill(self, held: AckLog, start: int, entries: bytes) -> None:
         self._take(held.host, entries)
         held.fill(start, entries)
-        passed = [span for name, span in self._passed_over if name == (held.host, held.life)]
-        return [ack for end, ack in ack_log.decode(entries) if any(start + end - 1 in span for span in passed)]
 
     def _take(self, owner: int, entries: bytes) -> None:
-        self.on_copy(acks := [ack for _, ack in ack_log.decode(entries)])
+        self.on_copy(acks := ack_log.without_notes(ack_log.decode(entries)))
         if owner == self._network.index:
             self._restore(acks)
 
     def _has(self, host: int, body: bytes) -> None:
-        owner, life, size = _PLACE.unpack(body)
-        stream = self._streams.get((host, (owner, life)))
-        if stream and size > stream.held:
+        owner, life, size = _PLACE.unpack_from(body)
+        stream = self._stream(host, (owner, life))
+        if size >= stream.held:
+            stream.gaps = list(_GAP.iter_unpack(body[_PLACE.size :]))
+        if size > stream.held:
             stream.held, stream.moved_s, stream.is_known = size, time.monotonic(), True
             self._waiting_s.pop(host, None)
-        self._safe[owner, life] = max(self._safe.get((owner, life), 0), size)
+        if (owner, life) == (self._own.host, self._own.life):
+            self._copied = max(self._copied, size)
+
+    def _stream(self, host: int, name: Name) -> _Stream:
+        return self._streams.get((host, name)) or self._streams.setdefault((host, name), _Stream())
 
     def _forget(self, host: int) -> None:
         """A host in a new life may have lost its disk, so it is offered everything again."""
         self._streams = {key: stream for key, stream in self._streams.items() if key[0] != host}
+        self._waiting_s.pop(host, None)
 
     def _log(self, name: Name) -> AckLog:
-        return self._logs.get(name) or self._logs.setdefault(name, AckLog(self._folder, *name))
+        if name not in self._logs:
+            self._logs[name] = AckLog(self._folder, *name)
+            if name[0] == self._network.index:
+                self._logs[name].mark_unbroken()
+        return self._logs[name]
 
     def _fail(self, error: OSError) -> None:
         if not self._is_failing:
@@ -411,3 +460,11 @@ class Mirror:
             log.warning(
                 "cannot write to %s (%s); acknowledgements wait for other machines to store them", self._folder, error
             )
+
+
+def _holding(held: AckLog) -> bytes:
+    """How far this copy of a log goes, and its gaps. If there are too many for a packet, the last ones count as one."""
+    gaps = sorted(held.gaps.items())
+    if len(gaps) > _MOST_GAPS:
+        gaps[_MOST_GAPS - 1 :] = [(gaps[_MOST_GAPS - 1][0], gaps[-1][1])]
+    return _PLACE.pack(held.host, held.life, held.size) + b"".join(_GAP.pack(*gap) for gap in gaps)

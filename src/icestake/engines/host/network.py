@@ -37,6 +37,8 @@ _FOR_CLIENTS = (
     Kind.OWING,
     Kind.REPAID,
     Kind.WANT,
+    Kind.PING,
+    Kind.PONG,
 )
 
 
@@ -61,7 +63,11 @@ class Network:
         self.name = f"{packets.run_key(key).hex()[:24]}-host{index}"  # the same in each life, and in no other run
         self.life = time.time_ns() // 1000
         self.watched: set[int] = set()  # these get a packet at least every `beat_s`, and answer in kind
-        self.handlers: dict[int, Callable[[int, bytes], None]] = {Kind.BEAT: lambda host, body: None}
+        self.handlers: dict[int, Callable[[int, bytes], None]] = {
+            Kind.BEAT: lambda host, body: None,
+            Kind.PING: lambda host, body: self.send(host, Kind.PONG),
+            Kind.PONG: lambda host, body: None,
+        }
         self.on_new_life: Callable[[int], None] = lambda host: None
         self._key, self._counts = key, counts
         self._peers: dict[int, Peer] = {}

@@ -34,6 +34,8 @@ class Kind(IntEnum):
     REPAID = 13
     GAP = 14
     WANT = 15
+    PING = 16
+    PONG = 17
 
 
 class Packet(NamedTuple):

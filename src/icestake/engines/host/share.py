@@ -41,6 +41,12 @@ class Share:
         return len(self.hosts) or 1
 
     @property
+    def weights(self) -> list[float] | None:
+        """Of the hosts. None if they are all equal."""
+        weights = [host.weight for host in self.hosts]
+        return weights if len(set(weights)) > 1 else None
+
+    @property
     def steps(self) -> int:
         return self.scenario.rounds * SLOTS
 
@@ -60,7 +66,7 @@ class Share:
     @cached_property
     def host_of(self) -> np.ndarray:
         """The host of each row of the table of stakes."""
-        return place(self.scenario, self.host_count)
+        return place(self.scenario, self.weights or self.host_count)
 
     @cached_property
     def rows(self) -> np.ndarray:

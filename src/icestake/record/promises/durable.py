@@ -8,6 +8,7 @@ import pyarrow.compute as pc
 
 from icestake.record.attendance import Attendance
 from icestake.record.machines import UNKNOWN
+from icestake.record.promises.racks import Racks
 from icestake.record.promises.reach import Reach
 from icestake.record.promises.reading_rules import (
     ACK_ROUNDS,
@@ -128,7 +129,7 @@ def _check_held(
     unseen_stakes = _unseen(run, holdings)
     unseen = unseen_stakes[ends] & ~present
     lost, losses = _disk_losses(run, acks, _taken_s(run, acks, disks, copies), attendance)
-    is_cut_off, is_unprotected = _double_losses(run, reach, ends, lost, losses)
+    is_cut_off, is_unprotected = _double_losses(run, reach, acks, lost, losses)
     exempt = is_unprotected & ~is_collected
     held, excused = right | unseen, np.asarray(lost.any(axis=0))
     is_elsewhere = is_collected | (is_cut_off & is_copied)
@@ -228,12 +229,14 @@ def _disk_losses(
 
 
 def _double_losses(
-    run: Run, reach: Reach, ends: np.ndarray, lost: np.ndarray, losses: list[Incident]
+    run: Run, reach: Reach, acks: _Acks, lost: np.ndarray, losses: list[Incident]
 ) -> tuple[np.ndarray, np.ndarray]:
-    """The readings whose ends lost their disks too few connected rounds apart, other than with their one machine.
+    """The readings whose ends lost their disks too few connected rounds apart, other than with machines that the
+    hosts' copies must outlive.
 
     First by the rounds of their own link, then counting also those in which a neighbour could have taken a copy.
     """
+    ends, racks = acks.ends, Racks(run, losses, REPAIR_ROUNDS)
     is_cut_off, is_unprotected = np.zeros((2, ends.shape[1]), bool)
     both = np.flatnonzero(lost.any(axis=0).all(axis=0))
     machine, rounds = run.machines.of_stake, [run.rounds_by(loss.fault.start_s) for loss in losses]
@@ -247,6 +250,9 @@ def _double_losses(
             if losses[early].declared and losses[late].declared:
                 is_whole = np.isin(machine[first], np.intersect1d(whole[early], whole[late]))
                 kept = ~(is_whole & (machine[first] == machine[second]))
+                if racks.must_outlive(losses[early], losses[late]):
+                    went_whole = np.isin(machine[first], whole[early]) & np.isin(machine[second], whole[late])
+                    kept &= ~(went_whole & racks.could_spread(acks.stake[which], acks.t_s[which]))
                 which, first, second = which[kept], first[kept], second[kept]
             if len(which):
                 codes, link = np.unique(first * len(machine) + second, return_inverse=True)
