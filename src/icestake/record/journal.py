@@ -23,6 +23,7 @@ from icestake.errors import UserError, noted_in
 from icestake.files import listed, sync_folder, write_at
 from icestake.record.parts import PartList
 from icestake.record.tables import SCHEMAS, SINGLE, Rows, part_path, write_part
+from icestake.record.tallies import shelve_tally
 from icestake.storage import parquet
 
 FOLDER = "journal"
@@ -85,6 +86,7 @@ class Journal:
                 os.pwrite(self._file.fileno(), _SYNCED.pack(self.size, self.size), len(MAGIC) + 1)
 
     def discard(self) -> None:
+        shelve_tally(self.path)
         self.path.unlink(missing_ok=True)
         self._file.close()
 
@@ -184,6 +186,7 @@ def recover(run: Path) -> None:
                             part.parent.mkdir(exist_ok=True)
                             write_part(part, rows.to_table(table))
                         PartList(run, path.stem.rpartition("-")[0]).add_rows(table, path.stem, rows.to_table(table))
+                shelve_tally(path)
                 if is_damaged(path):
                     path.replace(f"{path}{DAMAGED}")
                 elif not bad_parts:

@@ -119,7 +119,7 @@ class RecordWriter:
             self._journal = self._journal or Journal(self._run, self._part, self._attempt)
             self._journal.append(self._rows, sync)
             if sync and (tallies := (self._begun, self._tally())) != self._saved_tallies:
-                save_tally(self._run, self._prefix, *tallies)
+                save_tally(self._journal.path, *tallies)
                 self._saved_tallies = tallies
 
     def flush(self) -> None:
