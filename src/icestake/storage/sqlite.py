@@ -87,7 +87,7 @@ class SqliteDisk:
         self.owner = owner_of(path)
         self._connection: sqlite3.Connection | None = None
         self._cursor: sqlite3.Cursor | None = None  # one for all, since a connection lists up to 200 that are dead
-        self._is_read_only = False
+        self._is_read_only = self._has_failed_write = False
         self._opened: tuple[object, object] | None = None  # the identities of the file and its log
 
     @property
@@ -95,6 +95,10 @@ class SqliteDisk:
         return Path(self._file)
 
     def commit(self, changes: Changes) -> None:
+        if self._has_failed_write:  # a commit's padding ends after its sync, and may have gone with the failed one
+            with disk_errors(self._file):
+                _write_log_again(self._file)
+            self._has_failed_write = False
         with self._open(to_write=True) as cursor:
             cursor.execute("BEGIN IMMEDIATE")
             for entry in changes.drop:
@@ -169,7 +173,7 @@ class SqliteDisk:
     def _disconnect(self) -> None:
         if self._connection is not None:
             self._connection.close()
-            self._connection, self._cursor, self._is_read_only = None, None, False
+            self._connection, self._cursor, self._is_read_only, self._has_failed_write = None, None, False, False
 
     def _identities(self) -> tuple[object, object]:
         return identity(self._file), identity(self._file + "-wal")
@@ -199,7 +203,8 @@ class SqliteDisk:
                 self._cursor = self._cursor or connection.cursor()
                 yield self._cursor
         except DiskError as error:
-            if not self._rolls_back(error):
+            self._has_failed_write = self._rolls_back(error)
+            if not self._has_failed_write:
                 self._disconnect()  # which also rolls back a half-made commit
             raise
 

@@ -62,21 +62,24 @@ def _first_hidden(path: Path, log: Path) -> bytes | None:
     salt = data[16:24]
     is_header_sound = _is_header_sound(data)
     sound = sum(1 for _ in takewhile(lambda frame: is_header_sound and frame.is_sound and frame.salt == salt, frames))
-    first_lost = next(islice(_frames(data), sound, None), None)
-    spared = int(is_header_sound and first_lost is not None and first_lost.is_padding)
+    if is_header_sound and any(frame.is_padding for frame in islice(_frames(data), sound, sound + 1)):
+        sound += 1
     if not (rest := frames[sound:]):  # zeros may have taken the place of the last frames, or of all
-        after = data[_HEADER_BYTES + len(frames) * (_FRAME.size + _PAGE_BYTES) :]
+        after = data[_HEADER_BYTES + sound * (_FRAME.size + _PAGE_BYTES) :]
         is_hole = indexed_salt == salt and not any(after[8:16])
-        return b"" if indexed > sound + spared and (is_hole or not any(salt)) else None
-    is_indexed = indexed_salt == _salt(data) and indexed > sound + spared
-    is_followed = any(_begins_transaction(*pair, _salt(data)) for pair in pairwise(rest[spared:]))
+        return b"" if indexed > sound and (is_hole or not any(salt)) else None
+    is_indexed = indexed_salt == _salt(data) and indexed > sound
+    is_followed = any(_begins_transaction(*pair, _salt(data)) for pair in pairwise(rest))
     return rest[0].page if is_indexed or is_followed else None
 
 
 def _begins_transaction(before: _Frame, frame: _Frame, salt: bytes) -> bool:
     """If so, the one before it was synced. A transaction's pages are written in ascending order."""
-    is_after_commit = before.is_commit and before.salt == salt
-    return frame.salt == salt and not frame.is_padding and (is_after_commit or frame.number == 1)
+    if frame.salt != salt:
+        return False
+    if before.salt != salt:
+        return frame.number == 1
+    return before.is_commit and frame.is_sound and not frame.is_padding  # failed commits leave frames that do not chain
 
 
 def _current(data: bytes) -> list[_Frame]:
