@@ -133,16 +133,17 @@ def test_a_logs_row_that_an_earlier_release_dated_by_its_wake_is_not_stored_agai
     assert len(disk.log(b)) == count
 
 
-@pytest.mark.xfail(strict=True, reason="the earlier release's offer looks like a later row of the same value")
-def test_a_logs_row_that_an_earlier_release_had_yet_to_deliver_is_not_stored_again():
-    net = Net(PAIR, loss=0)
+@pytest.mark.parametrize(("seed", "loss", "restarts"), [(0, 0, 0), *((seed, 0.6, seed % 3) for seed in range(30))])
+def test_a_logs_row_that_an_earlier_release_had_yet_to_deliver_is_not_stored_again(seed, loss, restarts):
+    net = Net(PAIR, seed, loss=loss)
     net.round = 60
     asker, peer = net.nodes
     asker.disk.commit(Changes(enter=[Entry(peer.address, Reading(asker.address, peer.address, 220.0, 50.0), True)]))
-    for node in net.nodes:
-        node.ledger = Ledger(node.address, node.disk, ROUND_S, net.t_s, Means(twins=Twins(RadioSheet())))
-    peer.ledger.record(Reading(peer.address, asker.address, 0.0, 50.0))
-    net.run(30)
+    for life in range(1 + restarts):
+        for node in net.nodes:
+            node.ledger = Ledger(node.address, node.disk, ROUND_S, net.t_s, Means(twins=Twins(RadioSheet())))
+        peer.ledger.record(Reading(peer.address, asker.address, 0.0, 50.0))
+        net.run(3 if life < restarts else 100 if loss else 30)
     assert len(asker.held()) == len(peer.held()) == 1
 
 

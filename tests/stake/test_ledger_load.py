@@ -273,7 +273,6 @@ def test_nor_does_one_whose_disk_may_be_old(later_s, refusal, is_full_itself):
         ledger.submit(now_s, "tape", PEERS[0], 40.0)
 
 
-@pytest.mark.xfail(strict=True, reason="a refusal is on neither disk, and an old offer looks like a client's repeat")
 def test_an_old_disk_does_not_revive_a_submission_that_was_refused():
     def talk(ledgers, start_s):
         for now_s in (start_s + ROUND_S * n for n in range(30)):

@@ -227,7 +227,9 @@ def test_logs_agree_within_50_rounds_of_stalls_late_frames_and_old_disks_under_s
 
 
 @pytest.mark.parametrize("seed", range(5))
-def test_a_submission_that_returns_with_an_old_disk_is_unused_until_acknowledged_within_30_rounds(seed):
+@pytest.mark.parametrize("is_repeated", [True, False])
+def test_a_submission_that_returns_with_an_old_disk_is_unused_until_acknowledged_within_30_rounds(seed, is_repeated):
+    """Unless its client repeats it, it is dropped: it may have been refused since."""
     net = with_history(grid(3), 10, seed=seed, loss=0.3)
     asker, peer = net.nodes[:2]
     asker.silent = True
@@ -240,10 +242,28 @@ def test_a_submission_that_returns_with_an_old_disk_is_unused_until_acknowledged
     net.run(40)
     for node in net.nodes:
         net.restart(node, old[node])
+    if is_repeated:
+        net.submit(asker, "tape", peer, 40.0)
     for _ in range(30):
         net.run(1)
         assert net.used <= {reading for _, _, reading in net.acks}
-    assert "tape" in {reading.key for _, _, reading in net.acks}
+    assert ("tape" in {reading.key for _, _, reading in net.acks}) == is_repeated
+    assert bool(asker.disk.find("tape")) == bool(peer.disk.find("tape")) == is_repeated
+
+
+@pytest.mark.parametrize("seed", range(5))
+def test_a_submission_that_was_acknowledged_after_its_askers_backup_is_kept(seed):
+    net = with_history([(0, 1)], 3, seed=seed, loss=0.3)
+    asker, peer = net.nodes
+    asker.silent = True
+    net.submit(asker, "tape", peer, 40.0)
+    net.run(2)
+    asker.silent, old = False, asker.disk.copy()
+    net.run(30)
+    assert net.submit(asker, "tape", peer, 40.0)
+    net.restart(asker, old)
+    net.run(30)
+    assert asker.disk.find("tape") and net.submit(asker, "tape", peer, 40.0)
 
 
 @pytest.mark.xfail(strict=False, reason="an offer and its answer both get through only one time in eleven")

@@ -3,7 +3,8 @@
 A measured reading is acknowledged by the end that is offered it, which is sooner. That end never refuses one that an
 earlier life may have stored. A submitted one is acknowledged by its asker, once the answer is synced. The other end
 echoes it, and neither uses it nor calls it saved until the echo is answered. So a submission that its asker holds
-unconfirmed was promised to nobody, and no other reading is ever refused or given up.
+unconfirmed was promised to nobody, and no other reading is ever refused or given up. One that is found on the disk at
+a boot may have been refused since that disk was copied. So it is only asked about, unless a client hands it in again.
 """
 
 import math
@@ -79,8 +80,11 @@ class Exchange:
             raise UserError(f"reading {reading.key!r} already exists, for another pair of stakes")
         if held.range_m != reading.range_m:
             raise UserError(f"reading {reading.key!r} already exists, with range {held.range_m!r} m")
-        if (link := self.outbox.links.get(reading.b)) and link.repairs.owed.get(held) is Cargo.ECHO:
-            self.outbox.owe(reading.b, {held: Cargo.PROMPT_ECHO}, now_s)
+        if link := self.outbox.links.get(reading.b):
+            if link.repairs.owed.get(held) is Cargo.ECHO:
+                self.outbox.owe(reading.b, {held: Cargo.PROMPT_ECHO}, now_s)
+            elif link.offers.owed.get(held) is Cargo.REOFFER:
+                link.offers.owed[held] = Cargo.OFFER
         entry = Entry(reading.b, held)
         return self.book.is_confirmed(entry) and not self.book.is_waiting(entry) and self.book.is_synced
 
@@ -197,19 +201,18 @@ class Exchange:
 
     def _resume(self) -> None:
         """Takes up what an earlier life had yet to deliver."""
-        self._send_new(self._unconfirmed(), self._unsure_before_s - self._round_s)
-        for link in self.outbox.links.values():
-            self.outbox.insist(link)
+        self._send_new(self._unconfirmed(), self._unsure_before_s - self._round_s, Cargo.REOFFER)
 
     def _unconfirmed(self, peer: int | None = None) -> list[Entry]:
         entries = [Entry(*each, unconfirmed=True) for each in self.book.unconfirmed if peer in (None, each[0])]
         return sorted(entries, key=lambda entry: (log_order(entry.reading), entry.peer))
 
-    def _send_new(self, entries: Iterable[Entry], now_s: float) -> None:
+    def _send_new(self, entries: Iterable[Entry], now_s: float, offer: Cargo = Cargo.OFFER) -> None:
         others: dict[int, list[Entry]] = {}
         for entry in entries:
             if entry.is_asked_by(self._own):
-                cargo = Cargo.PROMPT_ECHO if entry.reading in self.book.inherited else Cargo.OFFER  # not to be refused
+                may_be_saved = entry.reading.key and self.book.is_inherited(entry.reading)
+                cargo = Cargo.PROMPT_ECHO if may_be_saved else offer
                 self.outbox.offer(entry, cargo, now_s, self._admission.is_stranger(entry))
             else:
                 others.setdefault(entry.peer, []).append(entry)
@@ -260,12 +263,14 @@ class Exchange:
     def _take_offer(self, entry: Entry, batch: Batch, heard_s: float) -> None:
         reading, held = entry.reading, self.book.version_of(entry)
         reply: Reply | None = Reply.HELD
-        if held is None:
-            may_be_acked = (
-                batch.cargo is Cargo.REOFFER and not reading.key and reading.t_s < self._unsure_before_s + self._round_s
-            )
+        if held is None and reading.key and batch.cargo is Cargo.REOFFER:
+            reply = Reply.LATER
+        elif held is None:
+            may_be_acked = batch.cargo is Cargo.REOFFER and reading.t_s < self._unsure_before_s + self._round_s
             twin = self.book.twin_of(entry)
-            if twin and (self.book.is_firm(twin) or twin.reading < reading):
+            if not twin and any(map(self.book.is_inherited, self.book.later_twins(entry))):
+                reply = Reply.TAKEN
+            elif twin and (self.book.is_firm(twin) or twin.reading < reading):
                 reply = Reply.HELD if may_be_acked else Reply.TAKEN
             else:
                 self._give_up(twin)
@@ -350,7 +355,7 @@ class Exchange:
         self.book.add(entry)
 
     def _is_new(self, entry: Entry) -> bool:
-        return self.book.version_of(entry) is None and not (self.book.twin_of(entry) or self.book.has_later_twin(entry))
+        return self.book.version_of(entry) is None and not (self.book.twin_of(entry) or self.book.later_twins(entry))
 
     def _give_up(self, twin: Entry | None) -> None:
         """Drops my reading of a row, which the peer will refuse. After a restart, it may have been acknowledged."""
@@ -386,7 +391,8 @@ class Exchange:
             if reply is not Reply.HELD:
                 if entry.is_asked_by(self._own) and not self.book.is_firm(entry):
                     self.book.drop(entry)
-                    self._admission.note_refusal(reading, reply, now_s)
+                    if not (reading.key and flight.cargo is Cargo.REOFFER):
+                        self._admission.note_refusal(reading, reply, now_s)
             elif flight.cargo is Cargo.RELEASE:
                 self.book.drop(entry)
             elif entry[:2] in self.book.unconfirmed:

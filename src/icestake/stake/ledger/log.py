@@ -57,11 +57,10 @@ class Book:
             self._submitted += [entry.reading for entry in keyed if entry.is_asked_by(own_address)]
             self._count(peer, entries)
         self.cover(self.covered)
-        # Up to release 0.7.0 the other end called a submission saved without an echo, so any of that time may be.
         state = disk.slot(_INHERITED_SLOT)
-        asked = (reading for peer, reading in self.unconfirmed if reading.key and reading[:2] == (own_address, peer))
-        self.inherited = {reading for reading in asked if not state or name_of(reading) in names_in(state[1:])}
-        self._slots = [] if state else [(_INHERITED_SLOT, b"".join((b"\1", *sorted(map(name_of, self.inherited)))))]
+        asked = (reading for peer, reading in self.unconfirmed if reading[:2] == (own_address, peer))
+        self._inherited = frozenset(names_in(state[1:]) if state else map(name_of, asked))
+        self._slots = [] if state else [(_INHERITED_SLOT, b"".join((b"\1", *sorted(self._inherited))))]
 
     def log(self, peer: int) -> list[Entry]:
         """What is on disk, in the order in which cursors count it: copies by their link, then the peer's own link."""
@@ -104,12 +103,19 @@ class Book:
         held = (each for each in (*self.waiting, *near) if each.peer == peer and each[:2] not in self._drop)
         return next((each for each in held if each.reading != reading and twins.match(each.reading, reading)), None)
 
-    def has_later_twin(self, entry: Entry) -> bool:
+    def later_twins(self, entry: Entry) -> list[Reading]:
         """Takes a pair's newest row. Release 0.7.0 dated a row by the wake that took it, so that reading is later."""
         if (twins := self._twins) is None:
-            return False
-        later = self._disk.log(entry.peer, int(entry.reading.t_s))
-        return any(twins.match(each.reading._replace(t_s=entry.reading.t_s), entry.reading) for each in later)
+            return []
+        later = (each.reading for each in self._disk.log(entry.peer, int(entry.reading.t_s)))
+        return [each for each in later if twins.match(each._replace(t_s=entry.reading.t_s), entry.reading)]
+
+    def is_inherited(self, reading: Reading) -> bool:
+        """Whether release 0.7.0 or an earlier one left it unanswered.
+
+        The other end then called a submission saved without an echo, so any of those may be.
+        """
+        return bool(self._inherited) and name_of(reading) in self._inherited
 
     def is_waiting(self, entry: Entry) -> bool:
         return self._name(entry) in self._enter
@@ -125,7 +131,7 @@ class Book:
     def is_open(self, entry: Entry) -> bool:
         """Whether it is a submission of this stake's that is promised to nobody yet."""
         is_mine = bool(entry.reading.key) and entry.is_asked_by(self._own)
-        return is_mine and not self.is_firm(entry) and entry.reading not in self.inherited
+        return is_mine and not self.is_firm(entry) and not self.is_inherited(entry.reading)
 
     @property
     def waiting(self) -> Iterable[Entry]:

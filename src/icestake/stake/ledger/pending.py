@@ -227,10 +227,7 @@ class Outbox:
             for lane in (link.offers, link.repairs):
                 lane.flights.clear()
                 lane.ride_s = lane.due_s = -math.inf
-            self.insist(link)
-
-    def insist(self, link: Link) -> None:
-        link.offers.owed.update({reading: Cargo.REOFFER for reading in link.offers.owed if not reading.key})
+            link.offers.owed.update({reading: Cargo.REOFFER for reading in link.offers.owed if not reading.key})
 
     def settle(self, link: Link, code: bytes) -> Flight | None:
         """The record that this code answers, if any. Its readings are owed no more."""

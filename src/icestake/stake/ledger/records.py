@@ -33,7 +33,7 @@ class Cargo(IntEnum):
     REFILL = 0  # acknowledged before, and not collected
     OFFER = 1  # new: acknowledge them
     COLLECTED = 2
-    REOFFER = 3  # new, unless an earlier life of yours has acknowledged them
+    REOFFER = 3  # new, unless an earlier life of yours has acknowledged them. A submission: only say if you hold it
     COPY = 4  # of another link, for you to keep if you have room
     ECHO = 5  # submissions that you offered: answer once you hold them for good
     RELEASE = 6  # copies that you need keep no longer
