@@ -56,10 +56,22 @@ def read_around(fd: int, count: int, start: int) -> tuple[bytes, bool]:
 
 
 def refuse_unreadable(fd: int, path: Path | str) -> None:
-    """A file that fails at both ends has no bad sector. Its storage is away, and may come back."""
+    """If a file fails at both ends, and its folder fails too, its storage is away and may come back."""
     size = os.fstat(fd).st_size
-    if size > 2 * _PAGE_BYTES and all(read_around(fd, 1, start)[1] for start in (0, size - 1)):
+    is_dead = size > 2 * _PAGE_BYTES and all(read_around(fd, 1, start)[1] for start in (0, size - 1))
+    if is_dead and not _keeps_a_byte(Path(path).parent):
         raise OSError(errno.EIO, os.strerror(errno.EIO), str(path))
+
+
+def _keeps_a_byte(folder: Path) -> bool:
+    """In a new file, since opening and closing one of SQLite's would give up this process's locks on it."""
+    probe = folder / f".probe-{os.getpid()}"
+    with suppress(OSError), probe.open("w+b", buffering=0) as file:
+        probe.unlink()
+        file.write(b"\1")
+        os.fsync(file.fileno())
+        return os.pread(file.fileno(), 1, 0) == b"\1"
+    return False
 
 
 def readable_bytes(path: Path) -> bytes:

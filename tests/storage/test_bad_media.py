@@ -1,6 +1,7 @@
 """Disks and logs on a medium that fails a sync, or cannot read a sector."""
 
 import errno
+import math
 import os
 import shutil
 from contextlib import closing
@@ -25,11 +26,11 @@ ENTRIES = b"".join(map(ack_log.encode, ACKS))
 
 @pytest.fixture
 def spoil(monkeypatch):
-    """Makes a file's second page unreadable to `pread`."""
+    """Makes a part of a file unreadable to `pread`, by default its second page."""
 
-    def spoil(path, real=os.pread):
+    def spoil(path, first=4096, end=8192, real=os.pread):
         def pread(fd, count, start):
-            if os.path.samestat(os.fstat(fd), found) and start < 8192 and start + count > 4096:
+            if os.path.samestat(os.fstat(fd), found) and start < end and start + count > first:
                 raise OSError(errno.EIO, "Input/output error")
             return real(fd, count, start)
 
@@ -145,17 +146,29 @@ def test_a_disk_of_which_nothing_can_be_read_is_left_until_its_storage_is_back(t
     assert len(read_disk(path)) == 200
 
 
-@pytest.mark.xfail(strict=True, raises=OSError, reason="a file that fails at both ends passes for storage that is away")
-def test_a_log_of_which_nothing_can_be_read_is_a_gap_if_its_folder_is_sound(tmp_path, monkeypatch):
-    def pread(fd, count, start, real=os.pread):
-        if os.path.samestat(os.fstat(fd), spoilt):
-            raise OSError(errno.EIO, "Input/output error")
-        return real(fd, count, start)
+@pytest.mark.parametrize(("ending", "least"), [("-wal", 200), ("", 0)])
+def test_a_disk_with_a_file_of_which_nothing_can_be_read_is_set_aside_if_its_folder_is_sound(
+    tmp_path, spoil, ending, least
+):
+    (live := tmp_path / "live").mkdir()
+    with closing(SqliteDisk(disk_path(live, "own"))) as disk:
+        disk.commit(Changes(add=some(200)))
+        disk.close()
+        disk.commit(Changes(add=some(1, start=200)))
+        path = disk_path(shutil.copytree(live, tmp_path / "killed"), "own")
+    spoil(f"{path}{ending}", 0, math.inf)
+    with closing(SqliteDisk(path)) as disk:
+        with pytest.raises(DiskDamagedError):
+            disk.peers()
+        disk.set_aside()
+        disk.commit(Changes(add=some(1, start=201)))
+    assert set(some(least) + some(1, start=201)) <= set(read_disk(path))
 
+
+def test_a_log_of_which_nothing_can_be_read_is_a_gap_if_its_folder_is_sound(tmp_path, spoil):
     for host in (0, 1):
         (tmp_path / f"{host}-1{ack_log.SUFFIX}").write_bytes(ENTRIES)
-    spoilt = (tmp_path / f"0-1{ack_log.SUFFIX}").stat()
-    monkeypatch.setattr(os, "pread", pread)
+    spoil(tmp_path / f"0-1{ack_log.SUFFIX}", 0, math.inf)
     with closing(ack_log.AckLog(tmp_path, 0, 1)) as log:
         assert [ack for _, acks in log.pieces() for ack in acks] == []
 
