@@ -118,6 +118,10 @@ def test_stakes_that_surged_unseen_and_return_without_gps_stay_covered(tmp_path)
     assert case(tmp_path, "return-after-surge", round_s=240).scores.covered.mean(axis=1).min() >= 0.95
 
 
+def test_they_do_so_with_rounds_of_a_minute_though_the_mesh_takes_over_45_to_follow(tmp_path):
+    assert case(tmp_path, "return-after-surge").promises["honest"].holds
+
+
 def test_radios_with_long_ranges_mislead_nobody_and_are_named_where_peers_outvote_them(tmp_path):
     report = case(tmp_path, "one-radio-long")
     faulty, scores = report.run.scenario.faults[0].stakes, report.scores

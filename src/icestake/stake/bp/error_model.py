@@ -125,7 +125,8 @@ class ErrorModel:
                 variance, unseen_m2, factor = vouched_m2, choice.rival_m2, 0.0
         if mode is choice.modes[0]:
             self.lag.update(mode.rows[BEST][0], self._anchors.beacons.table, variance + unseen_m2)
-        variance += unseen_m2 + doubt_m2 + self.slip.m2 + self.lag.m2 + self._anchors.frame.stretch.error_m2
+        slip_m2 = self.slip.unmended_m2(position, self._anchors.images[0]) if choice.confirmed else self.slip.m2
+        variance += unseen_m2 + doubt_m2 + slip_m2 + self.lag.m2 + self._anchors.frame.stretch.error_m2
         if self._anchors.receiver is None:
             variance += self._fix_m2 * leverage_beyond(self._anchors.beacons.table, position)
         mode.world = Gaussian(position, variance, factor * SAMPLED * v * shape_of(v, b))

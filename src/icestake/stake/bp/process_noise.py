@@ -5,6 +5,7 @@ import math
 import numpy as np
 
 from icestake.stake.core.arrays import Floats
+from icestake.stake.core.gaussian import Gaussian
 from icestake.stake.core.jit import kernel
 from icestake.stake.gnss.beacons import PATH, TIED, TIME, X, Y
 from icestake.stake.gnss.kriging import BOUND_DEVIATIONS
@@ -15,8 +16,9 @@ TURN_ARM, LONGEST_ARM_M = 0.6, 500.0  # ice turns by the speed bound over this s
 FLOOD_ROUNDS, FLOOD_M = 25, 0.5  # a fix is merely on its way for so long, unless the fastest ice could move further
 LEAST_FLOOD_ROUNDS = 4  # but news of the anchors may always pause for this long
 DUE_M, DUE_ROUNDS = 0.8, 2.2  # links are overdue once the fastest ice could have moved this far, and after these rounds
-MEND_ROUNDS = 45  # once ranges are back, the mesh has regained its shape after this long ...
+MEND_ROUNDS = 45  # once ranges are back, the mesh has usually regained its shape after this long ...
 UNSHOWN = 0.82  # ... and until then a slip that no range has shown keeps this share of its variance in a round
+SLOWEST_MEND_ROUNDS = 60  # time constant of the slowest mending; a block of 40 stakes on one edge took 35
 STALE_SHARE = 0.2  # of its links, a field log may leave out so many before a stake counts as unranged
 BRACES, BRACED = 4, 0.2  # ... unless so many are fresh, to peers this many radio ranges across their longest axis
 JOLT_SHARE = 0.45  # of the largest jump in a range, as a standard deviation of the slip
@@ -96,6 +98,7 @@ class Slip:
         self._radio_m = model.range_m
         self._off_s = -math.inf  # when an earlier life last had evidence
         self.m2 = self.jolt_m = 0.0
+        self._seen_m = 0.0  # the largest jolt, faded as the slowest mesh would follow it
         self.ranged_s: float | None = None  # when a link was last checked, if they are all overdue
         self._most_m, self._rounds = 0.0, MEND_ROUNDS  # as a standard deviation, and the rounds since it last grew
         self._expiry_s = math.inf  # as of the last wake, so that a pause counts though ranges follow it at once
@@ -122,6 +125,7 @@ class Slip:
         overdue_s, expiry_s = now_s - self._expiry_s, min(second_s + self._due_s, news_s + self._cut_off_s)
         self._expiry_s = expiry_s if expiry_s > -math.inf else math.inf
         waited, self._round = self._neighbours.round - self._round, self._neighbours.round  # it may have slept
+        self._seen_m *= math.exp(-waited / SLOWEST_MEND_ROUNDS)
         if overdue_s <= 0 and self._rounds == MEND_ROUNDS:
             self._former_m[:] = self._ranges_m
             return
@@ -132,3 +136,12 @@ class Slip:
             self._most_m, self._rounds, left = most_m, 0, 1.0
         self.jolt_m = min(_jolt_m(self._table, self._former_m), self._most_m / JOLT_SHARE) if left else 0.0
         self.m2 = left**2 * max(self._most_m**2 * UNSHOWN**self._rounds, (JOLT_SHARE * self.jolt_m) ** 2)
+        self._seen_m = max(self._seen_m, self.jolt_m * math.exp(-self._rounds / SLOWEST_MEND_ROUNDS))
+
+    def unmended_m2(self, position: complex, image: Gaussian) -> float:
+        """`m2`, or more while the anchors' image shows that the mesh has yet to follow the slip.
+
+        The image comes from fresh ranges alone, so it has the slip at once.
+        """
+        behind_m2 = min(abs(image.mean - position) ** 2 - image.major_m**2, self._seen_m**2)
+        return max(self.m2, behind_m2 / BOUND_DEVIATIONS**2)
