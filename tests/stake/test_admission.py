@@ -1,5 +1,6 @@
 """In a crowd that its backbone could not refill, listeners take fewer readings, and no reading is lost."""
 
+import cmath
 from collections import Counter
 from dataclasses import replace
 
@@ -44,13 +45,17 @@ def test_one_side_of_a_crowd_refills_the_other_within_50_rounds(sheet, wiped):
     assert all(readings and readings <= held(net, name) for name, readings in owed.items())
 
 
-def test_a_listener_with_few_links_is_not_taken_to_hear_only_those(monkeypatch):
+@pytest.mark.parametrize("rivals", [0, 14])
+def test_a_listener_with_few_links_is_not_taken_to_hear_only_those(monkeypatch, rivals):
     """Its peer would take their one-way link for a mutual one, and its missing links for long distances."""
-    monkeypatch.setattr("icestake.stake.radio.neighbours.CROWD_PEERS", MAX_PEERS)  # as if others had the spare places
-    net = Net(PLACES | {"outside": 130 + 24j}, gps=BACKBONE[:3], sheet=SCARCE).run(60)
-    neighbours = net.stakes["outside"].neighbours
+    if not rivals:  # as if others had the places that a crowd spares for stakes that stand clear of it
+        monkeypatch.setattr("icestake.stake.radio.neighbours.CROWD_PEERS", MAX_PEERS)
+    *ring, outside = sorted((f"rim {n}" for n in range(rivals + 1)), key=address) if rivals else ["outside"]
+    places = {name: 34 + 24j + cmath.rect(66, cmath.tau * (n + 0.5) / rivals) for n, name in enumerate(ring)}
+    net = Net(PLACES | places | {outside: 130 + 24j}, gps=BACKBONE[:3], sheet=SCARCE).run(60)
+    neighbours = net.stakes[outside].neighbours
     deaf = [name for name in LISTENERS if address(name) in neighbours.peers]
-    deaf = [name for name in deaf if address("outside") not in net.stakes[name].neighbours.peers]
+    deaf = [name for name in deaf if address(outside) not in net.stakes[name].neighbours.peers]
     assert len(deaf) >= 5
     assert not any(neighbours.table[neighbours.peers[address(name)].slot, MUTUAL] for name in deaf)
 

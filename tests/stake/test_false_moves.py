@@ -1,5 +1,7 @@
 """The `moved` alarm about stakes that stand where they were planted."""
 
+from dataclasses import replace
+
 import pytest
 
 from icestake.record.reader import Record
@@ -35,9 +37,13 @@ def test_a_stake_whose_peers_were_moved_together_does_not_call_itself_moved(tmp_
     assert not judged_with_false_alarms("resumed-beside-a-move", tmp_path)[1]
 
 
-@pytest.mark.xfail(raises=AssertionError, reason="in a moved group, only some stakes find out that they were moved")
-def test_every_stake_of_a_moved_group_raises_the_alarm(tmp_path):
+LATE = pytest.mark.xfail(raises=AssertionError, reason="15 rounds after the pause, most have yet to find a new place")
+
+
+@pytest.mark.parametrize("rounds", [pytest.param(80, marks=LATE), 110])
+def test_every_stake_of_a_moved_group_raises_the_alarm(tmp_path, rounds):
     scenario = load_scenario(CASES / "moved-beside-a-pause" / "scenario.toml")
+    scenario = replace(scenario, duration_s=rounds * scenario.round_s)
     judged(scenario, tmp_path)
     named = {row["about"] for row in Record(tmp_path).table("alarms").to_pylist() if row["kind"] == "moved"}
     assert named >= {scenario.stakes.ids[row] for row in scenario.faults[0].stakes}
@@ -55,6 +61,5 @@ def test_a_stake_that_is_put_back_after_a_restart_raises_the_alarm_again(tmp_pat
     assert last_moved_round("put-back", tmp_path) >= 95
 
 
-@pytest.mark.xfail(strict=False, raises=AssertionError, reason="its ranges all return one way, as a radio's would")
 def test_a_stake_that_is_put_back_at_the_rim_raises_the_alarm_again(tmp_path):
     assert last_moved_round("put-back-at-the-rim", tmp_path) >= 95

@@ -9,9 +9,11 @@ from icestake.record.check import check_runs
 from icestake.stake.footing import WARNING_HOPS
 from icestake.stake.ports import address
 from icestake.stake.radio import wire
+from icestake.stake.radio.neighbours import tag_of
 from icestake.world.builtin import Layout, survey
 from icestake.world.scenario import load_scenario
 from tests.stake.net import Net, grid, reach_m
+from tests.stake.test_lookout import fault, run
 
 MOVED, GPS = "2,2", ("0,0", "0,6", "6,0", "6,6")
 
@@ -151,9 +153,44 @@ def test_heavy_loss_does_not_pass_for_a_group_that_was_carried_away(tmp_path):
     assert check_runs(tmp_path / "run", central=False).scores.usable[50:].mean() > 0.9
 
 
-@pytest.mark.xfail(raises=AssertionError, reason="a stake that has lost no peer has the inputs of a GPS outage")
 def test_a_stake_deep_in_a_group_that_is_carried_away_stops_claiming_its_old_place():
     net, group = settled(), {f"{column},{row}" for column in (0, 1, 2) for row in range(1, 6)}
     for name in group:
         net.places[name] -= 300
     assert all(map(net.run(30).covered, group))
+    for name in group:
+        net.places[name] += 300
+    assert all(map(net.run(20).is_open, group))
+
+
+def test_stakes_that_die_as_gps_goes_out_close_no_ground():
+    net, dead = settled(), {"0,3", "6,3"}
+    net.gps, net.silenced = set(), dead
+    assert all(map(net.run(45).is_open, net.places.keys() - dead))
+
+
+def test_a_partition_with_gps_of_its_own_keeps_its_places():
+    net = settled()
+    west = {name for name in net.places if name < "3"}
+    net.only = {name: west if name in west else net.places.keys() - west for name in net.places}
+    assert all(reach_m(net.run(1).estimate("1,3")) < 50.0 for _ in range(40))
+
+
+def test_a_link_that_no_range_has_checked_since_a_restart_leaves_the_list_if_its_peer_falls_silent():
+    net, gone = settled(), {"2,3", "3,2"}
+    ranges_m = net._range_m
+    net._range_m = lambda a, b: None if MOVED in (a, b) and {a, b} & gone else ranges_m(a, b)
+    net.boot(MOVED)
+    frame, tags = net.run(12).stakes[MOVED].anchors.frame, {tag_of(address(name)) for name in gone}
+    assert tags <= frame._listed.keys()
+    net.only[MOVED] = net.places.keys() - gone
+    assert net.run(20).stakes[MOVED].anchors.frame is frame and not tags & frame._listed.keys()
+
+
+def test_a_second_move_is_recorded_while_the_alarm_for_the_first_stands(tmp_path):
+    def faults(ids):
+        return [fault("move", first, None, ids[:1], duration_s=0, by_m=[15, 15]) for first in (30, 70)]
+
+    record, ids = run(tmp_path, faults, 100)
+    rows = [row for row in record.table("alarms").to_pylist() if (row["about"], row["kind"]) == (ids[0], "moved")]
+    assert [row["t_s"] > 70 * 60 for row in rows if row["raised"]] == [False, True]

@@ -5,7 +5,7 @@ import pytest
 from hypothesis import given
 from hypothesis import strategies as st
 
-from icestake.stake.publish.velocity import PLAUSIBLE, TURN, VelocityFit
+from icestake.stake.publish.velocity import FORGET_ROUNDS, INDEPENDENT_ROUNDS, PLAUSIBLE, TURN, VelocityFit
 from tests.stake.net import MODEL, ROUND_S
 
 BOUND = MODEL.bound_m_per_s
@@ -71,16 +71,18 @@ def test_a_stake_that_has_seen_its_own_heading_is_carried_along_it_and_grows_slo
     assert velocity == pytest.approx(0.5j * BOUND, rel=0.1) and growth < 0.6 * BOUND
 
 
-@given(st.floats(0.01, 1), st.floats(0.01, 0.3), st.floats(-1, 1), st.floats(0, 1))
+@given(st.floats(0.01, 1), st.floats(0.01, 0.45), st.floats(-1, 1), st.floats(0, 1))
 def test_in_silence_a_region_on_a_known_heading_grows_no_faster_and_still_covers_its_error(
     speed, doubt, veer, next_speed
 ):
     fit, sigma, step_s = VelocityFit(MODEL), doubt * speed * BOUND, 8 * ROUND_S
-    for number in range(2):  # two positions give the velocity to about `sigma`
-        fit.take(number * step_s, 1j * speed * BOUND * number * step_s, (sigma * step_s) ** 2 / 28.5)
+    kept = 1 - 1 / FORGET_ROUNDS
+    variance = (sigma * step_s) ** 2 * kept * 8 / (kept + 8) / INDEPENDENT_ROUNDS  # the velocity's is then `sigma`
+    for number in range(2):
+        fit.take(number * step_s, 1j * speed * BOUND * number * step_s, variance)
     estimate, growth = fit.velocity(0j, 1e6 * BOUND**2)
     velocity, silent_growth = fit.for_silence(estimate)
     assert silent_growth <= growth * (1 + 1e-9) and abs(velocity) <= abs(estimate) + PLAUSIBLE * sigma * (1 + 1e-9)
-    truth = cmath.rect(next_speed * BOUND, math.pi / 2 + veer * 0.95 * TURN * doubt)
+    truth = cmath.rect(next_speed * BOUND, math.pi / 2 + veer * TURN * doubt)
     assert abs(truth - velocity) <= silent_growth * 1.000001 and abs(truth - estimate) <= growth * 1.000001
-    assert silent_growth < BOUND
+    assert silent_growth < BOUND if doubt <= 0.3 else silent_growth <= BOUND * 1.000001

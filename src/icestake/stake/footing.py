@@ -12,10 +12,10 @@ from typing import NamedTuple
 from icestake.stake.bootstrap.local_frame import LocalFrame
 from icestake.stake.bp.choice import Choice
 from icestake.stake.bp.mode import NOW
-from icestake.stake.core.gaussian import Gaussian
 from icestake.stake.model import Model
+from icestake.stake.move_alarm import MoveAlarm
 from icestake.stake.move_news import MoveNews
-from icestake.stake.ports import DAY_S, Reading
+from icestake.stake.ports import DAY_S, Estimate, Reading
 from icestake.stake.radio.link import WILD_SIGMAS, LinkRange, noise_m
 from icestake.stake.radio.neighbours import CHECKED, MODES, RANGE, WIDTH, Neighbours, Peer
 from icestake.stake.radio.outbox import Outbox
@@ -35,10 +35,8 @@ STRANGER_MISS = 0.12  # of the radio's range: few NLOS paths put a new peer this
 
 class Move(NamedTuple):
     t_s: float  # when it first showed
-    is_sure: bool  # else it may only be beside stakes that were moved, and its new place must show it
     hops: int  # how far to warn, if several of its links hold: those peers may have been moved too
-    left: Gaussian | None  # where it had been
-    least_m: float = 0.0  # how far it must have gone, if the links broke through its own move
+    alarm: MoveAlarm  # which knows where it had been
 
 
 class _Meeting(NamedTuple):
@@ -57,12 +55,12 @@ class Footing:
         model: Model,
         restarted_s: float | None,
         last: Move | None,
-        stored: Gaussian | None,
+        alarm: MoveAlarm,
     ) -> None:
-        """`last` is the move that ended an earlier life, and `stored` the place that the disk remembers."""
+        """`last` is the move that ended an earlier life."""
         self._neighbours, self._frame, self._choice, self._model = neighbours, frame, choice, model
         self._restarted_s = restarted_s  # None while all stored links are trusted
-        self._last, self._home = last, last.left if last else stored
+        self._last, self.alarm = last, alarm
         self._news = MoveNews(outbox, last.hops if last else None)
         frame.doubt_silence(bool(last and last.hops))
         self._warned: dict[Peer, int] = {}  # by these peers in the open vote, with the hops that each asks for
@@ -207,18 +205,18 @@ class Footing:
         offs_m = [abs(peer.slant_m - range_m) for peer, range_m in self._former_m.items() if not self._is_silent(peer)]
         return max(offs_m, default=math.inf) < self._noise_m
 
-    def was_moved(self, now_s: float) -> bool:
-        """The alarm, which stands for a day. The new place can raise it, if the vote was not sure, or take it back."""
-        last, choice = self._last, self._choice
-        if last is None or now_s > last.t_s + DAY_S:
-            return False
-        if last.left and choice.confirmed and choice.modes and choice.age >= FRESH_ROUNDS:
-            place, drifted_m = choice.modes[0].world, self._model.bound_m_per_s * (now_s - last.t_s)
-            apart_m = abs(place.mean - last.left.mean)
-            slack_m = drifted_m + 4 * math.hypot(place.major_m, last.left.major_m)
-            if apart_m > slack_m or apart_m + slack_m < last.least_m:
-                self._last = last = last._replace(is_sure=apart_m > slack_m)
-        return last.is_sure
+    def compare_place(self, now_s: float, estimate: Estimate) -> None:
+        """Call it with each new estimate. While a vote is open, the mesh may be dragging the stake along."""
+        choice = self._choice
+        if self._frame.is_wary:
+            self.alarm.suspect()
+        is_held = choice.held and choice.confirmed and not (self._broken_m or self._warned or self._withheld)
+        self.alarm.update(now_s, estimate, choice.modes[0].world if is_held else None)
+
+    def _verdict(self, hops: int, is_sure: bool = False, least_m: float = 0.0) -> Move:
+        """Unless it is sure, the stake may only be beside others that were moved."""
+        self.alarm.take_vote(self._opened_s, is_sure, least_m)
+        return Move(self._opened_s, hops, self.alarm)
 
     def _compare(self, peer: Peer, link: LinkRange, range_m: float, now_s: float) -> None:
         change_m = range_m - link.at(now_s)
@@ -265,7 +263,6 @@ class Footing:
     def _open_vote(self, now_s: float) -> None:
         if not self._is_open:
             self._opened_s, self._opened, self._doubted = now_s, self._neighbours.round, math.inf
-            self._home = self._choice.modes[0].world if self._choice.held else self._home
             self._seat = self._mesh_place
             self._sound.clear()
             self._excused.clear()
@@ -295,7 +292,7 @@ class Footing:
         silent = sum(map(self._is_silent, self._acquaintances - broken.keys()))
         holding = len(self._acquaintances) - silent - len(broken)
         if warnings := [hops for peer, hops in self._warned.items() if peer not in broken]:
-            return Move(self._opened_s, False, max(warnings) - 1, self._home)  # hops fall, or it would never end
+            return self._verdict(max(warnings) - 1)  # hops fall, or it would never end
         if len(broken) >= FOOTHOLDS or len(broken) > max(holding, 1):
             if self._blames_radio(holding):
                 return None
@@ -306,12 +303,12 @@ class Footing:
                 return self._at_rim()
         self._doubted = min(self._doubted, neighbours.round)
         if len(broken) + silent > holding:
-            is_sure = len(broken) >= max(FOOTHOLDS, holding + silent + 1) or self._home is None  # silent ones may hold
+            is_sure = len(broken) >= max(FOOTHOLDS, holding + silent + 1)  # silent ones may hold
             hops = WARNING_HOPS * (len(self._sound - broken.keys()) >= COMPANIONS)
             least_m = median([abs(change_m) for _, change_m in broken.values()] or [0.0])
-            return Move(self._opened_s, is_sure, hops, self._home, least_m)
+            return self._verdict(hops, is_sure, least_m)
         if 3 * len(broken) >= holding and neighbours.round >= self._doubted + FRESH_ROUNDS:
-            return Move(self._opened_s, False, WARNING_HOPS, self._home)
+            return self._verdict(WARNING_HOPS)
         return self._at_rim()
 
     def _blames_radio(self, holding: int) -> bool:
@@ -351,10 +348,13 @@ class Footing:
         if not changes_m or neighbours.round < self._broke + RIM_ROUNDS:
             return None
         is_rim = lost >= RIM_SIGNS or max(changes_m) - min(changes_m) > 2 * self._noise_m  # radios err alike
-        return Move(self._opened_s, False, WARNING_HOPS, self._home) if is_rim else None
+        return self._verdict(WARNING_HOPS) if is_rim else None
 
     def _withhold_links(self, restarted_s: float) -> None:
-        """A link without a range in the table passes on no belief, baseline or pose. The patch still has it."""
+        """A link without a range in the table passes on no belief, baseline or pose.
+
+        The patch still has it, unless its peer stays silent: either end may have been carried out of earshot.
+        """
 
         def is_stale(peer: Peer, link: LinkRange) -> bool:
             is_read = link.since_s >= restarted_s or (link.t_s >= restarted_s and not link.disputed)
@@ -363,6 +363,7 @@ class Footing:
         neighbours = self._neighbours
         linked = [peer for peer in neighbours.peers.values() if peer.link]
         withheld = [peer for peer in linked if peer.link and is_stale(peer, peer.link)]
+        self._frame.doubt_links(withheld)
         fresh = len(linked) - len(withheld)
         footed = fresh >= min(max(FOOTHOLDS, 2 * len(self._broken_m)), len(linked))
         if not footed:

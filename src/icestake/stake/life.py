@@ -14,12 +14,14 @@ from icestake.stake.clock.timekeeper import Timekeeper
 from icestake.stake.core.alarms import Alarms
 from icestake.stake.footing import Footing, Move
 from icestake.stake.kept_jump import KeptJump
+from icestake.stake.kept_move import keep_move
 from icestake.stake.ledger.capacity import means_of
 from icestake.stake.ledger.disk import Disk
 from icestake.stake.ledger.ledger import FIRST_BOOT_ROUNDS, Ledger
 from icestake.stake.ledger.records import tag
 from icestake.stake.lookout import Lookout
 from icestake.stake.model import Model
+from icestake.stake.move_alarm import MoveAlarm
 from icestake.stake.ports import Estimate, Fix, Frame, Output, Reading, StakeConfig, address
 from icestake.stake.publish.region import Publisher
 from icestake.stake.radio import wire
@@ -53,7 +55,7 @@ class Life:
         self._model, self._disk, self._clock, self._budget, self._alarms = model, disk, clock, budget, alarms
         self._address = own = address(config.id)
         self._now_s = self._listened_until_s = now_s = clock.now_s
-        self._move = move  # ranges from before it are of no use
+        self._moved_s = keep_move(disk, move, now_s)  # ranges from before it are of no use
         self._heard = False
         self._messages: list[wire.Message] = []  # of this wake ...
         self._to_read: list[wire.Message] = []  # ... and with those that it slept through
@@ -87,9 +89,10 @@ class Life:
         ledger.copies.hears = anchors.frame.is_listed
         self.belief = belief = Belief(neighbours, anchors, outbox, model, without, memo.saved)
         restarted_s = now_s if now_s >= FIRST_BOOT_ROUNDS * model.round_s else None
-        self.footing = Footing(neighbours, anchors.frame, belief.choice, outbox, model, restarted_s, move, memo.place)
+        move_alarm = move.alarm if move else MoveAlarm(model, memo.place, now_s)
+        self.footing = Footing(neighbours, anchors.frame, belief.choice, outbox, model, restarted_s, move, move_alarm)
         self._kept_jump = KeptJump(self.footing, disk, now_s, move is not None)
-        self._castaway = Castaway(neighbours, model.round_s)
+        self._castaway = Castaway(neighbours, outbox, model.round_s)
         self._censor = Censor(belief, anchors, outbox, model, own, always="censoring" in without)
         if ledger.evidence_s is None:  # so that age keeps counting even if this life stores nothing else
             save_checkpoint(disk, now_s, now_s, model)
@@ -97,7 +100,7 @@ class Life:
         self._publisher = Publisher(belief.choice, belief.errors.slip, anchors, model, evidence_s, without)
         self._rest = Rest(neighbours, tag(own), model)
         parts = neighbours, ledger, self._crowd, anchors, belief, self._censor, self._lookout, self.footing
-        self._reception = Reception(*parts, model, hears_beliefs="particles" not in without)
+        self._reception = Reception(*parts, self._castaway, model, hears_beliefs="particles" not in without)
 
     def hear(self, frames: Sequence[Frame], has_fixes: bool) -> bool:
         """Takes a wake's frames. False if the stake sleeps on, and need not `attend`."""
@@ -126,7 +129,7 @@ class Life:
         anchors.beacons.begin_round(now_s)
         self._framer.tick = clock.tick
         self._alarms.set(self._address, "clock", clock.is_clock_wrong)
-        self._alarms.set(self._address, "moved", self.footing.was_moved(now_s))
+        self._alarms.set(self._address, "moved", self.footing.alarm.stands(now_s))
         self._lookout.look(now_s, messages)
         self._reception.meet(now_s, messages)
         if now_s >= ledger.idle_until_s:
@@ -193,14 +196,15 @@ class Life:
             self._censor.tie_point()
         self._reception.repeat(self._outbox)
         self._censor.offer()
-        unheard, self._framer.calm = self._unheard(), self._censor.settled
-        payloads = self._speaker.aside(wire.TIME, self._clock.call()) + self._speaker.speak(now_s, unheard)
-        self._censor.settle(unheard)
         if self._castaway.may_be_adrift(now_s, self.anchors.beacons.news_s):
             self._publisher.forget()
+        unheard, self._framer.calm = self._unheard(), self._censor.settled and not self._castaway.is_calling
+        payloads = self._speaker.aside(wire.TIME, self._clock.call()) + self._speaker.speak(now_s, unheard)
+        self._censor.settle(unheard)
         # A later life starts from the survey's circle, even if frames were waiting for its first wake.
         reborn = neighbours.round == 1 and now_s >= FIRST_BOOT_ROUNDS * self._model.round_s
         estimate = self._publisher.publish(now_s, self._heard and not reborn)
+        self.footing.compare_place(now_s, estimate)
         if neighbours.every(SAVE_ROUNDS, self._address) and self._heard:
             self._save()
         if self._publisher.evidence_s < (self.ledger.evidence_s or 0.0):  # or a restart would make its age fall
@@ -241,8 +245,7 @@ class Life:
         newest_s = self._clock.now_s + self._clock.tolerance_s  # any later was dated by a wrong clock
         dated = [each for each in readings if each.last_s <= newest_s]
         self._atlas.take(dated, self._clock.now_s)
-        if move := self._move:
-            dated = [each for each in dated if each.first_s >= move.t_s - 0.5 * self._model.round_s]
+        dated = [each for each in dated if each.first_s >= self._moved_s - 0.5 * self._model.round_s]
         self._lookout.take(dated)
         return dated
 

@@ -5,6 +5,7 @@ from collections.abc import Callable, Sequence
 from icestake.stake.bootstrap.anchors import Anchors
 from icestake.stake.bp.belief import Belief
 from icestake.stake.bp.censor import Censor
+from icestake.stake.castaway import Castaway
 from icestake.stake.footing import Footing
 from icestake.stake.ledger.ledger import Ledger
 from icestake.stake.lookout import Lookout
@@ -32,6 +33,7 @@ class Reception:
         censor: Censor,
         lookout: Lookout,
         footing: Footing,
+        castaway: Castaway,
         model: Model,
         hears_beliefs: bool,
     ) -> None:
@@ -51,6 +53,7 @@ class Reception:
             wire.HAND: anchors.hand.hear,
             wire.STRETCH: anchors.frame.stretch.hear,
             wire.MOVED: footing.hear_warning,
+            wire.ADRIFT: castaway.hear,
             wire.MISSING: lambda peer, body: lookout.hear(peer.address, body),
         }
 

@@ -2,6 +2,7 @@
 
 import math
 import struct
+from collections.abc import Iterable
 from functools import partial
 
 import numpy as np
@@ -137,8 +138,7 @@ class LocalFrame:
     def _note_shifts(self, before: dict[int, int], after: dict[int, int]) -> None:
         most = SHIFTED_M / self._model.range_unit_m
         if tags := {tag for tag, units in after.items() if abs(units - before.get(tag, 0)) > most}:
-            peers = self._neighbours.peers.values()
-            self._shifted |= {peer: peer.heard_s for peer in peers if tag_of(peer.address) in tags}
+            self.doubt_links(peer for peer in self._neighbours.peers.values() if tag_of(peer.address) in tags)
 
     @property
     def is_wary(self) -> bool:
@@ -149,7 +149,11 @@ class LocalFrame:
         """A stake has been moved, so any peer that stays silent may be out of earshot for the same reason."""
         if of_a_group:
             self._wary_until = self._neighbours.round + WARY_ROUNDS
-        self._shifted |= {peer: peer.heard_s for peer in self._neighbours.peers.values()}
+        self.doubt_links(self._neighbours.peers.values())
+
+    def doubt_links(self, peers: Iterable[Peer]) -> None:
+        """Any of these peers that stays silent leaves the range list."""
+        self._shifted |= {peer: peer.heard_s for peer in peers}
 
     def await_companions(self, peer: Peer) -> None:
         """A peer has restarted. Any that fell silent with it, and stay so, may have been replanted with it."""

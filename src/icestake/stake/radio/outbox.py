@@ -8,6 +8,7 @@ REPEAT_GAPS = (1, 3, 9, 240, 480)  # in rounds; as in Trickle (RFC 6206), repeat
 _QUICK_REPEATS = 2
 _RANK = {
     wire.MOVED: -9.0,  # two bytes, and worth repeating ahead of anything
+    wire.ADRIFT: -9.0,
     wire.INVITATION: -1.0,
     wire.RANGES: 0.0,
     wire.PATCH: 1.0,
