@@ -5,7 +5,6 @@ import re
 import shutil
 import signal
 import socket
-import time
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack, closing, suppress
 from itertools import pairwise
@@ -15,7 +14,7 @@ from click.testing import CliRunner
 
 from icestake.cli import main
 from icestake.engines import processes
-from icestake.engines.host import client, keys, newcomer, packets, votes
+from icestake.engines.host import client, keys, packets, votes
 from icestake.engines.host.addresses import read_hosts
 from icestake.engines.host.pace import STALE_ROUNDS
 from icestake.engines.host.share import Share
@@ -30,6 +29,7 @@ from icestake.world.run_folder import load_run_scenario, start_run
 from icestake.world.scenario import load_scenario
 from tests.engines.host.support import (
     LOOPBACK,
+    PATIENCE_S,
     Fleet,
     acks,
     answer,
@@ -381,17 +381,15 @@ def begun_without_a_scale(stack, folder, monkeypatch):
     return hosts
 
 
-@pytest.mark.parametrize("is_first", [False, True])
-def test_a_replacement_takes_the_maps_scale_that_the_run_began_with(tmp_path, monkeypatch, is_first):
+def test_hosts_go_on_with_a_run_that_began_without_a_scale_only_once_their_scenario_says_so(tmp_path, monkeypatch):
     with ExitStack() as stack:
         hosts = begun_without_a_scale(stack, tmp_path, monkeypatch)
-        if is_first:
-            hosts.start(1)
-            eventually(lambda: re.search("waiting for a running host|starting 4 stake", hosts.hosts[1].output))
         hosts.start(0)
+        assert hosts.hosts[0].process.wait(PATIENCE_S) == 2 and "`map_scale = 1.0`" in hosts.hosts[0].output
+        hosts._scenario.write_text(hosts._scenario.read_text().replace("[terrain]", "[terrain]\nmap_scale = 1.0"))
+        for index in (0, 1):
+            hosts.start(index)
         answer(hosts.runs[0], "s0")
-        if not is_first:
-            hosts.start(1)
         answer(hosts.runs[1], "s4")
         refuse_other_runs(hosts.runs)
         client.submit(hosts.runs[0], "s5", "s6", 40.0, "tape", 120)
@@ -411,19 +409,6 @@ def test_hosts_that_all_start_late_with_nothing_take_the_maps_true_scale(tmp_pat
     runs = hosts.runs[:started]
     assert {load_run_scenario(run).map_scale for run in runs} == {load_scenario(scenario).map_scale} != {1}
     assert not any(total(run, "packets_foreign") for run in runs)
-
-
-LIKE_A_LATE_LAUNCH = pytest.mark.xfail(strict=True, reason="so soon after the start, they look like a new run")
-
-
-@pytest.mark.parametrize("age_s", [3600, pytest.param(60, marks=LIKE_A_LATE_LAUNCH)])
-def test_most_hosts_that_are_replaced_while_the_rest_are_down_wait_for_the_maps_scale(tmp_path, monkeypatch, age_s):
-    monkeypatch.setattr(newcomer, "_PATIENCE_S", 1.0)
-    with ExitStack() as stack, ThreadPoolExecutor() as pool:
-        Fleet(stack, tmp_path, None, 3, SPEEDUP)
-        addresses, times = read_hosts(tmp_path / "hosts.txt"), (time.time() - age_s, time.time() + 10)
-        waits = [pool.submit(newcomer.overheard_key, addresses, n, (b"new", b"old"), *times) for n in (0, 1)]
-        assert all(isinstance(each.exception(), UserError) for each in waits)
 
 
 def test_a_frozen_host_stalls_nobody_and_wakes_to_nothing_stale(three):
@@ -545,7 +530,8 @@ def test_a_program_that_knows_only_the_command_line_cannot_speak_for_a_dead_host
         key = processes._key(share, loaded.key)
         stranger = stack.enter_context(socket.socket(socket.AF_INET, socket.SOCK_DGRAM))
         stranger.bind(addresses[1][:2])
-        stranger.sendto(packets.seal(key, 0, packets.Packet(packets.Kind.BEAT, 1, 1, 0, b"")), addresses[0][:2])
+        life = packets._HEADER.unpack_from(stranger.recv(packets.PACKET_BYTES), packets._TAG_BYTES)[3]
+        stranger.sendto(packets.seal(key, 0, packets.Packet(packets.Kind.BEAT, 1, 1, 0, b"", life)), addresses[0][:2])
         answer(hosts.runs[0], "s0", after_s=hosts.now_s() + 2 * ROUND_S)
         hosts.stop()
     assert total(hosts.runs[0], "packets_received") == 0

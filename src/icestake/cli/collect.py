@@ -27,4 +27,5 @@ def command(run: Path, timeout: float | None) -> None:
     if done["unreached"]:
         misses.append(f"{done['unreached']:,} hosts do not answer ({', '.join(map(str, done['first_unreached']))})")
     if misses:
-        raise LaterError(f"{' and '.join(misses)}; try again later")
+        advice = ", or `icestake retire` hosts that are gone for good" if done["unreached"] else ""
+        raise LaterError(f"{' and '.join(misses)}; try again later{advice}")

@@ -44,10 +44,12 @@ def command(
 
     with marked(out, STARTING_FILE):  # or a client would be told that this is no run, and give up its reading
         from icestake.engines.host.addresses import read_hosts
-        from icestake.engines.processes import run_host
+        from icestake.engines.processes import refuse_other_scale, run_host
         from icestake.world.run_folder import load_to_rejoin
 
         addresses = read_hosts(hosts)
         loaded = load_to_rejoin(scenario, seed, out)
+        if len(addresses) > 1:
+            refuse_other_scale(scenario, seed, loaded)
         run_host(loaded, out, addresses, index, start_at, speedup, data, launched_at, secret=secret)
     click.echo(f"Host {index} has finished. Give {out} to `icestake check` with the other hosts' folders.")

@@ -6,6 +6,7 @@ import math
 import sys
 import time
 from collections.abc import Sequence
+from contextlib import suppress
 from dataclasses import replace
 from functools import partial
 from pathlib import Path
@@ -17,9 +18,9 @@ from icestake.engines.host.channel import Loop
 from icestake.engines.host.console import operator_log, signal_check
 from icestake.engines.host.health import Health
 from icestake.engines.host.network import Network
-from icestake.engines.host.newcomer import overheard_key
 from icestake.engines.host.recollection import collect_lost_parts
 from icestake.engines.host.room import with_room
+from icestake.engines.host.roster import Roster
 from icestake.engines.host.share import STAKE_MODULE, Share
 from icestake.engines.host.supervisor import Supervisor
 from icestake.engines.secret import read_secret
@@ -28,9 +29,9 @@ from icestake.files import FINISHED_FILE, write_whole
 from icestake.record.journal import recover
 from icestake.record.parts import close_lists
 from icestake.storage.holdings import disk_folder
-from icestake.world.run_folder import RUN_FILE, has_copy, start_run
+from icestake.world.run_folder import start_run
 from icestake.world.run_lock import sole_use
-from icestake.world.scenario import Scenario, unscaled
+from icestake.world.scenario import Scenario, load_scenario
 from icestake.world.schedule import SLOTS
 
 log = logging.getLogger(__name__)
@@ -78,6 +79,19 @@ def run_host(
     _run(replace(share, secret=read_secret(secret)) if secret else share)
 
 
+def refuse_other_scale(name: str, seed: int | None, begun: Scenario) -> None:
+    """A host with an empty folder takes the map's scale from the scenario, so a run of several must have that one."""
+    given = begun
+    if begun.crs and begun.map_scale == 1:
+        with suppress(UserError):  # then no host with an empty folder can start on it at all
+            given = load_scenario(name, seed)
+    if given.essence == begun.essence and given.map_scale != begun.map_scale:
+        raise UserError(
+            f"this run began with a map scale of 1, as under release 0.6.0, but {name} gives {given.map_scale:.4f}. "
+            "To go on with it, write `map_scale = 1.0` under [terrain] in every host's scenario"
+        )
+
+
 def _run(share: Share) -> None:
     if sys.platform != "linux":
         raise UserError("real processes need Linux; use --engine sim here")
@@ -86,9 +100,7 @@ def _run(share: Share) -> None:
     check_capacity(share)
     out = share.out
     try:
-        share = replace(
-            share, scenario=start_run(_as_the_others_run(share), out, _details(share), rejoin=bool(share.hosts))
-        )
+        share = replace(share, scenario=start_run(share.scenario, out, _details(share), rejoin=bool(share.hosts)))
         with sole_use(out), operator_log(out), signal_check() as check_signals:
             if (out / FINISHED_FILE).exists():
                 log.warning("this host has already finished the run in %s", out)
@@ -100,12 +112,15 @@ def _run(share: Share) -> None:
             disks = with_room(partial(disk_folder, out, f"host{share.index}", data))
             if disks.absolute().parent != (share.data or out).absolute():
                 log.warning("the stakes' disks are in %s, and stay there", disks)
+            roster = Roster((out, disks), share.index)
             keeping.take_back(out, disks)
             collect_lost_parts(share, disks)
             log.warning("starting %s stake processes; the first run also compiles their code", f"{len(share.rows):,}")
             is_dumped = False
             try:
-                Supervisor(share, disks, check_signals).run(partial(_connect, share, _key(share, share.scenario.key)))
+                Supervisor(share, disks, check_signals).run(
+                    partial(_connect, share, _key(share, share.scenario.key), roster)
+                )
                 is_dumped = True
             finally:
                 with_room(partial(recover, out))
@@ -113,20 +128,6 @@ def _run(share: Share) -> None:
             with_room(partial(write_whole, out / FINISHED_FILE, b""))
     except OSError as error:
         raise UserError(f"the run cannot go on: {error}") from error
-
-
-def _as_the_others_run(share: Share) -> Scenario:
-    """An empty replacement has no copy to tell it that the run began without the map's scale, but their packets do."""
-    scenario = share.scenario
-    if scenario.map_scale == 1 or share.host_count == 1 or not share.is_rejoining:
-        return scenario
-    if (share.out / RUN_FILE).exists() or has_copy(share.out, scenario):
-        return scenario
-    own, plain = (_key(share, (scenario.essence, scale)) for scale in (scenario.map_scale, 1.0))
-    start_at = share.start_at or 0.0
-    end_at = start_at + scenario.rounds * share.round_wall_s
-    heard = overheard_key(share.hosts, share.index, (own, plain), start_at, end_at)
-    return unscaled(scenario) if heard == plain else scenario
 
 
 def _details(share: Share) -> dict[str, object]:
@@ -152,8 +153,8 @@ def _key(share: Share, scenario: object) -> bytes:
     return hmac.digest(share.secret, key, "sha256") if share.secret else key
 
 
-def _connect(share: Share, key: bytes, loop: Loop, health: Health) -> Network | None:
+def _connect(share: Share, key: bytes, roster: Roster, loop: Loop, health: Health) -> Network | None:
     if share.host_count == 1:
         return None
     beat_s = min(max(share.round_wall_s / SLOTS, _BEAT_S[0]), _BEAT_S[1])
-    return Network(loop, share.hosts, share.index, key, beat_s, health.counts)
+    return Network(loop, share.hosts, share.index, key, beat_s, health.counts, roster)

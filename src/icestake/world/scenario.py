@@ -5,7 +5,7 @@ import json
 import math
 import tempfile
 import tomllib
-from dataclasses import dataclass, replace
+from dataclasses import dataclass
 from datetime import datetime
 from functools import cached_property
 from pathlib import Path
@@ -129,16 +129,6 @@ def load_scenario(name_or_path: str | Path, seed: int | None = None, as_run: boo
 
     with tempfile.TemporaryDirectory(prefix="icestake-") as folder:
         return _load(name, builtin.write(name, Path(folder), seed=1 if seed is None else seed), seed, as_run)
-
-
-def unscaled(scenario: Scenario) -> Scenario:
-    """With a metre on the map for a metre on the ground, as in a run that began before the scale was derived."""
-    document = tomllib.loads(scenario.files[SCENARIO_FILE].decode())
-    document["terrain"]["map_scale"] = 1.0
-    with tempfile.TemporaryDirectory(prefix="icestake-") as folder:
-        for name, content in (scenario.files | {SCENARIO_FILE: tomli_w.dumps(document).encode()}).items():
-            (Path(folder) / name).write_bytes(content)
-        return replace(_load(scenario.name, Path(folder) / SCENARIO_FILE, None, True), sidecars=scenario.sidecars)
 
 
 def _load(name: str, path: Path, seed: int | None, as_run: bool) -> Scenario:

@@ -46,7 +46,7 @@ def share(tmp_path):
 @contextmanager
 def life(share, number):
     """Yields the acknowledgements, and a function that lets the buddy confirm them all."""
-    network = SimpleNamespace(hosts=HOSTS, index=0, life=number, beat_s=1, watched=set(), handlers={})
+    network = SimpleNamespace(hosts=HOSTS, index=0, life=number, beat_s=1, watched=set(), handlers={}, retired=set())
     network.silent_s, network.send, network.life_of = lambda host: 0, lambda *_: None, lambda host: 1
 
     def confirm():

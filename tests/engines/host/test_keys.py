@@ -12,6 +12,7 @@ import pytest
 from icestake.engines.host import keys, votes
 from icestake.engines.host.addresses import Address
 from icestake.engines.host.recall import PAGE, START
+from icestake.engines.host.roster import view_of
 
 
 class World:
@@ -19,6 +20,7 @@ class World:
         self.folder, self.random, self.now_s = folder, random.Random(seed), 0.0
         self.hosts = [Address(f"machine{n}", 1) for n in range(count)]
         self.keys, self.networks, self.down, self.in_flight = {}, {}, set(), []
+        self.retired = [frozenset()] * count  # as each host knows
         for index in range(count):
             self.start(index)
 
@@ -33,9 +35,17 @@ class World:
         folder.mkdir(exist_ok=True)
         (run := self.folder / f"run{index}").mkdir(exist_ok=True)
         network = SimpleNamespace(hosts=self.hosts, index=index, handlers={}, send=partial(self._send, index))
+        network.retired, network.view = self.retired[index], view_of(self.retired[index])
         self.networks[index] = network
         places = votes.Places(folder, run if with_run else None, witness)
         self.keys[index] = keys.Keys(network, places, is_new, lambda: self.now_s)
+
+    def retire(self, *hosts, told=None):
+        for index in set(self.keys if told is None else told) - set(hosts):
+            network = self.networks[index]
+            if (retired := network.retired.union(hosts)) != network.retired:
+                self.retired[index], network.retired, network.view = retired, retired, view_of(retired)
+                network.on_retirement()
 
     def back_up(self, index):
         shutil.copytree(self.folder / str(index), self.folder / f"backup{index}")
@@ -50,7 +60,9 @@ class World:
 
     def _send(self, sender, host, kind, body):
         if not {sender, host} & self.down:
-            self.in_flight += [(host, sender, kind, body)] * self.random.choice((0, 1, 1, 1, 1, 2))
+            self.in_flight += [(host, sender, self.networks[sender].view, kind, body)] * self.random.choice(
+                (0, 1, 1, 1, 1, 2)
+            )
 
     def claim(self, key, *claims, steps=100):
         """Each claim is a host and a reading. Returns what each is told within five seconds."""
@@ -63,8 +75,9 @@ class World:
                 if told[host, reading] is None:
                     told[host, reading] = self.keys[host].claim(key, reading)
             arriving, self.in_flight = self.in_flight, []
-            for host, sender, kind, body in self.random.sample(arriving, len(arriving)):
-                self.networks[host].handlers[kind](sender, body)
+            for host, sender, view, kind, body in self.random.sample(arriving, len(arriving)):
+                if view == self.networks[host].view:
+                    self.networks[host].handlers[kind](sender, body)
         return list(told.values())
 
 
@@ -199,13 +212,8 @@ def test_a_key_outlives_a_home_that_returns_to_a_backup_while_the_other_is_away(
     assert world.claim("new", (2, "second")) == [True]
 
 
-NO_TRACE = pytest.mark.xfail(strict=True, reason="after a reboot, nothing tells a disk from an old snapshot of it")
-
-
-@pytest.mark.parametrize(
-    ("is_snapshot", "is_rebooted"),
-    [(False, False), (False, True), (True, False), pytest.param(True, True, marks=NO_TRACE)],
-)
+@pytest.mark.parametrize("is_rebooted", [False, True])
+@pytest.mark.parametrize("is_snapshot", [False, True])
 def test_homes_that_all_return_to_backups_wait_for_the_one_that_remembers(make, is_snapshot, is_rebooted):
     world = make(5)
     for index in range(1, 5):
@@ -220,24 +228,102 @@ def test_homes_that_all_return_to_backups_wait_for_the_one_that_remembers(make, 
     assert world.claim("k", (1, "second")) == [False]
 
 
-@pytest.mark.parametrize("is_rebooted", [False, pytest.param(True, marks=NO_TRACE)])
+@pytest.mark.parametrize("is_rebooted", [False, True])
 def test_new_keys_are_granted_while_one_of_three_is_down_and_another_restarts(make, is_rebooted):
+    """After a reboot, only once it is retired: the history is that of a snapshot which has lost a key."""
     world = make(3)
     world.down = {0}
+    if is_rebooted:
+        world.start(1, is_rebooted=True)
+        assert world.claim("new", (2, "first")) == [None]
+        world.retire(0)
     for number, indexes in enumerate(([1], [1], [2], [1, 2])):
         for index in indexes:
             world.start(index, is_rebooted=is_rebooted)
         assert world.claim(f"new {number}", (2, "first")) == [True]
 
 
+def test_three_of_five_go_on_granting_keys_after_a_restart(make):
+    world = make(5)
+    world.claim("none")
+    world.down = {3, 4}
+    for number, indexes in enumerate(([2], [2], [0, 1, 2])):
+        for index in indexes:
+            world.start(index)
+        assert world.claim(f"new {number}", (0, "first")) == [True]
+
+
+def test_five_homes_with_one_dead_grant_keys_after_reboots_that_come_one_at_a_time(make):
+    world = make(5)
+    world.down = {0}
+    for index in (1, 2, 2, 3, 4):
+        world.start(index, is_empty=index == 1, is_rebooted=True)
+        assert world.claim(f"new {world.now_s}", (4, "first"), steps=200) == [True]
+
+
+def test_keys_outlive_hosts_that_are_retired_in_waves_and_new_ones_are_granted(make):
+    world, names = make(9), [f"k{number}" for number in range(15)]
+    assert all(world.claim(name, (8, "first")) == [True] for name in names)
+    for wave in ((7, 8), (0, 1), (2, 3)):
+        world.down |= set(wave)
+        world.retire(*wave)
+        assert world.claim(f"after {wave}", (4, "first"), steps=300) == [True]
+    assert all(world.claim(name, (5, "second")) == [False] for name in names)
+
+
+def test_a_host_that_restarts_before_it_has_the_keys_of_a_retired_one_abstains(make):
+    world = make(3)
+    world.claim("none")
+    world.down = {0, 1, 2}
+    world.retire(0)
+    world.start(1)
+    assert not world.keys[1]._votes.is_current and world.keys[1].winners_for(2, START).is_blank
+
+
+def upset(world, step):
+    """One fault, which leaves every key on some disk that is not retired."""
+    draw, living = world.random, [index for index in world.keys if index not in world.gone]
+    index, kind = draw.choice(living), draw.choice(("cut", "heal", "restart", "reboot", "retire", "tell", "tell"))
+    if kind in ("cut", "heal"):
+        world.down = set(draw.sample(range(len(world.hosts)), draw.choice((1, 2, 3)))) if kind == "cut" else set()
+    elif kind in ("restart", "reboot"):
+        world.start(index, is_rebooted=kind == "reboot")
+    elif kind == "retire" and len(world.gone) < 2 and step > 5:
+        world.gone.add(index)
+    world.retire(*world.gone, told=draw.sample(living, len(living) // 2) if kind in ("retire", "tell") else ())
+
+
+@pytest.mark.parametrize("seed", range(4))
+def test_no_key_is_granted_twice_while_word_of_a_retirement_spreads_among_faults(make, seed):
+    """The retired hosts keep running, and are never told."""
+    world, granted = make(7), {}
+    world.random.seed(seed)
+    world.gone = set()
+    for step in range(120):
+        upset(world, step)
+        key, claims = f"k{world.random.randrange(step // 4 + 1)}", [(n, n) for n in world.random.sample(range(7), 3)]
+        for (_, reading), told in zip(
+            claims, world.claim(key, *claims, steps=world.random.choice((3, 30))), strict=True
+        ):
+            assert not told or granted.setdefault(key, reading) == reading
+    world.down = set()
+    world.retire(*world.gone)
+    asker = min(set(world.keys) - world.gone)
+    assert world.claim("new", (asker, "first"), steps=300) == [True]
+    assert granted and all(world.claim(key, (asker, "other")) == [False] for key in granted)
+
+
 @pytest.mark.parametrize("steps", [0, 100])
-def test_five_homes_with_one_dead_grant_keys_after_a_replacement_and_two_reboots(make, steps):
+def test_five_homes_with_one_dead_grant_keys_after_a_replacement_and_two_reboots_once_it_is_retired(make, steps):
+    """Until then a key might be known to the dead one and to those two alone, and they might be on snapshots."""
     world = make(5)
     world.down = {0}
     world.start(1, is_empty=True)
     world.claim("none", steps=steps)
     for index in (2, 3):
         world.start(index, is_rebooted=True)
+    assert world.claim("new", (4, "first"), steps=200) == [None]
+    world.retire(0)
     assert world.claim("new", (4, "first"), steps=200) == [True]
 
 
@@ -297,7 +383,8 @@ def test_the_runs_copy_of_the_votes_is_whole_only_if_their_last_life_saved_it(ma
     if is_killed:
         world.keys.pop(0)._votes._db.close()
     world.start(0, is_empty=True, with_run=True)
-    assert world.keys[0].winners_for(0, START).is_blank == is_killed
+    assert world.keys[0].had_own_disk != is_killed
+    assert world.keys[0].winners_for(0, START).is_blank  # its machine's memory is gone too
     assert world.claim("k", (0, "second")) == [False]
 
 

@@ -111,6 +111,10 @@ class Acknowledgements:
             return self._backfill.is_done
         return not (self._homecoming and self._homecoming.awaited) and (not self._mirror or self._mirror.has_restored)
 
+    def has_spread(self) -> bool:
+        """Whether the copies that went with retired hosts have been made up."""
+        return not self._mirror or self._mirror.has_spread()
+
     def has_all_to_be_had(self, had_own_disk: bool) -> bool:
         """A host that kept its disk needs nothing of a machine that stays silent."""
         is_restored = bool(self._mirror and self._mirror.has_restored)

@@ -1,4 +1,4 @@
-"""The client's side of `ask`, `submit`, `collect` and `handheld`.
+"""The client's side of `ask`, `submit`, `collect`, `retire` and `handheld`.
 
 A running host names its Unix datagram socket in RUN/control.json. The socket is abstract, so a run folder may have any
 path and holds nothing that cannot be copied; the token in that file, which only its owner can read, grants access.
@@ -11,6 +11,7 @@ import os
 import select
 import socket
 import time
+from collections.abc import Iterable
 from contextlib import suppress
 from pathlib import Path
 from typing import Any
@@ -56,6 +57,12 @@ def collect(run: Path | str, timeout_s: float | None = None) -> Message:
     return _call(Path(run), {"verb": "collect"}, timeout_s, COLLECT_PATIENCE, "the collection is not complete")
 
 
+def retire(run: Path | str, hosts: Iterable[int], timeout_s: float | None = None) -> Message:
+    """Returns once the other hosts have these hosts' keys and copies. Counts the hosts that are `living`."""
+    request = {"verb": "retire", "hosts": sorted(set(hosts))}
+    return _call(Path(run), request, timeout_s, COLLECT_PATIENCE, "the retirement is not complete")
+
+
 def handheld(run: Path | str, x: float, y: float, rounds: int, timeout_s: float | None = None) -> Message:
     """Switches a handheld on at this place for so many rounds. Gives `t_s`, and a `chart` for `visitors.unpacked`."""
     request = {"verb": "handheld", "x": x, "y": y, "rounds": rounds}
@@ -81,7 +88,7 @@ def _call(run: Path, request: Message, timeout_s: float | None, patience: tuple[
         raise (unsettled if _may_return(run) else UserError)(_not_running(run))
     datagram = json.dumps(request | {"token": control["token"], "call": os.urandom(8).hex()}).encode()
     if len(datagram) > DATAGRAM_BYTES:
-        raise UserError("that stake id is too long to send")
+        raise UserError("name fewer hosts at once" if "hosts" in request else "that stake id is too long to send")
     started_s = repeat_s = time.monotonic()
     pause_s, limit_s = _REPEAT_S[0], patience[0] if timeout_s is None else timeout_s
     cause = ""

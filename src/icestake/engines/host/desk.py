@@ -29,6 +29,7 @@ from icestake.engines.host.meanings import Meaning, meaning
 from icestake.engines.host.network import Network
 from icestake.engines.host.pace import STALE_ROUNDS
 from icestake.engines.host.packets import Kind
+from icestake.engines.host.retiring import Retiring
 from icestake.engines.host.room import with_room
 from icestake.engines.host.share import Share
 from icestake.engines.host.visitors import Visitors
@@ -48,6 +49,10 @@ _REQUEST = struct.Struct("<QIId")  # ticket, stake, peer, range; then the key
 _LEAST_RANGE_M = -1.0  # real radios read a little below zero when they are close
 _MOST_RADIO_RANGES = 10
 _TEXT_LETTERS = 180  # so that any reply fits a packet
+_TOO_FEW = (
+    "too few machines answer to be sure that the key names no other reading; "
+    "if hosts are gone for good, see `icestake retire --help`"
+)
 
 
 class Request(NamedTuple):
@@ -91,6 +96,7 @@ class Desk:
         self.dispatch = Dispatch(
             share, network, send, lambda: not (self.closed_because or acks.is_catching_up), lambda: acks.is_whole
         )
+        self._retiring = network and Retiring(network, lambda: self._keys.has_heard_all and acks.has_spread())
         self.visitors = Visitors(share, send)
         self._token, name = secrets.token_hex(16), f"icestake-{secrets.token_hex(8)}"
         self._socket = socket.socket(socket.AF_UNIX, socket.SOCK_DGRAM | socket.SOCK_NONBLOCK)
@@ -183,12 +189,19 @@ class Desk:
                     try:
                         if message["verb"] == "collect":
                             self.dispatch.collect(self._number(caller), reply)
+                        elif message["verb"] == "retire":
+                            reply(self._retire(self._number(caller), message))
                         elif message["verb"] == "handheld":
                             self.visitors.visit(self._number(caller), message, reply)
                         else:
                             self._admit(caller, self._parse(message), reply)
                     except UserError as error:
                         reply({"refused": str(error)})
+
+    def _retire(self, number: int, message: Message) -> Message:
+        if not self._retiring:
+            raise UserError("this run has only one host")
+        return self._retiring.retire(number, [int(host) for host in message["hosts"]])
 
     def _parse(self, message: Message) -> Request:
         stake = self._row(message["stake"])
@@ -222,7 +235,8 @@ class Desk:
         if self._network and host != self._share.index:
             self._network.send(host, Kind.REQUEST, _REQUEST.pack(ticket, *request[:3]) + request.key.encode())
             if self._network.silent_s(host) > _SILENT_S:
-                reply({"waiting": f"host {host} ({self._share.hosts[host]}), which runs the stake, does not answer"})
+                why = "was retired" if host in self._network.retired else "does not answer"
+                reply({"waiting": f"host {host} ({self._share.hosts[host]}), which runs the stake, {why}"})
         elif self.closed_because:
             reply({"waiting": self.closed_because})
         elif not request.key or self._has_key(ticket):
@@ -238,7 +252,7 @@ class Desk:
         else:
             is_granted = self._keys.claim(request.key, wanted, (self._take, ticket))
         if is_granted is None:
-            reply({"waiting": "too few machines answer to be sure that the key names no other reading"})
+            reply({"waiting": _TOO_FEW})
         elif not is_granted:
             self._settle(ticket, {"refused": f"the key {request.key!r} already names another reading"})
         return bool(is_granted)

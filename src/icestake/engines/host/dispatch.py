@@ -59,6 +59,7 @@ class Dispatch:
             self._call(number).heard_s = dict.fromkeys(others, time.monotonic())
         call = self._calls[number]
         if self._network:
+            call.heard_s = {host: at_s for host, at_s in call.heard_s.items() if host not in self._network.retired}
             for host in call.heard_s:
                 self._network.send(host, Kind.COLLECT, _CALL.pack(number))
         self._start(number, lambda: reply(self._outcome(call)))

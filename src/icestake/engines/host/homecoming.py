@@ -37,6 +37,7 @@ class Homecoming:
             heard = {host for host in self._network.watched - self._asked_hosts if self._network.life_of(host)}
             self.awaited |= heard
             self._asked_hosts |= heard
+            self.awaited -= self._network.retired
         if self.awaited and (now_s := time.monotonic()) >= self._due_s:
             self._due_s = now_s + _ASK_EVERY_S
             for host in self.awaited:

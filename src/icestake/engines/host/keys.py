@@ -3,8 +3,11 @@
 A hash of the key picks its homes: up to five machines. Each votes for the first reading that it hears of under that
 key. A reading that a majority voted for has won, and goes to its stake once a majority has also synced that it has.
 If all have voted and none has a majority, the most votes win. So the dead among a key's homes delay it only while they
-are half or more. A home that restarts may be on an old disk, so it abstains until it has learnt the others' winners,
-unless its machine and another home both show that it is not.
+are half or more.
+
+One rule holds at every size. A home whose votes may be old abstains until it has the winners of every host, or of most
+of a key's other homes that have caught up. Its votes may be old after a reboot, a lost disk or a retirement, and after
+any restart unless its machine and half the other homes show that they are not.
 Every host that holds a reading knows its key too, so a key outlives all its homes. The
 client's repeated requests drive the retries.
 """
@@ -14,7 +17,7 @@ import heapq
 import struct
 import time
 from collections import Counter, defaultdict
-from collections.abc import Callable, Iterable, Sequence
+from collections.abc import Callable, Collection, Iterable, Sequence
 from dataclasses import dataclass, field
 from itertools import islice
 from typing import NamedTuple
@@ -56,27 +59,34 @@ def homes(machines: Sequence[Sequence[int]], key: bytes) -> list[int]:
     return [hosts[int.from_bytes(key) % len(hosts)] for hosts in chosen]
 
 
-def group(hosts: Sequence[Address]) -> list[list[int]]:
+def group(hosts: Sequence[Address], retired: Collection[int] = ()) -> list[list[int]]:
     """Hosts by machine. On fewer than three machines none could be spared, so each host then counts as one."""
     by_name = defaultdict(list)
-    for index, address in enumerate(hosts):
-        by_name[address.name].append(index)
-    return list(by_name.values()) if len(by_name) >= 3 else [[index] for index in range(len(hosts))]
+    for index in (living := [index for index in range(len(hosts)) if index not in retired]):
+        by_name[hosts[index].name].append(index)
+    return list(by_name.values()) if len(by_name) >= 3 else [[index] for index in living]
 
 
 class Keys:
     def __init__(
         self, network: Network | None, places: Places, is_new: bool = True, clock: Callable[[], float] = time.monotonic
     ) -> None:
-        self._network, self._clock, self._is_new = network, clock, is_new
-        self._index, self._machines = (network.index, group(network.hosts)) if network else (0, [[0]])
+        self._network, self._clock = network, clock
+        self._is_new = is_new and not (network and network.retired)
+        self._index, self._machines = (network.index, group(network.hosts, network.retired)) if network else (0, [[0]])
         self._claims: dict[tuple[bytes, bytes], _Claim] = {}
-        self._votes = Votes(places, is_new)
+        self._votes = Votes(places, self._is_new, network.view if network else 0)
         self.had_own_disk = self._votes.is_whole  # as it started, and as far as it can tell
         self._unlearnt: list[Winners] = []  # that the disk would not take
         self._recall = network and Recall(network, self, clock)
         if network:
             network.handlers |= {Kind.CLAIM: self._claimed, Kind.VOTE: self._voted}
+            network.on_retirement = self._regroup
+
+    @property
+    def has_heard_all(self) -> bool:
+        """Whether it has the winners of every host that is not retired."""
+        return not self._recall or self._recall.is_done
 
     def claim(self, key: str, meaning: object, waiter: Waiter | None = None) -> bool | None:
         """Whether the key names this reading. None while too few homes have answered: call again.
@@ -112,7 +122,7 @@ class Keys:
     def work(self) -> None:
         if self._recall:
             self._recall.work()
-            if self._recall.is_done or (not self._votes.is_whole and self._may_vote_on_any(self._recall)):
+            if self._recall.is_done or (not self._votes.is_caught_up and self._may_vote_on_any(self._recall)):
                 self._votes.note_caught_up(self._recall.is_done)
 
     def close(self, is_over: bool = False) -> None:
@@ -123,8 +133,7 @@ class Keys:
         return Life(self._votes.chain, not self._votes.is_current or bool(self._recall and self._recall.is_done))
 
     def meet(self, host: int, life: Life) -> bool:
-        """With five homes, most of the others can answer though one is down, so chains are not followed."""
-        return len(self._machines) >= _MOST_HOMES or self._votes.meet(host, *life)
+        return self._votes.meet(host, *life)
 
     def winners_for(self, host: int, after: bytes) -> Page | None:
         if not self._has_learnt_all():
@@ -133,11 +142,19 @@ class Keys:
             query = "SELECT key, reading FROM votes WHERE has_won AND key > ? ORDER BY key LIMIT ?"
             page = opened().execute(query, (after, PAGE)).fetchall()
             wanted = [winner for winner in page if host in homes(self._machines, winner[0])]
-            return Page(wanted, page[-1][0] if len(page) == PAGE else END, not self._votes.is_whole)
+            return Page(wanted, page[-1][0] if len(page) == PAGE else END, not self._votes.is_caught_up)
         return None
 
     def learn(self, winners: Winners) -> bool:
         return not winners or self._votes.put((*winner, True) for winner in winners)
+
+    def _regroup(self) -> None:
+        """Every host gives its winners only once it has stopped voting among the old homes, so none is missed."""
+        assert self._network
+        self._machines, self._is_new = group(self._network.hosts, self._network.retired), False
+        self._claims.clear()
+        self._votes.fall_behind(self._network.view)
+        self._recall = Recall(self._network, self, self._clock)
 
     def _verdict(self, claim: _Claim, reading: bytes) -> bool | None:
         rivals = [vote for vote in claim.votes.values() if vote.reading != reading]
@@ -208,8 +225,7 @@ class Keys:
         if not self._recall or self._is_new or self._recall.is_done:
             return True
         others = set(homes(self._machines, key)) - {self._index}
-        has_chain = self._votes.is_current and len(self._machines) < _MOST_HOMES
-        if has_chain and 2 * sum(map(self._recall.is_known_to, others)) >= len(others):
+        if self._votes.is_current and 2 * sum(map(self._recall.is_known_to, others)) >= len(others):
             return True
         return sum(map(self._recall.has_all_of, others)) > len(others) // 2
 

@@ -176,6 +176,14 @@ class Mirror:
         own = (held for held in self._logs.values() if held.host == self._network.index and held.is_unbroken)
         return [ack_log.made_up(held.life, *gap) for held in own for gap in held.gaps.items()]
 
+    def has_spread(self) -> bool:
+        """Whether the best keepers that are left have what this host has released, and the retired hosts' logs."""
+        due = {name: size for name, size in self.released.items() if name in self._logs}
+        due |= {name: held.size for name, held in self._logs.items() if held.host in self._network.retired}
+        keepers = {owner: self._settled_keepers(owner) for owner in {owner for owner, _ in due}}
+        copies = ((self._stream(host, name), size) for name, size in due.items() for host in keepers[name[0]])
+        return all(keepers.values()) and all(copy.held >= size for copy, size in copies)
+
     def owes(self, host: int) -> bool:
         return any(held.host == host and self._is_owed_back(held) for held in self._logs.values())
 

@@ -6,15 +6,15 @@ import struct
 from enum import IntEnum
 from typing import NamedTuple
 
-VERSION = 1
+VERSION = 2
 PACKET_BYTES = 1400  # leaves room in a 1,500-byte MTU for IP, UDP and a tunnel
-NEWCOMER = b"icestake newcomer "  # before the packet of a host that does not yet know the run's key
 _TAG_BYTES = 12
-_HEADER = struct.Struct("<BBHQI")  # version, kind, sender, life, sequence
+_HEADER = struct.Struct("<BBHQQQQ")  # version, then a `Packet` without its body
 BODY_BYTES = PACKET_BYTES - _TAG_BYTES - _HEADER.size
 _PIECE = struct.Struct("<IHH")  # the message's number, this piece's place in it, and how many it has
 WHOLE_BYTES = BODY_BYTES - _PIECE.size  # a longer message is cut in pieces
 _MAX_UNFINISHED = 1024
+_WINDOW = 4096  # packets by which one may be overtaken
 
 
 class Kind(IntEnum):
@@ -36,6 +36,9 @@ class Kind(IntEnum):
     WANT = 15
     PING = 16
     PONG = 17
+    RETIRED = 18
+    SETTLING = 19
+    SETTLED = 20
 
 
 class Packet(NamedTuple):
@@ -44,6 +47,8 @@ class Packet(NamedTuple):
     life: int  # different each time that the host starts
     sequence: int  # counts this life's packets to this receiver
     body: bytes
+    to_life: int = 0  # the receiver's, as far as the sender knows. No other life takes the packet
+    view: int = 0  # names the hosts that the sender knows to be retired
 
 
 def run_key(*facts: object) -> bytes:
@@ -53,7 +58,7 @@ def run_key(*facts: object) -> bytes:
 
 def seal(key: bytes, receiver: int, packet: Packet) -> bytes:
     assert len(packet.body) <= BODY_BYTES
-    data = _HEADER.pack(VERSION, packet.kind, packet.sender, packet.life, packet.sequence % 2**32) + packet.body
+    data = _HEADER.pack(VERSION, *packet[:4], packet.to_life, packet.view) + packet.body
     return _tag(key, receiver, data) + data
 
 
@@ -62,11 +67,29 @@ def unseal(key: bytes, receiver: int, datagram: bytes) -> Packet | None:
     tag, data = datagram[:_TAG_BYTES], datagram[_TAG_BYTES:]
     if len(data) < _HEADER.size or data[0] != VERSION or not hmac.compare_digest(tag, _tag(key, receiver, data)):
         return None
-    return Packet(*_HEADER.unpack_from(data)[1:], data[_HEADER.size :])  # type: ignore[call-arg]
+    _, kind, sender, life, sequence, to_life, view = _HEADER.unpack_from(data)
+    return Packet(kind, sender, life, sequence, data[_HEADER.size :], to_life, view)
 
 
 def _tag(key: bytes, receiver: int, data: bytes) -> bytes:
     return hashlib.blake2b(data, key=key, salt=receiver.to_bytes(2, "little"), digest_size=_TAG_BYTES).digest()
+
+
+class ReplayWindow:
+    """The sequence numbers of one life that have been taken, as in RFC 4303, section 3.4.3."""
+
+    def __init__(self) -> None:
+        self._highest, self._taken = -1, 0  # bit n is for the number that is n below the highest
+
+    def take(self, sequence: int) -> bool:
+        """False if it was taken before, or is too old to tell."""
+        if sequence > self._highest:
+            self._taken = self._taken << min(sequence - self._highest, _WINDOW) & (1 << _WINDOW) - 1
+            self._highest = sequence
+        if (age := self._highest - sequence) >= _WINDOW or self._taken >> age & 1:
+            return False
+        self._taken |= 1 << age
+        return True
 
 
 def cut(message: bytes, number: int) -> list[bytes]:

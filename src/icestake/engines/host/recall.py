@@ -1,7 +1,7 @@
 """Gives a host that starts the winners of the keys whose home it is, since it may have lost them with its disk.
 
-It asks every other host for its winners, a page at a time, and goes on asking those that do not answer. Meanwhile it
-asks those that had lost their own whether they have caught up.
+It asks every other host that is not retired for its winners, a page at a time, and goes on asking those that do not
+answer. Meanwhile it asks those that may have lacked some whether they have caught up.
 """
 
 import struct
@@ -25,7 +25,7 @@ Winners = list[tuple[bytes, bytes]]
 class Page(NamedTuple):
     winners: Winners
     last: bytes
-    is_blank: bool  # its giver's own disk was lost or old, and it has not caught up since
+    is_blank: bool  # its giver may lack winners, and has not caught up
 
 
 class Life(NamedTuple):
@@ -50,7 +50,7 @@ class Home(Protocol):
 class Recall:
     def __init__(self, network: Network, home: Home, clock: Callable[[], float]) -> None:
         self._network, self._home, self._clock = network, home, clock
-        self._after = {host: START for host in range(len(network.hosts)) if host != network.index}
+        self._after = dict.fromkeys(set(range(len(network.hosts))) - network.retired - {network.index}, START)
         self._turns = deque(sorted(self._after, key=lambda host: (host - network.index) % len(network.hosts)))
         self._unheard, self._blank = set(self._after), set[int]()
         self._knowing, self._strangers = set[int](), set[int]()

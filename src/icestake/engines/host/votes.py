@@ -2,7 +2,9 @@
 
 Each write has a rising stamp, which is also kept in the machine's memory, and in the run at each start and stop. A file
 with a lower stamp is old. So may be one that was copied into place, which changes its time or its seal's. Only
-the machine's memory shows that a file is *not* old, since a snapshot of the whole disk leaves no trace on it.
+the machine's memory shows that a file is *not* old, since a snapshot of the whole disk leaves no trace on it. So after
+a reboot a host has not caught up, whatever its disk looks like. Nor has it once another host is retired, whose keys
+then have new homes.
 """
 
 import errno
@@ -37,7 +39,8 @@ CREATE TABLE IF NOT EXISTS state (one INTEGER PRIMARY KEY, stamp INTEGER, chain 
 INSERT INTO state SELECT 1, 0, 0, 0, 0 WHERE NOT EXISTS (SELECT * FROM state);
 CREATE TABLE IF NOT EXISTS chains (host INTEGER PRIMARY KEY, chain INTEGER)"""
 _SAME_TIME_S = 0.1
-_WITNESSED = struct.Struct("<qq")  # stamp, chain
+_WITNESSED = struct.Struct("<qqq")  # stamp, chain, and the view in which it had caught up
+_NO_CHAIN = -1  # it had caught up, but not yet heard every host
 
 Row = tuple[bytes, bytes, bool]  # digests of a key and a reading, and whether that has won
 
@@ -57,7 +60,8 @@ class _State(NamedTuple):
 class Votes:
     """A *chain* is a series of lives on one machine, each of which started on the votes that the last one left."""
 
-    def __init__(self, places: Places, is_new: bool) -> None:
+    def __init__(self, places: Places, is_new: bool, view: int) -> None:
+        self._view = view
         self._folder, self._saved, self._witness = places
         self._db: sqlite3.Connection | None = None
         self._is_new, self._is_failing = is_new, False
@@ -66,13 +70,16 @@ class Votes:
         with self.reading():
             found = _examine(self._folder)
         found = self._take_back(found)
-        stamp, chain = _witnessed(self._witness)
+        stamp, chain, witnessed_view = _witnessed(self._witness)
+        chain *= witnessed_view == view
         self.is_current = found.stamp >= stamp and found.chain == chain != 0
         self.is_whole = is_new or self.is_current or (found.stamp >= stamp and found.is_whole)  # as far as it can tell
         self.chain = chain if self.is_current else 1 + secrets.randbits(62)
         self._has_all = is_new or self.is_current
+        self.is_caught_up = self._has_all or (found.stamp >= stamp and chain == _NO_CHAIN)
         self._stamp = max(found.stamp, stamp)
-        self._chains, self._has_met = dict[int, int](), True  # the other hosts', and whether the file lacks any
+        self._chains: dict[int, int] = {}  # the other hosts'
+        self._met: set[int] | None = None  # those whose chains the file lacks; None if its list is not this one
         if self.is_current:
             with self.reading() as opened:
                 self._chains = dict(opened().execute("SELECT * FROM chains"))
@@ -81,9 +88,14 @@ class Votes:
 
     def note_caught_up(self, has_all: bool) -> None:
         """It may vote on any key. It `has_all` once every host has answered, and only then does its chain begin."""
-        if not self.is_whole or has_all > self._has_all:
-            self.is_whole, self._has_all = True, self._has_all or has_all
+        if not self.is_caught_up or has_all > self._has_all:
+            self.is_whole = self.is_caught_up = True
+            self._has_all |= has_all
             self._write()
+
+    def fall_behind(self, view: int) -> None:
+        """The keys have other homes now."""
+        self._view, self.is_current, self.is_caught_up, self._has_all = view, False, False, False
 
     @contextmanager
     def reading(self) -> Iterator[Callable[[], sqlite3.Connection]]:
@@ -110,9 +122,11 @@ class Votes:
         """
         is_known = is_fresh or self._chains.get(host, chain * self._is_new) == chain
         if self._chains.get(host) != chain * is_known:
-            self._chains[host], self._has_met = chain * is_known, True
+            self._chains[host] = chain * is_known
+            if self._met is not None:
+                self._met.add(host)
             if not self._write():
-                _witness(self._witness, self._stamp, 0)  # so that the next life does not trust its list
+                _witness(self._witness, self._stamp, 0, self._view)  # so that the next life does not trust its list
         return is_known
 
     def close(self, is_over: bool = False) -> None:
@@ -128,12 +142,15 @@ class Votes:
         with self.reading() as opened:
             with _transaction(opened()) as db:
                 _put(db, votes)
-                if self._has_met:
+                if self._met is None:
                     _put_chains(db, self._chains.items())
+                else:
+                    db.executemany("REPLACE INTO chains VALUES (?, ?)", ((h, self._chains[h]) for h in self._met))
                 self._seal = self._seal or (_new_seal(self._folder) if self.is_whole else 0)
                 self._put_state(db, self.chain, self._seal)
-            self._has_met = False
-            _witness(self._witness, self._stamp, self.chain * self._has_all)
+            self._met = set()
+            chain = self.chain if self._has_all else _NO_CHAIN * self.is_caught_up
+            _witness(self._witness, self._stamp, chain, self._view)
             return True
         return False
 
@@ -281,16 +298,16 @@ def _new_seal(folder: Path) -> int:
 def _witnessed(path: Path | None) -> tuple[int, ...]:
     if path:
         with suppress(OSError, struct.error), open(_open_own(path, os.O_RDONLY), "rb") as file:
-            return _WITNESSED.unpack(file.read())
-    return 0, 0
+            return _WITNESSED.unpack(file.read().ljust(_WITNESSED.size, b"\0"))
+    return 0, 0, 0
 
 
-def _witness(path: Path | None, stamp: int, chain: int) -> None:
+def _witness(path: Path | None, stamp: int, chain: int, view: int) -> None:
     """One that cannot be brought up to date must not be believed."""
     if path:
         try:
             with open(_open_own(path, os.O_WRONLY | os.O_CREAT), "wb") as file:
-                file.write(_WITNESSED.pack(stamp, chain))
+                file.write(_WITNESSED.pack(stamp, chain, view))
         except OSError:
             with suppress(OSError):
                 path.unlink()

@@ -1,0 +1,69 @@
+"""`icestake retire`, on hosts that really run."""
+
+import shutil
+
+import pytest
+from click.testing import CliRunner
+
+from icestake.cli import main
+from icestake.engines.host import client
+from icestake.errors import LaterError, UserError
+from icestake.record.gathering import gather
+from tests.engines.host.support import PATIENCE_S, acks, answer, eventually, fleet, line
+from tests.world.support import write
+
+SPEEDUP, FOREVER_S = 240, 600_000
+
+
+def retire(run, *arguments):
+    result = CliRunner().invoke(main, ["retire", str(run), *map(str, arguments)])
+    return result.exit_code, result.output
+
+
+def test_five_hosts_lose_three_in_turn_and_the_first_is_fenced_when_it_returns(tmp_path):
+    with fleet(tmp_path, write(tmp_path / "scenario", line(10), duration_s=FOREVER_S), 5, SPEEDUP) as hosts:
+        run = hosts.runs[0]
+        for index in range(5):
+            answer(hosts.runs[index], f"s{2 * index}")
+            client.submit(hosts.runs[index], f"s{2 * index}", f"s{2 * index + 1}", 40.0, f"on {index}", 120)
+        for indexes, cause in (
+            ([4], "still answers"),
+            ([0], "is running"),
+            ([5], "no host 5"),
+            ([1, 2, 3, 4], "second"),
+        ):
+            code, said = retire(run, *indexes)
+            assert code == 2 and cause in said
+
+        for index in (3, 4):
+            hosts.hosts[index].kill()
+        code, said = retire(run, 4, "--timeout", 6)
+        assert code == 75 and "no host is retired yet" in said and not (run / "retired.json").exists()
+        assert retire(run, 3, 4) == retire(hosts.runs[1], 4, 3) == (0, "Retired host 3, 4. 3 hosts go on.\n")
+        eventually(lambda: not any(map(client.collect(run).get, ("failed", "unreached"))))
+        with pytest.raises(UserError, match=r"host 4 .* was retired"):
+            client.ask(run, "s8", 2)
+
+        for _ in range(2):  # it is told by the others, and then by its own folder
+            hosts.start(4)
+            assert hosts.hosts[4].process.wait(PATIENCE_S) == 2
+        assert hosts.hosts[4].output.count("host 4 was retired") == 2
+        with pytest.raises(LaterError):
+            client.submit(hosts.runs[4], "s8", "s9", 40.0, "fenced", 2)
+        assert "on 4" in gather(hosts.runs[4:]).on_disks["reading"].to_pylist()
+
+        for index in (1, 2):
+            hosts.hosts[index].kill()
+        shutil.rmtree(hosts.runs[1])
+        shutil.rmtree(hosts.data[1])
+        hosts.start(1)
+        answer(hosts.runs[1], "s2")
+        assert retire(run, 2)[0] == 0
+        client.submit(run, "s2", "s3", 40.0, "new", 120)
+        for index in range(5):
+            with pytest.raises(UserError, match="already names another reading"):
+                client.submit(run, "s0", "s1", 41.0, f"on {index}", 120)
+        acknowledged = {ack["reading"] for ack in acks(*hosts.runs[2:])}
+        hosts.stop()
+    for run in hosts.runs[:2]:
+        assert acknowledged <= set(gather([run]).on_disks["reading"].to_pylist())
