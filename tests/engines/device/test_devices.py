@@ -13,7 +13,7 @@ from icestake.engines.device.config import load_config
 from icestake.engines.device.gps import Receiver, read_gga
 from icestake.engines.device.port import Lines, Port
 from icestake.engines.device.radio import Meter, Radio, pack, unpack
-from icestake.engines.secret import signed
+from icestake.engines.secret import Signer
 from icestake.stake.ports import Frame, address
 from tests.engines.device.bench import gga, sentence
 
@@ -84,13 +84,33 @@ def test_frames_are_stamped_with_their_arrival_and_nonsense_is_counted(cable, po
 
 def test_with_a_secret_only_signed_frames_are_heard_and_the_signature_is_paid_for(cable, port, path):
     path.write_text(path.read_text() + 'secret = "secret"')
-    radio = Radio(port, load_config(path).told, Timer(), b"the survey's secret")
+    radio = Radio(port, load_config(path).told, Timer(), Signer(b"the survey's secret"))
     radio.send(b"hello")
     ((_, digits),) = heard(cable, 1)
     assert radio.meter.used_bytes(Timer.t_s) == len(digits) // 2 + 12
-    forged = [b"hello".hex(), "00" + digits[2:], signed(b"another secret", b"hello").hex(), digits[-16:]]
+    forged = [b"hello".hex(), "00" + digits[2:], Signer(b"another secret").sign(b"hello").hex(), digits[-16:]]
     tell(cable, radio, b"".join(pack("HEARD", 0, each) for each in (*forged, digits)))
     assert radio.take_frames() == [Frame(1000.0, b"hello")] and radio.bad_lines == len(forged)
+
+
+def test_with_a_secret_a_recorded_frame_is_not_heard_again_after_either_stake_restarts(cable, port, config, tmp_path):
+    def boot():
+        return Radio(port, config.told, Timer(), Signer(b"the survey's secret", tmp_path / "heard"))
+
+    def hear(radio, *frames):
+        tell(cable, radio, b"".join(pack("HEARD", 0, frame.hex()) for frame in frames))
+        return [frame.payload for frame in radio.take_frames()]
+
+    radio, neighbour, rebooted = boot(), Signer(b"the survey's secret"), Signer(b"the survey's secret")
+    first, second, third = map(neighbour.sign, (b"1", b"2", b"3"))
+    assert hear(radio, second, first, second) == [b"1", b"2"]
+    assert hear(radio, fourth := rebooted.sign(b"4"), first) == [b"4"]
+    assert hear(boot(), first, second, third, fourth) == [b"3"]
+
+
+def test_a_sender_is_still_heard_when_its_counter_runs_out():
+    sender, receiver = Signer(b"the survey's secret"), Signer(b"the survey's secret")
+    assert all(receiver.take(sender.sign(b"frame")) for _ in range(66_000))
 
 
 def test_an_answer_counts_only_for_its_own_question(cable, port, config):

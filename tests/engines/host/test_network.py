@@ -12,8 +12,9 @@ from icestake.engines.host import packets
 from icestake.engines.host.addresses import read_hosts
 from icestake.engines.host.channel import Loop
 from icestake.engines.host.network import Network
-from icestake.engines.host.packets import Kind, ReplayWindow
+from icestake.engines.host.packets import Kind
 from icestake.engines.host.roster import FILE, Roster
+from icestake.engines.secret import ReplayWindow
 from icestake.errors import UserError
 from tests.engines.host.support import Fleet, eventually
 
@@ -83,7 +84,7 @@ def test_recorded_packets_are_not_taken_again_whoever_has_restarted(wires, resta
 
 @given(st.lists(st.integers(0, 3000)), st.sampled_from([0, 2**32 - 1000]))
 def test_packets_are_taken_once_in_any_order(numbers, first):
-    window = ReplayWindow()
+    window = ReplayWindow(4096)
     assert [number for number in numbers if window.take(first + number)] == list(dict.fromkeys(numbers))
     assert window.take(first + 10**6) and not any(window.take(first + number) for number in numbers)
 

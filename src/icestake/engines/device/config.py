@@ -10,7 +10,7 @@ import numpy as np
 import tomli_w
 from pydantic import Field, field_validator, model_validator
 
-from icestake.engines.secret import TAG_BYTES
+from icestake.engines.secret import SIGNATURE_BYTES
 from icestake.errors import UserError
 from icestake.stake.ports import StakeConfig
 from icestake.storage.sqlite import disk_path
@@ -93,7 +93,7 @@ class _File(Table):
 
     @model_validator(mode="after")
     def _check_room(self) -> Self:
-        least_bytes = MIN_PAYLOAD_BYTES + TAG_BYTES
+        least_bytes = MIN_PAYLOAD_BYTES + SIGNATURE_BYTES
         if self.devices.secret and self.radio.max_frame_bytes - self.radio.frame_overhead_bytes < least_bytes:
             raise ValueError(f"with a secret, frame_overhead_bytes must leave {least_bytes} of max_frame_bytes")
         return self
@@ -122,7 +122,7 @@ def load_config(path: Path) -> Config:
     if "map_scale" not in file.terrain.model_fields_set:
         sheet = dataclasses.replace(sheet, terrain=dataclasses.replace(sheet.terrain, map_scale=scale))
     if file.devices.secret:  # the stake pays for each frame's signature as it does for the radio's own overhead
-        overhead_bytes = sheet.radio.frame_overhead_bytes + TAG_BYTES
+        overhead_bytes = sheet.radio.frame_overhead_bytes + SIGNATURE_BYTES
         sheet = dataclasses.replace(sheet, radio=dataclasses.replace(sheet.radio, frame_overhead_bytes=overhead_bytes))
     names = file.devices.model_dump(include={"radio", "gps", "data", "secret"}, exclude_none=True)
     whole = {key: str(path.parent.absolute() / name) for key, name in names.items() if not name.startswith(UDP)}

@@ -9,7 +9,7 @@ from collections.abc import Sequence
 
 from icestake.engines.device.clock import Clock
 from icestake.engines.device.port import Port
-from icestake.engines.secret import signed, verified
+from icestake.engines.secret import Signer
 from icestake.stake.clock.slew import QUEUE_S
 from icestake.stake.ports import Frame, StakeConfig, address, ranging_address
 
@@ -60,8 +60,8 @@ class Meter:
 class Radio:
     """Frames are stamped by the boot timer."""
 
-    def __init__(self, port: Port, config: StakeConfig, clock: Clock, secret: bytes = b"") -> None:
-        self.port, self._clock, self._sheet, self._secret = port, clock, config.sheet, secret
+    def __init__(self, port: Port, config: StakeConfig, clock: Clock, signer: Signer | None = None) -> None:
+        self.port, self._clock, self._sheet, self._signer = port, clock, config.sheet, signer or Signer()
         self._survey = config.survey
         self._address = f"{ranging_address(address(config.id), config.survey):012x}"
         self.meter = Meter(config.sheet.radio.budget_bytes_per_hour)
@@ -95,6 +95,7 @@ class Radio:
 
     def take_frames(self, since_s: float = -math.inf) -> list[Frame]:
         """Older ones are dropped."""
+        self._signer.save()
         frames = sorted(frame for frame in self._frames if frame.t_s >= since_s)
         self._frames.clear()
         return frames
@@ -115,9 +116,7 @@ class Radio:
         return self._results
 
     def send(self, payload: bytes) -> None:
-        self._hand_over(
-            len(payload) + self._sheet.radio.frame_overhead_bytes, "SEND", signed(self._secret, payload).hex()
-        )
+        self._hand_over(len(payload) + self._sheet.radio.frame_overhead_bytes, "SEND", self._signer.sign(payload).hex())
 
     def _hand_over(self, size_bytes: int, *fields: object) -> bool:
         if is_allowed := self.port.is_open and self.meter.allows(self._clock.timer_s(), size_bytes):
@@ -130,9 +129,8 @@ class Radio:
                 frame, radio = bytes.fromhex(digits), self._sheet.radio
                 if not 0 <= int(held_ms) < 1 << 32 or not 0 < len(frame) <= radio.max_frame_bytes:
                     raise ValueError("its age or its length is impossible")
-                if not (payload := verified(self._secret, frame)):
-                    raise ValueError("its frame is not signed with this survey's secret")
-                self._frames.append(Frame(self._clock.timer_s() - int(held_ms) / 1000, payload))
+                if payload := self._signer.take(frame):
+                    self._frames.append(Frame(self._clock.timer_s() - int(held_ms) / 1000, payload))
             case ["RANGED", number, peer, range_m]:
                 if range_m and not math.isfinite(float(range_m)):
                     raise ValueError("the range is no number")

@@ -23,7 +23,7 @@ from icestake.engines.device.radio import Radio
 from icestake.engines.device.start import Start
 from icestake.engines.device.status import Status
 from icestake.engines.device.upkeep import put_back
-from icestake.engines.secret import read_secret
+from icestake.engines.secret import Signer, read_secret
 from icestake.stake.clock import logbook
 from icestake.stake.clock.slew import QUEUE_S
 from icestake.stake.ledger.disk import DiskError
@@ -54,7 +54,8 @@ def run(config: Config, speedup: float = 1.0, publish: Callable[[hatch.Message],
             gps_port = stack.enter_context(closing(Port("GPS receiver", devices.gps, devices.gps_baud)))
             receiver = Receiver(gps_port, config, clock)
         listener = stack.enter_context(hatch.listening(disk.path))
-        station = Station(config, clock, Radio(radio_port, config.told, clock, secret), receiver, listener)
+        signer = Signer(secret, disk.path.with_suffix(".heard"))
+        station = Station(config, clock, Radio(radio_port, config.told, clock, signer), receiver, listener)
         station.upkeep = partial(put_back, stack, config, disk)
         _tell_systemd(b"READY=1")
         station.await_start(logbook.has_entry(disk))

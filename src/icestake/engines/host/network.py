@@ -20,8 +20,9 @@ from dataclasses import dataclass, field
 from icestake.engines.host import packets
 from icestake.engines.host.addresses import Address
 from icestake.engines.host.channel import Loop
-from icestake.engines.host.packets import Kind, Packet, ReplayWindow
+from icestake.engines.host.packets import Kind, Packet
 from icestake.engines.host.roster import Roster
+from icestake.engines.secret import ReplayWindow
 from icestake.errors import UserError
 
 log = logging.getLogger(__name__)
@@ -51,6 +52,7 @@ _FOR_CLIENTS = (
 )
 # These mean nothing to a host that has retired others, since the keys then have other homes.
 _WITHIN_A_VIEW = Kind.CLAIM, Kind.VOTE, Kind.RECALL, Kind.WINNERS, Kind.SETTLING, Kind.SETTLED
+_WINDOW = 4096  # packets by which one may be overtaken
 _TELL_EVERY_S = 0.2
 _RESEND_WITHIN_S = 1.0
 _INDEX = struct.Struct("<H")
@@ -69,7 +71,8 @@ class Peer:
     is_suspect: bool = False
     told_s: float = -math.inf  # of the retired hosts
     last: Packet | None = None  # that it was sent
-    windows: dict[int, ReplayWindow] = field(default_factory=lambda: defaultdict(ReplayWindow))  # by its life
+    # by each of its lives
+    windows: dict[int, ReplayWindow] = field(default_factory=lambda: defaultdict(lambda: ReplayWindow(_WINDOW)))
 
 
 class Network:

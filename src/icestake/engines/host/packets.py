@@ -14,7 +14,6 @@ BODY_BYTES = PACKET_BYTES - _TAG_BYTES - _HEADER.size
 _PIECE = struct.Struct("<IHH")  # the message's number, this piece's place in it, and how many it has
 WHOLE_BYTES = BODY_BYTES - _PIECE.size  # a longer message is cut in pieces
 _MAX_UNFINISHED = 1024
-_WINDOW = 4096  # packets by which one may be overtaken
 
 
 class Kind(IntEnum):
@@ -73,23 +72,6 @@ def unseal(key: bytes, receiver: int, datagram: bytes) -> Packet | None:
 
 def _tag(key: bytes, receiver: int, data: bytes) -> bytes:
     return hashlib.blake2b(data, key=key, salt=receiver.to_bytes(2, "little"), digest_size=_TAG_BYTES).digest()
-
-
-class ReplayWindow:
-    """The sequence numbers of one life that have been taken, as in RFC 4303, section 3.4.3."""
-
-    def __init__(self) -> None:
-        self._highest, self._taken = -1, 0  # bit n is for the number that is n below the highest
-
-    def take(self, sequence: int) -> bool:
-        """False if it was taken before, or is too old to tell."""
-        if sequence > self._highest:
-            self._taken = self._taken << min(sequence - self._highest, _WINDOW) & (1 << _WINDOW) - 1
-            self._highest = sequence
-        if (age := self._highest - sequence) >= _WINDOW or self._taken >> age & 1:
-            return False
-        self._taken |= 1 << age
-        return True
 
 
 def cut(message: bytes, number: int) -> list[bytes]:
