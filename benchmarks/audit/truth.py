@@ -50,7 +50,8 @@ class Truth:
 
         self.ids = [row["id"] for row in rows]
         self.index = {name: place for place, name in enumerate(self.ids)}
-        self.xyz, self.velocity = columns("x", "y", "z"), columns("vx_m_per_day", "vy_m_per_day") / DAY_S
+        self.xyz = columns("x", "y", "z")
+        self.velocity = columns("vx_m_per_day", "vy_m_per_day", "vz_m_per_day") / DAY_S
         self.gps, self.planted_s = columns("gps")[:, 0] > 0, columns("planted_s")[:, 0]
         groups = [set((row.get("group") or "").split("|")) - {""} for row in rows]
         self.groups = {name: np.array([name in own for own in groups]) for name in set().union(*groups)}
@@ -107,17 +108,17 @@ class Truth:
         for from_s, to_s in _spans(surges, t_s):
             factors = [np.where(f.stakes, f.table["factor"], 1) for f in surges if f.start_s <= from_s < f.end_s]
             travel_s += (to_s - from_s) * np.prod(factors, axis=0)
-        xy = self.xyz[:, :2] + self.velocity * travel_s[:, None]
+        xyz = self.xyz + self.velocity * travel_s[:, None]
         for move in self.of_kind("move", "slip"):
-            xy[move.stakes & (move.start_s <= t_s)] += move.table["by_m"]
-        return np.column_stack([xy, self.xyz[:, 2]])
+            xyz[move.stakes & (move.start_s <= t_s), :2] += move.table["by_m"]
+        return xyz
 
     def linked(self, a: np.ndarray, b: np.ndarray, end_s: float) -> np.ndarray:
         """Whether each pair had a link all through the round that ends then. An outsider cannot see outages."""
         start_s, where = end_s - self.round_s, self.positions(end_s)
         up = (a != b) & (np.maximum(self.planted_s[a], self.planted_s[b]) <= start_s)
         up &= np.linalg.norm(where[a] - where[b], axis=-1) <= self.radio["range_m"]
-        for fault in self.of_kind("partition", "silence", "loss", *DOWN):
+        for fault in self.of_kind("partition", "silence", "deaf", "loss", *DOWN):
             if fault.start_s < end_s and start_s < fault.end_s:
                 if fault.kind == "partition":
                     up &= fault.stakes[a] == fault.stakes[b]

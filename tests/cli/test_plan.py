@@ -25,6 +25,17 @@ def small(tmp_path):
     return [tmp_path / "ice.geojson", "--stakes", 60, "--gps", 4, "--out", tmp_path / "plan", *field]
 
 
+def test_a_plan_has_its_own_name_real_hardware_and_stakes_that_follow_the_surface(small, tmp_path):
+    scenarios = []
+    for _ in range(2):
+        assert plan(*small, "--overwrite").exit_code == 0
+        scenarios.append(load_scenario(tmp_path / "plan" / "scenario.toml"))
+    first, second = scenarios
+    assert first.survey != second.survey and first.stakes.ids == second.stakes.ids
+    assert first.sheet.radio.collisions and first.sheet.ranging.answer_bytes and first.sheet.gps.wander_sigma_m
+    assert np.median(first.stakes.vz_m_per_day) == pytest.approx(-4 * 10 / 111.2, rel=0.05)
+
+
 def test_an_outline_in_degrees_becomes_a_scenario_in_metres(small, tmp_path):
     result = plan(*small)
     assert result.exit_code == 0, result.output

@@ -47,7 +47,7 @@ def test_a_file_saved_on_windows_with_whole_floats_loads(tmp_path):
     [
         ("sed = 1", "unknown key 'sed'; did you mean 'seed'"),
         ("[radio]\nrange = 1", "radio: unknown key 'range'; did you mean 'range_m'"),
-        ("[datasheet.radio]\nloss = 0", "datasheet: unknown key 'radio'"),
+        ("[datasheet.ground]\nloss = 0", "datasheet: unknown key 'ground'"),
         ("radio = 3", "radio: must be a table"),
         ("seed = = 1", "not valid TOML.*line 2"),
         ("seed = 1.5", "seed: .*integer; got 1.5"),

@@ -31,6 +31,7 @@ def _print_unit(context: click.Context, _: click.Parameter, is_asked: bool) -> N
 @click.option("--scenario", metavar="SCENARIO", help="The survey. It also turns neighbours' addresses into ids.")
 @click.option("--radio", metavar="PORT", help="With --write: a serial port, or udp://HOST:PORT.")
 @click.option("--gps", metavar="PORT", help="With --write: the receiver's serial port.")
+@click.option("--altimeter", metavar="PORT", help="With --write: a live altimeter's serial port.")
 @click.option("--data", metavar="DIR", help="With --write: the folder of its disk.")
 @click.option("--secret", metavar="FILE", help="With --write: the file that holds the survey's secret.")
 @click.option("--json", "as_json", is_flag=True, help="Print --status as JSON. A running stake prints it each round.")

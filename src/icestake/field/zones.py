@@ -45,7 +45,7 @@ def find_zones(
     places = doubtful_places(stakes, is_silent(stakes, round_s), links, t_s, sheet)
     unplaced = places.unplaced + unpublished
     xy = np.unique(np.column_stack([stakes.x, stakes.y])[vouching], axis=0)
-    ground = _vouched(xy, sheet.radio.range_m * sheet.terrain.map_scale, unplaced)
+    ground = _vouched(xy, sheet.link_range_m * sheet.terrain.map_scale, unplaced)
     shapely.prepare(ground)
     holes = places.polygons[shapely.intersects(ground, places.polygons)]
     clear = ground.difference(shapely.disjoint_subset_union_all(holes)) if len(holes) else ground

@@ -33,7 +33,7 @@ def unaware(run: Run) -> np.ndarray:
 
 def _can_range(run: Run, stakes: np.ndarray, t_s: float) -> np.ndarray:
     """Whether each has a neighbour from which no fault cuts it off."""
-    able = (run.scenario.stakes.planted_s <= t_s) & ~run.struck((*DOWN, "silence", "ranging_outage"), t_s)
+    able = (run.scenario.stakes.planted_s <= t_s) & ~run.struck((*DOWN, "silence", "ranging_outage", "deaf"), t_s)
     a, b = _links(run, stakes, t_s)
     live = able[a] & able[b] & (a != b)
     for _, fault, selected, _ in run.incidents:
@@ -49,8 +49,8 @@ def _links(run: Run, stakes: np.ndarray, t_s: float) -> tuple[np.ndarray, np.nda
     if (readings := scenario.readings) is not None:
         return np.concatenate([readings.a, readings.b]), np.concatenate([readings.b, readings.a])
     xyz, range_m = (
-        np.column_stack([scenario.ice.positions(t_s) / scenario.map_scale, scenario.ice.z]),
-        scenario.hardware.radio.range_m,
+        np.column_stack([scenario.ice.positions(t_s) / scenario.map_scale, scenario.ice.altitudes(t_s)]),
+        scenario.hardware.link_range_m,
     )
     pairs = KDTree(xyz[stakes]).sparse_distance_matrix(KDTree(xyz), range_m, output_type="ndarray")
     return stakes[pairs["i"]], pairs["j"]

@@ -9,6 +9,7 @@ from scipy.stats import median_abs_deviation
 
 from icestake.record.mirrors import mirror_ambiguous
 from icestake.stake.ports import RangingSheet
+from icestake.world.channel import is_one_way
 from icestake.world.draws import derive, link_keys, stake_keys
 from icestake.world.instruments import RangeFinder, Receivers, altitudes_m
 from icestake.world.scenario import FieldReadings, Scenario
@@ -44,9 +45,11 @@ def read_network(scenario: Scenario, t_s: float = 0.0) -> Network:
     rows = np.flatnonzero(scenario.stakes.planted_s <= t_s)
     xy, hardware = scenario.ice.positions(t_s, rows), scenario.hardware
     if scenario.readings is None:
-        xyz = np.column_stack([xy / scenario.map_scale, scenario.ice.z[rows]])
-        links = KDTree(xyz).query_pairs(hardware.radio.range_m, output_type="ndarray")
-        a, b = stake_keys(scenario.seed, scenario.addresses[rows])[links.T]
+        xyz = np.column_stack([xy / scenario.map_scale, scenario.ice.altitudes(t_s, rows)])
+        links = KDTree(xyz).query_pairs(hardware.link_range_m, output_type="ndarray")
+        keys = stake_keys(scenario.seed, scenario.addresses[rows])
+        links = links[~is_one_way(hardware.radio, *keys[links.T])]
+        a, b = keys[links.T]
         exchanges = derive(link_keys(a, b), np.array([float(t_s)]))
         distance_m = np.linalg.norm(xyz[links[:, 0]] - xyz[links[:, 1]], axis=1)
         slant_m = RangeFinder(scenario).read(a, b, exchanges, distance_m)
@@ -56,7 +59,7 @@ def read_network(scenario: Scenario, t_s: float = 0.0) -> Network:
     if scenario.errors_m is not None:
         bias_m = float(median_abs_deviation(scenario.errors_m, scale="normal"))
         offset_m = float(np.hypot(offset_m, np.median(scenario.errors_m)))
-    altitude_m = altitudes_m(scenario, rows)
+    altitude_m = altitudes_m(scenario, rows, t_s)
     range_m, sigma_m = _level(
         slant_m,
         max(np.hypot(bias_m, hardware.ranging.sigma_m), _LEAST_SIGMA_M),

@@ -35,6 +35,7 @@ from icestake.stake.schedule.crowd import Crowd
 from icestake.stake.schedule.ranging import Ranger
 from icestake.stake.schedule.rest import ASLEEP, AWAKE, ON_ERRAND, Rest
 from icestake.stake.schedule.scheduler import Speaker
+from icestake.stake.stale_altitude import StaleAltitude
 
 LISTENER_ROUNDS, LISTENER_SPANS = 300, 6  # a stake that is ranged has a listener for this long, or so many intervals
 
@@ -98,9 +99,14 @@ class Life:
             save_checkpoint(disk, now_s, now_s, model)
         evidence_s = now_s if ledger.evidence_s is None else min(ledger.evidence_s, now_s)
         self._publisher = Publisher(belief.choice, belief.errors.slip, anchors, model, evidence_s, without)
+        self._stale_altitude = StaleAltitude(disk, model, now_s)
         self._rest = Rest(neighbours, tag(own), model)
         parts = neighbours, ledger, self._crowd, anchors, belief, self._censor, self._lookout, self.footing
         self._reception = Reception(*parts, self._castaway, model, hears_beliefs="particles" not in without)
+
+    def take_altitude(self, altitude_m: float) -> None:
+        self._framer.altitude = code = wire.altitude_code(altitude_m)
+        self.neighbours.set_altitude(code)
 
     def hear(self, frames: Sequence[Frame], has_fixes: bool) -> bool:
         """Takes a wake's frames. False if the stake sleeps on, and need not `attend`."""
@@ -203,6 +209,8 @@ class Life:
         self._censor.settle(unheard)
         # A later life starts from the survey's circle, even if frames were waiting for its first wake.
         reborn = neighbours.round == 1 and now_s >= FIRST_BOOT_ROUNDS * self._model.round_s
+        self._stale_altitude.update(now_s, max(self._publisher.speed_m_per_s, self.anchors.beacons.sure_m_per_s))
+        self._publisher.tilted_m = self._stale_altitude.error_m
         estimate = self._publisher.publish(now_s, self._heard and not reborn)
         self.footing.compare_place(now_s, estimate)
         if neighbours.every(SAVE_ROUNDS, self._address) and self._heard:

@@ -33,7 +33,7 @@ class Model:
 def model_of(sheet: DataSheet, box: tuple[float, float, float, float], round_s: float, replayed: bool = False) -> Model:
     x0, y0, x1, y1 = box
     centre, radius_m = complex(x0 + x1, y0 + y1) / 2, math.hypot(x1 - x0, y1 - y0) / 2
-    ranging, range_m = sheet.ranging, sheet.radio.range_m * sheet.terrain.map_scale
+    ranging, range_m = sheet.ranging, sheet.link_range_m * sheet.terrain.map_scale
     bound_m_per_s = max(sheet.terrain.max_speed_m_per_day, 0.01) / DAY_S
     room_m = radius_m + max(radius_m, min(bound_m_per_s * LIFE_S, MOST_DRIFT_M))
     return Model(

@@ -7,7 +7,7 @@ import hashlib
 from collections.abc import Iterable, Sequence
 from dataclasses import dataclass, field
 from itertools import repeat
-from typing import NamedTuple, Protocol, Self
+from typing import Literal, NamedTuple, Protocol, Self
 
 DAY_S = 86400.0
 ADDRESS_BYTES = 6
@@ -20,8 +20,11 @@ def address(stake_id: str) -> int:
 
 
 def ranging_address(stake_address: int, survey: str) -> int:
-    """What a stake's radio answers ranging for. A stake of another survey may have the same id."""
-    return stake_address ^ address(survey)
+    """What a stake's radio answers ranging for. A stake of another survey may have the same id.
+
+    `survey` is as in `StakeConfig`. Without a name, the address is the stake's own.
+    """
+    return stake_address ^ address(survey) if survey.partition("|")[0] else stake_address
 
 
 @dataclass(frozen=True)
@@ -41,6 +44,7 @@ class RadioSheet:
     clock_error_s: float = 2.0
     clock_drift_ppm: float = 0.0
     collisions: bool = False
+    one_way_share: float = 0.0  # of links, which carry frames in one direction only and cannot be ranged
 
 
 @dataclass(frozen=True)
@@ -53,6 +57,13 @@ class RangingSheet:
     glitch_share: float = 0.001
     nlos_share: float = 0.05
     nlos_mean_m: float = 3.0
+    answer_bytes: int = 0  # the part of `exchange_bytes` that the far end sends, and pays for
+    range_m: float | None = None  # None: as far as frames carry
+
+    @property
+    def question_bytes(self) -> int:
+        """What the asker pays for an exchange."""
+        return self.exchange_bytes - self.answer_bytes
 
 
 @dataclass(frozen=True)
@@ -70,6 +81,8 @@ class TerrainSheet:
     altimeter_sigma_m: float = 1.0
     max_speed_m_per_day: float = 3.0
     map_scale: float = 1.0  # metres of x and y for a metre on the ground, which is what radios measure
+    altimeter: Literal["fixed", "live"] = "fixed"  # whether a stake has its altitude as planted, or at each wake
+    max_slope_deg: float = 0.0  # of the ice that stakes may ride onto
 
 
 @dataclass(frozen=True)
@@ -80,6 +93,11 @@ class DataSheet:
     ranging: RangingSheet = field(default_factory=RangingSheet)
     gps: GpsSheet = field(default_factory=GpsSheet)
     terrain: TerrainSheet = field(default_factory=TerrainSheet)
+
+    @property
+    def link_range_m(self) -> float:
+        """How far stakes can both hear and range each other."""
+        return min(self.radio.range_m, self.ranging.range_m or self.radio.range_m)
 
 
 @dataclass(frozen=True)
@@ -100,6 +118,13 @@ class Fix(NamedTuple):
     t_s: float
     x: float
     y: float
+
+
+class Gauges(NamedTuple):
+    """What a stake reads from its own devices as it wakes."""
+
+    altitude_m: float | None  # None without a live altimeter
+    answered: int  # a running count of the exchanges that its radio has answered
 
 
 class Logged(float):
@@ -178,10 +203,14 @@ class Output(NamedTuple):
     used: Sequence[Reading] = ()  # own readings that the estimate began to use in this wake, ahead of their answer
     fill: float | None = None  # uncollected history as a share of the most that it takes, if that has changed
     lone: Sequence[Reading] = ()  # acknowledged readings whose other end has just been found out of reach
+    answers: int = 0  # how many exchanges the radio may answer until the next wake, where answers have a cost
 
 
 class StakeLike(Protocol):
     """A stake as an engine sees it. A restart is a new object on whatever disk is left."""
+
+    def read_gauges(self, gauges: Gauges) -> None:
+        """Comes just before `listen`, if the altimeter is live or answers to ranging have a cost."""
 
     def listen(self, now_s: float, frames: Sequence[Frame], fixes: Sequence[Fix], timer_s: float) -> list[int]:
         """Takes what arrived since the last wake, oldest first. Returns the addresses to range now.

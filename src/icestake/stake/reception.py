@@ -63,7 +63,7 @@ class Reception:
         peers, absent_s = neighbours.peers, now_s - neighbours.absent_s
         self._stride.note(neighbours.round, now_s)
         for message in messages:
-            sender, boot, t_s, _, body, has_gps, _, _, spacing = message
+            sender, boot, t_s, altitude, body, has_gps, _, _, spacing = message
             for_ledger = body[2 : 2 + body[1]] if len(body) > 1 and body[0] == wire.LEDGER else b""
             is_new_life, peer = hear(sender, for_ledger, t_s, boot), peers.get(sender)
             stamp = self._ledger.senders.stamp_of(sender) if is_new_life or peer is None else b""
@@ -76,6 +76,8 @@ class Reception:
                 peer.stamp = stamp or peer.stamp
             if is_new_life:
                 self.missed = 0
+            if altitude != peer.altitude:
+                neighbours.set_altitude(altitude, peer)
             if has_gps > peer.has_gps or (spacing and spacing != peer.spacing):
                 peer.has_gps, peer.spacing = has_gps or peer.has_gps, spacing or peer.spacing
                 neighbours.rank_peers()

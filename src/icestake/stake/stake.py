@@ -8,9 +8,11 @@ from icestake.stake.clock.timekeeper import Timekeeper
 from icestake.stake.core.alarms import Alarms
 from icestake.stake.footing import Move
 from icestake.stake.ledger.disk import Disk
+from icestake.stake.ledger.ledger import FIRST_BOOT_ROUNDS
 from icestake.stake.life import Life
 from icestake.stake.model import model_of
-from icestake.stake.ports import Fix, Frame, Output, Reading, StakeConfig, address
+from icestake.stake.ports import Fix, Frame, Gauges, Output, Reading, StakeConfig, address
+from icestake.stake.radio.answers import Answers
 from icestake.stake.radio.budget import Budget
 from icestake.stake.radio.duplicates import Duplicates
 from icestake.stake.radio.neighbours import Neighbours
@@ -30,7 +32,9 @@ class Stake:
         model = model_of(config.sheet, config.box, config.round_s, config.replayed)
         self.address, self.alarms = address(config.id), Alarms()
         self._clock = Timekeeper(model, disk, self.address, now_s)
-        self._budget = Budget(config.sheet.radio, config.round_s, self._clock.budget_s, self.address)
+        self._answers = Answers(config.sheet, config.round_s, self._clock.now_s < FIRST_BOOT_ROUNDS * config.round_s)
+        self._altitude_m: float | None = None  # by a live altimeter
+        self._budget = Budget(self._answers.radio, config.round_s, self._clock.budget_s, self.address)
         self._duplicates = Duplicates(config.sheet.radio)
         self._stride, self._wakes = Stride(config.round_s), 0
         self._lasting = config, model, disk, self._clock, self._budget, self.alarms
@@ -48,6 +52,12 @@ class Stake:
     def belief(self) -> Belief:
         return self.life.belief
 
+    def read_gauges(self, gauges: Gauges) -> None:
+        self._answers.count(gauges.answered)
+        if gauges.altitude_m is not None:
+            self._altitude_m = gauges.altitude_m
+            self.life.take_altitude(gauges.altitude_m)
+
     def listen(
         self, now_s: float, frames: Sequence[Frame], fixes: Sequence[Fix], timer_s: float | None = None
     ) -> list[int]:
@@ -58,7 +68,9 @@ class Stake:
         self.alarms.is_deaf = self._stride.rounds > DEAF_ROUNDS
         if move := self.life.footing.move():
             self._begin_again(move, "its ranges have jumped as if it was moved, so it seeks its place anew")
-        if not self.life.hear(heard, bool(fixes)):
+        is_awake = self.life.hear(heard, bool(fixes))
+        self._answers.pay(self._budget)
+        if not is_awake:
             return []
         if clock.settle():  # once: three claims can each beat the next
             self._begin_again(
@@ -69,7 +81,8 @@ class Stake:
         return self.life.attend(dated)
 
     def speak(self, ranges_m: Sequence[float | None]) -> Output:
-        return self.life.speak(ranges_m)
+        output, allowed = self.life.speak(ranges_m), self._answers.allowed
+        return output._replace(answers=allowed) if allowed else output
 
     def submit(self, now_s: float, key: str, peer: int, range_m: float) -> bool:
         return self.life.submit(now_s, key, peer, range_m)
@@ -89,3 +102,5 @@ class Stake:
             self.alarms.set(about, kind, False)
         self.life = Life(*self._lasting, move)
         self.life.notes.append(why)
+        if self._altitude_m is not None:
+            self.life.take_altitude(self._altitude_m)

@@ -13,13 +13,15 @@ class Channel:
         self._radio, self._keys, self._conditions = radio, keys, conditions
 
     def open(self, a: np.ndarray, b: np.ndarray, from_s: np.ndarray, to_s: np.ndarray) -> np.ndarray:
-        """Whether a signal passes between the two, all through its time on the air."""
+        """Whether a signal passes from `a` to `b`, all through its time on the air."""
         conditions = self._conditions
         return ~(
             conditions.out(NO_RADIO, a, from_s, to_s)
             | conditions.out(NO_RADIO, b, from_s, to_s)
             | conditions.parted(a, b, from_s, to_s)
+            | conditions.hit(("deaf",), b, from_s, to_s)
             | in_outage(self._radio, link_keys(self._keys[a], self._keys[b]), from_s)
+            | is_against_its_way(self._radio, self._keys[a], self._keys[b])
         )
 
     def carry(
@@ -49,6 +51,19 @@ class Channel:
         near = self._conditions.loss(self._radio.loss, a, b, t_s)
         reach = np.clip(distance_m / self._radio.range_m, 0, 1)
         return near + np.maximum(self._radio.edge_loss - near, 0) * reach * reach
+
+
+def is_one_way(radio: RadioSheet, a: np.ndarray, b: np.ndarray) -> np.ndarray:
+    """Takes the keys of each link's ends."""
+    return is_against_its_way(radio, a, b) | is_against_its_way(radio, b, a)
+
+
+def is_against_its_way(radio: RadioSheet, a: np.ndarray, b: np.ndarray) -> np.ndarray:
+    """Takes the keys of a sender and a listener. Whether their link carries frames the other way only."""
+    if not radio.one_way_share:
+        return np.zeros(len(a), bool)
+    lot = uniform(link_keys(a, b), Of.ONE_WAY)
+    return (lot < radio.one_way_share) & ((lot < radio.one_way_share / 2) == (a < b))
 
 
 def in_outage(radio: RadioSheet, links: np.ndarray, t_s: np.ndarray) -> np.ndarray:

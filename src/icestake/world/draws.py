@@ -45,6 +45,7 @@ class Of(IntEnum):
     DRIFT = 26
     GPS_SLOW_X = 27
     GPS_SLOW_Y = 28
+    ONE_WAY = 29
 
 
 def _mix(z: np.ndarray) -> np.ndarray:

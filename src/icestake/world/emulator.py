@@ -11,19 +11,20 @@ from typing import NamedTuple
 import numpy as np
 
 from icestake.stake.ledger.ledger import FIRST_BOOT_ROUNDS
-from icestake.stake.ports import ADDRESS_BYTES, Fix, Frame, Logged, frames_of
+from icestake.stake.ports import ADDRESS_BYTES, Fix, Frame, Gauges, Logged, frames_of
 from icestake.world import schedule
+from icestake.world.answers import Answers
 from icestake.world.channel import Channel
 from icestake.world.clocks import Clocks
 from icestake.world.conditions import NO_RADIO, STOPPED, Conditions
 from icestake.world.draws import Of, derive, stake_keys, uniform
 from icestake.world.inbox import Inbox, Signals
-from icestake.world.instruments import RangeFinder, Receivers
+from icestake.world.instruments import RangeFinder, Receivers, altitudes_m
 from icestake.world.links import FieldLinks, IceLinks, ever_linked
 from icestake.world.ragged import find, split, spread
 from icestake.world.scenario import Scenario
 from icestake.world.schedule import SLOTS
-from icestake.world.transmissions import HEADER, NO_READING, Transmissions, objects
+from icestake.world.transmissions import CLOSED, NO_ANSWER, NO_READING, Transmissions, blank_headers, objects
 
 _NOBODY = 1 << 8 * ADDRESS_BYTES
 
@@ -45,7 +46,7 @@ class Wakes(NamedTuple):
 
 
 class Traffic(NamedTuple):
-    """One entry for each exchange and frame handed to a radio."""
+    """One entry for each exchange and frame handed to a radio, and for each answer to an exchange that has a cost."""
 
     t_s: np.ndarray
     rows: np.ndarray
@@ -70,7 +71,11 @@ class Emulator:
         self._own = np.isin(known, self.rows)
 
         self._radio = radio = scenario.hardware.radio
-        self._exchange_bytes = scenario.hardware.ranging.exchange_bytes
+        self._scenario, self._ranging = scenario, scenario.hardware.ranging
+        self._exchange_bytes = self._ranging.exchange_bytes
+        self._answers = Answers(
+            known, self._own, bool(self._ranging.answer_bytes and scenario.sheet.ranging.answer_bytes)
+        )
         self._round_s, self._duration_s = scenario.round_s, scenario.duration_s
         self._byte_s = 8 / radio.bandwidth_bps
         self._keys = stake_keys(scenario.seed, scenario.addresses[known])
@@ -95,6 +100,7 @@ class Emulator:
         self._free_s = np.zeros(len(known))  # when each radio has sent all that it was handed
         self._exchanges = np.zeros(len(known), np.int64)  # asked for in this wake, and not yet sent
         self._readings_taken: dict[tuple[int, int], int] = {}  # by stake and its exchange
+        self._answerers: dict[tuple[int, int], int] = {}  # likewise
         self._clear_air = np.ones(len(known))  # the chance that nothing collides with an exchange
 
     def join(self, t_s: float) -> None:
@@ -126,6 +132,19 @@ class Emulator:
         heard = split(arrivals_s.tolist(), counts), split(signals.payload.tolist(), counts)
         return Wakes(self._known[stakes], t_s, self._clocks.read(stakes, t_s), *heard, fixes)
 
+    def gauges(self, rows: np.ndarray, t_s: np.ndarray) -> dict[int, Gauges]:
+        """What these stakes read as they wake, by row. It is empty unless the hardware has something to read."""
+        is_live = self._scenario.hardware.terrain.altimeter == "live"
+        if not (is_live or self._ranging.answer_bytes):
+            return {}
+        altitudes = altitudes_m(self._scenario, rows, t_s).tolist() if is_live else [None] * len(rows)
+        totals = self._answers.totals[np.searchsorted(self._known, rows)].tolist()
+        return dict(zip(rows.tolist(), map(Gauges, altitudes, totals), strict=True))
+
+    def allow(self, rows: np.ndarray, answers: Sequence[int]) -> None:
+        """Takes how many exchanges each stake lets its radio answer. Call it before `send`."""
+        self._answers.allow(np.searchsorted(self._known, rows), np.array(answers, np.int64))
+
     def measure(self, rows: np.ndarray, t_s: np.ndarray, asked: Sequence[Sequence[int]]) -> list[list[float | None]]:
         """Ranges the addresses that each stake asks for. A failed exchange gives None."""
         stakes = np.searchsorted(self._known, rows)
@@ -139,10 +158,16 @@ class Emulator:
         distance_m, linked = self._links.measure(a, b, t_s)
         keys = derive(derive(self._keys[a], t_s), nth)
         chance = (1 - self._channel.loss(a, b, t_s, distance_m)) * self._clear_air[a]
-        answered = exists & (a != b) & linked & self._channel.open(a, b, t_s, t_s)
-        answered &= uniform(keys, Of.EXCHANGE) < chance
+        asks = exists & (a != b) & linked & self._channel.open(a, b, t_s, t_s) & self._answers.is_open[b]
+        if self._ranging.range_m and isinstance(self._links, IceLinks):
+            asks &= distance_m <= self._ranging.range_m
         for end in (a, b):
-            answered &= ~self._conditions.hit(("ranging_outage",), end, t_s, t_s)
+            asks &= ~self._conditions.hit(("ranging_outage",), end, t_s, t_s)
+        lot = uniform(keys, Of.EXCHANGE)
+        answered = asks & (lot < chance) & self._channel.open(b, a, t_s, t_s)
+        if self._ranging.answer_bytes:  # the question and the answer are lost equally often
+            for n in np.flatnonzero(asks & (lot < np.sqrt(chance))):
+                self._answerers[a[n], nth[n]] = self._known[b[n]]
         results, extra_m = np.full(len(a), None), self._conditions.extra_range_m(a, b, t_s)
         if isinstance(self._links, IceLinks):
             ranges_m = self._range_finder.read(self._keys[a], self._keys[b], keys, distance_m) + extra_m
@@ -176,15 +201,25 @@ class Emulator:
         begin_s = np.maximum(t_s, self._free_s[stakes])
         self._free_s[stakes] = begin_s + np.bincount(sender, sizes, len(stakes)) * self._byte_s
         before = np.cumsum(sizes) - sizes
-        headers = np.empty(len(sender), HEADER)
+        headers = blank_headers(len(sender))
         headers["sender"], headers["air_bytes"], headers["length"] = rows[sender], sizes, lengths
         headers["start_s"] = begin_s[sender] + (before - before[np.arange(len(nth)) - nth]) * self._byte_s
-        headers["reading"] = NO_READING
-        if self._readings_taken:
-            sent = zip(stakes[sender].tolist(), nth.tolist(), strict=True)
-            headers["reading"] = [self._readings_taken.pop(exchange, NO_READING) for exchange in sent]
+        for name, noted, blank in (
+            ("reading", self._readings_taken, NO_READING),
+            ("answerer", self._answerers, NO_ANSWER),
+        ):
+            if noted:
+                sent = zip(stakes[sender].tolist(), nth.tolist(), strict=True)
+                headers[name] = [noted.pop(exchange, blank) for exchange in sent]
         matters = is_frame | self._radio.collisions | (headers["reading"] != NO_READING)
-        return Traffic(t_s[sender], rows[sender], sizes), Transmissions(headers, contents).take(matters)
+        on_air = Transmissions(headers, contents).take(matters | (headers["answerer"] != NO_ANSWER))
+        traffic = Traffic(t_s[sender], rows[sender], np.where(is_frame, sizes, self._ranging.question_bytes))
+        if self._ranging.answer_bytes:
+            answered_s, answerers = self._answers.take_answers()
+            answers = answered_s, answerers, np.full(len(answerers), self._ranging.answer_bytes)
+            traffic = Traffic(*map(np.concatenate, zip(traffic, answers, strict=True)))
+            on_air = Transmissions.join([on_air, self._answers.take_words()])
+        return traffic, on_air
 
     def route(self, sent: Transmissions) -> dict[int, Transmissions]:
         """The part of this share's transmissions that each other share may hear, where there is any."""
@@ -199,8 +234,10 @@ class Emulator:
         radio, headers = self._radio, sent.headers
         if isinstance(self._links, FieldLinks):
             self._links.mark_used(headers["reading"])
+        if self._ranging.answer_bytes:
+            self._answers.hear(headers)
         senders, known = find(self._known, headers["sender"].astype(np.int64))
-        audible = np.flatnonzero(known & (headers["start_s"] < self._duration_s))
+        audible = np.flatnonzero(known & (headers["start_s"] < self._duration_s) & (headers["answerer"] > CLOSED))
         senders, starts_s = senders[audible], headers["start_s"][audible]
         ends_s = starts_s + headers["air_bytes"][audible] * self._byte_s
 

@@ -15,7 +15,7 @@ from icestake.world.tables import Stakes
 
 Kind = Literal[
     "silence", "partition", "crash", "pause", "loss", "gps_outage", "surge",
-    "gps_error", "ranging_outage", "range_error", "move", "clock",
+    "gps_error", "ranging_outage", "range_error", "move", "clock", "deaf",
 ]  # fmt: skip
 Name = Annotated[str, BeforeValidator(lambda value: str(value) if type(value) is int else value)]
 Offset = Annotated[list[Annotated[float, Field(ge=-1e8, le=1e8)]], Field(min_length=2, max_length=2)]

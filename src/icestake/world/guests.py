@@ -17,7 +17,7 @@ from icestake.world.draws import stake_keys
 from icestake.world.inbox import Inbox, Signals
 from icestake.world.ragged import find
 from icestake.world.scenario import Scenario
-from icestake.world.transmissions import HEADER, NO_READING, Transmissions, objects
+from icestake.world.transmissions import Transmissions, blank_headers, objects
 
 if TYPE_CHECKING:
     from icestake.world.emulator import Emulator
@@ -51,7 +51,7 @@ class _Spot:
         start_s, guest = sent.headers["start_s"].copy(), np.full(len(stakes), len(self.rows))
         end_s = start_s + sent.headers["air_bytes"] * 8 / radio.bandwidth_bps
         level_m = np.hypot(*(scenario.ice.positions(start_s, rows) - self._xy).T) / scenario.map_scale
-        distance_m = np.hypot(level_m, scenario.ice.z[rows] - self._z)
+        distance_m = np.hypot(level_m, scenario.ice.altitudes(start_s, rows) - self._z)
         a, b = (stakes, guest) if to_guest else (guest, stakes)
         signals, reaches = self._channel.carry(a, b, start_s, end_s, distance_m, sent.payloads, sent.headers["length"])
         matters = (reaches if radio.collisions else np.isfinite(signals.arrival_s)) & (distance_m <= radio.range_m)
@@ -80,8 +80,8 @@ class Guest:
         """With no frames, it is still made known to the shares around it."""
         sizes = np.array([len(each) + self._radio.frame_overhead_bytes for each in payloads] or [0])
         contents = [self._card + each for each in payloads or [b""]]
-        headers = np.empty(len(sizes), HEADER)
-        headers["sender"], headers["reading"], headers["air_bytes"] = GUEST, NO_READING, sizes
+        headers = blank_headers(len(sizes))
+        headers["sender"], headers["air_bytes"] = GUEST, sizes
         headers["start_s"] = t_s + (np.cumsum(sizes) - sizes) * 8 / self._radio.bandwidth_bps
         headers["length"] = list(map(len, contents))
         return Transmissions(headers, objects(contents))

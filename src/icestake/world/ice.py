@@ -16,6 +16,7 @@ class Ice(NamedTuple):
     xy: np.ndarray  # (stakes, 2) at time 0; NaN where the truth is unknown
     z: np.ndarray
     velocity: np.ndarray  # (stakes, 2) in m/s, outside surges
+    climb_m_per_s: np.ndarray  # the same for z
     history: np.ndarray
     edges_s: np.ndarray  # 0, then every time at which a surge starts or ends, or a move starts
     pace: np.ndarray  # (histories, edges): the factor in force from each edge on
@@ -23,6 +24,7 @@ class Ice(NamedTuple):
     shift_m: np.ndarray  # (histories * edges, 2): the sum of the moves up to each edge
     moves_s: np.ndarray  # the edges at which some stake is moved
     is_steady: bool  # there are no surges and no moves
+    climbs: bool  # some stake's z changes
 
     def positions(self, t_s: float | np.ndarray, rows: np.ndarray | slice = slice(None)) -> np.ndarray:
         """True x and y, as (rows, 2), at one time or at one time for each row."""
@@ -30,11 +32,21 @@ class Ice(NamedTuple):
             rows = np.arange(len(self.xy))[rows]  # for `take`, which is several times faster than indexing
         xy, travel_s = self.xy.take(rows, axis=0), np.asarray(t_s)
         if not self.is_steady:
-            edge = self._edge(t_s)
-            cell = self.history[rows] * len(self.edges_s) + edge
-            travel_s = self.travel_s.take(cell) + self.pace.take(cell) * (t_s - self.edges_s[edge])
+            cell, travel_s = self._travel(t_s, rows)
             xy = xy + self.shift_m.take(cell, axis=0)
         return xy + self.velocity.take(rows, axis=0) * travel_s[..., None]
+
+    def altitudes(self, t_s: float | np.ndarray, rows: np.ndarray | slice = slice(None)) -> np.ndarray:
+        """True z, likewise."""
+        if not self.climbs:
+            return self.z[rows]
+        return self.z[rows] + self.climb_m_per_s[rows] * self._travel(t_s, rows)[1]
+
+    def _travel(self, t_s: float | np.ndarray, rows: np.ndarray | slice) -> tuple[np.ndarray, np.ndarray]:
+        """Each row's cell of the histories, and the integral of its pace."""
+        edge = self._edge(t_s)
+        cell = self.history[rows] * len(self.edges_s) + edge
+        return cell, self.travel_s.take(cell) + self.pace.take(cell) * (t_s - self.edges_s[edge])
 
     def layouts(self, from_s: float, to_s: float) -> list[np.ndarray]:
         """The positions in the middle of a span, once for each state that moves leave the stakes in during it."""
@@ -50,7 +62,8 @@ class Ice(NamedTuple):
         return np.hypot(*self.velocity.T) * self.pace.max(axis=1)[self.history]
 
     def subset(self, rows: np.ndarray) -> "Ice":
-        return self._replace(xy=self.xy[rows], z=self.z[rows], velocity=self.velocity[rows], history=self.history[rows])
+        by_stake = "xy", "z", "velocity", "climb_m_per_s", "history"
+        return self._replace(**{name: getattr(self, name)[rows] for name in by_stake})
 
 
 def make_ice(stakes: Stakes, faults: Sequence[Selected]) -> Ice:
@@ -72,4 +85,6 @@ def make_ice(stakes: Stakes, faults: Sequence[Selected]) -> Ice:
     travel_s[:, 1:] = np.cumsum(pace[:, :-1] * np.diff(edges_s), axis=1)
     velocity = np.column_stack([stakes.vx_m_per_day, stakes.vy_m_per_day]) / DAY_S
     z = np.ascontiguousarray(stakes.z)
-    return Ice(stakes.xy, z, velocity, history, edges_s, pace, travel_s, shift_m.reshape(-1, 2), moves_s, not faults)
+    climb = np.zeros(len(z)) if stakes.vz_m_per_day is None else stakes.vz_m_per_day / DAY_S
+    histories = history, edges_s, pace, travel_s, shift_m.reshape(-1, 2), moves_s
+    return Ice(stakes.xy, z, velocity, climb, *histories, not faults, bool(climb.any()))

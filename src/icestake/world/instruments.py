@@ -16,10 +16,12 @@ from icestake.world.scenario import Scenario
 _GLITCH_RANGES = 10
 
 
-def altitudes_m(scenario: Scenario, rows: np.ndarray) -> np.ndarray:
-    """The z that each stake is told."""
-    keys = stake_keys(scenario.seed, scenario.addresses[rows])
-    return scenario.ice.z[rows] + scenario.hardware.terrain.altimeter_sigma_m * normal(keys, Of.ALTIMETER)
+def altitudes_m(scenario: Scenario, rows: np.ndarray, t_s: float | np.ndarray | None = None) -> np.ndarray:
+    """The z that each stake is told: as it was planted, unless its altimeter is live and is read at `t_s`."""
+    keys, terrain = stake_keys(scenario.seed, scenario.addresses[rows]), scenario.hardware.terrain
+    if t_s is None or terrain.altimeter == "fixed":
+        t_s = scenario.stakes.planted_s[rows]
+    return scenario.ice.altitudes(t_s, rows) + terrain.altimeter_sigma_m * normal(keys, Of.ALTIMETER)
 
 
 def stake_configs(scenario: Scenario, rows: np.ndarray, without: frozenset[str] = frozenset()) -> list[StakeConfig]:

@@ -88,7 +88,7 @@ class IceLinks:
     def measure(self, a: np.ndarray, b: np.ndarray, t_s: np.ndarray) -> tuple[np.ndarray, np.ndarray]:
         """Slant distances, and which pairs are linked."""
         dx, dy = (self._ice.positions(t_s, a) - self._ice.positions(t_s, b)).T / self._map_scale
-        dz = self._ice.z[a] - self._ice.z[b]
+        dz = self._ice.altitudes(t_s, a) - self._ice.altitudes(t_s, b)
         distance_m = np.sqrt(dx * dx + dy * dy + dz * dz)
         return distance_m, distance_m <= self._ground_range_m
 

@@ -29,6 +29,7 @@ from icestake.world.visits import Visit, visits
 SCENARIO_FILE = "scenario.toml"
 MAX_LINKS = 50_000_000
 _MARGIN_M = 1000.0
+_MOST_CLIMB = 2.0  # of the speed bound: a slope of 63 degrees
 _SPEED_ROUNDING = 1e-4  # a table that rounds vx and vy may pass the bound by this share
 
 
@@ -155,6 +156,7 @@ def _load(name: str, path: Path, seed: int | None, as_run: bool) -> Scenario:
         if errors_m is not None:
             slips.check_errors(errors_m, tables["ranging.errors"], settings.radio.range_m)
     faults = select_all(settings.fault, stakes, settings.seed, path)
+    has_relief = bool(np.ptp(stakes.z)) or stakes.vz_m_per_day is not None
     scenario = Scenario(
         name=name,
         seed=settings.seed,
@@ -162,8 +164,8 @@ def _load(name: str, path: Path, seed: int | None, as_run: bool) -> Scenario:
         round_s=settings.round_s,
         survey=settings.survey,
         crs=settings.crs,
-        hardware=settings.hardware(),
-        sheet=settings.sheet(),
+        hardware=settings.hardware(has_relief),
+        sheet=settings.sheet(has_relief),
         stakes=stakes,
         addresses=_addresses(stakes, tables["stakes"]),
         faults=faults,
@@ -223,6 +225,7 @@ def _field_readings(table: Readings, stakes: Stakes) -> FieldReadings:
 def _check_speeds(scenario: Scenario, path: Path) -> None:
     bound = max(scenario.hardware.terrain.max_speed_m_per_day, scenario.sheet.terrain.max_speed_m_per_day)
     top_speeds = scenario.ice.top_speed_m_per_s() * DAY_S
+    _check_climbs(scenario, bound, path)
     speeds = np.hypot(scenario.stakes.vx_m_per_day, scenario.stakes.vy_m_per_day)
     surging = speeds.max() <= bound * (1 + _SPEED_ROUNDING)
     speeds = top_speeds if surging else speeds
@@ -233,6 +236,16 @@ def _check_speeds(scenario: Scenario, path: Path) -> None:
         raise UserError(
             f"{path}: terrain.max_speed_m_per_day is {bound:g}, "
             f"but stake {scenario.stakes.ids[row]!r} moves at {speeds[row]:.5g} m/day{during}"
+        )
+
+
+def _check_climbs(scenario: Scenario, bound_m_per_day: float, path: Path) -> None:
+    """Metres a year in place of metres a day would put a stake far under the ice."""
+    climbs = scenario.stakes.vz_m_per_day
+    if climbs is not None and abs(climbs[row := int(np.abs(climbs).argmax())]) > _MOST_CLIMB * max(bound_m_per_day, 1):
+        raise UserError(
+            f"{path}: stake {scenario.stakes.ids[row]!r} has a vz_m_per_day of {climbs[row]:g}, "
+            f"which no slope gives at a terrain.max_speed_m_per_day of {bound_m_per_day:g}"
         )
 
 

@@ -5,7 +5,15 @@ from collections import Counter
 from datetime import UTC, date, datetime
 from typing import TYPE_CHECKING, Annotated, Any, Self
 
-from pydantic import AfterValidator, BeforeValidator, Field, create_model, field_validator, model_validator
+from pydantic import (
+    AfterValidator,
+    BeforeValidator,
+    Field,
+    ValidationError,
+    create_model,
+    field_validator,
+    model_validator,
+)
 
 from icestake.stake.ports import DataSheet, GpsSheet, RadioSheet, RangingSheet, TerrainSheet
 from icestake.world.document import Table
@@ -17,37 +25,42 @@ MIN_PAYLOAD_BYTES = 48
 MAX_FRAME_BYTES = 65535
 MAX_ROUNDS = 10_000_000
 MAX_FIXES_PER_ROUND = 100_000
+ALTITUDES_M = (-500.0, 9000.0)
+STEEPEST_ICE_DEG = 30.0  # that a stake may ride onto and stay standing: a little over the 25 that routes keep off
+
+# What hardware does on ice, where a scenario's defaults are kinder. Plans and real stakes start from these.
+REALISTIC: dict[str, dict[str, Any]] = {
+    "radio": {"collisions": True, "clock_drift_ppm": 20.0},  # half duplex, and a watch crystal
+    "gps": {"sigma_m": 0.7, "wander_sigma_m": 0.7, "shared_sigma_m": 0.3},  # the best of five stations' logs
+    "terrain": {"max_slope_deg": STEEPEST_ICE_DEG},
+}
 
 _LARGEST = 10**15
-_MOST = {"exchange_bytes": MAX_FRAME_BYTES, "clock_drift_ppm": 10_000}
+_MOST = {"exchange_bytes": MAX_FRAME_BYTES, "clock_drift_ppm": 10_000, "map_scale": 1.1, "max_slope_deg": 60}
+_LEAST = {"map_scale": 0.9, "correlation_s": 1}
 _POSITIVE = {"range_m", "bandwidth_bps", "outage_mean_s", "interval_s"}
-_SHARES = {"loss", "edge_loss", "duplicate", "outage_share", "glitch_share", "nlos_share"}
+_SHARES = {"loss", "edge_loss", "duplicate", "outage_share", "one_way_share", "glitch_share", "nlos_share"}
 
 
 def _table_of(sheet: type) -> type[Table]:
     """A table with the keys and defaults of one part of the data sheet."""
     keys: dict[str, Any] = {}
     for key in dataclasses.fields(sheet):
-        limits: dict[str, Any] = {} if key.type is bool else {"gt" if key.name in _POSITIVE else "ge": 0}
-        if key.name == "map_scale":
-            limits = {"ge": 0.9, "le": 1.1}
-        elif key.name == "correlation_s":
-            limits = {"ge": 1, "le": _LARGEST}
-        elif key.name in _SHARES:
-            limits["le"] = 1
-        elif key.type is not bool:
-            limits["le"] = _MOST.get(key.name, _LARGEST)
+        limits: dict[str, Any] = {}
+        if key.type in (int, float, float | None):
+            limits["gt" if key.name in _POSITIVE else "ge"] = _LEAST.get(key.name, 0)
+            limits["le"] = 1 if key.name in _SHARES else _MOST.get(key.name, _LARGEST)
         keys[key.name] = (key.type, Field(key.default, **limits))
     return create_model(sheet.__name__, __base__=Table, **keys)
 
 
 if TYPE_CHECKING:
     _Radio = Any
-    RangingTable = Any
+    _Ranging = Any
     GpsTable = Any
     TerrainTable = Any
 else:
-    _Radio, RangingTable, GpsTable, TerrainTable = map(_table_of, (RadioSheet, RangingSheet, GpsSheet, TerrainSheet))
+    _Radio, _Ranging, GpsTable, TerrainTable = map(_table_of, (RadioSheet, RangingSheet, GpsSheet, TerrainSheet))
 
 
 class RadioTable(_Radio):
@@ -59,6 +72,14 @@ class RadioTable(_Radio):
             )
         if self.max_frame_bytes - self.frame_overhead_bytes < MIN_PAYLOAD_BYTES:
             raise ValueError(f"frame_overhead_bytes must leave at least {MIN_PAYLOAD_BYTES} of max_frame_bytes")
+        return self
+
+
+class RangingTable(_Ranging):
+    @model_validator(mode="after")
+    def _check_answers(self) -> Self:
+        if self.answer_bytes > self.exchange_bytes:
+            raise ValueError(f"answer_bytes is a part of exchange_bytes, which is only {self.exchange_bytes}")
         return self
 
 
@@ -97,7 +118,7 @@ def _check_crs(name: str) -> str:
 
 StartTime = Annotated[datetime, BeforeValidator(_read_start)]
 ProjectedCrs = Annotated[str, AfterValidator(_check_crs)]
-SurveyName = Annotated[str, Field(min_length=1)]
+SurveyName = Annotated[str, Field(pattern=r"^[^|]+$")]
 
 
 def designation_of(survey: str | None, start: datetime | None, crs: str | None) -> str:
@@ -110,7 +131,8 @@ def designation_of(survey: str | None, start: datetime | None, crs: str | None) 
 
 
 class _Overrides(Table):
-    ranging: RangingTable = RangingTable()
+    radio: _Radio = _Radio()
+    ranging: _Ranging = _Ranging()
     gps: GpsTable = GpsTable()
     terrain: TerrainTable = TerrainTable()
 
@@ -174,13 +196,31 @@ class Settings(Table):
             raise ValueError("ground.elevation needs ground.outline")
         return self
 
-    def hardware(self) -> DataSheet:
-        """What the world really does."""
-        return sheet_of(self.radio, self.ranging, self.gps, self.terrain)
+    @model_validator(mode="after")
+    def _check_data_sheet(self) -> Self:
+        told = self.sheet()
+        for name, table in ("radio", RadioTable), ("ranging", RangingTable):
+            try:
+                table.model_validate(dataclasses.asdict(getattr(told, name)))
+            except ValidationError as error:
+                raise ValueError(f"datasheet.{name}: {error.errors()[0]['ctx']['error']}") from None
+        if (
+            told.radio.max_frame_bytes - told.radio.frame_overhead_bytes
+            > self.radio.max_frame_bytes - self.radio.frame_overhead_bytes
+        ):
+            raise ValueError("datasheet.radio: stakes would send longer frames than radio.max_frame_bytes allows")
+        return self
 
-    def sheet(self) -> DataSheet:
+    def hardware(self, has_relief: bool = False) -> DataSheet:
+        """What the world really does. Ice with relief has slopes, unless the scenario says how steep they are."""
+        terrain = self.terrain
+        if has_relief and "max_slope_deg" not in terrain.model_fields_set:
+            terrain = terrain.model_copy(update={"max_slope_deg": STEEPEST_ICE_DEG})
+        return sheet_of(self.radio, self.ranging, self.gps, terrain)
+
+    def sheet(self, has_relief: bool = False) -> DataSheet:
         """What stakes are told."""
-        true = self.hardware()
+        true = self.hardware(has_relief)
         overrides = self.datasheet.model_dump(exclude_unset=True)
         told = {part: dataclasses.replace(getattr(true, part), **keys) for part, keys in overrides.items()}
         return dataclasses.replace(true, **told)

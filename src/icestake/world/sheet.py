@@ -98,8 +98,8 @@ class Sheet:
         ]
 
 
-def read_sheet(path: Path, required: Sequence[str], optional: Sequence[str] = ()) -> Sheet:
-    """Read the named columns of a CSV file. Other columns are ignored."""
+def read_sheet(path: Path, required: Sequence[str], optional: Sequence[str] = (), exact: Sequence[str] = ()) -> Sheet:
+    """Read the named columns of a CSV file. Others are ignored, unless they nearly have a name that is not `exact`."""
     stream = io.StringIO(_read_text(path), newline="")
     skipped, separator = _find_header(path, stream, required)
     stream.seek(0)
@@ -114,7 +114,7 @@ def read_sheet(path: Path, required: Sequence[str], optional: Sequence[str] = ()
     except csv.Error as error:
         raise UserError(f"{path}, line {line}: the row is not valid CSV ({error}); check its quotes") from error
     header = rows.pop(0)
-    places = _place_columns(f"{path}, line {lines.pop(0)}", header, [*required, *optional])
+    places = _place_columns(f"{path}, line {lines.pop(0)}", header, [*required, *optional], exact)
     if not rows:
         raise UserError(f"{path}: there are no rows below the header")
     for line, row in zip(lines, rows, strict=True):
@@ -130,7 +130,7 @@ def read_sheet(path: Path, required: Sequence[str], optional: Sequence[str] = ()
         rows = [[cell.strip() for cell in row] for row in rows]
     cells = {name: [row[place] for row in rows] for name, place in places.items()}
     ignored = [name for name in map(_column_name, header) if name not in places]
-    return Sheet(path, separator, lines, {name: [""] * len(rows) for name in optional} | cells, ignored)
+    return Sheet(path, separator, lines, {name: [""] * len(rows) for name in (*optional, *exact)} | cells, ignored)
 
 
 def _read_text(path: Path) -> str:
@@ -168,12 +168,13 @@ def _find_header(path: Path, stream: io.StringIO, required: Sequence[str]) -> tu
     return index, separator if len(names) > 1 or len(required) > 1 else "\t"
 
 
-def _place_columns(where: str, header: list[str], wanted: Sequence[str]) -> dict[str, int]:
+def _place_columns(where: str, header: list[str], wanted: Sequence[str], exact: Sequence[str]) -> dict[str, int]:
     names = [_column_name(cell) for cell in header]
+    wanted = [*wanted, *exact]
     for name in wanted:
         if names.count(name) > 1:
             raise UserError(f"{where}: the header has the column {name} twice")
-        if name in names:
+        if name in names or name in exact:
             continue
         # Ignoring "vx" or "z (m)" as somebody else's column would silently drop the user's data.
         stem = name.split("_")[0]

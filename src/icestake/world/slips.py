@@ -8,14 +8,13 @@ import numpy as np
 from scipy.spatial import KDTree
 
 from icestake.errors import UserError
-from icestake.world.settings import Settings
+from icestake.world.settings import ALTITUDES_M, Settings
 from icestake.world.tables import UNIX_FROM_S, Readings, Stakes
 
 MAX_RADIUS_M = 1_000_000.0  # positions on air are then rounded to a third of a metre
 STRAY_M, STRAY_STAKES = 100_000.0, 3  # so few stakes, so far from all others, are typing errors
 LONE_GROUP = "lone"  # says that a stake far from all others is meant to stand there
 LONE_M, LONE_RANGES = 1000.0, 10  # "far" is over both; the second counts radio ranges
-ALTITUDES_M = (-500.0, 9000.0)
 MAX_RATIO = 1.5  # of ranges to distances, either way; feet give 3.3
 _UNIX_UNTIL_S = 4e9
 _SERIAL_DAYS = (36_526, 62_093)  # 2000 to 2070, as spreadsheets count
@@ -24,6 +23,7 @@ DEGREE_M = 111_000.0
 _LEAST_SPACING_M = 0.25
 _WILD_RANGES, _WILD_SHARE = 10, 0.1
 _HEIGHT = re.compile(r"(h|alt(itude)?|ele(v(ation)?)?|height|(ortho|ellipsoidal)_height)s?([_(\[].*)?")
+_CLIMB = re.compile(r"vz(s|mperday)?([_(\[].*)?")
 _UNITS = {"millimetres": 1000.0, "centimetres": 100.0, "inches": 39.37, "feet": 3.281, "kilometres": 0.001}
 
 
@@ -32,6 +32,8 @@ def check_stakes(stakes: Stakes, path: Path, settings: Settings) -> None:
         raise UserError(
             f"{path}: the column {heights[0]!r} is unknown, so the ice would be level; name it z or remove it"
         )
+    if stakes.vz_m_per_day is None and (climbs := list(filter(_CLIMB.fullmatch, stakes.ignored))):
+        raise UserError(f"{path}: the column {climbs[0]!r} is unknown; name it vz_m_per_day or remove it")
     rows = np.flatnonzero(~np.isnan(stakes.x))
     xy = stakes.xy[rows]
     far_m = np.hypot(*(xy - np.median(xy, axis=0)).T)

@@ -18,6 +18,7 @@ from icestake.world.sheet import Sheet, read_sheet
 
 STAKE_COLUMNS = ("id", "x", "y", "gps")
 OPTIONAL_STAKE_COLUMNS = ("z", "vx_m_per_day", "vy_m_per_day", "group", "planted_s")
+CLIMB = "vz_m_per_day"
 UNIX_FROM_S = 5e8  # 1985 as a Unix time, and longer than any survey
 _NO_RANGE = {"", "na", "n/a", "#n/a", "nan", "null"}  # how loggers and spreadsheets write a failed exchange
 _DATE = re.compile(r"\d[-/:]\d")
@@ -38,6 +39,7 @@ class Stakes:
     groups: list[tuple[str, ...]]
     lines: Sequence[int] = ()  # in the file, if there is one
     ignored: Sequence[str] = ()  # the file's other columns
+    vz_m_per_day: np.ndarray | None = None  # None if it is 0 for all
 
     def __len__(self) -> int:
         return len(self.ids)
@@ -74,11 +76,11 @@ class Readings:
 
 
 def read_stakes(path: Path | str) -> Stakes:
-    sheet = read_sheet(Path(path), STAKE_COLUMNS, OPTIONAL_STAKE_COLUMNS)
+    sheet = read_sheet(Path(path), STAKE_COLUMNS, OPTIONAL_STAKE_COLUMNS, exact=[CLIMB])
     ids = sheet.texts("id")
     _refuse_repeats(sheet.path, sheet.lines, ids)
-    x, y, z, vx, vy, planted_s = sheet.numbers(
-        x=np.nan, y=np.nan, z=np.nan, vx_m_per_day=0.0, vy_m_per_day=0.0, planted_s=0.0
+    x, y, z, vx, vy, vz, planted_s = sheet.numbers(
+        x=np.nan, y=np.nan, z=np.nan, vx_m_per_day=0.0, vy_m_per_day=0.0, vz_m_per_day=0.0, planted_s=0.0
     )
     gps = sheet.flags("gps")
     _refuse_any(sheet, np.isnan(x) != np.isnan(y), "give both x and y, or neither")
@@ -86,7 +88,8 @@ def read_stakes(path: Path | str) -> Stakes:
     _refuse_any(sheet, np.isnan(z) & np.nan_to_num(z).any(), "z is empty, but other stakes have an altitude")
     _refuse_any(sheet, planted_s < 0, "planted_s is negative")
     groups = [tuple(dict.fromkeys(filter(None, map(str.strip, cell.split("|"))))) for cell in sheet.cells["group"]]
-    return Stakes(ids, x, y, np.nan_to_num(z), gps, vx, vy, planted_s, groups, sheet.lines, sheet.ignored)
+    climb = vz if vz.any() else None
+    return Stakes(ids, x, y, np.nan_to_num(z), gps, vx, vy, planted_s, groups, sheet.lines, sheet.ignored, climb)
 
 
 def without_padding(stakes: Stakes, path: Path) -> Stakes:
@@ -102,8 +105,11 @@ def stakes_csv(stakes: Stakes) -> bytes:
     x, y, z, vx, vy, planted_s = ([v if v == v else "" for v in column.tolist()] for column in numbers)
     groups = ["|".join(names) for names in stakes.groups]
     writer = csv.writer(text := io.StringIO(newline=""))
-    writer.writerow([*STAKE_COLUMNS, *OPTIONAL_STAKE_COLUMNS])
-    writer.writerows(zip(stakes.ids, x, y, stakes.gps.astype(int), z, vx, vy, groups, planted_s, strict=True))
+    climb = {} if stakes.vz_m_per_day is None else {CLIMB: stakes.vz_m_per_day.tolist()}
+    writer.writerow([*STAKE_COLUMNS, *OPTIONAL_STAKE_COLUMNS, *climb])
+    writer.writerows(
+        zip(stakes.ids, x, y, stakes.gps.astype(int), z, vx, vy, groups, planted_s, *climb.values(), strict=True)
+    )
     return text.getvalue().encode()
 
 

@@ -5,9 +5,25 @@ from dataclasses import dataclass
 
 import numpy as np
 
-HEADER = np.dtype([("sender", "<u4"), ("start_s", "<f8"), ("air_bytes", "<u4"), ("reading", "<i8"), ("length", "<u4")])
+HEADER = np.dtype(
+    [
+        ("sender", "<u4"),
+        ("start_s", "<f8"),
+        ("air_bytes", "<u4"),
+        ("reading", "<i8"),
+        ("answerer", "<i4"),
+        ("length", "<u4"),
+    ]
+)
 NO_READING = -1
+NO_ANSWER, CLOSED, OPENED = -1, -2, -3  # in place of an answerer. The last two are the sender's word: see `answers`
 _COUNT_BYTES = 4
+
+
+def blank_headers(count: int) -> np.ndarray:
+    headers = np.zeros(count, HEADER)
+    headers["reading"], headers["answerer"] = NO_READING, NO_ANSWER
+    return headers
 
 
 def objects(items: Sequence[object]) -> np.ndarray:
@@ -19,7 +35,7 @@ class Transmissions:
     """Frames, and ranging exchanges where other shares need to know of them. An exchange has an empty payload.
 
     `sender` is a row of the table of stakes, `air_bytes` includes the radio's overhead, `reading` is the field
-    reading that an exchange used up, and `length` is that of the payload.
+    reading that an exchange used up, `answerer` is the row that sent its `answer_bytes`, and `length` is the payload's.
     """
 
     headers: np.ndarray

@@ -9,6 +9,7 @@ from contextlib import closing
 import pytest
 
 from icestake.engines.device import port as ports
+from icestake.engines.device.altimeter import Altimeter
 from icestake.engines.device.config import load_config
 from icestake.engines.device.gps import Receiver, read_gga
 from icestake.engines.device.port import Lines, Port
@@ -17,7 +18,7 @@ from icestake.engines.secret import Signer
 from icestake.stake.ports import Frame, address
 from tests.engines.device.bench import gga, sentence
 
-OWN = f"{address('S1') ^ address('|2026-07-03T00:00:00+00:00|EPSG:32632'):012x}"
+OWN = f"{address('S1'):012x}"
 
 
 class Timer:
@@ -120,7 +121,7 @@ def test_an_answer_counts_only_for_its_own_question(cable, port, config):
     assert radio.take_ranges() == [None]
     radio.ask_ranges([7, 8, 9])
     (_, number, _), (_, *second), (_, *third) = heard(cable, 3)
-    stray = pack("RANGED", *late, 11.0) + pack("RANGED", number, second[1], 12.0)
+    stray = pack("RANGED", *late, 11.0) + pack("RANGED", number, "000000000008", 12.0)
     tell(cable, radio, stray + pack("RANGED", *third, 43.21) + pack("RANGED", *second, ""))
     assert radio.is_ranging
     assert radio.take_ranges() == [None, None, 43.21]
@@ -129,14 +130,16 @@ def test_an_answer_counts_only_for_its_own_question(cable, port, config):
 @pytest.mark.parametrize(
     ("old", "new", "is_ours"),
     [
-        ("crs =", 'survey = "other"\ncrs =', False),
+        ("east", "west", False),
         ("2026-07-03", "2025-07-03", False),
         ("EPSG:32632", "EPSG:25832", False),
         ("EPSG:32632", "epsg:32632", True),
         ("T00:00:00Z", "T02:00:00+02:00", True),
     ],
 )
-def test_a_stake_of_another_survey_with_the_same_id_is_not_ranged(cable, port, path, config, old, new, is_ours):
+def test_a_stake_of_another_survey_with_the_same_id_is_not_ranged(cable, port, path, old, new, is_ours):
+    path.write_text('survey = "east"' + path.read_text())
+    config = load_config(path)
     path.write_text(path.read_text().replace(old, new))
     Radio(port, load_config(path).told, Timer()).greet()
     Radio(port, config.told, Timer()).ask_ranges([address("S1")])
@@ -304,3 +307,35 @@ def test_one_datum_transformation_serves_the_whole_survey(cable, port, config):
         tell(cable, receiver, gga(10.5, lat, t_s=timer.t_s))
     south, north = receiver.take_fixes()
     assert math.dist(south[1:], north[1:]) == pytest.approx(22.2, abs=0.1)
+
+
+def costly_answers(path):
+    path.write_text(path.read_text() + "[ranging]\nanswer_bytes = 6")
+    return load_config(path).told
+
+
+def test_a_radios_answers_are_counted_through_lost_lines_and_resets(cable, port, path):
+    radio = Radio(port, costly_answers(path), Timer())
+    tell(cable, radio, b"".join(pack("ANSWERED", count) for count in (40, 41, 45, -1, 2)))
+    assert (radio.answers, radio.meter.used_bytes(Timer.t_s), radio.bad_lines) == (7, 42, 1)
+    radio.meter = Meter(70)
+    radio.ask_ranges([7])
+    radio.allow(4)
+    radio.allow(16)
+    assert heard(cable, 3)[1:] == [["ALLOW", "4"], ["ALLOW", "10"]] and not radio.hides_answers
+
+
+def test_with_a_radio_that_does_not_count_its_answers_the_asker_pays_for_both_ends(port, path):
+    radio = Radio(port, costly_answers(path), Timer())
+    radio.ask_ranges([7, 8])
+    assert radio.hides_answers and (radio.answers, radio.meter.used_bytes(Timer.t_s)) == (2, 32)
+
+
+def test_an_altimeters_glitches_are_outvoted_and_its_readings_grow_old(cable, port, config):
+    altimeter = Altimeter(port, config.told, timer := Timer())
+    assert altimeter.is_overdue and "no altitude" in altimeter.problem
+    lines = [pack("ALTITUDE", metres) for metres in (801.0, 1400, "nan", 800.5, "", 1e6, 800.75)]
+    tell(cable, altimeter, b"".join([*lines, pack("ALTITUDE"), pack("HEARD", 5), b"$ALTITUDE,7*00\r\n"]))
+    assert (altimeter.altitude_m, altimeter.problem) == (800.875, None)
+    timer.t_s += 5 * 3600
+    assert altimeter.is_overdue

@@ -16,6 +16,7 @@ from click.testing import CliRunner
 
 from icestake.cli import main
 from icestake.engines.device import hatch, station
+from icestake.engines.device.altimeter import Altimeter
 from icestake.engines.device.clock import Clock
 from icestake.engines.device.config import load_config
 from icestake.engines.device.disk import own_disk
@@ -28,6 +29,7 @@ from icestake.stake.model import model_of
 from icestake.stake.ports import Alarm, Ellipse, Estimate, Frame, Output, Reading, address
 from icestake.stake.radio import wire
 from icestake.world.scenario import load_scenario
+from tests.engines.device.bench import Cable
 from tests.world import support
 
 STAKES = [{"x": 500_000, "y": 5_150_000, "z": 2900, "gps": 1}, {"x": 500_040, "y": 5_150_000, "z": 2910}]
@@ -55,6 +57,9 @@ def icestake(*arguments):
         ('data = "data"', 'data = "stake.toml/data"', "devices.data: cannot write"),
         ("[devices]", "[devices]\nsecret = '/dev/null'", "a secret needs 16 bytes"),
         ("[devices]", "[devices]\nsecret = 'absent'", "absent"),
+        ("[devices]", "[terrain]\naltimeter = 'live'\n[devices]", "devices.altimeter go together"),
+        ("[devices]", "[devices]\naltimeter = 'gps'", "gps and altimeter name the same port"),
+        ("[devices]", "gps = 3\n[devices]", "gps: must be a table"),
     ],
 )
 def test_a_wrong_config_is_refused_with_its_cause(path, old, new, cause):
@@ -67,6 +72,20 @@ def test_the_map_scale_follows_from_the_crs_and_the_altitude(config):
     assert config.told.sheet.terrain.map_scale == pytest.approx(0.9996 * (1 - 800 / 6.371e6), abs=2e-6)
 
 
+def test_a_real_stake_assumes_real_hardware_unless_it_is_told_otherwise(config, tmp_path):
+    sheet = config.told.sheet
+    assert sheet.radio.collisions and sheet.gps.wander_sigma_m > 0.5 and sheet.terrain.max_slope_deg > 25
+    keys = {"survey": "east", "gps": {"wander_sigma_m": 0}, "terrain": {"altimeter": "live"}}
+    survey = support.write(tmp_path, STAKES, {}, **SURVEY, **keys)
+    assert icestake(tmp_path / "s0.toml", "--write", "s0", "--scenario", survey, "--altimeter", "baro").exit_code == 0
+    written = load_config(tmp_path / "s0.toml")
+    assert written.told.sheet.gps == dataclasses.replace(sheet.gps, wander_sigma_m=0)
+    assert (written.devices.altimeter, written.told.survey) == (
+        str(tmp_path / "baro"),
+        load_scenario(survey).designation,
+    )
+
+
 def test_a_config_from_a_scenario_tells_what_a_run_would(tmp_path):
     survey = support.write(tmp_path, STAKES, {}, **SURVEY)
     for name, more in {"s0": [], "s1": ["--radio", "udp://127.0.0.1:7000"]}.items():
@@ -74,7 +93,8 @@ def test_a_config_from_a_scenario_tells_what_a_run_would(tmp_path):
     scenario, (first, second) = load_scenario(survey), (load_config(tmp_path / f"s{n}.toml") for n in (0, 1))
     assert first.devices.gps and not second.devices.gps and second.devices.radio == "udp://127.0.0.1:7000"
     assert dataclasses.replace(first.told, id="s1", altitude_m=2910) == second.told
-    assert (first.told.box, first.told.round_s, first.told.sheet.radio) == (scenario.box, 30, scenario.sheet.radio)
+    radio = dataclasses.replace(scenario.sheet.radio, collisions=True, clock_drift_ppm=20)
+    assert (first.told.box, first.told.round_s, first.told.sheet.radio) == (scenario.box, 30, radio)
     assert first.told.sheet.terrain.map_scale == pytest.approx(0.99914, abs=1e-5)
     assert "500040" not in (tmp_path / "s1.toml").read_text()
     assert "exists already" in icestake(tmp_path / "s0.toml", "--write", "s1", "--scenario", survey).output
@@ -201,7 +221,7 @@ class Script:
         estimate = Estimate(1, 10.0, 5.0, 5.0, 0.0, 0.0, 0.1, (Ellipse(5.0, 5.0, 2.0, 1.0, 0.0),))
         return Output([], estimate, [], [], [Alarm(7, "lost", len(self.wakes) == 1)] if len(self.wakes) < 3 else [])
 
-    def run(self, config, cable, after_wake, wakes, has_run=False):
+    def run(self, config, cable, after_wake, wakes, has_run=False, altimeter=None):
         def publish(report):
             self.reports.append(report)
             after_wake(len(self.wakes))
@@ -215,7 +235,7 @@ class Script:
         ):
             self.port = port
             self.radio = Radio(port, config.told, self)
-            running = station.Station(config, self, self.radio, None, listener)
+            running = station.Station(config, self, self.radio, None, listener, altimeter)
             running.await_start(has_run)
             with pytest.raises(KeyboardInterrupt):
                 running.live(lambda now_s: setattr(self, "boot_s", now_s) or self, publish)
@@ -330,6 +350,26 @@ def test_frames_that_were_paid_for_before_a_stall_are_not_sent_after_it(config, 
     script.speak = speak
     script.run(config, cable, lambda _: None, 1)
     assert script.reports[0]["bytes_last_hour"] == 16 + sent * (4 + 12)
+
+
+def test_a_stake_reads_its_live_altimeter_and_keeps_off_the_air_without_it(config, cable, monkeypatch, tmp_path):
+    script, told, barometer = Script(monkeypatch), [], Cable(tmp_path / "barometer")
+    script.read_gauges = told.append
+    script.speak = lambda ranges_m: Script.speak(script, ranges_m)._replace(payloads=[b"word"])
+
+    def plug_in(wakes):
+        script.hear(cable)
+        if wakes == 4:
+            barometer.write(pack("ALTITUDE", 812.5))
+            assert script.wait([port], [], [], 60)[0]
+
+    with closing(Port("altimeter", str(barometer.path), 9600)) as port:
+        script.run(config, cable, plug_in, 5, altimeter=Altimeter(port, config.told, script))
+    barometer.unplug()
+    assert [each.altitude_m for each in told] == [None] * 4 + [812.5]
+    assert [len(frames) for _, _, frames in script.wakes] == [0] * 4 + [1]
+    assert [each["bytes_last_hour"] for each in script.reports] == [0] * 4 + [16 + 4 + 12]
+    assert ["off the air" in each["devices"]["altimeter"] for each in script.reports] == [True] * 4 + [False]
 
 
 def test_the_status_is_carried_forward_and_shows_a_mute_radio(config, cable, monkeypatch):

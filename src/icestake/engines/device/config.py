@@ -1,7 +1,9 @@
 """The file that tells a real stake what it may know, and where its devices are."""
 
 import dataclasses
+import tomllib
 from datetime import datetime
+from itertools import combinations
 from pathlib import Path
 from typing import TYPE_CHECKING, Any, NamedTuple, Self
 from urllib.parse import urlsplit
@@ -17,7 +19,9 @@ from icestake.storage.sqlite import disk_path
 from icestake.world.document import Table, read_document
 from icestake.world.map_scale import survey_scale
 from icestake.world.settings import (
+    ALTITUDES_M,
     MIN_PAYLOAD_BYTES,
+    REALISTIC,
     GpsTable,
     ProjectedCrs,
     RadioTable,
@@ -43,6 +47,8 @@ class Devices(Table):
     gps: str | None = Field(default=None, min_length=1)
     gps_baud: int = Field(default=9600, gt=0, le=10_000_000)
     gps_max_hdop: float = Field(default=5.0, gt=0)
+    altimeter: str | None = Field(default=None, min_length=1)
+    altimeter_baud: int = Field(default=9600, gt=0, le=10_000_000)
     data: str = Field(default=DATA, min_length=1)
     secret: str | None = Field(default=None, min_length=1)
 
@@ -53,23 +59,24 @@ class Devices(Table):
             raise ValueError(f"{name!r} is neither the path of a serial port nor udp://HOST:PORT")
         return name
 
-    @field_validator("gps")
+    @field_validator("gps", "altimeter")
     @classmethod
-    def _check_gps(cls, name: str) -> str:
+    def _check_serial(cls, name: str) -> str:
         if "://" in name:
             raise ValueError(f"{name!r} is not the path of a serial port")
         return name
 
     @model_validator(mode="after")
     def _check_ports(self) -> Self:
-        if self.radio == self.gps:
-            raise ValueError("radio and gps name the same port")
+        for first, second in combinations(("radio", "gps", "altimeter"), 2):
+            if getattr(self, first) and getattr(self, first) == getattr(self, second):
+                raise ValueError(f"{first} and {second} name the same port")
         return self
 
 
 class _File(Table):
     id: str = Field(min_length=1)
-    altitude_m: float = Field(ge=-500, le=9000)
+    altitude_m: float = Field(ge=ALTITUDES_M[0], le=ALTITUDES_M[1])
     box: list[float]
     round_s: float = Field(default=60.0, ge=1, le=86400)
     survey: SurveyName | None = None
@@ -81,6 +88,12 @@ class _File(Table):
     gps: GpsTable = GpsTable()
     terrain: TerrainTable = TerrainTable()
 
+    @model_validator(mode="before")
+    @classmethod
+    def _start_from_realistic(cls, values: dict[str, Any]) -> dict[str, Any]:
+        tables = {name: values.get(name, {}) for name in REALISTIC}
+        return values | {name: REALISTIC[name] | table for name, table in tables.items() if isinstance(table, dict)}
+
     @field_validator("box")
     @classmethod
     def _check_box(cls, box: list[float]) -> list[float]:
@@ -90,6 +103,12 @@ class _File(Table):
         if min(sides_m) < 1000 or max(sides_m) > _MOST_BOX_M:
             raise ValueError("must be in metres, with a margin of 1 km round the stakes, and under 1,000 km across")
         return box
+
+    @model_validator(mode="after")
+    def _check_altimeter(self) -> Self:
+        if (self.terrain.altimeter == "live") != bool(self.devices.altimeter):
+            raise ValueError('terrain.altimeter = "live" and a port in devices.altimeter go together')
+        return self
 
     @model_validator(mode="after")
     def _check_room(self) -> Self:
@@ -124,7 +143,7 @@ def load_config(path: Path) -> Config:
     if file.devices.secret:  # the stake pays for each frame's signature as it does for the radio's own overhead
         overhead_bytes = sheet.radio.frame_overhead_bytes + SIGNATURE_BYTES
         sheet = dataclasses.replace(sheet, radio=dataclasses.replace(sheet.radio, frame_overhead_bytes=overhead_bytes))
-    names = file.devices.model_dump(include={"radio", "gps", "data", "secret"}, exclude_none=True)
+    names = file.devices.model_dump(include={"radio", "gps", "altimeter", "data", "secret"}, exclude_none=True)
     whole = {key: str(path.parent.absolute() / name) for key, name in names.items() if not name.startswith(UDP)}
     designation = designation_of(file.survey, file.start, file.crs)
     told = StakeConfig(file.id, file.altitude_m, (x0, y0, x1, y1), file.round_s, sheet, survey=designation)
@@ -132,7 +151,12 @@ def load_config(path: Path) -> Config:
 
 
 def config_text(scenario: "Scenario", stake_id: str, devices: dict[str, str]) -> str:
-    """The config of one of a scenario's stakes. It holds nothing that the stake would not be told in a run."""
+    """The config of one of a scenario's stakes, which is told no more than in a run.
+
+    Where the scenario leaves a key to a default that is kinder than real hardware, it gets the realistic value.
+    """
+    from icestake.world.scenario import SCENARIO_FILE  # too large for a running stake to load
+
     row = scenario.stakes.index.get(stake_id)
     if row is None:
         raise UserError(f"{scenario.name} has no stake {stake_id!r}; its first is {scenario.stakes.ids[0]!r}")
@@ -140,12 +164,18 @@ def config_text(scenario: "Scenario", stake_id: str, devices: dict[str, str]) ->
         raise UserError(f'{scenario.name} needs the CRS of its x and y, such as crs = "EPSG:32632", to use real GPS')
     if scenario.start is None:
         raise UserError(f"{scenario.name} needs the time that all stakes count from, such as start = 2027-07-03")
-    sheet = dataclasses.asdict(scenario.sheet)
+    sheet, given = dataclasses.asdict(scenario.sheet), tomllib.loads(scenario.files[SCENARIO_FILE].decode())
+    sheet["ranging"] = {key: value for key, value in sheet["ranging"].items() if value is not None}
+    for name, keys in REALISTIC.items():
+        stated = given.get(name, {}) | given.get("datasheet", {}).get(name, {})
+        sheet[name] |= {key: value for key, value in keys.items() if key not in stated}
     if scenario.map_scale == 1.0:  # a simulation may ignore a scale this close to 1, but real radios do not
         places = scenario.stakes.xy[~np.isnan(scenario.stakes.x)]
         sheet["terrain"]["map_scale"] = survey_scale(scenario.crs, places, float(np.median(scenario.stakes.z)))
     usual = {"radio": "/dev/ttyUSB0", **({"gps": "/dev/ttyACM0"} if scenario.stakes.gps[row] else {}), "data": DATA}
-    document: dict[str, Any] = {"id": stake_id, "altitude_m": float(scenario.stakes.z[row]), "box": scenario.box}
+    usual |= {"altimeter": "/dev/ttyUSB1"} if scenario.sheet.terrain.altimeter == "live" else {}
+    altitude_m = float(scenario.ice.altitudes(scenario.stakes.planted_s)[row])
+    document: dict[str, Any] = {"id": stake_id, "altitude_m": altitude_m, "box": scenario.box}
     document |= {"survey": scenario.survey} if scenario.survey else {}
     document |= {"round_s": scenario.round_s, "crs": scenario.crs, "start": scenario.start, "devices": usual | devices}
     return tomli_w.dumps(document | sheet)

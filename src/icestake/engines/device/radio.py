@@ -50,11 +50,16 @@ class Meter:
 
     def allows(self, timer_s: float, size_bytes: int) -> bool:
         """Counts the bytes if it does."""
-        if self.used_bytes(timer_s) + size_bytes > self._budget_bytes:
-            return False
+        if is_allowed := size_bytes <= self.left_bytes(timer_s):
+            self.add(timer_s, size_bytes)
+        return is_allowed
+
+    def left_bytes(self, timer_s: float) -> int:
+        return self._budget_bytes - self.used_bytes(timer_s)
+
+    def add(self, timer_s: float, size_bytes: int) -> None:
         self._spent.append((timer_s, size_bytes))
         self._used_bytes += size_bytes
-        return True
 
 
 class Radio:
@@ -71,10 +76,23 @@ class Radio:
         self._results: list[float | None] = []
         self.answered_s = self._ranging_until_s = -math.inf
         self.bad_lines = 0
+        self.answers = 0  # to others' ranging, that the stake must pay for
+        self._radios_count: int | None = None
 
     @property
     def is_ranging(self) -> bool:
         return bool(self._awaited) and self.port.is_open
+
+    @property
+    def hides_answers(self) -> bool:
+        """Whether it fails to count its answers. The stake then pays for those that it asks of others."""
+        return self._sheet.ranging.answer_bytes > 0 and self._radios_count is None
+
+    def allow(self, answers: int) -> None:
+        if each_bytes := self._sheet.ranging.answer_bytes:
+            self.port.write(
+                pack("ALLOW", max(min(answers, self.meter.left_bytes(self._clock.timer_s()) // each_bytes), 0))
+            )
 
     def greet(self) -> None:
         """Tells a radio that may have been reset who it is. One that stalled must not get a backlog to send."""
@@ -107,8 +125,9 @@ class Radio:
             return
         for place, peer in enumerate(ranging_address(each, self._survey) for each in peers):
             self._number = (self._number + 1) & 0xFFFFFFFF
-            if self._hand_over(self._sheet.ranging.exchange_bytes, "RANGE", self._number, f"{peer:012x}"):
+            if self._hand_over(self._sheet.ranging.question_bytes, "RANGE", self._number, f"{peer:012x}"):
                 self._awaited[self._number, peer] = place
+                self._pay_for_answers(int(self.hides_answers))
 
     def take_ranges(self) -> list[float | None]:
         """Any answer after this is ignored."""
@@ -122,6 +141,11 @@ class Radio:
         if is_allowed := self.port.is_open and self.meter.allows(self._clock.timer_s(), size_bytes):
             self.port.write(pack(*fields))
         return is_allowed
+
+    def _pay_for_answers(self, count: int) -> None:
+        if count:
+            self.answers += count
+            self.meter.add(self._clock.timer_s(), count * self._sheet.ranging.answer_bytes)
 
     def _take(self, fields: list[str]) -> None:
         match fields:
@@ -137,6 +161,13 @@ class Radio:
                 place = self._awaited.pop((int(number), int(peer, 16)), None)
                 if place is not None and range_m and self._clock.timer_s() <= self._ranging_until_s:
                     self._results[place] = float(range_m)
+            case ["ANSWERED", digits]:
+                if not 0 <= (count := int(digits)) < 1 << 32:
+                    raise ValueError("its count is impossible")
+                last, self._radios_count = self._radios_count, count
+                if last is not None:  # no hour's budget holds more, so a wild count cannot silence the stake for long
+                    most = self._sheet.radio.budget_bytes_per_hour // max(self._sheet.ranging.answer_bytes, 1)
+                    self._pay_for_answers(min(count - last if count >= last else count, most))
             case ["READY", own] if own.lower() == self._address:
                 pass
             case _:

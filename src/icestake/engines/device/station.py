@@ -14,6 +14,7 @@ from pathlib import Path
 from typing import Any
 
 from icestake.engines.device import hatch
+from icestake.engines.device.altimeter import Altimeter
 from icestake.engines.device.clock import Clock
 from icestake.engines.device.config import Config
 from icestake.engines.device.disk import own_disk
@@ -27,7 +28,7 @@ from icestake.engines.secret import Signer, read_secret
 from icestake.stake.clock import logbook
 from icestake.stake.clock.slew import QUEUE_S
 from icestake.stake.ledger.disk import DiskError
-from icestake.stake.ports import DAY_S, StakeLike
+from icestake.stake.ports import DAY_S, Gauges, StakeLike
 from icestake.world.schedule import SLOTS
 
 RANGING_SHARE = 0.5  # of a round: the longest wait for the radio's answers ...
@@ -53,9 +54,13 @@ def run(config: Config, speedup: float = 1.0, publish: Callable[[hatch.Message],
         if devices.gps:
             gps_port = stack.enter_context(closing(Port("GPS receiver", devices.gps, devices.gps_baud)))
             receiver = Receiver(gps_port, config, clock)
+        altimeter = None
+        if devices.altimeter:
+            port = stack.enter_context(closing(Port("altimeter", devices.altimeter, devices.altimeter_baud)))
+            altimeter = Altimeter(port, config.told, clock)
         listener = stack.enter_context(hatch.listening(disk.path))
         signer = Signer(secret, disk.path.with_suffix(".heard"))
-        station = Station(config, clock, Radio(radio_port, config.told, clock, signer), receiver, listener)
+        station = Station(config, clock, Radio(radio_port, config.told, clock, signer), receiver, listener, altimeter)
         station.upkeep = partial(put_back, stack, config, disk)
         _tell_systemd(b"READY=1")
         station.await_start(logbook.has_entry(disk))
@@ -70,12 +75,18 @@ def _tell_systemd(state: bytes) -> None:
 
 class Station:
     def __init__(
-        self, config: Config, clock: Clock, radio: Radio, receiver: Receiver | None, listener: socket.socket
+        self,
+        config: Config,
+        clock: Clock,
+        radio: Radio,
+        receiver: Receiver | None,
+        listener: socket.socket,
+        altimeter: Altimeter | None = None,
     ) -> None:
         self._config, self._clock, self._radio, self._receiver = config, clock, radio, receiver
-        self._listener = listener
+        self._listener, self._altimeter = listener, altimeter
         self.upkeep: Callable[[], socket.socket | None] = lambda: None  # before each wake; may give a new listener
-        self._status = Status(config, clock, radio, receiver)
+        self._status = Status(config, clock, radio, receiver, altimeter)
         self._stake: StakeLike | None = None
         self._booted_s, self._polled_s = 0.0, clock.timer_s()
         self._resumed_s = -math.inf  # after the last stall
@@ -121,9 +132,13 @@ class Station:
         frames = [each._replace(t_s=each.t_s + now_s - timer_s) for each in radio.take_frames(since_s)]
         fixes = self._receiver.take_fixes(since_s) if self._receiver else []
         fixes = [each._replace(t_s=each.t_s + now_s - timer_s) for each in fixes]
-        peers = stake.listen(now_s, frames, fixes, timer_s - self._booted_s)
+        if self._altimeter or self._config.told.sheet.ranging.answer_bytes:
+            stake.read_gauges(Gauges(self._altimeter.altitude_m if self._altimeter else None, radio.answers))
+        # Its neighbours take a live altitude on trust, so without one the stake keeps off the air and widens.
+        is_off_air = bool(self._altimeter and self._altimeter.is_overdue)
+        peers = stake.listen(now_s, [] if is_off_air else frames, fixes, timer_s - self._booted_s)
         # After a stall, a range would bear an old time, and bytes paid for long ago could crowd a later hour.
-        stalled_s = timer_s + MOST_RANGING_S + QUEUE_S
+        stalled_s = -math.inf if is_off_air else timer_s + MOST_RANGING_S + QUEUE_S
         until_s = min(clock.timer_s() + min(RANGING_SHARE * round_s, MOST_RANGING_S), stalled_s)
         radio.ask_ranges(peers, until_s)
         while radio.is_ranging and (left_s := until_s - clock.timer_s()) > 0:
@@ -132,6 +147,7 @@ class Station:
         for payload in output.payloads:
             if clock.timer_s() <= stalled_s:
                 radio.send(payload)
+        radio.allow(output.answers)
         self._status.take(timer_s, output)
         return [each._asdict() | {"a": f"{each.a:012x}", "b": f"{each.b:012x}"} for each in output.acks]
 
@@ -141,9 +157,10 @@ class Station:
         if self._radio.port.connect():
             self._radio.greet()
         readers: dict[Any, Callable[[], None]] = {self._radio.port: self._radio.read}
-        if self._receiver:
-            self._receiver.port.connect()
-            readers[self._receiver.port] = self._receiver.read
+        for sensor in self._receiver, self._altimeter:
+            if sensor:
+                sensor.port.connect()
+                readers[sensor.port] = sensor.read
         wait_s = min(most_s / self._clock.speedup, _IDLE_S if all(port.is_open for port in readers) else RETRY_S)
         readers = {port: read for port, read in readers.items() if port.is_open}
         if takes_requests:

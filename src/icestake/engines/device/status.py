@@ -4,6 +4,7 @@ import logging
 import math
 from typing import Any
 
+from icestake.engines.device.altimeter import Altimeter
 from icestake.engines.device.clock import Clock
 from icestake.engines.device.config import Config
 from icestake.engines.device.gps import Receiver
@@ -17,7 +18,9 @@ log = logging.getLogger(__name__)
 
 
 class Status:
-    def __init__(self, config: Config, clock: Clock, radio: Radio, receiver: Receiver | None) -> None:
+    def __init__(
+        self, config: Config, clock: Clock, radio: Radio, receiver: Receiver | None, altimeter: Altimeter | None
+    ) -> None:
         self._told, self._clock, self._radio, self._receiver = config.told, clock, radio, receiver
         self._estimate: Estimate | None = None
         self._woke_s, self._logged_s = 0.0, -math.inf
@@ -25,6 +28,8 @@ class Status:
         self._fill = 0.0
         self._wakes = 0
         self._ports = {"radio": radio.port} | ({"gps": receiver.port} if receiver else {})
+        self._altimeter = altimeter
+        self._ports |= {"altimeter": altimeter.port} if altimeter else {}
         self._problems: dict[str, str | None] = {}
 
     def take(self, timer_s: float, output: Output) -> None:
@@ -67,6 +72,10 @@ class Status:
         timer_s, radio, receiver = self._clock.timer_s(), self._radio, self._receiver
         is_mute = timer_s - radio.answered_s > _MUTE_ROUNDS * self._told.round_s
         problems = {"radio": radio.port.problem or ("it does not answer; check its baud rate" if is_mute else None)}
+        if radio.hides_answers and not problems["radio"] and self._wakes > 1:
+            problems["radio"] = "it does not count its answers to ranging, so they may pass the budget"
+        if self._altimeter:
+            problems["altimeter"] = self._altimeter.problem
         if receiver:
             is_mute = timer_s - receiver.fixed_s > _MISSED_FIXES * self._told.sheet.gps.interval_s
             problems["gps"] = receiver.port.problem or receiver.problem or ("it has fallen silent" if is_mute else None)

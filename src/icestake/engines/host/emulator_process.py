@@ -125,6 +125,7 @@ class EmulatorProcess:
                 member.go_away()
         wakes = self._air.wake(step, heard, silent_hosts)
         rows, times_s = wakes.rows.tolist(), wakes.t_s.tolist()
+        gauges = self._air.world.gauges(wakes.rows, wakes.t_s)
         self._apply_events(step_start_s(step + 1, self._round_s), dict(zip(rows, times_s, strict=True)))
         for row, t_s, now_s, *news in zip(rows, times_s, wakes.now_s.tolist(), *wakes[3:], strict=True):
             member = self._members[row]
@@ -136,7 +137,8 @@ class EmulatorProcess:
                 member.boot(self._step_s)
             arrivals_s, payloads, fixes = ([], [], []) if member.was_away else news
             self._drop_stale(arrivals_s, payloads, now_s)
-            self._turns.add(member, partial(member.wake, t_s, arrivals_s, payloads, list(map(tuple, fixes))))
+            sensed = list(map(tuple, fixes)), gauges.get(row, ())
+            self._turns.add(member, partial(member.wake, t_s, arrivals_s, payloads, *sensed))
         self._turns.is_late = self._share.age_s(self._step_s) > self._share.round_wall_s
         slot_s = self._share.round_wall_s / SLOTS
         self._await((), max(slot_s, _LEAST_PATIENCE_S if self._share.start_at else _LONG_PATIENCE_S))
@@ -275,7 +277,9 @@ class EmulatorProcess:
 
     def _conclude(self) -> None:
         if self._spoken:
-            messages = self._air.send(*zip(*self._spoken, strict=True))
+            rows, times_s, payloads = zip(*self._spoken, strict=True)
+            self._air.world.allow(np.array(rows), [self._members[row].answers for row in rows])
+            messages = self._air.send(rows, times_s, payloads)
             self._supervisor.send("sent", self._acks, messages)
             for answer in self._answers:
                 self._supervisor.send(*answer)

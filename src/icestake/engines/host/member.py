@@ -37,6 +37,7 @@ class Member:
         self.is_awake = False  # woken, and has not spoken yet
         self.was_away = False  # its next wake finds nothing waiting
         self.wake_s = 0.0
+        self.answers = 0  # that its last wake allowed its radio
         self.published_s: float | None = None  # unless it has been away since
         self.owed = Owed(disks, row)  # readings from the mirror that its disk may lack
         self._home, self._config, self._clock = home, config, clock
@@ -120,13 +121,17 @@ class Member:
             self.send("restore", list(map(tuple, readings)))
         return not self.owed.is_due
 
-    def wake(self, t_s: float, arrivals_s: list[float], payloads: list[bytes], fixes: list[Row]) -> None:
+    def wake(
+        self, t_s: float, arrivals_s: list[float], payloads: list[bytes], fixes: list[Row], gauges: Row = ()
+    ) -> None:
         if self.catch_up() and self._has_regained and self.published_s is not None:
             self._has_regained = False
             if self._fill >= _HALF_FULL:
                 self._home.collect_again(self)
         self.is_awake, self.was_away, self.wake_s, self._asleep = True, False, t_s, []
-        now_s = self._tell(t_s)
+        now_s, self.answers = self._tell(t_s), 0
+        if gauges:
+            self.send("read_gauges", *gauges)
         self.send("wake", now_s, arrivals_s, payloads, fixes, self._clock.timer_s(self._booted_s, self._told_s))
 
     def submit(self, ticket: int, t_s: float, key: str, peer: int, range_m: float) -> None:
@@ -189,6 +194,9 @@ class Member:
     def kept(self, used: list[Row], fill: float | None) -> None:
         self._fill = self._fill if fill is None else fill
         self._home.kept(self, used, fill)
+
+    def allows(self, answers: int) -> None:
+        self.answers = answers
 
     def alone_with(self, readings: list[Row]) -> None:
         self._home.answer("guard", self.wake_s, readings)

@@ -15,7 +15,7 @@ from icestake.engines.host import channel, heap, system
 from icestake.engines.script import Script
 from icestake.errors import LaterError, UserError
 from icestake.stake.ledger.disk import DiskError
-from icestake.stake.ports import Fix, Reading, StakeConfig, address, frames_of
+from icestake.stake.ports import Fix, Gauges, Reading, StakeConfig, address, frames_of
 from icestake.storage.sqlite import SqliteDisk
 
 Row = tuple[Any, ...]
@@ -72,6 +72,9 @@ class StakeProcess:
         del stake
         gc.collect()
 
+    def read_gauges(self, *gauges: Any) -> None:
+        self._stake.read_gauges(Gauges(*gauges))
+
     def wake(
         self, now_s: float, arrivals_s: list[float], payloads: list[bytes], fixes: list[Row], timer_s: float
     ) -> None:
@@ -90,6 +93,8 @@ class StakeProcess:
         payloads, estimate, acks, notes = output[:4]
         if output.used or output.fill is not None:
             self._send("kept", list(map(tuple, output.used)), output.fill)
+        if output.answers:
+            self._send("allows", output.answers)
         if output.lone:
             self._send("alone_with", list(map(tuple, output.lone)))
         self._estimate = (*estimate[:-1], tuple(map(tuple, estimate.region)))

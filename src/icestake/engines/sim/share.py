@@ -15,7 +15,7 @@ from icestake.engines.sim.huge_pages import HugePages
 from icestake.record.alarms import AlarmLog
 from icestake.record.handhelds import HandheldLog
 from icestake.record.writer import RecordWriter
-from icestake.stake.ports import Fix, Frame, Output, Reading, StakeConfig, StakeLike
+from icestake.stake.ports import Fix, Frame, Gauges, Output, Reading, StakeConfig, StakeLike
 from icestake.storage.collected import PART_ROWS, save_collected
 from icestake.storage.holdings import dump_disks, held_table
 from icestake.storage.memory import MemoryDisk
@@ -85,6 +85,10 @@ class _Device:
                 self.disk = MemoryDisk(self.config.id)
         return boot_s
 
+    def read_gauges(self, gauges: Gauges) -> None:
+        assert self.stake
+        self._call(self.stake.read_gauges, gauges)
+
     def wake(self, t_s: float, now_s: float, frames: list[Frame], fixes: list[Fix]) -> list[int]:
         """Returns whom the stake ranges. If nobody, it speaks at once, while the processor has it cached."""
         assert self.stake, "the emulator woke a stake that is not running"
@@ -143,6 +147,8 @@ class Share:
 
         began_s = time.process_time()
         devices = list(map(self._caught_up, rows, times_s))
+        for row, gauges in emulator.gauges(wakes.rows, wakes.t_s).items():
+            self._devices[row].read_gauges(gauges)
         asked = list(map(_Device.wake, devices, times_s, wakes.now_s.tolist(), wakes.frames, wakes.fixes))
         paused_s = time.process_time()
         ranges_m = emulator.measure(wakes.rows, wakes.t_s, asked)
@@ -152,6 +158,7 @@ class Share:
         self._stake_rounds += len(rows)
         self._steps = step + 1
 
+        emulator.allow(wakes.rows, [output.answers for output in outputs])
         traffic, self._sent = emulator.send(wakes.rows, wakes.t_s, [output.payloads for output in outputs])
         for t_s, row, size_bytes in zip(*(column.tolist() for column in traffic), strict=True):
             self._record.traffic(t_s, ids[row], size_bytes)

@@ -1,6 +1,7 @@
 """From an outline to a survey that runs."""
 
 import math
+import secrets
 import tempfile
 from collections.abc import Sequence
 from dataclasses import dataclass, replace
@@ -19,11 +20,11 @@ from icestake.field.plan.outline import Outline
 from icestake.field.plan.receivers import least_variance
 from icestake.field.plan.terrain import Terrain, terrain_of, write_terrain
 from icestake.record.central import Central, central_bound
-from icestake.stake.ports import RadioSheet, TerrainSheet
+from icestake.stake.ports import RadioSheet, RangingSheet, TerrainSheet
 from icestake.world.builtin import Survey, sites
 from icestake.world.builtin.layout import numbered_ids, with_group
 from icestake.world.scenario import load_scenario
-from icestake.world.settings import GroundFiles
+from icestake.world.settings import REALISTIC, GroundFiles
 from icestake.world.slips import LONE_GROUP, is_lone
 from icestake.world.tables import Stakes
 
@@ -31,6 +32,8 @@ MAX_STAKES = 200_000
 MAX_LINKS = 2_000_000
 MAX_LATTICE_POINTS = 20_000_000
 JITTER = 0.1  # of the spacing: no stake is planted exactly on its mark
+AHEAD_M = 20.0  # a stake's slope is the mean over this much of its way: some weeks, and a cell or two of most maps
+STEEPEST = 1.0  # a steeper gradient is a cliff or an error of the map, which no stake rides
 SPEED_MARGIN = 2.0  # maps give yearly means, and ice is faster in summer
 
 
@@ -111,13 +114,18 @@ def plan_survey(
     stakes = Stakes(
         numbered_ids(count), xy[:, 0], xy[:, 1], z, has_gps, flow[:, 0], flow[:, 1], np.zeros(count), [()] * count
     )
+    if elevation and flow.any():
+        stakes = replace(stakes, vz_m_per_day=_climbs_m_per_day(elevation, outline, xy, flow))
     bound = max(TerrainSheet.max_speed_m_per_day, math.ceil(SPEED_MARGIN * np.hypot(*flow.T).max()))
     settings = {
         "seed": seed,
         "duration_s": 7200,
+        "survey": f"survey-{secrets.token_hex(6)}",  # not from the seed: last season's plan may have had the same
         "crs": outline.crs.to_string(),
-        "radio": {"range_m": range_m},
-        "terrain": {"max_speed_m_per_day": float(bound)},
+        "radio": {"range_m": range_m} | REALISTIC["radio"],
+        "ranging": {"answer_bytes": RangingSheet.exchange_bytes // 2},
+        "gps": REALISTIC["gps"],
+        "terrain": {"max_speed_m_per_day": float(bound), "altimeter": "fixed"} | REALISTIC["terrain"],
     }
     stakes = with_group(stakes, LONE_GROUP, is_lone(xy, range_m))
     central = central_of(Survey(stakes, settings))
@@ -151,6 +159,15 @@ def _check_size(outline: Outline, count: int, gps: int, range_m: float) -> None:
         )
     if count * outline.ice.envelope.area / area_m2 > MAX_LATTICE_POINTS:
         raise UserError("the outline's pieces lie too far apart to be one survey; plan each glacier by itself")
+
+
+def _climbs_m_per_day(elevation: Path, outline: Outline, xy: np.ndarray, flow: np.ndarray) -> np.ndarray:
+    """Of stakes that stay on the surface. It is 0 where the elevations have a gap."""
+    speed = np.hypot(*flow.T)
+    ahead = xy + AHEAD_M * flow / np.maximum(speed, 1e-9)[:, None]
+    z, in_gap = (each.reshape(2, -1) for each in surface.elevation_m(elevation, outline, np.vstack([xy, ahead])))
+    gradient = np.clip((z[1] - z[0]) / AHEAD_M, -STEEPEST, STEEPEST)
+    return np.where(in_gap.any(axis=0), 0.0, gradient * speed).round(6)
 
 
 def _ground(

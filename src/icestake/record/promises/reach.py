@@ -1,4 +1,4 @@
-"""Connected rounds: those in whose middle a link could carry a frame. Rounds are numbered from 0."""
+"""Connected rounds: those in whose middle a link could carry a frame each way. Rounds are numbered from 0."""
 
 from collections.abc import Callable, Iterator
 from functools import cached_property
@@ -8,7 +8,7 @@ from scipy.spatial import KDTree
 
 from icestake.record.run import DOWN, Run
 from icestake.stake.ports import DAY_S
-from icestake.world.channel import in_outage
+from icestake.world.channel import in_outage, is_one_way
 from icestake.world.draws import link_keys, stake_keys
 
 _CELLS = 1_000_000  # links times rounds that are looked at in one go
@@ -21,7 +21,7 @@ class Reach:
         self._day = run.rounds_begun(DAY_S)
         self._cuts = []
         for _, fault, stakes, _ in run.incidents:
-            if fault.acts_as in ("silence", "partition", *DOWN) or (fault.kind == "loss" and fault.loss == 1):
+            if fault.acts_as in ("silence", "deaf", "partition", *DOWN) or (fault.kind == "loss" and fault.loss == 1):
                 selected = np.zeros(len(run.ids), bool)
                 selected[stakes] = True
                 self._cuts.append((fault, selected))
@@ -60,10 +60,11 @@ class Reach:
             if (during := (fault.start_s <= t_s) & (t_s < fault.end_s)).any():
                 cut |= during & (selected[a] != selected[b] if fault.kind == "partition" else selected[a] | selected[b])
         cut |= in_outage(radio, link_keys(self._keys[a], self._keys[b]), np.maximum(t_s, 0.0))
+        cut |= is_one_way(radio, self._keys[a], self._keys[b])
         if scenario.readings is None:
             ice = scenario.ice
             flat_m = np.hypot(*(ice.positions(t_s, a) - ice.positions(t_s, b)).T) / scenario.map_scale
-            cut |= np.hypot(flat_m, ice.z[a] - ice.z[b]) > radio.range_m
+            cut |= np.hypot(flat_m, ice.altitudes(t_s, a) - ice.altitudes(t_s, b)) > radio.range_m
         return ~cut.reshape(shape)
 
     def has_any(self, stakes: np.ndarray, rounds: np.ndarray) -> np.ndarray:

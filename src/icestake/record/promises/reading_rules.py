@@ -76,7 +76,7 @@ def _check_counts(run: Run, measured: pa.Table, has_points: bool, attendance: At
     askers, counts = run.rows_of(measured["a"]), measured["count"].to_numpy()
     exchanges = np.zeros(len(run.ids), np.int64)
     for rows in run.record.batches("traffic"):
-        ranging = rows["stake"].filter(pc.equal(rows["bytes"], run.scenario.hardware.ranging.exchange_bytes))
+        ranging = rows["stake"].filter(pc.equal(rows["bytes"], run.scenario.hardware.ranging.question_bytes))
         exchanges += np.bincount(run.rows_of(ranging), minlength=len(run.ids))
     unlogged = _may_be_unlogged(run, askers, measured) | _in_forgotten_rounds(run, askers, measured, attendance)
     counted = np.bincount(askers, counts * ~unlogged, len(run.ids))

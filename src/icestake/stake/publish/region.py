@@ -49,6 +49,10 @@ def _ellipse(lobe: Gaussian, along: float, across: float, bias_m: float = 0.0, l
     return _new(Ellipse, (_snap(mean.real), _snap(mean.imag), _snap(a), _snap(b), _snap(angle / 2)))
 
 
+def _widened(lobe: Ellipse, by_m: float) -> Ellipse:
+    return lobe._replace(a=_snap(math.hypot(lobe.a, by_m)), b=_snap(math.hypot(lobe.b, by_m)))
+
+
 def _twin_ellipse(mode: Mode) -> Ellipse:
     """Two rings meet in two places, and nothing then checks either for an NLOS path."""
     return _ellipse(mode.world, TWIN_RADIUS, TWIN_RADIUS, least_m=TWIN_BOUND * mode.bound_m)
@@ -77,6 +81,8 @@ class Publisher:
         self._silent_s = min(CUT_OFF_ROUNDS * model.round_s, SILENT_M / model.bound_m_per_s)
         self._is_silent = False  # `_last` moves and grows as for a silence
         self._reseated = -1
+        self.speed_m_per_s = 0.0  # as last estimated
+        self.tilted_m = 0.0  # see `StaleAltitude`
         self._bias_m = 0.0 if "alignment" in without else slack.bias_m(model)
 
     def publish(self, now_s: float, heard: bool) -> Estimate:
@@ -169,6 +175,9 @@ class Publisher:
                 region = tuple([_twin_ellipse(mode) for mode in modes])
         else:
             region = self._wide_region(now_s)
+        self.speed_m_per_s = abs(velocity)
+        if self.tilted_m and region:
+            region = self._tilted(region)
         if not self._widen:
             velocity, growth = 0.0j, 0.0
         if len(region) > 1:  # the point stays on one side, rather than hopping to whichever fits a shade better
@@ -180,6 +189,13 @@ class Publisher:
         ):
             return None
         return _new(Estimate, (epoch, 0.0, *region[0][:2], *_motion(velocity, growth), region))
+
+    def _tilted(self, region: tuple[Ellipse, ...]) -> tuple[Ellipse, ...]:
+        """Allows for stale altitudes, which do nothing to a stake's own fix."""
+        options = [tuple(_widened(lobe, self.tilted_m) for lobe in region)]
+        if fix := self._anchors.own_fix:
+            options.append((self._lobe(fix, FIX_FREEDOM),))
+        return min(options, key=lambda each: sum(lobe.a * lobe.b for lobe in each))
 
     def _precedence(self, lobe: Ellipse) -> tuple[bool, float]:
         last = self._last

@@ -246,6 +246,18 @@ class Neighbours:
                 ):
                     self._set_range(peer, link)
 
+    def set_altitude(self, altitude: int, peer: Peer | None = None) -> None:
+        """Takes a new altitude code of a peer, or else of this stake, and levels the links that it changes."""
+        if peer:
+            peer.altitude = altitude
+        elif altitude != self._altitude:
+            self._altitude = altitude
+        else:
+            return
+        for each in [peer] if peer else self.peers.values():
+            if each.link:
+                self._set_range(each, each.link)
+
     def _aged_m(self, peer: Peer, link: LinkRange) -> float:
         """A peer that has fallen silent is not doubted here: its belief is dropped, or the stake itself is cut off."""
         model, is_heard = self._model, peer.heard_s > self._carried_s - LULL_SHARE * self.absent_s

@@ -94,7 +94,7 @@ class Framer:
     """Turns one stake's message bodies into frames."""
 
     def __init__(self, sender: int, boot: int, altitude: int, seed: int, max_payload: int, overhead: int) -> None:
-        self._sender, self._boot, self._altitude, self._seed = sender, boot, altitude, seed
+        self._sender, self._boot, self.altitude, self._seed = sender, boot, altitude, seed
         self._room = max_payload - FRAMING_BYTES
         self._frame_cost = FRAMING_BYTES + overhead
         self._serial = 0
@@ -125,7 +125,7 @@ class Framer:
     def _seal(self, form: int, body: bytes) -> bytes:
         low, high = self._sender & 0xFFFFFFFF, self._sender >> 32
         form |= _HAS_GPS * self.has_gps | self.spacing << _SPACING_AT
-        data = _HEADER.pack(form, low, high, self._boot, self._serial, self._altitude, self.tick) + body
+        data = _HEADER.pack(form, low, high, self._boot, self._serial, self.altitude, self.tick) + body
         return data + zlib.crc32(data, self._seed).to_bytes(_CHECKSUM_BYTES, "little")
 
 

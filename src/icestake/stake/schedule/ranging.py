@@ -68,7 +68,7 @@ class Ranger:
         if neighbours.round < neighbours.review_round or not (wanted := self._review(now_s, has_gps)) or not may_date:
             return []
         free = self._ledger.may_range([peer.address for peer in wanted], now_s) or self._checks_anyway(wanted, now_s)
-        cost = self._model.sheet.ranging.exchange_bytes
+        cost = self._model.sheet.ranging.question_bytes
         is_resuming = neighbours.round < RESUMING_ROUNDS < self._booted_s / self._model.round_s
         if is_resuming:
             wanted.sort(key=lambda peer: neighbours.table[peer.slot, MODES] != 1)  # these links can place it

@@ -10,6 +10,7 @@ import numpy as np
 import tomli_w
 
 from icestake.world.builtin.layout import CRS, Layout, fastest, lay, with_group
+from icestake.world.settings import REALISTIC
 from icestake.world.tables import Stakes, write_stakes
 
 ROUND_S = 60
@@ -58,6 +59,15 @@ def frostmark(seed: int, small: bool = False) -> Survey:
     return survey(layout, 480, terrain=FAST_BOUND, fault=[storm_fault("silence", 120, 240)])
 
 
+def frostmark_field(seed: int, small: bool = False) -> Survey:
+    """`frostmark` with radios and receivers as they are sold."""
+    plain = frostmark(seed, small)
+    radio = {"range_m": 120.0, "max_frame_bytes": 128, "frame_overhead_bytes": 21, "one_way_share": 0.05}
+    ranging = {"range_m": 90.0, "answer_bytes": 8}
+    hardware = {"radio": REALISTIC["radio"] | radio, "ranging": ranging, "gps": REALISTIC["gps"]}
+    return replace(plain, settings=plain.settings | hardware)
+
+
 def clusters(seed: int, small: bool = False) -> Survey:
     layout = Layout(20_000, 60, seed, speed_m_per_day=0.0, clusters=(900, 900, 600, 300, 300), cluster_neighbours=250)
     if small:
@@ -91,6 +101,7 @@ def storm(seed: int, small: bool = False, form: Literal["silence", "partition", 
 
 _IN_TWO_SIZES: dict[str, Callable[..., Survey]] = {
     "frostmark": frostmark,
+    "frostmark-field": frostmark_field,
     "clusters": clusters,
     "ridge": ridge,
     "storm": storm,

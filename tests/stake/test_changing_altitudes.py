@@ -1,0 +1,75 @@
+"""Stakes that ride over a brink, from a slope of 5 degrees onto one of 25, and stay on the surface."""
+
+import math
+
+import numpy as np
+import pytest
+
+from icestake.engines.sim import run_sim
+from icestake.record.check import check_runs
+from icestake.record.reader import Record
+from icestake.stake.model import model_of
+from icestake.stake.ports import DAY_S, DataSheet, TerrainSheet
+from icestake.stake.stale_altitude import HELD_M, StaleAltitude
+from icestake.storage.memory import MemoryDisk
+from tests.stake.net import BOX
+from tests.world import support
+
+DAYS, M_PER_DAY = 6, 9.7
+STRETCH = 1 / math.cos(math.radians(30)) - 1
+
+
+def surface_m(x):
+    return 2000 - 0.09 * x - 0.38 * 15 * np.logaddexp(0, (x - 130) / 15)
+
+
+def over_the_brink(folder, altimeter):
+    stakes = []
+    for n, (dx, dy) in enumerate(np.random.default_rng(1).uniform(-8, 8, (25, 2)).tolist()):
+        x, climb = 40 * (n // 5) + dx, {"vx_m_per_day": M_PER_DAY}
+        climb["vz_m_per_day"] = float(surface_m(x + DAYS * M_PER_DAY) - surface_m(x)) / DAYS
+        stakes.append(
+            {"x": x, "y": 40 * (n % 5) + dy, "z": float(surface_m(x)), "gps": int(n in (0, 4, 7, 13, 20, 24))}
+        )
+        stakes[-1] |= climb
+    keys = {"gps": {"interval_s": 1800}, "terrain": {"max_speed_m_per_day": 10, "altimeter": altimeter}}
+    run_sim(support.make(folder, stakes, {}, duration_s=DAYS * DAY_S, round_s=1800, **keys), folder / "run", workers=1)
+    report, alarms = check_runs([folder / "run"], central=False), Record(folder / "run").table("alarms").to_pylist()
+    assert report.to_json()["promises"]["honest"]["holds"]
+    return report.scores, {alarm["about"] for alarm in alarms if alarm["kind"] == "gps"}
+
+
+def test_with_fixed_altitudes_regions_widen_to_hold_the_error(tmp_path):
+    scores, _ = over_the_brink(tmp_path, "fixed")
+    assert scores.usable[48].mean() > 0.9 and scores.error_m[-1].max() > 3
+
+
+def test_with_live_altimeters_the_ground_stays_open(tmp_path):
+    scores, named = over_the_brink(tmp_path, "live")
+    assert scores.usable[-48:].mean() > 0.9 and not named
+
+
+def allowance(disk, now_s, **terrain):
+    sheet = DataSheet(terrain=TerrainSheet(**{"max_slope_deg": 30.0} | terrain))
+    return StaleAltitude(disk, model_of(sheet, BOX, 60.0), now_s)
+
+
+def ride(stale, days, m_per_day):
+    for t_s in np.arange(*days, 1 / 24) * DAY_S:
+        stale.update(t_s + 3600, m_per_day / DAY_S)
+    return stale.error_m
+
+
+def test_the_travel_of_a_surge_outlasts_it_and_a_restart():
+    disk = MemoryDisk("a")
+    assert ride(allowance(disk, 0.0), (0, 10), 3.0) == pytest.approx(30 * STRETCH - HELD_M)
+    assert ride(allowance(disk, 12 * DAY_S), (12, 20), 1.0) == pytest.approx(40 * STRETCH - HELD_M, abs=0.15)
+
+
+def test_a_new_disk_counts_the_whole_survey_at_the_present_speed():
+    assert ride(allowance(MemoryDisk("a"), 19 * DAY_S), (19, 20), 1.0) == pytest.approx(20 * STRETCH - HELD_M)
+
+
+@pytest.mark.parametrize(("terrain", "days"), [({}, 1.5), ({"altimeter": "live"}, 100), ({"max_slope_deg": 10.0}, 15)])
+def test_nothing_is_added_at_first_or_on_gentle_ice_or_with_a_live_altimeter(terrain, days):
+    assert ride(allowance(MemoryDisk("a"), 0.0, **terrain), (0, days), 3.0) == 0
