@@ -149,8 +149,8 @@ def cross_profiles(seed: int, *_: object) -> Survey:
     """Uneven rows across a valley, with four receivers and collisions, for two days of five-minute rounds."""
     rng = np.random.default_rng(seed)
     rows = []
-    for along_m in np.cumsum(rng.uniform(45, 75, 9)):
-        across_m = np.cumsum(rng.uniform(20, 50, rng.integers(9, 14)))
+    for along_m in np.cumsum(rng.uniform(50, 77, 9)):
+        across_m = np.cumsum(rng.uniform(20, 55, rng.integers(9, 14)))
         rows.append(np.column_stack([rng.normal(along_m, 6, len(across_m)), across_m - across_m.mean()]))
     xy = np.vstack(rows)
     made = _survey(xy, sites.spread(xy, 4, rng), _smooth_flow(xy, rng), seed, 2880)
