@@ -208,6 +208,13 @@ def on_line(crevasses: Sequence[Sighting | Crevasse], true_line: shapely.Geometr
     return shapely.length(shapely.intersection(lines, true_line.buffer(60))) > shapely.length(lines) / 2
 
 
+def write_estimates(run: Path, part: str, stakes: Estimates) -> None:
+    lobes = pa.StructArray.from_arrays(list(stakes.ellipses.T), fields=list(ELLIPSE))
+    columns = {"stake": pa.array(stakes.ids, pa.string()), "region": pa.ListArray.from_arrays(stakes.offsets, lobes)}
+    columns |= {name: getattr(stakes, name) for name in SCHEMAS["estimates"].names if name not in columns}
+    write_part(part_path(run, "estimates", part), pa.table(columns, SCHEMAS["estimates"]))
+
+
 def write_run(folder: Path, survey: Survey, published: list[Estimates], links: Histories) -> Path:
     """A run folder whose record holds these estimates and readings. Their rows are those of the survey's stakes."""
     scenario = load_scenario(survey.write(folder / "plan"))
@@ -217,10 +224,7 @@ def write_run(folder: Path, survey: Survey, published: list[Estimates], links: H
     for table in SCHEMAS:
         (run / table).mkdir(exist_ok=True)
     for number, stakes in enumerate(published):
-        lobes = pa.StructArray.from_arrays(list(stakes.ellipses.T), fields=list(ELLIPSE))
-        columns = {"stake": ids.take(stakes.stake), "region": pa.ListArray.from_arrays(stakes.offsets, lobes)}
-        columns |= {name: getattr(stakes, name) for name in SCHEMAS["estimates"].names if name not in columns}
-        write_part(part_path(run, "estimates", f"staged-{number}"), pa.table(columns, SCHEMAS["estimates"]))
+        write_estimates(run, f"staged-{number}", replace(stakes, names=scenario.stakes.ids))
     a, b = (np.repeat(end, np.diff(links.offsets)) for end in (links.a, links.b))
     ends = zip(scenario.addresses[a].tolist(), scenario.addresses[b].tolist(), links.t_s.tolist(), strict=True)
     acks = {"t_s": links.known_s + scenario.round_s, "stake": ids.take(b), "a": ids.take(a), "b": ids.take(b)}

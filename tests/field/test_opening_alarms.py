@@ -41,7 +41,6 @@ def test_two_gaps_with_one_row_of_stakes_between_them_are_listed(survey):
     assert survey.at().crevasses
 
 
-@pytest.mark.xfail(raises=AssertionError, reason="the alarms go with the disks, and no search has listed the gaps")
 def test_such_gaps_stay_closed_when_no_alarm_stands_any_more(survey, monkeypatch):
     """As after both banks have lost their disks."""
     monkeypatch.setattr("icestake.field.survey.standing_alarms", lambda *_: [])

@@ -7,10 +7,11 @@ import pytest
 import shapely
 
 from benchmarks import staged
+from icestake.field.bars import beside
 from icestake.field.breaks import find_gaps
 from icestake.field.rates import tame
 from icestake.field.searches import search_times
-from icestake.field.torn import torn_ground
+from icestake.field.torn import torn_links
 from icestake.stake.ports import DataSheet
 
 HOUR_S = 3600.0
@@ -39,7 +40,9 @@ class Split:
 
     def torn(self, hour):
         t_s = hour * HOUR_S
-        return torn_ground(self.ranging, t_s, staged.places(self.mapped, t_s, self.rng), staged.RANGE_M)
+        xy, links = staged.places(self.mapped, t_s, self.rng), self.ranging.links
+        ends = xy[np.column_stack([links.a, links.b])[torn_links(self.ranging, t_s, xy, staged.RANGE_M).link]]
+        return shapely.union_all(beside(ends, staged.RANGE_M))
 
 
 @pytest.mark.parametrize("seed", range(3))

@@ -82,13 +82,3 @@ def test_a_straight_row_vouches_for_a_lane(count):
 def test_nothing_is_clear_without_a_usable_stake():
     rng = np.random.default_rng(7)
     assert zones_of(staged.grid(5, 5, rng), rng, radius_m=5.1).clear.is_empty
-
-
-@pytest.mark.xfail(reason="in an uneven layout, the gap of a stake that was never heard looks like any other")
-def test_no_stake_that_was_dead_from_the_start_stands_on_clear_ground():
-    rng = np.random.default_rng(9)
-    xy = rng.uniform(0, 1400, (1000, 2))
-    dead = np.arange(len(xy)) < 20
-    stakes = staged.estimates(xy, rng, radius_m=np.where(dead, 9000.0, 2.0))
-    links = staged.readings(lambda _: xy, np.zeros(1), rng, 0.9, mute=dead)
-    assert not shapely.intersects_xy(find_zones(stakes, links, 0, 60, DataSheet()).clear, *xy[dead].T).any()

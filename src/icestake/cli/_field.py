@@ -28,7 +28,7 @@ class _Time(click.ParamType):
     def convert(self, value: Any, param: click.Parameter | None, ctx: click.Context | None) -> float:
         match = re.fullmatch(r"\s*(\d{1,10}\.?\d*|\.\d+)\s*(s|m|min|h|d|)\s*", str(value).lower())
         if match is None:
-            self.fail(f"{value!r} is not a time since the start of the run, such as 5400, 90m, 1.5h or 10d", param, ctx)
+            self.fail(f"{value!r} is not a time such as 5400, 90m, 1.5h or 10d", param, ctx)
         return float(match[1]) * _UNITS_S[match[2]]
 
 
@@ -41,12 +41,12 @@ class _Slope(click.ParamType):
         return degrees
 
 
-SLOPE = _Slope()
+SLOPE, TIME = _Slope(), _Time()
 runs_argument = click.argument("runs", metavar="RUN...", nargs=-1, required=True, type=click.Path(path_type=Path))
 at_option = click.option(
     "--at",
     "at_s",
-    type=_Time(),
+    type=TIME,
     help="Time since the start: seconds, or as 90m, 1.5h, 10d. It may be later than the record. "
     "Default: the end of the newest round, or the present if the hosts have stopped.",
 )
@@ -85,6 +85,8 @@ def describe(moment: "Moment", ground: "Ground | None" = None) -> None:
         click.echo(f"Vanished while others carried on, and a hazard until heard again: {len(gone):,} ({names}).")
     if len(moment.unpublished):
         click.echo(f"{len(moment.unpublished):,} planted stakes have no estimate in these folders.")
+    if ground and ground.inspected:
+        click.echo(f"Inspections in force, which lift older bars: {len(ground.inspected):,}.")
     if ground and ground.unplaced:
         click.echo(
             f"{ground.unplaced:,} stakes could be anywhere, so the widest gaps between stakes are uncertain too."

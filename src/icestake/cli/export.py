@@ -20,9 +20,9 @@ def command(runs: tuple[Path, ...], out: Path, tracks: bool, at_s: float | None)
     """Export stakes, regions, uncertain zones and crevasses.
 
     \b
-    .gpkg     the layers stakes, regions, zones and crevasses, in the survey's CRS
+    .gpkg     the layers stakes, regions, zones, crevasses and any inspections, in the survey's CRS
     .geojson  the same features in WGS84, each with its layer's name
-    .gpx      stakes as waypoints; zone borders and crevasses as tracks
+    .gpx      stakes as waypoints; zone borders, crevasses and inspections as tracks
     .csv      one row a stake
     """
     from icestake.field import export
@@ -49,6 +49,7 @@ def command(runs: tuple[Path, ...], out: Path, tracks: bool, at_s: float | None)
             step("drawing zones")
             ground = moment.ground()
             layers += [export.zone_layer(ground), export.crevasse_layer(crevasses, survey)]
+            layers += [export.inspection_layer(ground, survey)] * bool(ground.inspected)
         step("writing")
         write_layers(out, layers, survey.crs, survey.box)
     describe(moment, ground)

@@ -7,7 +7,17 @@ from typing import TYPE_CHECKING
 
 import click
 
-from icestake.cli._field import OUT_FILE, SLOPE, at_option, describe, describe_saved, progress, runs_argument, saved_map
+from icestake.cli._field import (
+    OUT_FILE,
+    SLOPE,
+    at_option,
+    describe,
+    describe_saved,
+    printable,
+    progress,
+    runs_argument,
+    saved_map,
+)
 from icestake.errors import UserError
 
 if TYPE_CHECKING:
@@ -122,10 +132,27 @@ def _of_run(survey: "Survey", at_s: float | None, avoided: "list[Hazard]") -> "t
 
     def remarks(way: "LineString") -> Iterator[str]:
         yield caution
+        if math.isfinite(age_s := moment.readings_age_s(way)):
+            yield f"Readings along the way are up to {_age_text(age_s)} old. A gap that has opened since may not show."
+        else:
+            yield "No range has been read along the way, so no gap would show."
         if silent := moment.silent_near(way):
-            yield f"The way passes {silent:,} silent stakes, which would not report a new crevasse."
+            yield (
+                f"The way passes {len(silent):,} silent stakes, unheard for up to {_age_text(silent.age_s.max())}, "
+                "which would not report a new crevasse."
+            )
+        for each in ground.inspected:
+            if each.area.intersects(way):
+                ago, note = _age_text(ground.t_s - each.t_s), printable(each.note)
+                yield f"The way crosses ground that a crew found sound {ago} ago: {note}"
 
     return ground, remarks
+
+
+def _age_text(age_s: float) -> str:
+    from icestake.field.survey import time_text
+
+    return time_text(math.ceil(age_s / 60) * 60)
 
 
 def _of_saved(saved: "HandheldMap", at_s: float | None, avoided: "list[Hazard]") -> "tuple[Ground, Remarks]":

@@ -70,15 +70,32 @@ def read_avoided(path: Path, crs: str | None, box: Box) -> Avoided:
     if not len(areas):
         raise UserError(f"{path}: there is no feature in the file, so nothing would be avoided")
     if (outside := shapely.is_empty(areas)).all():
-        needs = "is longitude first, and its CRS right?" if crs else "with no `crs`, it must be in the survey's metres"
-        raise UserError(f"{path}: none of its features lies in the survey; {needs}")
+        raise UserError(f"{path}: none of its features lies in the survey; {_needs(crs)}")
     return Avoided(Hazard("avoid", path.name, shapely.union_all(areas)), len(areas), int(outside.sum()))
 
 
-def _read_areas(path: Path, crs: str | None, box: Box) -> Iterator[shapely.Geometry]:
+def read_polygons(path: Path, crs: str | None, box: Box) -> shapely.Geometry:
+    """For ground that is opened, where no line or tangled ring may be taken for more than was meant."""
+    with vector_files(path, every_member=True) as files:
+        area = shapely.union_all([area for file in files for area in _read_areas(file, crs, box, only_polygons=True)])
+    if area.is_empty:
+        raise UserError(f"{path}: it has no polygon in the survey; {_needs(crs)}")
+    return area
+
+
+def _needs(crs: str | None) -> str:
+    return "is longitude first, and its CRS right?" if crs else "with no `crs`, it must be in the survey's metres"
+
+
+def _read_areas(path: Path, crs: str | None, box: Box, only_polygons: bool = False) -> Iterator[shapely.Geometry]:
     try:
         layers = _read_layers(path)
         for layer in layers:
+            if only_polygons:
+                kinds = (shapely.GeometryType.POLYGON, shapely.GeometryType.MULTIPOLYGON)
+                is_other = ~np.isin(shapely.get_type_id(layer.shapes), kinds)
+                layer.refuse(np.flatnonzero(is_other), "is no polygon; draw the ground that was inspected as one")
+                layer.refuse(np.flatnonzero(~shapely.is_valid(layer.shapes)), "crosses itself; draw it again")
             yield from _areas(layer, crs, box)
     except UnicodeDecodeError as error:
         raise UserError(f"{path}: its text is not UTF-8; save it as UTF-8") from error

@@ -85,7 +85,8 @@ class Drift(NamedTuple):
                 drift = drift._slipped(-off_m * (1 - error_m / max(np.hypot(*off_m), error_m)))
             elif np.abs(reach_m).max() > _FAR_M or np.hypot(*off_m) > _FAR_M:
                 drift = drift._replace(doubts_m=(*self.doubts_m, reach_m - off_m * has_ridden))
-        away_days = np.fmax(self.away_days + days, np.where(is_seen & ~rides, unseen_days, np.nan))
+        may_be_bank = leads.any() & _rode(steps_m, days + _SHEAR * self.unseen_days, m_per_day)  # the gap's own jump
+        away_days = np.fmax(self.away_days + days, np.where(is_seen & ~rides & ~may_be_bank, unseen_days, np.nan))
         steps_m[~rides] = np.median(steps_m[leads], axis=0) if leads.any() else flow * days
         ice_m = self.ice_m + steps_m
         replanted_m = np.where(is_placed[:, None], shift_m - ice_m, self.replanted_m)
@@ -113,9 +114,10 @@ class Drift(NamedTuple):
 
     def _led(self, days: float, step_m: np.ndarray) -> "Drift":
         """A jump may be a crew's short move, so it is no part of the flow. A second one in a row is a new pace."""
-        off_m = step_m - self._steady_flow * days
-        if np.hypot(*off_m) <= _JUMP_M:
-            timed_days = self.timed_days + days
+        off_m = step_m - self.flow * days
+        is_young = self.timed_days < _STEADY_DAYS  # the flow's own error then counts too
+        if np.hypot(*off_m) * self.timed_days <= _JUMP_M * (self.timed_days + days * is_young):
+            timed_days = max(self.timed_days + days, 1 / DAY_S)
             flow = (self.flow * self.timed_days + step_m) / timed_days
             return self._replace(flow=flow, timed_days=min(timed_days, _FLOW_DAYS), has_jumped=False)
         if self.has_jumped:

@@ -24,6 +24,10 @@ _CREVASSE_COLUMNS = pa.schema(
     | dict.fromkeys(("rate_m_per_day", "low_m_per_day", "high_m_per_day", "length_m"), pa.float64())
     | {"links": pa.int64(), "history": pa.string()}
 )
+_INSPECTION_COLUMNS = pa.schema(
+    {"id": pa.string(), "note": pa.string(), "t_s": pa.float64(), "until_s": pa.float64()}
+    | dict.fromkeys(("inspected", "until"), pa.string())
+)
 
 
 def stake_layer(moment: Moment) -> Layer:
@@ -69,6 +73,18 @@ def zone_layer(ground: Ground) -> Layer:
     areas_m2 = (shapely.area(polygons) / ground.map_scale**2).round(1)
     table = pa.table({"id": _texts(names), "state": _texts(kinds), "area_m2": areas_m2})
     return Layer("zones", "Polygon", np.array(polygons, object), table)
+
+
+def inspection_layer(ground: Ground, survey: Survey) -> Layer:
+    """Those in force, where their ice is now."""
+    parts = [(each, polygon) for each in ground.inspected for polygon in polygons_of(each.area)]
+    rows = [
+        (each.name, each.note, each.t_s, each.until_s, survey.date(each.t_s), survey.date(each.until_s))
+        for each, _ in parts
+    ]
+    named = [dict(zip(_INSPECTION_COLUMNS.names, row, strict=True)) for row in rows]
+    polygons = np.array([polygon for _, polygon in parts], object)
+    return Layer("inspections", "Polygon", polygons, pa.Table.from_pylist(named, _INSPECTION_COLUMNS))
 
 
 def crevasse_layer(crevasses: Sequence[Crevasse], survey: Survey) -> Layer:

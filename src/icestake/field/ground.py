@@ -26,6 +26,16 @@ class Hazard(NamedTuple):
     area: shapely.Geometry
 
 
+class Inspection(NamedTuple):
+    """A crew's word that some ground was sound."""
+
+    name: str  # of its file
+    t_s: float  # when the crew was there
+    until_s: float
+    note: str
+    area: shapely.Geometry
+
+
 @dataclass(frozen=True, eq=False)
 class Ground:
     """Shapes are in the survey's x and y."""
@@ -38,6 +48,7 @@ class Ground:
     outline: shapely.Geometry | None = None  # of the ice
     unplaced: int = 0  # stakes that may be anywhere
     map_scale: float = 1.0  # metres of x and y for a metre on the ground
+    inspected: Sequence[Inspection] = ()  # those in force, each where its ice is now
 
     @cached_property
     def clear(self) -> shapely.MultiPolygon:

@@ -47,25 +47,30 @@ class _Ranges(NamedTuple):
     age_s: np.ndarray
 
 
-def doubtful_places(stakes: Estimates, silent: np.ndarray, links: Histories, t_s: float, sheet: DataSheet) -> Places:
-    """Ground that may lie under an unusable or silent stake."""
+def doubtful_places(
+    stakes: Estimates, silent: np.ndarray, links: Histories, t_s: float, sheet: DataSheet, barred: np.ndarray | np.bool_
+) -> Places:
+    """Ground that may lie under an unusable or silent stake, but for the `barred` ones."""
     usable = stakes.usable
     longest_m = longest_axis_m(stakes)
     tight = longest_m <= TIGHT_M
-    polygons = [_lobes(stakes.take(tight & ~usable), REGION_SCALE, PAD_M), _lobes(stakes.take(usable & silent), 1, 1)]
+    polygons = [
+        _lobes(stakes.take(tight & ~usable & ~barred), REGION_SCALE, PAD_M),
+        _lobes(stakes.take(usable & silent & ~barred), 1, 1),
+    ]
     if tight.all():
         return Places(np.concatenate(polygons), 0)
 
     ranges = _newest_ranges(stakes, links, t_s, sheet)
     anchored = np.zeros(len(stakes), bool)
     anchored[ranges.own[tight[ranges.peer] & usable[ranges.peer]]] = True
-    anchored &= ~tight
+    anchored &= ~tight & ~barred
     polygons += [octagons for _, octagons in _by_ranges(stakes, np.flatnonzero(anchored), ranges, sheet)]
 
     # A stake that ranges only other unusable ones lies behind them, as long as one of them has a place.
     graph = coo_array((np.ones(len(ranges.own)), (ranges.own, ranges.peer)), shape=(len(stakes), len(stakes)))
     _, group = connected_components(graph, directed=False)
-    adrift = ~np.isin(group, group[tight])
+    adrift = ~np.isin(group, group[tight]) & ~barred
     bounded = adrift & (longest_m <= _BOUNDED * sheet.radio.range_m)
     polygons.append(_lobes(stakes.take(bounded), REGION_SCALE, PAD_M))
     return Places(np.concatenate(polygons), int((adrift & ~bounded).sum()))

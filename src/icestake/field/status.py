@@ -10,6 +10,7 @@ from typing import Any
 import numpy as np
 
 from icestake.errors import UserError
+from icestake.field.inspections import read_inspections
 from icestake.field.present import behind_s, is_abandoned
 from icestake.field.zones import SILENT_ROUNDS, is_silent
 from icestake.record.alarms import standing_alarms
@@ -57,6 +58,11 @@ def read_status(runs: Sequence[Path]) -> Data:
         "open_share": {"now": _mean(usable[rows]), "mean": mean_usable, "from_round": first_round},
         "silent": names[rows[silent[rows]]].tolist(),
         "alarms": [alarm._asdict() for alarm in standing_alarms(run.record)],
+        "inspections": [
+            {"id": each.name, "t_s": each.t_s, "until_s": each.until_s, "note": each.note}
+            for each in read_inspections(runs)
+            if t_s < each.until_s
+        ],
         "budget": {
             "bytes_per_hour": budget,
             "mean_share": _mean(sent_bytes[rows] / budget),
@@ -152,6 +158,9 @@ def _rows(status: Data) -> Iterator[tuple[str, str]]:
             for each in reversed(status["alarms"])
         ]
     )
+    if inspections := status["inspections"]:
+        yield "inspections", f"{len(inspections):,} in force"
+        yield from _some([f"{each['id']} until {each['until_s']:,.0f} s: {each['note']!r}" for each in inspections])
     busiest = max(stakes, key=lambda each: each["bytes_last_hour"])["id"]
     used = f"{budget['mean_share']:.0%} of {budget['bytes_per_hour']:,} bytes in the last hour"
     yield "budget", f"{used}; at most {budget['most_share']:.0%}, by {busiest!r}"

@@ -13,26 +13,32 @@ import numpy as np
 import shapely
 
 from icestake.errors import UserError
+from icestake.field.bars import Bar, Lifts, bars_over, link_bars
 from icestake.field.crevasses import places_of, slowest_shown
-from icestake.field.ground import Ground, Hazard
+from icestake.field.ground import Ground, Hazard, Inspection
 from icestake.field.held_back import held_readings
 from icestake.field.histories import Histories, read_histories
+from icestake.field.inspections import in_force, read_inspections, ridden_on
 from icestake.field.inventory import Crevasse, Inventory
-from icestake.field.places import longest_axis_m
+from icestake.field.places import TIGHT_M, longest_axis_m
 from icestake.field.plan.terrain import Terrain, read_terrain
 from icestake.field.present import behind_s, present_s
 from icestake.field.rates import SUDDEN_DAYS, Ranging, Rates, link_rates, tame
+from icestake.field.reading_age import readings_age_s
 from icestake.field.searches import SEARCH_EVERY_S, Published, search_times, start_times
+from icestake.field.stepped import stepped_links
 from icestake.field.stretched import stretched_ground
-from icestake.field.torn import cut_since_s, opened_ground, torn_ground
-from icestake.field.vanished import GRACE_ROUNDS, find_vanished, reported_lost, vanished_hazards
+from icestake.field.torn import cut_since_s, torn_links
+from icestake.field.trail import Stops, Trail
+from icestake.field.unanswered import LinkAlarms, opened_links
+from icestake.field.vanished import GRACE_ROUNDS, find_vanished, reported_lost, vanished_hazards, vanished_since_s
+from icestake.field.waypoints import unheard_places
 from icestake.field.zones import find_zones, is_silent
 from icestake.record.alarms import Standing, standing_alarms
 from icestake.record.estimates import Estimates
 from icestake.record.run import open_run
 from icestake.record.torn import refuse_torn
 from icestake.stake.ports import DAY_S
-from icestake.stake.radio.neighbours import ABSENT_ROUNDS
 from icestake.world.run_folder import SCENARIO_FOLDER, read_run
 
 STATES = ("usable", "silent", "ambiguous", "wide", "lost", "vanished")
@@ -59,6 +65,8 @@ class Survey:
         self.round_s, self.map_scale = scenario.round_s, scenario.map_scale
         self.range_m, self.start = scenario.map_range_m, scenario.start
         self.gps, self.planted_s = scenario.stakes.gps, scenario.stakes.planted_s
+        self.waypoints = scenario.stakes.xy  # where each was to be planted, or NaN
+        self.inspections = read_inspections(runs)
         self._ground = scenario.ground
         self.max_slope_deg = scenario.ground.max_slope_deg if max_slope_deg is None else max_slope_deg
         self.record, self.log = run.record, scenario.readings
@@ -109,6 +117,14 @@ class Survey:
     @cached_property
     def inventory(self) -> Inventory:
         return Inventory(self.links, self.sheet, self.range_m, self.published)
+
+    @cached_property
+    def stops(self) -> Stops:
+        return Stops(self.record, self.round_s, self.range_m, self.sheet.terrain.max_speed_m_per_day)
+
+    @cached_property
+    def link_alarms(self) -> LinkAlarms:
+        return LinkAlarms(self.record, self.round_s, self.range_m, self.gps)
 
     @cached_property
     def terrain(self) -> Terrain:
@@ -234,12 +250,10 @@ class Moment:
     def planted(self) -> int:
         return len(self.stakes) + len(self.unpublished)
 
-    def silent_near(self, shape: shapely.Geometry) -> int:
-        """How many silent stakes lie within half the radio's range."""
+    def silent_near(self, shape: shapely.Geometry) -> Estimates:
+        """The silent stakes within half the radio's range."""
         silent = self.stakes.take(self.states == STATES.index("silent"))
-        return int(
-            shapely.dwithin(shape, shapely.points(silent.x, silent.y), self.survey.sheet.radio.range_m / 2).sum()
-        )
+        return silent.take(shapely.dwithin(shape, shapely.points(silent.x, silent.y), self.survey.range_m / 2))
 
     @cached_property
     def places(self) -> np.ndarray:
@@ -278,35 +292,75 @@ class Moment:
 
     def ground(self, crevasses: Sequence[Crevasse] | None = None) -> Ground:
         """`crevasses` saves the search, if they are known already."""
-        survey, t_s = self.survey, self.t_s
-        crevasses = self.crevasses if crevasses is None else crevasses
-        links, sheet = survey.links, survey.sheet
-        zones = find_zones(self.stakes, links, t_s, survey.round_s, sheet, len(self.unpublished), self.vanished)
-        hazards = [Hazard("crevasse", each.id, each.hazard) for each in crevasses if each.state != "closed"]
-        past = {then_s: survey.places_at(then_s) for then_s in search_times(min(t_s, survey.latest_s))}
-        hazards += vanished_hazards(self.stakes, self.vanished, links, t_s, sheet, past | {t_s: self.places})
-        hazards += survey.fixed_hazards
-        cut_s = cut_since_s(survey.ranging.links, self._alarms, self.stakes, is_silent(self.stakes, survey.round_s))
-        torn = torn_ground(survey.ranging, t_s, self._places_of_banks(cut_s), survey.range_m, cut_s)
-        listed = [each.line for each in crevasses if each.state != "closed"]
-        opened = opened_ground(self._alarms, self.stakes, self.places, survey.range_m, listed)
-        doubted = shapely.union_all([torn, opened, self._stretched])
+        survey, t_s, stakes = self.survey, self.t_s, self.stakes
+        crevasses = [each for each in (self.crevasses if crevasses is None else crevasses) if each.state != "closed"]
+        inspected = list(map(self._carried, in_force(survey.inspections, t_s)))
+        lifts = Lifts(inspected, survey.ranging, t_s)
+        named = [("crevasse", each.id, Bar(each.hazard, each.first_seen_s, each.links)) for each in crevasses]
+        named += [("vanished", name, bar) for name, bar in self._vanished_bars.items()]
+        hazards = [Hazard(kind, name, area) for kind, name, bar in named if not (area := lifts.left_of(bar)).is_empty]
+
+        visited = {name for name, bar in self._vanished_bars.items() if lifts.of(bar)}
+        barred = np.isin(stakes.stake, self._unheard) | np.array([name in visited for name in stakes.ids], bool)
+        unpublished = len(np.setdiff1d(self.unpublished, self._unheard))
+        zones = find_zones(stakes, survey.links, t_s, survey.round_s, survey.sheet, unpublished, self.vanished, barred)
+        doubted = shapely.union_all(list(map(lifts.left_of, self._doubts([each.line for each in crevasses]))))
         vouched = zones.clear if doubted.is_empty else zones.clear.difference(doubted)
-        return Ground(
-            t_s, survey.crs, survey.box, vouched, hazards, survey.terrain.ice, zones.unplaced, survey.map_scale
-        )
+        hazards += survey.fixed_hazards
+        ice, unplaced = survey.terrain.ice, zones.unplaced
+        return Ground(t_s, survey.crs, survey.box, vouched, hazards, ice, unplaced, survey.map_scale, inspected)
+
+    @cached_property
+    def _trail(self) -> Trail:
+        return self.survey.stops.until(self.t_s, self.stakes)
+
+    def _carried(self, inspection: Inspection) -> Inspection:
+        return ridden_on(inspection, self._trail.starting(inspection.t_s, *self.survey.stops.at([inspection.t_s])))
+
+    @cached_property
+    def _vanished_bars(self) -> dict[str, Bar]:
+        survey, t_s = self.survey, self.t_s
+        past = {then_s: survey.places_at(then_s) for then_s in search_times(min(t_s, survey.latest_s))}
+        past[t_s] = self.places
+        since_s = vanished_since_s(self.stakes.take(self.vanished), self._alarms, t_s)
+        hazards = vanished_hazards(self.stakes, self.vanished, survey.links, t_s, survey.sheet, past)
+        return {each.name: Bar(each.area, since_s[each.name]) for each in hazards}
+
+    @cached_property
+    def _unheard(self) -> np.ndarray:
+        """The stakes of which nothing but a waypoint says where they are."""
+        links, wide = self.survey.links, self.stakes.stake[longest_axis_m(self.stakes) > TIGHT_M]
+        known = links.counts_until(self.t_s) > 0
+        unheard = np.union1d(self.unpublished, np.setdiff1d(wide, np.append(links.a[known], links.b[known])))
+        return np.intersect1d(unheard, np.flatnonzero(np.isfinite(self.survey.waypoints[:, 0])))
+
+    def _doubts(self, listed: Sequence[shapely.Geometry]) -> list[Bar]:
+        """The bars that name no hazard. A link that crosses a `listed` line has stepped or opened for a known cause."""
+        survey, t_s, stakes = self.survey, self.t_s, self.stakes
+        links, unanswered = survey.ranging.links, survey.link_alarms.unanswered(t_s)
+        cut_s = cut_since_s(links, unanswered, stakes, is_silent(stakes, survey.round_s))
+        torn = torn_links(survey.ranging, t_s, self._places_of_banks(cut_s), survey.range_m, cut_s)
+        stepped = stepped_links(survey.links, t_s, survey.ranging.sigma_m, survey.sheet)
+        opened = opened_links(unanswered, self._alarms, links, stakes.names, t_s)
+        bars = bars_over(self._stretched, links, self.places)
+        for suspects, lines in ((torn, ()), (stepped, listed), (opened, listed)):
+            if len(suspects.link):
+                bars += link_bars(suspects, links, self._trail, shapely.union_all(lines))
+        if len(self._unheard):
+            places = unheard_places(self._unheard, survey.waypoints, survey.planted_s, self._trail)
+            bars += [Bar(area, survey.planted_s[stake]) for stake, area in places.items()]
+        return bars
 
     def _places_of_banks(self, cut_s: np.ndarray) -> np.ndarray:
-        """The end of a cut link may have given up its place since. It is then put where it stood before the cut."""
-        survey, xy = self.survey, self.places.copy()
-        links, span_s = survey.ranging.links, ABSENT_ROUNDS * survey.round_s
-        is_wanted = np.isfinite(cut_s) & np.isnan(xy[links.a, 0] + xy[links.b, 0])
-        for then_s in np.unique(cut_s[is_wanted] // span_s - 1) * span_s:
-            rows = is_wanted & (cut_s < then_s + 2 * span_s)
-            ends = np.union1d(links.a[rows], links.b[rows])
-            ends = ends[np.isnan(xy[ends, 0])]
-            xy[ends] = survey.places_at(max(then_s, span_s / 2))[ends]
+        """The end of a cut link may have given up its place since. It is then put where it last stood."""
+        links, xy = self.survey.ranging.links, self.places.copy()
+        ends = np.union1d(links.a[np.isfinite(cut_s)], links.b[np.isfinite(cut_s)])
+        if len(ends := ends[np.isnan(xy[ends, 0])]):
+            xy[ends] = self._trail.last_places()[ends]
         return xy
+
+    def readings_age_s(self, way: shapely.LineString) -> float:
+        return readings_age_s(way, self.survey.links, self.places, self.t_s, self.survey.range_m)
 
     def caution(self, crevasses: Sequence[Crevasse]) -> str:
         """What goes with every route."""

@@ -1,27 +1,28 @@
-"""Ground across which no range has been taken of late, though stakes range on beside it. A gap may have torn its links.
+"""Links that have not been read of late, though stakes range on beside them. A gap may have torn them.
 
-A wall that only radio cannot pass looks the same, so such ground is uncertain, and no crevasse is listed.
+A wall that only radio cannot pass looks the same, so their ground is uncertain, and no crevasse is listed.
 """
 
 from collections import defaultdict
 from collections.abc import Sequence
 
 import numpy as np
-import shapely
 from scipy.sparse.csgraph import connected_components
 from scipy.spatial import cKDTree
 
+from icestake.field.bars import PARTED
 from icestake.field.breaks import breaks
 from icestake.field.histories import Histories
 from icestake.field.rates import Ranging
+from icestake.field.stepped import Suspects
+from icestake.field.unanswered import raised_s
 from icestake.record.alarms import Standing
 from icestake.record.estimates import Estimates
 from icestake.stake.radio.link import RANGE_AGAIN_S
 
 # Lengths, in radio ranges:
 _IN_EARSHOT = 0.9  # a longer link may have drifted out of range
-_BESIDE_A_BREAK, _PARTED = 4.0, 2.0
-_ALONG, _HALF_WIDTH = 1.0, 0.4
+_BESIDE_A_BREAK, _ALONG = 4.0, 1.0
 _FEWEST_TORN, _FEWEST_FRESH = 4, 3
 _OVERDUE_HOPS, _BREAK_HOPS = 5, 3
 
@@ -29,30 +30,21 @@ _OVERDUE_HOPS, _BREAK_HOPS = 5, 3
 def cut_since_s(links: Histories, alarms: Sequence[Standing], stakes: Estimates, silent: np.ndarray) -> np.ndarray:
     """For each link, when a `cut` alarm about it was raised. In a storm its far end is silent, and raises none."""
     cuts = [alarm for alarm in alarms if alarm.kind == "cut"]
-    place = dict(zip(stakes.ids, stakes.stake.tolist(), strict=True))
     hearing = {*stakes.take(~silent).ids, *(alarm.stake for alarm in cuts)}
-    raised_s = {
-        frozenset((place[alarm.stake], place[alarm.about])): alarm.t_s
-        for alarm in cuts
-        if alarm.about in hearing and alarm.stake in place and alarm.about in place
-    }
-    since_s = np.full(len(links), -np.inf)
-    for link in np.flatnonzero(np.isin([links.a, links.b], list(set().union(*raised_s))).all(axis=0)):
-        since_s[link] = raised_s.get(frozenset((links.a[link], links.b[link])), -np.inf)
-    return since_s
+    return raised_s([alarm for alarm in cuts if alarm.about in hearing], links, stakes.names)
 
 
-def torn_ground(
+def torn_links(
     ranging: Ranging, t_s: float, xy: np.ndarray, range_m: float, cut_s: np.ndarray | float = -np.inf
-) -> shapely.Geometry:
-    """Around links that no short chain of newer ones stands in for: long overdue, or unread since a cut or a break."""
+) -> Suspects:
+    """Those that no short chain of newer ones stands in for: long overdue, or unread since a cut or a break."""
     links = ranging.links
     newest_s, ends = links.newest_s(t_s), np.stack([xy[links.a], xy[links.b]], axis=1)
     middles = ends.mean(axis=1)
     length_m = np.where(np.isfinite(newest_s), np.hypot(*(ends[:, 0] - ends[:, 1]).T), np.inf)
-    is_near = length_m <= _PARTED * range_m
+    is_near = length_m <= PARTED * range_m
     if not is_near.any():
-        return shapely.Polygon()
+        return Suspects.none()
     broke_s, sound_s = np.full(len(links), cut_s), newest_s.copy()
     sound_s[ranging.steps.link[ranging.steps.known_s <= t_s]] = -np.inf
     for steps in breaks(ranging, t_s, xy, range_m):
@@ -65,7 +57,7 @@ def torn_ground(
     overdue = np.flatnonzero((length_m <= _IN_EARSHOT * range_m) & (newest_s < busy_s - gap_s / 2))
     unread = np.flatnonzero(is_near & (newest_s < broke_s))
     if not len(overdue) + len(unread):
-        return shapely.Polygon()
+        return Suspects.none()
     around = _Around(links, sound_s)
     due_s = np.maximum(newest_s[overdue] + gap_s / 2, busy_s[overdue] - gap_s)
     overdue = overdue[
@@ -75,22 +67,8 @@ def torn_ground(
     company = cKDTree(middles[overdue])
     _, line = connected_components(company.sparse_distance_matrix(company, _ALONG * range_m))
     torn = np.union1d(overdue[np.bincount(line)[line] >= _FEWEST_TORN], unread)
-    return _beside((ends[torn] + middles[torn, None]) / 2, range_m)
-
-
-def opened_ground(
-    alarms: Sequence[Standing], stakes: Estimates, xy: np.ndarray, range_m: float, listed: Sequence[shapely.Geometry]
-) -> shapely.Geometry:
-    """Around links under an `opening` alarm that no `listed` line crosses. Stakes see gaps that the searches miss."""
-    place = dict(zip(stakes.ids, stakes.stake.tolist(), strict=True))
-    pairs = {(each.stake, each.about) for each in alarms if each.kind == "opening"}
-    ends = xy[np.array([(place[a], place[b]) for a, b in pairs if a in place and b in place], int).reshape(-1, 2)]
-    ends = ends[np.hypot(*(ends[:, 0] - ends[:, 1]).T) <= _PARTED * range_m]
-    return _beside(ends[~shapely.intersects(shapely.union_all(listed), shapely.linestrings(ends))], range_m)
-
-
-def _beside(ends: np.ndarray, range_m: float) -> shapely.Geometry:
-    return shapely.union_all(shapely.buffer(shapely.linestrings(ends), _HALF_WIDTH * range_m, quad_segs=2))
+    since_s = np.where(newest_s < broke_s, broke_s, np.minimum(newest_s + gap_s, t_s))
+    return Suspects(torn, newest_s[torn], since_s[torn])
 
 
 def _ranged_on_s(links: Histories, newest_s: np.ndarray, stakes: int) -> np.ndarray:

@@ -75,6 +75,15 @@ def reported_lost(stakes: Estimates, alarms: Sequence[Standing], round_s: float,
     return np.array([name in named for name in stakes.ids], bool)
 
 
+def vanished_since_s(stakes: Estimates, alarms: Sequence[Standing], t_s: float) -> dict[str, float]:
+    """By id: the last evidence of each of these stakes; or if its receiver runs on, when it was called lost."""
+    since_s = dict(zip(stakes.ids, (t_s - stakes.age_s).tolist(), strict=True))
+    for alarm in alarms:
+        if alarm.kind == "lost" and alarm.about in since_s:
+            since_s[alarm.about] = min(since_s[alarm.about], alarm.t_s)
+    return since_s
+
+
 def vanished_hazards(
     stakes: Estimates,
     vanished: np.ndarray,

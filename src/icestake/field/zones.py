@@ -37,12 +37,16 @@ def find_zones(
     sheet: DataSheet,
     unpublished: int = 0,
     vanished: np.ndarray | np.bool_ = np.False_,
+    barred: np.ndarray | np.bool_ = np.False_,
 ) -> Zones:
-    """`stakes` are carried forward to `t_s`. `unpublished` more are planted but have no estimate."""
+    """`stakes` are carried forward to `t_s`. `unpublished` more are planted but have no estimate.
+
+    The ground of the `barred` stakes is left to the caller.
+    """
     vouching = stakes.usable & ~vanished
     if not vouching.any():
         return Zones(shapely.MultiPolygon(), 0)
-    places = doubtful_places(stakes, is_silent(stakes, round_s), links, t_s, sheet)
+    places = doubtful_places(stakes, is_silent(stakes, round_s), links, t_s, sheet, barred)
     unplaced = places.unplaced + unpublished
     xy = np.unique(np.column_stack([stakes.x, stakes.y])[vouching], axis=0)
     ground = _vouched(xy, sheet.link_range_m * sheet.terrain.map_scale, unplaced)

@@ -20,8 +20,10 @@ log = logging.getLogger(__name__)
 VERSION = 1
 RUN_FILE = "run.json"
 SCENARIO_FOLDER = "scenario"
+INSPECTIONS_FOLDER = "inspections"
 _PARTS = (RUN_FILE, SCENARIO_FOLDER, "estimates", "traffic", "acks", "faults", "disks", "collected", "journal")
-_OWN = (*_PARTS, "mirrored", "hosts", "parts", "alarms", "used", "uncollected", "handhelds", "control.json", "host.log")
+_LATER = ("mirrored", "hosts", "parts", "alarms", "used", "uncollected", "handhelds", "control.json", "host.log")
+_OWN = (*_PARTS, *_LATER, INSPECTIONS_FOLDER)
 
 
 def start_run(scenario: Scenario, out: Path, details: dict[str, Any], rejoin: bool = False) -> Scenario:
