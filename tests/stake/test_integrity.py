@@ -72,8 +72,9 @@ def test_a_bend_in_the_one_road_to_all_the_others_is_not_the_receivers_fault():
 
 
 @pytest.mark.parametrize("doubt_m", [0.5, 3.0, 700.0, 30_000.0])
-def test_a_verdict_keeps_its_doubt_on_air(doubt_m):
-    assert Verdict.of(False, True, doubt_m) == (False, True, pytest.approx(doubt_m, rel=0.11))
+@pytest.mark.parametrize("state", [(0, 0, 0), (1, 0, 0), (1, 1, 0), (1, 0, 1)])
+def test_a_verdict_keeps_its_state_and_doubt_on_air(state, doubt_m):
+    assert Verdict.of(*state[:2], doubt_m, state[2]) == (*state[:2], pytest.approx(doubt_m, rel=0.11), state[2])
 
 
 def protection_m(places, error=0j, left=False):

@@ -21,7 +21,7 @@ def missed(case: str, reason: str, *marks: pytest.MarkDecorator):
 @pytest.mark.parametrize(
     "case",
     [
-        missed("unchecked-receiver", "two receivers side by side cannot show a third's error across their line"),
+        "unchecked-receiver",
         missed("traverses-five-days", "the allowance for a traverse's bend was fitted on this survey alone", LONG),
     ],
 )

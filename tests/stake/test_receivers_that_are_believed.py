@@ -1,4 +1,4 @@
-"""Receivers' faults that are known to break a promise. The README describes each."""
+"""No receiver is believed for want of evidence. The README describes the cases that are marked as known."""
 
 from pathlib import Path
 
@@ -28,7 +28,6 @@ def judged(plot, folder, rounds, faults, **settings):
     return check_runs(folder / "run", central=False)
 
 
-@known("the verdict was on the disk, and no other receiver is heard")
 @pytest.mark.parametrize("disk", ["old", "empty"])
 def test_a_wrong_receiver_stays_out_after_its_disk_is_lost_in_a_partition(tmp_path, disk):
     plot = survey()
@@ -41,21 +40,18 @@ def test_a_wrong_receiver_stays_out_after_its_disk_is_lost_in_a_partition(tmp_pa
     assert not judged(plot, tmp_path, 95, faults).scores.misleading[58:].any()
 
 
-@known("the majority wins")
 def test_four_of_six_that_share_an_offset_mislead_nobody(tmp_path):
     plot = survey()
     fault = plot.fault("gps_error", 0, None, plot.select(np.flatnonzero(plot.gps)[:4]), offset_m=[15, 5])
-    assert not judged(plot, tmp_path, 40, [fault]).scores.misleading[30:].any()
+    assert not judged(plot, tmp_path, 40, [fault]).scores.misleading.any()
 
 
-@known("the mesh stays with one half, and its regions are narrower than the offset")
 def test_regions_hold_both_halves_of_the_receivers_that_are_300_m_apart(tmp_path):
     plot = survey(6, 5, seed=21)
     fault = plot.fault("gps_error", 0, None, {"ids": ["s0", "s29", "s12"]}, offset_m=[169.46, -247.56])
     assert judged(plot, tmp_path, 40, [fault]).scores.covered[30:].mean(axis=1).min() >= 0.9
 
 
-@known("a fix counts as checked after 20 rounds, though no baseline has come")
 def test_a_wrong_first_fix_waits_for_witnesses_that_are_slow(tmp_path):
     plot = survey()
     faults = [
@@ -72,10 +68,11 @@ def test_the_map_is_back_within_50_rounds_of_a_restart_between_hourly_fixes(tmp_
     assert report.scores.usable[114:].mean(axis=1).min() >= 0.8
 
 
-@known("only the second fix of a new life can show that the first was frozen")
-def test_receivers_that_freeze_while_their_stakes_are_off_mislead_nobody(tmp_path):
+@pytest.mark.parametrize("restarts", [[], [124]], ids=["once", "again before the second fix"])
+def test_receivers_that_freeze_while_their_stakes_are_off_mislead_nobody(tmp_path, restarts):
     plot = Plot(4, 4, lambda z: 2.7 + 0 * z, round_s=3600)
     faults = [plot.fault("gps_error", 20, None, ALL, frozen=True), plot.fault("crash", 20, 100, ALL)]
+    faults += [plot.fault("crash", first, 1, ALL) for first in restarts]
     assert judged(plot, tmp_path, 145, faults, gps={"interval_s": 43_200}).scores.covered[120:].mean() >= 0.9
 
 
@@ -86,7 +83,6 @@ def test_the_ground_stays_open_when_one_of_three_is_left_out(tmp_path):
     assert judged(plot, tmp_path, 60, [fault]).scores.usable[-1].mean() >= 0.7
 
 
-@known("release 0.7.0 stored the alarm alone")
 def test_a_named_receiver_stays_out_in_a_partition_if_its_disk_has_only_the_alarm(tmp_path, monkeypatch):
     monkeypatch.setattr(Charge, "pack", lambda _: b"")
     plot = survey()
@@ -99,7 +95,28 @@ def test_a_named_receiver_stays_out_in_a_partition_if_its_disk_has_only_the_alar
     assert not judged(plot, tmp_path, 95, faults).scores.misleading[58:].any()
 
 
-@known("their jump is forgotten within a week, and after a restart they hear each other first")
 def test_three_of_eight_that_jumped_a_week_ago_do_not_vouch_for_each_other_after_a_restart(tmp_path):
     run_sim(load_scenario(CASES / "three-jumped-a-week-ago" / "scenario.toml"), tmp_path / "run", 1)
     assert check_runs(tmp_path / "run", central=False).scores.covered[60:].mean(axis=1).min() >= 0.9
+
+
+def test_two_that_jumped_side_by_side_stay_out_when_the_ice_has_left_their_old_tracks_behind(tmp_path):
+    """At the end of a strip their error passes for a bend, so only the jump shows it."""
+    plot = Plot(10, 4, lambda z: 0.5 + 0 * z, round_s=14_400, receivers=8, seed=107)
+    jump = plot.fault("gps_error", 10, None, plot.select(np.flatnonzero(plot.gps)[:3]), offset_m=[2.8, -16.0])
+    scores = judged(plot, tmp_path, 85, [jump, plot.fault("crash", 60, 1, ALL)]).scores
+    assert scores.covered.mean(axis=1).min() >= 0.9 and not scores.misleading.any() and scores.usable[-1].mean() > 0.3
+
+
+def test_a_far_receiver_that_is_wrong_across_a_strip_is_not_used_before_it_is_checked(tmp_path):
+    plot = Plot(21, 4, lambda z: 0.5 + 0 * z, receivers=5, seed=101, among=lambda z: z.real < z.real.min() + 220)
+    plot.gps[80] = True
+    scores = judged(plot, tmp_path, 25, [plot.fault("gps_error", 0, None, plot.select([80]), offset_m=[0, -28])]).scores
+    assert scores.covered.mean(axis=1).min() >= 0.9 and not scores.misleading.any()
+
+
+def test_a_receiver_that_alone_sets_the_turn_places_no_stake_wrongly(tmp_path):
+    plot = Plot(12, 5, lambda z: 0.5 + 0 * z, receivers=1)
+    plot.gps[[1, 57]] = True
+    scores = judged(plot, tmp_path, 35, [plot.fault("gps_error", 0, None, plot.select([57]), offset_m=[-3, 18])]).scores
+    assert scores.covered.mean(axis=1).min() >= 0.9 and not scores.misleading.any()

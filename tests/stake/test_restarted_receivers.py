@@ -53,10 +53,16 @@ def test_one_that_comes_back_to_its_old_track_is_used_again_though_no_other_is_h
 
 
 @pytest.mark.parametrize("former", [None, Track(600.0, 3 - 4j, 1e-6j, 0.3, 1e-7)])
-def test_a_charge_is_read_as_it_was_written_or_not_at_all(former):
-    charge = Charge(Verdict.of(True, True, 27.0), 2, 5, former)
+@pytest.mark.parametrize(("is_disputed", "jump"), [(False, 0j), (False, 25 + 10j), (True, 0j)])
+def test_a_charge_is_read_as_it_was_written_or_not_at_all(former, is_disputed, jump):
+    charge = Charge(Verdict.of(True, not is_disputed, 27.0, is_disputed), 2, 5, former, jump)
     assert Charge.unpack(charge.pack()) == charge
     assert Charge.unpack(charge.pack()[:-1]) is Charge.unpack(b"") is None
+
+
+@pytest.mark.parametrize(("stored", "excluded"), [("d80205", True), ("580205", True), ("980205", False)])
+def test_a_charge_that_release_0_8_0_stored_is_read(stored, excluded):
+    assert Charge.unpack(bytes.fromhex(stored)) == Charge(Verdict.of(True, excluded, 29.0), 2, 5, None)
 
 
 def test_a_stake_whose_receiver_is_out_claims_no_exact_place_from_one_other(tmp_path):

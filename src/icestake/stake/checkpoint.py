@@ -95,7 +95,9 @@ class ReceiverAlarm:
         charge = None if has_moved and not self.raised else self._stored  # a move looks like a jump of the receiver
         if charge and charge.former and (has_moved or charge.former.t_s >= now_s):
             charge = charge._replace(former=None)
-        station.inherit(charge, self._frozen_at)
+        if charge and has_moved:
+            charge = charge._replace(jump=0j)
+        station.inherit(charge, self._frozen_at, self.raised)
 
     def update(self) -> bool:
         """Returns whether it is raised. One from an earlier life stands until this life has cleared the receiver."""

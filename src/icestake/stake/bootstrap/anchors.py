@@ -54,6 +54,7 @@ class Anchors:
         self.twin_m2 = 0.0  # what a lone image must allow for an undecided twin beside it
         self.count = 0  # of the anchors behind the images
         self.behind_neck = False  # the images come from a pose
+        self._fits_pose = False  # see `Fellows`
         self.is_mending = False  # see `Returns.is_mending`
         self.own_draws = particles.draws(particles.OWN, neighbours.address)
         self._log_odds = 0.0  # of the right hand, by this stake's own anchors
@@ -92,8 +93,13 @@ class Anchors:
         travel_s = HOP_ROUNDS * model.round_s * self.beacons.nearest_m / model.range_m
         return bool(now_s - own[held, SURVEYED].max() > STALE_REFRESHES * self._refresh_s + travel_s)
 
+    def is_vouched(self, now_s: float) -> bool:
+        """See `Station.is_vouched`."""
+        return self.station.is_vouched(now_s, self.baselines.to_fellows)
+
     def take_fixes(self, fixes: Sequence[Fix], now_s: float) -> None:
-        self.station.take_fixes(fixes, now_s, self.baselines.to_fellows(now_s), alone=not self._neighbours.peers)
+        fellows = self.baselines.to_fellows(now_s)._replace(fits_pose=self._fits_pose)
+        self.station.take_fixes(fixes, now_s, fellows, alone=not self._neighbours.peers)
         self.receiver = self.station.receiver
 
     def update(self, now_s: float) -> bool:
@@ -154,7 +160,7 @@ class Anchors:
         is_needed = has_gps or len(hands_left(log_odds)) > 1  # but in a moved group an old pose would go on circling
         self.neck.update(now_s, is_needed and not self.frame.is_wary, self.speed_m_per_s)
         posed = self.neck.images(now_s, self.speed_m_per_s)
-        self.behind_neck = bool(posed) and not has_gps
+        self.behind_neck, self._fits_pose = bool(posed) and not has_gps, bool(posed) and has_gps and self.count > 0
         if posed:
             self.clouds[:] = posed[1] + own_error
             return posed[0]

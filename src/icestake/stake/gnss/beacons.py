@@ -13,7 +13,7 @@ import numpy as np
 
 from icestake.stake.core import particles
 from icestake.stake.core.particles import CLOUD_BYTES, SIGMA_OF_CODE, new_clouds, sigma_code
-from icestake.stake.gnss.integrity import FEW, SMALL_SURVEY_M
+from icestake.stake.gnss.integrity import FEW, SMALL_SURVEY_M, turn_share
 from icestake.stake.gnss.receiver import Track
 from icestake.stake.gnss.selection import in_line, least_useful
 from icestake.stake.gnss.verdict import SOUND, VERDICT_OF_CODE, Verdict
@@ -28,6 +28,7 @@ OVERDUE_SPEED = 0.45  # of the speed bound: the doubt about a receiver that has 
 BREAK = 5.0  # standard deviations, beyond any move of the ice, at which a track does not continue the one before it
 EXCLUDED_RADII = 4.0  # of the survey: a wrong fix says nothing, though two that were swapped would vote for a mirror
 BARE, UNCHECKED_M = 3, 5.0  # so few fixes place a stake with none to spare: each has this doubt until it is checked
+UNCHECKED_RAD = 0.03  # until then a fix that alone sets the turn has this doubt: baselines along a strip bend as far
 REDRAWN = 0.9  # a fix keeps its errors in the worlds until its variance rises, or falls to this share
 ENOUGH_COPIES = 3
 JUMP_M, AHEAD = 0.7, 4.0  # a tie point that has moved this far goes ahead of other records, by this much rank
@@ -141,6 +142,11 @@ class Beacons:
         """Whether this stake has a tie point out that goes with its track."""
         own = self.held.get(self.own_tag)
         return bool(own and own.tie_point)
+
+    @property
+    def disputed_m(self) -> float:
+        """How far any place may be off, while live receivers say that they form two groups that disagree."""
+        return max((b.verdict.doubt_m for b in self.held.values() if b.verdict.disputed and not b.overdue), default=0.0)
 
     def witnesses(self) -> list[Beacon]:
         """The other GPS stakes, which a receiver can be checked against."""
@@ -296,11 +302,17 @@ class Beacons:
 
     def _add_doubt(self, beacon: Beacon) -> None:
         """Gives a fix its variance and its error in each world."""
-        checked, excluded, doubt_m = beacon.verdict
+        checked, excluded, doubt_m, _ = beacon.verdict
         if excluded:
             doubt_m = EXCLUDED_RADII * self._model.box_radius_m
         if not checked and len(self.held) in self._bare:
             doubt_m = max(doubt_m, UNCHECKED_M)
+        if not checked and len(self.held) >= BARE:
+            place, others = (
+                self._place(beacon),
+                np.array([self._place(b) for b in self.held.values() if b is not beacon]),
+            )
+            doubt_m = max(doubt_m, UNCHECKED_RAD * turn_share(place, others) * abs(place - others.mean()))
         variance = self.table[beacon.slot, VARIANCE] = self.plain_m2.item(beacon.slot) + doubt_m**2
         if not REDRAWN * beacon.variance < variance <= beacon.variance:
             beacon.variance = variance
@@ -310,7 +322,9 @@ class Beacons:
 
     def revises(self, verdict: Verdict, told: Verdict) -> bool:
         """Whether a verdict is news that should not wait."""
-        awaited = len(self.held) in self._bare and verdict.checked > told.checked
+        awaited = (
+            self._model.box_radius_m < SMALL_SURVEY_M or len(self.held) == BARE
+        ) and verdict.checked > told.checked
         return awaited or verdict.worse_than(told) or told.worse_than(verdict)
 
     def _sequel(self, beacon: Beacon, verdict: Verdict, jump_m: float, noise_m: float) -> Verdict:
@@ -328,7 +342,7 @@ class Beacons:
         if verdict.checked:
             return verdict
         doubt_m = max(verdict.doubt_m, beacon.verdict.doubt_m, broken * jump_m)
-        return Verdict(beacon.verdict.checked, verdict.excluded or beacon.verdict.excluded, doubt_m)
+        return beacon.verdict._replace(doubt_m=doubt_m)
 
     def _mark_overdue(self) -> None:
         """Once a receiver is silent for longer than the flood can explain, the ice may have done anything under it."""

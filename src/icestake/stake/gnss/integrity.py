@@ -31,6 +31,8 @@ OPEN_HAND = 0.003  # a hand that fits this well, beside the other, is one that r
 COMMON_M, SHARPER = 2.0, 1.05  # sound receivers often have this doubt. Sides nearer in length may rank either way
 BATCH = 0.03  # the odds that several given receivers share an offset, as when they are set to another datum
 CLEAR_OFFSET = 30.0  # the chi-square from which such an offset is told from a bend of the baselines
+DILUTED = 2.5, 3.5  # the dilution over which a turn comes to rest on one fix. At the end of three in a row it is 2.1
+BARE_SHARE = 0.45  # (2 / 3)²: an error passes unseen up to two deviations, and a region spans three of a doubt
 _UNHEEDED = 1e-8  # the weight of a wrong receiver, which settles only what the sound ones leave free
 
 
@@ -46,6 +48,7 @@ class Finding(NamedTuple):
     wrong: float  # the probability that this stake's fix is wrong
     error_m2: float  # the square of its error, averaged over the hypotheses
     log_fit: float  # of all the fixes, if this one is sound
+    each_wrong: Floats  # `wrong` for every fix, this one first
 
 
 def with_shared_road(figure: Figure, roads_m: Floats) -> Figure:
@@ -87,9 +90,42 @@ def _misses(figure: Figure, fixes: Points, sound: Floats, scale_sigma: float) ->
     return np.abs(miss) ** 2, np.abs(whitened(miss)) ** 2, step[:, 3] ** 2
 
 
-def _gravity(size_m2: Floats) -> Floats:
+def _gravity(size_m2: Floats | float) -> Floats:
     """From 0 for an error that the noise of fixes and baselines can feign, to 1 for one that regions would miss."""
     return np.clip((np.sqrt(size_m2) - SLIGHT_M) / (GRAVE_M - SLIGHT_M), 0.0, 1.0)
+
+
+def _precision(figure: Figure, scale_sigma: float) -> Floats:
+    """Of the fixes' misses, all x and then all y, when a centred figure is free to shift and turn."""
+    (places, v, b), count = figure, len(figure.v)
+    free = np.array([np.full(count, 100.0), np.full(count, 100.0j), 0.1j * places, scale_sigma * places])
+    columns = np.hstack([free.real, free.imag])
+    noise = np.diag(np.r_[v + b.real, v - b.real]) + np.diag(b.imag, count) + np.diag(b.imag, -count)
+    return np.linalg.inv(noise + columns.T @ columns)
+
+
+def turn_share(place: complex, others: Points) -> float:
+    """How far a fix alone sets the turn of a figure, from 0 to 1, because the others stand together far from it.
+
+    That goes by its dilution: its distance from them, over the root of their summed squared spread.
+    """
+    dilution = abs(place - others.mean()) / (np.linalg.norm(others - others.mean()) + 1.0)
+    return float(np.interp(dilution, DILUTED, (0.0, 1.0)))
+
+
+def unchecked_turn_m2(figure: Figure, scale_sigma: float, is_bare: bool) -> float:
+    """The doubt about a fix that alone sets the turn.
+
+    Its error across the line to the others fits all evidence, up to some deviations of their own word on its place.
+    So it counts for no more than that word. If the survey `is_bare`, with three receivers, each sets part of it.
+    """
+    share, own = turn_share(figure.places[0], figure.places[1:]), [0, len(figure.v)]
+    share = max(share, BARE_SHARE * is_bare)
+    if not share:
+        return 0.0
+    precision = _precision(figure._replace(places=figure.places - figure.places.mean()), scale_sigma)
+    major_m2 = 1.0 / max(np.linalg.eigvalsh(precision[np.ix_(own, own)])[0], _UNHEEDED)
+    return float(share * _gravity(major_m2) * major_m2)
 
 
 def protection_m2(figure: Figure, fixes: Points, scale_sigma: float, awaited: int = 0) -> tuple[float, float]:
@@ -105,10 +141,7 @@ def protection_m2(figure: Figure, fixes: Points, scale_sigma: float, awaited: in
     centred, own = figure.places - figure.places.mean(), [0, count]
     for places, b in ((centred, figure.b), (centred.conj(), figure.b.conj())):
         miss = fixes * np.exp(-1j * np.angle(fixes @ places.conj())) - places
-        free = np.array([np.full(count, 100.0), np.full(count, 100.0j), 0.1j * places, scale_sigma * places, miss])
-        *columns, misses = np.hstack([free.real, free.imag])
-        noise = np.diag(np.r_[figure.v + b.real, figure.v - b.real]) + np.diag(b.imag, count) + np.diag(b.imag, -count)
-        precision = np.linalg.inv(noise + np.transpose(columns) @ columns)
+        misses, precision = np.r_[miss.real, miss.imag], _precision(Figure(places, figure.v, b), scale_sigma)
         fits.append((misses @ precision @ misses, (precision @ misses)[own], precision[np.ix_(own, own)]))
     accounts = [_own_error(*fit, has_spare=count >= FEW or awaited > 0) for fit in fits]
     best = max(log_fit for log_fit, _, _ in accounts)
@@ -141,11 +174,10 @@ def implied_m(places: Points, doubts_m: Floats) -> float:
     return min(float((ratios * beyond_m * (ratios > SHARPER)).max()), SUBTLE_M)
 
 
-def tied_m(figure: Figure, fixes: Points, scale_sigma: float, awaited: int = 0) -> float:
-    """The offset between two halves of the receivers, if that explains the fixes best; else 0.
+def tied_m(figure: Figure, fixes: Points, scale_sigma: float) -> float:
+    """The offset between two groups of two or more receivers, if that explains the fixes best; else 0.
 
-    Either half may then be the wrong one, and only noise would decide a vote. `awaited` counts further receivers,
-    to which there is no baseline yet: they could even the sides.
+    One mistake, such as a wrong datum, is as easily made on four receivers as on two. So no vote can settle it.
     """
     count, subsets = len(fixes), _subsets(len(fixes))
     if count < FEW:
@@ -166,8 +198,7 @@ def tied_m(figure: Figure, fixes: Points, scale_sigma: float, awaited: int = 0) 
     logs = np.log(BATCH / DECADES / (1.0 + offset_chi2))
     logs -= 0.5 * (FREEDOM + 2 * count - 5) * np.log1p((chi2.sum(axis=1) + scale_chi2) / FREEDOM)
     best = logs.argmax()
-    is_even = abs(2 * half[best].sum() - count) <= awaited
-    if is_even and offset_chi2[best] > CLEAR_OFFSET and logs[best] > _weigh(figure, fixes, scale_sigma)[1]:
+    if offset_chi2[best] > CLEAR_OFFSET and logs[best] > _weigh(figure, fixes, scale_sigma)[1]:
         return float(abs(offsets[best, 0]))
     return 0.0
 
@@ -192,5 +223,6 @@ def _weigh(figure: Figure, fixes: Points, scale_sigma: float) -> tuple[Finding, 
     logs, own_wrong = weighed(1.0)
     doubted = own_wrong + _gravity(miss_m2[:, 0]) * (weighed(KEENNESS.get(len(fixes), 1.0))[1] - own_wrong)
     log_fit = np.logaddexp.reduce(logs[sound[:, 0] > 0])
-    finding = Finding(float(own_wrong.sum()), float(doubted @ miss_m2[:, 0]), float(log_fit))
-    return finding, float(np.logaddexp.reduce(logs))
+    log_total = float(np.logaddexp.reduce(logs))
+    each_wrong = np.exp(logs - log_total) @ (1.0 - sound)
+    return Finding(float(own_wrong.sum()), float(doubted @ miss_m2[:, 0]), float(log_fit), each_wrong), log_total

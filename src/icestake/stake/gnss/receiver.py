@@ -1,6 +1,11 @@
-"""A GPS stake's own track: a constant-velocity Kalman filter that starts afresh when the ice changes pace."""
+"""A GPS stake's own track: a constant-velocity Kalman filter that starts afresh when the ice changes pace.
+
+Its third state is the fixes' slow error, a first-order Gauss-Markov process. So that error is not taken for motion, and
+averages away only over many of its time constants. In the covariances, p is the position, v the velocity, e that error.
+"""
 
 import math
+from copy import copy
 from typing import NamedTuple
 
 from icestake.stake.model import Model
@@ -14,6 +19,7 @@ UNSEEN_SURGE = 0.35  # of the speed bound: a longer gap may hide a whole surge, 
 SURPRISE = 15.0  # chi-square of the recent innovations that marks a surge
 LAG = 2.0  # standard deviations of a fix: a track that lags a surge by more has noticed it
 RESUME_FIXES = 6
+RESUMED = 0.7  # the correlation of a resumed position with the other states, which no track records
 
 
 class Track(NamedTuple):
@@ -26,16 +32,22 @@ class Track(NamedTuple):
     speed_sigma: float
 
 
+def slow_m2(model: Model) -> float:
+    """The variance, on each axis, of the error that lasts from one fix to the next."""
+    return model.sheet.gps.wander_sigma_m**2 + model.sheet.gps.shared_sigma_m**2
+
+
 class Receiver:
     def __init__(self, model: Model) -> None:
         self._fix_variance = self._worst_variance = max(model.sheet.gps.sigma_m, 0.01) ** 2
+        self._slow_m2, self._correlation_s = slow_m2(model), model.sheet.gps.correlation_s
         self._speed_variance = (SPEED_PRIOR * model.bound_m_per_s) ** 2
         self._wander = (WANDER * model.bound_m_per_s) ** 2 / (WANDER_ROUNDS * model.round_s)
         self._bound_m_per_s, lag_s = model.bound_m_per_s, LAG * math.sqrt(self._fix_variance) / model.bound_m_per_s
         self._unnoticed_s = min(UNNOTICED_FIXES * model.sheet.gps.interval_s, lag_s)
         self.fixed_s = -math.inf
-        self._position = self._velocity = self._drift = 0.0j
-        self._pp = self._pv = self._vv = 0.0
+        self._position = self._velocity = self._slow = self._drift = 0.0j
+        self._pp = self._pv = self._vv = self._pe = self._ve = self._ee = 0.0
         self.fixes = 0
         self._first: list[Fix] = []  # all of this life's, while an earlier life's track may still turn up
 
@@ -44,11 +56,13 @@ class Receiver:
         if not math.isfinite(abs(position)) or not fix.t_s > self.fixed_s:
             return
         if variance > self._worst_variance:  # the fixes so far were probably as noisy
-            self._pp, self._worst_variance = self._pp * variance / self._worst_variance, variance
+            self._pp *= (variance + self._slow_m2) / (self._worst_variance + self._slow_m2)
+            self._worst_variance = variance
         if self.fixes:
             self._update(fix.t_s, position, variance)
         else:
-            self.fixed_s, self._position, self._pp, self._vv = fix.t_s, position, variance, self._speed_variance
+            self.fixed_s, self._position, self._vv = fix.t_s, position, self._speed_variance
+            self._pp, self._pe, self._ee = variance + self._slow_m2, -self._slow_m2, self._slow_m2
         self.fixes += 1
         if len(self._first) == self.fixes - 1 < RESUME_FIXES:
             self._first.append(fix)
@@ -56,19 +70,21 @@ class Receiver:
     def miss(self, fix: Fix, doubt_m2: float = 0.0) -> float:
         """How far a fix is from anywhere that the ice could have taken this track, in standard deviations."""
         dt = max(fix.t_s - self.fixed_s, 0.0)
-        beyond_m = abs(complex(fix.x, fix.y) - self._position) - self._bound_m_per_s * (dt + self._unnoticed_s)
-        return beyond_m / math.sqrt(self._pp + self._fix_variance + doubt_m2)
+        kept, ee = self._fade(dt)
+        miss_m = abs(complex(fix.x, fix.y) - self._position - kept * self._slow)
+        variance = self._pp + 2.0 * kept * self._pe + ee + self._fix_variance + doubt_m2
+        return (miss_m - self._bound_m_per_s * (dt + self._unnoticed_s)) / math.sqrt(variance)
 
     def resume(self, track: Track, gate: float) -> None:
         """Goes on from this stake's track of an earlier life, unless the first fix misses it by more than `gate`."""
         first = self._first
         if not (len(first) == self.fixes > 0 and track.t_s < first[0].t_s):
             return
-        self._first, was = [], (self.fixed_s, self._position, self._velocity, self._pp, self._pv, self._vv)
-        self.start_from(track)
-        if self.miss(first[0]) > gate:
-            self.fixed_s, self._position, self._velocity, self._pp, self._pv, self._vv = was
+        self._first, trial = [], copy(self)
+        trial.start_from(track)
+        if trial.miss(first[0]) > gate:
             return
+        self.start_from(track)
         self.fixes += 1
         for fix in first:
             self._update(fix.t_s, complex(fix.x, fix.y), self._fix_variance)
@@ -76,7 +92,13 @@ class Receiver:
     def start_from(self, track: Track) -> None:
         self.fixed_s, self._position, self._velocity = track.t_s, track.position, track.velocity
         self._pp, self._vv = track.noise_m**2, track.speed_sigma**2
-        self._pv = 0.7 * track.noise_m * track.speed_sigma
+        self._pv = RESUMED * track.noise_m * track.speed_sigma
+        self._slow, self._pe, self._ve, self._ee = 0.0j, -RESUMED * min(self._pp, self._slow_m2), 0.0, self._slow_m2
+
+    def _fade(self, dt: float) -> tuple[float, float]:
+        """The share of the slow error that is left after `dt`, and its variance then."""
+        kept = math.exp(-dt / self._correlation_s)
+        return kept, self._slow_m2 + kept**2 * (self._ee - self._slow_m2)
 
     def _predict(self, dt: float) -> tuple[float, float, float]:
         q = self._wander
@@ -87,8 +109,10 @@ class Receiver:
     def _update(self, t_s: float, position: complex, variance: float) -> None:
         dt = t_s - self.fixed_s
         pp, pv, vv = self._predict(dt)
-        innovation = position - self._position - self._velocity * dt
-        normalised = innovation / math.sqrt(pp + variance)
+        kept, ee = self._fade(dt)
+        pe, ve = kept * (self._pe + dt * self._ve), kept * self._ve
+        innovation = position - self._position - self._velocity * dt - kept * self._slow
+        normalised = innovation / math.sqrt(pp + 2.0 * pe + ee + variance)
         self._drift = 0.8 * self._drift + 0.6 * normalised  # of unit variance while the filter is right
         if abs(self._drift) ** 2 > SURPRISE or abs(normalised) ** 2 > SURPRISE + 5.0:
             # Most surprises on slow ice are bad luck, since no change of pace could have moved the stake so far.
@@ -98,10 +122,13 @@ class Receiver:
                 vv + 0.3 * self._speed_variance,
                 0.0j,
             )
-        total = pp + variance
-        self._position += self._velocity * dt + innovation * (pp / total)
-        self._velocity += innovation * (pv / total)
-        self._pp, self._pv, self._vv = pp * variance / total, pv * variance / total, vv - pv * pv / total
+        pz, vz, ez = pp + pe, pv + ve, pe + ee  # each state's covariance with the fix
+        total = pz + ez + variance
+        self._position += self._velocity * dt + innovation * (pz / total)
+        self._velocity += innovation * (vz / total)
+        self._slow = kept * self._slow + innovation * (ez / total)
+        self._pp, self._pv, self._vv = pp - pz * pz / total, pv - pz * vz / total, vv - vz * vz / total
+        self._pe, self._ve, self._ee = pe - pz * ez / total, ve - vz * ez / total, ee - ez * ez / total
         self.fixed_s = t_s
 
     def track(self, t_s: float) -> Track:

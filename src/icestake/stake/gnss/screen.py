@@ -7,7 +7,7 @@ stake may have been moved. So both tracks are kept, and `integrity` asks the oth
 import math
 from collections import deque
 
-from icestake.stake.gnss.receiver import Receiver, Track
+from icestake.stake.gnss.receiver import Receiver, Track, slow_m2
 from icestake.stake.model import Model
 from icestake.stake.ports import Fix
 
@@ -32,8 +32,10 @@ class Screen:
         self.faulty = False  # the newest fix cannot have come from a sound receiver
         self._rival: Receiver | None = None  # the newest fix, if it fitted neither
         self._last: Fix | None = None
-        self._last_s = 0.0  # when that came. Of a life's first, the survey's start is all that is known
+        self._last_s = 0.0  # when that came. Until that is known, the survey's start
         self._exposed: Receiver | None = None  # took the newest fix after a gap, in which the receiver may have frozen
+        self._gap_s = 0.0  # by which the newest fix was overdue
+        self._slight_m = max(model.sheet.gps.sigma_m, model.bound_m_per_s * model.round_s)  # hardly moves a track
         self._repeats = 0
         alike = math.erf(GRID_M / math.sqrt(8.0) / max(model.sheet.gps.sigma_m, 0.01)) ** 2
         self._frozen_repeats = max(math.floor(math.log(FLUKE) / math.log(alike)), 1)
@@ -41,8 +43,20 @@ class Screen:
 
     @property
     def frozen_at(self) -> complex | None:
-        """The place that a frozen receiver repeats."""
-        return complex(*self._last[1:]) if self._last and self._repeats >= self._frozen_repeats else None
+        """The place that a frozen receiver repeats, or would repeat if it froze in the gap before its newest fix."""
+        is_suspect = self._repeats >= self._frozen_repeats or self.stale_m > 0
+        return complex(*self._last[1:]) if self._last and is_suspect else None
+
+    @property
+    def stale_m(self) -> float:
+        """How far off the track is, if the receiver froze in the gap before its newest fix. The next one will tell."""
+        stale_m = self._model.bound_m_per_s * self._gap_s
+        return stale_m if self._exposed and self._exposed is self.current and stale_m > self._slight_m else 0.0
+
+    def recall_fix(self, fixed_s: float) -> None:
+        """Takes the time of an earlier life's last fix, from which the gap before this life's first counts."""
+        if self._last is None or self._last.t_s == -math.inf:
+            self._last_s = fixed_s
 
     def recall_frozen(self, place: complex) -> None:
         """Takes that back from an earlier life. Call it before the first fix."""
@@ -67,11 +81,10 @@ class Screen:
             return
         doubt_m = model.bound_m_per_s * misdated_s  # in case it is the stamp that is right
         self.faulty = misdated_s > DATED_ROUNDS * model.round_s
-        slight_m = max(model.sheet.gps.sigma_m, model.bound_m_per_s * model.round_s)
-        if doubt_m <= slight_m:
+        if doubt_m <= self._slight_m:
             fix = fix._replace(t_s=t_s)
             taker = self._sort(fix, doubt_m**2 + self._scatter.excess_m2(fix))
-            self._exposed = taker if model.bound_m_per_s * gap_s > slight_m else None
+            self._exposed, self._gap_s = taker if model.bound_m_per_s * gap_s > self._slight_m else None, gap_s
 
     def recall(self, former: Track) -> None:
         """Takes back the track from before a jump in an earlier life. Call it before the first fix."""
@@ -99,8 +112,8 @@ class Screen:
         misses = {each: each.miss(fix, doubt_m2) for each in tracks}
         fitting = [each for each in tracks if misses[each] <= GATE]
         self.faulty |= bool(tracks) and min(misses.values()) > WILD
-        # A lone fix has the widest gate, and must not take the fixes of a track that they fit too.
-        nearest = min(fitting, key=lambda each: (each is self._rival, misses[each]), default=None)
+        # A lone fix has the widest gate, and an old track's widens. Neither may take fixes that fit the current one.
+        nearest = min(fitting, key=lambda each: (each is self._rival, max(misses[each], 0.0)), default=None)
         taker, self._rival = nearest or Receiver(self._model), None
         taker.take(fix, doubt_m2)
         if taker is self.former:
@@ -131,7 +144,9 @@ class Scatter:
     """How much noisier a receiver is than its data sheet, from the steps between its fixes."""
 
     def __init__(self, model: Model) -> None:
-        self._variance, self._bound_m_per_s = max(model.sheet.gps.sigma_m, 0.01) ** 2, model.bound_m_per_s
+        gps, self._bound_m_per_s = model.sheet.gps, model.bound_m_per_s
+        renewed_m2 = -math.expm1(-max(gps.interval_s, model.round_s) / gps.correlation_s) * slow_m2(model)
+        self._variance = max(gps.sigma_m, 0.01) ** 2 + renewed_m2  # half of a step's, on each axis
         self._steps: deque[float] = deque(maxlen=STEPS)  # each squared, with a mean of 1 by the data sheet
         self._last: Fix | None = None
 

@@ -159,7 +159,7 @@ class Publisher:
     def _fresh(self, now_s: float, epoch: int) -> Estimate | None:
         model, belief = self._model, self._belief
         modes = belief.modes
-        if self._anchors.station.unchecked:
+        if not self._anchors.is_vouched(now_s):
             return None
         velocity, growth = 0.0j, model.bound_m_per_s
         if modes and not belief.mirrored and modes[0].age_s >= 0:
@@ -178,6 +178,8 @@ class Publisher:
         self.speed_m_per_s = abs(velocity)
         if self.tilted_m and region:
             region = self._tilted(region)
+        if offset_m := _snap(self._anchors.beacons.disputed_m):
+            region = tuple(lobe._replace(a=lobe.a + offset_m, b=lobe.b + offset_m) for lobe in region)
         if not self._widen:
             velocity, growth = 0.0j, 0.0
         if len(region) > 1:  # the point stays on one side, rather than hopping to whichever fits a shade better

@@ -12,13 +12,15 @@ from icestake.stake.model import Model
 
 RISK = 0.015  # that the error is beyond the radius
 BIAS = 1.4, 2.4  # in a very large survey and in a small one, in standard deviations of one fix and one range
+SHARED = 3.0  # deviations of the error that all receivers share, which would take every stake out of its region at once
 BESIDE_BIAS = 1.5  # standard deviations: so large a bias is rare, and seldom meets an error that is rare too
 
 
 def bias_m(model: Model) -> float:
     """What one bad fix or tie can do to a district: the few that it rests on do not average out."""
     small, gps = min(SMALL_SURVEY_M / model.box_radius_m, 1.0) ** 2, model.sheet.gps
-    return math.hypot(gps.sigma_m, gps.bias_sigma_m, model.link_sigma_m) * (BIAS[0] + (BIAS[1] - BIAS[0]) * small)
+    own_m = math.hypot(gps.sigma_m, gps.bias_sigma_m, gps.wander_sigma_m, model.link_sigma_m)
+    return math.hypot(own_m * (BIAS[0] + (BIAS[1] - BIAS[0]) * small), SHARED * gps.shared_sigma_m)
 
 
 def radius(freedom: float) -> float:
