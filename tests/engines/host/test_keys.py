@@ -374,6 +374,28 @@ def test_a_machine_that_returns_after_another_took_its_place_is_not_believed(mak
         assert world.claim("k", (2, "second")) == [None]
 
 
+def test_a_machine_that_returns_after_another_took_its_place_does_not_speak_for_it(make, tmp_path):
+    world = make(5)
+    world.claim("none")
+    world.keys.pop(1).close()
+    for name in ("1", "memory1"):
+        (tmp_path / name).rename(tmp_path / f"aside {name}")
+    world.start(1)
+    world.claim("none")
+    world.down = {3, 4}
+    assert world.claim("k", (0, "first")) == [True]
+    world.keys.pop(1).close()
+    shutil.rmtree(tmp_path / "1")
+    for name in ("1", "memory1"):
+        (tmp_path / f"aside {name}").replace(tmp_path / name)
+    world.down = {0}
+    world.start(1)
+    world.start(2, is_empty=True)
+    assert world.claim("k", (3, "second")) == [None]
+    world.down = set()
+    assert world.claim("k", (3, "second")) == [False]
+
+
 @pytest.mark.parametrize("is_killed", [False, True])
 def test_the_runs_copy_of_the_votes_is_whole_only_if_their_last_life_saved_it(make, tmp_path, is_killed):
     world = make(1)

@@ -420,6 +420,19 @@ def test_a_host_that_reaches_one_other_of_forty_acknowledges_and_spreads_its_cop
     assert list(world.machines[39].mirror.logged()) == acks
 
 
+def test_restarts_do_not_scatter_a_log_over_the_cluster(world):
+    anew(world, [Address(f"machine{n}", 1) for n in range(30)])
+    world.machines[0].mirror.add(some_acks(0, 0, 5))
+    for _ in range(4):
+        world.run(3)
+        for index in range(30):
+            world.machines.pop(index).mirror.close()
+            world.start(index).watched.update({(index + 1) % 30, (index + 7) % 30})
+    world.run(3)
+    holders = {int(path.parent.name) for path in world.folder.glob(f"*/0-*{ack_log.SUFFIX}")}
+    assert holders <= {0, *Keepers(world.hosts, 0, 0).likely}
+
+
 def test_logs_come_back_from_wherever_they_were_placed(world):
     anew(world, [Address(f"machine{n}", 1) for n in range(20)])
     stranger = 1  # the next line, where releases up to 0.8.0 put them

@@ -10,6 +10,7 @@ from collections.abc import Callable, Sequence
 
 from icestake.engines.host.addresses import Address
 
+_LIKELY = 8  # candidates that stand in before all the rest
 _GOLDEN = (math.sqrt(5) - 1) / 2  # its multiples, modulo 1, are evenly spread however many are taken
 
 
@@ -33,6 +34,7 @@ class Keepers:
         self._hosts, self._holder = hosts, holder
         self._has_choice = len({hosts[host].name for host in self.candidates}) > 1
         self.usual = self.among(lambda _: True)
+        self.likely = {*self.usual, *self.candidates[:_LIKELY]}
 
     def among(self, is_fit: Callable[[int], bool]) -> list[int]:
         """One in another rack, and one on a third machine, or else the nearest to that which the fit hosts allow."""

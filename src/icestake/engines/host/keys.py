@@ -25,7 +25,7 @@ from typing import NamedTuple
 from icestake.engines.host.addresses import Address
 from icestake.engines.host.network import Network
 from icestake.engines.host.packets import Kind
-from icestake.engines.host.recall import END, PAGE, Life, Page, Recall, Winners
+from icestake.engines.host.recall import END, PAGE, START, Life, Page, Recall, Winners
 from icestake.engines.host.votes import Places, Votes
 
 GRACE_S = 1.0  # how long a majority waits for the other homes, one of which may know an earlier winner
@@ -122,8 +122,8 @@ class Keys:
     def work(self) -> None:
         if self._recall:
             self._recall.work()
-            if self._recall.is_done or (not self._votes.is_caught_up and self._may_vote_on_any(self._recall)):
-                self._votes.note_caught_up(self._recall.is_done)
+            if not self._votes.is_caught_up and self._may_vote_on_any():
+                self._votes.note_caught_up()
 
     def close(self, is_over: bool = False) -> None:
         self._votes.close(is_over)
@@ -142,7 +142,7 @@ class Keys:
             query = "SELECT key, reading FROM votes WHERE has_won AND key > ? ORDER BY key LIMIT ?"
             page = opened().execute(query, (after, PAGE)).fetchall()
             wanted = [winner for winner in page if host in homes(self._machines, winner[0])]
-            return Page(wanted, page[-1][0] if len(page) == PAGE else END, not self._votes.is_caught_up)
+            return Page(wanted, page[-1][0] if len(page) == PAGE else END, self._is_blank())
         return None
 
     def learn(self, winners: Winners) -> bool:
@@ -229,13 +229,22 @@ class Keys:
             return True
         return sum(map(self._recall.has_all_of, others)) > len(others) // 2
 
-    def _may_vote_on_any(self, recall: Recall) -> bool:
-        """Of a key's four other homes, it can do without one."""
-        if len(self._machines) < _MOST_HOMES:
-            return False
-        others = (hosts for hosts in self._machines if self._index not in hosts)
-        lacking = (hosts for hosts in others if not all(map(recall.has_all_of, hosts)))
-        return len(list(islice(lacking, 2))) < 2
+    def _may_vote_on_any(self) -> bool:
+        """As `_may_vote_on`, were the hosts that have not answered all among one key's homes."""
+        if not (recall := self._recall) or self._is_new or recall.is_done:
+            return True
+        others = len(homes(self._machines[:_MOST_HOMES], START)) - 1
+
+        def lacks_at_most(count: int, has: Callable[[int], bool]) -> bool:
+            lacking = (hosts for hosts in self._machines if self._index not in hosts and not all(map(has, hosts)))
+            return len(list(islice(lacking, count + 1))) <= count
+
+        has_chain = self._votes.is_current and lacks_at_most(others // 2, recall.is_known_to)
+        return has_chain or lacks_at_most(max(others - 1, 0) // 2, recall.has_all_of)
+
+    def _is_blank(self) -> bool:
+        """A disk that is current on its machine still lacks what another machine did in its place."""
+        return not self._votes.is_caught_up or (self._votes.is_current and not self._may_vote_on_any())
 
     def _has_learnt_all(self) -> bool:
         """Of the keys that it was told to remember."""

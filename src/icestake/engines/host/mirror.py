@@ -26,7 +26,7 @@ from icestake.storage.ack_log import Ack, AckLog, OwnLog
 
 log = logging.getLogger(__name__)
 
-_LIKELY = 8  # candidates that are asked before all the rest
+_CALLS_AT_ONCE = 32
 _PLACE = struct.Struct("<HQQ")  # a log's host and life, and an offset in it
 _SPAN = struct.Struct("<HQQQ")  # the same, and a later offset
 _GAP = struct.Struct("<QQ")
@@ -60,9 +60,10 @@ class _Stream:
 
 @dataclass
 class _Search:
-    """For better keepers of one host's logs."""
+    """For hosts to stand in for the usual keepers of one host's logs."""
 
     begun_s: float
+    short_s: float | None = None  # since when those that were found outlive less than the usual ones
     asked_s: float = -math.inf
 
 
@@ -90,7 +91,7 @@ class Mirror:
         self.on_loss: Callable[[], None] = lambda: None  # when no other machine has filled a gap in this host's logs
         self._network, self._folder, self._release, self._restore = network, folder, release, restore
         self._keepers: dict[int, Keepers] = {}  # of this host's logs, and of those of each host that is not heard
-        self._searches: dict[int, _Search] = {}  # by the same hosts, while their keepers could be better
+        self._searches: dict[int, _Search] = {}  # by the same hosts, while a usual keeper fails
         self._started_s = time.monotonic()
         self._silent_s = max(1.0, _SILENT_BEATS * network.beat_s)
         self._logs = {(found.host, found.life): found for found in ack_log.open_logs(folder)}
@@ -158,18 +159,18 @@ class Mirror:
         self._release_what_is_kept()
         takers = {self._network.index: self._takers(self._network.index)}
         for name, held in self._logs.items():
-            if held.host == self._network.index or not self._is_heard(held.host):
+            if held.host == self._network.index or self._is_lost(held.host):
                 if held.host not in takers:
                     takers[held.host] = self._takers(held.host)
                 for host in takers[held.host]:
                     self._offer(host, name)
-            elif self._is_owed_back(held):
+            elif self._is_heard(held.host) and self._is_owed_back(held):
                 self._offer(held.host, name)
         self._searches = {owner: search for owner, search in self._searches.items() if owner in takers}
 
     def keepers(self) -> set[int]:
         """The hosts that are likely to hold this one's logs, as its buddies or in its stead."""
-        return self._likely(self._network.index)
+        return set(self._keepers_of(self._network.index).likely)
 
     def notes_of_gaps(self) -> list[Ack]:
         """To `add` once the disks have been logged again. Gaps that the disks may never have had are left out."""
@@ -178,7 +179,7 @@ class Mirror:
 
     def has_spread(self) -> bool:
         """Whether the best keepers that are left have what this host has released, and the retired hosts' logs."""
-        due = {name: size for name, size in self.released.items() if name in self._logs}
+        due = {name: min(self.released[name], held.size) for name, held in self._logs.items() if name in self.released}
         due |= {name: held.size for name, held in self._logs.items() if held.host in self._network.retired}
         keepers = {owner: self._settled_keepers(owner) for owner in {owner for owner, _ in due}}
         copies = ((self._stream(host, name), size) for name, size in due.items() for host in keepers[name[0]])
@@ -254,7 +255,7 @@ class Mirror:
             if now_s - damage.asked_s < (_WANT_AGAIN_S if self._is_mending(name) else _MENDING_S):
                 continue
             damage.asked_s = now_s
-            holders = {held.host, *self._likely(held.host), *network.watched}
+            holders = {held.host, *self._keepers_of(held.host).likely, *network.watched}
             for gap in random.sample(list(held.gaps.items()), min(len(held.gaps), _WANTS_AT_ONCE)):
                 if not self._fills_itself(held, gap[0]):
                     for host in holders - {network.index}:
@@ -314,10 +315,6 @@ class Mirror:
             self._network.watched.update(self._keepers[owner].usual)
         return self._keepers[owner]
 
-    def _likely(self, owner: int) -> set[int]:
-        keepers = self._keepers_of(owner)
-        return {*keepers.usual, *keepers.candidates[:_LIKELY]}
-
     def _takers(self, owner: int) -> set[int]:
         """Those to whom its logs are offered: the keepers, and better ones that may take them again."""
         keepers = self._keepers_of(owner)
@@ -330,23 +327,47 @@ class Mirror:
         return takers
 
     def _chosen(self, owner: int) -> list[int]:
-        """The best keepers that take copies. While there could be better ones, all silent candidates are called."""
+        """The best keepers that take copies. A copy stays for good, so the likelier hosts get time to answer first."""
         keepers, now_s = self._keepers_of(owner), time.monotonic()
-        chosen = keepers.among(lambda host: self._is_heard(host) and self._is_taking(host))
-        if keepers.are_best(chosen):
+
+        def is_fit(host: int) -> bool:
+            return self._is_heard(host) and self._is_taking(host)
+
+        if all(map(is_fit, keepers.usual)):
             self._searches.pop(owner, None)
-        elif now_s - (search := self._searches.setdefault(owner, _Search(now_s))).asked_s >= self._silent_s / 5:
-            is_first, search.asked_s = search.asked_s < search.begun_s, now_s
-            for host in self._likely(owner) if is_first else keepers.candidates:
-                if not self._is_heard(host):
-                    self._network.send(host, Kind.PING)
+            return keepers.usual
+        search = self._searches.setdefault(owner, _Search(now_s))
+        if now_s - self._started_s < self._silent_s:
+            chosen = list(filter(is_fit, keepers.usual))
+        else:
+            is_wide = now_s - search.begun_s >= self._silent_s / 2
+            chosen = keepers.among(lambda host: (is_wide or host in keepers.likely) and is_fit(host))
+        if keepers.are_best(chosen):
+            search.short_s = None
+        elif search.short_s is None:
+            search.short_s = now_s
+        if now_s - search.asked_s >= self._silent_s / _SILENT_BEATS:
+            search.asked_s = now_s
+            self._call_candidates(owner, search.short_s)
         return chosen
+
+    def _call_candidates(self, owner: int, short_s: float | None) -> None:
+        """All of them only while acknowledgements wait for the outcome, and after the likely ones have had a turn."""
+        keepers = self._keepers_of(owner)
+        called = set(keepers.likely)
+        if short_s is not None and (age_s := time.monotonic() - short_s) >= self._silent_s / _SILENT_BEATS:
+            count = len(keepers.candidates)
+            is_awaited = owner == self._network.index and age_s < self._silent_s
+            called.update(random.sample(keepers.candidates, count if is_awaited else min(count, _CALLS_AT_ONCE)))
+        for host in called:
+            if self._network.silent_s(host) > self._silent_s / _SILENT_BEATS:
+                self._network.send(host, Kind.PING)
 
     def _settled_keepers(self, owner: int) -> list[int]:
         """None until better ones have had their time to answer. The usual ones have been called since the start."""
         keepers, chosen = self._keepers_of(owner), self._chosen(owner)
-        if search := self._searches.get(owner):
-            since_s = self._started_s if len(keepers.usual) == len(keepers.candidates) else search.begun_s
+        if (search := self._searches.get(owner)) and search.short_s is not None:
+            since_s = self._started_s if len(keepers.usual) == len(keepers.candidates) else search.short_s
             return chosen if time.monotonic() - since_s >= self._silent_s else []
         return chosen
 
@@ -356,6 +377,9 @@ class Mirror:
 
     def _is_heard(self, host: int) -> bool:
         return self._network.silent_s(host) < self._silent_s
+
+    def _is_lost(self, host: int) -> bool:
+        return not self._is_heard(host) and time.monotonic() - self._started_s >= self._silent_s
 
     def _is_owed_back(self, held: AckLog) -> bool:
         stream = self._streams.get((held.host, (held.host, held.life)))

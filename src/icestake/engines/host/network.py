@@ -172,7 +172,10 @@ class Network:
 
         if time.monotonic() - peer.looked_up_s > _LOOK_UP_EVERY_S:
             peer.looked_up_s = time.monotonic()
-            threading.Thread(target=work, daemon=True).start()
+            if self.hosts[host].name.replace(".", "").isdigit():  # an address needs no name server
+                work()
+            else:
+                threading.Thread(target=work, daemon=True).start()
 
     def _read(self, _: int) -> None:
         for _ in range(_READS_AT_ONCE):
@@ -242,6 +245,8 @@ class Network:
 
     def _is_from(self, host: int, ip: str, port: int) -> bool:
         peer = self._peer(host)
+        if not peer.ips:
+            self._look_up(host, peer)
         ips = peer.ips  # a look-up may replace them at any moment
         if port == self.hosts[host].port and any(ip == own or ip[:4] == own[:4] == "127." for own in ips):
             return True

@@ -67,7 +67,7 @@ class Recall:
 
     def is_known_to(self, host: int) -> bool:
         """Whether that host vouches for this one's chain of lives."""
-        return host in self._knowing and self.has_all_of(host)
+        return host in self._knowing and host not in self._unheard
 
     def work(self) -> None:
         if (self._unheard or self._strangers) and self._clock() >= self._due_s:

@@ -40,7 +40,6 @@ INSERT INTO state SELECT 1, 0, 0, 0, 0 WHERE NOT EXISTS (SELECT * FROM state);
 CREATE TABLE IF NOT EXISTS chains (host INTEGER PRIMARY KEY, chain INTEGER)"""
 _SAME_TIME_S = 0.1
 _WITNESSED = struct.Struct("<qqq")  # stamp, chain, and the view in which it had caught up
-_NO_CHAIN = -1  # it had caught up, but not yet heard every host
 
 Row = tuple[bytes, bytes, bool]  # digests of a key and a reading, and whether that has won
 
@@ -75,8 +74,7 @@ class Votes:
         self.is_current = found.stamp >= stamp and found.chain == chain != 0
         self.is_whole = is_new or self.is_current or (found.stamp >= stamp and found.is_whole)  # as far as it can tell
         self.chain = chain if self.is_current else 1 + secrets.randbits(62)
-        self._has_all = is_new or self.is_current
-        self.is_caught_up = self._has_all or (found.stamp >= stamp and chain == _NO_CHAIN)
+        self.is_caught_up = is_new or self.is_current
         self._stamp = max(found.stamp, stamp)
         self._chains: dict[int, int] = {}  # the other hosts'
         self._met: set[int] | None = None  # those whose chains the file lacks; None if its list is not this one
@@ -86,16 +84,14 @@ class Votes:
         self._save(is_last=False)
         self._write()
 
-    def note_caught_up(self, has_all: bool) -> None:
-        """It may vote on any key. It `has_all` once every host has answered, and only then does its chain begin."""
-        if not self.is_caught_up or has_all > self._has_all:
-            self.is_whole = self.is_caught_up = True
-            self._has_all |= has_all
-            self._write()
+    def note_caught_up(self) -> None:
+        """It may vote on any key. Only then does its chain begin."""
+        self.is_whole = self.is_caught_up = True
+        self._write()
 
     def fall_behind(self, view: int) -> None:
         """The keys have other homes now."""
-        self._view, self.is_current, self.is_caught_up, self._has_all = view, False, False, False
+        self._view, self.is_current, self.is_caught_up = view, False, False
 
     @contextmanager
     def reading(self) -> Iterator[Callable[[], sqlite3.Connection]]:
@@ -149,8 +145,7 @@ class Votes:
                 self._seal = self._seal or (_new_seal(self._folder) if self.is_whole else 0)
                 self._put_state(db, self.chain, self._seal)
             self._met = set()
-            chain = self.chain if self._has_all else _NO_CHAIN * self.is_caught_up
-            _witness(self._witness, self._stamp, chain, self._view)
+            _witness(self._witness, self._stamp, self.chain * self.is_caught_up, self._view)
             return True
         return False
 
