@@ -157,7 +157,6 @@ def test_only_the_same_run_may_rejoin_a_folder(tmp_path):
         start_run(load_scenario(path, seed=2), out, {"start_at": 5}, rejoin=True)
 
 
-@pytest.mark.xfail(strict=True, raises=UserError, reason="the copy is written only when the run begins")
 def test_a_host_that_rejoins_mends_a_damaged_copy_of_its_scenario(tmp_path):
     scenario, out = make(tmp_path, STAKES), tmp_path / "run"
     start_run(scenario, out, {}, rejoin=True)

@@ -38,6 +38,8 @@ def start_run(scenario: Scenario, out: Path, details: dict[str, Any], rejoin: bo
         differing = ["scenario"] * (begun.essence != scenario.essence)
         differing += [key for key in details if held.get(key) != description[key]]
         if not differing:
+            if begun is scenario:
+                _mend_copy(scenario, out)
             return begun
         raise UserError(
             f"{out} holds another run, with a different {differing[0]}. To go on with that run, give what it was "
@@ -67,9 +69,18 @@ def load_to_rejoin(name: str, seed: int | None, out: Path) -> Scenario:
     return load_scenario(name, seed)
 
 
-def has_copy(out: Path, scenario: Scenario) -> bool:
-    copy = out / SCENARIO_FOLDER / SCENARIO_FILE
-    return copy.is_file() and read_bytes(copy) == scenario.files[SCENARIO_FILE]
+def _mend_copy(scenario: Scenario, out: Path) -> None:
+    for name, content in scenario.files.items():
+        path = out / SCENARIO_FOLDER / name
+        with suppress(OSError):
+            if path.read_bytes() == content:
+                continue
+        try:
+            path.parent.mkdir(exist_ok=True)
+            write_whole(path, content)
+        except OSError as error:
+            raise UserError(f"{path} is damaged, and cannot be written again: {error.strerror}") from error
+        log.warning("%s was damaged or missing, and is written again", path)
 
 
 def refuse_own_file(out: Path, runs: Sequence[Path], inputs: Sequence[Path] = ()) -> None:
