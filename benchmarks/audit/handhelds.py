@@ -1,9 +1,10 @@
 """The ground that handhelds showed as clear, against the stakes that truly stood on it."""
 
 import json
-from collections import Counter
+from collections import Counter, defaultdict
 from collections.abc import Iterator
 from pathlib import Path
+from typing import NamedTuple
 
 import numpy as np
 import shapely
@@ -11,43 +12,71 @@ import shapely
 from benchmarks.audit.findings import Findings
 from benchmarks.audit.measures import Scores, excused
 from benchmarks.audit.record import Record
-from benchmarks.audit.truth import DOWN
 
-NEWS_ROUNDS = 20  # a recantation crosses the whole map in about this time
+MOST_HOPS = 26  # news may take 15 rounds at most
 WORD_ROUNDS = 64
 
-Shown = tuple[float, shapely.Geometry]
+
+class Shown(NamedTuple):
+    t_s: float
+    clear: shapely.Geometry
+    place: tuple[float, float]
+    name: str = "all"  # visitors show one map each, and are judged together
 
 
 def check_handhelds(record: Record, scores: Scores, history: Path | None, found: Findings) -> None:
+    places = {table["id"]: (table["x"], table["y"]) for table in record.truth.settings.get("handheld", [])}
     rows = record.table("handhelds").to_pylist()
-    check_clear(record, scores, [(row["t_s"], shapely.from_wkb(row["clear"])) for row in rows], "handheld", found)
+    shown = [
+        Shown(row["t_s"], shapely.from_wkb(row["clear"]), places[row["handheld"]], row["handheld"]) for row in rows
+    ]
+    check_clear(record, scores, shown, "handheld", found)
     if history:
         check_clear(record, scores, list(_saved(record, history, found)), "visitor", found)
 
 
 def check_clear(record: Record, scores: Scores, shown: list[Shown], who: str, found: Findings) -> None:
-    """No stake on it misleads. At most 1 in 1,000 is unusable, but for those whose restart may still be news."""
+    """No stake on it misleads. For each handheld, at most 1 in 1,000 is unusable or outside its region."""
     truth, moved = record.truth, excused(record.truth)
-    tally: Counter[str] = Counter()
-    for t_s, clear in shown:
+    tallies: dict[str, Counter[str]] = defaultdict(Counter)
+    for t_s, clear, place, name in shown:
         if (index := int(t_s // truth.round_s)) >= truth.rounds:
             continue
-        end_s = truth.ends_s[index]
-        on_it = np.flatnonzero(shapely.contains_xy(clear, truth.positions(end_s)[:, :2]) & scores.planted[index])
-        usable = scores.reach_m[index, on_it] <= 5
-        is_news = truth.struck((*DOWN, "slip"), on_it, end_s - NEWS_ROUNDS * truth.round_s, end_s)
-        tally["stake-rounds"] += len(on_it)
-        tally["outside their regions"] += int((~scores.covered[index, on_it]).sum())
-        tally["unusable after a restart"] += int((~usable & is_news).sum())
-        tally["otherwise unusable"] += int((~usable & ~is_news).sum())
+        end_s, tally = truth.ends_s[index], tallies[name]
+        xy = truth.positions(end_s)[:, :2]
+        on_it = np.flatnonzero(shapely.contains_xy(clear, xy) & scores.planted[index])
+        usable, covered = scores.reach_m[index, on_it] <= 5, scores.covered[index, on_it]
+        is_news = ~usable & covered
+        if is_news.any():
+            hops = _hops(xy, place, truth.radio["range_m"])
+            is_news[is_news] = [_is_news(scores, index, stake, hops[stake]) for stake in on_it[is_news]]
+        tally["stake-rounds"] += int((~is_news).sum())
+        tally["left out, awaiting the news"] += int(is_news.sum())
+        tally["outside their regions"] += int((~covered).sum())
+        tally["unsafe"] += int((~is_news & ~(usable & covered)).sum())
         for stake in on_it[usable & (scores.error_m[index, on_it] > 10) & ~moved[index, on_it]]:
             found.add(f"{who}.misleading", f"stake {truth.ids[stake][:40]!r} at {end_s:.0f} s")
-    found.figures[f"{who}: on clear ground"] = dict(tally)
-    if not tally["stake-rounds"]:
+    found.figures[f"{who}: on clear ground"] = dict(total := sum(tallies.values(), Counter[str]()))
+    if not total:
         found.add(f"{who}.idle", "no stake ever stood on clear ground, so nothing was tried")
-    elif tally["otherwise unusable"] > tally["stake-rounds"] / 1000:
-        found.add(f"{who}.unusable", f"{tally['otherwise unusable']} of {tally['stake-rounds']} stake-rounds")
+    for name, tally in tallies.items():
+        if tally["unsafe"] > tally["stake-rounds"] / 1000:
+            found.add(f"{who}.unusable", f"{name}: {tally['unsafe']} of {tally['stake-rounds']} stake-rounds")
+
+
+def _hops(xy: np.ndarray, place: tuple[float, float], range_m: float) -> np.ndarray:
+    """From a handheld to each stake, up to the count that already gives the longest wait."""
+    hops, front = np.full(len(xy), MOST_HOPS), np.array([place])
+    for count in range(1, MOST_HOPS):
+        is_near = (np.linalg.norm(xy[:, None] - front, axis=2) <= range_m).any(axis=1) & (hops == MOST_HOPS)
+        hops[is_near], front = count, xy[is_near]
+    return hops
+
+
+def _is_news(scores: Scores, index: int, stake: int, hops: int) -> bool:
+    """Whether it was still usable two rounds ago, and one more for every two hops."""
+    rounds = slice(max(index - 2 - hops // 2, 0), index)
+    return bool(((scores.reach_m[rounds, stake] <= 5) & scores.planted[rounds, stake]).any())
 
 
 def _saved(record: Record, history: Path, found: Findings) -> Iterator[Shown]:
@@ -64,4 +93,4 @@ def _saved(record: Record, history: Path, found: Findings) -> Iterator[Shown]:
         clear, hazards = (
             shapely.union_all(shapely.from_wkt([each["area"] for each in saved[name]])) for name in ("clear", "hazards")
         )
-        yield saved["t_s"], clear - hazards
+        yield Shown(saved["t_s"], clear - hazards, saved["at"])

@@ -23,7 +23,6 @@ import numpy as np
 
 from benchmarks import campaign
 from benchmarks.grounds import GROUNDS
-from benchmarks.handhelds.floor import beyond_reach
 from benchmarks.handhelds.measures import RINGS_M, coverage, hazard_rounds
 from benchmarks.trial import parse_seeds
 from icestake.engines.firmware import Stake, warm_up
@@ -95,7 +94,6 @@ def trial(task: tuple[str, int], stakes: int, workers: int, twin: bool, data: Pa
         hours = usage.stake_rounds * scenario.round_s / 3600
         figures |= {"frames": spent[0] / hours, "bytes": spent[1] / hours, "us": 1e6 * spent[2] / usage.stake_rounds}
         figures |= {"measures": report.measures, "judged": report.handhelds, "holds": report.holds}
-        figures["floor"] = beyond_reach(report, out)
         return figures | {"coverage": coverage(report.run, out), "hazards": hazard_rounds(report.run, out)}
 
 
@@ -107,10 +105,9 @@ def _spread(values: Iterable[float], form: str, worst: Any = min) -> str:
 def summary(trials: list[dict]) -> Iterable[str]:
     each = [one for trial in trials for one in trial["judged"]["each"] if one["stake_rounds"]]
     shown = max(sum(one["stake_rounds"] for one in each), 1)
-    for count in ("unusable", "restarted", "outside_region"):
+    for count in ("unsafe", "unusable", "restarted", "outside_region", "awaiting_news"):
         shares = _spread((one[count] / one["stake_rounds"] for one in each), ".4%", max)
         yield f"{count} on clear ground: {sum(one[count] for one in each) / shown:.4%}; {shares}"
-    yield f"restarted, before any news could have come: {sum(trial['floor'] for trial in trials) / shown:.4%}"
     everywhere = np.mean([trial["judged"]["usable_outside_region_share"] for trial in trials])
     yield f"outside_region, all usable stakes: {everywhere:.4%}"
     for when in ("first", "later"):
@@ -127,7 +124,7 @@ def summary(trials: list[dict]) -> Iterable[str]:
         for key, form in (("open_share", "+.4f"), ("bytes_per_stake_hour", "+,.0f")):
             yield f"{key} over the twin: {np.mean([t['measures'][key] - t['twin'][key] for t in trials]):{form}}"
     yield f"seeds that break a promise: {[trial['seed'] for trial in trials if not trial['holds']] or 'none'}"
-    yield f"seeds with over 1 in 1,000 unusable: {[t['seed'] for t in trials if not t['judged']['safe']] or 'none'}"
+    yield f"seeds with over 1 in 1,000 unsafe: {[t['seed'] for t in trials if not t['judged']['safe']] or 'none'}"
 
 
 @click.command(help=__doc__)

@@ -16,7 +16,7 @@ import benchmarks.audit
 from benchmarks.audit import durable, measures
 from benchmarks.audit.declared import check_declared
 from benchmarks.audit.findings import Findings
-from benchmarks.audit.handhelds import check_clear
+from benchmarks.audit.handhelds import Shown, check_clear
 from benchmarks.audit.history import check_history
 from benchmarks.audit.judge import judge
 from benchmarks.audit.record import ELLIPSE, NUMBERS, Record, read_faults
@@ -91,7 +91,8 @@ def test_it_notices_a_stake_that_claims_too_early_after_losing_its_disk(original
 
 
 @pytest.mark.parametrize(
-    ("number", "off_m", "broken"), [(60, 0, set()), (60, 15, {"team.misleading"}), (0, 0, {"team.unusable"})]
+    ("number", "off_m", "broken"),
+    [(60, 0, set()), (60, 15, {"team.misleading", "team.unusable"}), (0, 0, {"team.unusable"})],
 )
 def test_it_notices_ground_that_was_wrongly_shown_as_clear(original, number, off_m, broken):
     record, found = copy.deepcopy(original[0]), Findings()
@@ -99,8 +100,24 @@ def test_it_notices_ground_that_was_wrongly_shown_as_clear(original, number, off
     usable = measures.score(record).reach_m[60] <= 5
     truth.xyz[:, 0] += off_m
     clear = shapely.MultiPoint(truth.xyz[usable, :2]).buffer(5)
-    check_clear(record, measures.score(record), [(number * truth.round_s, clear)], "team", found)
+    check_clear(
+        record, measures.score(record), [Shown(number * truth.round_s, clear, tuple(truth.xyz[0, :2]))], "team", found
+    )
     assert set(found.counts) == broken
+
+
+@pytest.mark.parametrize(
+    ("rounds", "away_m", "is_covered", "holds"),
+    [(2, 0, True, True), (3, 0, True, False), (1, 0, False, False), (15, 9000, True, True), (16, 9000, True, False)],
+)
+def test_it_leaves_out_an_unusable_stake_only_while_the_news_travels(original, rounds, away_m, is_covered, holds):
+    record, scores, found = original[0], measures.score(original[0]), Findings()
+    x, y, _ = record.truth.positions(61 * record.truth.round_s)[0]
+    scores.reach_m[:61, 0], scores.covered[60, 0] = 2.0, is_covered
+    scores.reach_m[61 - rounds : 61, 0] = 9.0
+    shown = Shown(60 * record.truth.round_s, shapely.Point(x, y).buffer(0.01), (x + away_m, y))
+    check_clear(record, scores, [shown], "team", found)
+    assert ("team.unusable" not in found.counts) == holds
 
 
 def test_it_notices_clients_that_were_misled(original, tmp_path):

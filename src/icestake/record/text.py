@@ -108,13 +108,16 @@ def _clear_ground(total: Data) -> Iterator[tuple[str, str]]:
     nearby = total["usable_nearby_shown"] / max(total["usable_nearby"], 1)
     yield "handhelds", f"{count:,}; their clear ground held {nearby:.1%} of the usable stakes within 2 km"
     verdict = "safe" if total["safe"] else "UNSAFE, the limit is 0.1% for each"
-    worst = f"{total['worst_unusable_share']:.3%} for the worst handheld"
-    yield "  unusable on it", f"{total['unusable'] / shown:.3%} of {shown:,} stake-rounds ({verdict}); {worst}"
+    worst = f"{total['worst_unsafe_share']:.3%} for the worst handheld"
+    yield "  unsafe on it", f"{total['unsafe'] / shown:.3%} of {shown:,} stake-rounds ({verdict}); {worst}"
+    yield "  unusable on it", f"{total['unusable'] / shown:.3%}"
     if total["restarted"]:
         yield (
             "  after a restart",
             f"{total['restarted'] / total['unusable']:.1%} of those were seeking their places anew",
         )
+    if total["awaiting_news"]:
+        yield "  left out", f"{total['awaiting_news']:,} stake-rounds, unusable before the news could have come"
     everywhere = f"{total['usable_outside_region_share']:.3%} of all usable stakes"
     yield "  outside regions", f"{total['outside_region'] / shown:.3%}, against {everywhere}"
 

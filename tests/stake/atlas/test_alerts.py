@@ -180,18 +180,18 @@ def test_a_rumour_that_cannot_be_paid_for_at_once_goes_later():
     assert body in [frame[BODY] for frame in atlas.speak(now_s + ROUND_S, estimate)]
 
 
-@pytest.mark.xfail(reason="a handheld shows stakes that have just restarted until the news has had time to reach it")
 def test_each_handheld_is_safe_when_a_far_patch_restarts_at_once(tmp_path):
     bench = Bench(tmp_path, COLUMNS, ROWS, 104, WEST, lost_after_a_restart, fault=[fault("crash", 66, 1, EAST)])
-    assert bench.check().handhelds["safe"]
+    judged = bench.check().handhelds
+    assert judged["safe"] and judged["awaiting_news"] > 0
 
 
-@pytest.mark.xfail(raises=AssertionError, reason="a stake whose region widens is shown until its recant has arrived")
 def test_each_handheld_is_safe_when_far_stakes_widen_at_once(tmp_path):
     def reach_m(column, row, number, _):
         return 12.0 if number >= 66 and column in EAST else 2.5
 
-    assert Bench(tmp_path, COLUMNS, ROWS, 76, WEST, reach_m).check().handhelds["safe"]
+    judged = Bench(tmp_path, COLUMNS, ROWS, 76, WEST, reach_m).check().handhelds
+    assert judged["safe"] and judged["awaiting_news"] > 0
 
 
 @pytest.mark.parametrize(("quiet", "unheard", "origin"), [(5, 5, 10.25 + 0j), (4, 8, None), (8, 4, None)])

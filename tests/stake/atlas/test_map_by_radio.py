@@ -70,7 +70,7 @@ def test_a_restarted_patch_is_off_the_map_though_none_of_it_knows_where_it_stand
     assert not {column for column, _ in bench.on("west", 75)} & set(range(10, COLUMNS))
     assert bench.on("west", 75) >= inland(range(2, 6))
     judged = bench.check().handhelds
-    assert not judged["safe"] and judged["restarted"] == judged["unusable"] > 0
+    assert judged["safe"] and judged["awaiting_news"] > 0
 
 
 @pytest.mark.parametrize("kind", ["lost", "opening"])
