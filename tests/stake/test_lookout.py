@@ -9,7 +9,7 @@ from icestake.engines.sim import run_sim
 from icestake.record.alarms import standing_alarms
 from icestake.record.reader import Record
 from icestake.stake.core.alarms import Alarms
-from icestake.stake.lookout import Lookout
+from icestake.stake.lookout import RECORD, Lookout
 from icestake.stake.model import model_of
 from icestake.stake.ports import DataSheet, address
 from icestake.stake.radio import wire
@@ -18,7 +18,7 @@ from icestake.stake.radio.outbox import Outbox
 from icestake.storage.memory import MemoryDisk
 from icestake.world.builtin import Layout, survey
 from icestake.world.scenario import load_scenario
-from tests.stake.net import MODEL, Net, grid, shared
+from tests.stake.net import MODEL, Net, grid, opened, sealed, shared
 
 ROUND_S = 60
 
@@ -50,6 +50,25 @@ def test_stakes_that_vanish_are_lost_until_they_are_heard_again(tmp_path, which)
     record, ids = run(tmp_path, lambda ids: [fault("crash", 20, 80, ids[which])], 125)
     assert lost(record, 95) == ever_lost(record) == set(ids[which])
     assert not lost(record, 125)
+
+
+def test_a_stake_is_lost_though_others_vouched_for_it_just_before_it_died():
+    """One link is dead, so its end asks. All the others miss the stake's last heartbeat, and hear that it was sent."""
+    net, gone = Net(grid(4)).run(40), address("1,1")
+    answer = wire.section(wire.MISSING, RECORD.pack(gone & 0xFFFFFF, 0))
+    net.silenced = {"1,1"}
+    net.run(12)
+    net.tamper = lambda _, frames: [*frames, *(sealed(each, answer) for each in opened(frames))]
+    net.run(10)
+    net.tamper = lambda _, frames: frames
+    assert any((gone, "lost") in stake.alarms.standing for stake in net.run(80).stakes.values())
+
+
+@pytest.mark.parametrize("loss", [0.6, 0.85])
+def test_heavy_loss_that_sets_in_at_once_is_hardly_taken_for_a_cut(tmp_path, loss):
+    record, _ = run(tmp_path, lambda ids: [fault("loss", 60, 80, ids, loss=loss)], 140)
+    assert not ever_lost(record)
+    assert sum(row["kind"] == "cut" and row["raised"] for row in record.table("alarms").to_pylist()) < 20
 
 
 def test_the_alarm_outlives_a_restart_of_all_its_witnesses(tmp_path):
@@ -111,7 +130,6 @@ def test_readings_from_a_backup_bring_back_the_alarm_about_a_vanished_stake():
     assert set().union(*restored(net, 75).values()) == {(address("1,1"), "lost")}
 
 
-@pytest.mark.xfail(raises=AssertionError, reason="in a crowd, the logs do not say which stakes were peers")
 def test_readings_from_a_backup_bring_back_that_alarm_in_a_crowd():
     net = Net(grid(5, 12.0)).run(30)
     net.silenced = {gone := min(net.places.keys() - net.gps, key=address)}
@@ -138,14 +156,16 @@ def test_a_stake_that_vanishes_beside_many_that_have_long_been_dead_is_lost(tmp_
 def test_a_neighbour_that_drifted_out_of_range_is_not_lost_when_it_leaves_others_much_later(witnessed_round, is_lost):
     model, alarms = model_of(DataSheet(), (0.0, 0.0, 1e3, 1e3), ROUND_S), Alarms()
     neighbours, gone = Neighbours(1, 0, model), 2
-    link = SimpleNamespace(t_s=0.0)
-    neighbours.peers[gone] = SimpleNamespace(address=gone, slot=0, heard_s=0.0, flat_m=89.9, link=link)
-    lookout = Lookout(neighbours, Outbox(), alarms, MemoryDisk("s0"), model, 0.0)
+    for peer, flat_m in ((gone, 89.9), (3, 40.0), (4, 40.0)):
+        link = SimpleNamespace(t_s=0.0)
+        neighbours.peers[peer] = SimpleNamespace(address=peer, slot=0, heard_s=0.0, flat_m=flat_m, link=link)
+    lookout = Lookout(neighbours, outbox := Outbox(), alarms, MemoryDisk("s0"), model, 0.0)
     for number in range(1, 500):
-        neighbours.woke_round, neighbours.round, neighbours.heard_s = number - 1, number, number * ROUND_S
-        lookout.look(number * ROUND_S, [])
-        for witness in (3, 4) if number == witnessed_round else ():
-            lookout.hear(witness, wire.Fields(24, 8).pack(gone, 1))
+        neighbours.round = outbox.round = number
+        body = wire.section(wire.MISSING, RECORD.pack(gone, 1)) * (number == witnessed_round)
+        messages = [wire.Message(witness, 0, 0.0, 0, body, serial=number % wire.SERIALS) for witness in (3, 4)]
+        lookout.look(number * ROUND_S, messages)
+        outbox.take(outbox.waiting()[0], 200)
     assert alarms.standing == ({(gone, "lost")} if is_lost else set())
 
 

@@ -53,7 +53,7 @@ def test_a_message_arrives_once_in_any_order_and_with_any_repeats(max_payload, s
     rng.shuffle(copies)
     deframer = wire.Deframer(sender ^ 1, SEED, MEMORY_S)
     duplicates, frames = Duplicates(RadioSheet()), [Frame(5.0, payload) for payload in copies]
-    assert deframer.messages(duplicates.sift(frames, 5.0)) == [wire.Message(sender, boot, 5.0, 0x1234, body)]
+    assert deframer.messages(duplicates.sift(frames, 5.0)) == [wire.Message(sender, boot, 5.0, 0x1234, body, serial=1)]
     assert deframer.messages(duplicates.sift(frames, 65.0)) == [] and deframer.dropped == 0
 
 

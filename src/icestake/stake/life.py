@@ -101,7 +101,7 @@ class Life:
         self._publisher = Publisher(belief.choice, belief.errors.slip, anchors, model, evidence_s, without)
         self._stale_altitude = StaleAltitude(disk, model, now_s)
         self._rest = Rest(neighbours, tag(own), model)
-        parts = neighbours, ledger, self._crowd, anchors, belief, self._censor, self._lookout, self.footing
+        parts = neighbours, ledger, self._crowd, anchors, belief, self._censor, self.footing
         self._reception = Reception(*parts, self._castaway, model, hears_beliefs="particles" not in without)
 
     def take_altitude(self, altitude_m: float) -> None:
@@ -123,6 +123,8 @@ class Life:
         if self._model.sheet.radio.collisions:
             load = self.ledger.load
             self._budget.hear((message.sender for message in messages), load.is_hub, load.refillers)
+        if self._lookout.look(now_s, messages):
+            rest.stir(ON_ERRAND)
         clock.refill(self._budget)  # asleep too: the map's frames do not wait for a beat
         self._messages, self._to_read = messages, rest.hear(now_s, messages)
         return rest.state != ASLEEP
@@ -136,7 +138,6 @@ class Life:
         self._framer.tick = clock.tick
         self._alarms.set(self._address, "clock", clock.is_clock_wrong)
         self._alarms.set(self._address, "moved", self.footing.alarm.stands(now_s))
-        self._lookout.look(now_s, messages)
         self._reception.meet(now_s, messages)
         if now_s >= ledger.idle_until_s:
             self._sync()

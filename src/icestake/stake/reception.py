@@ -8,7 +8,6 @@ from icestake.stake.bp.censor import Censor
 from icestake.stake.castaway import Castaway
 from icestake.stake.footing import Footing
 from icestake.stake.ledger.ledger import Ledger
-from icestake.stake.lookout import Lookout
 from icestake.stake.model import Model
 from icestake.stake.radio import wire
 from icestake.stake.radio.neighbours import MODES, Neighbours, Peer
@@ -31,7 +30,6 @@ class Reception:
         anchors: Anchors,
         belief: Belief,
         censor: Censor,
-        lookout: Lookout,
         footing: Footing,
         castaway: Castaway,
         model: Model,
@@ -54,7 +52,6 @@ class Reception:
             wire.STRETCH: anchors.frame.stretch.hear,
             wire.MOVED: footing.hear_warning,
             wire.ADRIFT: castaway.hear,
-            wire.MISSING: lambda peer, body: lookout.hear(peer.address, body),
         }
 
     def meet(self, now_s: float, messages: Sequence[wire.Message]) -> None:
@@ -63,7 +60,7 @@ class Reception:
         peers, absent_s = neighbours.peers, now_s - neighbours.absent_s
         self._stride.note(neighbours.round, now_s)
         for message in messages:
-            sender, boot, t_s, altitude, body, has_gps, _, _, spacing = message
+            sender, boot, t_s, altitude, body, has_gps, _, _, spacing, _ = message
             for_ledger = body[2 : 2 + body[1]] if len(body) > 1 and body[0] == wire.LEDGER else b""
             is_new_life, peer = hear(sender, for_ledger, t_s, boot), peers.get(sender)
             stamp = self._ledger.senders.stamp_of(sender) if is_new_life or peer is None else b""

@@ -7,7 +7,9 @@ import shapely
 
 from icestake.engines.sim import run_sim
 from icestake.field.survey import Survey
+from icestake.record.alarms import standing_alarms
 from icestake.record.handhelds import read_handhelds
+from icestake.record.reader import Record
 from tests.world.support import make
 
 HOUR_S, COLUMNS, ROWS = 3600, 8, 6
@@ -109,6 +111,31 @@ def test_a_gap_that_tears_every_link_parts_the_central_map_within_the_hour(tmp_p
     before, after = (moment.ground().clear for moment in survey.moments([2.6 * HOUR_S, 3.6 * HOUR_S]))
     assert before.intersection(LINE).length > 200
     assert not after.intersection(LINE).length and after.area > before.area / 2
+
+
+@pytest.mark.parametrize(("spacing_m", "width_m", "number"), [(50, 65, 130), (50, 200, 151), (54, 100, 142)])
+def test_a_gap_that_tears_every_link_is_barred_within_30_rounds_500_m_away(tmp_path, spacing_m, width_m, number):
+    """Editions are drawn in rounds 114, 150 and 186."""
+    rng, columns = np.random.default_rng(number), 700 // spacing_m
+    stakes = [
+        {"x": spacing_m * (i + j % 2 / 2) + rng.uniform(-5, 5), "y": 0.866 * spacing_m * j + rng.uniform(-5, 5)}
+        | {"gps": int(i % 3 == 0 and j in (0, ROWS - 1))}
+        for j in range(ROWS)
+        for i in range(columns)
+    ]
+    x = (columns - 3.25) * spacing_m
+    fault = move([width_m, 0], hour=number / 60, select={"box": [x, -99, 9999, 999]})
+    team = [{"id": "team", "at_s": HOUR_S, "x": x - 500, "y": 110}]
+    scenario = make(tmp_path, stakes, {}, duration_s=(number + 70) * 60, fault=[fault], handheld=team)
+    run_sim(scenario, run := tmp_path / "run", 1)
+    clear = [shapely.from_wkb(row["clear"]) for row in read_handhelds([run])["team"]][number - 61 :]
+    line = shapely.LineString([(x, -99), (x, 999)])
+    assert clear[0].intersection(line).length > 80 and clear[-1].area > 40_000
+    assert not any(each.intersection(line).length for each in clear[30:])
+    cuts = [each for each in standing_alarms(Record(run), (number + 30) * 60) if each.kind == "cut"]
+    assert len(cuts) >= 15 and all(
+        (stakes[int(each.stake[1:])]["x"] < x) != (stakes[int(each.about[1:])]["x"] < x) for each in cuts
+    )
 
 
 def test_a_gap_that_closes_is_clear_again(tmp_path):

@@ -26,7 +26,7 @@ RETELLS, RETELL_ROUNDS = 3, 2.5  # of its open links: when one is new, or its fa
 MOST_REPORTS = 6
 APRON_M = 4.0  # stakes vouch for this much ground beside their links; the central map allows 6
 HAZARD_CELLS = 0.4 * RANGE_CELLS  # round a lost stake, as on the central map
-_HAZARDS = {"lost": tiles.LOST, "opening": tiles.OPENING}
+_HAZARDS = {"lost": tiles.LOST, "cut": tiles.LOST, "opening": tiles.OPENING}
 _NEVER = -math.inf
 _NOTHING: list[bytes] = []
 
@@ -152,6 +152,8 @@ class Atlas:
             self._turn_pages(now_s)
         if self._inbox:
             self._hear(now_s)
+        if self._standing != self._marked and self._whereabouts() is not None:
+            self._take_alarms(now_s)
         if self._alerts.held or self._alerts.rumour:
             self._send_alerts(now_s)
         if has_chores or self._recants:
@@ -201,13 +203,33 @@ class Atlas:
             if self._cracks.look(now_s, self._place, speed):
                 self._owe_gaps(now_s)
         if self._standing != self._marked and self._whereabouts() is not None:
-            news, self._marked = self._standing - self._marked, set(self._standing)
-            self._mark_hazards(news, is_new=True)
-            if any(kind == "opening" for _, kind in news):
-                self._owe_gaps(now_s)
+            self._take_alarms(now_s)
         next_s = min(self._ends_s, self._release_s, self._lapse_s, self._recant_s, self._cracks.due_s)
         next_s = min(next_s, self._mends_s[-1], self._retell_s)
         self._due_s = now_s if self._step <= DRAW or self._recants else next_s
+
+    def _take_alarms(self, now_s: float) -> None:
+        news, self._marked = self._standing - self._marked, set(self._standing)
+        self._mark_hazards(news, is_new=True)
+        kinds = {kind for _, kind in news}
+        if "opening" in kinds:
+            self._owe_gaps(now_s)
+        if "cut" in kinds:
+            self._take_back_cut_words(now_s)
+
+    def _take_back_cut_words(self, now_s: float) -> None:
+        """A stake that nobody hears cannot recant. Two may be the rim of any number, so they raise an alert."""
+        cut = [self._vicinity.known.get(about & TAG) for about, kind in sorted(self._marked) if kind == "cut"]
+        words = [
+            (known, known.vouched_at)
+            for known in cut
+            if known and known.vouched_at is not None and now_s < self._calendar.expiry_s(known.vouched)
+        ]
+        for known, origin in words:
+            if len(words) > 1:
+                self._alerts.take(known.vouched, origin, self._place)
+            else:
+                self._suspect(now_s, known.vouched, origin)
 
     def _owe_gaps(self, now_s: float) -> None:
         self._retells, self._retell_s = RETELLS, min(self._retell_s, now_s + RETELL_ROUNDS * self._round_s)
@@ -384,7 +406,7 @@ class Atlas:
             sheet.may_owe = True
 
     def _mark_hazards(self, alarms: set[tuple[int, str]], is_new: bool) -> None:
-        """An opening link bars all its length. A stake with no known place may be anywhere in range."""
+        """An open or cut link bars all its length. A stake with no known place may be anywhere in range."""
         for about, kind in alarms:
             if (
                 kind not in _HAZARDS

@@ -16,13 +16,15 @@ class Alarms:
     def set(self, about: int, kind: str, raised: bool) -> None:
         if ((about, kind) in self.standing) != raised:
             self.standing ^= {(about, kind)}
-            self._news.append(Alarm(about, kind, raised))
+            if self.is_deaf and not raised and (unreported := Alarm(about, kind, True)) in self._news:
+                self._news.remove(unreported)
+            else:
+                self._news.append(Alarm(about, kind, raised))
 
     def take(self) -> Sequence[Alarm]:
         """The changes since the last call."""
         news, self._news = self._news, []
         if self.is_deaf and news:
-            held = [each for each in news if each.raised and each.kind in _INFERRED]
-            self._news = list(dict.fromkeys(each for each in held if (each.about, each.kind) in self.standing))
-            return [each for each in news if each not in held]
+            self._news = [each for each in news if each.raised and each.kind in _INFERRED]
+            return [each for each in news if each not in self._news]
         return news

@@ -128,9 +128,9 @@ class Neighbours:
     @property
     def listens(self) -> bool:
         """Whether this stake is in a crowd, and outside its backbone."""
-        return self.crowded and not self._outranks(self.address, False, self.spacing)
+        return self.crowded and not self.outranks(self.address, False, self.spacing)
 
-    def _outranks(self, address: int, has_gps: bool, spacing: int) -> bool:
+    def outranks(self, address: int, has_gps: bool = False, spacing: int = UNTOLD) -> bool:
         """Whether such a stake comes before the last of the peers."""
         is_favoured = (has_gps and address < self._gps_below) or (spacing == CLEAR and address < self._clear_below)
         return is_favoured or address < self._highest
@@ -140,7 +140,7 @@ class Neighbours:
         ousted = None
         if len(self.peers) == MAX_PEERS:
             self.crowded = True
-            wanted = self._outranks(message.sender, message.has_gps, message.spacing)
+            wanted = self.outranks(message.sender, message.has_gps, message.spacing)
             if not (wanted or (message.t_s > self.slept_s and self.vacancy(now_s))):
                 return None, None
             ousted = self._first_absent(now_s) or self.peers[self._highest]

@@ -12,7 +12,7 @@ VERSION = 8
 _WHOLE = VERSION % 8 << 1  # a fourth bit would let a format byte pass for one of the map's kinds
 _FRAGMENT = _WHOLE | 1
 _VERSION_BITS, _SPACING_AT, _HAS_GPS = 0x1E, 5, 0x80  # in the format byte
-_CALM = 0x80  # in the serial byte
+SERIALS = _CALM = 0x80  # the serial byte counts up to this, and has it as a flag
 _HEADER = struct.Struct("<BIHBBHH")  # format, address (low, high), boot, serial, altitude, tick
 TICKS = 0x5555  # ticks go round from 1 to this, plus this times the sender's standing; 0 claims no time
 _CHECKSUM_BYTES = 4
@@ -43,6 +43,7 @@ class Message(NamedTuple):
     tick: int = 0
     calm: bool = False  # it need not wake a stake that sleeps
     spacing: int = 0  # see `spacing`
+    serial: int = 0  # counts the sender's messages, modulo SERIALS
 
 
 def altitude_code(altitude_m: float) -> int:
@@ -155,7 +156,8 @@ class Deframer:
                 body = self._join((sender, boot, serial), t_s, payload[_BODY])
             if body is not None:
                 (has_gps, spacing), calm = marks_of(form), serial >= _CALM
-                out.append(_new(Message, (sender, boot, t_s, altitude, body, has_gps, tick, calm, spacing)))
+                fields = sender, boot, t_s, altitude, body, has_gps, tick, calm, spacing, serial % SERIALS
+                out.append(_new(Message, fields))
         return out
 
     def _join(self, key: tuple[int, int, int], t_s: float, fragment: bytes) -> bytes | None:
