@@ -20,6 +20,10 @@ def grounds(run, *hours):
     return [moment.ground([]) for moment in Survey([run]).moments([hour * HOUR_S for hour in hours])]
 
 
+def stepped(links):
+    return stepped_links(links, np.inf, 0.2, DataSheet(), lambda stakes, _: np.zeros(len(stakes), bool)).link
+
+
 def moving(is_moved, by_m, xy=XY):
     return lambda hour: xy + np.outer(is_moved, by_m(hour))
 
@@ -62,6 +66,16 @@ def test_a_bar_rides_with_the_ice_whatever_becomes_of_its_stakes(tmp_path, by_m,
     assert ground.clear.area > 40_000
 
 
+def test_a_bar_does_not_end_when_the_stakes_are_set_back_to_their_grid(tmp_path):
+    def track(hour):
+        return XY + np.outer(
+            (hour / 24 + 4 * (XY[:, 0] > 247) * (hour > 48)) * (hour < 720) + max(hour / 24 - 30, 0), EAST
+        )
+
+    (ground,) = grounds(write(tmp_path, track, 840, 6), 840)
+    assert not clear_m(ground, GAP + EAST * 35)
+
+
 @pytest.mark.parametrize("pause_days", [0, 150])
 def test_shear_glitches_and_a_winter_make_no_steps(pause_days):
     """Links change by up to 0.15 m a day, and are stored as daily means."""
@@ -70,9 +84,9 @@ def test_shear_glitches_and_a_winter_make_no_steps(pause_days):
     times_s = np.arange(0, 20, 1 / 12) * DAY_S
     times_s += pause_days * DAY_S * (times_s > 15 * DAY_S)
     links = staged.readings(lambda t_s: xy + np.outer(0.003 * xy[:, 1] * t_s / DAY_S, EAST), times_s, rng, wild=0)
-    assert len(stepped_links(staged.daily_means(links), np.inf, 0.2, DataSheet()).link) <= len(links) / 1000
+    assert len(stepped(staged.daily_means(links))) <= len(links) / 1000
     glitching = staged.readings(lambda _: xy, times_s[:48], rng, wild=0.01)
-    assert len(stepped_links(glitching, np.inf, 0.2, DataSheet()).link) <= len(links) / 1000
+    assert len(stepped(glitching)) <= len(links) / 1000
 
 
 def test_a_step_of_two_metres_shows_among_daily_means():
@@ -80,7 +94,7 @@ def test_a_step_of_two_metres_shows_among_daily_means():
         return XY + np.outer(0.002 * XY[:, 1] * t_s / DAY_S + 2 * (XY[:, 0] > 247) * (t_s > 12 * DAY_S), EAST)
 
     links = staged.daily_means(staged.readings(track, np.arange(1, 168) * DAY_S / 12, np.random.default_rng(4), wild=0))
-    found = stepped_links(links, np.inf, 0.2, DataSheet()).link
+    found = stepped(links)
     assert len(found) >= 6 and ((XY[links.a[found], 0] > 247) != (XY[links.b[found], 0] > 247)).all()
 
 
@@ -88,7 +102,7 @@ def test_a_radio_that_comes_right_bars_nothing():
     links = staged.readings(lambda _: XY, np.arange(8) * HOUR_S, np.random.default_rng(5))
     is_its = np.repeat((links.a == 40) | (links.b == 40), np.diff(links.offsets))
     links.range_m[:] += 5 * is_its * (links.t_s < 3.5 * HOUR_S)
-    assert not len(stepped_links(links, np.inf, 0.2, DataSheet()).link)
+    assert not len(stepped(links))
 
 
 @pytest.mark.parametrize("kind", ["opening", "cut"])

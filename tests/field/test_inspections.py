@@ -88,6 +88,11 @@ def test_it_rides_with_the_ice(tmp_path):
     assert 5_150_196 < low < 5_150_205 and 5_150_250 < high < 5_150_260
 
 
+def test_one_from_before_any_stake_had_a_place_keeps_its_size(tmp_path):
+    inspect(run := gap_run(tmp_path, lambda _: 0, 240, 6), span="30d", at=["--at", "0"])
+    assert Survey([run]).at().ground([]).inspected[0].area.area > 0.8 * BRIDGE.area
+
+
 def test_it_opens_no_ground_that_no_stake_vouches_for(tmp_path):
     inspect(run := gap_run(tmp_path), shape=shapely.box(*ORIGIN - 300, *ORIGIN + 900))
     clear = Survey([run]).at().ground().clear

@@ -12,7 +12,7 @@ from icestake.field.gape import Banks
 from icestake.field.shapes import polygons_of
 from icestake.stake.ports import DAY_S
 
-_SLACK_M = 5.0  # for the errors of two places of one stake
+SLACK_M = 5.0  # for the errors of two places of one stake
 _JUMP_M = 2.5  # the same for the median of many stakes, which share about half of their error
 _FAR_M = 15.0  # under half of a bar's half-width: a hazard that is drawn so far off is still barred
 _FEWEST_REPLANTED, _MOST_EVES = 6, 16
@@ -58,7 +58,7 @@ class Drift(NamedTuple):
         off_m = shift_m - self.replanted_m - self.ice_m - self._knowing(flow)._steady_flow * days
         off_m = off_m[np.isfinite(off_m[:, 0])]
         has_slipped = len(off_m) and (self.slips_m or np.hypot(*np.median(off_m, axis=0)) > _JUMP_M)
-        return bool(has_slipped) or _are_far(off_m, _SLACK_M)
+        return bool(has_slipped) or _are_far(off_m, SLACK_M)
 
     def after(self, days: float, shift_m: np.ndarray, m_per_day: float, flow: np.ndarray) -> "Drift":
         """`shift_m` is how far each stake is now from its place at the sighting, or NaN. `flow` is the ice's before it.
@@ -70,13 +70,13 @@ class Drift(NamedTuple):
         flow = drift._steady_flow
         steps_m, unseen_days = shift_m - self.replanted_m - self.ice_m, self.unseen_days + days
         is_seen, is_placed = np.isfinite(steps_m[:, 0]), np.isfinite(shift_m[:, 0])
-        rides = _rode(steps_m, days + _SHEAR * self.unseen_days, m_per_day, _SLACK_M)
+        rides = _rode(steps_m, days + _SHEAR * self.unseen_days, m_per_day, SLACK_M)
         leads, is_back = rides & (self.unseen_days == 0), is_seen & (self.unseen_days > 0)
         if leads.any():
             drift = drift._led(days, np.median(steps_m[leads], axis=0))
         elif is_back.any():
             off_m, blind_days = np.median(steps_m[is_back], axis=0) - flow * days, unseen_days.min()
-            could_ride = _rode(steps_m, unseen_days, m_per_day, _SLACK_M) & is_back
+            could_ride = _rode(steps_m, unseen_days, m_per_day, SLACK_M) & is_back
             has_ridden = could_ride.any() and _keeps_course(off_m + flow * blind_days, flow)
             rides = leads = could_ride & has_ridden
             reach_m = np.vstack([_unseen_reach_m(flow, blind_days, m_per_day), off_m * could_ride.any()])

@@ -14,6 +14,7 @@ from icestake.field.ground import Inspection
 from icestake.field.shapes import densified, polygons_of
 from icestake.field.trail import Trail
 from icestake.files import listed, make_folder, write_whole
+from icestake.stake.ports import DAY_S
 from icestake.world.run_folder import INSPECTIONS_FOLDER
 
 log = logging.getLogger(__name__)
@@ -69,8 +70,10 @@ def ridden_on(inspection: Inspection, trail: Trail) -> Inspection:
     """The crew saw ice, not coordinates. So its area rides with that ice, less any doubt about where that is now."""
     parts = densified(polygons_of(inspection.area), trail.range_m)
     corners = shapely.get_coordinates(parts)
-    ridden = trail.ridden(corners, np.zeros(len(corners), int))
+    stop = int(np.argmax([np.isfinite(xy).any() for xy in trail.places]))  # at planting, no stake has a place yet
+    ridden = trail.ridden(corners, np.full(len(corners), stop))
     doubt_m = max(float(np.hypot(*each.T).max()) for each in ridden.doubts_m)
+    doubt_m += trail.m_per_day * (trail.times_s[stop] - inspection.t_s) / DAY_S
     moved = shapely.make_valid(shapely.set_coordinates(parts, corners + ridden.shifts_m), method="structure")
     area = shapely.union_all(moved).buffer(-doubt_m, join_style="mitre")
     return inspection._replace(area=shapely.MultiPolygon(polygons_of(area).tolist()))

@@ -4,6 +4,7 @@ A gap, a sliding slab, a stake that was replanted or has sunk, and a faulty radi
 alike, so the ground round each such link is closed whatever the cause, and whether or not a crevasse is listed.
 """
 
+from collections.abc import Callable
 from typing import NamedTuple
 
 import numpy as np
@@ -22,6 +23,8 @@ _TREND_READINGS, _TREND_SIGMAS = 8, 3.0
 _LEVEL_READINGS = 3
 _LONGEST = 1.5  # in radio ranges: any longer reading is wild
 
+Outran = Callable[[np.ndarray, np.ndarray], np.ndarray]  # whether each stake went further than ice can, at each time
+
 
 class Suspects(NamedTuple):
     """Links that a gap may cross."""
@@ -38,8 +41,11 @@ class Suspects(NamedTuple):
         return Suspects(*(column[rows] for column in self))
 
 
-def stepped_links(links: Histories, t_s: float, sigma_m: float, sheet: DataSheet) -> Suspects:
-    """By the readings known at `t_s`. `links` still hold their wild ones, and `sigma_m` is their measured noise."""
+def stepped_links(links: Histories, t_s: float, sigma_m: float, sheet: DataSheet, outran: Outran) -> Suspects:
+    """By the readings known at `t_s`. `links` still hold their wild ones, and `sigma_m` is their measured noise.
+
+    A crew that sets both stakes back to their grid restores the link's length, and leaves the gap open.
+    """
     sigma_m, longest_m = max(sigma_m, sheet.ranging.sigma_m), _LONGEST * sheet.radio.range_m
     fastest_m_per_s = 2 * sheet.terrain.max_speed_m_per_day / DAY_S
     leaps = np.flatnonzero(np.abs(np.diff(links.range_m)) > _FAINT_SIGMAS * sigma_m)
@@ -49,7 +55,11 @@ def stepped_links(links: Histories, t_s: float, sigma_m: float, sheet: DataSheet
     steps = find_steps(links, _FAINT_SIGMAS * sigma_m, _SHEAR * fastest_m_per_s, longest_m)
     is_clear = _beyond_their_trends(steps, links, sigma_m, fastest_m_per_s)
     is_clear[is_clear] = _are_confirmed(steps.take(is_clear), links, _STEP_SIGMAS * sigma_m)
-    suspects, change_m = _not_back(steps.take(_along(steps, links, is_clear)), links, _FAINT_SIGMAS * sigma_m)
+    suspects, change_m, is_back = _changes(steps.take(_along(steps, links, is_clear)), links, _FAINT_SIGMAS * sigma_m)
+    if is_back.any():
+        back = suspects.take(is_back)
+        is_back[is_back] = ~(outran(links.a[back.link], back.since_s) & outran(links.b[back.link], back.since_s))
+    suspects, change_m = suspects.take(~is_back), change_m[~is_back]
     suspects = suspects.take(_beside_a_longer_one(links.a[suspects.link], links.b[suspects.link], change_m > 0))
     return suspects._replace(link=rows[suspects.link])
 
@@ -102,8 +112,11 @@ def _joined(one: np.ndarray, other: np.ndarray, is_marked: np.ndarray) -> np.nda
     return np.isin(group, group[is_marked])
 
 
-def _not_back(steps: Steps, links: Histories, slack_m: float) -> tuple[Suspects, np.ndarray]:
-    """A link is back once later steps undo its first, or its newest readings have its length from before that."""
+def _changes(steps: Steps, links: Histories, slack_m: float) -> tuple[Suspects, np.ndarray, np.ndarray]:
+    """Each link that has stepped, what its first step or all of them added, if more, and whether it is back.
+
+    It is once later steps undo its first, or its newest readings have its length from before that.
+    """
     link, first, owner = np.unique(steps.link, return_index=True, return_inverse=True)
     change_m = np.bincount(owner, steps.after_m - steps.before_m, len(link))
     before_m = level_m(links, steps.readings[first, 1] + 1, links.offsets[link])[0]
@@ -111,7 +124,8 @@ def _not_back(steps: Steps, links: Histories, slack_m: float) -> tuple[Suspects,
     is_back = (np.abs(change_m) < slack_m) | (np.abs(newest_m - before_m[:, None]) < slack_m).all(axis=1)
     since_s = np.full(len(link), -np.inf)
     np.maximum.at(since_s, owner, steps.to_s)
-    return Suspects(link, steps.from_s[first], since_s).take(~is_back), change_m[~is_back]
+    first_m = (steps.after_m - steps.before_m)[first]
+    return Suspects(link, steps.from_s[first], since_s), np.maximum(change_m, first_m), is_back
 
 
 def _beside_a_longer_one(a: np.ndarray, b: np.ndarray, is_longer: np.ndarray) -> np.ndarray:

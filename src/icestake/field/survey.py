@@ -340,7 +340,9 @@ class Moment:
         links, unanswered = survey.ranging.links, survey.link_alarms.unanswered(t_s)
         cut_s = cut_since_s(links, unanswered, stakes, is_silent(stakes, survey.round_s))
         torn = torn_links(survey.ranging, t_s, self._places_of_banks(cut_s), survey.range_m, cut_s)
-        stepped = stepped_links(survey.links, t_s, survey.ranging.sigma_m, survey.sheet)
+        stepped = stepped_links(
+            survey.links, t_s, survey.ranging.sigma_m, survey.sheet, lambda *each: self._trail.outran(*each)
+        )
         opened = opened_links(unanswered, self._alarms, links, stakes.names, t_s)
         bars = bars_over(self._stretched, links, self.places)
         for suspects, lines in ((torn, ()), (stepped, listed), (opened, listed)):

@@ -10,7 +10,7 @@ import shapely
 from scipy.spatial import cKDTree
 
 from icestake.field.crevasses import places_of
-from icestake.field.drift import Drift, swept
+from icestake.field.drift import SLACK_M, Drift, swept
 from icestake.record.estimates import Estimates
 from icestake.record.reader import Record
 from icestake.stake.ports import DAY_S
@@ -62,6 +62,16 @@ class Trail(NamedTuple):
     def stop_before(self, t_s: np.ndarray) -> np.ndarray:
         """Or the first."""
         return np.maximum(np.searchsorted(self.times_s, t_s, side="right") - 1, 0)
+
+    def outran(self, stakes: np.ndarray, t_s: np.ndarray) -> np.ndarray:
+        """Whether each of these stakes went further than ice can, around its time."""
+        stop = self.stop_before(t_s)
+        first, last = np.maximum(stop - 1, 0), np.minimum(stop + 1, len(self.places) - 1)
+        steps_m = [
+            self.places[to][stake] - self.places[at][stake] for stake, at, to in zip(stakes, first, last, strict=True)
+        ]
+        days = (self.times_s[last] - self.times_s[first]) / DAY_S
+        return np.hypot(*np.reshape(steps_m, (-1, 2)).T) > self.m_per_day * days + SLACK_M
 
     def starting(self, t_s: float, xy: np.ndarray) -> "Trail":
         """From that time on, when the stakes stood at `xy`."""
