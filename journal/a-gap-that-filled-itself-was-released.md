@@ -13,6 +13,7 @@ Entries that were passed over were released when the gap was filled. That is sou
 A gap that was offered now waits to be passed over before it is read again. The test below has both cases.
 
 **Left**, by the code and not seen in a run. A host that restarts in those 2 s forgets that it offered the gap. The buddies then ask for it at once, so it takes a cut and a lost machine as well.
+[A buddy now names its gaps](copies-went-with-their-rack.md#a-gap-that-was-offered), which replaced both fixes.
 
 **Test.** `test_what_was_unreadable_when_it_was_offered_is_released_only_once_a_buddy_has_it`.
 

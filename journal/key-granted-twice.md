@@ -37,7 +37,7 @@ pair if the partner dies before it is released. It was not built. Trusting the s
 
 **What is left, and why.** After a reboot, a disk and an old snapshot of it are the same bytes, and a home that was cut off from both others has heard the same in either case. So with three or four machines,
 one down and another *rebooted or replaced* since, new keys wait. With five or more they are granted after a power cut with one machine dead, and so a key can be granted twice if four of its homes
-return to snapshots while the fifth is down. Both have expected failures.
+return to snapshots while the fifth is down. Both had expected failures, until [one rule and `retire`](retiring-hosts.md).
 
 **Cost.** After several replacements or restores at once, or after `--data` was copied by hand, new keys can wait for any host that is down. Two new kinds of packet, one more sync for a key on up to three machines,
 and 16 bytes in `/dev/shm` for each host until its run ends.

@@ -21,3 +21,8 @@ So if most machines of a survey from 0.6.0 were replaced at once while the rest 
 **Cost.** With a `crs`, an empty host cannot start while all that might speak to it are down. Nor can a survey that is launched late with half its hosts or fewer, or over 15 minutes late without them all; it needs a later `--start-at`.
 
 **Tests:** `test_a_replacement_takes_the_maps_scale_...` in `tests/engines/test_processes_hosts.py` and the two after it, of which a case of the last is expected to fail, and the second and third of `tests/record/test_folders.py`.
+
+## The listening is gone
+
+It made every late launch with a `crs` wait, for the sake of surveys that 0.6.0 began, and still guessed. Several hosts now refuse such a survey, and say that `map_scale = 1.0` in the scenario lets it go on. An empty replacement then reads the scale from that file.
+A lone host has nobody to disagree with, and goes on as before. The test is `test_hosts_go_on_with_a_run_that_began_without_a_scale_only_once_...`.

@@ -271,6 +271,22 @@ def test_keys_outlive_hosts_that_are_retired_in_waves_and_new_ones_are_granted(m
     assert all(world.claim(name, (5, "second")) == [False] for name in names)
 
 
+@pytest.mark.parametrize("early", [[], [2, 3]], ids=["retired after the grant", "half knew before it"])
+def test_a_keys_new_home_waits_for_the_old_one_that_remembers(make, early):
+    world, machines = make(4), [[index] for index in range(4)]
+    key = next(name for name in map(str, range(99)) if 3 not in keys.homes(machines, keys._digest(name)))
+    world.claim("none")
+    world.retire(0, told=early)
+    world.claim("none")
+    world.down = {2, 3}
+    assert world.claim(key, (0, "first")) == [True]
+    world.down = {0, 1}
+    world.retire(0)
+    assert world.claim(key, (2, "second")) == [None]
+    world.down = {0}
+    assert world.claim(key, (2, "second")) == [False]
+
+
 def test_a_host_that_restarts_before_it_has_the_keys_of_a_retired_one_abstains(make):
     world = make(3)
     world.claim("none")
@@ -354,20 +370,25 @@ def test_a_restore_of_only_the_files_that_changed_is_noticed_after_a_reboot(make
     assert not world.keys[0].had_own_disk
 
 
-def test_a_machine_that_returns_after_another_took_its_place_is_not_believed(make, tmp_path):
-    world = make(3)
+def grant_in_anothers_place(world, tmp_path, down):
+    """Host 1 moves to another machine, helps to grant "k" there, and is left stopped on its first one."""
     world.claim("none")
     world.keys.pop(1).close()
     for name in ("1", "memory1"):
         (tmp_path / name).rename(tmp_path / f"aside {name}")
     world.start(1)
     world.claim("none")
-    world.down = {2}
+    world.down = down
     assert world.claim("k", (0, "first")) == [True]
     world.keys.pop(1).close()
     shutil.rmtree(tmp_path / "1")
     for name in ("1", "memory1"):
         (tmp_path / f"aside {name}").replace(tmp_path / name)
+
+
+def test_a_machine_that_returns_after_another_took_its_place_is_not_believed(make, tmp_path):
+    world = make(3)
+    grant_in_anothers_place(world, tmp_path, {2})
     world.down = {0}
     for _ in range(2):
         world.start(1)
@@ -376,18 +397,7 @@ def test_a_machine_that_returns_after_another_took_its_place_is_not_believed(mak
 
 def test_a_machine_that_returns_after_another_took_its_place_does_not_speak_for_it(make, tmp_path):
     world = make(5)
-    world.claim("none")
-    world.keys.pop(1).close()
-    for name in ("1", "memory1"):
-        (tmp_path / name).rename(tmp_path / f"aside {name}")
-    world.start(1)
-    world.claim("none")
-    world.down = {3, 4}
-    assert world.claim("k", (0, "first")) == [True]
-    world.keys.pop(1).close()
-    shutil.rmtree(tmp_path / "1")
-    for name in ("1", "memory1"):
-        (tmp_path / f"aside {name}").replace(tmp_path / name)
+    grant_in_anothers_place(world, tmp_path, {3, 4})
     world.down = {0}
     world.start(1)
     world.start(2, is_empty=True)

@@ -323,8 +323,7 @@ def test_read_errors_that_pass_cost_no_machine_its_logs(world, monkeypatch):
     assert world.machines[0].restored == acks
 
 
-@pytest.mark.parametrize("unreadable_s", [10, 1], ids=["answered", "before the answer"])
-def test_what_was_unreadable_when_it_was_offered_is_released_only_once_a_buddy_has_it(world, monkeypatch, unreadable_s):
+def offer_a_gap(world, monkeypatch, unreadable_s):
     def pread(fd, count, start, real=os.pread):
         if os.path.samestat(os.fstat(fd), spoilt):
             raise OSError(errno.EIO, "Input/output error")
@@ -338,6 +337,12 @@ def test_what_was_unreadable_when_it_was_offered_is_released_only_once_a_buddy_h
     with monkeypatch.context() as patch:
         patch.setattr(os, "pread", pread)
         world.run(unreadable_s)
+    return acks
+
+
+@pytest.mark.parametrize("unreadable_s", [10, 1], ids=["answered", "before the answer"])
+def test_what_was_unreadable_when_it_was_offered_is_released_only_once_a_buddy_has_it(world, monkeypatch, unreadable_s):
+    owner, acks = world.machines[0], offer_a_gap(world, monkeypatch, unreadable_s)
     with monkeypatch.context() as patch:
         patch.setattr(owner, "send", lambda *_: None)
         world.run(10)
@@ -349,25 +354,13 @@ def test_what_was_unreadable_when_it_was_offered_is_released_only_once_a_buddy_h
 
 
 def test_a_host_that_restarts_after_offering_a_gap_releases_only_what_a_buddy_has(world, monkeypatch):
-    def pread(fd, count, start, real=os.pread):
-        if os.path.samestat(os.fstat(fd), spoilt):
-            raise OSError(errno.EIO, "Input/output error")
-        return real(fd, count, start)
-
     def send(host, kind, body=b""):
         """Its entries do not get through, but for the first, which lies before the gap."""
         if kind == Kind.OFFER:
             body = body[: mirror._PLACE.size] + ack_log.encode(acks[0]) * (mirror._PLACE.unpack_from(body)[2] == 0)
         Machine.send(again, host, kind, body)
 
-    owner = world.machines[0]
-    owner.mirror.add(acks := some_acks(0, 0, 20))
-    owner.mirror.secure()
-    world.in_flight.clear()
-    (spoilt,) = (path.stat() for path in ack_log.log_files(world.folder / "0"))
-    with monkeypatch.context() as patch:
-        patch.setattr(os, "pread", pread)
-        world.run(1)
+    acks = offer_a_gap(world, monkeypatch, 1)
     world.machines.pop(0).mirror.close()
     again = world.start(0)
     with monkeypatch.context() as patch:

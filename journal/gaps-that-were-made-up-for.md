@@ -1,0 +1,14 @@
+# `readings` doubted a gap that had been made up for
+
+Entry: W37
+
+**Problem.** Damage in every copy of a log [is logged again from the stakes' disks](a-log-that-rotted-while-its-host-ran.md). Nothing said so, and `readings` exited with 1 for good.
+
+**Fix.** Once that is done, the host adds an entry to its log that names the gap. It is copied with the log, and lies after the readings, so no copy has the note without them or a gap of its own. A reader forgives a hole that a note covers.
+
+**A wrong guess.** Noting every gap would have hidden real losses: a replaced host that gets its log back with a gap has nothing on its disks to make up for it. Whether the host kept its disk in this start does not tell, since its next start does keep it.
+Comparing the bytes logged again with the gap's size fails too, as the disks also hold what other hosts acknowledged. So a log that begins in its owner's folder has an empty `.unbroken` file beside it, which is removed before any gap is taken from another machine. Only such a log gets notes.
+
+**Left.** A log from before this change, or one taken back from the run after `--data` was cleaned, has no such file, so its gap stays in doubt.
+
+**Tests.** `test_a_gap_whose_readings_were_logged_again_leaves_no_doubt`, and `test_a_gap_that_came_back_with_the_log_is_not_said_to_be_made_up_for`.
