@@ -279,3 +279,18 @@ def test_one_machine_uses_no_network_and_stakes_hold_only_their_own_files(live):
             assert all(f"/disks/{name[6:]}-" in file or file.endswith("/disks") for file in set(files) - set(sockets))
             assert len(os.listdir(f"/proc/{pid}/task")) == 1
             assert "pydantic" not in Path(f"/proc/{pid}/maps").read_text()  # which any reader of scenarios loads
+
+
+def test_real_stakes_read_live_altimeters_and_pay_for_their_answers(tmp_path):
+    """A stake at the side sinks 25 m in the run, which lengthens its links by up to 7 m."""
+    stakes = [{"x": 40 * (n % 3) + n, "y": 40 * (n // 3), "z": 900, "gps": int(n in (0, 2, 6, 8))} for n in range(9)]
+    stakes = [stake | {"vz_m_per_day": -1200 * (n == 1)} for n, stake in enumerate(stakes)]
+    terrain = {"altimeter": "live", "max_speed_m_per_day": 600}
+    scenario = write(tmp_path / "scenario", stakes, {}, duration_s=1800, terrain=terrain, ranging={"answer_bytes": 7})
+    for engine in ("processes", "sim"):
+        arguments = "run", scenario, "--out", tmp_path / engine, "--engine", engine
+        with Launched(tmp_path / "output.txt", *arguments, module="icestake") as run:
+            run.finish()
+        sizes = Record(tmp_path / engine).table("traffic")["bytes"].to_pylist()
+        last = estimates(tmp_path / engine)["s1"][-1]
+        assert sizes.count(9) >= sizes.count(7) > 100 and abs(complex(last["x"] - 41, last["y"])) < 2

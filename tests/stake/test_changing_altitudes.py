@@ -39,9 +39,9 @@ def over_the_brink(folder, altimeter):
     return report.scores, {alarm["about"] for alarm in alarms if alarm["kind"] == "gps"}
 
 
-def test_with_fixed_altitudes_regions_widen_to_hold_the_error(tmp_path):
-    scores, _ = over_the_brink(tmp_path, "fixed")
-    assert scores.usable[48].mean() > 0.9 and scores.error_m[-1].max() > 3
+def test_with_fixed_altitudes_regions_hold_the_error_and_no_receiver_is_blamed_for_it(tmp_path):
+    scores, named = over_the_brink(tmp_path, "fixed")
+    assert scores.usable[48].mean() > 0.9 and scores.error_m[-1].max() > 3 and not named
 
 
 def test_with_live_altimeters_the_ground_stays_open(tmp_path):

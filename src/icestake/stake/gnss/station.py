@@ -84,6 +84,7 @@ class Station:
         self.verdict = self._told = Verdict(checked=False)
         self.tie_m2: float | None = None  # the doubt about its links, once other GPS stakes have checked them
         self.least_tie_m = 0.0  # an error in all its links, which every baseline to it inherits
+        self.tilted_m = 0.0  # see `StaleAltitude`. The figure's places lie within it, which is two deviations
         self.suspected_m = 0.0  # the part of the verdict's doubt that has evidence behind it
         self._shown_m = 0.0  # among few receivers, the error that their misfit makes credible
         self._turn_m = 0.0  # see `integrity.unchecked_turn_m2`
@@ -355,7 +356,7 @@ class Station:
         fixes, carried_m = zip(*carried, strict=True)
         figure = with_shared_road(fellows.figure, beacons.table[fellows.slots, PATH])
         v = figure.v + np.r_[own_m2, beacons.plain_m2[fellows.slots] + np.square(carried_m)]
-        v = np.maximum(v + LEAST_M2, (1.0 + THINNEST) * np.abs(figure.b))
+        v = np.maximum(v + LEAST_M2 + (0.5 * self.tilted_m) ** 2, (1.0 + THINNEST) * np.abs(figure.b))
         return figure._replace(v=v), np.array(fixes)
 
     def _outrun(self, position: complex, now_s: float) -> tuple[float, float]:
