@@ -5,8 +5,10 @@ from contextlib import suppress
 import pytest
 
 from icestake.errors import CollectFirstError, LaterError
+from icestake.stake.ledger import records as wire
 from icestake.stake.ledger.records import FIRST_NOTICED
 from icestake.stake.ledger.senders import CLOSED
+from tests.stake.ledger_net import ROUND_S
 from tests.stake.test_ledger import TRIANGLE, with_history
 from tests.stake.test_ledger_disks import Flaky
 from tests.stake.test_ledger_season import DAY_ROUNDS, parted
@@ -121,9 +123,19 @@ def test_the_fullest_log_crosses_the_worst_link_in_time_on_every_draw(is_in_time
     assert [seed for seed in range(200) if not is_in_time(*with_full_log(seed, 130, CollectFirstError))] == []
 
 
-@pytest.mark.xfail(strict=False, reason="a run of lost frames can take more than the rounds that the limit leaves over")
 def test_the_fullest_log_gets_its_second_copy_in_time_on_the_unluckiest_draws():
     assert all(is_copied_after_downtime(*with_full_log(seed, 130, CollectFirstError)) for seed in (304, 483, 633))
+
+
+def test_a_long_history_sends_its_next_batch_without_waiting_for_an_answer():
+    net, node, wiped, _ = with_full_log(0, 85)
+    node.ledger.hear(wiped.address, wire.stamp(net.t_s, ROUND_S, empty=True), net.t_s)
+    firsts = []
+    for now_s in (net.t_s + number * ROUND_S for number in range(4)):
+        node.ledger.sync(now_s)
+        records = wire.unpack(node.ledger.compose(now_s, 200), node.address, wiped.address)
+        firsts += [record.readings[0] for record in records if isinstance(record, wire.Batch)]
+    assert len(set(firsts)) == 4
 
 
 def test_a_peer_that_talks_but_cannot_store_counts_as_out_of_reach():

@@ -292,3 +292,27 @@ def test_an_old_disk_does_not_revive_a_submission_that_was_refused():
         asked.collected(asked.uncollected()[1])
         is_kept.append(bool(disk.find("tape") or full.find("tape")))
     assert is_kept == [False, False]
+
+
+@pytest.mark.parametrize("section", [WIPED, KEPT], ids=["a refill", "a cursor"])
+def test_an_old_repair_goes_before_new_readings_in_every_frame(section):
+    ledger = hub(4, per_link=40)
+    for peer in PEERS[1:4]:
+        ledger.measured(peer, 540.0, 40.0)
+    ledger.sync(540.0)
+    ledger.hear(PEERS[0], section, 600.0)
+    ledger.sync(600.0)
+    for now_s in (1260.0, 1500.0, 1740.0, 1980.0):
+        ledger.sync(now_s)
+        assert wire.unpack(ledger.compose(now_s, 32), HUB, PEERS[0])
+
+
+def test_a_stake_whose_refills_need_all_its_bytes_takes_one_new_reading_at_a_time():
+    ledger = hub(4, per_link=400)
+    for peer in PEERS[:2]:
+        ledger.hear(peer, WIPED, 600.0)
+    ledger.sync(600.0)
+    for now_s, peer in ((660.0, PEERS[2]), (720.0, PEERS[3])):
+        ledger.measured(peer, now_s + 10**6, 40.0)
+        ledger.sync(now_s)
+    assert ledger.load.pressed and ledger.backlog == 1

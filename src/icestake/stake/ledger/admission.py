@@ -83,6 +83,9 @@ class Admission:
         self._refused_there.pop(reading.key, None)
         if peer == reading.b and now_s < refused_s + REFUSAL_ROUNDS * self._round_s:
             raise _refusal(reading, "the other stake", reply)
+        if self._load.obstacle:  # until it is refilled, the key may be on its way back
+            kind = UserError if now_s >= self._refilled_s else LaterError
+            raise kind(f"reading {reading.key!r} was not taken: this stake {self._load.obstacle}")
         is_too_large = LOG_BYTES + rough_bytes(reading) > CLOSED * self._load.lasting_limit_bytes
         if is_too_large or not self._means.carries(reading):
             raise UserError(f"reading {reading.key!r} was not taken: this radio could not protect so long a key")
@@ -138,6 +141,10 @@ class Admission:
 
     def _judge(self, reading: Reading, book: Book, now_s: float) -> Reply:
         size, limit = rough_bytes(reading), self._load.limit_bytes
+        if self._load.is_counting:
+            return Reply.LATER
+        if self._load.obstacle:
+            return Reply.FULL
         after = book.debt_bytes + book.waiting_bytes + size
         if not reading.key:
             return Reply.HELD if after - size < limit and self._load.fill < 1.0 else Reply.FULL  # it then says so

@@ -5,6 +5,7 @@ import random
 
 from icestake.stake.ledger import records as wire
 from icestake.stake.ledger.capacity import (
+    COUNTING_ROUNDS,
     FIRST_HOUR_S,
     FIRST_HOUR_SHARE,
     LAST_QUARTER_S,
@@ -32,12 +33,16 @@ SINGLE_BYTES = 3.7  # of one result in a log
 FILLING = "holds three quarters of the uncollected readings that it can protect, and now takes fewer: collect them"
 FULL = "holds all the uncollected readings that it can protect, and takes no more until they are collected"
 TOO_SCARCE = "has too few bytes in a round to protect any reading, and takes none: lengthen the rounds"
+TOO_CROWDED = (
+    "shares a slow channel with too many stakes to protect any reading, and takes none: "
+    "lengthen the rounds, raise the bandwidth, or thin the stakes"
+)
 
 
 class Load:
     """Everything here is as of the last `review`."""
 
-    def __init__(self, own_address: int, means: Means, senders: Senders, round_s: float) -> None:
+    def __init__(self, own_address: int, means: Means, senders: Senders, round_s: float, now_s: float) -> None:
         self.fill = 0.0  # the debt as a share of the limit
         self.rises_s = math.inf  # when the limit next does
         self.pressed = False  # refills need all the stake's bytes
@@ -49,9 +54,10 @@ class Load:
         self.is_hub = False  # it needs a backbone stake's share of that air
         self.refillers = 0  # on a slow channel: the stakes in earshot that are pressed, if this one is
         self.notice = b""
+        self.is_counting = means.is_cramped  # its limit is not known yet
+        self._counted_s = now_s + COUNTING_ROUNDS * round_s
         self._own, self._means, self._senders, self._round_s = own_address, means, senders, round_s
         self._hush_s = HUSH_ROUNDS * (1 + own_address % 16 / 16) * round_s  # or all the full buckets would go at once
-        self._is_too_scarce = means.bulk_rounds * means.delivered_bytes < LOG_BYTES + SINGLE_BYTES
         self._booted_s, self._began_empty, self._turn_rounds = -math.inf, False, QUEUE_TURN
         self._warned = self._own_bytes = self._hub_bytes = 0.0
         self._take_census()
@@ -72,8 +78,11 @@ class Load:
                 share, self.rises_s = (
                     (share, LAST_QUARTER_S) if now_s < LAST_QUARTER_S else (LAST_QUARTER_SHARE, FIRST_HOUR_S)
                 )
+        self.is_counting &= now_s < self._counted_s
+        if self.is_counting:
+            self.rises_s = min(self.rises_s, self._counted_s)
         self.limit_bytes = self.lasting_limit_bytes * share
-        self.fill = max(book.debt_bytes / max(self.limit_bytes, 1.0), self._is_too_scarce)
+        self.fill = max(book.debt_bytes / max(self.limit_bytes, 1.0), bool(self.obstacle))
         is_stretched = self.jammed or len(book.tallies) > CROWD or self._means.last_tries_rounds > STRETCHED_ROUNDS / 2
         self.pressed = bool(outbox.links) and self._is_pressed(outbox, now_s, is_stretched)
         queue_rounds = outbox.submission_rounds(now_s)
@@ -97,7 +106,7 @@ class Load:
         level = 1.0 if self.fill >= 1.0 else wire.FIRST_NOTICED * (self.fill >= wire.FIRST_NOTICED)
         if level > self._warned:
             self._warned = level
-            return [TOO_SCARCE if self._is_too_scarce else FULL if level == 1.0 else FILLING]
+            return [self.obstacle or (FULL if level == 1.0 else FILLING)]
         self._warned *= self.fill > wire.FIRST_NOTICED / 2
         return []
 
@@ -115,8 +124,13 @@ class Load:
         return max(self.fill, self._senders.fill_of(peer))
 
     @property
+    def has_air_for_all(self) -> bool:
+        """Whether it was for so few stakes, all speaking freely, that it took its readings."""
+        return self._means.is_cramped and self.obstacle != TOO_CROWDED
+
+    @property
     def _takes_turns(self) -> bool:
-        return self._means.is_slow and self.jammed and self.saving
+        return self._means.is_slow and self.jammed and self.saving and not self.has_air_for_all
 
     def _is_taker(self, now_s: float) -> bool:
         """Whether it has restarted, and others are likelier to hold what it lacks than to lack what it holds."""
@@ -153,5 +167,10 @@ class Load:
         self.census = len(heard)
         if self._means.shared_bps or not self._hub_bytes:
             self._own_bytes, self._hub_bytes = (limit(each, heard, self._round_s) for each in (self._own, 0))
+        means = self._means
+        most_bytes = self._own_bytes if means.is_slow else means.bulk_rounds * means.delivered_bytes
+        self.obstacle = TOO_SCARCE if most_bytes < LOG_BYTES + SINGLE_BYTES else ""  # why it can take no reading at all
+        if not means.gets_through(self.census, self._round_s):
+            self.obstacle = TOO_CROWDED
         is_crowd = self.census > CROWD or self._hub_bytes < limit(0, (), self._round_s)  # few can fill a slow channel
         self.jammed = is_crowd and self._means.shared_bps > 0  # it is in a crowd whose frames collide

@@ -18,7 +18,10 @@ from icestake.stake.radio.budget import Budget, Supply
 
 REFILL_ROUNDS = 50
 BULK_ROUNDS, LEARNING_ROUNDS = 30, 10
-SLOW_TRIES, LEAST_BULK_ROUNDS = 0.75, 8  # on a slow channel: see `limit_bytes`
+FIT_ROUNDS = 35  # of those, in which the last try must get through; the rest is for learning of the loss
+COUNTING_ROUNDS = 12  # after a boot: a neighbour has by then sent three hellos and a heartbeat
+WAKE_SLOTS, RIVAL_SIGMAS = 8, 1.3  # a stake always wakes in the same eighth of a round, and some are crowded
+SLOW_TRIES = 0.75  # on a slow channel: see `limit_bytes`
 FIRST_HOUR_S, FIRST_HOUR_SHARE = 3600.0, 0.8  # its later rounds have only two thirds of the usual bytes
 LAST_QUARTER_S, LAST_QUARTER_SHARE = 2700.0, 0.9  # a refill that begins then has most of its rounds after it
 BATCH_ROUNDS = 12  # a stake saves up for a fuller frame this long at most
@@ -59,6 +62,11 @@ class Means:
         return self.tries * (self.frame_bytes + CURSOR_BYTES) / self.round_bytes
 
     @property
+    def is_cramped(self) -> bool:
+        """Whether frames collide, and are so long that each leg of an exchange takes several rounds."""
+        return self.shared_bps > 0 and not self.is_brisk
+
+    @property
     def is_scarce(self) -> bool:
         return self.last_tries_rounds > SCARCE_ROUNDS
 
@@ -76,6 +84,21 @@ class Means:
         """Whether a message holds the reading in its longest form, as a copy that names both ends."""
         return not reading.key or pack_spare(0, [reading], self.max_room - HEAD_BYTES - 1)[1] > 0
 
+    def gets_through(self, census: int, round_s: float) -> bool:
+        """Whether a short frame surely arrives within `FIT_ROUNDS`, while all the stakes in earshot are trying too.
+
+        Its rivals are those that wake in its slot, a Poisson number. In pure ALOHA, senders that speak in a share `s`
+        of the rounds are each heard in `s * exp(-2 * load * s)` of them, which is greatest at `s = 1 / (2 * load)`.
+        A crowd on a brisk channel leaves the air to its backbone instead.
+        """
+        if not self.is_cramped:
+            return True
+        rivals = census / WAKE_SLOTS + RIVAL_SIGMAS * math.sqrt(census / WAKE_SLOTS)
+        load = rivals * 8 * (self.frame_bytes + LEAST_ROOM) / self.shared_bps / (round_s / WAKE_SLOTS)
+        speaks = 1.0 / max(2 * load, 1.0)
+        arrives = min((1.0 - self.loss) / UNCOLLIDED, 1.0) * speaks * math.exp(-2 * load * speaks)
+        return (1.0 - arrives) ** FIT_ROUNDS <= ALL_LOST
+
     def limit_bytes(self, address: int, senders: Iterable[int], round_s: float) -> float:
         """The histories that a stake among these can give back in time, even if all of them need theirs at once."""
         allowed, rounds = 1.0, self.bulk_rounds
@@ -84,8 +107,8 @@ class Means:
             air.hear(senders)
             allowed = air.share_bytes_per_s(wanted) / wanted
         if self.is_slow:  # its share pays for so few frames that the unluckiest link needs most of its tries on top
-            left = REFILL_ROUNDS - LEARNING_ROUNDS - SLOW_TRIES * self.last_tries_rounds / allowed
-            rounds = min(rounds, max(left, LEAST_BULK_ROUNDS))
+            left = FIT_ROUNDS - SLOW_TRIES * self.last_tries_rounds / allowed
+            rounds = min(rounds, max(left, 0.0))
         return rounds * allowed * self.delivered_bytes
 
 

@@ -28,6 +28,7 @@ from icestake.stake.ports import Reading
 from icestake.stake.radio.budget import Supply
 
 MAX_UNCONFIRMED_PER_PEER = 8  # measured readings; more are not taken
+FULL_BATCH_BYTES, FULL_BATCH_REPEATS = 120, 4  # such a batch costs more to send again than its answer does, so often
 
 
 class Synced(NamedTuple):
@@ -120,8 +121,9 @@ class Exchange:
             if held:
                 self.outbox.withdraw(link, held)
                 self._take_answer(link, Flight(held, 0, Cargo.REFILL), Reply.HELD, heard_s)
-        is_long = sum(map(rough_bytes, batch.readings)) > LEAST_ROOM and batch.cargo is not Cargo.ECHO
-        self._answers.append((reply, batch.code, True, 1 + is_long))
+        size = sum(map(rough_bytes, batch.readings)) * (batch.cargo is not Cargo.ECHO)
+        repeats = FULL_BATCH_REPEATS if size > FULL_BATCH_BYTES else 1 + (size > LEAST_ROOM)
+        self._answers.append((reply, batch.code, True, repeats))
 
     def take_answers(self, link: Link, answers: Answers, now_s: float) -> None:
         """Answers name no addressee, and most are for other stakes."""
@@ -137,6 +139,10 @@ class Exchange:
         link.unknown_s = 0.0 if restarted_s is None else now_s - restarted_s
         if emptied or wire.BATCH_BYTES + sum(rough_bytes(entry.reading) for entry in entries) <= UNASKED_BYTES:
             self._owe_only(link, entries, now_s)
+        elif self._means.is_cramped:  # a cursor and its reply would take two more legs than the readings do
+            self._owe_only(link, [entry for entry in entries if not entry.collected], now_s)
+            if any(entry.collected for entry in entries):
+                self._ask(link, entries, is_reply=False)
         else:
             self._ask(link, entries, is_reply=False)
 

@@ -52,10 +52,10 @@ class Ledger:
         self.usual: dict[int, tuple[int, bytes]] = {}  # by sender: a boot number and section that `hear` can do without
         self.means = means = means or Means()
         self.senders = Senders(round_s)
-        self.load = Load(own_address, means, self.senders, round_s)
+        self.load = Load(own_address, means, self.senders, round_s, now_s)
         self.copies = Copies(own_address, self.senders, self.load, means, round_s, now_s)
         self.admission = Admission(self.load, self.senders, means, round_s)
-        self._roll_call = RollCall(self.senders, round_s, means.is_slow)
+        self._roll_call = RollCall(self.senders, round_s, means.is_slow, means.is_cramped)
         self._rota = Rota(own_address, self.senders, round_s, now_s)
         self._own, self._tag = own_address, wire.tag(own_address)
         self._disk, self._round_s, self._now_s = disk, round_s, now_s
@@ -84,7 +84,10 @@ class Ledger:
         """Takes a measured reading, rounded to a centimetre. It counts once `sync` returns it.
 
         That is when it is answered. No radio can promise to deliver it in time, so it is not used on trust.
+        While refills need all the stake's bytes, it takes one at a time, but for a field log's rows, which come once.
         """
+        if self.load.pressed and self.backlog and not self.means.twins:
+            return
         if reading.b != self._own and 0 <= reading.range_m <= packing.MAX_RANGE_M:
             self._taken, self.idle_until_s = True, -math.inf
             rounded = reading._replace(range_m=round(reading.range_m * 100) / 100)
@@ -204,7 +207,8 @@ class Ledger:
         """0: nothing to say. 1: call `compose` if a frame goes anyway. 2: worth a frame of its own."""
         if self.load.sits_out(now_s):
             return RIDE_ALONG
-        if self._announcements and self._is_rested(now_s, HUSHED_ROUNDS if self.load.hushed else ANNOUNCE_ROUNDS):
+        is_rare = self.load.hushed and not self.load.has_air_for_all
+        if self._announcements and self._is_rested(now_s, HUSHED_ROUNDS if is_rare else ANNOUNCE_ROUNDS):
             return OWN_FRAME
         urgency = self._exchange.outbox.urgency(now_s) if self._exchange else NOTHING
         if self._due_spares(now_s):
@@ -264,6 +268,8 @@ class Ledger:
     def may_range(self, peers: Iterable[int], now_s: float) -> set[int]:
         """Those of the peers with which a new reading would hold up no acknowledgement and no refill."""
         supply, senders = self.means.supply, self.senders
+        if self.load.is_counting:
+            return set()
         if self.load.saving or self.backlog > (0 if supply is Supply.POOR else MAX_BACKLOG) or self.overdue(now_s):
             return set()
         return {each for each in peers if not (self.unconfirmed_with(each) or senders.is_refilling(each))}
@@ -398,7 +404,7 @@ class Ledger:
 
     def _call_roll(self, exchange: Exchange, sender: int, news: News) -> None:
         restarted_s = self.senders.restarted_s(sender, self._now_s)
-        if self.load.jammed and (news is News.RESTARTED or restarted_s is not None):
+        if (self.load.jammed or self.means.is_cramped) and (news is News.RESTARTED or restarted_s is not None):
             if self._roll_call.due_s == math.inf:
                 self.usual.clear()
             peers = {sender for sender, _, _, news in self._inbox if news in (News.MET, News.RESTARTED)}

@@ -30,6 +30,7 @@ GIVE_UP_TRIES = 200  # about a day. From then on a record only rides along, unti
 OVERDUE_ROUNDS = 5  # of the 30 in which a reading must be acknowledged
 YIELD_ROUNDS = 10  # of those 30, in which a new reading gives way to repairs; after that they take turns
 FIRST_ROUNDS = 12, 30  # a submission of this age goes before repairs, if several peers wait
+LONG_BATCHES = 3  # a history of more is long
 HASTE_ROUNDS = 24  # of the 50 for a repair, after which a short one goes in every round
 SINGLE_ROUNDS = 8, 32  # so does an offer of a single result of this age, if the supply is ample
 LEISURE_ROUNDS = 4  # between batches of the cargoes that can wait
@@ -356,6 +357,7 @@ class Outbox:
         parts.sort(key=lambda part: _turn(part, self._own, old_s))
         if self.is_spread:
             parts.sort(key=lambda part: _turn(part, self._own, old_s)[0] > 0 and not self._goes_first(part, now_s))
+        parts.sort(key=lambda part: not self._is_old_repair(part, now_s))
         for link, lane, readings in parts:
             if room - len(section) > wire.BATCH_BYTES + 2:
                 record, readings = self._pack(link, lane, readings, room - len(section), is_first=not section)
@@ -363,6 +365,14 @@ class Outbox:
                     section, cargo = section + record, lane.owed[readings[0]] if readings else None
                     self._sent(link, lane, Flight(readings, len(record), cargo), record, now_s)
         return section + self._pack_answers(repeats, now_s, room - len(section)) if repeats else section
+
+    def _is_old_repair(self, part: _Part, now_s: float) -> bool:
+        """Whether acknowledged readings may have been down to one copy for long. Nothing else is so hard to replace."""
+        link, lane, readings = part
+        if lane is not link.repairs or link.is_leisurely or link.stalled or link.doubted_s == NEVER:
+            return False
+        is_lacking = not readings and wire.is_reply(link.asking)
+        return is_lacking or now_s - link.doubted_s + link.unknown_s > YIELD_ROUNDS * self._round_s
 
     def _goes_first(self, part: _Part, now_s: float) -> bool:
         """Whether it is a submission that needs a try in every frame to be acknowledged in time."""
@@ -489,9 +499,10 @@ class Outbox:
         lane.due_s = lane.ride_s if link.tries < GIVE_UP_TRIES else math.inf
 
     def _is_hasty(self, link: Link, flight: Flight, now_s: float) -> bool:
-        """A late history waits for no answer: its batches go in turn, one a round, unless they would jam the air."""
+        """A late or long history waits for no answer: its batches go in turn, one a round, unless frames collide."""
         is_history = flight.cargo in (Cargo.REFILL, Cargo.COPY) and not self._means.shared_bps
-        return is_history and not link.stalled and link.is_late(now_s, self._round_s)
+        is_long = link.repairs.size > LONG_BATCHES * self._means.batch_room
+        return is_history and not link.stalled and (is_long or link.is_late(now_s, self._round_s))
 
     def _after(self, start_s: float, rounds: float) -> float:
         return start_s + (rounds - _EARLY_ROUNDS) * self._round_s

@@ -149,6 +149,10 @@ def pack_cursor(peer: int, length: int, total: int, is_reply: bool) -> bytes:
     return bytes((_CURSOR | is_reply,)) + tag(peer) + length.to_bytes(COUNT_BYTES) + total.to_bytes(SUM_BYTES)
 
 
+def is_reply(cursor: bytes) -> bool:
+    return cursor[0] > _CURSOR
+
+
 def pack_batch(sender: int, peer: int, cargo: Cargo, readings: Sequence[Reading], room: int) -> tuple[bytes, int]:
     """As many of the leading readings as share a link and fit in `room` bytes, and their number."""
     a, b = readings[0][:2]
@@ -208,7 +212,7 @@ def _unpack_addressed(record: bytes, body: bytes, ends: tuple[int, int]) -> Curs
     quoted = code(record, *ends)
     if record[0] < _BATCH:
         length, total = int.from_bytes(body[:COUNT_BYTES]), int.from_bytes(body[COUNT_BYTES:])
-        return Cursor(quoted, length, total, record[0] > _CURSOR)
+        return Cursor(quoted, length, total, is_reply(record))
     return Batch(quoted, *_unpack_batch(body, ends))
 
 

@@ -101,13 +101,14 @@ class RollCall:
 
     So when one neighbour restarts, all are counted. If many have restarted, then so, presumably, have the unheard.
     The backbone is never quiet by choice, so any of it that went unheard is presumed to have restarted regardless.
+    So is every neighbour on a cramped channel.
     News of a restart can come late, and then casts no doubt on a neighbour that has been heard since it happened.
     """
 
-    def __init__(self, senders: Senders, round_s: float, is_slow: bool) -> None:
+    def __init__(self, senders: Senders, round_s: float, is_slow: bool, is_cramped: bool = False) -> None:
         self.begun_s = self.due_s = math.inf
         self.presumed: set[int] = set()  # those that are in doubt only because they have not been heard since
-        self._senders = senders
+        self._senders, self._is_cramped = senders, is_cramped
         self._restarts, self._wait_s = 0, (SLOW_ROLL_CALL_ROUNDS if is_slow else ROLL_CALL_ROUNDS) * round_s
         self._newest_s, self._stamp_s = -math.inf, STAMP_ROUNDS * round_s
 
@@ -122,7 +123,7 @@ class RollCall:
     def close(self) -> list[int]:
         """The neighbours that are presumed to have restarted."""
         unheard, self._senders.unheard, self.due_s = self._senders.unheard, set(), math.inf
-        if self._restarts <= MANY * len(self._senders.lives):
+        if self._restarts <= MANY * len(self._senders.lives) and not self._is_cramped:
             unheard.intersection_update(heapq.nsmallest(BACKBONE, self._senders.lives))
         since_s = self._newest_s + self._stamp_s
         return sorted(peer for peer in unheard if self._senders.heard_s.get(peer, -math.inf) <= since_s)
