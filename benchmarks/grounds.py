@@ -13,6 +13,7 @@ from icestake.field.plan import read_outline
 from icestake.world.builtin import Layout, Survey, sites, survey
 from icestake.world.builtin.layout import CENTRE_M, CRS, STAKES_PER_GPS, numbered_ids, with_group
 from icestake.world.builtin.scenarios import (
+    BUILT_IN,
     FAST_BOUND,
     FAST_ICE_M_PER_DAY,
     ROUND_S,
@@ -176,6 +177,7 @@ def heavy_loss(seed: int, *_: object) -> Survey:
 GROUNDS: dict[str, Ground] = {
     "frostmark": built_in,
     "frostmark-storm": frostmark_storm,
+    "frostmark-field-small": lambda seed, *_: _with_handheld(BUILT_IN["frostmark-field-small"](seed)),
     "demo": lambda seed, *_: _with_handheld(demo(seed)),
     "storm-and-surge": lambda seed, *_: _with_handheld(storm(seed, small=True)),
     "strain-nets": strain_nets,
