@@ -1,6 +1,6 @@
 # A row of a field log was stored twice
 
-Entry: L22
+Entry: L22, L35
 
 **Found by** an independent tester (a model). A host was replaced by an empty machine, and 11 of 129 rows were then held under two ids.
 
@@ -26,6 +26,9 @@ The first two now tell their stakes that ranges are replayed, as every engine do
 **At the upgrade from 0.7.0** about 60 of 68 rows were stored twice, as a fourth found. That release dated a row by the wake that took it, rounds later than a twin may be. A stake is only ever handed a pair's newest row, so
 a reading of that value from any later time is that row: `test_a_logs_row_that_an_earlier_release_dated_by_its_wake_is_not_stored_again` in `tests/stake/test_ledger.py`.
 
-**Left.** A row that 0.7.0 had yet to deliver at the upgrade is still stored twice if the other end is handed it first: 1 or 2 rows at 60% loss, as a fifth tester (a model) found, and an expected failure.
-Its offer looks like a later row of the same value. Not tried: having the asker refuse the other's offer, which it may not do once that is repeated after a restart.
-A replaced host withholds those rows while a machine that may keep its readings is out of reach. If both ends of a link have lost a reading for good, a restarted host hands its row out anew, under another id.
+**A row that 0.7.0 had yet to deliver** at the upgrade was stored twice if the other end was handed it first: 1 or 2 rows at 60% loss, as a fifth tester (a model) found.
+Its offer looks like a later row of the same value. Asking about it, [as for a submission](a-backup-revived-a-refused-submission.md), is not safe: `b` acknowledges a measured reading, so after one lost disk the unanswered row is the only copy.
+Refusing every offer that has a later twin is not safe either, since a log can repeat a value. But the slot `inherited` can name the very rows that the old release left unanswered, and now does.
+A stake refuses an earlier twin of those alone, in every life. `test_a_logs_row_that_an_earlier_release_had_yet_to_deliver_is_not_stored_again` has 30 draws at 60% loss, with up to two more restarts.
+
+**Left.** A replaced host withholds those rows while a machine that may keep its readings is out of reach. If both ends of a link have lost a reading for good, a restarted host hands its row out anew, under another id.

@@ -13,6 +13,6 @@ It outlives a kill, and reaches the disk with the next sync. A stake's `-wal` ha
 that write leaves. Calling them damaged would call every power cut damage. A second sync only moves the question to the second write. A reading
 that goes this way is still on its other end's disk, and `readings` exits 1 if an acknowledged one is in no row.
 
-**Tests.** `test_the_last_write_is_damaged_if_it_was_synced_and_torn_if_not`, and `test_a_blank_sector_in_a_disks_last_commit_is_named`, whose case without an index is expected to fail.
+**Tests.** `test_the_last_write_is_damaged_if_it_was_synced_and_torn_if_not`, and `test_a_blank_sector_in_a_disks_last_commit_loses_nothing_in_silence`. For a stake's disk the argument above was wrong: [the second write need hold nothing](a-torn-block-took-a-synced-commit.md).
 
 **Cost.** Journal format 4: 505 bytes a file, and one more page in each sync. Formats 1 to 3 are read.

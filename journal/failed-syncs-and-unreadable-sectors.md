@@ -15,8 +15,7 @@ Entry: new
 | A stake held a submission twice after one bad bit in its `-wal` | the salvage united the log's sound start with the whole log, and so undid a replacement | the later version of a key stands |
 | A zeroed `host0.folder` gave a traceback | its empty name was used | `--data` is used |
 
-**Open.** An unreadable `saved`, `*.folder`, list of parts or journal still keeps a host down. Taking the first two for empty could start it on older disks. One test of that is expected to fail.
-So is `test_zeros_over_the_last_commit_of_a_logs_first_lap_are_named`: zeros that reach the end of a `-wal`'s first lap pass for unused room, though the index counts frames there.
+**Open then,** and [mended since](a-torn-block-took-a-synced-commit.md) for a stake's files and `saved`: an unreadable `saved`, `*.folder`, list of parts or journal still keeps a host down. Taking the first two for empty could start it on older disks.
 
 **Tests.** `tests/storage/test_bad_media.py`, `test_read_errors_that_pass_cost_no_machine_its_logs`.
 
