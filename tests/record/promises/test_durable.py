@@ -75,6 +75,7 @@ def test_the_loss_of_one_machine_exempts_nothing(tmp_path, lost, a, b, holds):
         ([""] * 6, [wipe(15, [0]), wipe(18, [1])], False),
         ([""] * 6, [wipe(15, [0, 1, 2])], True),
         ("aaabbb", [wipe(15, [0, 1, 2])], False),
+        ("aaabbb", [wipe(4, [0, 1, 2])], False),  # half a round after the acknowledgement
         ("abcabc", [wipe(15, [0, 1])], False),
         ("aaabbb", [wipe(15, [0, 1, 2]), wipe(18, [3])], True),
         ("aaaaaa", [wipe(15, [0, 1])], True),

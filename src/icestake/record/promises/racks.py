@@ -37,7 +37,10 @@ class Racks:
         released_s = t_s + run.round_s + np.minimum(run.machines.lag_s[stakes], MOST_LAG_ROUNDS * run.round_s)
         cuts = [each for each in run.incidents if each.declared and each.fault.acts_as in _CUTTING]
         struck = [self._hosts_of(cut) for cut in cuts]
-        absent = [(cut.fault.start_s <= released_s) & (t_s <= self._back_s(cut)) for cut in cuts]
+        absent = []
+        for cut in cuts:  # a host that crashes with others could reach them for as long as it ran
+            is_own_crash = np.isin(stakes, cut.stakes) & (cut.fault.kind == "crash")
+            absent.append((cut.fault.start_s <= np.where(is_own_crash, t_s, released_s)) & (t_s <= self._back_s(cut)))
         for host, first_s in run.machines.first_s.items():
             if first_s and not run.recorded_from_s[run.machines.of_stake == host].any():  # it was launched late
                 struck.append({host})
