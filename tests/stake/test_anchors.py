@@ -37,6 +37,16 @@ def test_two_first_baselines_give_no_side_and_no_lobes_until_a_third_has_had_tim
     assert CHECK_ROUNDS <= counts.count(2) <= CHECK_ROUNDS + RESECT_ROUNDS
 
 
+def test_two_first_baselines_that_are_longer_than_the_road_leave_images_that_hold_the_gps_stake():
+    net = Net(grid() | {"beside": grid()["0,0"] + 1}).run(3 * CHECK_ROUNDS)
+    anchors = net.stakes["beside"].anchors
+    anchors.count, anchors._first_resected, anchors.clouds[:, 0] = 2, math.inf, net.places["beside"] + 12
+    anchors._take_images(net.rounds * ROUND_S)
+    assert anchors.unchecked and all(
+        abs(each.mean - net.places["beside"]) < 2 * each.major_m for each in anchors.images
+    )
+
+
 @pytest.mark.parametrize("tie_m", [15.0, 40.0])
 def test_doubt_about_a_gps_stakes_links_does_not_widen_its_own_region(tie_m):
     """With the larger doubt it has no mode at all."""

@@ -118,10 +118,9 @@ def test_stakes_in_one_hole_are_placed_like_the_rest(tmp_path):
     assert run(tmp_path, SQUARE + twins, 50).series["open_share"][-1] >= 0.85
 
 
-def test_a_whole_survey_in_one_hole_stays_honest(tmp_path, request):
+def test_a_whole_survey_in_one_hole_stays_honest(tmp_path):
     scores = run(tmp_path, [{"gps": int(n < 3)} for n in range(20)], 40).scores
     assert scores.covered.mean() > 0.98 and not scores.misleading.any()
-    request.applymarker(pytest.mark.xfail(strict=False, reason="a stake can take two wrong lobes for a few rounds"))
     assert scores.covered.all()
 
 

@@ -186,7 +186,10 @@ class Anchors:
             return
         if self.unchecked:  # either baseline, or either fix, may be wrong by any amount
             road_m = self.beacons.nearest_m or self.beacons.span_m  # the nearest may be its own, left out or dead
-            self.images = [as_gaussian(cloud)._replace(v=road_m**2, b=0j) for cloud in self.clouds]
+            # The stake is within that of a fix, but a wrong baseline can put the images further from them all.
+            fixes = [complex(*self.beacons.table[each.slot, :2]) for each in self.beacons.held.values()]
+            away_m = max(min(abs(cloud[0] - fix) for fix in fixes) for cloud in self.clouds)
+            self.images = [as_gaussian(cloud)._replace(v=max(road_m, away_m) ** 2, b=0j) for cloud in self.clouds]
             return
         known, ice = (self.beacons.table, self.baselines.own), (now_s, model.bound_m_per_s, model.range_m)
         if len(hands_left(log_odds)) > 1:
