@@ -91,3 +91,13 @@ def test_contrary_evidence_at_its_source_takes_a_term_back_everywhere():
     assert all(abs(stake.anchors.hand.log_odds(0.0)) == 15 for stake in net.run(25).stakes.values())
     source.testify(-6.0)
     assert all(stake.anchors.hand.log_odds(0.0) == 0 for stake in net.run(25).stakes.values())
+
+
+def test_a_stake_with_a_new_frame_takes_no_term_back_from_those_who_had_it_from_itself():
+    """Its patch may have been folded meanwhile, as beside a move, and the sign would then circle for good."""
+    net = band(off_axis=False).run(20)
+    anchors = net.stakes["0,1"].anchors
+    anchors.hand.testify(15.0)
+    net.run(15)
+    anchors.frame.id += 1
+    assert anchors.hand.update(True, 0.0) and anchors.hand.log_odds(0.0) == 0

@@ -2,7 +2,8 @@
 
 A GPS stake whose own resection is decisive floods that log-odds as a term under its tag. Each hop turns the sign if
 the two frames are mirror images of each other. A term that comes round a loop has the same key, so it replaces itself,
-and no stake adds anything to it: a peer's confidence is never evidence.
+and no stake adds anything to it: a peer's confidence is never evidence. Nor does a stake take a term back from peers
+that may have had it from itself: as in loop-free routing, an offer must be nearer to the source than it has been.
 """
 
 import math
@@ -48,6 +49,7 @@ class Hand:
         self._tag = neighbours.address & 0xFFFFFF
         self._terms: dict[int, Term] = {}  # by source
         self._offers: dict[Peer, dict[int, Term]] = {}
+        self._nearest: dict[int, tuple[int, int]] = {}  # by source: a version, and the fewest hops that it had here
         self._heard = False
         self._right = self._left = 0  # the strongest term for each hand
 
@@ -117,7 +119,10 @@ class Hand:
         version, votes = (self._terms.get(source) or offers[0][1]).version, []
         for _, offer in offers:
             version = offer.version if _newer(offer.version, version) else version
+        held_version, hops = self._nearest.get(source, (-1, 0))
         for peer, offer in offers:
+            if held_version == version and offer.hops >= hops:
+                continue
             link = self._frame.links[peer.slot]
             if offer.version == version and offer.log_odds and link[NOISE] and peer.patch[:1] == bytes((offer.frame,)):
                 weight = WITNESSES if peer.has_gps and peer.address & 0xFFFFFF == source else 1
@@ -141,6 +146,9 @@ class Hand:
     def _keep(self, source: int, term: Term) -> None:
         held, terms = self._terms.get(source), self._terms
         terms[source], record = term, _RECORD.pack(source, *term[:3], term.log_odds + 128)
+        if term.log_odds:
+            version, hops = self._nearest.get(source, (-1, 0))
+            self._nearest[source] = term.version, min(term.hops, hops) if version == term.version else term.hops
         if held and held._replace(hops=term.hops) == term:
             self._outbox.reword(wire.HAND, source, record)
         else:
@@ -148,5 +156,6 @@ class Hand:
         if len(terms) > MAX_TERMS:
             weakest = min(terms.keys() - {source}, key=lambda each: (abs(terms[each].log_odds), each))
             del terms[weakest]
+            self._nearest.pop(weakest, None)
             self._outbox.withdraw(wire.HAND, weakest)
         self._right, self._left = (max(0, *(sign * each.log_odds for each in terms.values())) for sign in (1, -1))
