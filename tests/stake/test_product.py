@@ -14,6 +14,7 @@ from icestake.stake.radio.neighbours import (
     MISSED,
     MODES,
     MUTUAL,
+    NLOS,
     RANGE,
     TIER,
     VARIANCE,
@@ -100,6 +101,14 @@ def test_one_peer_that_is_far_from_where_its_range_allows_does_not_pull():
     clouds[0, 0, 0] += 15.0
     relax(own, 2.0, False, False, 0j, table, clouds, new_clouds(MAX_PEERS), zero, 0.05, 3.0, zero, step)
     assert abs(step[0]) < 0.01
+
+
+@pytest.mark.parametrize(("extra_m", "pulls"), [(1.5, False), (-1.5, True)])
+def test_a_link_that_a_patch_has_blamed_pulls_again_if_it_is_too_short_for_a_blocked_path(extra_m, pulls):
+    (table, clouds), step, zero = ring(), new_clouds(), new_clouds()
+    table[0, [RANGE, NLOS]] = 50.0 + extra_m, 1
+    relax(zero, 0.5, False, False, 0j, table, clouds, new_clouds(MAX_PEERS), zero, 0.05, 3.0, zero, step)
+    assert step[0].real > 0.25 if pulls else abs(step[0]) < 0.01
 
 
 @pytest.mark.parametrize(

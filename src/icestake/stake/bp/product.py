@@ -205,8 +205,8 @@ def relax(
             trust = 0.0  # the other links fit, and a peer that is out of step with them has a wide `variance` as well
         else:
             trust = 1.0 / (1.0 + (square * variance / (variance + unrest) / 25.0) ** 2)
-        if row[NLOS] and square > 1.0:
-            trust *= 0.03
+        if row[NLOS] and square > 1.0:  # no blocked path is too short: a patch has then blamed the wrong link
+            trust *= 0.03 if residuals[0] > 0 else 1.0
         elif row[NLOS]:
             trust *= 0.15
         # A much vaguer peer must not drag this stake along, and a very short link has no direction to speak of.
