@@ -31,7 +31,7 @@ STEEPEST_ICE_DEG = 30.0  # that a stake may ride onto and stay standing: a littl
 # What hardware does on ice, where a scenario's defaults are kinder. Plans and real stakes start from these.
 REALISTIC: dict[str, dict[str, Any]] = {
     "radio": {"collisions": True, "clock_drift_ppm": 20.0},  # half duplex, and a watch crystal
-    "gps": {"sigma_m": 0.7, "wander_sigma_m": 0.7, "shared_sigma_m": 0.3},  # the best of five stations' logs
+    "gps": {"wander_sigma_m": 0.5, "shared_sigma_m": 0.3},  # as a good glacier station's log: 0.77 m in all
     "terrain": {"max_slope_deg": STEEPEST_ICE_DEG},
 }
 

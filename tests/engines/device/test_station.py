@@ -74,7 +74,7 @@ def test_the_map_scale_follows_from_the_crs_and_the_altitude(config):
 
 def test_a_real_stake_assumes_real_hardware_unless_it_is_told_otherwise(config, tmp_path):
     sheet = config.told.sheet
-    assert sheet.radio.collisions and sheet.gps.wander_sigma_m > 0.5 and sheet.terrain.max_slope_deg > 25
+    assert sheet.radio.collisions and sheet.gps.wander_sigma_m > 0 and sheet.terrain.max_slope_deg > 25
     keys = {"survey": "east", "gps": {"wander_sigma_m": 0}, "terrain": {"altimeter": "live"}}
     survey = support.write(tmp_path, STAKES, {}, **SURVEY, **keys)
     assert icestake(tmp_path / "s0.toml", "--write", "s0", "--scenario", survey, "--altimeter", "baro").exit_code == 0

@@ -10,7 +10,6 @@ import numpy as np
 import tomli_w
 
 from icestake.world.builtin.layout import CRS, Layout, fastest, lay, with_group
-from icestake.world.settings import REALISTIC
 from icestake.world.tables import Stakes, write_stakes
 
 ROUND_S = 60
@@ -63,8 +62,10 @@ def frostmark_field(seed: int, small: bool = False) -> Survey:
     """`frostmark` with radios and receivers as they are sold."""
     plain = frostmark(seed, small)
     radio = {"range_m": 120.0, "max_frame_bytes": 128, "frame_overhead_bytes": 21, "one_way_share": 0.05}
+    radio |= {"collisions": True, "clock_drift_ppm": 20.0}
     ranging = {"range_m": 90.0, "answer_bytes": 8}
-    hardware = {"radio": REALISTIC["radio"] | radio, "ranging": ranging, "gps": REALISTIC["gps"]}
+    gps = {"sigma_m": 0.7, "wander_sigma_m": 0.7, "shared_sigma_m": 0.3}
+    hardware = {"radio": radio, "ranging": ranging, "gps": gps}
     return replace(plain, settings=plain.settings | hardware)
 
 
