@@ -190,12 +190,10 @@ def test_short_replantings_do_not_add_up(by_m):
     assert is_barred(crevasses(148, lambda now: by_m * np.searchsorted(range(23, 148, 10), now), read_days=24), 148)
 
 
-@pytest.mark.xfail(raises=AssertionError, reason="a later search puts the old readings where the stakes now stand")
 def test_a_crevasse_is_listed_once_after_a_replanting():
     assert len(crevasses(26, lambda now: -120 * (now > 23))) == 1
 
 
-@pytest.mark.xfail(raises=AssertionError, reason="stakes that were replanted no longer measure it")
 def test_a_crevasse_that_shuts_after_a_short_replanting_is_closed():
     assert {each.state for each in crevasses(56, lambda now: -25 * (now > 23), reset_day=33)} == {"closed"}
 

@@ -36,7 +36,6 @@ def test_two_gaps_with_one_row_of_stakes_between_them_are_not_clear(survey):
     assert not after.intersection(lines).length and after.area > 10_000
 
 
-@pytest.mark.xfail(raises=AssertionError, reason="a row that steps to both sides passes for stakes that were moved")
 def test_two_gaps_with_one_row_of_stakes_between_them_are_listed(survey):
     assert survey.at().crevasses
 

@@ -92,10 +92,7 @@ def test_two_wide_gaps_with_one_row_of_stakes_between_them_are_listed(seed):
     assert crevasse.hazard.covers(GAP) and crevasse.hazard.covers(shapely.affinity.translate(GAP, 53))
 
 
-ONE_ROW = pytest.mark.xfail(strict=True, reason="a slab of one row passes for stakes that were replanted")
-
-
-@pytest.mark.parametrize("slab_m", [pytest.param(45, marks=ONE_ROW), 90, 135])
+@pytest.mark.parametrize("slab_m", [45, 90, 135])
 def test_the_gap_behind_a_slab_that_slides_is_listed(slab_m):
     def part(xy):
         return (xy[:, 0] > 247) & (xy[:, 0] < 247 + slab_m)
@@ -150,7 +147,6 @@ def test_neighbouring_radios_that_begin_to_read_long_are_no_gap():
     assert find_gaps(tame(links, DataSheet()), 0, 8 * HOUR_S, xy, staged.RANGE_M) == []
 
 
-@pytest.mark.xfail(raises=AssertionError, reason="the links across a row of long radios step like those across a gap")
 def test_three_radios_in_a_row_that_begin_to_read_3_m_long_are_no_gap():
     for seed in range(4):
         rng = np.random.default_rng(seed)
@@ -248,7 +244,6 @@ def test_a_gap_that_narrows_at_once_stays_barred_with_its_new_width(wide_m, narr
     assert barred(split, 29).covers(GAP) and crevasse.opening_m.low <= narrow_m <= crevasse.opening_m.high
 
 
-@pytest.mark.xfail(raises=AssertionError, reason="stakes that are replanted together look like a block that slides")
 def test_two_stakes_that_were_replanted_together_are_no_gap():
     for seed in range(4):
         split = Split(
@@ -257,7 +252,6 @@ def test_two_stakes_that_were_replanted_together_are_no_gap():
         assert split.crevasses(5) == []
 
 
-@pytest.mark.xfail(raises=AssertionError, reason="with one row on each bank, a gap under 5 m looks like even strain")
 def test_a_narrow_gap_along_a_traverse_of_two_rows_is_listed():
     for seed in range(4):
         rng = np.random.default_rng(seed)

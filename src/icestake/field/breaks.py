@@ -12,16 +12,18 @@ from scipy.spatial import cKDTree
 from icestake.field.crevasses import Sighting, strip_along
 from icestake.field.gape import Gape, banks_of
 from icestake.field.histories import Histories
+from icestake.field.holes import FEWEST_IN_A_ROW
 from icestake.field.opening import Interval, Jump
 from icestake.field.rates import Ranging
 from icestake.field.steps import Steps
 
 _TOGETHER = 2.0  # in radio ranges: steps this near each other, at one time, have one cause
 _MOSTLY = 0.75  # of a gap's steps lengthen their links; a slide shortens as many
-_APART = 0.8  # of the steps nearest to those that lengthen do so too, behind a slab
+_SHRUNK = 0.4  # of the growth. A block shortens its links as much as it lengthens them, unless it is at the edge
+_APART = 16.0  # Hotelling's T squared between the places of the two kinds; chance gives it about once in a thousand
+_BEHIND = 0.6  # of its move: links that grew by less lie along a block's sides
 _OWN_STEPS = 4
 _ONE_SIDED = 0.4  # the least length of the mean direction of a bank stake's steps, from three on
-_FEWEST_IN_A_ROW = 3
 _LISTED_WEIGHT = 4
 _FEWEST_ASLANT = 4
 _PLACE_ERROR_M, _STEP_ERROR_M = 3.0, 0.5
@@ -31,6 +33,26 @@ _STRENGTH = 1000.0
 
 def breaks(ranging: Ranging, t_s: float, xy: np.ndarray, range_m: float) -> Iterator[Steps]:
     """The steps known by `t_s` that parted the ice at one place and time, but for those of a stake that was moved."""
+    links = ranging.links
+    for _, own in events(ranging, t_s, xy, range_m):
+        grew = own.after_m > own.before_m
+        if not grew.all() and grew.any() and _aslant_m(own, links, xy, range_m).low > 0:
+            yield own
+        elif grew.any() and (grew.mean() >= _MOSTLY or _is_block(own, links, xy)):
+            yield own.take(grew)
+
+
+def blocks(ranging: Ranging, t_s: float, xy: np.ndarray, range_m: float) -> list[Steps]:
+    """The steps round each group of stakes that moved as one among the others. A slab slid, or a crew replanted it."""
+    # A mean of several results may lie partway through the move, so steps that follow each other belong together.
+    found = events(ranging, t_s, xy, range_m, slack_s=1.0)
+    return [every for every, own in found if _is_block(own, ranging.links, xy)]
+
+
+def events(
+    ranging: Ranging, t_s: float, xy: np.ndarray, range_m: float, slack_s: float = 0.0
+) -> Iterator[tuple[Steps, Steps]]:
+    """All the steps of one place and time, and those of them that no lone stake explains."""
     links, steps = ranging.links, ranging.steps
     middles = (xy[links.a[steps.link]] + xy[links.b[steps.link]]) / 2
     known = (steps.known_s <= t_s) & np.isfinite(middles[:, 0])
@@ -38,24 +60,24 @@ def breaks(ranging: Ranging, t_s: float, xy: np.ndarray, range_m: float) -> Iter
     if not known.any():
         return
     i, j = cKDTree(middles).query_pairs(_TOGETHER * range_m, output_type="ndarray").T
-    at_once = (steps.from_s[i] < steps.to_s[j]) & (steps.from_s[j] < steps.to_s[i])
+    at_once = (steps.from_s[i] < steps.to_s[j] + slack_s) & (steps.from_s[j] < steps.to_s[i] + slack_s)
     count, group = connected_components(coo_array((at_once[at_once], (i[at_once], j[at_once])), (len(middles),) * 2))
     newest_s = links.newest_s(t_s)
     for label in range(count):
-        own = _between_banks(steps.take(group == label), links, newest_s, xy)
-        grew = own.after_m > own.before_m
-        if not grew.all() and grew.any() and _aslant_m(own, links, xy, range_m).low > 0:
-            yield own
-        elif grew.any() and (grew.mean() >= _MOSTLY or _lie_apart(grew, xy[links.a[own.link]], xy[links.b[own.link]])):
-            yield own.take(grew)
+        every = steps.take(group == label)
+        yield every, _between_banks(every, links, newest_s, xy)
 
 
-def _lie_apart(grew: np.ndarray, a: np.ndarray, b: np.ndarray) -> bool:
-    """Links grow behind a slab and shrink before it. Along a line that only slips, the two kinds are mixed."""
-    if grew.sum() < _FEWEST_ASLANT:
+def _is_block(steps: Steps, links: Histories, xy: np.ndarray) -> bool:
+    """Links grow behind a block and shrink before it. Along a line that slips, the two kinds lie among each other."""
+    change_m = steps.after_m - steps.before_m
+    grew = change_m > 0
+    if min(grew.sum(), (~grew).sum()) < _FEWEST_ASLANT or -change_m[~grew].sum() < _SHRUNK * change_m[grew].sum():
         return False
-    middles = (a + b) / 2
-    return bool(grew[cKDTree(middles).query(middles[grew], (2, 3, 4))[1]].mean() >= _APART)
+    middles = (xy[links.a[steps.link]] + xy[links.b[steps.link]]) / 2
+    behind, before = (np.average(middles[own], 0, np.abs(change_m[own])) for own in (grew, ~grew))
+    spread = sum(np.cov(middles[own].T, aweights=np.abs(change_m[own])) / own.sum() for own in (grew, ~grew))
+    return bool((before - behind) @ np.linalg.solve(spread + _PLACE_ERROR_M**2 * np.eye(2), before - behind) >= _APART)
 
 
 def _between_banks(steps: Steps, links: Histories, newest_s: np.ndarray, xy: np.ndarray) -> Steps:
@@ -66,8 +88,7 @@ def _between_banks(steps: Steps, links: Histories, newest_s: np.ndarray, xy: np.
     ends = np.append(a, b)
     stepped, others = (np.bincount(own, minlength=len(xy)) for own in (ends, np.append(links.a[kept], links.b[kept])))
     is_alone = (stepped >= _OWN_STEPS * np.maximum(others, 1)) | _step_all_round(a, b, xy)
-    shrank = steps.after_m < steps.before_m
-    is_alone &= ~_in_rows(is_alone & ~np.isin(np.arange(len(xy)), [a[shrank], b[shrank]]), links, kept)
+    is_alone &= ~_in_rows(is_alone, links, kept)
     return steps.take(~is_alone[a] & ~is_alone[b])
 
 
@@ -80,10 +101,10 @@ def _step_all_round(a: np.ndarray, b: np.ndarray, xy: np.ndarray) -> np.ndarray:
 
 
 def _in_rows(is_parted: np.ndarray, links: Histories, kept: np.ndarray) -> np.ndarray:
-    """Stakes that have parted from all sides, but keep their links to each other, stand between two gaps."""
+    """Stakes that have parted from all sides, but keep their links to each other, are a slab, or between two gaps."""
     rows = kept & is_parted[links.a] & is_parted[links.b]
     _, row = connected_components(coo_array((rows[rows], (links.a[rows], links.b[rows])), (len(is_parted),) * 2))
-    return np.bincount(row)[row] >= _FEWEST_IN_A_ROW
+    return np.bincount(row)[row] >= FEWEST_IN_A_ROW
 
 
 def find_gaps(
@@ -98,17 +119,30 @@ def find_gaps(
         alike = [sighting.links for sighting in sighted if np.isin(steps.link, sighting.links).any()]
         if not (is_news or (alike and steps.weight > 1)):
             continue
-        spans = (xy[b] - xy[a]) @ (1, 1j)
-        line = _line((xy[a] + xy[b]) @ (0.5, 0.5j), spans, range_m)
-        across = shapely.multilinestrings(np.stack([xy[a], xy[b]], axis=1))
-        hazard = strip_along(line, range_m).union(across.buffer(_PLACE_ERROR_M, quad_segs=2))
-        if _step_all_round(a, b, xy).sum() >= _FEWEST_IN_A_ROW:  # two gaps, with the line between them
-            hazard = hazard.union(across.buffer(range_m / 2).buffer(_PLACE_ERROR_M - range_m / 2))
         whole, others = steps.in_all(), np.setdiff1d(np.concatenate([steps.link, *alike]), steps.link)
         placed = np.isfinite(xy[ranging.links.a[others], 0] + xy[ranging.links.b[others], 0])
         jump = _jump(whole, whole.with_changes_of(others[placed], ranging.links, t_s), ranging.links, xy, range_m)
-        found.append(Sighting(line, hazard, steps.link, banks_of(line, xy, range_m), jump.width_m, _STRENGTH, jump))
+        found.append(_sighted(steps, jump, ranging.links, xy, range_m))
     return found
+
+
+def behind(block: Steps, links: Histories, xy: np.ndarray, range_m: float) -> Sighting:
+    """The gap that a block has left, if it was the ice that moved. If it was only the stakes, there is none."""
+    block = block.by_link()
+    change_m = block.after_m - block.before_m
+    steps = block.take(change_m >= min(_BEHIND * np.quantile(np.abs(change_m), 0.9), change_m.max()))
+    jump = _jump(steps, steps, links, xy, range_m)
+    return _sighted(steps, jump._replace(width_m=jump.width_m._replace(low=0.0), is_sure=False), links, xy, range_m)
+
+
+def _sighted(steps: Steps, jump: Jump, links: Histories, xy: np.ndarray, range_m: float) -> Sighting:
+    a, b = links.a[steps.link], links.b[steps.link]
+    line = _line((xy[a] + xy[b]) @ (0.5, 0.5j), (xy[b] - xy[a]) @ (1, 1j), range_m)
+    across = shapely.multilinestrings(np.stack([xy[a], xy[b]], axis=1))
+    hazard = strip_along(line, range_m).union(across.buffer(_PLACE_ERROR_M, quad_segs=2))
+    if _step_all_round(a, b, xy).sum() >= FEWEST_IN_A_ROW:  # two gaps, with the line between them
+        hazard = hazard.union(across.buffer(range_m / 2).buffer(_PLACE_ERROR_M - range_m / 2))
+    return Sighting(line, hazard, steps.link, banks_of(line, xy, range_m), jump.width_m, _STRENGTH, jump)
 
 
 def _jump(steps: Steps, across: Steps, links: Histories, xy: np.ndarray, range_m: float) -> Jump:

@@ -14,6 +14,7 @@ from icestake.field.cracks import Window, find_cracks
 from icestake.field.drift import Drift
 from icestake.field.gape import Banks, banks_of, links_on, relocate, settle
 from icestake.field.opening import OUT_OF_DATE_S, Interval, Jump
+from icestake.field.parts import Stands
 from icestake.field.rates import SUDDEN_DAYS, Rates, Slopes
 from icestake.record.estimates import Estimates
 from icestake.stake.ports import DAY_S
@@ -46,6 +47,11 @@ class Sighting(NamedTuple):
     strength: float  # as a multiple of what the test asks
     jump: Jump | None = None  # if it opened wide at once
     drift: Drift | None = None  # up to the inventory's search, if that is a later one
+    stands: Stands | None = None  # likewise
+
+    @property
+    def is_suspected(self) -> bool:
+        return bool(self.jump and not self.jump.is_sure)
 
 
 class _Candidate(NamedTuple):
@@ -98,6 +104,8 @@ def find_crevasses(rates: Rates, xy: np.ndarray, range_m: float, around: np.ndar
     sigmas = -special.ndtri(_NOISE_LINES / (_TRIES_PER_WINDOW * windows))
     tree = cKDTree(middles)
     if around is not None:
+        if not np.isin(rows, around).any():
+            return []
         centres = centres[cKDTree(middles[np.isin(rows, around)]).query(centres)[0] <= _CORE * scale_m]
     pieces = []
     for centre in centres:

@@ -13,6 +13,7 @@ from icestake.stake.ports import DAY_S
 
 _CARRIERS = 5  # a point moves with the median of its nearest stakes
 _EARLIER_S = DAY_S  # a sighting whose links were read so much sooner measures what the others missed
+_MOST_LINKS = 2 / 3  # of those that grew behind a block: with so many across a crevasse, it broke away there
 _NEW_SHARE = 0.3  # of a sighting's line: with so much outside the known strip, it adds to the crevasse
 
 
@@ -54,12 +55,18 @@ def joined(same: list[Entry], sighting: Sighting, t_s: float, xy: np.ndarray, li
 
 
 def is_same(new: Sighting, known: list[Sighting], xy: np.ndarray) -> bool:
+    return any(_is_same(new, old, xy) for old in known)
+
+
+def _is_same(new: Sighting, old: Sighting, xy: np.ndarray) -> bool:
     """Whether most of the shorter of the two lies in the other's strip, or the steps of one explain the other."""
-    return any(
+    if new.is_suspected != old.is_suspected:  # a block's rim may cross a crevasse, or run beside it
+        rim, crevasse = (new, old) if new.is_suspected else (old, new)
+        return bool(np.isin(rim.links, crevasse.links).mean() >= _MOST_LINKS)
+    return bool(
         ((new.jump or old.jump) and np.isin(new.links, old.links).any())
         or new.line.intersection(_strip([old], xy)).length > new.line.length / 2
         or carried_shape(old.line, old, xy).intersection(new.hazard).length > old.line.length / 2
-        for old in known
     )
 
 

@@ -19,10 +19,12 @@ _BAND = 2.0  # to each side of the line
 _ROUGH_OVER, _SMOOTH_OVER = (1.15, 4.0), 2.5
 _TIPS = (0.4, 1.2, 1e4)  # how far the crack may run on past the line
 _UNSURE = 0.3  # a stake this near the line may be on either bank
+_CARRIED = 0.5  # a slab that slid further has taken its crack to another place
 _STEP, _HALVES = 0.25, (0.6, 1.1, 1.8)  # between the short cracks that are tried, and from their middles to their tips
 _TURN = np.pi / 12
 _MOST_STAKES = 300
 _SWAP_GAIN = 4.0  # in noise variances: what moving a stake to the other bank must explain
+_SIDED_SIGMAS = 3.0  # a smaller opening shows no banks, and moving stakes between them would only fit the noise
 _MODEL_ERROR = 0.002  # metres, or metres a day: no link is surer than this
 _ROUGHNESS = np.geomspace(1e-2, 1e3, 26)  # tried, in link errors
 
@@ -34,6 +36,15 @@ class Banks(NamedTuple):
     xy: np.ndarray
     opening: np.ndarray  # (stakes, 2)
     scale_m: float
+    line: shapely.LineString
+    tip: float = _TIPS[0]
+    unsure: tuple[int, ...] = ()  # rows whose bank each measurement finds for itself
+    carried: np.ndarray | None = None  # `opening` if stakes that moved took their ice along, as on a slab
+
+    @property
+    def sides(self) -> np.ndarray:
+        """Which bank each stake is on."""
+        return self.opening @ self.opening[np.hypot(*self.opening.T).argmax()] > 0
 
     def holds(self, a: np.ndarray, b: np.ndarray) -> np.ndarray:
         return np.isin(a, self.stakes) & np.isin(b, self.stakes)
@@ -122,11 +133,15 @@ class _Flow:
 
 
 def _kernels(gaps: np.ndarray) -> Iterator[np.ndarray]:
-    """Matérn 5/2 for rough ice. Ice that only bends smoothly would pass for rough without the Gaussian one."""
+    """Matérn 5/2 for rough ice. Ice that only bends smoothly would pass for rough without the Gaussian one.
+
+    In the last each stake moves by itself, as in new holes that are too near the old to be found one by one.
+    """
     for length in _ROUGH_OVER:
         apart = np.sqrt(5) * gaps / length
         yield (1 + apart + apart**2 / 3) * np.exp(-apart) * length**2
     yield np.exp(-((gaps / _SMOOTH_OVER) ** 2) / 2) * _SMOOTH_OVER**2
+    yield np.eye(len(gaps))
 
 
 def banks_of(line: shapely.LineString, xy: np.ndarray, scale_m: float) -> Banks:
@@ -135,7 +150,38 @@ def banks_of(line: shapely.LineString, xy: np.ndarray, scale_m: float) -> Banks:
     boxed = np.flatnonzero((np.abs(xy - middle) < line.length + _BAND * scale_m).all(axis=1))
     gap_m = shapely.distance(line, shapely.points(xy[boxed]))
     stakes = np.sort(boxed[np.argsort(gap_m)[: min((gap_m <= _BAND * scale_m).sum(), _MOST_STAKES)]])
-    return Banks(stakes, xy[stakes], _opening(line, xy[stakes], scale_m, _TIPS[0])[0], scale_m)
+    return Banks(stakes, xy[stakes], _opening(line, xy[stakes], scale_m, _TIPS[0])[0], scale_m, line)
+
+
+def is_beside(banks: Banks, xy: np.ndarray, held: int) -> np.ndarray:
+    """Which of these points could join banks that hold so many already. The nearest are taken.
+
+    None past the line's ends is: the crack may run on there, and would then pass for rough flow.
+    """
+    points = shapely.points(xy)
+    is_abreast = np.abs(shapely.line_locate_point(banks.line, points, normalized=True) - 0.5) < 0.5
+    gap_m = np.where(is_abreast, shapely.distance(banks.line, points), np.inf)
+    return (gap_m <= _BAND * banks.scale_m) & (np.argsort(np.argsort(gap_m)) < 2 * _MOST_STAKES - held)
+
+
+def banks_with(banks: Banks, stakes: np.ndarray, xy: np.ndarray) -> Banks:
+    """With these stakes added in later holes, and all numbered by their rows.
+
+    No readings have shown the bank of one that stands near the line.
+    """
+    count = len(banks.stakes)
+    opening, gap_m = _opening(banks.line, xy, banks.scale_m, banks.tip)
+    before = np.minimum(np.searchsorted(banks.stakes, stakes), count - 1)
+    is_near = np.isin(stakes, banks.stakes) & (np.hypot(*(xy - banks.xy[before]).T) < _CARRIED * banks.scale_m)
+    unsure = np.flatnonzero(gap_m < _UNSURE * banks.scale_m)
+    carried = np.vstack([banks.opening, np.where(is_near[:, None], banks.opening[before], opening)])
+    return banks._replace(
+        stakes=np.arange(count + len(xy)),
+        xy=np.vstack([banks.xy, xy]),
+        opening=np.vstack([banks.opening, opening]),
+        unsure=tuple(count + unsure[np.argsort(gap_m[unsure])]),
+        carried=carried if is_near.any() else None,
+    )
 
 
 def links_on(
@@ -153,14 +199,21 @@ def settle(
 ) -> tuple[Banks, Gape]:
     """Finds how far the crack runs, and which bank the stakes nearest to it are on."""
     flow = _Flow(banks, links, others)
-    shapes = [_opening(line, banks.xy, banks.scale_m, tip) for tip in _TIPS]
-    opening, gap_m = min(shapes, key=lambda shape: flow.fit(shape[0])[0])
+    shapes = {tip: _opening(line, banks.xy, banks.scale_m, tip) for tip in _TIPS}
+    tip = min(shapes, key=lambda tip: flow.fit(shapes[tip][0])[0])
+    opening, gap_m = shapes[tip]
+    opening, gape = _sided(flow, opening, np.argsort(gap_m)[: (gap_m < _UNSURE * banks.scale_m).sum()].tolist())
+    return banks._replace(opening=opening, tip=tip), gape
+
+
+def _sided(flow: _Flow, opening: np.ndarray, unsure: Sequence[int]) -> tuple[np.ndarray, Gape]:
+    """Moves each of these rows to the other bank, if that explains more."""
     misfit, gape, _ = flow.fit(opening)
-    for stake in np.argsort(gap_m)[: (gap_m < _UNSURE * banks.scale_m).sum()]:
-        swapped = opening * np.where(np.arange(len(gap_m)) == stake, -1, 1)[:, None]
+    for stake in unsure:
+        swapped = opening * np.where(np.arange(len(opening)) == stake, -1, 1)[:, None]
         if (fit := flow.fit(swapped))[0] < misfit - _SWAP_GAIN:
             opening, (misfit, gape, _) = swapped, fit
-    return banks._replace(opening=opening), gape
+    return opening, gape
 
 
 def relocate(line: shapely.LineString, banks: Banks, links: Links) -> shapely.LineString:
@@ -200,7 +253,12 @@ def _straight(cracks: np.ndarray, xy: np.ndarray) -> np.ndarray:
 
 
 def measure(banks: Banks, links: Links, others: Sequence[shapely.LineString]) -> Gape:
-    return _Flow(banks, links, others).fit(banks.opening)[1]
+    flow = _Flow(banks, links, others)
+    fits = [(flow.fit(opening), opening) for opening in (banks.opening, banks.carried) if opening is not None]
+    (_, gape, _), opening = min(fits, key=lambda fit: fit[0][0])
+    unsure = np.array(banks.unsure, int)
+    unsure = unsure[np.isin(banks.stakes[unsure], [links.a, links.b])].tolist()
+    return _sided(flow, opening, unsure)[1] if unsure and abs(gape.opening) > _SIDED_SIGMAS * gape.sigma else gape
 
 
 def _opening(line: shapely.LineString, xy: np.ndarray, scale_m: float, tip: float) -> tuple[np.ndarray, np.ndarray]:

@@ -35,11 +35,12 @@ class Histories:
 
     def counts_until(self, t_s: float) -> np.ndarray:
         """How many readings each link had acknowledged by then."""
-        counts, sizes = np.zeros(len(self), np.int64), np.diff(self.offsets)
-        for bit in reversed(range(int(sizes.max(initial=0)).bit_length())):  # a binary search in every link at once
-            more = np.minimum(counts + 2**bit, sizes)
-            counts = np.where(self.known_s[self.offsets[:-1] + more - 1] <= t_s, more, counts)
-        return counts
+        return _counts(self.known_s, self.offsets[:-1], np.diff(self.offsets), t_s)
+
+    def last_by(self, links: np.ndarray, t_s: np.ndarray) -> np.ndarray:
+        """The row of each of these links' last reading by its own time; with none, the row before its first."""
+        starts = self.offsets[links]
+        return starts + _counts(self.t_s, starts, self.offsets[links + 1] - starts, t_s) - 1
 
     def newest_s(self, t_s: float) -> np.ndarray:
         """When each link was last read, as known by then; minus infinity if it never was."""
@@ -76,6 +77,15 @@ class Histories:
 
     def _readings(self, rows: np.ndarray) -> list[np.ndarray]:
         return [column[rows] for column in (self.t_s, self.range_m, self.results, self.known_s)]
+
+
+def _counts(times_s: np.ndarray, starts: np.ndarray, sizes: np.ndarray, t_s: float | np.ndarray) -> np.ndarray:
+    """A binary search in every run of rising times at once."""
+    counts = np.zeros(len(sizes), np.int64)
+    for bit in reversed(range(int(sizes.max(initial=0)).bit_length())):
+        more = np.minimum(counts + 2**bit, sizes)
+        counts = np.where(times_s[starts + more - 1] <= t_s, more, counts)
+    return counts
 
 
 def gather(

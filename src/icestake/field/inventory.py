@@ -14,11 +14,14 @@ import numpy as np
 import shapely
 
 from icestake.field.cores import on_cores
-from icestake.field.crevasses import Sighting, find_crevasses
+from icestake.field.crevasses import MIN_RATE_M_PER_DAY, Sighting, find_crevasses
+from icestake.field.cuts import find_cuts, overshoots
 from icestake.field.drift import Drift, last_flow
 from icestake.field.entries import Entry, carried_shape, is_same, joined
 from icestake.field.histories import Histories
+from icestake.field.holes import Cuts
 from icestake.field.opening import Gauge, Interval, Jump
+from icestake.field.parts import Stands, in_parts
 from icestake.field.places import fill_places
 from icestake.field.rates import Ranging, link_rates, tame
 from icestake.field.searches import SEARCH_EVERY_S, Published, Search, search_times, searches_up_to, sight
@@ -31,7 +34,7 @@ _HISTORY_POINTS = 12
 _FEWEST_NEW_LINKS = 3  # between other stakes, for a repeated search to have shown more than is known
 _LINK_S, _DATING_S, _MEASURE_S = 1 / 8000, 1.0, 0.1  # rough times: of a search for each link, and for one crevasse
 
-_Found = tuple[list[Sighting], list[Sighting]]
+_Found = list[list[Sighting]]
 
 
 class Crevasse(NamedTuple):
@@ -39,7 +42,7 @@ class Crevasse(NamedTuple):
 
     id: str
     first_seen_s: float
-    state: str  # opening, open, closing or closed
+    state: str  # suspected, opening, open, closing or closed
     line: shapely.LineString
     hazard: shapely.Geometry
     opening_m: Interval  # since the first readings across it
@@ -81,11 +84,11 @@ class Inventory:
     def _stock_at(self, t_s: float) -> Stock:
         fixed_s = search_times(t_s)
         ends_s = sorted({*fixed_s, t_s})
-        spans = {
-            end_s: searches_up_to(end_s, self._published, self._m_per_day)
-            for end_s in ends_s
-            if end_s not in self._stocks
-        }
+        spans, last = {}, None
+        for end_s in ends_s:
+            if end_s not in self._stocks:
+                spans[end_s] = searches_up_to(end_s, last, self._published, self._m_per_day)
+            last = spans[end_s][-1] if end_s in spans else self._stocks[end_s].searches[-1]
         due = [search for span in spans.values() for search in span][::-1]  # the slowest first
         results = on_cores(self._sight, due, _LINK_S * len(self._links))
         found = {search.t_s: result for search, result in zip(due, results, strict=True)}
@@ -121,10 +124,11 @@ class Inventory:
             is_late = np.isnan(then.xy[:, 0]) & np.isfinite(search.xy[:, 0])
             own = np.flatnonzero(is_late[links.a] | is_late[links.b])
             own = own[links.take(own).has_news(then.since_s, then.t_s)]
-            searches.append(then._replace(xy=then.xy.copy()) if len(own) else then)
+            searches.append(then._replace(xy=then.xy.copy(), known_xy=then.known_xy.copy()) if len(own) else then)
             entries = [self._drifted(entry, searches) for entry in entries]
             if len(own):
                 fill_places(searches[-1].xy, search.xy)
+                fill_places(searches[-1].known_xy, search.xy)
                 known = np.concatenate([own[:0], *(entry.links for entry in (*stock.entries, *entries))])
                 beside = np.append(links.a[known], links.b[known])
                 is_new = ~np.isin(links.a, beside) & ~np.isin(links.b, beside)
@@ -136,8 +140,9 @@ class Inventory:
 
     def _drifted(self, entry: Entry, searches: list[Search]) -> Entry:
         """From the last search but one to the last. Only published places count: filled ones show no motion."""
-        last_s, t_s, _ = searches[-1]
+        last_s, t_s, *_ = searches[-1]
         earlier = {each.t_s: self._published(each.t_s).xy for each in searches[:-1]}
+        last_seen_s = np.max([np.where(np.isfinite(xy[:, 0]), at_s, -np.inf) for at_s, xy in earlier.items()], axis=0)
 
         def drifted(sighting: Sighting) -> Sighting:
             banks, drift = sighting.banks, sighting.drift or Drift.none(earlier[last_s][sighting.banks.stakes])
@@ -148,10 +153,14 @@ class Inventory:
 
             steps = _DRIFT_STEPS if drift.strays((t_s - last_s) / DAY_S, shift_m(t_s), flow) else 1
             between_s = np.linspace(last_s, t_s, steps + 1)[1:-1].round().tolist()
+            stands, seen_s = sighting.stands or Stands.of(banks), last_seen_s.copy()
             for from_s, to_s in pairwise(sorted({last_s, *between_s, t_s})):
                 drift = drift.silent_for(self._published(from_s).age_s[banks.stakes] / DAY_S)
                 drift = drift.after((to_s - from_s) / DAY_S, shift_m(to_s), self._m_per_day, flow)
-            return sighting._replace(drift=drift)
+                stands = stands.after(banks, drift, xy := self._published(to_s).xy, seen_s, to_s)
+                seen_s[np.isfinite(xy[:, 0])] = to_s
+            drift = drift.silent_for(self._published(t_s).age_s[banks.stakes] / DAY_S)
+            return sighting._replace(drift=drift, stands=stands)
 
         return entry._replace(sightings=list(map(drifted, entry.sightings)))
 
@@ -159,7 +168,7 @@ class Inventory:
         self, entries: list[Entry], found: list[Sighting], search: Search, seen_s: float | None = None
     ) -> list[Entry]:
         """`seen_s` is given for sightings from earlier searches."""
-        (last_s, t_s, xy), new = search, []
+        (last_s, t_s, xy, *_), new = search, []
         for sighting in found:
             same = [entry for entry in entries if is_same(sighting, entry.sightings, xy)]
             if not same:
@@ -195,7 +204,7 @@ class Inventory:
         """Looks around it at even steps since the last search."""
         if sighting.jump:
             return sighting.jump.known_s
-        (last_s, t_s, xy), links = search, self._links
+        (last_s, t_s, xy, *_), links = search, self._links
         placed = np.isfinite(xy[:, 0])
         near = placed & shapely.dwithin(sighting.line, shapely.points(np.nan_to_num(xy)), 4 * sighting.banks.scale_m)
         ranging, wanted = self._ranging_at(t_s), near[links.a] & near[links.b]
@@ -210,20 +219,22 @@ class Inventory:
     def _described(self, stock: Stock, carried: np.ndarray | None, history_points: int) -> list[Crevasse]:
         if not stock.entries:
             return []
-        _, t_s, xy = stock.searches[-1]
+        _, t_s, xy, known_xy, _ = stock.searches[-1]
         ranging, drawn = self._ranging_at(t_s), xy if carried is None else carried
         places = {search.t_s: search.xy for search in stock.searches}
+        cuts = Cuts.joined(find_cuts(ranging, t_s, known_xy, self._range_m).cuts, overshoots(ranging))
 
         def describe(entry: Entry) -> Crevasse:
             others = [other.sightings[0] for other in stock.entries if other is not entry]
-            gauges = [_gauge(sighting, others, ranging, places, entry.jumps) for sighting in entry.sightings]
+            gauges = [_gauge(sighting, others, ranging, cuts, places, entry.jumps) for sighting in entry.sightings]
             measured = [(gauge.total_m(t_s), gauge.rate_m_per_day(t_s)) for gauge in gauges]
-            (opening_m, m_per_day), gauge = measured[0], gauges[0]
+            widest = int(np.argmax([measured[0][0].value, *(total.low for total, _ in measured[1:])]))
+            (opening_m, m_per_day), gauge = measured[widest], gauges[widest]
             times_s = np.linspace(gauge.first_s, t_s, history_points + 1)[1:-1].round().tolist()
             return Crevasse(
                 entry.id,
                 entry.first_seen_s,
-                _state(measured, may_close=entry.last_seen_s != t_s and not entry.is_in_doubt),
+                _state(entry, measured, m_per_day, t_s),
                 entry.line(drawn),
                 entry.hazard(drawn),
                 opening_m,
@@ -244,7 +255,12 @@ def _numbered(stock: Stock) -> Stock:
 
 
 def _gauge(
-    sighting: Sighting, others: list[Sighting], ranging: Ranging, places: Mapping[float, np.ndarray], jumps: list[Jump]
+    sighting: Sighting,
+    others: list[Sighting],
+    ranging: Ranging,
+    cuts: Cuts,
+    places: Mapping[float, np.ndarray],
+    jumps: list[Jump],
 ) -> Gauge:
     times_s = list(places)
 
@@ -258,23 +274,16 @@ def _gauge(
     then[sighting.banks.stakes] = sighting.banks.xy
     beside = [other for other in others if np.isin(other.banks.stakes, sighting.banks.stakes).any()]
     lines = [carried_shape(other.line, other._replace(drift=None), then) for other in beside]
-    return Gauge(sighting.banks, lines, _in_place(ranging, sighting, times_s[-1]), times_s[-1], places_at, jumps)
+    parts = in_parts(sighting.banks, sighting.stands or Stands.of(sighting.banks), ranging.links, cuts)
+    return Gauge(parts, lines, ranging, times_s[-1], places_at, jumps)
 
 
-def _in_place(ranging: Ranging, sighting: Sighting, t_s: float) -> Ranging:
-    """Less the readings of its stakes since they were replanted, which say nothing of it."""
-    if not sighting.drift or np.isnan(sighting.drift.away_days).all():
-        return ranging
-    links, stakes = ranging.links, sighting.banks.stakes
-    left_s = np.full(max(links.b.max(), stakes.max()) + 1, np.nan)
-    left_s[stakes] = t_s - sighting.drift.away_days * DAY_S
-    until_s = np.repeat(np.fmin(left_s[links.a], left_s[links.b]), np.diff(links.offsets))
-    return ranging._replace(links=links.without(links.t_s > until_s + 1))
-
-
-def _state(measured: list[tuple[Interval, Interval]], may_close: bool) -> str:
+def _state(entry: Entry, measured: list[tuple[Interval, Interval]], rate: Interval, t_s: float) -> str:
     """From the opening and the rate of each of its stretches. It is closed only if all of them are."""
-    if all(total.low == 0 and total.high < SHUT_M and rate.low <= 0 for total, rate in measured) and may_close:
+    may_close = entry.last_seen_s != t_s and not entry.is_in_doubt
+    is_still = all(own.low <= 0 or own.value < MIN_RATE_M_PER_DAY for _, own in measured)
+    if may_close and is_still and all(total.low == 0 and total.high < SHUT_M for total, _ in measured):
         return "closed"
-    rate = measured[0][1]
+    if all(each.is_suspected for each in entry.sightings):
+        return "suspected"
     return "opening" if rate.low > 0 else "closing" if rate.high < 0 else "open"

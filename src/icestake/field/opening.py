@@ -7,7 +7,8 @@ from typing import NamedTuple
 import numpy as np
 import shapely
 
-from icestake.field.gape import Banks, Gape, links_on, measure
+from icestake.field.gape import Gape, links_on, measure
+from icestake.field.parts import Parts
 from icestake.field.rates import Ranging
 from icestake.field.steps import Steps
 from icestake.stake.ports import DAY_S
@@ -42,6 +43,7 @@ class Jump(NamedTuple):
     t_s: float
     width_m: Interval
     steps: Steps
+    is_sure: bool = True  # or else stakes that were replanted together would have given the same steps
 
     @property
     def known_s(self) -> float:
@@ -51,20 +53,26 @@ class Jump(NamedTuple):
     def precedes(self, other: "Jump") -> bool:
         return bool(np.median(self.steps.to_s) <= np.median(other.steps.from_s))
 
-    def left_m(self, ranging: Ranging, t_s: float) -> np.ndarray:
-        """By how much its links are still longer than before it."""
-        links = ranging.links.take(self.steps.link)
-        now_m = self.steps.after_m.copy()
-        if (is_read := links.newest_s(t_s) > self.steps.to_s).any():
-            now_m[is_read] = links.range_m[(links.offsets[:-1] + links.counts_until(t_s) - 1)[is_read]]
-        return now_m - self.steps.before_m
+    def left_m(self, parts: Parts, t_s: float) -> tuple[np.ndarray, bool]:
+        """By how much its links are still longer than before it, and whether all have been read since.
 
-    def is_undone(self, ranging: Ranging, t_s: float) -> bool:
-        is_read = (ranging.links.take(self.steps.link).newest_s(t_s) > self.steps.to_s).all()
-        return bool(is_read and np.median(np.abs(self.left_m(ranging, t_s))) < _BACK_M)
+        Readings from after a further change of holes do not count.
+        """
+        links, steps = parts.links, self.steps
+        newest, now_m = links.offsets[:-1] + links.counts_until(t_s) - 1, steps.after_m.copy()
+        is_read = np.zeros(len(now_m), bool)
+        for at, (link, to_s) in enumerate(zip(steps.link, steps.to_s, strict=True)):
+            own = (parts.link == link) & (links.t_s[links.offsets[:-1]] <= to_s) & (newest >= links.offsets[:-1])
+            for row in newest[own & (links.t_s[newest] > to_s)]:
+                now_m[at], is_read[at] = links.range_m[row], True
+        return now_m - steps.before_m, bool(is_read.all())
 
-    def share_left(self, ranging: Ranging, t_s: float) -> float:
-        return float(np.median(self.left_m(ranging, t_s) / (self.steps.after_m - self.steps.before_m)))
+    def is_undone(self, parts: Parts, t_s: float) -> bool:
+        left_m, is_read = self.left_m(parts, t_s)
+        return bool(is_read and np.median(np.abs(left_m)) < _BACK_M)
+
+    def share_left(self, parts: Parts, t_s: float) -> float:
+        return float(np.median(self.left_m(parts, t_s)[0] / (self.steps.after_m - self.steps.before_m)))
 
 
 class _Lines(NamedTuple):
@@ -94,7 +102,7 @@ class Gauge:
 
     def __init__(
         self,
-        banks: Banks,
+        parts: Parts,
         others: Sequence[shapely.LineString],
         ranging: Ranging,
         t_s: float,
@@ -102,21 +110,19 @@ class Gauge:
         jumps: Sequence[Jump] = (),
         before_s: float = np.inf,
     ) -> None:
-        self._banks, self._others, self._places = banks, others, places
-        rows = np.flatnonzero(banks.holds(ranging.links.a, ranging.links.b))
-        self._jump = jump = jumps[-1] if jumps and not jumps[-1].is_undone(ranging, t_s) else None
-        links = ranging.links.take(rows).until(t_s)
+        self._parts, self._banks, self._others, self._places = parts, parts.banks, others, places
+        self._jump = jump = jumps[-1] if jumps and not jumps[-1].is_undone(parts, t_s) else None
+        links = parts.links
         self._links = links = links.without((links.t_s < (jump.t_s if jump else -np.inf)) | (links.t_s > before_s))
         self._base_m = jump.width_m if jump else Interval(0.0, 0.0, 0.0)
-        self._ranging = ranging
         if jump:
             then_s = float(jump.steps.from_s.max())
-            earlier = Gauge(banks, others, ranging, t_s, places, jumps[:-1], then_s)
+            earlier = Gauge(parts, others, ranging, t_s, places, jumps[:-1], then_s)
             if (opened_m := earlier.total_m(min(earlier.last_s, then_s))).low > 0:
                 self._base_m = Interval(*np.add(self._base_m, opened_m).tolist())
         self._owner = np.repeat(np.arange(len(links)), np.diff(links.offsets))
         self._weight = links.results / ranging.sigma_m**2
-        self._across = banks.crossed_by(links.a, links.b)
+        self._across = parts.banks.crossed_by(links.a, links.b)
         self._fastest_m_per_day = ranging.fastest_m_per_day
         sizes = np.diff(links.offsets)
         read = self._across & (sizes > 1)
@@ -126,14 +132,15 @@ class Gauge:
             self.first_s = self.last_s = jump.t_s
         if read.any():
             gap_s = float(np.median((last_s - first_s) / (sizes[read] - 1)))
-            self.first_s, self.last_s = _baseline_s(first_s, gap_s), float(np.quantile(last_s, 0.75))
+            newest_s = np.maximum.reduceat(last_s, np.unique(parts.link[read], return_index=True)[1])  # of each link
+            self.first_s, self.last_s = _baseline_s(first_s, gap_s), float(np.quantile(newest_s, 0.75))
             self._near_s = max(min(_LEVEL_S, (self.last_s - self.first_s) / 3), 2.5 * gap_s)
 
     def total_m(self, t_s: float) -> Interval:
         """Since the first readings across it, and never below 0. After the last, it may have gone on as it was."""
         value, low, high = Interval.around(self._change(self.first_s, min(t_s, self.last_s)))
         value, low, high = np.add((value, low, high), self._base_m).tolist()
-        if self._jump and 0 < (share := self._jump.share_left(self._ranging, t_s)) < _NARROWED:
+        if self._jump and 0 < (share := self._jump.share_left(self._parts, t_s)) < _NARROWED:
             # The links that it tore were not read while it was wide, so they do not show that it has narrowed.
             value, low = share * self._base_m.value, min(low, _NARROWED * share * self._base_m.low)
             high = max(high, share * self._base_m.high)
@@ -172,7 +179,7 @@ class Gauge:
         )
 
     def _change(self, from_s: float, to_s: float) -> Gape:
-        """In two legs, if shear has meanwhile replaced the links across it."""
+        """In two legs, if shear or new holes have meanwhile replaced the links across it."""
         first, last = self._levels(from_s), self._levels(to_s)
         at_first, at_last = self._crossing(first), self._crossing(last)
         both = (at_first & at_last).sum()
@@ -251,10 +258,9 @@ class Gauge:
         return _Lines(length_m, misfit * on_days2 / spread, m_per_day, misfit * total / spread, misfit)
 
     def _where(self, t_s: float) -> np.ndarray:
-        """Every stake's place. If some on the banks have none, they are put where they stood among the others."""
-        xy = self._places(t_s).copy()
-        shift = xy[self._banks.stakes] - self._banks.xy
-        placed = np.isfinite(shift[:, :1])
+        """Each hole's place. One that holds no placed stake is put where it lay among the others."""
+        rider = self._parts.rider
+        shift = self._places(t_s)[rider] - self._banks.xy
+        placed = np.isfinite(shift[:, :1]) & (rider[:, None] >= 0)
         usual = np.median(shift[placed[:, 0]], axis=0) if placed.any() else 0
-        xy[self._banks.stakes] = self._banks.xy + np.where(placed, shift, usual)
-        return xy
+        return self._banks.xy + np.where(placed, shift, usual)

@@ -31,11 +31,21 @@ class Steps(NamedTuple):
     def take(self, rows: np.ndarray) -> "Steps":
         return Steps(*(column[rows] for column in self))
 
-    def in_all(self) -> "Steps":
-        """Each link's steps as one, for the links that span them all; or if none does, the last."""
+    @staticmethod
+    def joined(*steps: "Steps") -> "Steps":
+        """In the order of their links, and then of time."""
+        every = Steps(*map(np.concatenate, zip(*steps, strict=True)))
+        return every.take(np.lexsort((every.to_s, every.link)))
+
+    def by_link(self) -> "Steps":
+        """Each link's steps as one."""
         first = np.unique(self.link, return_index=True)[1]
         last = self.take(np.append(first[1:], len(self.link)) - 1)
-        whole = last._replace(from_s=self.from_s[first], before_m=self.before_m[first])
+        return last._replace(from_s=self.from_s[first], before_m=self.before_m[first])
+
+    def in_all(self) -> "Steps":
+        """The same for the links that span them all; or if none does, the last."""
+        whole = self.by_link()
         saw_last, saw_first = whole.to_s > self.from_s.max(), whole.from_s < self.to_s.min()
         return whole.take(saw_last & saw_first if (saw_last & saw_first).any() else whole.to_s >= self.from_s.max())
 
