@@ -10,6 +10,7 @@ import shapely
 from matplotlib.colors import to_rgb
 from matplotlib.image import imread
 
+from icestake.field.export import crevasse_facts
 from icestake.field.ground import Ground
 from icestake.field.handheld_map import Word
 from icestake.field.map.frames import COLOURS
@@ -18,7 +19,9 @@ from icestake.field.route import MARGIN_M, NoRouteError, find_route
 from icestake.field.shortest import shortest_way
 from icestake.field.survey import Survey
 from tests.field.browser import CHROMIUM, browser
+from tests.field.support import write
 from tests.field.test_commands import icestake
+from tests.field.test_inspections import ACROSS, NOTE, ORIGIN, XY, gap_run, inspect
 
 
 def share_of(picture, colour):
@@ -220,6 +223,7 @@ def test_a_handhelds_page_opens_on_its_ground_and_a_route_says_how_long_it_lasts
             "info-facts"
         )
         page.run("$('close').click(); $('zoom-fit').click()")
+    assert not page.run("$('key-handheld').hidden")
 
 
 def test_a_start_just_inside_uncertain_ground_has_no_route(page, tmp_path):
@@ -312,3 +316,90 @@ def test_a_file_that_is_cut_short_says_so(chromium, tmp_path, marker):
         while "cut short" not in (page.run("document.readyState == 'complete' && document.body.innerText") or ""):
             assert time.monotonic() < deadline
             time.sleep(0.05)
+
+
+def test_on_a_phone_a_tap_does_not_also_press_the_card_that_it_opens(phone, glacier):
+    search(phone, "S100")
+    x, y = phone.run("(({x, y}) => [x + 14, y + 14])($('close').getBoundingClientRect())")
+    phone.run("$('close').click(); $('find').blur()")
+    here = pixel(phone, glacier.flow(glacier.end_s)[100])
+    phone.run(f"view.x += {here[0] - x} / view.scale; view.y -= {here[1] - y} / view.scale; redraw()")
+    phone.call("Emulation.setTouchEmulationEnabled", enabled=True)
+    phone.call("Input.synthesizeTapGesture", x=x, y=y, gestureSourceType="touch")
+    phone.call("Emulation.setTouchEmulationEnabled", enabled=False)
+    assert phone.text("info-title") == "S100" and not phone.run("$('info').hidden")
+
+
+def is_on_top(page, element):
+    page.settle()
+    middle = f"(({{x, y, width, height}}) => [x + width / 2, y + height / 2])($('{element}').getBoundingClientRect())"
+    return page.run(f"document.elementFromPoint(...{middle})?.id") == element
+
+
+def test_on_a_phone_a_card_starts_at_its_top_and_hides_no_control(phone, glacier):
+    search(phone, glacier.ids[glacier.mirrored])
+    assert phone.run("$('info').scrollTop = 99, $('info').scrollTop") > 0
+    search(phone, "S100")
+    assert phone.run("$('info').scrollTop") == 0 and "grid bearing 90°" in phone.text("info-facts")
+    search(phone, "nobody")
+    assert phone.run("$('info').hidden")
+    phone.run("$('find').value = ''; $('find').blur(); $('zoom-fit').click()")
+    route(phone, *glacier.flow(glacier.end_s)[[100, 102]])
+    assert all(is_on_top(phone, element) for element in ("gpx", "zoom-in", "zoom-fit"))
+    assert phone.run("$('scale').getBoundingClientRect().bottom <= $('info').getBoundingClientRect().top")
+
+
+def test_the_slider_says_why_a_route_has_gone_and_brings_it_back(page, glacier):
+    route(page, *glacier.flow(glacier.end_s)[[100, 102]])
+    title = page.text("info-title")
+    slide_to(page, 3)
+    assert page.text("info-title") == "No route at this time" and page.run("$('gpx').hidden")
+    slide_to(page, 39)
+    assert page.text("info-title") == title and title.startswith("Route: ")
+
+
+def test_a_crevasse_is_followed_back_through_its_provisional_names(page):
+    listed = page.run("view.survey.crevasses.flat().map(({id, key}) => [id, key])")
+    assert len({name for name, _ in listed}) > 1 and {key for _, key in listed} == {"crevasse 1"}
+
+
+def test_inspected_ground_is_outlined_with_its_note_and_a_route_over_it_says_so(page, tmp_path):
+    inspect(run := gap_run(tmp_path), at=["--at", "16h"])
+    icestake("map", run, "--out", tmp_path / "map.html")
+    icestake("map", run, "--out", tmp_path / "map.png")
+    assert share_of(tmp_path / "map.png", "inspected") > 1e-4
+    page.open(tmp_path / "map.html")
+    page.run("$('show-stakes').click(); view.survey.eachLobe = () => {}")
+    page.click(*pixel(page, (425_130, 5_150_160)))
+    assert NOTE in page.text("info-facts") and "found sound by a crew" in page.text("legend")
+    slide_to(page, 2)
+    assert "not in force" in page.text("info-facts")
+    route(page, (425_060, 5_150_180), (425_440, 5_150_180))
+    said = icestake("route", run, *ACROSS).splitlines()
+    remarks = [line for line in said if line.startswith(("Readings along", "The way crosses"))]
+    assert len(remarks) == 2 and all(line in page.text("info-facts") for line in remarks)
+
+
+def test_the_page_agrees_with_the_commands_at_every_time_of_a_season_with_restarts_and_a_replanting(page, tmp_path):
+    """Some stakes are off over the search of day 5, a group is replanted on day 7, and one stake is lost on day 2."""
+    is_moved = np.hypot(*(XY - (247, 200)).T) < 110
+
+    def track(hour):
+        east_m = (0.3 + 0.3 * (XY[:, 0] > 247)) * hour / 24 - 25 * is_moved * (hour > 170)
+        return ORIGIN + XY + np.outer(east_m, (1, 0))
+
+    def runs(hour):
+        return ~((XY[:, 1] < 100) & (100 < hour < 130)) & ((np.arange(len(XY)) != 85) | (hour < 48))
+
+    run = write(tmp_path, track, 264, 12, runs, crs="EPSG:32632")
+    icestake("map", run, "--out", tmp_path / "map.html")
+    page.open(tmp_path / "map.html")
+    frames, listed = page.run("[view.survey.frames, view.survey.crevasses]")
+    assert {each["state"] for each in listed[-1]} == {"opening", "suspected"}
+    for number, (about, shown) in list(enumerate(zip(frames, listed, strict=True)))[3::2]:
+        moment = Survey([run]).at(about["t"])
+        facts = [crevasse_facts(each, moment.survey) for each in moment.crevasses]
+        for name in ("id", "state", "opening_m", "opening_low_m", "opening_high_m", "length_m"):
+            assert [each[name] for each in shown] == [each[name] for each in facts]
+        assert about["clearKm2"] == pytest.approx(moment.ground().clear_km2)
+        assert bool(page.run(f"view.survey.vanishedRings({number}).length")) == moment.vanished.any()

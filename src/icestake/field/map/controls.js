@@ -21,8 +21,8 @@ function redraw(panelsToo = false) {
 // The card is filled at once, so that callers can steer clear of it.
 function change(changes) {
   Object.assign(view, changes);
-  if (view.selected?.route && view.frame < view.survey.frames.length - 1) view.selected = null;
   showSelected(view);
+  if ("selected" in changes) $("info").scrollTop = 0;
   redraw(true);
 }
 
@@ -34,7 +34,7 @@ function tap({ x, y }) {
   const [point, route] = [view.toWorld(x, y), view.selected?.route];
   if (route) {
     const ends = route.ends.length === 1 && !route.why ? [...route.ends, point] : [point];
-    change({ selected: { route: { ends, ...findRoute(view.survey, ends) } } });
+    change({ frame: view.survey.frames.length - 1, selected: { route: { ends, ...findRoute(view.survey, ends) } } });
     if (view.selected.route.way) view.reveal(view.selected.route.way);
   } else {
     change({ selected: view.pick(x, y) });
@@ -67,6 +67,8 @@ function listenToPointers(canvas) {
     }
     redraw();
   };
+  // The click that follows a touch would land on the card that the touch has just opened.
+  canvas.addEventListener("touchend", (event) => event.cancelable && event.preventDefault());
   canvas.onpointercancel = (event) => held.delete(event.pointerId);
   canvas.onpointerup = (event) => {
     if (held.delete(event.pointerId) && travelled < (event.pointerType === "touch" ? 12 : 5)) tap(event);
@@ -111,7 +113,7 @@ function findStake() {
   const stake = exact >= 0 ? exact : survey.ids.findIndex((id) => id.toLowerCase() === wanted.trim().toLowerCase());
   input.setCustomValidity(stake < 0 && wanted ? "No stake has this id." : "");
   input.reportValidity();
-  if (stake < 0) return;
+  if (stake < 0) return wanted && change({ selected: null });
   const row = frame * survey.count + stake;
   if (innerWidth <= 700) $("legend").open = false;
   change({ selected: { stake } });
@@ -120,7 +122,10 @@ function findStake() {
 
 function start(survey) {
   view = new MapView(survey);
-  for (const kind in FILLED) $(`key-${kind}`).hidden = !survey.hazards.some((hazard) => hazard.kind === kind);
+  for (const kind of FIXED) $(`key-${kind}`).hidden = !survey.hazards.some((hazard) => hazard.kind === kind);
+  $("key-vanished").hidden = !survey.vanishedCounts.some(Boolean);
+  $("key-inspected").hidden = !survey.inspections.flat().length;
+  $("key-handheld").hidden = !survey.handheld;
   document.body.classList.toggle("handheld", Boolean(survey.handheld));
   $("truth-switch").hidden = !survey.trueX;
   $("show-truth").checked = Boolean(survey.trueX) && survey.showTruth;

@@ -55,6 +55,9 @@ class Survey {
     this.firm = ringsOf(columns, "firm")(0); // the newest clear ground, rounded inward
     this.words = (this.wordsUntil ?? []).map((until, i) => ({ until, rings: ringsOf(columns, "word")(i) }));
     this.outline = ringsOf(columns, "outline")(0);
+    this.vanishedRings = ringsOf(columns, "vanished");
+    const inspectedRings = ringsOf(columns, "inspected");
+    this.inspections.flat().forEach((inspection, i) => (inspection.rings = inspectedRings(i)));
     const hazardRings = ringsOf(columns, "hazard");
     this.hazards.forEach((hazard, i) => (hazard.rings = hazardRings(i)));
   }

@@ -1,7 +1,7 @@
 // Draws one frame on the canvas. North is up; `scale` is pixels a metre.
 
 const MOST_REGIONS = 3000; // beyond this many in view they merge into a blot, so only a sample is outlined
-const FILLED = { off_ice: true, steep: true, vanished: false }; // hazards drawn as areas, and whether they never change
+const FIXED = ["off_ice", "steep"]; // hazards that never change
 
 function fitCanvas(canvas) {
   const ratio = window.devicePixelRatio || 1;
@@ -38,8 +38,8 @@ class MapView {
   constructor(survey) {
     this.survey = survey;
     this.frame = survey.frames.length - 1;
-    this.selected = null; // {stake}, {crevasse} or {route}
-    const areas = survey.hazards.filter(({ kind }) => kind in FILLED || (survey.handheld && kind === "crevasse"));
+    this.selected = null; // {stake}, {crevasse}, {inspection} or {route}
+    const areas = survey.hazards.filter(({ kind }) => FIXED.includes(kind) || (survey.handheld && kind === "crevasse"));
     this.hazards = areas.map(({ kind, rings }) => ({ kind, path: pathOf(rings) }));
     this.outline = pathOf(survey.outline);
   }
@@ -104,7 +104,7 @@ class MapView {
     if ($("show-crevasses").checked) this.survey.crevassesAt(this.frame).forEach((line) => this.drawCrevasse(line));
     if (this.survey.handheld) this.drawHandheld(...this.survey.handheld);
     if (this.selected?.stake !== undefined) this.drawSelected(this.frame * this.survey.count + this.selected.stake);
-    if (this.selected?.route) this.drawRoute(this.selected.route);
+    if (this.selected?.route && this.frame === this.survey.frames.length - 1) this.drawRoute(this.selected.route);
   }
 
   drawHandheld(x, y) {
@@ -127,12 +127,14 @@ class MapView {
 
   drawZones() {
     const { pen, survey, scale } = this;
-    if (this.ground?.frame !== this.frame) this.ground = { frame: this.frame, path: pathOf(survey.clearRings(this.frame)) };
+    if (this.ground?.frame !== this.frame) {
+      const [path, vanished] = [survey.clearRings, survey.vanishedRings].map((rings) => pathOf(rings(this.frame)));
+      this.ground = { frame: this.frame, path, vanished };
+    }
     pen.save();
     pen.transform(scale, 0, 0, -scale, this.px(0), this.py(0));
-    for (const { kind, path } of this.hazards) {
-      if (!FILLED[kind] && this.frame < survey.frames.length - 1) continue;
-      [pen.fillStyle, pen.globalAlpha] = [survey.colours[kind], FILLED[kind] ? 1 : 0.25];
+    for (const { kind, path } of [{ kind: "vanished", path: this.ground.vanished }, ...this.hazards]) {
+      [pen.fillStyle, pen.globalAlpha] = [survey.colours[kind], FIXED.includes(kind) ? 1 : 0.25];
       pen.fill(path, "evenodd");
     }
     [pen.fillStyle, pen.globalAlpha] = [survey.colours.clear, 1];
@@ -142,6 +144,9 @@ class MapView {
     pen.stroke(this.ground.path);
     pen.strokeStyle = survey.colours.outline;
     pen.stroke(this.outline);
+    [pen.strokeStyle, pen.lineWidth] = [survey.colours.inspected, 2 / scale];
+    pen.setLineDash([6 / scale, 4 / scale]);
+    for (const { rings } of survey.inspections[this.frame]) pen.stroke(pathOf(rings));
     pen.restore();
   }
 
@@ -223,14 +228,17 @@ class MapView {
     const { pen } = this;
     const trace = (points) => new Path2D("M" + points.map(([x, y]) => `${this.px(x)} ${this.py(y)}`).join("L"));
     pen.fillStyle = pen.strokeStyle = this.survey.colours[state === "closed" ? "lost" : "crevasse"];
+    const isMeasured = !["closed", "suspected"].includes(state);
     pen.globalAlpha = 0.14;
     for (const strip of strips) pen.fill(trace(strip));
     pen.globalAlpha = 1;
-    pen.lineWidth = Math.min(2 + opening_m, 6);
+    pen.lineWidth = isMeasured ? Math.min(2 + opening_m, 6) : 2;
+    pen.setLineDash(state === "suspected" ? [6, 6] : []);
     pen.stroke(trace(line));
+    pen.setLineDash([]);
     if (length_m * this.scale < 25) return;
     const [x, y] = line.reduce((top, point) => (point[1] > top[1] ? point : top));
-    const label = [state === "closed" ? state : `${opening_m.toFixed(1)} m, ${state}`, this.px(x), this.py(y) - 9];
+    const label = [isMeasured ? `${opening_m.toFixed(1)} m, ${state}` : state, this.px(x), this.py(y) - 9];
     [pen.font, pen.textAlign, pen.strokeStyle, pen.lineWidth] = ["600 12px system-ui, sans-serif", "center", "#fff", 4];
     pen.strokeText(...label);
     pen.fillText(...label);
@@ -247,7 +255,7 @@ class MapView {
     }
   }
 
-  // The stake or crevasse under a pixel, or null.
+  // The stake, crevasse or inspected ground under a pixel, or null.
   pick(px, py) {
     const { survey, scale } = this;
     const [x, y] = this.toWorld(px, py);
@@ -257,11 +265,12 @@ class MapView {
       const within = gap < Math.max(12 / scale, Math.min(survey.lobeA[k], survey.lobeB[k]));
       if (within && gap < nearest) [picked, nearest] = [{ stake: row % survey.count }, gap];
     });
-    for (const { line, id } of $("show-crevasses").checked ? survey.crevassesAt(this.frame) : []) {
+    for (const { line, key } of $("show-crevasses").checked ? survey.crevassesAt(this.frame) : []) {
       const gap = Math.min(...line.slice(1).map((end, i) => gapToSegment(x, y, line[i], end)));
-      if (gap * scale < 8 && gap < nearest + 2 / scale) [picked, nearest] = [{ crevasse: id }, gap];
+      if (gap * scale < 8 && gap < nearest + 2 / scale) [picked, nearest] = [{ crevasse: key }, gap];
     }
-    return picked;
+    const inspected = $("show-zones").checked && survey.inspections[this.frame].find(({ rings }) => inside(rings, [x, y]));
+    return picked ?? (inspected ? { inspection: inspected.name } : null);
   }
 }
 

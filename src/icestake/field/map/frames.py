@@ -26,6 +26,7 @@ COLOURS = {
     "lost": "#b5afa5",
     "vanished": "#e0218a",
     "crevasse": "#d0182b",
+    "inspected": "#2b7a1f",
     "off_ice": "#d9d5cf",
     "steep": "#c9b08a",
     "outline": "#4a4540",

@@ -16,18 +16,21 @@ import shapely
 from icestake.field.coordinates import to_degrees
 from icestake.field.export import crevasse_facts
 from icestake.field.formats import replacing
-from icestake.field.ground import KINDS, Ground
+from icestake.field.ground import KINDS, Ground, Inspection
 from icestake.field.handheld_map import CAUTION, Word
+from icestake.field.inventory import Crevasse
 from icestake.field.map.frames import COLOURS, LARGEST_DRAWN_M, Frame, ground_bounds, view_bounds
+from icestake.field.reading_age import NEAR, link_ages_s
 from icestake.field.route import MARGIN_M, longest_step_m, walkable_ground
 from icestake.field.shapes import polygons_of
-from icestake.field.survey import STATES, time_text
+from icestake.field.survey import STATES, Moment, time_text
 
 _STEP_M = 0.05  # of positions and axes
 _ZONE_STEP_M = 0.25
 _LIMIT = 2**50  # sums of the packed numbers stay exact in JavaScript
 _SCRIPTS = ("data.js", "way.js", "draw.js", "panels.js", "route.js", "controls.js")
 _FINE_STEP_M = 0.01  # of the shapes that routes follow
+_SHARED_LINKS = 1 / 3  # of those across a crevasse, for one of another id in the next frame to be the same
 _GLOBE_TERMS = 6  # on each axis
 
 
@@ -39,11 +42,12 @@ def write_page(path: Path, frames: list[Frame], truth: np.ndarray | None, show_t
         "gps": np.flatnonzero(survey.gps).tolist(),
         "showTruth": show_truth,
         "caution": frames[-1].moment.caution(frames[-1].crevasses),
-        "silentWithin": survey.sheet.radio.range_m / 2,
+        "silentWithin": survey.range_m / 2,
+        "linksWithin": NEAR * survey.range_m,
         "frames": [_about_frame(frame) for frame in frames],
-        "crevasses": [_crevasses(frame, origin) for frame in frames],
+        "crevasses": _crevasses(frames, origin),
     }
-    columns = _stake_columns(frames, origin, truth) | _lobe_columns(frames)
+    columns = _stake_columns(frames, origin, truth) | _lobe_columns(frames) | _link_columns(frames[-1].moment)
     view = view_bounds([frame.moment for frame in frames])
     _write(path, survey.name, [frame.ground for frame in frames], view, about, columns)
 
@@ -71,6 +75,10 @@ def _write(
     columns |= _ring_columns("walkable", list(walkable), origin, _FINE_STEP_M)
     columns |= _ring_columns("firm", [newest.clear.buffer(-_FINE_STEP_M, join_style="mitre")], origin, _FINE_STEP_M)
     columns |= _ring_columns("hazard", [hazard.area for hazard in newest.hazards], origin, _FINE_STEP_M)
+    vanished = [shapely.union_all([hazard.area for hazard in ground.of_kind("vanished")]) for ground in grounds]
+    columns |= _ring_columns("vanished", vanished, origin, _ZONE_STEP_M)
+    inspected = [each.area for ground in grounds for each in ground.inspected]
+    columns |= _ring_columns("inspected", inspected, origin, _FINE_STEP_M)
     columns |= _ring_columns("outline", [newest.outline], origin, _ZONE_STEP_M)
     packed = {name: _pack(*column) for name, column in columns.items()}
     about |= {
@@ -82,6 +90,7 @@ def _write(
         "margin": MARGIN_M,
         "longestStep": longest_step_m(),
         "hazards": [{"kind": kind, "what": KINDS[kind], "name": name} for kind, name, _ in newest.hazards],
+        "inspections": [[_about_inspection(each, ground) for each in ground.inspected] for ground in grounds],
         "states": STATES,
         "colours": COLOURS,
         "largestDrawn": LARGEST_DRAWN_M,
@@ -151,6 +160,15 @@ def _lobe_columns(frames: list[Frame]) -> _Columns:
     return {name: (values, _STEP_M, 0) for name, values in lengths.items()} | {"lobeTheta": (theta, turn_step, 0)}
 
 
+def _link_columns(moment: Moment) -> _Columns:
+    """For the age of the readings along a route. Ages are rounded up to minutes, as the command gives them."""
+    links = moment.survey.links
+    ages_s = link_ages_s(links, moment.places, moment.t_s, moment.survey.range_m)
+    live = np.isfinite(ages_s)
+    ends = {"linkA": (links.a[live], 1, 1), "linkB": (links.b[live], 1, 1)}
+    return {**ends, "linkAge": (60 * np.ceil(ages_s[live] / 60), 60, 0)}
+
+
 def _ring_columns(name: str, shapes: list[shapely.Geometry | None], origin: np.ndarray, step_m: float) -> _Columns:
     rings = [shapely.get_rings(shapely.get_parts(shape)) for shape in shapes]
     every = np.concatenate([np.empty(0, object), *rings])
@@ -190,18 +208,42 @@ def _about_frame(frame: Frame) -> dict[str, Any]:
     }
 
 
-def _crevasses(frame: Frame, origin: np.ndarray) -> list[dict[str, Any]]:
-    survey = frame.moment.survey
+def _about_inspection(inspection: Inspection, ground: Ground) -> dict[str, Any]:
+    times = {"at": time_text(inspection.t_s), "until": time_text(inspection.until_s)}
+    return {"name": inspection.name, "note": inspection.note, "age": ground.t_s - inspection.t_s, **times}
+
+
+def _crevasses(frames: list[Frame], origin: np.ndarray) -> list[list[dict[str, Any]]]:
+    survey = frames[0].moment.survey
 
     def corners(shape: shapely.Geometry) -> list[list[float]]:
         return (shapely.get_coordinates(shape) - origin).round(1).tolist()
 
-    return [
-        crevasse_facts(crevasse, survey)
-        | {
+    def about(crevasse: Crevasse, key: str) -> dict[str, Any]:
+        return crevasse_facts(crevasse, survey) | {
+            "key": key,
             "first_seen": survey.date(crevasse.first_seen_s) or time_text(crevasse.first_seen_s),
             "line": corners(crevasse.line),
             "strips": [corners(strip.exterior) for strip in polygons_of(crevasse.hazard) if crevasse.state != "closed"],
         }
-        for crevasse in frame.crevasses
-    ]
+
+    listed = [frame.crevasses for frame in frames]
+    return [list(map(about, crevasses, keys)) for crevasses, keys in zip(listed, _keys(listed), strict=True)]
+
+
+def _keys(listed: list[list[Crevasse]]) -> list[list[str]]:
+    """What the page follows each by from frame to frame: its last id, since a new crevasse's changes."""
+    later: dict[str, tuple[str, np.ndarray]] = {}  # each one's key and links, by its id in the next frame
+    keys = []
+    for crevasses in reversed(listed):
+        kept = {each.id for each in crevasses}
+        renamed = {key: links for name, (key, links) in later.items() if name not in kept}
+        now = {}
+        for each in crevasses:
+            shared = {key: np.isin(each.links, links).mean() for key, links in renamed.items()}
+            heir = max((key for key in shared if shared[key] >= _SHARED_LINKS), key=shared.__getitem__, default=each.id)
+            now[each.id] = later[each.id][0] if each.id in later else heir, each.links
+            renamed.pop(now[each.id][0], None)
+        later = now
+        keys.append([key for key, _ in now.values()])
+    return keys[::-1]

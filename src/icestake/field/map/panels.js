@@ -49,11 +49,10 @@ function showScale({ scale }) {
 function showSelected({ survey, frame, selected }) {
   $("info").hidden = !selected;
   $("route").ariaPressed = String(Boolean(selected?.route));
-  if (!selected) return;
-  const describe = selected.stake === undefined ? describeCrevasse : describeStake;
-  const { title, facts, chart, values, colour, gpx } = selected.route
-    ? describeRoute(survey, selected.route)
-    : describe(survey, frame, selected.stake ?? selected.crevasse);
+  if (!selected) return raiseControls();
+  const [[kind, what]] = Object.entries(selected);
+  const describe = { stake: describeStake, crevasse: describeCrevasse, inspection: describeInspection, route: describeRoute };
+  const { title, facts, chart, values, colour, gpx } = describe[kind](survey, frame, what);
   const cell = (tag, text) => Object.assign(document.createElement(tag), { textContent: text });
   $("info-title").textContent = title;
   $("info-facts").replaceChildren(...facts.flatMap(([name, text]) => [cell("dt", name), cell("dd", text)]));
@@ -62,6 +61,18 @@ function showSelected({ survey, frame, selected }) {
   $("chart-title").textContent = chart ?? "";
   $("chart").hidden = !chart;
   if (chart) drawChart($("chart"), values, Math.max(...values) || 1, frame, colour);
+  raiseControls();
+}
+
+// On a phone the card lies where the scale and the zoom buttons are, so they stand on top of it.
+function raiseControls() {
+  document.body.style.setProperty("--card", `${$("info").offsetHeight}px`);
+}
+
+function describeInspection(survey, frame, name) {
+  const known = survey.inspections[frame].find((each) => each.name === name);
+  const facts = known ? [["Note", known.note], ["At", known.at], ["Until", known.until]] : [["State", "not in force at this time"]];
+  return { title: "Found sound by a crew", facts };
 }
 
 function describeStake(survey, frame, stake) {
@@ -74,7 +85,8 @@ function describeStake(survey, frame, stake) {
   if (!survey.state[row]) return { ...about, facts: [["State", "no estimate yet"]] };
   const region = survey.region(row);
   const lobes = region.map(({ x, y, a, b, theta }) => {
-    const shape = `${metres(a)} × ${metres(b)} at ${whole((theta * 180) / Math.PI)}°`;
+    const bearing = (Math.round(270 - (theta * 180) / Math.PI) + 180) % 180; // of the first axis
+    const shape = `${metres(a)} × ${metres(b)}, grid bearing ${bearing}°`;
     return region.length > 1 ? `${shape}\n  around ${place(survey, x, y)}` : shape;
   });
   const facts = [
@@ -93,15 +105,15 @@ function describeStake(survey, frame, stake) {
   return { ...about, facts };
 }
 
-function describeCrevasse(survey, frame, id) {
-  const inFrames = survey.crevasses.map((crevasses) => crevasses.find((each) => each.id === id));
+function describeCrevasse(survey, frame, key) {
+  const inFrames = survey.crevasses.map((crevasses) => crevasses.find((each) => each.key === key));
   const [known, values] = [inFrames[frame], inFrames.map((each) => each?.opening_m ?? 0)];
   const chart = `Opening over time, up to ${metres(Math.max(...values))}`;
-  const about = { title: id, chart, values, colour: survey.colours.crevasse };
+  const about = { title: known?.id ?? key, chart, values, colour: survey.colours.crevasse };
   if (!known) return { ...about, facts: [["State", "not listed at this time"]] };
   const cm = (rate) => (100 * rate).toFixed(1);
   const facts = [
-    ["State", known.state],
+    ["State", known.state + (known.state === "suspected" ? ": a slab slid, or its stakes were replanted" : "")],
     ["Opened", `${metres(known.opening_m)} (${known.opening_low_m.toFixed(2)} to ${known.opening_high_m.toFixed(2)})`],
     ["Rate", `${cm(known.rate_m_per_day)} cm/day (${cm(known.low_m_per_day)} to ${cm(known.high_m_per_day)})`],
     ["Length", `${whole(known.length_m)} m`],

@@ -146,13 +146,17 @@ def _draw_ground(axes: Axes, ground: Ground) -> None:
         fill(shapely.union_all([hazard.area for hazard in ground.of_kind(kind)]), fc=colour, lw=0)
     if ground.outline is not None:
         fill(ground.outline, fc="none", ec=COLOURS["outline"], lw=1.3)
+    for inspection in ground.inspected:
+        fill(inspection.area, fc="none", ec=COLOURS["inspected"], lw=1.5, ls="--", zorder=6)
 
 
 def _draw_crevasse(axes: Axes, crevasse: Crevasse) -> None:
     colour, corners = COLOURS["crevasse"], shapely.get_coordinates(crevasse.line)
-    axes.plot(*corners.T, color=colour, lw=2, solid_capstyle="round", zorder=5)
+    is_suspected = crevasse.state == "suspected"
+    axes.plot(*corners.T, color=colour, lw=2, ls="--" if is_suspected else "-", solid_capstyle="round", zorder=5)
+    facts = f"{crevasse.opening_m.value:.1f} m, {100 * crevasse.m_per_day.value:+.1f} cm/day"
     label = axes.annotate(
-        f"{crevasse.opening_m.value:.1f} m, {100 * crevasse.m_per_day.value:+.1f} cm/day",
+        crevasse.state if is_suspected else facts,
         corners[corners[:, 1].argmax()],
         (0, 5),
         textcoords="offset points",
@@ -192,6 +196,11 @@ def _ground_legend(ground: Ground) -> list[Patch | Line2D]:
     ]
     for kind, edge in (("off_ice", COLOURS["outline"]), ("steep", "none")):
         handles += [Patch(fc=COLOURS[kind], ec=edge, label=each.name) for each in ground.of_kind(kind)]
+    if ground.inspected:
+        until = time_text(min(each.until_s for each in ground.inspected))
+        handles.append(
+            Patch(fc="none", ec=COLOURS["inspected"], ls="--", label=f"found sound by a crew, until {until}")
+        )
     return handles
 
 
