@@ -80,10 +80,12 @@ class Anchors:
     def _review_stretch(self, now_s: float) -> bool:
         """See `Stretch.update`. The road is that from the nearest GPS stake that is believed."""
         frame = self.frame
-        if frame.stretch.is_idle(frame.excess_m):
+        has_no_layout = frame.patch is None and frame.built_s > 0
+        excess_m = frame.stretch.overlong_m() if has_no_layout else frame.excess_m
+        if frame.stretch.is_idle(excess_m):
             return False
         slots = [each.slot for each in self.beacons.held.values() if not each.verdict.excluded]
-        return frame.stretch.update(now_s, frame.excess_m, min(self.beacons.table[slots, PATH].tolist(), default=0.0))
+        return frame.stretch.update(now_s, excess_m, min(self.beacons.table[slots, PATH].tolist(), default=0.0))
 
     def are_stale(self, now_s: float) -> bool | None:
         """Whether even the newest baseline is far older than an open road would leave it. None if there is none."""

@@ -17,6 +17,7 @@ STRETCHED = 0.75  # a hop is two thirds of the range, and the sum of the excesse
 DETOUR = 0.3  # of the radio's range: a peer is on the road from the anchor if the way through it is no longer than this
 ASIDE = 0.8  # of what a peer beside the road has summed: links pull a stake after it, and baselines come that way too
 NEWS, ROAD_STEP = 0.25, 0.1  # smaller changes are not sent: as a share, and for a road, of the radio's range
+OVERLONG = 0.1  # of the radio's range: about one link in 10,000 has an NLOS path that ends this far beyond it
 _RECORD, _MOST_M = struct.Struct("<eef"), 60_000.0  # the largest of half precision
 
 
@@ -44,6 +45,15 @@ class Stretch:
     def share(self) -> float:
         """The standard deviation of the error in a distance around here, as its share."""
         return STRETCHED * self.excess_m / self._radio_m
+
+    def overlong_m(self) -> float:
+        """The least excess that two links show by reading further than the radio reaches; else 0.
+
+        It stands in for the patch's own estimate where the excess is so large that no layout fits the ranges.
+        """
+        ranges_m = sorted(peer.flat_m for peer in self._neighbours.peers.values())
+        beyond_m = ranges_m[-2] - self._radio_m if len(ranges_m) > 1 else 0.0
+        return min(beyond_m, self._radio_m) if beyond_m > OVERLONG * self._radio_m else 0.0
 
     def hear(self, peer: Peer, body: bytes) -> None:
         if len(body) == _RECORD.size:
