@@ -76,7 +76,6 @@ def test_receivers_that_freeze_while_their_stakes_are_off_mislead_nobody(tmp_pat
     assert judged(plot, tmp_path, 145, faults, gps={"interval_s": 43_200}).scores.covered[120:].mean() >= 0.9
 
 
-@known("the other two cannot rule out each other's error")
 def test_the_ground_stays_open_when_one_of_three_is_left_out(tmp_path):
     plot = Plot(6, 4, lambda z: 0.5 + 0 * z, receivers=3)
     fault = plot.fault("gps_error", 20, None, plot.select([0]), offset_m=[-6, 15])

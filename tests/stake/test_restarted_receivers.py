@@ -11,7 +11,6 @@ from icestake.stake.gnss.verdict import Verdict
 from tests.stake.plots import Plot
 
 ALL = {"all": True}
-LONG_RADIOS = "a new life lays its patches on the faulty links, and can bend further than their error"
 
 
 def judged(plot, folder, rounds, faults):
@@ -86,7 +85,7 @@ def test_a_wrong_receiver_stays_out_for_as_long_as_the_others_are_silent(tmp_pat
     assert report.scores.reach_m[-1, stake] < 1.2 * report.scores.reach_m[15, stake]  # it is used again once mended
 
 
-@pytest.mark.parametrize("extra_m", [-8, pytest.param(8, marks=pytest.mark.xfail(strict=False, reason=LONG_RADIOS))])
+@pytest.mark.parametrize("extra_m", [-8, 8])
 def test_the_faulty_radios_of_gps_stakes_are_allowed_for_after_a_restart(tmp_path, extra_m):
     plot = Plot(6, 5, lambda z: 0.5 + 0 * z, receivers=6, seed=8 if extra_m < 0 else 18)
     faulty = np.flatnonzero(plot.gps)[: 6 if extra_m < 0 else 4]

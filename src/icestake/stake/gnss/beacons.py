@@ -29,6 +29,8 @@ BREAK = 5.0  # standard deviations, beyond any move of the ice, at which a track
 EXCLUDED_RADII = 4.0  # of the survey: a wrong fix says nothing, though two that were swapped would vote for a mirror
 BARE, UNCHECKED_M = 3, 5.0  # so few fixes place a stake with none to spare: each has this doubt until it is checked
 UNCHECKED_RAD = 0.03  # until then a fix that alone sets the turn has this doubt: baselines along a strip bend as far
+LOOSEST_M2 = 25.0  # no patch holds a looser stake: it is an outpost, and its baselines carry that doubt
+FAULTY_M2 = 4.0  # more than a sound track's noise: a fix that is this much vaguer still allows for a faulty radio
 REDRAWN = 0.9  # a fix keeps its errors in the worlds until its variance rises, or falls to this share
 ENOUGH_COPIES = 3
 JUMP_M, AHEAD = 0.7, 4.0  # a tie point that has moved this far goes ahead of other records, by this much rank
@@ -102,6 +104,7 @@ class Beacons:
         self.table = np.zeros((MAX_BEACONS, 10))
         self.table[:, PATH] = math.inf
         self.plain_m2 = np.zeros(MAX_BEACONS)  # the table's VARIANCE without the verdict's doubt
+        self._common_m2 = 0.0  # see `_common_fault_m2`
         self.clouds = new_clouds(MAX_BEACONS, 3)
         self.news_s = -math.inf  # when a stamp last advanced ...
         self.fixed_s = -math.inf  # ... and when one last brought a new fix
@@ -271,7 +274,8 @@ class Beacons:
             speed_sigma,
             path * self._path_unit_m,
         )
-        for each in (beacon,) if last else self.held.values():
+        common_m2, self._common_m2 = self._common_m2, self._common_fault_m2()
+        for each in (beacon,) if last and common_m2 == self._common_m2 else self.held.values():
             self._add_doubt(each)
         speed_m_per_s = 0.0 if verdict.excluded else abs(velocity)
         self._speeds[slot], self._sure_speeds[slot] = speed_m_per_s, max(speed_m_per_s - speed_sigma, 0.0)
@@ -300,6 +304,12 @@ class Beacons:
             self.news_s = max(self.news_s, self._arrival_s(stamp * self._model.round_s, path))
             self._mark_overdue()
 
+    def _common_fault_m2(self) -> float:
+        """Where half the GPS stakes allow for a fault in their radios, the rest may have it too, and not know."""
+        variances_m2 = sorted(self.plain_m2.item(each.slot) for each in self.held.values())
+        median_m2 = variances_m2[len(variances_m2) // 2]
+        return median_m2 if len(variances_m2) >= BARE and median_m2 > LOOSEST_M2 + FAULTY_M2 else 0.0
+
     def _add_doubt(self, beacon: Beacon) -> None:
         """Gives a fix its variance and its error in each world."""
         checked, excluded, doubt_m, _ = beacon.verdict
@@ -313,7 +323,9 @@ class Beacons:
                 np.array([self._place(b) for b in self.held.values() if b is not beacon]),
             )
             doubt_m = max(doubt_m, UNCHECKED_RAD * turn_share(place, others) * abs(place - others.mean()))
-        variance = self.table[beacon.slot, VARIANCE] = self.plain_m2.item(beacon.slot) + doubt_m**2
+        variance = self.table[beacon.slot, VARIANCE] = (
+            max(self.plain_m2.item(beacon.slot), self._common_m2) + doubt_m**2
+        )
         if not REDRAWN * beacon.variance < variance <= beacon.variance:
             beacon.variance = variance
             bias_m, number = self._model.sheet.gps.bias_sigma_m, int.from_bytes(beacon.tag, "little")

@@ -12,7 +12,7 @@ from typing import NamedTuple, Self
 import numpy as np
 
 from icestake.stake.core.arrays import Points
-from icestake.stake.gnss.beacons import PATH, Beacon, Beacons
+from icestake.stake.gnss.beacons import LOOSEST_M2, PATH, Beacon, Beacons
 from icestake.stake.gnss.charge import Charge
 from icestake.stake.gnss.integrity import (
     FEW,
@@ -36,7 +36,6 @@ from icestake.stake.ports import Fix
 STAMP_ROUNDS = 10  # a working GPS stake says so at least this often ...
 STAMP_M = 0.3  # ... and whenever the fastest ice could have moved this far
 FIRM_M2 = 0.5  # the baselines and the particles already allow for a tie as loose as this
-LOOSEST_M2 = 25.0  # no patch holds a looser stake: it is an outpost, and its baselines carry that doubt
 LEAST_M2 = 0.01  # rounding on air leaves this much, whatever the hardware
 THINNEST = 1e-12  # of a vast doubt's long axis, in variance: floats round a shorter one to nothing, or below
 WITNESSES = 2  # other receivers that it takes to check a track, whichever way it is off
@@ -294,7 +293,10 @@ class Station:
         )
         heard_all = waited or self._model.box_radius_m < SMALL_SURVEY_M
         is_among_few = heard_all and WITNESSES < len(self._beacons.held) <= FEW
-        if witnesses and is_among_few:
+        is_pair = len(self._beacons.trusted()) < WITNESSES < len(self._beacons.held)  # they convicted the others
+        if is_pair and witnesses:
+            self._shown_m = 0.0
+        elif witnesses and is_among_few:
             awaited = len(self._beacons.trusted()) - witnesses
             protected_m2, shown_m2 = protection_m2(*self._evidence(receiver, now_s, fellows), awaited)
             self._shown_m = max(math.sqrt(shown_m2), self._implied_m(fellows))
