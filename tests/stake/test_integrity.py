@@ -4,8 +4,8 @@ import numpy as np
 import pytest
 
 from icestake.stake.gnss.integrity import Figure, examine, implied_m, protection_m2, with_shared_road
-from icestake.stake.gnss.station import Fellows
 from icestake.stake.gnss.verdict import Verdict
+from icestake.stake.gnss.witnesses import Fellows
 from tests.stake.net import Net, grid
 
 SIX = np.array([0, 400 + 50j, 100 + 450j, -350 + 200j, -200 - 380j, 300 - 300j])

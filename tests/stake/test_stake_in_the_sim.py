@@ -83,8 +83,13 @@ def test_stakes_planted_while_the_first_hours_budget_is_lean_map_the_survey_with
     assert np.nanmax(report.series["open_share"]) >= 0.85
 
 
-def test_a_stake_beside_one_gps_stake_covers_its_ring(tmp_path):
+def test_a_receiver_that_no_other_can_check_places_nobody(tmp_path):
     scores = run(tmp_path, [{"gps": 1}, {"x": 50}], 30).scores
+    assert scores.covered.all() and not scores.usable[-1].any()
+
+
+def test_a_stake_beside_two_gps_stakes_covers_its_rings(tmp_path):
+    scores = run(tmp_path, [{"gps": 1}, {"x": 50}, {"gps": 1, "y": 50}, {"x": 50, "y": 50}], 40).scores
     assert scores.covered.all() and scores.usable[-1, 0]
     assert 50 < scores.reach_m[-1, 1] < 150
 

@@ -29,7 +29,7 @@ from icestake.stake.core.jit import inner, kernel
 from icestake.stake.gnss.beacons import MAX_BEACONS, PATH, TAG, Beacon, Beacons
 from icestake.stake.gnss.flow import SHEAR
 from icestake.stake.gnss.integrity import Figure
-from icestake.stake.gnss.station import Fellows
+from icestake.stake.gnss.witnesses import Fellows
 from icestake.stake.model import Model
 from icestake.stake.radio import wire
 from icestake.stake.radio.neighbours import MAX_PEERS, RANGE, Neighbours, Peer, tag_of

@@ -1,0 +1,114 @@
+"""The other receivers as witnesses: where ranges put them, and what that says of a fix."""
+
+from itertools import compress
+from typing import NamedTuple, Self
+
+import numpy as np
+
+from icestake.stake.core.arrays import Points
+from icestake.stake.gnss import integrity
+from icestake.stake.gnss.beacons import PATH, Beacon, Beacons
+from icestake.stake.gnss.integrity import Figure, Finding
+from icestake.stake.gnss.kriging import fix_at
+from icestake.stake.gnss.receiver import Receiver
+from icestake.stake.model import Model
+
+WITNESSES = 2  # other receivers that it takes to check a track, whichever way it is off
+CLEARED = 0.1  # the probability of being wrong under which a fix agrees with the others
+LEAST_M2 = 0.01  # rounding on air leaves this much, whatever the hardware
+THINNEST = 1e-12  # of a vast doubt's long axis, in variance: floats round a shorter one to nothing, or below
+QUIET_ROUNDS, BLURRED = 2, 0.1  # a witness whose fix is this late, and has aged by this share of a doubt, is lost
+
+
+class Fellows(NamedTuple):
+    """Where ranges put this stake and the other GPS stakes."""
+
+    slots: list[int]  # the others', in `Beacons.table`
+    figure: Figure
+    patch_m2: float | None  # this stake's variance in its own patch, if it has one
+    fits_pose: bool = False  # behind a neck no baseline reaches them, but the pose from them bears out this fix
+
+    def among(self, beacons: list[Beacon]) -> Self:
+        kept = np.isin(self.slots, [each.slot for each in beacons])
+        (places, v, b), rows = self.figure, np.r_[True, kept]
+        return self._replace(slots=list(compress(self.slots, kept)), figure=Figure(places[rows], v[rows], b[rows]))
+
+
+class Witnesses(NamedTuple):
+    """Their fixes as they stand at one time, without their verdicts, which rest on this stake's own fix."""
+
+    beacons: Beacons
+    model: Model
+    now_s: float
+    tilted_m: float  # see `Station.tilted_m`
+
+    def examine(self, receiver: Receiver, fellows: Fellows, shift: complex = 0j) -> Finding:
+        """Tests the track, moved by `shift`."""
+        if not fellows.slots:
+            return Finding(0.0, 0.0, 0.0, np.zeros(1))
+        figure, fixes, scale_sigma = self._evidence(receiver, fellows)
+        fixes[0] += shift
+        return integrity.examine(figure, fixes, scale_sigma)
+
+    def tied_m(self, receiver: Receiver, fellows: Fellows) -> float:
+        """See `integrity.tied_m`."""
+        return integrity.tied_m(*self._evidence(receiver, fellows)) if fellows.slots else 0.0
+
+    def protection_m2(self, receiver: Receiver, fellows: Fellows) -> tuple[float, float]:
+        """See `integrity.protection_m2`."""
+        awaited = len(self.beacons.trusted()) - len(fellows.slots)
+        return integrity.protection_m2(*self._evidence(receiver, fellows), awaited)
+
+    def unchecked_turn_m2(self, receiver: Receiver, fellows: Fellows) -> float:
+        """See `integrity.unchecked_turn_m2`."""
+        figure, _, scale_sigma = self._evidence(receiver, fellows)
+        return integrity.unchecked_turn_m2(figure, scale_sigma, len(self.beacons.witnesses()) == WITNESSES)
+
+    def implied_m(self, fellows: Fellows) -> float:
+        """See `integrity.implied_m`. If there is a fourth receiver, the others' doubts are about other shapes."""
+        doubts_m = {each.slot: each.verdict.doubt_m for each in self.beacons.trusted()}
+        if not len(fellows.slots) == len(doubts_m) == WITNESSES:
+            return 0.0
+        return integrity.implied_m(fellows.figure.places, np.array([doubts_m[slot] for slot in fellows.slots]))
+
+    def outrun(self, position: complex) -> tuple[float, float]:
+        """As `examine`, where no baseline reaches: a fix is at least no further from another than the road is long."""
+        discs = [self.beacons.disc_around(each, self.now_s) for each in self.beacons.trusted()]
+        beyond_m = [apart_m for centre, radius_m in discs if (apart_m := abs(position - centre)) > radius_m]
+        return min(0.5 * len(beyond_m), 1.0), (0.5 * min(beyond_m, default=0.0)) ** 2
+
+    def lost(self, doubt_m: float) -> set[int]:
+        """The slots of silent receivers. Their fixes only grow vaguer, until any error would fit them."""
+        beacons, model, now_s, _ = self
+        due_s = now_s - model.sheet.gps.interval_s - QUIET_ROUNDS * model.round_s
+        silent = [each.slot for each in beacons.witnesses() if each.fixed_s < due_s]
+        most_m = BLURRED * doubt_m
+        return {slot for slot in silent if fix_at(beacons.table[slot], now_s, model.bound_m_per_s)[1] > most_m}
+
+    def all_jumped(self, jump_m: float) -> bool:
+        """Then nothing says whether they went wrong together or came right, and regions must hold both accounts."""
+        return all(each.verdict.doubt_m > 0.5 * jump_m for each in self.beacons.trusted())
+
+    def agree(self, fellows: Fellows) -> bool:
+        """Whether the baselines fit three fixes or more, and leave too few others for one side of a dispute."""
+        quorum = max(len(self.beacons.held) - 1, WITNESSES + 1)
+        if len(fellows.slots) < quorum:
+            return False
+        (places, v, b), fixes = self._placed(fellows, 0.0)
+        finding = integrity.examine(Figure(places[1:], v[1:], b[1:]), fixes, self.model.scale_sigma)
+        return int(np.count_nonzero(finding.each_wrong < CLEARED)) >= quorum
+
+    def _evidence(self, receiver: Receiver, fellows: Fellows) -> tuple[Figure, Points, float]:
+        model, track = self.model, receiver.track(self.now_s)
+        figure, fixes = self._placed(fellows, track.noise_m**2 + model.sheet.gps.bias_sigma_m**2)
+        return figure, np.r_[track.position, fixes], model.scale_sigma
+
+    def _placed(self, fellows: Fellows, own_m2: float) -> tuple[Figure, Points]:
+        """The figure with the fixes' variances, and the others' fixes."""
+        beacons, model, now_s, tilted_m = self
+        carried = [fix_at(beacons.table[slot], now_s, model.bound_m_per_s) for slot in fellows.slots]
+        fixes, carried_m = zip(*carried, strict=True)
+        figure = integrity.with_shared_road(fellows.figure, beacons.table[fellows.slots, PATH])
+        v = figure.v + np.r_[own_m2, beacons.plain_m2[fellows.slots] + np.square(carried_m)]
+        v = np.maximum(v + LEAST_M2 + (0.5 * tilted_m) ** 2, (1.0 + THINNEST) * np.abs(figure.b))
+        return figure._replace(v=v), np.array(fixes)
