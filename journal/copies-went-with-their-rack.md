@@ -17,7 +17,8 @@ Each step is the same for all hosts, so without labels each keeps exactly two lo
 | a third rack where there is one | | with unequal racks, all copies go to the smallest |
 | the nearest host of another rack | | a rack's first host takes the copies of the whole rack beside it |
 
-These are by arithmetic. Only thirds were built. The tester's script now loses 0, 0 and 0 of 658.
+These are by arithmetic. Only thirds were built. The tester's script now loses none of about 650, with any rack, on fresh seeds.
+Six labelled hosts under eight submitting clients lost a rack of three at once, and in another run two machines. Empty replacements got back all of 565 and 499 readings.
 
 **Any host may stand in.** The list of eight candidates is gone, which also ends the stall of a host beside eight dead ones. So a returning host cannot know who has its logs.
 Whoever has them keeps sending to it, and it now asks each host that it hears. That also finds the copies that 0.7.0 and 0.8.0 placed.
@@ -37,6 +38,7 @@ The owner sends the missing entries again until the list is empty, since a lost 
 
 Each host's report names its machine and rack. `check` denies the exemption if both ends went with whole hosts, all declared losses within 50 rounds of them were one rack or two machines,
 and the declared faults left the acknowledging host three machines in two racks. A record without those names, as 0.8.0's, is judged as before.
+My first form still exempted 11 of those 565: it took the rack for unreachable in the round before its own loss.
 
 **Limits.** "Could be reached" is a timeout: a host that stalls for five beats is passed over, though `check` counts it as reachable unless the stall is declared.
 

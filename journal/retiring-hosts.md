@@ -31,6 +31,7 @@ A dead host that is not retired would stall that for all keys. So the command fi
 **Limits.** Retired hosts that still run, and reach only each other, have the inputs of an ordinary partition, and go on as in one. A key that only retired hosts knew is free again, as if their disks were lost.
 
 **Cost.** After a power cut with one host dead, no new key is granted until it is back or retired; with five or more machines they used to be. New keys also wait during a retirement: by the code 31 s for 1,000 hosts, and under a second in the test's five.
-A replaced host beside two dead ones still abstains on every key whose homes include both, by the argument above, and stays unable to speak for any other until one is retired.
+A replaced host beside two dead ones still abstains on every key whose homes include both, by the argument above, and stays unable to speak for any other until one is retired. That second part is no limit, and has an expected failure.
+With the two retired, the tester's four replacements each left 10 of 10 new keys granted, where the last had left 1.
 
-**Tests.** `test_homes_that_all_return_to_backups_...` in `tests/engines/host/test_keys.py` and those after it; `test_network.py`; `tests/engines/test_retire.py`.
+**Tests.** A random mix of cuts, reboots and half-spread retirements granted no key twice on 120 fresh seeds. It passed as well on 30 with the digests ignored, so `test_a_keys_new_home_waits_...` forces that case. `test_homes_that_all_return_to_backups_...` in `tests/engines/host/test_keys.py` and those after it; `test_network.py`; `tests/engines/test_retire.py`.

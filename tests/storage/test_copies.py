@@ -1,5 +1,6 @@
 """Readers unite every copy of a disk, and name what they cannot read."""
 
+import errno
 import itertools
 import shutil
 import sqlite3
@@ -213,3 +214,15 @@ def test_a_folder_named_by_a_time_is_no_uri_and_every_bit_of_a_footer_counts(tmp
         path.write_bytes(whole[:at] + bytes([whole[at] ^ 1]) + whole[at + 1 :])
         with pytest.raises(UserError, match="cannot be read"), parquet.reading(path):
             pass
+
+
+def test_a_host_whose_note_of_its_data_folder_cannot_be_read_starts_only_if_its_disks_are_there(tmp_path, monkeypatch):
+    def read_bytes(path):
+        raise OSError(errno.EIO, "Input/output error", str(path))
+
+    run, data = tmp_path / "run", tmp_path / "data"
+    disk_path(disk_folder(run, "host0", data), "own").touch()
+    monkeypatch.setattr(Path, "read_bytes", read_bytes)
+    assert disk_folder(run, "host0", data) == data
+    with pytest.raises(UserError, match=r"host0\.folder cannot be read"):
+        disk_folder(run, "host0", tmp_path / "mistyped")

@@ -92,7 +92,7 @@ def disk_folder(run: Path, name: str = "host", data: Path | None = None) -> Path
     inside = run / DISKS
     inside.mkdir(parents=True, exist_ok=True)
     pointer, folder = inside / f"{name}.folder", data
-    if pointer.exists() and (known := _named_by(pointer)).name:
+    if pointer.exists() and (known := _last_place(pointer, data)).name:
         places = [data.with_name(known.name), known] if data else [known]
         folder = next(chain(filter(has_disks, places), filter(Path.is_dir, places)), data)
         if folder is None or folder.absolute() != known:  # it may only be unmounted, or `data` mistyped
@@ -118,6 +118,16 @@ def mark_saved(run: Path, is_saved: bool) -> None:
 
 def has_disks(folder: Path) -> bool:
     return bool(listed(folder, f"*{SUFFIX}"))
+
+
+def _last_place(pointer: Path, data: Path | None) -> Path:
+    """A note that cannot be read is of no matter if the disks are where they are expected."""
+    try:
+        return _named_by(pointer)
+    except UserError:
+        if data and has_disks(data):
+            return data.absolute()
+        raise
 
 
 def _named_by(pointer: Path) -> Path:

@@ -261,6 +261,17 @@ def test_five_homes_with_one_dead_grant_keys_after_reboots_that_come_one_at_a_ti
         assert world.claim(f"new {world.now_s}", (4, "first"), steps=200) == [True]
 
 
+@pytest.mark.xfail(strict=True, reason="a host has caught up on all keys or on none, so it speaks for none")
+def test_hosts_that_are_replaced_beside_two_dead_ones_grant_the_keys_that_have_four_living_homes(make):
+    world, machines = make(7), [[index] for index in range(7)]
+    world.down = {5, 6}
+    for index in (1, 2, 3, 4):
+        world.start(index, is_empty=True)
+        world.claim("none")
+    names = [name for name in map(str, range(20)) if not world.down <= set(keys.homes(machines, keys._digest(name)))]
+    assert all(world.claim(name, (0, "first")) == [True] for name in names)
+
+
 def test_keys_outlive_hosts_that_are_retired_in_waves_and_new_ones_are_granted(make):
     world, names = make(9), [f"k{number}" for number in range(15)]
     assert all(world.claim(name, (8, "first")) == [True] for name in names)
