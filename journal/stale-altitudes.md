@@ -22,7 +22,7 @@ surface that lies between them moves none. So the allowance cannot wait for evid
 | Take the slope from the neighbours' altitudes | The front of a survey rides onto ice that nobody was planted on. Not built. |
 | Count the travel at the speed bound | It closes ice of 0.3 m a day ten times too soon under the default bound. Not built. |
 | Count it from the first place | A replanting or a receiver's jump would pass for travel. Not built. |
-| **Sum the speed of the stake or its fastest anchor, and keep that on disk** | Chosen. A time without a record counts at the present speed. |
+| **Sum the speed of the stake or its fastest anchor, and keep that on disk** | Chosen. A time without a record counts at the present speed, or up to the bound while the receivers' tracks are new. |
 
 The allowance less 0.75 m goes into each semi-axis in quadrature, so the first 4.8 m of travel cost nothing. A GPS stake may publish its own fix instead.
 That alone kept `honest`, but 7 of 9 runs over a brink still named sound receivers. So half the allowance is also a deviation of each place in the figure that receivers are checked against. Then none of 12 runs named one.
@@ -52,6 +52,9 @@ That alone kept `honest`, but 7 of 9 runs over a brink still named sound receive
 | 58 m | 2.6 m | 8.1 m | only the receivers |
 
 So with fixed altitudes a survey lasts for about 30 m of travel: a season on ice of 0.3 m a day, and two days on `frostmark`'s fastest. A bound of 15° gives 130 m, and a live altimeter has no limit.
+
+With every disk wiped on the brink, need was 0.51 and 0.54. Both runs missed `recovery`. On such ice the allowance alone grows by a quarter within the 50 rounds of 30 minutes that it is judged over.
+Wiping 30% on an even slope kept every promise.
 
 **Not covered.** Ice that is steeper than the bound. A stake that lost its disk, if the ice was faster before than it is now. Altitudes that differ by melt, and not by travel.
 

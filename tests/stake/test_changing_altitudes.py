@@ -1,6 +1,7 @@
 """Stakes that ride over a brink, from a slope of 5 degrees onto one of 25, and stay on the surface."""
 
 import math
+from types import SimpleNamespace
 
 import numpy as np
 import pytest
@@ -8,6 +9,7 @@ import pytest
 from icestake.engines.sim import run_sim
 from icestake.record.check import check_runs
 from icestake.record.reader import Record
+from icestake.stake.gnss.beacons import SPEED_SIGMA
 from icestake.stake.model import model_of
 from icestake.stake.ports import DAY_S, DataSheet, TerrainSheet
 from icestake.stake.stale_altitude import HELD_M, StaleAltitude
@@ -54,9 +56,11 @@ def allowance(disk, now_s, **terrain):
     return StaleAltitude(disk, model_of(sheet, BOX, 60.0), now_s)
 
 
-def ride(stale, days, m_per_day):
+def ride(stale, days, m_per_day, sigma_m_per_day=0.0):
+    table = np.full((1, SPEED_SIGMA + 1), sigma_m_per_day / DAY_S)
+    beacons = SimpleNamespace(sure_m_per_s=m_per_day / DAY_S, held={b"tag": SimpleNamespace(slot=0)}, table=table)
     for t_s in np.arange(*days, 1 / 24) * DAY_S:
-        stale.update(t_s + 3600, m_per_day / DAY_S)
+        stale.update(t_s + 3600, 0.0, beacons)
     return stale.error_m
 
 
@@ -68,6 +72,11 @@ def test_the_travel_of_a_surge_outlasts_it_and_a_restart():
 
 def test_a_new_disk_counts_the_whole_survey_at_the_present_speed():
     assert ride(allowance(MemoryDisk("a"), 19 * DAY_S), (19, 20), 1.0) == pytest.approx(20 * STRETCH - HELD_M)
+
+
+def test_it_counts_at_the_speed_bound_if_the_receivers_have_lost_their_tracks_too():
+    stale = allowance(MemoryDisk("a"), 19 * DAY_S)
+    assert ride(stale, (19, 19.01), 0.0, sigma_m_per_day=1.35) == pytest.approx(57 * STRETCH - HELD_M)
 
 
 @pytest.mark.parametrize(("terrain", "days"), [({}, 1.5), ({"altimeter": "live"}, 100), ({"max_slope_deg": 10.0}, 15)])

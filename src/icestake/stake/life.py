@@ -210,7 +210,7 @@ class Life:
         self._censor.settle(unheard)
         # A later life starts from the survey's circle, even if frames were waiting for its first wake.
         reborn = neighbours.round == 1 and now_s >= FIRST_BOOT_ROUNDS * self._model.round_s
-        self._stale_altitude.update(now_s, max(self._publisher.speed_m_per_s, self.anchors.beacons.sure_m_per_s))
+        self._stale_altitude.update(now_s, self._publisher.speed_m_per_s, self.anchors.beacons)
         self._publisher.tilted_m = self.anchors.station.tilted_m = self._stale_altitude.error_m
         estimate = self._publisher.publish(now_s, self._heard and not reborn)
         self.footing.compare_place(now_s, estimate)

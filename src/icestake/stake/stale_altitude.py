@@ -10,6 +10,8 @@ import contextlib
 import math
 import struct
 
+from icestake.stake.gnss.beacons import SPEED_SIGMA, Beacons
+from icestake.stake.gnss.receiver import SPEED_PRIOR
 from icestake.stake.ledger.disk import Changes, Disk, DiskError
 from icestake.stake.model import Model
 
@@ -20,14 +22,17 @@ _TRAVEL = struct.Struct("<dd")  # how far the ice had gone since the survey bega
 
 
 class StaleAltitude:
-    """A time that the stake has no record of, as before it was planted or replaced, counts at the present speed."""
+    """A time that the stake has no record of, as before it was planted or replaced, counts at the present speed.
+
+    A new track understates that speed by the weight which its prior still has, so that share of the bound is added.
+    """
 
     def __init__(self, disk: Disk, model: Model, now_s: float) -> None:
         terrain = model.sheet.terrain
         slope = math.radians(terrain.max_slope_deg) if terrain.altimeter == "fixed" else 0.0
         self._disk, self._stretch, self._bound_m_per_s = disk, 1.0 / math.cos(slope) - 1.0, model.bound_m_per_s
         self._travel_m = self._travel_s = 0.0
-        self._stored_s = now_s
+        self._stored_s = self._booted_s = now_s
         self.error_m = 0.0  # beyond what regions hold anyway
         with contextlib.suppress(DiskError, struct.error):
             travel_m, travel_s = _TRAVEL.unpack(disk.slot(_SLOT))
@@ -35,13 +40,18 @@ class StaleAltitude:
                 self._travel_m, self._travel_s = travel_m, travel_s
         self._note(self._travel_m)
 
-    def update(self, now_s: float, speed_m_per_s: float) -> None:
-        """Takes the speed of the fastest ice that the stake's place rests on."""
+    def update(self, now_s: float, own_m_per_s: float, beacons: Beacons) -> None:
+        """The speed is that of the fastest ice which the stake's place rests on."""
         if not self._stretch:
             return
-        travel_m = self._travel_m + min(speed_m_per_s, self._bound_m_per_s) * (now_s - self._travel_s)
+        bound, travel_m = self._bound_m_per_s, self._travel_m
+        speed_m_per_s = min(max(own_m_per_s, beacons.sure_m_per_s), bound)
+        travel_m += speed_m_per_s * (now_s - self._travel_s)
+        if (unrecorded_s := self._booted_s - self._travel_s) > 0:
+            sigma = min((beacons.table.item(each.slot, SPEED_SIGMA) for each in beacons.held.values()), default=bound)
+            travel_m += min(bound * (sigma / (SPEED_PRIOR * bound)) ** 2, bound - speed_m_per_s) * unrecorded_s
         self._note(travel_m)
-        if speed_m_per_s and (now_s - self._stored_s) * self._bound_m_per_s >= STEP_M:
+        if beacons.held and (now_s - self._stored_s) * self._bound_m_per_s >= STEP_M:
             self._travel_m, self._travel_s, self._stored_s = travel_m, now_s, now_s
             with contextlib.suppress(DiskError):  # the ledger reports a failing disk
                 self._disk.commit(Changes(slots=[(_SLOT, _TRAVEL.pack(travel_m, now_s))]))

@@ -94,7 +94,7 @@ def _poll(step: Step, histories: Mapping[int, History], neighbours: Neighbours, 
         elif peer and peer.heard_s >= step.by_s:
             awaited += 1
         elif peer or not neighbours.crowded:  # in a crowd, one that has lost its place as a peer is simply not ranged
-            snapped += history.link.slant_m < model.sheet.radio.range_m < history.link.slant_m + step.size_m
+            snapped += history.link.slant_m < model.sheet.link_range_m < history.link.slant_m + step.size_m
     return _Poll(changes_m, grown, snapped, awaited, forgotten)
 
 
