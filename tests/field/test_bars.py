@@ -121,6 +121,18 @@ def test_an_alarm_that_went_with_a_disk_still_bars_and_one_that_was_taken_back_d
     assert [round(clear_m(ground, GAP)) for ground in grounds(run, 10, 14)] == [0, 0 if is_wiped else 340]
 
 
+def test_a_bank_that_is_cut_off_and_whose_receivers_disagree_with_it_is_not_clear(tmp_path):
+    """It still claims its old place. The first three stakes have GPS, and stand west of the cut."""
+    run = write(tmp_path, lambda _: XY, 10)
+    with RecordWriter(run, "alarms") as writer:
+        for row in range(9):
+            writer.alarm(9.2 * HOUR_S, f"S{45 + row}", f"S{54 + row}", "cut", True)
+        for stake in ("S0", "S1"):
+            writer.alarm(9.6 * HOUR_S, stake, stake, "gps", True)
+    is_clear = [shapely.contains_xy(each.clear, (150, 400), 180).tolist() for each in grounds(run, 9.4, 9.8)]
+    assert is_clear == [[True, True], [False, True]]
+
+
 @pytest.mark.parametrize(("days", "scatter_m"), [(0.5, 0), (0.5, 5), (40, 3)])
 def test_no_stake_that_was_dead_from_the_start_stands_on_clear_ground(tmp_path, days, scatter_m):
     """In an uneven layout, whose stakes were planted off their waypoints and flow by a metre or two a day."""

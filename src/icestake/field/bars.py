@@ -34,7 +34,7 @@ def beside(ends: np.ndarray, range_m: float) -> np.ndarray:
 def link_bars(suspects: Suspects, links: Histories, trail: Trail, listed: shapely.Geometry) -> list[Bar]:
     """Round each link where it is now, and where its ice is, which differ if its stakes were replanted or are dead.
 
-    A link that crosses a `listed` line is left to that crevasse's bar.
+    A link that lies within the bars of `listed` crevasses is left to those.
     """
     stakes = np.column_stack([links.a, links.b])[suspects.link]
 
@@ -43,7 +43,7 @@ def link_bars(suspects: Suspects, links: Histories, trail: Trail, listed: shapel
 
     now = trail.places[-1][stakes]
     is_drawn, is_wanted = is_short(now), np.ones(len(stakes), bool)
-    is_wanted[is_drawn] = ~shapely.intersects(listed, shapely.linestrings(now[is_drawn]))
+    is_wanted[is_drawn] = ~shapely.covers(listed, shapely.linestrings(now[is_drawn]))
     then, stops, first = now.copy(), np.full(len(stakes), -1), trail.stop_before(suspects.sound_s)
     for stop, xy in enumerate(trail.places[:-1]):
         rows = (stops < 0) & (first <= stop) & is_short(xy[stakes])

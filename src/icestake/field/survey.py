@@ -28,7 +28,7 @@ from icestake.field.reading_age import readings_age_s
 from icestake.field.searches import SEARCH_EVERY_S, Published, search_times, start_times
 from icestake.field.stepped import stepped_links
 from icestake.field.stretched import stretched_ground
-from icestake.field.torn import cut_since_s, torn_links
+from icestake.field.torn import cut_since_s, less_carried_off, torn_links
 from icestake.field.trail import Stops, Trail
 from icestake.field.unanswered import LinkAlarms, opened_links
 from icestake.field.vanished import GRACE_ROUNDS, find_vanished, reported_lost, vanished_hazards, vanished_since_s
@@ -304,8 +304,12 @@ class Moment:
         barred = np.isin(stakes.stake, self._unheard) | np.array([name in visited for name in stakes.ids], bool)
         unpublished = len(np.setdiff1d(self.unpublished, self._unheard))
         zones = find_zones(stakes, survey.links, t_s, survey.round_s, survey.sheet, unpublished, self.vanished, barred)
-        doubted = shapely.union_all(list(map(lifts.left_of, self._doubts([each.line for each in crevasses]))))
+        listed = shapely.union_all([each.hazard for each in crevasses])
+        torn = shapely.union_all(list(map(lifts.left_of, self._torn)))
+        doubted = shapely.union_all([torn, *map(lifts.left_of, self._doubts(listed))])
         vouched = zones.clear if doubted.is_empty else zones.clear.difference(doubted)
+        if not torn.is_empty:
+            vouched = less_carried_off(vouched, torn, *self._receivers, survey.range_m)
         hazards += survey.fixed_hazards
         ice, unplaced = survey.terrain.ice, zones.unplaced
         return Ground(t_s, survey.crs, survey.box, vouched, hazards, ice, unplaced, survey.map_scale, inspected)
@@ -334,20 +338,35 @@ class Moment:
         unheard = np.union1d(self.unpublished, np.setdiff1d(wide, np.append(links.a[known], links.b[known])))
         return np.intersect1d(unheard, np.flatnonzero(np.isfinite(self.survey.waypoints[:, 0])))
 
-    def _doubts(self, listed: Sequence[shapely.Geometry]) -> list[Bar]:
-        """The bars that name no hazard. A link that crosses a `listed` line has stepped or opened for a known cause."""
-        survey, t_s, stakes = self.survey, self.t_s, self.stakes
-        links, unanswered = survey.ranging.links, survey.link_alarms.unanswered(t_s)
-        cut_s = cut_since_s(links, unanswered, stakes, is_silent(stakes, survey.round_s))
-        torn = torn_links(survey.ranging, t_s, self._places_of_banks(cut_s), survey.range_m, cut_s)
-        stepped = stepped_links(
-            survey.links, t_s, survey.ranging.sigma_m, survey.sheet, lambda *each: self._trail.outran(*each)
-        )
-        opened = opened_links(unanswered, self._alarms, links, stakes.names, t_s)
+    @cached_property
+    def _unanswered(self) -> list[Standing]:
+        return self.survey.link_alarms.unanswered(self.t_s)
+
+    @property
+    def _receivers(self) -> tuple[np.ndarray, np.ndarray]:
+        """The places of the GPS stakes, and whether each has a `gps` alarm."""
+        alarmed = {alarm.about for alarm in self._alarms if alarm.kind == "gps"}
+        rows = np.flatnonzero(self.survey.gps)
+        xy = self._trail.last_places()[rows]
+        is_placed = np.isfinite(xy[:, 0])
+        return xy[is_placed], np.array([self.stakes.names[row] in alarmed for row in rows[is_placed]], bool)
+
+    @property
+    def _torn(self) -> list[Bar]:
+        survey, links = self.survey, self.survey.ranging.links
+        cut_s = cut_since_s(links, self._unanswered, self.stakes, is_silent(self.stakes, survey.round_s))
+        torn = torn_links(survey.ranging, self.t_s, self._places_of_banks(cut_s), survey.range_m, cut_s)
+        return link_bars(torn, links, self._trail, shapely.Polygon()) if len(torn.link) else []
+
+    def _doubts(self, listed: shapely.Geometry) -> list[Bar]:
+        """The other bars that name no hazard. `listed` is the ground of the crevasses."""
+        survey, t_s, links = self.survey, self.t_s, self.survey.ranging.links
+        sigma_m = survey.ranging.sigma_m
+        stepped = stepped_links(survey.links, t_s, sigma_m, survey.sheet, lambda *each: self._trail.outran(*each))
         bars = bars_over(self._stretched, links, self.places)
-        for suspects, lines in ((torn, ()), (stepped, listed), (opened, listed)):
+        for suspects in (stepped, opened_links(self._unanswered, self._alarms, links, self.stakes.names, t_s)):
             if len(suspects.link):
-                bars += link_bars(suspects, links, self._trail, shapely.union_all(lines))
+                bars += link_bars(suspects, links, self._trail, listed)
         if len(self._unheard):
             places = unheard_places(self._unheard, survey.waypoints, survey.planted_s, self._trail)
             bars += [Bar(area, survey.planted_s[stake]) for stake, area in places.items()]

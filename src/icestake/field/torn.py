@@ -7,6 +7,7 @@ from collections import defaultdict
 from collections.abc import Sequence
 
 import numpy as np
+import shapely
 from scipy.sparse.csgraph import connected_components
 from scipy.spatial import cKDTree
 
@@ -14,6 +15,7 @@ from icestake.field.bars import PARTED
 from icestake.field.breaks import breaks
 from icestake.field.histories import Histories
 from icestake.field.rates import Ranging
+from icestake.field.shapes import polygons_of
 from icestake.field.stepped import Suspects
 from icestake.field.unanswered import raised_s
 from icestake.record.alarms import Standing
@@ -23,6 +25,7 @@ from icestake.stake.radio.link import RANGE_AGAIN_S
 # Lengths, in radio ranges:
 _IN_EARSHOT = 0.9  # a longer link may have drifted out of range
 _BESIDE_A_BREAK, _ALONG = 4.0, 1.0
+_ON_A_PIECE = 0.5  # a receiver that is barred, or not usable, lies just outside clear ground
 _FEWEST_TORN, _FEWEST_FRESH = 4, 3
 _OVERDUE_HOPS, _BREAK_HOPS = 5, 3
 
@@ -69,6 +72,20 @@ def torn_links(
     torn = np.union1d(overdue[np.bincount(line)[line] >= _FEWEST_TORN], unread)
     since_s = np.where(newest_s < broke_s, broke_s, np.minimum(newest_s + gap_s, t_s))
     return Suspects(torn, newest_s[torn], since_s[torn])
+
+
+def less_carried_off(
+    clear: shapely.Geometry, torn: shapely.Geometry, receivers: np.ndarray, is_alarmed: np.ndarray, range_m: float
+) -> shapely.Geometry:
+    """Less each piece beside torn ground where at least half of the `receivers`, at these places, have a `gps` alarm.
+
+    A bank that a gap has carried off keeps its old place until its stakes notice, and that place is now in the gap.
+    """
+    shapely.prepare(pieces := polygons_of(clear))
+    is_on = shapely.dwithin(pieces[:, None], shapely.points(receivers), _ON_A_PIECE * range_m)
+    is_gone = 2 * (is_on & is_alarmed).sum(axis=1) >= np.maximum(is_on.sum(axis=1), 1)
+    is_gone[is_gone] = shapely.dwithin(pieces[is_gone], torn, 1.0)
+    return shapely.MultiPolygon(pieces[~is_gone].tolist())
 
 
 def _ranged_on_s(links: Histories, newest_s: np.ndarray, stakes: int) -> np.ndarray:
