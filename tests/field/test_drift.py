@@ -171,9 +171,15 @@ def test_a_crevasse_stays_in_the_ice_if_other_stakes_were_replanted_before_it_op
 
 
 def test_a_crevasse_rides_with_a_surge():
-    (found,) = crevasses(33, lambda now: 2.8 * np.clip(now - 20, 0, 10))
-    (calm,) = crevasses(33, lambda now: 0)
+    """Two fits of its line can lie 7 m apart, so the drift is measured on one, with no readings after it."""
+
+    def surge(now):
+        return 2.8 * np.clip(now - 20, 0, 10)
+
+    (found,), (calm,) = (crevasses(33, each, read_days=20) for each in (surge, lambda now: 0))
     assert found.line.centroid.x - calm.line.centroid.x == pytest.approx(28, abs=5)
+    (read_on,) = crevasses(33, surge)
+    assert is_barred([read_on], 33 + 28 / 0.4)
 
 
 def test_a_crevasse_is_barred_if_the_ice_went_four_times_as_fast_once_the_stakes_had_died():
@@ -209,3 +215,14 @@ def test_a_crevasse_stays_in_the_ice_when_the_stakes_are_replanted_in_the_first_
 
     found = watched(1, lambda x, y: 0, lambda x, y: 9, gap_m, per_day=48)
     assert any(each.hazard.intersects(shapely.Point(251, 180)) for each in found)
+
+
+@pytest.mark.parametrize(("by_m", "days"), [(6, (16.5, 19, 37, 45, 70)), (13, (16, 22, 46, 51, 58, 63, 71, 77))])
+def test_a_short_replanting_before_the_first_sighting_is_not_taken_for_flow(by_m, days):
+    assert is_barred(crevasses(88, lambda now: by_m * np.searchsorted(days, now), read_days=24), 88)
+
+
+def test_a_crevasse_stays_barred_if_its_stakes_had_no_place_at_the_sighting_and_were_set_back():
+    """They die on day 17, and the ice goes five times as fast for 100 days."""
+    found = crevasses(125, lambda now: np.nan if 17 < now < 117 else -40 * (now > 17), read_days=17)
+    assert is_barred(found, 125 + 4 * 100)

@@ -1,7 +1,7 @@
 """How far the ice has carried a hazard, though the stakes beside it were replanted or have died since."""
 
-from collections.abc import Callable, Mapping, Sequence
-from itertools import pairwise
+from collections.abc import Callable, Iterator, Mapping, Sequence
+from itertools import islice, pairwise
 from typing import NamedTuple
 
 import numpy as np
@@ -19,6 +19,7 @@ _FEWEST_REPLANTED, _MOST_EVES = 6, 16
 _TOGETHER = 0.02  # of the time between two searches: stakes that leave within it share an eve
 _STEADY_DAYS = 5.0  # any shorter drift is mostly error, and is not continued
 _FLOW_DAYS = 10.0  # the flow is the mean velocity of about this long
+_FLOW_SPANS = 3  # between searches, from which a new crevasse takes its flow
 _FLOW_ERROR_M_PER_DAY = 0.1  # a metre in those days
 _LEAST_TURN = np.radians(10)  # by which unseen ice may leave its course, however well that was measured
 _SHEAR = 0.1  # of the speed bound: how fast an unseen stake may part from the others
@@ -47,18 +48,18 @@ class Drift(NamedTuple):
 
     @property
     def was_replanted(self) -> bool:
-        return bool(self.slips_m) or _are_far(self.replanted_m, _FAR_M)
+        return bool(self.slips_m) or _are_far(self.replanted_m)
 
     def silent_for(self, days: np.ndarray) -> "Drift":
         """The place that a silent stake publishes is only carried forward."""
         return self._replace(unseen_days=np.maximum(self.unseen_days, days * (days >= 1)))
 
     def strays(self, days: float, shift_m: np.ndarray, flow: np.ndarray) -> bool:
-        """Whether the stakes have left the ice's course, or ever slipped from it. The arguments are `after`'s."""
+        """Whether the stakes have left the ice's course, now or at any time before. The arguments are `after`'s."""
         off_m = shift_m - self.replanted_m - self.ice_m - self._knowing(flow)._steady_flow * days
         off_m = off_m[np.isfinite(off_m[:, 0])]
-        has_slipped = len(off_m) and (self.slips_m or np.hypot(*np.median(off_m, axis=0)) > _JUMP_M)
-        return bool(has_slipped) or _are_far(off_m, SLACK_M)
+        has_jumped = len(off_m) and (self.was_replanted or np.hypot(*np.median(off_m, axis=0)) > _JUMP_M)
+        return bool(has_jumped) or _are_far(off_m)
 
     def after(self, days: float, shift_m: np.ndarray, m_per_day: float, flow: np.ndarray) -> "Drift":
         """`shift_m` is how far each stake is now from its place at the sighting, or NaN. `flow` is the ice's before it.
@@ -69,6 +70,8 @@ class Drift(NamedTuple):
         drift = self._knowing(flow)._replace(m_per_day=m_per_day)
         flow = drift._steady_flow
         steps_m, unseen_days = shift_m - self.replanted_m - self.ice_m, self.unseen_days + days
+        if np.isnan(steps_m).all():  # none had a place of its own at the sighting, so this is the first comparison
+            steps_m = shift_m - self.ice_m
         is_seen, is_placed = np.isfinite(steps_m[:, 0]), np.isfinite(shift_m[:, 0])
         rides = _rode(steps_m, days + _SHEAR * self.unseen_days, m_per_day, SLACK_M)
         leads, is_back = rides & (self.unseen_days == 0), is_seen & (self.unseen_days > 0)
@@ -170,19 +173,20 @@ def _keeps_course(gone_m: np.ndarray, flow: np.ndarray) -> bool:
 def last_flow(
     places: Mapping[float, np.ndarray], banks: Banks, m_per_day: float, jumps_s: Sequence[float]
 ) -> np.ndarray:
-    """The banks' velocity in metres a day, between the last two of the rising times that show it; or none.
+    """The banks' velocity in metres a day, over the last few spans of the rising times that show it; or none.
 
-    A gap's own jump is no flow, so across one the slower bank counts.
+    A gap's own jump is no flow, so across one the slower bank counts. Nor is a short replanting, so the median does.
     """
     side = banks.opening @ banks.opening[np.hypot(*banks.opening.T).argmax()]
+    spans = []
     for first_s, last_s in reversed(list(pairwise(places))):
         steps_m, days = places[last_s][banks.stakes] - places[first_s][banks.stakes], (last_s - first_s) / DAY_S
-        if days >= _STEADY_DAYS and (rides := _rode(steps_m, days, m_per_day)).any():
+        if len(spans) < _FLOW_SPANS and days >= _STEADY_DAYS and (rides := _rode(steps_m, days, m_per_day)).any():
             has_jumped = any(first_s < t_s <= last_s for t_s in jumps_s)
             groups = [rides & (side > 0), rides & (side <= 0)] if has_jumped else [rides]
             flows = np.array([np.median(steps_m[each], axis=0) for each in groups if each.any()]) / days
-            return flows[np.hypot(*flows.T).argmin()]
-    return np.zeros(2)
+            spans.append(flows[np.hypot(*flows.T).argmin()])
+    return np.median(spans, axis=0) if spans else np.zeros(2)
 
 
 def ridden(xy: np.ndarray, flow: np.ndarray, since_s: np.ndarray, places: Mapping[float, np.ndarray]) -> np.ndarray:
@@ -208,8 +212,8 @@ def _rode(steps_m: np.ndarray, days: np.ndarray | float, m_per_day: float, slack
     return np.hypot(*steps_m.T) <= m_per_day * days + slack_m
 
 
-def _are_far(off_m: np.ndarray, slack_m: float) -> bool:
-    return bool((np.hypot(*off_m.T) > slack_m).sum() >= _FEWEST_REPLANTED)
+def _are_far(off_m: np.ndarray) -> bool:
+    return bool((np.hypot(*off_m.T) > SLACK_M).sum() >= _FEWEST_REPLANTED)
 
 
 def eves_of_replanting_s(
@@ -223,7 +227,7 @@ def eves_of_replanting_s(
     def stayed(t_s: float) -> np.ndarray:
         return _rode(places_at(t_s)[gone] - before[gone], (t_s - first_s) / DAY_S, m_per_day)
 
-    return _eves_s(stayed, len(gone), first_s, high_s) if len(gone) >= _FEWEST_REPLANTED else []
+    return [*_eves_s(stayed, len(gone), first_s, high_s)] if len(gone) >= _FEWEST_REPLANTED else []
 
 
 def eves_of_straying_s(
@@ -236,25 +240,34 @@ def eves_of_straying_s(
     def off_m(xy: np.ndarray, t_s: float, rows: np.ndarray) -> np.ndarray:
         return np.hypot(*(xy[rows] - before[rows] - m_per_s[rows] * (t_s - first_s)).T)
 
-    rows = np.flatnonzero(np.isfinite(m_per_s[:, 0] + after[: len(start), 0]))
-    is_far = off_m(after, high_s, rows) > _FAR_M
-    if is_far.sum() < _FEWEST_REPLANTED:
-        return []
-    nearest = cKDTree(before[rows]).query(before[rows], _FEWEST_REPLANTED)[1]
-    gone = rows[np.unique(nearest[is_far[nearest].all(axis=1)])]  # a lone one may only be badly placed
-    return _eves_s(lambda t_s: off_m(places_at(t_s), t_s, gone) <= _FAR_M, len(gone), first_s, high_s)
+    def eves_s(slack_m: float) -> tuple[np.ndarray, Iterator[float]]:
+        rows = np.flatnonzero(np.isfinite(m_per_s[:, 0] + after[: len(start), 0]))
+        is_far, gone = off_m(after, high_s, rows) > slack_m, rows[:0]
+        if is_far.sum() >= _FEWEST_REPLANTED:
+            nearest = cKDTree(before[rows]).query(before[rows], _FEWEST_REPLANTED)[1]
+            gone = rows[np.unique(nearest[is_far[nearest].all(axis=1)])]  # a lone one may only be badly placed
+        return gone, _eves_s(lambda t_s: off_m(places_at(t_s), t_s, gone) <= slack_m, len(gone), first_s, high_s)
+
+    gone, short_s = eves_s(SLACK_M)
+    sudden_s = []
+    for eve_s in islice(short_s, 1):  # a change of speed strays as far, but not at once
+        soon_s = min(float(round(eve_s + _TOGETHER * (high_s - first_s))), high_s)
+        more_m = off_m(places_at(soon_s), soon_s, gone) - off_m(places_at(eve_s), eve_s, gone)
+        sudden_s += [eve_s] * bool((more_m > SLACK_M).sum() >= _FEWEST_REPLANTED)
+    far_s = [*eves_s(_FAR_M)[1]]
+    return [each for each in sudden_s if each + _TOGETHER * (high_s - first_s) < min(far_s, default=np.inf)] + far_s
 
 
-def _eves_s(stayed: Callable[[float], np.ndarray], count: int, first_s: float, last_s: float) -> list[float]:
+def _eves_s(stayed: Callable[[float], np.ndarray], count: int, first_s: float, last_s: float) -> Iterator[float]:
     """Before each group of these stakes left, the last time at which it had `stayed`."""
-    eves_s, low_s, is_due = [], first_s, np.ones(count, bool)
+    low_s, is_due = first_s, np.ones(count, bool)
     group = max(_FEWEST_REPLANTED // 2, count // _MOST_EVES)
     while is_due.sum() >= group and low_s < last_s:
         high_s = last_s
         for _ in range(_HALVINGS):
             t_s = float(round((low_s + high_s) / 2))
             low_s, high_s = (t_s, high_s) if (is_due & ~stayed(t_s)).sum() < group else (low_s, t_s)
-        eves_s += [low_s] * (low_s > first_s)
+        if low_s > first_s:
+            yield low_s
         low_s = float(round(high_s + _TOGETHER * (last_s - first_s)))
         is_due &= stayed(min(low_s, last_s))
-    return eves_s
