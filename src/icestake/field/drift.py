@@ -178,7 +178,7 @@ def last_flow(
     A gap's own jump is no flow, so across one the slower bank counts. Nor is a short replanting, so the median does.
     """
     side = banks.opening @ banks.opening[np.hypot(*banks.opening.T).argmax()]
-    spans = []
+    spans: list[np.ndarray] = []
     for first_s, last_s in reversed(list(pairwise(places))):
         steps_m, days = places[last_s][banks.stakes] - places[first_s][banks.stakes], (last_s - first_s) / DAY_S
         if len(spans) < _FLOW_SPANS and days >= _STEADY_DAYS and (rides := _rode(steps_m, days, m_per_day)).any():

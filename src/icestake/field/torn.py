@@ -80,9 +80,14 @@ def less_carried_off(
     """Less each piece beside torn ground where at least half of the `receivers`, at these places, have a `gps` alarm.
 
     A bank that a gap has carried off keeps its old place until its stakes notice, and that place is now in the gap.
+    A piece with no receiver goes by the nearest.
     """
     shapely.prepare(pieces := polygons_of(clear))
-    is_on = shapely.dwithin(pieces[:, None], shapely.points(receivers), _ON_A_PIECE * range_m)
+    points = shapely.points(receivers)
+    is_on = shapely.dwithin(pieces[:, None], points, _ON_A_PIECE * range_m)
+    bare = np.flatnonzero(~is_on.any(axis=1))
+    piece, nearest = shapely.STRtree(points).query_nearest(pieces[bare])
+    is_on[bare[piece], nearest] = True
     is_gone = 2 * (is_on & is_alarmed).sum(axis=1) >= np.maximum(is_on.sum(axis=1), 1)
     is_gone[is_gone] = shapely.dwithin(pieces[is_gone], torn, 1.0)
     return shapely.MultiPolygon(pieces[~is_gone].tolist())
