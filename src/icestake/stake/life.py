@@ -3,6 +3,7 @@
 from collections.abc import Sequence
 
 from icestake.stake.atlas.atlas import Atlas
+from icestake.stake.atlas.kept_bars import new_disk_until_s
 from icestake.stake.bootstrap.anchors import Anchors
 from icestake.stake.bp.belief import Belief
 from icestake.stake.bp.censor import Censor
@@ -85,11 +86,12 @@ class Life:
         alarms.set(own, "gps", self._receiver_alarm.raised)
         memo = Checkpoint() if move else load_checkpoint(disk, now_s, model)
         anchors.beacons.own_echo, anchors.beacons.remembered = memo.track, memo.beacons
-        self._atlas = Atlas(neighbours, alarms, budget, disk, model, seed, "atlas" not in without)
+        restarted_s = now_s if now_s >= FIRST_BOOT_ROUNDS * model.round_s else None
+        new_until_s = new_disk_until_s(disk, restarted_s if ledger.evidence_s is None else None)
+        self._atlas = Atlas(neighbours, alarms, budget, disk, model, seed, "atlas" not in without, new_until_s)
         self._use(ledger.recall(KEPT_READINGS))
         ledger.copies.hears = anchors.frame.is_listed
         self.belief = belief = Belief(neighbours, anchors, outbox, model, without, memo.saved)
-        restarted_s = now_s if now_s >= FIRST_BOOT_ROUNDS * model.round_s else None
         move_alarm = move.alarm if move else MoveAlarm(model, memo.place, now_s)
         self.footing = Footing(neighbours, anchors.frame, belief.choice, outbox, model, restarted_s, move, move_alarm)
         self._kept_jump = KeptJump(self.footing, disk, now_s, move is not None)

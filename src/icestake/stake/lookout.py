@@ -146,6 +146,8 @@ class Lookout:
             self._hearing_s = now_s
             for watch in self._watches.values():
                 watch.case = None
+        if self._neighbours.crowded:  # most bystanders' frames are never opened, so none may count
+            messages = [each for each in messages if self._concerns(each.sender)]
         for message in messages:
             self._meet(message)
         if self._said:
@@ -161,6 +163,11 @@ class Lookout:
         if now_s >= self._due_s:
             self._review()
         return self._has_news
+
+    def _concerns(self, sender: int) -> bool:
+        tag = sender & _TAG
+        is_sought = (watch := self._watches.get(tag)) is not None and (watch.is_awaited or watch.case is not None)
+        return sender in self._neighbours.peers or is_sought or tag in self._lost or tag in self._cut
 
     def _drop_records(self) -> None:
         """Each is sent once, and only while it is fresh."""

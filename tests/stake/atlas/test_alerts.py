@@ -1,5 +1,6 @@
 """Stakes that restart together. Editions begin in rounds 40 and 76, and the first of them expires in round 104."""
 
+from dataclasses import replace
 from types import SimpleNamespace
 
 import pytest
@@ -13,7 +14,7 @@ from icestake.stake.atlas.frames import ASK, BODY, RECANT, RUMOUR, TILES, WORD, 
 from icestake.stake.atlas.grid import Grid
 from icestake.stake.atlas.handheld import Handheld
 from icestake.stake.atlas.sheet import Sheet
-from icestake.stake.atlas.vicinity import NO_PLACE, VOUCHES, Vicinity, pack_place, word
+from icestake.stake.atlas.vicinity import NO_PLACE, VOUCHES, Vicinity, gap, pack_place, word
 from icestake.stake.core.alarms import Alarms
 from icestake.stake.model import model_of
 from icestake.stake.ports import DataSheet, Ellipse, Estimate, Frame, StakeConfig
@@ -163,6 +164,35 @@ def test_a_stake_that_has_restarted_says_so_again_to_a_handheld_that_asks():
         atlas.sift([Frame(wake_s, Editions(survey, 1).seal(ASK, 1, bytes(2)))] * (number == 3))
         sent.append([frame[0] for frame in atlas.speak(wake_s, estimate)])
     assert sent == [[RECANT], [RECANT], [], [RECANT]]
+
+
+@pytest.mark.parametrize(("has_open_link", "is_barred"), [(True, True), (False, False)])
+def test_a_stake_bars_the_triangle_that_it_makes_with_an_open_link(has_open_link, is_barred):
+    model, budget = model_of(CONFIG.sheet, CONFIG.box, ROUND_S), Budget(CONFIG.sheet.radio, ROUND_S, 0.0)
+    atlas, grid = Atlas(Neighbours(1, 0, model), Alarms(), budget, MemoryDisk("s0"), model, SEED), Grid(model)
+    words = [word(2, VOUCHES, grid.place(60.0, 35.0)), word(3, VOUCHES, grid.place(60.0, -35.0))]
+    words[1] += gap(2, 6000) * has_open_link
+    estimate = Estimate(1, 0.0, 0.0, 0.0, 0.0, 0.0, 0.0, (Ellipse(0.0, 0.0, 2.0, 2.0, 0.0),))
+    handheld = Handheld(CONFIG, 0.0, 0.0, 0.0)
+    for number in range(1, 46):
+        budget.refill(now_s := number * ROUND_S)
+        atlas.sift([Frame(now_s, Editions(SEED, 1).seal(WORD, 1, body)) for body in words] * (number == 41))
+        handheld.wake(now_s, [Frame(now_s, frame) for frame in atlas.speak(now_s, estimate)])
+    chart = handheld.chart()
+    cell = (20 - chart.corner) / chart.cell_m
+    assert chart.opening[int(cell.imag), int(cell.real)] == is_barred
+
+
+def test_a_stake_recants_though_its_readings_need_a_channel_whose_frames_collide():
+    sheet = DataSheet(radio=replace(CONFIG.sheet.radio, collisions=True))
+    model, budget, sent = model_of(sheet, CONFIG.box, ROUND_S), Budget(sheet.radio, ROUND_S, 0.0), {}
+    atlas = Atlas(Neighbours(1, 0, model), Alarms(), budget, MemoryDisk("s0"), model, SEED)
+    for number in range(1, 51):
+        reach_m, budget.is_needed = (2.0, False) if number < 50 else (12.0, True)
+        budget.refill(now_s := number * ROUND_S)
+        estimate = Estimate(1, 0.0, 0.0, 0.0, 0.0, 0.0, 0.0, (Ellipse(0.0, 0.0, reach_m, reach_m, 0.0),))
+        sent[number] = [frame[0] & ~1 for frame in atlas.speak(now_s, estimate)]
+    assert sent[40] == [WORD] and RECANT in sent[50]
 
 
 def test_a_rumour_that_cannot_be_paid_for_at_once_goes_later():

@@ -98,7 +98,6 @@ def test_a_crevasse_that_slips_three_times_as_fast_as_it_opens_is_barred(tmp_pat
     assert not any(clear.intersection(LINE).length for clear in glacier.clear(36))
 
 
-@pytest.mark.xfail(raises=AssertionError, reason="where all the links across a crack shrink, none is barred")
 def test_a_crack_that_slips_six_times_as_fast_as_it_opens_among_few_stakes_is_barred(tmp_path):
     surge = {"kind": "surge", "start_s": 6 * HOUR_S, "factor": 3, "select": EAST}
     glacier = Glacier(tmp_path, 50, [surge], speed=0.8 / 6, slip=-6, stretch=1.15, round_s=600, seed=5)
@@ -184,7 +183,6 @@ def test_two_stakes_that_are_replanted_at_the_edge_leave_no_gap(tmp_path):
     assert not Glacier(tmp_path, 4, [move([0, -8], hour=1, select={"ids": ["s3", "s4"]})]).standing
 
 
-@pytest.mark.xfail(raises=AssertionError, reason="with every disk, all that showed the gap is lost")
 def test_a_gap_stays_barred_if_both_sides_lose_their_disks_at_once(tmp_path):
     Glacier(tmp_path, 4.5, [move([3, 0], hour=1), crash(2, "empty", {"all": True})]).assert_barred_from(2)
 

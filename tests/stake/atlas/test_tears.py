@@ -13,7 +13,7 @@ MODEL = model_of(DataSheet(), (0.0, 0.0, 1e3, 1e3), 60.0)
 OWN = 99
 
 
-def vote(*links, crowded=False):
+def vote(*links, crowded=False, offsets=None, born_s=None):
     """Each link is its ranges before, and those after."""
     histories = {}
     for peer, (before_m, after_m) in enumerate(links):
@@ -23,7 +23,8 @@ def vote(*links, crowded=False):
         assert all(map(histories[peer].take, rest))
     neighbours = Neighbours(OWN, 0, MODEL)
     neighbours.crowded = crowded
-    return sorted(torn(histories, {}, neighbours, MODEL, 7200.0)[0])
+    neighbours.round = round((7200 - born_s) / 60) if born_s else 0
+    return sorted(torn(histories, offsets or {}, neighbours, MODEL, 7200.0)[0])
 
 
 def link(change_m, readings=3):
@@ -63,6 +64,16 @@ def test_only_a_gap_names_links(links, named):
 
 def test_a_wild_first_result_beside_dead_links_is_no_gap():
     assert not vote(link(35, readings=1), SILENT, SILENT, *HELD)
+
+
+@pytest.mark.parametrize(("turn", "named"), [(1.0, [0, 1]), (np.pi, [])])
+def test_two_links_that_grew_in_opposite_directions_are_no_gap(turn, named):
+    assert vote(link(1.5), link(1.5), *HELD, offsets={0: 3 + 0j, 1: 3 * np.exp(1j * turn)}) == named
+
+
+@pytest.mark.parametrize(("born_s", "named"), [(60, [0, 1]), (3600, [])])
+def test_a_stake_that_was_off_while_its_links_grew_a_little_may_stand_in_a_new_hole(born_s, named):
+    assert vote(link(1.5), link(1.5), *HELD, born_s=born_s) == named
 
 
 def test_links_that_a_crowd_has_displaced_did_not_snap():

@@ -57,14 +57,17 @@ class Atlas:
         "_frame_cost",
         "_frame_room",
         "_grid",
+        "_has_vouched",
         "_inbox",
         "_is_mapped",
         "_is_on",
         "_is_relay",
         "_lapse_s",
+        "_last_place",
         "_least",
         "_marked",
         "_mends_s",
+        "_new_disk_until_s",
         "_out",
         "_owes",
         "_purse",
@@ -94,7 +97,9 @@ class Atlas:
         model: Model,
         survey: int,
         is_on: bool = True,
+        new_disk_until_s: float = _NEVER,
     ) -> None:
+        self._new_disk_until_s = new_disk_until_s
         self._standing, self._survey, self._is_on = alarms.standing, survey, is_on
         self._grid, self._calendar, self._round_s = Grid(model), Calendar(model), model.round_s
         self._vicinity = Vicinity(neighbours.address, neighbours, self._grid, model)
@@ -113,11 +118,12 @@ class Atlas:
         self._due_s = self._began_s = self._ends_s = _NEVER  # when there is next any work; this edition's span
         self._release_s = self._stale_s = self._lapse_s = _NEVER  # two of this edition, and one of that before
         self._word_s = _NEVER  # until when the stake's word is out
+        self._last_place: dict[int, complex] = {}  # of its last word that had one, by the editions for which it serves
         self._word, self._retells, self._retell_s = b"", 0, math.inf  # its last in this edition, to repeat with gaps
         self._broken_s, self._recant_s = _NEVER, math.inf  # the same of a word that failed; when to say so again
         self._mends_s = [math.inf]  # the next is last
         self._recants, self._owes = 0, False
-        self._is_mapped = False  # whether this life has seen a sign of any map
+        self._is_mapped = self._has_vouched = False  # whether this life has seen a sign of any map; given its word
         self._least = tiles.FAR  # how near a tile must be to be sent: until its release, it only gathers its pieces
         self._is_relay, self._recruited = False, -9
         self._first_wanted = FIRST
@@ -336,6 +342,7 @@ class Atlas:
         if len(body) > vicinity.WORD.size:
             self._cracks.hear(now_s, body)
             self._due_s = min(self._due_s, self._cracks.due_s)
+            self._vicinity.hear_gaps(edition, body)
         if kind == RECANT and self._cracks.is_open_to(vicinity.tag_in(body)):
             self._owe_gaps(now_s)
         if kind == WORD or not known or known.vouched_at is None or now_s >= self._calendar.expiry_s(known.vouched):
@@ -370,7 +377,9 @@ class Atlas:
         radius = (reach_m + 1 if reach_m <= USABLE_REACH_M else 1.5 * reach_m + PAD_M) / self._grid.cell_m
         vouches &= self._word_s >= expiry_s or not self._purse.is_starved
         if vouches:
-            self._word_s, self._is_mapped = expiry_s, True
+            self._word_s, self._is_mapped, self._has_vouched = expiry_s, True, True
+        if place is not None:
+            self._last_place = dict.fromkeys((edition, edition + 1), place)
         if step < DRAW or self._recants:
             doubt = NO_PLACE if place is None else VOUCHES if vouches else vicinity.doubt_of(radius)
             body = self._word = vicinity.word(around.tag, doubt, place or 0j)
@@ -400,13 +409,20 @@ class Atlas:
         if not self._is_relay and self._recruited < self._edition - 1:
             self._first_wanted = frames.FIRST_FOR_ALL
             sheet.forgive()
+        self._mark_triangles(place, sheet)
+        if now_s < self._new_disk_until_s:
+            sheet.bar(tiles.NEW_DISKS, place, RANGE_CELLS, is_new=False)
         if not self._vicinity.overflowed:
             apron, copies = APRON_M / self._grid.cell_m, tiles.COPIES - 1 if self._is_relay else 1
             drawing.draw(around, place.real, place.imag, apron, sheet.tiles, sheet.marks, copies)
             sheet.may_owe = True
 
     def _mark_hazards(self, alarms: set[tuple[int, str]], is_new: bool) -> None:
-        """An open or cut link bars all its length. A stake with no known place may be anywhere in range."""
+        """An open or cut link bars all its length. A stake with no known place may be anywhere in range.
+
+        Handhelds remember openings, so a stake that does not know its own place bars them as it would a lost stake.
+        """
+        near_end, cell_m = self._place or self._last_place.get(self._edition), self._grid.cell_m
         for about, kind in alarms:
             if (
                 kind not in _HAZARDS
@@ -416,14 +432,24 @@ class Atlas:
                 continue
             known, plane = self._vicinity.known.get(about & TAG), _HAZARDS[kind]
             if known is None or known.place is None:
-                sheet.bar(plane, own, RANGE_CELLS, is_new)
+                if kind == "opening" and near_end is not None:
+                    for each in tiles.GUESS:
+                        sheet.bar(each, near_end, self._cracks.closed_m(about) / cell_m or RANGE_CELLS, is_new)
+                else:
+                    sheet.bar(tiles.LOST, own, RANGE_CELLS, is_new)
             elif kind == "lost":
-                sheet.bar(plane, known.place, known.radius + HAZARD_CELLS - PAD_M / self._grid.cell_m, is_new)
-            elif self._place is None:
-                sheet.bar(plane, known.place, RANGE_CELLS, is_new)
+                sheet.bar(plane, known.place, known.radius + HAZARD_CELLS - PAD_M / cell_m, is_new)
+            elif near_end is None:
+                sheet.bar(tiles.LOST, known.place, RANGE_CELLS, is_new)
             else:
-                half = Vicinity.offset(known.place, own) / 2
-                sheet.bar(plane, own + half, abs(half), is_new)
+                half = Vicinity.offset(known.place, near_end) / 2
+                sheet.bar(plane, near_end + half, abs(half), is_new)
+
+    def _mark_triangles(self, own: complex, sheet: Sheet) -> None:
+        """A crack that enters a triangle of links leaves it too, though slip may hide that from both other sides."""
+        for link in () if self._cracks.has_open_link else self._vicinity.open_links:
+            if disc := self._vicinity.triangle(link, own):
+                sheet.bar(tiles.OPENING, *disc, is_new=False)
 
     def _send_tiles(self, now_s: float) -> None:
         self._owes = False
@@ -442,7 +468,11 @@ class Atlas:
 
     def _send(self, kind: int, edition: int, body: bytes) -> bool:
         cost = self._frame_cost + len(body)
-        if cost > (self._purse.alarm_bytes if kind in (RECANT, ALERT, RUMOUR) else self._purse.spare_bytes()[0]):
+        if kind == RECANT and self._has_vouched:
+            room = self._purse.recant_bytes
+        else:
+            room = self._purse.alarm_bytes if kind in (RECANT, ALERT, RUMOUR) else self._purse.spare_bytes()[0]
+        if cost > room:
             return False
         self._purse.spend(cost)
         self._out.append(self._editions.seal(kind, edition, body))

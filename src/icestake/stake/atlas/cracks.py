@@ -86,6 +86,14 @@ class CrackWatch:
         records += [suspicion(each & TAG, changed) for each, changed in self._suspected.items() if each not in closed_m]
         return b"".join(records[:most])
 
+    @property
+    def has_open_link(self) -> bool:
+        return bool(self._closed_m)
+
+    def closed_m(self, address: int) -> float:
+        """An open link's range before it opened, within which the crack lies. 0 for any other."""
+        return abs(self._closed_m.get(address, 0.0))
+
     def is_open_to(self, tag: int) -> bool:
         return any(address & TAG == tag for address in self._closed_m)
 

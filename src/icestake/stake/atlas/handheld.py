@@ -5,12 +5,14 @@ from collections import deque
 from collections.abc import Sequence
 
 import numpy as np
+from scipy.ndimage import maximum_filter
 
 from icestake.stake.atlas import frames, tiles, vicinity
 from icestake.stake.atlas.alert import ONE, SEVERAL, sound_cells
 from icestake.stake.atlas.calendar import DRAW, MENDS, Calendar
 from icestake.stake.atlas.frames import ALERT, ASK, RECANT, RECRUIT, RUMOUR, TILES, WORD, Editions
 from icestake.stake.atlas.grid import NAMES, TILE_CELLS, Chart, Grid, tile_of
+from icestake.stake.atlas.kept_bars import OPENING, KeptBars
 from icestake.stake.atlas.sheet import Sheet
 from icestake.stake.model import model_of
 from icestake.stake.ports import Frame, StakeConfig
@@ -47,6 +49,8 @@ class Handheld:
         self._now_s = self._asked_s = now_s
         self._heard_s = deque([now_s] * FAINT_FRAMES, FAINT_FRAMES)  # its newest frames
         self._wary_s = -math.inf  # until then
+        self._kept = KeptBars()
+        self._quad_s = 2 * self._grid.cell_m / model.bound_m_per_s  # for the fastest ice to cross a quad
 
     def wake(self, now_s: float, heard: Sequence[Frame]) -> list[bytes]:
         """Returns the frames to send."""
@@ -81,6 +85,9 @@ class Handheld:
     def _turn_pages(self, newest: int) -> None:
         calendar, now_s = self._calendar, self._now_s
         live = [each for each in (newest - 1, newest) if each >= 0 and now_s < calendar.expiry_s(each)]
+        for edition in sorted(self._sheets.keys() - live):
+            after = self._sheets.get(edition + 1)
+            self._kept.turn_page(self._sheets[edition].tiles, calendar.time_s(edition), after.tiles if after else None)
         self._sheets = {each: self._sheets.get(each) or self._new_sheet() for each in live}
         self._stakes = {tag: edition for tag, edition in self._stakes.items() if edition >= newest - 1}
         self._restarted = {tag: t_s for tag, t_s in self._restarted.items() if t_s >= calendar.time_s(newest - 1)}
@@ -157,7 +164,12 @@ class Handheld:
     def state(self) -> object:
         """Equal for as long as the chart is."""
         held = {edition: sheet.tiles.tobytes() for edition, sheet in self._sheets.items()}
-        return self._shows_nothing, held, dict(self._sound_cells)
+        return self._shows_nothing, held, dict(self._sound_cells), self._drifted_quads
+
+    @property
+    def _drifted_quads(self) -> int:
+        """How far the ice may have carried the bars that are kept, to the nearest quad."""
+        return round(max(self._now_s - self._kept.drawn_s, 0.0) / self._quad_s)
 
     def chart(self) -> Chart:
         """What a newer edition bars is barred in the older too. A hazard stands for as long as either has it."""
@@ -172,12 +184,16 @@ class Handheld:
             if edition in self._sound_cells:
                 until_s[np.hypot(middles - here.real, middles[:, None] - here.imag) >= self._sound_cells[edition]] = 0.0
             hazards |= barred
+        if (kept := self._kept.quads([sheet.tiles for sheet in self._sheets.values()])).any():
+            held = tiles.blank()[0]
+            held[:, OPENING] = kept
+            hazards[1] |= maximum_filter(_rasters(held, column, row)[-1], 1 + 4 * self._drifted_quads)
         corner = self._grid.origin + complex(column, row) * TILE_CELLS * self._grid.cell_m
         return Chart(corner, self._grid.cell_m, until_s, hazards[0], hazards[1])
 
 
 def _rasters(held: np.ndarray, column: int, row: int) -> list[np.ndarray]:
-    """The clear cells and the three planes, each over all the tiles from this one up."""
+    """The clear cells and the three planes that bar, each over all the tiles from this one up."""
     bits = np.unpackbits(held.astype("<u2").view(np.uint8), axis=1, bitorder="little").view(bool)
     bits = np.roll(bits.reshape(NAMES, NAMES, -1), (-column, -row), axis=(0, 1))
     places = [_Z_ORDER, *(16 * plane + _Z_ORDER // 4 for plane in (tiles.DOUBT, tiles.LOST, tiles.OPENING))]

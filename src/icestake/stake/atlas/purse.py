@@ -40,6 +40,11 @@ class Purse:
         """For a recant or an alert."""
         return self.spare_bytes()[0] + min(self._budget.aside, self._reserved) * (not self._budget.is_needed)
 
+    @property
+    def recant_bytes(self) -> int:
+        """For a stake that takes back a word of this life. Readings at risk give way to that on any radio."""
+        return max(self.alarm_bytes, min(self._budget.available, self._needy))
+
     def spare_bytes(self) -> tuple[int, int]:
         """For what is urgent, and for the rest."""
         if self._budget.is_needed:  # enough to take a stake that has restarted off the map

@@ -4,8 +4,9 @@ The links across a gap grow together, while those on the stake's own side hold. 
 changes. If the stake itself was, as many shrink as grow, and a faulty radio leaves none as it was.
 """
 
+import cmath
 import math
-from collections.abc import Mapping
+from collections.abc import Collection, Mapping
 from functools import partial
 from typing import NamedTuple
 
@@ -35,6 +36,7 @@ class _Poll(NamedTuple):
     snapped: int  # that it may have put out of range
     awaited: int
     forgotten: int  # whose readings of that time went with the disks of both ends
+    was_off: bool  # the stake restarted meanwhile, perhaps in a new hole
 
 
 def torn(
@@ -95,19 +97,28 @@ def _poll(step: Step, histories: Mapping[int, History], neighbours: Neighbours, 
             awaited += 1
         elif peer or not neighbours.crowded:  # in a crowd, one that has lost its place as a peer is simply not ranged
             snapped += history.link.slant_m < model.sheet.link_range_m < history.link.slant_m + step.size_m
-    return _Poll(changes_m, grown, snapped, awaited, forgotten)
+    return _Poll(changes_m, grown, snapped, awaited, forgotten, step.after_s < born_s <= step.by_s)
 
 
 def _is_gap(step: Step, poll: _Poll, offsets: Mapping[int, complex], model: Model) -> bool:
-    changes_m, grown, snapped, awaited, forgotten = poll
+    changes_m, grown, snapped, awaited, forgotten, was_off = poll
     voters, held = len(changes_m), sum(not each for each in changes_m.values())
     shrunk_m = -sum(min(each, 0.0) for each in changes_m.values())
     if held + forgotten < FEWEST_HELD or (len(grown) < FEWEST_TORN and snapped < FEWEST_SNAPPED):
         return False
     if step.size_m < LARGE_SIGMAS * noise_m(model):  # oblique links then seem to hold, whatever has moved
-        return (not shrunk_m and awaited <= 1) or (held >= HELD_SHARE * voters and _stood_still(changes_m, offsets))
+        if _lie_apart(grown.keys(), offsets):
+            return False
+        is_plain = not shrunk_m and awaited <= 1 and not was_off
+        return is_plain or (held >= HELD_SHARE * voters and _stood_still(changes_m, offsets))
     # If most links hold, those that shrank show that the gap slipped too.
     return shrunk_m <= SHRUNK_SHARE * sum(each.size_m for each in grown.values()) or 2 * held >= voters
+
+
+def _lie_apart(grown: Collection[int], offsets: Mapping[int, complex]) -> bool:
+    """Whether just two links grew, and lead opposite ways. No line crosses both, so each far end moved alone."""
+    ends = [offsets[each] for each in grown if each in offsets]
+    return len(grown) == len(ends) == FEWEST_TORN and abs(cmath.phase(ends[0] / ends[1])) > WIDEST_ANGLE
 
 
 def _was_carried(changes_m: Mapping[int, float], offsets: Mapping[int, complex]) -> bool:

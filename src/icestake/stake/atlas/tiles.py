@@ -1,7 +1,7 @@
 """Tiles as a radio holds them, and on the air.
 
-`tiles` has a row of 16-bit leaves for each name: first a bit for each clear cell, then three planes with a bit for each
-quad that is barred. Bits run in Z-order, so a leaf is a square. They are only ever set, so tiles merge by `|`, whatever
+`tiles` has a row of 16-bit leaves for each name: first a bit for each clear cell, then four planes with a bit for each
+quad that is marked. Bits run in Z-order, so a leaf is a square. They are only ever set, so tiles merge by `|`, whatever
 the order, repeats and loops. `marks` says what the radio has to do with each tile.
 """
 
@@ -12,8 +12,9 @@ import numpy as np
 from icestake.stake.atlas.grid import NAMES, TILE_CELLS
 from icestake.stake.core.jit import inner, kernel
 
-CLEAR_LEAVES, PLANE_LEAVES, LEAVES = 16, 4, 28
-DOUBT, LOST, OPENING = range(CLEAR_LEAVES, LEAVES, PLANE_LEAVES)  # the first leaf of each plane
+CLEAR_LEAVES, PLANE_LEAVES, LEAVES = 16, 4, 32
+DOUBT, NEW_DISKS, LOST, OPENING = range(CLEAR_LEAVES, LEAVES, PLANE_LEAVES)  # the first leaf of each plane
+GUESS = DOUBT, LOST, OPENING  # all at once: a crack lies somewhere there
 # Rows of `marks`: the copies still owed, whether they go first, whether the radio has yet to send one itself (it may be
 # the only bridge), whether one went in this wake, what is held, and how near the tile is.
 OWED, URGENT, UNTOLD, SENT, HELD, NEARNESS = range(6)
@@ -23,7 +24,8 @@ FAR_CELLS, _NEAR_CELLS, _HOME_CELLS = 88.0, 20.0, 2.0  # ... by the distance to 
 COPIES = 3  # a tile's news is owed until it has been heard or sent this often, as in Trickle (RFC 6206)
 SLIGHT_QUADS = 4  # a tile that has lost no more clear ground since the last edition is not asked for again
 _SHRUNK, _HAZARD_QUADS = 0.8, 64
-LONGEST_BYTES = 66
+LONGEST_BYTES = 75
+_LONGEST_COARSE_BYTES = 47  # with quads for cells. Smaller frames mark new disks by whole leaves
 
 _FULL_LEAF = 0xFFFF
 _FULL, _MIXED = 1, 2  # a leaf's state on the air, unless it is empty
@@ -230,6 +232,9 @@ def _pack_tile(tile: np.ndarray, name: int, mark: int, bars: int, out: np.ndarra
     out[at], start, at = name, at, at + 1
     if bars:
         out[at] = mark
+        if len(out) - 2 * LONGEST_BYTES < _LONGEST_COARSE_BYTES:
+            for leaf in range(NEW_DISKS, LOST):
+                tile[leaf] = _FULL_LEAF * (tile[leaf] > 0)
         at = _pack(tile, CLEAR_LEAVES, LEAVES, out, at + 1)
     if _to_quads(tile):
         out[at] = _FINE

@@ -92,11 +92,13 @@ class Vicinity:
         self.tag, self._neighbours, self._cell_m, self._model = own_address & TAG, neighbours, grid.cell_m, model
         self.known: dict[int, Known] = {}  # this and the next are by tag
         self._reported: dict[int, tuple[complex, float]] = {}  # discs, by others' word in this edition
+        self.open_links: dict[tuple[int, int], int] = {}  # of neighbours, by their tags: the edition of the last word
         self.overflowed = False
 
     def begin_edition(self, edition: int, moved: complex, passed_s: float) -> None:
         """Stakes that have been silent for a whole edition are taken to have `moved` as this one did."""
         self._reported, self.overflowed = {}, False
+        self.open_links = {link: told for link, told in self.open_links.items() if told >= edition - 1}
         strayed = _SHEAR * self._model.bound_m_per_s * passed_s / self._cell_m
         for known in self.known.values():
             if known.place is not None:
@@ -124,6 +126,24 @@ class Vicinity:
                 if radius and ((old := self._reported.get(head >> 8)) is None or radius < old[1]):
                     self._reported[head >> 8] = complex(x, y) / UNITS, radius
         return known
+
+    def hear_gaps(self, edition: int, body: bytes) -> None:
+        """Takes the open links that follow a neighbour's word."""
+        sender = tag_in(body)
+        for tag, closed in gaps_in(body).items():
+            link = min(sender, tag), max(sender, tag)
+            if not closed:
+                self.open_links.pop(link, None)
+            elif tag in self.known and sender in self.known:
+                self.open_links[link] = edition
+
+    def triangle(self, link: tuple[int, int], own: complex) -> tuple[complex, float] | None:
+        """The middle of the triangle that this stake makes with a link, and its distance. None if it makes none."""
+        places = [known.place for tag in link if (known := self.known.get(tag)) and known.place is not None]
+        offsets = [self.offset(place, own) for place in places]
+        if len(offsets) < 2 or max(map(abs, offsets)) > RANGE_CELLS:
+            return None
+        return own + sum(offsets) / 3, abs(sum(offsets)) / 3
 
     def reports(self, edition: int, own: complex, now_s: float, most: int) -> bytes:
         """Where the stakes that do not vouch or have gone quiet may stand, for those whose link to them is dead."""
