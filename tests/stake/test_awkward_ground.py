@@ -57,11 +57,8 @@ def test_a_moved_group_gets_its_old_place_from_no_stale_range(tmp_path, case):
 @pytest.mark.parametrize(
     "case", ["folded-district", "thin-dent", "cliff", "weak-joint", "beyond-the-anchors", "distant-twins"]
 )
-def test_a_district_that_hangs_on_little_stays_in_its_regions(tmp_path, case, request):
+def test_a_district_that_hangs_on_little_stays_in_its_regions(tmp_path, case):
     report = judged(load_scenario(CASES / case / "scenario.toml"), tmp_path)
-    if case == "thin-dent":
-        assert report.measures["worst_coverage"] >= 0.9, report.text()
-        request.applymarker(pytest.mark.xfail(strict=False, reason="blocked paths that all fit can turn a thin corner"))
     assert report.to_json()["promises"]["honest"]["holds"], report.text()
 
 

@@ -13,7 +13,6 @@ from icestake.stake.radio.neighbours import tag_of
 from icestake.world.builtin import Layout, survey
 from icestake.world.scenario import load_scenario
 from tests.stake.net import Net, grid, reach_m
-from tests.stake.test_lookout import fault, run
 
 MOVED, GPS = "2,2", ("0,0", "0,6", "6,0", "6,6")
 
@@ -187,10 +186,18 @@ def test_a_link_that_no_range_has_checked_since_a_restart_leaves_the_list_if_its
     assert net.run(20).stakes[MOVED].anchors.frame is frame and not tags & frame._listed.keys()
 
 
-def test_a_second_move_is_recorded_while_the_alarm_for_the_first_stands(tmp_path):
-    def faults(ids):
-        return [fault("move", first, None, ids[:1], duration_s=0, by_m=[15, 15]) for first in (30, 70)]
+def test_a_second_move_shows_in_the_record_while_the_alarm_for_the_first_stands():
+    """The record keeps only what a wake has changed in all."""
+    net = settled()
+    for _ in range(2):
+        net.places[MOVED] += 12 + 9j
+        net.run(35)
+    wakes = [[each.raised for each in output.alarms if each.kind == "moved"] for output in net.outputs[MOVED]]
+    assert [changes for changes in wakes if changes] == [[True], [False], [True]]
 
-    record, ids = run(tmp_path, faults, 100)
-    rows = [row for row in record.table("alarms").to_pylist() if (row["about"], row["kind"]) == (ids[0], "moved")]
-    assert [row["t_s"] > 70 * 60 for row in rows if row["raised"]] == [False, True]
+
+def test_a_stake_that_is_replanted_among_strangers_is_named_by_its_new_place():
+    net = settled()
+    net.places[MOVED] += 150 + 150j
+    net.boot(MOVED)
+    assert moved_alarms(net.run(30)) == {MOVED}

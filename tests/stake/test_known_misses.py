@@ -22,7 +22,8 @@ def missed(case: str, reason: str, *marks: pytest.MarkDecorator):
     "case",
     [
         "unchecked-receiver",
-        missed("traverses-five-days", "the allowance for a traverse's bend was fitted on this survey alone", LONG),
+        missed("wide-strip", "small errors of its links add up to a bend that one draw in a thousand has"),
+        missed("traverses-five-days", "about 1 draw in 150 bends a traverse just out of its regions", LONG),
     ],
 )
 def test_the_regions_are_honest(tmp_path, case):
@@ -30,7 +31,7 @@ def test_the_regions_are_honest(tmp_path, case):
     assert report.to_json()["promises"]["honest"]["holds"], report.text()
 
 
-@pytest.mark.xfail(raises=AssertionError, reason="one long path turns the four stakes that a move leaves on a neck")
+@pytest.mark.xfail(raises=AssertionError, reason="the four stakes that a move leaves on a neck can take a wrong side")
 def test_regions_hold_long_after_a_pair_was_replanted(tmp_path):
     report = judged(load_scenario(CASES / "replanted-pair" / "scenario.toml"), tmp_path)
     assert report.scores.covered[30:].mean(axis=1).min() >= 0.9
