@@ -11,6 +11,7 @@ from icestake.stake.model import Model
 from icestake.stake.ports import DAY_S, Estimate
 
 HOME_DEVIATIONS = 3.0  # the former place is a disc of this radius
+UNHELD_REACH = 2.0  # times its size, for a region that is still settling: beside a move these miss by up to 1.6
 AGREED_ROUNDS = (
     30  # a moved group can take its old place back for this long, so a place that agrees ends nothing sooner
 )
@@ -49,17 +50,17 @@ class MoveAlarm:
         """`held` is the stake's place, if its anchors and its links agree on one."""
         self._was_placed |= estimate.region[0].a < self._model.range_m
         if self._is_comparing and self._home is not None:
-            is_elsewhere = self._compare(now_s, estimate, self._home)
+            is_elsewhere = self._compare(now_s, estimate, self._home, 1.0 if held else UNHELD_REACH)
             self._agreed_s = min(self._agreed_s, now_s) if held else math.inf
             if not (held and is_elsewhere) and now_s < self._agreed_s + AGREED_ROUNDS * self._model.round_s:
                 return
         if held:
             self._home, self._home_s, self._is_comparing, self._least_m = held, now_s, False, 0.0
 
-    def _compare(self, now_s: float, estimate: Estimate, home: Gaussian) -> bool:
+    def _compare(self, now_s: float, estimate: Estimate, home: Gaussian, reach: float) -> bool:
         """Raises the alarm if the region excludes the former place, and clears it if no such move is left."""
         radius_m = HOME_DEVIATIONS * home.major_m + self._model.bound_m_per_s * (now_s - self._home_s)
-        lobes = [(abs(complex(each.x, each.y) - home.mean), each.a + radius_m) for each in estimate.region]
+        lobes = [(abs(complex(each.x, each.y) - home.mean), reach * each.a + radius_m) for each in estimate.region]
         if all(apart_m > slack_m for apart_m, slack_m in lobes):
             self._raised_s, self._least_m, self._is_new = now_s, min(lobes)[0], self._is_new or not self._least_m
             return True
