@@ -36,5 +36,29 @@ first, and a small frame never has that beside an answer. Offers, which fit, wen
 
 On 30 fresh seeds of the worst bench, refills over 50 rounds fell from 20 of 360 to 15 of 381, and the longest from 119 rounds to 75. If that bench lets a stake spend its budget, as the scheduler does, none of 461 takes over 46.
 
-**Still open.** Fresh seeds 2000 to 2449 of the property test all pass. But of 329 more that draw the worst bench, 4 lose readings. I traced two: the giver restarts three times, and its one frame a round is full of new offers, which a
-real stake would not have taken. Seed 7069 is one, and is a second expected failure.
+**Then.** Fresh seeds 2000 to 2449 of the property test all pass. But of 329 more that draw the worst bench, 4 lose readings. I traced two: the giver restarts three times, and its one frame a round is full of new offers, which a
+real stake would not have taken. Seed 7069 is one.
+
+## Old repairs first
+
+The guess was that these stakes acknowledge too much, and that a limit from measured delivery would cure it. It would not: telling the bench's ledgers their true rate, which is the best that any
+measurement could do, left as many refills late. Traces showed the frames going to new offers, and each restart beginning the comparison of logs again, at two or three rounds a leg.
+
+| on the worst bench, the same first seeds | refills over 50 rounds |
+|---|---|
+| as it was | 8 of 299 |
+| told its true 69 bytes a round | 7 of 283 |
+| refills older than ten rounds go first | 7 of 513 |
+| cursors too | 4 of 402 |
+| and no new reading while it is pressed | 0 of 418 |
+| instead, one at a time while it is pressed or overdue | 0 of 422 |
+| the same, with late repeats that wait for no slow answer | 3 of 582 |
+| and told its true rate as well | 2 of 569 |
+| **kept:** old repairs and replies to cursors first, and one reading at a time while pressed; 200 fresh seeds | 14 of 2,802 |
+
+The small samples cannot rank the last five. "Overdue" is common on default radios under loss, where dropping a reading could delay the news of a jump, so it was left out.
+None of the 200 runs lost a reading, where 4 of 329 had. That is too few to call it cured. No limit is taken from measured loss: a few hours of it would leave an aged survey full for days, and nothing here showed a gain.
+
+**Still open.** One refill in 200 on that bench is late, where it was one in 37. In the three that I traced, the two ends restarted five times or more meanwhile. Seed 30403 is still sending 50 rounds after its last fault, and is an expected failure.
+
+**Tests.** `test_an_old_repair_goes_before_new_readings_in_every_frame`, `test_a_stake_whose_refills_need_all_its_bytes_takes_one_new_reading_at_a_time`.

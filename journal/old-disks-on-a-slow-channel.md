@@ -1,6 +1,6 @@
 # A dense crowd on a slow channel lost readings to old disks and a wipe
 
-Entry: new
+Entry: L31
 
 **Found by** an independent tester (a model), on real processes, trying [the shorter hush](a-restart-hushed-a-crowd.md).
 
@@ -44,6 +44,38 @@ Twenty stakes 45 m apart at 125 had none of 12 either way, and took 25 rounds on
 
 **Tried, with no gain.** Frames of six links; a smaller share of the air for late listeners, which was worse; wiped peers ahead of kept ones. Turns by rank among those that wake together, which a stake cannot know, still left 1 run in 24 late.
 
-**Still open.** A link gets about 12 tries, and in a crowded part of the round all can fail.
+**That left** a gap: a link gets about 12 tries, and in a crowded part of the round all can fail.
 
 **Tests.** `tests/stake/test_ledger_slow.py`. **Cost.** On a slow channel even one restart hushes the crowd until its repairs are answered.
+
+## Taking no readings
+
+Those crowds had acknowledged 13 to 37 times their limit, in the rounds before they had heard each other. And the fault was wider than thought: with half wiped and the rest restarted, 42 stakes at 500 bits a second lost readings
+too, and so did 20 stakes 45 m apart at 250, and once four stakes at 125. In those four the bytes were few. They woke in the same eighth of a round, and jammed each other.
+
+**Fix.** A channel is *cramped* if frames collide and a short one takes over 1/200 of a round. There:
+
+1. A stake takes no reading for 12 rounds after a boot, while it counts its neighbours.
+2. It takes none at all unless a frame gets through in 35 rounds with odds of 1 - 1e-5, against the rivals of a crowded slot (`Means.gets_through`). It says so. On a slow channel its limit fits 35 rounds, with no floor.
+3. One restart has every unheard peer refilled, and a wiped stake among few neither sits out rounds nor announces itself more rarely. Two of the traced losses were givers that never heard of the wipe.
+4. Uncollected readings go without a cursor, which saves two legs. This was not measured apart.
+
+| rivals allowed for | runs that lose readings |
+|---|---|
+| none: 0.8.0 | 7 of 60 on the five cramped layouts, with half wiped and the rest restarted |
+| a slot's mean, with step 1 | 1 of 6 with 25 stakes at 500, and 1 of 6 with 20 at 125 |
+| twice the mean | 1 of 80: the four stakes at 125 |
+| the mean and 2 deviations | 0 of 96, but 25 stakes 45 m apart at 500 are closed: open share 0.17, against 0.61 |
+| the mean and 1.3 deviations | 1 of 120: six stakes at 250, whose giver never heard |
+| **the same, with step 3** | 0 of 160 just under the limit (6 and 8 stakes at 250, 14 at 500); the slowest refill took 37 rounds |
+
+The 1.3 was chosen on those runs. On 20 fresh seeds each, six layouts then lost nothing, where the old rate would have shown about ten times. The four dense crowds took no reading. The 20 stakes 45 m apart at 250 took 14, and had them back in
+23 rounds at most. And 34 stakes at 1,000, just under the limit, took 492, and had them back in 40.
+
+**Cost.** Surveys that are refused open nothing. The dense crowds had opened 0.09 to 0.23, mostly their GPS stakes. But 20 stakes 45 m apart at 250 bits a second had opened 0.49, and lost readings in 1 run of 12.
+Longer rounds lift the limit. Other cramped surveys begin 12 rounds later. The scoreboard's `demo`, `colliding-crowd`, `heavy-loss` and `storm-and-surge`, on seed 1, are unchanged in every column but CPU.
+
+**A cheaper form, not tried.** Only the stakes of a crowded slot need refuse, and each could count its own rivals from the times at which frames arrive. But those are the stakes that it hears least.
+
+**Tests.** The last five of `tests/stake/test_ledger_slow.py`. `test_a_dense_crowd_loses_no_reading_to_old_disks_and_a_later_wipe` now asks that nothing is acknowledged. `test_no_reading_is_lost` asked for over 100 readings at
+250 and 125 bits a second, which cannot be protected. It asks the same at 500, and its old cases now ask for few readings and no loss.

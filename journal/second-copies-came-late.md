@@ -1,6 +1,6 @@
 # Second copies came late
 
-Entry: L11, L12
+Entry: L11, L12, L32
 
 **Found by** an independent tester (a model).
 
@@ -29,4 +29,25 @@ The mean fell from 35 rounds to 32. Radios whose frames collide are left as they
 
 **Cost.** A stake with full logs may copy some after a long storm whose peers were only slow to be heard. Those are released again.
 
-**Still open.** With the fullest log at 30% loss, 3 of 796 draws miss the 50 rounds, by 1 to 9. `test_the_fullest_log_gets_its_second_copy_in_time_on_the_unluckiest_draws` has them, and is expected to fail.
+## The fullest log
+
+With the fullest log at 30% loss, 3 of 796 draws still missed the 50 rounds, by 1 to 9. The mean was 32, so a limit that fits 35 rounds would have changed nothing. Traces of the three showed waste instead:
+
+- until it was late, the sender repeated its first batch whenever the answer was lost;
+- an answer went in two frames of its own, so one in eleven was lost, and each loss cost a batch of 185 bytes.
+
+**Fix.** A history of over three batches goes round in turn from the start, and the answer to a batch of over 120 bytes is repeated four times. They were not measured apart.
+
+| 90 keys over one link, rounds | draws | mean | over 40 | over 50 |
+|---|---|---|---|---|
+| second copy, before | 600 | 31.6 | 27 | 0 (3 of 796 earlier) |
+| after, on the same draws | 600 | 29.9 | 13 | 0 |
+| after, on fresh draws | 4,050 | 30.1 | 103 | 0; the longest took 50 |
+| refill, before | 200 | 28.8 | 2 | 0 |
+| after, on fresh draws | 1,350 | 25.7 | 6 | 0 |
+
+The old rate would have shown 15 times. A tail remains, as for any amount on a lossy link: 13 batches must arrive, of about 32 that the budget pays for, which fails with odds of 1 in 8,000.
+
+**Tests.** `test_the_fullest_log_gets_its_second_copy_in_time_on_the_unluckiest_draws`, `test_a_long_history_sends_its_next_batch_without_waiting_for_an_answer`.
+
+**Cost.** A few answers more. Only logs of over 120 bytes on one link are affected: some 55 days of normal points, or 5 keys.
