@@ -10,6 +10,7 @@ from benchmarks import staged
 from icestake.field.bars import beside
 from icestake.field.breaks import find_gaps
 from icestake.field.rates import tame
+from icestake.field.reading_age import readings_age_s
 from icestake.field.searches import search_times
 from icestake.field.torn import torn_links
 from icestake.stake.ports import DataSheet
@@ -231,10 +232,17 @@ def test_slip_is_not_counted_as_width_where_only_a_few_links_step(by_m, seed):
     assert 0 < crevasse.opening_m.low <= by_m[0]
 
 
-@pytest.mark.xfail(strict=True, reason="with no `cut` alarms, as from a field log, only later readings show such a gap")
-def test_a_gap_that_tears_every_link_is_not_clear_an_hour_later():
-    split = Split(lambda hour: (100 * (hour > 2.6), 0), np.arange(0.5, 12, 2), 2, follows=False)
-    assert barred(split, 3.6).covers(GAP)
+def test_a_gap_between_two_rows_of_a_log_looks_like_calm_ice_until_the_next_rows_bar_it():
+    """A log has no `cut` alarms. So all that can be said meanwhile is how old the readings are."""
+    split, calm = (
+        Split(lambda hour, by_m=by_m: (by_m * (hour > 2.6), 0), np.arange(0.5, 12, 2), 2, follows=False)
+        for by_m in (100, 0)
+    )
+    links, alike = (each.ranging.links.until(3.6 * HOUR_S) for each in (split, calm))
+    assert np.array_equal(links.range_m, alike.range_m) and np.array_equal(links.t_s, alike.t_s)
+    way = shapely.LineString([(100, 180), (400, 180)])
+    assert readings_age_s(way, links, split.mapped(0), 3.6 * HOUR_S, staged.RANGE_M) == pytest.approx(1.1 * HOUR_S)
+    assert barred(split, 4.6).covers(GAP)
 
 
 @pytest.mark.parametrize(("wide_m", "narrow_m"), [(30, 15), (60, 6), (31, 3)])
