@@ -53,7 +53,7 @@ That alone kept `honest`, but 7 of 9 runs over a brink still named sound receive
 
 So with fixed altitudes a survey lasts for about 30 m of travel: a season on ice of 0.3 m a day, and two days on `frostmark`'s fastest. A bound of 15° gives 130 m, and a live altimeter has no limit.
 
-With every disk wiped on the brink, need was 0.51 and 0.54. Both runs missed `recovery`. On such ice the allowance alone grows by a quarter within the 50 rounds of 30 minutes that it is judged over.
+With every disk wiped on the brink, need was 0.51 and 0.54. Both runs missed `recovery`; the one that I looked into had a median error of 0.82 m, against a limit of 0.78.
 Wiping 30% on an even slope kept every promise.
 
 **Not covered.** Ice that is steeper than the bound. A stake that lost its disk, if the ice was faster before than it is now. Altitudes that differ by melt, and not by travel.
