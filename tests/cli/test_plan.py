@@ -32,7 +32,7 @@ def test_a_plan_has_its_own_name_real_hardware_and_stakes_that_follow_the_surfac
         scenarios.append(load_scenario(tmp_path / "plan" / "scenario.toml"))
     first, second = scenarios
     assert first.survey != second.survey and first.stakes.ids == second.stakes.ids
-    assert first.sheet.radio.collisions and first.sheet.ranging.answer_bytes and first.sheet.gps.wander_sigma_m
+    assert first.sheet.radio.clock_drift_ppm and first.sheet.ranging.answer_bytes and first.sheet.gps.wander_sigma_m
     assert np.median(first.stakes.vz_m_per_day) == pytest.approx(-4 * 10 / 111.2, rel=0.05)
 
 
