@@ -125,6 +125,7 @@ class CrackWatch:
             if 2 * len(offsets) > len(peers) and self._has_past:
                 found |= self._look_back(now_s, offsets, least)
             found = self._widening(offsets, least, now_s < self._warned_s) | found
+            found = {each: from_m for each, from_m in found.items() if not self._has_stepped_back(each, from_m)}
             self._suspected = self._breaking(offsets, least, now_s < self._warned_s)
             self._look_s = now_s + (SOON_ROUNDS * self._model.round_s if self._has_past else LOOK_S)
         torn, moves = tears.torn(self._histories, offsets, self._neighbours, self._model, now_s)
@@ -256,6 +257,10 @@ class CrackWatch:
             return False
         off_m = history.link.slant_m - abs(from_m)
         return (off_m if from_m > 0 else abs(off_m)) < self._closed_within_m
+
+    def _has_stepped_back(self, address: int, from_m: float) -> bool:
+        """The rate after a step is young and noisy, so it cannot raise a link that is as long as before."""
+        return self._is_back(address, from_m) and bool(self._histories[address].steps)
 
     def _has_closed(self, address: int, from_m: float, least: float) -> bool:
         if not self._is_back(address, from_m) or (history := self._histories[address]).link.disputed:
