@@ -270,3 +270,18 @@ def test_a_narrow_gap_along_a_traverse_of_two_rows_is_listed():
 
         links = staged.readings(track, np.arange(0.5, 5) * HOUR_S, rng, 0.95)
         assert staged.inventory(links, partial(staged.places, track, rng=rng)).at(5 * HOUR_S)
+
+
+def test_the_interval_of_a_short_gap_that_slips_allows_for_the_angle_of_its_line():
+    """Across a traverse of two to four rows, the few links do not show which way it runs."""
+    held = []
+    for seed in range(150):
+        rng = np.random.default_rng(seed)
+        xy = staged.grid(12, rng.integers(2, 5), rng, 0.2, rng.choice([45, 60.0]))
+        by_m = np.outer(xy[:, 0] > np.median(xy[:, 0]), (rng.uniform(2, 9), rng.uniform(-12, 12)))
+        links = staged.readings(
+            lambda t_s, xy=xy, by_m=by_m: xy + by_m * (t_s > 5 * HOUR_S), np.arange(0.1, 14, 2) * HOUR_S, rng, 0.95
+        )
+        found = staged.inventory(links, partial(staged.places, lambda _, xy=xy: xy, rng=rng)).at(13 * HOUR_S)
+        held += [each.opening_m.low <= by_m[:, 0].max() <= each.opening_m.high for each in found[:1]]
+    assert len(held) > 100 and np.mean(held) >= 0.95

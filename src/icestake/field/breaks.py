@@ -36,7 +36,7 @@ def breaks(ranging: Ranging, t_s: float, xy: np.ndarray, range_m: float) -> Iter
     links = ranging.links
     for _, own in events(ranging, t_s, xy, range_m):
         grew = own.after_m > own.before_m
-        if not grew.all() and grew.any() and _aslant_m(own, links, xy, range_m).low > 0:
+        if not grew.all() and grew.any() and Interval.around(_aslant(own, links, xy, range_m)).low > 0:
             yield own
         elif grew.any() and (grew.mean() >= _MOSTLY or _is_block(own, links, xy)):
             yield own.take(grew)
@@ -149,7 +149,9 @@ def _jump(steps: Steps, across: Steps, links: Histories, xy: np.ndarray, range_m
     """The steps alone show how far one bank moved. It takes more of the links `across` to tell how much was slip."""
     spans = (xy[links.b[steps.link]] - xy[links.a[steps.link]]) @ (1, 1j)
     is_square = (steps.after_m > steps.before_m).all()
-    width_m = aslant_m = _aslant_m(across, links, xy, range_m)
+    middles = (xy[links.a[across.link]] + xy[links.b[across.link]]) / 2
+    length_m = float(np.hypot(*np.ptp(middles, axis=0)))
+    width_m = aslant_m = Interval.around(_aslant(across, links, xy, range_m).askew(length_m / range_m))
     if is_square:
         width_m = _width_m(steps, spans)
         if 0 < aslant_m.value < width_m.low:  # the banks slid too, though no link was shortened by a whole step
@@ -171,10 +173,10 @@ def _line(middles: np.ndarray, spans: np.ndarray, range_m: float) -> shapely.Lin
     return shapely.LineString(np.column_stack([points.real, points.imag]))
 
 
-def _aslant_m(steps: Steps, links: Histories, xy: np.ndarray, range_m: float) -> Interval:
+def _aslant(steps: Steps, links: Histories, xy: np.ndarray, range_m: float) -> Gape:
     """How far banks that also slid have parted, square to their line. Too few steps show nothing."""
     if len(steps.link) < _FEWEST_ASLANT:
-        return Interval(0.0, 0.0, range_m)
+        return Gape(0.0, range_m / 2, 0.0)
     a, b = (xy[end[steps.link]] @ (1, 1j) for end in (links.a, links.b))
     middles = (a + b) / 2 - (a + b).mean() / 2
     normal = 1j * np.exp(0.5j * np.angle((middles**2).mean()))
@@ -191,7 +193,7 @@ def _aslant_m(steps: Steps, links: Histories, xy: np.ndarray, range_m: float) ->
     noise = max(2 * fit.cost / (len(spans) - 2), _STEP_ERROR_M**2)
     variance = noise * np.linalg.inv(fit.jac.T @ fit.jac + 1e-9 * np.eye(2))[0, 0]
     askew = (middles.real**2).sum() / (len(spans) - 2) / ((middles.imag**2).sum() + 1e-9)  # the line's angle's variance
-    return Interval.around(Gape(float(fit.x[0]), float(variance + askew * fit.x[1] ** 2) ** 0.5, 0.0))
+    return Gape(float(fit.x[0]), float(variance + askew * fit.x[1] ** 2) ** 0.5, 0.0, float(fit.x[1]))
 
 
 def _width_m(steps: Steps, spans: np.ndarray) -> Interval:

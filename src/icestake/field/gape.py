@@ -19,12 +19,13 @@ _BAND = 2.0  # to each side of the line
 _ROUGH_OVER, _SMOOTH_OVER = (1.15, 4.0), 2.5
 _TIPS = (0.4, 1.2, 1e4)  # how far the crack may run on past the line
 _UNSURE = 0.3  # a stake this near the line may be on either bank
+_ASIDE = 0.3  # the standard error of one end of a line against the other: each may lie anywhere between two stakes
+_SHIFTS = np.linspace(-_UNSURE, _UNSURE, 13)
 _CARRIED = 0.5  # a slab that slid further has taken its crack to another place
 _STEP, _HALVES = 0.25, (0.6, 1.1, 1.8)  # between the short cracks that are tried, and from their middles to their tips
 _TURN = np.pi / 12
 _MOST_STAKES = 300
 _SWAP_GAIN = 4.0  # in noise variances: what moving a stake to the other bank must explain
-_SIDED_SIGMAS = 3.0  # a smaller opening shows no banks, and moving stakes between them would only fit the noise
 _MODEL_ERROR = 0.002  # metres, or metres a day: no link is surer than this
 _ROUGHNESS = np.geomspace(1e-2, 1e3, 26)  # tried, in link errors
 
@@ -38,8 +39,8 @@ class Banks(NamedTuple):
     scale_m: float
     line: shapely.LineString
     tip: float = _TIPS[0]
-    unsure: tuple[int, ...] = ()  # rows whose bank each measurement finds for itself
-    carried: np.ndarray | None = None  # `opening` if stakes that moved took their ice along, as on a slab
+    rivals: tuple[np.ndarray, ...] = ()  # what else `opening` may be, since stakes were put in new holes
+    unsure: tuple[int, ...] = ()  # the rows of those that are near the line
 
     @property
     def sides(self) -> np.ndarray:
@@ -71,6 +72,11 @@ class Gape(NamedTuple):
     opening: float
     sigma: float
     rough: float  # the part of sigma that is due to rough flow
+    slip: float = 0.0
+
+    def askew(self, length: float) -> "Gape":
+        """Allowing for the angle of a line of this `length` in long links: a wrong one takes slip for opening."""
+        return self._replace(sigma=float(np.hypot(self.sigma, self.slip * _ASIDE / max(length, 2 * _ASIDE))))
 
 
 class _Flow:
@@ -129,7 +135,8 @@ class _Flow:
         misfits = left[:, 2, 2] - (jumps * left[:, :2, 2]).sum(axis=1) + costs
         best = int(misfits.argmin())
         variance, least = abs(spread[best, 0, 0]), abs(spread[0, 0, 0])
-        return misfits[best], Gape(float(jumps[best, 0]), variance**0.5, max(variance - least, 0) ** 0.5), best
+        opening, slip = jumps[best].tolist()
+        return misfits[best], Gape(opening, variance**0.5, max(variance - least, 0) ** 0.5, slip), best
 
 
 def _kernels(gaps: np.ndarray) -> Iterator[np.ndarray]:
@@ -167,20 +174,22 @@ def is_beside(banks: Banks, xy: np.ndarray, held: int) -> np.ndarray:
 def banks_with(banks: Banks, stakes: np.ndarray, xy: np.ndarray) -> Banks:
     """With these stakes added in later holes, and all numbered by their rows.
 
-    No readings have shown the bank of one that stands near the line.
+    The line may lie a little to either side, which puts some on the other bank. And stakes that moved a short way may
+    have taken their ice along, as on a slab.
     """
     count = len(banks.stakes)
-    opening, gap_m = _opening(banks.line, xy, banks.scale_m, banks.tip)
+    opening, off_m = _opening(banks.line, xy, banks.scale_m, banks.tip)
+    sides = np.unique(np.sign(off_m - _SHIFTS[:, None] * banks.scale_m) == np.sign(off_m), axis=0)
+    rivals = [np.where(is_kept[:, None], opening, -opening) for is_kept in sides if not is_kept.all()]
     before = np.minimum(np.searchsorted(banks.stakes, stakes), count - 1)
     is_near = np.isin(stakes, banks.stakes) & (np.hypot(*(xy - banks.xy[before]).T) < _CARRIED * banks.scale_m)
-    unsure = np.flatnonzero(gap_m < _UNSURE * banks.scale_m)
-    carried = np.vstack([banks.opening, np.where(is_near[:, None], banks.opening[before], opening)])
+    rivals += [np.where(is_near[:, None], banks.opening[before], opening)] * bool(is_near.any())
     return banks._replace(
         stakes=np.arange(count + len(xy)),
         xy=np.vstack([banks.xy, xy]),
         opening=np.vstack([banks.opening, opening]),
-        unsure=tuple(count + unsure[np.argsort(gap_m[unsure])]),
-        carried=carried if is_near.any() else None,
+        rivals=tuple(np.vstack([banks.opening, each]) for each in rivals),
+        unsure=tuple(count + _unsure(off_m, banks.scale_m)),
     )
 
 
@@ -201,19 +210,23 @@ def settle(
     flow = _Flow(banks, links, others)
     shapes = {tip: _opening(line, banks.xy, banks.scale_m, tip) for tip in _TIPS}
     tip = min(shapes, key=lambda tip: flow.fit(shapes[tip][0])[0])
-    opening, gap_m = shapes[tip]
-    opening, gape = _sided(flow, opening, np.argsort(gap_m)[: (gap_m < _UNSURE * banks.scale_m).sum()].tolist())
+    opening, off_m = shapes[tip]
+    opening, _, gape = _sided(flow, opening, _unsure(off_m, banks.scale_m))
     return banks._replace(opening=opening, tip=tip), gape
 
 
-def _sided(flow: _Flow, opening: np.ndarray, unsure: Sequence[int]) -> tuple[np.ndarray, Gape]:
-    """Moves each of these rows to the other bank, if that explains more."""
-    misfit, gape, _ = flow.fit(opening)
-    for stake in unsure:
-        swapped = opening * np.where(np.arange(len(opening)) == stake, -1, 1)[:, None]
+def _unsure(off_m: np.ndarray, scale_m: float) -> np.ndarray:
+    return np.argsort(np.abs(off_m))[: (np.abs(off_m) < _UNSURE * scale_m).sum()]
+
+
+def _sided(flow: _Flow, opening: np.ndarray, rows: np.ndarray) -> tuple[np.ndarray, float, Gape]:
+    """Moves each of these rows to the other bank if that pays. The misfit includes the price."""
+    (misfit, gape, _), price = flow.fit(opening), 0.0
+    for row in rows:
+        swapped = opening * np.where(np.arange(len(opening)) == row, -1, 1)[:, None]
         if (fit := flow.fit(swapped))[0] < misfit - _SWAP_GAIN:
-            opening, (misfit, gape, _) = swapped, fit
-    return opening, gape
+            opening, (misfit, gape, _), price = swapped, fit, price + _SWAP_GAIN
+    return opening, misfit + price, gape
 
 
 def relocate(line: shapely.LineString, banks: Banks, links: Links) -> shapely.LineString:
@@ -253,16 +266,21 @@ def _straight(cracks: np.ndarray, xy: np.ndarray) -> np.ndarray:
 
 
 def measure(banks: Banks, links: Links, others: Sequence[shapely.LineString]) -> Gape:
+    """Each of the rivals counts by how well it fits, and their disagreement adds to the error."""
     flow = _Flow(banks, links, others)
-    fits = [(flow.fit(opening), opening) for opening in (banks.opening, banks.carried) if opening is not None]
-    (_, gape, _), opening = min(fits, key=lambda fit: fit[0][0])
-    unsure = np.array(banks.unsure, int)
-    unsure = unsure[np.isin(banks.stakes[unsure], [links.a, links.b])].tolist()
-    return _sided(flow, opening, unsure)[1] if unsure and abs(gape.opening) > _SIDED_SIGMAS * gape.sigma else gape
+    shapes = banks.opening, *banks.rivals
+    misfits, gapes, _ = map(list, zip(*map(flow.fit, shapes), strict=True))
+    best, unsure = int(np.argmin(misfits)), np.array(banks.unsure, int)
+    if len(unsure := unsure[np.isin(banks.stakes[unsure], [links.a, links.b])]):
+        _, misfits[best], gapes[best] = _sided(flow, shapes[best], np.tile(unsure, 2))
+    weights, (openings, sigmas, roughs, slips) = np.exp((min(misfits) - np.array(misfits)) / 2), np.array(gapes).T
+    opening, rough, slip = np.average([openings, roughs, slips], 1, weights).tolist()
+    sigma = float(np.average(sigmas**2 + (openings - opening) ** 2, 0, weights)) ** 0.5
+    return Gape(opening, sigma, rough, slip).askew(banks.line.length / banks.scale_m)
 
 
 def _opening(line: shapely.LineString, xy: np.ndarray, scale_m: float, tip: float) -> tuple[np.ndarray, np.ndarray]:
-    """How these points move, and how far each is from the line."""
+    """How these points move, and how far each is to the left of the line."""
     at_m = shapely.line_locate_point(line, shapely.points(xy))
     behind, foot, ahead = (
         shapely.get_coordinates(shapely.line_interpolate_point(line, np.maximum(at_m + step * scale_m, 0)))
@@ -271,7 +289,7 @@ def _opening(line: shapely.LineString, xy: np.ndarray, scale_m: float, tip: floa
     along = (ahead - behind) / np.maximum(np.hypot(*(ahead - behind).T), 1e-9)[:, None]
     normal = along[:, ::-1] * (-1, 1)
     off_m, at_m = ((xy - foot) * normal).sum(axis=1), at_m + ((xy - foot) * along).sum(axis=1)
-    return normal * _parting(at_m - line.length / 2, off_m, line.length / 2 + tip * scale_m)[:, None], np.abs(off_m)
+    return normal * _parting(at_m - line.length / 2, off_m, line.length / 2 + tip * scale_m)[:, None], off_m
 
 
 def _parting(along_m: np.ndarray, off_m: np.ndarray, half_m: np.ndarray | float) -> np.ndarray:

@@ -12,6 +12,7 @@ from scipy.sparse.csgraph import connected_components
 
 from icestake.field.histories import Histories
 from icestake.field.leaps import Leaps
+from icestake.stake.ports import DAY_S
 
 _LEAP_SIGMAS = 3.0  # a stake is looked at when two of its links leap by this much together
 _LEAST_GAIN = 40.0  # in noise variances: noise alone explains as much once in 500 million tries
@@ -20,6 +21,7 @@ _WELL = 0.7  # of all that leapt: an account that explains so much fits well
 _READ_SHARE = 0.75  # of a stake's links: with so many read again, no gap's own side is still to come
 _NEARLY_ALL = 0.95  # of its links leap with a new radio. A stake between two gaps keeps those along its row
 _FEWEST_LINKS = 3
+_VISIT_S = (-2 * DAY_S, 2 * DAY_S)  # a crew's working day, and the daily readings on each side of it
 FEWEST_IN_A_ROW = 3  # stakes that moved alike and kept their links to each other may be a slab
 _NORMALS = np.exp(2j * np.pi * np.arange(16) / 16)  # of the gaps that are tried ...
 _ASIDE = (0.0, 0.4)  # ... and the least cosine from the normal of a link that crosses one
@@ -55,6 +57,7 @@ class _Poll(NamedTuple):
 
     candidate: np.ndarray
     link: np.ndarray
+    peer: np.ndarray
     turn: np.ndarray  # towards the far end, as a complex unit
     reading: np.ndarray  # the last before that time
 
@@ -86,8 +89,14 @@ def find_holes(leaps: Leaps, xy: np.ndarray) -> Cuts:
     # At the survey's edge all of a stake's links lie to one side, so both accounts do as well.
     is_at_the_edge = fits & (alone > gap - _CLEARER * leapt) & (read >= _READ_SHARE * total(np.ones(len(scale))))
     is_new = (alone >= _LEAST_GAIN) & (read >= _FEWEST_LINKS) & ((alone > gap + _CLEARER * leapt) | is_at_the_edge)
-    is_kept = (is_new & fits)[own.candidate] & (scale > 0) & (np.abs(sigmas) < _LEAP_SIGMAS)
+    length_m = links.range_m[own.reading] * (scale > 0)
+    is_short = length_m * read[own.candidate] <= total(length_m)[own.candidate]  # a longer link passes other stakes
+    is_kept = (is_new & fits)[own.candidate] & is_short & (scale > 0) & (np.abs(sigmas) < _LEAP_SIGMAS)
     is_new &= ~_in_rows(stakes, own.candidate[is_kept], own.reading[is_kept])
+    # Where a crew has been to most of its peers, their moves hide its own.
+    found = np.sort(in_order(stakes, times_s)[is_new])
+    first, stop = (np.searchsorted(found, in_order(own.peer, times_s[own.candidate] + by_s)) for by_s in _VISIT_S)
+    is_new |= (leapt - read >= _LEAST_GAIN) & (2 * total((stop > first) & (scale > 0)) >= read)
     return Cuts(poll.link, times_s[poll.candidate]).take(is_new[poll.candidate])
 
 
@@ -109,7 +118,7 @@ def _poll(links: Histories, stakes: np.ndarray, times_s: np.ndarray, xy: np.ndar
     candidate = np.repeat(np.arange(len(stakes)), stop - first)
     ends = order[first[candidate] + np.arange(len(candidate)) - np.searchsorted(candidate, candidate)]
     link, span = ends % max(len(links), 1), (xy[far[ends]] - xy[near[ends]]) @ (1, 1j)
-    return _Poll(candidate, link, np.exp(1j * np.angle(span)), links.last_by(link, times_s[candidate]))
+    return _Poll(candidate, link, far[ends], np.exp(1j * np.angle(span)), links.last_by(link, times_s[candidate]))
 
 
 def _in_rows(stakes: np.ndarray, candidate: np.ndarray, reading: np.ndarray) -> np.ndarray:
