@@ -2,7 +2,7 @@
 
 Entry: G11
 
-**Found by** an independent tester (a model): a false "crevasse 1" on day 7.5 later vanished, and a real crevasse got its id. This is open.
+**Found by** an independent tester (a model): a false "crevasse 1" on day 7.5 later vanished, and a real crevasse got its id. It was [mended later](the-inventory-depended-on-the-question.md#ids).
 
 **Cause.** The record is searched at fixed times and at the time asked. What only the time asked shows takes the next number, and no later command knows of it.
 
@@ -16,4 +16,4 @@ Entry: G11
 
 An id that a fixed search has given is never reused.
 
-**Test.** `test_an_id_is_never_given_to_another_crevasse`, expected to fail.
+**Test.** `test_an_id_is_never_given_to_another_crevasse`.

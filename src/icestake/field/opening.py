@@ -22,6 +22,7 @@ _LEAST_SPREAD = 0.03  # of the times of a line's readings, as a share of its spa
 _BENT = 2.0
 _LEAST_LINKS = 2
 _OFF_SIGMAS = 3.0  # by which the readings nearest to a time may together lie off the lines through that time
+_UNREAD_M_PER_DAY = 0.1  # the error of its pace while stakes change holes; see journal/a-new-hole-was-taken-for-ice.md
 _NARROWED = 0.75
 _BACK_M = 1.0  # a jump is undone once its links are this near their old lengths
 
@@ -191,7 +192,17 @@ class Gauge:
             return unknown
         xy = (self._where(from_s) + self._where(to_s)) / 2  # exact: a length changes along its mean direction
         change = self._measured(xy, last.length_m - first.length_m, first.length_variance + last.length_variance)
-        return unknown if self._jump and change.sigma > max(unknown.sigma, abs(change.opening) / 4) else change
+        if self._jump and change.sigma > max(unknown.sigma, abs(change.opening) / 4):
+            return unknown
+        unread_m = _UNREAD_M_PER_DAY * self._unread_s(np.flatnonzero(at_first & at_last), from_s, to_s) / DAY_S
+        return change._replace(sigma=float(np.hypot(change.sigma, unread_m)))
+
+    def _unread_s(self, parts: np.ndarray, from_s: float, to_s: float) -> float:
+        """How far the lines of these parts reach beyond their readings, into the time of another hole."""
+        links, (_, whole, counts) = self._links, np.unique(self._parts.link, return_inverse=True, return_counts=True)
+        first_s, last_s = links.t_s[links.offsets[parts]], links.t_s[links.offsets[parts + 1] - 1]
+        unread_s = np.maximum(first_s - from_s, 0) + np.maximum(to_s - last_s, 0)
+        return float(np.median(unread_s * (counts[whole[parts]] > 1)))
 
     def _crossing(self, lines: _Lines) -> np.ndarray:
         return np.isfinite(lines.length_m) & self._across
