@@ -20,6 +20,7 @@ from icestake.stake.model import Model
 
 PATIENCE_ROUNDS = 20  # for a further witness. A track then makes do with those that it has, if it has any
 ALONE_ROUNDS = 2  # a stake that has heard no other for this long has no witness to wait for
+FIRMING_ROUNDS = 2  # a first baseline rests on one road, and is too rough to show an offset until others come
 JUMP_ODDS = 30.0  # that a jump is the receiver going wrong, rather than coming right or being moved
 OUT, IN = 0.95, 0.5  # the probability of being wrong at which a receiver is left out, and let in again
 TIED = 3.0  # of a disputed offset's square: three may share it, and stakes average their doubts as if none did
@@ -214,7 +215,8 @@ class FaultState:
         doubt_m = math.sqrt(max(test.error_m2, self._hidden_m2(test, is_among_few)))
         is_early = is_first and is_among_few  # the first baselines to arrive are poor, and nobody outvotes this fix
         has_any = test.heard > 0 or test.everyone.fits_pose
-        if (test.has_all and not test.may_be_tied) or not self._is_small:
+        is_firm = self.rounds >= self._grown_round + FIRMING_ROUNDS
+        if not self._is_small or (test.has_all and is_firm and not test.may_be_tied):
             self.is_witnessed |= (witnesses >= WITNESSES and not is_early) or (test.has_waited and has_any)
         is_lone = alone and test.has_waited and not (self._beacons.witnesses() or self._was_named)
         excluded = test.wrong > (IN if self.verdict.excluded else OUT)

@@ -9,7 +9,7 @@ from collections.abc import Callable, Sequence
 
 from icestake.stake.gnss.beacons import LOOSEST_M2, Beacons
 from icestake.stake.gnss.charge import Charge
-from icestake.stake.gnss.fault_state import SUSPECT_LINKS, FaultState
+from icestake.stake.gnss.fault_state import FIRMING_ROUNDS, SUSPECT_LINKS, FaultState
 from icestake.stake.gnss.integrity import SMALL_SURVEY_M
 from icestake.stake.gnss.receiver import Receiver
 from icestake.stake.gnss.screen import CONFIRMED, Screen
@@ -42,6 +42,7 @@ class Station:
         self._named = False
         self._woke_s = -math.inf
         self._is_vouched = model.box_radius_m >= SMALL_SURVEY_M
+        self._agreed_rounds = 0  # running, in which its own baselines have fitted the fixes
         self._stamped = self._judged = -(2**40)
         self._out_s = self._dead_s = math.inf  # since when it has been left out or in dispute, and dead
         self._stamped_tie_m, self._told_s = 0.0, -math.inf  # the time is that of the fix last announced
@@ -97,7 +98,8 @@ class Station:
             return self.verdict.checked
         if not self._is_vouched and (held := self._beacons.held.values()):
             are_checked = 2 * sum(each.verdict.checked for each in held) > len(held)
-            self._is_vouched = are_checked or self._others(now_s).agree(fellows(now_s))
+            self._agreed_rounds = self._agreed_rounds + 1 if self._others(now_s).agree(fellows(now_s)) else 0
+            self._is_vouched = are_checked or self._agreed_rounds > FIRMING_ROUNDS
         return self._is_vouched
 
     def _others(self, now_s: float) -> Witnesses:
