@@ -14,7 +14,7 @@ On a plan of 150 stakes for two hours, seeds 1 and 2, with the GPS errors of `fr
 **Collisions were a default too, and are withdrawn.** That plan hid their cost. The test of a dozen real stakes then failed, with reaches of 8 to 26 m. On its layout in the sim, all twelve became usable in 7 of 8 runs without
 collisions and in 3 of 8 with them; 0.8.0 has 7 and 4. Merely telling the stakes of collisions does the same. The likely cause is that a stake which expects them never takes a missing link for evidence (`LocalFrame._complete`). That needs mending first.
 
-Those errors (0.7 m fresh, 0.7 wandering, 0.3 shared) were my first default. But in a survey of twelve, the corners then hover at a reach of 5 m: in 5 of 40 runs, all twelve were never usable together.
+The GPS errors of `frostmark-field` (0.7 m fresh, 0.7 wandering, 0.3 shared) were my first default. But in a survey of twelve that was also told of collisions, the corners then hover at a reach of 5 m: in 5 of 40 runs, all twelve were never usable together.
 With 0.5, 0.5 and 0.3 that is 1 of 40, and with the kind defaults none. Five glacier stations' logs deviate by 0.7 to 4.0 m, and one correlates by 0.38 after an hour and 0.21 after three.
 The default gives 0.77 m, 0.41 and 0.21, so it is a good station. Eight day-long runs with the larger errors, but told the default, kept 100% coverage.
 The one run that stays closed has a stake between two receivers at a reach of 15 m. That came twice in 52 runs whose sheet has collisions.
