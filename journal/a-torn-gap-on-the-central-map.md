@@ -12,7 +12,7 @@ Simulated gaps of 62 to 120 m among 70 stakes, with every disk wiped an hour lat
 
 | runs | after 25 rounds | after 30 | after 45, and after the wipe |
 | --- | --- | --- | --- |
-| 20, with receivers on both banks | 2 | 0 | 0 |
+| 40, with receivers on both banks | 5 | 0 | 0 |
 | 8, with none on the far bank | 0 | 0 | 0 |
 | 8 partitions, whose banks both keep their places | 0 | 0 | 0 |
 
