@@ -26,3 +26,9 @@ mark it as ice, and get the rock with it. Features that no attribute tells apart
 **A lone stake.** A slip of under 1 km is not refused, since real surveys have outliers at that distance. Such a stake publishes the whole survey, and vouches for no ground.
 
 **Tests.** `tests/field/plan/test_terrain.py` and `test_outline.py`. The test that specks stay clear is gone, since it asked for the bug.
+
+## Rock that bore its glacier's name
+
+An independent tester (a model) gave two polygons one GLIMS id, and `art = Eis` and `art = Fels`. The id showed both to be ice, and stakes were planned on the rock.
+A name or id now counts only for a polygon that has it alone. A glacier in several named pieces that differ in another attribute needs `--ice all`.
+`--ice code=7` also matched nothing once some feature had no code, since the column is then read as floats. The last two tests of `test_outline.py` cover both.

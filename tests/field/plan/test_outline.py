@@ -165,3 +165,16 @@ def test_an_inventorys_glaciers_are_all_ice(tmp_path, ids):
     beside = shapely.box(432_000, 5_150_000, 433_000, 5_151_000)
     ice = cover(tmp_path / "a.geojson", (ICE, {"name": ids[0]}), (beside, {"name": ids[1]}))
     assert ice.area == pytest.approx(ICE.area + beside.area)
+
+
+@pytest.mark.parametrize("glacier", ["G008032E46504N", "Fee Glacier"])
+def test_a_name_that_rock_shares_with_its_glacier_does_not_make_it_ice(tmp_path, glacier):
+    beside = shapely.box(432_000, 5_150_000, 433_000, 5_151_000)
+    with pytest.raises(UserError, match="art = Fels"):
+        cover(tmp_path / "a.geojson", (ICE, {"of": glacier, "art": "Eis"}), (beside, {"of": glacier, "art": "Fels"}))
+
+
+def test_ice_is_chosen_by_a_whole_number_though_some_feature_has_none(tmp_path):
+    path, beside = tmp_path / "a.geojson", shapely.box(432_000, 5_150_000, 433_000, 5_151_000)
+    cover(path, (ICE, {"type": "ice", "code": 7}), (beside, {"type": "ice", "code": None}))
+    assert read_outline(path, "EPSG:32632", ["code=7"]).ice.area == pytest.approx(ICE.area)

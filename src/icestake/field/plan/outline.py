@@ -3,6 +3,7 @@
 import math
 import re
 import warnings
+from collections import Counter
 from collections.abc import Sequence
 from dataclasses import dataclass
 from pathlib import Path
@@ -166,9 +167,11 @@ def _kinds(path: Path | str, layer: _Layer, choice: Sequence[str]) -> list[str]:
             kinds[row] = "ice"
     rows = [row for row in rows if kinds[row] not in ("rock", "debris")]
     varying = {name: field for name, field in layer.fields.items() if len({*map(_word, field[rows])}) > 1}
+    uses = Counter(word for row in rows for word in words[row])
     for row in rows if len(words) > 1 else ():
         if kinds[row] == "unmarked":
-            is_named = any(_NAMED_ICE.match(word) or _INVENTORY_ID.fullmatch(word) for word in words[row])
+            own = [word for word in words[row] if uses[word] == 1]  # rock may bear the name of its glacier
+            is_named = any(_NAMED_ICE.match(word) or _INVENTORY_ID.fullmatch(word) for word in own)
             labels = [f"{name} = {field[row]}" for name, field in varying.items() if _is_label(name, field[row])]
             if doubts := [word.replace("_", " ") for word in _hints(words[row])] or labels * (not is_named):
                 kinds[row] = repr(", ".join(doubts[:3]))
@@ -187,7 +190,8 @@ def _chosen(path: Path | str, layer: _Layer, choice: Sequence[str]) -> np.ndarra
         if name not in layer.fields:
             names = ", ".join(layer.fields) or "none"
             raise UserError(f"{path}: --ice {each}: give {ALL}, or ATTRIBUTE=VALUE. The attributes are: {names}")
-        if not any(matches := [_word(cell) == _word(value) for cell in layer.fields[name]]):
+        wanted = _word(value)  # whole numbers are read as floats if any is missing
+        if not any(matches := [_word(cell) in (wanted, f"{wanted}.0") for cell in layer.fields[name]]):
             raise UserError(f"{path}: --ice {each}: no feature has that value")
         is_chosen |= matches
     return is_chosen
