@@ -109,7 +109,9 @@ def test_a_gap_that_tears_every_link_parts_the_central_map_within_the_hour(tmp_p
     survey = Survey([Glacier(tmp_path, 3.6, [move([width_m, 0], hour=2.6)]).run])
     before, after = (moment.ground().clear for moment in survey.moments([2.6 * HOUR_S, 3.6 * HOUR_S]))
     assert before.intersection(LINE).length > 200
-    assert not after.intersection(LINE).length and after.area > before.area / 2
+    gap, near_bank = shapely.box(189, 0, 187 + width_m, 220), shapely.box(*WEST["box"])
+    assert not after.intersects(gap)
+    assert after.intersection(near_bank).area > before.intersection(near_bank).area / 2  # the other has lost its place
 
 
 @pytest.mark.parametrize(("spacing_m", "width_m", "number"), [(50, 65, 130), (50, 200, 151), (54, 100, 142)])
