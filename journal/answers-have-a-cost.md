@@ -35,4 +35,12 @@ Two hours, seeds 1 and 2. The peak counts what each radio really sent.
 
 The crowd also keeps every promise through a restart of all, and through wiping 30%, with a peak of 8,585. One machine's processes and two hosts gave the same record.
 
-Where a question and an answer have the same size, `traffic/` cannot tell them apart, and `check`'s count of a stake's exchanges is looser by its answers.
+## A question and an answer of one size
+
+**Found by** an independent tester (a model). `check` knew a stake's exchanges by their size. With 8 bytes of 16, as plans have, its answers counted too, so it could claim about twice the results that it had.
+
+| option | |
+| --- | --- |
+| A column in `traffic/` | It needs a new journal version, and eight more bytes in each journalled row of every run. Not built. |
+| Refuse an even split | It is the usual one. Not built. |
+| **Go by the time** | Chosen. A question is logged at its stake's wake, which follows from the seed. An answer is logged at the asker's time. The count is exact, and no file changes. |

@@ -5,10 +5,13 @@ import pytest
 
 from icestake.engines.sim import run_sim
 from icestake.record.check import check_runs
+from icestake.record.promises.reading_rules import exchanges_begun
 from icestake.record.reader import Record
+from icestake.record.run import open_run
 from icestake.stake.ports import DataSheet, RadioSheet, RangingSheet
 from icestake.stake.radio.answers import LATE_ANSWERS, Answers
 from icestake.stake.radio.budget import Budget
+from icestake.world.emulator import Emulator
 from tests.world import support
 
 
@@ -49,3 +52,19 @@ def test_a_crowds_radios_keep_the_budget_with_their_answers(tmp_path):
     assert (
         all(each["holds"] for each in report.to_json()["promises"].values()) and report.scores.usable[-1].mean() > 0.9
     )
+
+
+@pytest.mark.parametrize("round_s", [60, 7.3])
+def test_check_takes_no_answer_for_a_question_of_the_same_size(tmp_path, monkeypatch, round_s):
+    asked, measure = np.zeros(9, int), Emulator.measure
+
+    def counting(emulator, rows, t_s, peers):
+        asked[rows] += np.array([len(each) for each in peers], int)
+        return measure(emulator, rows, t_s, peers)
+
+    monkeypatch.setattr(Emulator, "measure", counting)
+    stakes = [{"x": n % 3 * 40 + n, "y": n // 3 * 40, "gps": int(n in (0, 2, 7))} for n in range(9)]
+    scenario = support.make(tmp_path, stakes, {}, duration_s=40 * round_s, round_s=round_s, ranging={"answer_bytes": 8})
+    run_sim(scenario, tmp_path / "run", workers=1)
+    assert Record(tmp_path / "run").table("traffic")["bytes"].to_pylist().count(8) > asked.sum() > 0
+    assert exchanges_begun(open_run([tmp_path / "run"])).tolist() == asked.tolist()

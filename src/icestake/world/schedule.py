@@ -19,7 +19,12 @@ def step_start_s(step: int, round_s: float) -> float:
     return step * round_s / SLOTS
 
 
-def wake_times_s(keys: np.ndarray, step: int, round_s: float) -> np.ndarray:
+def wake_times_s(keys: np.ndarray, step: int | np.ndarray, round_s: float) -> np.ndarray:
     """The true times at which stakes of this step's slot wake."""
-    offset = uniform(derive(keys, np.array([step // SLOTS])), Of.WAKE)
+    offset = uniform(derive(keys, np.atleast_1d(step // SLOTS)), Of.WAKE)
     return (step + _EDGE + (1 - 2 * _EDGE) * offset) * (round_s / SLOTS)
+
+
+def is_wake(keys: np.ndarray, t_s: np.ndarray, round_s: float) -> np.ndarray:
+    """Whether each stake wakes at the very time beside it."""
+    return t_s == wake_times_s(keys, (t_s // round_s).astype(np.int64) * SLOTS + slots(keys), round_s)

@@ -12,6 +12,8 @@ from icestake.record.verdict import Verdict
 from icestake.stake.clock.logbook import MOST_CLOCK_ERROR_S
 from icestake.stake.ledger.disk import DERIVED_ID
 from icestake.stake.ports import DAY_S
+from icestake.world.draws import stake_keys
+from icestake.world.schedule import is_wake
 
 ACK_ROUNDS = 30
 
@@ -68,16 +70,26 @@ def _overlaps(link: np.ndarray, first_s: np.ndarray, last_s: np.ndarray) -> np.n
     return overlaps
 
 
+def exchanges_begun(run: Run) -> np.ndarray:
+    """By stake. An answer may have a question's size, but only a question bears the time of its stake's own wake."""
+    ranging, keys = run.scenario.hardware.ranging, stake_keys(run.scenario.seed, run.scenario.addresses)
+    exchanges = np.zeros(len(run.ids), np.int64)
+    for rows in run.record.batches("traffic"):
+        rows = rows.filter(pc.equal(rows["bytes"], ranging.question_bytes))
+        stakes = run.rows_of(rows["stake"])
+        if ranging.answer_bytes == ranging.question_bytes > 0:
+            stakes = stakes[is_wake(keys[stakes], rows["t_s"].to_numpy(), run.round_s)]
+        exchanges += np.bincount(stakes, minlength=len(run.ids))
+    return exchanges
+
+
 def _check_counts(run: Run, measured: pa.Table, has_points: bool, attendance: Attendance, verdict: Verdict) -> None:
     """Results are not recorded, but no stake can have had more of them than it began exchanges.
 
     Nothing else shows a result that went into two normal points, so a hole in the traffic leaves those unjudged.
     """
     askers, counts = run.rows_of(measured["a"]), measured["count"].to_numpy()
-    exchanges = np.zeros(len(run.ids), np.int64)
-    for rows in run.record.batches("traffic"):
-        ranging = rows["stake"].filter(pc.equal(rows["bytes"], run.scenario.hardware.ranging.question_bytes))
-        exchanges += np.bincount(run.rows_of(ranging), minlength=len(run.ids))
+    exchanges = exchanges_begun(run)
     unlogged = _may_be_unlogged(run, askers, measured) | _in_forgotten_rounds(run, askers, measured, attendance)
     counted = np.bincount(askers, counts * ~unlogged, len(run.ids))
     is_over = (counted > exchanges) & np.isfinite(run.recorded_from_s)
