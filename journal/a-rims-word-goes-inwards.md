@@ -10,7 +10,7 @@ News of an anchor withdraws the record. Only stakes without news pass it on, so 
 
 | survey | 0.8.0 | now |
 | --- | --- | --- |
-| a group carried away: runs with stakes misleading after 30 rounds | 24 of 24 | 0 of 12; the last misleads 17 to 20 rounds after the move |
+| a group carried away: runs with stakes misleading after 30 rounds | 24 of 24 | 0 of 24; in the first 12 the last misleads 17 to 20 rounds after the move |
 | 144 stakes, all receivers out for 50 rounds: open share, 12 seeds | 0.8872 | 0.8872 |
 | 6 to 35 of 100 stakes in a partition without GPS for 45 of 90 rounds, 12 seeds | 0.862 | 0.815 |
 
