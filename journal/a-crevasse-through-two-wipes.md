@@ -17,3 +17,21 @@ A link that has no readings from before this life now stands in for one that hel
 `test_a_gap_stays_barred_if_both_sides_lose_their_disks_at_once` is expected to fail.
 
 **Cost.** Three words of 26 to 74 bytes for each restart across a crack.
+
+## A handheld remembers
+
+The stakes cannot, but a handheld that saw the bar can. It has to tell a bar that was forgotten from one that closed.
+
+**First attempt: infer it.** The handheld kept every bar that lapsed after an alert, a rumour or a spell out of contact. But a sudden gap makes stakes give up their places, which raises an alert,
+and so does its closing. A gap that had closed stayed barred for good: 0.3 hectares were clear of 7.
+
+**Kept: the stakes say it.** A stake that boots late with an empty disk marks the ground in its range for a day, in a fourth plane of the tiles. A bar that lapses there is kept until it is drawn again.
+Elsewhere it is dropped once stakes draw its ground as clear. That costs a byte on each barred tile.
+
+**Wide bars.** A stake without a place barred all its range, and the handheld then kept 13 to 15 hectares. Such a stake now uses the place of its last word. If only the far end's is unknown, it marks a guess
+as wide as the link was long, which a later bar in that tile replaces. With no place of its own at all, it uses the plane of lost stakes, which is not kept. That left 3.2 hectares clear.
+
+**Still open.** A handheld that is switched on after the wipe. If every disk went, that is the limit above. If only the banks' did, other stakes held the tile and could give it back, but none could tell when the gap closed.
+A bar that only stakes without places ever drew is not kept either.
+
+**Tests.** `test_a_gap_stays_barred_if_both_sides_lose_their_disks_at_once` now passes, and `tests/stake/atlas/test_kept_bars.py`.

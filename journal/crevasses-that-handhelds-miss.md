@@ -77,3 +77,25 @@ and the move, and the rest seemed to hold. A link now holds only if it has no st
 the crevasse. Its bars left 0.56 in one draw and over 1 in another, so that check is still marked as expected to fail, in a test of its own. The rest asks for some ground in every round, and that every alarm is about a link across.
 
 **Cost.** Three more words for each new alarm. One of three valleys 300 m wide that sheared at 1.5 m a day for four days had two links barred falsely.
+
+## The triangle beside an open link
+
+A crack that crosses one side of a triangle of links crosses another, or ends in it. So a stake that has no open link, but makes a triangle with one, bars that triangle. It raises no alarm, so nothing spreads.
+
+Forty simulated surveys, of stakes 58 to 70 m apart with a slip of six times the opening:
+
+| | some of the crack shown as clear | some of it under no bar | clear hectares |
+| --- | --- | --- | --- |
+| before | 1 | 9 | 1.33 |
+| every stake with no open link to either end bars its triangle | 0 | 8 | 1.07 |
+
+That form about halved the clear ground beside a sudden gap among stakes 50 m apart, so only stakes with no open link at all now do it. I did not run the forty again.
+One hole in forty is too few to show a gain. Most of the unbarred stretches lay on ground that was not clear anyway. In the three that I read, links that had changed by over 2 m had no alarm, probably because their stakes had no place.
+**Still open:** holes longer than two triangles. Barring every link that changed that much would close them, and every shear margin within days.
+
+**The small gap that slips** was barred whole in all of 52 fresh surveys, 24 of them before the triangle. I could not make it fail.
+
+**Replaced stakes.** Three stakes in new holes 2 m away raised `opening` in 2 of 8 surveys. In one, the two links that grew led opposite ways. In the other, the new stake took its own small move for a gap.
+Both are now refused, which left 1 of 12: a stake between two replaced ones, 104° apart.
+
+**A closed gap came back.** A new life replayed its logs, found the old opening, and the noisy rate after the closing step kept the alarm up for three hours. A link that has stepped back is no longer raised on a rate.

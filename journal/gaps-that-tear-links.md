@@ -49,3 +49,44 @@ that is shown there can lie in the gap. No route leads to it from the near bank.
 `test_the_links_across_a_partition_are_cut_until_it_ends` in `tests/stake/test_lookout.py`.
 
 **Cost.** The line of a partition is uncertain ground from about 50 rounds on, until it ends. A storm's rim raises about four `cut` alarms for each stake that it misses.
+
+## Within 30 rounds, and on handhelds
+
+Entry: W1, W47
+
+`cut` came after 45 to 60 rounds, and handhelds ignored it. The lookout is now a failure detector like SWIM's: suspect early, ask, and let others answer.
+
+**The sums.** Heartbeats come every 10 rounds, and about a fifth are lost. Two missed ones are noticed 12 to 22 rounds after a gap, and happen by chance at 4 to 9% of heartbeats.
+Three questions, one a round, cut that to about 1%. A flood takes 3 to 6 rounds over 500 m, so the worst case is just under 30. A link goes dead 2.5 times in 10,000 rounds,
+so two links to one stake do so together about twice a round among 20,000 stakes. Two silent links therefore cannot be an alarm. Four can, if nobody who is asked hears their far ends.
+
+**Options that were not built.** Probing by ranging costs 16 bytes and wakes nobody, but a field log's rows would be used up, and a ranging outage would look like a gap. Lists of
+overdue peers in heartbeats cost nothing, but add 10 rounds for each hop.
+
+Each row is on top of the last. False alarms are `cut` rows in one or two surveys of 200 stakes, with 100 rounds of loss that sets in at once. The gap is 65 to 200 m wide, among stakes 50 or 62 m apart.
+
+| | 60% on all | 85% on all | 85% on 3 stakes in 10 | last round with the gap clear, 500 m away |
+| --- | --- | --- | --- | --- |
+| 0.8.0 | 2 | 229 | 56 | up to 64 |
+| questions every two rounds; loss judged from missed heartbeats | 8 | 564 | 171 | 28 |
+| loss judged from serial numbers, for each link too; answers repeated | 1 | 0 | 10 | 29 |
+| a question every round, and looser odds beside other silent links | 8 | 174 | 110 | 26 |
+| a question counts only while some peer is heard twice running (kept) | 6, 9 | 40, 50 | 63, 72 | 27 |
+
+The third row has the fewest false alarms, but no margin, and many links took over 30 rounds. So false `cut` alarms fell where all links are bad, and rose a little in the other two cases.
+
+**A rumour was not enough.** I first treated each cut stake as one that had restarted. On a narrow strip no stake then heard of four, so there was no alert, and 22 m of the gap
+was clear again in rounds 30 to 33, between the rumour's end and the last tile. Two cuts at one stake now raise the alert.
+
+**`lost` hid a short gap.** With six stakes or fewer in sight across it, `lost` replaced `cut` after 55 rounds, about stakes that still ran. `cut` now stays unless the stake vanished alone.
+
+**Dead stakes that were never named.** An answer that a stake was heard excused it at every neighbour that heard the answer, until that neighbour next heard the stake itself. The answer could be
+20 rounds old. So one question in the 20 rounds after a death silenced all its witnesses for good. An answer is now at most five rounds old, excuses only a link that was being asked about, and expires.
+
+On ten fresh surveys with the final rules, the gap was last shown as clear 13 to 20 rounds after it opened among stakes 50 m apart, and 26 to 28 rounds at 62 m. The first alarm came after 11 to 23.
+Fifteen single deaths were all named, but so they were by 0.8.0, so only the forced test shows that fix.
+
+**Cost.** On 200 calm stakes, 2,393 bytes an hour against 2,392, in 36.6 frames and exchanges against 35.7. With seven neighbours it was up to 8% more. A single dead stake's links are barred on handhelds until `lost` replaces the cut.
+
+**Tests.** `test_a_gap_that_tears_every_link_is_barred_within_30_rounds_500_m_away`, `test_a_stake_is_lost_though_others_vouched_for_it_just_before_it_died` and
+`test_heavy_loss_that_sets_in_at_once_is_hardly_taken_for_a_cut`.

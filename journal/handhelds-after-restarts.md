@@ -105,3 +105,29 @@ No recant was missing. A word cannot foresee such a jump, so the argument for re
 **Tried, and not kept.** Settling stakes gave up a frame in four rounds for any barred tile, as they do for a hazard. These two seeds and 141013 were all still unsafe (10, 3 and 26 stake-rounds), and their open share fell by 0.5 to 1.9 points.
 
 **Test.** `test_each_handheld_is_safe_when_far_stakes_widen_at_once`, expected to fail.
+
+## The rounds that no news could reach
+
+Entry: X1
+
+`check` and the audit now leave out, and count, a stake that has just become unusable and is still covered: for two rounds, one more for every two whole hops, and 15 at most. The argument is the one above.
+A stake that was never usable is not left out. Stakes outside their regions now count against a handheld too. They had only been printed. The benchmark's own floor is gone.
+
+Seeds 501 to 512, with the same rule for both builds. The second has every change of that day, not only the map's:
+
+| | 0.8.0 | with `cut` as a lease |
+| --- | --- | --- |
+| unusable on clear ground, before the rule | 0.287% | |
+| unsafe, by the rule | 0.017% | 0.016% |
+| runs with an unsafe handheld | 503, 508 | 503, 505, 508 |
+| usable stakes within 2 km that are shown | 14.7% | 11.9% |
+| the map's bytes an hour | 437 | 666 |
+
+**Still open.** Seeds 503 and 505 have a band of stakes that is off for 15 to 17 rounds, which is too short for a `cut`. News of restarts is then one to four rounds later than the rule allows.
+A lease short enough would need a heartbeat about every two rounds, or 840 bytes an hour. Seed 508 has two stakes that were moved while running, and are outside their regions until their ranges show it.
+
+**The lease costs ground and bytes after faults.** A storm's rim now raises an alert within 30 rounds, and its cut links are hazards that go ahead of other tiles. I did not measure the two apart.
+Not tried: taking back only the ground behind the rim, and leaving cut links out of the tiles where an alert covers them.
+
+**Collisions.** A stake whose readings needed such a channel had no bytes for a recant. One that has given its word may now spend 48. One storm on 1,200 colliding stakes had no unsafe stake-round in 451,466, before that change.
+I did not run that storm on 0.8.0, so it does not show that the one unsafe run of that kind is explained.

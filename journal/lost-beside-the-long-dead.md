@@ -29,3 +29,10 @@ were seen from pockets that the storm had cut off. Their witnesses missed four s
 In four of six surveys of 60 stakes where twelve side by side were off for 80 rounds, one or two of them were named `lost`. Only stakes that were off were named, and each alarm cleared on their return.
 Those who raised it had word of two to six missing stakes in all. The rest had no running neighbour within three hops of them, so they heard what a few falling in would have given.
 Naming fewer would miss more real losses. `test_a_power_cut_of_twelve_stakes_names_none` is expected to fail.
+
+## Five lost together, and a crowd's backup
+
+**A crowd's backup.** A new life now waits for those stakes in its logs that would be its peers if it heard them. `test_readings_from_a_backup_bring_back_that_alarm_in_a_crowd` passes.
+
+**Five lost together** still often pass for a storm's rim. On seeds 101 to 106 with seven neighbours, 16 of 30 were `lost` (15 before), and so were 10 of a storm's 240. But all 29 that had a living neighbour
+were `lost` or `cut`, and handhelds now bar both. Telling the two apart would need the whole rim's witnesses, which a sparse mesh does not join. That is not built.

@@ -53,7 +53,7 @@ def test_stakes_that_vanish_are_lost_until_they_are_heard_again(tmp_path, which)
 
 
 def test_a_stake_is_lost_though_others_vouched_for_it_just_before_it_died():
-    """One link is dead, so its end asks. All the others miss the stake's last heartbeat, and hear that it was sent."""
+    """For ten rounds, every neighbour is told that some other has heard it."""
     net, gone = Net(grid(4)).run(40), address("1,1")
     answer = wire.section(wire.MISSING, RECORD.pack(gone & 0xFFFFFF, 0))
     net.silenced = {"1,1"}

@@ -73,7 +73,7 @@ def test_a_restarted_patch_is_off_the_map_though_none_of_it_knows_where_it_stand
     assert judged["safe"] and judged["awaiting_news"] > 0
 
 
-@pytest.mark.parametrize("kind", ["lost", "opening"])
+@pytest.mark.parametrize("kind", ["lost", "cut", "opening"])
 def test_a_hazard_is_known_a_kilometre_away_in_twenty_rounds_and_stays_known(tmp_path, kind):
     def alarms(column, row, number):
         return [((24, 5), kind)] * ((column, row) == (23, 5) and number >= 66)
