@@ -8,6 +8,7 @@ from icestake.stake.bootstrap.anchors import CHECK_ROUNDS, RESECT_ROUNDS
 from icestake.stake.bootstrap.baselines import HOST_ROUNDS
 from icestake.stake.core import particles
 from icestake.stake.gnss.beacons import VARIANCE
+from icestake.stake.gnss.fault_state import FIRMING_ROUNDS
 from icestake.stake.ports import Fix
 from tests.stake.net import CORNERS, ROUND_S, Net, grid
 
@@ -53,7 +54,7 @@ def test_doubt_about_a_gps_stakes_links_does_not_widen_its_own_region(tie_m):
     net = Net(grid())
     anchors = net.stakes["0,0"].anchors
     anchors.station._tie_m = lambda patch_m2: tie_m
-    net.run(4)
+    net.run(4 + FIRMING_ROUNDS)
     assert anchors.images[0].major_m > 10.0 and net.is_open("0,0")
 
 

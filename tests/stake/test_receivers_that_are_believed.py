@@ -46,6 +46,13 @@ def test_four_of_six_that_share_an_offset_mislead_nobody(tmp_path):
     assert not judged(plot, tmp_path, 40, [fault]).scores.misleading.any()
 
 
+@known("where five of a stake's six anchors agree, only word from further off can show a dispute")
+def test_eight_of_twelve_that_share_an_offset_mislead_nobody_in_the_first_rounds(tmp_path):
+    plot = Plot(14, 8, lambda z: 0.5 + 0 * z, receivers=12)
+    fault = plot.fault("gps_error", 0, None, plot.select(np.flatnonzero(plot.gps)[:8]), offset_m=[15, 5])
+    assert not judged(plot, tmp_path, 15, [fault]).scores.misleading.any()
+
+
 def test_regions_hold_both_halves_of_the_receivers_that_are_300_m_apart(tmp_path):
     plot = survey(6, 5, seed=21)
     fault = plot.fault("gps_error", 0, None, {"ids": ["s0", "s29", "s12"]}, offset_m=[169.46, -247.56])
