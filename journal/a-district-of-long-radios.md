@@ -46,3 +46,9 @@ Two gaps were left. A stake with no compact mode published its neighbours' produ
 The product now has the allowance, and a stake takes 0.8 of the sum of any peer that is nearer to the anchor.
 
 On nine fresh draws of two of the tester's layouts, breaches of `honest` went from one to none, and the mean of the worst rounds from 94.9 to 97.9%. Their open share fell from 0.24 to 0.20. `band-of-long-radios` is in `test_awkward_ground.py`.
+
+## A band in which no layout fits
+
+A redraw took `band-of-long-radios` to 73%, and 2 of 10 seeds missed. Most stakes in the band had no patch at all, so none showed the excess, or one did only after baselines had crossed the band.
+Those stakes had two or more links that read 10 to 24 m beyond the radio's range. A stake that has failed to lay a patch now takes that as its excess. None of the ten seeds misses, and their open share fell from 0.18 to 0.16.
+A stake with a patch does not use the sign, since a data sheet may understate the range.
