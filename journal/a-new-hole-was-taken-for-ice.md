@@ -31,7 +31,19 @@ Listing is not what keeps a crew safe: every confirmed step bars its ground, lis
 
 `python -m benchmarks.new_holes --seed 101 --seeds 10`: 40 answers for each visit, half of them from daily means. "False" is a line with an interval above 0 on sound ice.
 
-TABLE
+| moved | false, 0.8.0 | now | intervals that hold, 0.8.0 | now | their width, 0.8.0 | now |
+| --- | --- | --- | --- | --- | --- | --- |
+| a tenth by 2 m | 8 | 0 | 33 | 40 | 1.39 m | 0.53 m |
+| a third by 1 m | 1 | 1 | 40 | 38 | 1.37 m | 0.63 m |
+| all by 2 m | 0 | 0 | 34 | 38 | 3.71 m | 2.04 m |
+| a tenth by 8 m | 2 | 1 | 27 | 39 | 3.17 m | 0.53 m |
+| a group by 3 m | 25 | 1 | 39 | 40 | 1.43 m | 0.58 m |
+| a group by 25 m | 23 | 1 | 38 | 40 | 2.45 m | 0.68 m |
+| a group by 25 m, carried | 23 | 1 | 38 | 40 | 2.12 m | 0.68 m |
+| all alike by 40 m | 0 | 0 | 40 | 40 | 0.90 m | 0.75 m |
+| no visit | 0 | 0 | 40 | 40 | 0.53 m | 0.53 m |
+
+The crack was barred in every answer of both. On four squares of the Aletsch's flow, over 30 days, both found all four added crevasses; 0.8.0 listed one false line, and this none.
 
 Slow crevasses are found as before (`benchmarks.field crevasses --seed 100`): 20, 17 and 4 of 20 at 600, 300 and 150 m, against 20, 17 and 3.
 In the tester's season the crevasse now reads 1.53, 1.68, 1.76, 1.79 and 1.74 m, each give or take 0.3 m, where the truth is 1.56, 1.68, and then 1.8.

@@ -154,3 +154,14 @@ def test_the_inventory_at_a_time_depends_on_nothing_later_and_on_no_other_questi
     asked = staged.inventory(links, places)
     assert all(alone) and [facts(asked.at(t_s)) for t_s in times_s] == alone
     assert list(map(facts, staged.inventory(links, places).replay(times_s, [None] * 5))) == alone
+
+
+def test_banks_that_close_by_far_more_than_they_parted_do_not_give_a_width_of_exactly_nothing():
+    rng = np.random.default_rng(9)
+    xy = staged.grid(12, 9, rng)
+
+    def track(t_s):
+        return xy + np.outer(xy[:, 0] > 247, (np.interp(t_s / DAY_S, (1, 5, 11, 15), (0, 1, 1, -3)), 0))
+
+    (crevasse,) = staged.season(track, 24, rng)(24)
+    assert crevasse.opening_m.value == 0 and crevasse.opening_m.high > 0.2

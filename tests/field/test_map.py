@@ -321,12 +321,13 @@ def test_a_file_that_is_cut_short_says_so(chromium, tmp_path, marker):
 def test_on_a_phone_a_tap_does_not_also_press_the_card_that_it_opens(phone, glacier):
     search(phone, "S100")
     x, y = phone.run("(({x, y}) => [x + 14, y + 14])($('close').getBoundingClientRect())")
-    phone.run("$('close').click(); $('find').blur()")
+    phone.run("$('find').blur(); $('close').click()")
     here = pixel(phone, glacier.flow(glacier.end_s)[100])
     phone.run(f"view.x += {here[0] - x} / view.scale; view.y -= {here[1] - y} / view.scale; redraw()")
-    phone.call("Emulation.setTouchEmulationEnabled", enabled=True)
-    phone.call("Input.synthesizeTapGesture", x=x, y=y, gestureSourceType="touch")
-    phone.call("Emulation.setTouchEmulationEnabled", enabled=False)
+    phone.settle()
+    phone.run("var clicks = []; addEventListener('click', ({target}) => clicks.push(target.id), true)")
+    phone.tap(x, y)
+    assert phone.run("clicks") == ["map"]
     assert phone.text("info-title") == "S100" and not phone.run("$('info').hidden")
 
 

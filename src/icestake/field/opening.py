@@ -148,7 +148,8 @@ class Gauge:
         if t_s > self.last_s and (rate := self._last_rate or (self._jump and self._any_rate)):
             days = (t_s - self.last_s) / DAY_S
             low, high = low + (rate.high < 0) * rate.low * days, high + max(rate.high, 0) * days
-        return Interval(max(value, 0.0), max(low, 0.0), max(high, 0.0))
+        # A measure below 0 does not make the width surer than its own standard error.
+        return Interval(max(value, 0.0), max(low, 0.0), max(high, (high - value) / 2))
 
     def rate_m_per_day(self, t_s: float) -> Interval:
         fresh = t_s - self.last_s <= OUT_OF_DATE_S + self._near_s

@@ -44,7 +44,7 @@ function tap({ x, y }) {
 
 function listenToPointers(canvas) {
   const held = new Map();
-  let travelled = 0;
+  let [travelled, tapped] = [0, null];
   canvas.onpointerdown = (event) => {
     canvas.setPointerCapture(event.pointerId);
     travelled = held.size ? Infinity : 0;
@@ -67,12 +67,12 @@ function listenToPointers(canvas) {
     }
     redraw();
   };
-  // The click that follows a touch would land on the card that the touch has just opened.
-  canvas.addEventListener("touchend", (event) => event.cancelable && event.preventDefault());
   canvas.onpointercancel = (event) => held.delete(event.pointerId);
   canvas.onpointerup = (event) => {
-    if (held.delete(event.pointerId) && travelled < (event.pointerType === "touch" ? 12 : 5)) tap(event);
+    tapped = held.delete(event.pointerId) && travelled < (event.pointerType === "touch" ? 12 : 5) && event;
   };
+  // A card that opened any sooner would take the click that follows a touch.
+  canvas.onclick = () => void (tapped && tap(tapped));
   canvas.onwheel = (event) => {
     event.preventDefault();
     view.zoom(Math.exp(-event.deltaY * (event.deltaMode ? 0.05 : 0.002)), event.x, event.y);
