@@ -9,6 +9,8 @@ Entry: W37
 **A wrong guess.** Noting every gap would have hidden real losses: a replaced host that gets its log back with a gap has nothing on its disks to make up for it. Whether the host kept its disk in this start does not tell, since its next start does keep it.
 Comparing the bytes logged again with the gap's size fails too, as the disks also hold what other hosts acknowledged. So a log that begins in its owner's folder has an empty `.unbroken` file beside it, which is removed before any gap is taken from another machine. Only such a log gets notes.
 
-**Left.** A log from before this change, or one taken back from the run after `--data` was cleaned, has no such file, so its gap stays in doubt.
+**Older logs.** An independent tester (a model) saw that a log from 0.8.0, or one taken back after `--data` was cleaned, need not stay in doubt. A host gives its own logs to its stakes at each start, so one that has no gap then gets the file too.
+
+**Limit.** A gap that every copy already had when the disks were replaced may have held readings that are on no disk, and then the doubt is right. One that 0.8.0 left looks the same, since that release did not note where a gap came from.
 
 **Tests.** `test_a_gap_whose_readings_were_logged_again_leaves_no_doubt`, and `test_a_gap_that_came_back_with_the_log_is_not_said_to_be_made_up_for`.

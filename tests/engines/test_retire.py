@@ -67,3 +67,19 @@ def test_five_hosts_lose_three_in_turn_and_the_first_is_fenced_when_it_returns(t
         hosts.stop()
     for run in hosts.runs[:2]:
         assert acknowledged <= set(gather([run]).on_disks["reading"].to_pylist())
+
+
+def test_readings_does_not_miss_the_folders_of_hosts_that_were_retired_one_at_a_time(tmp_path):
+    with fleet(tmp_path, write(tmp_path / "scenario", line(12), duration_s=FOREVER_S), 6, SPEEDUP) as hosts:
+        for index in range(6):
+            answer(hosts.runs[index], f"s{2 * index}")
+            client.submit(hosts.runs[index], f"s{2 * index}", f"s{2 * index + 1}", 40.0, f"on {index}", 120)
+        for asked, wave in ((0, [5]), (1, [4]), (0, [2, 3])):
+            for index in wave:
+                hosts.hosts[index].kill()
+            assert retire(hosts.runs[asked], *wave)[0] == 0
+        hosts.stop()
+    found = gather(hosts.runs[:4])
+    assert not found.doubts and {"on 4", "on 5"} <= set(found.on_disks["reading"].to_pylist())
+    # These two may have been cut off together, and have kept each other's only copies.
+    assert gather(hosts.runs[:2]).doubts == ["the disks of hosts 2, 3 are in none of these folders"]

@@ -17,6 +17,7 @@ from icestake.record.reader import Record
 from icestake.record.tables import SCHEMAS
 from icestake.storage.collected import read_collected
 from icestake.storage.holdings import Holdings, not_in, read_holdings
+from icestake.storage.retirements import retired_alone
 from icestake.world.run_folder import load_run_scenario
 from icestake.world.scenario import Scenario
 
@@ -56,7 +57,7 @@ def gather(runs: Sequence[Path]) -> Gathered:
         notes.append(f"{len(logged):,} more rows, of source log, are readings that are now in the hosts' logs alone.")
     if strangers := pc.count_distinct(holdings.strangers["stake"]).as_py():
         notes.append(f"{strangers:,} disks are of stakes that {runs[0]}/scenario lacks; they go by their addresses.")
-    doubts = _absences(holdings)
+    doubts = _absences(holdings, retired_alone(runs))
     if damage or holdings.problems:
         doubts.append("the files named above cannot be read whole")
     if in_record and len(holdings.stakes) < len(scenario.stakes):
@@ -72,9 +73,9 @@ def gather(runs: Sequence[Path]) -> Gathered:
     return Gathered(on_disks, collected, logged, len(holdings.stakes), len(scenario.stakes), notes, doubts)
 
 
-def _absences(holdings: Holdings) -> list[str]:
+def _absences(holdings: Holdings, handed_over: Container[int]) -> list[str]:
     """What one host acknowledged is on some other. That other may be a second that is absent."""
-    absent = holdings.absent_hosts
+    absent = [host for host in holdings.absent_hosts if not (host in handed_over and host in holdings.logged_hosts)]
     if len(absent) <= 1 and set(absent) <= set(holdings.logged_hosts):
         return []
     names = ", ".join(map(str, absent[:_HOSTS_NAMED])) + ", ..." * (len(absent) > _HOSTS_NAMED)

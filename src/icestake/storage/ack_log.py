@@ -138,7 +138,7 @@ class AckLog:
         return self._path.with_suffix(_UNBROKEN).exists()
 
     def mark_unbroken(self) -> None:
-        """For a log that begins here. Copies of the folder's logs leave the mark behind."""
+        """For a log that begins here, or was given to the disks whole. Copies of the logs leave the mark behind."""
         with suppress(OSError):
             self._path.with_suffix(_UNBROKEN).touch()
 

@@ -155,7 +155,8 @@ def test_what_a_gap_in_the_only_log_held_is_logged_again_from_the_disks(share, m
     assert len(Record(share.out).table("acks")) == len(earlier)
 
 
-def test_a_gap_whose_readings_were_logged_again_leaves_no_doubt(share, tmp_path, monkeypatch):
+@pytest.mark.parametrize("is_inherited", [False, True], ids=["begun here", "from 0.8.0, or taken back from the run"])
+def test_a_gap_whose_readings_were_logged_again_leaves_no_doubt(share, tmp_path, monkeypatch, is_inherited):
     monkeypatch.setattr(mirror, "_MENDING_S", 0.0)
     earlier = history(100)
     start_run(share.scenario, run := tmp_path / "saved", {})
@@ -166,9 +167,13 @@ def test_a_gap_whose_readings_were_logged_again_leaves_no_doubt(share, tmp_path,
     with life(share, 1) as (acks, confirm):
         acks.add(earlier)
         confirm()
+    if is_inherited:
+        (share.out / "mirror" / "0-1.unbroken").unlink()
+        with life(share, 2) as (_, confirm):
+            confirm()
     with (share.out / "mirror" / f"0-1{ack_log.SUFFIX}").open("r+b") as file:
         file.write(bytes(1000))
-    with life(share, 2) as (_, confirm):
+    with life(share, 3) as (_, confirm):
         confirm()
     assert not gather([run]).doubts
     shutil.copytree(share.out / "mirror", disk_folder(run) / "mirror")

@@ -39,6 +39,7 @@ from icestake.files import write_whole
 from icestake.stake.ports import Ellipse, Estimate, Reading
 from icestake.storage.ack_log import Ack
 from icestake.storage.copies import DISKS
+from icestake.storage.retirements import note_complete
 
 _MAX_TICKETS = 10_000
 _READS_AT_ONCE = 64
@@ -199,9 +200,12 @@ class Desk:
                         reply({"refused": str(error)})
 
     def _retire(self, number: int, message: Message) -> Message:
-        if not self._retiring:
+        if not (self._retiring and self._network):
             raise UserError("this run has only one host")
-        return self._retiring.retire(number, [int(host) for host in message["hosts"]])
+        outcome = self._retiring.retire(number, [int(host) for host in message["hosts"]])
+        if "done" in outcome:
+            note_complete(self._share.out, self._network.retired)
+        return outcome
 
     def _parse(self, message: Message) -> Request:
         stake = self._row(message["stake"])

@@ -219,6 +219,8 @@ class Mirror:
                     self._restore(acks)
                     self._unrestored[name] = end
                 del self._unrestored[name]
+                if not self._logs[name].gaps:
+                    self._logs[name].mark_unbroken()
         except OSError as error:
             self._restore_s = time.monotonic() + _RESTORE_AGAIN_S
             self._fail(error)
