@@ -41,4 +41,6 @@ With the two retired, the tester's four replacements each left 10 of 10 new keys
 It is wrong for one that was retired alone, since its second machine was among the living, and they made up the copies. So the asked host notes each retirement that ends, and a reader leaves out a host that is the only difference between two such notes.
 The list of the retired would not do: a host that dies during one retirement is given up by the next, before it has passed its copies on.
 
+**A fenced host's empty folder** made `check` call `honest` broken in every round, in that tester's load run: the folder lists its stakes and has no estimate. After a declared loss of the disk it now counts as a replacement that has yet to run, so those stakes are unchecked.
+
 **Tests.** A random mix of cuts, reboots and half-spread retirements granted no key twice on 120 fresh seeds. It passed as well on 30 with the digests ignored, so `test_a_keys_new_home_waits_...` forces that case. `test_homes_that_all_return_to_backups_...` in `tests/engines/host/test_keys.py` and those after it; `test_network.py`; `tests/engines/test_retire.py`.

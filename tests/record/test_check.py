@@ -1,4 +1,5 @@
 import json
+import shutil
 
 import pytest
 from click.testing import CliRunner
@@ -6,6 +7,7 @@ from click.testing import CliRunner
 from icestake.cli import main
 from icestake.record.check import check_runs
 from icestake.record.writer import RecordWriter
+from icestake.world.run_folder import load_run_scenario, start_run
 from tests.record.planted import BOX, Planted, disc, fault, only
 
 
@@ -100,3 +102,13 @@ def test_a_faults_table_that_disagrees_with_the_scenario_is_said(tmp_path):
     with RecordWriter(run, "other") as writer:
         writer.fault(0, "s1")
     assert "does not list the stakes that fault 0 selects" in check_runs(run, central=False).text()
+
+
+def test_a_lost_machine_is_not_blamed_for_an_empty_folder_in_which_it_never_ran(tmp_path):
+    """A retired host that is started on a new disk leaves one."""
+    runs = Planted(tmp_path, machines=2, declared=[fault("crash", 5, 9, range(20, 40), disk="empty")]).write()
+    start_run(load_run_scenario(runs[0]), empty := tmp_path / "empty", {})
+    (empty / "hosts").mkdir()
+    shutil.copy(runs[1] / "hosts" / "1.stakes.json", empty / "hosts")
+    report = check_runs([runs[0], empty], tmp_path / "declared.toml", central=False)
+    assert report.holds and report.text().endswith("Partly unchecked: every promise.")

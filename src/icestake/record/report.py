@@ -131,7 +131,7 @@ class Report:
                 f"No folder was given for machine {machines}. Its {unknown:,} stakes are left out of every measure and "
                 "promise: their estimates, traffic, acknowledgements and disks are unchecked."
             )
-        if late := int(((run.recorded_from_s > 0) & np.isfinite(run.recorded_from_s)).sum()):
+        if late := int(((run.recorded_from_s > 0) & (run.machines.of_stake != UNKNOWN)).sum()):
             notes.append(
                 f"{late:,} stakes ran on a machine that was replaced, and only the replacement's folder was given. "
                 "What they published, sent and acknowledged before is unchecked."

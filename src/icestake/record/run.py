@@ -100,9 +100,10 @@ class Run:
         """When each stake's record begins: never if its folder is missing, late if only a replacement's is here."""
         of_stake = self.machines.of_stake
         from_s = np.where(of_stake == UNKNOWN, np.inf, 0.0)
+        never_s = np.inf if self.machines.lives else 0.0  # a replacement that was refused or killed as it started
         for incident in self.incidents:
             if incident.declared and incident.loses_disk:
-                first_s = np.array([self.machines.first_s.get(host, 0.0) for host in of_stake[incident.stakes]])
+                first_s = np.array([self.machines.first_s.get(host, never_s) for host in of_stake[incident.stakes]])
                 replaced = first_s > incident.fault.start_s
                 from_s[incident.stakes[replaced]] = first_s[replaced]
         return from_s
