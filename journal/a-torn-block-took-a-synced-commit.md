@@ -27,6 +27,20 @@ the readings or has a later transaction behind it. If the witness is lost too, t
 **Cost.** Two syncs for a commit of readings, where there was one. `python -m benchmarks.readings commits`, once each on a busy machine: 3.3 ms before and 5.7 after, and 0.33 and 0.55 ms of CPU.
 A commit writes about 16 kB, where it wrote 3, so the log starts over at 256 frames, not 64, and takes 288 KiB, not 70. The format is unchanged.
 
-**Left.** A boot writes the whole log again, so a power cut in those milliseconds can tear a block in its middle. That is named as damage, and refilled. So is a torn first block of the file during a checkpoint.
-
 **Tests.** `tests/storage/test_power_cuts.py`, `tests/storage/test_bad_media.py`, and `test_a_blank_sector_in_a_disks_last_commit_loses_nothing_in_silence`, which blanks every sector of the commit in turn.
+
+## Failed syncs and power cuts together
+
+**Found by** an independent tester (a model), who failed syncs at random, and cut the power at a third of all syncs. Each unsynced block reached the card or not, and in 6 cuts of 10 one was torn to zeros, ones or noise.
+
+- The whole log was written again at each boot and after each failed write, so a cut then could tear any synced commit. Only the last transaction can be unsynced, and only that is now written.
+- Ones or noise over the log's first block hid all its commits in silence, even with `-shm`: the noise was taken for the log's salt. The salt now comes from a sound frame.
+
+| | cuts | lost readings, named | lost readings, in silence |
+|---|---|---|---|
+| before | 1,548 | 12 | 1 |
+| after, with 50 more seeds | 4,135 | 0 | 0 |
+
+**Cost.** A torn first block of the log is named as damage even when the log was only starting over, as zeros there already were: 92 of those cuts. So is a torn first block of the file. Neither loses a reading.
+
+**Tests.** The last two of `tests/storage/test_power_cuts.py`.

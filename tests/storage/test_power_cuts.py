@@ -1,16 +1,19 @@
 """What a power cut can leave of a stake's disk on a card that spoils the whole block that it was writing."""
 
+import os
 import shutil
 import sqlite3
 import struct
 from contextlib import closing
 from pathlib import Path
+from unittest.mock import patch
 
 import pytest
 
-from icestake.stake.ledger.disk import Changes, DiskDamagedError
+from icestake.stake.ledger.disk import Changes, DiskDamagedError, DiskError
 from icestake.storage.salvage import salvage
 from icestake.storage.sqlite import SqliteDisk, disk_path
+from tests.storage.medium import Medium
 from tests.storage.test_sqlite import PEERS, some
 
 BLOCK_BYTES, FRAME_BYTES = 4096, 24 + 1024
@@ -102,3 +105,45 @@ def test_a_disks_folder_may_have_any_name(tmp_path):
     with closing(SqliteDisk(path := disk_path(folder, "own"))) as disk:
         disk.commit(Changes(add=some(3)))
     assert len(salvage(path)[0]) == 3
+
+
+@pytest.mark.parametrize("filler", [b"\0", b"\xff", b"\x5a"])
+@pytest.mark.parametrize("has_index", [False, True])
+def test_a_spoilt_first_block_of_the_log_is_named_and_the_commits_behind_it_are_kept(disk, tmp_path, filler, has_index):
+    for count in range(5):
+        disk.commit(Changes(add=some(1, count)))
+    copy = copy_of(disk.path, tmp_path / "cut")
+    spoil_block(f"{copy}-wal", 0, filler)
+    if not has_index:
+        Path(f"{copy}-shm").unlink()
+    readings, problem = salvage(copy)
+    assert problem and set(readings) == set(some(5))
+
+
+@pytest.mark.parametrize("occasion", ["a boot", "a failed sync"])
+def test_a_torn_block_while_the_log_is_written_again_takes_no_synced_reading(tmp_path, occasion):
+    def pwrite(descriptor, data, at):
+        cut = copy_of(path, tmp_path / "before")
+        for start in range(at, min(at + len(data), log_end(cut)), BLOCK_BYTES):
+            spoil_block(f"{(copy := copy_of(cut, tmp_path / 'cut'))}-wal", start, b"\xff")
+            Path(f"{copy}-shm").unlink()
+            readings, problem = salvage(copy)
+            outcomes.append((set(some(6)) <= set(readings), problem))
+        return real(descriptor, data, at)
+
+    (live := tmp_path / "live").mkdir()
+    path, outcomes = disk_path(live, "own"), []
+    with Medium().under_sqlite() as medium, closing(SqliteDisk(path)) as disk:
+        for count in range(6):
+            disk.commit(Changes(add=some(1, count)))
+        if occasion == "a boot":
+            medium.kill(disk, is_power_cut=False)
+        else:
+            medium.failing.add(str(path))
+            with pytest.raises(DiskError):
+                disk.commit(Changes(add=some(1, 6)))
+            medium.failing.clear()
+        real = os.pwrite
+        with patch("os.pwrite", pwrite):
+            disk.commit(Changes(add=some(1, 6)))
+    assert set(outcomes) == {(True, None)}

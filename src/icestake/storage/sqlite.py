@@ -446,11 +446,13 @@ def _check_log(path: str) -> None:
 def _write_log_again(path: str) -> bool:
     """The kernel goes on showing the pages of a failed sync, but no later sync carries them unless they are written.
 
+    Only the last transaction can be so, and a power cut could tear any block that is written.
     Returns whether there was a log.
     """
     with suppress(FileNotFoundError, NotADirectoryError), open(f"{path}-wal", "r+b", buffering=0) as file:
         if data := file.read():
-            if os.pwrite(file.fileno(), data, 0) < len(data):
+            start = wal.last_commit_at(data)
+            if os.pwrite(file.fileno(), data[start:], start) < len(data) - start:
                 raise DiskError(f"{path}: its log could not be written whole")
             os.fsync(file.fileno())
             return True

@@ -49,6 +49,18 @@ def with_whole_log(path: Path, log: Path) -> bytes:
     return committed or bytes(image)
 
 
+def last_commit_at(data: bytes) -> int:
+    """The start of the block in which a log's last transaction begins. All before it was synced."""
+    frames = takewhile(lambda frame: frame.is_sound and frame.salt == data[16:24], _frames(data))
+    begun = last = 0
+    for place, (before, frame) in enumerate(pairwise(frames), 1):
+        if before.is_commit and not frame.is_padding:
+            begun = place
+        if frame.is_commit:
+            last = begun
+    return (_HEADER_BYTES + last * (_FRAME.size + _PAGE_BYTES)) // _BLOCK_BYTES * _BLOCK_BYTES
+
+
 def _first_hidden(path: Path, log: Path) -> bytes | None:
     """The page at which SQLite stops, if that is too soon.
 
@@ -91,10 +103,11 @@ def _current(data: bytes) -> list[_Frame]:
 
 
 def _salt(data: bytes) -> bytes:
-    """The header's, or if that is damaged, that of the first frame that has one."""
+    """The header's, or if that is damaged, that of the first frame that is sound, or else that has one."""
     if _is_header_sound(data):
         return data[16:24]
-    return next((frame.salt for frame in _frames(data) if any(frame.salt)), bytes(8))
+    salted = [frame for frame in _frames(data) if any(frame.salt)]
+    return max(salted, key=lambda frame: frame.is_sound).salt if salted else bytes(8)
 
 
 def _is_header_sound(data: bytes) -> bool:
