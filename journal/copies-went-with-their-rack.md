@@ -34,6 +34,11 @@ A buddy confirmed a log up to an offset, gaps included, and only the owner's mem
 The plan was to sync a note. Instead the buddy now lists its gaps in each answer, and an entry is released only if it lies in none. Nothing has to be remembered, a buddy's own damage counts too, and entries are no longer logged twice.
 The owner sends the missing entries again until the list is empty, since a lost answer would otherwise stall it.
 
+## The end of a cut
+
+An independent tester (a model) found that a host which had been cut off released its whole backlog to the first host that it heard. Its search had long run out, so one keeper was "the best that answered", though the rest answered within a beat.
+The five beats now start again from the last moment at which it had no keeper. That delays only a host that comes back to a single other. The test is `test_after_a_cut_the_first_host_...`.
+
 ## Judging it
 
 Each host's report names its machine and rack. `check` denies the exemption if both ends went with whole hosts, all declared losses within 50 rounds of them were one rack or two machines,

@@ -449,3 +449,22 @@ def test_a_gap_that_came_back_with_the_log_is_not_said_to_be_made_up_for(world):
     world.machines.pop(0).mirror.close()
     again = world.start(0).mirror
     assert any(held.gaps for held in again._logs.values()) and not again.notes_of_gaps()
+
+
+def test_after_a_cut_the_first_host_that_is_heard_does_not_release_the_backlog_alone(world, monkeypatch):
+    def take(sender, *packet):
+        if world.now_s >= healed_s + (0 if sender == buddies(0)[0] else 0.45):
+            Machine.take(owner, sender, *packet)
+
+    def release(acks):
+        holders = [each for each in world.machines.values() if set(acks) <= set(each.mirror.logged())]
+        assert len(holders) >= 3
+        owner.released += acks
+
+    owner, healed_s = world.machines[0], world.now_s + 10
+    monkeypatch.setattr(owner, "take", take)
+    owner.mirror._release = release
+    world.run(5)
+    owner.mirror.add(acks := some_acks(0, 0, 5))
+    world.run(15)
+    assert owner.released == acks

@@ -64,6 +64,7 @@ class _Search:
 
     begun_s: float
     short_s: float | None = None  # since when those that were found outlive less than the usual ones
+    alone_s: float = -math.inf  # when none at all was last found
     asked_s: float = -math.inf
 
 
@@ -344,6 +345,8 @@ class Mirror:
         else:
             is_wide = now_s - search.begun_s >= self._silent_s / 2
             chosen = keepers.among(lambda host: (is_wide or host in keepers.likely) and is_fit(host))
+        if not chosen:
+            search.alone_s = now_s
         if keepers.are_best(chosen):
             search.short_s = None
         elif search.short_s is None:
@@ -366,11 +369,14 @@ class Mirror:
                 self._network.send(host, Kind.PING)
 
     def _settled_keepers(self, owner: int) -> list[int]:
-        """None until better ones have had their time to answer. The usual ones have been called since the start."""
+        """None until better ones have had their time to answer. The usual ones have been called since the start.
+
+        They get it again after a cut, since hosts are then heard one by one.
+        """
         keepers, chosen = self._keepers_of(owner), self._chosen(owner)
         if (search := self._searches.get(owner)) and search.short_s is not None:
             since_s = self._started_s if len(keepers.usual) == len(keepers.candidates) else search.short_s
-            return chosen if time.monotonic() - since_s >= self._silent_s else []
+            return chosen if time.monotonic() - max(since_s, search.alone_s) >= self._silent_s else []
         return chosen
 
     def _is_taking(self, host: int) -> bool:
