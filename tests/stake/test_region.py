@@ -21,6 +21,7 @@ def publisher(modes, model=MODEL, mirrored=False, behind_neck=False, fixed_s=mat
     beacons = SimpleNamespace(news_s=math.inf, fixed_s=fixed_s, held={}, disc=lambda now_s: None)
     station = SimpleNamespace(unchecked=False)
     anchors = SimpleNamespace(beacons=beacons, station=station, behind_neck=behind_neck, own_fix=None, receiver=None)
+    anchors.is_vouched = lambda now_s: True
     slip = SimpleNamespace(ranged_s=None, m2=0.0, resume=lambda evidence_s: None)
     return Publisher(belief, slip, anchors, model, 0.0, frozenset()), slip
 
