@@ -1,6 +1,7 @@
 # Realistic defaults
 
-Plans and real stakes start from a drift of 20 ppm, and slow GPS errors. Plans also have `answer_bytes = 8`; a file that is written by hand does not, since that needs a radio that counts.
+Plans and real stakes start from a drift of 20 ppm, and slow GPS errors. Plans also have `answer_bytes = 8`, and a real stake has half of `exchange_bytes`. At first a hand-written file had 0, since paying needs a radio that counts.
+An independent tester (a model) pointed out that such a stake then passed its budget even with a radio that does. With one that does not, the asker pays for both ends as before, and loses 4% of its budget to the reserve.
 On a plan of 150 stakes for two hours, seeds 1 and 2, with the GPS errors of `frostmark-field`:
 
 | added alone | open share | rounds to map | reach |

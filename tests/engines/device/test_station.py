@@ -12,6 +12,7 @@ from contextlib import ExitStack, closing
 from datetime import UTC, datetime, timedelta
 
 import pytest
+import tomli_w
 from click.testing import CliRunner
 
 from icestake.cli import main
@@ -26,7 +27,7 @@ from icestake.engines.device.upkeep import put_back
 from icestake.errors import LaterError, UserError
 from icestake.stake.ledger.disk import Changes, DiskError
 from icestake.stake.model import model_of
-from icestake.stake.ports import Alarm, Ellipse, Estimate, Frame, Output, Reading, address
+from icestake.stake.ports import Alarm, Ellipse, Estimate, Frame, Output, Reading, address, ranging_address
 from icestake.stake.radio import wire
 from icestake.world.scenario import load_scenario
 from tests.engines.device.bench import Cable
@@ -84,6 +85,30 @@ def test_a_real_stake_assumes_real_hardware_unless_it_is_told_otherwise(config, 
         str(tmp_path / "baro"),
         load_scenario(survey).designation,
     )
+
+
+@pytest.mark.parametrize(("ranging", "paid"), [({}, 8), ({"exchange_bytes": 5}, 2), ({"answer_bytes": 0}, 0)])
+def test_a_real_stake_pays_for_its_answers_unless_it_is_told_otherwise(path, tmp_path, ranging, paid):
+    path.write_text(path.read_text() + (tomli_w.dumps({"ranging": ranging}) if ranging else ""))
+    survey = support.write(tmp_path, STAKES, {}, **SURVEY, ranging=ranging)
+    assert icestake(tmp_path / "s0.toml", "--write", "s0", "--scenario", survey).exit_code == 0
+    assert [load_config(each).told.sheet.ranging.answer_bytes for each in (path, tmp_path / "s0.toml")] == [paid] * 2
+
+
+@pytest.mark.parametrize(
+    "name",
+    [
+        'survey = "east"\n',
+        pytest.param("", marks=pytest.mark.xfail(strict=True, reason="only a name masks the ranging address")),
+    ],
+    ids=["named", "unnamed"],
+)
+def test_last_seasons_stake_of_the_same_id_has_another_ranging_address(path, name):
+    text, addresses = name + path.read_text(), set()
+    for start in ("2026-07-03", "2027-07-03"):
+        path.write_text(text.replace("2026-07-03", start))
+        addresses.add(ranging_address(address("S1"), load_config(path).told.survey))
+    assert len(addresses) == 2
 
 
 def test_a_config_from_a_scenario_tells_what_a_run_would(tmp_path):
@@ -211,6 +236,9 @@ class Script:
 
     def timer_s(self):
         return self.t_s
+
+    def read_gauges(self, gauges):
+        pass
 
     def listen(self, now_s, frames, fixes, timer_s):
         self.wakes.append((now_s, timer_s, frames))

@@ -84,7 +84,7 @@ class _File(Table):
     start: StartTime
     devices: Devices
     radio: RadioTable = RadioTable()
-    ranging: RangingTable = RangingTable()
+    ranging: RangingTable = Field(default=RangingTable(), validate_default=True)
     gps: GpsTable = GpsTable()
     terrain: TerrainTable = TerrainTable()
 
@@ -93,6 +93,14 @@ class _File(Table):
     def _start_from_realistic(cls, values: dict[str, Any]) -> dict[str, Any]:
         tables = {name: values.get(name, {}) for name in REALISTIC}
         return values | {name: REALISTIC[name] | table for name, table in tables.items() if isinstance(table, dict)}
+
+    @field_validator("ranging")
+    @classmethod
+    def _halve_exchanges(cls, ranging: RangingTable) -> RangingTable:
+        """A real radio sends its answers, so they count unless the file says otherwise."""
+        if "answer_bytes" in ranging.model_fields_set:
+            return ranging
+        return ranging.model_copy(update={"answer_bytes": ranging.exchange_bytes // 2})
 
     @field_validator("box")
     @classmethod
@@ -166,7 +174,8 @@ def config_text(scenario: "Scenario", stake_id: str, devices: dict[str, str]) ->
         raise UserError(f"{scenario.name} needs the time that all stakes count from, such as start = 2027-07-03")
     sheet, given = dataclasses.asdict(scenario.sheet), tomllib.loads(scenario.files[SCENARIO_FILE].decode())
     sheet["ranging"] = {key: value for key, value in sheet["ranging"].items() if value is not None}
-    for name, keys in REALISTIC.items():
+    halved = {"answer_bytes": scenario.sheet.ranging.exchange_bytes // 2}
+    for name, keys in (REALISTIC | {"ranging": halved}).items():
         stated = given.get(name, {}) | given.get("datasheet", {}).get(name, {})
         sheet[name] |= {key: value for key, value in keys.items() if key not in stated}
     if scenario.map_scale == 1.0:  # a simulation may ignore a scale this close to 1, but real radios do not

@@ -123,11 +123,12 @@ class Radio:
         self._results, self._ranging_until_s = [None] * len(peers), until_s
         if self._clock.timer_s() > until_s:
             return
+        size_bytes = self._sheet.ranging.exchange_bytes if self.hides_answers else self._sheet.ranging.question_bytes
         for place, peer in enumerate(ranging_address(each, self._survey) for each in peers):
             self._number = (self._number + 1) & 0xFFFFFFFF
-            if self._hand_over(self._sheet.ranging.question_bytes, "RANGE", self._number, f"{peer:012x}"):
+            if self._hand_over(size_bytes, "RANGE", self._number, f"{peer:012x}"):
                 self._awaited[self._number, peer] = place
-                self._pay_for_answers(int(self.hides_answers))
+                self.answers += self.hides_answers
 
     def take_ranges(self) -> list[float | None]:
         """Any answer after this is ignored."""
