@@ -11,7 +11,8 @@ from icestake.record.check import check_runs
 from icestake.record.reader import Record
 from icestake.stake.gnss.beacons import SPEED_SIGMA
 from icestake.stake.model import model_of
-from icestake.stake.ports import DAY_S, DataSheet, TerrainSheet
+from icestake.stake.ports import DAY_S, DataSheet, Ellipse, TerrainSheet
+from icestake.stake.radio.outbox import Outbox
 from icestake.stake.stale_altitude import HELD_M, StaleAltitude
 from icestake.storage.memory import MemoryDisk
 from tests.stake.net import BOX
@@ -51,9 +52,31 @@ def test_with_live_altimeters_the_ground_stays_open(tmp_path):
     assert scores.usable[-48:].mean() > 0.9 and not named
 
 
-def allowance(disk, now_s, **terrain):
+@pytest.mark.parametrize(
+    "fault",
+    [
+        {"kind": "gps_outage", "start_s": 0.9 * DAY_S, "duration_s": 3.6 * DAY_S, "select": {"all": True}},
+        {"kind": "crash", "disk": "empty", "start_s": 4.5 * DAY_S, "duration_s": 3600, "select": {"group": "low"}},
+    ],
+    ids=["without fixes", "before a wipe"],
+)
+def test_regions_hold_the_tilt_of_a_surge_whose_speed_they_have_no_record_of(tmp_path, fault):
+    stakes, days = [], 183  # of the usual flow, with the surge's
+    for n, (dx, dy) in enumerate(np.random.default_rng(1).uniform(-8, 8, (40, 2)).tolist()):
+        x, y = 40 * (n // 5 - 1) + dx, 40 * (n % 5) + dy
+        climb = float(surface_m(x + 0.3 * days) - surface_m(x)) / days
+        stakes.append({"x": x, "y": y, "z": float(surface_m(x)), "gps": int(n in (0, 4, 7, 10, 14))})
+        stakes[-1] |= {"vx_m_per_day": 0.3, "vz_m_per_day": climb, "group": "low" if n >= 20 else ""}
+    surge = {"kind": "surge", "factor": 60, "start_s": DAY_S, "duration_s": 3 * DAY_S, "select": {"all": True}}
+    keys = {"gps": {"interval_s": 1800}, "terrain": {"max_speed_m_per_day": 20}, "fault": [surge, fault]}
+    run_sim(support.make(tmp_path, stakes, {}, duration_s=6 * DAY_S, round_s=1800, **keys), tmp_path / "run", workers=1)
+    report = check_runs([tmp_path / "run"], central=False)
+    assert report.to_json()["promises"]["honest"]["holds"] and report.scores.error_m[-1].max() > 4
+
+
+def allowance(disk, now_s, outbox=None, **terrain):
     sheet = DataSheet(terrain=TerrainSheet(**{"max_slope_deg": 30.0} | terrain))
-    return StaleAltitude(disk, model_of(sheet, BOX, 60.0), now_s)
+    return StaleAltitude(disk, outbox or Outbox(), model_of(sheet, BOX, 60.0), now_s)
 
 
 def ride(stale, days, m_per_day, sigma_m_per_day=0.0):
@@ -82,3 +105,30 @@ def test_it_counts_at_the_speed_bound_if_the_receivers_have_lost_their_tracks_to
 @pytest.mark.parametrize(("terrain", "days"), [({}, 1.5), ({"altimeter": "live"}, 100), ({"max_slope_deg": 10.0}, 15)])
 def test_nothing_is_added_at_first_or_on_gentle_ice_or_with_a_live_altimeter(terrain, days):
     assert ride(allowance(MemoryDisk("a"), 0.0, **terrain), (0, days), 3.0) == 0
+
+
+def test_a_new_disk_takes_a_neighbours_travel_and_passes_it_on():
+    first, second = Outbox(), Outbox()
+    ride(allowance(MemoryDisk("a"), 0.0, first), (0, 10), 3.0)
+    (word,), _ = first.waiting()
+    wiped, running = allowance(MemoryDisk("b"), 10 * DAY_S, second), allowance(MemoryDisk("c"), 0.0)
+    for stale in wiped, running:
+        stale.hear(None, b"junk")
+        stale.hear(None, word.body)
+    assert (wiped.error_m, running.error_m) == pytest.approx((30 * STRETCH - HELD_M, 0), abs=2 * STRETCH)
+    (passed,), is_worth_a_frame = second.waiting()
+    assert passed.body == word.body and is_worth_a_frame
+
+
+def test_nothing_is_said_of_the_first_metres():
+    ride(allowance(MemoryDisk("a"), 0.0, outbox := Outbox()), (0, 1.5), 3.0)
+    assert outbox.waiting() == ([], False)
+
+
+@pytest.mark.parametrize(("days", "travel_m"), [(20, 46), (0.01, 0)], ids=["a surge", "a replanting"])
+def test_a_new_place_counts_as_travel_as_far_as_the_ice_could_have_gone(days, travel_m):
+    stale = allowance(MemoryDisk("a"), 0.0)
+    stale.error_of(0.0, [Ellipse(0.0, 0.0, 2.0, 2.0, 0.0)])
+    stale.error_of(days * DAY_S / 2, [Ellipse(0.0, 0.0, 40.0, 40.0, 0.0)])
+    error_m = stale.error_of(days * DAY_S, [Ellipse(50.0, 0.0, 2.0, 2.0, 0.0)])
+    assert error_m == pytest.approx(max(travel_m * STRETCH - HELD_M, 0))

@@ -100,11 +100,12 @@ class Life:
         if ledger.evidence_s is None:  # so that age keeps counting even if this life stores nothing else
             save_checkpoint(disk, now_s, now_s, model)
         evidence_s = now_s if ledger.evidence_s is None else min(ledger.evidence_s, now_s)
+        self._stale_altitude = stale = StaleAltitude(disk, outbox, model, now_s)
         self._publisher = Publisher(belief.choice, belief.errors.slip, anchors, model, evidence_s, without)
-        self._stale_altitude = StaleAltitude(disk, model, now_s)
+        self._publisher.tilted_m = stale.error_of
         self._rest = Rest(neighbours, tag(own), model)
         parts = neighbours, ledger, self._crowd, anchors, belief, self._censor, self.footing
-        self._reception = Reception(*parts, self._castaway, model, hears_beliefs="particles" not in without)
+        self._reception = Reception(*parts, self._castaway, stale, model, hears_beliefs="particles" not in without)
 
     def take_altitude(self, altitude_m: float) -> None:
         self._framer.altitude = code = wire.altitude_code(altitude_m)
@@ -213,8 +214,8 @@ class Life:
         # A later life starts from the survey's circle, even if frames were waiting for its first wake.
         reborn = neighbours.round == 1 and now_s >= FIRST_BOOT_ROUNDS * self._model.round_s
         self._stale_altitude.update(now_s, self._publisher.speed_m_per_s, self.anchors.beacons)
-        self._publisher.tilted_m = self.anchors.station.tilted_m = self._stale_altitude.error_m
         estimate = self._publisher.publish(now_s, self._heard and not reborn)
+        self.anchors.station.tilted_m = self._stale_altitude.error_m
         self.footing.compare_place(now_s, estimate)
         if neighbours.every(SAVE_ROUNDS, self._address) and self._heard:
             self._save()

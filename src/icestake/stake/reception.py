@@ -14,6 +14,7 @@ from icestake.stake.radio.neighbours import MODES, Neighbours, Peer
 from icestake.stake.radio.outbox import Outbox
 from icestake.stake.schedule.crowd import Crowd
 from icestake.stake.schedule.stride import Stride
+from icestake.stake.stale_altitude import StaleAltitude
 
 MARGIN_ROUNDS = 15  # a neighbour that is back may also have lost every copy of a record from just before it left
 REPEAT_ROUNDS = 4  # however many neighbours come back at once, records are said again at most this often
@@ -32,6 +33,7 @@ class Reception:
         censor: Censor,
         footing: Footing,
         castaway: Castaway,
+        stale_altitude: StaleAltitude,
         model: Model,
         hears_beliefs: bool,
     ) -> None:
@@ -52,6 +54,7 @@ class Reception:
             wire.STRETCH: anchors.frame.stretch.hear,
             wire.MOVED: footing.hear_warning,
             wire.ADRIFT: castaway.hear,
+            wire.TRAVEL: stale_altitude.hear,
         }
 
     def meet(self, now_s: float, messages: Sequence[wire.Message]) -> None:

@@ -9,52 +9,104 @@ shows them: ice that tilts without stretching gives the readings of ice that doe
 import contextlib
 import math
 import struct
+from collections.abc import Sequence
+from typing import NamedTuple
 
 from icestake.stake.gnss.beacons import SPEED_SIGMA, Beacons
 from icestake.stake.gnss.receiver import SPEED_PRIOR
 from icestake.stake.ledger.disk import Changes, Disk, DiskError
 from icestake.stake.model import Model
+from icestake.stake.ports import Ellipse
+from icestake.stake.radio import wire
+from icestake.stake.radio.outbox import Outbox
 
 STEP_M = 1.0  # the travel is stored each time that the fastest ice could have gone this far
 HELD_M = 0.75  # every region's slack holds this much: a quarter of a usual semi-axis
+MARK_GROWTH = 0.02  # of the speed bound: a fifth of the least at which a region without news grows
 _SLOT = "travel"
-_TRAVEL = struct.Struct("<dd")  # how far the ice had gone since the survey began, and when
+_TRAVEL = struct.Struct("<7d")  # how far the ice had gone since the survey began, when, and a `_Mark`
+_WORD = struct.Struct("<H")  # that travel on the air, in metres
+
+
+class _Mark(NamedTuple):
+    """The last place that was well known. It gives way only to one that is about as tight, so it outlasts an outage."""
+
+    x: float = 0.0
+    y: float = 0.0
+    radius_m: float = math.inf
+    travel_m: float = 0.0
+    t_s: float = 0.0
 
 
 class StaleAltitude:
-    """A time that the stake has no record of, as before it was planted or replaced, counts at the present speed.
+    """The travel is the sum of the ice's speed, but no less than the stake's own places or its neighbours show.
 
+    A time that the stake has no record of, as before it was planted or replaced, counts at the present speed.
     A new track understates that speed by the weight which its prior still has, so that share of the bound is added.
     """
 
-    def __init__(self, disk: Disk, model: Model, now_s: float) -> None:
+    def __init__(self, disk: Disk, outbox: Outbox, model: Model, now_s: float) -> None:
         terrain = model.sheet.terrain
         slope = math.radians(terrain.max_slope_deg) if terrain.altimeter == "fixed" else 0.0
-        self._disk, self._stretch, self._bound_m_per_s = disk, 1.0 / math.cos(slope) - 1.0, model.bound_m_per_s
-        self._travel_m = self._travel_s = 0.0
+        self._disk, self._outbox = disk, outbox
+        self._stretch, self._bound_m_per_s = 1.0 / math.cos(slope) - 1.0, model.bound_m_per_s
+        self._travel_m = self._travel_s = 0.0  # as stored
         self._stored_s = self._booted_s = now_s
-        self.error_m = 0.0  # beyond what regions hold anyway
+        self._mark, self._has_told = _Mark(), False
         with contextlib.suppress(DiskError, struct.error):
-            travel_m, travel_s = _TRAVEL.unpack(disk.slot(_SLOT))
+            travel_m, travel_s, *mark = _TRAVEL.unpack(disk.slot(_SLOT))
             if travel_s <= now_s:  # or a wrong clock dated it
-                self._travel_m, self._travel_s = travel_m, travel_s
-        self._note(self._travel_m)
+                self._travel_m, self._travel_s, self._mark = travel_m, travel_s, _Mark(*mark)
+        self._most_heard_m = self._travel_m + self._bound_m_per_s * (now_s - self._travel_s)
+        self._least_m = self._summed_m = self._travel_m
+        self._unsure_m = 0.0  # what new tracks may hide
+
+    @property
+    def error_m(self) -> float:
+        """Beyond what regions hold anyway."""
+        return max(self._stretch * max(self._summed_m + self._unsure_m, self._least_m) - HELD_M, 0.0)
 
     def update(self, now_s: float, own_m_per_s: float, beacons: Beacons) -> None:
         """The speed is that of the fastest ice which the stake's place rests on."""
         if not self._stretch:
             return
-        bound, travel_m = self._bound_m_per_s, self._travel_m
+        bound = self._bound_m_per_s
         speed_m_per_s = min(max(own_m_per_s, beacons.sure_m_per_s), bound)
-        travel_m += speed_m_per_s * (now_s - self._travel_s)
+        self._summed_m, self._unsure_m = self._travel_m + speed_m_per_s * (now_s - self._travel_s), 0.0
         if (unrecorded_s := self._booted_s - self._travel_s) > 0:
             sigma = min((beacons.table.item(each.slot, SPEED_SIGMA) for each in beacons.held.values()), default=bound)
-            travel_m += min(bound * (sigma / (SPEED_PRIOR * bound)) ** 2, bound - speed_m_per_s) * unrecorded_s
-        self._note(travel_m)
-        if beacons.held and (now_s - self._stored_s) * self._bound_m_per_s >= STEP_M:
-            self._travel_m, self._travel_s, self._stored_s = travel_m, now_s, now_s
+            self._unsure_m = min(bound * (sigma / (SPEED_PRIOR * bound)) ** 2, bound - speed_m_per_s) * unrecorded_s
+        if beacons.held and (now_s - self._stored_s) * bound >= STEP_M:
+            self._travel_m = max(self._summed_m + self._unsure_m, self._least_m)
+            self._travel_s = self._stored_s = now_s
             with contextlib.suppress(DiskError):  # the ledger reports a failing disk
-                self._disk.commit(Changes(slots=[(_SLOT, _TRAVEL.pack(travel_m, now_s))]))
+                self._disk.commit(Changes(slots=[(_SLOT, _TRAVEL.pack(self._travel_m, now_s, *self._mark))]))
+        self._tell(is_news=False)
 
-    def _note(self, travel_m: float) -> None:
-        self.error_m = max(self._stretch * travel_m - HELD_M, 0.0)
+    def error_of(self, now_s: float, region: Sequence[Ellipse]) -> float:
+        """Takes a fresh region. Its distance from the mark shows a surge that passed while no fixes came."""
+        if not self._stretch:
+            return 0.0
+        mark = self._mark
+        most_m = self._bound_m_per_s * (now_s - mark.t_s)  # any more is a replanting, or a receiver's jump
+        moved_m = min(math.hypot(lobe.x - mark.x, lobe.y - mark.y) - max(lobe.a, lobe.b) for lobe in region)
+        self._least_m = max(self._least_m, mark.travel_m + min(moved_m - mark.radius_m, most_m))
+        x, y, a, b, _ = region[0]
+        if len(region) == 1 and max(a, b) <= mark.radius_m + MARK_GROWTH * most_m:
+            self._mark = _Mark(x, y, max(a, b), max(self._summed_m, self._least_m), now_s)
+        return self.error_m
+
+    def hear(self, _: object, body: bytes) -> None:
+        """A neighbour's travel stands in for the time of which this stake has no record."""
+        if len(body) == _WORD.size and (heard_m := min(*_WORD.unpack(body), self._most_heard_m)) > self._least_m:
+            is_news, self._least_m = heard_m > max(self._travel_m, self._least_m) + STEP_M, heard_m
+            self._tell(is_news)
+
+    def _tell(self, is_news: bool) -> None:
+        """The record stands in the outbox, which says it again to each neighbour that has restarted."""
+        if self._stretch * (travel_m := max(self._travel_m, self._least_m)) > HELD_M:
+            word = _WORD.pack(min(int(travel_m), 0xFFFF))
+            if is_news or not self._has_told:
+                self._outbox.post(wire.TRAVEL, None, word, eager=2 * is_news)
+            self._outbox.reword(wire.TRAVEL, None, word)
+            self._has_told = True

@@ -2,6 +2,7 @@
 
 import cmath
 import math
+from collections.abc import Callable
 
 from icestake.stake.bootstrap.anchors import Anchors
 from icestake.stake.bp.choice import Choice
@@ -82,7 +83,7 @@ class Publisher:
         self._is_silent = False  # `_last` moves and grows as for a silence
         self._reseated = -1
         self.speed_m_per_s = 0.0  # as last estimated
-        self.tilted_m = 0.0  # see `StaleAltitude`
+        self.tilted_m: Callable[[float, tuple[Ellipse, ...]], float] = lambda *_: 0.0  # see `StaleAltitude`
         self._bias_m = 0.0 if "alignment" in without else slack.bias_m(model)
 
     def publish(self, now_s: float, heard: bool) -> Estimate:
@@ -176,8 +177,8 @@ class Publisher:
         else:
             region = self._wide_region(now_s)
         self.speed_m_per_s = abs(velocity)
-        if self.tilted_m and region:
-            region = self._tilted(region)
+        if region and (tilted_m := self.tilted_m(now_s, region)):
+            region = self._tilted(region, tilted_m)
         if offset_m := _snap(self._anchors.beacons.disputed_m):
             region = tuple(lobe._replace(a=lobe.a + offset_m, b=lobe.b + offset_m) for lobe in region)
         if not self._widen:
@@ -192,9 +193,9 @@ class Publisher:
             return None
         return _new(Estimate, (epoch, 0.0, *region[0][:2], *_motion(velocity, growth), region))
 
-    def _tilted(self, region: tuple[Ellipse, ...]) -> tuple[Ellipse, ...]:
+    def _tilted(self, region: tuple[Ellipse, ...], tilted_m: float) -> tuple[Ellipse, ...]:
         """Allows for stale altitudes, which do nothing to a stake's own fix."""
-        options = [tuple(_widened(lobe, self.tilted_m) for lobe in region)]
+        options = [tuple(_widened(lobe, tilted_m) for lobe in region)]
         if fix := self._anchors.own_fix:
             options.append((self._lobe(fix, FIX_FREEDOM),))
         return min(options, key=lambda each: sum(lobe.a * lobe.b for lobe in each))
