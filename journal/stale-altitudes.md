@@ -56,7 +56,28 @@ So with fixed altitudes a survey lasts for about 30 m of travel: a season on ice
 With every disk wiped on the brink, need was 0.51 and 0.54. Both runs missed `recovery`; the one that I looked into had a median error of 0.82 m, against a limit of 0.78.
 Wiping 30% on an even slope kept every promise.
 
-**Not covered.** Ice that is steeper than the bound. A stake that lost its disk, if the ice was faster before than it is now. Altitudes that differ by melt, and not by travel.
+**Not covered.** Ice that is steeper than the bound. Altitudes that differ by melt, and not by travel.
+
+## Travel that no speed recorded
+
+**Found by** an independent tester (a model). The sum of speeds misses a surge that passes while no fixes come, and a new disk misses all earlier ones.
+The case has 40 stakes with five receivers above the brink, and a surge of 54 m in three days. Either all fixes stop during it, or the lower half is wiped after it.
+
+| option | |
+| --- | --- |
+| Count all unrecorded time at the speed bound | Under the default bound, a stake that is replaced after day 10 would never open again. Not built. |
+| Put the travel in each beacon | It costs bytes in every survey, and a wiped GPS stake has lost it too. Not built. |
+| **Compare each fresh region with the last tight one** | Chosen, for outages. The distance less both radii is a lower bound on the travel. It is capped by the speed bound, so a replanting counts little. |
+| **Neighbours say their travel** | Chosen, for new disks. It is a standing record of two bytes, sent only once the allowance has begun. A stake takes no more than the ice could have gone before its boot. |
+
+| fault, four seeds | `honest` broken, before | after | worst coverage, before | after | worst usable error, before | after |
+| --- | --- | --- | --- | --- | --- | --- |
+| no fixes | 3 | 0 | 0.65 | 1.0 | 6.3 m | 2.2 m |
+| wipe | 3 | 0 | 0.65 | 0.975 | 6.3 m | 2.7 m |
+
+On an even slope with 20 m of travel the open share stays 0.988. With an outage, a wipe and a replanting there, it goes from 0.892 to 0.891.
+
+A first try with receivers on both sides of the brink showed nothing: its errors were too small.
 
 ## Live altimeters
 
