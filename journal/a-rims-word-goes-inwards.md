@@ -23,6 +23,6 @@ So a design that stops the second from misleading closes the first. Such a parti
 **Not built.** A limit on the size of the group would keep a partition of thousands open. It needs a second flood to measure the piece before any stake closes, since a stake that reopened without news would break `widening`.
 And it would be a guess about what cannot be moved. A limit on hops closes about half of such a partition, and leaves the middle of a large group wrong.
 
-**Left.** A group that hung on fewer than five links, or whose rim is spread so that no stake hears of five, closes at its rim alone.
+**Left.** A group that hung on fewer than five links was not closed, until [the roll call](a-roll-call-of-gps-stakes.md).
 
 **Tests.** `test_footing.py`: `test_a_stake_deep_in_a_group...`, `test_stakes_that_die_as_gps_goes_out...`, `test_a_partition_with_gps_of_its_own...` and the test of heavy loss.

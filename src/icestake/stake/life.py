@@ -95,7 +95,7 @@ class Life:
         move_alarm = move.alarm if move else MoveAlarm(model, memo.place, now_s)
         self.footing = Footing(neighbours, anchors.frame, belief.choice, outbox, model, restarted_s, move, move_alarm)
         self._kept_jump = KeptJump(self.footing, disk, now_s, move is not None)
-        self._castaway = Castaway(neighbours, outbox, model.round_s)
+        self._castaway = Castaway(neighbours, outbox, model)
         self._censor = Censor(belief, anchors, outbox, model, own, always="censoring" in without)
         if ledger.evidence_s is None:  # so that age keeps counting even if this life stores nothing else
             save_checkpoint(disk, now_s, now_s, model)
@@ -146,6 +146,8 @@ class Life:
             self._sync()
         if self._rest.state == AWAKE:
             self._reception.read(now_s)
+        if fixes:
+            self._castaway.roll_call.note_fix(now_s)
         if fixes or anchors.station.fitted:
             anchors.take_fixes(fixes, now_s)
             self._framer.has_gps = True
@@ -208,6 +210,8 @@ class Life:
         self._censor.offer()
         if self._castaway.may_be_adrift(now_s, self.anchors.beacons.news_s):
             self._publisher.forget()
+        if self._castaway.wants_ranges:
+            self._ranger.stir(now_s)
         unheard, self._framer.calm = self._unheard(), self._censor.settled and not self._castaway.is_calling
         payloads = self._speaker.aside(wire.TIME, self._clock.call()) + self._speaker.speak(now_s, unheard)
         self._censor.settle(unheard)
