@@ -63,3 +63,8 @@ def test_a_stake_that_is_put_back_after_a_restart_raises_the_alarm_again(tmp_pat
 
 def test_a_stake_that_is_put_back_at_the_rim_raises_the_alarm_again(tmp_path):
     assert last_moved_round("put-back-at-the-rim", tmp_path) >= 95
+
+
+@pytest.mark.xfail(raises=AssertionError, reason="two links are no sure vote, and its regions there are too wide")
+def test_a_stake_that_is_put_back_from_where_it_had_two_links_raises_the_alarm_again(tmp_path):
+    assert last_moved_round("put-back-from-two-links", tmp_path) >= 88
