@@ -56,7 +56,9 @@ So with fixed altitudes a survey lasts for about 30 m of travel: a season on ice
 With every disk wiped on the brink, need was 0.51 and 0.54. Both runs missed `recovery`; the one that I looked into had a median error of 0.82 m, against a limit of 0.78.
 Wiping 30% on an even slope kept every promise.
 
-**Not covered.** Ice that is steeper than the bound. Altitudes that differ by melt, and not by travel.
+**Not covered.** Ice that is steeper than the bound. Altitudes that differ by melt or subsidence, and not by travel.
+An independent tester (a model) let the far end of a still slope sink by 20 m over 180 m: coverage fell to 85%, and usable stakes were 5.6 m off. Its ranges and fixes are exactly those of ice that
+stretches down the slope, so only a live altimeter, or closing all ice that stretches beyond the receivers, would do. It is an expected failure.
 
 ## Travel that no speed recorded
 
