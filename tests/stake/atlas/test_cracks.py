@@ -17,10 +17,11 @@ WEST, EAST = {"box": [-99, -99, 187, 999]}, {"box": [187, -99, 999, 999]}
 LINE = shapely.LineString([(189, 0), (189, 220)])
 GPS = {(0, 0), (0, 5), (7, 0), (7, 5), (2, 3), (5, 2)}
 MIDDLE = {"ids": ["s19"]}
+BANKS = {"box": [187 - 90, -99, 187 + 90, 999]}  # all that have a link across
 
 
 class Glacier:
-    def __init__(self, folder, hours, faults, speed=0, stretch=1, shear=0, slip=0, **keys):
+    def __init__(self, folder, hours, faults, speed=0, stretch=1, shear=0, slip=0, on_h=1, **keys):
         rng = np.random.default_rng(1)
         stakes = [
             {"x": 50 * i + 25 * (j % 2) + rng.uniform(-5, 5), "y": 43.3 * j + rng.uniform(-5, 5)}
@@ -31,7 +32,7 @@ class Glacier:
         if stretch != 1:
             stakes = [each | {"x": 187 + stretch * (each["x"] - 187), "y": stretch * each["y"]} for each in stakes]
         self.west = {f"s{row}" for row, each in enumerate(stakes) if each["x"] < 187}
-        team = [{"id": "team", "at_s": HOUR_S, "x": 90, "y": 110}]
+        team = [{"id": "team", "at_s": on_h * HOUR_S, "x": 90, "y": 110}]
         scenario = make(folder, stakes, {}, duration_s=hours * HOUR_S, fault=faults, handheld=team, **keys)
         run_sim(scenario, folder / "run", 1)
         self.run = folder / "run"
@@ -187,6 +188,16 @@ def test_two_stakes_that_are_replanted_at_the_edge_leave_no_gap(tmp_path):
 
 def test_a_gap_stays_barred_if_both_sides_lose_their_disks_at_once(tmp_path):
     Glacier(tmp_path, 4.5, [move([3, 0], hour=1), crash(2, "empty", {"all": True})]).assert_barred_from(2)
+
+
+@pytest.mark.parametrize("others", [[], [crash(2, "keep", {"ids": [f"s{n}" for n in range(48) if n % 8 in (0, 7)]})]])
+def test_a_handheld_that_is_switched_on_after_both_banks_were_wiped_bars_the_gap(tmp_path, others):
+    Glacier(tmp_path, 5, [move([3, 0], hour=1), crash(2, "empty", BANKS), *others], on_h=3).assert_barred_from(3)
+
+
+def test_wiped_banks_are_not_reminded_of_a_gap_that_has_closed_meanwhile(tmp_path):
+    glacier = Glacier(tmp_path, 6, [move([3, 0], hour=1), crash(2, "empty", BANKS), move([-3, 0], hour=2.1)], on_h=3)
+    assert not glacier.standing and glacier.clear(5)[-1].intersection(LINE).length > 100
 
 
 @pytest.mark.xfail(raises=AssertionError, reason="on shear with long rounds, no stake would stay usable for 64 of them")

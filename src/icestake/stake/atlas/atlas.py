@@ -12,6 +12,7 @@ from icestake.stake.atlas.grid import RANGE_CELLS, Grid
 from icestake.stake.atlas.purse import Purse
 from icestake.stake.atlas.sheet import BASE_BYTES, Sheet
 from icestake.stake.atlas.vicinity import NO_PLACE, PAD_M, TAG, VOUCHES, Vicinity
+from icestake.stake.atlas.witness import Witness
 from icestake.stake.core.alarms import Alarms
 from icestake.stake.ledger.disk import Disk
 from icestake.stake.model import Model
@@ -84,6 +85,7 @@ class Atlas:
         "_step",
         "_survey",
         "_vicinity",
+        "_witness",
         "_word",
         "_word_s",
     )  # fmt: skip
@@ -104,6 +106,7 @@ class Atlas:
         self._grid, self._calendar, self._round_s = Grid(model), Calendar(model), model.round_s
         self._vicinity = Vicinity(neighbours.address, neighbours, self._grid, model)
         self._cracks = CrackWatch(neighbours, self._vicinity, alarms, disk, model)
+        self._witness = Witness(self._vicinity, disk)
         self._alerts = Alerts(model.round_s)
         radio = model.sheet.radio
         self._frame_cost = radio.frame_overhead_bytes + frames.FRAMING_BYTES
@@ -243,10 +246,14 @@ class Atlas:
 
     def _retell(self, now_s: float) -> None:
         """It waits until it can be paid for, since the far end's refill comes first."""
-        gaps = self._cracks.gaps(min(MOST_REPORTS, self._frame_room // len(self._word) - 1))
+        gaps = self._gaps(min(MOST_REPORTS, self._frame_room // len(self._word) - 1))
         if not gaps or self._send(WORD, self._edition, self._word + gaps):
             self._retells -= 1
             self._retell_s = now_s + RETELL_ROUNDS * self._round_s if self._retells > 0 else math.inf
+
+    def _gaps(self, most: int) -> bytes:
+        own = self._cracks.gaps(most)
+        return own + self._witness.reminders(max(most - len(own) // vicinity.WORD.size, 0))
 
     def _begin(self, now_s: float) -> None:
         calendar, estimate, lead_s = self._calendar, self._estimate, self._round_s / 8  # a neighbour's clock may lead
@@ -254,6 +261,7 @@ class Atlas:
         if passed_s < math.inf:
             moved = complex(estimate.vx, estimate.vy) * passed_s / self._grid.cell_m
             self._vicinity.begin_edition(edition, moved, passed_s)
+            self._witness.end_edition(self._edition)
         elif now_s > calendar.time_s(0, 1):  # an earlier life may have given its word
             self._recant(now_s, calendar.expiry_s(edition))
         self._edition, self._editions, self._began_s = (
@@ -341,9 +349,13 @@ class Atlas:
         known = self._vicinity.hear(edition, body)
         if len(body) > vicinity.WORD.size:
             self._cracks.hear(now_s, body)
+            self._witness.hear(body)
+            if now_s < self._new_disk_until_s:
+                self._cracks.hear_reminders(now_s, body)
             self._due_s = min(self._due_s, self._cracks.due_s)
             self._vicinity.hear_gaps(edition, body)
-        if kind == RECANT and self._cracks.is_open_to(vicinity.tag_in(body)):
+        tag = vicinity.tag_in(body)
+        if kind == RECANT and (self._witness.hear_recant(tag) or self._cracks.is_open_to(tag)):
             self._owe_gaps(now_s)
         if kind == WORD or not known or known.vouched_at is None or now_s >= self._calendar.expiry_s(known.vouched):
             return
@@ -386,7 +398,7 @@ class Atlas:
             room = min(self._frame_room, self._purse.spare_bytes()[0] - self._frame_cost)
             most = min(MOST_REPORTS, max(room // len(body) - 1, 0))
             if step == 0:
-                body += self._cracks.gaps(most)
+                body += self._gaps(most)
             elif step == DRAW - 1 and place is not None:
                 body += around.reports(edition, place, now_s, most)
             if self._recants:

@@ -15,7 +15,7 @@ import numpy as np
 from icestake.stake.atlas import tears
 from icestake.stake.atlas.history import History, Step
 from icestake.stake.atlas.opening import FEWEST_ACROSS, FEWEST_LINKS, LINK_SIGMAS, beyond_the_bank, crack, one_sided
-from icestake.stake.atlas.vicinity import TAG, Vicinity, gap, gaps_in, suspicion, suspicions_in, tag_in
+from icestake.stake.atlas.vicinity import TAG, Vicinity, gap, gaps_in, reminders_in, suspicion, suspicions_in, tag_in
 from icestake.stake.core.alarms import Alarms
 from icestake.stake.ledger.disk import Changes, Disk, DiskError, peer_of
 from icestake.stake.model import Model
@@ -55,6 +55,7 @@ class CrackWatch:
             alarms.set(address, "opening", True)
         self._saved = dict(self._closed_m)
         self._told_m: dict[int, float] = {}  # the same, from the other ends since the last look
+        self._reminded_m: dict[int, float] = {}  # the same from other neighbours, by tag, until the link is ranged
         self._denying: set[int] = set()  # those that have said since then that they were replanted ...
         self._excused_s: dict[int, float] = {}  # ... and until when their links' steps therefore count for nothing
         self._denied: set[int] = set()  # those to be told the same of this stake
@@ -72,7 +73,7 @@ class CrackWatch:
                 self._has_past, self._look_s = True, min(self._look_s, now_s + SOON_ROUNDS * self._model.round_s)
             if history and history.steps is not steps:
                 self._voting_s = now_s + VOTING_ROUNDS * self._model.round_s
-            is_news = now_s < self._voting_s or address in self._closed_m
+            is_news = now_s < self._voting_s or address in self._closed_m or address & TAG in self._reminded_m
             self.due_s = min(self.due_s, now_s if is_news else self._look_s)
         while len(self._histories) > MOST_LINKS:
             del self._histories[min(self._histories, key=lambda each: self._histories[each].newest_s)]
@@ -116,11 +117,17 @@ class CrackWatch:
                 if address & TAG == tag_in(body) and changed + self._suspected[address] >= FEWEST_CHANGED:
                     self._told_m[address], self.due_s = self._sound_m(address), now_s
 
+    def hear_reminders(self, now_s: float, body: bytes) -> None:
+        """For a stake that may have lost its alarms with its disk."""
+        for tag, closed in reminders_in(body, self._vicinity.tag).items():
+            if closed and not self.is_open_to(tag) and len(self._reminded_m) < MOST_LINKS:
+                self._reminded_m[tag], self.due_s = closed * self._model.range_unit_m, now_s
+
     def look(self, now_s: float, own: complex | None, speed_m_per_s: float) -> bool:
         """Call it from `due_s` on. True if it has begun to suspect a link, whose far end should be told."""
         least, peers = max(LEAST_M_PER_S, ROUGH_SHARE * speed_m_per_s), self._neighbours.peers
         found, self._told_m, offsets = self._told_m, {}, self._offsets(own)
-        suspected = set(self._suspected)
+        found, suspected = self._still_open() | found, set(self._suspected)
         if now_s >= self._look_s:
             if 2 * len(offsets) > len(peers) and self._has_past:
                 found |= self._look_back(now_s, offsets, least)
@@ -147,6 +154,12 @@ class CrackWatch:
         self._save()
         self.due_s = now_s if now_s < self._voting_s else self._look_s
         return bool(self._suspected.keys() - suspected - self._closed_m.keys())
+
+    def _still_open(self) -> dict[int, float]:
+        """Those of the links that it was reminded of whose ranges have not returned."""
+        ranged = self._histories.keys() & self._neighbours.peers.keys()
+        from_m = {each: self._reminded_m.pop(each & TAG) for each in ranged if each & TAG in self._reminded_m}
+        return {each: closed_m for each, closed_m in from_m.items() if not self._is_back(each, closed_m)}
 
     def _excuse(
         self, now_s: float, told_m: dict[int, float], torn: dict[int, list[Step]], moves: dict[int, list[Step]]

@@ -16,6 +16,7 @@ VOUCHES, NO_PLACE = 0, 255
 UNITS, _WRAP = 16, 1 << 16  # to a cell
 _HALF = _WRAP // 2
 TAG = 0xFFFFFF
+_REMINDS = 0x8000  # marks a reminder. The bits below it are those of the reminded stake's tag
 PAD_M = 6.0  # round where a stake was last known to stand
 MOST_KNOWN = 1024
 _FEWEST_SILENT, _SILENT_ROUNDS = 5, 5
@@ -42,7 +43,16 @@ def gap(tag: int, closed: float) -> bytes:
 
 def gaps_in(body: bytes) -> dict[int, int]:
     """Those ranges, by the tag of each link's far end."""
-    return {tag: (closed + _HALF) % _WRAP - _HALF for tag, closed, changed in _about_links(body) if not changed}
+    return {tag: closed for tag, closed, changed in _about_links(body) if not changed}
+
+
+def reminder(near: int, far: int, closed: int) -> bytes:
+    """The same record from a third stake, for `near`, which once told it of that link."""
+    return WORD.pack(far << 8, closed % _WRAP, _REMINDS | near % _REMINDS)
+
+
+def reminders_in(body: bytes, near: int) -> dict[int, int]:
+    return {tag: closed for tag, closed, whom in _about_links(body) if whom == _REMINDS | near % _REMINDS}
 
 
 def suspicion(tag: int, changed: int) -> bytes:
@@ -51,11 +61,12 @@ def suspicion(tag: int, changed: int) -> bytes:
 
 
 def suspicions_in(body: bytes) -> dict[int, int]:
-    return {tag: changed for tag, _, changed in _about_links(body) if changed}
+    return {tag: changed for tag, _, changed in _about_links(body) if 0 < changed < _REMINDS}
 
 
 def _about_links(body: bytes) -> list[tuple[int, int, int]]:
-    return [(head >> 8, x, y) for head, x, y in WORD.iter_unpack(body[WORD.size :]) if not head & 0xFF]
+    records = WORD.iter_unpack(body[WORD.size :])
+    return [(head >> 8, (x + _HALF) % _WRAP - _HALF, y) for head, x, y in records if not head & 0xFF]
 
 
 def pack_place(place: complex) -> bytes:
