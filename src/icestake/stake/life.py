@@ -117,6 +117,8 @@ class Life:
         self._now_s = now_s = clock.now_s
         neighbours.round += 1
         dropped = deframer.dropped
+        if neighbours.crowded:
+            self._crowd.expect(self._lookout.sought())
         all_heard = deframer.messages(self._crowd.sift(self._atlas.sift(frames), now_s))
         messages = clock.agreeing(all_heard)
         if deframer.dropped.bit_length() > dropped.bit_length():

@@ -147,7 +147,8 @@ class Lookout:
             for watch in self._watches.values():
                 watch.case = None
         if self._neighbours.crowded:  # most bystanders' frames are never opened, so none may count
-            messages = [each for each in messages if self._concerns(each.sender)]
+            peers, sought = self._neighbours.peers, self.sought()
+            messages = [each for each in messages if each.sender in peers or each.sender in sought]
         for message in messages:
             self._meet(message)
         if self._said:
@@ -164,10 +165,10 @@ class Lookout:
             self._review()
         return self._has_news
 
-    def _concerns(self, sender: int) -> bool:
-        tag = sender & _TAG
-        is_sought = (watch := self._watches.get(tag)) is not None and (watch.is_awaited or watch.case is not None)
-        return sender in self._neighbours.peers or is_sought or tag in self._lost or tag in self._cut
+    def sought(self) -> set[int]:
+        """The stakes that it misses, peers or not. Their frames must reach it, in a crowd too."""
+        missed = {watch.address for watch in self._watches.values() if watch.is_awaited or watch.case}
+        return missed.union(self._lost.values(), self._cut.values())
 
     def _drop_records(self) -> None:
         """Each is sent once, and only while it is fresh."""

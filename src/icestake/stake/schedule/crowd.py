@@ -1,6 +1,6 @@
 """Sets aside, unopened, the frames of a crowd that cannot concern a stake."""
 
-from collections.abc import Sequence
+from collections.abc import Iterable, Sequence
 
 from icestake.stake.ledger.ledger import Ledger
 from icestake.stake.ledger.records import EVERYONE, STAMP_BYTES, STAMP_FLAG, tag
@@ -42,6 +42,11 @@ class Crowd:
         elif len(self._lives) < MAX_COUNTED:
             self._lives[_on_air(sender)] = wire.plain_format(spacing) + self._ledger.senders.lives[sender]
 
+    def expect(self, senders: Iterable[int]) -> None:
+        """The next frames of these stakes will be opened."""
+        for sender in senders if self._lives else ():
+            self._lives.pop(_on_air(sender), None)
+
     def sift(self, frames: Sequence[Frame], now_s: float) -> Sequence[Frame]:
         """The frames that are worth opening. Call it once in every wake."""
         neighbours, lives, own_tag = self._neighbours, self._lives, self._tag
@@ -50,8 +55,7 @@ class Crowd:
         if neighbours.rankings != self._rankings or neighbours.round % CENSUS_ROUNDS == 0 or neighbours.vacancy(now_s):
             self._rankings = neighbours.rankings
             lives.clear()
-        for sender in (*self._ledger.awaited, *self._ledger.senders.unheard):
-            lives.pop(_on_air(sender), None)
+        self.expect((*self._ledger.awaited, *self._ledger.senders.unheard))
         kept = [
             frame
             for frame in frames
