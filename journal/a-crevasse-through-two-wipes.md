@@ -31,7 +31,26 @@ Elsewhere it is dropped once stakes draw its ground as clear. That costs a byte 
 **Wide bars.** A stake without a place barred all its range, and the handheld then kept 13 to 15 hectares. Such a stake now uses the place of its last word. If only the far end's is unknown, it marks a guess
 as wide as the link was long, which a later bar in that tile replaces. With no place of its own at all, it uses the plane of lost stakes, which is not kept. That left 3.2 hectares clear.
 
-**Still open.** A handheld that is switched on after the wipe. If every disk went, that is the limit above. If only the banks' did, other stakes held the tile and could give it back, but none could tell when the gap closed.
+**Left open then.** A handheld that is switched on after the wipe. If every disk went, that is the limit above. If only the banks' did, other stakes held the tile and could give it back, but none could tell when the gap closed.
 A bar that only stakes without places ever drew is not kept either.
 
 **Tests.** `test_a_gap_stays_barred_if_both_sides_lose_their_disks_at_once` now passes, and `tests/stake/atlas/test_kept_bars.py`.
+
+## The banks' neighbours remember
+
+Entry: W24
+
+An independent tester (a model) took up the rest. A tile cannot say when its gap has closed, but a bank's word can: it gives each open link's range from before. Every neighbour overhears that.
+Neighbours now keep those records on their disks, and repeat them to an end that has restarted. If its disk is new, it ranges the link, and raises the alarm again unless the range is back.
+A record is dropped when its end denies the gap, or has vouched for three editions without telling of it.
+
+With every stake within 90 m of the crack wiped, a handheld that was switched on an hour later showed the crack before, and does not now. That held on ten fresh seeds, with gaps of 2 to 12 m and
+1 to 50 minutes off, and no alarm was about a link on one bank. **Cost:** three words from each neighbour of a bank that recants, and nothing elsewhere.
+
+**A second hole, which that traffic uncovered.** The old test, in which all disks go, failed on the new draw. A handheld dropped all guesses in a tile as soon as any bar was drawn there. But the wipe had come six rounds into that
+edition, so only 6 quads of the bar had arrived, and 135 m of the crack were later shown as clear. Guesses now give way only to an edition with no alert, in which the handheld kept contact. That run keeps 9.1 hectares barred and 1.6 clear.
+
+**What is left is beyond the row:** a wipe of the banks and of all their neighbours, two ranges to each side, for a handheld that is switched on later. If every disk goes it is the limit above.
+A bar that only stakes without places ever drew is still not kept.
+
+**Tests.** `test_a_handheld_that_is_switched_on_after_both_banks_were_wiped_bars_the_gap`, `test_wiped_banks_are_not_reminded_of_a_gap_that_has_closed_meanwhile` and `test_a_guess_does_not_give_way_to_an_edition_that_was_cut_short`.

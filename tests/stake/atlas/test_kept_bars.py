@@ -45,6 +45,12 @@ def test_a_guess_gives_way_to_the_bar_that_is_drawn_beside_it():
     assert not is_kept(edition(tiles.GUESS), edition(NEW, beside=[tiles.OPENING]))
 
 
+def test_a_guess_does_not_give_way_to_an_edition_that_was_cut_short():
+    kept, part = KeptBars(), edition((), beside=[tiles.OPENING])
+    kept.turn_page(edition(tiles.GUESS), 0.0, part, is_whole=False)
+    assert kept.quads([edition(NEW)])[0, 0] & 1
+
+
 def test_a_disk_stays_new_through_a_restart():
     disk = MemoryDisk("s0")
     assert new_disk_until_s(disk, None) == -math.inf

@@ -86,8 +86,9 @@ class Handheld:
         calendar, now_s = self._calendar, self._now_s
         live = [each for each in (newest - 1, newest) if each >= 0 and now_s < calendar.expiry_s(each)]
         for edition in sorted(self._sheets.keys() - live):
-            after = self._sheets.get(edition + 1)
-            self._kept.turn_page(self._sheets[edition].tiles, calendar.time_s(edition), after.tiles if after else None)
+            after = sheet.tiles if (sheet := self._sheets.get(edition + 1)) else None
+            is_whole = not (edition + 1 in self._sound_cells or self._is_cut_off)
+            self._kept.turn_page(self._sheets[edition].tiles, calendar.time_s(edition), after, is_whole)
         self._sheets = {each: self._sheets.get(each) or self._new_sheet() for each in live}
         self._stakes = {tag: edition for tag, edition in self._stakes.items() if edition >= newest - 1}
         self._restarted = {tag: t_s for tag, t_s in self._restarted.items() if t_s >= calendar.time_s(newest - 1)}

@@ -51,11 +51,14 @@ class KeptBars:
         """The plane to bar, given the tiles of the live editions."""
         return np.bitwise_or.reduce([self._kept, *(self._lapsed & each[:, _NEW_DISKS] for each in editions)])
 
-    def turn_page(self, old: np.ndarray, drawn_s: float, new: np.ndarray | None) -> None:
-        """Takes the tiles of an edition that has expired, and those of the next."""
+    def turn_page(self, old: np.ndarray, drawn_s: float, new: np.ndarray | None, is_whole: bool = True) -> None:
+        """Takes the tiles of an edition that has expired, and those of the next.
+
+        A bar replaces the guesses in its tile only if its edition `is_whole`. One that was cut short may lack the rest.
+        """
         new = np.zeros_like(old) if new is None else new
         self._kept = self.quads([old])
-        is_redrawn = (new[:, OPENING] & ~_guesses(new)).any(axis=1, keepdims=True)
+        is_redrawn = (new[:, OPENING] & ~_guesses(new)).any(axis=1, keepdims=True) & is_whole
         self._lapsed |= old[:, OPENING] & ~(_guesses(old) * is_redrawn)
         self._kept = self.quads([new]) & ~new[:, OPENING]
         self._lapsed &= ~(_clear_quads(new) | new[:, OPENING])
