@@ -90,14 +90,16 @@ def _check_counts(run: Run, measured: pa.Table, has_points: bool, attendance: At
     """
     askers, counts = run.rows_of(measured["a"]), measured["count"].to_numpy()
     exchanges = exchanges_begun(run)
-    unlogged = _may_be_unlogged(run, askers, measured) | _in_forgotten_rounds(run, askers, measured, attendance)
+    forgotten = _in_forgotten_rounds(run, askers, measured, attendance)
+    known = _may_be_unlogged(run, askers, measured)
+    unlogged = known | forgotten
     counted = np.bincount(askers, counts * ~unlogged, len(run.ids))
     is_over = (counted > exchanges) & np.isfinite(run.recorded_from_s)
     claimed = np.bincount(askers, counts, len(run.ids))
     is_open = (claimed > exchanges) & ~is_over & (run.recorded_from_s == 0)
     if is_open.any():
         what = f"{is_open.sum():,} stakes have results from a time whose traffic their folder lacks"
-        if has_points:
+        if has_points or (np.bincount(askers, counts * ~known, len(run.ids)) > exchanges)[is_open].any():
             verdict.unjudged.append(
                 f"{what}, so some may be counted twice. The folder was restored or replaced; give the former one too"
             )
