@@ -26,3 +26,9 @@ And it would be a guess about what cannot be moved. A limit on hops closes about
 **Left.** A group that hung on fewer than five links was not closed, until [the roll call](a-roll-call-of-gps-stakes.md).
 
 **Tests.** `test_footing.py`: `test_a_stake_deep_in_a_group...`, `test_stakes_that_die_as_gps_goes_out...`, `test_a_partition_with_gps_of_its_own...` and the test of heavy loss.
+
+## Does the flood spoil recovery?
+
+`storm-partition-small` missed `recovery` on its own seed once the flood was in. An independent tester (a model) ran seeds 1 to 8 with the flood and without it.
+It missed on 3 with and 2 without. The members' median error in the last ten rounds was 0.65 m against 0.61, higher on five seeds and lower on two; so these runs show no effect. The flood changes what is published, not the belief.
+`widening` held in all, and the open share was 0.886 against 0.917.

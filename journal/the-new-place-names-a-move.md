@@ -37,3 +37,13 @@ Such a link now leaves the list once its peer has been silent for 12 rounds. Lin
 The wrong places were seen once. In 24 runs with a stake moved within ten rounds of a restart of all, no other stake misled before or after, so the test forces the stale link itself.
 
 **Tests.** `test_false_moves.py`; in `test_footing.py`, `test_a_second_move_shows...`, `..._among_strangers...` and `test_a_link_that_no_range_has_checked...`.
+
+## What stays open
+
+An independent tester (a model) ran 12 more groups: 94 of 98 stakes were named, 42 within 30 rounds, with 6 false alarms (0.8.0: 88, 28 and 6). All had stopped misleading within 19 rounds.
+Most alarms come within five rounds of their stake's reopening, 23 to 48 rounds after the move. So a quicker alarm needs a quicker new place, or word of which side has moved.
+
+This is no limit. A group moved one way and the rest moved the other give the same ranges, so no stake can know before news of a later fix. But that takes only 10 rounds and the hops.
+
+Of 12 more stakes that were put back, the 3 that raised no alarm had one or two links where they had been taken. Two broken links are no sure vote, and the regions there, of 7 to 37 m, were too wide to compare.
+None of them was ever misleading. That is the expected failure `put-back-from-two-links`.
