@@ -90,3 +90,15 @@ Fifteen single deaths were all named, but so they were by 0.8.0, so only the for
 
 **Tests.** `test_a_gap_that_tears_every_link_is_barred_within_30_rounds_500_m_away`, `test_a_stake_is_lost_though_others_vouched_for_it_just_before_it_died` and
 `test_heavy_loss_that_sets_in_at_once_is_hardly_taken_for_a_cut`.
+
+## False cuts in a crowd whose frames collide
+
+An independent tester (a model) ran 72 calm stakes, 24 m apart, with `collisions`, for about 390 rounds. Two seeds had 15 and 3 `cut` alarms, where 0.8.0 had none, and the handheld ended with 0.5 and 1.6 hectares against 2.2 and 2.1.
+Each of the 15 came by the quick way, with four to six silent links. Such a crowd loses 30 to 60% of its frames, and the count of four was sized for a fifth.
+
+There it now takes eight. Three calm seeds then had 2, 0 and 0 alarms. The first was the one with 15, and its handheld still ended with only 0.2 hectares, so that cost is smaller but not gone. A gap of 100 m
+through the crowd tears about 190 links, and was last shown as clear after 13 to 17 rounds. Not measured: a gap along the edge of such a crowd, which may now wait for witnesses.
+**Test:** `test_a_crowd_whose_frames_collide_needs_more_silent_links_for_a_quick_cut`.
+
+**Other attacks**, one survey each. The last round in which a 100 m gap was shown as clear, about 400 m away: 9 and 11 under 40% and 65% loss, 19 and 23 with rounds of 20 s and 5 minutes, 25 with `collisions`, and 7 and 16
+when both banks were wiped 3 and 35 rounds after it. After a storm of 60 rounds across a strip, no `cut` stood, the central map was whole again, and the handheld had 11.2 of 11.4 hectares.

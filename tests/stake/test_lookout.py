@@ -1,5 +1,6 @@
 """The `lost` alarm, in the sim."""
 
+from dataclasses import replace
 from types import SimpleNamespace
 
 import numpy as np
@@ -9,7 +10,7 @@ from icestake.engines.sim import run_sim
 from icestake.record.alarms import standing_alarms
 from icestake.record.reader import Record
 from icestake.stake.core.alarms import Alarms
-from icestake.stake.lookout import RECORD, Lookout
+from icestake.stake.lookout import JUST_MISSED, RECORD, Lookout
 from icestake.stake.model import model_of
 from icestake.stake.ports import DataSheet, address
 from icestake.stake.radio import wire
@@ -186,3 +187,22 @@ def test_a_stake_that_is_replanted_far_off_does_not_call_its_old_neighbours_lost
     net.places["0"] += 490
     net.boot("0")
     assert not [kind for _, kind in net.run(950).stakes["0"].alarms.standing if kind == "lost"]
+
+
+@pytest.mark.parametrize(("collisions", "others", "is_cut"), [(False, 4, True), (True, 4, False), (True, 8, True)])
+def test_a_crowd_whose_frames_collide_needs_more_silent_links_for_a_quick_cut(collisions, others, is_cut):
+    sheet = DataSheet(radio=replace(DataSheet().radio, collisions=collisions))
+    model, alarms = model_of(sheet, (0.0, 0.0, 1e3, 1e3), ROUND_S), Alarms()
+    neighbours, gone, witness = Neighbours(1, 0, model), 2, 3
+    neighbours.crowded, link = True, SimpleNamespace(t_s=0.0)
+    for peer in (gone, witness):
+        neighbours.peers[peer] = SimpleNamespace(address=peer, slot=0, heard_s=0.0, flat_m=40.0, link=link)
+    lookout = Lookout(neighbours, outbox := Outbox(), alarms, MemoryDisk("s0"), model, 0.0)
+    missed = wire.section(wire.MISSING, b"".join(RECORD.pack(10 + each, JUST_MISSED) for each in range(others)))
+    for number in range(1, 45):
+        neighbours.round = outbox.round = number
+        bodies = {witness: missed * (number > 30)} | ({gone: b""} if number <= 20 else {})
+        serial = number % wire.SERIALS
+        lookout.look(number * ROUND_S, [wire.Message(a, 0, 0.0, 0, body, serial=serial) for a, body in bodies.items()])
+        outbox.take(outbox.waiting()[0], 200)
+    assert ((gone, "cut") in alarms.standing) == is_cut

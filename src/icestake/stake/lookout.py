@@ -33,6 +33,7 @@ EXCUSED = 16  # a dead link to a stake that others hear is left alone for so lon
 # where other links have just fallen silent.
 SUSPECT, SURE, ALSO_SUSPECT, ALSO_SURE = 0.16, 0.02, 0.5, 0.06
 FEWEST_LINKS = 4  # outages seldom take so many neighbouring links at once, so these need not wait for ANSWERING
+FEWEST_IN_A_JAM = 8  # the same in a crowd whose frames collide, where calm runs had up to six
 MOST_ANSWERS = 5  # to one question
 CHANCE = 1e-3  # the most that dead links alone may explain of `lost`
 LEAST_DEAD_SHARE = 0.03  # runs of lost frames look like outages
@@ -349,7 +350,8 @@ class Lookout:
         while self._untold and any(case.witnesses for _, case in cases):
             self._say(self._untold.pop(), HEARSAY)
         firsts_s |= {watch.address & _TAG: case.first_s for watch, case in cases if case.asked > 1}
-        has_company = self._count_silent_links() >= FEWEST_LINKS
+        is_jammed = self._neighbours.crowded and self._model.sheet.radio.collisions
+        has_company = self._count_silent_links() >= (FEWEST_IN_A_JAM if is_jammed else FEWEST_LINKS)
         for watch, case in cases:
             chance = self._chance(watch) if case.unanswered > 2 else 1.0
             is_torn = has_company and self._is_asking(watch) and chance <= ALSO_SURE
