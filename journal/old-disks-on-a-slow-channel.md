@@ -79,3 +79,11 @@ Longer rounds lift the limit. Other cramped surveys begin 12 rounds later. The s
 
 **Tests.** The last five of `tests/stake/test_ledger_slow.py`. `test_a_dense_crowd_loses_no_reading_to_old_disks_and_a_later_wipe` now asks that nothing is acknowledged. `test_no_reading_is_lost` asked for over 100 readings at
 250 and 125 bits a second, which cannot be protected. It asks the same at 500, and its old cases now ask for few readings and no loss.
+
+## Saying why
+
+**Found by** an independent tester (a model). Only the stakes' logs named the cause. `run` said nothing, and `status` asked for a collection, which does not help, with stakes at 5,730%. Such a stake now
+reports an infinite share, and both name the cause and the remedy. The test is `test_stakes_on_too_slow_a_channel_are_named_as_such_and_not_as_needing_a_collection`.
+
+**Late neighbours.** Five stakes at 250 bits a second took about 30 readings before 31 more were planted around them, and then stopped. Six such runs lost none to wipes 54 rounds apart, but that is not assured.
+Until the crowd comes, those five have the inputs of a survey to which none ever does, so no design that maps the one can refuse in the other. Collect before planting more.

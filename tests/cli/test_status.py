@@ -75,3 +75,14 @@ def test_a_network_whose_hosts_have_all_died_is_not_shown_as_sound(tmp_path):
 
 def test_rounds_that_hosts_skipped_are_said(tmp_path):
     assert "skipped 14 rounds" in ask(*Planted(tmp_path, machines=2, health={"skipped_rounds": 7}).write())
+
+
+def test_stakes_on_too_slow_a_channel_are_named_as_such_and_not_as_needing_a_collection(tmp_path):
+    (tmp_path / "stakes.csv").write_text("id,x,y,gps\n" + "".join(f"s{n},{9 * n},{n % 3 * 9},1\n" for n in range(8)))
+    scenario = tmp_path / "scenario.toml"
+    scenario.write_text('stakes = "stakes.csv"\nduration_s = 1800\n[radio]\ncollisions = true\nbandwidth_bps = 125\n')
+    arguments = ["run", str(scenario), "--out", str(run := tmp_path / "run"), "--engine", "sim", "--workers", "1"]
+    for text in (CliRunner().invoke(main, arguments).output, ask(run)):
+        assert "8 stakes can take no readings" in text and "NEEDED" not in text
+    found = ask(run, "--json")
+    assert len(found["unable"]) == 8 and not found["collection"]["full"]

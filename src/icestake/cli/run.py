@@ -44,6 +44,7 @@ def command(
     if engine == "processes" and workers is not None:
         click.echo("--workers has no effect without --engine sim: each stake is a process.", err=True)
 
+    from icestake.field.status import UNABLE, count_unable
     from icestake.record.check import check_runs
     from icestake.world.scenario import load_scenario
 
@@ -56,6 +57,8 @@ def command(
 
         run_processes(loaded, out, speedup)
     click.echo(check_runs([out], progress=True).text())
+    if unable := count_unable([out]):
+        click.echo(f"\n{unable:,} stakes {UNABLE}", err=True)
 
 
 def _simulate(scenario: "Scenario", out: Path, workers: int | None) -> None:

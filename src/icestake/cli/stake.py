@@ -131,5 +131,8 @@ def _as_text(report: Mapping[str, Any], ids: Mapping[int, str]) -> str:
     lines.append(f"alarms    {'; '.join(alarms) or 'none'}")
     lines += [f"{role:<10}{state}" for role, state in report["devices"].items()]
     lines.append(f"sent      {report['bytes_last_hour']:,} bytes in the last hour")
-    lines.append(f"holds     {report['uncollected_share']:.0%} of the uncollected readings that it can protect")
+    if report.get("is_unable"):
+        lines.append("takes     NO READINGS: its radio could not refill a lost disk in time; its log has the remedy")
+    else:
+        lines.append(f"holds     {report['uncollected_share']:.0%} of the uncollected readings that it can protect")
     return "\n".join(lines)

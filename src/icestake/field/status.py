@@ -23,6 +23,10 @@ MOST_STAKE_ROUNDS = 1_500_000  # that the mean share is taken over, though it al
 _LEAST_ROUNDS, _MOST_ROUNDS = 2 * SILENT_ROUNDS, 1440
 NEARLY_FULL = 0.8
 _NAMED = 5
+UNABLE = (
+    "can take no readings, and so map nothing: their radio could not refill a lost disk in time. "
+    "Lengthen the rounds, raise the bandwidth, or thin the stakes."
+)
 
 Data = dict[str, Any]
 
@@ -43,6 +47,8 @@ def read_status(runs: Sequence[Path]) -> Data:
     published_s, age_s, reach_m = np.full((3, len(run.ids)), np.nan)
     published_s[newest.stake], age_s[newest.stake], reach_m[newest.stake] = newest.t_s, newest.age_s, newest.reach_m
     sent_bytes, fill = _last_hour_bytes(run, t_s), _fills(run)
+    is_unable = np.isinf(fill)
+    fill[is_unable] = np.nan
     columns = {"usable": usable, "silent": silent, "published_s": published_s, "age_s": age_s, "reach_m": reach_m}
     columns |= {"bytes_last_hour": sent_bytes, "uncollected": fill}
     cells = zip(*(map(_finite, column[rows].tolist()) for column in columns.values()), strict=True)
@@ -57,6 +63,7 @@ def read_status(runs: Sequence[Path]) -> Data:
         "missing_hosts": run.machines.missing,
         "open_share": {"now": _mean(usable[rows]), "mean": mean_usable, "from_round": first_round},
         "silent": names[rows[silent[rows]]].tolist(),
+        "unable": names[is_unable].tolist(),
         "alarms": [alarm._asdict() for alarm in standing_alarms(run.record)],
         "inspections": [
             {"id": each.name, "t_s": each.t_s, "until_s": each.until_s, "note": each.note}
@@ -77,6 +84,11 @@ def read_status(runs: Sequence[Path]) -> Data:
             {"id": name, **dict(zip(columns, row, strict=True))} for name, row in zip(names[rows], cells, strict=True)
         ],
     }
+
+
+def count_unable(runs: Sequence[Path]) -> int:
+    """The stakes whose radios allow no reading at all, however often they are collected."""
+    return int(np.isinf(_fills(open_run(runs, tables=("uncollected",)))).sum())
 
 
 def _counted(run: Run, t_s: float) -> np.ndarray:
@@ -105,7 +117,7 @@ def _last_hour_bytes(run: Run, t_s: float) -> np.ndarray:
 
 
 def _fills(run: Run) -> np.ndarray:
-    """NaN for a stake that has never said."""
+    """NaN for a stake that has never said, and infinite for one that can take no readings."""
     fill, newest_s = np.full((2, len(run.ids)), [[np.nan], [-np.inf]])
     for rows in run.record.batches("uncollected"):
         stakes, t_s = run.rows_of(rows["stake"]), rows["t_s"].to_numpy()
@@ -134,6 +146,8 @@ def describe(status: Data) -> str:
         lines.append(f"Hosts that were frozen or overloaded have skipped {skipped:,} rounds in all.")
     if missing := status["missing_hosts"]:
         lines.append(f"The stakes of {len(missing):,} other hosts are left out; give their folders too.")
+    if unable := status["unable"]:
+        lines.append(f"{len(unable):,} stakes {UNABLE}")
     if status["stakes"]:
         lines += ["", *(f"{name:<12}{value}" for name, value in _rows(status))]
     return "\n".join(lines)
@@ -164,7 +178,8 @@ def _rows(status: Data) -> Iterator[tuple[str, str]]:
     busiest = max(stakes, key=lambda each: each["bytes_last_hour"])["id"]
     used = f"{budget['mean_share']:.0%} of {budget['bytes_per_hour']:,} bytes in the last hour"
     yield "budget", f"{used}; at most {budget['most_share']:.0%}, by {busiest!r}"
-    yield from _collection(status["collection"], stakes)
+    if len(status["unable"]) < len(stakes):
+        yield from _collection(status["collection"], stakes)
 
 
 def _silence(stake: Data, status: Data) -> str:

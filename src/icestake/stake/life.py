@@ -1,5 +1,6 @@
 """All of a stake that holds a time or a place: its parts, and the order in which a wake runs them."""
 
+import math
 from collections.abc import Sequence
 
 from icestake.stake.atlas.atlas import Atlas
@@ -268,7 +269,7 @@ class Life:
         return dated
 
     def _new_fill(self) -> float | None:
-        fill = self.ledger.load.fill
+        fill = math.inf if self.ledger.load.obstacle else self.ledger.load.fill
         if fill == self._fill or (abs(fill - self._fill) < 0.01 and (fill < 1.0) == (self._fill < 1.0)):
             return None
         self._fill = fill

@@ -201,7 +201,7 @@ class Output(NamedTuple):
     notes: list[str]  # lines for the operator's log
     alarms: Sequence[Alarm] = ()  # raised or cleared in this wake
     used: Sequence[Reading] = ()  # own readings that the estimate began to use in this wake, ahead of their answer
-    fill: float | None = None  # uncollected history as a share of the most that it takes, if that has changed
+    fill: float | None = None  # uncollected history as a share of its limit, if that has changed; inf if no room
     lone: Sequence[Reading] = ()  # acknowledged readings whose other end has just been found out of reach
     answers: int = 0  # how many exchanges the radio may answer until the next wake, where answers have a cost
 

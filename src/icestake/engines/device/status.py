@@ -65,7 +65,8 @@ class Status:
             "devices": {role: problem or "working" for role, problem in problems.items()},
             "bad_lines": self._radio.bad_lines,
             "bytes_last_hour": self._radio.meter.used_bytes(self._clock.timer_s()),
-            "uncollected_share": self._fill,
+            "uncollected_share": 1.0 if math.isinf(self._fill) else self._fill,
+            "is_unable": math.isinf(self._fill),
         }
 
     def _device_problems(self) -> dict[str, str | None]:
