@@ -16,6 +16,24 @@ Nothing that was promised is dropped: if it was acknowledged, `a`'s disk is old,
 **Cost.** A submission that timed out, and had not reached `b`, does not outlive a restart of `a` unless it is repeated. No design can keep it: that disk is, byte for byte, the backup of the
 history in which it was refused. `test_a_submission_that_returns_with_an_old_disk_is_unused_until_acknowledged_within_30_rounds` asked for just that, so it now repeats the key, and a second case does not.
 
-**Left.** `b` stores an offer, its answer is lost, `b` is wiped and refuses the repeat, and `b` then returns to a backup from in between. It echoes the reading, and `a` takes it. That needs two lost disks at one end; not mended.
-
 **Tests.** `test_an_old_disk_does_not_revive_a_submission_that_was_refused`, `test_a_submission_that_was_acknowledged_after_its_askers_backup_is_kept`.
+
+## Four more ways back
+
+**Found by** an independent tester (a model); the first had been foreseen.
+
+| after exit 3, the reading is stored if ... | fix |
+|---|---|
+| `b` stored an offer, its answer was lost, `b` was wiped and refused the repeat, and `b` returns to a backup from in between | `a` syncs the reading's name with the drop, if another life of `b` refuses than the one first asked. It refuses that echo, and `b` drops the reading |
+| a duplicate of the offer reaches `b`'s next life, which has room | for two trips after a boot, 6 s by default, `b` passes over new submissions |
+| a collection dropped it at `a` while `b` was silent, and `a` then filled | no refusal is final for a key with an unanswered offer: exit 75 |
+| `a` lost its disk during the call, and `b` holds the offer | a call that outlives the stake's process never exits 3; the next call does |
+
+**Tried first.** Never refusing finally after `b` has restarted is simpler. But clients then wait for ever on a full stake, which
+`test_twelve_neighbours_that_flood_one_stake_lose_nothing_to_two_wipes` rightly forbids. Refusing echoes by key would lose a reading that was submitted again and acknowledged.
+
+**The limit.** Take the first row, and let `a` too lose its disk after the refusal, while `b` is down. Then `a` has an empty disk, and `b` boots on a disk with an unechoed submission. Now take a second history:
+`a` hears the answer and acknowledges, `b` crashes with its disk, and `a` is wiped. Both stakes have the same disks and inputs from then on, and there the reading must be kept. So any design that ever says
+*collect first* after `b`'s restart keeps it in both. That takes three lost disks, and the key and value stay right.
+
+**Tests.** `tests/stake/test_ledger_refusals.py`, `tests/engines/host/test_member.py`.

@@ -59,6 +59,6 @@ measurement could do, left as many refills late. Traces showed the frames going 
 The small samples cannot rank the last five. "Overdue" is common on default radios under loss, where dropping a reading could delay the news of a jump, so it was left out.
 None of the 200 runs lost a reading, where 4 of 329 had. That is too few to call it cured. No limit is taken from measured loss: a few hours of it would leave an aged survey full for days, and nothing here showed a gain.
 
-**Still open.** One refill in 200 on that bench is late, where it was one in 37. In the three that I traced, the two ends restarted five times or more meanwhile. Seed 30403 is still sending 50 rounds after its last fault, and is an expected failure.
+**That left** one refill in 200 on that bench late, where it was one in 37. In the three that I traced, the two ends restarted five times or more meanwhile. [Restarts were the cause](restarts-undid-refills.md).
 
 **Tests.** `test_an_old_repair_goes_before_new_readings_in_every_frame`, `test_a_stake_whose_refills_need_all_its_bytes_takes_one_new_reading_at_a_time`.

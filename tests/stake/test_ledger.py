@@ -153,10 +153,7 @@ def test_a_first_boot_has_nothing_to_say():
     assert net.section_bytes == net.own_frames == 0
 
 
-STARVED = pytest.mark.xfail(raises=AssertionError, reason="one 40-byte section a round is too little among restarts")
-
-
-@pytest.mark.parametrize("seed", [*range(12), 160, 7069, pytest.param(30403, marks=STARVED)])
+@pytest.mark.parametrize("seed", [*range(12), 160, 7069, 30403])
 def test_only_losing_both_disks_within_50_rounds_loses_a_reading(seed):
     rng = random.Random(seed)
     net = Net(grid(3), seed, loss=0.3, room=rng.choice([40, 200]), jitter_s=rng.choice([2, 100]))

@@ -316,3 +316,36 @@ def test_a_stake_whose_refills_need_all_its_bytes_takes_one_new_reading_at_a_tim
         ledger.measured(peer, now_s + 10**6, 40.0)
         ledger.sync(now_s)
     assert ledger.load.pressed and ledger.backlog == 1
+
+
+def sent_to(ledger: Ledger, peer: int, now_s: float, room: int = 40) -> list:
+    ledger.sync(now_s)
+    return wire.unpack(ledger.compose(now_s, room), HUB, peer) if ledger.urgency(now_s) else []
+
+
+def test_a_refill_goes_on_after_its_giver_restarts_from_where_it_was():
+    ledger = hub(1, per_link=40)
+    ledger.hear(PEERS[0], WIPED, 600.0)
+    (first,) = sent_to(ledger, PEERS[0], 600.0)
+    ledger.hear(PEERS[0], WIPED + wire.pack_answers({first.code: Reply.HELD}, 40)[0], 660.0)
+    ledger.sync(660.0)
+    (batch,) = sent_to(Ledger(HUB, ledger._disk.copy(), ROUND_S, 720.0), PEERS[0], 720.0, room=200)
+    assert sorted(reading.t_s for reading in (*first.readings, *batch.readings)) == list(range(40))
+    assert not sent_to(Ledger(HUB, ledger._disk.copy(), ROUND_S, 60_000.0), PEERS[0], 60_000.0)
+
+
+def test_a_refill_keeps_its_age_when_its_taker_restarts_and_then_goes_in_every_round():
+    ledger = hub(1, per_link=20, means=Means(trip_s=100.0))
+    ledger.hear(PEERS[0], WIPED, 600.0)
+    ledger.sync(600.0)
+    ledger.hear(PEERS[0], wire.stamp(1260.0, ROUND_S), 1260.0)
+    for now_s in (1260.0, 1320.0, 1380.0):
+        assert any(isinstance(record, wire.Batch) for record in sent_to(ledger, PEERS[0], now_s, room=200))
+    assert ledger.load.behind and not ledger.load.pressed
+
+
+def test_word_that_readings_are_lacking_goes_in_every_round():
+    ledger = hub(1, per_link=5, means=Means(trip_s=100.0))
+    ledger.hear(PEERS[0], wire.pack_cursor(HUB, 30, 1, is_reply=False), 600.0)
+    for now_s in (600.0, 660.0, 720.0):
+        assert [record.is_reply for record in sent_to(ledger, PEERS[0], now_s)] == [True]

@@ -10,6 +10,7 @@ from typing import TYPE_CHECKING, Any
 from icestake.engines.host import system
 from icestake.engines.host.channel import Channel
 from icestake.engines.host.owed import Owed
+from icestake.errors import CollectFirstError, LaterError, UserError
 from icestake.stake.ledger.disk import DiskError
 from icestake.stake.ledger.ledger import Ledger
 from icestake.stake.ports import Alarm, StakeConfig
@@ -22,6 +23,7 @@ if TYPE_CHECKING:
 
 Row = tuple[Any, ...]
 _HALF_FULL = 0.5  # with less, what came back and what comes before the next regular collection both fit
+_MOST_CALLS = 1024  # that are remembered; far more than wait on one stake at a time
 HUNG_S, _HUNG_WAKES = 30.0, 3  # a stake that sleeps for so long in the middle of a wake is restarted
 
 
@@ -46,6 +48,7 @@ class Member:
         self._is_restoring = False
         self._has_regained, self._fill = False, 0.0
         self._is_stopping = False
+        self._first_asked: dict[int, int] = {}  # by the ticket of a submission: the process that first got it
         self._last_words = ""
         self._asleep: list[float] = []  # when it was found so, at each of the wakes that it has missed in a row
 
@@ -135,6 +138,9 @@ class Member:
         self.send("wake", now_s, arrivals_s, payloads, fixes, self._clock.timer_s(self._booted_s, self._told_s))
 
     def submit(self, ticket: int, t_s: float, key: str, peer: int, range_m: float) -> None:
+        self._first_asked.setdefault(ticket, self.pid)
+        if len(self._first_asked) > _MOST_CALLS:
+            del self._first_asked[next(iter(self._first_asked))]
         self.send("submit", ticket, self._tell(t_s), key, peer, range_m)
 
     def absence(self) -> str:
@@ -182,8 +188,11 @@ class Member:
     def answered(self, ticket: int, estimate: Row | None, pid: int) -> None:
         self._home.answered(self, ticket, self.published_s, estimate, pid)
 
-    def submitted(self, ticket: int, *outcome: object) -> None:
-        self._home.answer("submitted", ticket, self._told_s, *outcome)
+    def submitted(self, ticket: int, reading: Row | None, is_answered: bool, refusal: UserError | None) -> None:
+        """A stake that restarted during the call may have lost its disk, and so all word of what it had offered."""
+        if isinstance(refusal, CollectFirstError) and self._first_asked.get(ticket, self.pid) != self.pid:
+            refusal = LaterError(f"{refusal}; it has restarted meanwhile, so keep the key")
+        self._home.answer("submitted", ticket, self._told_s, reading, is_answered, refusal)
 
     def restored(self, is_done: bool, has_gained: bool) -> None:
         self._has_regained |= has_gained

@@ -45,6 +45,7 @@ class Admission:
         self._refilled_s = -math.inf  # when a lost or old disk should have all its readings back
         self._refused_there: dict[str, tuple[int, Reply, float]] = {}  # by key: the peer, its reply, and when
         self._refused_here: dict[bytes, Reply] = {}  # by code: the asker may have dropped it, so a late copy gets this
+        self._unsettled: dict[str, tuple[Reading, bytes | None]] = {}  # by key: an offer, and the peer's life then
         self._maybe_collected: set[int] = set()  # peers whose word that they are full may be older than a crew's visit
 
     def note_boot(self, now_s: float, empty: bool) -> None:
@@ -59,6 +60,7 @@ class Admission:
 
     def note_delivery(self, submission: Reading, now_s: float) -> None:
         """At either end, since each sends it once and answers it once. A new survey has no map to keep up yet."""
+        self._unsettled.pop(submission.key, None)
         if self.is_busy and now_s >= FIRST_HOUR_S:
             size = self._means.frame_bytes + 2 * LOG_BYTES + rough_bytes(submission)
             rounds = size / self._means.delivered_bytes
@@ -69,6 +71,19 @@ class Admission:
         self._maybe_collected = set(self._senders.lives)
         self._refused_there = {key: held for key, held in self._refused_there.items() if held[1] is not Reply.FULL}
 
+    def note_offer(self, submission: Reading, is_new: bool) -> None:
+        """One from an earlier life may have reached any life of the peer."""
+        if submission.key not in self._unsettled:
+            life = self._senders.lives.get(submission.b) if is_new else None
+            _remember(self._unsettled, submission.key, (submission, life))
+
+    def note_absence(self, submission: Reading) -> bool:
+        """The peer does not hold it. Returns whether an earlier life of the peer may have, on another disk."""
+        offered, life = self._unsettled.get(submission.key, (None, None))
+        if offered == submission:
+            del self._unsettled[submission.key]
+        return bool(self._senders.stamp_of(submission.b)) and life != self._senders.lives[submission.b]
+
     def note_refusal(self, reading: Reading, reply: Reply, now_s: float) -> None:
         if reply is Reply.FULL:
             self._maybe_collected.discard(reading.b)
@@ -76,7 +91,47 @@ class Admission:
             _remember(self._refused_there, reading.key, (reading.b, reply, now_s))
 
     def take_submission(self, reading: Reading, book: Book, outbox: Outbox, now_s: float) -> None:
-        """Raises a `UserError` unless the stake that is handed the reading may offer it."""
+        """Raises a `UserError` unless the stake that is handed the reading may offer it.
+
+        No refusal is final while an earlier offer of the key is unanswered, as the other end may hold that.
+        """
+        try:
+            self._judge_submission(reading, book, outbox, now_s)
+        except UserError as error:
+            if reading.key not in self._unsettled or isinstance(error, LaterError):
+                raise
+            raise LaterError(f"{error}; an earlier offer of it may still be stored, so keep its key") from error
+        self._taken_bytes += rough_bytes(reading)
+
+    def take_offer(self, entry: Entry, code: bytes, book: Book, now_s: float, may_be_acked: bool) -> Reply:
+        """HELD if the stake that is asked may store it. It cannot refuse what an earlier life may have promised."""
+        reply = self._refused_here.get(code, self._judge(entry.reading, book, now_s))
+        if reply is Reply.HELD or may_be_acked:
+            if entry.reading.key:
+                self._taken_bytes += rough_bytes(entry.reading)
+                self.note_delivery(entry.reading, now_s)
+            return Reply.HELD
+        _remember(self._refused_here, code, reply)
+        return reply
+
+    def has_room_for_copies(self, readings: list[Reading], book: Book) -> bool:
+        """They leave the room that submissions leave, for following the ice."""
+        size = LOG_BYTES + 2 * ADDRESS_BYTES + sum(map(rough_bytes, readings))
+        return book.debt_bytes + book.waiting_bytes + size <= CLOSED * self._load.lasting_limit_bytes
+
+    def is_stranger(self, entry: Entry) -> bool:
+        """Whether it is a submission for a stake that this life has not heard, which may be far out of range."""
+        return bool(entry.reading.key) and entry.peer not in self._senders.lives
+
+    def stranded(self, outbox: Outbox, new: Iterable[Reading] = ()) -> list[Reading]:
+        """The oldest submissions for peers that do not answer, as far as they take more than their share."""
+        owed = (each for link in outbox.links.values() if link.stalled for each in link.offers.owed if each.key)
+        readings = sorted((*owed, *new), key=log_order, reverse=True)
+        most_bytes = STRANDED_SHARE * CLOSED * self._load.lasting_limit_bytes
+        sizes = accumulate(map(rough_bytes, readings))
+        return [reading for reading, size in zip(readings, sizes, strict=True) if size > most_bytes]
+
+    def _judge_submission(self, reading: Reading, book: Book, outbox: Outbox, now_s: float) -> None:
         peer, reply, refused_s = self._refused_there.get(reading.key, (None, Reply.HELD, now_s))
         if peer == reading.b and reply is Reply.TAKEN:
             raise _refusal(reading, "the other stake", reply)
@@ -109,35 +164,6 @@ class Admission:
                 f"reading {reading.key!r} was not taken: the other stake does not answer, and too many readings "
                 "are waiting for stakes that do not; submit it again later"
             )
-        self._taken_bytes += rough_bytes(reading)
-
-    def take_offer(self, entry: Entry, code: bytes, book: Book, now_s: float, may_be_acked: bool) -> Reply:
-        """HELD if the stake that is asked may store it. It cannot refuse what an earlier life may have promised."""
-        reply = self._refused_here.get(code, self._judge(entry.reading, book, now_s))
-        if reply is Reply.HELD or may_be_acked:
-            if entry.reading.key:
-                self._taken_bytes += rough_bytes(entry.reading)
-                self.note_delivery(entry.reading, now_s)
-            return Reply.HELD
-        _remember(self._refused_here, code, reply)
-        return reply
-
-    def has_room_for_copies(self, readings: list[Reading], book: Book) -> bool:
-        """They leave the room that submissions leave, for following the ice."""
-        size = LOG_BYTES + 2 * ADDRESS_BYTES + sum(map(rough_bytes, readings))
-        return book.debt_bytes + book.waiting_bytes + size <= CLOSED * self._load.lasting_limit_bytes
-
-    def is_stranger(self, entry: Entry) -> bool:
-        """Whether it is a submission for a stake that this life has not heard, which may be far out of range."""
-        return bool(entry.reading.key) and entry.peer not in self._senders.lives
-
-    def stranded(self, outbox: Outbox, new: Iterable[Reading] = ()) -> list[Reading]:
-        """The oldest submissions for peers that do not answer, as far as they take more than their share."""
-        owed = (each for link in outbox.links.values() if link.stalled for each in link.offers.owed if each.key)
-        readings = sorted((*owed, *new), key=log_order, reverse=True)
-        most_bytes = STRANDED_SHARE * CLOSED * self._load.lasting_limit_bytes
-        sizes = accumulate(map(rough_bytes, readings))
-        return [reading for reading, size in zip(readings, sizes, strict=True) if size > most_bytes]
 
     def _judge(self, reading: Reading, book: Book, now_s: float) -> Reply:
         size, limit = rough_bytes(reading), self._load.limit_bytes

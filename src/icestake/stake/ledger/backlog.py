@@ -46,6 +46,7 @@ class Load:
         self.fill = 0.0  # the debt as a share of the limit
         self.rises_s = math.inf  # when the limit next does
         self.pressed = False  # refills need all the stake's bytes
+        self.behind = False  # they do, or one has taken long: new readings go one at a time
         self.queued = False  # submissions for several peers do
         self.saving = False  # either does, or late submissions do, or a crowd is hushed
         self.hushed = False  # a crowd's refills need the air
@@ -85,6 +86,8 @@ class Load:
         self.fill = max(book.debt_bytes / max(self.limit_bytes, 1.0), bool(self.obstacle))
         is_stretched = self.jammed or len(book.tallies) > CROWD or self._means.last_tries_rounds > STRETCHED_ROUNDS / 2
         self.pressed = bool(outbox.links) and self._is_pressed(outbox, now_s, is_stretched)
+        waits = (link.is_behind(now_s, self._round_s) for link in outbox.links.values())
+        self.behind = self.pressed or (not self._means.shared_bps and any(waits))
         queue_rounds = outbox.submission_rounds(now_s)
         self.queued = queue_rounds > SPREAD_ROUNDS and outbox.is_spread
         self.saving = self.pressed or self.queued or queue_rounds > SAVING_ROUNDS

@@ -5,6 +5,7 @@ earlier life may have stored. A submitted one is acknowledged by its asker, once
 echoes it, and neither uses it nor calls it saved until the echo is answered. So a submission that its asker holds
 unconfirmed was promised to nobody, and no other reading is ever refused or given up. One that is found on the disk at
 a boot may have been refused since that disk was copied. So it is only asked about, unless a client hands it in again.
+The other end's backup may hold a refused one too, so the asker remembers those and refuses their echoes.
 """
 
 import math
@@ -23,12 +24,15 @@ from icestake.stake.ledger.packing import rough_bytes
 from icestake.stake.ledger.pending import NEVER, Flight, Link, Outbox
 from icestake.stake.ledger.records import Answers, Batch, Cargo, Cursor, Reply
 from icestake.stake.ledger.spares import Spares
+from icestake.stake.ledger.unfinished import Unfinished
 from icestake.stake.ledger.unreported import Unreported
 from icestake.stake.ports import Reading
 from icestake.stake.radio.budget import Supply
 
 MAX_UNCONFIRMED_PER_PEER = 8  # measured readings; more are not taken
 FULL_BATCH_BYTES, FULL_BATCH_REPEATS = 120, 4  # such a batch costs more to send again than its answer does, so often
+_ECHOES = Cargo.ECHO, Cargo.PROMPT_ECHO
+_REFUSED_SLOT, _MOST_REFUSED = "refused", 256  # only those in flight at a restart are listed
 
 
 class Synced(NamedTuple):
@@ -57,6 +61,9 @@ class Exchange:
         self.is_stuck = not book.is_synced  # a commit has failed and may yet show: take nothing until it is made again
         self._own, self._round_s, self._means, self._admission, self._copies = own, round_s, means, admission, copies
         self._unsure_before_s, self._unreported = unsure_s, Unreported(disk, round_s)
+        self._booted_s, self._unfinished = unsure_s - round_s, Unfinished(disk, round_s)
+        self._refused = cursor.names_in(disk.slot(_REFUSED_SLOT))  # my submissions that a peer's backup may hold
+        self._slots: dict[str, bytes] = {}  # for the next commit
         self._acked_early: set[Reading] = set()
         self._withheld: set[Reading] = set()  # from the estimator, as their acknowledgement went with a failed commit
         self._waiting = Synced([], [reading for reading in book.submitted() if reading in self._unreported], [])
@@ -113,9 +120,11 @@ class Exchange:
             self.spares.keep(batch.readings)
             reply = Reply.FULL
         else:
-            is_echo = batch.cargo in (Cargo.ECHO, Cargo.PROMPT_ECHO)
-            if not all([self._take_back(entry, heard_s, is_echo) for entry in entries]):
+            is_echo = batch.cargo in _ECHOES
+            wanted = [entry for entry in entries if not (is_echo and self._was_refused(entry))]
+            if not all([self._take_back(entry, heard_s, is_echo) for entry in wanted]):
                 return
+            reply = Reply.HELD if len(wanted) == len(entries) else Reply.LATER
         if batch.cargo is Cargo.REFILL and (link := self.outbox.links.get(sender)):  # it has no need of mine, then
             held = [each for each in batch.readings if link.repairs.owed.get(each) is Cargo.REFILL]
             if held:
@@ -135,8 +144,8 @@ class Exchange:
         """Makes sure that the peer holds what is on this disk of its log."""
         entries = self._shared_log(peer)
         link = self.outbox.link(peer)
-        link.doubted_s, link.asking = now_s, b""
-        link.unknown_s = 0.0 if restarted_s is None else now_s - restarted_s
+        self.outbox.doubt(link, now_s, 0.0 if restarted_s is None else now_s - restarted_s)
+        link.asking = b""
         if emptied or wire.BATCH_BYTES + sum(rough_bytes(entry.reading) for entry in entries) <= UNASKED_BYTES:
             self._owe_only(link, entries, now_s)
         elif self._means.is_cramped:  # a cursor and its reply would take two more legs than the readings do
@@ -180,7 +189,7 @@ class Exchange:
         has_acks = self.is_stuck or (result.acks and self.book.is_due)
         slots = [self._unreported.slot(result.acks, now_s)] if has_acks else []
         try:
-            changes = self.book.commit(evidence_s, slots)
+            changes = self.book.commit(evidence_s, [*slots, *self._slots.items()])
         except DiskError:
             # By the time that this commit is made, their askers may have lost them. Those will offer them again.
             self._withheld.update(each for each in result.acks if not each.key and each in result.fresh)
@@ -189,6 +198,7 @@ class Exchange:
             self.is_stuck, self._answers = True, []
             raise
         if changes:
+            self._slots = {}
             for entry in (*changes.drop, *(each for each in changes.confirmed if each.reading.key)):
                 if link := self.outbox.links.get(entry.peer):
                     self.outbox.withdraw(link, [entry.reading])
@@ -205,9 +215,17 @@ class Exchange:
         self._waiting, self._answers, self.is_stuck = Synced([], [], []), [], False
         return result
 
+    def save_refills(self) -> None:
+        if not (self.is_stuck or self._means.shared_bps):
+            self._unfinished.save(self.outbox.links.values())
+
     def _resume(self) -> None:
         """Takes up what an earlier life had yet to deliver."""
-        self._send_new(self._unconfirmed(), self._unsure_before_s - self._round_s, Cargo.REOFFER)
+        self._send_new(self._unconfirmed(), self._booted_s, Cargo.REOFFER)
+        for peer, waited_s, names in self._unfinished.found(self._booted_s):
+            if lacking := [entry for entry in self._shared_log(peer) if cursor.name_of(entry.reading) in names]:
+                self.outbox.doubt(self.outbox.link(peer), self._booted_s, waited_s)
+                self.outbox.owe(peer, self._cargoes(lacking), self._booted_s)
 
     def _unconfirmed(self, peer: int | None = None) -> list[Entry]:
         entries = [Entry(*each, unconfirmed=True) for each in self.book.unconfirmed if peer in (None, each[0])]
@@ -219,6 +237,8 @@ class Exchange:
             if entry.is_asked_by(self._own):
                 may_be_saved = entry.reading.key and self.book.is_inherited(entry.reading)
                 cargo = Cargo.PROMPT_ECHO if may_be_saved else offer
+                if entry.reading.key:
+                    self._admission.note_offer(entry.reading, is_new=offer is Cargo.OFFER)
                 self.outbox.offer(entry, cargo, now_s, self._admission.is_stranger(entry))
             else:
                 others.setdefault(entry.peer, []).append(entry)
@@ -271,6 +291,8 @@ class Exchange:
         reply: Reply | None = Reply.HELD
         if held is None and reading.key and batch.cargo is Cargo.REOFFER:
             reply = Reply.LATER
+        elif held is None and reading.key and self._may_have_crossed_a_refusal(heard_s):
+            return
         elif held is None:
             may_be_acked = batch.cargo is Cargo.REOFFER and reading.t_s < self._unsure_before_s + self._round_s
             twin = self.book.twin_of(entry)
@@ -296,6 +318,13 @@ class Exchange:
             hurry = bool(reading.key) or reading.last_s < heard_s - self._round_s / 2
             repeats = 2 if reading.key else int(self._means.supply is not Supply.POOR)
             self._answers.append((reply, batch.code, hurry, repeats))
+
+    def _may_have_crossed_a_refusal(self, heard_s: float) -> bool:
+        """Whether an offer may have been sent before its asker heard the last words of my earlier life."""
+        return 0 <= heard_s - self._booted_s < 2 * self._means.trip_s
+
+    def _was_refused(self, entry: Entry) -> bool:
+        return cursor.name_of(entry.reading) in self._refused and self.book.version_of(entry) != entry.reading
 
     def _take_back(self, entry: Entry, heard_s: float, is_echo: bool) -> bool:
         """Takes a reading that the peer holds. False if it echoes a submission that has lost its key to another."""
@@ -392,13 +421,14 @@ class Exchange:
         if flight.cargo is Cargo.COPY and reply is Reply.FULL:
             self._take_refused_copies(link, flight.readings, now_s)
             return
+        if flight.cargo in _ECHOES and reply is not Reply.HELD and len(flight.readings) > 1:
+            link.echoes_singly = True  # to learn which of them it is
+            self.outbox.owe(link.peer, dict.fromkeys(flight.readings, Cargo.PROMPT_ECHO), now_s)
+            return
         for reading in flight.readings:
             entry = Entry(link.peer, reading)
             if reply is not Reply.HELD:
-                if entry.is_asked_by(self._own) and not self.book.is_firm(entry):
-                    self.book.drop(entry)
-                    if not (reading.key and flight.cargo is Cargo.REOFFER):
-                        self._admission.note_refusal(reading, reply, now_s)
+                self._take_refusal(entry, flight.cargo, reply, now_s)
             elif flight.cargo is Cargo.RELEASE:
                 self.book.drop(entry)
             elif entry[:2] in self.book.unconfirmed:
@@ -407,6 +437,17 @@ class Exchange:
                 self._confirm(entry)
             elif not reading.key and reading[:2] == (link.peer, self._own):
                 self._ack_again(reading)  # a peer that lost its disk will not repeat its offers
+
+    def _take_refusal(self, entry: Entry, cargo: Cargo | None, reply: Reply, now_s: float) -> None:
+        reading, is_mine = entry.reading, entry.is_asked_by(self._own)
+        if self.book.is_firm(entry) or not (is_mine or cargo in _ECHOES):
+            return
+        self.book.drop(entry)
+        if is_mine and reading.key and self._admission.note_absence(reading):
+            self._refused = [*self._refused, cursor.name_of(reading)][-_MOST_REFUSED:]
+            self._slots[_REFUSED_SLOT] = b"".join(self._refused)
+        if is_mine and not (reading.key and cargo is Cargo.REOFFER):
+            self._admission.note_refusal(reading, reply, now_s)
 
     def _take_refused_copies(self, link: Link, spared: list[Reading], now_s: float) -> None:
         """The keeper has these as spares. The rest are taken back too, if another may have room."""

@@ -84,9 +84,9 @@ class Ledger:
         """Takes a measured reading, rounded to a centimetre. It counts once `sync` returns it.
 
         That is when it is answered. No radio can promise to deliver it in time, so it is not used on trust.
-        While refills need all the stake's bytes, it takes one at a time, but for a field log's rows, which come once.
+        While refills are behind, it takes one at a time, but for a field log's rows, which come once.
         """
-        if self.load.pressed and self.backlog and not self.means.twins:
+        if self.load.behind and self.backlog and not self.means.twins:
             return
         if reading.b != self._own and 0 <= reading.range_m <= packing.MAX_RANGE_M:
             self._taken, self.idle_until_s = True, -math.inf
@@ -186,6 +186,7 @@ class Ledger:
         if self._taken or self._failing or self._inbox or self._doubts:
             self._taken = False
             self._attempt(self._sync)
+            self._attempt(Exchange.save_refills)
             self._inbox.clear()
         if now_s >= self._roll_call.due_s:
             self._attempt(self._repair_unheard)
@@ -270,7 +271,8 @@ class Ledger:
         supply, senders = self.means.supply, self.senders
         if self.load.is_counting:
             return set()
-        if self.load.saving or self.backlog > (0 if supply is Supply.POOR else MAX_BACKLOG) or self.overdue(now_s):
+        most = 0 if supply is Supply.POOR or self.load.behind else MAX_BACKLOG
+        if self.load.saving or self.backlog > most or self.overdue(now_s):
             return set()
         return {each for each in peers if not (self.unconfirmed_with(each) or senders.is_refilling(each))}
 
@@ -474,7 +476,7 @@ class Ledger:
         if self._exchange is not None:
             self._fresh_from_s = self._now_s  # the estimator has had the readings that will come back
         self._exchange, self._links, self._taken = None, {}, True
-        self.load.pressed = self.load.saving = self.load.hushed = False
+        self.load.pressed = self.load.behind = self.load.saving = self.load.hushed = False
         try:
             self._disk.set_aside()
         except DiskError as error:

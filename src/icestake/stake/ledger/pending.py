@@ -85,6 +85,7 @@ class Link:
         "asking",
         "doubted_s",
         "echo_s",
+        "echoes_singly",
         "forked",
         "late",
         "offered_s",
@@ -107,6 +108,7 @@ class Link:
         self.offered_s: dict[Reading, float] = {}  # since when each offer has waited
         self.single_s = -math.inf  # when the last of them that is a single result was taken
         self.echo_s = -math.inf  # no echo goes before this
+        self.echoes_singly = False  # the peer has refused one of several
         self.tries = 0  # since the peer was last heard
         self.snubs = 0  # times in a row that it was heard without an answer
 
@@ -124,6 +126,17 @@ class Link:
         if self.doubted_s == NEVER:
             return 0.0
         return len(self.asking) + sum(lane.size + LOG_BYTES for lane in (self.offers, self.repairs) if lane.size)
+
+    @property
+    def refill(self) -> Iterator[Reading]:
+        """The acknowledged readings that the peer is known to lack."""
+        return (reading for reading, cargo in self.repairs.owed.items() if cargo is Cargo.REFILL)
+
+    def is_behind(self, now_s: float, round_s: float) -> bool:
+        """Whether a peer that may well answer has waited long for a repair."""
+        if self.is_leisurely or self.stalled or self.doubted_s == NEVER:
+            return False
+        return now_s - self.doubted_s + self.unknown_s > YIELD_ROUNDS * round_s
 
     def is_late(self, now_s: float, round_s: float) -> bool:
         rounds = (now_s - self.doubted_s) / round_s
@@ -218,11 +231,18 @@ class Outbox:
         for peer in sorted(peers):
             self.owe(peer, {}, self.links[peer].doubted_s)
 
+    def doubt(self, link: Link, now_s: float, unknown_s: float) -> None:
+        """A refill that is under way keeps its age. Where frames collide, the crowd's hush begins again instead."""
+        self._changed()
+        if link.doubted_s > NEVER and not self._means.shared_bps and any(link.refill):
+            unknown_s = max(unknown_s, now_s - link.doubted_s + link.unknown_s)
+        link.doubted_s, link.unknown_s = now_s, unknown_s
+
     def restart(self, peer: int, now_s: float) -> None:
         """All is sent again, and the peer's earlier life may have acknowledged what was offered."""
         if link := self.links.get(peer):
-            self._changed()
-            link.doubted_s, link.forked, link.tries, link.snubs = now_s, False, 0, 0
+            self.doubt(link, now_s, link.unknown_s)
+            link.forked, link.tries, link.snubs = False, 0, 0
             flights = link.late | link.offers.flights | link.repairs.flights
             link.late = {code: each for code, each in flights.items() if each.readings and each.readings[0].key}
             for lane in (link.offers, link.repairs):
@@ -357,7 +377,7 @@ class Outbox:
         parts.sort(key=lambda part: _turn(part, self._own, old_s))
         if self.is_spread:
             parts.sort(key=lambda part: _turn(part, self._own, old_s)[0] > 0 and not self._goes_first(part, now_s))
-        parts.sort(key=lambda part: not self._is_old_repair(part, now_s))
+        parts.sort(key=lambda part: -self._need(part, now_s))
         for link, lane, readings in parts:
             if room - len(section) > wire.BATCH_BYTES + 2:
                 record, readings = self._pack(link, lane, readings, room - len(section), is_first=not section)
@@ -366,13 +386,15 @@ class Outbox:
                     self._sent(link, lane, Flight(readings, len(record), cargo), record, now_s)
         return section + self._pack_answers(repeats, now_s, room - len(section)) if repeats else section
 
-    def _is_old_repair(self, part: _Part, now_s: float) -> bool:
-        """Whether acknowledged readings may have been down to one copy for long. Nothing else is so hard to replace."""
+    def _need(self, part: _Part, now_s: float) -> int:
+        """1 if acknowledged readings may have been down to one copy for long, and 2 if some are known to be missing."""
         link, lane, readings = part
         if lane is not link.repairs or link.is_leisurely or link.stalled or link.doubted_s == NEVER:
-            return False
+            return 0
         is_lacking = not readings and wire.is_reply(link.asking)
-        return is_lacking or now_s - link.doubted_s + link.unknown_s > YIELD_ROUNDS * self._round_s
+        if not (is_lacking or link.is_behind(now_s, self._round_s)):
+            return 0
+        return 2 if (is_lacking or readings) and not self._means.shared_bps else 1
 
     def _goes_first(self, part: _Part, now_s: float) -> bool:
         """Whether it is a submission that needs a try in every frame to be acknowledged in time."""
@@ -444,6 +466,8 @@ class Outbox:
         readings = list(islice(self._unsent(link, lane, now_s), _MOST_IN_BATCH))
         if lane is link.repairs:
             alike = [reading for reading in readings if lane.owed[reading] is lane.owed[readings[0]]]
+            if link.echoes_singly and alike and lane.owed[alike[0]] in (Cargo.ECHO, Cargo.PROMPT_ECHO):
+                del alike[1:]
             is_asking = link.asking and (lane.ride_s <= now_s or not lane.flights)
             is_waiting = not alike or (link.asking and (link.stalled or not lane.size))
             return [[]] * bool(is_asking) + [alike] * (not is_waiting)
@@ -492,6 +516,8 @@ class Outbox:
             rounds = max(rounds, 2 * sum(each.silent for each in self.links.values() if each.offers.owed))
         if size > LEAST_ROOM or lane is link.repairs:  # a needless repeat would be long, so it waits for a slow answer
             rounds += min(self._crossing_s // self._round_s, SLOW_ROUNDS)
+        if not self._means.shared_bps and self._need((link, lane, flight.readings), now_s):
+            rounds = 1  # each leg of a comparison may be cut short by another restart, so none waits for its answer
         if self._is_hushed and self._means.is_slow and link.doubted_s > NEVER and link.tries <= 2 * self._means.tries:
             rounds = 1  # in each of its turns
         is_snubbed = link.snubs > STALLED_SNUBS and not link.is_late(now_s, self._round_s)
@@ -502,7 +528,8 @@ class Outbox:
         """A late or long history waits for no answer: its batches go in turn, one a round, unless frames collide."""
         is_history = flight.cargo in (Cargo.REFILL, Cargo.COPY) and not self._means.shared_bps
         is_long = link.repairs.size > LONG_BATCHES * self._means.batch_room
-        return is_history and not link.stalled and (is_long or link.is_late(now_s, self._round_s))
+        is_old = link.is_late(now_s, self._round_s) or link.is_behind(now_s, self._round_s)
+        return is_history and not link.stalled and (is_long or is_old)
 
     def _after(self, start_s: float, rounds: float) -> float:
         return start_s + (rounds - _EARLY_ROUNDS) * self._round_s
