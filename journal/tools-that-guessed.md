@@ -11,7 +11,7 @@ threshold or a list of words that settled the case in hand: see [voids](gaps-in-
 | --- | --- | --- | --- |
 | an empty cell of the elevations | ice, if under 20 m from end to end or lost in thinning | barred | about 1,000 m² each. Lidar with 0.2% of specks closes nearly whole, and `plan` says so |
 | polygons that an attribute tells apart | ice, unless an English word hinted otherwise | refused, unless each shows that it is ice or `--ice` chooses | one option, for files that have only local names |
-| speeds with no unit | a year's, if any is over 20 | a year's only if any is over 100, which no glacier does in a day | one option, for slow glaciers |
+| speeds with no unit | a year's, if any is over 20 | a year's only if over 2% are over 100, which no glacier does in a day | one option, for slow glaciers |
 | a stake over 1 km and ten radio ranges from every other | a lone stake | refused, unless it is in the group `lone` | one cell. None of the scenarios in `tests/cases` has such a stake |
 
 **Voids.** Thinning now keeps them: a thinned cell is empty if the least or the greatest of its cells is, which also catches a fill that the file does not declare.
@@ -22,6 +22,8 @@ The search for long voids is deleted. Two other designs lost:
 
 **Polygons.** I first meant to trust the largest polygon, as a file with only one is trusted. But rock can be the larger. The user would then be asked about the glacier,
 mark it as ice, and get the rock with it. Features that no attribute tells apart are still all ice: the file says that they are of one kind, and a split outline is drawn so.
+
+**Speeds.** At first one speed over 100 settled it. An independent tester (a model) pointed out that mosaics have spikes. On the Aletsch the top 2% begin at 153 m a year.
 
 **A lone stake.** A slip of under 1 km is not refused, since real surveys have outliers at that distance. Such a stake publishes the whole survey, and vouches for no ground.
 

@@ -28,7 +28,7 @@ _OUTPUTS = ("scenario.toml", "stakes.csv", "plan.png", "outline.gpkg", "elevatio
 @click.option(
     "--velocity-unit",
     type=click.Choice(list(_DAYS)),
-    help="For files that state none. Needed unless some speed is over 100.",
+    help="For files that state none. Needed unless the speeds are too high for m/day.",
 )
 @click.option("--range-m", type=float, default=90.0, show_default=True, help="The radio's range.")
 @click.option(

@@ -193,6 +193,14 @@ def test_an_outlet_that_flows_30_metres_a_day_is_not_read_as_metres_a_year(tmp_p
         velocity([path], read_outline(save(tmp_path / "ice.gpkg", SMALL)), STAKES)
 
 
+def test_one_spike_does_not_settle_the_unit(tmp_path):
+    grid = [(x, y) for x in range(0, 601, 50) for y in range(0, 601, 50)]
+    rows = [f"{EAST + x},{NORTH + y},{400 if x == y == 300 else 30},0" for x, y in grid]
+    (path := tmp_path / "flow.csv").write_text("\n".join(["x,y,vx,vy", *rows]))
+    with pytest.raises(UserError, match="metres a year or a day"):
+        velocity([path], read_outline(save(tmp_path / "ice.gpkg", SMALL)), np.add(grid, (EAST, NORTH)))
+
+
 def test_a_position_mistyped_by_a_few_kilometres_is_refused(tmp_path):
     stakes = [
         {"x": EAST + 45 * (n % 6) + 3000 * (n == 7), "y": NORTH + 45 * (n // 6), "gps": int(n < 3)} for n in range(36)

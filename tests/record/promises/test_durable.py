@@ -294,12 +294,13 @@ def test_a_sound_normal_point_whose_traffic_was_lost_is_no_breach(tmp_path):
     assert durable(run).holds
 
 
+@pytest.mark.parametrize("count", [1, 3])
 @pytest.mark.parametrize(("t_s", "is_judged"), [(390, False), (90, True), (800, True)])
 def test_a_restore_that_nobody_declared_is_known_by_readings_from_rounds_that_the_folder_lacks(
-    tmp_path, t_s, is_judged
+    tmp_path, t_s, is_judged, count
 ):
     run = Planted(tmp_path, stakes=4, rounds=15, health={"skipped_rounds": 5})
-    run.reading(1, 2, t_s, [1, 2], count=3, lead_s=5.0, lag_s=5.0)
+    run.reading(1, 2, t_s, [1, 2], count=count, lead_s=5.0, lag_s=5.0).traffic.clear()
     verdict = durable(run, edit=lambda number, _, estimate: None if 5 <= number < 10 else estimate)
     assert ("counted_twice" in verdict.counts, bool(verdict.unjudged)) == (is_judged, not is_judged)
 

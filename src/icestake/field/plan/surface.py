@@ -23,6 +23,7 @@ TABLE_SUFFIXES = (".csv", ".tsv", ".txt")
 NEAREST = 8
 IN_A_ROW = 0.2  # samples whose spread across is under this share of their spread along
 MAX_SPEED_M_PER_DAY = 100.0  # twice the fastest glaciers, so only a number above it cannot be in metres a day
+SPIKE_SHARE = 0.02  # of the stakes may have wild speeds, as mosaics do, without settling the unit
 GAP_SPACINGS = 2.0  # a stake this many sample spacings from the data is in a gap
 
 
@@ -113,7 +114,7 @@ def velocity(
     parts = [_sample(file, names, outline, xy) for file, names in zip(files, columns, strict=True)]
     sizes = [_speed_unit(file, unit, days) for file, part in zip(files, parts, strict=True) for unit in part.grid.units]
     vx, vy = (np.hstack([part.values for part in parts]) * sizes).T
-    fastest = np.hypot(vx, vy).max() * units.DAYS_PER_YEAR
+    fastest = np.quantile(np.hypot(vx, vy), 1 - SPIKE_SHARE, method="higher") * units.DAYS_PER_YEAR
     if not days and not all(unit for part in parts for unit in part.grid.units) and 0 < fastest <= MAX_SPEED_M_PER_DAY:
         raise UserError(
             f"{files[0]} states no unit, and its fastest ice, {fastest:.3g}, could be in metres a year or a day; "
