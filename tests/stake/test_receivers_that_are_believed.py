@@ -46,7 +46,6 @@ def test_four_of_six_that_share_an_offset_mislead_nobody(tmp_path):
     assert not judged(plot, tmp_path, 40, [fault]).scores.misleading.any()
 
 
-@known("where five of a stake's six anchors agree, only word from further off can show a dispute")
 def test_eight_of_twelve_that_share_an_offset_mislead_nobody_in_the_first_rounds(tmp_path):
     plot = Plot(14, 8, lambda z: 0.5 + 0 * z, receivers=12)
     fault = plot.fault("gps_error", 0, None, plot.select(np.flatnonzero(plot.gps)[:8]), offset_m=[15, 5])

@@ -7,6 +7,8 @@ from benchmarks.receivers import named
 from icestake.engines.sim import run_sim
 from icestake.record.check import check_runs
 from icestake.stake.gnss.integrity import Figure, tied_m
+from icestake.world.builtin import Layout, Survey, survey
+from icestake.world.scenario import load_scenario
 from tests.stake.plots import Plot
 
 PLACES = np.array([0, 220, 180j, 215 + 185j, 100 + 90j, 110 - 5j])
@@ -72,3 +74,24 @@ def test_a_dispute_outlasts_the_death_of_the_sound_side_and_a_restart(tmp_path):
 def test_a_dispute_raises_the_alarm_and_ends_when_the_receivers_are_put_right(tmp_path):
     scores, (ever, standing) = disputed(tmp_path, 70, 25)
     assert len(ever) == 6 and not standing and not scores.misleading.any() and scores.usable[-1].mean() > 0.9
+
+
+def test_a_dispute_among_twelve_reaches_every_stake_and_stands_when_the_sound_ones_leave_themselves_out(tmp_path):
+    made = survey(Layout(200, 12, 201, speed_m_per_day=1.0), 42)
+    select = {"ids": ["S162", "S006", "S196", "S075", "S049", "S065", "S098", "S121"]}
+    fault = {"kind": "gps_error", "start_s": 0, "offset_m": [83, 13], "select": select}
+    run_sim(load_scenario(Survey(made.stakes, made.settings | {"fault": [fault]}).write(tmp_path)), tmp_path / "run", 1)
+    scores = check_runs(tmp_path / "run", central=False).scores
+    assert scores.covered.mean(axis=1).min() >= 0.9 and not scores.misleading.any()
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="in the crowded air of a restart, a dispute spreads late")
+def test_a_dispute_among_twelve_misleads_nobody_after_every_disk_is_wiped(tmp_path):
+    plot = Plot(12, 7, lambda z: 0.5 + 0 * z, receivers=12, seed=305)
+    wrong = plot.select([17, 21, 30, 49, 62, 66, 78, 83])
+    faults = [
+        plot.fault("gps_error", 0, None, wrong, offset_m=[11.5, -19.6]),
+        plot.fault("crash", 30, 2, {"all": True}, disk="empty"),
+    ]
+    run_sim(plot.scenario(tmp_path, 62, fault=faults), tmp_path / "run", 1)
+    assert not check_runs(tmp_path / "run", central=False).scores.misleading.any()

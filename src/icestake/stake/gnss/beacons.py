@@ -22,6 +22,8 @@ from icestake.stake.radio import wire
 from icestake.stake.radio.outbox import Outbox
 
 MAX_BEACONS = 6
+DISPUTANTS = 2  # places for receivers in a dispute: when one stands down, word of the other is there already
+STAND_DOWN_ROUNDS = 6  # one that stands down is kept to pass that on, or old copies of its dispute would come back
 STALE_ROUNDS = 50  # from this age on, a GPS stake counts as further away with every round
 EXPIRED_ROUNDS = 2**14  # a track is forgotten long before its 16-bit stamp could come round as new
 OVERDUE_SPEED = 0.45  # of the speed bound: the doubt about a receiver that has fallen silent while others are heard
@@ -33,6 +35,7 @@ LOOSEST_M2 = 25.0  # no patch holds a looser stake: it is an outpost, and its ba
 FAULTY_M2 = 4.0  # more than a sound track's noise: a fix that is this much vaguer still allows for a faulty radio
 REDRAWN = 0.9  # a fix keeps its errors in the worlds until its variance rises, or falls to this share
 ENOUGH_COPIES = 3
+SHOWN_ROUNDS = 2  # a beacon that is not held is on offer for a sending and its first repeat
 JUMP_M, AHEAD = 0.7, 4.0  # a tie point that has moved this far goes ahead of other records, by this much rank
 STALE_RANK = 6.0  # recalled records go behind all others
 PROMPT_BEACONS = 2  # every stamp of this many is passed on. Of the others, only one that is news or ends a long gap:
@@ -70,6 +73,7 @@ class Beacon:
         "path",
         "slot",
         "stamp",
+        "stood_down",
         "tag",
         "tie_point",
         "tie_point_copies",
@@ -84,6 +88,7 @@ class Beacon:
         self.tag, self.slot = tag, slot
         self.track = self.tie_point = b""
         self.stamp = self.tie_point_stamp = self.passed_stamp = -(2**40)
+        self.stood_down = -math.inf  # the round in which it was heard to have left a dispute
         self.path = self.told = 0xFFFF
         self.copies = self.tie_point_copies = 0
         self.variance = 0.0  # that its error in each world was drawn for
@@ -117,7 +122,10 @@ class Beacons:
         self.speed_m_per_s = 0.0  # of the fastest GPS stake; noise overrates it, which is the safe side for a region
         self.sure_m_per_s = 0.0  # the same, less a standard deviation: noise should cost no traffic
         self._speeds, self._sure_speeds = [0.0] * MAX_BEACONS, [0.0] * MAX_BEACONS
-        self._bare = (BARE, FEW) if model.box_radius_m < SMALL_SURVEY_M else (BARE,)
+        self._is_small = model.box_radius_m < SMALL_SURVEY_M
+        self._bare = (BARE, FEW) if self._is_small else (BARE,)
+        self.knows_of_more = False  # in a small survey, of more GPS stakes than it can hold
+        self._shown_tick = math.inf  # when it passed on one of those
         self._path_unit_m = model.range_m / _PATH_UNITS
         self._now_s = 0.0
         self._tick = 0
@@ -149,7 +157,10 @@ class Beacons:
     @property
     def disputed_m(self) -> float:
         """How far any place may be off, while live receivers say that they form two groups that disagree."""
-        return max((b.verdict.doubt_m for b in self.held.values() if b.verdict.disputed and not b.overdue), default=0.0)
+        return max((each.verdict.doubt_m for each in self._disputants()), default=0.0)
+
+    def _disputants(self) -> list[Beacon]:
+        return [each for each in self.held.values() if each.verdict.disputed and not each.overdue]
 
     def witnesses(self) -> list[Beacon]:
         """The other GPS stakes, which a receiver can be checked against."""
@@ -164,6 +175,9 @@ class Beacons:
         self.latest_round = self._tick + self._ahead_rounds
         if self._tick > self._newest_stamp + GAP_ROUNDS:  # when no GPS stake is heard, the fault lies with none of them
             self._deaf_tick = self._tick - GAP_ROUNDS
+        if self._tick > self._shown_tick + SHOWN_ROUNDS:
+            self._shown_tick = math.inf
+            self._outbox.withdraw(wire.BEACONS, None)
         if self._tick > self._swept_tick + EXPIRED_ROUNDS // 16:
             self._swept_tick = self._tick
             for beacon in [each for each in self.held.values() if each.stamp < self._tick - EXPIRED_ROUNDS]:
@@ -222,9 +236,20 @@ class Beacons:
         return path + max(self._tick - max(stamp, self._deaf_tick) - STALE_ROUNDS, 0) * _PATH_UNITS / 4
 
     def _to_give_up(self, track: bytes, path: int, stamp: int) -> Beacon | None:
-        """The beacon that a new one should replace, if any. See `selection`."""
+        """The beacon that a new one should replace, if any. See `selection`.
+
+        A small survey is one district, so a dispute concerns all of it: the nearest in one are kept, however far.
+        """
         distances = {each: self._distance(each.path, each.stamp) for each in self.held.values()}
-        held, distance = sorted(distances, key=distances.__getitem__), self._distance(path, stamp) + _PATH_UNITS / 4
+        distance = self._distance(path, stamp) + _PATH_UNITS / 4
+        if self._is_small:
+            kept = sorted(self._disputants(), key=distances.__getitem__)[:DISPUTANTS]
+            is_near = len(kept) < DISPUTANTS or distance < distances[kept[-1]]
+            if is_near and VERDICT_OF_CODE[track[-1]].disputed and not self._is_overdue(stamp, path):
+                distance = 0.0
+            kept += [each for each in distances if self._tick <= each.stood_down + STAND_DOWN_ROUNDS]
+            distances |= dict.fromkeys(kept, 0.0)
+        held = sorted(distances, key=distances.__getitem__)
         if self._lined is None or self._lined[0] != held[-1].tag:
             self._lined = held[-1].tag, in_line([self._place(each) for each in held[:-1]])
         if not self._lined[1]:
@@ -237,9 +262,17 @@ class Beacons:
     def _place(self, beacon: Beacon) -> complex:
         return complex(*self.table[beacon.slot, :VX])
 
+    def _show_seventh(self, record: bytes) -> None:
+        """Passes on one beacon that it has no room for, from which its neighbours too learn that there are more."""
+        if self._is_small and not self.knows_of_more:
+            self.knows_of_more, self._shown_tick = True, self._tick
+            self._outbox.post(wire.BEACONS, None, record, eager=1)
+
     def _make_room(self, tag: bytes, track: bytes, path: int, stamp: int) -> Beacon | None:
         if len(self.held) == MAX_BEACONS:
-            if (victim := self._to_give_up(track, path, stamp)) is None:
+            victim = self._to_give_up(track, path, stamp)
+            self._show_seventh(victim.record() if victim else _BEACON.pack(track, path))
+            if victim is None:
                 return None
             self._drop(victim)
         self._lined = None
@@ -263,6 +296,8 @@ class Beacons:
             jump_m = abs(position - last.position) - model.bound_m_per_s * abs(t_s - last.t_s)
             if jump_m > 0 or verdict != SOUND:
                 verdict = self._sequel(beacon, verdict, jump_m, noise_m)
+        if told.disputed and not verdict.disputed:
+            beacon.stood_down = self._tick
         beacon.last, beacon.verdict, beacon.overdue, self.changed = track, verdict, False, True
         self.plain_m2[slot] = noise_m**2 + model.sheet.gps.bias_sigma_m**2
         motion = position.real, position.imag, velocity.real, velocity.imag, t_s
@@ -334,9 +369,7 @@ class Beacons:
 
     def revises(self, verdict: Verdict, told: Verdict) -> bool:
         """Whether a verdict is news that should not wait."""
-        awaited = (
-            self._model.box_radius_m < SMALL_SURVEY_M or len(self.held) == BARE
-        ) and verdict.checked > told.checked
+        awaited = (self._is_small or len(self.held) == BARE) and verdict.checked > told.checked
         return awaited or verdict.worse_than(told) or told.worse_than(verdict)
 
     def _sequel(self, beacon: Beacon, verdict: Verdict, jump_m: float, noise_m: float) -> Verdict:
@@ -356,16 +389,20 @@ class Beacons:
         doubt_m = max(verdict.doubt_m, beacon.verdict.doubt_m, broken * jump_m)
         return beacon.verdict._replace(doubt_m=doubt_m)
 
+    def _is_overdue(self, stamp: int, path: int) -> bool:
+        """Whether a receiver has been silent for longer than the flood can explain."""
+        road_rounds = 2 * path / _PATH_UNITS * self._hop_s / self._model.round_s
+        return stamp < self._newest_stamp - self._flood_rounds - road_rounds
+
     def _mark_overdue(self) -> None:
-        """Once a receiver is silent for longer than the flood can explain, the ice may have done anything under it."""
-        model, due = self._model, self._newest_stamp - self._flood_rounds
+        """The ice may have done anything under such a receiver."""
         for beacon in self.held.values():
-            if beacon.stamp < due and beacon.stamp < due - 2 * beacon.path / _PATH_UNITS * self._hop_s / model.round_s:
-                beacon.overdue, self.table[beacon.slot, SPEED_SIGMA] = True, OVERDUE_SPEED * model.bound_m_per_s
+            if self._is_overdue(beacon.stamp, beacon.path):
+                beacon.overdue, self.table[beacon.slot, SPEED_SIGMA] = True, OVERDUE_SPEED * self._model.bound_m_per_s
 
     def _worth_passing(self, beacon: Beacon, track: Track) -> bool:
         passed = beacon.passed
-        if (beacon.stamp - beacon.passed_stamp) * self._model.round_s >= self._gap_s:
+        if beacon.verdict.disputed or (beacon.stamp - beacon.passed_stamp) * self._model.round_s >= self._gap_s:
             return True
         if passed is None or (gap_s := track.t_s - passed.t_s) >= self._gap_s or track.noise_m > 1.5 * passed.noise_m:
             return True

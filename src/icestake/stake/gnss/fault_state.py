@@ -173,7 +173,7 @@ class FaultState:
         """An offset between two groups leaves both in, unless this receiver was seen to go wrong."""
         receiver, others, everyone, trusted = test.receiver, test.others, test.everyone, test.trusted
         test.offset_m = others.tied_m(receiver, everyone if test.wrong > IN else trusted)
-        if test.may_grow and len(everyone.slots) > len(trusted.slots):
+        if (test.may_grow or self.verdict.disputed) and len(everyone.slots) > len(trusted.slots):
             test.may_be_tied = others.tied_m(receiver, everyone) > 0
         if test.may_be_tied and self.verdict.disputed and not test.offset_m:
             test.offset_m = self.verdict.doubt_m / math.sqrt(TIED)

@@ -24,6 +24,7 @@ FIRM_M2 = 0.5  # the baselines and the particles already allow for a tie as loos
 UNWITNESSED_ROUNDS = 100  # a receiver that was named before a restart waits this long for witnesses
 JUDGE_ROUNDS = 3  # a verdict of no doubt stands for this long
 ALARM_ROUNDS = 8  # baselines that came through a folded patch are mended within this time
+WORD_ROUNDS = 4  # a dispute's flood trailed the first places by this much, among 200 stakes with 8 or 12 receivers
 DEAD_FIXES = 3  # after a storm, the others' fixes may come this much sooner than its own
 
 
@@ -43,6 +44,7 @@ class Station:
         self._woke_s = -math.inf
         self._is_vouched = model.box_radius_m >= SMALL_SURVEY_M
         self._agreed_rounds = 0  # running, in which its own baselines have fitted the fixes
+        self._word_due_s = -math.inf
         self._stamped = self._judged = -(2**40)
         self._out_s = self._dead_s = math.inf  # since when it has been left out or in dispute, and dead
         self._stamped_tie_m, self._told_s = 0.0, -math.inf  # the time is that of the fix last announced
@@ -89,17 +91,30 @@ class Station:
         return self._screen.frozen_at
 
     def is_vouched(self, now_s: float, fellows: Callable[[float], Fellows]) -> bool:
-        """Whether the fixes around any stake may place it: most have been checked, or its own baselines fit them.
+        """Whether the fixes around any stake may place it.
 
         A small survey is one district, so a first map that rested on the wrong fixes would be wrong everywhere.
+        If it has more receivers than a stake holds, the first map also waits for word of a dispute among the others.
         """
+        if self._is_backed(now_s, fellows):
+            return not self._beacons.knows_of_more or now_s > self._word_due_s
+        if self._beacons.held and not self._are_most_checked:
+            self._word_due_s = now_s + WORD_ROUNDS * self._model.round_s
+        return False
+
+    @property
+    def _are_most_checked(self) -> bool:
+        held = self._beacons.held.values()
+        return 2 * sum(each.verdict.checked for each in held) > len(held)
+
+    def _is_backed(self, now_s: float, fellows: Callable[[float], Fellows]) -> bool:
+        """Whether most of the stake's anchors have been checked, or its own baselines fit them."""
         if self.receiver is not None:
             self._is_vouched |= self._state.is_witnessed
             return self.verdict.checked
-        if not self._is_vouched and (held := self._beacons.held.values()):
-            are_checked = 2 * sum(each.verdict.checked for each in held) > len(held)
+        if not self._is_vouched and self._beacons.held:
             self._agreed_rounds = self._agreed_rounds + 1 if self._others(now_s).agree(fellows(now_s)) else 0
-            self._is_vouched = are_checked or self._agreed_rounds > FIRMING_ROUNDS
+            self._is_vouched = self._are_most_checked or self._agreed_rounds > FIRMING_ROUNDS
         return self._is_vouched
 
     def _others(self, now_s: float) -> Witnesses:
