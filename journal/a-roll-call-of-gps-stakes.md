@@ -24,7 +24,7 @@ Each row is 12 fresh surveys of 55 to 144 stakes.
 | loss of 60 to 80% from round 30: open share, 9 surveys | 0.863 | 0.862 |
 | loss of 90%: the same, 3 surveys | 0.858 | 0.806 |
 
-In one survey of 2,000 stakes with 12 receivers, 60 neighbours died as GPS went out: 27 stakes closed, and none before. On four grounds of the scoreboard no open share fell.
+In one survey of 2,000 stakes with 12 receivers, 60 neighbours died as GPS went out: 27 stakes closed, and the rest stayed open. On four grounds of the scoreboard no open share fell.
 
 **Costs.** A survey whose GPS stakes all die now closes after 20 rounds, where 11 of 12 stayed open. Its stakes have the inputs of a group that hung on those alone and was carried off.
 At 90% loss some stake always seems to have lost a link, so stakes close while they are 20 rounds without news. I tried four guards: fewer checks, a listener's own test of its links,
