@@ -34,6 +34,6 @@ Each is two histories with the same record.
   give the same places and ranges. That is the one miss above. Barring it would leave the whole fan after every winter.
 - All stakes moved alike by under 2.5 m in a day. Ice within the speed bound does the same.
 
-One is not a limit: short moves that began before the crevasse, and are equal in every ten days, pass for flow. Looking at every day would show them, for ten times the reads of the record.
+Short moves that began before the crevasse, and are equal in every ten days, were no limit, and were [mended later](three-ways-off-a-bar.md).
 
 **Tests.** `tests/field/test_drift.py`. `test_a_crevasse_rides_with_a_surge` compared two separate fits of the line to 5 m. Such fits lie 7 m apart with other noise in the places, so it now measures the drift on one fit, and asks that the other be barred.

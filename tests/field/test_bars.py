@@ -1,4 +1,4 @@
-"""Ground is closed on what the readings show, whether or not a crevasse is listed. These tests list none."""
+"""Ground is closed on what the readings show, whether or not a crevasse is listed. Most of these tests list none."""
 
 import numpy as np
 import pytest
@@ -147,3 +147,15 @@ def test_no_stake_that_was_dead_from_the_start_stands_on_clear_ground(tmp_path, 
     (ground,) = grounds(run, 24 * days)
     is_clear = shapely.intersects_xy(ground.clear, *track(24 * days).T)
     assert not is_clear[dead].any() and is_clear[~dead].mean() > 0.9 and not ground.unplaced
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="shear could have changed its links as much meanwhile")
+def test_a_narrow_gap_that_opens_behind_a_block_while_its_stakes_are_off_is_barred(tmp_path):
+    """By 3 m, in an outage of 30 days. The searches are allowed to list it."""
+    block = (XY[:, 0] > 247) & (XY[:, 0] < 337) & (XY[:, 1] > 113) & (XY[:, 1] < 247)
+
+    def track(hour):
+        return XY + np.outer(0.3 * hour / 24 + block * 3 * (hour > 400), EAST)
+
+    run = write(tmp_path, track, 1104, 6, runs=lambda hour: not 240 < hour < 960)
+    assert not clear_m(Survey([run]).at().ground(), [(260, 135), (260, 225)])

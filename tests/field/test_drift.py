@@ -226,3 +226,13 @@ def test_a_crevasse_stays_barred_if_its_stakes_had_no_place_at_the_sighting_and_
     """They die on day 17, and the ice goes five times as fast for 100 days."""
     found = crevasses(125, lambda now: np.nan if 17 < now < 117 else -40 * (now > 17), read_days=17)
     assert is_barred(found, 125 + 4 * 100)
+
+
+@pytest.mark.parametrize("by_m", [-12, 7])
+def test_equal_short_replantings_that_began_before_a_crevasse_opened_are_not_taken_for_flow(by_m):
+    assert is_barred(crevasses(128, lambda now: by_m * np.searchsorted(range(7, 128, 10), now), read_days=24), 128)
+
+
+@pytest.mark.parametrize("by_m", [25, 150, 400])
+def test_a_crevasse_stays_barred_if_its_stakes_had_no_place_at_the_sighting_and_were_set_downstream(by_m):
+    assert is_barred(crevasses(125, lambda now: np.nan if 17 < now < 117 else by_m * (now > 17), read_days=17), 125)

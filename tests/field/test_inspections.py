@@ -9,6 +9,8 @@ import pytest
 import shapely
 
 from benchmarks import staged
+from icestake.field.inspections import record_inspection
+from icestake.field.inventory import Crevasse
 from icestake.field.survey import Survey
 from tests.field.support import HOUR_S, clear_m, write
 from tests.field.test_commands import icestake, read
@@ -135,3 +137,13 @@ def test_any_of_several_folders_keeps_it_and_a_damaged_copy_lifts_nothing(tmp_pa
 def test_what_is_not_an_inspection_is_refused(tmp_path, keys, cause):
     assert cause in inspect(run := gap_run(tmp_path), status=2, **keys)
     assert not (run / "inspections").exists()
+
+
+def test_a_new_step_is_barred_within_the_lifted_bar_of_a_crevasse(tmp_path):
+    """One stake slides, which lists nothing. The bar is wide, as after a winter."""
+    run = write(tmp_path, lambda hour: ORIGIN + XY + np.outer(np.arange(len(XY)) == 49, (3 * (hour > 12), 0)), 24)
+    record_inspection([run], 8 * HOUR_S, 99 * HOUR_S, NOTE, wide := shapely.box(*ORIGIN - 99, *ORIGIN + 600))
+    old = Crevasse("crevasse 1", 0.0, "open", shapely.LineString(GAP), wide, None, None, np.empty(0, int), [])
+    before, after = (each.ground([old]).clear for each in Survey([run]).moments([10 * HOUR_S, 24 * HOUR_S]))
+    behind = shapely.Point(ORIGIN + XY[49] - (10, 0))
+    assert before.intersects(behind) and not after.intersects(behind)

@@ -37,6 +37,7 @@ class Drift(NamedTuple):
     flow: np.ndarray  # of the ice, in metres a day, with no jump of the stakes in it
     timed_days: float = 0.0  # that the flow was measured over
     has_jumped: bool = False  # in the last step
+    was_watched: bool = False  # day by day, from one fixed search to the next
     m_per_day: float = 0.0  # the speed bound
     doubts_m: tuple[np.ndarray, ...] = ()  # left by stakes that came back elsewhere: the corners of where it may be
     slips_m: tuple[np.ndarray, ...] = ()  # the same for short moves, after which the stakes still stand beside it

@@ -134,13 +134,33 @@ class Inventory:
                 is_new = ~np.isin(links.a, beside) & ~np.isin(links.b, beside)
                 for sightings in self._sight(searches[-1], own):
                     new = [each for each in sightings if is_new[each.links].sum() >= _FEWEST_NEW_LINKS]
-                    entries = self._entered(entries, new, searches[-1])
+                    entries = self._entered(
+                        entries, [self._doubted(each, searches, search) for each in new], searches[-1]
+                    )
         searches.append(search)
         return searches, [self._drifted(entry, searches) for entry in entries]
+
+    def _doubted(self, late: Sighting, searches: list[Search], now: Search) -> Sighting:
+        """It is drawn where its stakes came back. A crew may have moved them, so the ice is followed too."""
+        stakes, earlier = late.banks.stakes, {each.t_s: self._published(each.t_s).xy for each in searches}
+        placed_s = [t_s for t_s, xy in earlier.items() if np.isfinite(xy[stakes]).any()]
+        if not placed_s or placed_s[-1] == searches[-1].t_s:
+            return late
+        xy, days = earlier[placed_s[-1]][stakes], (now.t_s - placed_s[-1]) / DAY_S
+        flow = last_flow(earlier, late.banks, self._m_per_day, [])
+        back = Drift.none(xy).after(days, np.nan * xy, self._m_per_day, flow)
+        back = back.after(0.0, now.xy[stakes] - xy, self._m_per_day, flow)
+        if not back.doubts_m and not back.slips_m:
+            return late
+        drift, doubt_m = Drift.none(np.nan * xy), (back.doubt_m - np.nanmedian(back.replanted_m, axis=0),)
+        return late._replace(
+            drift=drift._replace(doubts_m=doubt_m) if back.doubts_m else drift._replace(slips_m=doubt_m)
+        )
 
     def _drifted(self, entry: Entry, searches: list[Search]) -> Entry:
         """From the last search but one to the last. Only published places count: filled ones show no motion."""
         last_s, t_s, *_ = searches[-1]
+        is_whole = t_s - last_s == SEARCH_EVERY_S
         earlier = {each.t_s: self._published(each.t_s).xy for each in searches[:-1]}
         last_seen_s = np.max([np.where(np.isfinite(xy[:, 0]), at_s, -np.inf) for at_s, xy in earlier.items()], axis=0)
 
@@ -151,7 +171,8 @@ class Inventory:
             def shift_m(at_s: float) -> np.ndarray:
                 return self._published(at_s).xy[banks.stakes] - banks.xy
 
-            steps = _DRIFT_STEPS if drift.strays((t_s - last_s) / DAY_S, shift_m(t_s), flow) else 1
+            is_due = is_whole and not drift.was_watched  # moves that are alike in every span pass for its flow
+            steps = _DRIFT_STEPS if is_due or drift.strays((t_s - last_s) / DAY_S, shift_m(t_s), flow) else 1
             between_s = np.linspace(last_s, t_s, steps + 1)[1:-1].round().tolist()
             stands, seen_s = sighting.stands or Stands.of(banks), last_seen_s.copy()
             for from_s, to_s in pairwise(sorted({last_s, *between_s, t_s})):
@@ -160,6 +181,7 @@ class Inventory:
                 stands = stands.after(banks, drift, xy := self._published(to_s).xy, seen_s, to_s)
                 seen_s[np.isfinite(xy[:, 0])] = to_s
             drift = drift.silent_for(self._published(t_s).age_s[banks.stakes] / DAY_S)
+            drift = drift._replace(was_watched=drift.was_watched or (is_whole and not drift.unseen_days.all()))
             return sighting._replace(drift=drift, stands=stands)
 
         return entry._replace(sightings=list(map(drifted, entry.sightings)))

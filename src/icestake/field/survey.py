@@ -6,7 +6,7 @@ import time
 from collections.abc import Iterator, Sequence
 from dataclasses import dataclass
 from datetime import timedelta
-from functools import cached_property, partial
+from functools import cached_property, partial, reduce
 from pathlib import Path
 
 import numpy as np
@@ -306,7 +306,7 @@ class Moment:
         zones = find_zones(stakes, survey.links, t_s, survey.round_s, survey.sheet, unpublished, self.vanished, barred)
         listed = shapely.union_all([each.hazard for each in crevasses])
         torn = shapely.union_all(list(map(lifts.left_of, self._torn)))
-        doubted = shapely.union_all([torn, *map(lifts.left_of, self._doubts(listed))])
+        doubted = shapely.union_all([torn, *map(lifts.left_of, self._doubts(listed, inspected))])
         vouched = zones.clear if doubted.is_empty else zones.clear.difference(doubted)
         if not torn.is_empty:
             vouched = less_carried_off(vouched, torn, *self._receivers, survey.range_m)
@@ -358,15 +358,20 @@ class Moment:
         torn = torn_links(survey.ranging, self.t_s, self._places_of_banks(cut_s), survey.range_m, cut_s)
         return link_bars(torn, links, self._trail, shapely.Polygon()) if len(torn.link) else []
 
-    def _doubts(self, listed: shapely.Geometry) -> list[Bar]:
-        """The other bars that name no hazard. `listed` is the ground of the crevasses."""
+    def _doubts(self, listed: shapely.Geometry, inspected: Sequence[Inspection]) -> list[Bar]:
+        """The other bars that name no hazard. `listed` is the ground of the crevasses.
+
+        An inspection may have lifted that, so evidence from after one is not left to a crevasse within its area.
+        """
         survey, t_s, links = self.survey, self.t_s, self.survey.ranging.links
         sigma_m = survey.ranging.sigma_m
         stepped = stepped_links(survey.links, t_s, sigma_m, survey.sheet, lambda *each: self._trail.outran(*each))
         bars = bars_over(self._stretched, links, self.places)
         for suspects in (stepped, opened_links(self._unanswered, self._alarms, links, self.stakes.names, t_s)):
-            if len(suspects.link):
-                bars += link_bars(suspects, links, self._trail, listed)
+            earlier = np.searchsorted([each.t_s for each in inspected], suspects.since_s)
+            for count in np.unique(earlier):
+                held = reduce(shapely.difference, (each.area for each in inspected[:count]), listed)
+                bars += link_bars(suspects.take(earlier == count), links, self._trail, held)
         if len(self._unheard):
             places = unheard_places(self._unheard, survey.waypoints, survey.planted_s, self._trail)
             bars += [Bar(area, survey.planted_s[stake]) for stake, area in places.items()]
