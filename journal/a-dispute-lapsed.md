@@ -23,6 +23,8 @@ All but the first are for small surveys only, so a large survey's cold start is 
 
 The last row was measured before the six rounds' stay below. With it, on 15 seeds that had no part in the design, 14 had no miss and nobody misled. In the other, the baseline that showed the dispute came only in round 16: 236 misleading stake-rounds, in rounds 13 to 19.
 
+The price: five sound surveys with eight or twelve receivers mapped 3.4 rounds later, and ended as open as before. Two receivers on a wrong datum now close the whole of a small survey.
+
 ## What failed
 
 - **Waiting only where a stake had itself heard a seventh beacon**, and all six did not agree: 5 of 25 still missed. Neighbours hold the same six, so many stakes never hear a seventh.

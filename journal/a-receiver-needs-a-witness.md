@@ -75,4 +75,7 @@ With two left of three, after the third was seen to jump, the ground now stays o
 - **Beyond six.** A stake knows six anchors. If five agree, only word from further off can show a dispute. With eight or twelve receivers it comes within about seven rounds, and stakes mislead until then. In a large survey a dispute reaches only the stakes that hold a disputed anchor, and nobody waits for a quorum. Flooding it would let two receivers close 20,000 stakes; I did not build that. So W4, W8 and W19 are settled only for small surveys, and the first two only up to six receivers. `a-dispute-lapsed.md` corrects this, and goes on from it.
 - A stake that has heard nobody for two rounds takes itself for alone. Under 85% loss that gave the three misleading stake-rounds above.
 
+An independent tester (a model) checked the two limits. Five of six is a limit of any design that keeps ground open beside one wrong receiver, and six of six of any design at all.
+Believing a lone, wiped GPS stake is a choice and no limit: it could publish the survey's circle, as a survey's only GPS stake does once it has a neighbour.
+
 **Tests.** `test_receivers_that_are_believed.py`, `test_tied_receivers.py`, `test_restarted_receivers.py`, and `unchecked-receiver` in `test_known_misses.py`.
