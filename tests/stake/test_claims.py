@@ -21,7 +21,7 @@ from icestake.stake.radio.neighbours import MODES, Neighbours
 from icestake.stake.radio.outbox import Outbox
 from icestake.world.builtin.scenarios import BUILT_IN
 from icestake.world.scenario import load_scenario
-from tests.stake.net import MODEL
+from tests.stake.net import MODEL, ROUND_S, Net, grid
 
 RADIO_M = 90.0
 NECK = [0j, 20 + 1j, 40 - 1j, 60 + 0j]
@@ -98,3 +98,13 @@ def test_a_mirror_image_that_fits_its_range_exactly_is_not_heard():
 )
 def test_every_peer_is_heard_unless_the_rest_agree_against_one(claims, peers):
     assert len(heard(claims, peers)) == peers
+
+
+@pytest.mark.parametrize("is_wary", [False, True])
+def test_beside_a_moved_group_a_wide_image_does_not_admit_the_peers_word(is_wary):
+    net = Net(grid()).run(30)
+    stake = net.stakes["1,1"]
+    stake.anchors.frame.doubt_silence(of_a_group=is_wary)
+    stake.anchors.images = [stake.anchors.images[0]._replace(v=100.0**2)]
+    stake.belief.choice.update(net.rounds * ROUND_S, new_images=True)
+    assert len(stake.belief.modes) == (not is_wary)

@@ -22,7 +22,7 @@ def missed(case: str, reason: str, *marks: pytest.MarkDecorator):
     "case",
     [
         "unchecked-receiver",
-        missed("wide-strip", "small errors of its links add up to a bend that one draw in a thousand has"),
+        "wide-strip",
         missed("traverses-five-days", "about 1 draw in 150 bends a traverse just out of its regions", LONG),
     ],
 )
@@ -31,9 +31,13 @@ def test_the_regions_are_honest(tmp_path, case):
     assert report.to_json()["promises"]["honest"]["holds"], report.text()
 
 
-@pytest.mark.xfail(raises=AssertionError, reason="the four stakes that a move leaves on a neck can take a wrong side")
-def test_regions_hold_long_after_a_pair_was_replanted(tmp_path):
-    report = judged(load_scenario(CASES / "replanted-pair" / "scenario.toml"), tmp_path)
+FOLDED = pytest.mark.xfail(raises=AssertionError, reason="patches that old ranges have folded can outlast round 30")
+TURNED = pytest.mark.xfail(raises=AssertionError, reason="a hand's term that a fold has turned is kept for good")
+
+
+@pytest.mark.parametrize("seed", [23, 202, 228, pytest.param(205, marks=FOLDED), pytest.param(226, marks=TURNED)])
+def test_regions_hold_long_after_a_pair_was_replanted(tmp_path, seed):
+    report = judged(load_scenario(CASES / "replanted-pair" / "scenario.toml", seed), tmp_path)
     assert report.scores.covered[30:].mean(axis=1).min() >= 0.9
 
 

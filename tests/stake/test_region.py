@@ -8,6 +8,7 @@ import numpy as np
 import pytest
 
 from icestake.stake.core.gaussian import Gaussian
+from icestake.stake.gnss.beacons import MAX_BEACONS
 from icestake.stake.model import model_of
 from icestake.stake.publish.region import CUT_OFF_ROUNDS, HINGE_RADIUS, TWIN_RADIUS, Publisher
 from icestake.stake.publish.slack import BESIDE_BIAS, RISK, bias_m, radius
@@ -19,6 +20,7 @@ LARGE = model_of(SHEET, (-9e4, -9e4, 9e4, 9e4), 60.0)
 def publisher(modes, model=MODEL, mirrored=False, behind_neck=False, fixed_s=math.inf):
     belief = SimpleNamespace(modes=modes, mirrored=mirrored, confirmed=not mirrored, reseated=0, lobes=[])
     beacons = SimpleNamespace(news_s=math.inf, fixed_s=fixed_s, held={}, disc=lambda now_s: None, disputed_m=0.0)
+    beacons.table = np.full((MAX_BEACONS, 10), math.inf)
     station = SimpleNamespace(unchecked=False)
     anchors = SimpleNamespace(beacons=beacons, station=station, behind_neck=behind_neck, own_fix=None, receiver=None)
     anchors.is_vouched = lambda now_s: True

@@ -55,6 +55,7 @@ class Choice:
         self._saved = saved
         meshes.enter(saved.era if saved else 0)
         self._now_s = 0.0
+        self.imaged_s = 0.0  # when the anchors' images were last made
         self._doubled = math.inf  # the round since which the anchors have left two images
         self._multiplied = (0, 0)  # the round, and the count of beliefs heard by then
         self._shift = new_clouds()
@@ -102,6 +103,7 @@ class Choice:
 
     def update(self, now_s: float, new_images: bool) -> None:
         self._now_s = now_s
+        self.imaged_s = now_s if new_images else self.imaged_s
         self._was_linked = bool(self.modes) and (self._was_linked or self.links > 1)
         if self.once_two_sided and (patch := self._anchors.frame.patch):
             self._claims.mute_misplaced(patch)
@@ -153,7 +155,8 @@ class Choice:
         if self._saved and self._resume(self._saved, placed=compact and len(images) == 1):
             return
         is_baseless = was_confirmed and not self._was_linked  # the image that has gone was all that the mode had
-        if not images and (is_baseless or self._anchors.frame.is_wary):  # the peers may all have been moved with it
+        may_be_moved = self._anchors.frame.is_wary and not compact  # with all its peers: a wide image admits their word
+        if may_be_moved or (is_baseless and not images):
             self._set([])
             self.lobes = []
             return

@@ -5,6 +5,7 @@ import math
 from collections.abc import Callable
 
 from icestake.stake.bootstrap.anchors import Anchors
+from icestake.stake.bp.bend import blended, is_in_span
 from icestake.stake.bp.choice import Choice
 from icestake.stake.bp.mode import Mode
 from icestake.stake.bp.process_noise import Slip
@@ -171,7 +172,7 @@ class Publisher:
             self._velocity_fit.take(now_s, first.world.mean, first.world.v)
             velocity, growth = self._velocity_fit.velocity(first.velocity, first.speed_variance)
             if len(modes) == 1:
-                region: tuple[Ellipse, ...] = (self._lone_ellipse(first),)
+                region: tuple[Ellipse, ...] = (self._lone_ellipse(first, now_s),)
             else:
                 region = tuple([_twin_ellipse(mode) for mode in modes])
         else:
@@ -204,12 +205,16 @@ class Publisher:
         last = self._last
         return last is None or math.hypot(lobe.x - last.x, lobe.y - last.y) > lobe.a, lobe.x + 0.618 * lobe.y
 
-    def _lone_ellipse(self, mode: Mode) -> Ellipse:
+    def _lone_ellipse(self, mode: Mode, now_s: float) -> Ellipse:
         """Twice the region holds every place that faulty links could credibly mean."""
         fix = self._anchors.own_fix
         if fix and fix.major_m < OWN_FIX * mode.width_m:
             return self._lobe(fix, FIX_FREEDOM)
-        return self._lobe(mode.world, mode.freedom, 0.5 * mode.bound_m)
+        world, anchors = mode.world, self._anchors
+        if self._belief.confirmed and not fix and is_in_span(anchors.beacons.table, world.mean):
+            image = anchors.images[0]
+            world = blended(world, image._replace(mean=image.mean + mode.velocity * (now_s - self._belief.imaged_s)))
+        return self._lobe(world, mode.freedom, 0.5 * mode.bound_m)
 
     def _lobe(self, lobe: Gaussian, freedom: float, least_m: float = 0.0) -> Ellipse:
         radius = slack.radius(freedom)
