@@ -6,6 +6,7 @@ import numpy as np
 import pytest
 
 from icestake.stake.bootstrap.hand import _RECORD, MOST_TERM
+from icestake.stake.bootstrap.local_frame import WARY_ROUNDS
 from icestake.stake.bootstrap.odds import DECISIVE
 from icestake.stake.bootstrap.resection import resect
 from icestake.stake.bootstrap.roads import PX, PY, ROAD, V
@@ -101,3 +102,26 @@ def test_a_stake_with_a_new_frame_takes_no_term_back_from_those_who_had_it_from_
     net.run(15)
     anchors.frame.id += 1
     assert anchors.hand.update(True, 0.0) and anchors.hand.log_odds(0.0) == 0
+
+
+def test_stakes_beside_a_moved_group_give_up_a_term_and_take_it_again_afterwards():
+    net = band(off_axis=False).run(20)
+    net.stakes["0,1"].anchors.hand.testify(15.0)
+    anchors = net.run(15).stakes["3,0"].anchors
+    assert abs(anchors.hand.log_odds(0.0)) == 15
+    anchors.frame.doubt_silence(of_a_group=True)
+    assert net.run(5).stakes["3,0"].anchors.hand.log_odds(0.0) == 0
+    assert abs(net.run(WARY_ROUNDS).stakes["3,0"].anchors.hand.log_odds(0.0)) == 15
+
+
+@pytest.mark.parametrize("is_reborn", [False, True])
+def test_a_source_beside_a_moved_group_takes_its_term_back_everywhere(is_reborn):
+    net = band(off_axis=False).run(20)
+    net.stakes["0,1"].anchors.hand.testify(15.0)
+    net.run(15)
+    anchors = net.stakes["0,1"].anchors
+    if is_reborn:  # a new life knows of its term only from its peers
+        anchors.hand._terms.clear()
+    anchors.frame.doubt_silence(of_a_group=True)
+    anchors.hand.testify(18.0)
+    assert all(stake.anchors.hand.log_odds(0.0) == 0 for stake in net.run(25).stakes.values())

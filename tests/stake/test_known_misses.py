@@ -32,10 +32,9 @@ def test_the_regions_are_honest(tmp_path, case):
 
 
 FOLDED = pytest.mark.xfail(raises=AssertionError, reason="patches that old ranges have folded can outlast round 30")
-TURNED = pytest.mark.xfail(raises=AssertionError, reason="a hand's term that a fold has turned is kept for good")
 
 
-@pytest.mark.parametrize("seed", [23, 202, 228, pytest.param(205, marks=FOLDED), pytest.param(226, marks=TURNED)])
+@pytest.mark.parametrize("seed", [23, 202, 226, 228, pytest.param(205, marks=FOLDED)])
 def test_regions_hold_long_after_a_pair_was_replanted(tmp_path, seed):
     report = judged(load_scenario(CASES / "replanted-pair" / "scenario.toml", seed), tmp_path)
     assert report.scores.covered[30:].mean(axis=1).min() >= 0.9

@@ -4,6 +4,9 @@ A GPS stake whose own resection is decisive floods that log-odds as a term under
 the two frames are mirror images of each other. A term that comes round a loop has the same key, so it replaces itself,
 and no stake adds anything to it: a peer's confidence is never evidence. Nor does a stake take a term back from peers
 that may have had it from itself: as in loop-free routing, an offer must be nearer to the source than it has been.
+
+Beside a moved group, old ranges fold the patches, and a frame that is laid over a folded one may change its hand.
+So stakes there give up their terms, and neither take nor testify any until the old ranges are gone.
 """
 
 import math
@@ -73,10 +76,14 @@ class Hand:
 
     def update(self, frame_changed: bool, own: float) -> bool:
         """Returns whether the terms now say something else. None that the stake's `own` anchors overrule is taken."""
+        before = self._right, self._left
+        if self._frame.is_wary:
+            self._give_up()
+            return before != (self._right, self._left)
         self._remind()
         if not (self._heard or (frame_changed and not self._is_borne_out(own))):
             return False
-        self._heard, before = False, (self._right, self._left)
+        self._heard = False
         sources = sorted(set(self._terms).union(*self._offers.values()))
         votes = {source: self._votes(source) for source in sources}
         witnesses = {(vote.slot, vote.log_odds > 0): vote.weight for _, each in votes.values() for vote in each}
@@ -89,6 +96,18 @@ class Hand:
             if term != held and (held or self._is_news(term.log_odds)):
                 self._keep(source, term)
         return before != (self._right, self._left)
+
+    def _give_up(self) -> None:
+        """Its own term is taken back everywhere by a newer version, even if an earlier life testified it."""
+        self._heard = True  # so that the offers are weighed afterwards
+        versions = [each[self._tag] for each in (self._terms, *self._offers.values()) if self._tag in each]
+        if versions:
+            version = self._votes(self._tag)[0]
+            if any(term.log_odds and term.version == version for term in versions):
+                self._keep(self._tag, Term((version + 1) % 256, self._frame.id, 0, 0))
+        for source, term in list(self._terms.items()):
+            if term.log_odds:
+                self._keep(source, term._replace(log_odds=0))
 
     def _remind(self) -> None:
         """A peer with two modes may have missed every sending of the terms."""
@@ -107,7 +126,7 @@ class Hand:
         held = self._terms.get(self._tag)
         log_odds = round(math.copysign(min(abs(own), MOST_TERM), own)) if abs(own) >= DECISIVE else 0
         contrary = held is not None and held.log_odds * own < 0 and abs(own) > 0.5 * DECISIVE
-        if contrary or self._is_news(log_odds):
+        if not self._frame.is_wary and (contrary or self._is_news(log_odds)):
             self._keep(self._tag, Term((held.version + 1) % 256 if held else 0, self._frame.id, 0, log_odds))
 
     def _is_news(self, log_odds: int) -> bool:
