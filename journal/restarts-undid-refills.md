@@ -32,7 +32,8 @@ Taking no reading at all from the fifth round of a repair gave about as much, fo
 **A tail remains,** about 1 link in 15,000 on that bench: the one late link took 52 rounds, and its ends restarted three times. A reading goes only if the other disk is lost within those last rounds.
 Where frames collide nothing was changed, since ages there time the crowd's hush.
 
-**Cost.** One more sync in each wake in which a refill advances.
+**Cost.** One more sync in each wake in which a refill advances. On the scoreboard, `restart-kept` (seeds 1 to 5), `restart-empty` and `heavy-loss` (1 and 2) keep their open shares within 0.001, and their errors within 0.01 m.
+`restart-kept` missed `recovery` on seeds 3 and 5 before, and now on seed 1 too, with a median error of 0.593 m against a limit of 0.580. That miss was not traced.
 
 **Tests.** The last three of `tests/stake/test_ledger_load.py`, and seed 30403 of the property test.
 
