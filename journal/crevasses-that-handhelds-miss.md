@@ -99,3 +99,9 @@ One hole in forty is too few to show a gain. Most of the unbarred stretches lay 
 Both are now refused, which left 1 of 12: a stake between two replaced ones, 104° apart.
 
 **A closed gap came back.** A new life replayed its logs, found the old opening, and the noisy rate after the closing step kept the alarm up for three hours. A link that has stepped back is no longer raised on a rate.
+
+## The holes are still there
+
+An independent tester (a model) ran twenty fresh surveys with a slip of six times the opening, 53 to 59 m apart. None showed any of the crack as clear, but neither did 0.8.0 on the same seeds, so they show no gain.
+With a slip of fifteen times, one of twelve showed 45 m of it as clear. Which links went unnamed there was not traced.
+`test_a_crack_that_slips_fifteen_times_as_fast_as_it_opens_among_few_stakes_is_barred` is that survey, and is expected to fail. The test with six times passes, though it asks for no clear ground.

@@ -131,3 +131,33 @@ Not tried: taking back only the ground behind the rim, and leaving cut links out
 
 **Collisions.** A stake whose readings needed such a channel had no bytes for a recant. One that has given its word may now spend 48. One storm on 1,200 colliding stakes had no unsafe stake-round in 451,466, before that change.
 I did not run that storm on 0.8.0, so it does not show that the one unsafe run of that kind is explained.
+
+## A second look, by an independent tester (a model)
+
+**Still open.** On a later build, seeds 501 to 512 had two unsafe runs, and fresh seeds 701 to 716 had one. There are two causes, and `tests/stake/atlas/test_late_news.py` forces each.
+
+| seeds | stake-rounds | what happened |
+| --- | --- | --- |
+| 503 | 106 | A band went off in round 117, and stakes behind it restarted in round 125. Three handhelds in a pocket showed them until round 135. |
+| 508, 714 | 9, 6 | A stake was moved while running, and stood outside its region on clear ground for up to seven rounds. |
+
+**The outage is a cost, and no limit.** The restart can follow the outage at once, so silence would have to be noticed within the two spare rounds of the rule. That takes a frame from every stake about every other round, and a flood that
+takes back ground on one miss. The default budget could pay for it, but no stake could sleep, and a fifth of frames are lost. Asking after one missed heartbeat would gain about ten rounds, and still miss. Neither was built.
+
+**The move's first round is a limit.** Take a calm run, and a copy in which a stake is moved by 12 m just after its wake. All frames are the same until some stake next ranges it, so a handheld shows the same ground.
+The stake is outside its region at the end of that round, which the rule never leaves out. A handheld that has shown under 1,000 stake-rounds is then unsafe in any design that shows that ground in the calm run.
+The later rounds are not a limit. They are the wait for its next ranges.
+
+**Where the map's bytes went.** In bytes an hour a stake, on seed 503. Each row takes one thing from the present build:
+
+| | all | tiles | alerts |
+| --- | --- | --- | --- |
+| 0.8.0 | 438 | 277 | 44 |
+| now | 584 | 428 | 57 |
+| cut links bar no tiles | 521 | 364 | 58 |
+| new disks mark no tiles | 535 | 379 | 56 |
+| `cut` raises no alert | 573 | 417 | 57 |
+
+So it is barred tiles, about equally of cut links and of new disks, and hardly the alerts. Seed 505 rose from 592 to 1,108, all in tiles, while seeds 502 and 509 fell from 353 to 257 and from 668 to 372.
+
+**Collisions.** One more storm on 1,200 colliding stakes had 3 unsafe stake-rounds in 158,439 on 0.8.0, and none in 108,269 now. Every handheld was safe in both, so the one unsafe run is still not reproduced.
