@@ -1,7 +1,7 @@
 # Thin ground has several causes
 
 The misses on thin ground were listed under one cause, with one remedy: hold the best layout with any two links of the weakest cut removed. I put the truth beside each stake's links, patch and baselines first.
-They have little in common, and that rule was not built. One was [no matter of thin ground](an-image-beyond-its-road.md). Two causes are fixed below, and the rest is **open**.
+They have little in common, and that rule was not built. One was [no matter of thin ground](an-image-beyond-its-road.md). Two causes are fixed below. A second attempt took up [the strip](a-spans-bend-has-two-witnesses.md) and [the replanted pair](terms-that-outlived-a-fold.md).
 
 ## A blamed link that reads too short
 
@@ -58,7 +58,7 @@ The strip is as wide as a patch, so [the allowance for a bend](a-traverse-bends.
 | held once there: the bias and two of the image's deviations | 0.94 | 0.77, 0.63 | 0.810 |
 
 I built the fourth. Run whole, it raised the worst coverage from 86.6% to 90.2%, with 12 to 16 stakes outside for an hour, and six strips fell from 0.70 open to 0.66.
-That passes one seed by one stake, at a price on every strip, so I did not keep it. The gap between the mesh and the central solve is the thing to mend. The case is an expected failure.
+That passes one seed by one stake, at a price on every strip, so I did not keep it. The gap between the mesh and the central solve is the thing to mend.
 
 ## A traverse's bend
 
