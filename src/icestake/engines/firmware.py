@@ -15,7 +15,7 @@ from icestake.stake.bootstrap.pose import Pose
 from icestake.stake.bootstrap.resection import has_news
 from icestake.stake.bootstrap.roads import hop_noise
 from icestake.stake.bp import strain
-from icestake.stake.core.gaussian import mahalanobis2
+from icestake.stake.core.gaussian import mahalanobis2, norm2
 from icestake.stake.core.particles import new_clouds
 from icestake.stake.core.range_model import fault_log_odds
 from icestake.stake.model import model_of
@@ -46,6 +46,7 @@ def _rehearse() -> Script:
     _draw_a_sheet()
     mahalanobis2(1.0, 0.0j, 0.0j)  # only stakes whose evidence disagrees call it from Python
     fault_log_odds(0.0, 1.0, 0.05, 3.0)  # only GPS stakes with weak ties do
+    norm2(0.0j)  # only stakes between anchors in a line do
     empty = np.zeros((0, 0))
     has_news(empty, empty, empty, empty, 0.0, 0.0)  # only stakes among many links do
     hop_noise(np.zeros(8, complex), 1.0)  # only stakes at a neck do
