@@ -5,7 +5,7 @@
     python -m benchmarks.handhelds storm --stakes 20000 --jobs 1 --workers 8
 
 `storm` is `frostmark`, or a survey in its proportions, with a stake in a thousand lost for good. `faults` draws as
-benchmarks.campaign does. Any ground of benchmarks.hard_ground may be named too.
+benchmarks.campaign does. Any ground of benchmarks.grounds may be named too.
 """
 
 import multiprocessing
