@@ -24,5 +24,5 @@ A field log has no alarms, and a gap that tears no link raises none before the n
 `test_a_gap_between_two_rows_of_a_log_looks_like_calm_ice_until_the_next_rows_bar_it` builds both. A map that closed one would close the other, and so all ground between any two readings.
 So each route states the age of its readings: the median over the links round a point, where that is greatest.
 
-A gap whose far bank falls silent at that moment is a limit too. Its record is a storm's. An independent tester (a model) simulated a gap of 80 m among 48 stakes:
+A gap whose far bank falls silent at that moment stays open by choice: its record is a storm's, and barring the rim of every storm would be safe, but was not done. An independent tester (a model) simulated a gap of 80 m among 48 stakes:
 it stayed clear through three hours of silence, and was barred within the hour after. With the far bank dead instead, it was barred after 36 rounds, the first time that was looked at.

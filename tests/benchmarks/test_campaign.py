@@ -25,6 +25,8 @@ def test_random_faults_break_no_promise(seed):
 def test_random_faults_of_instruments_too_break_no_promise(seed):
     trial = run_seed(seed, STAKES)
     if seed == WIDE_SEEDS + 3 and trial.broken == ["recovery"]:
+        for breach in trial.check["promises"]["recovery"]["breaches"]:
+            assert "coverage" not in breach["message"] and "median error" not in breach["message"], trial.breaches()
         pytest.xfail("with three receivers, median reach does not return")
     assert not trial.broken, f"{trial.breaches()}\nreplay: {replay_command(seed, STAKES)}"
 

@@ -96,10 +96,11 @@ def _check_counts(run: Run, measured: pa.Table, has_points: bool, attendance: At
     counted = np.bincount(askers, counts * ~unlogged, len(run.ids))
     is_over = (counted > exchanges) & np.isfinite(run.recorded_from_s)
     claimed = np.bincount(askers, counts, len(run.ids))
-    is_open = (claimed > exchanges) & ~is_over & (run.recorded_from_s == 0)
+    is_forgotten = (np.bincount(askers, counts * ~known, len(run.ids)) > exchanges) & np.isfinite(run.recorded_from_s)
+    is_open = ((claimed > exchanges) & (run.recorded_from_s == 0) | is_forgotten) & ~is_over
     if is_open.any():
         what = f"{is_open.sum():,} stakes have results from a time whose traffic their folder lacks"
-        if has_points or (np.bincount(askers, counts * ~known, len(run.ids)) > exchanges)[is_open].any():
+        if has_points or is_forgotten[is_open].any():
             verdict.unjudged.append(
                 f"{what}, so some may be counted twice. The folder was restored or replaced; give the former one too"
             )
