@@ -15,11 +15,11 @@ from scipy.spatial import cKDTree
 
 from benchmarks import staged
 from icestake.engines.sim import run_sim
+from icestake.field.links.rates import link_rates, tame
 from icestake.field.plan import read_outline, surface
 from icestake.field.plan.planner import JITTER
-from icestake.field.rates import link_rates, tame
 from icestake.field.survey import Survey
-from icestake.field.zones import find_zones
+from icestake.field.zones.vouched import find_zones
 from icestake.stake.ports import DAY_S, DataSheet
 from icestake.world.builtin import Layout, lay, sites, survey
 from icestake.world.run_folder import load_run_scenario

@@ -12,7 +12,7 @@ import numpy as np
 import shapely
 
 from benchmarks import staged
-from icestake.field.inventory import Crevasse
+from icestake.field.crevasses.inventory import Crevasse
 from icestake.stake.ports import DAY_S
 
 CRACK_X = 247.0

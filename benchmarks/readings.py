@@ -23,7 +23,7 @@ from icestake.storage.csv_file import write_csv
 from icestake.storage.holdings import disk_folder, dump_disks, read_holdings
 from icestake.storage.memory import MemoryDisk
 from icestake.storage.sqlite import SqliteDisk, disk_path
-from tests.stake.ledger_net import ROUND_S, Net, grid
+from tests.stake.ledger.net import ROUND_S, Net, grid
 
 SIDE = 12
 OWN, PEERS = address("own"), [address(f"peer{index}") for index in range(12)]

@@ -9,11 +9,11 @@ import pyarrow as pa
 import shapely
 from scipy.spatial import Delaunay, cKDTree
 
-from icestake.field.crevasses import Sighting, find_crevasses, places_of
-from icestake.field.histories import Histories, gather
-from icestake.field.inventory import Crevasse, Inventory
-from icestake.field.rates import Rates, link_rates, tame
-from icestake.field.searches import Published
+from icestake.field.crevasses.detect import Sighting, find_crevasses, places_of
+from icestake.field.crevasses.inventory import Crevasse, Inventory
+from icestake.field.crevasses.searches import Published
+from icestake.field.links.histories import Histories, gather
+from icestake.field.links.rates import Rates, link_rates, tame
 from icestake.record.estimates import Estimates
 from icestake.record.tables import ELLIPSE, SCHEMAS, part_path, write_part
 from icestake.stake.ports import DAY_S, DataSheet

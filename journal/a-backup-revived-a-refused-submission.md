@@ -36,4 +36,4 @@ history in which it was refused. `test_a_submission_that_returns_with_an_old_dis
 `a` hears the answer and acknowledges, `b` crashes with its disk, and `a` is wiped. Both stakes have the same disks and inputs from then on, and there the reading must be kept. So any design that ever says
 *collect first* after `b`'s restart keeps it in both. That takes three lost disks, and the key and value stay right.
 
-**Tests.** `tests/stake/test_ledger_refusals.py`, `tests/engines/host/test_member.py`.
+**Tests.** `tests/stake/ledger/test_refusals.py`, `tests/engines/host/emulation/test_stake_handle.py`.

@@ -36,4 +36,4 @@ Each is two histories with the same record.
 
 Short moves that began before the crevasse, and are equal in every ten days, were no limit, and were [mended later](three-ways-off-a-bar.md).
 
-**Tests.** `tests/field/test_drift.py`. `test_a_crevasse_rides_with_a_surge` compared two separate fits of the line to 5 m. Such fits lie 7 m apart with other noise in the places, so it now measures the drift on one fit, and asks that the other be barred.
+**Tests.** `tests/field/crevasses/test_drift.py`. `test_a_crevasse_rides_with_a_surge` compared two separate fits of the line to 5 m. Such fits lie 7 m apart with other noise in the places, so it now measures the drift on one fit, and asks that the other be barred.

@@ -15,7 +15,7 @@ Entry: new
 
 Parted links go on holding the block in the mesh and in the patches. It stops following the ice, and its particles even narrow. The allowance for a slip never starts, since the block's own links are fresh and one link is enough to bring fixes.
 
-**Fix.** `bp/parting.py`. A stake is parting if its particles are loose, and either they came loose while the ice sheared or no new baseline reaches it. Its deviation then never falls, and grows with the speed bound, until it is firm again.
+**Fix.** `bp/detachment.py`. A stake is parting if its particles are loose, and either they came loose while the ice sheared or no new baseline reaches it. Its deviation then never falls, and grows with the speed bound, until it is firm again.
 Stakes that were always loose, or that lose peers on still ice, keep their width.
 
 | attempt | worst coverage: two-hour rounds | 300 s rounds at 25 m a day |
@@ -26,6 +26,6 @@ Stakes that were always loose, or that lose peers on still ice, keep their width
 
 The case itself, as one process a stake, now has 100% in every round.
 
-**Tests.** `tests/stake/test_parting.py`.
+**Tests.** `tests/stake/bp/test_detachment.py`.
 
 **Cost.** A district that comes loose in a shear and stays so widens without end, even if the ice then stops. Its reach was about 5 m or more already.

@@ -34,7 +34,7 @@ as wide as the link was long, which a later bar in that tile replaces. With no p
 **Left open then.** A handheld that is switched on after the wipe. If every disk went, that is the limit above. If only the banks' did, other stakes held the tile and could give it back, but none could tell when the gap closed.
 A bar that only stakes without places ever drew is not kept either.
 
-**Tests.** `test_a_gap_stays_barred_if_both_sides_lose_their_disks_at_once` now passes, and `tests/stake/atlas/test_kept_bars.py`.
+**Tests.** `test_a_gap_stays_barred_if_both_sides_lose_their_disks_at_once` now passes, and `tests/stake/hazard_map/test_kept_bars.py`.
 
 ## The banks' neighbours remember
 

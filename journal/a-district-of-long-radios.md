@@ -10,7 +10,7 @@ A patch now estimates one excess for all its links, and keeps it if that saves 2
 nearest believed anchor, and so do the baselines that it passes on and those by which a GPS stake judges its receiver.
 
 The tester's survey now has 99 to 100% coverage at worst, on two seeds. Of 16 others, with 20 or 45 radios off by -2 to 4 m, one broke `honest` (87.8%, at 4 m).
-`tests/stake/test_awkward_ground.py` shows the fix, and `test_known_misses.py` that miss.
+`tests/stake/surveys/test_awkward_ground.py` shows the fix, and `test_known_misses.py` that miss.
 
 The mesh still uses the ranges as read, so the district is closed: open share in the tester's survey fell from 0.52 to 0.27. The radios are not named, since a patch at the edge cannot tell which they are.
 

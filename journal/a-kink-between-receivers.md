@@ -12,4 +12,4 @@ Entry: H17, H18
 
 **Cost.** The open share of 12 fresh strips fell from 0.666 to 0.637 over 45 rounds, and that of six thin sheets from 0.347 to 0.345. None of the 18 broke `honest`, before or after.
 
-**Test.** `kinked-strip` in `tests/stake/test_awkward_ground.py`.
+**Test.** `kinked-strip` in `tests/stake/surveys/test_awkward_ground.py`.

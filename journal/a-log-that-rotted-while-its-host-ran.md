@@ -15,4 +15,4 @@ If nobody fills a gap in a host's own logs, it logs again each confirmed reading
 **Left.** A host reads its logs over and over, at up to 64 kB a second. If the only copy that outlives a machine was damaged since it was last read, the readings of that part go with the machine, and `readings` exits 1.
 A gap that is in every copy keeps that exit code, though its readings were logged again: `test_a_gap_whose_readings_were_logged_again_leaves_no_doubt` is expected to fail.
 
-**Tests.** From `test_a_log_that_rots_while_its_host_runs_still_reaches_new_buddies` on in `tests/engines/host/test_mirror.py`, and `test_what_a_gap_in_the_only_log_held_is_logged_again_from_the_disks`.
+**Tests.** From `test_a_log_that_rots_while_its_host_runs_still_reaches_new_buddies` on in `tests/engines/host/replication/test_replica.py`, and `test_what_a_gap_in_the_only_log_held_is_logged_again_from_the_disks`.

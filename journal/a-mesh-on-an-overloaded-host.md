@@ -12,7 +12,7 @@ hundreds of metres wide. Ranges then fitted nothing but a faulty radio.
 
 **Fix.** A belief's age is divided by the rounds that the stake has lately taken for a wake. One pause does not count, so other runs are as they were.
 
-**Test:** `tests/stake/test_stride.py`.
+**Test:** `tests/stake/schedule/test_stride.py`.
 
 **Beyond three rounds for a wake** most frames are too old to be passed on, and no mesh can form. Four real hosts that skipped 82% of their rounds still named 3 radios, 6 receivers and 12 lost stakes, against 35, 2 and 14 before.
 Such a stake now keeps what it infers from its neighbours to itself until it hears them again. Its regions and its part of the map are as cautious as ever.

@@ -15,7 +15,7 @@ After [the first fix](groups-that-are-moved-outwards.md), 4 of 40 moved groups s
 News of a group's move goes seven hops, and restarts nobody. For 30 rounds a stake that has heard it drops silent peers, stays awake and takes no pose. It withdraws a baseline whose road lengthens, as in a routing protocol's hold-down,
 and gives up its place if it has no image. A list at second hand is used only while a peer has a link to its owner. Peers that fell silent with one that has restarted, and stay silent, are dropped too.
 
-The four now hold. Of 30 fresh moves one broke, by the last cause, and it holds since that was mended. So do 12 more. `tests/stake/test_awkward_ground.py` has six corners, a deep group and a replanted one.
+The four now hold. Of 30 fresh moves one broke, by the last cause, and it holds since that was mended. So do 12 more. `tests/stake/surveys/test_awkward_ground.py` has six corners, a deep group and a replanted one.
 
 The news alone mended only two of the four. The hold-down was too slow until withdrawals went ahead of other records.
 

@@ -67,4 +67,4 @@ In the tester's season the crevasse now reads 1.53, 1.68, 1.76, 1.79 and 1.74 m,
 
 **Still open.** A group that is moved outwards at the survey's edge shortens no link, and has exactly the readings of a bank that broke away. It is listed as one. Holes under about 1 m apart are not always found.
 
-**Tests.** `tests/field/test_new_holes.py`, and the last of `test_sudden_gaps.py`.
+**Tests.** `tests/field/crevasses/test_new_holes.py`, and the last of `test_sudden_gaps.py`.

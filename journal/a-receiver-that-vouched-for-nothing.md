@@ -9,4 +9,4 @@ Entry: H18
 **Fix.** A peer is excused only if the stake holds its beacon, and that does not say that the receiver is left out. Two rings also need [two sure centres](two-rows-a-few-metres-apart.md#the-run-that-was-left).
 On `ridge-small`, both seeds that were tried lost stakes before, and none of five does now.
 
-**Test.** `tests/stake/test_liars.py`. A liar that forges beacons too is a wrong receiver, and only a secret keeps it out.
+**Test.** `tests/stake/surveys/test_liars.py`. A liar that forges beacons too is a wrong receiver, and only a secret keeps it out.

@@ -33,4 +33,4 @@ Images from two first baselines are as wide as the road to the nearest GPS stake
 So is a disk of 0.7.0, which has the alarm but no verdict. So are three neighbours of eight that jumped a week before: their old tracks have lapsed, and a restart takes coverage to 62%.
 Making the retrial wait for as many receivers as were heard before still missed on two of three seeds, and was not kept.
 
-**Tests.** `tests/stake/test_restarted_receivers.py`, and `test_a_place_that_first_comes_after_a_gap_and_then_repeats_leaves_no_track`.
+**Tests.** `tests/stake/gnss/test_restarted_receivers.py`, and `test_a_place_that_first_comes_after_a_gap_and_then_repeats_leaves_no_track`.

@@ -22,7 +22,7 @@ A dozen links that were simply out then kept everyone quiet for 36 more, since a
 Another tester (a model) brought it back with one empty disk among the 56. The rule is now for each link: the full hush is for peers that came back empty, and for all only
 if over a tenth did. With old disks on half or more of a crowd of 72, and then a wipe of the rest, 14 seeds lost nothing under the first rule; with four empty disks among a restart of all, 8 lost nothing under this one.
 
-**Test.** `tests/stake/test_crowd_restart.py`.
+**Test.** `tests/stake/schedule/test_crowd_restart.py`.
 
 `test_memory_stays_flat` then failed, by 16,923 bytes against 15,000. Over four spans the total went 24, 41, 35 and 38 kB, all in Python's list of dead SQLite cursors, which
 swings by 16 kB for each connection. A disk now keeps one cursor, and the test is unchanged.

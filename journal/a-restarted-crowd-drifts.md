@@ -11,7 +11,7 @@ A new life takes the first 16 stakes that it hears, and then ousts them for bett
 
 **Fix.**
 - An ousted peer that is still heard keeps its readings, and no stored link is dropped in a life's first 60 rounds.
-- Any young mesh drifts a little, so a tie point is also sent ahead by what it will fall behind (`bp/lead.py`).
+- Any young mesh drifts a little, so a tie point is also sent ahead by what it will fall behind (`bp/extrapolation.py`).
 
 | error 35 to 60 rounds after the fault (m), and misses | 5 restarted dense nets | 5 surveys whose halves are wiped in turn |
 | --- | --- | --- |

@@ -15,16 +15,16 @@ readings in use, which an empty disk has yet to get back. The ledger could not s
 
 **Rejected.** One id for both ends, from the pair and the row's own time. `a` would then not be the stake that ranged, and `check` counts a stake's results against its exchanges.
 
-**Tests.** The two of a row that is handed out again in `tests/stake/test_field_logs.py`, and `test_a_host_that_joins_a_run_hands_out_no_row_that_an_earlier_life_may_have`.
+**Tests.** The two of a row that is handed out again in `tests/stake/surveys/test_field_logs.py`, and `test_a_host_that_joins_a_run_hands_out_no_row_that_an_earlier_life_may_have`.
 The first two now tell their stakes that ranges are replayed, as every engine does, and still fail without the fix.
 
 **A first attempt** withheld those rows for good. Another independent tester (a model) started a host six rounds late, and none of a daily log's 87 rows became a reading.
 
 **A dead host** did the same to every host that restarted, as a third tester (a model) found. One that has its own disk now waits only 5 s for a silent machine:
-`test_a_host_that_kept_its_disk_waits_only_a_while_for_a_dead_keeper` in `tests/engines/host/test_acks.py`.
+`test_a_host_that_kept_its_disk_waits_only_a_while_for_a_dead_keeper` in `tests/engines/host/replication/test_commit.py`.
 
 **At the upgrade from 0.7.0** about 60 of 68 rows were stored twice, as a fourth found. That release dated a row by the wake that took it, rounds later than a twin may be. A stake is only ever handed a pair's newest row, so
-a reading of that value from any later time is that row: `test_a_logs_row_that_an_earlier_release_dated_by_its_wake_is_not_stored_again` in `tests/stake/test_ledger.py`.
+a reading of that value from any later time is that row: `test_a_logs_row_that_an_earlier_release_dated_by_its_wake_is_not_stored_again` in `tests/stake/ledger/test_ledger.py`.
 
 **A row that 0.7.0 had yet to deliver** at the upgrade was stored twice if the other end was handed it first: 1 or 2 rows at 60% loss, as a fifth tester (a model) found.
 Its offer looks like a later row of the same value. Asking about it, [as for a submission](a-backup-revived-a-refused-submission.md), is not safe: `b` acknowledges a measured reading, so after one lost disk the unanswered row is the only copy.

@@ -25,7 +25,7 @@ the reading, and uses it and calls it saved once the echo is answered. An echo c
 - A tester found that rows of release 0.7.0 were taken for promised to nobody, and a collection dropped one. The first commit now lists
   the open submissions that it inherits. Those go as echoes, and are never dropped.
 
-**Tests.** In tests/stake/test_ledger_promises.py: `test_a_submission_that_either_end_called_saved_outlives_a_wipe_and_a_refusal`, and those
+**Tests.** In tests/stake/ledger/test_promises.py: `test_a_submission_that_either_end_called_saved_outlives_a_wipe_and_a_refusal`, and those
 on a failed commit, crossed submissions and an earlier release's disk.
 
 The testers' two scripts no longer reach their trigger, as no key exits 0 at the other end while its asker is down and undecided.

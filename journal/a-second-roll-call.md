@@ -9,7 +9,7 @@ Entry: R4
 **Cause.** Some stakes hear of a neighbour's restart 20 or 30 rounds late. That began a second roll call. Hushed neighbours are seldom heard, so it presumed that they had restarted too,
 and those needless repairs hushed everyone again.
 
-**Fix.** A roll call doubts no neighbour that was heard after the newest restart that it counted. `tests/stake/test_roll_call.py` shows it.
+**Fix.** A roll call doubts no neighbour that was heard after the newest restart that it counted. `tests/stake/integrity/test_roll_call.py` shows it.
 
 | fresh seeds | before | after |
 | --- | --- | --- |

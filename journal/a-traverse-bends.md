@@ -26,7 +26,7 @@ Both suit a sheet. But links fit a bent strip as well as a straight one.
 | the image's mean variance, up to twice the particles' | 3.7 to 4.4 | 88%: the bend peaks at 3.9 m, only 250 m from a receiver |
 | **the image's variance across the strip, up to four times** | 5.1 to 5.7 | `honest` holds; the whole survey has 99% in its worst round |
 
-**Tests.** `tests/stake/test_bend.py`. The five days are in `test_known_misses.py`, and run with `ICESTAKE_LONG_TESTS` set. They keep their mark, since no other seed was run.
+**Tests.** `tests/stake/bp/test_bend.py`. The five days are in `test_known_misses.py`, and run with `ICESTAKE_LONG_TESTS` set. They keep their mark, since no other seed was run.
 
 **Cost.** The middle of such spans is now closed, and the open share of the ladder is 0.917, against 0.988 with the first attempt. With the first attempt, four drawn strips with nearer receivers had an open share of 0.831, from 0.833.
 With the second, half of the strip of `ridge-small` ends usable, where 56% did. Its liars cost 1.6% of the ground near the neck, against a goal of 1%, which is now an expected failure.

@@ -12,7 +12,7 @@ another value was answered as held.
 asker offers them or answers their refill, however many restarts lie between. The list keeps the newest 256. Records name the whole address. An
 unanswered reading gives way to an acknowledged one of its id.
 
-**Tests.** In tests/stake/test_ledger_promises.py: `test_an_acknowledgement_lost_in_a_crash_is_made_again_after_any_number_of_restarts`,
+**Tests.** In tests/stake/ledger/test_promises.py: `test_an_acknowledgement_lost_in_a_crash_is_made_again_after_any_number_of_restarts`,
 `test_a_stake_whose_address_is_nearly_the_addressees_takes_none_of_its_readings` and
 `test_a_reading_whose_name_the_other_end_holds_with_another_value_gives_way`.
 

@@ -11,4 +11,4 @@ kept. It sent the answers all the same, so no asker offered those readings again
 
 **Cost.** A host with a full disk and no other machine to take its log passes no frames until one of the two changes.
 
-**Test:** `test_a_machine_whose_own_disk_is_full...` in `tests/engines/host/test_mirror.py`.
+**Test:** `test_a_machine_whose_own_disk_is_full...` in `tests/engines/host/replication/test_replica.py`.

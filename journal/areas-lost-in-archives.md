@@ -18,4 +18,4 @@ A third (a model) showed that members which GDAL cannot open were still passed o
 
 A fourth (a model) broke that: a KMZ with a style sheet was refused, and a damaged `.json` with one feature, or a linked folder, was still passed over. All three are mended.
 
-**Test.** The last four of `tests/field/test_avoid.py`.
+**Test.** The last four of `tests/field/gis/test_avoid.py`.

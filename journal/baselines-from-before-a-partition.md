@@ -10,7 +10,7 @@ With five on each side and 60 m of slide, two thirds of the survey closed for 90
 The tie points were suspected, but the images jumped first. While a receiver is silent, its fix allows for all that the ice could do. Its first fresh fix ended that allowance, though the baseline to it was a week old.
 So five sharp and wrong baselines outvoted the one that was right.
 
-For 30 rounds after a receiver returns, a baseline from before now takes that allowance over (`bootstrap/returns.py`). The tester's two surveys keep 97.5% coverage or more in the sim. `tests/stake/test_meshes.py` has one with hourly rounds: 75% before, and 100%.
+For 30 rounds after a receiver returns, a baseline from before now takes that allowance over (`bootstrap/returns.py`). The tester's two surveys keep 97.5% coverage or more in the sim. `tests/stake/bp/test_meshes.py` has one with hourly rounds: 75% before, and 100%.
 
 ## The closing, which is half mended
 

@@ -13,4 +13,4 @@ repeats itself before the stake has answered. A client that was itself without a
 
 **Rows of `acks/` twice.** A replaced machine records again all that the mirror gives back. It must, since the lost folder may never turn up, and it cannot know whether it will. So each folder has every row once, and
 only the two together overlap. `Record.table` now gives such a row once, as `check` and `readings` always counted it. No fix is possible for a program that reads both folders' files as they are: it must take distinct rows, as docs/record.md says.
-Tests: the last two of `tests/engines/host/test_acks.py`, of which the one for the files is expected to fail.
+Tests: the last two of `tests/engines/host/replication/test_commit.py`, of which the one for the files is expected to fail.

@@ -61,4 +61,4 @@ The real cost is a stake that is replanted, or whose radio begins to read long: 
 A stake with no `x, y` that was never heard can stand on clear ground. Put it anywhere, and the record is the same.
 A step of under about 1 m is left to the searches and the stakes' alarms.
 
-**Tests.** `tests/field/test_bars.py`, and `test_such_gaps_stay_closed_when_no_alarm_stands_any_more`.
+**Tests.** `tests/field/zones/test_bars.py`, and `test_such_gaps_stay_closed_when_no_alarm_stands_any_more`.

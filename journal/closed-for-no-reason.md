@@ -16,4 +16,4 @@ After the estimator's changes the find's own control failed: with a two-hourly l
 live links for hours, which gave it no position, although it acknowledged their rows. Such a row now shows that the stake was heard. The log's newest rows
 are also taken as of the same moment as the ages, two rounds back, or a receiver with a row in the last round outlived its neighbours.
 
-**Tests:** `test_a_stake_that_takes_the_rows_of_its_log...` in `tests/field/test_vanished.py`, `test_basins_that_touch_leave_no_hairline` in `tests/field/plan/test_terrain.py`, and the fourth and the sixth of `tests/field/test_survey.py`.
+**Tests:** `test_a_stake_that_takes_the_rows_of_its_log...` in `tests/field/zones/test_vanished.py`, `test_basins_that_touch_leave_no_hairline` in `tests/field/plan/test_terrain.py`, and the fourth and the sixth of `tests/field/test_survey.py`.

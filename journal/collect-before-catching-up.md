@@ -12,4 +12,4 @@ for 5 s; then it collects what there is, and counts its stakes as failed.
 
 **A first attempt** waited 2 s, whoever had been heard. A second tester paused the other hosts for 3 s, and `collect` exited 0 with none of the six again.
 
-**Tests:** `tests/engines/host/test_crew.py`, and `test_a_collection_from_a_replaced_host_...` in `tests/engines/test_processes_hosts.py`.
+**Tests:** `tests/engines/host/emulation/test_collection.py`, and `test_a_collection_from_a_replaced_host_...` in `tests/engines/test_processes_hosts.py`.

@@ -14,6 +14,6 @@ code, each keeper that was silent for 32 rounds also added one more whole copy t
 room, if there is one. A copy is released once the link's other end, or a better placed keeper, is known to hold the reading. Only an end
 chooses among keepers, or three might release each other. Own readings are refilled first.
 
-**Tests.** tests/stake/test_ledger_copies.py. The tester's case loses 0 of 114.
+**Tests.** tests/stake/ledger/test_replicas.py. The tester's case loses 0 of 114.
 
 **Cost.** A release takes the copies' bytes once more, at leisure. Spares are still retired only by a collection.

@@ -49,4 +49,4 @@ My first form still exempted 11 of those 565: it took the rack for unreachable i
 
 **Cost.** An acknowledgement waits for the slower of two syncs. When a keeper dies it waits five beats, and then for the stand-in to take this life's whole log. Before, the other keeper released it at once.
 
-**Tests.** `tests/engines/host/test_keepers.py`; those from `test_a_host_that_restarts_after_offering_a_gap_...` on in `test_mirror.py`; `test_one_rack_or_two_machines_exempt_nothing_...` in `tests/record/promises/test_durable.py`.
+**Tests.** `tests/engines/host/replication/test_placement.py`; those from `test_a_host_that_restarts_after_offering_a_gap_...` on in `test_mirror.py`; `test_one_rack_or_two_machines_exempt_nothing_...` in `tests/record/promises/test_durable.py`.

@@ -16,7 +16,7 @@ and their readings cannot close it. The line goes with them only if the ice coul
 
 **Still open.** Ice that more than doubles its speed unseen, or whose speed was never measured, leaves the strip.
 
-**Tests.** In `tests/field/test_drift.py`: `..._changed_its_speed_...`, `..._replanted_after_a_winter`, and `..._four_times_as_fast_...`, which is expected to fail.
+**Tests.** In `tests/field/crevasses/test_drift.py`: `..._changed_its_speed_...`, `..._replanted_after_a_winter`, and `..._four_times_as_fast_...`, which is expected to fail.
 
 ## Two more of the kind
 

@@ -25,7 +25,7 @@ Faulty radios side by side can still pass for a gap. Three in a row that began t
 
 - **Short and slow.** 2 cm a day over 150 m is within the noise after ten days. [Lower thresholds](shear-or-opening.md) gave 70 times the false lines.
 - **A field of crevasses.** With one between every two stakes, the ranges are those of ice that stretches evenly, so no search in them can tell the two apart.
-  Such ice is now uncertain ground, though nothing is listed (`tests/field/test_stretched.py`). A first threshold, half as high and by each stake's own speed, also closed 14% of a valley that flows at 3 m a day.
+  Such ice is now uncertain ground, though nothing is listed (`tests/field/zones/test_stretched.py`). A first threshold, half as high and by each stake's own speed, also closed 14% of a valley that flows at 3 m a day.
   On the Aletsch's velocities, none of 45,000 staged stakes stands on such ground after 20 days.
 - **Stakes dead from the start.** Nothing that is published says where they stand. [No statistic of gaps](uncertain-zones.md) finds them in an uneven layout.
   Move such a stake anywhere and the record is the same, so only a map with no clear ground could be sure to miss it.

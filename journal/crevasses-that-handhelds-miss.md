@@ -55,7 +55,7 @@ until it is as long as at first. A crack that merely closes leaves no link short
 | 10 | 30 | 9 | 21 m | 6.6 m |
 
 The narrow valley's false links go from 16 to 21, and the wide one's do not change. Filling gaps of one or two quads on the handheld instead closed only a third of the holes.
-The tests are the last three of `tests/stake/atlas/test_both_ends.py`.
+The tests are the last three of `tests/stake/hazard_map/test_both_ends.py`.
 
 **A line that only slips is barred too, and stays so.** A slip of four times the opening is a pure slip along a line that is turned by 14°. Stakes 50 m apart do not know a line's
 direction that well, and a crevasse that is shown as clear is worse than a detour. `test_sound_ice_seldom_raises_the_whole_detector` is expected to fail for that flow.
@@ -73,7 +73,7 @@ gaps of 1.6 to 2.9 m with up to 3.8 m of slip, at spacings of 46 to 71 m, were a
 and the move, and the rest seemed to hold. A link now holds only if it has no step in the whole span of those that changed.
 
 **Tests.** `test_a_small_gap_that_also_slips_is_barred` and `test_stakes_with_six_neighbours_bar_a_crevasse_that_opens_steadily` in
-`tests/stake/atlas/test_cracks.py`, and the last of `test_tears.py`. The second first asked for a hectare of clear ground, in a survey that shows under three before
+`tests/stake/hazard_map/test_cracks.py`, and the last of `test_tears.py`. The second first asked for a hectare of clear ground, in a survey that shows under three before
 the crevasse. Its bars left 0.56 in one draw and over 1 in another, so that check is still marked as expected to fail, in a test of its own. The rest asks for some ground in every round, and that every alarm is about a link across.
 
 **Cost.** Three more words for each new alarm. One of three valleys 300 m wide that sheared at 1.5 m a day for four days had two links barred falsely.

@@ -11,4 +11,4 @@ the host learns the keys again: from the others, and from its stakes' disks, whi
 
 At first the rows of such a file were kept. Another tester (a model) flipped a bit in a winner, and a retry of the stored reading was then refused.
 
-**Tests.** `test_a_bad_bit_in_a_homes_votes_stops_no_key_and_frees_none` in `tests/engines/host/test_keys.py`, and `test_a_lone_host_keeps_the_key_of_a_waiting_submission...` in `tests/engines/test_processes_hosts.py`.
+**Tests.** `test_a_bad_bit_in_a_homes_votes_stops_no_key_and_frees_none` in `tests/engines/host/idempotency/test_quorum.py`, and `test_a_lone_host_keeps_the_key_of_a_waiting_submission...` in `tests/engines/test_processes_hosts.py`.

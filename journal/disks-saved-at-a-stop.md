@@ -11,4 +11,4 @@ Entry: new
 
 **Not changed.** A full temporary folder ends a host with over about 12,000 keys. The message names the cause, and nothing that was acknowledged is lost.
 
-**Tests.** `tests/engines/host/test_keeping.py`.
+**Tests.** `tests/engines/host/test_saved_data.py`.

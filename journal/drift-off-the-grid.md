@@ -11,4 +11,4 @@ its edge, so a survey that outlasts it closes and stays honest.
 
 **Cost.** The unit of a place grows from 0.5 mm to 1.6 mm in a small survey on defaults, and to 6 mm on the fastest ice.
 
-**Tests:** `tests/stake/test_long_drift.py`.
+**Tests:** `tests/stake/surveys/test_long_drift.py`.

@@ -12,4 +12,4 @@ seems to grow. And in a crowd, links fall silent all the time, since their far e
 
 **Fix.** A step from a link's first result needs a second link that grew. In a crowd, a link whose far end is no longer a peer did not snap. The three surveys now raise none. I did not run `frostmark` again.
 
-**Tests.** `test_a_wild_first_result_beside_dead_links_is_no_gap` and `test_links_that_a_crowd_has_displaced_did_not_snap` in `tests/stake/atlas/test_tears.py`.
+**Tests.** `test_a_wild_first_result_beside_dead_links_is_no_gap` and `test_links_that_a_crowd_has_displaced_did_not_snap` in `tests/stake/hazard_map/test_tears.py`.

@@ -15,4 +15,4 @@ The run itself, which takes an hour of CPU, was not repeated.
 **Not false: the alarms after a long partition.** `test_a_six_hour_storm_is_weathered_only_by_widening[partition]` ends with `opening` alarms, which were once listed as false.
 Its cut-off stakes also surge for four hours. Five of those links were compared with the truth. All cross the edge of that group, and had truly grown by 0.7 to 1.8 m.
 
-**Test.** `test_one_noisy_mean_on_calm_ice_is_no_crack` in `tests/stake/atlas/test_both_ends.py`.
+**Test.** `test_one_noisy_mean_on_calm_ice_is_no_crack` in `tests/stake/hazard_map/test_both_ends.py`.

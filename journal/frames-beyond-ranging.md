@@ -14,4 +14,4 @@ Then nothing is raised but `gps`, about the receivers on both banks, and the old
 | 135 m | 70 m | 1,532 | 4,454 | none was clear before |
 
 The cure is to let the lookout count failed exchanges as it counts missed heartbeats. That is not built. A calm link is ranged far less often than it is heard,
-so a bar within 30 rounds needs more ranging, and a `ranging_outage` looks the same. `tests/stake/atlas/test_short_ranging.py` is the expected failure.
+so a bar within 30 rounds needs more ranging, and a `ranging_outage` looks the same. `tests/stake/hazard_map/test_short_ranging.py` is the expected failure.

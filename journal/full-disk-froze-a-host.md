@@ -8,4 +8,4 @@ Entry: T8
 
 **Fix.** A failed connection is closed, and none waits for a lock.
 
-**Test:** `test_a_failure_to_open_the_votes_leaves_no_lock_to_wait_for` in `tests/engines/host/test_keys.py`.
+**Test:** `test_a_failure_to_open_the_votes_leaves_no_lock_to_wait_for` in `tests/engines/host/idempotency/test_quorum.py`.

@@ -9,4 +9,4 @@ Entry: new
 **Fix.** Each write that is safe to repeat waits for room, for up to a minute. Nothing goes on the air before it is in the record, so the host stands still
 meanwhile, as if it were frozen. A failed sync is not repeated, since the kernel may have dropped the pages.
 
-**Test:** `tests/engines/host/test_room.py`.
+**Test:** `tests/engines/host/test_disk_full.py`.

@@ -17,7 +17,7 @@ Entry: G2, G13
 
 **A failed attempt.** Sparing every reading that its neighbours did not take back listed a 40 m gap as 97 m, and a crevasse on a radio with 5% of glitches.
 
-**Tests.** The last of `tests/field/test_sudden_gaps.py`.
+**Tests.** The last of `tests/field/crevasses/test_sudden_gaps.py`.
 
 **Cost.** On 240 staged gaps of 5 to 50 m with slip, five intervals lay above the width, and now none does. The median interval grew from 0.4 to 0.5 of the width.
 

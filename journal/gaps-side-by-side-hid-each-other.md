@@ -18,4 +18,4 @@ Steps that grow are also a gap by themselves if they lie apart from those that s
 
 **Still open.** A slab of one row is missed in whole or in part in 12 of 36, and a block of three stakes by three is not listed in 3 of 12. Gaps under 5 m make no steps. Only `opening` alarms close those, and go with the stakes' disks.
 
-**Tests.** `test_two_wide_gaps_with_one_row_of_stakes_between_them_are_listed` and the next, in `tests/field/test_sudden_gaps.py`.
+**Tests.** `test_two_wide_gaps_with_one_row_of_stakes_between_them_are_listed` and the next, in `tests/field/crevasses/test_sudden_gaps.py`.

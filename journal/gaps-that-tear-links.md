@@ -32,7 +32,7 @@ with five, none was closed in 20 hours of six kinds of survey.
 The first version allowed a link any change within the speed bound. After an outage of 10 days a gap of 50 m was then no step, and its few stretched links
 stood in for the torn ones: none of it was barred. The allowance now ends at 10 m. On smooth shear, outages of 60 and 200 days gave no false gap in 10 trials.
 
-**Tests.** `tests/field/test_sudden_gaps.py`.
+**Tests.** `tests/field/crevasses/test_sudden_gaps.py`.
 
 ## Before any link is read again
 
@@ -45,8 +45,8 @@ That missed links whose far end had given up its place, as the rim of a bank tha
 Still open: those rounds, and a field log, whose links never fall silent. If the far bank's receivers jump with it, it keeps its old place on the map, so ground
 that is shown there can lie in the gap. No route leads to it from the near bank.
 
-**Tests.** `test_a_gap_that_tears_every_link_parts_the_central_map_within_the_hour` in `tests/stake/atlas/test_cracks.py`, and
-`test_the_links_across_a_partition_are_cut_until_it_ends` in `tests/stake/test_lookout.py`.
+**Tests.** `test_a_gap_that_tears_every_link_parts_the_central_map_within_the_hour` in `tests/stake/hazard_map/test_cracks.py`, and
+`test_the_links_across_a_partition_are_cut_until_it_ends` in `tests/stake/integrity/test_failure_detector.py`.
 
 **Cost.** The line of a partition is uncertain ground from about 50 rounds on, until it ends. A storm's rim raises about four `cut` alarms for each stake that it misses.
 

@@ -21,7 +21,7 @@ One warning from an old neighbour is enough. Any stake that hears of a move drop
 | before | 9 of 40 |
 | after | 2 of 40, and 0 of 12 with the last change |
 
-`tests/stake/test_awkward_ground.py` has a corner that misled on six seeds of six, and `test_sparse_surveys.py` the overruled image.
+`tests/stake/surveys/test_awkward_ground.py` has a corner that misled on six seeds of six, and `test_sparse_surveys.py` the overruled image.
 
 ## What failed
 

@@ -22,4 +22,4 @@ On 18 with two of six off, little changed: one that had touched 90% fell to 87% 
 **Still open.** Three receivers that agree are believed until the baselines to the rest arrive: 9 of the 18 runs miss for up to six rounds at the start. Waiting for them would slow every sound survey's first map.
 In one run with a 300 m offset, half the regions, each some hundreds of metres wide, missed to the end. A wrong majority among a stake's six nearest receivers wins.
 
-**Tests.** `tests/stake/test_tied_receivers.py`. The first rounds are an expected failure there, and so are the other two cases in `tests/stake/test_receivers_that_are_believed.py`.
+**Tests.** `tests/stake/gnss/test_tied_receivers.py`. The first rounds are an expected failure there, and so are the other two cases in `tests/stake/gnss/test_receivers_that_are_believed.py`.

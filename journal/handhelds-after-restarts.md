@@ -30,7 +30,7 @@ The same seeds, with the first two rows and other changes of the same day:
 Those seeds guided the changes. Fresh ones, 241 to 256, with all three rows, gave **0.168%**, 9.5% for the worst handheld, and 10 unsafe runs of 16.
 They were not run without the changes, so they show only that the limit is still missed, pooled too.
 
-**Tests.** Four in `tests/stake/atlas/test_alerts.py`, from `test_after_news_of_a_restart_ground_is_clear_again_only_when_stakes_say_so` on.
+**Tests.** Four in `tests/stake/hazard_map/test_alerts.py`, from `test_after_news_of_a_restart_ground_is_clear_again_only_when_stakes_say_so` on.
 
 ## Why no handheld can always meet the limit
 
@@ -134,7 +134,7 @@ I did not run that storm on 0.8.0, so it does not show that the one unsafe run o
 
 ## A second look, by an independent tester (a model)
 
-**Still open.** On a later build, seeds 501 to 512 had two unsafe runs, and fresh seeds 701 to 716 had one. There are two causes, and `tests/stake/atlas/test_late_news.py` forces each.
+**Still open.** On a later build, seeds 501 to 512 had two unsafe runs, and fresh seeds 701 to 716 had one. There are two causes, and `tests/stake/hazard_map/test_late_news.py` forces each.
 
 | seeds | stake-rounds | what happened |
 | --- | --- | --- |

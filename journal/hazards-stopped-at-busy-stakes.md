@@ -14,4 +14,4 @@ The 13 cases of those seeds then took 12.6 rounds at the median and 20.1 at wors
 
 **Limit.** A stake whose readings are at risk, as in a refill, still gives the map only 48 bytes.
 
-**Test.** `test_a_hazard_crosses_stakes_that_spend_all_their_bytes_on_finding_their_places` in `tests/stake/atlas/test_map_by_radio.py`.
+**Test.** `test_a_hazard_crosses_stakes_that_spend_all_their_bytes_on_finding_their_places` in `tests/stake/hazard_map/test_map_by_radio.py`.

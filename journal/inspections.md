@@ -15,4 +15,4 @@ seemed to grow by a metre. Readings a step away from the newest are now left out
 
 A crew that replants and inspects at once may see the bar return: the links are read later, and that step is newer than the visit. It could have been a gap. Inspect after the next readings, two hours by default.
 
-**Tests.** `tests/field/test_inspections.py`. On 40 running processes, a route that a 6 m gap had blocked was given after `inspect`.
+**Tests.** `tests/field/zones/test_inspections.py`. On 40 running processes, a route that a 6 m gap had blocked was given after `inspect`.

@@ -44,5 +44,5 @@ and 16 bytes in `/dev/shm` for each host until its run ends.
 
 **No fix exists** if every disk that has the key or its reading is lost: the survivors' state is then that of a survey in which the key was never used.
 
-**Tests:** `test_a_claim_that_is_made_again_...` in `tests/engines/host/test_keys.py` and those after it, of which the one for that last case is expected to
+**Tests:** `test_a_claim_that_is_made_again_...` in `tests/engines/host/idempotency/test_quorum.py` and those after it, of which the one for that last case is expected to
 fail; and `test_a_key_outlives_every_machine_but_one...` and `test_new_keys_are_granted_while_one_of_three_hosts...` in `tests/engines/test_processes_hosts.py`.

@@ -14,4 +14,4 @@ The copy counts as whole only until the next start. Otherwise a host that was th
 A lone host needs the copy too. Another independent tester (a model) had one grant a key twice after a cleaning: the first submission had timed out, and came back with its stake's disk.
 
 **Tests.** `test_new_keys_are_granted_after_a_cleaning_while_one_of_six_hosts_is_dead` and `test_a_lone_host_keeps_the_key_of_a_waiting_submission_through_a_cleaning` in
-`tests/engines/test_processes_hosts.py`, and `test_the_runs_copy_of_the_votes_is_whole_only_if_their_last_life_saved_it` in `tests/engines/host/test_keys.py`.
+`tests/engines/test_processes_hosts.py`, and `test_the_runs_copy_of_the_votes_is_whole_only_if_their_last_life_saved_it` in `tests/engines/host/idempotency/test_quorum.py`.

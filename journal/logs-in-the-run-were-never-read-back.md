@@ -13,7 +13,7 @@ returned to a stake, and `collect` exited 0 without them.
 
 **Their keys.** A host learnt the keys in another's log only as it was offered, so not those of a log that it took back. If the log's owner was lost too, a key's homes could hear from every host and
 still not know the key. An independent tester (a model) read this from the code. A host now learns the keys in all its logs before it answers anyone:
-`test_a_host_knows_the_keys_in_the_logs_that_it_keeps_for_others` in `tests/engines/host/test_acks.py`.
+`test_a_host_knows_the_keys_in_the_logs_that_it_keeps_for_others` in `tests/engines/host/replication/test_commit.py`.
 
 **A lead that was no bug.** A tester (a model) once saw two readings take 100 rounds to return after such a cleaning. A reading across two hosts is in one host's log, and reaches its other end by radio. On three real hosts with 36 stakes
 and no link outages, all 9,968 copies were back in 11 rounds. With the default outages 17 of 9,572 were late, the last until round 113, and one link was dead for 109 of those rounds. Saved disks now make that journey needless.

@@ -10,4 +10,4 @@ Entry: new
 
 **Still open.** The alarms stand in `status`, and handhelds bar the ground round the stake's old and new places.
 
-**Tests.** `test_a_lost_alarm_from_far_off_counts_only_while_the_stake_is_silent` in `tests/field/test_vanished.py`. The last of `tests/stake/test_lookout.py` is expected to fail.
+**Tests.** `test_a_lost_alarm_from_far_off_counts_only_while_the_stake_is_silent` in `tests/field/zones/test_vanished.py`. The last of `tests/stake/integrity/test_failure_detector.py` is expected to fail.

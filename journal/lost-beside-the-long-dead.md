@@ -9,7 +9,7 @@ after a neighbour that had drifted out of range, and was a witness days later wh
 
 **Fix.** Only stakes that were first missed within 100 rounds of each other count together. One that may have drifted off is given up after as long.
 
-**Tests.** The last two of `tests/stake/test_lookout.py`. The second stages the witnesses; a sim of 50 days of shear did not finish in the time that I gave it.
+**Tests.** The last two of `tests/stake/integrity/test_failure_detector.py`. The second stages the witnesses; a sim of 50 days of shear did not finish in the time that I gave it.
 
 ## Storms and clusters: tried, and still open
 

@@ -11,4 +11,4 @@ A sighting whose links were read a day before all the others' is now kept, and m
 
 **A wrong guess.** The first rule kept a sighting if half its stakes were in no other. But stakes that are planted later are filled into the earlier banks, so it was dropped all the same.
 
-**Tests.** `test_more_stakes_beside_a_crevasse_do_not_move_the_start_of_its_opening` and the next, in `tests/field/test_drift.py`.
+**Tests.** `test_more_stakes_beside_a_crevasse_do_not_move_the_start_of_its_opening` and the next, in `tests/field/crevasses/test_drift.py`.

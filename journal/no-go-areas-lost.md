@@ -25,6 +25,6 @@ are counted aloud, since a file may hold a whole region. A finished route is che
 The first version failed the property test across 180 degrees: adding and taking off 360 left a ring's ends 1e-9 m apart, so one face was open.
 Rings are closed again after projection.
 
-**Test.** `tests/field/test_avoid.py`, with 60 seeded crossed, collapsed and wrapped shapes.
+**Test.** `tests/field/gis/test_avoid.py`, with 60 seeded crossed, collapsed and wrapped shapes.
 
 **Cost.** An area bars 5 cm beyond its outline. With no `crs`, a GeoJSON file of lone points within 180 by 90 m of the origin is refused, as it may be in degrees.

@@ -13,7 +13,7 @@ and a MultiPolygon with one member in quotes. A Shapefile beside an older `.dbf`
 
 **A wrong guess.** The same tester suspected that clipping an area to the survey's box lets a route pass round it. The box is a kilometre wider than any stake, so no clear ground lies there.
 
-**Tests.** `tests/field/test_avoid.py`: `..garmin_route..`, `..circle..`, `..quoted_member..`, `..older_parts..`.
+**Tests.** `tests/field/gis/test_avoid.py`: `..garmin_route..`, `..circle..`, `..quoted_member..`, `..older_parts..`.
 
 **A bug of the fix.** A second independent tester (a model) found that the search for a radius crashed on a Shapefile with no `.cpg` and a column called `Höhe`.
 The Arrow reader takes names for UTF-8; the plain reader, which the shapes come from, decodes them. Test: `..windows_code_page..`.

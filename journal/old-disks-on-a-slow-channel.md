@@ -46,7 +46,7 @@ Twenty stakes 45 m apart at 125 had none of 12 either way, and took 25 rounds on
 
 **That left** a gap: a link gets about 12 tries, and in a crowded part of the round all can fail.
 
-**Tests.** `tests/stake/test_ledger_slow.py`. **Cost.** On a slow channel even one restart hushes the crowd until its repairs are answered.
+**Tests.** `tests/stake/ledger/test_slow.py`. **Cost.** On a slow channel even one restart hushes the crowd until its repairs are answered.
 
 ## Taking no readings
 
@@ -77,7 +77,7 @@ Longer rounds lift the limit. Other cramped surveys begin 12 rounds later. The s
 
 **A cheaper form, not tried.** Only the stakes of a crowded slot need refuse, and each could count its own rivals from the times at which frames arrive. But those are the stakes that it hears least.
 
-**Tests.** The last five of `tests/stake/test_ledger_slow.py`. `test_a_dense_crowd_loses_no_reading_to_old_disks_and_a_later_wipe` now asks that nothing is acknowledged. `test_no_reading_is_lost` asked for over 100 readings at
+**Tests.** The last five of `tests/stake/ledger/test_slow.py`. `test_a_dense_crowd_loses_no_reading_to_old_disks_and_a_later_wipe` now asks that nothing is acknowledged. `test_no_reading_is_lost` asked for over 100 readings at
 250 and 125 bits a second, which cannot be protected. It asks the same at 500, and its old cases now ask for few readings and no loss.
 
 ## Saying why

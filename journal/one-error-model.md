@@ -40,7 +40,7 @@ ground on a radio of 900 bytes an hour. Moving the point towards the image takes
 
 ## Links
 
-Each account of which links are faulty gives a place and a posterior (`bp/separation.py`). On saved links it left 1 misleading stake-round of 19, where four old rules left none, and 28 to 34 usable
+Each account of which links are faulty gives a place and a posterior (`bp/solution_separation.py`). On saved links it left 1 misleading stake-round of 19, where four old rules left none, and 28 to 34 usable
 ones over 8 m off against 25 (114 with nothing). The one was a rival layout that only the patch, which sees two hops, can find. So that rule stays.
 
 My first version blamed at most one link in a suspect's place, and so was sure of a stake with three agreeing links and one 12 m long. Two NLOS paths instead of one are
@@ -233,7 +233,7 @@ The error is Student-t, with ν degrees of freedom and the scale matrix
 | P | the particles' covariance, made rounder, with a little of the image's | `bp/error_model.py` |
 | f | the variance factor: 0.2 + 0.7 × the misfit of nearby links + 0.35 × the anchors' χ² per degree of freedom | the same |
 | A | what anchors show beyond the particles: a slope in their residuals, a miss at a loose tie, an image that disagrees | `gnss/kriging.py` |
-| L | the spread between accounts of which links are NLOS or wild, and whether the stake's own radio adds to them all | `bp/separation.py` |
+| L | the spread between accounts of which links are NLOS or wild, and whether the stake's own radio adds to them all | `bp/solution_separation.py` |
 | Q | process noise: what the ice may have done since links and fixes were last read | `bp/process_noise.py` |
 
 **L.** Each account has a place and a posterior probability. One above 1 in 10,000 is credible. A miss that the other links cannot

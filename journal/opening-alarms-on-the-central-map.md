@@ -13,4 +13,4 @@ Each time `status` showed `opening` alarms along the gap.
 
 **Still open.** Such gaps under 5 m are closed, but may not be listed. [Wider ones are](gaps-side-by-side-hid-each-other.md).
 
-**Tests.** `tests/field/test_opening_alarms.py`; the second is expected to fail. Its layout is the tester's, since the searches list the pair on some others.
+**Tests.** `tests/field/zones/test_opening_alarms.py`; the second is expected to fail. Its layout is the tester's, since the searches list the pair on some others.

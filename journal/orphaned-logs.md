@@ -12,4 +12,4 @@ buddies would spread them over every machine.
 Another tester found that one machine with a full disk held back every acknowledgement of four sound hosts: both their buddies were on it, and it was still
 heard. Buddies are now on different machines, and one that takes nothing for a second is passed over.
 
-**Tests:** the last three of `tests/engines/host/test_mirror.py`.
+**Tests:** the last three of `tests/engines/host/replication/test_replica.py`.

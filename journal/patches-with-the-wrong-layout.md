@@ -31,7 +31,7 @@ Each stake's patch, baselines, image and mode were compared with the truth in ev
 | patches with a point over 12 deviations out, from simulated lists | 0.30% | 0.05% |
 | stakes with a patch | 94.7% | 97.1% |
 
-`tests/stake/test_patch_rivals.py` has the rate of wrong patches, and `test_awkward_ground.py` a survey of each kind. Ten fresh cliffs and four seeds of the tester's hold too.
+`tests/stake/bootstrap/test_patch_rivals.py` has the rate of wrong patches, and `test_awkward_ground.py` a survey of each kind. Ten fresh cliffs and four seeds of the tester's hold too.
 
 ## What failed
 

@@ -20,7 +20,7 @@ ranged by all the others, and demoted. If stakes that hear few others promote th
 So a spacing needs ranges behind it, and only rises within a life. Plain grids and wide crowds keep the peers that they had.
 
 The turned survey now keeps every promise on 15 seeds, and on 12 with other ids. The restarted one does on 8 seeds, and on 11 of 12 with other ids;
-the twelfth reopened, and missed on median error. `tests/stake/test_dense_nets.py` shows it.
+the twelfth reopened, and missed on median error. `tests/stake/surveys/test_dense_nets.py` shows it.
 
 ## Cost
 

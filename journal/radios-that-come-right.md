@@ -24,4 +24,4 @@ With all radios faulty, 12 surveys end at 87 to 100%. All but the rule for a vot
 **Open.** About one survey in four still misses `recovery`, mostly by a few centimetres of error or reach. Where a district's links jump by one radio's error or by two, its rim can still raise `moved`.
 A second fault within a day of one that no vote saw can pass for a return; the stake then has only its links' misfit to go by.
 
-**Tests.** `tests/stake/test_radios_come_right.py`. `test_the_survey_recovers_in_time` is the expected failure.
+**Tests.** `tests/stake/integrity/test_radios_come_right.py`. `test_the_survey_recovers_in_time` is the expected failure.

@@ -15,4 +15,4 @@ Each boot therefore draws a series, and a receiver syncs the highest number of e
 
 **Cost.** 20 bytes of each packet, and one round trip at a first contact. A host that cannot be heard by another after that one's restart no longer hears it either. With a secret, 6 more bytes of each frame's budget, and one small sync a wake.
 
-**Tests.** `test_recorded_packets_are_not_taken_again_...` in `tests/engines/host/test_network.py`, and `test_with_a_secret_a_recorded_frame_...` in `tests/engines/device/test_devices.py`.
+**Tests.** `test_recorded_packets_are_not_taken_again_...` in `tests/engines/host/transport/test_network.py`, and `test_with_a_secret_a_recorded_frame_...` in `tests/engines/device/test_devices.py`.

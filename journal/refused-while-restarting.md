@@ -14,4 +14,4 @@ And a stake that is full no longer exits 3 for a key that its host knows to be a
 
 **Left as it is.** A folder that does not exist by then exits 2, since it cannot be told from a mistyped name.
 
-**Tests:** the last three of `tests/engines/host/test_client.py`, and `tests/engines/host/test_desk.py`.
+**Tests:** the last three of `tests/engines/host/test_client.py`, and `tests/engines/host/control/test_server.py`.

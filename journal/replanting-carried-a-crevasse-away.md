@@ -21,4 +21,4 @@ Each group that leaves now has its own, about 16 at most. A group of under a six
 
 **Still open.** A move of under about 18 m passes for flow, and several of them add up. One in the first six hours is not seen. Any later search also lists the old readings' crevasse where the stakes now stand.
 
-**Tests.** `tests/field/test_drift.py`; the last is expected to fail.
+**Tests.** `tests/field/crevasses/test_drift.py`; the last is expected to fail.

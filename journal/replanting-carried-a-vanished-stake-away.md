@@ -10,6 +10,6 @@ Entry: new
 
 A first version did this for every dead stake, which would have closed the ground of last year's whole array. One that has no place otherwise still gives no hazard.
 
-**Tests.** The last three of `tests/field/test_vanished.py`.
+**Tests.** The last three of `tests/field/zones/test_vanished.py`.
 
 **Cost.** After a replanting two places may be barred for one stake.

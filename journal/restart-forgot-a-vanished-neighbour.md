@@ -13,7 +13,7 @@ it at boot. A stake that finds that it was moved drops the list.
 **What lost.** Taking the list from the disk's readings needs no new writes, but has every stake that was ever a neighbour. After a
 move that is more than six, which looks like a storm for good, and would hide real losses.
 
-**Cost.** A few more writes in the cold start. **Test:** the last of `tests/stake/test_lookout.py`.
+**Cost.** A few more writes in the cold start. **Test:** the last of `tests/stake/integrity/test_failure_detector.py`.
 
 ## Disks that keep only their readings
 

@@ -35,7 +35,7 @@ Where frames collide nothing was changed, since ages there time the crowd's hush
 **Cost.** One more sync in each wake in which a refill advances. On the scoreboard, `restart-kept` (seeds 1 to 5), `restart-empty` and `heavy-loss` (1 and 2) keep their open shares within 0.001, and their errors within 0.01 m.
 `restart-kept` missed `recovery` on seeds 3 and 5 before, and now on seed 1 too, with a median error of 0.593 m against a limit of 0.580. That miss was not traced.
 
-**Tests.** The last three of `tests/stake/test_ledger_load.py`, and seed 30403 of the property test.
+**Tests.** The last three of `tests/stake/ledger/test_load.py`, and seed 30403 of the property test.
 
 ## Still open: a full log at twice the stated loss
 

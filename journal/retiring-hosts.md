@@ -43,4 +43,4 @@ The list of the retired would not do: a host that dies during one retirement is 
 
 **A fenced host's empty folder** made `check` call `honest` broken in every round, in that tester's load run: the folder lists its stakes and has no estimate. After a declared loss of the disk it now counts as a replacement that has yet to run, so those stakes are unchecked.
 
-**Tests.** A random mix of cuts, reboots and half-spread retirements granted no key twice on 120 fresh seeds. It passed as well on 30 with the digests ignored, so `test_a_keys_new_home_waits_...` forces that case. `test_homes_that_all_return_to_backups_...` in `tests/engines/host/test_keys.py` and those after it; `test_network.py`; `tests/engines/test_retire.py`.
+**Tests.** A random mix of cuts, reboots and half-spread retirements granted no key twice on 120 fresh seeds. It passed as well on 30 with the digests ignored, so `test_a_keys_new_home_waits_...` forces that case. `test_homes_that_all_return_to_backups_...` in `tests/engines/host/idempotency/test_quorum.py` and those after it; `test_network.py`; `tests/engines/test_retire.py`.

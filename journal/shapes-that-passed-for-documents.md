@@ -10,6 +10,6 @@ Entry: new
 
 **Fix.** It is a document only if it parses and has no shapes. The other three are refused by name too.
 
-**Test.** `tests/field/test_avoid.py`, `..does_not_pass_for_a_document`.
+**Test.** `tests/field/gis/test_avoid.py`, `..does_not_pass_for_a_document`.
 
 **A bug of the fix.** A second independent tester (a model) found that ArcGIS's `NAME.geojson.xml` was refused. Beside its file, it is metadata. Test: `..metadata..`.

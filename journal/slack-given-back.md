@@ -3,9 +3,9 @@
 Entry: H14, H17, H18, H22, H23
 
 Thin surveys and cold starts had fallen to 81 to 89.5% since c57a58f took the bias out of the quadrature with a rare error. It is back, and a semi-axis is the longer of the two rules
-(`tests/stake/test_region.py`). With the other fixes of the estimate, 3,000 stakes over 120 rounds had an open share of 0.904, against 0.913 (seed 7001).
+(`tests/stake/publish/test_region.py`). With the other fixes of the estimate, 3,000 stakes over 120 rounds had an open share of 0.904, against 0.913 (seed 7001).
 
-It is no cure for errors of many deviations. `tests/stake/test_known_misses.py` has those that were reproduced:
+It is no cure for errors of many deviations. `tests/stake/surveys/test_known_misses.py` has those that were reproduced:
 
 | miss | how often | traced to | tried |
 |---|---|---|---|

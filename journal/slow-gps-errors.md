@@ -19,4 +19,4 @@ A region's bias term takes the receiver's own part with its other errors, and th
 
 I did not measure the filter and the bias term apart.
 
-**Test.** `tests/stake/test_slow_gps_errors.py`.
+**Test.** `tests/stake/gnss/test_slow_gps_errors.py`.

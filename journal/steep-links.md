@@ -15,5 +15,5 @@ Particles now carry each stake's altimeter (`radio/slope.py`), and a patch's ran
 | particles only | 72% | 3 |
 | and patches | holds | 2 |
 
-`tests/stake/test_slope.py` shows the fix. It is partial: one of six seeds of the tester's survey dips to 86% for two rounds, and the two layouts, where few links cross a step of 80 m, fall to 65 and 67%.
+`tests/stake/radio/test_slope.py` shows the fix. It is partial: one of six seeds of the tester's survey dips to 86% for two rounds, and the two layouts, where few links cross a step of 80 m, fall to 65 and 67%.
 `test_known_misses.py` has one of them.

@@ -17,7 +17,7 @@ gave new stakes their time, so 13 of 15 readings were dated a year late.
 The *designation* is `survey`, `start` in UTC and the CRS as PROJ spells it. A CRC is linear, so a frame that was sealed under another seed always fails.
 Two surveys have the same seed once in 2³². A stake's twin in another named survey has its ranging address once in 2⁴⁸, or once in 2³² on a radio with 32 address bits.
 
-`tests/stake/test_two_surveys.py` plays every frame of one survey to every stake of another with the same ids. The estimates equal those of a survey that is alone,
+`tests/stake/surveys/test_two_surveys.py` plays every frame of one survey to every stake of another with the same ids. The estimates equal those of a survey that is alone,
 bit for bit, whether the name, the start or the CRS differs.
 
 **What is left.** I first masked the ranging addresses of every real stake. But radios on test benches derive the address from the id, as the wire format said they could.

@@ -8,4 +8,4 @@ Entry: new
 
 **Fix.** The radio's always stay. Where the tape's are commoner, those before and after the radio's are added, with the bias that the nearest pair shows, from -1.5 to 15 m.
 
-**Tests.** The last two of `tests/field/test_rates.py`.
+**Tests.** The last two of `tests/field/links/test_rates.py`.

@@ -33,4 +33,4 @@ The page follows a crevasse back through such names by the links that they share
 
 No search comes before the sixth hour, so a replanting before it had no earlier places to be compared with. Those at a quarter, a half, one, two and four hours now serve, and only an eve that they show is searched. A fixed search at 45 minutes had broken five other tests.
 
-**Tests.** The last three of `tests/field/test_inventory.py`; the last of `test_map.py`, in a browser; and `test_a_crevasse_stays_in_the_ice_when_the_stakes_are_replanted_in_the_first_hours`.
+**Tests.** The last three of `tests/field/crevasses/test_inventory.py`; the last of `test_map.py`, in a browser; and `test_a_crevasse_stays_in_the_ice_when_the_stakes_are_replanted_in_the_first_hours`.

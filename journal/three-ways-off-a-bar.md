@@ -30,4 +30,4 @@ In 31 random seasons with winters, replantings, shear and inspections, the true 
 Those may be a limit, but the block is not: its links' own trends from before the outage rule out such shear. Using them would also bar every link whose stake leant or was reset over a winter,
 and that cost has not been measured. `test_a_narrow_gap_that_opens_behind_a_block_while_its_stakes_are_off_is_barred` is an expected failure.
 
-**Tests.** The last two of `tests/field/test_drift.py`, and the last of `tests/field/test_inspections.py`.
+**Tests.** The last two of `tests/field/crevasses/test_drift.py`, and the last of `tests/field/zones/test_inspections.py`.

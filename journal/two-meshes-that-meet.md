@@ -24,7 +24,7 @@ Forgetting the younger mesh and joining as new stakes do would have been shorter
 | planted apart | | 1.00 |
 
 Two patches of one era that the ice has moved 19 m apart are joined by their links alone, which takes 25 to 50 rounds, with coverage at 100%.
-`tests/stake/test_meshes.py` shows it.
+`tests/stake/bp/test_meshes.py` shows it.
 
 ## Cost
 

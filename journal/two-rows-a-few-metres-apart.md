@@ -17,7 +17,7 @@ A patch now knows when it is that flat (`flat_band_m`). Its log-odds then count 
 | and of 1.5 times (kept) | 1 of those 3, and 0 of 30 more | 0.21 |
 
 At 1.1 the tester's own survey still missed for five rounds, since a twisted stake may be reflected in the band's edge. So in a band this wide only the GPS stakes are usable now.
-The run that is left has 75% in its second round. `tests/stake/test_awkward_ground.py` has four seeds that failed before,
+The run that is left has 75% in its second round. `tests/stake/surveys/test_awkward_ground.py` has four seeds that failed before,
 and that run.
 
 ## The run that was left

@@ -15,6 +15,6 @@ could foretell that.
 then failed. Those had found faults of their own.
 
 **Test.** `test_readings_in_use_are_acknowledged_in_time_though_nine_frames_in_ten_are_then_lost` in
-tests/stake/test_ledger_backlog.py. It looks into the estimator, and not at what the stake reports as used. All four seeds fail without the fix.
+tests/stake/ledger/test_backlog.py. It looks into the estimator, and not at what the stake reports as used. All four seeds fail without the fix.
 
 **Cost.** About 0.8 rounds of every cold start, on 16 layouts of 300 stakes.

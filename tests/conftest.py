@@ -24,5 +24,5 @@ def pytest_sessionstart(session):
     fails, the tests that need a stake fail too and say why.
     """
     if not (hasattr(session.config, "workerinput") or session.config.option.collectonly):
-        script = "from icestake.engines.host.stake_code import warm_up; warm_up()"
+        script = "from icestake.engines.host.forkserver.stake_code import warm_up; warm_up()"
         subprocess.run([sys.executable, "-c", script], check=False)

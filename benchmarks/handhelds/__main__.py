@@ -28,7 +28,7 @@ from benchmarks.trial import parse_seeds
 from icestake.engines.firmware import Stake, warm_up
 from icestake.engines.sim import run_sim
 from icestake.record.check import check_runs
-from icestake.stake.atlas.atlas import Atlas
+from icestake.stake.hazard_map.mapper import Mapper
 from icestake.world.builtin import Layout, Survey, survey
 from icestake.world.builtin.scenarios import FAST_BOUND, FAST_ICE_M_PER_DAY, ROUND_S, frostmark, storm_fault
 from icestake.world.scenario import load_scenario
@@ -61,8 +61,8 @@ def with_handhelds(made: Survey, seed: int) -> Survey:
 
 
 def metered(spent: Any, overhead_bytes: int) -> None:
-    """Adds the frames, bytes and seconds of every stake's atlas to `spent`, which forked workers share."""
-    speak = Atlas.speak
+    """Adds the frames, bytes and seconds of every stake's mapper to `spent`, which forked workers share."""
+    speak = Mapper.speak
 
     def timed(*arguments: Any) -> list[bytes]:
         began_s = time.perf_counter()
@@ -75,7 +75,7 @@ def metered(spent: Any, overhead_bytes: int) -> None:
             cells[2] += min(took_s, 2e-3)  # longer, the process was not running
         return sent
 
-    Atlas.speak = timed  # type: ignore[method-assign]
+    Mapper.speak = timed  # type: ignore[method-assign]
 
 
 def trial(task: tuple[str, int], stakes: int, workers: int, twin: bool, data: Path, keep: Path | None) -> dict:
@@ -87,7 +87,7 @@ def trial(task: tuple[str, int], stakes: int, workers: int, twin: bool, data: Pa
         warm_up()
         figures: dict[str, Any] = {"name": name, "seed": seed}
         if twin:
-            usage = run_sim(scenario, folder / "twin", workers, frozenset({"atlas"}), Stake)
+            usage = run_sim(scenario, folder / "twin", workers, frozenset({"map"}), Stake)
             figures["twin"] = check_runs(folder / "twin", central=False).measures | {"cpu_s": usage.cpu_s}
         metered(spent := multiprocessing.get_context("fork").Array("d", 3), scenario.sheet.radio.frame_overhead_bytes)
         usage, report = run_sim(scenario, out, workers, make_stake=Stake), check_runs(out, central=False)

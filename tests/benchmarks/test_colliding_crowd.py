@@ -2,7 +2,7 @@
 
 from benchmarks.refills import crowd
 from icestake.world.scenario import load_scenario
-from tests.stake.test_stake_in_the_sim import judged
+from tests.stake.surveys.test_stake_in_the_sim import judged
 
 
 def test_no_stake_misleads(tmp_path):

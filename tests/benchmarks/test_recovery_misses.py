@@ -6,8 +6,8 @@ from benchmarks.campaign import run_seed
 from benchmarks.refills import trial
 from icestake.world.scenario import load_scenario
 from tests.stake.plots import Plot
-from tests.stake.test_known_misses import CASES, LONG
-from tests.stake.test_stake_in_the_sim import judged
+from tests.stake.surveys.test_known_misses import CASES, LONG
+from tests.stake.surveys.test_stake_in_the_sim import judged
 
 pytestmark = pytest.mark.xfail(reason="error or reach does not return in time", raises=AssertionError, strict=False)
 

@@ -16,7 +16,7 @@ from click.testing import CliRunner
 from icestake.cli import main
 from icestake.engines.host import client, system
 from icestake.engines.host.capacity import STAKE_BYTES
-from icestake.engines.host.heap import HAS_IMMORTALS
+from icestake.engines.host.forkserver.heap import HAS_IMMORTALS
 from icestake.errors import UserError
 from icestake.record.reader import Record
 from icestake.storage.sqlite import disk_path, read_disk

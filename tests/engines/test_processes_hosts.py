@@ -14,10 +14,12 @@ from click.testing import CliRunner
 
 from icestake.cli import main
 from icestake.engines import processes
-from icestake.engines.host import client, keys, packets, votes
+from icestake.engines.host import client
 from icestake.engines.host.addresses import read_hosts
+from icestake.engines.host.idempotency import quorum, store
 from icestake.engines.host.pace import STALE_ROUNDS
 from icestake.engines.host.share import Share
+from icestake.engines.host.transport import packets
 from icestake.errors import LaterError, UserError
 from icestake.record.folders import refuse_other_runs
 from icestake.record.reader import Record
@@ -344,7 +346,7 @@ def test_a_lone_host_keeps_the_key_of_a_waiting_submission_through_a_cleaning(tm
         hosts.stop()
         shutil.rmtree(hosts.data[0])
         if loses_votes:
-            (hosts.runs[0] / "disks" / votes.FILE).write_bytes(b"junk" * 500)
+            (hosts.runs[0] / "disks" / store.FILE).write_bytes(b"junk" * 500)
         hosts.start(0)
         answer(hosts.runs[0], "s1")
         with pytest.raises(UserError, match="already names another reading"):
@@ -563,7 +565,9 @@ def test_a_collection_from_a_replaced_host_waits_for_mirrors_that_answer_late(th
 
 def test_a_key_outlives_every_machine_but_one_that_keeps_a_copy_of_its_reading(tmp_path):
     machines = [[index] for index in range(4)]
-    key = next(name for name in map("tape {}".format, range(99)) if 1 not in keys.homes(machines, keys._digest(name)))
+    key = next(
+        name for name in map("tape {}".format, range(99)) if 1 not in quorum.homes(machines, quorum._digest(name))
+    )
     with fleet(tmp_path, write(tmp_path / "scenario", line(12), duration_s=FOREVER_S), 4, SPEEDUP) as four:
         for stake in IDS[::3]:
             answer(four.runs[0], stake)

@@ -15,13 +15,13 @@ from icestake.field.ground import Ground
 from icestake.field.handheld_map import Word
 from icestake.field.map.frames import COLOURS
 from icestake.field.map.page import _globe, write_ground_page
-from icestake.field.route import MARGIN_M, NoRouteError, find_route
-from icestake.field.shortest import shortest_way
+from icestake.field.routing.route import MARGIN_M, NoRouteError, find_route
+from icestake.field.routing.shortest import shortest_way
 from icestake.field.survey import Survey
 from tests.field.browser import CHROMIUM, browser
 from tests.field.support import write
 from tests.field.test_commands import icestake
-from tests.field.test_inspections import ACROSS, NOTE, ORIGIN, XY, gap_run, inspect
+from tests.field.zones.test_inspections import ACROSS, NOTE, ORIGIN, XY, gap_run, inspect
 
 
 def share_of(picture, colour):

@@ -12,7 +12,7 @@ import shapely
 from icestake.errors import UserError
 from icestake.field.handheld_map import vouched_xy
 from icestake.field.survey import Survey
-from icestake.stake.atlas.grid import Chart
+from icestake.stake.hazard_map.grid import Chart
 from icestake.stake.ports import DAY_S
 from tests.field.plan.test_terrain import CRS, save
 from tests.record.planted import X0, Y0, Planted, place

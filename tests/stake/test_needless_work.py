@@ -4,8 +4,8 @@ import numpy as np
 import pytest
 
 from icestake.stake.bootstrap import anchors, local_frame
+from icestake.stake.bootstrap.path_lengths import PX, ROAD, V
 from icestake.stake.bootstrap.resection import has_news
-from icestake.stake.bootstrap.roads import PX, ROAD, V
 from icestake.stake.gnss.beacons import PATH, TAG, TIME, VARIANCE, VX, X
 from icestake.stake.ports import address
 from icestake.stake.publish import slack

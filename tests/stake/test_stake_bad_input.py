@@ -9,7 +9,7 @@ import random
 import pytest
 
 from icestake.errors import UserError
-from icestake.stake.atlas.frames import FIRST
+from icestake.stake.hazard_map.frames import FIRST
 from icestake.stake.ports import Fix, Frame, address
 from icestake.stake.radio import wire
 from tests.stake.net import ROUND_S, SEED, Net, grid, opened, reach_m, rewritten, sealed

@@ -17,7 +17,7 @@ from icestake.storage.copies import disk_folder
 from icestake.storage.salvage import salvage
 from icestake.storage.saving import save_disks, take_back_disks
 from icestake.storage.sqlite import SqliteDisk, disk_path, read_disk
-from tests.engines.host.test_mirror import some_acks
+from tests.engines.host.replication.test_replica import some_acks
 from tests.storage.test_sqlite import OWN, PEERS, some
 
 ACKS = some_acks(0, 0, 300)

@@ -20,9 +20,9 @@ def command(runs: tuple[Path, ...], out: Path | None, as_json: bool, at_s: float
     """List every crevasse seen so far, with its opening and rate, and give each link's rate. Intervals are 95%."""
     import shapely
 
-    from icestake.field.crevasses import expected_false
+    from icestake.field.crevasses.detect import expected_false
     from icestake.field.export import crevasse_facts, link_table
-    from icestake.field.formats import check_destination
+    from icestake.field.gis.formats import check_destination
     from icestake.field.survey import Survey, sensitivity_text
     from icestake.storage.csv_file import write_csv
     from icestake.world.run_folder import refuse_own_file

@@ -26,7 +26,7 @@ def command(runs: tuple[Path, ...], out: Path, tracks: bool, at_s: float | None)
     .csv      one row a stake
     """
     from icestake.field import export
-    from icestake.field.formats import SUFFIXES, check_destination, write_layers
+    from icestake.field.gis.formats import SUFFIXES, check_destination, write_layers
     from icestake.field.survey import Survey
     from icestake.world.run_folder import refuse_own_file
 
@@ -64,7 +64,7 @@ def command(runs: tuple[Path, ...], out: Path, tracks: bool, at_s: float | None)
 
 def _export_tracks(survey: "Survey", out: Path, suffix: str, end_s: float) -> None:
     from icestake.field.export import track_layers
-    from icestake.field.formats import write_layers
+    from icestake.field.gis.formats import write_layers
     from icestake.field.tracks import read_tracks
 
     with progress(survey, 2) as step:

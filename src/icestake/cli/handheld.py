@@ -31,8 +31,8 @@ def command(run: Path, at: str, out: Path, rounds: int, timeout: float | None) -
 
     It holds the clear ground and the hazards within about 22 radio ranges. If it is blank, this exits with 1.
     """
-    from icestake.engines.host.visitors import unpacked
-    from icestake.field.coordinates import parse_point
+    from icestake.engines.host.control.handheld import unpacked
+    from icestake.field.gis.coordinates import parse_point
     from icestake.field.handheld_map import from_chart, vouched_xy
     from icestake.field.survey import Survey
     from icestake.world.run_folder import load_run_scenario, refuse_own_file

@@ -27,9 +27,9 @@ def command(runs: tuple[Path, ...], area: Path, note: str, span_s: float, at_s: 
     """
     import shapely
 
-    from icestake.field.avoid import read_polygons
-    from icestake.field.inspections import file_of, record_inspection
+    from icestake.field.gis.avoid import read_polygons
     from icestake.field.survey import Survey, time_text
+    from icestake.field.zones.inspections import file_of, record_inspection
 
     if not note.strip():
         raise UserError("--note is empty; say who looked, and what they found")

@@ -26,7 +26,7 @@ def command(runs: tuple[Path, ...], out: Path, truth: bool | None, at_s: float |
 
     The page works offline, and its time slider ends at --at. RUN may be a file from `icestake handheld`.
     """
-    from icestake.field.formats import check_destination
+    from icestake.field.gis.formats import check_destination
     from icestake.field.map.frames import draw_frames, frame_times, true_positions
     from icestake.field.survey import Survey
     from icestake.world.run_folder import refuse_own_file

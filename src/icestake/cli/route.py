@@ -66,11 +66,11 @@ def command(
 
     If there is none, it says why and exits with 1. RUN may be a file from `icestake handheld`.
     """
-    from icestake.field.avoid import read_avoided
-    from icestake.field.coordinates import parse_point
     from icestake.field.export import corner_table, route_layer
-    from icestake.field.formats import SUFFIXES, check_destination, write_layers
-    from icestake.field.route import NoRouteError, find_route
+    from icestake.field.gis.avoid import read_avoided
+    from icestake.field.gis.coordinates import parse_point
+    from icestake.field.gis.formats import SUFFIXES, check_destination, write_layers
+    from icestake.field.routing.route import NoRouteError, find_route
     from icestake.field.survey import Survey
     from icestake.storage.csv_file import write_csv
     from icestake.world.run_folder import refuse_own_file

@@ -51,7 +51,7 @@ def command(
     **devices: str | None,
 ) -> None:
     """Run one real stake on this computer until it is stopped, or do one of the things below."""
-    from icestake.engines.device import hatch
+    from icestake.engines.device import control_socket
     from icestake.engines.device.config import load_config
 
     tasks = status + sum(each is not None for each in (readings, collect, write))
@@ -67,17 +67,17 @@ def command(
     config = load_config(path)
     ids = {address(each): each for each in [config.told.id, *(_load(scenario).stakes.ids if scenario else ())]}
     if status:
-        report = hatch.request(config.disk, do="status")
+        report = control_socket.request(config.disk, do="status")
         click.echo(json.dumps(report) if as_json else _as_text(report, ids))
     elif readings:
-        from icestake.engines.device import crew
+        from icestake.engines.device import collection
 
-        count = crew.copy_readings(config, readings, ids, partial(click.echo, err=True))
+        count = collection.copy_readings(config, readings, ids, partial(click.echo, err=True))
         click.echo(f"Wrote {count:,} readings to {readings}.")
     elif collect:
-        from icestake.engines.device import crew
+        from icestake.engines.device import collection
 
-        click.echo("Collected {:,} readings in {}.".format(*crew.collect(config, collect, ids)))
+        click.echo("Collected {:,} readings in {}.".format(*collection.collect(config, collect, ids)))
     else:
         from icestake.engines.device import station
 

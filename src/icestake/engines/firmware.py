@@ -6,18 +6,18 @@ import numpy as np
 
 from icestake.engines.compiling import run_compiled
 from icestake.engines.script import Script
-from icestake.stake.atlas import drawing, tiles
-from icestake.stake.atlas.sheet import Sheet
 from icestake.stake.bootstrap.hinge import solve_hinge
 from icestake.stake.bootstrap.outpost import place_outpost
 from icestake.stake.bootstrap.patch import unpack_patch
+from icestake.stake.bootstrap.path_lengths import hop_noise
 from icestake.stake.bootstrap.pose import Pose
 from icestake.stake.bootstrap.resection import has_news
-from icestake.stake.bootstrap.roads import hop_noise
 from icestake.stake.bp import strain
 from icestake.stake.core.gaussian import mahalanobis2, norm2
 from icestake.stake.core.particles import new_clouds
 from icestake.stake.core.range_model import fault_log_odds
+from icestake.stake.hazard_map import drawing, tiles
+from icestake.stake.hazard_map.sheet import Sheet
 from icestake.stake.model import model_of
 from icestake.stake.ports import DAY_S, DataSheet, Fix, Frame, StakeConfig
 from icestake.stake.radio.neighbours import Neighbours

@@ -6,7 +6,7 @@ from typing import TYPE_CHECKING
 import numpy as np
 
 from icestake.record.handhelds import HandheldLog
-from icestake.stake.atlas.grid import Chart
+from icestake.stake.hazard_map.grid import Chart
 from icestake.stake.ports import StakeConfig, address
 from icestake.world.emulator import Emulator
 from icestake.world.guests import Guest, Guests, nearest_stake
@@ -16,7 +16,7 @@ from icestake.world.settings import HandheldTable
 from icestake.world.transmissions import Transmissions
 
 if TYPE_CHECKING:
-    from icestake.stake.atlas.handheld import Handheld
+    from icestake.stake.hazard_map.handheld import Handheld
 
 MOST_VISITORS = 256  # that are remembered; the oldest is dropped first
 _ANSWER_STEPS = 2  # from a guest's first word until other shares' frames reach it
@@ -69,7 +69,9 @@ class Handhelds:
     def _wake(self, team: _Team, step: int) -> Transmissions:
         scenario, table, t_s = self._scenario, team.table, self._wake_s(step)
         if team.on is None:
-            from icestake.stake.atlas.handheld import Handheld  # loads Numba, which an emulator does not need otherwise
+            from icestake.stake.hazard_map.handheld import (
+                Handheld,  # loads Numba, which an emulator does not need otherwise
+            )
 
             config = StakeConfig(
                 table.id, 0.0, scenario.box, scenario.round_s, scenario.sheet, survey=scenario.designation

@@ -11,18 +11,19 @@ from dataclasses import replace
 from functools import partial
 from pathlib import Path
 
-from icestake.engines.host import keeping, packets
+from icestake.engines.host import saved_data
 from icestake.engines.host.addresses import Address
 from icestake.engines.host.capacity import check_capacity
 from icestake.engines.host.channel import Loop
 from icestake.engines.host.console import operator_log, signal_check
+from icestake.engines.host.disk_full import with_room
 from icestake.engines.host.health import Health
-from icestake.engines.host.network import Network
-from icestake.engines.host.recollection import collect_lost_parts
-from icestake.engines.host.room import with_room
-from icestake.engines.host.roster import Roster
+from icestake.engines.host.replication.recollection import collect_lost_parts
 from icestake.engines.host.share import STAKE_MODULE, Share
 from icestake.engines.host.supervisor import Supervisor
+from icestake.engines.host.transport import packets
+from icestake.engines.host.transport.network import Network
+from icestake.engines.host.transport.roster import Roster
 from icestake.engines.secret import read_secret
 from icestake.errors import UserError
 from icestake.files import FINISHED_FILE, write_whole
@@ -113,7 +114,7 @@ def _run(share: Share) -> None:
             if disks.absolute().parent != (share.data or out).absolute():
                 log.warning("the stakes' disks are in %s, and stay there", disks)
             roster = Roster((out, disks), share.index)
-            keeping.take_back(out, disks)
+            saved_data.take_back(out, disks)
             collect_lost_parts(share, disks)
             log.warning("starting %s stake processes; the first run also compiles their code", f"{len(share.rows):,}")
             is_dumped = False
@@ -124,7 +125,7 @@ def _run(share: Share) -> None:
                 is_dumped = True
             finally:
                 with_room(partial(recover, out))
-                keeping.save(out, disks, is_dumped)
+                saved_data.save(out, disks, is_dumped)
             with_room(partial(write_whole, out / FINISHED_FILE, b""))
     except OSError as error:
         raise UserError(f"the run cannot go on: {error}") from error

@@ -8,11 +8,11 @@ import numpy as np
 import pyarrow as pa
 import shapely
 
-from icestake.field.coordinates import Box, to_degrees
-from icestake.field.formats import Layer
+from icestake.field.crevasses.inventory import Crevasse
+from icestake.field.gis.coordinates import Box, to_degrees
+from icestake.field.gis.formats import Layer
 from icestake.field.ground import Ground
-from icestake.field.inventory import Crevasse
-from icestake.field.rates import Rates
+from icestake.field.links.rates import Rates
 from icestake.field.shapes import polygons_of, region_polygons
 from icestake.field.survey import STATES, Moment, Survey
 from icestake.field.tracks import Tracks

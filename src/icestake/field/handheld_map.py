@@ -9,11 +9,11 @@ import shapely
 from pydantic import BaseModel, BeforeValidator, ConfigDict, Field, PlainSerializer, ValidationError
 
 from icestake.errors import UserError
-from icestake.field.formats import replacing
+from icestake.field.gis.formats import replacing
 from icestake.field.ground import KINDS, Ground, Hazard
 from icestake.field.survey import Survey, time_text
 from icestake.record.handhelds import shape_of
-from icestake.stake.atlas.grid import Chart
+from icestake.stake.hazard_map.grid import Chart
 from icestake.world.document import read_bytes
 
 CAUTION = "A handheld shows only crevasses that open fast. The central map finds slower ones."

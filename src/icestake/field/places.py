@@ -14,7 +14,7 @@ from scipy.sparse import coo_array
 from scipy.sparse.csgraph import connected_components
 from scipy.spatial import cKDTree
 
-from icestake.field.histories import Histories
+from icestake.field.links.histories import Histories
 from icestake.field.shapes import outlines
 from icestake.record.estimates import Estimates
 from icestake.stake.ports import DAY_S, DataSheet

@@ -2,7 +2,7 @@
 
 from pathlib import Path
 
-from icestake.field.zones import SILENT_ROUNDS
+from icestake.field.zones.vouched import SILENT_ROUNDS
 from icestake.record.run import Run
 from icestake.world.run_folder import read_run
 from icestake.world.run_lock import is_in_use

@@ -10,9 +10,9 @@ from typing import Any
 import numpy as np
 
 from icestake.errors import UserError
-from icestake.field.inspections import read_inspections
 from icestake.field.present import behind_s, is_abandoned
-from icestake.field.zones import SILENT_ROUNDS, is_silent
+from icestake.field.zones.inspections import read_inspections
+from icestake.field.zones.vouched import SILENT_ROUNDS, is_silent
 from icestake.record.alarms import standing_alarms
 from icestake.record.estimates import Estimates
 from icestake.record.promises.budget import WINDOW_S

@@ -13,27 +13,27 @@ import numpy as np
 import shapely
 
 from icestake.errors import UserError
-from icestake.field.bars import Bar, Lifts, bars_over, link_bars
-from icestake.field.crevasses import places_of, slowest_shown
+from icestake.field.crevasses.detect import places_of, slowest_shown
+from icestake.field.crevasses.inventory import Crevasse, Inventory
+from icestake.field.crevasses.searches import SEARCH_EVERY_S, Published, search_times, start_times
 from icestake.field.ground import Ground, Hazard, Inspection
-from icestake.field.held_back import held_readings
-from icestake.field.histories import Histories, read_histories
-from icestake.field.inspections import in_force, read_inspections, ridden_on
-from icestake.field.inventory import Crevasse, Inventory
+from icestake.field.links.held_back import held_readings
+from icestake.field.links.histories import Histories, read_histories
+from icestake.field.links.rates import SUDDEN_DAYS, Ranging, Rates, link_rates, tame
+from icestake.field.links.reading_age import readings_age_s
+from icestake.field.links.stepped import stepped_links
 from icestake.field.places import TIGHT_M, longest_axis_m
 from icestake.field.plan.terrain import Terrain, read_terrain
 from icestake.field.present import behind_s, present_s
-from icestake.field.rates import SUDDEN_DAYS, Ranging, Rates, link_rates, tame
-from icestake.field.reading_age import readings_age_s
-from icestake.field.searches import SEARCH_EVERY_S, Published, search_times, start_times
-from icestake.field.stepped import stepped_links
-from icestake.field.stretched import stretched_ground
-from icestake.field.torn import cut_since_s, less_carried_off, torn_links
-from icestake.field.trail import Stops, Trail
-from icestake.field.unanswered import LinkAlarms, opened_links
-from icestake.field.vanished import GRACE_ROUNDS, find_vanished, reported_lost, vanished_hazards, vanished_since_s
-from icestake.field.waypoints import unheard_places
-from icestake.field.zones import find_zones, is_silent
+from icestake.field.zones.bars import Bar, Lifts, bars_over, link_bars
+from icestake.field.zones.broken_links import cut_since_s, less_carried_off, torn_links
+from icestake.field.zones.inspections import in_force, read_inspections, ridden_on
+from icestake.field.zones.stretched import stretched_ground
+from icestake.field.zones.trail import Stops, Trail
+from icestake.field.zones.unanswered import LinkAlarms, opened_links
+from icestake.field.zones.vanished import GRACE_ROUNDS, find_vanished, reported_lost, vanished_hazards, vanished_since_s
+from icestake.field.zones.vouched import find_zones, is_silent
+from icestake.field.zones.waypoints import unheard_places
 from icestake.record.alarms import Standing, standing_alarms
 from icestake.record.estimates import Estimates
 from icestake.record.run import open_run

@@ -5,9 +5,9 @@ from typing import NamedTuple
 
 import numpy as np
 
-from icestake.field.crevasses import places_of
+from icestake.field.crevasses.detect import places_of
 from icestake.field.survey import Survey
-from icestake.field.zones import is_silent
+from icestake.field.zones.vouched import is_silent
 from icestake.stake.ports import DAY_S
 
 _MOST_POINTS, _FEWEST_POINTS, _STAKE_POINTS = 100, 10, 500_000

@@ -9,13 +9,13 @@ from typing import TYPE_CHECKING, Any
 import numpy as np
 import pyarrow as pa
 
-from icestake.stake.atlas.grid import Chart
+from icestake.stake.hazard_map.grid import Chart
 from icestake.storage import parquet
 
 if TYPE_CHECKING:
     import shapely
 
-    from icestake.stake.atlas.handheld import Handheld
+    from icestake.stake.hazard_map.handheld import Handheld
 
 TABLE = "handhelds"
 SCHEMA = pa.schema(

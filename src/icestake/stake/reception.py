@@ -5,8 +5,9 @@ from collections.abc import Callable, Sequence
 from icestake.stake.bootstrap.anchors import Anchors
 from icestake.stake.bp.belief import Belief
 from icestake.stake.bp.censor import Censor
-from icestake.stake.castaway import Castaway
-from icestake.stake.footing import Footing
+from icestake.stake.integrity.displacement import DisplacementMonitor
+from icestake.stake.integrity.isolation import IsolationMonitor
+from icestake.stake.integrity.stale_altitude import StaleAltitude
 from icestake.stake.ledger.ledger import Ledger
 from icestake.stake.model import Model
 from icestake.stake.radio import wire
@@ -14,7 +15,6 @@ from icestake.stake.radio.neighbours import MODES, Neighbours, Peer
 from icestake.stake.radio.outbox import Outbox
 from icestake.stake.schedule.crowd import Crowd
 from icestake.stake.schedule.stride import Stride
-from icestake.stake.stale_altitude import StaleAltitude
 
 MARGIN_ROUNDS = 15  # a neighbour that is back may also have lost every copy of a record from just before it left
 REPEAT_ROUNDS = 4  # however many neighbours come back at once, records are said again at most this often
@@ -31,15 +31,15 @@ class Reception:
         anchors: Anchors,
         belief: Belief,
         censor: Censor,
-        footing: Footing,
-        castaway: Castaway,
+        displacement: DisplacementMonitor,
+        isolation: IsolationMonitor,
         stale_altitude: StaleAltitude,
         model: Model,
         hears_beliefs: bool,
     ) -> None:
         self._neighbours, self._ledger, self._crowd = neighbours, ledger, crowd
         self._anchors, self._belief, self._censor, self._round_s = anchors, belief, censor, model.round_s
-        self._footing, self._hears_beliefs = footing, hears_beliefs
+        self._displacement, self._hears_beliefs = displacement, hears_beliefs
         self.missed: int | None = None  # the first round that some neighbour has not heard
         self._repeated, self._stride = -REPEAT_ROUNDS, Stride(model.round_s)
         self._bodies: list[tuple[Peer, bytes, float]] = []
@@ -52,8 +52,8 @@ class Reception:
             wire.POSE: anchors.neck.hear,
             wire.HAND: anchors.hand.hear,
             wire.STRETCH: anchors.frame.stretch.hear,
-            wire.MOVED: footing.hear_warning,
-            wire.ADRIFT: castaway.hear,
+            wire.MOVED: displacement.hear_warning,
+            wire.ADRIFT: isolation.hear,
             wire.TRAVEL: stale_altitude.hear,
         }
 
@@ -121,7 +121,7 @@ class Reception:
             if ousted:
                 self._forget(ousted)
         elif is_reborn:
-            self._footing.meet(peer, now_s)
+            self._displacement.meet(peer, now_s)
             self._censor.greet()
             self._forget(peer)
             peer.boot, peer.met, peer.tries = message.boot, neighbours.round, 0

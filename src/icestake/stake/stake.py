@@ -6,10 +6,10 @@ from icestake.stake.bootstrap.anchors import Anchors
 from icestake.stake.bp.belief import Belief
 from icestake.stake.clock.timekeeper import Timekeeper
 from icestake.stake.core.alarms import Alarms
-from icestake.stake.footing import Move
+from icestake.stake.incarnation import Incarnation
+from icestake.stake.integrity.displacement import Move
 from icestake.stake.ledger.disk import Disk
 from icestake.stake.ledger.ledger import FIRST_BOOT_ROUNDS
-from icestake.stake.life import Life
 from icestake.stake.model import model_of
 from icestake.stake.ports import Fix, Frame, Gauges, Output, Reading, StakeConfig, address
 from icestake.stake.radio.answers import Answers
@@ -20,12 +20,12 @@ from icestake.stake.schedule.stride import DEAF_ROUNDS, Stride
 
 
 class Stake:
-    """Implements `ports.StakeLike`. It holds what lasts from boot to crash, and a `Life` holds the rest.
+    """Implements `ports.StakeLike`. It holds what lasts from boot to crash, and a `Incarnation` holds the rest.
 
     A new life begins when the neighbours' time replaces the stake's own, or the stake finds that it was moved.
 
     `config.without` lets benchmarks switch off "particles" (the neighbours' messages), "alignment" (the particles'
-    spread, for the variance of textbook belief propagation), "modes", "widening", "censoring" or "atlas" (the map).
+    spread, for the variance of textbook belief propagation), "modes", "widening", "censoring" or "map".
     """
 
     def __init__(self, config: StakeConfig, disk: Disk, now_s: float) -> None:
@@ -38,7 +38,7 @@ class Stake:
         self._duplicates = Duplicates(config.sheet.radio)
         self._stride, self._wakes = Stride(config.round_s), 0
         self._lasting = config, model, disk, self._clock, self._budget, self.alarms
-        self.life = Life(*self._lasting)
+        self.life = Incarnation(*self._lasting)
 
     @property
     def neighbours(self) -> Neighbours:
@@ -66,7 +66,7 @@ class Stake:
         old_s, self._wakes = clock.now_s, self._wakes + 1
         self._stride.note(self._wakes, old_s)
         self.alarms.is_deaf = self._stride.rounds > DEAF_ROUNDS
-        if move := self.life.footing.move():
+        if move := self.life.displacement.move():
             self._begin_again(move, "its ranges have jumped as if it was moved, so it seeks its place anew")
         is_awake = self.life.hear(heard, bool(fixes))
         self._answers.pay(self._budget)
@@ -100,7 +100,7 @@ class Stake:
     def _begin_again(self, move: Move | None, why: str) -> None:
         for about, kind in sorted(self.alarms.standing):
             self.alarms.set(about, kind, False)
-        self.life = Life(*self._lasting, move)
+        self.life = Incarnation(*self._lasting, move)
         self.life.notes.append(why)
         if self._altitude_m is not None:
             self.life.take_altitude(self._altitude_m)

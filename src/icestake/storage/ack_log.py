@@ -24,7 +24,7 @@ from icestake.files import (
 )
 from icestake.stake.ports import Reading
 
-log = logging.getLogger("icestake.engines.host.mirror")  # whose messages go to host.log
+log = logging.getLogger("icestake.engines.host.replication.replica")  # whose messages go to host.log
 
 SUFFIX = ".acks1"  # the digit is the format's version
 _FIELDS = struct.Struct("<dQQQddB")  # time, stake, a, b, the reading's time, range, length of the key that follows

@@ -16,7 +16,7 @@ import tomli_w
 from click.testing import CliRunner
 
 from icestake.cli import main
-from icestake.engines.device import hatch, station
+from icestake.engines.device import control_socket, station
 from icestake.engines.device.altimeter import Altimeter
 from icestake.engines.device.clock import Clock
 from icestake.engines.device.config import load_config
@@ -258,7 +258,7 @@ class Script:
 
         with (
             own_disk(config),
-            hatch.listening(config.disk) as listener,
+            control_socket.listening(config.disk) as listener,
             closing(Port("", str(cable.path), 9600)) as port,
         ):
             self.port = port
@@ -276,10 +276,10 @@ class Script:
 def test_a_stake_whose_folder_was_removed_has_its_disk_its_lock_and_its_socket_again(config):
     with ExitStack() as stack:
         disk = stack.enter_context(own_disk(config))
-        stack.enter_context(hatch.listening(config.disk))
+        stack.enter_context(control_socket.listening(config.disk))
         assert put_back(stack, config, disk) is None
         shutil.rmtree(config.disk.parent)
-        assert put_back(stack, config, disk) and hatch.is_there(config.disk) and config.disk.exists()
+        assert put_back(stack, config, disk) and control_socket.is_there(config.disk) and config.disk.exists()
         with pytest.raises(LaterError, match="already running"), own_disk(config):
             pass
 
@@ -298,7 +298,7 @@ def test_a_stake_whose_folder_was_replaced_by_a_copy_has_its_lock_again(config, 
 def test_a_stake_listens_again_if_a_copy_of_its_socket_took_the_name(config):
     with ExitStack() as stack:
         disk = stack.enter_context(own_disk(config))
-        stack.enter_context(hatch.listening(config.disk))
+        stack.enter_context(control_socket.listening(config.disk))
         (name := config.disk.with_suffix(".socket")).unlink()
         os.mknod(name, stat.S_IFSOCK)  # as `cp -a` does
         assert put_back(stack, config, disk) and put_back(stack, config, disk) is None

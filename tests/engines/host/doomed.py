@@ -8,8 +8,8 @@ import runpy
 import signal
 
 from icestake.engines.host import supervisor
-from icestake.engines.host.network import Network
-from icestake.engines.host.packets import Kind
+from icestake.engines.host.transport.network import Network
+from icestake.engines.host.transport.packets import Kind
 from icestake.stake.ledger import records as ledger_wire
 from icestake.stake.ledger.disk import reading_id
 from icestake.stake.ports import Reading

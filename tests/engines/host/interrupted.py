@@ -4,9 +4,9 @@ import os
 import runpy
 import signal
 
-from icestake.engines.host import crew
+from icestake.engines.host.emulation import collection
 
-save = crew.save_collected
+save = collection.save_collected
 
 
 def save_and_die(*arguments):
@@ -16,5 +16,5 @@ def save_and_die(*arguments):
 
 
 if __name__ == "__main__":
-    crew.save_collected = save_and_die
+    collection.save_collected = save_and_die
     runpy.run_module("tests.engines.host.launch", run_name="__main__")

@@ -4,7 +4,7 @@ from types import SimpleNamespace
 import pytest
 
 from icestake.engines.host.pace import STALE_ROUNDS, Pace
-from tests.stake.ledger_net import ROUND_S, Net
+from tests.stake.ledger.net import ROUND_S, Net
 
 START_AT = 1000.0
 

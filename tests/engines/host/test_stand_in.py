@@ -5,7 +5,7 @@ from types import SimpleNamespace
 
 import numpy as np
 
-from icestake.engines.host import acks
+from icestake.engines.host.replication import commit
 from icestake.stake.ports import Reading, address
 from icestake.storage.ack_log import Ack
 
@@ -18,7 +18,7 @@ def test_a_lost_stakes_stand_in_has_the_readings_that_a_surviving_neighbour_ackn
     share = SimpleNamespace(host_of=np.array([0, 1, 1]), row_of=rows, out=tmp_path, index=0)
     mirror = SimpleNamespace(lost_hosts=lambda: {1}, logged=lambda: [across, inside])
     host, saved = SimpleNamespace(_share=share, _mirror=mirror, _ids=ids), {}
-    host._host_of = partial(acks.Acknowledgements._host_of, host)
-    monkeypatch.setattr(acks, "dump_disks", lambda run, name, disks: saved.update({d.owner: set(d) for d in disks}))
-    acks.Acknowledgements.dump_orphans(host)
+    host._host_of = partial(commit.Acknowledgements._host_of, host)
+    monkeypatch.setattr(commit, "dump_disks", lambda run, name, disks: saved.update({d.owner: set(d) for d in disks}))
+    commit.Acknowledgements.dump_orphans(host)
     assert saved == {lost: {across.reading, inside.reading}, lost_too: {inside.reading}}

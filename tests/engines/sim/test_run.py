@@ -12,7 +12,7 @@ import pyarrow.parquet as pq
 import pytest
 
 from icestake.engines.sim import USAGE_FILE, run_sim
-from icestake.engines.sim.crew import WorkerError
+from icestake.engines.sim.workers import WorkerError
 from icestake.errors import UserError
 from icestake.stake.ledger.disk import Changes
 from icestake.stake.ports import Ellipse, Estimate, Output, Reading, address

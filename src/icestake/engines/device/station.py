@@ -13,7 +13,7 @@ from functools import partial
 from pathlib import Path
 from typing import Any
 
-from icestake.engines.device import hatch
+from icestake.engines.device import control_socket
 from icestake.engines.device.altimeter import Altimeter
 from icestake.engines.device.clock import Clock
 from icestake.engines.device.config import Config
@@ -39,7 +39,7 @@ _IDLE_S = 10.0
 log = logging.getLogger(__name__)
 
 
-def run(config: Config, speedup: float = 1.0, publish: Callable[[hatch.Message], None] | None = None) -> None:
+def run(config: Config, speedup: float = 1.0, publish: Callable[[control_socket.Message], None] | None = None) -> None:
     """Never returns. `publish` gets the status after each wake, with the readings acknowledged in it."""
     clock, devices = Clock(config.start, speedup), config.devices
     secret = read_secret(Path(devices.secret)) if devices.secret else b""
@@ -58,7 +58,7 @@ def run(config: Config, speedup: float = 1.0, publish: Callable[[hatch.Message],
         if devices.altimeter:
             port = stack.enter_context(closing(Port("altimeter", devices.altimeter, devices.altimeter_baud)))
             altimeter = Altimeter(port, config.told, clock)
-        listener = stack.enter_context(hatch.listening(disk.path))
+        listener = stack.enter_context(control_socket.listening(disk.path))
         signer = Signer(secret, disk.path.with_suffix(".heard"))
         station = Station(config, clock, Radio(radio_port, config.told, clock, signer), receiver, listener, altimeter)
         station.upkeep = partial(put_back, stack, config, disk)
@@ -104,7 +104,9 @@ class Station:
             if self._receiver:
                 self._receiver.take_fixes(math.inf)
 
-    def live(self, make_stake: Callable[[float], StakeLike], publish: Callable[[hatch.Message], None] | None) -> None:
+    def live(
+        self, make_stake: Callable[[float], StakeLike], publish: Callable[[control_socket.Message], None] | None
+    ) -> None:
         """Wakes once a round, at a fresh moment of a fixed slot, so that two stakes' frames do not always collide."""
         clock, round_s = self._clock, self._config.told.round_s
         now_s, self._booted_s = clock.now_s(), clock.timer_s()
@@ -123,7 +125,7 @@ class Station:
             if publish:
                 publish(self._status.report() | {"acks": acks})
 
-    def _wake(self, stake: StakeLike) -> list[hatch.Message]:
+    def _wake(self, stake: StakeLike) -> list[control_socket.Message]:
         clock, radio, round_s = self._clock, self._radio, self._config.told.round_s
         self._status.review_devices()
         radio.greet()
@@ -164,7 +166,7 @@ class Station:
         wait_s = min(most_s / self._clock.speedup, _IDLE_S if all(port.is_open for port in readers) else RETRY_S)
         readers = {port: read for port, read in readers.items() if port.is_open}
         if takes_requests:
-            readers[self._listener] = lambda: hatch.serve_one(self._listener, self._answer)
+            readers[self._listener] = lambda: control_socket.serve_one(self._listener, self._answer)
         ready = select.select(list(readers), [], [], wait_s)[0]
         before_s, self._polled_s = self._polled_s, self._clock.timer_s()
         has_stalled = self._polled_s - before_s > wait_s * self._clock.speedup + self._config.told.round_s
@@ -176,7 +178,7 @@ class Station:
             else:
                 readers[each]()
 
-    def _answer(self, request: hatch.Message) -> hatch.Message:
+    def _answer(self, request: control_socket.Message) -> control_socket.Message:
         if self._stake is None:
             return {"problem": f"the stake waits for the survey's start, {math.ceil(-self._clock.now_s())} s from now"}
         match request:

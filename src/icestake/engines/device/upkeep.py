@@ -3,7 +3,7 @@
 import socket
 from contextlib import ExitStack, suppress
 
-from icestake.engines.device import hatch
+from icestake.engines.device import control_socket
 from icestake.engines.device.config import Config
 from icestake.errors import UserError
 from icestake.stake.ledger.disk import DiskError
@@ -14,6 +14,6 @@ def put_back(stack: ExitStack, config: Config, disk: SqliteDisk) -> socket.socke
     """The new listener, if one was needed. What fails is tried again at the next call."""
     with suppress(UserError, OSError, DiskError):
         disk.keep_in_place()  # and its lock, without which this raises
-        if not hatch.is_there(config.disk):
-            return stack.enter_context(hatch.listening(config.disk))
+        if not control_socket.is_there(config.disk):
+            return stack.enter_context(control_socket.listening(config.disk))
     return None

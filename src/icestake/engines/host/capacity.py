@@ -9,7 +9,7 @@ from contextlib import suppress
 from pathlib import Path
 from typing import NamedTuple
 
-from icestake.engines.host.heap import HAS_IMMORTALS
+from icestake.engines.host.forkserver.heap import HAS_IMMORTALS
 from icestake.engines.host.share import MOST_STAKES_PER_EMULATOR, Share
 from icestake.engines.machine import MIB, free_memory_bytes, free_processes
 from icestake.errors import UserError

@@ -9,7 +9,7 @@ from typing import NamedTuple
 
 from icestake.engines.host import system
 from icestake.engines.host.background import Background
-from icestake.engines.host.room import with_room
+from icestake.engines.host.disk_full import with_room
 from icestake.engines.host.share import Share
 from icestake.files import write_whole
 from icestake.record.machines import COUNTS, FOLDER

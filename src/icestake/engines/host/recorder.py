@@ -6,7 +6,7 @@ from functools import partial
 from pathlib import Path
 
 from icestake.engines.host.background import Background
-from icestake.engines.host.room import with_room
+from icestake.engines.host.disk_full import with_room
 from icestake.record.writer import RecordWriter
 
 _LEAST_PERIOD_S = 3.0  # for each writer of its kind on the machine

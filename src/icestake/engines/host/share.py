@@ -16,7 +16,7 @@ from icestake.world.placement import place
 from icestake.world.scenario import Scenario
 from icestake.world.schedule import SLOTS
 
-STAKE_MODULE = "icestake.engines.host.stake_code"
+STAKE_MODULE = "icestake.engines.host.forkserver.stake_code"
 MOST_STAKES_PER_EMULATOR = 500
 _LEAST_STAKES_PER_EMULATOR = 100
 _CORES_PER_EMULATOR = 4  # one emulator keeps about this many busy with stakes

@@ -17,22 +17,23 @@ from pathlib import Path
 
 from tqdm import tqdm
 
-from icestake.engines.host import emulator_process, keeping, system
-from icestake.engines.host.acks import Acknowledgements
+from icestake.engines.host import saved_data, system
 from icestake.engines.host.channel import Channel, Loop
 from icestake.engines.host.console import STDERR, log_fds
-from icestake.engines.host.desk import Desk
-from icestake.engines.host.exchange import Exchange
+from icestake.engines.host.control.server import ControlServer
+from icestake.engines.host.disk_full import with_room
+from icestake.engines.host.emulation import emulator_process
+from icestake.engines.host.emulation.stake_handle import Row
+from icestake.engines.host.forkserver.zygote import start_zygote
 from icestake.engines.host.health import Health, Usage
-from icestake.engines.host.member import Row
-from icestake.engines.host.network import Network
 from icestake.engines.host.pace import Pace
-from icestake.engines.host.room import with_room
+from icestake.engines.host.replication.commit import Acknowledgements
 from icestake.engines.host.share import Share
-from icestake.engines.host.zygote import start_zygote
+from icestake.engines.host.transport.exchange import Exchange
+from icestake.engines.host.transport.network import Network
 from icestake.errors import UserError
 from icestake.record.reader import Record
-from icestake.stake.atlas.grid import Chart
+from icestake.stake.hazard_map.grid import Chart
 from icestake.stake.ports import Reading
 from icestake.storage.ack_log import Ack
 from icestake.world.schedule import SLOTS, step_start_s
@@ -124,7 +125,7 @@ class Supervisor:
             self.exchange = Exchange(self._share, network)
             self.acks = Acknowledgements(self._share, Record(self._share.out), network, self._disks, self._send)
             stack.enter_context(closing(self.acks))
-            self.desk = Desk(self._share, self.loop, network, self.acks, self._disks, self._send)
+            self.desk = ControlServer(self._share, self.loop, network, self.acks, self._disks, self._send)
             stack.enter_context(closing(self.desk))
             self._boot(self.acks.last_published_s)
             try:
@@ -218,7 +219,7 @@ class Supervisor:
                         emulator.channel.send("caught_up")
                 if (now_s := time.monotonic()) >= look_s:
                     look_s = now_s + _LOOK_EVERY_S
-                    keeping.look_after(self._share.out, self._disks)
+                    saved_data.look_after(self._share.out, self._disks)
                 silent_hosts = self.exchange.silent_hosts()
                 for emulator, heard in zip(self._emulators, self.exchange.collect(), strict=True):
                     emulator.order("step", *due, heard, silent_hosts)

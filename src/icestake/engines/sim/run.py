@@ -13,9 +13,9 @@ import numpy as np
 from tqdm import tqdm
 
 from icestake.engines.machine import MIB, free_memory_bytes
-from icestake.engines.sim.crew import Crew, Solo
 from icestake.engines.sim.share import Job, MakeStake, Spent
 from icestake.engines.sim.stops import held_stops
+from icestake.engines.sim.workers import Solo, Workers
 from icestake.errors import UserError
 from icestake.files import write_whole
 from icestake.record.machines import USAGE_FILE
@@ -87,7 +87,7 @@ def _check_memory(stakes: int, workers: int) -> None:
 
 
 def _run(job: Job, workers: int) -> list[Spent]:
-    with held_stops() as stops, closing(Crew(job, workers) if workers > 1 else Solo(job)) as crew:
+    with held_stops() as stops, closing(Workers(job, workers) if workers > 1 else Solo(job)) as crew:
         for number in tqdm(range(job.scenario.rounds), unit="round", disable=None, leave=False):
             for slot in range(SLOTS):
                 crew.step(number * SLOTS + slot)

@@ -9,8 +9,8 @@ from typing import NamedTuple
 import numpy as np
 import shapely
 
+from icestake.field.crevasses.inventory import Crevasse
 from icestake.field.ground import Ground
-from icestake.field.inventory import Crevasse
 from icestake.field.survey import Moment, Survey
 from icestake.world.run_folder import load_run_scenario
 

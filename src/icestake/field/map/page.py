@@ -13,15 +13,15 @@ from typing import Any
 import numpy as np
 import shapely
 
-from icestake.field.coordinates import to_degrees
+from icestake.field.crevasses.inventory import Crevasse
 from icestake.field.export import crevasse_facts
-from icestake.field.formats import replacing
+from icestake.field.gis.coordinates import to_degrees
+from icestake.field.gis.formats import replacing
 from icestake.field.ground import KINDS, Ground, Inspection
 from icestake.field.handheld_map import CAUTION, Word
-from icestake.field.inventory import Crevasse
+from icestake.field.links.reading_age import NEAR, link_ages_s
 from icestake.field.map.frames import COLOURS, LARGEST_DRAWN_M, Frame, ground_bounds, view_bounds
-from icestake.field.reading_age import NEAR, link_ages_s
-from icestake.field.route import MARGIN_M, longest_step_m, walkable_ground
+from icestake.field.routing.route import MARGIN_M, longest_step_m, walkable_ground
 from icestake.field.shapes import polygons_of
 from icestake.field.survey import STATES, Moment, time_text
 

@@ -17,9 +17,9 @@ from mpl_toolkits.axes_grid1.anchored_artists import AnchoredSizeBar
 from scipy.spatial import cKDTree
 from shapely.plotting import patch_from_polygon
 
-from icestake.field.formats import replacing
+from icestake.field.crevasses.inventory import Crevasse
+from icestake.field.gis.formats import replacing
 from icestake.field.ground import KINDS, Ground
-from icestake.field.inventory import Crevasse
 from icestake.field.map.frames import COLOURS, LARGEST_DRAWN_M, Frame, ground_bounds, view_bounds
 from icestake.field.shapes import polygons_of
 from icestake.field.survey import STATES, time_text

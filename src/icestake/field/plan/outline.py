@@ -17,9 +17,9 @@ from pyogrio.errors import DataLayerError, DataSourceError
 from pyproj import CRS, Transformer
 
 from icestake.errors import UserError
-from icestake.field.archives import vector_files
+from icestake.field.gis.archives import vector_files
+from icestake.field.gis.written_corners import refuse_skipped
 from icestake.field.shapes import polygons_of
-from icestake.field.written_corners import refuse_skipped
 from icestake.world.map_scale import TRUE_TO_SCALE, grid_scales, utm_zone
 
 ALL = "all"

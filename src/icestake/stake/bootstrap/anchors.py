@@ -5,12 +5,12 @@ import math
 from collections.abc import Sequence
 
 from icestake.stake.bootstrap.baselines import Baselines
-from icestake.stake.bootstrap.hand import Hand
+from icestake.stake.bootstrap.chirality import Chirality
 from icestake.stake.bootstrap.local_frame import LocalFrame
 from icestake.stake.bootstrap.neck import Neck
 from icestake.stake.bootstrap.odds import hands_left, rival_share
+from icestake.stake.bootstrap.path_lengths import ROAD, SURVEYED, over_weak_joints
 from icestake.stake.bootstrap.resection import contradicted, has_news, misled, resect, road_cost
-from icestake.stake.bootstrap.roads import ROAD, SURVEYED, over_weak_joints
 from icestake.stake.core import particles
 from icestake.stake.core.arrays import Floats
 from icestake.stake.core.gaussian import Gaussian
@@ -43,7 +43,7 @@ class Anchors:
         self.beacons = Beacons(neighbours.address, outbox, model)
         self.baselines = Baselines(neighbours, self.frame, self.beacons, outbox, model)
         self.neck = Neck(neighbours, self.frame, self.beacons, self.baselines, outbox, model, self._locate)
-        self.hand = Hand(neighbours, self.frame, outbox)
+        self.hand = Chirality(neighbours, self.frame, outbox)
         self.station = Station(self.beacons, model)
         self.receiver: Receiver | None = None  # the station's, while it may be used
         outrun = min(max(model.bound_m_per_s * model.round_s / OUTRUN_M - 1.0, 0.05), 1.0)

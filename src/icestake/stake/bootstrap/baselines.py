@@ -6,8 +6,7 @@ import math
 import numpy as np
 
 from icestake.stake.bootstrap.local_frame import LocalFrame
-from icestake.stake.bootstrap.returns import Returns
-from icestake.stake.bootstrap.roads import (
+from icestake.stake.bootstrap.path_lengths import (
     BX,
     BY,
     DETOUR,
@@ -22,13 +21,14 @@ from icestake.stake.bootstrap.roads import (
     derive,
     over_weak_joints,
 )
+from icestake.stake.bootstrap.returns import Returns
 from icestake.stake.core.arrays import Floats, Ints
 from icestake.stake.core.bits import read_fields
 from icestake.stake.core.gaussian import mahalanobis2
 from icestake.stake.core.jit import inner, kernel
 from icestake.stake.gnss.beacons import MAX_BEACONS, PATH, TAG, Beacon, Beacons
 from icestake.stake.gnss.flow import SHEAR
-from icestake.stake.gnss.integrity import Figure
+from icestake.stake.gnss.raim import Figure
 from icestake.stake.gnss.witnesses import Fellows
 from icestake.stake.model import Model
 from icestake.stake.radio import wire

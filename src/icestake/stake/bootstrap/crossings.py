@@ -10,8 +10,8 @@ from icestake.stake.bootstrap.baselines import Baselines
 from icestake.stake.bootstrap.hinge import overlay, solve_hinge
 from icestake.stake.bootstrap.local_frame import LocalFrame
 from icestake.stake.bootstrap.patch import LINK_FIELDS, NOISE, ROTATION, Patch, align, moved_into, shared_line
+from icestake.stake.bootstrap.path_lengths import ROAD
 from icestake.stake.bootstrap.pose import HANDS, Pose, handed
-from icestake.stake.bootstrap.roads import ROAD
 from icestake.stake.core.arrays import Floats
 from icestake.stake.core.gaussian import unit
 from icestake.stake.core.particles import Cloud, spread

@@ -20,7 +20,7 @@ from icestake.stake.bootstrap.patch import (
     pack_patch,
     unpack_patch,
 )
-from icestake.stake.bootstrap.roads import edgeness
+from icestake.stake.bootstrap.path_lengths import edgeness
 from icestake.stake.bootstrap.silences import leaves_pairs_out
 from icestake.stake.bootstrap.stretch import Stretch
 from icestake.stake.core.gaussian import Gaussian
@@ -220,7 +220,7 @@ class LocalFrame:
         self._stale |= self.narrow and is_between_two != self._between_two
         self._between_two = is_between_two
 
-    def set_footing(self, footed: bool) -> None:
+    def set_displacement(self, footed: bool) -> None:
         """The links that may carry a position have changed."""
         self.footed, self._refooted = footed, True
 

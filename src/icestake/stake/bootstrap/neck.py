@@ -14,8 +14,8 @@ from icestake.stake.bootstrap.crossings import Crossings, Locate
 from icestake.stake.bootstrap.local_frame import LocalFrame
 from icestake.stake.bootstrap.odds import capped
 from icestake.stake.bootstrap.patch import NOISE
+from icestake.stake.bootstrap.path_lengths import ROAD_UNITS, STRIP_THIN, hop_noise, thinness
 from icestake.stake.bootstrap.pose import HANDS, Pose, average, refine
-from icestake.stake.bootstrap.roads import ROAD_UNITS, STRIP_THIN, hop_noise, thinness
 from icestake.stake.core.particles import SIGMA_OF_CODE, Cloud, new_clouds, sigma_code
 from icestake.stake.gnss.beacons import PATH, Beacons
 from icestake.stake.model import Model

@@ -7,7 +7,7 @@ from typing import NamedTuple
 import numpy as np
 
 from icestake.stake.bootstrap.patch import FLIP, PIVOT, ROTATION, SHIFT
-from icestake.stake.bootstrap.roads import BX, BY, PX, PY, ROAD, V
+from icestake.stake.bootstrap.path_lengths import BX, BY, PX, PY, ROAD, V
 from icestake.stake.core import particles
 from icestake.stake.core.arrays import Floats, Points
 from icestake.stake.core.gaussian import colour, dot, mahalanobis2, solve, unit

@@ -11,7 +11,7 @@ import numpy as np
 
 from icestake.stake.bootstrap.odds import FAULT, blame, rival_share
 from icestake.stake.bootstrap.patch_fit import procrustes
-from icestake.stake.bootstrap.roads import BX, BY, PX, PY, ROAD, SURVEYED, V
+from icestake.stake.bootstrap.path_lengths import BX, BY, PX, PY, ROAD, SURVEYED, V
 from icestake.stake.core import particles
 from icestake.stake.core.arrays import Floats, Ints, Points
 from icestake.stake.core.gaussian import colour, dot, length, mahalanobis2, norm2, solve, unit

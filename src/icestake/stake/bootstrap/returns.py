@@ -6,7 +6,7 @@ still from before, and the ice may have parted anywhere on that road. So the bas
 
 import math
 
-from icestake.stake.bootstrap.roads import SURVEYED, V
+from icestake.stake.bootstrap.path_lengths import SURVEYED, V
 from icestake.stake.core.arrays import Floats
 from icestake.stake.gnss.beacons import Beacons
 from icestake.stake.model import Model

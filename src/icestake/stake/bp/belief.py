@@ -12,11 +12,11 @@ from icestake.stake.bootstrap.anchors import Anchors
 from icestake.stake.bp.choice import Choice
 from icestake.stake.bp.datum import Datum
 from icestake.stake.bp.error_model import ErrorModel
-from icestake.stake.bp.gait import PLAIN, SETTLING, Gait, gait_of
-from icestake.stake.bp.lead import Lead
+from icestake.stake.bp.extrapolation import Extrapolation
 from icestake.stake.bp.meshes import Meshes, Saved
 from icestake.stake.bp.messages import Messages
 from icestake.stake.bp.mode import MOMENTUM, SHIFT, STEP, TOLD, Mode, advance, coast
+from icestake.stake.bp.momentum import PLAIN, SETTLING, Momentum, momentum_of
 from icestake.stake.bp.tie_point import Tie, TiePoint
 from icestake.stake.core.gaussian import Gaussian
 from icestake.stake.core.particles import new_clouds
@@ -47,7 +47,7 @@ class Belief:
         self._neighbours, self._anchors, self._model, self._without = neighbours, anchors, model, without
         self._messages = Messages(neighbours, model, anchors.own_draws)
         self._datum = Datum(anchors, model)
-        self._tie, self._lead = Tie(neighbours, anchors, self._datum, model), Lead()
+        self._tie, self._lead = Tie(neighbours, anchors, self._datum, model), Extrapolation()
         self.meshes = Meshes(neighbours, anchors, self._datum, outbox, model)
         self.choice = Choice(neighbours, anchors, self._messages, self._datum, self.meshes, model, without, saved)
         self.errors = ErrorModel(neighbours, anchors, self.choice, model)
@@ -85,9 +85,9 @@ class Belief:
         return MAX_PEERS + 1 if self.choice.once_two_sided and not self.choice.confirmed else 0
 
     @property
-    def _gait(self) -> Gait:
+    def _momentum(self) -> Momentum:
         choice, span = self.choice, self._anchors.beacons.span_m / self._model.range_m
-        return gait_of(choice.links, len(choice.modes), span, self._neighbours.crowded, self._settled)
+        return momentum_of(choice.links, len(choice.modes), span, self._neighbours.crowded, self._settled)
 
     def update(self, now_s: float, new_images: bool) -> None:
         choice, self._now_s = self.choice, now_s
@@ -112,17 +112,17 @@ class Belief:
     def _catch_up(self) -> None:
         """Coasts through the rounds that the stake slept, and reads the peers' beliefs."""
         neighbours, messages = self._neighbours, self._messages
-        if neighbours.crowded or (gait := self._gait) is PLAIN:
+        if neighbours.crowded or (momentum := self._momentum) is PLAIN:
             messages.read(self._core_peers if neighbours.crowded else 0, self._no_momentum, math.inf)
             return
         if slept := neighbours.round - neighbours.woke_round - 1:
-            self._coast(float(slept), gait)
+            self._coast(float(slept), momentum)
         messages.read(0, self.modes[0].rows[MOMENTUM], float(self._step_rounds) if self._settled else 1.0)
 
-    def _coast(self, rounds: float, gait: Gait) -> None:
+    def _coast(self, rounds: float, momentum: Momentum) -> None:
         mode = self.modes[0]
         self._messages.keep_momentum(mode.rows[MOMENTUM], rounds, False)
-        coast(mode.clouds, rounds, gait.drag, gait.particle_drag)
+        coast(mode.clouds, rounds, momentum.drag, momentum.particle_drag)
 
     def tie_point(self, is_rare: bool) -> TiePoint | None:
         """A GPS stake's tie point, if it has one that should be announced. Called once a round, after `update`.
@@ -149,7 +149,7 @@ class Belief:
         if len(modes) == 1 and stepped:
             self._messages.keep_momentum(modes[0].rows[MOMENTUM], 1.0, True)
         elif len(modes) == 1:
-            self._coast(1.0, self._gait)
+            self._coast(1.0, self._momentum)
         if settled > self._settled and modes:
             modes[0].rows[MOMENTUM][:] *= SETTLING
         self._settled = settled
@@ -163,7 +163,7 @@ class Belief:
     def _advance(self, mode: Mode, may_stand: bool) -> bool:
         """Takes a step, and assesses it unless the last assessment stands. False if the arithmetic broke down."""
         anchors, choice, errors, rows = self._anchors, self.choice, self.errors, mode.rows
-        if (gait := self._gait) is PLAIN:
+        if (momentum := self._momentum) is PLAIN:
             rows[MOMENTUM][:] = 0.0
         elif self._neighbours.crowded and (momentum_m := abs(rows[MOMENTUM][0])) > CROWD_MOMENTUM_M:
             rows[MOMENTUM][:] *= CROWD_MOMENTUM_M / momentum_m
@@ -174,11 +174,11 @@ class Belief:
         if not (stands := may_stand and errors.stands(mode, misfit)):
             self._correct(mode)
         waited = max(self._neighbours.round - self._stepped, 1)
-        if gait is not PLAIN:
+        if momentum is not PLAIN:
             rows[STEP][0] += min(waited, MOST_NUDGES) * self._datum.turn_back(rows[TOLD][0])
         pull = self._datum.pull(choice.age, mode.width_m) if choice.confirmed and anchors.receiver is None else -1.0
         slack = math.inf if choice.woven else SLACK
-        gathering = gait.small_m, gait.carried / waited, gait.resistance  # a slow step says less
+        gathering = momentum.small_m, momentum.carried / waited, momentum.resistance  # a slow step says less
         stepped = advance(mode.clouds, *gathering, anchors.clouds[0], self._unseen_m2, pull, slack, choice.held)
         position, v, b, doubt, mode.moved_m = stepped
         if not math.isfinite(v + abs(position)):

@@ -10,12 +10,12 @@ import math
 from icestake.stake.bootstrap.anchors import Anchors
 from icestake.stake.bp.bend import with_bend
 from icestake.stake.bp.choice import Choice
+from icestake.stake.bp.detachment import Detachment
 from icestake.stake.bp.lag import Lag
-from icestake.stake.bp.lever import leverage_beyond
+from icestake.stake.bp.leverage import leverage_beyond
 from icestake.stake.bp.mode import BEST, Mode
-from icestake.stake.bp.parting import Parting
 from icestake.stake.bp.process_noise import Slip
-from icestake.stake.bp.separation import RIVAL_DEVIATIONS, link_faults
+from icestake.stake.bp.solution_separation import RIVAL_DEVIATIONS, link_faults
 from icestake.stake.core.gaussian import Gaussian
 from icestake.stake.core.particles import shape_of
 from icestake.stake.model import Model
@@ -44,13 +44,13 @@ class ErrorModel:
         self.slip, self.lag = Slip(neighbours, model), Lag(neighbours, model)
         self._doubt_m2, self._first = 0.0, True
         self._faulty_rounds = 0
-        self.radio_jump_m = 0.0  # see `Footing.radio_jump_m`
+        self.radio_jump_m = 0.0  # see `DisplacementMonitor.radio_jump_m`
         self.radio_came_right = False  # stakes that are all muted cannot clear each other's doubt, so this ends it
         self._stands_rounds = min(STANDS_ROUNDS, int(STANDS_M / (model.bound_m_per_s * model.round_s)))
         self._due, self._wait, self._misfit = 0, 1, 1.0  # a round, the rounds before it, and the links' last misfit
         self._fix_m2 = model.sheet.gps.sigma_m**2 + model.sheet.gps.bias_sigma_m**2
         self._diluted_m = DILUTION * model.link_sigma_m
-        self._parting = Parting(model, self._diluted_m)
+        self._parting = Detachment(model, self._diluted_m)
 
     @property
     def radio_faulty(self) -> bool:

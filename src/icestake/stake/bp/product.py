@@ -47,7 +47,7 @@ def _tier(row: Floats) -> int:
 
 
 @inner
-def _footing(peers: Floats) -> tuple[int, int]:
+def _displacement(peers: Floats) -> tuple[int, int]:
     """The deepest tier whose peers, with all deeper ones, can hold a stake. Also how many peers are placed."""
     placed = first = second = third = 0
     for slot in range(len(peers)):
@@ -77,7 +77,7 @@ def read_flags(peers: Floats, share: float, mean_m: float, core_peers: int) -> i
             row[HIDDEN] = hidden_variance(max(0.8 * redundancy, 0.02), math.sqrt(row[VARIANCE]), share, mean_m)
         row[UNREAD], row[SHAKE] = 0.0, row[SHAKE] * SHAKE_DECAY
     core = mutual >= min(CORE_LINKS, linked) and in_core >= core_peers
-    tier = min(_footing(peers)[0] + 1, CORE // TIER) if core else 0
+    tier = min(_displacement(peers)[0] + 1, CORE // TIER) if core else 0
     return LINKS * linked + TIER * tier
 
 
@@ -177,7 +177,7 @@ def relax(
     Returns the number of links used, how much worse they fit than the particles predict, the same averaged over the
     neighbourhood, the largest variance if the peers were exact, and the variance of linearising very short links.
     """
-    footing, placed = _footing(peers)  # afresh, since a peer may have been muted after `read_flags`
+    displacement, placed = _displacement(peers)  # afresh, since a peer may have been muted after `read_flags`
     residuals, used = np.zeros(PARTICLES + 1), 0
     unrest = _unrest(own[0], peers, clouds)
     v = short = seen = expected = rumour = 0.0
@@ -193,7 +193,7 @@ def relax(
             and abs(length(twin - clouds[slot, 0, 0]) - length(own[0] - clouds[slot, 0, 0])) > OFF_AXIS_M
         ):
             continue
-        if core and _tier(row) < footing:
+        if core and _tier(row) < displacement:
             continue
         theirs = clouds[slot, nearest_mode(own[0], clouds[slot], row)]
         u, predicted, variance = _link(own, theirs, row, noise[slot], scale, residuals)

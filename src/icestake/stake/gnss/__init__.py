@@ -1,7 +1,7 @@
 """From GPS fixes to a correction of the mesh: a receiver's track, its integrity, the flood, and kriging.
 
-A GPS stake's `station` sorts its fixes into tracks (`screen`, `receiver`), tests its track against the other receivers
-(`witnesses`, `integrity`), keeps the result (`fault_state`, `charge`) and floods the track with that `verdict`
+A GPS stake's `station` sorts its fixes into tracks (`fix_gate`, `receiver`), tests its track against the others
+(`witnesses`, `raim`), keeps the result (`fault_state`, `charge`) and floods the track with that `verdict`
 (`beacons`). Every stake then interpolates the residuals (`kriging`).
 
 A flooded record is keyed by its anchor, and a newer one replaces it, so loops cannot count it twice. A verdict rests on

@@ -13,7 +13,7 @@ import numpy as np
 
 from icestake.stake.core import particles
 from icestake.stake.core.particles import CLOUD_BYTES, SIGMA_OF_CODE, new_clouds, sigma_code
-from icestake.stake.gnss.integrity import FEW, SMALL_SURVEY_M, turn_share
+from icestake.stake.gnss.raim import FEW, SMALL_SURVEY_M, turn_share
 from icestake.stake.gnss.receiver import Track
 from icestake.stake.gnss.selection import in_line, least_useful
 from icestake.stake.gnss.verdict import SOUND, VERDICT_OF_CODE, Verdict

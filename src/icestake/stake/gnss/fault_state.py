@@ -11,9 +11,9 @@ import numpy as np
 
 from icestake.stake.gnss.beacons import Beacons
 from icestake.stake.gnss.charge import Charge
-from icestake.stake.gnss.integrity import FEW, SMALL_SURVEY_M
+from icestake.stake.gnss.fix_gate import CONFIRMED, WILD, FixGate
+from icestake.stake.gnss.raim import FEW, SMALL_SURVEY_M
 from icestake.stake.gnss.receiver import Receiver, slow_m2
-from icestake.stake.gnss.screen import CONFIRMED, WILD, Screen
 from icestake.stake.gnss.verdict import Verdict
 from icestake.stake.gnss.witnesses import CLEARED, WITNESSES, Fellows, Witnesses
 from icestake.stake.model import Model
@@ -74,7 +74,7 @@ class _Test:
 
 
 class FaultState:
-    def __init__(self, screen: Screen, beacons: Beacons, model: Model) -> None:
+    def __init__(self, screen: FixGate, beacons: Beacons, model: Model) -> None:
         self._screen, self._beacons, self._model = screen, beacons, model
         self._is_small = model.box_radius_m < SMALL_SURVEY_M
         self.verdict = Verdict(checked=False)
@@ -82,7 +82,7 @@ class FaultState:
         self.rounds = 0  # since the first track began
         self.is_witnessed = False  # in this life
         self.suspected_m = 0.0  # the part of the verdict's doubt that has evidence behind it
-        self.turn_m = 0.0  # see `integrity.unchecked_turn_m2`
+        self.turn_m = 0.0  # see `raim.unchecked_turn_m2`
         self._shown_m = 0.0  # among few receivers, the error that their misfit makes credible
         self._jump = 0j  # by which it was seen to go wrong, while it is out for that. This settles a dispute
         self._followed: Receiver | None = None  # the track of the last wake

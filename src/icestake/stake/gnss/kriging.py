@@ -16,7 +16,7 @@ from icestake.stake.core.linalg import factor, substitute
 from icestake.stake.core.particles import PARTICLES, Cloud
 from icestake.stake.gnss.beacons import FIX_ERROR, PATH, TIE_POINT, TIED, TIME, VARIANCE, VX, VY, X, Y
 from icestake.stake.gnss.flow import flow
-from icestake.stake.gnss.integrity import FEW
+from icestake.stake.gnss.raim import FEW
 
 BOUND_DEVIATIONS = 2.5  # the most that ice within the speed bound can do unseen is this many standard deviations
 STEPPED = 0.35  # of an unexplained slope: part of it is a step, as at a surge's edge, and far from most stakes

@@ -10,9 +10,9 @@ from collections.abc import Callable, Sequence
 from icestake.stake.gnss.beacons import LOOSEST_M2, Beacons
 from icestake.stake.gnss.charge import Charge
 from icestake.stake.gnss.fault_state import FIRMING_ROUNDS, SUSPECT_LINKS, FaultState
-from icestake.stake.gnss.integrity import SMALL_SURVEY_M
+from icestake.stake.gnss.fix_gate import CONFIRMED, FixGate
+from icestake.stake.gnss.raim import SMALL_SURVEY_M
 from icestake.stake.gnss.receiver import Receiver
-from icestake.stake.gnss.screen import CONFIRMED, Screen
 from icestake.stake.gnss.verdict import SOUND, Verdict
 from icestake.stake.gnss.witnesses import WITNESSES, Fellows, Witnesses
 from icestake.stake.model import Model
@@ -30,7 +30,7 @@ DEAD_FIXES = 3  # after a storm, the others' fixes may come this much sooner tha
 
 class Station:
     def __init__(self, beacons: Beacons, model: Model) -> None:
-        self._beacons, self._model, self._screen = beacons, model, Screen(model)
+        self._beacons, self._model, self._screen = beacons, model, FixGate(model)
         self._state = FaultState(self._screen, beacons, model)
         self.fitted = False  # it has a receiver, sound or not
         self.tie_m2: float | None = None  # the doubt about its links, once other GPS stakes have checked them

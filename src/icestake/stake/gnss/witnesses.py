@@ -6,10 +6,10 @@ from typing import NamedTuple, Self
 import numpy as np
 
 from icestake.stake.core.arrays import Points
-from icestake.stake.gnss import integrity
+from icestake.stake.gnss import raim
 from icestake.stake.gnss.beacons import PATH, Beacon, Beacons
-from icestake.stake.gnss.integrity import Figure, Finding
 from icestake.stake.gnss.kriging import fix_at
+from icestake.stake.gnss.raim import Figure, Finding
 from icestake.stake.gnss.receiver import Receiver
 from icestake.stake.model import Model
 
@@ -48,28 +48,28 @@ class Witnesses(NamedTuple):
             return Finding(0.0, 0.0, 0.0, np.zeros(1))
         figure, fixes, scale_sigma = self._evidence(receiver, fellows)
         fixes[0] += shift
-        return integrity.examine(figure, fixes, scale_sigma)
+        return raim.examine(figure, fixes, scale_sigma)
 
     def tied_m(self, receiver: Receiver, fellows: Fellows) -> float:
-        """See `integrity.tied_m`."""
-        return integrity.tied_m(*self._evidence(receiver, fellows)) if fellows.slots else 0.0
+        """See `raim.tied_m`."""
+        return raim.tied_m(*self._evidence(receiver, fellows)) if fellows.slots else 0.0
 
     def protection_m2(self, receiver: Receiver, fellows: Fellows) -> tuple[float, float]:
-        """See `integrity.protection_m2`."""
+        """See `raim.protection_m2`."""
         awaited = len(self.beacons.trusted()) - len(fellows.slots)
-        return integrity.protection_m2(*self._evidence(receiver, fellows), awaited)
+        return raim.protection_m2(*self._evidence(receiver, fellows), awaited)
 
     def unchecked_turn_m2(self, receiver: Receiver, fellows: Fellows) -> float:
-        """See `integrity.unchecked_turn_m2`."""
+        """See `raim.unchecked_turn_m2`."""
         figure, _, scale_sigma = self._evidence(receiver, fellows)
-        return integrity.unchecked_turn_m2(figure, scale_sigma, len(self.beacons.witnesses()) == WITNESSES)
+        return raim.unchecked_turn_m2(figure, scale_sigma, len(self.beacons.witnesses()) == WITNESSES)
 
     def implied_m(self, fellows: Fellows) -> float:
-        """See `integrity.implied_m`. If there is a fourth receiver, the others' doubts are about other shapes."""
+        """See `raim.implied_m`. If there is a fourth receiver, the others' doubts are about other shapes."""
         doubts_m = {each.slot: each.verdict.doubt_m for each in self.beacons.trusted()}
         if not len(fellows.slots) == len(doubts_m) == WITNESSES:
             return 0.0
-        return integrity.implied_m(fellows.figure.places, np.array([doubts_m[slot] for slot in fellows.slots]))
+        return raim.implied_m(fellows.figure.places, np.array([doubts_m[slot] for slot in fellows.slots]))
 
     def outrun(self, position: complex) -> tuple[float, float]:
         """As `examine`, where no baseline reaches: a fix is at least no further from another than the road is long."""
@@ -95,7 +95,7 @@ class Witnesses(NamedTuple):
         if len(fellows.slots) < quorum:
             return False
         (places, v, b), fixes = self._placed(fellows, 0.0)
-        finding = integrity.examine(Figure(places[1:], v[1:], b[1:]), fixes, self.model.scale_sigma)
+        finding = raim.examine(Figure(places[1:], v[1:], b[1:]), fixes, self.model.scale_sigma)
         return int(np.count_nonzero(finding.each_wrong < CLEARED)) >= quorum
 
     def _evidence(self, receiver: Receiver, fellows: Fellows) -> tuple[Figure, Points, float]:
@@ -108,7 +108,7 @@ class Witnesses(NamedTuple):
         beacons, model, now_s, tilted_m = self
         carried = [fix_at(beacons.table[slot], now_s, model.bound_m_per_s) for slot in fellows.slots]
         fixes, carried_m = zip(*carried, strict=True)
-        figure = integrity.with_shared_road(fellows.figure, beacons.table[fellows.slots, PATH])
+        figure = raim.with_shared_road(fellows.figure, beacons.table[fellows.slots, PATH])
         v = figure.v + np.r_[own_m2, beacons.plain_m2[fellows.slots] + np.square(carried_m)]
         v = np.maximum(v + LEAST_M2 + (0.5 * tilted_m) ** 2, (1.0 + THINNEST) * np.abs(figure.b))
         return figure._replace(v=v), np.array(fixes)

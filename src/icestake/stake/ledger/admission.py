@@ -11,7 +11,7 @@ from icestake.errors import CollectFirstError, LaterError, UserError
 from icestake.stake.ledger.backlog import Load
 from icestake.stake.ledger.capacity import FIRST_HOUR_S, REFILL_ROUNDS, Means
 from icestake.stake.ledger.disk import Entry, log_order
-from icestake.stake.ledger.log import LOG_BYTES, Book
+from icestake.stake.ledger.log import LOG_BYTES, Log
 from icestake.stake.ledger.packing import rough_bytes
 from icestake.stake.ledger.pending import Outbox
 from icestake.stake.ledger.records import Reply
@@ -90,7 +90,7 @@ class Admission:
         if reading.key and reply in _REASONS:
             _remember(self._refused_there, reading.key, (reading.b, reply, now_s))
 
-    def take_submission(self, reading: Reading, book: Book, outbox: Outbox, now_s: float) -> None:
+    def take_submission(self, reading: Reading, book: Log, outbox: Outbox, now_s: float) -> None:
         """Raises a `UserError` unless the stake that is handed the reading may offer it.
 
         No refusal is final while an earlier offer of the key is unanswered, as the other end may hold that.
@@ -103,7 +103,7 @@ class Admission:
             raise LaterError(f"{error}; an earlier offer of it may still be stored, so keep its key") from error
         self._taken_bytes += rough_bytes(reading)
 
-    def take_offer(self, entry: Entry, code: bytes, book: Book, now_s: float, may_be_acked: bool) -> Reply:
+    def take_offer(self, entry: Entry, code: bytes, book: Log, now_s: float, may_be_acked: bool) -> Reply:
         """HELD if the stake that is asked may store it. It cannot refuse what an earlier life may have promised."""
         reply = self._refused_here.get(code, self._judge(entry.reading, book, now_s))
         if reply is Reply.HELD or may_be_acked:
@@ -114,7 +114,7 @@ class Admission:
         _remember(self._refused_here, code, reply)
         return reply
 
-    def has_room_for_copies(self, readings: list[Reading], book: Book) -> bool:
+    def has_room_for_copies(self, readings: list[Reading], book: Log) -> bool:
         """They leave the room that submissions leave, for following the ice."""
         size = LOG_BYTES + 2 * ADDRESS_BYTES + sum(map(rough_bytes, readings))
         return book.debt_bytes + book.waiting_bytes + size <= CLOSED * self._load.lasting_limit_bytes
@@ -131,7 +131,7 @@ class Admission:
         sizes = accumulate(map(rough_bytes, readings))
         return [reading for reading, size in zip(readings, sizes, strict=True) if size > most_bytes]
 
-    def _judge_submission(self, reading: Reading, book: Book, outbox: Outbox, now_s: float) -> None:
+    def _judge_submission(self, reading: Reading, book: Log, outbox: Outbox, now_s: float) -> None:
         peer, reply, refused_s = self._refused_there.get(reading.key, (None, Reply.HELD, now_s))
         if peer == reading.b and reply is Reply.TAKEN:
             raise _refusal(reading, "the other stake", reply)
@@ -165,7 +165,7 @@ class Admission:
                 "are waiting for stakes that do not; submit it again later"
             )
 
-    def _judge(self, reading: Reading, book: Book, now_s: float) -> Reply:
+    def _judge(self, reading: Reading, book: Log, now_s: float) -> Reply:
         size, limit = rough_bytes(reading), self._load.limit_bytes
         if self._load.is_counting:
             return Reply.LATER
@@ -184,7 +184,7 @@ class Admission:
             self._taken_bytes = 0.0
         self._catching_up_until_s = max(self._catching_up_until_s, now_s + rounds * self._round_s)
 
-    def _refuse_if_late(self, reading: Reading, book: Book, outbox: Outbox, now_s: float) -> None:
+    def _refuse_if_late(self, reading: Reading, book: Log, outbox: Outbox, now_s: float) -> None:
         """Everything that the stake has to deliver may go first. One submission at a time is taken on any radio."""
         links = [link for link in outbox.links.values() if link.peer == reading.b or not link.stalled]
         ahead = [entry.reading for entry in book.waiting] + [each for link in links for each in link.offers.owed]

@@ -13,7 +13,7 @@ from icestake.stake.ledger.capacity import (
     REFILL_ROUNDS,
     Means,
 )
-from icestake.stake.ledger.log import LOG_BYTES, Book, refill_bytes
+from icestake.stake.ledger.log import LOG_BYTES, Log, refill_bytes
 from icestake.stake.ledger.pending import STALLED_SNUBS, STALLED_TRIES, Outbox
 from icestake.stake.ledger.senders import Senders
 
@@ -67,7 +67,7 @@ class Load:
     def note_boot(self, now_s: float, empty: bool) -> None:
         self._booted_s, self._began_empty = now_s, empty
 
-    def review(self, book: Book, outbox: Outbox, now_s: float) -> list[str]:
+    def review(self, book: Log, outbox: Outbox, now_s: float) -> list[str]:
         """Returns any notes for the log."""
         if len(self._senders.lives) != self.census:
             self._take_census()

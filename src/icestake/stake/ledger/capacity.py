@@ -9,8 +9,8 @@ from collections.abc import Iterable
 from dataclasses import dataclass
 from functools import cached_property
 
+from icestake.stake.ledger.dedup import Twins
 from icestake.stake.ledger.records import CURSOR_BYTES, HEAD_BYTES, pack_spare
-from icestake.stake.ledger.twins import Twins
 from icestake.stake.ports import RadioSheet, Reading
 from icestake.stake.radio import wire
 from icestake.stake.radio.air import Air

@@ -16,14 +16,14 @@ from icestake.errors import UserError
 from icestake.stake.ledger import cursor
 from icestake.stake.ledger import records as wire
 from icestake.stake.ledger.admission import Admission
+from icestake.stake.ledger.broadcast_replicas import Spares
 from icestake.stake.ledger.capacity import LEAST_ROOM, Means
-from icestake.stake.ledger.copies import Copies
 from icestake.stake.ledger.disk import Disk, DiskError, Entry, log_order, peer_of
-from icestake.stake.ledger.log import UNASKED_BYTES, Book
+from icestake.stake.ledger.log import UNASKED_BYTES, Log
 from icestake.stake.ledger.packing import rough_bytes
 from icestake.stake.ledger.pending import NEVER, Flight, Link, Outbox
 from icestake.stake.ledger.records import Answers, Batch, Cargo, Cursor, Reply
-from icestake.stake.ledger.spares import Spares
+from icestake.stake.ledger.replicas import Copies
 from icestake.stake.ledger.unfinished import Unfinished
 from icestake.stake.ledger.unreported import Unreported
 from icestake.stake.ports import Reading
@@ -56,7 +56,7 @@ class Exchange:
         unsure_s: float,
     ):
         """An earlier life may have synced readings from before `unsure_s` and died before acknowledging them."""
-        self.book = book = Book(own, disk, means)
+        self.book = book = Log(own, disk, means)
         self.outbox, self.spares = Outbox(own, round_s, means), spares
         self.is_stuck = not book.is_synced  # a commit has failed and may yet show: take nothing until it is made again
         self._own, self._round_s, self._means, self._admission, self._copies = own, round_s, means, admission, copies

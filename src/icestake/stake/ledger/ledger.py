@@ -14,14 +14,14 @@ from icestake.stake.ledger import packing
 from icestake.stake.ledger import records as wire
 from icestake.stake.ledger.admission import Admission
 from icestake.stake.ledger.backlog import Load
+from icestake.stake.ledger.broadcast_replicas import Spares
 from icestake.stake.ledger.capacity import LEAST_ROOM, Means
-from icestake.stake.ledger.copies import Copies
 from icestake.stake.ledger.cursor import hash_of
 from icestake.stake.ledger.disk import DERIVED_ID, Disk, DiskDamagedError, DiskError, Entry, each_once, peer_of
 from icestake.stake.ledger.exchange import Exchange, Synced
 from icestake.stake.ledger.pending import NOTHING, OWN_FRAME, RIDE_ALONG, Link
+from icestake.stake.ledger.replicas import Copies
 from icestake.stake.ledger.senders import MAX_SENDERS, News, RollCall, Rota, Senders
-from icestake.stake.ledger.spares import Spares
 from icestake.stake.ports import Reading
 from icestake.stake.radio.budget import Supply
 

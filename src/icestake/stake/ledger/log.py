@@ -31,7 +31,7 @@ class Tally:
     newest_s: float = 0.0  # of any reading that the peer is known to have had
 
 
-class Book:
+class Log:
     """Looks readings up as if the waiting changes were made, and makes them in one commit, tried until it works."""
 
     def __init__(self, own_address: int, disk: Disk, means: Means) -> None:

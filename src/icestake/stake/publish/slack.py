@@ -7,7 +7,7 @@ error and such a bias in quadrature, and at least a common error beside the whol
 
 import math
 
-from icestake.stake.gnss.integrity import SMALL_SURVEY_M
+from icestake.stake.gnss.raim import SMALL_SURVEY_M
 from icestake.stake.model import Model
 
 RISK = 0.015  # that the error is beyond the radius

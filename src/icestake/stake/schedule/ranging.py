@@ -10,9 +10,9 @@ from collections.abc import Sequence
 import numpy as np
 
 from icestake.stake.core.arrays import Floats
+from icestake.stake.ledger.dedup import Twins
 from icestake.stake.ledger.ledger import Ledger
 from icestake.stake.ledger.packing import TICK_S
-from icestake.stake.ledger.twins import Twins
 from icestake.stake.model import Model
 from icestake.stake.ports import DAY_S, Logged, Reading
 from icestake.stake.radio.budget import Budget

@@ -1,0 +1,319 @@
+"""The host's side of `ask` and `submit`: it passes each request to the stake's emulator, or to the stake's host.
+
+A submission keeps its ticket until it is settled, and moves on as soon as its key is granted, a stake has acknowledged
+it, or a second machine has a copy. The client's repeats only make up for what was lost.
+"""
+
+import hashlib
+import hmac
+import json
+import math
+import os
+import secrets
+import socket
+import struct
+import zlib
+from collections.abc import Callable
+from contextlib import suppress
+from functools import partial
+from pathlib import Path
+from typing import Any, NamedTuple
+
+from icestake.engines.host import client
+from icestake.engines.host.channel import Loop
+from icestake.engines.host.client import Message
+from icestake.engines.host.control.collect import Dispatch
+from icestake.engines.host.control.handheld import Visitors
+from icestake.engines.host.control.retire import Retiring
+from icestake.engines.host.disk_full import with_room
+from icestake.engines.host.idempotency.index import Meaning, meaning
+from icestake.engines.host.idempotency.quorum import Keys
+from icestake.engines.host.idempotency.store import MEMORY, Places
+from icestake.engines.host.pace import STALE_ROUNDS
+from icestake.engines.host.replication.commit import Acknowledgements
+from icestake.engines.host.share import Share
+from icestake.engines.host.transport.network import Network
+from icestake.engines.host.transport.packets import Kind
+from icestake.errors import LaterError, UserError
+from icestake.files import write_whole
+from icestake.stake.ports import Ellipse, Estimate, Reading
+from icestake.storage.ack_log import Ack
+from icestake.storage.copies import DISKS
+from icestake.storage.retirements import note_complete
+
+_MAX_TICKETS = 10_000
+_READS_AT_ONCE = 64
+_SILENT_S = 1.5
+_STALE_S = 3.0
+_TICKET = struct.Struct("<Q")
+_REQUEST = struct.Struct("<QIId")  # ticket, stake, peer, range; then the key
+_LEAST_RANGE_M = -1.0  # real radios read a little below zero when they are close
+_MOST_RADIO_RANGES = 10
+_TEXT_LETTERS = 180  # so that any reply fits a packet
+_TOO_FEW = (
+    "too few machines answer to be sure that the key names no other reading; "
+    "if hosts are gone for good, see `icestake retire --help`"
+)
+
+
+class Request(NamedTuple):
+    """A `submit`, or without a key an `ask`. Stakes are rows."""
+
+    stake: int
+    peer: int = 0
+    range_m: float = 0.0
+    key: str = ""
+
+
+Reply = Callable[[Message], None]
+
+
+class ControlServer:
+    def __init__(
+        self,
+        share: Share,
+        loop: Loop,
+        network: Network | None,
+        acks: Acknowledgements,
+        disks: Path,
+        send: Callable[..., None],
+    ) -> None:
+        self.closed_because = "the stakes are still starting"
+        self.is_over = False
+        self.round_wall_s = share.round_wall_s
+        self._share, self._network, self._acks, self._send = share, network, acks, send
+        self._ids = share.scenario.stakes.ids
+        self._salt = secrets.token_bytes(16)  # no reply to an earlier life can match
+        self._tickets: dict[int, tuple[Request, Reply]] = {}
+        self._unmirrored: dict[int, Reading] = {}  # by ticket
+        acks.on_submitted = self._acknowledged
+        self._keys = Keys(network, _places(share, network, disks), not share.is_rejoining)
+        self.had_own_disk = self._keys.had_own_disk
+        if not self.had_own_disk:
+            self._keys.remember(acks.meanings_on_disks())
+        if network:
+            self._keys.remember(acks.meanings())
+            acks.on_copied = self._keys.remember
+        self.dispatch = Dispatch(
+            share, network, send, lambda: not (self.closed_because or acks.is_catching_up), lambda: acks.is_whole
+        )
+        self._retiring = network and Retiring(network, lambda: self._keys.has_heard_all and acks.has_spread())
+        self.visitors = Visitors(share, send)
+        self._token, name = secrets.token_hex(16), f"icestake-{secrets.token_hex(8)}"
+        self._socket = socket.socket(socket.AF_UNIX, socket.SOCK_DGRAM | socket.SOCK_NONBLOCK)
+        self._socket.bind(f"\0{name}")
+        loop.watch(self._socket.fileno(), self._read)
+        if network:
+            network.handlers |= {Kind.REQUEST: self._relayed_here, Kind.REPLY: self._relayed_back}
+        self._control = share.out / client.CONTROL_FILE
+        control = {"version": client.VERSION, "socket": name, "token": self._token, "pid": os.getpid()}
+        with_room(partial(write_whole, self._control, json.dumps(control).encode(), mode=0o600))
+
+    def close(self) -> None:
+        self._control.unlink(missing_ok=True)
+        self._socket.close()
+        self._keys.close(self.is_over)
+
+    def absent(self, ticket: int, why: str) -> None:
+        if held := self._tickets.get(ticket):
+            held[1]({"waiting": f"stake {self._name(held[0].stake)} {why}"})
+
+    def answered(self, ticket: int, t_s: float | None, row: tuple[Any, ...] | None, pid: int) -> None:
+        if t_s is None or row is None:
+            self.absent(ticket, "has not published since it started or resumed")
+        elif self._is_stale(t_s):
+            self.absent(ticket, "has no recent estimate: its host was paused, or is overloaded")
+        elif held := self._tickets.pop(ticket, None):
+            estimate = Estimate._make(row)
+            region = [Ellipse._make(map(float, ellipse))._asdict() for ellipse in estimate.region]
+            numbers = dict(zip(Estimate._fields[1:-1], map(float, estimate[1:-1]), strict=True))
+            answer = {"t_s": t_s, "epoch": int(estimate.epoch), **numbers, "region": region}
+            held[1]({"done": answer | {"host": self._share.index, "pid": pid}})
+
+    def submitted(
+        self, ticket: int, t_s: float, reading: Reading | None, is_answered: bool, refusal: UserError | None
+    ) -> None:
+        if not (held := self._tickets.get(ticket)):
+            return
+        request, reply = held
+        stake, peer = self._name(request.stake), self._name(request.peer)
+        # A full stake that has lost an acknowledged reading gets it back from the other end, so that is no refusal.
+        if isinstance(refusal, LaterError) or (
+            refusal and self._acks.meaning_of(request.key) == self._meaning(request)
+        ):
+            reply({"waiting": f"stake {stake}: {refusal}"})
+        elif refusal:
+            self._settle(ticket, {"refused": f"stake {stake}: {refusal}", "exit_code": refusal.exit_code})
+        elif reading is None or not (is_answered or self._acks.has(reading, self._meaning(request))):
+            reply({"waiting": f"stake {stake} has no word that {peer} has stored it; is {peer} running and in range?"})
+        else:
+            self._unmirrored[ticket] = reading
+            self._acks.add([Ack(t_s, self._address(request.stake), reading)])
+            if self._network and not self._acks.is_released(reading):
+                reply({"waiting": "both stakes have stored it, but no second machine has answered to keep a copy"})
+
+    def work(self) -> None:
+        """Answers the submissions that are now in the record. Call it once the record is synced."""
+        self._keys.work()
+        for ticket in [ticket for ticket, reading in self._unmirrored.items() if self._acks.is_released(reading)]:
+            self._settle(ticket, {"done": {}})
+
+    def _acknowledged(self, reading: Reading, meant: Meaning) -> None:
+        """If the other end is on this host too, its clients need not wait for its answer to cross the radio."""
+        for ticket, (request, _) in self._tickets.items():
+            if request.key == reading.key and self._meaning(request) == meant:
+                self._unmirrored[ticket] = reading
+
+    def _meaning(self, request: Request) -> Meaning:
+        return meaning(self._ids[request.stake], self._ids[request.peer], request.range_m)
+
+    def _settle(self, ticket: int, message: Message) -> None:
+        self._unmirrored.pop(ticket, None)
+        if held := self._tickets.pop(ticket, None):
+            held[1](message)
+
+    def _is_stale(self, t_s: float) -> bool:
+        """Whether the other machines' time has moved on, as it has for a host that has only just thawed."""
+        return self._share.age_s(t_s) > max(STALE_ROUNDS * self._share.round_wall_s, _STALE_S)
+
+    def _read(self, _: int) -> None:
+        for _ in range(_READS_AT_ONCE):
+            try:
+                datagram, source = self._socket.recvfrom(client.DATAGRAM_BYTES)
+            except OSError:
+                return
+            with suppress(ValueError, TypeError, KeyError, RecursionError, OverflowError):
+                message = json.loads(datagram)
+                if source and hmac.compare_digest(message["token"], self._token):
+                    reply = partial(self._reply_here, source)
+                    caller = source, message.get("call")
+                    try:
+                        if message["verb"] == "collect":
+                            self.dispatch.collect(self._number(caller), reply)
+                        elif message["verb"] == "retire":
+                            reply(self._retire(self._number(caller), message))
+                        elif message["verb"] == "handheld":
+                            self.visitors.visit(self._number(caller), message, reply)
+                        else:
+                            self._admit(caller, self._parse(message), reply)
+                    except UserError as error:
+                        reply({"refused": str(error)})
+
+    def _retire(self, number: int, message: Message) -> Message:
+        if not (self._retiring and self._network):
+            raise UserError("this run has only one host")
+        outcome = self._retiring.retire(number, [int(host) for host in message["hosts"]])
+        if "done" in outcome:
+            note_complete(self._share.out, self._network.retired)
+        return outcome
+
+    def _parse(self, message: Message) -> Request:
+        stake = self._row(message["stake"])
+        if message["verb"] == "ask":
+            return Request(stake)
+        request = Request(stake, self._row(message["peer"]), float(message["range_m"]), client.checked(message["key"]))
+        if request.peer == stake:
+            raise UserError("a range needs two different stakes")
+        scenario = self._share.scenario
+        most_m = _MOST_RADIO_RANGES * scenario.sheet.radio.range_m
+        if scenario.readings is not None:  # whose links may have any length
+            most_m = math.dist(scenario.box[:2], scenario.box[2:])
+        if not _LEAST_RANGE_M < request.range_m <= most_m:
+            raise UserError(
+                f"a range of {request.range_m:g} m is impossible: it must be a finite number of metres, "
+                f"above {_LEAST_RANGE_M:g} and at most {most_m:g}"
+            )
+        return request
+
+    def _admit(self, caller: object, request: Request, reply: Reply) -> None:
+        """A caller that has had to repeat itself is told the pace, however long the stake takes to answer."""
+        if self._share.host_of[request.stake] == self._share.index and self._number((caller, request)) in self._tickets:
+            reply({"waiting": ""})
+        self._take(self._ticket(caller, request, reply))
+
+    def _take(self, ticket: int) -> None:
+        if not (held := self._tickets.get(ticket)):
+            return
+        request, reply = held
+        host = int(self._share.host_of[request.stake])
+        if self._network and host != self._share.index:
+            self._network.send(host, Kind.REQUEST, _REQUEST.pack(ticket, *request[:3]) + request.key.encode())
+            if self._network.silent_s(host) > _SILENT_S:
+                why = "was retired" if host in self._network.retired else "does not answer"
+                reply({"waiting": f"host {host} ({self._share.hosts[host]}), which runs the stake, {why}"})
+        elif self.closed_because:
+            reply({"waiting": self.closed_because})
+        elif not request.key or self._has_key(ticket):
+            reading = (request.key, self._address(request.peer), request.range_m) if request.key else None
+            self._send(self._share.owners[request.stake], "request", ticket, request.stake, reading)
+
+    def _has_key(self, ticket: int) -> bool:
+        """Whether the key names this reading. If not, the client is told why."""
+        request, reply = self._tickets[ticket]
+        wanted = self._meaning(request)
+        if known := self._acks.meaning_of(request.key):
+            is_granted: bool | None = known == wanted
+        else:
+            is_granted = self._keys.claim(request.key, wanted, (self._take, ticket))
+        if is_granted is None:
+            reply({"waiting": _TOO_FEW})
+        elif not is_granted:
+            self._settle(ticket, {"refused": f"the key {request.key!r} already names another reading"})
+        return bool(is_granted)
+
+    def _ticket(self, caller: object, request: Request, reply: Reply) -> int:
+        """The same for each repeat of a caller's request."""
+        number = self._number((caller, request))
+        self._tickets.pop(number, None)
+        if len(self._tickets) >= _MAX_TICKETS:
+            self._unmirrored.pop(oldest := next(iter(self._tickets)), None)
+            del self._tickets[oldest]
+        self._tickets[number] = request, reply
+        return number
+
+    def _number(self, call: object) -> int:
+        return int.from_bytes(hashlib.blake2b(ascii(call).encode(), key=self._salt, digest_size=8).digest())
+
+    def _reply_here(self, source: bytes, message: Message) -> None:
+        with suppress(OSError):  # the client has gone, or will ask again
+            self._socket.sendto(json.dumps(self._paced(message)).encode(), source)
+
+    def _paced(self, message: Message) -> Message:
+        """With the time that a round takes, on the slower of this host and the one that the message is from."""
+        return message | {"round_wall_s": max(self.round_wall_s, message.get("round_wall_s", 0.0))}
+
+    def _relayed_here(self, host: int, body: bytes) -> None:
+        ticket, stake, peer, range_m = _REQUEST.unpack_from(body)
+        if max(stake, peer) >= len(self._ids) or self._share.host_of[stake] != self._share.index:
+            raise ValueError("a request for another host")
+        request = Request(stake, peer, range_m, body[_REQUEST.size :].decode())
+        self._admit((host, ticket), request, partial(self._reply_there, host, ticket))
+
+    def _reply_there(self, host: int, ticket: int, message: Message) -> None:
+        assert self._network
+        message = {name: part[:_TEXT_LETTERS] if isinstance(part, str) else part for name, part in message.items()}
+        text = json.dumps(self._paced(message), separators=(",", ":"), ensure_ascii=False)
+        self._network.send(host, Kind.REPLY, _TICKET.pack(ticket) + zlib.compress(text.encode()))
+
+    def _relayed_back(self, _: int, body: bytes) -> None:
+        (ticket,), message = _TICKET.unpack_from(body), json.loads(zlib.decompress(body[_TICKET.size :]))
+        if "waiting" not in message:
+            self._settle(ticket, message)
+        elif held := self._tickets.get(ticket):
+            held[1](message)
+
+    def _row(self, stake_id: str) -> int:
+        if stake_id not in self._share.scenario.stakes.index:
+            raise UserError(f"this run has no stake {stake_id[:80]!r}")
+        return self._share.scenario.stakes.index[stake_id]
+
+    def _name(self, row: int) -> str:
+        return repr(self._ids[row][:40])
+
+    def _address(self, row: int) -> int:
+        return int(self._share.scenario.addresses[row])
+
+
+def _places(share: Share, network: Network | None, disks: Path) -> Places:
+    saved = share.out / DISKS
+    return Places(disks, saved if saved != disks else None, MEMORY / f"icestake-{network.name}" if network else None)

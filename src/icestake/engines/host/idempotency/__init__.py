@@ -1,0 +1,1 @@
+"""Makes a submitted key name one reading on all machines, with no coordinator."""

@@ -1,0 +1,264 @@
+"""Makes a submitted key name one reading on all machines, with no coordinator.
+
+A hash of the key picks its homes: up to five machines. Each votes for the first reading that it hears of under that
+key. A reading that a majority voted for has won, and goes to its stake once a majority has also synced that it has.
+If all have voted and none has a majority, the most votes win. So the dead among a key's homes delay it only while they
+are half or more.
+
+One rule holds at every size. A home whose votes may be old abstains until it has the winners of every host, or of most
+of a key's other homes that have caught up. Its votes may be old after a reboot, a lost disk or a retirement, and after
+any restart unless its machine and half the other homes show that they are not.
+Every host that holds a reading knows its key too, so a key outlives all its homes. The
+client's repeated requests drive the retries.
+"""
+
+import hashlib
+import heapq
+import struct
+import time
+from collections import Counter, defaultdict
+from collections.abc import Callable, Collection, Iterable, Sequence
+from dataclasses import dataclass, field
+from itertools import islice
+from typing import NamedTuple
+
+from icestake.engines.host.addresses import Address
+from icestake.engines.host.idempotency.catch_up import END, PAGE, START, Life, Page, Recall, Winners
+from icestake.engines.host.idempotency.store import Places, Votes
+from icestake.engines.host.transport.network import Network
+from icestake.engines.host.transport.packets import Kind
+
+GRACE_S = 1.0  # how long a majority waits for the other homes, one of which may know an earlier winner
+_MOST_HOMES = 5
+_MOST_CLAIMS = 10_000
+_LEARNT_AT_ONCE = 400
+_MESSAGE = struct.Struct("<16s16s16s?")  # digests of the key, the claimed reading and the one voted for; whether it won
+
+Waiter = tuple[Callable[[int], None], int]  # a function, and what to call it with
+
+
+class Vote(NamedTuple):
+    reading: bytes
+    has_won: bool
+
+
+@dataclass
+class _Claim:
+    homes: list[int]
+    asked_s: float  # when a client last did
+    majority_s: float | None = None  # since when its votes would settle it, while a client has kept asking
+    votes: dict[int, Vote] = field(default_factory=dict)
+    is_announced: bool = False  # the homes have been sent word that it has won
+    waiters: set[Waiter] = field(default_factory=set)
+
+
+def homes(machines: Sequence[Sequence[int]], key: bytes) -> list[int]:
+    """One host on each of five machines, or of three, or of all if there are fewer."""
+    count = _MOST_HOMES if len(machines) >= _MOST_HOMES else 3
+    chosen = heapq.nsmallest(count, machines, key=lambda hosts: _digest((key, hosts[0])))
+    return [hosts[int.from_bytes(key) % len(hosts)] for hosts in chosen]
+
+
+def group(hosts: Sequence[Address], retired: Collection[int] = ()) -> list[list[int]]:
+    """Hosts by machine. On fewer than three machines none could be spared, so each host then counts as one."""
+    by_name = defaultdict(list)
+    for index in (living := [index for index in range(len(hosts)) if index not in retired]):
+        by_name[hosts[index].name].append(index)
+    return list(by_name.values()) if len(by_name) >= 3 else [[index] for index in living]
+
+
+class Keys:
+    def __init__(
+        self, network: Network | None, places: Places, is_new: bool = True, clock: Callable[[], float] = time.monotonic
+    ) -> None:
+        self._network, self._clock = network, clock
+        self._is_new = is_new and not (network and network.retired)
+        self._index, self._machines = (network.index, group(network.hosts, network.retired)) if network else (0, [[0]])
+        self._claims: dict[tuple[bytes, bytes], _Claim] = {}
+        self._votes = Votes(places, self._is_new, network.view if network else 0)
+        self.had_own_disk = self._votes.is_whole  # as it started, and as far as it can tell
+        self._unlearnt: list[Winners] = []  # that the disk would not take
+        self._recall = network and Recall(network, self, clock)
+        if network:
+            network.handlers |= {Kind.CLAIM: self._claimed, Kind.VOTE: self._voted}
+            network.on_retirement = self._regroup
+
+    @property
+    def has_heard_all(self) -> bool:
+        """Whether it has the winners of every host that is not retired."""
+        return not self._recall or self._recall.is_done
+
+    def claim(self, key: str, meaning: object, waiter: Waiter | None = None) -> bool | None:
+        """Whether the key names this reading. None while too few homes have answered: call again.
+
+        The waiter is called if a vote then settles it.
+        """
+        name = _digest(key), _digest(meaning)
+        if name not in self._claims:
+            if len(self._claims) >= _MOST_CLAIMS:
+                del self._claims[next(iter(self._claims))]
+            self._claims[name] = _Claim(homes(self._machines, name[0]), self._clock())
+        claim = self._claims[name]
+        if self._clock() - claim.asked_s > GRACE_S:  # nobody was asking the other homes meanwhile
+            claim.majority_s = None
+        claim.asked_s = self._clock()
+        has_won = self._has_won(claim, name[1])
+        self._canvass(claim, *name, has_won)
+        if not has_won and self._has_won(claim, name[1]):
+            self._canvass(claim, *name, True)
+        if (verdict := self._verdict(claim, name[1])) is None and waiter:
+            claim.waiters.add(waiter)
+        if verdict and self._index not in claim.homes:
+            self.learn([name])
+        return verdict
+
+    def remember(self, readings: Iterable[tuple[str, object]]) -> None:
+        """Takes the keys and meanings of readings that this host holds, for homes that have lost their disks."""
+        winners = ((_digest(key), _digest(meaning)) for key, meaning in readings)
+        while lot := list(islice(winners, _LEARNT_AT_ONCE)):
+            if not self.learn(lot):
+                self._unlearnt.append(lot)
+
+    def work(self) -> None:
+        if self._recall:
+            self._recall.work()
+            if not self._votes.is_caught_up and self._may_vote_on_any():
+                self._votes.note_caught_up()
+
+    def close(self, is_over: bool = False) -> None:
+        self._votes.close(is_over)
+
+    @property
+    def life(self) -> Life:
+        return Life(self._votes.chain, not self._votes.is_current or bool(self._recall and self._recall.is_done))
+
+    def meet(self, host: int, life: Life) -> bool:
+        return self._votes.meet(host, *life)
+
+    def winners_for(self, host: int, after: bytes) -> Page | None:
+        if not self._has_learnt_all():
+            return None
+        with self._votes.reading() as opened:
+            query = "SELECT key, reading FROM votes WHERE has_won AND key > ? ORDER BY key LIMIT ?"
+            page = opened().execute(query, (after, PAGE)).fetchall()
+            wanted = [winner for winner in page if host in homes(self._machines, winner[0])]
+            return Page(wanted, page[-1][0] if len(page) == PAGE else END, self._is_blank())
+        return None
+
+    def learn(self, winners: Winners) -> bool:
+        return not winners or self._votes.put((*winner, True) for winner in winners)
+
+    def _regroup(self) -> None:
+        """Every host gives its winners only once it has stopped voting among the old homes, so none is missed."""
+        assert self._network
+        self._machines, self._is_new = group(self._network.hosts, self._network.retired), False
+        self._claims.clear()
+        self._votes.fall_behind(self._network.view)
+        self._recall = Recall(self._network, self, self._clock)
+
+    def _verdict(self, claim: _Claim, reading: bytes) -> bool | None:
+        rivals = [vote for vote in claim.votes.values() if vote.reading != reading]
+        if any(vote.has_won for vote in rivals):
+            return False
+        if 2 * list(claim.votes.values()).count(Vote(reading, True)) > len(claim.homes):
+            return True
+        is_outvoted = _leader(claim) not in (None, reading) and self._has_waited(claim)
+        return False if is_outvoted and not self._has_won(claim, reading) else None
+
+    def _has_won(self, claim: _Claim, reading: bytes) -> bool:
+        if winners := {vote.reading for vote in claim.votes.values() if vote.has_won}:
+            return winners == {reading}
+        return _leader(claim) == reading and self._has_waited(claim)
+
+    def _has_waited(self, claim: _Claim) -> bool:
+        """Call it once the votes so far would settle the claim. Whether the other homes have had their time."""
+        if claim.majority_s is None:
+            claim.majority_s = self._clock()
+        return len(claim.votes) == len(claim.homes) or claim.asked_s - claim.majority_s >= GRACE_S
+
+    def _canvass(self, claim: _Claim, key: bytes, reading: bytes, has_won: bool) -> None:
+        claim.is_announced |= has_won
+        for home in claim.homes:
+            if home in claim.votes and claim.votes[home].has_won:
+                continue
+            if self._network and home != self._index:
+                self._network.send(home, Kind.CLAIM, _MESSAGE.pack(key, reading, reading, has_won))
+            elif vote := self._vote(key, Vote(reading, has_won)):
+                claim.votes[home] = vote
+
+    def _claimed(self, host: int, body: bytes) -> None:
+        assert self._network
+        key, reading, _, has_won = _MESSAGE.unpack(body)
+        if vote := self._vote(key, Vote(reading, has_won)):
+            self._network.send(host, Kind.VOTE, _MESSAGE.pack(key, reading, *vote))
+
+    def _voted(self, host: int, body: bytes) -> None:
+        key, claimed, reading, has_won = _MESSAGE.unpack(body)
+        claim = self._claims.get((key, claimed))
+        if claim and host in claim.homes and not (host in claim.votes and claim.votes[host].has_won):
+            claim.votes[host] = Vote(reading, has_won)
+            if not claim.is_announced and self._has_won(claim, claimed):
+                self._canvass(claim, key, claimed, True)
+            if self._verdict(claim, claimed) is not None:
+                waiters, claim.waiters = claim.waiters, set()
+                for wake, argument in waiters:
+                    wake(argument)
+
+    def _vote(self, key: bytes, wanted: Vote) -> Vote | None:
+        """This home's synced vote, which only news of a winner changes. None if its disk fails, or it abstains."""
+        with self._votes.reading() as opened:
+            held = opened().execute("SELECT reading, has_won FROM votes WHERE key = ?", (key,)).fetchone()
+            if held and held[1] >= wanted.has_won:
+                return Vote(held[0], bool(held[1]))
+            if (wanted.has_won or self._may_vote_on(key)) and self._votes.put([(key, *wanted)]):
+                return wanted
+        return None
+
+    def _may_vote_on(self, key: bytes) -> bool:
+        """After a restart, only once it has the winners of some other member of every majority, or of every host.
+
+        Or if it has the votes of its last life on this machine, and no life elsewhere can have voted since. Such a life
+        would have met most of the other homes.
+        """
+        if not self._has_learnt_all():
+            return False
+        if not self._recall or self._is_new or self._recall.is_done:
+            return True
+        others = set(homes(self._machines, key)) - {self._index}
+        if self._votes.is_current and 2 * sum(map(self._recall.is_known_to, others)) >= len(others):
+            return True
+        return sum(map(self._recall.has_all_of, others)) > len(others) // 2
+
+    def _may_vote_on_any(self) -> bool:
+        """As `_may_vote_on`, were the hosts that have not answered all among one key's homes."""
+        if not (recall := self._recall) or self._is_new or recall.is_done:
+            return True
+        others = len(homes(self._machines[:_MOST_HOMES], START)) - 1
+
+        def lacks_at_most(count: int, has: Callable[[int], bool]) -> bool:
+            lacking = (hosts for hosts in self._machines if self._index not in hosts and not all(map(has, hosts)))
+            return len(list(islice(lacking, count + 1))) <= count
+
+        has_chain = self._votes.is_current and lacks_at_most(others // 2, recall.is_known_to)
+        return has_chain or lacks_at_most(max(others - 1, 0) // 2, recall.has_all_of)
+
+    def _is_blank(self) -> bool:
+        """A disk that is current on its machine still lacks what another machine did in its place."""
+        return not self._votes.is_caught_up or (self._votes.is_current and not self._may_vote_on_any())
+
+    def _has_learnt_all(self) -> bool:
+        """Of the keys that it was told to remember."""
+        while self._unlearnt and self.learn(self._unlearnt[-1]):
+            self._unlearnt.pop()
+        return not self._unlearnt
+
+
+def _leader(claim: _Claim) -> bytes | None:
+    """The reading that these votes choose, whatever the other homes say."""
+    counts = Counter(vote.reading for vote in claim.votes.values())
+    most, reading = max(((count, reading) for reading, count in counts.items()), default=(0, None))
+    return reading if 2 * most > len(claim.homes) or len(claim.votes) == len(claim.homes) else None
+
+
+def _digest(value: object) -> bytes:
+    return hashlib.blake2b(ascii(value).encode(), digest_size=16).digest()

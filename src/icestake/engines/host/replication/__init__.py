@@ -1,0 +1,1 @@
+"""Keeps acknowledged readings on other machines, and gives them back after a loss."""

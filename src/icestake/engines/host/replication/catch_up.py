@@ -1,0 +1,52 @@
+"""Whether a host that has rejoined has its readings back: each machine that may keep its logs must say that it has."""
+
+import struct
+import time
+from collections.abc import Callable, Iterable
+
+from icestake.engines.host.transport.network import Network
+from icestake.engines.host.transport.packets import Kind
+
+_LIFE = struct.Struct("<Q")  # of the host that asks
+_ASK_EVERY_S = 0.2
+_PATIENCE_S = 5.0
+
+
+class CatchUp:
+    def __init__(self, network: Network, keepers: Iterable[int], owes: Callable[[int], bool]) -> None:
+        """`owes` says whether this machine has logs of a host that it has yet to give back.
+
+        Any host may have stood in for the `keepers`. One that did keeps sending to this one, and is then asked too.
+        """
+        self.awaited = set(keepers)
+        self._network, self._owes = network, owes
+        self._is_returning, self._asked_hosts = bool(self.awaited), set(self.awaited)
+        self._moved_s = self._due_s = time.monotonic()
+        network.handlers |= {Kind.OWING: self._asked, Kind.REPAID: self._answered}
+
+    @property
+    def is_worth_waiting_for(self) -> bool:
+        return bool(self.awaited) and time.monotonic() - self._moved_s < _PATIENCE_S
+
+    def moved(self) -> None:
+        """Some readings have come back."""
+        self._moved_s = time.monotonic()
+
+    def work(self) -> None:
+        if self._is_returning:
+            heard = {host for host in self._network.watched - self._asked_hosts if self._network.life_of(host)}
+            self.awaited |= heard
+            self._asked_hosts |= heard
+            self.awaited -= self._network.retired
+        if self.awaited and (now_s := time.monotonic()) >= self._due_s:
+            self._due_s = now_s + _ASK_EVERY_S
+            for host in self.awaited:
+                self._network.send(host, Kind.OWING, _LIFE.pack(self._network.life))
+
+    def _asked(self, host: int, body: bytes) -> None:
+        if not self._owes(host):
+            self._network.send(host, Kind.REPAID, body)
+
+    def _answered(self, host: int, body: bytes) -> None:
+        if _LIFE.unpack(body)[0] == self._network.life:
+            self.awaited.discard(host)

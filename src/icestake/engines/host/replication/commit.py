@@ -1,0 +1,323 @@
+"""The way from a stake's acknowledgement to the record and to clients: straight on one machine, else by the mirror."""
+
+import json
+import math
+import sys
+import time
+from collections import defaultdict
+from collections.abc import Callable, Iterator, Sequence
+from contextlib import suppress
+from dataclasses import dataclass, field
+from itertools import chain
+from pathlib import Path
+
+import pyarrow as pa
+import pyarrow.compute as pc
+
+from icestake.engines.host.idempotency.index import KeyIndex, Meaning, meaning
+from icestake.engines.host.quarantine import set_aside_damaged
+from icestake.engines.host.recorder import Recorder
+from icestake.engines.host.replication.backfill import Backfill
+from icestake.engines.host.replication.catch_up import CatchUp
+from icestake.engines.host.replication.relogging import unlogged
+from icestake.engines.host.replication.replica import Mirror, Name
+from icestake.engines.host.replication.restore_queue import clear_owed, owe
+from icestake.engines.host.share import Share
+from icestake.engines.host.transport.network import Network
+from icestake.files import listed
+from icestake.record.reader import Record
+from icestake.record.tables import SCHEMAS
+from icestake.record.torn import torn_lists
+from icestake.record.writer import SAME_ROWS, RecordWriter, name_of
+from icestake.stake.ledger.disk import DERIVED_ID, reading_id
+from icestake.stake.ports import Reading
+from icestake.storage.ack_log import Ack, encode
+from icestake.storage.copies import LOGS, has_disks
+from icestake.storage.holdings import MIRRORED, dump_disks, not_in, read_holdings
+from icestake.storage.salvage import named_owner, salvage
+from icestake.storage.sqlite import SUFFIX
+
+RELEASED_FILE = "released.json"  # how much of the mirror's logs this folder's record holds, at least
+_NOBODY = 0  # the stake of a log's entry that is no acknowledgement
+_SAVE_EVERY_S = 1.0
+_RECENT_ROUNDS = 60  # a restart may acknowledge again what its last life did in this time, or in three saves
+
+
+@dataclass
+class _Backup:
+    owner: int
+    readings: dict[str, Reading] = field(default_factory=dict)
+
+    def __iter__(self) -> Iterator[Reading]:
+        return iter(self.readings.values())
+
+
+class Acknowledgements:
+    def __init__(
+        self, share: Share, earlier: Record, network: Network | None, disks: Path, send: Callable[..., None]
+    ) -> None:
+        """`earlier` is what this machine's earlier lives recorded. `send` takes an emulator's number and a message."""
+        self._share, self._disks, self._send = share, disks, send
+        self._ids = share.scenario.stakes.ids
+        self._record = Recorder(share.out, f"host{share.index}", 1)
+        self._is_dirty = False
+        self._catch_up: CatchUp | None = None
+        self._unlogged: Iterator[list[Reading]] = iter(())
+        self._submitted: dict[Reading, bool] = {}  # in this life, and whether each is released
+        self.on_submitted: Callable[[Reading, Meaning], None] = lambda *_: None  # when either end first acknowledges it
+        self.on_copied: Callable[[list[tuple[str, Meaning]]], None] = lambda _: None  # from another machine
+        self._meanings = KeyIndex()
+        self._recent: set[int] = set()  # hashes of measured readings that are in the record, and may come again
+        if was_damaged := set_aside_damaged(share.out):
+            earlier = Record(share.out)
+        self.last_published_s = earlier.last_t_s
+        self._rows = sum(map(len, earlier.batches("acks")))
+        torn = torn_lists(share.out)  # it was restored from a copy made while it ran
+        self._saved, rows = self._load_released()
+        if is_short := bool(was_damaged or torn or self._rows < rows):
+            self._saved = {}
+            (share.out / RELEASED_FILE).unlink(missing_ok=True)
+        self._recall(earlier, whole=bool(network) and not self._saved)
+        if not network and has_disks(disks):
+            self._record_disks(earlier, None if is_short else earlier.last_t_s)
+            self._commit()
+        for part_list in torn:
+            part_list.mark_redone()
+        if not earlier.table("faults").num_rows:
+            self._record_faults()
+        clear_owed(disks)
+        self._saved_s = time.monotonic()
+        self._mirror = network and Mirror(network, disks / LOGS, self._release, self._restore, dict(self._saved))
+        self._backfill = None if network else Backfill(earlier, self._restore)
+        if network and self._mirror:
+            self._mirror.on_copy, self._mirror.on_loss = self._copied, self._log_again
+            self._catch_up = CatchUp(network, self._mirror.keepers() if share.is_rejoining else (), self._mirror.owes)
+
+    @property
+    def held_back(self) -> int:
+        return self._mirror.held_back if self._mirror else 0
+
+    @property
+    def is_catching_up(self) -> bool:
+        """Whether the readings of an earlier life may still be on their way back."""
+        return self._catch_up is not None and self._catch_up.is_worth_waiting_for
+
+    @property
+    def is_whole(self) -> bool:
+        """Whether they are known to be back."""
+        if self._backfill:
+            return self._backfill.is_done
+        return not (self._catch_up and self._catch_up.awaited) and (not self._mirror or self._mirror.has_restored)
+
+    def has_spread(self) -> bool:
+        """Whether the copies that went with retired hosts have been made up."""
+        return not self._mirror or self._mirror.has_spread()
+
+    def has_all_to_be_had(self, had_own_disk: bool) -> bool:
+        """A host that kept its disk needs nothing of a machine that stays silent."""
+        is_restored = bool(self._mirror and self._mirror.has_restored)
+        return self.is_whole or (had_own_disk and is_restored and not self.is_catching_up)
+
+    def add(self, acks: Sequence[Ack]) -> None:
+        acks = [ack for ack in acks if not ack.reading.key or self._is_news(ack)]
+        if self._mirror:
+            self._mirror.add(acks)
+        else:
+            self._release(acks)
+
+    def guard(self, t_s: float, readings: Sequence[Reading]) -> None:
+        """Mirrors readings that may now be on this machine alone. Their other end recorded them, perhaps elsewhere."""
+        if self._mirror:
+            self._mirror.add([Ack(t_s, _NOBODY, reading) for reading in readings])
+
+    def meaning_of(self, key: str) -> Meaning | None:
+        return self._meanings.get(key)
+
+    def meanings(self) -> Iterator[tuple[str, Meaning]]:
+        """Of the keys in the record and in the logs, other hosts' too, which may have come back from the run."""
+        logged = self._mirror.logged() if self._mirror else ()
+        return chain(self._meanings, ((each.key, self._meaning(each)) for _, _, each in logged if each.key))
+
+    def meanings_on_disks(self) -> Iterator[tuple[str, Meaning]]:
+        """Those of submissions that still wait for their other end too. No stake may be running."""
+        disks = (path for path in listed(self._disks, f"*{SUFFIX}") if named_owner(path) is not None)
+        return ((each.key, self._meaning(each)) for path in disks for each in salvage(path)[0] if each.key)
+
+    def has(self, reading: Reading, meant: Meaning) -> bool:
+        """Whether a stake has acknowledged this submitted reading, with this meaning, in this life of the host."""
+        return reading in self._submitted and self._meaning(reading) == meant
+
+    def is_released(self, reading: Reading) -> bool:
+        """Whether a submitted reading that was added may be called acknowledged, once `work` has synced the record."""
+        return self._submitted.get(reading, False)
+
+    def secure(self) -> int:
+        """Makes all that was added outlive this process. On a full disk that takes until this much is `secured`."""
+        if self._mirror:
+            return self._mirror.secure()
+        self._commit()
+        return 0
+
+    @property
+    def secured(self) -> int:
+        return self._mirror.secured if self._mirror else 0
+
+    def work(self) -> None:
+        if readings := next(self._unlogged, None):
+            self.guard(max(reading.t_s for reading in readings), readings)
+        if self._mirror:
+            self._mirror.work()
+        if self._catch_up:
+            self._catch_up.work()
+        if self._backfill:
+            self._backfill.work()
+        self._commit()
+        if time.monotonic() - self._saved_s >= _SAVE_EVERY_S:
+            self._save_released()
+        self._record.tidy()
+
+    def dump_orphans(self) -> None:
+        """Saves in the run what this machine keeps for machines that never came back, as their stakes' disks."""
+        if not (self._mirror and (lost := self._mirror.lost_hosts())):
+            return
+        backups: dict[int, _Backup] = {}
+        # A link between two machines may have been acknowledged on the one that survived.
+        for _, _, reading in self._mirror.logged():
+            for end in (reading.a, reading.b):
+                if self._host_of(end) in lost:
+                    backups.setdefault(end, _Backup(end)).readings[reading_id(reading)] = reading
+        if backups:
+            dump_disks(self._share.out / MIRRORED, f"host{self._share.index}", backups.values())
+
+    def close(self) -> None:
+        self._record.close()
+        self._save_released()
+        self._meanings.close()
+        clear_owed(self._disks)
+        if self._mirror:
+            self._mirror.close()
+
+    def _commit(self) -> None:
+        if self._is_dirty:
+            self._is_dirty = False
+            self._record.commit()
+
+    def _recall(self, earlier: Record, whole: bool) -> None:
+        """Keeps every submitted key. Of the measured readings only the last few rounds', unless all will come again."""
+        share = self._share
+        recent_s = max(_RECENT_ROUNDS * share.scenario.round_s, 3 * _SAVE_EVERY_S * (share.speedup or 0))
+        since_s = -math.inf if whole else (earlier.newest_s("acks") or 0.0) - recent_s
+        for rows in earlier.batches("acks"):
+            is_measured = pc.match_substring_regex(rows["reading"], f"^(?:{DERIVED_ID.pattern})$")
+            for t_s, key, meant in _meanings(rows.filter(pc.invert(is_measured))):
+                self._meanings.record(t_s, key, meant)
+            recent = rows.filter(pc.and_(is_measured, pc.greater_equal(rows["t_s"], since_s)))
+            self._recent.update(hash((name, meant)) for _, name, meant in _meanings(recent))
+
+    def _load_released(self) -> tuple[dict[Name, int], int]:
+        """Also how many rows the record had then. A copy's journal may be older than this file, or damaged."""
+        try:
+            places = json.loads((self._share.out / RELEASED_FILE).read_bytes())
+            rows = max((int(count) for place in places for count in place[3:]), default=0)
+            return {(host, life): size for host, life, size, *_ in places}, rows
+        except (OSError, ValueError, TypeError):
+            return {}, 0
+
+    def _save_released(self) -> None:
+        """It is not synced: without it, acknowledgements are only recorded a second time."""
+        self._saved_s = time.monotonic()
+        if self._mirror and self._mirror.released != self._saved:
+            self._saved, unfinished = dict(self._mirror.released), self._share.out / f".{RELEASED_FILE}"
+            with suppress(OSError):
+                unfinished.write_text(json.dumps([(*name, size, self._rows) for name, size in self._saved.items()]))
+                unfinished.replace(self._share.out / RELEASED_FILE)
+
+    def _record_faults(self) -> None:
+        """A replacement must write these again. Under the same name, they are one part and not two."""
+        share = self._share
+        with RecordWriter(share.out, f"host{share.index}", sys.maxsize, SAME_ROWS) as writer:
+            for number, (_, rows) in enumerate(share.scenario.faults):
+                for row in rows[share.host_of[rows] == share.index].tolist():
+                    writer.fault(number, self._ids[row])
+
+    def _record_disks(self, earlier: Record, whole_until_s: float | None) -> None:
+        """A lone host has no log. If its record is lost or old, it acknowledged what is on both ends' disks."""
+        rows = read_holdings([self._share.out], self._ids, []).table
+        end_s = -math.inf if whole_until_s is None else whole_until_s + self._share.scenario.round_s
+        if not pc.any(pc.greater(rows["last_s"], end_s)).as_py():
+            return
+        at_b = rows.filter(pc.equal(rows["stake"], rows["b"]))
+        at_a = rows.filter(pc.equal(rows["stake"], rows["a"]))["reading"].combine_chunks()
+        at_both = at_b.filter(pc.is_in(at_b["reading"], at_a))
+        for batch in not_in(at_both, earlier.table("acks")).to_batches(10_000):
+            for row in batch.to_pylist():
+                fields = [row[name] for name in SCHEMAS["acks"].names[1:]]
+                self._record.ack(row["last_s"], *fields)
+                if not DERIVED_ID.fullmatch(row["reading"]):
+                    self._meanings.record(row["last_s"], row["reading"], meaning(row["a"], row["b"], row["range_m"]))
+        self._is_dirty = True
+
+    def _is_news(self, ack: Ack) -> bool:
+        is_news = ack.reading not in self._submitted
+        self._submitted.setdefault(ack.reading, False)
+        if is_news:
+            self._meanings.learn(ack.t_s, ack.reading.key, meant := self._meaning(ack.reading))
+            self.on_submitted(ack.reading, meant)
+        return is_news
+
+    def _release(self, acks: Sequence[Ack]) -> None:
+        for t_s, stake, reading in acks:
+            if stake == _NOBODY:
+                continue
+            if reading.key:
+                is_news = self._meanings.record(t_s, reading.key, self._meaning(reading))
+                if reading in self._submitted:
+                    self._submitted[reading] = True
+            else:
+                is_news = not self._recent or hash((reading_id(reading), self._meaning(reading))) not in self._recent
+            if is_news:
+                self._record.acknowledged(t_s, name_of(stake, self._share.ids), reading, self._share.ids)
+                self._is_dirty, self._rows = True, self._rows + 1
+
+    def _log_again(self) -> None:
+        """A submission that was not yet released is added again when its client repeats it."""
+        assert self._mirror
+        self._submitted = {reading: True for reading, is_released in self._submitted.items() if is_released}
+        self._unlogged = self._relog(self._mirror, self._mirror.notes_of_gaps())
+
+    def _relog(self, mirror: Mirror, notes: Sequence[Ack]) -> Iterator[list[Reading]]:
+        yield from unlogged(mirror.own_lots(), self._disks)
+        mirror.add(notes)
+
+    def _copied(self, acks: Sequence[Ack]) -> None:
+        self.on_copied([(reading.key, self._meaning(reading)) for _, _, reading in acks if reading.key])
+
+    def _restore(self, acks: Sequence[Ack]) -> None:
+        share, owed, rows = self._share, defaultdict(list), defaultdict(list)
+        if self._catch_up:
+            self._catch_up.moved()
+        for ack in acks:
+            if ack.reading.key:
+                self._meanings.learn(ack.t_s, ack.reading.key, self._meaning(ack.reading))
+            entry = encode(ack)
+            owed[ack.reading.a].append(entry)
+            owed[ack.reading.b].append(entry)
+        for end, own in owed.items():
+            if self._host_of(end) == share.index:
+                owe(self._disks, row := share.row_of[end], b"".join(own))
+                rows[share.owners[row]].append(row)
+        for emulator, due in rows.items():
+            self._send(emulator, "restore", due)
+
+    def _host_of(self, address: int) -> int | None:
+        row = self._share.row_of.get(address)
+        return None if row is None else int(self._share.host_of[row])
+
+    def _meaning(self, reading: Reading) -> Meaning:
+        return meaning(name_of(reading.a, self._share.ids), name_of(reading.b, self._share.ids), reading.range_m)
+
+
+def _meanings(acks: pa.Table) -> Iterator[tuple[float, str, Meaning]]:
+    for batch in acks.select(["t_s", "reading", "a", "b", "range_m"]).to_batches(10_000):
+        for t_s, name, a, b, range_m in zip(*(column.to_pylist() for column in batch.columns), strict=True):
+            yield t_s, name, meaning(a, b, range_m)

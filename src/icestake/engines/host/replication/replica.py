@@ -1,0 +1,510 @@
+"""Keeps every acknowledged reading on two other machines, since most links have both their ends on one.
+
+A host appends what its stakes acknowledge to a log, and offers that log to two buddies that it can hear. An
+acknowledgement is released, to the record and to clients, once both say that they have synced those very bytes. Fewer
+or closer buddies do only when no other host has answered a search. When a host starts a new
+life, whoever holds the logs of its earlier lives offers them back, and their readings return to the stakes' disks.
+While a host is not heard, whoever holds its logs keeps them on other machines in its stead.
+A damaged part of a log is passed over, and whoever lacks it keeps asking the log's other holders.
+Logs are read a piece at a time, so memory does not grow with them.
+"""
+
+import logging
+import math
+import random
+import struct
+import time
+from collections.abc import Callable, Iterator, Sequence
+from dataclasses import dataclass, field
+from pathlib import Path
+
+from icestake.engines.host.replication.placement import Keepers
+from icestake.engines.host.transport.network import Network
+from icestake.engines.host.transport.packets import BODY_BYTES, Kind
+from icestake.storage import ack_log
+from icestake.storage.ack_log import Ack, AckLog, OwnLog
+
+log = logging.getLogger(__name__)
+
+_CALLS_AT_ONCE = 32
+_PLACE = struct.Struct("<HQQ")  # a log's host and life, and an offset in it
+_SPAN = struct.Struct("<HQQQ")  # the same, and a later offset
+_GAP = struct.Struct("<QQ")
+_MOST_GAPS = (BODY_BYTES - _PLACE.size) // _GAP.size
+_WINDOW_BYTES = 32 * BODY_BYTES
+_RETRY_S = 0.2
+_RESTORE_AGAIN_S = 2.0
+_LOOK_EVERY_S, _LOOK_BYTES = 1.0, 1 << 16
+_SILENT_BEATS = 5
+_WANT_AGAIN_S, _WANTS_AT_ONCE = 0.25, 16
+_MENDING_S = 2.0  # after this long a gap may be in every copy, and is asked for less often
+
+Name = tuple[int, int]  # of a log: host and life
+
+
+@dataclass
+class _Stream:
+    """The progress of one log towards one machine."""
+
+    held: int = 0
+    sent: int = 0
+    moved_s: float = 0.0
+    is_known: bool = False  # until the machine says how much it has, one packet at a time is enough
+    gaps: list[tuple[int, int]] = field(default_factory=list)  # what it lacks of the bytes that it is said to hold
+    refilled_s: float = -math.inf
+
+    def sound_to(self, start: int) -> int:
+        """Where the machine's unbroken run of entries from this offset ends."""
+        return min([self.held, *(max(first, start) for first, end in self.gaps if end > start)])
+
+
+@dataclass
+class _Search:
+    """For hosts to stand in for the usual keepers of one host's logs."""
+
+    begun_s: float
+    short_s: float | None = None  # since when those that were found outlive less than the usual ones
+    alone_s: float = -math.inf  # when none at all was last found
+    asked_s: float = -math.inf
+
+
+@dataclass
+class _Damage:
+    """The gaps of one log."""
+
+    found_s: float
+    asked_s: float = -math.inf
+    given_up: frozenset[int] = frozenset()  # their ends
+
+
+class Mirror:
+    def __init__(
+        self,
+        network: Network,
+        folder: Path,
+        release: Callable[[Sequence[Ack]], None],
+        restore: Callable[[Sequence[Ack]], None],
+        released: dict[Name, int] | None = None,
+    ) -> None:
+        """`release` gets acknowledgements that the buddies now have, from the offsets in `released` on."""
+        self.released = released or {}
+        self.on_copy: Callable[[Sequence[Ack]], None] = lambda _: None  # gets all that other machines give it
+        self.on_loss: Callable[[], None] = lambda: None  # when no other machine has filled a gap in this host's logs
+        self._network, self._folder, self._release, self._restore = network, folder, release, restore
+        self._keepers: dict[int, Keepers] = {}  # of this host's logs, and of those of each host that is not heard
+        self._searches: dict[int, _Search] = {}  # by the same hosts, while a usual keeper fails
+        self._started_s = time.monotonic()
+        self._silent_s = max(1.0, _SILENT_BEATS * network.beat_s)
+        self._logs = {(found.host, found.life): found for found in ack_log.open_logs(folder)}
+        self._streams: dict[tuple[int, Name], _Stream] = {}
+        self._owed_replies: set[tuple[int, Name]] = set()
+        self._copied = 0  # how much of this life's log another machine is known to hold
+        self._waiting_s: dict[int, float] = {}  # since when each machine has taken nothing that it was offered
+        self._damage: dict[Name, _Damage] = {}
+        self._passed_over: list[tuple[Name, range]] = []  # gaps whose entries were not released in their turn
+        self._looks = self._read_through()
+        self._is_failing = False
+        # From where each earlier life's log has yet to go back to the stakes.
+        self._unrestored = {name: 0 for name in self._logs if name[0] == network.index}
+        self._restore_s = self._look_s = -math.inf
+        self._restore_own()
+        network.watched.update({host for host, _ in self._logs} - {network.index})
+        self._own = self._logs[network.index, network.life] = OwnLog(folder, network.index, network.life)
+        self._own.mark_unbroken()
+        self._keepers_of(network.index)
+        network.handlers |= {Kind.OFFER: self._offered, Kind.HAVE: self._has}
+        network.handlers |= {Kind.GAP: self._told_of_gap, Kind.WANT: self._wanted}
+        network.on_new_life = self._forget
+
+    @property
+    def held_back(self) -> int:
+        return sum(len(acks) for held, start in self._unreleased() for _, acks in held.pieces(start))
+
+    @property
+    def secured(self) -> int:
+        """How much of this life's log is synced, here or on another machine."""
+        return max(self._own.synced, self._copied)
+
+    @property
+    def has_restored(self) -> bool:
+        """Whether the stakes have been given all that this machine kept of its own earlier lives."""
+        return not self._unrestored
+
+    def add(self, acks: Sequence[Ack]) -> None:
+        self._own.append(b"".join(map(ack_log.encode, acks)))
+
+    def secure(self) -> int:
+        """Sends what was added on its way to the buddies, and syncs it here. It is safe once this much is `secured`."""
+        try:
+            for buddy in self._takers(self._network.index):
+                self._offer(buddy, (self._own.host, self._own.life))
+            self._own.sync()
+        except OSError as error:
+            self._fail(error)
+        return self._own.size
+
+    def work(self) -> None:
+        """Writes, syncs, answers and offers whatever is due."""
+        if self._own.synced < self._own.size:
+            self.secure()
+        self._restore_own()
+        self._ask_for_gaps()
+        self._look_after_logs()
+        try:
+            for host, name in [owed for owed in self._owed_replies if not self._is_mending(owed[1])]:
+                self._owed_replies.remove((host, name))
+                self._logs[name].sync()
+                self._network.send(host, Kind.HAVE, _holding(self._logs[name]))
+        except OSError as error:
+            self._fail(error)
+        self._release_what_is_kept()
+        takers = {self._network.index: self._takers(self._network.index)}
+        for name, held in self._logs.items():
+            if held.host == self._network.index or self._is_lost(held.host):
+                if held.host not in takers:
+                    takers[held.host] = self._takers(held.host)
+                for host in takers[held.host]:
+                    self._offer(host, name)
+            elif self._is_heard(held.host) and self._is_owed_back(held):
+                self._offer(held.host, name)
+        self._searches = {owner: search for owner, search in self._searches.items() if owner in takers}
+
+    def keepers(self) -> set[int]:
+        """The hosts that are likely to hold this one's logs, as its buddies or in its stead."""
+        return set(self._keepers_of(self._network.index).likely)
+
+    def notes_of_gaps(self) -> list[Ack]:
+        """To `add` once the disks have been logged again. Gaps that the disks may never have had are left out."""
+        own = (held for held in self._logs.values() if held.host == self._network.index and held.is_unbroken)
+        return [ack_log.made_up(held.life, *gap) for held in own for gap in held.gaps.items()]
+
+    def has_spread(self) -> bool:
+        """Whether the best keepers that are left have what this host has released, and the retired hosts' logs."""
+        due = {name: min(self.released[name], held.size) for name, held in self._logs.items() if name in self.released}
+        due |= {name: held.size for name, held in self._logs.items() if held.host in self._network.retired}
+        keepers = {owner: self._settled_keepers(owner) for owner in {owner for owner, _ in due}}
+        copies = ((self._stream(host, name), size) for name, size in due.items() for host in keepers[name[0]])
+        return all(keepers.values()) and all(copy.held >= size for copy, size in copies)
+
+    def owes(self, host: int) -> bool:
+        return any(held.host == host and self._is_owed_back(held) for held in self._logs.values())
+
+    def lost_hosts(self) -> set[int]:
+        """Those for which this machine keeps readings, and which it no longer hears or has not given them all back."""
+        kept = [held for held in self._logs.values() if held.host != self._network.index and held.size]
+        return {held.host for held in kept if not self._is_heard(held.host) or self._is_owed_back(held)}
+
+    def logged(self) -> Iterator[Ack]:
+        """What any host has acknowledged, as far as this machine has their logs."""
+        return (ack for held in self._logs.values() for _, acks in held.pieces() for ack in acks)
+
+    def own_lots(self) -> Iterator[list[Ack]]:
+        """What a replacement of this machine would be given."""
+        own = [held for held in self._logs.values() if held.host == self._network.index]
+        return (acks for held in own for _, acks in held.pieces())
+
+    def close(self) -> None:
+        try:
+            self._own.sync()
+        except OSError as error:
+            self._fail(error)
+        for held in self._logs.values():
+            held.close()
+
+    def _restore_own(self) -> None:
+        if not self._unrestored or time.monotonic() < self._restore_s:
+            return
+        try:
+            for name, start in list(self._unrestored.items()):
+                for end, acks in self._logs[name].pieces(start):
+                    self._restore(acks)
+                    self._unrestored[name] = end
+                del self._unrestored[name]
+                if not self._logs[name].gaps:
+                    self._logs[name].mark_unbroken()
+        except OSError as error:
+            self._restore_s = time.monotonic() + _RESTORE_AGAIN_S
+            self._fail(error)
+
+    def _look_after_logs(self) -> None:
+        if time.monotonic() >= self._look_s:
+            self._look_s = time.monotonic() + _LOOK_EVERY_S
+            try:
+                for held in self._logs.values():
+                    held.keep_in_place()
+                next(self._looks)
+            except OSError as error:
+                self._looks = self._read_through()
+                self._fail(error)
+
+    def _read_through(self) -> Iterator[None]:
+        """Reads the logs over and over, a little in each step, so that damage is met while another copy is sound."""
+        while True:
+            for held in list(self._logs.values()):
+                start = 0
+                while start < held.size:
+                    entries = held.read(start, _LOOK_BYTES)
+                    start = start + len(entries) if entries else held.gap_end(start) or held.size
+                    yield
+            yield
+
+    def _ask_for_gaps(self) -> None:
+        network, now_s = self._network, time.monotonic()
+        for name, held in self._logs.items():
+            if not held.gaps:
+                self._damage.pop(name, None)
+                continue
+            damage, is_own = self._damage.setdefault(name, _Damage(now_s)), held.host == network.index
+            if now_s - damage.asked_s < (_WANT_AGAIN_S if self._is_mending(name) else _MENDING_S):
+                continue
+            damage.asked_s = now_s
+            holders = {held.host, *self._keepers_of(held.host).likely, *network.watched}
+            for gap in random.sample(list(held.gaps.items()), min(len(held.gaps), _WANTS_AT_ONCE)):
+                if not self._fills_itself(held, gap[0]):
+                    for host in holders - {network.index}:
+                        network.send(host, Kind.WANT, _SPAN.pack(*name, *gap))
+            if is_own and not self._is_mending(name) and (ends := frozenset(held.gaps.values())) - damage.given_up:
+                damage.given_up = ends
+                self.on_loss()
+
+    def _fills_itself(self, held: AckLog, start: int) -> bool:
+        try:
+            if start in held.gaps and (entries := held.read_again(start)):
+                self._fill(held, start, entries)
+                return True
+        except OSError as error:
+            self._fail(error)
+        return False
+
+    def _is_mending(self, name: Name) -> bool:
+        """Meanwhile this machine does not say that it has the log."""
+        return name in self._damage and time.monotonic() - self._damage[name].found_s < _MENDING_S
+
+    def _unreleased(self) -> list[tuple[AckLog, int]]:
+        """This host's logs that have entries yet to be released, and where those start."""
+        own = (
+            (held, self.released.get(name, 0)) for name, held in self._logs.items() if name[0] == self._network.index
+        )
+        return [(held, start) for held, start in own if start < held.size]
+
+    def _release_what_is_kept(self) -> None:
+        if not (buddies := self._settled_keepers(self._network.index)):
+            return
+
+        def copies(name: Name) -> list[_Stream]:
+            return [self._streams.get((buddy, name)) or _Stream() for buddy in buddies]
+
+        def release(name: Name, start: int, stop: int) -> int:
+            """A lot of entries that are here and at every buddy. Returns where it ends."""
+            held, stop = self._logs[name], min(stop, *(copy.sound_to(start) for copy in copies(name)))
+            end, acks = next(held.pieces(start, stop), (start, []))
+            if held.gap_end(start):
+                return start
+            self._release(acks)
+            return end
+
+        rests = ((name, range(release(name, span.start, span.stop), span.stop)) for name, span in self._passed_over)
+        self._passed_over = [(name, span) for name, span in rests if span]
+        for held, start in self._unreleased():
+            name = held.host, held.life
+            self.released[name] = release(name, start, held.size)
+            if (end := held.gap_end(start)) and all(copy.held >= end for copy in copies(name)):
+                self._passed_over.append((name, range(start, end)))
+                self.released[name] = end
+
+    def _keepers_of(self, owner: int) -> Keepers:
+        if owner not in self._keepers:
+            self._keepers[owner] = Keepers(self._network.hosts, owner, self._network.index)
+            self._network.watched.update(self._keepers[owner].usual)
+        return self._keepers[owner]
+
+    def _takers(self, owner: int) -> set[int]:
+        """Those to whom its logs are offered: the keepers, and better ones that may take them again."""
+        keepers = self._keepers_of(owner)
+        takers = set(self._chosen(owner))
+        if stalled := {host for host in self._waiting_s if not self._is_taking(host)}:
+            takers |= {host for host in stalled.intersection(keepers.candidates) if self._is_heard(host)}
+            for host in stalled - takers:
+                del self._waiting_s[host]
+        self._network.watched.update(takers)
+        return takers
+
+    def _chosen(self, owner: int) -> list[int]:
+        """The best keepers that take copies. A copy stays for good, so the likelier hosts get time to answer first."""
+        keepers, now_s = self._keepers_of(owner), time.monotonic()
+
+        def is_fit(host: int) -> bool:
+            return self._is_heard(host) and self._is_taking(host)
+
+        if all(map(is_fit, keepers.usual)):
+            self._searches.pop(owner, None)
+            return keepers.usual
+        search = self._searches.setdefault(owner, _Search(now_s))
+        if now_s - self._started_s < self._silent_s:
+            chosen = list(filter(is_fit, keepers.usual))
+        else:
+            is_wide = now_s - search.begun_s >= self._silent_s / 2
+            chosen = keepers.among(lambda host: (is_wide or host in keepers.likely) and is_fit(host))
+        if not chosen:
+            search.alone_s = now_s
+        if keepers.are_best(chosen):
+            search.short_s = None
+        elif search.short_s is None:
+            search.short_s = now_s
+        if now_s - search.asked_s >= self._silent_s / _SILENT_BEATS:
+            search.asked_s = now_s
+            self._call_candidates(owner, search.short_s)
+        return chosen
+
+    def _call_candidates(self, owner: int, short_s: float | None) -> None:
+        """All of them only while acknowledgements wait for the outcome, and after the likely ones have had a turn."""
+        keepers = self._keepers_of(owner)
+        called = set(keepers.likely)
+        if short_s is not None and (age_s := time.monotonic() - short_s) >= self._silent_s / _SILENT_BEATS:
+            count = len(keepers.candidates)
+            is_awaited = owner == self._network.index and age_s < self._silent_s
+            called.update(random.sample(keepers.candidates, count if is_awaited else min(count, _CALLS_AT_ONCE)))
+        for host in called:
+            if self._network.silent_s(host) > self._silent_s / _SILENT_BEATS:
+                self._network.send(host, Kind.PING)
+
+    def _settled_keepers(self, owner: int) -> list[int]:
+        """None until better ones have had their time to answer. The usual ones have been called since the start.
+
+        They get it again after a cut, since hosts are then heard one by one.
+        """
+        keepers, chosen = self._keepers_of(owner), self._chosen(owner)
+        if (search := self._searches.get(owner)) and search.short_s is not None:
+            since_s = self._started_s if len(keepers.usual) == len(keepers.candidates) else search.short_s
+            return chosen if time.monotonic() - max(since_s, search.alone_s) >= self._silent_s else []
+        return chosen
+
+    def _is_taking(self, host: int) -> bool:
+        """A machine with a full disk is heard, and stores nothing."""
+        return time.monotonic() - self._waiting_s.get(host, math.inf) < self._silent_s
+
+    def _is_heard(self, host: int) -> bool:
+        return self._network.silent_s(host) < self._silent_s
+
+    def _is_lost(self, host: int) -> bool:
+        return not self._is_heard(host) and time.monotonic() - self._started_s >= self._silent_s
+
+    def _is_owed_back(self, held: AckLog) -> bool:
+        stream = self._streams.get((held.host, (held.host, held.life)))
+        return held.life != self._network.life_of(held.host) and held.size > (stream.held if stream else 0)
+
+    def _offer(self, host: int, name: Name) -> None:
+        held, now_s = self._logs[name], time.monotonic()
+        stream = self._stream(host, name)
+        if stream.gaps and now_s - stream.refilled_s > _RETRY_S:  # each packet also draws a new list of them
+            stream.refilled_s = now_s
+            for gap in random.sample(stream.gaps, min(len(stream.gaps), _WANTS_AT_ONCE)):
+                self._send_span(host, name, *gap, 1)
+        if stream.sent <= stream.held or now_s - stream.moved_s > _RETRY_S:
+            stream.sent, stream.moved_s = stream.held, now_s
+        while stream.sent < min(held.size, stream.held + (_WINDOW_BYTES if stream.is_known else 1)):
+            if end := self._send_entries(host, name, stream.sent):
+                stream.sent = end
+            elif end := held.gap_end(stream.sent):
+                self._network.send(host, Kind.GAP, _SPAN.pack(*name, stream.sent, end))
+                stream.sent = end
+            else:
+                return
+            self._waiting_s.setdefault(host, now_s)
+
+    def _send_entries(self, host: int, name: Name, start: int) -> int | None:
+        """A packet of them, if there are any at this offset. Returns where they end."""
+        if not (entries := self._logs[name].read(start, BODY_BYTES - _PLACE.size)):
+            return None
+        self._network.send(host, Kind.OFFER, _PLACE.pack(*name, start) + entries)
+        return start + len(entries)
+
+    def _wanted(self, host: int, body: bytes) -> None:
+        owner, life, start, end = _SPAN.unpack(body)
+        if (owner, life) in self._logs:
+            self._send_span(host, (owner, life), start, end, _WINDOW_BYTES // BODY_BYTES)
+
+    def _send_span(self, host: int, name: Name, start: int, end: int, packets: int) -> None:
+        """The first entries that this machine has between two offsets."""
+        held = self._logs[name]
+        while packets and start < min(end, held.size):
+            sent = self._send_entries(host, name, start)
+            start, packets = sent or held.gap_end(start) or end, packets - bool(sent)
+
+    def _told_of_gap(self, host: int, body: bytes) -> None:
+        owner, life, start, end = _SPAN.unpack(body)
+        if owner >= len(self._network.hosts):
+            raise ValueError("malformed gap")
+        try:
+            if start <= (held := self._log((owner, life))).size < end:
+                held.skip_to(end)
+            self._owed_replies.add((host, (owner, life)))
+        except OSError as error:
+            self._fail(error)
+
+    def _offered(self, host: int, body: bytes) -> None:
+        owner, life, start = _PLACE.unpack_from(body)
+        name, entries = (owner, life), body[_PLACE.size :]
+        if owner >= len(self._network.hosts) or max(ack_log.entry_ends(entries), default=0) != len(entries):
+            raise ValueError("malformed offer")
+        try:
+            held = self._log(name)
+            self._network.watched.update({owner} - {self._network.index})
+            while (lacking := held.lacking(start, entries))[1]:
+                self._fill(held, *lacking)
+            if start <= held.size < start + len(entries):
+                self._take(owner, entries := entries[held.size - start :])
+                held.append(entries)
+            self._owed_replies.add((host, name))
+        except OSError as error:
+            self._fail(error)
+
+    def _fill(self, held: AckLog, start: int, entries: bytes) -> None:
+        self._take(held.host, entries)
+        held.fill(start, entries)
+
+    def _take(self, owner: int, entries: bytes) -> None:
+        self.on_copy(acks := ack_log.without_notes(ack_log.decode(entries)))
+        if owner == self._network.index:
+            self._restore(acks)
+
+    def _has(self, host: int, body: bytes) -> None:
+        owner, life, size = _PLACE.unpack_from(body)
+        stream = self._stream(host, (owner, life))
+        if size >= stream.held:
+            stream.gaps = list(_GAP.iter_unpack(body[_PLACE.size :]))
+        if size > stream.held:
+            stream.held, stream.moved_s, stream.is_known = size, time.monotonic(), True
+            self._waiting_s.pop(host, None)
+        if (owner, life) == (self._own.host, self._own.life):
+            self._copied = max(self._copied, size)
+
+    def _stream(self, host: int, name: Name) -> _Stream:
+        return self._streams.get((host, name)) or self._streams.setdefault((host, name), _Stream())
+
+    def _forget(self, host: int) -> None:
+        """A host in a new life may have lost its disk, so it is offered everything again."""
+        self._streams = {key: stream for key, stream in self._streams.items() if key[0] != host}
+        self._waiting_s.pop(host, None)
+
+    def _log(self, name: Name) -> AckLog:
+        if name not in self._logs:
+            self._logs[name] = AckLog(self._folder, *name)
+            if name[0] == self._network.index:
+                self._logs[name].mark_unbroken()
+        return self._logs[name]
+
+    def _fail(self, error: OSError) -> None:
+        if not self._is_failing:
+            self._is_failing = True
+            log.warning(
+                "cannot write to %s (%s); acknowledgements wait for other machines to store them", self._folder, error
+            )
+
+
+def _holding(held: AckLog) -> bytes:
+    """How far this copy of a log goes, and its gaps. If there are too many for a packet, the last ones count as one."""
+    gaps = sorted(held.gaps.items())
+    if len(gaps) > _MOST_GAPS:
+        gaps[_MOST_GAPS - 1 :] = [(gaps[_MOST_GAPS - 1][0], gaps[-1][1])]
+    return _PLACE.pack(held.host, held.life, held.size) + b"".join(_GAP.pack(*gap) for gap in gaps)

@@ -1,0 +1,1 @@
+"""Signed UDP between machines: packets, peers, the roster of retired hosts, and radio frames on their way."""

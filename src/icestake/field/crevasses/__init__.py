@@ -1,0 +1,1 @@
+"""Finds crevasses among the links, measures their opening, and keeps their inventory."""

@@ -1,0 +1,278 @@
+"""One search for crevasses: cracks from overlapping windows are joined into lines, and tested against rough flow."""
+
+from collections.abc import Iterator
+from typing import NamedTuple
+
+import numpy as np
+import shapely
+from scipy import special
+from scipy.sparse import coo_array
+from scipy.sparse.csgraph import connected_components, dijkstra
+from scipy.spatial import cKDTree
+
+from icestake.field.crevasses.drift import Drift
+from icestake.field.crevasses.line_fit import Window, find_cracks
+from icestake.field.crevasses.opening import OUT_OF_DATE_S, Interval, Jump
+from icestake.field.crevasses.opening_rate import Banks, banks_of, links_on, relocate, settle
+from icestake.field.crevasses.parts import Stands
+from icestake.field.links.rates import SUDDEN_DAYS, Rates, Slopes
+from icestake.record.estimates import Estimates
+from icestake.stake.ports import DAY_S
+
+MIN_RATE_M_PER_DAY = 0.01
+FALSE_PER_KM2_MONTH = 0.3  # an upper bound from seasons on the Aletsch Glacier's velocities; see docs/field.md
+_NOISE_LINES = 0.05  # that ranging noise alone should send to the test against rough flow, whatever the survey's size
+_NOISE_SIGMAS, _ROUGH_SIGMAS = 4.0, 8.0  # that test; the roughness of real ice has long tails
+_REDRAWN = 1.5  # times that test: what a line must pass once the best of thousands has replaced it
+_SUDDEN_M = 0.5  # ice moves in jerks, so an opening of under `SUDDEN_DAYS` must be this wide
+_TRIES_PER_WINDOW = 1000  # in effect independent; set from surveys without a crevasse
+_MODEL_ERROR_M_PER_DAY = 0.002
+_FOLLOW = 0.65  # share of the full test that a piece must pass to prolong a crevasse
+_BLIND_GAIN = 6.0  # in noise variances: a stretch that would explain less may have been missed
+_FOUND_AT_SIGMAS = 1.6  # of one link's rate: nine in ten crevasses of 300 m are found
+_MOST_LINKS = 1500
+# Lengths, in long links:
+_CELL, _WINDOW, _CORE = 1.5, 2.5, 1.3
+_JOIN, _STEP, _HALF_WIDTH, _TIP = 0.35, 0.5, 0.4, 0.3
+_SHORT = 7.0  # a line up to this long may be a short crack drawn askew
+_JOIN_COSINE = np.cos(np.radians(40))
+
+
+class Sighting(NamedTuple):
+    line: shapely.LineString
+    hazard: shapely.Polygon  # it may run anywhere between the stakes on its two banks, and its tips are too slow to see
+    links: np.ndarray  # across it, as rows of the rates
+    banks: Banks
+    m_per_day: Interval  # how fast they part at the widest, beyond the stretching of the ice around
+    strength: float  # as a multiple of what the test asks
+    jump: Jump | None = None  # if it opened wide at once
+    drift: Drift | None = None  # up to the inventory's search, if that is a later one
+    stands: Stands | None = None  # likewise
+
+    @property
+    def is_suspected(self) -> bool:
+        return bool(self.jump and not self.jump.is_sure)
+
+
+class _Candidate(NamedTuple):
+    line: shapely.LineString
+    hazard: shapely.Polygon
+    links: np.ndarray
+    spans: list[int]
+
+
+class _Piece(NamedTuple):
+    ends: np.ndarray
+    links: np.ndarray
+    rate: float
+    sigma: float
+    span: int  # which of the rates' slopes it was found in
+    blind_m: float  # how far it could run on unseen
+
+    def passes(self, sigmas: float, min_rate: float) -> bool:
+        return self.rate >= max(min_rate, sigmas * self.sigma)
+
+
+def places_of(stakes: Estimates, range_m: float, silent_s: float = 0.0) -> np.ndarray:
+    """Every stake's x and y, or NaN unless it is placed to within a third of the radio's range.
+
+    What its region has grown in a silence of up to `silent_s` is not held against it.
+    """
+    xy = np.full((len(stakes.names), 2), np.nan)
+    placed = stakes.reach_m - stakes.growth_m_per_s * stakes.age_s * (stakes.age_s <= silent_s) <= range_m / 3
+    xy[stakes.stake[placed]] = np.column_stack([stakes.x, stakes.y])[placed]
+    return xy
+
+
+def find_crevasses(rates: Rates, xy: np.ndarray, range_m: float, around: np.ndarray | None = None) -> list[Sighting]:
+    """Fastest first. `around` narrows the search to the surroundings of these links."""
+    spans = [*rates.latest, rates.net, rates.sudden]
+    a, b = xy[rates.a], xy[rates.b]
+    length_m = np.hypot(*(b - a).T)
+    known = (
+        (length_m > 1)
+        & (length_m < 2 * range_m)
+        & np.isfinite([each.m_per_day for each in (rates.latest[0], rates.net, rates.sudden)]).any(axis=0)
+    )
+    if known.sum() < 6:
+        return []
+    scale_m = float(np.quantile(length_m[known], 0.98))
+    rows = np.flatnonzero(known)
+    middles = (a[rows] + b[rows]) / 2
+    centres = (np.unique(np.floor(middles / (_CELL * scale_m)), axis=0) + 0.5) * _CELL * scale_m
+    windows = len(centres) * len(rates.latest) * max(1, np.isfinite(length_m).sum() / len(rows) * (around is not None))
+    sigmas = -special.ndtri(_NOISE_LINES / (_TRIES_PER_WINDOW * windows))
+    tree = cKDTree(middles)
+    if around is not None:
+        if not np.isin(rows, around).any():
+            return []
+        centres = centres[cKDTree(middles[np.isin(rows, around)]).query(centres)[0] <= _CORE * scale_m]
+    pieces = []
+    for centre in centres:
+        near = rows[tree.query_ball_point(centre, _WINDOW * scale_m)]
+        near = near[:: len(near) // _MOST_LINKS + 1]
+        for span, slopes in enumerate(spans):
+            own = near[np.isfinite(slopes.m_per_day[near])]
+            if len(own) < 6 or (slopes is rates.net and rates.changed[near].sum() < 3):
+                continue
+            found = _pieces(a[own], b[own], own, slopes, centre, scale_m, span)
+            pieces += [piece for piece in found if piece.passes(_FOLLOW * sigmas, _FOLLOW * MIN_RATE_M_PER_DAY)]
+    candidates = list(_join(pieces, sigmas, scale_m))
+    sightings = []
+    for candidate in candidates:
+        others = [other.line for other in candidates if other is not candidate]
+        tried = [_sighted(candidate, others, rates, spans[span], xy, scale_m) for span in candidate.spans]
+        sightings += sorted(filter(None, tried), key=lambda sighting: sighting.strength)[-1:]
+    return sorted(_distinct(sightings), key=lambda sighting: -sighting.m_per_day.value)
+
+
+def slowest_shown(rates: Rates, xy: np.ndarray, t_s: float) -> float | None:
+    """How slow a crevasse of 300 m these readings could show, in m/day. None if they are too few to tell."""
+    slopes = rates.latest[-1]
+    placed = np.isfinite(xy[rates.a, 0] + xy[rates.b, 0])
+    telling = placed & np.isfinite(slopes.m_per_day) & (slopes.days >= SUDDEN_DAYS)
+    telling &= rates.to_s >= t_s - OUT_OF_DATE_S
+    if telling.sum() < max(6, len(rates.a) / 4):
+        return None
+    return max(_FOUND_AT_SIGMAS * float(np.median(slopes.sigma[telling])), MIN_RATE_M_PER_DAY)
+
+
+def expected_false(xy: np.ndarray, range_m: float, t_s: float) -> float:
+    """How many false crevasses real ice may have given by then. A shorter time counts as a month."""
+    squares = len(np.unique(xy[np.isfinite(xy[:, 0])] // range_m, axis=0))
+    return FALSE_PER_KM2_MONTH * squares * range_m**2 / 1e6 * max(t_s / (30 * DAY_S), 1)
+
+
+def _sighted(
+    candidate: _Candidate,
+    others: list[shapely.LineString],
+    rates: Rates,
+    slopes: Slopes,
+    xy: np.ndarray,
+    scale_m: float,
+) -> Sighting | None:
+    """As it was drawn, or redrawn if that makes it far clearer."""
+
+    def tested(candidate: _Candidate, others: list[shapely.LineString]) -> Sighting:
+        banks = banks_of(candidate.line, xy, scale_m)
+        links = links_on(banks, xy, rates.a, rates.b, slopes.m_per_day, slopes.sigma)
+        near = [other for other in others if shapely.dwithin(other, candidate.line, 2 * scale_m)]
+        banks, gape = settle(candidate.line, banks, links, near)
+        asked = np.sqrt(_NOISE_SIGMAS**2 * (gape.sigma**2 - gape.rough**2) + (_ROUGH_SIGMAS * gape.rough) ** 2)
+        held = np.flatnonzero(banks.holds(rates.a, rates.b))
+        across = held[banks.crossed_by(rates.a[held], rates.b[held])]
+        return Sighting(candidate.line, candidate.hazard, across, banks, Interval.around(gape), gape.opening / asked)
+
+    best = tested(candidate, others)
+    if candidate.line.length <= _SHORT * scale_m and best.strength < 2 * _REDRAWN:
+        links = links_on(best.banks, xy, rates.a, rates.b, slopes.m_per_day, slopes.sigma)
+        line = relocate(candidate.line, best.banks, links)
+        hazard = strip_along(line, scale_m)
+        apart = [other for other in others if not other.intersects(hazard)]
+        redrawn = tested(candidate._replace(line=line, hazard=hazard), apart)
+        if redrawn.strength > _REDRAWN * max(best.strength, 1) and _has_two_banks(redrawn, rates):
+            best = redrawn._replace(hazard=hazard.union(best.hazard) if best.strength >= 1 else hazard)
+    rate, days = best.m_per_day, np.nanmedian(slopes.days[candidate.links])
+    width_m = days * (rate.value if slopes is rates.sudden else rate.low)  # a fitted slope overstates a step
+    fleeting = days < SUDDEN_DAYS and width_m < _SUDDEN_M
+    return None if best.strength < 1 or rate.value < MIN_RATE_M_PER_DAY or fleeting else best
+
+
+def strip_along(line: shapely.LineString, scale_m: float) -> shapely.Polygon:
+    return _prolonged(line, 2 * _TIP * scale_m).buffer(_HALF_WIDTH * scale_m, quad_segs=2)
+
+
+def _has_two_banks(sighting: Sighting, rates: Rates) -> bool:
+    """One toppled stake is no crevasse."""
+    ends = np.append(rates.a[sighting.links], rates.b[sighting.links])
+    return len(sighting.links) >= 3 and np.bincount(ends).max() < len(sighting.links)
+
+
+def _distinct(sightings: list[Sighting]) -> list[Sighting]:
+    """Two lines may have been redrawn as the same crack."""
+    kept: list[Sighting] = []
+    for sighting in sorted(sightings, key=lambda sighting: -sighting.strength):
+        if not any(other.hazard.covers(sighting.line) for other in kept):
+            kept.append(sighting)
+    return kept
+
+
+def _pieces(
+    a: np.ndarray, b: np.ndarray, rows: np.ndarray, slopes: Slopes, centre: np.ndarray, scale_m: float, span: int
+) -> Iterator[_Piece]:
+    """The cracks of one window, cut to its core: other windows see the rest better."""
+    radius_m = _WINDOW * scale_m
+    weight = 1 / np.hypot(slopes.sigma[rows], _MODEL_ERROR_M_PER_DAY)
+    window = Window((a - centre) / radius_m, (b - centre) / radius_m, slopes.m_per_day[rows], weight)
+    for crack in find_cracks(window):
+        inside = crack.crossings**2 + crack.middle @ crack.middle <= (_CORE / _WINDOW) ** 2
+        if inside.sum() >= 2 and np.ptp(crack.crossings[inside]) > 0:
+            ends = centre + radius_m * (crack.middle + np.outer(crack.crossings[inside][[0, -1]], crack.along))
+            blind_m = _BLIND_GAIN * radius_m * float(np.ptp(crack.crossings)) * (crack.sigma / crack.rate) ** 2
+            yield _Piece(ends, rows[crack.links[inside]], crack.rate, crack.sigma, span, blind_m)
+
+
+def _join(pieces: list[_Piece], sigmas: float, scale_m: float) -> Iterator[_Candidate]:
+    """Pieces that nearly touch and run the same way are one crevasse, if one of them passes the full test.
+
+    A weaker echo of another crevasse is dropped.
+    """
+    if not pieces:
+        return
+    ends = np.array([piece.ends for piece in pieces])
+    lines = shapely.linestrings(ends)
+    along = (ends[:, 1] - ends[:, 0]) / shapely.length(lines)[:, None]
+    i, j = shapely.STRtree(lines).query(lines, "dwithin", _JOIN * scale_m)
+    aligned = np.abs((along[i] * along[j]).sum(axis=1)) >= _JOIN_COSINE
+    _, group = connected_components(coo_array((np.ones(aligned.sum()), (i[aligned], j[aligned]))), directed=False)
+    strength = np.bincount(group, [(piece.rate / piece.sigma) ** 2 for piece in pieces])
+    taken: list[_Candidate] = []
+    for label in np.argsort(-strength):
+        own = [pieces[k] for k in np.flatnonzero(group == label)]
+        if not any(piece.passes(sigmas, MIN_RATE_M_PER_DAY) for piece in own):
+            continue
+        crevasse = _candidate(own, scale_m)
+        near = [other.hazard for other in taken if other.hazard.intersects(crevasse.line)]
+        new_m = crevasse.line.difference(shapely.union_all(near)).length
+        new_links = np.setdiff1d(crevasse.links, np.concatenate([[], *(other.links for other in taken)]))
+        if new_m > 0.3 * max(crevasse.line.length, scale_m) and len(new_links) >= max(3, len(crevasse.links) / 2):
+            taken.append(crevasse)
+            yield crevasse
+
+
+def _candidate(pieces: list[_Piece], scale_m: float) -> _Candidate:
+    line = _trace(pieces, np.array([(piece.rate / piece.sigma) ** 2 for piece in pieces]), scale_m)
+    tip_m = min(_TIP * scale_m + float(np.median([piece.blind_m for piece in pieces])), _CELL * scale_m)
+    banks = [_prolonged(line, tip_m), *(shapely.LineString(piece.ends) for piece in pieces)]
+    hazard = shapely.multilinestrings(banks).buffer(_HALF_WIDTH * scale_m, quad_segs=2)
+    links = np.unique(np.concatenate([piece.links for piece in pieces]))
+    return _Candidate(line, hazard, links, sorted({piece.span for piece in pieces}))
+
+
+def _prolonged(line: shapely.LineString, tip_m: float) -> shapely.LineString:
+    corners = shapely.get_coordinates(line)
+    for tip, inner in ((0, 1), (-1, -2)):
+        outward = corners[tip] - corners[inner]
+        corners[tip] += outward * tip_m / max(np.hypot(*outward), 1e-9)
+    return shapely.LineString(corners)
+
+
+def _trace(pieces: list[_Piece], weights: np.ndarray, scale_m: float) -> shapely.LineString:
+    """One line down the middle of the pieces: their points are averaged by distance from one end."""
+    lines = shapely.segmentize(shapely.linestrings([piece.ends for piece in pieces]), scale_m / 10)
+    points, weights = shapely.get_coordinates(lines), np.repeat(weights, shapely.get_num_coordinates(lines))
+    tree = cKDTree(points)
+    graph = tree.sparse_distance_matrix(tree, 1.5 * _JOIN * scale_m, output_type="coo_matrix").tocsr()
+    start = dijkstra(graph, indices=0).argmax()
+    distance_m = dijkstra(graph, indices=start)
+    steps = max(2, round(distance_m.max() / (_STEP * scale_m)))
+    _, step = np.unique(np.minimum(distance_m / distance_m.max() * steps, steps - 0.5).astype(int), return_inverse=True)
+    corners = (
+        np.column_stack([np.bincount(step, weights * axis) for axis in points.T]) / np.bincount(step, weights)[:, None]
+    )
+    # The first and last means lie half a step short of the tips.
+    tips = []
+    for end, inner, own in ((0, 1, step == 0), (-1, -2, step == step.max())):
+        outward = (corners[end] - corners[inner]) / max(np.hypot(*(corners[end] - corners[inner])), 1e-9)
+        tips.append(corners[end] + outward * ((points[own] - corners[end]) @ outward).max())
+    return shapely.LineString([tips[0], *corners, tips[1]]).simplify(0.02 * scale_m)

@@ -1,0 +1,120 @@
+"""What the searches have seen of one crevasse, and how a new sighting is matched with it."""
+
+from typing import NamedTuple
+
+import numpy as np
+import shapely
+from scipy.spatial import cKDTree
+
+from icestake.field.crevasses.detect import Sighting
+from icestake.field.crevasses.opening import Jump
+from icestake.field.links.histories import Histories
+from icestake.stake.ports import DAY_S
+
+_CARRIERS = 5  # a point moves with the median of its nearest stakes
+_EARLIER_S = DAY_S  # a sighting whose links were read so much sooner measures what the others missed
+_MOST_LINKS = 2 / 3  # of those that grew behind a block: with so many across a crevasse, it broke away there
+_NEW_SHARE = 0.3  # of a sighting's line: with so much outside the known strip, it adds to the crevasse
+
+
+class Entry(NamedTuple):
+    number: int | None  # given at the first fixed search that holds it
+    provisional: str  # its name until then
+    first_seen_s: float
+    last_seen_s: float
+    sightings: list[Sighting]  # the clearest and longest, then those that reach other ground
+    jumps: list[Jump]  # oldest first
+
+    @property
+    def id(self) -> str:
+        return f"crevasse {self.number or self.provisional}"
+
+    @property
+    def links(self) -> np.ndarray:
+        return np.unique(np.concatenate([each.links for each in self.sightings]))
+
+    @property
+    def is_in_doubt(self) -> bool:
+        """Whether its stakes may no longer stand beside it."""
+        return any(each.drift and each.drift.doubts_m for each in self.sightings)
+
+    def hazard(self, xy: np.ndarray) -> shapely.Geometry:
+        strips = [(each.drift, _strip([each], xy)) for each in self.sightings]
+        return shapely.union_all([drift.swept(strip) if drift else strip for drift, strip in strips])
+
+    def line(self, xy: np.ndarray) -> shapely.LineString:
+        return carried_shape(self.sightings[0].line, self.sightings[0], xy)
+
+
+def joined(same: list[Entry], sighting: Sighting, t_s: float, xy: np.ndarray, links: Histories) -> Entry:
+    """Entries that one sighting shows to be the same crevasse become the first of them."""
+    sightings = _telling([*(each for entry in same for each in entry.sightings), sighting], xy, links)
+    jumps = _successive([sighting.jump, *(jump for entry in same for jump in entry.jumps)])
+    first_seen_s = min(same[0].first_seen_s, jumps[0].known_s if jumps else t_s)
+    return same[0]._replace(first_seen_s=first_seen_s, last_seen_s=t_s, sightings=sightings, jumps=jumps)
+
+
+def is_same(new: Sighting, known: list[Sighting], xy: np.ndarray) -> bool:
+    return any(_is_same(new, old, xy) for old in known)
+
+
+def _is_same(new: Sighting, old: Sighting, xy: np.ndarray) -> bool:
+    """Whether most of the shorter of the two lies in the other's strip, or the steps of one explain the other."""
+    if new.is_suspected != old.is_suspected:  # a block's rim may cross a crevasse, or run beside it
+        rim, crevasse = (new, old) if new.is_suspected else (old, new)
+        return bool(np.isin(rim.links, crevasse.links).mean() >= _MOST_LINKS)
+    return bool(
+        ((new.jump or old.jump) and np.isin(new.links, old.links).any())
+        or new.line.intersection(_strip([old], xy)).length > new.line.length / 2
+        or carried_shape(old.line, old, xy).intersection(new.hazard).length > old.line.length / 2
+    )
+
+
+def carried_shape(shape: shapely.Geometry, sighting: Sighting, xy: np.ndarray) -> shapely.Geometry:
+    """A shape of the sighting's time, moved with the ice. Its stakes now stand at `xy`."""
+    banks, drift = sighting.banks, sighting.drift
+    shift = xy[banks.stakes] - banks.xy - (drift.replanted_m if drift else 0.0)
+    placed = np.isfinite(shift[:, 0])
+    if not placed.any():
+        if not drift:
+            return shape
+        shift, placed = drift.ice_m, ~placed
+    tree, ranks = cKDTree(banks.xy[placed]), range(1, min(_CARRIERS, placed.sum()) + 1)
+    shape = shapely.segmentize(shape, banks.scale_m)
+    return shapely.transform(shape, lambda at: at + np.median(shift[placed][tree.query(at, ranks)[1]], axis=1))
+
+
+def _strip(sightings: list[Sighting], xy: np.ndarray) -> shapely.Geometry:
+    strips = [carried_shape(sighting.hazard, sighting, xy) for sighting in sightings]
+    return shapely.union_all(shapely.make_valid(strips, method="structure"))
+
+
+def _successive(jumps: list[Jump | None]) -> list[Jump]:
+    """Of those that may have happened at one time, the one with the newest readings."""
+    kept: list[Jump] = []
+    for jump in sorted(filter(None, jumps), key=lambda jump: (-jump.steps.known_s.max(), -len(jump.steps.link))):
+        if all(jump.precedes(other) or other.precedes(jump) for other in kept):
+            kept.append(jump)
+    return sorted(kept, key=lambda jump: jump.t_s)
+
+
+def _telling(sightings: list[Sighting], xy: np.ndarray, links: Histories) -> list[Sighting]:
+    """One from before a replanting comes first, since later ones put the old readings at the stakes' new places."""
+
+    def first_s(sighting: Sighting) -> float:
+        rows = sighting.links[links.offsets[sighting.links + 1] > links.offsets[sighting.links]]
+        return float(links.t_s[links.offsets[rows]].min(initial=np.inf))
+
+    def rank(sighting: Sighting) -> tuple[bool, float]:
+        return bool(sighting.drift and sighting.drift.was_replanted), sighting.strength * sighting.line.length
+
+    kept: list[Sighting] = []
+    for sighting in sorted(sightings, key=rank, reverse=True):
+        line = carried_shape(sighting.line, sighting, xy)
+        alike = [each for each in kept if bool(each.jump) == bool(sighting.jump)]  # steps do not show a gap's tips
+        is_first = all(first_s(sighting) + _EARLIER_S < first_s(each) for each in alike)
+        new_m = min(_NEW_SHARE * line.length, sighting.banks.scale_m)
+        is_in_doubt = bool(sighting.drift and sighting.drift.doubts_m)
+        if is_first or is_in_doubt or line.difference(_strip(alike, xy)).length > new_m:
+            kept.append(sighting)
+    return kept

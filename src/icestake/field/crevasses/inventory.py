@@ -1,0 +1,311 @@
+"""Every crevasse that the survey has seen, kept until it has closed again.
+
+Stock is taken at fixed times, each from the stock before it and the record up to its own time. The inventory at any
+other time is one more such step, which is not kept. So it does not depend on what else was asked, or recorded later.
+"""
+
+from bisect import bisect_right
+from collections.abc import Callable, Mapping, Sequence
+from functools import cache, lru_cache
+from itertools import pairwise
+from typing import NamedTuple
+
+import numpy as np
+import shapely
+
+from icestake.field.cores import on_cores
+from icestake.field.crevasses.cuts import find_cuts, overshoots
+from icestake.field.crevasses.detect import MIN_RATE_M_PER_DAY, Sighting, find_crevasses
+from icestake.field.crevasses.drift import Drift, last_flow
+from icestake.field.crevasses.entries import Entry, carried_shape, is_same, joined
+from icestake.field.crevasses.opening import Gauge, Interval, Jump
+from icestake.field.crevasses.parts import Stands, in_parts
+from icestake.field.crevasses.searches import SEARCH_EVERY_S, Published, Search, search_times, searches_up_to, sight
+from icestake.field.links.histories import Histories
+from icestake.field.links.holes import Cuts
+from icestake.field.links.rates import Ranging, link_rates, tame
+from icestake.field.places import fill_places
+from icestake.stake.ports import DAY_S, DataSheet
+
+SHUT_M = 0.5  # a closed crevasse is surely narrower than this, and may have no width at all
+_DATING_STEPS = 10  # between two searches, in which a new crevasse's first day is sought
+_DRIFT_STEPS = 10  # likewise, to tell a replanting from a surge
+_HISTORY_POINTS = 12
+_FEWEST_NEW_LINKS = 3  # between other stakes, for a repeated search to have shown more than is known
+_LINK_S, _DATING_S, _MEASURE_S = 1 / 8000, 1.0, 0.1  # rough times: of a search for each link, and for one crevasse
+
+_Found = list[list[Sighting]]
+
+
+class Crevasse(NamedTuple):
+    """Its opening and rate are those at its widest."""
+
+    id: str
+    first_seen_s: float
+    state: str  # suspected, opening, open, closing or closed
+    line: shapely.LineString
+    hazard: shapely.Geometry
+    opening_m: Interval  # since the first readings across it
+    m_per_day: Interval
+    links: np.ndarray  # across it, as rows of the rates
+    history: list[tuple[float, Interval]]  # of `opening_m`
+
+
+class Stock(NamedTuple):
+    """All that a later search needs of the earlier ones."""
+
+    searches: list[Search]  # their places are filled in as stakes that had none come to be placed
+    entries: list[Entry]  # oldest first
+    numbered: int  # how many numbers have been given
+
+
+class Inventory:
+    def __init__(
+        self, links: Histories, sheet: DataSheet, range_m: float, published: Callable[[float], Published]
+    ) -> None:
+        self._links, self._range_m, self._published = links, range_m, cache(published)
+        self._m_per_day = sheet.terrain.max_speed_m_per_day
+        self._ranging_at = lru_cache(1)(lambda t_s: tame(links.until(t_s), sheet))
+        self._stocks: dict[float, Stock] = {}  # at the fixed searches
+
+    def at(self, t_s: float, carried: np.ndarray | None = None) -> list[Crevasse]:
+        """Oldest first, closed ones too. They are drawn where the stakes have been `carried` since, if given."""
+        return self._described(self._stock_at(t_s), carried, _HISTORY_POINTS)
+
+    def replay(self, times_s: Sequence[float], carried: Sequence[np.ndarray | None]) -> list[list[Crevasse]]:
+        """What `at` gives at each of these rising times. Only the last has their history."""
+        newest = self.at(times_s[-1], carried[-1])
+
+        def frame(at: int) -> list[Crevasse]:
+            return self._described(self._stock_at(times_s[at]), carried[at], 1)
+
+        return [*on_cores(frame, range(len(times_s) - 1), _MEASURE_S + _LINK_S * len(self._links)), newest]
+
+    def _stock_at(self, t_s: float) -> Stock:
+        fixed_s = search_times(t_s)
+        ends_s = sorted({*fixed_s, t_s})
+        spans, last = {}, None
+        for end_s in ends_s:
+            if end_s not in self._stocks:
+                spans[end_s] = searches_up_to(end_s, last, self._published, self._m_per_day)
+            last = spans[end_s][-1] if end_s in spans else self._stocks[end_s].searches[-1]
+        due = [search for span in spans.values() for search in span][::-1]  # the slowest first
+        results = on_cores(self._sight, due, _LINK_S * len(self._links))
+        found = {search.t_s: result for search, result in zip(due, results, strict=True)}
+        stock = Stock([], [], 0)
+        for end_s in ends_s:
+            for search in spans.get(end_s, ()):
+                stock = self._after(stock, search, found[search.t_s])
+            if end_s in fixed_s:
+                stock = self._stocks.setdefault(end_s, _numbered(stock))
+        return stock
+
+    def _sight(self, search: Search, around: np.ndarray | None = None) -> _Found:
+        return sight(self._ranging_at(search.t_s), search, self._range_m, around)
+
+    def _after(self, stock: Stock, search: Search, found: _Found) -> Stock:
+        searches, late = self._caught_up(stock, search)
+        entries = [self._drifted(entry, searches) for entry in stock.entries]
+        for entry in late:
+            for sighting in entry.sightings:
+                entries = self._entered(entries, [sighting], search, entry.first_seen_s)
+        for sightings in found:
+            entries = self._entered(entries, sightings, search)
+        return Stock(searches, entries, stock.numbered)
+
+    def _caught_up(self, stock: Stock, search: Search) -> tuple[list[Search], list[Entry]]:
+        """Repeats each earlier search round the stakes that had new readings but no place then, and have one now.
+
+        A storm may have hidden their places, or their machine's estimates were lost with it.
+        """
+        links, searches = self._links, []
+        entries: list[Entry] = []
+        for then in stock.searches:
+            is_late = np.isnan(then.xy[:, 0]) & np.isfinite(search.xy[:, 0])
+            own = np.flatnonzero(is_late[links.a] | is_late[links.b])
+            own = own[links.take(own).has_news(then.since_s, then.t_s)]
+            searches.append(then._replace(xy=then.xy.copy(), known_xy=then.known_xy.copy()) if len(own) else then)
+            entries = [self._drifted(entry, searches) for entry in entries]
+            if len(own):
+                fill_places(searches[-1].xy, search.xy)
+                fill_places(searches[-1].known_xy, search.xy)
+                known = np.concatenate([own[:0], *(entry.links for entry in (*stock.entries, *entries))])
+                beside = np.append(links.a[known], links.b[known])
+                is_new = ~np.isin(links.a, beside) & ~np.isin(links.b, beside)
+                for sightings in self._sight(searches[-1], own):
+                    new = [each for each in sightings if is_new[each.links].sum() >= _FEWEST_NEW_LINKS]
+                    entries = self._entered(
+                        entries, [self._doubted(each, searches, search) for each in new], searches[-1]
+                    )
+        searches.append(search)
+        return searches, [self._drifted(entry, searches) for entry in entries]
+
+    def _doubted(self, late: Sighting, searches: list[Search], now: Search) -> Sighting:
+        """It is drawn where its stakes came back. A crew may have moved them, so the ice is followed too."""
+        stakes, earlier = late.banks.stakes, {each.t_s: self._published(each.t_s).xy for each in searches}
+        placed_s = [t_s for t_s, xy in earlier.items() if np.isfinite(xy[stakes]).any()]
+        if not placed_s or placed_s[-1] == searches[-1].t_s:
+            return late
+        xy, days = earlier[placed_s[-1]][stakes], (now.t_s - placed_s[-1]) / DAY_S
+        flow = last_flow(earlier, late.banks, self._m_per_day, [])
+        back = Drift.none(xy).after(days, np.nan * xy, self._m_per_day, flow)
+        back = back.after(0.0, now.xy[stakes] - xy, self._m_per_day, flow)
+        if not back.doubts_m and not back.slips_m:
+            return late
+        drift, doubt_m = Drift.none(np.nan * xy), (back.doubt_m - np.nanmedian(back.replanted_m, axis=0),)
+        return late._replace(
+            drift=drift._replace(doubts_m=doubt_m) if back.doubts_m else drift._replace(slips_m=doubt_m)
+        )
+
+    def _drifted(self, entry: Entry, searches: list[Search]) -> Entry:
+        """From the last search but one to the last. Only published places count: filled ones show no motion."""
+        last_s, t_s, *_ = searches[-1]
+        is_whole = t_s - last_s == SEARCH_EVERY_S
+        earlier = {each.t_s: self._published(each.t_s).xy for each in searches[:-1]}
+        last_seen_s = np.max([np.where(np.isfinite(xy[:, 0]), at_s, -np.inf) for at_s, xy in earlier.items()], axis=0)
+
+        def drifted(sighting: Sighting) -> Sighting:
+            banks, drift = sighting.banks, sighting.drift or Drift.none(earlier[last_s][sighting.banks.stakes])
+            flow = last_flow(earlier, banks, self._m_per_day, [jump.t_s for jump in entry.jumps])
+
+            def shift_m(at_s: float) -> np.ndarray:
+                return self._published(at_s).xy[banks.stakes] - banks.xy
+
+            is_due = is_whole and not drift.was_watched  # moves that are alike in every span pass for its flow
+            steps = _DRIFT_STEPS if is_due or drift.strays((t_s - last_s) / DAY_S, shift_m(t_s), flow) else 1
+            between_s = np.linspace(last_s, t_s, steps + 1)[1:-1].round().tolist()
+            stands, seen_s = sighting.stands or Stands.of(banks), last_seen_s.copy()
+            for from_s, to_s in pairwise(sorted({last_s, *between_s, t_s})):
+                drift = drift.silent_for(self._published(from_s).age_s[banks.stakes] / DAY_S)
+                drift = drift.after((to_s - from_s) / DAY_S, shift_m(to_s), self._m_per_day, flow)
+                stands = stands.after(banks, drift, xy := self._published(to_s).xy, seen_s, to_s)
+                seen_s[np.isfinite(xy[:, 0])] = to_s
+            drift = drift.silent_for(self._published(t_s).age_s[banks.stakes] / DAY_S)
+            drift = drift._replace(was_watched=drift.was_watched or (is_whole and not drift.unseen_days.all()))
+            return sighting._replace(drift=drift, stands=stands)
+
+        return entry._replace(sightings=list(map(drifted, entry.sightings)))
+
+    def _entered(
+        self, entries: list[Entry], found: list[Sighting], search: Search, seen_s: float | None = None
+    ) -> list[Entry]:
+        """`seen_s` is given for sightings from earlier searches."""
+        (last_s, t_s, xy, *_), new = search, []
+        for sighting in found:
+            same = [entry for entry in entries if is_same(sighting, entry.sightings, xy)]
+            if not same:
+                new.append(sighting)
+                continue
+            is_old = not self._links.take(sighting.links).has_news(last_s, t_s).any()
+            if is_old and seen_s is None and same[0].last_seen_s < t_s:
+                continue  # it shows nothing new, and its places may be from another season
+            whole = joined(same, sighting, t_s, xy, self._links)
+            if seen_s is not None:
+                whole = whole._replace(first_seen_s=min(whole.first_seen_s, seen_s), last_seen_s=same[0].last_seen_s)
+            others = {entry.id for entry in same[1:]}
+            entries = [whole if entry.id == whole.id else entry for entry in entries if entry.id not in others]
+        dates_s = on_cores(lambda sighting: seen_s or self._first_seen_s(sighting, search), new, _DATING_S)
+        entries = entries.copy()
+        for first_s, each in sorted(
+            zip(dates_s, new, strict=True), key=lambda seen: (seen[0], seen[1].line.centroid.x)
+        ):
+            name = self._provisional(each, last_s, {entry.provisional for entry in entries})
+            entries.append(Entry(None, name, first_s, t_s, [each], [each.jump] if each.jump else []))
+        return entries
+
+    def _provisional(self, sighting: Sighting, since_s: float, taken: set[str]) -> str:
+        """The day of the search before, and two stakes that it runs between. No other crevasse can have that name.
+
+        A number could pass to another: whether this one is listed at the next fixed search is not yet known.
+        """
+        ends = zip(self._links.a[sighting.links] + 1, self._links.b[sighting.links] + 1, strict=True)
+        names = [f"{round(since_s / DAY_S, 2):g}d-{a}-{b}" for a, b in ends]
+        return next((name for name in names if name not in taken), f"{round(since_s / DAY_S, 2):g}d-{len(taken)}")
+
+    def _first_seen_s(self, sighting: Sighting, search: Search) -> float:
+        """Looks around it at even steps since the last search."""
+        if sighting.jump:
+            return sighting.jump.known_s
+        (last_s, t_s, xy, *_), links = search, self._links
+        placed = np.isfinite(xy[:, 0])
+        near = placed & shapely.dwithin(sighting.line, shapely.points(np.nan_to_num(xy)), 4 * sighting.banks.scale_m)
+        ranging, wanted = self._ranging_at(t_s), near[links.a] & near[links.b]
+        next_s = next(search_s for search_s in search_times(t_s + SEARCH_EVERY_S) if search_s > last_s)
+        steps_s = np.linspace(last_s, next_s, _DATING_STEPS + 1)[1:].round()
+        for step_s in steps_s[steps_s < t_s].tolist():
+            found = find_crevasses(link_rates(ranging, step_s, wanted=wanted), xy, self._range_m, sighting.links)
+            if any(is_same(each, [sighting], xy) for each in found):
+                return step_s
+        return t_s
+
+    def _described(self, stock: Stock, carried: np.ndarray | None, history_points: int) -> list[Crevasse]:
+        if not stock.entries:
+            return []
+        _, t_s, xy, known_xy, _ = stock.searches[-1]
+        ranging, drawn = self._ranging_at(t_s), xy if carried is None else carried
+        places = {search.t_s: search.xy for search in stock.searches}
+        cuts = Cuts.joined(find_cuts(ranging, t_s, known_xy, self._range_m).cuts, overshoots(ranging))
+
+        def describe(entry: Entry) -> Crevasse:
+            others = [other.sightings[0] for other in stock.entries if other is not entry]
+            gauges = [_gauge(sighting, others, ranging, cuts, places, entry.jumps) for sighting in entry.sightings]
+            measured = [(gauge.total_m(t_s), gauge.rate_m_per_day(t_s)) for gauge in gauges]
+            widest = int(np.argmax([measured[0][0].value, *(total.low for total, _ in measured[1:])]))
+            (opening_m, m_per_day), gauge = measured[widest], gauges[widest]
+            times_s = np.linspace(gauge.first_s, t_s, history_points + 1)[1:-1].round().tolist()
+            return Crevasse(
+                entry.id,
+                entry.first_seen_s,
+                _state(entry, measured, m_per_day, t_s),
+                entry.line(drawn),
+                entry.hazard(drawn),
+                opening_m,
+                m_per_day,
+                entry.links,
+                [*((then_s, gauge.total_m(then_s)) for then_s in times_s), (t_s, opening_m)],
+            )
+
+        return on_cores(describe, stock.entries, _MEASURE_S * (history_points + 1))
+
+
+def _numbered(stock: Stock) -> Stock:
+    entries, numbered = [], stock.numbered
+    for entry in stock.entries:
+        numbered += entry.number is None
+        entries.append(entry._replace(number=entry.number or numbered))
+    return Stock(stock.searches, entries, numbered)
+
+
+def _gauge(
+    sighting: Sighting,
+    others: list[Sighting],
+    ranging: Ranging,
+    cuts: Cuts,
+    places: Mapping[float, np.ndarray],
+    jumps: list[Jump],
+) -> Gauge:
+    times_s = list(places)
+
+    def places_at(then_s: float) -> np.ndarray:
+        after = min(bisect_right(times_s, then_s), len(times_s) - 1)
+        before_s, after_s = times_s[max(after - 1, 0)], times_s[after]
+        late = np.clip((then_s - before_s) / max(after_s - before_s, 1), 0, 1)
+        return places[before_s] + late * (places[after_s] - places[before_s])
+
+    then = np.full(places[times_s[-1]].shape, np.nan)
+    then[sighting.banks.stakes] = sighting.banks.xy
+    beside = [other for other in others if np.isin(other.banks.stakes, sighting.banks.stakes).any()]
+    lines = [carried_shape(other.line, other._replace(drift=None), then) for other in beside]
+    parts = in_parts(sighting.banks, sighting.stands or Stands.of(sighting.banks), ranging.links, cuts)
+    return Gauge(parts, lines, ranging, times_s[-1], places_at, jumps)
+
+
+def _state(entry: Entry, measured: list[tuple[Interval, Interval]], rate: Interval, t_s: float) -> str:
+    """From the opening and the rate of each of its stretches. It is closed only if all of them are."""
+    may_close = entry.last_seen_s != t_s and not entry.is_in_doubt
+    is_still = all(own.low <= 0 or own.value < MIN_RATE_M_PER_DAY for _, own in measured)
+    if may_close and is_still and all(total.low == 0 and total.high < SHUT_M for total, _ in measured):
+        return "closed"
+    if all(each.is_suspected for each in entry.sightings):
+        return "suspected"
+    return "opening" if rate.low > 0 else "closing" if rate.high < 0 else "open"

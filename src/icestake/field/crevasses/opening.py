@@ -1,0 +1,278 @@
+"""How far a crevasse has opened, and how fast it is opening, with 95% intervals."""
+
+from collections.abc import Callable, Sequence
+from functools import cached_property
+from typing import NamedTuple
+
+import numpy as np
+import shapely
+
+from icestake.field.crevasses.opening_rate import Gape, links_on, measure
+from icestake.field.crevasses.parts import Parts
+from icestake.field.links.rates import Ranging
+from icestake.field.links.steps import Steps
+from icestake.stake.ports import DAY_S
+
+OUT_OF_DATE_S = 5 * DAY_S  # older readings say nothing of now
+_SHAPE_ERROR = 0.15  # the gap is not quite the ellipse that is fitted
+_LEVEL_S = 3 * DAY_S  # a link's length at a time comes from a line through its readings this near
+_DIRECTION_ERROR = 0.03  # of links, from their ends' published places; it turns shear into a change of length
+_RATE_S, _CHANGE_SIGMAS = 10 * DAY_S, 2.5
+_LEAST_SPREAD = 0.03  # of the times of a line's readings, as a share of its span
+_BENT = 2.0
+_LEAST_LINKS = 2
+_OFF_SIGMAS = 3.0  # by which the readings nearest to a time may together lie off the lines through that time
+_UNREAD_M_PER_DAY = 0.1  # the error of its pace while stakes change holes; see journal/a-new-hole-was-taken-for-ice.md
+_NARROWED = 0.75
+_BACK_M = 1.0  # a jump is undone once its links are this near their old lengths
+
+
+class Interval(NamedTuple):
+    value: float
+    low: float
+    high: float
+
+    @staticmethod
+    def around(gape: Gape) -> "Interval":
+        half = float(np.hypot(1.96 * gape.sigma, _SHAPE_ERROR * gape.opening))
+        return Interval(gape.opening, gape.opening - half, gape.opening + half)
+
+
+class Jump(NamedTuple):
+    """An opening so wide and sudden that it turned or tore the links across it."""
+
+    t_s: float
+    width_m: Interval
+    steps: Steps
+    is_sure: bool = True  # or else stakes that were replanted together would have given the same steps
+
+    @property
+    def known_s(self) -> float:
+        """One step alone shows no gap."""
+        return float(np.sort(self.steps.known_s)[:2].max())
+
+    def precedes(self, other: "Jump") -> bool:
+        return bool(np.median(self.steps.to_s) <= np.median(other.steps.from_s))
+
+    def left_m(self, parts: Parts, t_s: float) -> tuple[np.ndarray, bool]:
+        """By how much its links are still longer than before it, and whether all have been read since.
+
+        Readings from after a further change of holes do not count.
+        """
+        links, steps = parts.links, self.steps
+        newest, now_m = links.offsets[:-1] + links.counts_until(t_s) - 1, steps.after_m.copy()
+        is_read = np.zeros(len(now_m), bool)
+        for at, (link, to_s) in enumerate(zip(steps.link, steps.to_s, strict=True)):
+            own = (parts.link == link) & (links.t_s[links.offsets[:-1]] <= to_s) & (newest >= links.offsets[:-1])
+            for row in newest[own & (links.t_s[newest] > to_s)]:
+                now_m[at], is_read[at] = links.range_m[row], True
+        return now_m - steps.before_m, bool(is_read.all())
+
+    def is_undone(self, parts: Parts, t_s: float) -> bool:
+        left_m, is_read = self.left_m(parts, t_s)
+        return bool(is_read and np.median(np.abs(left_m)) < _BACK_M)
+
+    def share_left(self, parts: Parts, t_s: float) -> float:
+        return float(np.median(self.left_m(parts, t_s)[0] / (self.steps.after_m - self.steps.before_m)))
+
+
+class _Lines(NamedTuple):
+    """Through each link's readings near one time. NaN without enough of them."""
+
+    length_m: np.ndarray
+    length_variance: np.ndarray
+    m_per_day: np.ndarray
+    rate_variance: np.ndarray
+    misfit: np.ndarray  # in noise variances
+
+
+def _baseline_s(first_s: np.ndarray, gap_s: float) -> float:
+    """When the links across began to be read. Those that came much later do not count, however many they are."""
+    usual_s = float(np.quantile(first_s, 0.25))
+    earlier_s = first_s[first_s < usual_s - gap_s]
+    return _baseline_s(earlier_s, gap_s) if len(earlier_s) >= _LEAST_LINKS else usual_s
+
+
+class Gauge:
+    """The links on one crevasse's banks, as known at `t_s`. `places` gives every stake's x and y at a time.
+
+    After the last of the `jumps`, the links measure only what has been added to it and to what came before.
+    """
+
+    last_s: float
+
+    def __init__(
+        self,
+        parts: Parts,
+        others: Sequence[shapely.LineString],
+        ranging: Ranging,
+        t_s: float,
+        places: Callable[[float], np.ndarray],
+        jumps: Sequence[Jump] = (),
+        before_s: float = np.inf,
+    ) -> None:
+        self._parts, self._banks, self._others, self._places = parts, parts.banks, others, places
+        self._jump = jump = jumps[-1] if jumps and not jumps[-1].is_undone(parts, t_s) else None
+        links = parts.links
+        self._links = links = links.without((links.t_s < (jump.t_s if jump else -np.inf)) | (links.t_s > before_s))
+        self._base_m = jump.width_m if jump else Interval(0.0, 0.0, 0.0)
+        if jump:
+            then_s = float(jump.steps.from_s.max())
+            earlier = Gauge(parts, others, ranging, t_s, places, jumps[:-1], then_s)
+            if (opened_m := earlier.total_m(min(earlier.last_s, then_s))).low > 0:
+                self._base_m = Interval(*np.add(self._base_m, opened_m).tolist())
+        self._owner = np.repeat(np.arange(len(links)), np.diff(links.offsets))
+        self._weight = links.results / ranging.sigma_m**2
+        self._across = parts.banks.crossed_by(links.a, links.b)
+        self._fastest_m_per_day = ranging.fastest_m_per_day
+        sizes = np.diff(links.offsets)
+        read = self._across & (sizes > 1)
+        first_s, last_s = links.t_s[links.offsets[:-1][read]], links.t_s[links.offsets[1:][read] - 1]
+        self.first_s, self.last_s, self._near_s = t_s, t_s, _LEVEL_S
+        if jump:
+            self.first_s = self.last_s = jump.t_s
+        if read.any():
+            gap_s = float(np.median((last_s - first_s) / (sizes[read] - 1)))
+            newest_s = np.maximum.reduceat(last_s, np.unique(parts.link[read], return_index=True)[1])  # of each link
+            self.first_s, self.last_s = _baseline_s(first_s, gap_s), float(np.quantile(newest_s, 0.75))
+            self._near_s = max(min(_LEVEL_S, (self.last_s - self.first_s) / 3), 2.5 * gap_s)
+
+    def total_m(self, t_s: float) -> Interval:
+        """Since the first readings across it, and never below 0. After the last, it may have gone on as it was."""
+        value, low, high = Interval.around(self._change(self.first_s, min(t_s, self.last_s)))
+        value, low, high = np.add((value, low, high), self._base_m).tolist()
+        if self._jump and 0 < (share := self._jump.share_left(self._parts, t_s)) < _NARROWED:
+            # The links that it tore were not read while it was wide, so they do not show that it has narrowed.
+            value, low = share * self._base_m.value, min(low, _NARROWED * share * self._base_m.low)
+            high = max(high, share * self._base_m.high)
+        if t_s > self.last_s and (rate := self._last_rate or (self._jump and self._any_rate)):
+            days = (t_s - self.last_s) / DAY_S
+            low, high = low + (rate.high < 0) * rate.low * days, high + max(rate.high, 0) * days
+        # A measure below 0 does not make the width surer than its own standard error.
+        return Interval(max(value, 0.0), max(low, 0.0), max(high, (high - value) / 2))
+
+    def rate_m_per_day(self, t_s: float) -> Interval:
+        fresh = t_s - self.last_s <= OUT_OF_DATE_S + self._near_s
+        return (fresh and self._last_rate) or self._any_rate
+
+    @property
+    def _any_rate(self) -> Interval:
+        return Interval(0.0, -self._fastest_m_per_day, self._fastest_m_per_day)
+
+    @cached_property
+    def _last_rate(self) -> Interval | None:
+        """The mean over ten days, unless the last few surely differ from it."""
+        long, short = (self._rate(span_s) for span_s in (max(_RATE_S, self._near_s), self._near_s))
+        if long and short and abs(short.opening - long.opening) > _CHANGE_SIGMAS * short.sigma:
+            return Interval.around(short)
+        return Interval.around(long) if long else None
+
+    def _rate(self, span_s: float) -> Gape | None:
+        lines = self._lines(self.last_s, span_s)
+        if self._crossing(lines).sum() < _LEAST_LINKS:
+            return None
+        rate = self._measured(self._where(self.last_s), lines.m_per_day, lines.rate_variance)
+        return None if self._jump and rate.sigma > self._fastest_m_per_day / 2 else rate
+
+    def _measured(self, xy: np.ndarray, change: np.ndarray, variance: np.ndarray) -> Gape:
+        sigma = np.sqrt(variance + _DIRECTION_ERROR**2 * np.nanmean(change**2))
+        return measure(
+            self._banks, links_on(self._banks, xy, self._links.a, self._links.b, change, sigma), self._others
+        )
+
+    def _change(self, from_s: float, to_s: float) -> Gape:
+        """In two legs, if shear or new holes have meanwhile replaced the links across it."""
+        first, last = self._levels(from_s), self._levels(to_s)
+        at_first, at_last = self._crossing(first), self._crossing(last)
+        both = (at_first & at_last).sum()
+        if both < max(_LEAST_LINKS, max(at_first.sum(), at_last.sum()) / 2) and to_s - from_s > self._near_s:
+            early, late = self._change(from_s, (from_s + to_s) / 2), self._change((from_s + to_s) / 2, to_s)
+            return Gape(early.opening + late.opening, *np.hypot(early[1:], late[1:]).tolist())
+        unknown = Gape(0.0, self._fastest_m_per_day * max(to_s - from_s, 0) / DAY_S / 2, 0.0)
+        if both < _LEAST_LINKS:
+            return unknown
+        xy = (self._where(from_s) + self._where(to_s)) / 2  # exact: a length changes along its mean direction
+        change = self._measured(xy, last.length_m - first.length_m, first.length_variance + last.length_variance)
+        if self._jump and change.sigma > max(unknown.sigma, abs(change.opening) / 4):
+            return unknown
+        unread_m = _UNREAD_M_PER_DAY * self._unread_s(np.flatnonzero(at_first & at_last), from_s, to_s) / DAY_S
+        return change._replace(sigma=float(np.hypot(change.sigma, unread_m)))
+
+    def _unread_s(self, parts: np.ndarray, from_s: float, to_s: float) -> float:
+        """How far the lines of these parts reach beyond their readings, into the time of another hole."""
+        links, (_, whole, counts) = self._links, np.unique(self._parts.link, return_inverse=True, return_counts=True)
+        first_s, last_s = links.t_s[links.offsets[parts]], links.t_s[links.offsets[parts + 1] - 1]
+        unread_s = np.maximum(first_s - from_s, 0) + np.maximum(to_s - last_s, 0)
+        return float(np.median(unread_s * (counts[whole[parts]] > 1)))
+
+    def _crossing(self, lines: _Lines) -> np.ndarray:
+        return np.isfinite(lines.length_m) & self._across
+
+    def _levels(self, t_s: float) -> _Lines:
+        """From the nearest readings alone if they lie off the lines across, or from ever nearer ones while those bend.
+
+        A few readings from before an opening are outvoted by all those after it, so they are asked by themselves.
+        """
+        near_s = self._near_s
+        lines = self._lines(t_s, near_s)
+        if self._crossing(lines).any() and len(off := self._off_their_lines(lines, nearest := self._nearest(t_s), t_s)):
+            return self._by_themselves(lines, nearest, off, t_s)
+        while self._crossing(lines).any() and np.median(lines.misfit[self._crossing(lines)]) > _BENT:
+            near_s *= 0.7
+            nearer = self._lines(t_s, near_s)
+            if self._crossing(nearer).sum() < self._crossing(lines).sum() / 2:
+                break
+            lines = nearer
+        return lines
+
+    def _nearest(self, t_s: float) -> np.ndarray:
+        """Each link's reading nearest to a time; at either end of the record, its first or last. Any, if none."""
+        offsets = self._links.offsets
+        rows = offsets[:-1] if t_s <= self.first_s else offsets[1:] - 1
+        if self.first_s < t_s < self.last_s:
+            order = np.lexsort((np.abs(self._links.t_s - t_s), self._owner))
+            rows = np.append(order, 0)[offsets[:-1]]
+        return np.clip(rows, 0, len(self._owner) - 1)
+
+    def _off_their_lines(self, lines: _Lines, nearest: np.ndarray, t_s: float) -> np.ndarray:
+        """The links across whose nearest readings, from the very nearest on, most surely lie to one side. Or none."""
+        across = np.flatnonzero(self._crossing(lines) & (np.abs(self._links.t_s[nearest] - t_s) <= self._near_s))
+        days = (self._links.t_s[nearest[across]] - t_s) / DAY_S
+        order = np.argsort(days if t_s <= self.first_s else -days if t_s >= self.last_s else np.abs(days))
+        across, days = across[order], days[order]
+        off_m = self._links.range_m[nearest[across]] - lines.length_m[across] - lines.m_per_day[across] * days
+        weight = self._weight[nearest[across]]
+        sigmas = np.abs(np.cumsum(weight * off_m)) / np.sqrt(np.cumsum(weight))
+        sigmas[: 2 * _LEAST_LINKS - 1] = 0
+        return across[: sigmas.argmax() + 1] if sigmas.max(initial=0) > _OFF_SIGMAS else across[:0]
+
+    def _by_themselves(self, lines: _Lines, nearest: np.ndarray, off: np.ndarray, t_s: float) -> _Lines:
+        """These links' nearest readings as their lengths. The other links across were read too far from that time."""
+        length_m, variance = np.where(self._across, np.nan, lines.length_m), lines.length_variance.copy()
+        days = (self._links.t_s[nearest[off]] - t_s) / DAY_S
+        length_m[off] = self._links.range_m[nearest[off]]
+        variance[off] = 1 / self._weight[nearest[off]] + (lines.m_per_day[off] * days) ** 2
+        return lines._replace(length_m=length_m, length_variance=variance)
+
+    def _lines(self, t_s: float, near_s: float) -> _Lines:
+        links = self._links
+        near = np.abs(links.t_s - t_s) <= near_s
+        days, range_m, weight = (links.t_s[near] - t_s) / DAY_S, links.range_m[near], self._weight[near]
+        count, total, on_days, on_days2, on_range, on_both, on_range2 = (
+            np.bincount(self._owner[near], weight * term, len(links))
+            for term in (1 / weight, 1, days, days**2, range_m, days * range_m, range_m**2)
+        )
+        spread = total * on_days2 - on_days**2
+        spread = np.where(spread > (_LEAST_SPREAD * near_s / DAY_S * total) ** 2, spread, np.nan)
+        length_m = (on_days2 * on_range - on_days * on_both) / spread
+        m_per_day = (total * on_both - on_days * on_range) / spread
+        misfit = np.fmax((on_range2 - length_m * on_range - m_per_day * on_both) / np.maximum(count, 1), 1)
+        return _Lines(length_m, misfit * on_days2 / spread, m_per_day, misfit * total / spread, misfit)
+
+    def _where(self, t_s: float) -> np.ndarray:
+        """Each hole's place. One that holds no placed stake is put where it lay among the others."""
+        rider = self._parts.rider
+        shift = self._places(t_s)[rider] - self._banks.xy
+        placed = np.isfinite(shift[:, :1]) & (rider[:, None] >= 0)
+        usual = np.median(shift[placed[:, 0]], axis=0) if placed.any() else 0
+        return self._banks.xy + np.where(placed, shift, usual)

@@ -1,0 +1,1 @@
+"""Reads and writes vector files, and converts their coordinates."""

@@ -1,0 +1,1 @@
+"""What each link's readings show: its history, its rate and its steps."""

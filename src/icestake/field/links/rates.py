@@ -1,0 +1,156 @@
+"""How fast each link is lengthening. Its fixed bias drops out of a slope; wild readings and changes of pace do not."""
+
+from typing import NamedTuple
+
+import numpy as np
+from scipy import special
+
+from icestake.field.links.histories import Histories
+from icestake.field.links.link_fit import (
+    FIT_COLUMNS,
+    MONTH_DAYS,
+    NET_DAYS,
+    PRIOR_READINGS,
+    RECENT_DAYS,
+    WORK_ROWS,
+    fit_links,
+    mark_sound,
+)
+from icestake.field.links.steps import WIDE_M, Steps, find_steps
+from icestake.record.estimates import Estimates
+from icestake.stake.ports import DAY_S, DataSheet
+
+SUDDEN_DAYS = 2.0
+_WILD_SIGMAS = 5.0
+_TURNING_SLACK = 1.3  # for the error of the published velocities
+_NOISE_SAMPLE = 500_000
+_LONGEST = 1.5  # in radio ranges: any longer reading is wild
+
+
+class Slopes(NamedTuple):
+    """One a link, NaN where its readings give none."""
+
+    m_per_day: np.ndarray
+    sigma: np.ndarray
+    days: np.ndarray  # that each spans
+
+
+class Rates(NamedTuple):
+    """Mean rates from `from_s`, the link's last change of pace or its first reading, to `to_s`, its newest."""
+
+    a: np.ndarray
+    b: np.ndarray
+    readings: np.ndarray
+    from_s: np.ndarray
+    to_s: np.ndarray
+    m_per_day: np.ndarray
+    low: np.ndarray
+    high: np.ndarray
+    latest: list[Slopes]  # over the newest days only: what crevasses are sought in
+    net: Slopes  # over `NET_DAYS`, across any change of pace or pause: it shows an opening that has stopped
+    changed: np.ndarray  # whether the pace changed in those days, or the readings paused
+    sudden: Slopes  # from the first reading of the newest `SUDDEN_DAYS` to the last
+
+
+class Ranging(NamedTuple):
+    """Histories without their wild readings, and the noise that is left."""
+
+    links: Histories
+    sigma_m: float  # of one ranging result
+    fastest_m_per_day: float  # at which two stakes can part
+    steps: Steps
+
+
+def tame(links: Histories, sheet: DataSheet) -> Ranging:
+    sigma_m = _noise(links, sheet.ranging.sigma_m)
+    speed_m_per_s = 2 * sheet.terrain.max_speed_m_per_day / DAY_S
+    slack_m = _WILD_SIGMAS * max(sigma_m, sheet.ranging.sigma_m)
+    sound = np.zeros(len(links.t_s), bool)
+    mark_sound(links.offsets, links.t_s, links.range_m, slack_m, speed_m_per_s, sound)
+    longest_m = _LONGEST * sheet.radio.range_m
+    sound[find_steps(links, slack_m, speed_m_per_s, longest_m).in_company(links).readings] = True
+    sound[_lone(links, sound, longest_m)] = True
+    steps = find_steps(links, max(WIDE_M, slack_m), speed_m_per_s, longest_m)
+    return Ranging(links.without(~sound), sigma_m, speed_m_per_s * DAY_S, steps)
+
+
+def _lone(links: Histories, sound: np.ndarray, longest_m: float) -> np.ndarray:
+    """The first reading of each link that has no sound one. It gives no slope, but shows that there was a link."""
+    rows = np.flatnonzero((links.range_m > 0) & (links.range_m < longest_m) & ~sound)
+    owners, firsts = np.unique(links.link_of(rows), return_index=True)
+    has_sound = np.diff(np.append(0, np.cumsum(sound))[links.offsets]) > 0
+    return rows[firsts[~has_sound[owners]]]
+
+
+def link_rates(
+    ranging: Ranging, t_s: float, stakes: Estimates | None = None, wanted: np.ndarray | bool = True
+) -> Rates:
+    """From the readings known by `t_s`, for the links under the mask `wanted`. `stakes` tell how links turn."""
+    links = ranging.links
+    counts = links.counts_until(t_s) * wanted
+    fits, work = np.full((len(links), FIT_COLUMNS), np.nan), np.empty((WORK_ROWS, counts.max(initial=0)))
+    fit_links(links.offsets, counts, links.t_s, links.range_m, links.results, ranging.sigma_m, work, fits)
+    readings, from_s, to_s, rate, sigma, swing, recent, recent_sigma, month, month_sigma, net, net_sigma, net_days = (
+        fits.T
+    )
+    readings = np.nan_to_num(readings).astype(np.int64)
+    spread = special.stdtrit(np.arange(readings.max(initial=0) + 1) + PRIOR_READINGS - 2, 0.975)
+    if stakes is not None and len(links.range_m):
+        length_m = links.range_m[links.offsets[:-1] + counts - 1]
+        swing = np.fmax(swing, _TURNING_SLACK * _turning(stakes, links, rate, length_m) * (to_s - from_s) / DAY_S / 2)
+    half = spread[readings] * sigma + swing
+    # A link that parted long ago tells of other ice, and lay another way.
+    stale = to_s < np.nanmax(to_s, initial=0) - 1.5 * RECENT_DAYS * DAY_S
+    recent[stale] = month[stale] = net[stale] = np.nan
+    days, all_days = (to_s - from_s) / DAY_S, (to_s - np.append(links.t_s, 0)[links.offsets[:-1]]) / DAY_S
+    latest = [Slopes(month, month_sigma, np.minimum(days, MONTH_DAYS))]
+    if np.any(recent_sigma != month_sigma, where=np.isfinite(recent_sigma)):
+        latest.append(Slopes(recent, recent_sigma, np.minimum(days, RECENT_DAYS)))
+    across = Slopes(net, net_sigma, np.minimum(all_days, NET_DAYS))
+    changed = (days < across.days) | (net_days > NET_DAYS)
+    sudden = _end_to_end(ranging, counts)
+    sudden.m_per_day[stale] = np.nan
+    means = readings, from_s, to_s, rate, rate - half, rate + half
+    return Rates(links.a, links.b, *means, latest, across, changed, sudden)
+
+
+def _end_to_end(ranging: Ranging, counts: np.ndarray) -> Slopes:
+    """A fitted slope hardly shows an opening that came just after a link's first reading, or just before its newest."""
+    links, slopes = ranging.links, Slopes(*np.full((3, len(counts)), np.nan))
+    read = np.flatnonzero(counts > 1)
+    first, last = links.offsets[read], links.offsets[read] + counts[read] - 1
+    since_s, beyond = links.t_s[last] - SUDDEN_DAYS * DAY_S, last
+    while (first < beyond).any():  # a binary search in every link at once
+        middle = (first + beyond) // 2
+        is_early = links.t_s[middle] <= since_s
+        first, beyond = np.where(is_early, middle + 1, first), np.where(is_early, beyond, middle)
+    spanned = links.t_s[first] < links.t_s[last]
+    wanted, first, last = read[spanned], first[spanned], last[spanned]
+    slopes.days[wanted] = days = (links.t_s[last] - links.t_s[first]) / DAY_S
+    slopes.m_per_day[wanted] = (links.range_m[last] - links.range_m[first]) / days
+    slopes.sigma[wanted] = ranging.sigma_m * np.sqrt(1 / links.results[first] + 1 / links.results[last]) / days
+    return slopes
+
+
+def _turning(stakes: Estimates, links: Histories, rate: np.ndarray, length_m: np.ndarray) -> np.ndarray:
+    """How much a link's rate grows a day as its ends pass each other, by their published velocities."""
+    velocity = np.full((len(stakes.names), 2), np.nan)
+    velocity[stakes.stake[stakes.usable]] = DAY_S * np.column_stack([stakes.vx, stakes.vy])[stakes.usable]
+    passing_squared = ((velocity[links.a] - velocity[links.b]) ** 2).sum(axis=1) - rate**2
+    return passing_squared / np.maximum(length_m, 1)
+
+
+def _noise(links: Histories, sheet_sigma_m: float) -> float:
+    """Measured from how far readings lie off the line through their two neighbours, given enough of them."""
+    middle = np.arange(1, len(links.t_s) - 1, max(1, len(links.t_s) // _NOISE_SAMPLE))
+    t_s, range_m = links.t_s, links.range_m
+    middle = middle[(links.link_of(middle - 1) == links.link_of(middle + 1)) & (t_s[middle + 1] > t_s[middle - 1])]
+    sigma_m = sheet_sigma_m
+    if len(middle) >= 200:
+        late = (t_s[middle] - t_s[middle - 1]) / (t_s[middle + 1] - t_s[middle - 1])
+        off_m = range_m[middle] - (1 - late) * range_m[middle - 1] - late * range_m[middle + 1]
+        before, own, after = (links.results[middle + step] for step in (-1, 0, 1))
+        sigma_m = 1.4826 * float(
+            np.median(np.abs(off_m) / np.sqrt(1 / own + late**2 / after + (1 - late) ** 2 / before))
+        )
+    return max(sigma_m, 0.005)

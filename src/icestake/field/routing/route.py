@@ -1,0 +1,76 @@
+"""A route over clear ground, with a margin, or the reason why there is none."""
+
+import numpy as np
+import shapely
+
+from icestake.field.ground import KINDS, Ground, without
+from icestake.field.routing.shortest import GRAZE_M, shortest_way
+from icestake.field.shapes import polygons_of
+
+MARGIN_M = 5.0
+
+
+class NoRouteError(Exception):
+    """The message says why there is none."""
+
+
+def walkable_ground(ground: Ground, margin_m: float = MARGIN_M) -> np.ndarray:
+    """The polygons of clear ground that lie `margin_m` inside its edges."""
+    inset_m = margin_m * ground.map_scale + 2 * GRAZE_M
+    return polygons_of(ground.clear.buffer(-inset_m, join_style="mitre", mitre_limit=1.2))
+
+
+def longest_step_m(margin_m: float = MARGIN_M) -> float:
+    """From an end that lies within the margin to the walkable ground."""
+    return 2 * margin_m + 1
+
+
+def find_route(
+    ground: Ground, start: tuple[float, float], end: tuple[float, float], margin_m: float = MARGIN_M
+) -> shapely.LineString:
+    """Keeps `margin_m` from all but clear ground, except for stepping from an end that is itself nearer."""
+    walkable = walkable_ground(ground, margin_m)
+    first, first_steps = _step_in("start", shapely.Point(start), ground, walkable, margin_m)
+    last, last_steps = _step_in("destination", shapely.Point(end), ground, walkable, margin_m)
+    if first != last:
+        raise NoRouteError(_what_separates(ground, shapely.MultiPoint([start, end]), margin_m))
+    corners = shortest_way(walkable[first], first_steps[-1], last_steps[-1])
+    if corners is None:
+        raise NoRouteError("the clear ground between the two narrows to nothing")
+    way = shapely.LineString([*first_steps[:-1], *corners, *last_steps[:-1]])
+    for hazard in ground.hazards:  # as they were given, whatever the overlays and buffers above made of them
+        if hazard.area.intersects(way):
+            raise NoRouteError(f"the only way that was found touches {KINDS[hazard.kind]} ({hazard.name!r})")
+    return way
+
+
+def _what_separates(ground: Ground, ends: shapely.MultiPoint, margin_m: float) -> str:
+    """Takes away one kind of hazard after another, until the two ends are apart."""
+    left = ground.vouched
+    for kind, name in {"": "uncertain ground", **KINDS}.items():
+        left = without(left, ground.of_kind(kind))
+        if not shapely.covers(polygons_of(left), ends).any():
+            return f"{name} separates the start from the destination"
+    return f"the clear ground between the two is somewhere too narrow for a {margin_m:g} m margin"
+
+
+def _step_in(
+    name: str, point: shapely.Point, ground: Ground, walkable: np.ndarray, margin_m: float
+) -> tuple[int, np.ndarray]:
+    """The walkable polygon that an end is in or beside, and the way from that end into it."""
+    for hazard in ground.hazards:
+        if hazard.area.intersects(point):
+            raise NoRouteError(f"the {name} is on or beside {KINDS[hazard.kind]} ({hazard.name!r})")
+    clear = ground.clear
+    if clear.is_empty:
+        raise NoRouteError("no ground is clear at this time")
+    if not clear.intersects(point):
+        raise NoRouteError(f"the {name} is on uncertain ground, {clear.distance(point):,.0f} m from any that is clear")
+    gaps_m = shapely.distance(walkable, point)
+    for nearest in np.argsort(gaps_m)[:3]:
+        if gaps_m[nearest] == 0:
+            return int(nearest), shapely.get_coordinates(point)
+        step = shapely.shortest_line(point, walkable[nearest])
+        if step.length <= longest_step_m(margin_m) and clear.covers(step):
+            return int(nearest), shapely.get_coordinates(step)
+    raise NoRouteError(f"the clear ground at the {name} is too narrow for a {margin_m:g} m margin")

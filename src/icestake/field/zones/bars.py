@@ -1,0 +1,93 @@
+"""Ground that is closed on evidence. It stays so until its links are back, or while a crew's inspection lifts it."""
+
+from collections.abc import Sequence
+from typing import NamedTuple
+
+import numpy as np
+import shapely
+
+from icestake.field.ground import Inspection
+from icestake.field.links.histories import Histories
+from icestake.field.links.rates import Ranging
+from icestake.field.links.stepped import Suspects, level_m
+from icestake.field.shapes import polygons_of
+from icestake.field.zones.trail import Trail
+
+PARTED = 2.0  # in radio ranges: no clear ground spans a longer link
+_HALF_WIDTH = 0.4  # in radio ranges: the bars of neighbouring links then meet
+_GROWTH_SIGMAS = 4.0
+_LINK_GROWTH_M, _MEAN_GROWTH_M = 0.5, 0.1  # the least that is newer evidence: in one link, and in all of a bar's
+
+
+class Bar(NamedTuple):
+    area: shapely.Geometry
+    since_s: float  # of its newest evidence, but for the growth of its links
+    links: np.ndarray = np.empty(0, int)  # across it
+
+
+def beside(ends: np.ndarray, range_m: float) -> np.ndarray:
+    """For each link, all the ground in which a gap across it may run on to the next."""
+    halves = (ends + ends.mean(axis=1, keepdims=True)) / 2
+    return shapely.buffer(shapely.linestrings(halves), _HALF_WIDTH * range_m, quad_segs=2)
+
+
+def link_bars(suspects: Suspects, links: Histories, trail: Trail, listed: shapely.Geometry) -> list[Bar]:
+    """Round each link where it is now, and where its ice is, which differ if its stakes were replanted or are dead.
+
+    A link that lies within the bars of `listed` crevasses is left to those.
+    """
+    stakes = np.column_stack([links.a, links.b])[suspects.link]
+
+    def is_short(ends: np.ndarray) -> np.ndarray:
+        return np.hypot(*(ends[:, 0] - ends[:, 1]).T) <= PARTED * trail.range_m
+
+    now = trail.places[-1][stakes]
+    is_drawn, is_wanted = is_short(now), np.ones(len(stakes), bool)
+    is_wanted[is_drawn] = ~shapely.covers(listed, shapely.linestrings(now[is_drawn]))
+    then, stops, first = now.copy(), np.full(len(stakes), -1), trail.stop_before(suspects.sound_s)
+    for stop, xy in enumerate(trail.places[:-1]):
+        rows = (stops < 0) & (first <= stop) & is_short(xy[stakes])
+        then[rows], stops[rows] = xy[stakes[rows]], stop
+    earlier, present = np.flatnonzero(is_wanted & (stops >= 0)), np.flatnonzero(is_wanted & is_drawn)
+    areas = [*trail.carried(beside(then[earlier], trail.range_m), stops[earlier]), *beside(now[present], trail.range_m)]
+    rows = np.append(earlier, present)
+    return list(map(Bar, areas, suspects.since_s[rows].tolist(), suspects.link[rows, None]))
+
+
+def bars_over(ground: shapely.Geometry, links: Histories, xy: np.ndarray) -> list[Bar]:
+    """For ground whose only evidence is the growth of the links on it."""
+    middles = (xy[links.a] + xy[links.b]) / 2
+    return [Bar(each, -np.inf, np.flatnonzero(shapely.contains_xy(each, *middles.T))) for each in polygons_of(ground)]
+
+
+class Lifts(NamedTuple):
+    """What the inspections that are in force at `t_s` do to bars."""
+
+    inspected: Sequence[Inspection]
+    ranging: Ranging
+    t_s: float
+
+    def of(self, bar: Bar) -> list[Inspection]:
+        """Those of its ground that are newer than all its evidence."""
+        newer = [each for each in self.inspected if bar.since_s <= each.t_s and each.area.intersects(bar.area)]
+        return [each for each in newer if not _grew(self.ranging, bar.links, each.t_s, self.t_s)]
+
+    def left_of(self, bar: Bar) -> shapely.Geometry:
+        areas = [each.area for each in self.of(bar)]
+        return bar.area.difference(shapely.union_all(areas)) if areas else bar.area
+
+
+def _grew(ranging: Ranging, rows: np.ndarray, since_s: float, t_s: float) -> bool:
+    """Whether one of these links, or their mean, has surely lengthened since its last readings before then."""
+    links = ranging.links.take(rows).until(t_s)
+    first, stop = links.offsets[:-1], links.offsets[1:]
+    middle = first + np.diff(np.append(0, np.cumsum(links.t_s <= since_s))[links.offsets])
+    before_m, earlier = level_m(links, middle, first, ranging.sigma_m)
+    after_m, later = level_m(links, stop, middle, ranging.sigma_m)
+    growth_m, variance = after_m - before_m, ranging.sigma_m**2 * (1 / earlier + 1 / later)
+    if not (is_read := np.isfinite(growth_m)).any():
+        return False
+    growth_m, weight = growth_m[is_read], 1 / variance[is_read]
+    if (growth_m > np.maximum(_LINK_GROWTH_M, _GROWTH_SIGMAS / np.sqrt(weight))).any():
+        return True
+    return bool(np.average(growth_m, weights=weight) > max(_MEAN_GROWTH_M, _GROWTH_SIGMAS / np.sqrt(weight.sum())))

@@ -1,0 +1,118 @@
+"""Links that have not been read of late, though stakes range on beside them. A gap may have torn them.
+
+A wall that only radio cannot pass looks the same, so their ground is uncertain, and no crevasse is listed.
+"""
+
+from collections import defaultdict
+from collections.abc import Sequence
+
+import numpy as np
+import shapely
+from scipy.sparse.csgraph import connected_components
+from scipy.spatial import cKDTree
+
+from icestake.field.crevasses.sudden import breaks
+from icestake.field.links.histories import Histories
+from icestake.field.links.rates import Ranging
+from icestake.field.links.stepped import Suspects
+from icestake.field.shapes import polygons_of
+from icestake.field.zones.bars import PARTED
+from icestake.field.zones.unanswered import raised_s
+from icestake.record.alarms import Standing
+from icestake.record.estimates import Estimates
+from icestake.stake.radio.link import RANGE_AGAIN_S
+
+# Lengths, in radio ranges:
+_IN_EARSHOT = 0.9  # a longer link may have drifted out of range
+_BESIDE_A_BREAK, _ALONG = 4.0, 1.0
+_ON_A_PIECE = 0.5  # a receiver that is barred, or not usable, lies just outside clear ground
+_FEWEST_TORN, _FEWEST_FRESH = 4, 3
+_OVERDUE_HOPS, _BREAK_HOPS = 5, 3
+
+
+def cut_since_s(links: Histories, alarms: Sequence[Standing], stakes: Estimates, silent: np.ndarray) -> np.ndarray:
+    """For each link, when a `cut` alarm about it was raised. In a storm its far end is silent, and raises none."""
+    cuts = [alarm for alarm in alarms if alarm.kind == "cut"]
+    hearing = {*stakes.take(~silent).ids, *(alarm.stake for alarm in cuts)}
+    return raised_s([alarm for alarm in cuts if alarm.about in hearing], links, stakes.names)
+
+
+def torn_links(
+    ranging: Ranging, t_s: float, xy: np.ndarray, range_m: float, cut_s: np.ndarray | float = -np.inf
+) -> Suspects:
+    """Those that no short chain of newer ones stands in for: long overdue, or unread since a cut or a break."""
+    links = ranging.links
+    newest_s, ends = links.newest_s(t_s), np.stack([xy[links.a], xy[links.b]], axis=1)
+    middles = ends.mean(axis=1)
+    length_m = np.where(np.isfinite(newest_s), np.hypot(*(ends[:, 0] - ends[:, 1]).T), np.inf)
+    is_near = length_m <= PARTED * range_m
+    if not is_near.any():
+        return Suspects.none()
+    broke_s, sound_s = np.full(len(links), cut_s), newest_s.copy()
+    sound_s[ranging.steps.link[ranging.steps.known_s <= t_s]] = -np.inf
+    for steps in breaks(ranging, t_s, xy, range_m):
+        if steps.weight > 1:
+            rows = np.flatnonzero(is_near)
+            rows = rows[cKDTree(middles[steps.link]).query(middles[rows])[0] <= _BESIDE_A_BREAK * range_m]
+            broke_s[rows] = np.maximum(broke_s[rows], steps.to_s.min())
+    gap_s, busy_s = max(links.last_gap_s(t_s), RANGE_AGAIN_S), _ranged_on_s(links, sound_s, len(xy))
+    busy_s = np.minimum(busy_s[links.a], busy_s[links.b])
+    overdue = np.flatnonzero((length_m <= _IN_EARSHOT * range_m) & (newest_s < busy_s - gap_s / 2))
+    unread = np.flatnonzero(is_near & (newest_s < broke_s))
+    if not len(overdue) + len(unread):
+        return Suspects.none()
+    around = _Around(links, sound_s)
+    due_s = np.maximum(newest_s[overdue] + gap_s / 2, busy_s[overdue] - gap_s)
+    overdue = overdue[
+        [not around.joins(link, since_s, _OVERDUE_HOPS) for link, since_s in zip(overdue, due_s, strict=True)]
+    ]
+    unread = unread[[not around.joins(link, broke_s[link], _BREAK_HOPS) for link in unread]]
+    company = cKDTree(middles[overdue])
+    _, line = connected_components(company.sparse_distance_matrix(company, _ALONG * range_m))
+    torn = np.union1d(overdue[np.bincount(line)[line] >= _FEWEST_TORN], unread)
+    since_s = np.where(newest_s < broke_s, broke_s, np.minimum(newest_s + gap_s, t_s))
+    return Suspects(torn, newest_s[torn], since_s[torn])
+
+
+def less_carried_off(
+    clear: shapely.Geometry, torn: shapely.Geometry, receivers: np.ndarray, is_alarmed: np.ndarray, range_m: float
+) -> shapely.Geometry:
+    """Less each piece beside torn ground where at least half of the `receivers`, at these places, have a `gps` alarm.
+
+    A bank that a gap has carried off keeps its old place until its stakes notice, and that place is now in the gap.
+    A piece with no receiver goes by the nearest.
+    """
+    shapely.prepare(pieces := polygons_of(clear))
+    points = shapely.points(receivers)
+    is_on = shapely.dwithin(pieces[:, None], points, _ON_A_PIECE * range_m)
+    bare = np.flatnonzero(~is_on.any(axis=1))
+    piece, nearest = shapely.STRtree(points).query_nearest(pieces[bare])
+    is_on[bare[piece], nearest] = True
+    is_gone = 2 * (is_on & is_alarmed).sum(axis=1) >= np.maximum(is_on.sum(axis=1), 1)
+    is_gone[is_gone] = shapely.dwithin(pieces[is_gone], torn, 1.0)
+    return shapely.MultiPolygon(pieces[~is_gone].tolist())
+
+
+def _ranged_on_s(links: Histories, newest_s: np.ndarray, stakes: int) -> np.ndarray:
+    """For each stake, the time since which a few of its links have been read."""
+    own, times_s = np.append(links.a, links.b), np.tile(newest_s, 2)
+    order, sizes = np.lexsort((times_s, own)), np.bincount(own, minlength=stakes)
+    return np.where(sizes >= _FEWEST_FRESH, times_s[order][np.maximum(np.cumsum(sizes) - _FEWEST_FRESH, 0)], -np.inf)
+
+
+class _Around:
+    def __init__(self, links: Histories, newest_s: np.ndarray) -> None:
+        self._links = links
+        self._peers: dict[int, list[tuple[int, float]]] = defaultdict(list)
+        for a, b, t_s in zip(links.a.tolist(), links.b.tolist(), newest_s.tolist(), strict=True):
+            self._peers[a].append((b, t_s))
+            self._peers[b].append((a, t_s))
+
+    def joins(self, link: np.integer, since_s: float, hops: int) -> bool:
+        """Whether so many links that have been read since then join this one's ends."""
+        near, far = {int(self._links.a[link])}, {int(self._links.b[link])}
+        for _ in range(hops):
+            near, far = far, near | {peer for stake in near for peer, t_s in self._peers[stake] if t_s >= since_s}
+            if near & far:
+                return True
+        return False

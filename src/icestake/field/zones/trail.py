@@ -1,0 +1,122 @@
+"""Carries any shape of an earlier time to now with the ice, by the stakes that then stood round it."""
+
+import math
+from collections.abc import Sequence
+from itertools import pairwise
+from typing import NamedTuple
+
+import numpy as np
+import shapely
+from scipy.spatial import cKDTree
+
+from icestake.field.crevasses.detect import places_of
+from icestake.field.crevasses.drift import SLACK_M, Drift, swept
+from icestake.record.estimates import Estimates
+from icestake.record.reader import Record
+from icestake.stake.ports import DAY_S
+
+_FIRST_ROUNDS = 16  # by then most stakes have a place
+_MOST_STOPS = 128
+_CARRIERS = 8
+_CELL = 2.0  # in radio ranges: points that start in one such square share their doubts
+
+
+class Ridden(NamedTuple):
+    shifts_m: np.ndarray  # of each point
+    doubts_m: list[np.ndarray]  # for each, corners round the further shifts that it may have had
+
+
+class Stops:
+    """The stakes' places at earlier times, which are read from the record when they are first needed."""
+
+    def __init__(self, record: Record, round_s: float, range_m: float, m_per_day: float) -> None:
+        self._record, self._round_s, self.range_m, self.m_per_day = record, round_s, range_m, m_per_day
+        self._places: dict[float, np.ndarray] = {}
+
+    def until(self, t_s: float, stakes: Estimates) -> "Trail":
+        """Stops lie ever further apart until they are daily, and thin out in a long record. `stakes` are the last."""
+        step_s = DAY_S * 2 ** math.ceil(math.log2(max(t_s / DAY_S / _MOST_STOPS, 1)))
+        early_s = _FIRST_ROUNDS * self._round_s * 2.0 ** np.arange(20)
+        times_s = [each for each in (*early_s[early_s < step_s], *np.arange(step_s, t_s, step_s)) if each < t_s]
+        return Trail(
+            np.array([*times_s, t_s]), [*self.at(times_s), self._measured(stakes)], self.range_m, self.m_per_day
+        )
+
+    def at(self, times_s: Sequence[float]) -> list[np.ndarray]:
+        if due_s := sorted({*times_s} - self._places.keys()):
+            snapshots = self._record.snapshots(due_s, due_s[0] - DAY_S)
+            self._places.update(zip(due_s, map(self._measured, snapshots), strict=True))
+        return [self._places[each] for each in times_s]
+
+    def _measured(self, stakes: Estimates) -> np.ndarray:
+        """The place of a stake that has been silent for a day is a guess."""
+        return places_of(stakes.take(stakes.age_s < DAY_S), self.range_m)
+
+
+class Trail(NamedTuple):
+    times_s: np.ndarray  # rising, and the last is now
+    places: list[np.ndarray]  # of every stake at each, or NaN
+    range_m: float
+    m_per_day: float  # the speed bound
+
+    def stop_before(self, t_s: np.ndarray) -> np.ndarray:
+        """Or the first."""
+        return np.maximum(np.searchsorted(self.times_s, t_s, side="right") - 1, 0)
+
+    def outran(self, stakes: np.ndarray, t_s: np.ndarray) -> np.ndarray:
+        """Whether each of these stakes went further than ice can, around its time."""
+        stop = self.stop_before(t_s)
+        first, last = np.maximum(stop - 1, 0), np.minimum(stop + 1, len(self.places) - 1)
+        steps_m = [
+            self.places[to][stake] - self.places[at][stake] for stake, at, to in zip(stakes, first, last, strict=True)
+        ]
+        days = (self.times_s[last] - self.times_s[first]) / DAY_S
+        return np.hypot(*np.reshape(steps_m, (-1, 2)).T) > self.m_per_day * days + SLACK_M
+
+    def starting(self, t_s: float, xy: np.ndarray) -> "Trail":
+        """From that time on, when the stakes stood at `xy`."""
+        later = int(np.searchsorted(self.times_s[:-1], t_s, side="right"))
+        return self._replace(times_s=np.append(t_s, self.times_s[later:]), places=[xy, *self.places[later:]])
+
+    def last_places(self) -> np.ndarray:
+        xy = self.places[-1].copy()
+        for earlier in reversed(self.places[:-1]):
+            xy = np.where(np.isnan(xy), earlier, xy)
+        return xy
+
+    def carried(self, areas: np.ndarray, stops: np.ndarray) -> list[shapely.Geometry]:
+        """Wherever the ice of each of these small areas may be now. Each is drawn as it was at its stop."""
+        ridden = self.ridden(shapely.get_coordinates(shapely.centroid(areas)), stops)
+        corners, owner = shapely.get_coordinates(areas, return_index=True)
+        return list(
+            map(swept, shapely.set_coordinates(areas.copy(), corners + ridden.shifts_m[owner]), ridden.doubts_m)
+        )
+
+    def ridden(self, xy: np.ndarray, stops: np.ndarray) -> Ridden:
+        ridden = Ridden(np.zeros(xy.shape), [np.zeros((1, 2))] * len(xy))
+        for stop in set(stops.tolist()):
+            own = np.flatnonzero(stops == stop)
+            near = self.nearest(xy[own], stop)
+            cell = np.unique(xy[own] // (_CELL * self.range_m), axis=0, return_inverse=True)[1].ravel()
+            for rows in np.split(np.argsort(cell), np.cumsum(np.bincount(cell))[:-1]):
+                stakes, rank = np.unique(near[rows], return_inverse=True)
+                drift = self._drift(stakes, stop)
+                ridden.shifts_m[own[rows]] = np.median(drift.ice_m[rank.reshape(len(rows), -1)], axis=1)
+                doubt_m = drift.doubt_m
+                for row in own[rows]:
+                    ridden.doubts_m[row] = doubt_m
+        return ridden
+
+    def nearest(self, xy: np.ndarray, stop: int) -> np.ndarray:
+        """For each point, a few stakes that had a place then. If none had, one that had not."""
+        placed = np.flatnonzero(np.isfinite(self.places[stop][:, 0]))
+        if not len(placed):
+            return np.zeros((len(xy), 1), int)
+        return placed[cKDTree(self.places[stop][placed]).query(xy, range(1, min(_CARRIERS, len(placed)) + 1))[1]]
+
+    def _drift(self, stakes: np.ndarray, stop: int) -> Drift:
+        start = self.places[stop][stakes]
+        drift = Drift.none(start)
+        for (from_s, to_s), xy in zip(pairwise(self.times_s[stop:]), self.places[stop + 1 :], strict=True):
+            drift = drift.after((to_s - from_s) / DAY_S, xy[stakes] - start, self.m_per_day, np.zeros(2))
+        return drift

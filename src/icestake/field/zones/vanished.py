@@ -1,0 +1,128 @@
+"""Stakes that fell quiet while their neighbours carried on. They may have fallen in."""
+
+from collections.abc import Mapping, Sequence
+
+import numpy as np
+import shapely
+
+from icestake.field.crevasses.drift import ridden
+from icestake.field.ground import Hazard
+from icestake.field.links.histories import Histories
+from icestake.field.places import PAD_M, TIGHT_M, likely_places, longest_axis_m
+from icestake.record.alarms import Standing
+from icestake.record.estimates import Estimates
+from icestake.stake.ports import DAY_S, DataSheet
+from icestake.world.scenario import FieldReadings
+
+GRACE_ROUNDS = 2  # after a storm, stakes are not all heard again in the same round
+_QUIET_S, _QUIET_ROUNDS = 3600.0, (2, 8)  # an hour, but within so many rounds; the grace comes on top
+_STORM_SHARE = 0.75  # of a stake's neighbours: if so many fell quiet with it, it is inside a storm
+_STORM_NEIGHBOURS = 3
+_FRINGE_HOPS = 2
+_FAR_OFF = 2.0  # in radio ranges
+_RADIUS = 0.4  # in radio ranges, like the strip beside a crevasse
+
+
+def find_vanished(
+    stakes: Estimates, before: Estimates, links: Histories, t_s: float, round_s: float, log: FieldReadings | None = None
+) -> np.ndarray:
+    """A mask over `stakes`, which are carried to `t_s`. `before` is the survey `GRACE_ROUNDS` earlier.
+
+    With a field `log`, a stake has evidence only as often as it has rows, so a neighbour must have rows since. A row
+    that it acknowledged shows that it was heard, even if its few links gave no position.
+    A storm silences a whole patch, whose stakes go on running. A stake that stops running is never excused by it.
+    """
+    stop_s, before_s = _quiet_s(round_s), t_s - GRACE_ROUNDS * round_s
+    ranged_s, gap_s = (np.inf, 0.0) if log is None else _pace(log, before_s, len(stakes.names))
+    apart_s = max(1.5 * gap_s, stop_s)
+    heard_s = np.full(len(stakes.names), np.nan)
+    heard_s[before.stake] = before_s - before.age_s
+    known = links.counts_until(t_s) > 0
+    own, peer = np.append(links.a[known], links.b[known]), np.append(links.b[known], links.a[known])
+    later_s = heard_s[peer] - heard_s[own]
+    last_s = heard_s.copy()
+    if log is not None:
+        np.maximum.at(last_s, own, np.tile(links.newest_s(t_s)[known], 2))
+    ranged_later_s = np.minimum(heard_s, ranged_s)[peer] - last_s[own]
+    together = np.abs(later_s) <= apart_s
+    outlived, shared = (np.bincount(own[mask], minlength=len(heard_s)) for mask in (ranged_later_s > apart_s, together))
+    storm = (shared >= _STORM_NEIGHBOURS) & (shared >= _STORM_SHARE * (shared + outlived))
+    for _ in range(_FRINGE_HOPS):
+        storm[own[together & storm[peer]]] = True
+    unheard_since = t_s - stakes.age_s <= heard_s[stakes.stake] + stop_s
+    stopped = stakes.t_s < stakes.t_s.max(initial=0) - stop_s - GRACE_ROUNDS * round_s
+    return stopped | (((outlived > 0) & ~storm)[stakes.stake] & unheard_since)
+
+
+def reported_lost(stakes: Estimates, alarms: Sequence[Standing], round_s: float, range_m: float) -> np.ndarray:
+    """Stakes that a neighbour's `lost` alarm names. One with GPS may have fresh evidence and a dead radio.
+
+    A neighbour that is silent, or now stands far off, cannot take its alarm back. So its word counts only while the
+    stake is silent too.
+    """
+    lost = [alarm for alarm in alarms if alarm.kind == "lost"]
+    if not lost:
+        return np.zeros(len(stakes), bool)
+    heard = {*stakes.take(stakes.age_s <= _quiet_s(round_s)).ids}
+    usable = stakes.take(stakes.usable)
+    places = dict(zip(usable.ids, (usable.x + 1j * usable.y).tolist(), strict=True))
+
+    def could_hear(alarm: Standing) -> bool:
+        apart_m = abs(places.get(alarm.stake, np.nan) - places.get(alarm.about, np.nan))
+        return alarm.stake in heard and not apart_m > _FAR_OFF * range_m
+
+    named = {alarm.about for alarm in lost if could_hear(alarm) or alarm.about not in heard}
+    return np.array([name in named for name in stakes.ids], bool)
+
+
+def vanished_since_s(stakes: Estimates, alarms: Sequence[Standing], t_s: float) -> dict[str, float]:
+    """By id: the last evidence of each of these stakes; or if its receiver runs on, when it was called lost."""
+    since_s = dict(zip(stakes.ids, (t_s - stakes.age_s).tolist(), strict=True))
+    for alarm in alarms:
+        if alarm.kind == "lost" and alarm.about in since_s:
+            since_s[alarm.about] = min(since_s[alarm.about], alarm.t_s)
+    return since_s
+
+
+def vanished_hazards(
+    stakes: Estimates,
+    vanished: np.ndarray,
+    links: Histories,
+    t_s: float,
+    sheet: DataSheet,
+    past: Mapping[float, np.ndarray] | None = None,
+) -> list[Hazard]:
+    """The ground around wherever each may be. One that has no place at all gives none.
+
+    Its last ranges mislead once its neighbours are replanted, so its last place also rides on with the ice. `past` has
+    every stake's place at rising times, up to `t_s`.
+    """
+    places = likely_places(stakes, np.flatnonzero(vanished), links, t_s, sheet)
+    had_place = stakes.reach_m - stakes.growth_m_per_s * stakes.age_s <= TIGHT_M
+    rows = np.array([*places], int)
+    if len(rows := rows[(had_place & (longest_axis_m(stakes) > TIGHT_M))[rows]]):
+        own = stakes.take(rows)
+        velocity = np.column_stack([own.vx, own.vy])
+        then = np.column_stack([own.x, own.y]) - velocity * own.age_s[:, None]
+        now = ridden(then, velocity * DAY_S, t_s - own.age_s, past or {t_s: np.empty((0, 2))})
+        for row, disc in zip(rows.tolist(), shapely.buffer(shapely.points(now), PAD_M, quad_segs=2), strict=True):
+            places[row] = disc.union(places[row])
+    radius_m = _RADIUS * sheet.radio.range_m
+    return [
+        Hazard("vanished", stakes.names[stakes.stake[row]], place.buffer(radius_m, quad_segs=3))
+        for row, place in places.items()
+    ]
+
+
+def _pace(log: FieldReadings, t_s: float, stakes: int) -> tuple[np.ndarray, float]:
+    """Up to `t_s`: each stake's newest row, and the median time between a pair's rows."""
+    times_s, a, b, _ = (column[log.t_s <= t_s] for column in log)
+    newest_s = np.full(stakes, -np.inf)
+    np.maximum.at(newest_s, np.append(a, b), np.tile(times_s, 2))
+    order = np.argsort(pairs := a * stakes + b, kind="stable")
+    gaps_s = np.diff(times_s[order])[np.diff(pairs[order]) == 0]
+    return newest_s, float(np.median(gaps_s)) if len(gaps_s) else 0.0
+
+
+def _quiet_s(round_s: float) -> float:
+    return float(np.clip(_QUIET_S, *np.multiply(_QUIET_ROUNDS, round_s)))

@@ -1,0 +1,63 @@
+"""What the map may spend: the little that the budget sets aside for it, and what the survey leaves over."""
+
+from icestake.stake.radio.budget import LONGEST_MESSAGE_BYTES, Budget, Supply
+
+ASIDE_SHARE = 0.25  # of the bucket
+KEPT_SHARE = 0.3  # of the bucket, left to the survey unless the map has something urgent
+BUSY_SHARE = 0.8  # the same while the mesh is young, and has a use for all that the bucket can keep
+HOLD_ROUNDS = 4  # a busy mesh gives up one frame in so many rounds, for the news of a hazard
+NEEDY_BYTES = 48  # in all, each time that readings are at risk; none where frames collide or are scarce
+
+
+class MapBudget:
+    def __init__(self, budget: Budget, word_bytes: int) -> None:
+        """A bucket that the survey's longest message fills has nothing to set aside."""
+        self._budget, self._kept = budget, int(KEPT_SHARE * budget.depth)
+        self._most = max(int(min(ASIDE_SHARE * budget.depth, budget.depth - LONGEST_MESSAGE_BYTES - word_bytes)), 0)
+        self._needy, self._reserved, self._waited = NEEDY_BYTES, 0, 0
+        self._word_bytes = min(word_bytes, self._most)
+        budget.most_aside = self._word_bytes  # after a boot, finding the place again comes first
+
+    def reserve(self, is_mapped: bool) -> None:
+        """Once there may be a map, one recant or alert can be paid for in every wake."""
+        self._budget.least_aside = self._reserved = self._word_bytes * is_mapped
+
+    def hold(self, count: int) -> None:
+        """Call it in each wake with what an unsent hazard may cost, and with 0 once it has gone."""
+        is_due, self._waited = self._waited % HOLD_ROUNDS == 0, self._waited + 1 if count else 0
+        self._budget.least_aside = self._reserved + min(count, self._most - self._reserved) * is_due
+
+    def widen(self) -> None:
+        self._budget.most_aside = self._most
+
+    @property
+    def is_starved(self) -> bool:
+        """Whether a young mesh takes all there is. No map could spread then, so none is begun."""
+        return self._budget.is_busy and self._budget.available < self._kept
+
+    @property
+    def alarm_bytes(self) -> int:
+        """For a recant or an alert."""
+        return self.spare_bytes()[0] + min(self._budget.aside, self._reserved) * (not self._budget.is_needed)
+
+    @property
+    def recant_bytes(self) -> int:
+        """For a stake that takes back a word of this life. Readings at risk give way to that on any radio."""
+        return max(self.alarm_bytes, min(self._budget.available, self._needy))
+
+    def spare_bytes(self) -> tuple[int, int]:
+        """For what is urgent, and for the rest."""
+        if self._budget.is_needed:  # enough to take a stake that has restarted off the map
+            return min(self._budget.available, self._needy) * (self._budget.supply is Supply.AMPLE), 0
+        self._needy = NEEDY_BYTES
+        aside, available = max(self._budget.aside - self._reserved, 0), self._budget.available
+        if self._budget.is_busy:
+            return aside + available, max(available - int(BUSY_SHARE * self._budget.depth), 0)
+        return aside + available, aside + available - self._kept if available > self._kept else aside
+
+    def spend(self, count: int) -> None:
+        budget = self._budget
+        if (short := count + self._kept - budget.available) > 0:
+            budget.release(max(min(short, count, budget.aside - self._reserved), count - budget.available, 0))
+        budget.spend(count)
+        self._needy = max(self._needy - count, 0) if budget.is_needed else NEEDY_BYTES

@@ -1,0 +1,308 @@
+"""Raises `opening` about the neighbours across a crack, and keeps it until the link's range shows that it has closed.
+
+A crack that stops widening is still there. So the alarms are kept on the disk, and each end of a link tells the other,
+which may have lost its own. A new life also goes through the logs again, for the links' slow trends.
+"""
+
+import contextlib
+import math
+import struct
+from collections.abc import Iterable, Iterator
+from itertools import groupby
+
+import numpy as np
+
+from icestake.stake.core.alarms import Alarms
+from icestake.stake.hazard_map import tears
+from icestake.stake.hazard_map.history import History, Step
+from icestake.stake.hazard_map.opening import (
+    FEWEST_ACROSS,
+    FEWEST_LINKS,
+    LINK_SIGMAS,
+    beyond_the_bank,
+    crack,
+    one_sided,
+)
+from icestake.stake.hazard_map.vicinity import (
+    TAG,
+    Vicinity,
+    gap,
+    gaps_in,
+    reminders_in,
+    suspicion,
+    suspicions_in,
+    tag_in,
+)
+from icestake.stake.ledger.disk import Changes, Disk, DiskError, peer_of
+from icestake.stake.model import Model
+from icestake.stake.ports import DAY_S, Reading
+from icestake.stake.radio.link import noise_m
+from icestake.stake.radio.neighbours import ABSENT_ROUNDS, MAX_PEERS, MAX_STRAYS, Neighbours
+
+LOOK_S = 7200.0
+LEAST_M_PER_S = 0.02 / DAY_S
+ROUGH_SHARE = 0.05  # of the ice's speed: sound ice bends enough to mimic a slower opening
+EASED = 0.5  # of the least rate: a link that surely grows faster has not closed
+CLOSED_M, CLOSED_SIGMAS = 0.5, 2.5  # nor has one that is longer than before by more than both
+MOST_LINKS = MAX_PEERS + MAX_STRAYS
+SOON_ROUNDS = 12  # until it looks through readings that came late
+VOTING_ROUNDS = 5 * tears.VOTE_ROUNDS  # after a step, the links are counted in every wake for so long
+WARNED_ROUNDS = 80  # after a neighbour has told of an open link; it does so again in each edition
+FEWEST_CHANGED = 3  # by the counts of a suspected link's two ends, which both count it. One link alone may misread
+STRANGERS = 3  # with so many peers, and none that it knew when it raised them, a stake has been carried elsewhere
+_SLOT, _COMPANY_SLOT = "opening", "opening company"
+_GAP, _ADDRESS = struct.Struct("<Qd"), struct.Struct("<Q")
+
+
+class CrackWatch:
+    """It looks at the links' steps, at their own rates for a crack that has just begun, and at their slow trends."""
+
+    def __init__(self, neighbours: Neighbours, vicinity: Vicinity, alarms: Alarms, disk: Disk, model: Model) -> None:
+        self._neighbours, self._vicinity, self._alarms = neighbours, vicinity, alarms
+        self._disk, self._model = disk, model
+        self._histories: dict[int, History] = {}  # this and the next are by address
+        # The standing alarms: each link's range before it opened. It is negative if the crack's slip shrinks the link.
+        self._closed_m: dict[int, float] = {}
+        self._company: set[int] = set()
+        with contextlib.suppress(DiskError, struct.error):
+            self._closed_m = dict(_GAP.iter_unpack(disk.slot(_SLOT)))
+            self._company = {each for (each,) in _ADDRESS.iter_unpack(disk.slot(_COMPANY_SLOT))}
+        for address in self._closed_m:
+            alarms.set(address, "opening", True)
+        self._saved = dict(self._closed_m)
+        self._told_m: dict[int, float] = {}  # the same, from the other ends since the last look
+        self._reminded_m: dict[int, float] = {}  # the same from other neighbours, by tag, until the link is ranged
+        self._denying: set[int] = set()  # those that have said since then that they were replanted ...
+        self._excused_s: dict[int, float] = {}  # ... and until when their links' steps therefore count for nothing
+        self._denied: set[int] = set()  # those to be told the same of this stake
+        self._suspected: dict[int, int] = {}  # links that wait for their far end's word, and how many change with each
+        self._has_past = False  # the logs may hold readings that no look has seen
+        self._warned_s = -math.inf  # until then
+        self._look_s = self._voting_s = self.due_s = 0.0
+
+    def take(self, readings: Iterable[Reading], now_s: float) -> None:
+        """All that the ledger gives, whether or not the stake has been moved since."""
+        for reading in sorted(readings, key=lambda each: each.t_s):
+            address = peer_of(reading, self._neighbours.address)
+            steps = history.steps if (history := self._histories.get(address)) else None
+            if not self._add(address, reading) or not self._neighbours.round:  # or it is from an earlier life
+                self._has_past, self._look_s = True, min(self._look_s, now_s + SOON_ROUNDS * self._model.round_s)
+            if history and history.steps is not steps:
+                self._voting_s = now_s + VOTING_ROUNDS * self._model.round_s
+            is_news = now_s < self._voting_s or address in self._closed_m or address & TAG in self._reminded_m
+            self.due_s = min(self.due_s, now_s if is_news else self._look_s)
+        while len(self._histories) > MOST_LINKS:
+            del self._histories[min(self._histories, key=lambda each: self._histories[each].newest_s)]
+
+    def gaps(self, most: int) -> bytes:
+        """The records that follow its word, for the other ends of the links that have opened, or only seem to have."""
+        closed_m = self._closed_m | dict.fromkeys(sorted(self._denied - self._closed_m.keys()), 0.0)
+        present = [address for address in closed_m if address in self._neighbours.peers][:most]
+        self._denied.difference_update(present)
+        records = [gap(each & TAG, closed_m[each] / self._model.range_unit_m) for each in present]
+        records += [suspicion(each & TAG, changed) for each, changed in self._suspected.items() if each not in closed_m]
+        return b"".join(records[:most])
+
+    @property
+    def has_open_link(self) -> bool:
+        return bool(self._closed_m)
+
+    def closed_m(self, address: int) -> float:
+        """An open link's range before it opened, within which the crack lies. 0 for any other."""
+        return abs(self._closed_m.get(address, 0.0))
+
+    def is_open_to(self, tag: int) -> bool:
+        return any(address & TAG == tag for address in self._closed_m)
+
+    def hear(self, now_s: float, body: bytes) -> None:
+        """Takes a neighbour's word, and the records that follow it."""
+        told = gaps_in(body)
+        if any(told.values()):
+            if now_s >= self._warned_s:
+                self._look_s = self.due_s = now_s
+            self._warned_s = now_s + max(WARNED_ROUNDS * self._model.round_s, 2 * LOOK_S)
+        if (closed := told.get(self._vicinity.tag)) is not None:
+            for address in (each for each in self._neighbours.peers if each & TAG == tag_in(body)):
+                if not closed:
+                    self._denying.add(address)
+                elif address not in self._closed_m:
+                    self._told_m[address] = closed * self._model.range_unit_m
+                self.due_s = now_s
+        if changed := suspicions_in(body).get(self._vicinity.tag):
+            for address in self._suspected.keys() & self._histories.keys():
+                if address & TAG == tag_in(body) and changed + self._suspected[address] >= FEWEST_CHANGED:
+                    self._told_m[address], self.due_s = self._sound_m(address), now_s
+
+    def hear_reminders(self, now_s: float, body: bytes) -> None:
+        """For a stake that may have lost its alarms with its disk."""
+        for tag, closed in reminders_in(body, self._vicinity.tag).items():
+            if closed and not self.is_open_to(tag) and len(self._reminded_m) < MOST_LINKS:
+                self._reminded_m[tag], self.due_s = closed * self._model.range_unit_m, now_s
+
+    def look(self, now_s: float, own: complex | None, speed_m_per_s: float) -> bool:
+        """Call it from `due_s` on. True if it has begun to suspect a link, whose far end should be told."""
+        least, peers = max(LEAST_M_PER_S, ROUGH_SHARE * speed_m_per_s), self._neighbours.peers
+        found, self._told_m, offsets = self._told_m, {}, self._offsets(own)
+        found, suspected = self._still_open() | found, set(self._suspected)
+        if now_s >= self._look_s:
+            if 2 * len(offsets) > len(peers) and self._has_past:
+                found |= self._look_back(now_s, offsets, least)
+            found = self._widening(offsets, least, now_s < self._warned_s) | found
+            found = {each: from_m for each, from_m in found.items() if not self._has_stepped_back(each, from_m)}
+            self._suspected = self._breaking(offsets, least, now_s < self._warned_s)
+            self._look_s = now_s + (SOON_ROUNDS * self._model.round_s if self._has_past else LOOK_S)
+        torn, moves = tears.torn(self._histories, offsets, self._neighbours, self._model, now_s)
+        before = set(self._closed_m)
+        self._excuse(now_s, found, torn, moves)
+        for address, steps in torn.items():
+            since_s = self._excused_s.get(address, -math.inf)
+            from_m = min((each.from_m for each in steps if each.by_s > since_s), default=math.inf)
+            if from_m < math.inf and not self._is_back(address, from_m):
+                found[address] = from_m
+        if len(peers) >= STRANGERS and self._neighbours.round > ABSENT_ROUNDS and self._company.isdisjoint(peers):
+            self._closed_m, self._company = {}, set()
+        standing = {address: from_m for address, from_m in found.items() if address in peers} | self._closed_m
+        self._closed_m = {
+            each: from_m for each, from_m in standing.items() if not self._has_closed(each, from_m, least)
+        }
+        for address in sorted(before | standing.keys()):
+            self._alarms.set(address, "opening", address in self._closed_m)
+        self._save()
+        self.due_s = now_s if now_s < self._voting_s else self._look_s
+        return bool(self._suspected.keys() - suspected - self._closed_m.keys())
+
+    def _still_open(self) -> dict[int, float]:
+        """Those of the links that it was reminded of whose ranges have not returned."""
+        ranged = self._histories.keys() & self._neighbours.peers.keys()
+        from_m = {each: self._reminded_m.pop(each & TAG) for each in ranged if each & TAG in self._reminded_m}
+        return {each: closed_m for each, closed_m in from_m.items() if not self._is_back(each, closed_m)}
+
+    def _excuse(
+        self, now_s: float, told_m: dict[int, float], torn: dict[int, list[Step]], moves: dict[int, list[Step]]
+    ) -> None:
+        """Drops the gaps that only the replanting of one end has made, and notes whom to tell.
+
+        A gap that is older than the move began from another range, and stands.
+        """
+        for address, steps in moves.items():
+            self._suspected.pop(address, None)
+            from_m = self._closed_m.get(address, told_m.get(address))
+            if from_m and address not in torn and any(self._began_at(each, from_m) for each in steps):
+                self._denied.add(address)
+                self._closed_m.pop(address, None)
+                told_m.pop(address, None)
+        for address in self._denying & self._closed_m.keys() & self._histories.keys():
+            if any(self._began_at(each, self._closed_m[address]) for each in self._histories[address].steps):
+                self._excused_s[address] = now_s
+                del self._closed_m[address]
+        self._excused_s = {each: t_s for each, t_s in self._excused_s.items() if each in self._histories}
+        self._denying = set()
+
+    def _began_at(self, step: Step, from_m: float) -> bool:
+        return step.size_m > 0 and abs(step.from_m - from_m) < self._closed_within_m
+
+    @property
+    def _closed_within_m(self) -> float:
+        return max(CLOSED_M, CLOSED_SIGMAS * noise_m(self._model))
+
+    def _add(self, address: int, reading: Reading) -> bool:
+        if not self._neighbours.plausible(reading.range_m):
+            return True
+        if history := self._histories.get(address):
+            return history.take(reading)
+        self._histories[address] = History(self._model, reading)
+        return True
+
+    def _offsets(self, own: complex | None) -> dict[int, complex]:
+        known = {address: self._vicinity.known.get(address & TAG) for address in self._neighbours.peers}
+        return {
+            address: offset
+            for address, each in known.items()
+            if own is not None and each and each.place and (offset := Vicinity.offset(each.place, own))
+        }
+
+    def _stretching(self, offsets: dict[int, complex], least: float) -> Iterator[tuple[int, list[np.ndarray]]]:
+        """For the latest rates and the trends, if any is fast: how many grow; addresses, offsets, rates, errors."""
+        spans: tuple[list, list] = [], []
+        for address, history in self._histories.items():
+            for links, (rate, sigma) in zip(spans, history.rates(), strict=False):
+                if address in offsets:
+                    links.append((address, offsets[address], rate, math.hypot(sigma, least / 10)))
+        for links in spans:
+            if fast := [rate for _, _, rate, sigma in links if abs(rate) > max(least / 2, LINK_SIGMAS * sigma)]:
+                yield sum(rate > 0 for rate in fast), list(map(np.array, zip(*links, strict=True)))
+
+    def _widening(self, offsets: dict[int, complex], least: float, is_warned: bool) -> dict[int, float]:
+        """The links across a crack that widens now, each with the shortest range that it has had."""
+        across: list[int] = []
+        for fast, (addresses, bearings, rates, sigmas) in self._stretching(offsets, least):
+            if fast >= FEWEST_ACROSS and len(rates) >= FEWEST_LINKS:
+                across += addresses[crack(bearings, rates, sigmas, least)].tolist()
+            if is_warned and len(rates) >= FEWEST_LINKS - 1:
+                across += addresses[one_sided(rates, sigmas, least)].tolist()
+        return {address: self._histories[address].least_m for address in across}
+
+    def _breaking(self, offsets: dict[int, complex], least: float, is_warned: bool) -> dict[int, int]:
+        """A rate that no ice could have hides a step, which the replanting of one end may have made.
+
+        Both ends hold the same readings, so they agree on a rate that is only noise. The range must have changed too.
+        Where a known crack mostly slips, every link across a stretch of it may shrink.
+        """
+        suspected: dict[int, int] = {}
+        for _, (addresses, bearings, rates, sigmas) in self._stretching(offsets, least):
+            if (np.abs(rates) - LINK_SIGMAS * sigmas > 2 * self._model.bound_m_per_s).any():
+                continue
+            stretched, changed = beyond_the_bank(bearings, rates, sigmas, least)
+            suspected |= dict.fromkeys(addresses[stretched].tolist(), changed)
+            if is_warned:
+                shrunk, changed = beyond_the_bank(bearings, -rates, sigmas, least)
+                suspected |= {each: changed for each in addresses[shrunk].tolist() if self._sound_m(each) < 0}
+        return {each: changed for each, changed in suspected.items() if not self._is_back(each, self._sound_m(each))}
+
+    def _sound_m(self, address: int) -> float:
+        """A suspected link's range before the ice broke. A crack that closes leaves it no shorter than at first."""
+        history = self._histories[address]
+        has_shrunk = history.link.slant_m < history.first_m - self._closed_within_m < math.inf and not history.steps
+        has_grown = history.link.slant_m > history.least_m + self._closed_within_m
+        return -history.first_m if has_shrunk and not has_grown else history.least_m
+
+    def _look_back(self, now_s: float, offsets: dict[int, complex], least: float) -> dict[int, float]:
+        """Builds the histories anew from the logs, and looks as often as a stake that had been running would have."""
+        own, found = self._neighbours.address, dict[int, float]()
+        try:
+            entries = [entry for address in self._histories for entry in self._disk.log(address, last_s=int(now_s))]
+        except DiskError:  # the ledger reports a failing disk
+            return found
+        past = sorted((each for each in entries if not each.is_copy(own)), key=lambda each: each.reading.t_s)
+        self._histories, self._has_past = {}, False
+        for _, batch in groupby(past, lambda each: each.reading.t_s // LOOK_S):
+            for entry in batch:
+                self._add(entry.peer, entry.reading)
+            found = self._widening(offsets, least, False) | found
+        return found
+
+    def _is_back(self, address: int, from_m: float) -> bool:
+        if (history := self._histories.get(address)) is None:
+            return False
+        off_m = history.link.slant_m - abs(from_m)
+        return (off_m if from_m > 0 else abs(off_m)) < self._closed_within_m
+
+    def _has_stepped_back(self, address: int, from_m: float) -> bool:
+        """The rate after a step is young and noisy, so it cannot raise a link that is as long as before."""
+        return self._is_back(address, from_m) and bool(self._histories[address].steps)
+
+    def _has_closed(self, address: int, from_m: float, least: float) -> bool:
+        if not self._is_back(address, from_m) or (history := self._histories[address]).link.disputed:
+            return False
+        return all(rate - 2 * sigma < EASED * least for rate, sigma in history.rates())
+
+    def _save(self) -> None:
+        if self._closed_m != self._saved:
+            self._company = (
+                set(self._neighbours.peers).union(self._closed_m, self._company) if self._closed_m else set()
+            )
+            gaps = b"".join(_GAP.pack(*each) for each in self._closed_m.items())
+            company = b"".join(map(_ADDRESS.pack, sorted(self._company)))
+            with contextlib.suppress(DiskError):  # the ledger reports a failing disk
+                self._disk.commit(Changes(slots=[(_SLOT, gaps), (_COMPANY_SLOT, company)]))
+                self._saved = dict(self._closed_m)

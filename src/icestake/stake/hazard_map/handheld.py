@@ -1,0 +1,201 @@
+"""A team's radio. It knows its own place and the time, asks the stakes beside it for the map, and listens on."""
+
+import math
+from collections import deque
+from collections.abc import Sequence
+
+import numpy as np
+from scipy.ndimage import maximum_filter
+
+from icestake.stake.hazard_map import frames, tiles, vicinity
+from icestake.stake.hazard_map.alert import ONE, SEVERAL, sound_cells
+from icestake.stake.hazard_map.calendar import DRAW, MENDS, Calendar
+from icestake.stake.hazard_map.frames import ALERT, ASK, RECANT, RECRUIT, RUMOUR, TILES, WORD, Editions
+from icestake.stake.hazard_map.grid import NAMES, TILE_CELLS, Chart, Grid, tile_of
+from icestake.stake.hazard_map.kept_bars import OPENING, KeptBars
+from icestake.stake.hazard_map.sheet import Sheet
+from icestake.stake.model import model_of
+from icestake.stake.ports import Frame, StakeConfig
+from icestake.stake.radio import wire
+from icestake.stake.radio.budget import Budget
+
+FIRST_ASKS = 4  # in its first wakes
+FEW_STAKES = 7  # among so few in range, there may be no relay
+SILENT_ROUNDS, HEARTBEATS_ROUNDS = 4, 40  # it hears nothing for the first, or for the second over the stakes in range
+QUIET_ROUNDS = 11  # but never for longer than a heartbeat: stakes that give no word are not counted
+FAINT_FRAMES, FAINT_TIMES = 4, 1.75  # or fewer frames than this in so many times as long: most are then being lost
+RESTARTS, RESTARTS_ROUNDS = 2, 12  # after so many in range, none may be left that can raise an alert or pass one on
+MISSED, MISSED_SHARE = 4, 2 / 3  # of its stakes. If more give no word, the rest may be cut off from the alerts
+WARY_ROUNDS = {ONE: 3, SEVERAL: 6}  # after news of restarts it shows nothing, since worse may be on its way
+_REQUESTS = {bytes((kind + odd,)) for kind in (ASK, RECRUIT) for odd in (0, 1)}  # which may be another handheld's
+_SPACED = np.array([int(f"{n:b}", 4) for n in range(TILE_CELLS)])
+_Z_ORDER = _SPACED + 2 * _SPACED[:, None]  # of a tile's cells, by row and column
+
+
+class Handheld:
+    """Its `config` is what every radio of the survey is told. Call `wake` once in a round."""
+
+    def __init__(self, config: StakeConfig, x: float, y: float, now_s: float) -> None:
+        model, radio = model_of(config.sheet, config.box, config.round_s), config.sheet.radio
+        self._grid, self._calendar, self._round_s = Grid(model), Calendar(model), config.round_s
+        self._place, self._survey = self._grid.place(x, y), wire.survey_seed(model, config.survey)
+        self._budget = Budget(radio, config.round_s, now_s - config.round_s)  # its radio has been off
+        self._overhead_bytes = radio.frame_overhead_bytes
+        self._sheets: dict[int, Sheet] = {}  # by edition
+        self._stakes: dict[int, int] = {}  # by tag: the edition in which each was last heard
+        self._restarted: dict[int, float] = {}  # by tag: when each first said that it has no place
+        self._sound_cells: dict[int, float] = {}  # by edition: how far its words and all earlier ones stand, if alerted
+        self._wakes = self._joined = 0  # so far, and before it last came within earshot
+        self._now_s = self._asked_s = now_s
+        self._heard_s = deque([now_s] * FAINT_FRAMES, FAINT_FRAMES)  # its newest frames
+        self._wary_s = -math.inf  # until then
+        self._kept = KeptBars()
+        self._quad_s = 2 * self._grid.cell_m / model.bound_m_per_s  # for the fastest ice to cross a quad
+
+    def wake(self, now_s: float, heard: Sequence[Frame]) -> list[bytes]:
+        """Returns the frames to send."""
+        newest, awake_s = self._calendar.edition(now_s), now_s - SILENT_ROUNDS * self._round_s
+        if self._now_s < awake_s:  # it was paused
+            heard = [frame for frame in heard if frame.t_s >= awake_s]
+            self._join_again()
+        was_cut_off = self._is_cut_off
+        self._heard_s.extend(now_s for _, frame in heard if frame[:1] not in _REQUESTS)
+        self._now_s = now_s
+        if was_cut_off and self._heard_s[-1] == now_s:
+            self._join_again()
+        self._wakes += 1
+        editions = Editions(self._survey, newest, 2 * self._wakes)
+        self._turn_pages(newest)
+        for frame in filter(editions.is_sound, (frame for _, frame in heard if frame >= frames.FIRST)):
+            self._take(*frames.kind_and_edition(frame, newest), frame)
+        missed = sum(edition < newest for edition in self._stakes.values())
+        if missed >= max(MISSED, MISSED_SHARE * len(self._stakes)) and now_s >= self._calendar.time_s(newest, DRAW + 1):
+            self._sound_cells[newest] = 0.0
+        self._budget.refill(now_s)
+        sent = []
+        for kind, edition in self._asks(newest):
+            sheet, before = self._sheets[edition], self._sheets.get(edition - 1)
+            frame = editions.seal(kind, edition, sheet.request(sheet.shrunk(before) if before else False))
+            if (cost := len(frame) + self._overhead_bytes) <= self._budget.available:
+                self._budget.spend(cost)
+                sent.append(frame)
+                self._asked_s = now_s
+        return sent
+
+    def _turn_pages(self, newest: int) -> None:
+        calendar, now_s = self._calendar, self._now_s
+        live = [each for each in (newest - 1, newest) if each >= 0 and now_s < calendar.expiry_s(each)]
+        for edition in sorted(self._sheets.keys() - live):
+            after = sheet.tiles if (sheet := self._sheets.get(edition + 1)) else None
+            is_whole = not (edition + 1 in self._sound_cells or self._is_cut_off)
+            self._kept.turn_page(self._sheets[edition].tiles, calendar.time_s(edition), after, is_whole)
+        self._sheets = {each: self._sheets.get(each) or self._new_sheet() for each in live}
+        self._stakes = {tag: edition for tag, edition in self._stakes.items() if edition >= newest - 1}
+        self._restarted = {tag: t_s for tag, t_s in self._restarted.items() if t_s >= calendar.time_s(newest - 1)}
+        self._sound_cells = {each: cells for each, cells in self._sound_cells.items() if each in live}
+
+    def _take(self, kind: int, edition: int, frame: bytes) -> None:
+        body = frame[frames.BODY]
+        if kind == TILES and edition in self._sheets:
+            self._sheets[edition].hear([frame])
+        elif kind == ALERT and len(body) == vicinity.PLACE.size:
+            cells = sound_cells(vicinity.unpack_place(body), self._place)
+            if edition not in self._sound_cells and self._wakes > self._joined + FIRST_ASKS:
+                self._beware(ONE)
+            self._sound_cells[edition] = min(self._sound_cells.get(edition, cells), cells)
+        elif kind == RUMOUR:
+            self._doubt(SEVERAL if body[-1:] == bytes((SEVERAL,)) else ONE)
+        elif kind in (WORD, RECANT) and len(body) >= vicinity.WORD.size:
+            tag, doubt = divmod(vicinity.WORD.unpack_from(body)[0], 256)
+            self._stakes[tag] = edition
+            if kind == RECANT and doubt == vicinity.NO_PLACE and tag not in self._restarted:
+                self._note_restart(tag, edition)
+            elif doubt == vicinity.VOUCHES:
+                self._restarted.pop(tag, None)
+
+    def _note_restart(self, tag: int, newest: int) -> None:
+        now_s = self._restarted[tag] = self._now_s
+        self._doubt(ONE)
+        if sum(t_s > now_s - RESTARTS_ROUNDS * self._round_s for t_s in self._restarted.values()) >= RESTARTS:
+            self._sound_cells[newest] = 0.0
+
+    def _doubt(self, count: int) -> None:
+        """That no more is heard of the restarts does not show that they were few. Only the stakes' answers do."""
+        if self._now_s >= self._wary_s:
+            self._join_again()
+        self._beware(count)
+
+    def _beware(self, count: int) -> None:
+        self._wary_s = max(self._wary_s, self._now_s + (WARY_ROUNDS[count] - 0.5) * self._round_s)
+
+    def _join_again(self) -> None:
+        """It may have missed an alert, which comes with the answers."""
+        self._joined = self._wakes
+        for sheet in self._sheets.values():
+            sheet.forget_clear()
+
+    @property
+    def _is_cut_off(self) -> bool:
+        """Then no hazard could reach it, or none in time."""
+        rounds = max(SILENT_ROUNDS, HEARTBEATS_ROUNDS / (len(self._stakes) or FEW_STAKES))
+        silent_s = max(self._now_s - self._heard_s[-1], (self._now_s - self._heard_s[0]) / FAINT_TIMES)
+        return silent_s > rounds * self._round_s
+
+    @property
+    def _shows_nothing(self) -> bool:
+        is_quiet = self._now_s - self._heard_s[-1] > QUIET_ROUNDS * self._round_s
+        return is_quiet or self._is_cut_off or self._now_s < self._wary_s
+
+    def _new_sheet(self) -> Sheet:
+        """It keeps whatever it hears, as finely as it hears it."""
+        sheet = Sheet(self._place)
+        sheet.marks[tiles.NEARNESS] = tiles.NEAR
+        return sheet
+
+    def _asks(self, newest: int) -> list[tuple[int, int]]:
+        is_blank = not any(sheet.tiles.any() for sheet in self._sheets.values())
+        kind = RECRUIT if (is_blank and self._wakes > self._joined + 1) or 0 < len(self._stakes) < FEW_STAKES else ASK
+        if self._wakes <= self._joined + FIRST_ASKS or (
+            is_blank and self._now_s >= self._asked_s + 2.5 * self._round_s
+        ):
+            return [(kind, each) for each in reversed(self._sheets)]
+        is_due = any(self._asked_s < self._calendar.time_s(newest, rounds) <= self._now_s for rounds in MENDS)
+        return [(kind, newest)] if is_due and newest in self._sheets else []
+
+    def state(self) -> object:
+        """Equal for as long as the chart is."""
+        held = {edition: sheet.tiles.tobytes() for edition, sheet in self._sheets.items()}
+        return self._shows_nothing, held, dict(self._sound_cells), self._drifted_quads
+
+    @property
+    def _drifted_quads(self) -> int:
+        """How far the ice may have carried the bars that are kept, to the nearest quad."""
+        return round(max(self._now_s - self._kept.drawn_s, 0.0) / self._quad_s)
+
+    def chart(self) -> Chart:
+        """What a newer edition bars is barred in the older too. A hazard stands for as long as either has it."""
+        until_s, hazards = np.zeros((NAMES * TILE_CELLS,) * 2), np.zeros((2, *(NAMES * TILE_CELLS,) * 2), bool)
+        column, row = (part - NAMES // 2 for part in tile_of(self._place))
+        here = self._place - complex(column, row) * TILE_CELLS
+        middles = np.arange(NAMES * TILE_CELLS) + 0.5
+        for edition, sheet in sorted(self._sheets.items()):
+            clear, doubt, *barred = _rasters(sheet.tiles, column, row)
+            until_s[clear] = 0.0 if self._shows_nothing else self._calendar.expiry_s(edition)
+            until_s[doubt] = 0.0
+            if edition in self._sound_cells:
+                until_s[np.hypot(middles - here.real, middles[:, None] - here.imag) >= self._sound_cells[edition]] = 0.0
+            hazards |= barred
+        if (kept := self._kept.quads([sheet.tiles for sheet in self._sheets.values()])).any():
+            held = tiles.blank()[0]
+            held[:, OPENING] = kept
+            hazards[1] |= maximum_filter(_rasters(held, column, row)[-1], 1 + 4 * self._drifted_quads)
+        corner = self._grid.origin + complex(column, row) * TILE_CELLS * self._grid.cell_m
+        return Chart(corner, self._grid.cell_m, until_s, hazards[0], hazards[1])
+
+
+def _rasters(held: np.ndarray, column: int, row: int) -> list[np.ndarray]:
+    """The clear cells and the three planes that bar, each over all the tiles from this one up."""
+    bits = np.unpackbits(held.astype("<u2").view(np.uint8), axis=1, bitorder="little").view(bool)
+    bits = np.roll(bits.reshape(NAMES, NAMES, -1), (-column, -row), axis=(0, 1))
+    places = [_Z_ORDER, *(16 * plane + _Z_ORDER // 4 for plane in (tiles.DOUBT, tiles.LOST, tiles.OPENING))]
+    return [bits[:, :, each].transpose(1, 2, 0, 3).reshape(NAMES * TILE_CELLS, -1) for each in places]

@@ -1,0 +1,66 @@
+"""The crevasses that a handheld remembers when the stakes may have forgotten them.
+
+A bar that is missing from a new edition has closed, unless its banks have lost their disks. So stakes with new disks
+mark their ground, and there a handheld keeps its bars until stakes draw them again.
+"""
+
+import contextlib
+import math
+import struct
+
+import numpy as np
+
+from icestake.stake.hazard_map import tiles
+from icestake.stake.hazard_map.grid import NAMES
+from icestake.stake.ledger.disk import Changes, Disk, DiskError
+from icestake.stake.ports import DAY_S
+
+OPENING, _NEW_DISKS = (slice(first, first + tiles.PLANE_LEAVES) for first in (tiles.OPENING, tiles.NEW_DISKS))
+NEW_DISK_S = DAY_S  # a handheld that hears any edition within this time learns of the loss
+_SLOT, _TIME = "new until", struct.Struct("<d")
+
+
+def new_disk_until_s(disk: Disk, blank_s: float | None) -> float:
+    """Until when a stake marks its ground. `blank_s` is the time if it has just booted, late, with an empty disk."""
+    until_s = -math.inf if blank_s is None else blank_s + NEW_DISK_S
+    with contextlib.suppress(DiskError, struct.error):  # the ledger reports a failing disk
+        if blank_s is None:
+            (until_s,) = _TIME.unpack(disk.slot(_SLOT))
+        else:
+            disk.commit(Changes(slots=[(_SLOT, _TIME.pack(until_s))]))
+    return until_s
+
+
+def _clear_quads(held: np.ndarray) -> np.ndarray:
+    """Those that have a clear cell, as a plane."""
+    cells = np.unpackbits(held[:, : tiles.CLEAR_LEAVES].astype("<u2").view(np.uint8), axis=1, bitorder="little")
+    return np.packbits(cells.reshape(NAMES**2, -1, 4).any(axis=2), axis=1, bitorder="little").view("<u2")
+
+
+def _guesses(held: np.ndarray) -> np.ndarray:
+    return np.bitwise_and.reduce([held[:, first : first + tiles.PLANE_LEAVES] for first in tiles.GUESS])
+
+
+class KeptBars:
+    def __init__(self) -> None:
+        self._kept = np.zeros((NAMES**2, tiles.PLANE_LEAVES), np.uint16)  # this and the next are planes
+        self._lapsed = self._kept.copy()  # barred no longer, and not yet drawn as clear
+        self.drawn_s = math.inf  # when the oldest of them was last barred
+
+    def quads(self, editions: list[np.ndarray]) -> np.ndarray:
+        """The plane to bar, given the tiles of the live editions."""
+        return np.bitwise_or.reduce([self._kept, *(self._lapsed & each[:, _NEW_DISKS] for each in editions)])
+
+    def turn_page(self, old: np.ndarray, drawn_s: float, new: np.ndarray | None, is_whole: bool = True) -> None:
+        """Takes the tiles of an edition that has expired, and those of the next.
+
+        A bar replaces the guesses in its tile only if its edition `is_whole`. One that was cut short may lack the rest.
+        """
+        new = np.zeros_like(old) if new is None else new
+        self._kept = self.quads([old])
+        is_redrawn = (new[:, OPENING] & ~_guesses(new)).any(axis=1, keepdims=True) & is_whole
+        self._lapsed |= old[:, OPENING] & ~(_guesses(old) * is_redrawn)
+        self._kept = self.quads([new]) & ~new[:, OPENING]
+        self._lapsed &= ~(_clear_quads(new) | new[:, OPENING])
+        is_empty = not (self._kept.any() or self._lapsed.any())
+        self.drawn_s = math.inf if is_empty else min(self.drawn_s, drawn_s)

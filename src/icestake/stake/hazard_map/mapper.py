@@ -1,0 +1,495 @@
+"""A stake's part in the map: it gives its word, draws the ground around it, marks its hazards, and may relay."""
+
+import math
+from collections.abc import Sequence
+
+from icestake.stake.core.alarms import Alarms
+from icestake.stake.hazard_map import drawing, frames, tiles, vicinity
+from icestake.stake.hazard_map.alert import ONE, Alerts
+from icestake.stake.hazard_map.budget import MapBudget
+from icestake.stake.hazard_map.calendar import DRAW, MENDS, RELEASE, Calendar
+from icestake.stake.hazard_map.cracks import CrackWatch
+from icestake.stake.hazard_map.frames import ALERT, ASK, FIRST, MEND, RECANT, RECRUIT, RUMOUR, TILES, WORD, Editions
+from icestake.stake.hazard_map.grid import RANGE_CELLS, Grid
+from icestake.stake.hazard_map.sheet import BASE_BYTES, Sheet
+from icestake.stake.hazard_map.vicinity import NO_PLACE, PAD_M, TAG, VOUCHES, Vicinity
+from icestake.stake.hazard_map.witness import Witness
+from icestake.stake.ledger.disk import Disk
+from icestake.stake.model import Model
+from icestake.stake.ports import DAY_S, USABLE_REACH_M, Estimate, Frame, Reading
+from icestake.stake.radio.budget import Budget
+from icestake.stake.radio.neighbours import Neighbours
+
+SPARE_M = 0.15  # a word is given with this much reach to spare, or every wobble would have to be recanted
+RECANTS, RECANT_ROUNDS = 2, 4  # at once, then so often while the word is out, the stake unusable and no alert heard
+WARNING_ROUNDS = 20  # a recant needs this long to spread. Sent any sooner, it is mostly for a wobble that passes
+RETELLS, RETELL_ROUNDS = 3, 2.5  # of its open links: when one is new, or its far end may have lost its disk
+MOST_REPORTS = 6
+APRON_M = 4.0  # stakes vouch for this much ground beside their links; the central map allows 6
+HAZARD_CELLS = 0.4 * RANGE_CELLS  # round a lost stake, as on the central map
+_HAZARDS = {"lost": tiles.LOST, "cut": tiles.LOST, "opening": tiles.OPENING}
+_NEVER = -math.inf
+_NOTHING: list[bytes] = []
+
+
+def _reach_m(estimate: Estimate) -> float:
+    first = estimate.region[0]
+    if len(estimate.region) == 1 and first.x == estimate.x and first.y == estimate.y:
+        return first.a
+    return max(math.hypot(lobe.x - estimate.x, lobe.y - estimate.y) + lobe.a for lobe in estimate.region)
+
+
+class Mapper:
+    """In each wake: `sift`, and `speak` once the estimate is out. Nothing here shapes an estimate."""
+
+    # Beyond 30 attributes, CPython gives each instance a dictionary of its own, which is slower to read.
+    __slots__ = (
+        "_alerts",
+        "_began_s",
+        "_broken_s",
+        "_calendar",
+        "_cracks",
+        "_due_s",
+        "_edition",
+        "_editions",
+        "_ends_s",
+        "_estimate",
+        "_first_wanted",
+        "_frame_cost",
+        "_frame_room",
+        "_grid",
+        "_has_vouched",
+        "_inbox",
+        "_is_mapped",
+        "_is_on",
+        "_is_relay",
+        "_lapse_s",
+        "_last_place",
+        "_least",
+        "_map_budget",
+        "_marked",
+        "_mends_s",
+        "_new_disk_until_s",
+        "_out",
+        "_owes",
+        "_recant_s",
+        "_recants",
+        "_recruited",
+        "_release_s",
+        "_retell_s",
+        "_retells",
+        "_round_s",
+        "_sheets",
+        "_stale_s",
+        "_standing",
+        "_step",
+        "_survey",
+        "_vicinity",
+        "_witness",
+        "_word",
+        "_word_s",
+    )  # fmt: skip
+
+    def __init__(
+        self,
+        neighbours: Neighbours,
+        alarms: Alarms,
+        budget: Budget,
+        disk: Disk,
+        model: Model,
+        survey: int,
+        is_on: bool = True,
+        new_disk_until_s: float = _NEVER,
+    ) -> None:
+        self._new_disk_until_s = new_disk_until_s
+        self._standing, self._survey, self._is_on = alarms.standing, survey, is_on
+        self._grid, self._calendar, self._round_s = Grid(model), Calendar(model), model.round_s
+        self._vicinity = Vicinity(neighbours.address, neighbours, self._grid, model)
+        self._cracks = CrackWatch(neighbours, self._vicinity, alarms, disk, model)
+        self._witness = Witness(self._vicinity, disk)
+        self._alerts = Alerts(model.round_s)
+        radio = model.sheet.radio
+        self._frame_cost = radio.frame_overhead_bytes + frames.FRAMING_BYTES
+        self._frame_room = min(radio.max_frame_bytes, 255) - self._frame_cost
+        self._map_budget = MapBudget(budget, is_on * (self._frame_cost + vicinity.WORD.size))
+        self._map_budget.reserve(True)
+        self._edition, self._editions = -1, Editions(survey, -1)
+        self._sheets: dict[int, Sheet] = {}  # by edition
+        self._inbox: list[bytes] = []
+        self._out: list[bytes] = []
+        self._step = DRAW + 1  # the round of the edition whose work comes next
+        self._due_s = self._began_s = self._ends_s = _NEVER  # when there is next any work; this edition's span
+        self._release_s = self._stale_s = self._lapse_s = _NEVER  # two of this edition, and one of that before
+        self._word_s = _NEVER  # until when the stake's word is out
+        self._last_place: dict[int, complex] = {}  # of its last word that had one, by the editions for which it serves
+        self._word, self._retells, self._retell_s = b"", 0, math.inf  # its last in this edition, to repeat with gaps
+        self._broken_s, self._recant_s = _NEVER, math.inf  # the same of a word that failed; when to say so again
+        self._mends_s = [math.inf]  # the next is last
+        self._recants, self._owes = 0, False
+        self._is_mapped = self._has_vouched = False  # whether this life has seen a sign of any map; given its word
+        self._least = tiles.FAR  # how near a tile must be to be sent: until its release, it only gathers its pieces
+        self._is_relay, self._recruited = False, -9
+        self._first_wanted = FIRST
+        self._estimate: Estimate
+        self._marked: set[tuple[int, str]] = set()  # the alarms that have been looked at
+
+    def sift(self, heard: Sequence[Frame]) -> Sequence[Frame]:
+        """Keeps the map's frames, and returns the rest."""
+        rest = []
+        for frame in heard:
+            if (data := frame[1]) < FIRST:
+                rest.append(frame)
+            elif data >= self._first_wanted:
+                self._inbox.append(data)
+        return rest
+
+    def take(self, readings: Sequence[Reading], now_s: float) -> None:
+        """Takes the stake's readings, in which it looks for cracks."""
+        self._cracks.take(readings, now_s)
+        self._due_s = min(self._due_s, self._cracks.due_s)
+
+    def speak(self, now_s: float, estimate: Estimate) -> list[bytes]:
+        """The frames to send, which are paid for."""
+        ahead_s = min(self._word_s - now_s, WARNING_ROUNDS * self._round_s)
+        if ahead_s > 0 and _reach_m(estimate) + estimate.growth_m_per_s * ahead_s > USABLE_REACH_M:
+            self._recant(now_s, self._word_s)
+        has_chores = now_s >= self._due_s or self._standing != self._marked
+        if not ((has_chores or self._inbox or self._owes) and self._is_on):
+            return _NOTHING
+        self._out, self._estimate = [], estimate
+        if has_chores:
+            self._turn_pages(now_s)
+        if self._inbox:
+            self._hear(now_s)
+        if self._standing != self._marked and self._whereabouts() is not None:
+            self._take_alarms(now_s)
+        if self._alerts.held or self._alerts.rumour:
+            self._send_alerts(now_s)
+        if has_chores or self._recants:
+            self._do_chores(now_s)
+        if self._alerts.held or self._alerts.rumour:
+            self._due_s = min(self._due_s, self._alerts.due_s)
+        if self._owes:
+            self._send_tiles(now_s)
+        return self._out
+
+    def _recant(self, now_s: float, until_s: float) -> None:
+        self._word_s, self._recants, self._due_s = _NEVER, RECANTS, now_s
+        self._broken_s, self._recant_s = until_s, now_s + RECANT_ROUNDS * self._round_s
+
+    def _recant_again(self, now_s: float) -> None:
+        """Whoever asks may have missed it, and this stake may have lost the alert that it caused."""
+        if now_s < self._broken_s and not self._alerts.held and _reach_m(self._estimate) > USABLE_REACH_M:
+            self._recants, self._due_s = max(self._recants, 1), now_s
+
+    def _turn_pages(self, now_s: float) -> None:
+        if now_s >= self._ends_s:
+            self._begin(now_s)
+        if now_s >= self._release_s:
+            self._release_s, self._least, self._owes = math.inf, tiles.FAR, True
+            if self._first_wanted == FIRST and (sheet := self._sheets.get(self._edition)):
+                sheet.release()
+        if now_s >= self._lapse_s:
+            self._lapse_s = math.inf
+            self._editions.close(self._edition - 1)
+            self._sheets.pop(self._edition - 1, None)
+            self._alerts.forget(self._edition)
+
+    def _do_chores(self, now_s: float) -> None:
+        if now_s >= self._recant_s:
+            is_broken = now_s < self._broken_s and _reach_m(self._estimate) > USABLE_REACH_M
+            self._recant_s = now_s + RECANT_ROUNDS * self._round_s if is_broken else math.inf
+            self._recants = max(self._recants, is_broken and self._is_mapped and not self._alerts.held)
+        if self._step <= DRAW or self._recants:
+            self._introduce_or_draw(now_s)
+        if now_s >= self._mends_s[-1]:
+            self._mends_s.pop()
+            self._mend()
+        if now_s >= self._retell_s and self._word and not self._recants:
+            self._retell(now_s)
+        if now_s >= self._cracks.due_s:
+            speed = math.hypot(self._estimate.vx, self._estimate.vy) or self._estimate.growth_m_per_s / 2
+            if self._cracks.look(now_s, self._place, speed):
+                self._owe_gaps(now_s)
+        if self._standing != self._marked and self._whereabouts() is not None:
+            self._take_alarms(now_s)
+        next_s = min(self._ends_s, self._release_s, self._lapse_s, self._recant_s, self._cracks.due_s)
+        next_s = min(next_s, self._mends_s[-1], self._retell_s)
+        self._due_s = now_s if self._step <= DRAW or self._recants else next_s
+
+    def _take_alarms(self, now_s: float) -> None:
+        news, self._marked = self._standing - self._marked, set(self._standing)
+        self._mark_hazards(news, is_new=True)
+        kinds = {kind for _, kind in news}
+        if "opening" in kinds:
+            self._owe_gaps(now_s)
+        if "cut" in kinds:
+            self._take_back_cut_words(now_s)
+
+    def _take_back_cut_words(self, now_s: float) -> None:
+        """A stake that nobody hears cannot recant. Two may be the rim of any number, so they raise an alert."""
+        cut = [self._vicinity.known.get(about & TAG) for about, kind in sorted(self._marked) if kind == "cut"]
+        words = [
+            (known, known.vouched_at)
+            for known in cut
+            if known and known.vouched_at is not None and now_s < self._calendar.expiry_s(known.vouched)
+        ]
+        for known, origin in words:
+            if len(words) > 1:
+                self._alerts.take(known.vouched, origin, self._place)
+            else:
+                self._suspect(now_s, known.vouched, origin)
+
+    def _owe_gaps(self, now_s: float) -> None:
+        self._retells, self._retell_s = RETELLS, min(self._retell_s, now_s + RETELL_ROUNDS * self._round_s)
+        self._due_s = min(self._due_s, self._retell_s)
+
+    def _retell(self, now_s: float) -> None:
+        """It waits until it can be paid for, since the far end's refill comes first."""
+        gaps = self._gaps(min(MOST_REPORTS, self._frame_room // len(self._word) - 1))
+        if not gaps or self._send(WORD, self._edition, self._word + gaps):
+            self._retells -= 1
+            self._retell_s = now_s + RETELL_ROUNDS * self._round_s if self._retells > 0 else math.inf
+
+    def _gaps(self, most: int) -> bytes:
+        own = self._cracks.gaps(most)
+        return own + self._witness.reminders(max(most - len(own) // vicinity.WORD.size, 0))
+
+    def _begin(self, now_s: float) -> None:
+        calendar, estimate, lead_s = self._calendar, self._estimate, self._round_s / 8  # a neighbour's clock may lead
+        edition, passed_s = calendar.edition(now_s + 2 * lead_s), now_s - self._began_s
+        if passed_s < math.inf:
+            moved = complex(estimate.vx, estimate.vy) * passed_s / self._grid.cell_m
+            self._vicinity.begin_edition(edition, moved, passed_s)
+            self._witness.end_edition(self._edition)
+        elif now_s > calendar.time_s(0, 1):  # an earlier life may have given its word
+            self._recant(now_s, calendar.expiry_s(edition))
+        self._edition, self._editions, self._began_s = (
+            edition,
+            Editions(self._survey, edition, self._vicinity.tag),
+            now_s,
+        )
+        self._ends_s = calendar.time_s(edition + 1) - lead_s
+        self._release_s, self._lapse_s = calendar.time_s(edition, RELEASE), calendar.expiry_s(edition - 1)
+        self._stale_s, self._word = calendar.stale_s(edition), b""
+        self._mends_s = [math.inf, *(calendar.time_s(edition, rounds) for rounds in reversed(MENDS))]
+        self._sheets = {each: sheet for each, sheet in self._sheets.items() if each == edition - 1}
+        self._alerts.forget(edition - 1)
+        self._map_budget.reserve(edition >= 0)
+        self._step = 0 if edition >= 0 and now_s < calendar.time_s(edition, DRAW) else DRAW + 1
+        self._is_relay |= self._step > DRAW  # too late to learn whether others will
+        self._first_wanted = FIRST
+        self._least = tiles.HOME + (self._step == 0)
+        if self._step == 0:
+            self._map_budget.widen()
+
+    @property
+    def _place(self) -> complex | None:
+        """The stake's own, unless it is too vague to be of use."""
+        is_placed = _reach_m(self._estimate) < RANGE_CELLS / 2 * self._grid.cell_m
+        return self._grid.place(self._estimate.x, self._estimate.y) if is_placed else None
+
+    def _whereabouts(self) -> complex | None:
+        return self._place or self._vicinity.anywhere_near(self._edition)
+
+    def _sheet(self, edition: int) -> Sheet | None:
+        """For writing on."""
+        self._owes = True
+        if edition not in self._sheets and edition >= 0 and (centre := self._whereabouts()) is not None:
+            self._sheets[edition] = Sheet(centre)
+        return self._sheets.get(edition)
+
+    def _hear(self, now_s: float) -> None:
+        tiled: tuple[list[bytes], list[bytes]] = [], []  # by the edition's lowest bit
+        for frame in filter(self._editions.is_sound, self._inbox):
+            kind, edition = frames.kind_and_edition(frame, self._edition)
+            if kind == TILES:
+                tiled[edition % 2].append(frame)
+                self._is_mapped = True
+            elif kind >= ALERT:
+                self._hear_alarm(now_s, kind, edition, frame[frames.BODY])
+            elif kind == MEND:
+                if sheet := self._sheets.get(edition):
+                    self._owes |= sheet.mend(frame[frames.BODY])
+            elif kind >= ASK:
+                self._alerts.answer()
+                self._recant_again(now_s)
+                self._answer(edition, frame[frames.BODY], kind == RECRUIT and not self._is_relay)
+            elif len(body := frame[frames.BODY]) % vicinity.WORD.size == 0 and body:
+                self._hear_words(now_s, kind, edition, body)
+        for edition in (self._edition, self._edition - 1):
+            if tiled[edition % 2] and (sheet := self._sheets.get(edition) or self._sheet(edition)):
+                sheet.hear(tiled[edition % 2])
+                self._owes = True
+        self._inbox = []
+
+    def _suspect(self, now_s: float, edition: int, origin: complex, count: int = ONE) -> None:
+        self._alerts.suspect(edition, origin, count, self._place, now_s)
+
+    def _hear_alarm(self, now_s: float, kind: int, edition: int, body: bytes) -> None:
+        if len(body) != vicinity.PLACE.size + (kind == RUMOUR):
+            return
+        origin = vicinity.unpack_place(body)
+        if kind == RUMOUR:
+            self._suspect(now_s, edition, origin, body[-1])
+        elif self._alerts.take(edition, origin, self._place):
+            self._alerts.count_copy(edition, now_s)
+
+    def _send_alerts(self, now_s: float) -> None:
+        for edition, alert in self._alerts.held.items():
+            if now_s >= alert.due_s and self._send(ALERT, edition, vicinity.pack_place(alert.origin)):
+                self._alerts.count_copy(edition, now_s)
+        if rumour := self._alerts.rumour:
+            is_over = now_s >= rumour.until_s or rumour.edition in self._alerts.held
+            rumour.owed -= rumour.owed if is_over else self._send(RUMOUR, rumour.edition, rumour.body)
+            self._alerts.rumour = rumour if rumour.owed else None
+
+    def _hear_words(self, now_s: float, kind: int, edition: int, body: bytes) -> None:
+        """Bars the place for which a stake that recants had vouched."""
+        known = self._vicinity.hear(edition, body)
+        if len(body) > vicinity.WORD.size:
+            self._cracks.hear(now_s, body)
+            self._witness.hear(body)
+            if now_s < self._new_disk_until_s:
+                self._cracks.hear_reminders(now_s, body)
+            self._due_s = min(self._due_s, self._cracks.due_s)
+            self._vicinity.hear_gaps(edition, body)
+        tag = vicinity.tag_in(body)
+        if kind == RECANT and (self._witness.hear_recant(tag) or self._cracks.is_open_to(tag)):
+            self._owe_gaps(now_s)
+        if kind == WORD or not known or known.vouched_at is None or now_s >= self._calendar.expiry_s(known.vouched):
+            return
+        if known.doubt == NO_PLACE and not known.is_rumoured:
+            known.is_rumoured = True
+            self._suspect(now_s, known.vouched, known.vouched_at)
+        is_void = known.doubt == NO_PLACE and known.vouched in self._alerts.held
+        if not is_void and self._first_wanted == FIRST and (sheet := self._sheet(self._edition)):
+            sheet.bar(tiles.DOUBT, known.vouched_at, PAD_M / self._grid.cell_m, is_new=True)
+
+    def _answer(self, edition: int, request: bytes, is_recruited: bool) -> None:
+        """A handheld with no relay in range has the stakes beside it ask theirs, and relay for it."""
+        sheet = self._sheet(edition) if is_recruited else self._sheets.get(edition)
+        self._owes = True
+        if sheet and sheet.answer(request) and is_recruited:
+            self._recruited, self._first_wanted = self._edition, FIRST
+            self._send(ASK, edition, sheet.request())
+
+    def _mend(self) -> None:
+        """Where one link joins two groups of relays, a few lost frames stop a tile."""
+        sheet, before = self._sheets.get(self._edition), self._sheets.get(self._edition - 1)
+        is_able = self._first_wanted == FIRST and self._map_budget.spare_bytes()[1] > 0
+        if sheet and before and is_able and (body := sheet.complaint(before, self._frame_room)):
+            self._send(MEND, self._edition, body)
+
+    def _introduce_or_draw(self, now_s: float) -> None:
+        edition, place, step, around = self._edition, self._place, self._step, self._vicinity
+        reach_m, expiry_s = _reach_m(self._estimate), self._calendar.expiry_s(edition)
+        last_m = reach_m + self._estimate.growth_m_per_s * (expiry_s - now_s)  # if it hears nothing more
+        vouches = step <= DRAW and not self._recants and last_m + SPARE_M * (self._word_s < expiry_s) <= USABLE_REACH_M
+        radius = (reach_m + 1 if reach_m <= USABLE_REACH_M else 1.5 * reach_m + PAD_M) / self._grid.cell_m
+        vouches &= self._word_s >= expiry_s or not self._map_budget.is_starved
+        if vouches:
+            self._word_s, self._is_mapped, self._has_vouched = expiry_s, True, True
+        if place is not None:
+            self._last_place = dict.fromkeys((edition, edition + 1), place)
+        if step < DRAW or self._recants:
+            doubt = NO_PLACE if place is None else VOUCHES if vouches else vicinity.doubt_of(radius)
+            body = self._word = vicinity.word(around.tag, doubt, place or 0j)
+            room = min(self._frame_room, self._map_budget.spare_bytes()[0] - self._frame_cost)
+            most = min(MOST_REPORTS, max(room // len(body) - 1, 0))
+            if step == 0:
+                body += self._gaps(most)
+            elif step == DRAW - 1 and place is not None:
+                body += around.reports(edition, place, now_s, most)
+            if self._recants:
+                self._recants -= self._send(RECANT, edition, body)
+            elif vouches or around.has_voucher(edition):  # or nobody here will draw anything
+                self._send(WORD, edition, body)
+        if step == DRAW:
+            if (origin := around.silent_side(edition, place, now_s)) is not None:
+                self._suspect(now_s, edition - 1, origin)
+            self._draw(now_s, place, 0.0 if vouches else radius)
+            self._mark_hazards(self._marked, is_new=False)
+        self._step += step <= DRAW
+
+    def _draw(self, now_s: float, place: complex | None, own_radius: float) -> None:
+        self._is_relay, self._least = True, min(self._least, tiles.HOME)
+        if place is None or not (sheet := self._sheet(self._edition)):
+            return
+        around = self._vicinity.around(self._edition, place, own_radius, int(now_s // DAY_S))
+        self._is_relay = drawing.must_relay(around)
+        if not self._is_relay and self._recruited < self._edition - 1:
+            self._first_wanted = frames.FIRST_FOR_ALL
+            sheet.forgive()
+        self._mark_triangles(place, sheet)
+        if now_s < self._new_disk_until_s:
+            sheet.bar(tiles.NEW_DISKS, place, RANGE_CELLS, is_new=False)
+        if not self._vicinity.overflowed:
+            apron, copies = APRON_M / self._grid.cell_m, tiles.COPIES - 1 if self._is_relay else 1
+            drawing.draw(around, place.real, place.imag, apron, sheet.tiles, sheet.marks, copies)
+            sheet.may_owe = True
+
+    def _mark_hazards(self, alarms: set[tuple[int, str]], is_new: bool) -> None:
+        """An open or cut link bars all its length. A stake with no known place may be anywhere in range.
+
+        Handhelds remember openings, so a stake that does not know its own place bars them as it would a lost stake.
+        """
+        near_end, cell_m = self._place or self._last_place.get(self._edition), self._grid.cell_m
+        for about, kind in alarms:
+            if (
+                kind not in _HAZARDS
+                or (own := self._whereabouts()) is None
+                or not (sheet := self._sheet(self._edition))
+            ):
+                continue
+            known, plane = self._vicinity.known.get(about & TAG), _HAZARDS[kind]
+            if known is None or known.place is None:
+                if kind == "opening" and near_end is not None:
+                    for each in tiles.GUESS:
+                        sheet.bar(each, near_end, self._cracks.closed_m(about) / cell_m or RANGE_CELLS, is_new)
+                else:
+                    sheet.bar(tiles.LOST, own, RANGE_CELLS, is_new)
+            elif kind == "lost":
+                sheet.bar(plane, known.place, known.radius + HAZARD_CELLS - PAD_M / cell_m, is_new)
+            elif near_end is None:
+                sheet.bar(tiles.LOST, known.place, RANGE_CELLS, is_new)
+            else:
+                half = Vicinity.offset(known.place, near_end) / 2
+                sheet.bar(plane, near_end + half, abs(half), is_new)
+
+    def _mark_triangles(self, own: complex, sheet: Sheet) -> None:
+        """A crack that enters a triangle of links leaves it too, though slip may hide that from both other sides."""
+        for link in () if self._cracks.has_open_link else self._vicinity.open_links:
+            if disc := self._vicinity.triangle(link, own):
+                sheet.bar(tiles.OPENING, *disc, is_new=False)
+
+    def _send_tiles(self, now_s: float) -> None:
+        self._owes = False
+        for edition, sheet in self._sheets.items():
+            if sheet.may_owe:
+                if edition < self._edition or now_s >= self._stale_s:
+                    sheet.forgive()
+                for body in sheet.compose(
+                    self._least, *self._map_budget.spare_bytes(), self._frame_cost, self._frame_room
+                ):
+                    self._map_budget.spend(self._frame_cost + len(body))
+                    self._out.append(self._editions.seal(TILES, edition, body))
+                self._owes |= sheet.may_owe
+        is_late = any(sheet.owes_hazard for sheet in self._sheets.values())
+        self._map_budget.hold(is_late * (self._frame_cost + BASE_BYTES + tiles.LONGEST_BYTES))
+        if not self._owes and self._first_wanted != FIRST:
+            self._sheets.pop(self._edition, None)
+
+    def _send(self, kind: int, edition: int, body: bytes) -> bool:
+        cost = self._frame_cost + len(body)
+        if kind == RECANT and self._has_vouched:
+            room = self._map_budget.recant_bytes
+        else:
+            room = (
+                self._map_budget.alarm_bytes if kind in (RECANT, ALERT, RUMOUR) else self._map_budget.spare_bytes()[0]
+            )
+        if cost > room:
+            return False
+        self._map_budget.spend(cost)
+        self._out.append(self._editions.seal(kind, edition, body))
+        return True

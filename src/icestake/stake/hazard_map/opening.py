@@ -1,0 +1,91 @@
+"""Finds the neighbours that lie across a widening crack, from the rates of one stake's own links.
+
+Even strain, shear included, stretches a link as much as the one opposite. A crack stretches only those that cross it.
+So the links' rates are fitted with an even strain, plus a jump across one straight line, and the jump must lead
+apart, not only along the line.
+"""
+
+import math
+
+import numpy as np
+
+from icestake.stake.hazard_map.grid import RANGE_CELLS
+
+SIGMAS, LINK_SIGMAS = 5.0, 3.0
+STRAINS = 1.5  # the jump must be so many times what the even strain does to a long link
+SLIP_SHARE = 0.45  # and this share of its slip, which a line that is a little askew takes for opening
+FEWEST_ACROSS, FEWEST_LINKS = 2, 4
+HELD_SHARE, SHRUNK_SHARE = (
+    0.15,
+    0.6,
+)  # of the fastest rate: a link holds within the first, and shear shrinks one by more
+RIGID_SHARE, UNEVEN_SHARE = 0.25, 0.3  # the same: a bank's own links hold within it; no even strain fits within it
+SURE_SIGMAS, FEWEST_ROUND = 8.0, 4  # it takes so many links, of which the fastest rate is so many errors
+_UNKNOWNS = 5  # three of the strain, and two of the jump
+_NORMALS = np.repeat(np.exp(2j * np.pi * np.arange(18) / 18), 5)  # of the lines that are tried, and their distances
+_DISTANCES = np.tile(np.linspace(0.05, 0.65, 5) * RANGE_CELLS, 18)
+
+
+def _even_strains(offsets: np.ndarray) -> np.ndarray:
+    """What each of the three does to each link."""
+    lengths = np.abs(offsets)
+    return np.column_stack([lengths, (offsets**2).real / lengths, (offsets**2).imag / lengths])
+
+
+def crack(offsets: np.ndarray, rates: np.ndarray, sigmas: np.ndarray, least: float) -> np.ndarray:
+    """Which links cross a crack that opens at `least` or more. `offsets` lead to their far ends, in cells."""
+    lengths = np.abs(offsets)
+    turns, fastest = offsets / lengths, max(np.abs(rates).max(), least)
+    strain = _even_strains(offsets) / sigmas[:, None]
+    # Few links leave the strain open, so three more rows say that it is no more than the fastest link's.
+    strain = np.vstack([strain, np.eye(3) * RANGE_CELLS / fastest])
+    solver = np.linalg.pinv(strain)[:, : len(turns)]
+    unexplained = np.eye(len(strain), len(turns)) - strain @ solver
+    bearings = turns[:, None] / _NORMALS  # by link and line: the cosine and sine from its normal
+    crosses = lengths[:, None] * bearings.real > _DISTANCES
+    jumps = np.stack([bearings.real, bearings.imag]) * crosses / sigmas[:, None]  # apart and along
+    left, rest = unexplained @ jumps, unexplained @ (rates / sigmas)
+    normal = np.einsum("ikl,jkl->lij", left, left) + np.eye(2) * (1e-9 / sigmas.min() ** 2 + 0.1 / fastest**2)
+    covariance, pulls = np.linalg.inv(normal), np.einsum("ikl,k->li", left, rest)
+    fitted = np.einsum("lij,lj->li", covariance, pulls)
+    gains, across = (fitted * pulls).sum(axis=1), crosses.sum(axis=0)
+    most = max(len(turns) - 4, min(len(turns) - FEWEST_ACROSS, 3))
+    best = np.where((across >= FEWEST_ACROSS) & (across <= most), gains, -1.0).argmax()
+    apart, along = fitted[best]
+    roughness = max((rest @ rest - gains[best]) / max(len(turns) - _UNKNOWNS, 1), 1.0)
+    mean, *skew = solver @ (rates / sigmas - fitted[best] @ jumps[:, :, best])
+    strained = (abs(mean) + math.hypot(*skew)) * RANGE_CELLS
+    asked = max(
+        least, SLIP_SHARE * abs(along), STRAINS * strained, SIGMAS * math.sqrt(roughness * abs(covariance[best, 0, 0]))
+    )
+    stretched = crosses[:, best] & (rates > apart / 4)
+    return stretched & (apart >= asked) & ((rates > LINK_SIGMAS * sigmas)[stretched].sum() >= FEWEST_ACROSS)
+
+
+def one_sided(rates: np.ndarray, sigmas: np.ndarray, least: float) -> np.ndarray:
+    """Which links stretch at `least` or more, if about half of all hold, and less is shrunk than stretched.
+
+    Beside a known crack that is enough, since it must go on somewhere, and a few links often cannot show its line.
+    """
+    stretched = rates > np.maximum(max(least, HELD_SHARE * rates.max()), SIGMAS * sigmas)
+    held = np.abs(rates) < np.maximum(HELD_SHARE * rates.max(), 2 * sigmas)
+    is_torn = 2 * held.sum() >= len(rates) - 1 and -rates[~held].min(initial=0) < SHRUNK_SHARE * rates.max()
+    return stretched & is_torn
+
+
+def beyond_the_bank(offsets: np.ndarray, rates: np.ndarray, sigmas: np.ndarray, least: float) -> tuple[np.ndarray, int]:
+    """Which links stretch at `least` or more, if only those to one side change at all; and how many change.
+
+    One stake cannot tell that from the edge of a shear margin. But if the far end finds the same, all the strain
+    lies between the two: the ice has broken there, whether it opens or slips.
+    """
+    fastest, none = np.abs(rates).max(), (np.zeros(len(rates), bool), 0)
+    sure = SURE_SIGMAS * sigmas < fastest
+    changed = sure & (np.abs(rates) > RIGID_SHARE * fastest)
+    if sure.sum() < FEWEST_ROUND or not 0 < changed.sum() <= sure.sum() - 2:
+        return none
+    angles, strains = np.sort(np.angle(offsets[changed])), _even_strains(offsets[sure])
+    misfits = rates[sure] - strains @ np.linalg.lstsq(strains, rates[sure])[0]
+    if np.diff(angles, append=angles[0] + 2 * np.pi).max() <= np.pi or np.abs(misfits).max() < UNEVEN_SHARE * fastest:
+        return none
+    return changed & (rates > np.maximum(least, SIGMAS * sigmas)), int(changed.sum())

@@ -1,0 +1,229 @@
+"""The stakes around one stake, by their own word or by a neighbour's, and where those that do not vouch may stand."""
+
+import struct
+from dataclasses import dataclass
+
+import numpy as np
+
+from icestake.stake.hazard_map.grid import RANGE_CELLS, Grid
+from icestake.stake.model import Model
+from icestake.stake.radio.neighbours import Neighbours
+
+# A word: a stake's tag above its doubt, then its place. The doubt is a radius, in the place's units.
+WORD = struct.Struct("<IHH")
+PLACE = struct.Struct("<HH")
+VOUCHES, NO_PLACE = 0, 255
+UNITS, _WRAP = 16, 1 << 16  # to a cell
+_HALF = _WRAP // 2
+TAG = 0xFFFFFF
+_REMINDS = 0x8000  # marks a reminder. The bits below it are those of the reminded stake's tag
+PAD_M = 6.0  # round where a stake was last known to stand
+MOST_KNOWN = 1024
+_FEWEST_SILENT, _SILENT_ROUNDS = 5, 5
+_SHEAR = 0.1  # of the speed bound: how fast a silent neighbour may stray from this stake's own motion
+_SLANT, _BLOCKED_M = 0.8, 10.0  # a range may be this much longer than the level distance
+
+
+def word(tag: int, doubt: int, place: complex) -> bytes:
+    return (tag << 8 | doubt).to_bytes(4, "little") + pack_place(place)
+
+
+def tag_in(body: bytes) -> int:
+    """Of the stake whose word it begins with."""
+    return int(WORD.unpack_from(body)[0] >> 8)
+
+
+def gap(tag: int, closed: float) -> bytes:
+    """After a word, a record with no doubt says that the link to that stake has opened, and from what range.
+
+    A range of 0 says that it has not: the sender was replanted. It is negative if the link has shrunk from it.
+    """
+    return WORD.pack(tag << 8, int(min(max(closed, -_HALF), _HALF - 1)) % _WRAP, 0)
+
+
+def gaps_in(body: bytes) -> dict[int, int]:
+    """Those ranges, by the tag of each link's far end."""
+    return {tag: closed for tag, closed, changed in _about_links(body) if not changed}
+
+
+def reminder(near: int, far: int, closed: int) -> bytes:
+    """The same record from a third stake, for `near`, which once told it of that link."""
+    return WORD.pack(far << 8, closed % _WRAP, _REMINDS | near % _REMINDS)
+
+
+def reminders_in(body: bytes, near: int) -> dict[int, int]:
+    return {tag: closed for tag, closed, whom in _about_links(body) if whom == _REMINDS | near % _REMINDS}
+
+
+def suspicion(tag: int, changed: int) -> bytes:
+    """The same record with a count: so many of the sender's links change, all on that stake's side."""
+    return WORD.pack(tag << 8, 0, changed)
+
+
+def suspicions_in(body: bytes) -> dict[int, int]:
+    return {tag: changed for tag, _, changed in _about_links(body) if 0 < changed < _REMINDS}
+
+
+def _about_links(body: bytes) -> list[tuple[int, int, int]]:
+    records = WORD.iter_unpack(body[WORD.size :])
+    return [(head >> 8, (x + _HALF) % _WRAP - _HALF, y) for head, x, y in records if not head & 0xFF]
+
+
+def pack_place(place: complex) -> bytes:
+    return PLACE.pack(round(place.real * UNITS) % _WRAP, round(place.imag * UNITS) % _WRAP)
+
+
+def unpack_place(body: bytes) -> complex:
+    return complex(*PLACE.unpack_from(body)) / UNITS
+
+
+def doubt_of(radius: float) -> int:
+    """For a radius in cells, rounded up."""
+    return min(int(radius * UNITS) + 1, NO_PLACE)
+
+
+def rank_of(tag: int, day: int) -> int:
+    """Relays spend more of their batteries, so the ranks are shuffled every day."""
+    return 1 + (tag * (2 * day * 0x9E3779 + 1) & TAG)
+
+
+@dataclass(slots=True)
+class Known:
+    edition: int = -9  # in which it was last heard, and gave `doubt`
+    doubt: int = NO_PLACE
+    place: complex | None = None  # the last that it gave, modulo the wrap, moved along with this stake since
+    radius: float = 0.0  # about `place`
+    vouched: int = -9  # the last edition for which it gave its word ...
+    vouched_at: complex | None = None  # ... and where it stood then
+    is_rumoured: bool = False  # to have lost that place
+
+
+class Vicinity:
+    def __init__(self, own_address: int, neighbours: Neighbours, grid: Grid, model: Model) -> None:
+        self.tag, self._neighbours, self._cell_m, self._model = own_address & TAG, neighbours, grid.cell_m, model
+        self.known: dict[int, Known] = {}  # this and the next are by tag
+        self._reported: dict[int, tuple[complex, float]] = {}  # discs, by others' word in this edition
+        self.open_links: dict[tuple[int, int], int] = {}  # of neighbours, by their tags: the edition of the last word
+        self.overflowed = False
+
+    def begin_edition(self, edition: int, moved: complex, passed_s: float) -> None:
+        """Stakes that have been silent for a whole edition are taken to have `moved` as this one did."""
+        self._reported, self.overflowed = {}, False
+        self.open_links = {link: told for link, told in self.open_links.items() if told >= edition - 1}
+        strayed = _SHEAR * self._model.bound_m_per_s * passed_s / self._cell_m
+        for known in self.known.values():
+            if known.place is not None:
+                known.place += moved
+                known.radius = min(known.radius + strayed, max(known.radius, RANGE_CELLS / 2))
+        if len(self.known) >= MOST_KNOWN:
+            self.known = {tag: known for tag, known in self.known.items() if known.edition >= edition - 2}
+
+    def hear(self, edition: int, body: bytes) -> Known | None:
+        """The sender's own word, and then its reports of others. Returns what is now known of the sender."""
+        head, x, y = WORD.unpack_from(body)
+        if (known := self.known.get(head >> 8)) is None:
+            if len(self.known) >= MOST_KNOWN or head >> 8 == self.tag:
+                self.overflowed = True
+                return None
+            known = self.known[head >> 8] = Known()
+        known.edition, known.doubt = edition, head & 0xFF
+        if known.doubt != NO_PLACE:
+            known.place, known.radius = complex(x, y) / UNITS, known.doubt / UNITS or PAD_M / self._cell_m
+        if known.doubt == VOUCHES:
+            known.vouched, known.vouched_at, known.is_rumoured = edition, known.place, False
+        if len(body) > WORD.size:
+            for head, x, y in WORD.iter_unpack(body[WORD.size :]):
+                radius = (head & 0xFF) / UNITS
+                if radius and ((old := self._reported.get(head >> 8)) is None or radius < old[1]):
+                    self._reported[head >> 8] = complex(x, y) / UNITS, radius
+        return known
+
+    def hear_gaps(self, edition: int, body: bytes) -> None:
+        """Takes the open links that follow a neighbour's word."""
+        sender = tag_in(body)
+        for tag, closed in gaps_in(body).items():
+            link = min(sender, tag), max(sender, tag)
+            if not closed:
+                self.open_links.pop(link, None)
+            elif tag in self.known and sender in self.known:
+                self.open_links[link] = edition
+
+    def triangle(self, link: tuple[int, int], own: complex) -> tuple[complex, float] | None:
+        """The middle of the triangle that this stake makes with a link, and its distance. None if it makes none."""
+        places = [known.place for tag in link if (known := self.known.get(tag)) and known.place is not None]
+        offsets = [self.offset(place, own) for place in places]
+        if len(offsets) < 2 or max(map(abs, offsets)) > RANGE_CELLS:
+            return None
+        return own + sum(offsets) / 3, abs(sum(offsets)) / 3
+
+    def reports(self, edition: int, own: complex, now_s: float, most: int) -> bytes:
+        """Where the stakes that do not vouch or have gone quiet may stand, for those whose link to them is dead."""
+        peers = {address & TAG: peer for address, peer in self._neighbours.peers.items()}
+        quiet_s, found = now_s - self._neighbours.absent_s / 3, []
+        for tag in self.known.keys() | peers.keys():
+            known, peer = self.known.get(tag), peers.get(tag)
+            if known and known.edition == edition:
+                is_news = known.doubt != VOUCHES
+            else:
+                is_news = peer.heard_s < quiet_s if peer else known is not None and known.edition < edition - 1
+            if is_news:
+                offset, _, radius = self._ring(known, peer.flat_m if peer else 0.0, edition, own)
+                if abs(offset) + radius < 0.9 * RANGE_CELLS or not offset:
+                    found.append((abs(offset) + radius, word(tag, doubt_of(radius), own + offset)))
+        return b"".join(report for _, report in sorted(found)[:most])
+
+    def around(self, edition: int, own: complex, own_radius: float, day: int) -> np.ndarray:
+        """The rows that `drawing` takes. `own_radius` is 0 if this stake vouches."""
+        ranges_m = {address & TAG: peer.flat_m for address, peer in self._neighbours.peers.items()}
+        rows: list[tuple[float, complex, float, float, int]] = []
+        for tag in self.known.keys() | ranges_m.keys() | self._reported.keys():
+            known, rank = self.known.get(tag), 0
+            if known and known.edition == edition and known.doubt != NO_PLACE:
+                rank = rank_of(tag, day)
+            if rank and known and known.doubt == VOUCHES:
+                offset, inner, outer = self.offset(known.place or 0j, own), 0.0, 0.0
+            elif tag == self.tag:
+                continue
+            elif not rank and tag in self._reported and not (known and known.place) and not ranges_m.get(tag):
+                offset, inner, outer = self.offset(self._reported[tag][0], own), 0.0, self._reported[tag][1]
+            else:
+                offset, inner, outer = self._ring(known, ranges_m.get(tag, 0.0), edition, own)
+            if abs(offset) > 1.2 * RANGE_CELLS + outer and rank:  # one of the two is not where it thinks it is
+                offset, inner, outer, rank = 0j, 0.0, RANGE_CELLS, 0
+            rows.append((abs(offset), offset, inner, outer, rank))
+        rows.sort(key=lambda row: row[0])
+        own_row = 0.0, 0.0, 0.0, own_radius, rank_of(self.tag, day)
+        return np.array([own_row, *((at.real, at.imag, inner, outer, rank) for _, at, inner, outer, rank in rows)])
+
+    def has_voucher(self, edition: int) -> bool:
+        """Whether some neighbour has given its word for this edition or the one before."""
+        return any(known.vouched >= edition - 1 for known in self.known.values())
+
+    def silent_side(self, edition: int, own: complex | None, now_s: float) -> complex | None:
+        """Where the nearest of them vouched, if more peers have fallen silent than lost frames can explain."""
+        since_s, places = now_s - _SILENT_ROUNDS * self._model.round_s, []
+        for address, peer in self._neighbours.peers.items():
+            known = self.known.get(address & TAG) if peer.heard_s < since_s else None
+            if known and known.vouched_at is not None and known.edition == known.vouched == edition - 1:
+                places.append(known.vouched_at)
+        if own is None or len(places) < _FEWEST_SILENT:
+            return None
+        return min(places, key=lambda place: abs(self.offset(place, own)))
+
+    def anywhere_near(self, edition: int) -> complex | None:
+        """The place of some neighbour, for a stake that has none."""
+        heard = (known for known in self.known.values() if known.edition == edition and known.doubt != NO_PLACE)
+        return next((known.place for known in heard), None)
+
+    @staticmethod
+    def offset(place: complex, own: complex) -> complex:
+        apart, wrap = place - own, _WRAP // UNITS
+        return complex((apart.real + wrap / 2) % wrap - wrap / 2, (apart.imag + wrap / 2) % wrap - wrap / 2)
+
+    def _ring(self, known: Known | None, flat_m: float, edition: int, own: complex) -> tuple[complex, float, float]:
+        """Its centre from this stake, and its two radii. A stake that says it is lost may have been moved."""
+        if known and known.place is not None and (known.edition < edition or known.doubt != NO_PLACE):
+            return self.offset(known.place, own), 0.0, known.radius
+        if not flat_m:
+            return 0j, 0.0, RANGE_CELLS
+        return 0j, max(_SLANT * (flat_m - _BLOCKED_M) - PAD_M, 0.0) / self._cell_m, (flat_m + PAD_M) / self._cell_m

@@ -1,0 +1,67 @@
+"""The open links of a stake's neighbours, which it gives back if both their ends have lost their disks."""
+
+import contextlib
+import struct
+from dataclasses import dataclass
+
+from icestake.stake.hazard_map.vicinity import Vicinity, gaps_in, reminder, tag_in
+from icestake.stake.ledger.disk import Changes, Disk, DiskError
+
+UNTOLD_EDITIONS = 3  # a link has closed once its end has vouched for so many without telling of it
+MOST_LINKS = 256
+_SLOT, _ROW = "witnessed", struct.Struct("<IIh")
+
+
+@dataclass(slots=True)
+class _Link:
+    closed: int  # its range before it opened, as on the air
+    untold: int = 0  # editions
+    is_owed: bool = False  # one of the two stakes has restarted since the link was last told of
+
+
+class Witness:
+    def __init__(self, vicinity: Vicinity, disk: Disk) -> None:
+        self._vicinity, self._disk = vicinity, disk
+        self._links: dict[tuple[int, int], _Link] = {}  # by the tags of the neighbour that told, and of the far end
+        with contextlib.suppress(DiskError, struct.error):
+            rows = _ROW.iter_unpack(disk.slot(_SLOT))
+            self._links = {(near, far): _Link(closed, is_owed=True) for near, far, closed in rows}
+
+    def hear(self, body: bytes) -> None:
+        """Takes a neighbour's word, and the records that follow it."""
+        near, before = tag_in(body), set(self._links)
+        for far, closed in gaps_in(body).items():
+            if not closed:
+                self._links.pop((near, far), None)
+                self._links.pop((far, near), None)
+            elif far != self._vicinity.tag and ((near, far) in before or len(self._links) < MOST_LINKS):
+                self._links[near, far] = _Link(closed)
+        if self._links.keys() != before:
+            self._save()
+
+    def hear_recant(self, tag: int) -> bool:
+        """True if that stake is now owed a reminder."""
+        links = [link for (near, _), link in self._links.items() if near == tag]
+        for link in links:
+            link.untold, link.is_owed = 0, True
+        return bool(links)
+
+    def end_edition(self, edition: int) -> None:
+        for (near, _), link in self._links.items():
+            link.untold += (known := self._vicinity.known.get(near)) is not None and known.vouched == edition
+        standing = {ends: link for ends, link in self._links.items() if link.untold <= UNTOLD_EDITIONS}
+        if len(standing) < len(self._links):
+            self._links = standing
+            self._save()
+
+    def reminders(self, most: int) -> bytes:
+        """The records for a word. The links that are owed take turns."""
+        owed = [ends for ends, link in self._links.items() if link.is_owed][:most]
+        for ends in owed:
+            self._links[ends] = self._links.pop(ends)
+        return b"".join(reminder(*ends, self._links[ends].closed) for ends in owed)
+
+    def _save(self) -> None:
+        rows = b"".join(_ROW.pack(*ends, link.closed) for ends, link in self._links.items())
+        with contextlib.suppress(DiskError):  # the ledger reports a failing disk
+            self._disk.commit(Changes(slots=[(_SLOT, rows)]))

@@ -1,0 +1,296 @@
+"""All of a stake that holds a time or a place: its parts, and the order in which a wake runs them."""
+
+import math
+from collections.abc import Sequence
+
+from icestake.stake.bootstrap.anchors import Anchors
+from icestake.stake.bp.belief import Belief
+from icestake.stake.bp.censor import Censor
+from icestake.stake.bp.meshes import Saved
+from icestake.stake.bp.mode import NOW
+from icestake.stake.checkpoint import SAVE_ROUNDS, Checkpoint, ReceiverAlarm, load_checkpoint, save_checkpoint
+from icestake.stake.clock.timekeeper import Timekeeper
+from icestake.stake.core.alarms import Alarms
+from icestake.stake.hazard_map.kept_bars import new_disk_until_s
+from icestake.stake.hazard_map.mapper import Mapper
+from icestake.stake.integrity.displacement import DisplacementMonitor, Move
+from icestake.stake.integrity.failure_detector import FailureDetector
+from icestake.stake.integrity.isolation import IsolationMonitor
+from icestake.stake.integrity.last_move import keep_move
+from icestake.stake.integrity.move_alarm import MoveAlarm
+from icestake.stake.integrity.range_bias import RangeBias
+from icestake.stake.integrity.stale_altitude import StaleAltitude
+from icestake.stake.ledger.capacity import means_of
+from icestake.stake.ledger.disk import Disk
+from icestake.stake.ledger.ledger import FIRST_BOOT_ROUNDS, Ledger
+from icestake.stake.ledger.records import tag
+from icestake.stake.model import Model
+from icestake.stake.ports import Estimate, Fix, Frame, Output, Reading, StakeConfig, address
+from icestake.stake.publish.region import Publisher
+from icestake.stake.radio import wire
+from icestake.stake.radio.budget import Budget
+from icestake.stake.radio.duplicates import longest_trip_s
+from icestake.stake.radio.link import KEPT_READINGS
+from icestake.stake.radio.neighbours import MUTUAL, Neighbours
+from icestake.stake.radio.outbox import Outbox
+from icestake.stake.reception import Reception
+from icestake.stake.schedule.crowd import Crowd
+from icestake.stake.schedule.duty_cycle import ASLEEP, AWAKE, ON_ERRAND, DutyCycle
+from icestake.stake.schedule.ranging import Ranger
+from icestake.stake.schedule.scheduler import Speaker
+
+LISTENER_ROUNDS, LISTENER_SPANS = 300, 6  # a stake that is ranged has a listener for this long, or so many intervals
+
+
+class Incarnation:
+    """In each wake: `hear`, `attend` and `speak`. Of earlier lives it has the disk, and the move that ended one."""
+
+    def __init__(
+        self,
+        config: StakeConfig,
+        model: Model,
+        disk: Disk,
+        clock: Timekeeper,
+        budget: Budget,
+        alarms: Alarms,
+        move: Move | None = None,
+    ) -> None:
+        self._model, self._disk, self._clock, self._budget, self._alarms = model, disk, clock, budget, alarms
+        self._address = own = address(config.id)
+        self._now_s = self._listened_until_s = now_s = clock.now_s
+        self._moved_s = keep_move(disk, move, now_s)  # ranges from before it are of no use
+        self._heard = False
+        self._messages: list[wire.Message] = []  # of this wake ...
+        self._to_read: list[wire.Message] = []  # ... and with those that it slept through
+        self._acks: list[Reading] = []
+        self._used: list[Reading] = []
+        self._fill = -1.0  # as last reported
+        self.notes: list[str] = []
+        radio, altitude = config.sheet.radio, wire.altitude_code(config.altitude_m)
+        seed = wire.survey_seed(model, config.survey)
+        boot, without, trip_s = (own + int(now_s) * 167) % 251, config.without, longest_trip_s(radio)
+        first_frame_id = boot + 5 * (int(now_s) // 251)  # two lives that share a boot number must not share this too
+        payload = radio.max_frame_bytes - radio.frame_overhead_bytes
+        self._framer = framer = wire.Framer(own, boot, altitude, seed, payload, radio.frame_overhead_bytes)
+        self.deframer = wire.Deframer(own, seed, memory_s=4 * trip_s)
+        self._outbox = outbox = Outbox()
+        self.ledger = ledger = Ledger(
+            own, disk, model.round_s, now_s, means_of(radio, budget, framer, model.round_s, trip_s, config.replayed)
+        )
+        self._speaker = Speaker(framer, budget, outbox, ledger)
+        self.neighbours = neighbours = Neighbours(own, altitude, model)
+        self._failure_detector = FailureDetector(neighbours, outbox, alarms, disk, model, None if move else now_s)
+        self._crowd = Crowd(neighbours, ledger)
+        self._ranger = Ranger(neighbours, ledger, budget, self._speaker, model, config.replayed)
+        self.anchors = anchors = Anchors(neighbours, outbox, model, first_frame_id)
+        self._receiver_alarm = ReceiverAlarm(anchors.station, disk, now_s, move is not None)
+        alarms.set(own, "gps", self._receiver_alarm.raised)
+        memo = Checkpoint() if move else load_checkpoint(disk, now_s, model)
+        anchors.beacons.own_echo, anchors.beacons.remembered = memo.track, memo.beacons
+        restarted_s = now_s if now_s >= FIRST_BOOT_ROUNDS * model.round_s else None
+        new_until_s = new_disk_until_s(disk, restarted_s if ledger.evidence_s is None else None)
+        self._mapper = Mapper(neighbours, alarms, budget, disk, model, seed, "map" not in without, new_until_s)
+        self._use(ledger.recall(KEPT_READINGS))
+        ledger.copies.hears = anchors.frame.is_listed
+        self.belief = belief = Belief(neighbours, anchors, outbox, model, without, memo.saved)
+        move_alarm = move.alarm if move else MoveAlarm(model, memo.place, now_s)
+        self.displacement = DisplacementMonitor(
+            neighbours, anchors.frame, belief.choice, outbox, model, restarted_s, move, move_alarm
+        )
+        self._kept_jump = RangeBias(self.displacement, disk, now_s, move is not None)
+        self._isolation = IsolationMonitor(neighbours, outbox, model)
+        self._censor = Censor(belief, anchors, outbox, model, own, always="censoring" in without)
+        if ledger.evidence_s is None:  # so that age keeps counting even if this life stores nothing else
+            save_checkpoint(disk, now_s, now_s, model)
+        evidence_s = now_s if ledger.evidence_s is None else min(ledger.evidence_s, now_s)
+        self._stale_altitude = stale = StaleAltitude(disk, outbox, model, now_s)
+        self._publisher = Publisher(belief.choice, belief.errors.slip, anchors, model, evidence_s, without)
+        self._publisher.tilted_m = stale.error_of
+        self._rest = DutyCycle(neighbours, tag(own), model)
+        parts = neighbours, ledger, self._crowd, anchors, belief, self._censor, self.displacement
+        self._reception = Reception(*parts, self._isolation, stale, model, hears_beliefs="particles" not in without)
+
+    def take_altitude(self, altitude_m: float) -> None:
+        self._framer.altitude = code = wire.altitude_code(altitude_m)
+        self.neighbours.set_altitude(code)
+
+    def hear(self, frames: Sequence[Frame], has_fixes: bool) -> bool:
+        """Takes a wake's frames. False if the stake sleeps on, and need not `attend`."""
+        clock, neighbours, rest, deframer = self._clock, self.neighbours, self._rest, self.deframer
+        self._now_s = now_s = clock.now_s
+        neighbours.round += 1
+        dropped = deframer.dropped
+        if neighbours.crowded:
+            self._crowd.expect(self._failure_detector.sought())
+        all_heard = deframer.messages(self._crowd.sift(self._mapper.sift(frames), now_s))
+        messages = clock.agreeing(all_heard)
+        if deframer.dropped.bit_length() > dropped.bit_length():
+            self.notes.append(f"dropped {deframer.dropped} damaged or foreign frames so far")
+        if has_fixes or len(messages) < len(all_heard):
+            rest.stir(AWAKE)
+        if self._model.sheet.radio.collisions:
+            load = self.ledger.load
+            self._budget.hear((message.sender for message in messages), load.is_hub, load.refillers)
+        if self._failure_detector.look(now_s, messages):
+            rest.stir(ON_ERRAND)
+        clock.refill(self._budget)  # asleep too: the map's frames do not wait for a beat
+        self._messages, self._to_read = messages, rest.hear(now_s, messages)
+        return rest.state != ASLEEP
+
+    def attend(self, fixes: Sequence[Fix]) -> list[int]:
+        """Acts on what was heard. Returns the stakes to range."""
+        now_s, messages = self._now_s, self._to_read
+        clock, neighbours, anchors, ledger = self._clock, self.neighbours, self.anchors, self.ledger
+        self._outbox.round = neighbours.round
+        anchors.beacons.begin_round(now_s)
+        self._framer.tick = clock.tick
+        self._alarms.set(self._address, "clock", clock.is_clock_wrong)
+        self._alarms.set(self._address, "moved", self.displacement.alarm.stands(now_s))
+        self._reception.meet(now_s, messages)
+        if now_s >= ledger.idle_until_s:
+            self._sync()
+        if self._rest.state == AWAKE:
+            self._reception.read(now_s)
+        if fixes:
+            self._isolation.roll_call.note_fix(now_s)
+        if fixes or anchors.station.fitted:
+            anchors.take_fixes(fixes, now_s)
+            self._framer.has_gps = True
+            self._alarms.set(self._address, "gps", self._receiver_alarm.update())
+        neighbours.note_silence(now_s)
+        self._heard = bool(fixes) or any(message.sender in neighbours.peers for message in self._messages)
+        return self._ranger.choose(now_s, self._framer.has_gps, clock.may_date)
+
+    def speak(self, ranges_m: Sequence[float | None]) -> Output:
+        now_s, rest = self._now_s, self._rest
+        if rest.state == ASLEEP:
+            estimate = self._publisher.carry(now_s)
+            return Output(self._mapper.speak(now_s, estimate), self._clock.vouch(estimate), [], [])
+        has_readings = self._ranger.take(now_s, ranges_m)
+        self.displacement.take(now_s, self._ranger.results)
+        lag, ranger = self.belief.errors.lag, self._ranger
+        if ranger.results and lag.is_watchful and lag.heeds(*ranger.departures_m(now_s)):
+            ranger.record_departures(now_s)
+            has_readings = True
+        if has_readings:
+            self._sync()
+        if rest.state == AWAKE:
+            payloads, estimate = self._think(now_s)
+        else:
+            self._outbox.withdraw(wire.BELIEF, None)  # sending one is taking a step
+            payloads, estimate = self._speaker.speak(now_s, self._unheard()), self._publisher.carry(now_s)
+        news = self._acks, self.notes, self._alarms.take(), self._used, self._new_fill(), self.ledger.take_lone()
+        self._budget.is_needed, self._budget.is_busy = self.ledger.load.needs_air, not self._censor.settled
+        self.ledger.admission.is_busy = self._budget.is_busy
+        payloads += self._mapper.speak(now_s, estimate)
+        output = Output(payloads, self._clock.vouch(estimate), *news)
+        self._acks, self.notes, self._used = [], [], []
+        if self._censor.settled and not self._framer.has_gps:
+            if not estimate.age_s:
+                rest.note_evidence(now_s)
+            rest.lie_down(now_s, self._heard, self._speaker.heartbeat_round(self._unheard()))
+        if self._reception.missed is not None or self.displacement.is_in_doubt:
+            rest.stir(AWAKE)
+        elif self.ledger.awaited or self._ranger.is_pressed(now_s):
+            rest.stir(ON_ERRAND)
+        return output
+
+    def _think(self, now_s: float) -> tuple[list[bytes], Estimate]:
+        """Updates the belief. Returns the frames to send, and the estimate."""
+        neighbours = self.neighbours
+        if self.displacement.review():
+            self._ranger.stir(now_s)
+        self._framer.spacing = neighbours.review_spacing()
+        self.belief.errors.radio_jump_m = self.displacement.radio_jump_m(now_s)
+        self.belief.errors.radio_came_right = self.displacement.has_come_right(now_s)
+        self._kept_jump.update()
+        self.anchors.station.least_tie_m = self.belief.errors.radio_jump_m * self._kept_jump.is_recalled
+        if self._rest.needs_evidence:
+            self.belief.errors.expire()
+        self.belief.update(now_s, self.anchors.update(now_s))
+        self._alarms.set(self._address, "ranging", self.belief.errors.radio_faulty)
+        if self.anchors.receiver is not None:
+            self._censor.tie_point()
+        self._reception.repeat(self._outbox)
+        self._censor.offer()
+        if self._isolation.may_be_adrift(now_s, self.anchors.beacons.news_s):
+            self._publisher.forget()
+        if self._isolation.wants_ranges:
+            self._ranger.stir(now_s)
+        unheard, self._framer.calm = self._unheard(), self._censor.settled and not self._isolation.is_calling
+        payloads = self._speaker.aside(wire.TIME, self._clock.call()) + self._speaker.speak(now_s, unheard)
+        self._censor.settle(unheard)
+        # A later life starts from the survey's circle, even if frames were waiting for its first wake.
+        reborn = neighbours.round == 1 and now_s >= FIRST_BOOT_ROUNDS * self._model.round_s
+        self._stale_altitude.update(now_s, self._publisher.speed_m_per_s, self.anchors.beacons)
+        estimate = self._publisher.publish(now_s, self._heard and not reborn)
+        self.anchors.station.tilted_m = self._stale_altitude.error_m
+        self.displacement.compare_place(now_s, estimate)
+        if neighbours.every(SAVE_ROUNDS, self._address) and self._heard:
+            self._save()
+        if self._publisher.evidence_s < (self.ledger.evidence_s or 0.0):  # or a restart would make its age fall
+            save_checkpoint(self._disk, now_s, self._publisher.evidence_s, self._model)
+        self.ledger.evidence_s = self._publisher.evidence_s  # only now: this wake's estimate may never get out
+        neighbours.woke_round = neighbours.round
+        return payloads, estimate
+
+    def submit(self, now_s: float, key: str, peer: int, range_m: float) -> bool:
+        self._rest.stir(ON_ERRAND)
+        may_date = self._clock.may_date and bool(self.ledger.senders.lives)  # which are heard only if their time agrees
+        return self.ledger.submit(self._clock.between_wakes(now_s), key, peer, range_m, may_date)
+
+    def _sync(self) -> None:
+        fresh, acks, notes = self.ledger.sync(self._now_s)
+        self._acks += acks
+        self.notes += notes
+        for reading in fresh:
+            if reading.b == self._address:
+                wait_s = max(LISTENER_ROUNDS * self._model.round_s, LISTENER_SPANS * (reading.lead_s + reading.lag_s))
+                self._listened_until_s = max(self._listened_until_s, self._now_s + wait_s)
+            elif self.ledger.is_unanswered(reading):
+                self._used.append(reading)
+        if fresh:
+            self.displacement.hear(self._now_s, fresh)
+            self._use(fresh)
+
+    def restore(self, readings: Sequence[Reading]) -> bool:
+        if is_synced := self.ledger.restore(readings):
+            self._look_for_hazards(readings)
+        return is_synced
+
+    def _use(self, readings: list[Reading]) -> None:
+        self.neighbours.take_readings(self._look_for_hazards(readings))
+
+    def _look_for_hazards(self, readings: Sequence[Reading]) -> list[Reading]:
+        """Returns those that were taken where the stake now stands."""
+        newest_s = self._clock.now_s + self._clock.tolerance_s  # any later was dated by a wrong clock
+        dated = [each for each in readings if each.last_s <= newest_s]
+        self._mapper.take(dated, self._clock.now_s)
+        dated = [each for each in dated if each.first_s >= self._moved_s - 0.5 * self._model.round_s]
+        self._failure_detector.take(dated)
+        return dated
+
+    def _new_fill(self) -> float | None:
+        fill = math.inf if self.ledger.load.obstacle else self.ledger.load.fill
+        if fill == self._fill or (abs(fill - self._fill) < 0.01 and (fill < 1.0) == (self._fill < 1.0)):
+            return None
+        self._fill = fill
+        return fill
+
+    def _save(self) -> None:
+        modes, receiver = self.belief.modes, self.anchors.receiver
+        if len(modes) == 1:
+            track = receiver.track(receiver.fixed_s) if receiver else None
+            saved = Saved(modes[0].rows[NOW], self.belief.choice.era)
+            place = modes[0].world if self.belief.choice.confirmed else None
+            memo = Checkpoint(saved, track, self.anchors.beacons.remember(), place)
+            save_checkpoint(self._disk, self._now_s, self.ledger.evidence_s, self._model, memo)
+
+    def _unheard(self) -> bool:
+        """In a crowd most stakes are nobody's peer. They listen, and leave the air to the backbone."""
+        neighbours = self.neighbours
+        if not neighbours.crowded or self.anchors.station.fitted:
+            return False
+        if self.ledger.load.hushed and neighbours.listens:
+            return True
+        return self._now_s > self._listened_until_s and not neighbours.table[:, MUTUAL].any()

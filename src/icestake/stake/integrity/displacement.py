@@ -1,0 +1,378 @@
+"""Whether a stake still stands where its stored ranges say. It may have been replanted, or have toppled.
+
+After a restart a stored link carries no position until a fresh result has checked it. At any time, results that no
+ice could have caused are put to a vote of the links. A neighbour's move breaks a few of them, and a broken radio all
+by or to the same length. If it is this stake that has moved, it begins a new life without its old ranges.
+"""
+
+import math
+from statistics import median
+from typing import NamedTuple
+
+from icestake.stake.bootstrap.local_frame import LocalFrame
+from icestake.stake.bp.choice import Choice
+from icestake.stake.bp.mode import NOW
+from icestake.stake.integrity.move_alarm import MoveAlarm
+from icestake.stake.integrity.move_notice import MoveNotice
+from icestake.stake.model import Model
+from icestake.stake.ports import DAY_S, Estimate, Reading
+from icestake.stake.radio.link import WILD_SIGMAS, LinkRange, noise_m
+from icestake.stake.radio.neighbours import CHECKED, MODES, RANGE, WIDTH, Neighbours, Peer
+from icestake.stake.radio.outbox import Outbox
+
+FOOTHOLDS = 3  # checked links that it takes to fix a place, and broken ones to show a move
+COMPANIONS = 2  # sound links that show a moved stake to be one of a group
+RIM_SIGNS, RIM_ROUNDS = 2, 6  # lost links beside a broken one mark a rim, if its peer owns to nothing in this time
+SEEKING_ROUNDS = 12  # a peer that owns to a move may be wrong, and has this long to show a new place
+WARNING_HOPS = 2  # each reaches deeper into a group, and restarts another ring of stakes outside it
+WARY_ROUNDS = 60  # after a restart, old readings may come back from the neighbours' disks for this long
+SILENT_ROUNDS, OPEN_ROUNDS = 12, 25  # a peer that has missed a heartbeat is silent. A vote lapses after this long
+OVERDUE = 0.4  # of the time that makes a peer absent: no heartbeat is this late
+FRESH_ROUNDS = 4  # another stake's reading arrives within this time, unless it is an old one coming back
+MENDED = 0.25  # of an old range's misfit in the mesh: a new one with less is no sign of a move
+STRANGER_MISS = 0.12  # of the radio's range: few NLOS paths put a new peer this far from where it says it is
+
+
+class Move(NamedTuple):
+    t_s: float  # when it first showed
+    hops: int  # how far to warn, if several of its links hold: those peers may have been moved too
+    alarm: MoveAlarm  # which knows where it had been
+
+
+class _Meeting(NamedTuple):
+    home: complex  # where the mesh had this stake then ...
+    width_m: float
+    was_at: complex | None  # ... and the peer, in its former life
+
+
+class DisplacementMonitor:
+    def __init__(
+        self,
+        neighbours: Neighbours,
+        frame: LocalFrame,
+        choice: Choice,
+        outbox: Outbox,
+        model: Model,
+        restarted_s: float | None,
+        last: Move | None,
+        alarm: MoveAlarm,
+    ) -> None:
+        """`last` is the move that ended an earlier life."""
+        self._neighbours, self._frame, self._choice, self._model = neighbours, frame, choice, model
+        self._restarted_s = restarted_s  # None while all stored links are trusted
+        self._last, self.alarm = last, alarm
+        self._news = MoveNotice(outbox, last.hops if last else None)
+        frame.doubt_silence(bool(last and last.hops))
+        self._warned: dict[Peer, int] = {}  # by these peers in the open vote, with the hops that each asks for
+        self._sound: set[Peer] = set()  # links that results have shown to hold, in the open vote
+        self._excused: set[Peer] = set()  # broken links that fit the peer's new place
+        self._returned: set[Peer] = set()  # and those that are back where they were before a jump
+        self._excess_m = 0.0  # that its patch showed in all ranges, when the first link broke
+        self._silent = 0  # peers, as of the last review
+        self._unchecked = False  # there are signs of a move that the links have not been checked for
+        self._checked: set[Peer] = set()
+        self._withheld: list[Peer] = []
+        self._broken_m: dict[Peer, tuple[float, float]] = {}  # the open vote: these links' new ranges, and the change
+        self._strangers: dict[Peer, _Meeting] = {}  # peers that have yet to say where they are
+        self._acquaintances: set[Peer] = set()  # those with a say in it
+        self._misplaced: set[Peer] = set()  # new peers whose beliefs are not heard until they begin a new life
+        self._opened_s, self._opened, self._broke, self._doubted = 0.0, 0, 0, math.inf
+        self._former_m: dict[Peer, float] = {}  # these links' ranges before they all jumped alike ...
+        self._jumped_s = -math.inf  # ... at this time
+        self._unmet_m: dict[int, float] = {}  # an earlier life's former ranges, by address, until their peers are met
+        self._seat: complex | None = None  # where the mesh had this stake when the vote opened
+        self._era = choice.era  # of the mesh that the meetings are in
+        self._noise_m = WILD_SIGMAS * noise_m(model)
+
+    @property
+    def _is_open(self) -> bool:
+        return bool(self._broken_m or self._strangers or self._warned)
+
+    @property
+    def is_in_doubt(self) -> bool:
+        return self._is_open or bool(self._withheld) or self._frame.is_wary
+
+    def take(self, now_s: float, results: list[tuple[Peer, float]]) -> None:
+        """Call it before the results have changed the links."""
+        for peer, range_m in results:
+            if link := peer.link:
+                self._compare(peer, link, range_m, now_s)
+            else:
+                self.meet(peer, now_s)
+
+    def meet(self, peer: Peer, now_s: float) -> None:
+        """A peer is new, or has begun a new life. Call it before its old belief is forgotten."""
+        self._misplaced.discard(peer)
+        if peer.link:
+            self._frame.await_companions(peer)
+        if self._choice.held and peer not in self._strangers:
+            self._open_vote(now_s)
+            mode, placed = self._choice.modes[0], self._neighbours.table[peer.slot, MODES] == 1 and peer.link
+            was_at = complex(self._neighbours.clouds[peer.slot, 0, 0]) if placed else None
+            self._strangers[peer] = _Meeting(complex(mode.rows[NOW][0]), mode.width_m, was_at)
+
+    def hear(self, now_s: float, readings: list[Reading]) -> None:
+        """The same for the results that the other ends have just had."""
+        peers, since_s = self._neighbours.peers, now_s - FRESH_ROUNDS * self._model.round_s
+
+        def is_news(reading: Reading, link: LinkRange | None) -> bool:
+            """A log's newest row may be older than any result."""
+            is_newest = self._model.replayed and link is not None and reading.t_s > link.t_s
+            return reading.first_s >= (self._restarted_s or 0) and (is_newest or reading.first_s >= since_s)
+
+        fresh = (each for each in readings if each.a in peers and is_news(each, peers[each.a].link))
+        self.take(now_s, [(peers[each.a], each.range_m) for each in fresh])
+
+    def hear_warning(self, peer: Peer, body: bytes) -> None:
+        """Inside a group that was moved whole, no link breaks. Only its rim can tell the stakes there."""
+        self._frame.doubt_silence(any(body[1:2]))
+        self._news.hear(body)
+        known_s = self._neighbours.heard_s - OPEN_ROUNDS * self._model.round_s  # a newcomer speaks of another place
+        if any(body[:1]) and peer.link and peer.link.since_s < known_s and self._neighbours.round > OPEN_ROUNDS:
+            self._open_vote(self._neighbours.heard_s)
+            self._warned[peer] = min(body[0], WARNING_HOPS)
+
+    def review(self) -> bool:
+        """Call it when the links are up to date, and before anything is derived from them.
+
+        Returns whether they should all be checked. Most links across the rim of a move fall silent, and few break.
+        """
+        if self._restarted_s is not None:
+            self._withhold_links(self._restarted_s)
+        for address in self._unmet_m.keys() & self._neighbours.peers.keys():
+            if (met := self._neighbours.peers[address]).link:
+                self._former_m[met] = self._unmet_m.pop(address)
+        self._news.review()
+        table = self._neighbours.table
+        outvoted = len(self._broken_m) < FOOTHOLDS <= len(self._acquaintances) - len(self._broken_m)
+        blamed = self._broken_m.keys() - self._strangers.keys() if outvoted else ()  # a new life is heard once
+        for peer in self._misplaced.union(blamed):
+            table[peer.slot, MODES] = 0.0
+        neighbours = self._neighbours
+        missed = [neighbours.missed_s(peer) / neighbours.absent_s for peer in neighbours.peers.values()]
+        silent = sum(OVERDUE < share <= 1.0 for share in missed)
+        is_due = self._unchecked or silent > max(self._silent, RIM_SIGNS - 1)
+        self._silent, self._unchecked = silent, False
+        return is_due
+
+    def _is_silent(self, peer: Peer) -> bool:
+        return self._neighbours.missed_s(peer) > SILENT_ROUNDS * self._model.round_s
+
+    def _break(self, peer: Peer, range_m: float, change_m: float) -> None:
+        """The first change stands, for a radio's fault may end in a vote."""
+        if peer not in self._broken_m:
+            self._broken_m[peer], self._broke, self._unchecked = (range_m, change_m), self._neighbours.round, True
+
+    def move(self) -> Move | None:
+        """Whether the stake has been moved. Call it at the start of a wake."""
+        if self._era != self._choice.era:
+            self._era, self._strangers, self._misplaced, self._seat = self._choice.era, {}, set(), None
+        if not self._is_open:
+            return None
+        self._meet_strangers()
+        if self._neighbours.round <= max(self._opened, self._broke) + OPEN_ROUNDS:
+            return self._count_votes()
+        self._broken_m, self._strangers, self._misplaced, self._warned = {}, {}, set(), {}
+        return None
+
+    @property
+    def jumped_s(self) -> float:
+        """When its ranges last jumped alike."""
+        return self._jumped_s
+
+    def former_ranges_m(self) -> dict[int, float]:
+        """What they were before that, by the peer's address."""
+        return {peer.address: range_m for peer, range_m in self._former_m.items()}
+
+    def recall_jump(self, jumped_s: float, former_m: dict[int, float]) -> None:
+        """Takes both back from an earlier life."""
+        self._jumped_s, self._unmet_m = jumped_s, former_m
+
+    def radio_jump_m(self, now_s: float) -> float:
+        """How far its ranges still are from where they were before they jumped alike, for a day; else 0.
+
+        At the edge of a mesh such ranges fit a place further in or out, and only their past shows the fault.
+        """
+        if now_s > self._jumped_s + DAY_S or not self._former_m:
+            return 0.0
+        jump_m = abs(median(peer.slant_m - range_m for peer, range_m in self._former_m.items()))
+        return jump_m if jump_m > self._noise_m else 0.0
+
+    def has_come_right(self, now_s: float) -> bool:
+        """Whether every live link is back where it was before that jump."""
+        if now_s > self._jumped_s + DAY_S:
+            return False
+        offs_m = [abs(peer.slant_m - range_m) for peer, range_m in self._former_m.items() if not self._is_silent(peer)]
+        return max(offs_m, default=math.inf) < self._noise_m
+
+    def compare_place(self, now_s: float, estimate: Estimate) -> None:
+        """Call it with each new estimate. While a vote is open, the mesh may be dragging the stake along."""
+        choice = self._choice
+        if self._frame.is_wary:
+            self.alarm.suspect()
+        is_held = choice.held and choice.confirmed and not (self._broken_m or self._warned or self._withheld)
+        self.alarm.update(now_s, estimate, choice.modes[0].world if is_held else None)
+
+    def _verdict(self, hops: int, is_sure: bool = False, least_m: float = 0.0) -> Move:
+        """Unless it is sure, the stake may only be beside others that were moved."""
+        self.alarm.take_vote(self._opened_s, is_sure, least_m)
+        return Move(self._opened_s, hops, self.alarm)
+
+    def _compare(self, peer: Peer, link: LinkRange, range_m: float, now_s: float) -> None:
+        change_m = range_m - link.at(now_s)
+        held_s = min(self._neighbours.table[peer.slot, CHECKED], link.at_s if link.disputed else math.inf)
+        if abs(change_m) > self._noise_m + 2 * self._model.bound_m_per_s * (now_s - held_s):
+            if not self._is_mended(peer, range_m):
+                self._open_vote(now_s)
+                if not self._broken_m:
+                    self._excess_m = self._frame.excess_m
+                if peer not in self._broken_m and self._has_returned(peer, link, range_m, now_s):
+                    self._returned.add(peer)
+                self._break(peer, range_m, change_m)
+        elif abs(change_m) < self._noise_m:
+            if peer in self._broken_m and link.disputed:  # it is back on its old trend
+                self._misplaced.discard(peer)
+                del self._broken_m[peer]
+            if self._is_open and peer not in self._strangers:
+                self._sound.add(peer)
+            if self._restarted_s is not None:
+                self._checked.add(peer)
+
+    def _has_returned(self, peer: Peer, link: LinkRange, range_m: float, now_s: float) -> bool:
+        """Whether a new range undoes the link's last jump, as when a radio's fault ends.
+
+        The stored readings show a recent jump that no vote saw whole, and the patch a fault that was always there.
+        """
+        oldest, formers_m = peer.readings[0], [self._former_m.get(peer, math.inf), link.at(now_s) - self._excess_m]
+        if link.since_s > now_s - DAY_S:
+            formers_m.append(oldest.range_m + link.rate_m_per_s * (now_s - oldest.t_s))
+        return min(abs(range_m - former_m) for former_m in formers_m) < 0.5 * abs(range_m - link.at(now_s))
+
+    def _is_mended(self, peer: Peer, range_m: float) -> bool:
+        """Whether a new range fits where both ends stood before any vote. Then it is the old one that was wrong."""
+        seat, neighbours = self._seat if self._is_open else self._mesh_place, self._neighbours
+        if seat is None or neighbours.table[peer.slot, MODES] != 1 or peer in self._broken_m:
+            return False
+        apart_m = abs(neighbours.clouds[peer.slot, 0, 0] - seat) + peer.slant_m - peer.flat_m
+        return bool(abs(range_m - apart_m) < min(MENDED * abs(peer.slant_m - apart_m), 2 * self._noise_m))
+
+    @property
+    def _mesh_place(self) -> complex | None:
+        return complex(self._choice.modes[0].rows[NOW][0]) if self._choice.held else None
+
+    def _open_vote(self, now_s: float) -> None:
+        if not self._is_open:
+            self._opened_s, self._opened, self._doubted = now_s, self._neighbours.round, math.inf
+            self._seat = self._mesh_place
+            self._sound.clear()
+            self._excused.clear()
+            self._returned.clear()
+            self._acquaintances = {peer for peer in self._neighbours.present(now_s) if peer.link}
+
+    def _meet_strangers(self) -> None:
+        """A link is broken if the peer's new place does not fit it, or if the peer was moved and took it along."""
+        neighbours, radio_m = self._neighbours, self._model.range_m
+        for peer, (home, width_m, was_at) in list(self._strangers.items()):
+            row, place = neighbours.table[peer.slot], neighbours.clouds[peer.slot, 0, 0]
+            if row[MODES] == 1 and row[RANGE] and row[WIDTH] < STRANGER_MISS * radio_m:
+                del self._strangers[peer]
+                self._acquaintances.add(peer)
+                miss_m, slack_m = row[RANGE] - abs(place - home), 4 * (row[WIDTH] + width_m)
+                misfits = abs(miss_m) > STRANGER_MISS * radio_m + slack_m
+                if misfits and not was_at:
+                    self._misplaced.add(peer)
+                if misfits or (was_at and abs(place - was_at) > slack_m):
+                    self._break(peer, peer.slant_m, miss_m)
+                if not misfits:
+                    self._excused.add(peer)
+
+    def _count_votes(self) -> Move | None:
+        """Broken links decide, or silence: of most old peers if a link is broken, or else of all of them."""
+        neighbours, broken = self._neighbours, self._broken_m
+        silent = sum(map(self._is_silent, self._acquaintances - broken.keys()))
+        holding = len(self._acquaintances) - silent - len(broken)
+        if warnings := [hops for peer, hops in self._warned.items() if peer not in broken]:
+            return self._verdict(max(warnings) - 1)  # hops fall, or it would never end
+        if len(broken) >= FOOTHOLDS or len(broken) > max(holding, 1):
+            if self._blames_radio(holding):
+                return None
+        else:
+            ripe = neighbours.round >= self._opened + FRESH_ROUNDS
+            is_confirmed = any(peer.link and not peer.link.disputed for peer in broken)  # one result may be wild
+            if not (ripe and silent >= FOOTHOLDS and (silent > 2 * holding if is_confirmed else not holding)):
+                return self._at_rim()
+        self._doubted = min(self._doubted, neighbours.round)
+        if len(broken) + silent > holding:
+            is_sure = len(broken) >= max(FOOTHOLDS, holding + silent + 1)  # silent ones may hold
+            hops = WARNING_HOPS * (len(self._sound - broken.keys()) >= COMPANIONS)
+            least_m = median([abs(change_m) for _, change_m in broken.values()] or [0.0])
+            return self._verdict(hops, is_sure, least_m)
+        if 3 * len(broken) >= holding and neighbours.round >= self._doubted + FRESH_ROUNDS:
+            return self._verdict(WARNING_HOPS)
+        return self._at_rim()
+
+    def _blames_radio(self, holding: int) -> bool:
+        """Whether the broken links show a radio's fault or its end. Notes the ranges before a fault."""
+        broken, returned = self._broken_m, self._returned & self._broken_m.keys()
+        ranges_m, changes_m = zip(*broken.values(), strict=True)
+        is_stuck = 2 * max(map(ranges_m.count, ranges_m)) > len(ranges_m)  # two alike may be chance
+        ways = {broken[peer][1] > 0 for peer in returned}  # a stake that is put back returns links from both sides
+        if is_stuck or (2 * len(returned) > len(broken) and len(ways) == 1):
+            return True
+        # A fault that ends within the vote breaks its last links the other way.
+        onsets_m = [-change_m if peer in returned else change_m for peer, (_, change_m) in broken.items()]
+        if all(max(each) - min(each) >= self._noise_m for each in (changes_m, onsets_m)):
+            return False
+        is_seeking = self._last is not None and self._seat is None  # its ranges since the move have never placed it
+        if len(broken) > max(holding, 2 * len(returned)) and not (is_seeking or self.radio_jump_m(self._opened_s)):
+            self._former_m = {peer: now_m - by_m * (peer not in returned) for peer, (now_m, by_m) in broken.items()}
+            self._jumped_s, self._unmet_m = self._opened_s, {}
+        return True
+
+    def _at_rim(self) -> Move | None:
+        """One end of a broken link has moved. If the other end does not own to it, both must begin again."""
+        neighbours, broken = self._neighbours, self._broken_m
+        sure_m = STRANGER_MISS * self._model.range_m  # a peer that doubts its radio is wider
+        lost = sum(self._is_silent(peer) and peer.tries > 1 for peer in self._acquaintances - broken.keys())
+        if self._restarted_s is not None and neighbours.round > SILENT_ROUNDS:  # it may have moved while it was off
+            lost += neighbours.unheard
+        is_overdue = lost > RIM_SIGNS or neighbours.round >= self._broke + SEEKING_ROUNDS  # they may never find a place
+        awaited = {} if is_overdue else self._strangers
+        changes_m = [
+            change_m
+            for peer, (range_m, change_m) in broken.items()
+            if abs(change_m) > 2 * self._noise_m and peer not in self._excused and peer not in awaited
+            if peer.link and peer.link.results > 1 and abs(peer.slant_m - range_m) < self._noise_m
+            if neighbours.table[peer.slot, WIDTH] < sure_m
+        ]
+        if not changes_m or neighbours.round < self._broke + RIM_ROUNDS:
+            return None
+        is_rim = lost >= RIM_SIGNS or max(changes_m) - min(changes_m) > 2 * self._noise_m  # radios err alike
+        return self._verdict(WARNING_HOPS) if is_rim else None
+
+    def _withhold_links(self, restarted_s: float) -> None:
+        """A link without a range in the table passes on no belief, baseline or pose.
+
+        The patch still has it, unless its peer stays silent: either end may have been carried out of earshot.
+        """
+
+        def is_stale(peer: Peer, link: LinkRange) -> bool:
+            is_read = link.since_s >= restarted_s or (link.t_s >= restarted_s and not link.disputed)
+            return not is_read and peer not in self._checked
+
+        neighbours = self._neighbours
+        linked = [peer for peer in neighbours.peers.values() if peer.link]
+        withheld = [peer for peer in linked if peer.link and is_stale(peer, peer.link)]
+        self._frame.doubt_links(withheld)
+        fresh = len(linked) - len(withheld)
+        footed = fresh >= min(max(FOOTHOLDS, 2 * len(self._broken_m)), len(linked))
+        if not footed:
+            withheld = linked
+        elif neighbours.round > WARY_ROUNDS and fresh >= FOOTHOLDS:
+            withheld, self._restarted_s = [], None
+            self._checked.clear()
+        for peer in linked:
+            neighbours.table[peer.slot, RANGE] = 0.0 if peer in withheld else peer.flat_m
+        if withheld != self._withheld:
+            self._withheld = withheld
+            self._frame.set_displacement(footed)

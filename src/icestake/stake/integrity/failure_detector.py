@@ -1,0 +1,450 @@
+"""A failure detector. It raises `cut` about a neighbour that nobody hears any more, and `lost` if that is no storm.
+
+One silent link proves nothing, so a stake first asks, as in SWIM (Das et al., 2002). The neighbour answers if it hears
+the question. If that is repeated, the others pass it on, and say whether they hear the neighbour or miss it too.
+"""
+
+import contextlib
+import math
+import struct
+from collections.abc import Iterable, Sequence
+from dataclasses import dataclass, field
+
+from icestake.stake.core.alarms import Alarms
+from icestake.stake.ledger.disk import Changes, Disk, DiskError, peer_of
+from icestake.stake.model import Model
+from icestake.stake.ports import Reading
+from icestake.stake.radio import wire
+from icestake.stake.radio.heartbeats import Heartbeats, Sender
+from icestake.stake.radio.neighbours import FLAGS, LINKS, Neighbours
+from icestake.stake.radio.outbox import Outbox
+
+# Times, in heartbeats. journal/gaps-that-tear-links.md has the sums behind them.
+OVERDUE, ABSENT = 2, 4  # the least silence that is asked about: of a stake that was heard until then, and of any other
+DEAF = 2  # a stake that hears nobody for so long is cut off itself
+PAUSE = 0.3  # one that does not wake for so long loses frames that were waiting
+ASKING, QUICK_QUESTIONS = 0.1, 5  # between the first questions. The gaps then double, up to ABSENT
+FRESH = 0.5  # for so long a frame shows that its sender is there, and a record is worth sending
+ANSWERING = 1.5  # until whoever hears a neighbour has said so, even if every question was lost
+SETTLING = 1.6  # until the witnesses have told each other how many they miss
+REMEMBERING, TOGETHER = 6, 10  # for a rumour that is not repeated; between the first words of two losses of one event
+EXCUSED = 16  # a dead link to a stake that others hear is left alone for so long, and twice as long each time
+# The most that lost frames may explain of a silence: that is asked about; that counts as a dead link. Then the same
+# where other links have just fallen silent.
+SUSPECT, SURE, ALSO_SUSPECT, ALSO_SURE = 0.16, 0.02, 0.5, 0.06
+FEWEST_LINKS = 4  # outages seldom take so many neighbouring links at once, so these need not wait for ANSWERING
+FEWEST_IN_A_JAM = 8  # the same in a crowd whose frames collide, where calm runs had up to six
+MOST_ANSWERS = 5  # to one question
+CHANCE = 1e-3  # the most that dead links alone may explain of `lost`
+LEAST_DEAD_SHARE = 0.03  # runs of lost frames look like outages
+MOST_LOST = 6  # stakes missed within three hops at once; more are a storm, a partition or a power cut
+FEW_LOST, CARRY_ON = 3, 0.45  # with more, this share of a stake's neighbours must be heard to carry on
+MOST_RUMOURS = 64
+IN_EARSHOT = 0.9  # of the radio's range: a logged neighbour that was last further off may have drifted away
+# What a record says of a stake. Any other value says that the sender surely misses it, and so many stakes in all.
+HEARD, ASKS, ASKS_AGAIN, JUST_MISSED, CALLS, LOST, HEARSAY = 0, *range(250, 256)
+_TAG = 0xFFFFFF
+RECORD = wire.Fields(24, 8)
+_KINDS, _WATCH_SLOT = ("lost", "cut"), "watched"  # each kind of alarm has a slot of its name
+_WATCH = struct.Struct("<QdIdd")
+
+
+@dataclass(slots=True)
+class _Case:
+    """A silence that is being asked about."""
+
+    first_s: float
+    is_sudden: bool  # the stake was heard until it began. Otherwise the link may have been dead for hours
+    may_have_left: bool  # the ice could have carried it out of range
+    asked_s: float = -math.inf
+    asked: int = 0
+    unanswered: int = 0  # questions that went out, while other stakes were heard well
+    told: int = 0  # how many stakes it has said that it misses ...
+    told_s: float = math.inf  # ... and since when
+    witnesses: dict[int, int] = field(default_factory=dict)  # how many stakes each misses
+
+
+@dataclass(slots=True)
+class _Watch:
+    """A neighbour. The ranged ones are kept on the disk, or a new life would never miss one that it has not heard."""
+
+    address: int
+    heard_s: float
+    links: int = 0  # that it last said it had
+    flat_m: float = 0.0  # 0 until it is ranged
+    ranged_s: float = 0.0
+    is_awaited: bool = False  # this life has not heard it
+    excuses: int = 0  # how often others have heard it since this stake did ...
+    excused_s: float = -math.inf  # ... and until when that is enough
+    is_wanted: bool = False  # another stake asks after it
+    case: _Case | None = None
+    sender: Sender = field(default_factory=Sender)
+
+
+@dataclass(slots=True)
+class _Spell:
+    """The first and the last time that something was said."""
+
+    first_s: float = -math.inf
+    last_s: float = -math.inf
+
+
+def _grade(missing: int) -> int:
+    return (missing > 0) + (missing > FEW_LOST) + (missing > MOST_LOST)
+
+
+class FailureDetector:
+    def __init__(
+        self, neighbours: Neighbours, outbox: Outbox, alarms: Alarms, disk: Disk, model: Model, since_s: float | None
+    ) -> None:
+        """The neighbours of earlier lives are waited for from `since_s`, or not at all by a stake that was moved."""
+        self._neighbours, self._outbox, self._alarms, self._disk, self._model = neighbours, outbox, alarms, disk, model
+        self._beat_s = neighbours.absent_s / ABSENT
+        self._heartbeats = Heartbeats(model, self._beat_s)
+        self._watches: dict[int, _Watch] = {}  # this and the rest are by tag
+        self._rumours: dict[int, _Spell] = {}  # that each stake is surely missing
+        self._untold: set[int] = set()  # rumours from a witness, which have not been passed on
+        self._silent_links: dict[tuple[int, int], float] = {}  # when a neighbour last said that it has just missed it
+        self._said: dict[int, tuple[int, float]] = {}  # this stake's last word of each, and when
+        self._storm = _Spell()  # that a neighbour misses a whole crowd
+        self._now_s = self._due_s = self._listed_s = -math.inf  # this wake, the next review, the last list of peers
+        self._heard_s = self._hearing_s = -math.inf  # when it last heard anyone, and since when without a long gap
+        self._clear_s = -math.inf  # when it last had two messages running from one peer
+        self._steady_s = -math.inf  # since when it has woken often enough to get every frame
+        self._answers = 0  # that it still owes to questions about itself
+        self._has_news = False  # for the radio or the record
+        self._named: dict[str, dict[int, int]] = {kind: {} for kind in _KINDS}  # the alarms' addresses
+        self._lost, self._cut = self._named.values()
+        for kind, named in self._named.items():
+            with contextlib.suppress(DiskError, struct.error):
+                named |= {each & _TAG: each for (each,) in struct.iter_unpack("<Q", disk.slot(kind))}
+        self._logged: dict[int, Reading] = {}  # by address: the newest with each stake that is no peer
+        self._saved: set[int] | None = None
+        with contextlib.suppress(DiskError, struct.error):
+            rows = list(_WATCH.iter_unpack(disk.slot(_WATCH_SLOT)))
+            self._saved = {row[0] for row in rows}
+            for address, _, links, flat_m, ranged_s in rows if since_s is not None else ():
+                self._watches[address & _TAG] = _Watch(address, since_s or 0.0, links, flat_m, ranged_s, True)
+        for tag in self._cut.keys() - self._watches.keys():  # nobody would ask after it
+            del self._cut[tag]
+        for kind, named in self._named.items():
+            for address in named.values():
+                alarms.set(address, kind, True)
+
+    def take(self, readings: Iterable[Reading]) -> None:
+        """The logs name the neighbours too, and outlast a disk."""
+        for reading in readings:
+            address = peer_of(reading, self._neighbours.address)
+            if address not in self._neighbours.peers and reading.t_s >= self._logged.get(address, reading).t_s:
+                self._logged[address] = reading
+
+    def look(self, now_s: float, messages: Sequence[wire.Message]) -> bool:
+        """Call it in every wake, asleep too. True if the stake must get up, to send a record or report an alarm."""
+        if now_s - self._now_s > PAUSE * self._beat_s:
+            self._steady_s = now_s
+        self._now_s, self._has_news = now_s, False
+        if now_s - self._heard_s > DEAF * self._beat_s:
+            self._hearing_s = now_s
+            for watch in self._watches.values():
+                watch.case = None
+        if self._neighbours.crowded:  # most bystanders' frames are never opened, so none may count
+            peers, sought = self._neighbours.peers, self.sought()
+            messages = [each for each in messages if each.sender in peers or each.sender in sought]
+        for message in messages:
+            self._meet(message)
+        if self._said:
+            self._drop_records()
+        for message in messages:
+            if wire.MISSING in message.body:
+                for kind, body in wire.sections(message.body):
+                    if kind == wire.MISSING:
+                        self._hear(message.sender, body)
+        if self._answers:
+            self._answers -= 1
+            self._say(self._neighbours.address & _TAG, HEARD)
+        if now_s >= self._due_s:
+            self._review()
+        return self._has_news
+
+    def sought(self) -> set[int]:
+        """The stakes that it misses, peers or not. Their frames must reach it, in a crowd too."""
+        missed = {watch.address for watch in self._watches.values() if watch.is_awaited or watch.case}
+        return missed.union(self._lost.values(), self._cut.values())
+
+    def _drop_records(self) -> None:
+        """Each is sent once, and only while it is fresh."""
+        fresh_s = self._now_s - FRESH * self._beat_s
+        for tag, (_, said_s) in list(self._said.items()):
+            is_sent, watch = self._outbox.was_sent(wire.MISSING, tag), self._watches.get(tag)
+            if is_sent and watch and watch.case and self._clear_s >= fresh_s:
+                watch.case.unanswered += 1
+            if is_sent or said_s < fresh_s:
+                self._unsay(tag)
+
+    def _meet(self, message: wire.Message) -> None:
+        now_s, watch = self._now_s, self._watches.get(tag := message.sender & _TAG)
+        self._heard_s = now_s
+        if watch:
+            if watch.is_wanted or (watch.case and watch.case.asked > 1):
+                self._say(tag, HEARD)
+            if self._heartbeats.take(watch.sender, message):
+                self._clear_s = now_s
+            watch.heard_s, watch.excused_s, watch.excuses = now_s, -math.inf, 0
+            watch.is_awaited = watch.is_wanted = False
+        if tag in self._lost:
+            self._say(tag, HEARD)
+        if (watch and watch.case) or self._rumours or self._silent_links or self._cut or self._lost:
+            self._found(tag)
+
+    def _hear(self, sender: int, body: bytes) -> None:
+        for tag, word in map(RECORD.unpack, RECORD.records(body)):
+            watch = self._watches.get(tag)
+            if tag == self._neighbours.address & _TAG:
+                if word != HEARD:  # as often as one answer takes to arrive
+                    self._answers = min(int(1 / (1 - self._heartbeats.loss())), MOST_ANSWERS)
+            elif word == HEARD:
+                self._hear_of(tag, watch)
+            elif word == CALLS:
+                self._unsay(tag, CALLS)
+            elif word == ASKS:
+                continue
+            elif watch and not watch.is_awaited and self._now_s - watch.heard_s <= FRESH * self._beat_s:
+                self._say(tag, HEARD)
+            else:
+                self._take_witness(sender, tag, word, watch)
+
+    def _hear_of(self, tag: int, watch: _Watch | None) -> None:
+        """Another stake hears it. That excuses only a link that was being asked about, and not for good."""
+        self._unsay(tag, HEARD)
+        if watch:
+            watch.is_wanted = False
+            if watch.case:
+                if watch.case.asked > 1:  # those who heard the question may not hear the answer
+                    self._say(tag, HEARD)
+                watch.excused_s = self._now_s + EXCUSED * self._beat_s * 2**watch.excuses
+                watch.excuses += 1
+        self._found(tag)
+
+    def _take_witness(self, sender: int, tag: int, word: int, watch: _Watch | None) -> None:
+        now_s, is_sure = self._now_s, word < ASKS
+        self._due_s = now_s
+        if (is_sure or word == HEARSAY) and (tag in self._rumours or len(self._rumours) < MOST_RUMOURS):
+            self._renew(self._rumours.setdefault(tag, _Spell()))
+        if word == HEARSAY:
+            return
+        if is_sure and word > MOST_LOST:
+            self._renew(self._storm)
+        is_new = is_sure and tag in self._rumours and now_s - self._rumours[tag].first_s < ANSWERING * self._beat_s
+        if (word == JUST_MISSED or is_new) and len(self._silent_links) < MOST_RUMOURS:
+            self._silent_links[sender, tag] = now_s
+        if tag in self._lost:
+            if word != LOST:
+                self._say(tag, LOST)
+        elif watch and not watch.case and word != LOST:
+            if self._chance(watch) <= ALSO_SUSPECT:
+                self._suspect(watch)
+            else:
+                watch.is_wanted = True
+                self._say(tag, CALLS)
+        if watch and watch.case:
+            if word == LOST and watch.case.told:
+                self._lose(watch, watch.case)
+            elif is_sure:
+                watch.case.witnesses[sender] = word
+        elif is_sure and tag in self._rumours:
+            self._untold.add(tag)
+
+    def _silent_s(self, watch: _Watch) -> float:
+        return self._now_s - max(watch.heard_s, self._hearing_s)
+
+    def _chance(self, watch: _Watch) -> float:
+        return self._heartbeats.chance(watch.sender, self._silent_s(watch), watch.case.unanswered if watch.case else 0)
+
+    def _is_sudden(self, watch: _Watch) -> bool:
+        return watch.heard_s >= max(self._hearing_s, self._steady_s) and not (watch.is_awaited or watch.excuses)
+
+    def _may_suspect(self, watch: _Watch) -> bool:
+        is_known = watch.case or watch.address & _TAG in self._lost or self._now_s < watch.excused_s
+        return bool(watch.flat_m) and not is_known
+
+    def _suspect(self, watch: _Watch) -> None:
+        if self._may_suspect(watch):
+            model, due_s = self._model, watch.heard_s + self._beat_s
+            drift_m = 2 * model.bound_m_per_s * (due_s - watch.ranged_s) + 3 * model.link_sigma_m
+            watch.case = _Case(self._now_s, self._is_sudden(watch), watch.flat_m + drift_m > model.range_m)
+
+    def _review(self) -> None:
+        now_s, beat_s = self._now_s, self._beat_s
+        if now_s - self._listed_s >= FRESH * beat_s:
+            self._list_peers()
+        self._rumours = {tag: each for tag, each in self._rumours.items() if now_s - each.last_s < TOGETHER * beat_s}
+        self._silent_links = {link: t_s for link, t_s in self._silent_links.items() if now_s - t_s < beat_s}
+        self._due_s = self._listed_s + beat_s
+        self._open_cases()
+        if cases := [(watch, watch.case) for watch in self._watches.values() if watch.case]:
+            self._judge(cases)
+        else:
+            self._untold.clear()
+
+    def _list_peers(self) -> None:
+        neighbours, watches = self._neighbours, self._watches
+        self._listed_s = self._now_s
+        for address, peer in neighbours.peers.items():
+            if (watch := watches.get(address & _TAG)) is None:
+                watch = watches[address & _TAG] = _Watch(address, peer.heard_s)
+            if peer.link:
+                watch.links = int(neighbours.table[peer.slot, FLAGS]) // LINKS
+                watch.flat_m, watch.ranged_s = peer.flat_m, peer.link.t_s
+        if self._logged and neighbours.round * self._model.round_s > DEAF * self._beat_s:
+            self._await_the_logged()
+        for tag, watch in list(watches.items()):
+            is_awaited = watch.is_awaited and not watch.excuses
+            if not (watch.address in neighbours.peers or watch.case or is_awaited or tag in self._cut):
+                del watches[tag]
+        ranged = [each for each in watches.values() if each.flat_m]
+        if (addresses := {each.address for each in ranged}) != self._saved:
+            rows = b"".join(_WATCH.pack(w.address, w.heard_s, w.links, w.flat_m, w.ranged_s) for w in ranged)
+            with contextlib.suppress(DiskError):
+                self._disk.commit(Changes(slots=[(_WATCH_SLOT, rows)]))
+                self._saved = addresses
+
+    def _await_the_logged(self) -> None:
+        """In a crowd, only those that would be peers if they were heard. The others are not listened to."""
+        neighbours, model = self._neighbours, self._model
+        born_s = self._now_s - neighbours.round * model.round_s
+        for address, reading in self._logged.items():
+            is_peerless = address not in neighbours.peers and (not neighbours.crowded or neighbours.outranks(address))
+            if is_peerless and reading.range_m < IN_EARSHOT * model.range_m:
+                watch = _Watch(address, born_s, len(neighbours.peers), reading.range_m, reading.t_s, True)
+                self._watches.setdefault(address & _TAG, watch)
+        self._logged = {}
+
+    def _open_cases(self) -> None:
+        """A gap silences several of a dozen links. One alone is given another heartbeat, which saves most questions."""
+        heartbeats, links, overdue = self._heartbeats, self._count_silent_links(), {}
+        for watch in filter(self._may_suspect, self._watches.values()):
+            missed, is_sudden = heartbeats.missed(silent_s := self._silent_s(watch)), self._is_sudden(watch)
+            if is_sudden and links >= FEWEST_LINKS / 2 and self._chance(watch) <= ALSO_SUSPECT:
+                self._suspect(watch)
+            elif missed >= (OVERDUE if is_sudden else ABSENT) and self._chance(watch) <= SUSPECT:
+                overdue[watch.address & _TAG] = missed
+            self._due_s = min(self._due_s, self._now_s + heartbeats.overdue_s(max(missed + 1, OVERDUE)) - silent_s)
+        for tag, missed in overdue.items():
+            if missed > OVERDUE or len(overdue) > 1 or links or self._neighbours.sparse:
+                self._suspect(self._watches[tag])
+
+    def _count_silent_links(self) -> int:
+        """Its own and its neighbours', that have just fallen silent and left a question unanswered."""
+        own = sum(bool(each.case and each.case.asked > 1) and self._is_asking(each) for each in self._watches.values())
+        return own + len(self._silent_links)
+
+    def _is_asking(self, watch: _Watch) -> bool:
+        """Whether it has just fallen silent."""
+        case = watch.case
+        return bool(case and case.is_sudden and self._now_s - case.first_s < ANSWERING * self._beat_s)
+
+    def _judge(self, cases: list[tuple[_Watch, _Case]]) -> None:
+        now_s, beat_s = self._now_s, self._beat_s
+        firsts_s = {tag: each.first_s for tag, each in self._rumours.items() if self._lasts(each)}
+        self._untold &= firsts_s.keys() - {watch.address & _TAG for watch, _ in cases}
+        while self._untold and any(case.witnesses for _, case in cases):
+            self._say(self._untold.pop(), HEARSAY)
+        firsts_s |= {watch.address & _TAG: case.first_s for watch, case in cases if case.asked > 1}
+        is_jammed = self._neighbours.crowded and self._model.sheet.radio.collisions
+        has_company = self._count_silent_links() >= (FEWEST_IN_A_JAM if is_jammed else FEWEST_LINKS)
+        for watch, case in cases:
+            chance = self._chance(watch) if case.unanswered > 2 else 1.0
+            is_torn = has_company and self._is_asking(watch) and chance <= ALSO_SURE
+            is_sure = case.told or is_torn or (chance <= SURE and now_s - case.first_s >= ANSWERING * beat_s)
+            missing = sum(self._is_together(case, first_s) for first_s in firsts_s.values()) if is_sure else 0
+            if is_torn or (is_sure and (case.witnesses or missing > FEW_LOST)):
+                self._raise("cut", watch.address)
+            self._ask(watch, case, missing)
+            if now_s - case.told_s < SETTLING * beat_s or self._is_in_storm(watch, case, missing):
+                continue
+            if self._silent_s(watch) >= (ABSENT + SETTLING) * beat_s and self._is_proven(watch, case):
+                self._lose(watch, case)
+            elif case.may_have_left and not self._is_together(case, now_s):  # or it would witness each later leaving
+                self._withdraw("cut", watch.address & _TAG)
+                watch.case, watch.excused_s, watch.excuses = None, math.inf, 1
+
+    def _ask(self, watch: _Watch, case: _Case, missing: int) -> None:
+        """`missing` is 0 until the stake is sure of this one."""
+        now_s, round_s = self._now_s, self._model.round_s
+        gap_s = min(ASKING * 2 ** min(max(case.asked - QUICK_QUESTIONS + 1, 0), 9), ABSENT) * self._beat_s
+        is_news = _grade(missing) != _grade(case.told)
+        if is_news or now_s >= case.asked_s + gap_s - round_s / 2:
+            word = ASKS if not case.asked else JUST_MISSED if self._is_asking(watch) else ASKS_AGAIN
+            self._say(watch.address & _TAG, min(missing, ASKS - 1) or word)
+            case.asked_s, case.asked, case.told = now_s, case.asked + 1, missing
+            case.told_s = now_s if is_news else case.told_s
+        is_young = now_s - case.first_s < ANSWERING * self._beat_s
+        self._due_s = min(self._due_s, now_s if is_young else now_s + FRESH * self._beat_s)
+
+    def _renew(self, spell: _Spell) -> None:
+        if self._now_s - spell.last_s > TOGETHER * self._beat_s:
+            spell.first_s = self._now_s
+        spell.last_s = self._now_s
+
+    def _lasts(self, spell: _Spell) -> bool:
+        return self._now_s - spell.last_s < REMEMBERING * self._beat_s
+
+    def _is_together(self, case: _Case, first_s: float) -> bool:
+        """What went missing long before does not explain a stake's loss."""
+        return abs(case.first_s - first_s) < TOGETHER * self._beat_s
+
+    def _is_in_storm(self, watch: _Watch, case: _Case, missing: int) -> bool:
+        missing = max([missing, *case.witnesses.values()])
+        is_beside = self._lasts(self._storm) and self._is_together(case, self._storm.first_s)
+        is_inside = len(case.witnesses) + 1 < CARRY_ON * watch.links
+        return missing > MOST_LOST or (missing > FEW_LOST and (is_beside or is_inside))
+
+    def _is_proven(self, watch: _Watch, case: _Case) -> bool:
+        """Each other witness is a second dead link at the same time, and outages that last long are rare."""
+        radio = self._model.sheet.radio
+        outage_s = max(radio.outage_mean_s * (radio.outage_share > 0), ABSENT * self._beat_s)
+        lasts = 1.0 if case.may_have_left else math.exp((watch.heard_s - self._now_s) / outage_s)
+        return lasts * max(radio.outage_share, LEAST_DEAD_SHARE) ** len(case.witnesses) <= CHANCE
+
+    def _say(self, tag: int, word: int) -> None:
+        self._said[tag], self._has_news = (word, self._now_s), True
+        self._outbox.post(wire.MISSING, tag, RECORD.pack(tag, word), eager=1)
+
+    def _unsay(self, tag: int, word: int | None = None) -> None:
+        if tag in self._said and word in (None, self._said[tag][0]):
+            del self._said[tag]
+            self._outbox.withdraw(wire.MISSING, tag)
+
+    def _found(self, tag: int) -> None:
+        if watch := self._watches.get(tag):
+            watch.case = None
+        if tag in self._said and self._said[tag][0] != HEARD:
+            self._unsay(tag)
+        self._rumours.pop(tag, None)
+        self._silent_links = {link: t_s for link, t_s in self._silent_links.items() if link[1] != tag}
+        for kind in _KINDS:
+            self._withdraw(kind, tag)
+
+    def _lose(self, watch: _Watch, case: _Case) -> None:
+        """Several that vanish together may also stand beyond a short gap, so their links stay cut."""
+        watch.case = None
+        self._raise("lost", watch.address)
+        if case.told <= 1:
+            self._withdraw("cut", watch.address & _TAG)
+        self._say(watch.address & _TAG, LOST)
+
+    def _raise(self, kind: str, address: int) -> None:
+        if address & _TAG not in self._named[kind]:
+            self._named[kind][address & _TAG] = address
+            self._alarms.set(address, kind, True)
+            self._save(kind)
+
+    def _withdraw(self, kind: str, tag: int) -> None:
+        if address := self._named[kind].pop(tag, None):
+            self._alarms.set(address, kind, False)
+            self._save(kind)
+
+    def _save(self, kind: str) -> None:
+        addresses, self._has_news = self._named[kind].values(), True
+        with contextlib.suppress(DiskError):  # the ledger reports a failing disk
+            self._disk.commit(Changes(slots=[(kind, struct.pack(f"<{len(addresses)}Q", *addresses))]))

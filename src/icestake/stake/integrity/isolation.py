@@ -1,0 +1,112 @@
+"""A group that is carried out of everyone's earshot keeps all its own links, so no range shows the move.
+
+It sees just what a partition without GPS sees: some peers fall silent together, and news of the anchors ends with
+them. So its regions must hold both accounts. Only its rim has lost peers, so the rim's word is flooded inwards. The
+belief is kept, and is published again with the first news.
+
+One lost link is enough where no GPS stake is heard at all. One that calls without fixes may have been carried along,
+so it takes a second to outweigh a rim of many links.
+"""
+
+import math
+
+from icestake.stake.integrity.roll_call import RollCall
+from icestake.stake.model import Model
+from icestake.stake.radio import wire
+from icestake.stake.radio.neighbours import CHECKED, Neighbours, Peer
+from icestake.stake.radio.outbox import Outbox
+from icestake.stake.schedule.stride import Stride
+
+SILENT, TOGETHER, NO_NEWS = 0.3, 0.4, 0.5  # of the time that makes a peer absent. The last is two stamps of an anchor
+LEAST_LOST, LOST_SHARE = 2, 0.25  # of its links: outages take fewer
+RANGED_SHARE = 0.75  # of the links that are left. A group's own work well, where heavy loss spoils all alike
+LEAST_TRIES = 2  # failed rangings of a silent peer, before others are told of it: one lost heartbeat is common
+LONE_TRIES = 3  # the same, if that one link is to close the group
+CUT_LINKS = 5  # lost by a stake and its peers together. Fewer can be outages, and one such place would close a survey
+CUT_OFF = 0x80  # beside that count: a link was lost somewhere, as the last word of any GPS stake ended
+RECORD_BYTES = 3
+
+
+class IsolationMonitor:
+    """Its record counts the links that the stake has lost at the rim, or is CUT_LINKS once it knows of so many."""
+
+    def __init__(self, neighbours: Neighbours, outbox: Outbox, model: Model) -> None:
+        self._neighbours, self._outbox, self._stride = neighbours, outbox, Stride(model.round_s)
+        self.roll_call = RollCall(neighbours.address, model, neighbours.absent_s)
+        self._heard_s = self._news_s = self._word_s = -math.inf  # word is news, or a call
+        self._company_s = math.inf  # since when it has heard peers. Silence or a pause is no sign of a move
+        self._told: dict[Peer, int] = {}  # the peers' counts, since the last news
+        self._cut, self._is_cut_off = 0, False  # the second is by anyone's account, since the last word
+        self._said = bytes(RECORD_BYTES)
+        self.wants_ranges = False  # a peer has fallen silent, and only ranging all links can show why
+
+    @property
+    def is_calling(self) -> bool:
+        """Whether its record has yet to go out. That must wake the peers, or each hop would take a beat."""
+        return any(self._said) and not self._outbox.was_sent(wire.ADRIFT, None)
+
+    def hear(self, peer: Peer, body: bytes) -> None:
+        if len(body) == RECORD_BYTES:
+            self._told[peer] = body[0] & ~CUT_OFF
+            self._is_cut_off |= bool(body[0] & CUT_OFF)
+            self.roll_call.hear(self._neighbours.heard_s, body[1], body[2])
+
+    def may_be_adrift(self, now_s: float, news_s: float) -> bool:
+        """`news_s` is when it last heard from any anchor. Call it in every full wake, before the stake speaks."""
+        neighbours = self._neighbours
+        self._stride.note(neighbours.round, now_s)  # stakes that skip wakes speak and hear that much less
+        heard_s, absent_s = neighbours.heard_s, neighbours.absent_s * self._stride.rounds
+        if heard_s > self._heard_s + NO_NEWS * absent_s:
+            self._company_s = heard_s
+        self.roll_call.update(now_s, news_s)
+        word_s = max(news_s, self.roll_call.heard_s)
+        if news_s > self._news_s:
+            self._told, self._cut = {}, 0
+        self._is_cut_off &= word_s <= self._word_s
+        self._heard_s, self._news_s, self._word_s = heard_s, news_s, word_s
+        is_at_rim = now_s - news_s >= NO_NEWS * absent_s and self._review_rim(absent_s)
+        is_cut_off = self._review_cut_off(now_s - word_s, absent_s)
+        self._say(bytes((self._cut | CUT_OFF * is_cut_off,)) + self.roll_call.record())
+        return is_at_rim or is_cut_off or self._cut == CUT_LINKS
+
+    def _review_rim(self, absent_s: float) -> bool:
+        """Counts the links that were lost as the news ended. Returns whether its own are too many for outages."""
+        lost, kept = self._parted(self._news_s, absent_s)
+        if len(lost) < max(LEAST_LOST, LOST_SHARE * len(lost + kept)) or not self._are_ranged(kept, lost):
+            lost = []
+        if not self.roll_call.has_several:
+            cut = max(self._cut, sum(peer.tries >= LEAST_TRIES for peer in lost))
+            self._cut = CUT_LINKS if cut + sum(self._told.values()) >= CUT_LINKS else cut
+        return bool(lost)
+
+    def _review_cut_off(self, wordless_s: float, absent_s: float) -> bool:
+        """Whether no GPS stake is heard, and some link was lost as that began."""
+        self.wants_ranges = False
+        if not self._is_cut_off and wordless_s >= TOGETHER * absent_s:
+            lost, kept = self._parted(self._word_s, absent_s)
+            self._is_cut_off = any(peer.tries >= LONE_TRIES for peer in lost) and self._are_ranged(kept, lost)
+            self.wants_ranges = bool(lost) and not self._is_cut_off
+        return self._is_cut_off and wordless_s >= NO_NEWS * absent_s
+
+    def _parted(self, since_s: float, absent_s: float) -> tuple[list[Peer], list[Peer]]:
+        """The peers that fell silent at about that time, and those that are left."""
+        neighbours, span_s = self._neighbours, TOGETHER * absent_s
+        if neighbours.heard_s - self._company_s < NO_NEWS * absent_s:
+            return [], []
+        peers = [peer for peer in neighbours.peers.values() if peer.link and peer.heard_s > since_s - span_s]
+        last_s = min(neighbours.heard_s - SILENT * absent_s, since_s + span_s)
+        return [peer for peer in peers if peer.heard_s < last_s], [peer for peer in peers if peer.heard_s >= last_s]
+
+    def _are_ranged(self, kept: list[Peer], lost: list[Peer]) -> bool:
+        """Whether the links that are left have worked since. If not, loss could explain the silence."""
+        cut_s = max(peer.heard_s for peer in lost)
+        ranged = sum(self._neighbours.table.item(peer.slot, CHECKED) > cut_s for peer in kept)
+        return ranged >= max(RANGED_SHARE * len(kept), 1)
+
+    def _say(self, record: bytes) -> None:
+        if record != self._said:
+            self._said = record
+            if any(record):
+                self._outbox.post(wire.ADRIFT, None, record, eager=3)
+            else:
+                self._outbox.withdraw(wire.ADRIFT, None)

@@ -1,0 +1,241 @@
+"""One host's acknowledgements across its lives, beside a buddy that takes every copy."""
+
+import shutil
+import tracemalloc
+from contextlib import closing, contextmanager
+from dataclasses import replace
+from types import SimpleNamespace
+
+import pytest
+
+from icestake.engines.host.addresses import Address
+from icestake.engines.host.replication import catch_up, replica
+from icestake.engines.host.replication.commit import RELEASED_FILE, Acknowledgements
+from icestake.engines.host.replication.restore_queue import RestoreQueue
+from icestake.engines.host.share import Share
+from icestake.engines.host.transport.packets import Kind
+from icestake.record.gathering import gather
+from icestake.record.reader import Record
+from icestake.record.torn import refuse_torn
+from icestake.stake.ledger.disk import Changes, Entry
+from icestake.stake.ports import Reading, address
+from icestake.storage import ack_log
+from icestake.storage.ack_log import Ack
+from icestake.storage.copies import disk_folder
+from icestake.storage.sqlite import SqliteDisk, disk_path
+from icestake.world.run_folder import start_run
+from tests.engines.host.support import line
+from tests.world.support import make
+
+HOSTS = [Address("a", 1), Address("b", 1)]
+A, B = address("s0"), address("s1")
+
+
+def history(count):
+    """A submitted reading, and then normal points."""
+    points = (Reading(A, B, 60.0 * n, 40.0, "", 3, 20.0, 10.0) for n in range(1, count))
+    return [Ack(each.t_s + 30, B, each) for each in (Reading(A, B, 0.0, 40.5, "tape"), *points)]
+
+
+@pytest.fixture
+def share(tmp_path):
+    (tmp_path / "run" / "acks").mkdir(parents=True)
+    return Share(make(tmp_path, line(4)), tmp_path / "run", hosts=HOSTS)
+
+
+@contextmanager
+def life(share, number):
+    """Yields the acknowledgements, and a function that lets the buddy confirm them all."""
+    network = SimpleNamespace(hosts=HOSTS, index=0, life=number, beat_s=1, watched=set(), handlers={}, retired=set())
+    network.silent_s, network.send, network.life_of = lambda host: 0, lambda *_: None, lambda host: 1
+
+    def confirm():
+        for _ in range(40):
+            acks.work()
+            for path in (share.out / "mirror").glob(f"*{ack_log.SUFFIX}"):
+                place = *map(int, path.stem.split("-")), path.stat().st_size
+                network.handlers[Kind.HAVE](1, replica._PLACE.pack(*place))
+        assert not acks.held_back
+
+    with closing(Acknowledgements(share, Record(share.out), network, share.out, lambda *_: None)) as acks:
+        yield acks, confirm
+
+
+def test_a_restarted_host_keeps_none_of_its_history_in_memory_and_owes_its_stakes_all_of_it(share):
+    earlier = history(50_000)
+    with life(share, 1) as (acks, confirm):
+        acks.add(earlier)
+        confirm()
+    tracemalloc.start()
+    with life(share, 2) as (acks, confirm):
+        confirm()
+        peak_bytes = tracemalloc.get_traced_memory()[1]
+        tracemalloc.stop()
+        assert acks.meaning_of("tape") == ("s0", "s1", 40.5)
+        owed, restored = RestoreQueue(share.out, 1), []
+        while readings := owed.peek():
+            restored += readings
+            owed.advance()
+    assert peak_bytes < 100 * len(earlier)
+    assert restored == [ack.reading for ack in earlier]
+    rows = Record(share.out).table("acks").sort_by("t_s").to_pylist()
+    assert len(rows) == len(earlier)
+    assert (rows[1]["count"], rows[1]["first_s"], rows[1]["last_s"]) == (3, 40, 70)
+
+
+def test_what_a_killed_host_had_logged_is_recorded_once(share):
+    earlier = history(300)
+    with life(share, 1) as (acks, confirm):
+        acks.add(earlier[:250])
+        confirm()
+    saved = (share.out / RELEASED_FILE).read_bytes()
+    with life(share, 2) as (acks, confirm):
+        acks.add(earlier[250:280])
+        confirm()
+        acks.add(earlier[280:])
+        acks.secure()
+    (share.out / RELEASED_FILE).write_bytes(saved)  # as if it had died before it saved its place
+    with life(share, 3) as (acks, confirm):
+        assert acks.held_back == 50
+        acks.add([earlier[0]._replace(t_s=9e4)])
+        confirm()
+    assert sorted(Record(share.out).table("acks")["t_s"].to_pylist()) == [ack.t_s for ack in earlier]
+
+
+def test_a_host_that_kept_its_disk_waits_only_a_while_for_a_dead_keeper(share, monkeypatch):
+    with life(replace(share, start_at=1.0), 1) as (acks, _):
+        assert not acks.has_all_to_be_had(had_own_disk=True)
+        monkeypatch.setattr(catch_up, "_PATIENCE_S", 0.0)
+        assert [acks.has_all_to_be_had(had_own_disk) for had_own_disk in (True, False)] == [True, False]
+
+
+def test_a_host_knows_the_keys_in_the_logs_that_it_keeps_for_others(share):
+    (share.out / "mirror").mkdir()
+    (share.out / "mirror" / f"1-1{ack_log.SUFFIX}").write_bytes(b"".join(map(ack_log.encode, history(3))))
+    with life(share, 1) as (acks, _):
+        assert list(acks.meanings()) == [("tape", ("s0", "s1", 40.5))]
+
+
+@pytest.mark.parametrize("is_lone", [False, True])
+def test_a_host_that_rejoins_on_a_torn_copy_records_its_acknowledgements_again(share, is_lone):
+    with life(share, 1) as (acks, confirm):
+        acks.add(earlier := history(5))
+        confirm()
+    for path in (share.out / "parts").iterdir():
+        path.write_text(path.read_text().replace("closed\n", ""))
+    shutil.rmtree(share.out / "acks")
+    if is_lone:
+        (share.out / "disks").mkdir()
+        for name, peer in (("s0", B), ("s1", A)):
+            with closing(SqliteDisk(disk_path(share.out / "disks", name))) as disk:
+                disk.commit(Changes(enter=[Entry(peer, each.reading) for each in earlier]))
+        Acknowledgements(share, Record(share.out), None, share.out / "disks", lambda *_: None).close()
+    else:
+        with life(share, 2) as (_, confirm):
+            confirm()
+    assert len(Record(share.out).table("acks")) == 5
+    refuse_torn([share.out], ["acks"])
+
+
+def test_what_a_gap_in_the_only_log_held_is_logged_again_from_the_disks(share, monkeypatch):
+    monkeypatch.setattr(replica, "_MENDING_S", 0.0)
+    earlier, refusable = history(100), Reading(A, B, 1.0, 41.0, "unanswered")
+    for name, peer in (("s0", B), ("s1", A)):
+        with closing(SqliteDisk(disk_path(share.out, name))) as disk:
+            disk.commit(Changes(enter=[Entry(peer, refusable, True), *(Entry(peer, each.reading) for each in earlier)]))
+    with life(share, 1) as (acks, confirm):
+        acks.add(earlier)
+        confirm()
+    with (share.out / "mirror" / f"0-1{ack_log.SUFFIX}").open("r+b") as file:
+        file.write(bytes(1000))
+    for number in (2, 3):
+        with life(share, number) as (acks, confirm):
+            confirm()
+            assert sorted(ack.reading for ack in acks._mirror.logged()) == [ack.reading for ack in earlier]
+    assert len(Record(share.out).table("acks")) == len(earlier)
+
+
+@pytest.mark.parametrize("is_inherited", [False, True], ids=["begun here", "from 0.8.0, or taken back from the run"])
+def test_a_gap_whose_readings_were_logged_again_leaves_no_doubt(share, tmp_path, monkeypatch, is_inherited):
+    monkeypatch.setattr(replica, "_MENDING_S", 0.0)
+    earlier = history(100)
+    start_run(share.scenario, run := tmp_path / "saved", {})
+    for name, peer in (("s0", B), ("s1", A)):
+        with closing(SqliteDisk(disk_path(share.out, name))) as disk:
+            disk.commit(Changes(enter=[Entry(peer, each.reading) for each in earlier]))
+        shutil.copy(disk.path, disk_folder(run))
+    with life(share, 1) as (acks, confirm):
+        acks.add(earlier)
+        confirm()
+    if is_inherited:
+        (share.out / "mirror" / "0-1.unbroken").unlink()
+        with life(share, 2) as (_, confirm):
+            confirm()
+    with (share.out / "mirror" / f"0-1{ack_log.SUFFIX}").open("r+b") as file:
+        file.write(bytes(1000))
+    with life(share, 3) as (_, confirm):
+        confirm()
+    assert not gather([run]).doubts
+    shutil.copytree(share.out / "mirror", disk_folder(run) / "mirror")
+    found = gather([run])
+    assert len(found.on_disks) == 2 * len(earlier)
+    assert not found.doubts
+
+
+@pytest.fixture
+def old_and_new(share, tmp_path):
+    with life(share, 1) as (acks, confirm):
+        acks.add(history(5))
+        confirm()
+    new = replace(share, out=tmp_path / "new")
+    (new.out / "acks").mkdir(parents=True)
+    shutil.copytree(share.out / "mirror", new.out / "mirror")  # as its buddy gives it back
+    with life(new, 2) as (_, confirm):
+        confirm()
+    return share.out, new.out
+
+
+def test_a_replacement_and_the_folder_that_it_replaced_are_read_with_each_row_once(old_and_new):
+    assert [len(Record(runs).table("acks")) for runs in (*old_and_new, old_and_new)] == [5] * 3
+
+
+@pytest.mark.xfail(strict=True, reason="a replacement cannot know which rows the lost folder has, and records them all")
+def test_a_replacement_repeats_no_row_of_the_folder_that_it_replaced(old_and_new):
+    assert sum(map(len, Record(old_and_new).batches("acks"))) == 5
+
+
+@pytest.mark.parametrize("at", [-1, 200])
+def test_a_host_starts_though_an_old_part_of_its_acknowledgements_is_damaged(share, at):
+    earlier = history(300)
+    for number in (1, 2):
+        with life(share, number) as (acks, confirm):
+            acks.add(earlier[:50] if number == 1 else earlier[50:])
+            confirm()
+    part = min((share.out / "acks").glob("*.parquet"), key=lambda path: path.stat().st_size)
+    data = bytearray(part.read_bytes())
+    data[at] ^= 1
+    part.write_bytes(data)
+    with life(share, 3) as (acks, confirm):
+        confirm()
+        assert acks.meaning_of("tape") == ("s0", "s1", 40.5)
+    assert sorted(Record(share.out).table("acks")["t_s"].to_pylist()) == [ack.t_s for ack in earlier]
+    assert [path.read_bytes() for path in (share.out / "acks").glob(".*.damaged")] == [data]
+    refuse_torn([share.out], ["acks"])
+
+
+def test_a_record_that_is_older_than_its_note_of_what_was_released_is_made_whole(share, tmp_path):
+    earlier = history(300)
+    with life(share, 1) as (acks, confirm):
+        acks.add(earlier[:200])
+        confirm()
+    for name in ("acks", "parts"):
+        shutil.copytree(share.out / name, tmp_path / name)
+    with life(share, 2) as (acks, confirm):
+        acks.add(earlier[200:])
+        confirm()
+    for name in ("acks", "parts"):
+        shutil.rmtree(share.out / name)
+        (tmp_path / name).rename(share.out / name)
+    with life(share, 3) as (_, confirm):
+        confirm()
+    assert sorted(Record(share.out).table("acks")["t_s"].to_pylist()) == [ack.t_s for ack in earlier]

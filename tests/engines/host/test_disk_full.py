@@ -1,0 +1,63 @@
+"""A run's disk that is full for a while."""
+
+import errno
+import os
+from contextlib import closing
+from types import SimpleNamespace
+
+import pytest
+
+from icestake.engines.host import disk_full, health
+from icestake.engines.host.channel import Loop
+from icestake.engines.host.control import server
+from icestake.engines.host.recorder import Recorder
+from icestake.engines.host.share import Share
+from icestake.record import journal, writer
+from icestake.record.reader import Record
+from tests.engines.host.support import line
+from tests.world.support import make
+
+
+def full_at_first(monkeypatch, module, name, times):
+    real, left = getattr(module, name), iter(range(times))
+
+    def write(*arguments, **options):
+        if next(left, None) is not None:
+            raise OSError(errno.ENOSPC, os.strerror(errno.ENOSPC))
+        return real(*arguments, **options)
+
+    monkeypatch.setattr(module, name, write)
+
+
+def test_the_record_waits_for_room_and_has_each_row_once(tmp_path, monkeypatch):
+    with Recorder(tmp_path, "host0", 1) as record:
+        for size in range(3):
+            full_at_first(monkeypatch, journal, "write_at", 2)
+            record.traffic(size, "a", size)
+            record.commit()
+        assert len(Record(tmp_path).table("traffic")) == 3
+        full_at_first(monkeypatch, writer, "write_part", 2)
+    assert Record(tmp_path).table("traffic")["bytes"].to_pylist() == [0, 1, 2]
+
+
+def test_a_disk_that_stays_full_is_waited_for_once(monkeypatch):
+    def write():
+        tries.append(1)
+        raise OSError(errno.ENOSPC, "full")
+
+    monkeypatch.setattr(disk_full, "MOST_WAIT_S", 0.3)
+    with_room = disk_full._Patience()
+    for _ in range(2):
+        tries = []
+        with pytest.raises(OSError, match="full"):
+            with_room(write)
+    assert len(tries) == 1
+
+
+def test_a_start_waits_for_room(tmp_path, monkeypatch):
+    share = Share(make(tmp_path, line(2)), tmp_path)
+    for module in (health, server):
+        full_at_first(monkeypatch, module, "write_whole", 2)
+    health.Health(share)
+    with closing(Loop()) as loop, closing(server.ControlServer(share, loop, None, SimpleNamespace(), tmp_path, print)):
+        assert (tmp_path / "control.json").exists() and (tmp_path / "hosts" / "0.stakes.json").exists()

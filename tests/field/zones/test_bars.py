@@ -1,0 +1,161 @@
+"""Ground is closed on what the readings show, whether or not a crevasse is listed. Most of these tests list none."""
+
+import numpy as np
+import pytest
+import shapely
+
+from benchmarks import staged
+from icestake.field.links.stepped import stepped_links
+from icestake.field.survey import Survey
+from icestake.record.writer import RecordWriter
+from icestake.stake.ports import DAY_S, DataSheet
+from tests.field.support import HOUR_S, clear_m, write
+
+XY = staged.grid(12, 9, np.random.default_rng(1), 0.2)
+GAP = np.array([(247, 10), (247, 350)])
+EAST = np.array([1, 0])
+
+
+def grounds(run, *hours):
+    return [moment.ground([]) for moment in Survey([run]).moments([hour * HOUR_S for hour in hours])]
+
+
+def stepped(links):
+    return stepped_links(links, np.inf, 0.2, DataSheet(), lambda stakes, _: np.zeros(len(stakes), bool)).link
+
+
+def moving(is_moved, by_m, xy=XY):
+    return lambda hour: xy + np.outer(is_moved, by_m(hour))
+
+
+@pytest.mark.parametrize("by_m", [3, 20])
+@pytest.mark.parametrize(("width_m", "line"), [(45, GAP), (135, [(247, 135), (247, 225)])], ids=["a row", "a block"])
+def test_the_gap_behind_a_small_slab_is_barred(tmp_path, width_m, line, by_m):
+    (_, low), (_, high) = line
+    slab = (XY[:, 0] > 247) & (XY[:, 0] < 247 + width_m) & (XY[:, 1] > low - 22) & (XY[:, 1] < high + 22)
+    before, after = grounds(write(tmp_path, moving(slab, lambda hour: EAST * by_m * (hour > 6)), 12), 6, 12)
+    assert clear_m(before, line) == pytest.approx(high - low)
+    assert not clear_m(after, line) and after.clear.area > before.clear.area / 3
+
+
+@pytest.mark.parametrize("width_m", [1.5, 2, 3, 4.5])
+def test_a_narrow_gap_along_a_traverse_of_two_rows_is_barred(tmp_path, width_m):
+    xy, line = staged.grid(9, 2, np.random.default_rng(2), 0.1), [(10, 22), (350, 22)]
+    run = write(tmp_path, moving(xy[:, 1] > 22, lambda hour: (0, width_m * (hour > 6)), xy), 12)
+    assert [round(clear_m(ground, line)) for ground in grounds(run, 6, 12)] == [340, 0]
+
+
+def test_a_bar_ends_when_its_links_are_back(tmp_path):
+    run = write(tmp_path, moving(XY[:, 0] > 247, lambda hour: EAST * 3 * (6 < hour < 14)), 26)
+    assert [round(clear_m(ground, GAP)) for ground in grounds(run, 14, 26)] == [0, 340]
+
+
+@pytest.mark.parametrize(("by_m", "off_days"), [(0, 0), (-120, 0), (-100, 20)])
+def test_a_bar_rides_with_the_ice_whatever_becomes_of_its_stakes(tmp_path, by_m, off_days):
+    """The ice goes 1 m a day, and 2.5 while the stakes are off. They are replanted on day 30."""
+
+    def ice_m(hour):
+        return hour / 24 + 1.5 * np.clip(hour / 24 - (30 - off_days), 0, off_days)
+
+    def track(hour):
+        return XY + np.outer(ice_m(hour) + 4 * (XY[:, 0] > 247) * (hour > 48) + by_m * (hour > 720), EAST)
+
+    run = write(tmp_path, track, 960, 6, runs=lambda hour: not 30 - off_days < hour / 24 < 30)
+    (ground,) = grounds(run, 960)
+    assert not clear_m(ground, GAP + EAST * ice_m(960))
+    assert ground.clear.area > 40_000
+
+
+def test_a_bar_does_not_end_when_the_stakes_are_set_back_to_their_grid(tmp_path):
+    def track(hour):
+        return XY + np.outer(
+            (hour / 24 + 4 * (XY[:, 0] > 247) * (hour > 48)) * (hour < 720) + max(hour / 24 - 30, 0), EAST
+        )
+
+    (ground,) = grounds(write(tmp_path, track, 840, 6), 840)
+    assert not clear_m(ground, GAP + EAST * 35)
+
+
+@pytest.mark.parametrize("pause_days", [0, 150])
+def test_shear_glitches_and_a_winter_make_no_steps(pause_days):
+    """Links change by up to 0.15 m a day, and are stored as daily means."""
+    rng = np.random.default_rng(3)
+    xy = staged.grid(30, 30, rng)
+    times_s = np.arange(0, 20, 1 / 12) * DAY_S
+    times_s += pause_days * DAY_S * (times_s > 15 * DAY_S)
+    links = staged.readings(lambda t_s: xy + np.outer(0.003 * xy[:, 1] * t_s / DAY_S, EAST), times_s, rng, wild=0)
+    assert len(stepped(staged.daily_means(links))) <= len(links) / 1000
+    glitching = staged.readings(lambda _: xy, times_s[:48], rng, wild=0.01)
+    assert len(stepped(glitching)) <= len(links) / 1000
+
+
+def test_a_step_of_two_metres_shows_among_daily_means():
+    def track(t_s):
+        return XY + np.outer(0.002 * XY[:, 1] * t_s / DAY_S + 2 * (XY[:, 0] > 247) * (t_s > 12 * DAY_S), EAST)
+
+    links = staged.daily_means(staged.readings(track, np.arange(1, 168) * DAY_S / 12, np.random.default_rng(4), wild=0))
+    found = stepped(links)
+    assert len(found) >= 6 and ((XY[links.a[found], 0] > 247) != (XY[links.b[found], 0] > 247)).all()
+
+
+def test_a_radio_that_comes_right_bars_nothing():
+    links = staged.readings(lambda _: XY, np.arange(8) * HOUR_S, np.random.default_rng(5))
+    is_its = np.repeat((links.a == 40) | (links.b == 40), np.diff(links.offsets))
+    links.range_m[:] += 5 * is_its * (links.t_s < 3.5 * HOUR_S)
+    assert not len(stepped(links))
+
+
+@pytest.mark.parametrize("kind", ["opening", "cut"])
+@pytest.mark.parametrize("is_wiped", [False, True])
+def test_an_alarm_that_went_with_a_disk_still_bars_and_one_that_was_taken_back_does_not(tmp_path, kind, is_wiped):
+    """Both banks raise it after the last readings, and it is cleared in their wake of hour 7."""
+    pairs = [(45 + row, 54 + row) for row in range(9)]
+    run = write(tmp_path, lambda _: XY, 10)
+    stakes = staged.estimates(XY, np.random.default_rng(6), 10.5 * HOUR_S, 3000 if is_wiped else 2)
+    staged.write_estimates(run, "wake", stakes)
+    staged.write_estimates(run, "later", staged.estimates(XY, np.random.default_rng(7), 13 * HOUR_S))
+    with RecordWriter(run, "alarms") as writer:
+        for hour, raised in ((9.5, True), (10.5, False)):
+            for a, b in [*pairs, *(pair[::-1] for pair in pairs)]:
+                writer.alarm(hour * HOUR_S, f"S{a}", f"S{b}", kind, raised)
+    assert [round(clear_m(ground, GAP)) for ground in grounds(run, 10, 14)] == [0, 0 if is_wiped else 340]
+
+
+def test_a_bank_that_is_cut_off_and_whose_receivers_disagree_with_it_is_not_clear(tmp_path):
+    """It still claims its old place. The first three stakes have GPS, and stand west of the cut."""
+    run = write(tmp_path, lambda _: XY, 10)
+    with RecordWriter(run, "alarms") as writer:
+        for row in range(9):
+            writer.alarm(9.2 * HOUR_S, f"S{45 + row}", f"S{54 + row}", "cut", True)
+        for stake in ("S0", "S1"):
+            writer.alarm(9.6 * HOUR_S, stake, stake, "gps", True)
+    is_clear = [shapely.contains_xy(each.clear, (150, 400), 180).tolist() for each in grounds(run, 9.4, 9.8)]
+    assert is_clear == [[True, True], [False, True]]
+
+
+@pytest.mark.parametrize(("days", "scatter_m"), [(0.5, 0), (0.5, 5), (40, 3)])
+def test_no_stake_that_was_dead_from_the_start_stands_on_clear_ground(tmp_path, days, scatter_m):
+    """In an uneven layout, whose stakes were planted off their waypoints and flow by a metre or two a day."""
+    rng = np.random.default_rng(9)
+    xy = rng.uniform(0, 1400, (1000, 2))
+    dead, waypoints = np.arange(len(xy)) < 20, xy + rng.normal(0, scatter_m, xy.shape)
+
+    def track(hour):
+        return xy + np.outer((1 + xy[:, 1] / 1400) * hour / 24, EAST)
+
+    run = write(tmp_path, track, 24 * days, max(2, 0.6 * days), lambda _: ~dead, waypoints)
+    (ground,) = grounds(run, 24 * days)
+    is_clear = shapely.intersects_xy(ground.clear, *track(24 * days).T)
+    assert not is_clear[dead].any() and is_clear[~dead].mean() > 0.9 and not ground.unplaced
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="shear could have changed its links as much meanwhile")
+def test_a_narrow_gap_that_opens_behind_a_block_while_its_stakes_are_off_is_barred(tmp_path):
+    """By 3 m, in an outage of 30 days. The searches are allowed to list it."""
+    block = (XY[:, 0] > 247) & (XY[:, 0] < 337) & (XY[:, 1] > 113) & (XY[:, 1] < 247)
+
+    def track(hour):
+        return XY + np.outer(0.3 * hour / 24 + block * 3 * (hour > 400), EAST)
+
+    run = write(tmp_path, track, 1104, 6, runs=lambda hour: not 240 < hour < 960)
+    assert not clear_m(Survey([run]).at().ground(), [(260, 135), (260, 225)])

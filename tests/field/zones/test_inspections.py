@@ -1,0 +1,149 @@
+"""`icestake inspect`, and what the other commands make of it."""
+
+import json
+import shutil
+
+import numpy as np
+import pyogrio
+import pytest
+import shapely
+
+from benchmarks import staged
+from icestake.field.crevasses.inventory import Crevasse
+from icestake.field.survey import Survey
+from icestake.field.zones.inspections import record_inspection
+from tests.field.support import HOUR_S, clear_m, write
+from tests.field.test_commands import icestake, read
+
+ORIGIN = np.array([425_000.0, 5_150_000.0])
+XY = staged.grid(12, 9, np.random.default_rng(1), 0.2)
+GAP = ORIGIN + np.array([(247, 10), (247, 350)])
+BRIDGE = shapely.box(425_120, 5_150_150, 425_380, 5_150_210)
+ACROSS = ["--from", "425060,5150180", "--to", "425440,5150180"]
+NOTE = '=Probed by "Änni" <b>twice</b>'
+
+
+def gap_run(folder, width_m=lambda hour: 3 * (hour > 6), hours=24, every_h=2, m_per_day=0.0, **keys):
+    def track(hour):
+        return ORIGIN + XY + np.outer((XY[:, 0] > 247) * width_m(hour), (1, 0)) + (0, m_per_day * hour / 24)
+
+    return write(folder, track, hours, every_h, crs="EPSG:32632", **keys)
+
+
+def area_file(folder, shape=BRIDGE):
+    path = folder / "area.gpkg"
+    wkb = np.array([shape.wkb], object)
+    pyogrio.raw.write(path, wkb, [], [], crs="EPSG:32632", geometry_type=shape.geom_type)
+    return path
+
+
+def inspect(*runs, span="10d", at=(), shape=BRIDGE, status=0):
+    words = ["--area", area_file(runs[0].parent, shape), "--note", NOTE, "--for", span, *at]
+    return icestake("inspect", *runs, *words, status=status)
+
+
+def open_m(run, *hours):
+    return [round(clear_m(each.ground(), GAP)) for each in Survey([run]).moments([hour * HOUR_S for hour in hours])]
+
+
+def test_a_route_crosses_an_inspected_gap_and_says_so(tmp_path):
+    run = gap_run(tmp_path)
+    assert "No route" in icestake("route", run, *ACROSS, status=1)
+    assert "0.00 of it stay closed" in inspect(run)
+    said = icestake("route", run, *ACROSS)
+    assert "Route: 380 m" in said and f"a crew found sound 0 h 00 min ago: {NOTE}" in said
+    assert "Readings along the way are up to 3 h 00 min old" in said
+
+
+def test_it_holds_from_the_crews_visit_until_its_span_ends(tmp_path):
+    inspect(run := gap_run(tmp_path), span="4h", at=["--at", "16h"])
+    assert open_m(run, 14, 16, 18, 20) == [0, 60, 60, 0]
+
+
+@pytest.mark.parametrize(
+    "more_m",
+    [lambda hour: 2 * (hour > 18), lambda hour: max(hour - 16, 0) * 0.6 / 30, lambda hour: 70 * (hour > 18)],
+    ids=["a second step", "a slow opening", "a tear"],
+)
+def test_it_gives_way_to_newer_evidence(tmp_path, more_m):
+    inspect(run := gap_run(tmp_path, lambda hour: 3 * (hour > 6) + more_m(hour), 46), at=["--at", "16h"])
+    assert open_m(run, 16, 46) == [60, 0]
+
+
+def test_it_does_not_lift_the_bar_of_a_gap_that_opens_later(tmp_path):
+    inspect(run := gap_run(tmp_path), at=["--at", "4h"])
+    assert open_m(run, 6, 24) == [340, 0]
+
+
+@pytest.mark.parametrize(("dies_h", "is_clear"), [(0, True), (4, True), (20, False)])
+def test_it_clears_the_ground_of_a_stake_that_died_before_it(tmp_path, dies_h, is_clear):
+    run = gap_run(tmp_path, lambda _: 0, 40, runs=lambda hour: (np.arange(len(XY)) != 49) | (hour < dies_h))
+    place = shapely.Point(ORIGIN + XY[49])
+    assert not Survey([run]).at().ground().clear.intersects(place)
+    inspect(run, at=["--at", "16h"])
+    assert Survey([run]).at().ground().clear.intersects(place) == is_clear
+
+
+def test_it_rides_with_the_ice(tmp_path):
+    inspect(run := gap_run(tmp_path, hours=600, every_h=6, m_per_day=2), span="30d", at=["--at", "1d"])
+    _, low, _, high = Survey([run]).at().ground().clear.intersection(shapely.LineString(np.add(GAP, (0, 50)))).bounds
+    assert 5_150_196 < low < 5_150_205 and 5_150_250 < high < 5_150_260
+
+
+def test_one_from_before_any_stake_had_a_place_keeps_its_size(tmp_path):
+    inspect(run := gap_run(tmp_path, lambda _: 0, 240, 6), span="30d", at=["--at", "0"])
+    assert Survey([run]).at().ground([]).inspected[0].area.area > 0.8 * BRIDGE.area
+
+
+def test_it_opens_no_ground_that_no_stake_vouches_for(tmp_path):
+    inspect(run := gap_run(tmp_path), shape=shapely.box(*ORIGIN - 300, *ORIGIN + 900))
+    clear = Survey([run]).at().ground().clear
+    assert shapely.multipoints(ORIGIN + XY).convex_hull.buffer(15).covers(clear) and clear.area > 170_000
+
+
+def test_exports_and_status_show_it(tmp_path):
+    inspect(run := gap_run(tmp_path, start="2027-07-01T00:00:00Z"))
+    for name, layer in (("all.gpkg", "inspections"), ("all.geojson", None)):
+        icestake("export", run, "--out", tmp_path / name)
+        rows, shapes = read(tmp_path / name, layer, degrees=not layer)
+        assert rows[-1]["note"] == NOTE and rows[-1]["until_s"] == 11 * 24 * HOUR_S
+        assert shapes[-1].symmetric_difference(BRIDGE).area < BRIDGE.area / 100
+    icestake("export", run, "--out", tmp_path / "all.gpx")
+    assert "&lt;b&gt;twice" in (tmp_path / "all.gpx").read_text()
+    assert [each["note"] for each in json.loads(icestake("status", run, "--json"))["inspections"]] == [NOTE]
+
+
+def test_any_of_several_folders_keeps_it_and_a_damaged_copy_lifts_nothing(tmp_path, caplog):
+    other = shutil.copytree(run := gap_run(tmp_path), tmp_path / "other")
+    inspect(run, other)
+    inspect(run, other)
+    (path,) = (run / "inspections").iterdir()
+    assert len(Survey([run, other]).inspections) == 1
+    path.write_text(path.read_text().replace("5150210", "5150290"))
+    assert (open_m(run, 24), open_m(other, 24)) == ([0], [60]) and path.name in caplog.text
+
+
+@pytest.mark.parametrize(
+    ("keys", "cause"),
+    [
+        ({"shape": BRIDGE.exterior.difference(shapely.Point(0, 0))}, "is no polygon"),
+        ({"shape": shapely.Polygon(ORIGIN + np.array([(0, 0), (99, 99), (99, 0), (0, 99)]))}, "crosses itself"),
+        ({"shape": shapely.affinity.translate(BRIDGE, 9000)}, "no polygon in the survey"),
+        ({"span": "0"}, "longer than no time"),
+        ({"span": "a week"}, "such as"),
+        ({"at": ["--at", "2d"]}, "in the future"),
+    ],
+)
+def test_what_is_not_an_inspection_is_refused(tmp_path, keys, cause):
+    assert cause in inspect(run := gap_run(tmp_path), status=2, **keys)
+    assert not (run / "inspections").exists()
+
+
+def test_a_new_step_is_barred_within_the_lifted_bar_of_a_crevasse(tmp_path):
+    """One stake slides, which lists nothing. The bar is wide, as after a winter."""
+    run = write(tmp_path, lambda hour: ORIGIN + XY + np.outer(np.arange(len(XY)) == 49, (3 * (hour > 12), 0)), 24)
+    record_inspection([run], 8 * HOUR_S, 99 * HOUR_S, NOTE, wide := shapely.box(*ORIGIN - 99, *ORIGIN + 600))
+    old = Crevasse("crevasse 1", 0.0, "open", shapely.LineString(GAP), wide, None, None, np.empty(0, int), [])
+    before, after = (each.ground([old]).clear for each in Survey([run]).moments([10 * HOUR_S, 24 * HOUR_S]))
+    behind = shapely.Point(ORIGIN + XY[49] - (10, 0))
+    assert before.intersects(behind) and not after.intersects(behind)

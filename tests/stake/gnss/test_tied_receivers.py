@@ -1,0 +1,97 @@
+"""Some receivers share an offset from their first fix, so nothing says which group is right."""
+
+import numpy as np
+import pytest
+
+from benchmarks.receivers import named
+from icestake.engines.sim import run_sim
+from icestake.record.check import check_runs
+from icestake.stake.gnss.raim import Figure, tied_m
+from icestake.world.builtin import Layout, Survey, survey
+from icestake.world.scenario import load_scenario
+from tests.stake.plots import Plot
+
+PLACES = np.array([0, 220, 180j, 215 + 185j, 100 + 90j, 110 - 5j])
+
+
+@pytest.mark.parametrize("is_mirrored", [False, True])
+@pytest.mark.parametrize(
+    ("count", "wrong", "is_tied"),
+    [
+        (6, [0, 2, 4], True),
+        (6, [1, 2, 3], True),
+        (4, [0, 3], True),
+        (5, [1, 3], True),
+        (6, [1, 3], True),
+        (6, [0, 1, 3, 5], True),
+        (6, [3], False),
+        (4, [0], False),
+        (6, [], False),
+    ],
+)
+def test_an_offset_that_two_or_more_share_is_a_tie(count, wrong, is_tied, is_mirrored):
+    places, noise = PLACES[:count], np.random.default_rng(1).normal(0.0, 0.7, (count, 2)) @ [1, 1j]
+    fixes = places * np.exp(0.7j) + 5e5 + noise + (15 + 5j) * np.isin(np.arange(count), wrong)
+    figure = Figure(places.conj() if is_mirrored else places, np.full(count, 0.5), np.zeros(count, complex))
+    assert tied_m(figure, fixes, 1e-3) == pytest.approx(15.8 * is_tied, abs=2.5)
+
+
+@pytest.fixture(scope="module")
+def scores(tmp_path_factory):
+    """For each half in turn as the wrong one. Whichever a vote would favour, it is wrong in one of the runs."""
+    plot, both = Plot(6, 5, lambda z: 0.5 + 0 * z, receivers=6), []
+    for half, offset_m in zip(np.split(np.flatnonzero(plot.gps), 2), ([38, 12], [-38, -12]), strict=True):
+        folder = tmp_path_factory.mktemp("tie")
+        fault = plot.fault("gps_error", 0, None, plot.select(half), offset_m=offset_m)
+        run_sim(plot.scenario(folder, 45, fault=[fault]), folder / "run", 1)
+        both.append(check_runs(folder / "run", central=False).scores)
+    return both
+
+
+def test_regions_come_to_hold_both_accounts(scores):
+    assert all(each.covered[20:].mean(axis=1).min() >= 0.9 and not each.misleading[20:].any() for each in scores)
+
+
+def test_they_do_so_from_the_first_round(scores):
+    assert all(each.covered.mean(axis=1).min() >= 0.9 for each in scores)
+
+
+def disputed(folder, rounds, error_rounds, *faults):
+    """Four of six are off. Each further fault is a kind, a first round, its rounds, and places among the six."""
+    plot = Plot(5, 4, lambda z: 0.5 + 0 * z, round_s=21_600, receivers=6)
+    receivers = np.flatnonzero(plot.gps)
+    tables = [plot.fault("gps_error", 0, error_rounds, plot.select(receivers[:4]), offset_m=[15, 5])]
+    tables += [plot.fault(*fault, plot.select(receivers[which])) for *fault, which in faults]
+    run_sim(plot.scenario(folder, rounds, fault=tables), folder / "run", 1)
+    return check_runs(folder / "run", central=False).scores, named(folder / "run")
+
+
+def test_a_dispute_outlasts_the_death_of_the_sound_side_and_a_restart(tmp_path):
+    scores, (_, standing) = disputed(tmp_path, 110, None, ("gps_outage", 20, None, [4, 5]), ("crash", 60, 1, slice(6)))
+    assert scores.covered.mean(axis=1).min() >= 0.9 and not scores.misleading.any() and len(standing) == 6
+
+
+def test_a_dispute_raises_the_alarm_and_ends_when_the_receivers_are_put_right(tmp_path):
+    scores, (ever, standing) = disputed(tmp_path, 70, 25)
+    assert len(ever) == 6 and not standing and not scores.misleading.any() and scores.usable[-1].mean() > 0.9
+
+
+def test_a_dispute_among_twelve_reaches_every_stake_and_stands_when_the_sound_ones_leave_themselves_out(tmp_path):
+    made = survey(Layout(200, 12, 201, speed_m_per_day=1.0), 42)
+    select = {"ids": ["S162", "S006", "S196", "S075", "S049", "S065", "S098", "S121"]}
+    fault = {"kind": "gps_error", "start_s": 0, "offset_m": [83, 13], "select": select}
+    run_sim(load_scenario(Survey(made.stakes, made.settings | {"fault": [fault]}).write(tmp_path)), tmp_path / "run", 1)
+    scores = check_runs(tmp_path / "run", central=False).scores
+    assert scores.covered.mean(axis=1).min() >= 0.9 and not scores.misleading.any()
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="in the crowded air of a restart, a dispute spreads late")
+def test_a_dispute_among_twelve_misleads_nobody_after_every_disk_is_wiped(tmp_path):
+    plot = Plot(12, 7, lambda z: 0.5 + 0 * z, receivers=12, seed=305)
+    wrong = plot.select([17, 21, 30, 49, 62, 66, 78, 83])
+    faults = [
+        plot.fault("gps_error", 0, None, wrong, offset_m=[11.5, -19.6]),
+        plot.fault("crash", 30, 2, {"all": True}, disk="empty"),
+    ]
+    run_sim(plot.scenario(tmp_path, 62, fault=faults), tmp_path / "run", 1)
+    assert not check_runs(tmp_path / "run", central=False).scores.misleading.any()

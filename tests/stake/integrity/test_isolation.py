@@ -1,0 +1,62 @@
+"""Where news of the anchors ends, a carried group closes however few its links were, and an outage closes nothing."""
+
+import pytest
+
+from tests.stake.integrity.test_displacement import GPS, settled
+from tests.stake.net import Net, grid, reach_m
+
+GROUP = {f"{column},{row}" for column in (0, 1, 2) for row in range(1, 6)}
+RECEIVERS = ("6,0", "6,6", "4,3", "0,0")  # none is in the group
+
+
+def carry(net: Net, group: set[str]) -> Net:
+    for name in group:
+        net.places[name] -= 300
+    return net.run(30)
+
+
+@pytest.mark.parametrize("holds", [{"0,1"}, {"0,1", "0,2"}], ids=len)
+def test_a_spur_that_hung_on_one_stakes_few_links_stops_claiming_its_old_place(holds):
+    spur = {f"spur {name}": place - 190 + 20j for name, place in grid(4).items() if name[2] in "012"}
+    net = Net(grid(4) | spur)
+    net.only = {name: set(spur) for name in spur} | {"spur 3,1": set(spur) | holds}
+    net.run(45)
+    assert sum(net.linked(a, b) for a in spur for b in grid(4)) == len(holds)
+    assert all(reach_m(net.estimate(name)) < 1000 for name in spur)
+    for name in spur:
+        net.places[name] -= 500
+    assert all(map(net.run(30).covered, spur))
+    assert all(map(net.is_open, grid(4)))
+
+
+def test_neighbours_that_die_together_as_gps_goes_out_close_only_the_ground_beside_them():
+    net, dead = settled(), {"0,2", "0,3", "0,4", "1,2", "1,3", "1,4"}
+    net.gps, net.silenced = set(), dead
+    assert all(map(net.run(45).is_open, (name for name in net.places if name >= "4")))
+
+
+def test_a_link_that_fails_during_an_outage_of_gps_closes_nothing():
+    net = settled()
+    net.gps = set()
+    net.run(25).only["3,3"] = net.places.keys() - {"3,4"}
+    assert all(map(net.run(35).is_open, net.places))
+
+
+def test_a_group_that_is_carried_away_during_an_outage_of_gps_stops_claiming_its_old_place():
+    net = settled()
+    net.gps = set()
+    assert all(map(carry(net.run(30), GROUP).covered, GROUP))
+    assert all(map(net.is_open, GPS))
+
+
+def test_a_receiver_that_stops_as_it_is_carried_along_does_not_keep_its_group_open():
+    net = Net(grid(7), gps=(*RECEIVERS, "1,3")).run(45)
+    net.gps = set(RECEIVERS)
+    assert all(map(carry(net, GROUP).covered, GROUP))
+
+
+@pytest.mark.xfail(raises=AssertionError, reason="it has the inputs of a survey that loses some stakes in an outage")
+def test_two_receivers_that_stop_as_they_are_carried_along_do_not_keep_their_group_open():
+    net = Net(grid(7), gps=(*RECEIVERS, "0,2", "0,4")).run(45)
+    net.gps = set(RECEIVERS)
+    assert all(map(carry(net, GROUP).covered, GROUP))
