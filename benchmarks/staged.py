@@ -49,6 +49,7 @@ def estimates(
         y=point[:, 1].copy(),
         vx=zeros,
         vy=zeros,
+        slack_m=zeros,
         growth_m_per_s=zeros + 3 / DAY_S,
         lobes=np.ones(count, np.int64),
         ellipses=np.column_stack([point, radius_m, radius_m, zeros]),

@@ -12,7 +12,7 @@ import pyarrow.parquet as pq
 from benchmarks.audit.findings import Findings
 from benchmarks.audit.truth import DOWN, Truth
 
-NUMBERS = ("t_s", "epoch", "age_s", "x", "y", "vx", "vy", "growth_m_per_s")
+NUMBERS = ("t_s", "epoch", "age_s", "x", "y", "vx", "vy", "growth_m_per_s", "slack_m")
 ELLIPSE = ("x", "y", "a", "b", "theta")
 COLUMNS = {
     "estimates": ("stake", *NUMBERS, "region"),
@@ -59,9 +59,15 @@ class Record:
         """(rows, lobes, 5), carried forward to `t_s`. A short list repeats its last ellipse."""
         lobes, dt = self.lobes[rows, None], t_s - self.t_s[rows]
         regions = self.ellipses[self._first[rows, None] + np.minimum(np.arange(lobes.max(initial=1)), lobes - 1)]
-        for place, rate in enumerate(("vx", "vy", "growth_m_per_s", "growth_m_per_s")):
+        for place, rate in enumerate(("vx", "vy")):
             regions[:, :, place] += (self.columns[rate][rows] * dt)[:, None]
+        regions[:, :, 2:4] += self.grown_m(rows, dt)[:, None, None]
         return regions
+
+    def grown_m(self, rows: np.ndarray, dt: np.ndarray) -> np.ndarray:
+        growth = self.columns["growth_m_per_s"][rows]
+        least = np.minimum(growth, self.truth.bound_m_per_s / 10)
+        return np.maximum(growth * dt - self.columns["slack_m"][rows], least * dt)
 
     def name(self, row: int) -> str:
         return f"stake {self.truth.ids[self.stake[row]][:40]!r} at {self.t_s[row]:.1f} s"

@@ -35,6 +35,9 @@ def check_widening(record: Record, scores: Scores, found: Findings) -> None:
     found.add_where("widening.growth", quiet & ~excused & slow, record.name)
     found.add_where("widening.age", quiet & follows & ~wiped & ~counting, record.name)
     rows = np.flatnonzero(quiet & follows & ~excused)
+    dt = t_s[rows] - t_s[rows - 1]
+    left_m = column["slack_m"][rows - 1] - (column["growth_m_per_s"][rows - 1] * dt - record.grown_m(rows - 1, dt))
+    found.add_where("widening.slack", column["slack_m"][rows] > left_m + SLACK_M, lambda i: record.name(rows[i]))
     for part in np.array_split(rows, len(rows) // 5000 + 1):
         found.add_where("widening.containment", ~_contains_previous(record, part), lambda i, p=part: record.name(p[i]))
     found.figures["estimates without new evidence"] = int(quiet.sum())

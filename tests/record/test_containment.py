@@ -9,7 +9,7 @@ from icestake.record.estimates import Estimates
 def regions(*each):
     zeros = np.zeros(len(each))
     lobes, ellipses = np.array([len(region) for region in each]), np.vstack(each).astype(float)
-    return Estimates([], *[zeros] * 9, lobes=lobes, ellipses=ellipses)
+    return Estimates([], *[zeros] * 10, lobes=lobes, ellipses=ellipses)
 
 
 def polygon(region, scale):

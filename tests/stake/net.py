@@ -115,7 +115,9 @@ def _noise(rng: random.Random, sigma_m: float) -> complex:
 def assert_well_formed(output: Output, sheet: DataSheet) -> None:
     estimate, radio = output.estimate, sheet.radio
     assert 1 <= len(estimate.region) <= 8, estimate
-    assert all(map(math.isfinite, (*estimate[:-1], *(value for each in estimate.region for value in each)))), estimate
+    assert all(
+        map(math.isfinite, (*estimate[:7], estimate.slack_m, *(value for each in estimate.region for value in each)))
+    ), estimate
     assert all(each.a > 0 and each.b > 0 for each in estimate.region) and estimate.age_s >= 0, estimate
     assert all(len(payload) + radio.frame_overhead_bytes <= radio.max_frame_bytes for payload in output.payloads)
 

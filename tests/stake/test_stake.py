@@ -96,7 +96,8 @@ def assert_widens(estimates: list[Estimate], dt_s: float = ROUND_S) -> None:
     for old, new in itertools.pairwise(estimates):
         assert new.epoch >= old.epoch and new.age_s >= old.age_s + dt_s - 1e-6
         assert new.growth_m_per_s >= MODEL.bound_m_per_s / 10
-        grown_m = old.growth_m_per_s * dt_s - 1e-6
+        grown_m = max(old.growth_m_per_s * dt_s - old.slack_m, MODEL.bound_m_per_s / 10 * dt_s) - 1e-6
+        assert new.slack_m <= old.slack_m - (old.growth_m_per_s * dt_s - grown_m) + 2e-6
         for lobe, angle in itertools.product(old.region, np.linspace(0, math.tau, 24)):
             edge = complex((lobe.a + grown_m) * math.cos(angle), (lobe.b + grown_m) * math.sin(angle))
             point = complex(lobe.x + old.vx * dt_s, lobe.y + old.vy * dt_s) + edge * cmath.rect(1.0, lobe.theta)

@@ -35,7 +35,8 @@ def _as_text(answer: client.Message) -> str:
         f"stake {answer['stake']} at t = {answer['t_s']:.0f} s (epoch {answer['epoch']})",
         f"position  {x:.2f}, {y:.2f}, within {reach_m:.2f} m",
         f"velocity  {answer['vx'] * DAY_S:.2f}, {answer['vy'] * DAY_S:.2f} m/day",
-        f"evidence  {answer['age_s']:.0f} s old; the region grows {answer['growth_m_per_s'] * DAY_S:.2f} m/day",
+        f"evidence  {answer['age_s']:.0f} s old; the region grows {answer['growth_m_per_s'] * DAY_S:.2f} m/day"
+        f" once {answer['slack_m']:.2f} m of slack is used up",
     ]
     for lobe in region:
         shape = f"{lobe['a']:.2f} by {lobe['b']:.2f} m at {math.degrees(lobe['theta']):.0f} degrees"

@@ -200,10 +200,11 @@ class Survey:
         x0, y0, x1, y1 = self.box
         x, y, radius_m = (x0 + x1) / 2, (y0 + y1) / 2, math.hypot(x1 - x0, y1 - y0) / 2
         numbers = {"t_s": 0.0, "epoch": 0, "age_s": t_s, "x": x, "y": y, "lobes": 1}
-        numbers |= dict.fromkeys(("vx", "vy", "growth_m_per_s"), 0.0)
+        numbers |= dict.fromkeys(("vx", "vy", "growth_m_per_s", "slack_m"), 0.0)
         columns = {name: np.full(len(rows), number) for name, number in numbers.items()}
         circles = np.tile([x, y, radius_m, radius_m, 0.0], (len(rows), 1))
-        return Estimates.concatenate([stakes, Estimates(stakes.names, rows, ellipses=circles, **columns)]).newest()
+        boxes = Estimates(stakes.names, rows, ellipses=circles, bound_m_per_s=np.inf, **columns)
+        return Estimates.concatenate([stakes, boxes]).newest()
 
 
 @dataclass(frozen=True, eq=False)

@@ -6,9 +6,9 @@ from functools import cached_property
 
 import numpy as np
 
-from icestake.stake.ports import USABLE_REACH_M
+from icestake.stake.ports import LEAST_GROWTH, USABLE_REACH_M
 
-_COLUMNS = ("stake", "t_s", "epoch", "age_s", "x", "y", "vx", "vy", "growth_m_per_s", "lobes")
+_COLUMNS = ("stake", "t_s", "epoch", "age_s", "x", "y", "vx", "vy", "growth_m_per_s", "slack_m", "lobes")
 
 
 @dataclass(frozen=True)
@@ -25,21 +25,23 @@ class Estimates:
     vx: np.ndarray
     vy: np.ndarray
     growth_m_per_s: np.ndarray
+    slack_m: np.ndarray
     lobes: np.ndarray  # ellipses in each region
     ellipses: np.ndarray  # columns x, y, a, b, theta
+    bound_m_per_s: float = np.inf  # the speed bound. Without it, slack is ignored and regions grow wider
 
     @staticmethod
     def empty(names: Sequence[str]) -> "Estimates":
         whole = {"stake", "epoch", "lobes"}
         columns = {name: np.empty(0, np.int64 if name in whole else np.float64) for name in _COLUMNS}
-        return Estimates(names, ellipses=np.empty((0, 5)), **columns)
+        return Estimates(names, ellipses=np.empty((0, 5)), bound_m_per_s=np.inf, **columns)
 
     @staticmethod
     def concatenate(parts: Sequence["Estimates"]) -> "Estimates":
         if len(parts) == 1:
             return parts[0]
         columns = {name: np.concatenate([getattr(part, name) for part in parts]) for name in (*_COLUMNS, "ellipses")}
-        return Estimates(parts[0].names, **columns)
+        return Estimates(parts[0].names, bound_m_per_s=min(part.bound_m_per_s for part in parts), **columns)
 
     def __len__(self) -> int:
         return len(self.stake)
@@ -66,7 +68,7 @@ class Estimates:
         lobes = columns["lobes"]
         shift = self.offsets[:-1][rows] - (np.cumsum(lobes) - lobes)
         places = np.repeat(shift, lobes) + np.arange(lobes.sum())
-        return Estimates(self.names, ellipses=self.ellipses.take(places, axis=0), **columns)
+        return replace(self, ellipses=self.ellipses.take(places, axis=0), **columns)
 
     def newest(self) -> "Estimates":
         """Each stake's last row, in the order of `names`. The rows must be in time order for each stake."""
@@ -77,10 +79,13 @@ class Estimates:
     def carried(self, t_s: float | np.ndarray) -> "Estimates":
         """Estimates as published, moved, grown and aged to `t_s`."""
         dt_s = t_s - self.t_s
-        dx, dy, growth_m = self.vx * dt_s, self.vy * dt_s, self.growth_m_per_s * dt_s
+        absorbed_m_per_s = np.maximum(self.growth_m_per_s - LEAST_GROWTH * self.bound_m_per_s, 0.0)
+        absorbed_m = np.minimum(absorbed_m_per_s * np.maximum(dt_s, 0.0), self.slack_m)
+        dx, dy, growth_m = self.vx * dt_s, self.vy * dt_s, self.growth_m_per_s * dt_s - absorbed_m
         change = np.column_stack([dx, dy, growth_m, growth_m, np.zeros(len(self))])
         ellipses = self.ellipses + change.take(self.owner, axis=0)
-        return replace(self, age_s=self.age_s + dt_s, x=self.x + dx, y=self.y + dy, ellipses=ellipses)
+        age_s, slack_m = self.age_s + dt_s, self.slack_m - absorbed_m
+        return replace(self, age_s=age_s, x=self.x + dx, y=self.y + dy, slack_m=slack_m, ellipses=ellipses)
 
     @cached_property
     def reach_m(self) -> np.ndarray:

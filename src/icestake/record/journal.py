@@ -22,14 +22,14 @@ from typing import Any, NamedTuple
 from icestake.errors import UserError, noted_in
 from icestake.files import listed, sync_folder, write_at
 from icestake.record.parts import PartList
-from icestake.record.tables import SCHEMAS, SINGLE, Rows, part_path, write_part
+from icestake.record.tables import DEFAULTS, SCHEMAS, Rows, part_path, write_part
 from icestake.record.tallies import shelve_tally
 from icestake.storage import parquet
 
 FOLDER = "journal"
 MAGIC = b"icewal"
 # 1 had no count, first_s and last_s in acks; the entries of 1 and 2 do not say how much was synced, nor the start of 3
-VERSION = 4
+VERSION = 5  # 4 had no slack_m in estimates
 DAMAGED = ".damaged"
 _ENTRY = struct.Struct("<II")  # length and CRC-32 of what follows: a line of JSON, then the raw numbers
 _HEAD = re.compile(rb'\["(?:%b)", \[[^\n]*\n' % "|".join(SCHEMAS).encode())
@@ -111,6 +111,8 @@ def replay(path: Path) -> dict[str, Rows]:
         pairs = zip(acks.floats[::2], acks.floats[1::2], strict=True)
         acks.floats = array("d", [number for pair in pairs for number in (*pair, math.nan, math.nan)])
         acks.ints = array("q", [1] * acks.count("acks"))
+    if (estimates := tables.get("estimates")) and len(old := estimates.floats) == 7 * len(estimates.ints):  # up to 4
+        estimates.floats = array("d", [number for at in range(0, len(old), 7) for number in (*old[at : at + 7], 0.0)])
     return tables
 
 
@@ -136,7 +138,7 @@ def _read(path: Path) -> tuple[list[_Entry], bool]:
     if data.startswith(MAGIC) and data[at - 1 : at] > bytes([VERSION]):
         raise UserError(f"{path} was written by a newer icestake (journal version {data[at - 1]}); upgrade to read it")
     entries, unbroken, synced = list(_sound_entries(data)), 0, 0
-    if data[at - 1 : at] == bytes([VERSION]) or not any(data[:_SECTOR_BYTES]):
+    if bytes([4]) <= data[at - 1 : at] <= bytes([VERSION]) or not any(data[:_SECTOR_BYTES]):
         counts = _SYNCED.unpack_from(data.ljust(_SECTOR_BYTES, b"\0"), at)
         at, synced = _SECTOR_BYTES, counts[0] * (counts[0] == counts[1])
     while unbroken < len(entries) and entries[unbroken].start == at:
@@ -198,7 +200,7 @@ def recover(run: Path) -> None:
 def _rows_in(part: Path, table: str) -> int:
     """Every page is read, since the journal is about to be deleted on this part's word."""
     with parquet.reading(part) as file:
-        return len(parquet.read_all(file, SCHEMAS[table], SINGLE))
+        return len(parquet.read_all(file, SCHEMAS[table], DEFAULTS))
 
 
 def recover_where_possible(runs: Iterable[Path]) -> None:

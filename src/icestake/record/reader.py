@@ -16,9 +16,11 @@ import pyarrow.compute as pc
 from icestake.errors import UserError
 from icestake.record.estimates import Estimates
 from icestake.record.journal import journals, replay
-from icestake.record.tables import ELLIPSE, SCHEMAS, SINGLE
+from icestake.record.tables import DEFAULTS, ELLIPSE, SCHEMAS
 from icestake.record.writer import PART_NAME
+from icestake.stake.ports import DAY_S, DataSheet
 from icestake.storage import parquet
+from icestake.world.run_folder import RUN_FILE, load_run_scenario
 
 BATCH_ROWS = 400_000
 THREADS = 4
@@ -39,9 +41,13 @@ class Record:
     """The tables as they were when this was made. A part found in two folders is read once.
 
     Stakes are numbered by their place in `names`, which starts as `ids` and grows as others are met.
+    Slack needs the speed bound of the stakes' `sheet`, which is by default that of the run's own scenario.
     """
 
-    def __init__(self, runs: Path | str | Iterable[Path | str], ids: Iterable[str] = ()) -> None:
+    def __init__(
+        self, runs: Path | str | Iterable[Path | str], ids: Iterable[str] = (), sheet: DataSheet | None = None
+    ) -> None:
+        self._sheet = sheet
         self.runs = [Path(runs)] if isinstance(runs, Path | str) else [Path(run) for run in runs]
         self.names = list(ids)
         self._known = pa.array(self.names, pa.string())
@@ -172,8 +178,11 @@ class Record:
     def _to_estimates(self, table: pa.Table) -> Estimates:
         region = table["region"].combine_chunks()
         flat = region.flatten()
+        if not self._sheet and (self.runs[0] / RUN_FILE).exists():
+            self._sheet = load_run_scenario(self.runs[0]).sheet
         return Estimates(
             self.names,
+            bound_m_per_s=self._sheet.terrain.max_speed_m_per_day / DAY_S if self._sheet else math.inf,
             stake=self.places(table["stake"]),
             lobes=region.value_lengths().fill_null(0).to_numpy().astype(np.int64),
             ellipses=np.column_stack([flat.field(part.name).to_numpy(zero_copy_only=False) for part in ELLIPSE]),
@@ -213,4 +222,4 @@ def _load(table: str, chunk: _Chunk) -> pa.Table:
     if not isinstance(chunk.source, Path):
         return chunk.source
     with parquet.reading(chunk.source) as file:
-        return parquet.read_group(file, chunk.group, SCHEMAS[table], SINGLE)
+        return parquet.read_group(file, chunk.group, SCHEMAS[table], DEFAULTS)

@@ -195,4 +195,4 @@ def open_run(runs: Sequence[Path], faults: Path | None = None, tables: Container
     # What the machines and writers say is read first, so that the record is at least as new.
     machines = read_machines(runs, scenario.stakes, end_s)
     written_s = written_by_all_s(runs) if read_run(runs[0]).get("engine") == "sim" else math.inf
-    return Run(scenario, Record(runs, scenario.stakes.ids), machines, incidents, written_s, missing)
+    return Run(scenario, Record(runs, scenario.stakes.ids, scenario.sheet), machines, incidents, written_s, missing)

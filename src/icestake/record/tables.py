@@ -23,6 +23,7 @@ SCHEMAS = {
             ("epoch", pa.int64()),
             *((name, pa.float64()) for name in ("age_s", "x", "y", "vx", "vy", "growth_m_per_s")),
             ("region", pa.list_(ELLIPSE)),
+            ("slack_m", pa.float64()),
         ]
     ),
     "traffic": pa.schema([_TIME, _STAKE, ("bytes", pa.int64())]),
@@ -41,7 +42,7 @@ SCHEMAS = {
     "uncollected": pa.schema([_TIME, _STAKE, ("share", pa.float64())]),
     "faults": pa.schema([("fault", pa.int64()), _STAKE]),
 }
-SINGLE = {"count": 1, "first_s": math.nan, "last_s": math.nan}  # for the acks of a record that has no such columns
+DEFAULTS = {"count": 1, "first_s": math.nan, "last_s": math.nan, "slack_m": 0.0}  # for a record without these columns
 
 
 @dataclass

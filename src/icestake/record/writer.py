@@ -51,6 +51,7 @@ class RecordWriter:
         rows.ints.append(estimate.epoch)
         rows.floats.append(t_s)
         rows.floats.extend(estimate[1:7])
+        rows.floats.append(estimate.slack_m)
         rows.texts.append(stake)
         rows.lobes.append(len(estimate.region))
         for ellipse in estimate.region:

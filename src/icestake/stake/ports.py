@@ -11,6 +11,7 @@ from typing import Literal, NamedTuple, Protocol, Self
 
 DAY_S = 86400.0
 ADDRESS_BYTES = 6
+LEAST_GROWTH = 0.1  # of the speed bound: a region without evidence grows so fast, whatever its slack
 USABLE_REACH_M = 5.0  # for maps and checks. No rule that shapes an estimate may know it
 
 
@@ -186,6 +187,26 @@ class Estimate(NamedTuple):
     vy: float
     growth_m_per_s: float
     region: tuple[Ellipse, ...]
+    slack_m: float = 0.0  # growth that the region holds already
+
+    def grown_m(self, dt_s: float, bound_m_per_s: float) -> float:
+        """What each semi-axis gains in `dt_s`."""
+        least_m_per_s = min(self.growth_m_per_s, LEAST_GROWTH * bound_m_per_s)
+        return max(self.growth_m_per_s * dt_s - self.slack_m, least_m_per_s * dt_s)
+
+    def carried(self, dt_s: float, bound_m_per_s: float, more_m: float = 0.0) -> "Estimate":
+        """As it stands `dt_s` later. `more_m` is added to each semi-axis, and taken from the slack as well."""
+        epoch, age_s, x, y, vx, vy, growth, lobes, slack_m = self
+        dx, dy, grown_m = vx * dt_s, vy * dt_s, self.grown_m(dt_s, bound_m_per_s)
+        slack_m, grown_m = max(slack_m - (growth * dt_s - grown_m) - more_m, 0.0), grown_m + more_m
+        region = tuple([Ellipse(u + dx, v + dy, a + grown_m, b + grown_m, theta) for u, v, a, b, theta in lobes])
+        return Estimate(epoch, age_s + dt_s, x + dx, y + dy, vx, vy, growth, region, slack_m)
+
+    def as_row(self) -> dict[str, object]:
+        """The columns of estimates/, as plain numbers."""
+        numbers = {name: float(value) for name, value in self._asdict().items() if name != "region"}
+        region = [dict(zip(Ellipse._fields, map(float, lobe), strict=True)) for lobe in self.region]
+        return {**numbers, "epoch": int(self.epoch), "region": region}
 
 
 class Alarm(NamedTuple):

@@ -2,6 +2,7 @@ import pytest
 
 from tests.record.planted import BOX, GROWTH, Planted, breaches, disc, fault, grown, only
 
+BOUND_M_PER_S = 3 / 86400
 SILENCE = fault("silence", 3, 4, [5])
 
 
@@ -142,3 +143,19 @@ def test_a_frame_that_was_in_flight_when_a_restarted_stake_was_cut_off_is_eviden
     assert not [
         each for each in breaches(run.check(only(range(8, 15), [5], lambda i, _: disc(i)))) if each[0] == "widening"
     ]
+
+
+def test_slack_absorbs_growth_once(tmp_path):
+    def check(name, is_spent):
+        def edit(number, i, estimate):
+            if i != 5 or not 2 <= number <= 6:
+                return estimate
+            fresh = disc(5)._replace(epoch=estimate.epoch, growth_m_per_s=10 * GROWTH, slack_m=1.0)
+            now = fresh.carried(60.0 * (number - 2), BOUND_M_PER_S)
+            return now if is_spent else now._replace(slack_m=1.0)
+
+        (tmp_path / name).mkdir()
+        return Planted(tmp_path / name, stakes=8, faults=[SILENCE]).check(edit)
+
+    assert check("spent", True).holds
+    assert breaches(check("kept", False))[0] == ("widening", "slack", 3, "s5")

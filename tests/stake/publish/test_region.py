@@ -97,7 +97,8 @@ def test_a_long_silence_slows_a_regions_growth_and_each_region_holds_the_last():
     assert last.vx == 0 and bound <= last.growth_m_per_s < 0.92 * first.growth_m_per_s  # its heading was borrowed
     for before, after in itertools.pairwise(estimates):
         assert after.region[0].x == pytest.approx(before.region[0].x + 60.0 * before.vx)
-        assert after.region[0].a > before.region[0].a + 60.0 * before.growth_m_per_s
+        assert after.region[0].a > before.region[0].a + before.grown_m(60.0, bound)
+        assert after.region[0].a - after.slack_m > before.region[0].a - before.slack_m + 60.0 * before.growth_m_per_s
     assert each.publish(60.0 * len(estimates), heard=True).vx == pytest.approx(first.vx, rel=0.01)
 
 
@@ -123,7 +124,7 @@ def test_between_rare_fixes_only_a_real_change_ends_a_regions_growth(world, is_n
     each = publisher([mode], LARGE, fixed_s=0.0)[0]
     before = each.publish(0.0, True)
     mode.world = Gaussian(*world, 0j)
-    after, carried_m = each.publish(3600.0, True), before.region[0].a + 3600.0 * before.growth_m_per_s
+    after, carried_m = each.publish(3600.0, True), before.region[0].a + before.grown_m(3600.0, LARGE.bound_m_per_s)
     assert (after.x == after.y == 0 and after.region[0].a == pytest.approx(carried_m, abs=0.001)) != is_news
     assert after.age_s == 0  # or it would pass for a stake that has heard nothing
 

@@ -56,6 +56,15 @@ def test_silent_stakes_do_not_trust_a_heading_that_was_measured_above_a_bend(tmp
     assert judged(tmp_path, plot, rounds=480, fault=[silence]).covered[-1].all()
 
 
+@pytest.mark.parametrize("dies_in_round", [None, 100, 130])
+def test_slack_holds_a_surge_to_the_bound_that_a_storm_hides_and_outlasts_its_stake(tmp_path, dies_in_round):
+    plot = Plot(8, 6, lambda z: 14.0 + 0 * z, round_s=60, bound=25.0)
+    faults = [plot.fault("silence", 100, None, EVERYONE), plot.fault("surge", 100, None, EVERYONE, factor=1.785)]
+    faults += [plot.fault("crash", dies_in_round, None, EVERYONE)] if dies_in_round else []
+    reach_m = np.median(judged(tmp_path, plot, rounds=400, fault=faults).reach_m, axis=1)
+    assert reach_m[125] - reach_m[100] < 0.1  # the ice has moved by 0.43 m
+
+
 def test_stakes_that_restart_after_their_ice_slipped_do_not_claim_their_old_place(tmp_path, request):
     plot = Plot(9, 5, lambda z: 1.4j + 0 * z, round_s=1800, bound=14.1, among=lambda z: z.real < -30)
     east = plot.select(plot.places.real > -20)

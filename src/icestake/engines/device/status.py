@@ -9,7 +9,7 @@ from icestake.engines.device.clock import Clock
 from icestake.engines.device.config import Config
 from icestake.engines.device.gps import Receiver
 from icestake.engines.device.radio import HOUR_S, Radio
-from icestake.stake.ports import Estimate, Output, address
+from icestake.stake.ports import DAY_S, Estimate, Output, address
 
 _MUTE_ROUNDS = 2.5
 _MISSED_FIXES = 2.5
@@ -84,12 +84,7 @@ class Status:
 
     def _carried(self, estimate: Estimate) -> dict[str, Any]:
         """The estimate as it stands now, however long ago the last wake was."""
-        since_s = self._clock.timer_s() - self._woke_s
-        dx, dy, more_m = estimate.vx * since_s, estimate.vy * since_s, estimate.growth_m_per_s * since_s
-        region = [
-            each._replace(x=each.x + dx, y=each.y + dy, a=each.a + more_m, b=each.b + more_m)
-            for each in estimate.region
-        ]
-        now = estimate._replace(x=estimate.x + dx, y=estimate.y + dy, age_s=estimate.age_s + since_s)
-        reach_m = max(math.hypot(each.x - now.x, each.y - now.y) + max(each.a, each.b) for each in region)
-        return now._asdict() | {"region": [each._asdict() for each in region], "reach_m": reach_m}
+        bound_m_per_s = self._told.sheet.terrain.max_speed_m_per_day / DAY_S
+        now = estimate.carried(self._clock.timer_s() - self._woke_s, bound_m_per_s)
+        reach_m = max(math.hypot(each.x - now.x, each.y - now.y) + max(each.a, each.b) for each in now.region)
+        return now.as_row() | {"reach_m": reach_m}

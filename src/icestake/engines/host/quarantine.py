@@ -7,7 +7,7 @@ from pathlib import Path
 from icestake.errors import UserError
 from icestake.files import listed
 from icestake.record.journal import DAMAGED
-from icestake.record.tables import SCHEMAS, SINGLE
+from icestake.record.tables import DEFAULTS, SCHEMAS
 from icestake.storage import parquet
 
 log = logging.getLogger(__name__)
@@ -23,7 +23,7 @@ def set_aside_damaged(run: Path) -> bool:
             try:
                 with parquet.reading(path) as file:
                     if table != "estimates":
-                        parquet.read_all(file, SCHEMAS[table], SINGLE)
+                        parquet.read_all(file, SCHEMAS[table], DEFAULTS)
             except UserError as error:
                 if getattr(error.__cause__, "errno", None) not in _OF_DAMAGE:
                     raise

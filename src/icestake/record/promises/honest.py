@@ -20,8 +20,9 @@ MOST_ELLIPSES = 8
 
 def check_form(run: Run, rows: Estimates, verdict: Verdict) -> None:
     """An estimate that is not one, by the contract, cannot be honest."""
-    numbers = rows.age_s + rows.x + rows.y + rows.vx + rows.vy + rows.growth_m_per_s
+    numbers = rows.age_s + rows.x + rows.y + rows.vx + rows.vy + rows.growth_m_per_s + rows.slack_m
     bad = ~np.isfinite(numbers) | (rows.growth_m_per_s < 0) | (rows.lobes < 1) | (rows.lobes > MOST_ELLIPSES)
+    bad |= rows.slack_m < 0
     _, _, a, b, _ = rows.ellipses.T
     bad[rows.owner[~np.isfinite(rows.ellipses @ np.ones(5)) | (a < 0) | (b < 0)]] = True
     for row in np.flatnonzero(bad)[: verdict.room("form", int(bad.sum()))]:

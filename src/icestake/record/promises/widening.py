@@ -8,15 +8,14 @@ from collections.abc import Callable
 
 import numpy as np
 
-from icestake.record.containment import contains, covers_box
+from icestake.record.containment import TOLERANCE_M, contains, covers_box
 from icestake.record.estimates import Estimates
 from icestake.record.promises.reach import Reach
 from icestake.record.run import DOWN, Incident, Run
 from icestake.record.scores import Scores
 from icestake.record.verdict import Verdict
-from icestake.stake.ports import DAY_S
+from icestake.stake.ports import DAY_S, LEAST_GROWTH
 
-GROWTH_SHARE = 0.1
 PARTITION_AFTER_ROUNDS = 30
 PARTITION_STEP_ROUNDS = 10
 AGE_TOLERANCE_S = 0.01
@@ -29,7 +28,7 @@ class Widening:
     def __init__(self, run: Run) -> None:
         self.run, self._reach = run, Reach(run)
         self.verdict = Verdict(figures={"estimates_without_evidence": 0})
-        self.least_growth = GROWTH_SHARE * run.scenario.sheet.terrain.max_speed_m_per_day / DAY_S
+        self.least_growth = LEAST_GROWTH * run.scenario.sheet.terrain.max_speed_m_per_day / DAY_S
         count = len(run.ids)
         self._t_s = np.full(count, -np.inf)
         self._age_s = np.full(count, np.nan)
@@ -56,9 +55,12 @@ class Widening:
         quiet = silenced | unheard
         follows = quiet & ~wiped & np.isfinite(before_s)
         shrunk = follows & ~blank
+        regained = np.zeros(len(rows), bool)
         if shrunk.any():
             now, last = rows.take(shrunk), earlier.take(np.searchsorted(earlier.stake, stake[shrunk]))
-            shrunk[shrunk] = ~contains(now, last.carried(now.t_s))
+            last = last.carried(now.t_s)
+            regained[shrunk] = now.slack_m > last.slack_m + TOLERANCE_M
+            shrunk[shrunk] = ~contains(now, last)
         slow = quiet & ~blank & ~(rows.growth_m_per_s >= self.least_growth * (1 - 1e-9))
 
         def report(clause: str, broken: np.ndarray, describe: Callable[[int], str]) -> None:
@@ -68,6 +70,7 @@ class Widening:
         report("epoch", rows.epoch < old_epoch, lambda row: f"epoch fell from {old_epoch[row]} to {rows.epoch[row]}")
         report("box", wiped & ~blank, lambda _: "after losing its disk it did not start from the survey box")
         report("containment", shrunk, lambda _: "with no new evidence, its region does not contain the one before")
+        report("slack", regained, lambda _: "with no new evidence, slack_m is not less by the growth it absorbed")
         report(
             "growth",
             slow,

@@ -214,8 +214,7 @@ class Timekeeper:
             kept_m_per_s = self._fastest_m_per_s * (estimate.age_s > self._age_s)
             self._fastest_m_per_s = max(estimate.growth_m_per_s + math.hypot(estimate.vx, estimate.vy), kept_m_per_s)
             more_m, self._age_s = 1.02 * (self._blind_s + drifted_s) * self._fastest_m_per_s, estimate.age_s
-            region = tuple(each._replace(a=each.a + more_m, b=each.b + more_m) for each in estimate.region)
-            estimate = estimate._replace(age_s=estimate.age_s + self._doubt_s + drifted_s, region=region)
+            estimate = estimate.carried(0.0, 0.0, more_m)._replace(age_s=estimate.age_s + self._doubt_s + drifted_s)
         epoch = math.floor(max(self._least_epoch, self._epoch_from_s + self._timer_s))
         return estimate if epoch == estimate.epoch else estimate._replace(epoch=epoch)
 

@@ -147,16 +147,13 @@ class Publisher:
         return model.box_radius_m + 1.0 + 1.01 * BOX_GROWTH * model.bound_m_per_s * now_s
 
     def _carried(self, last: Estimate, dt: float, epoch: int, age_s: float) -> Estimate:
-        _, _, x, y, vx, vy, growth, lobes = last
-        dx, dy, grown_m = vx * dt, vy * dt, growth * dt * 1.001 + 1e-6
-        region: tuple[Ellipse, ...] = ()
-        for lobe_x, lobe_y, a, b, theta in lobes:
-            region += (_new(Ellipse, (lobe_x + dx, lobe_y + dy, a + grown_m, b + grown_m, theta)),)
+        more_m = last.growth_m_per_s * dt * 0.001 + 1e-6  # against rounding, and a timer that runs slow
+        _, _, x, y, vx, vy, growth, region, slack_m = last.carried(dt, self._model.bound_m_per_s, more_m)
         self._carried_s += dt
         if (vx or vy) and not self._is_silent and self._carried_s > self._silent_s:
             vx, vy, growth = _motion(*self._velocity_fit.for_silence(complex(vx, vy)))
             self._is_silent = True
-        return _new(Estimate, (epoch, age_s, x + dx, y + dy, vx, vy, growth, region))
+        return _new(Estimate, (epoch, age_s, x, y, vx, vy, growth, region, slack_m))
 
     def _fresh(self, now_s: float, epoch: int) -> Estimate | None:
         model, belief = self._model, self._belief
@@ -192,7 +189,8 @@ class Publisher:
             or not _reach_m(region, centre.real, centre.imag) < min(self._circle_m(now_s), model.room_m) - 1.0
         ):
             return None
-        return _new(Estimate, (epoch, 0.0, *region[0][:2], *_motion(velocity, growth), region))
+        slack_m = _snap(slack.MOTION_SHARE * region[0].b) if len(modes) == len(region) == 1 and not offset_m else 0.0
+        return _new(Estimate, (epoch, 0.0, *region[0][:2], *_motion(velocity, growth), region, slack_m))
 
     def _tilted(self, region: tuple[Ellipse, ...], tilted_m: float) -> tuple[Ellipse, ...]:
         """Allows for stale altitudes, which do nothing to a stake's own fix."""

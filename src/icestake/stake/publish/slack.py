@@ -14,6 +14,7 @@ RISK = 0.015  # that the error is beyond the radius
 BIAS = 1.4, 2.4  # in a very large survey and in a small one, in standard deviations of one fix and one range
 SHARED = 3.0  # deviations of the error that all receivers share, which would take every stake out of its region at once
 BESIDE_BIAS = 1.5  # standard deviations: so large a bias is rare, and seldom meets an error that is rare too
+MOTION_SHARE = 0.4  # of a semi-axis of 3 deviations. The ice moves one way, and 1.8 hold 95% of the error on that side
 
 
 def bias_m(model: Model) -> float:

@@ -36,7 +36,7 @@ from icestake.engines.host.transport.network import Network
 from icestake.engines.host.transport.packets import Kind
 from icestake.errors import LaterError, UserError
 from icestake.files import write_whole
-from icestake.stake.ports import Ellipse, Estimate, Reading
+from icestake.stake.ports import Estimate, Reading
 from icestake.storage.ack_log import Ack
 from icestake.storage.copies import DISKS
 from icestake.storage.retirements import note_complete
@@ -124,10 +124,7 @@ class ControlServer:
         elif self._is_stale(t_s):
             self.absent(ticket, "has no recent estimate: its host was paused, or is overloaded")
         elif held := self._tickets.pop(ticket, None):
-            estimate = Estimate._make(row)
-            region = [Ellipse._make(map(float, ellipse))._asdict() for ellipse in estimate.region]
-            numbers = dict(zip(Estimate._fields[1:-1], map(float, estimate[1:-1]), strict=True))
-            answer = {"t_s": t_s, "epoch": int(estimate.epoch), **numbers, "region": region}
+            answer = {"t_s": t_s, **Estimate._make(row).as_row()}
             held[1]({"done": answer | {"host": self._share.index, "pid": pid}})
 
     def submitted(

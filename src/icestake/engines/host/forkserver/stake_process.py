@@ -98,7 +98,7 @@ class StakeProcess:
             self._send("allows", output.answers)
         if output.lone:
             self._send("alone_with", list(map(tuple, output.lone)))
-        self._estimate = (*estimate[:-1], tuple(map(tuple, estimate.region)))
+        self._estimate = (*estimate[:7], tuple(map(tuple, estimate.region)), *estimate[8:])
         self._send("spoke", payloads, self._estimate, list(map(tuple, acks)), notes, list(map(tuple, output.alarms)))
         if self._open:
             self._follow_up()
