@@ -5,7 +5,7 @@ import sys
 
 SCRIPT = """
 import os
-from icestake.engines.host import heap, stake_code, stake_process
+from icestake.engines.host.forkserver import heap, stake_code, stake_process
 
 def hot(values, power=2):
     return [(lambda: value**power)() for value in values]
@@ -34,7 +34,8 @@ def test_settling_moves_only_the_code_that_ran_and_its_rehearsal_leaves_no_file(
 SHEDDING = """
 import os
 import numpy as np
-from icestake.engines.host import heap, system
+from icestake.engines.host import system
+from icestake.engines.host.forkserver import heap
 from icestake.engines.host.forkserver.stake_code import snapshot
 
 def own_mib():
