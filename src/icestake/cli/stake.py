@@ -35,7 +35,7 @@ def _print_unit(context: click.Context, _: click.Parameter, is_asked: bool) -> N
 @click.option("--data", metavar="DIR", help="With --write: the folder of its disk.")
 @click.option("--secret", metavar="FILE", help="With --write: the file that holds the survey's secret.")
 @click.option("--json", "as_json", is_flag=True, help="Print --status as JSON. A running stake prints it each round.")
-@click.option("--speedup", type=click.FloatRange(1, 1000), default=1.0, help="Only for a bench with emulated radios.")
+@click.option("--speedup", type=click.FloatRange(1, 1000), help="Replaces devices.speedup. Only for emulated radios.")
 @click.option(
     "--unit", is_flag=True, is_eager=True, expose_value=False, callback=_print_unit, help="Print the systemd unit."
 )
@@ -47,7 +47,7 @@ def command(
     write: str | None,
     scenario: str | None,
     as_json: bool,
-    speedup: float,
+    speedup: float | None,
     **devices: str | None,
 ) -> None:
     """Run one real stake on this computer until it is stopped, or do one of the things below."""
@@ -85,7 +85,7 @@ def command(
         logging.getLogger("icestake").setLevel(logging.INFO)
         signal.signal(signal.SIGTERM, signal.default_int_handler)
         with suppress(KeyboardInterrupt):  # a stake may stop at any instant
-            station.run(config, speedup, _print_line if as_json else None)
+            station.run(config, speedup or config.devices.speedup, _print_line if as_json else None)
 
 
 def _print_line(report: Mapping[str, Any]) -> None:

@@ -1,6 +1,5 @@
 """A handheld's map as a file: the ground that stakes vouched for, until when, and what to keep away from."""
 
-from collections.abc import Sequence
 from pathlib import Path
 from typing import Annotated, Literal
 
@@ -81,6 +80,17 @@ class HandheldMap(_Part):
         until = " and in part until ".join(map(time_text, times_s))
         return f"{ground.clear_km2:,.2f} km² of ground clear, until {until}"
 
+    def with_chart(self, chart: Chart, t_s: float, at: tuple[float, float]) -> "HandheldMap":
+        """This blank map, with what a handheld has heard."""
+        heard = [
+            Avoided(kind="crevasse", name="opening links", area=shape_of(chart, chart.opening)),
+            Avoided(kind="vanished", name="reported by its neighbours", area=shape_of(chart, chart.lost)),
+        ]
+        times_s = np.unique(chart.until_s[chart.until_s > t_s]).tolist()
+        clear = [Word(until_s=until_s, area=shape_of(chart, chart.until_s == until_s)) for until_s in times_s]
+        hazards = [each for each in (*heard, *self.hazards) if not each.area.is_empty]
+        return self.model_copy(update={"t_s": t_s, "at": at, "clear": clear, "hazards": hazards})
+
     def save(self, path: Path) -> None:
         with replacing(path) as scratch:
             scratch.write_text(self.model_dump_json(indent=1) + "\n", encoding="utf-8")
@@ -92,27 +102,27 @@ def vouched_xy(chart: Chart) -> np.ndarray:
     return (np.column_stack([column, row]) + 0.5) * chart.cell_m + (chart.corner.real, chart.corner.imag)
 
 
-def from_chart(chart: Chart, t_s: float, at: tuple[float, float], survey: Survey) -> HandheldMap:
-    """Rock and steep ice are no news, so they come from the survey's own files, as a team would carry them."""
-    hazards: Sequence[Hazard] = [
-        Hazard("crevasse", "opening links", shape_of(chart, chart.opening)),
-        Hazard("vanished", "reported by its neighbours", shape_of(chart, chart.lost)),
-        *survey.fixed_hazards,
-    ]
-    times_s = np.unique(chart.until_s[chart.until_s > t_s]).tolist()
+def blank_map(name: str, ground: Ground) -> HandheldMap:
+    """What a team carries with it. Rock and steep ice are no news, so they come from the survey's own files."""
     return HandheldMap(
         format="icestake handheld map",
         version=1,
-        survey=survey.name,
-        crs=survey.crs,
-        box=survey.box,
-        map_scale=survey.map_scale,
-        t_s=t_s,
-        at=at,
-        clear=[Word(until_s=until_s, area=shape_of(chart, chart.until_s == until_s)) for until_s in times_s],
-        hazards=[Avoided(kind=kind, name=name, area=area) for kind, name, area in hazards if not area.is_empty],
-        outline=survey.terrain.ice,
+        survey=name,
+        crs=ground.crs,
+        box=ground.box,
+        map_scale=ground.map_scale,
+        t_s=0.0,
+        at=ground.box[:2],
+        clear=[],
+        hazards=[Avoided(kind=kind, name=about, area=area) for kind, about, area in ground.hazards],
+        outline=ground.outline,
     )
+
+
+def from_chart(chart: Chart, t_s: float, at: tuple[float, float], survey: Survey) -> HandheldMap:
+    nothing, ice = shapely.Polygon(), survey.terrain.ice
+    ground = Ground(0.0, survey.crs, survey.box, nothing, survey.fixed_hazards, ice, map_scale=survey.map_scale)
+    return blank_map(survey.name, ground).with_chart(chart, t_s, at)
 
 
 def read_handheld_map(path: Path) -> HandheldMap:

@@ -2,6 +2,7 @@
 
 import dataclasses
 import tomllib
+from collections.abc import Mapping
 from datetime import datetime
 from itertools import combinations
 from pathlib import Path
@@ -51,6 +52,7 @@ class Devices(Table):
     altimeter_baud: int = Field(default=9600, gt=0, le=10_000_000)
     data: str = Field(default=DATA, min_length=1)
     secret: str | None = Field(default=None, min_length=1)
+    speedup: float = Field(default=1.0, ge=1, le=1000)  # only for emulated devices
 
     @field_validator("radio")
     @classmethod
@@ -74,7 +76,7 @@ class Devices(Table):
         return self
 
 
-class _File(Table):
+class StakeFile(Table):
     id: str = Field(min_length=1)
     altitude_m: float = Field(ge=ALTITUDES_M[0], le=ALTITUDES_M[1])
     box: list[float]
@@ -139,7 +141,10 @@ class Config(NamedTuple):
 
 
 def load_config(path: Path) -> Config:
-    file = read_document(path, _File)
+    return config_of(read_document(path, StakeFile), path)
+
+
+def config_of(file: StakeFile, path: Path) -> Config:
     x0, y0, x1, y1 = file.box
     try:
         scale = survey_scale(file.crs, np.array([[x0, y0], [x0, y1], [x1, y0], [x1, y1]]), file.altitude_m)
@@ -158,16 +163,13 @@ def load_config(path: Path) -> Config:
     return Config(told, file.crs, file.start, file.devices.model_copy(update=whole), file.survey)
 
 
-def config_text(scenario: "Scenario", stake_id: str, devices: dict[str, str]) -> str:
-    """The config of one of a scenario's stakes, which is told no more than in a run.
+def shared_settings(scenario: "Scenario") -> dict[str, Any]:
+    """What every radio of a survey is told, which is no more than in a run.
 
     Where the scenario leaves a key to a default that is kinder than real hardware, it gets the realistic value.
     """
     from icestake.world.scenario import SCENARIO_FILE  # too large for a running stake to load
 
-    row = scenario.stakes.index.get(stake_id)
-    if row is None:
-        raise UserError(f"{scenario.name} has no stake {stake_id!r}; its first is {scenario.stakes.ids[0]!r}")
     if scenario.crs is None:
         raise UserError(f'{scenario.name} needs the CRS of its x and y, such as crs = "EPSG:32632", to use real GPS')
     if scenario.start is None:
@@ -181,10 +183,20 @@ def config_text(scenario: "Scenario", stake_id: str, devices: dict[str, str]) ->
     if scenario.map_scale == 1.0:  # a simulation may ignore a scale this close to 1, but real radios do not
         places = scenario.stakes.xy[~np.isnan(scenario.stakes.x)]
         sheet["terrain"]["map_scale"] = survey_scale(scenario.crs, places, float(np.median(scenario.stakes.z)))
+    named = {"survey": scenario.survey} if scenario.survey else {}
+    frame = {"box": scenario.box, **named, "round_s": scenario.round_s, "crs": scenario.crs, "start": scenario.start}
+    return frame | sheet
+
+
+def config_text(
+    scenario: "Scenario", stake_id: str, devices: Mapping[str, object], shared: dict[str, Any] | None = None
+) -> str:
+    """The config of one of a scenario's stakes. `shared` saves working out `shared_settings` again."""
+    row = scenario.stakes.index.get(stake_id)
+    if row is None:
+        raise UserError(f"{scenario.name} has no stake {stake_id!r}; its first is {scenario.stakes.ids[0]!r}")
     usual = {"radio": "/dev/ttyUSB0", **({"gps": "/dev/ttyACM0"} if scenario.stakes.gps[row] else {}), "data": DATA}
     usual |= {"altimeter": "/dev/ttyUSB1"} if scenario.sheet.terrain.altimeter == "live" else {}
-    altitude_m = float(scenario.ice.altitudes(scenario.stakes.planted_s)[row])
-    document: dict[str, Any] = {"id": stake_id, "altitude_m": altitude_m, "box": scenario.box}
-    document |= {"survey": scenario.survey} if scenario.survey else {}
-    document |= {"round_s": scenario.round_s, "crs": scenario.crs, "start": scenario.start, "devices": usual | devices}
-    return tomli_w.dumps(document | sheet)
+    altitude_m = float(scenario.ice.altitudes(scenario.stakes.planted_s[row], np.array([row]))[0])
+    own = {"id": stake_id, "altitude_m": altitude_m, "devices": {**usual, **devices}}
+    return tomli_w.dumps(own | (shared or shared_settings(scenario)))
