@@ -119,3 +119,13 @@ def test_written_stakes_read_back_exactly(tmp_path_factory, ids, value):
     stakes = read_stakes(path)
     assert (stakes.ids, stakes.groups, stakes.gps.tolist()) == (ids, groups, gps.tolist())
     assert (stakes.xy == value).all() and (stakes.planted_s == abs(value)).all()
+
+
+def test_gateways_are_written_back_only_if_there_are_any(tmp_path):
+    path = tmp_path / "stakes.csv"
+    path.write_text("id,x,y,gps,Gateway\na,0,0,1,\nb,9,0,0,TRUE\n")
+    write_stakes(path, read_stakes(path))
+    assert read_stakes(path).gateway.tolist() == [False, True]
+    path.write_text("id,x,y,gps,gateway\na,0,0,1,0\n")
+    write_stakes(path, read_stakes(path))
+    assert "gateway" not in path.read_text()

@@ -113,6 +113,7 @@ class StakeConfig:
     without: frozenset[str] = frozenset()  # defences that a benchmark has switched off
     replayed: bool = False  # ranging returns field readings from a file, each of which is kept as it is
     survey: str = ""  # its name, start and CRS, which keep it apart from others on the same channel
+    is_gateway: bool = False  # it has an uplink to the office
 
 
 class Fix(NamedTuple):

@@ -18,7 +18,7 @@ from icestake.world.sheet import Sheet, read_sheet
 
 STAKE_COLUMNS = ("id", "x", "y", "gps")
 OPTIONAL_STAKE_COLUMNS = ("z", "vx_m_per_day", "vy_m_per_day", "group", "planted_s")
-CLIMB = "vz_m_per_day"
+CLIMB, GATEWAY = "vz_m_per_day", "gateway"
 UNIX_FROM_S = 5e8  # 1985 as a Unix time, and longer than any survey
 _NO_RANGE = {"", "na", "n/a", "#n/a", "nan", "null"}  # how loggers and spreadsheets write a failed exchange
 _DATE = re.compile(r"\d[-/:]\d")
@@ -40,6 +40,7 @@ class Stakes:
     lines: Sequence[int] = ()  # in the file, if there is one
     ignored: Sequence[str] = ()  # the file's other columns
     vz_m_per_day: np.ndarray | None = None  # None if it is 0 for all
+    gateway: np.ndarray | None = None  # whether each has an uplink to the office; None if none has
 
     def __len__(self) -> int:
         return len(self.ids)
@@ -76,7 +77,7 @@ class Readings:
 
 
 def read_stakes(path: Path | str) -> Stakes:
-    sheet = read_sheet(Path(path), STAKE_COLUMNS, OPTIONAL_STAKE_COLUMNS, exact=[CLIMB])
+    sheet = read_sheet(Path(path), STAKE_COLUMNS, OPTIONAL_STAKE_COLUMNS, exact=[CLIMB, GATEWAY])
     ids = sheet.texts("id")
     _refuse_repeats(sheet.path, sheet.lines, ids)
     x, y, z, vx, vy, vz, planted_s = sheet.numbers(
@@ -88,8 +89,8 @@ def read_stakes(path: Path | str) -> Stakes:
     _refuse_any(sheet, np.isnan(z) & np.nan_to_num(z).any(), "z is empty, but other stakes have an altitude")
     _refuse_any(sheet, planted_s < 0, "planted_s is negative")
     groups = [tuple(dict.fromkeys(filter(None, map(str.strip, cell.split("|"))))) for cell in sheet.cells["group"]]
-    climb = vz if vz.any() else None
-    return Stakes(ids, x, y, np.nan_to_num(z), gps, vx, vy, planted_s, groups, sheet.lines, sheet.ignored, climb)
+    rare = [column if column.any() else None for column in (vz, sheet.flags(GATEWAY))]
+    return Stakes(ids, x, y, np.nan_to_num(z), gps, vx, vy, planted_s, groups, sheet.lines, sheet.ignored, *rare)
 
 
 def without_padding(stakes: Stakes, path: Path) -> Stakes:
@@ -105,10 +106,11 @@ def stakes_csv(stakes: Stakes) -> bytes:
     x, y, z, vx, vy, planted_s = ([v if v == v else "" for v in column.tolist()] for column in numbers)
     groups = ["|".join(names) for names in stakes.groups]
     writer = csv.writer(text := io.StringIO(newline=""))
-    climb = {} if stakes.vz_m_per_day is None else {CLIMB: stakes.vz_m_per_day.tolist()}
-    writer.writerow([*STAKE_COLUMNS, *OPTIONAL_STAKE_COLUMNS, *climb])
+    rare = {} if stakes.vz_m_per_day is None else {CLIMB: stakes.vz_m_per_day.tolist()}
+    rare |= {} if stakes.gateway is None else {GATEWAY: stakes.gateway.astype(int).tolist()}
+    writer.writerow([*STAKE_COLUMNS, *OPTIONAL_STAKE_COLUMNS, *rare])
     writer.writerows(
-        zip(stakes.ids, x, y, stakes.gps.astype(int), z, vx, vy, groups, planted_s, *climb.values(), strict=True)
+        zip(stakes.ids, x, y, stakes.gps.astype(int), z, vx, vy, groups, planted_s, *rare.values(), strict=True)
     )
     return text.getvalue().encode()
 
