@@ -85,7 +85,9 @@ class Incarnation:
         self.anchors = anchors = Anchors(neighbours, outbox, model, first_frame_id)
         self._receiver_alarm = ReceiverAlarm(anchors.station, disk, now_s, move is not None)
         alarms.set(own, "gps", self._receiver_alarm.raised)
-        memo = Checkpoint() if move else load_checkpoint(disk, now_s, model)
+        memo = load_checkpoint(disk, now_s, model)
+        if move:  # or a restart would resume from the old place
+            save_checkpoint(disk, now_s, ledger.evidence_s, model, memo := Checkpoint(place=memo.place))
         anchors.beacons.own_echo, anchors.beacons.remembered = memo.track, memo.beacons
         restarted_s = now_s if now_s >= FIRST_BOOT_ROUNDS * model.round_s else None
         new_until_s = new_disk_until_s(disk, restarted_s if ledger.evidence_s is None else None)
@@ -98,7 +100,7 @@ class Incarnation:
             neighbours, anchors.frame, belief.choice, outbox, model, restarted_s, move, move_alarm
         )
         self._kept_jump = RangeBias(self.displacement, disk, now_s, move is not None)
-        self._isolation = IsolationMonitor(neighbours, outbox, model)
+        self._isolation = IsolationMonitor(neighbours, anchors.beacons, outbox, model)
         self._censor = Censor(belief, anchors, outbox, model, own, always="censoring" in without)
         if ledger.evidence_s is None:  # so that age keeps counting even if this life stores nothing else
             save_checkpoint(disk, now_s, now_s, model)
@@ -145,7 +147,6 @@ class Incarnation:
         anchors.beacons.begin_round(now_s)
         self._framer.tick = clock.tick
         self._alarms.set(self._address, "clock", clock.is_clock_wrong)
-        self._alarms.set(self._address, "moved", self.displacement.alarm.stands(now_s))
         self._reception.meet(now_s, messages)
         if now_s >= ledger.idle_until_s:
             self._sync()
@@ -179,6 +180,7 @@ class Incarnation:
         else:
             self._outbox.withdraw(wire.BELIEF, None)  # sending one is taking a step
             payloads, estimate = self._speaker.speak(now_s, self._unheard()), self._publisher.carry(now_s)
+        self._alarms.set(self._address, "moved", self.displacement.alarm.stands(now_s))
         news = self._acks, self.notes, self._alarms.take(), self._used, self._new_fill(), self.ledger.take_lone()
         self._budget.is_needed, self._budget.is_busy = self.ledger.load.needs_air, not self._censor.settled
         self.ledger.admission.is_busy = self._budget.is_busy
@@ -213,7 +215,7 @@ class Incarnation:
             self._censor.tie_point()
         self._reception.repeat(self._outbox)
         self._censor.offer()
-        if self._isolation.may_be_adrift(now_s, self.anchors.beacons.news_s):
+        if self._isolation.may_be_adrift(now_s):
             self._publisher.forget()
         if self._isolation.wants_ranges:
             self._ranger.stir(now_s)
@@ -225,7 +227,7 @@ class Incarnation:
         self._stale_altitude.update(now_s, self._publisher.speed_m_per_s, self.anchors.beacons)
         estimate = self._publisher.publish(now_s, self._heard and not reborn)
         self.anchors.station.tilted_m = self._stale_altitude.error_m
-        self.displacement.compare_place(now_s, estimate)
+        self.displacement.compare_place(now_s, estimate, self.anchors.own_fix)
         if neighbours.every(SAVE_ROUNDS, self._address) and self._heard:
             self._save()
         if self._publisher.evidence_s < (self.ledger.evidence_s or 0.0):  # or a restart would make its age fall

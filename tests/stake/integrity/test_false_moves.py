@@ -37,11 +37,7 @@ def test_a_stake_whose_peers_were_moved_together_does_not_call_itself_moved(tmp_
     assert not judged_with_false_alarms("resumed-beside-a-move", tmp_path)[1]
 
 
-LATE = pytest.mark.xfail(raises=AssertionError, reason="15 rounds after the pause, most have yet to find a new place")
-SOME = pytest.mark.xfail(raises=AssertionError, strict=False, reason="in 10 draws of 16 some are still unnamed")
-
-
-@pytest.mark.parametrize("rounds", [pytest.param(80, marks=LATE), pytest.param(110, marks=SOME)])
+@pytest.mark.parametrize("rounds", [80, 110])
 def test_every_stake_of_a_moved_group_raises_the_alarm(tmp_path, rounds):
     scenario = load_scenario(CASES / "moved-beside-a-pause" / "scenario.toml")
     scenario = replace(scenario, duration_s=rounds * scenario.round_s)
@@ -66,6 +62,5 @@ def test_a_stake_that_is_put_back_at_the_rim_raises_the_alarm_again(tmp_path):
     assert last_moved_round("put-back-at-the-rim", tmp_path) >= 95
 
 
-@pytest.mark.xfail(raises=AssertionError, reason="two links are no sure vote, and its regions there are too wide")
 def test_a_stake_that_is_put_back_from_where_it_had_two_links_raises_the_alarm_again(tmp_path):
     assert last_moved_round("put-back-from-two-links", tmp_path) >= 88

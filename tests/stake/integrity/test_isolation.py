@@ -2,8 +2,9 @@
 
 import pytest
 
+from icestake.stake.ports import address
 from tests.stake.integrity.test_displacement import GPS, settled
-from tests.stake.net import Net, grid, reach_m
+from tests.stake.net import Net, grid, opened, reach_m
 
 GROUP = {f"{column},{row}" for column in (0, 1, 2) for row in range(1, 6)}
 RECEIVERS = ("6,0", "6,6", "4,3", "0,0")  # none is in the group
@@ -55,8 +56,22 @@ def test_a_receiver_that_stops_as_it_is_carried_along_does_not_keep_its_group_op
     assert all(map(carry(net, GROUP).covered, GROUP))
 
 
-@pytest.mark.xfail(raises=AssertionError, reason="it has the inputs of a survey that loses some stakes in an outage")
 def test_two_receivers_that_stop_as_they_are_carried_along_do_not_keep_their_group_open():
     net = Net(grid(7), gps=(*RECEIVERS, "0,2", "0,4")).run(45)
     net.gps = set(RECEIVERS)
     assert all(map(carry(net, GROUP).covered, GROUP))
+
+
+def test_receivers_that_are_carried_off_during_an_outage_do_not_keep_their_group_open():
+    net = Net(grid(7), gps=(*RECEIVERS, "0,2", "0,4")).run(45)
+    net.gps = set()
+    assert all(map(carry(net.run(40), GROUP).covered, GROUP))
+    assert all(map(net.is_open, RECEIVERS))
+
+
+def test_a_peer_that_sends_nothing_but_answers_ranging_is_no_lost_link():
+    """As when it is short of bytes. No anchor is heard either."""
+    net = settled()
+    mute = {address(name) for name in GPS}
+    net.tamper = lambda _, frames: [each for each in frames if not {one.sender for one in opened([each])} & mute]
+    assert all(reach_m(net.run(1).estimate("3,3")) < 10 for _ in range(35))

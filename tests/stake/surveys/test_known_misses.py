@@ -23,7 +23,7 @@ def missed(case: str, reason: str, *marks: pytest.MarkDecorator):
     [
         "unchecked-receiver",
         "wide-strip",
-        missed("group-back-in-its-old-place", "a few stakes of a replanted group take their old places again"),
+        "group-back-in-its-old-place",
         missed("traverses-five-days", "about 1 draw in 150 bends a traverse just out of its regions", LONG),
     ],
 )

@@ -61,8 +61,6 @@ def test_an_unusual_data_sheet_still_maps_the_survey(tmp_path, request, rounds, 
         request.applymarker(
             pytest.mark.xfail(strict=False, reason="on so scarce a radio, mapping takes over ten hours")
         )
-    if keys.get("round_s") == 7.3:
-        request.applymarker(pytest.mark.xfail(reason="peers that are short of bytes pass for a group's lost links"))
     assert report.series["open_share"][-1] >= 0.85
 
 

@@ -103,6 +103,8 @@ class Choice:
 
     def update(self, now_s: float, new_images: bool) -> None:
         self._now_s = now_s
+        if self._anchors.frame.is_wary:  # a wide image, or a peer that was moved too, would admit the old place
+            self._saved, self._resumed = None, False
         self.imaged_s = now_s if new_images else self.imaged_s
         self._was_linked = bool(self.modes) and (self._was_linked or self.links > 1)
         if self.once_two_sided and (patch := self._anchors.frame.patch):
@@ -138,7 +140,8 @@ class Choice:
         saved, meshes, founds = self._saved, self._meshes, is_seated and not self._meshes.tied
         if saved and len(modes) == 1 and modes[0] not in self.modes and (founds or saved.era == meshes.era):
             # With no GPS stake known to be in the mesh yet, the new mode is off by all the drift there has been.
-            near_m = 2.0 + 4.0 * modes[0].width_m + (0.0 if meshes.tied else self._model.bound_m_per_s * self._now_s)
+            drift_m = 0.0 if meshes.tied else self._model.bound_m_per_s * self._now_s
+            near_m = 2.0 + min(4.0 * modes[0].width_m, self._messages.basin_m) + drift_m
             if self._neighbours.round < SAVED_ROUNDS and abs(modes[0].rows[NOW][0] - saved.cloud[0]) < near_m:
                 modes[0].clouds[TOLD] = modes[0].clouds[NOW] = saved.cloud
                 meshes.enter(saved.era)

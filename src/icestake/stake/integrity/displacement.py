@@ -12,12 +12,13 @@ from typing import NamedTuple
 from icestake.stake.bootstrap.local_frame import LocalFrame
 from icestake.stake.bp.choice import Choice
 from icestake.stake.bp.mode import NOW
+from icestake.stake.core.gaussian import Gaussian
 from icestake.stake.integrity.move_alarm import MoveAlarm
 from icestake.stake.integrity.move_notice import MoveNotice
 from icestake.stake.model import Model
 from icestake.stake.ports import DAY_S, Estimate, Reading
 from icestake.stake.radio.link import WILD_SIGMAS, LinkRange, noise_m
-from icestake.stake.radio.neighbours import CHECKED, MODES, RANGE, WIDTH, Neighbours, Peer
+from icestake.stake.radio.neighbours import ABSENT_ROUNDS, CHECKED, MODES, RANGE, WIDTH, Neighbours, Peer
 from icestake.stake.radio.outbox import Outbox
 
 FOOTHOLDS = 3  # checked links that it takes to fix a place, and broken ones to show a move
@@ -61,7 +62,7 @@ class DisplacementMonitor:
         self._neighbours, self._frame, self._choice, self._model = neighbours, frame, choice, model
         self._restarted_s = restarted_s  # None while all stored links are trusted
         self._last, self.alarm = last, alarm
-        self._news = MoveNotice(outbox, last.hops if last else None)
+        self._news = MoveNotice(outbox, model.centre, last.hops if last else None, alarm.shift)
         frame.doubt_silence(bool(last and last.hops))
         self._warned: dict[Peer, int] = {}  # by these peers in the open vote, with the hops that each asks for
         self._sound: set[Peer] = set()  # links that results have shown to hold, in the open vote
@@ -126,7 +127,8 @@ class DisplacementMonitor:
     def hear_warning(self, peer: Peer, body: bytes) -> None:
         """Inside a group that was moved whole, no link breaks. Only its rim can tell the stakes there."""
         self._frame.doubt_silence(any(body[1:2]))
-        self._news.hear(body)
+        if (shift := self._news.hear(body)) and peer.link and not peer.link.disputed and peer not in self._withheld:
+            self.alarm.hear_shift(self._neighbours.heard_s, shift, peer.flat_m)
         known_s = self._neighbours.heard_s - OPEN_ROUNDS * self._model.round_s  # a newcomer speaks of another place
         if any(body[:1]) and peer.link and peer.link.since_s < known_s and self._neighbours.round > OPEN_ROUNDS:
             self._open_vote(self._neighbours.heard_s)
@@ -156,7 +158,10 @@ class DisplacementMonitor:
         return is_due
 
     def _is_silent(self, peer: Peer) -> bool:
-        return self._neighbours.missed_s(peer) > SILENT_ROUNDS * self._model.round_s
+        """Where the budget pays for few heartbeats, a short silence counts only if rangings fail too."""
+        neighbours = self._neighbours
+        round_s = self._model.round_s if peer.tries > 1 else neighbours.absent_s / ABSENT_ROUNDS
+        return neighbours.missed_s(peer) > SILENT_ROUNDS * round_s
 
     def _break(self, peer: Peer, range_m: float, change_m: float) -> None:
         """The first change stands, for a radio's fault may end in a vote."""
@@ -205,13 +210,14 @@ class DisplacementMonitor:
         offs_m = [abs(peer.slant_m - range_m) for peer, range_m in self._former_m.items() if not self._is_silent(peer)]
         return max(offs_m, default=math.inf) < self._noise_m
 
-    def compare_place(self, now_s: float, estimate: Estimate) -> None:
+    def compare_place(self, now_s: float, estimate: Estimate, fix: Gaussian | None) -> None:
         """Call it with each new estimate. While a vote is open, the mesh may be dragging the stake along."""
         choice = self._choice
         if self._frame.is_wary:
             self.alarm.suspect()
         is_held = choice.held and choice.confirmed and not (self._broken_m or self._warned or self._withheld)
-        self.alarm.update(now_s, estimate, choice.modes[0].world if is_held else None)
+        self.alarm.update(now_s, estimate, choice.modes[0].world if is_held else None, fix)
+        self._news.tell(self.alarm.shift)
 
     def _verdict(self, hops: int, is_sure: bool = False, least_m: float = 0.0) -> Move:
         """Unless it is sure, the stake may only be beside others that were moved."""
@@ -348,7 +354,8 @@ class DisplacementMonitor:
         if not changes_m or neighbours.round < self._broke + RIM_ROUNDS:
             return None
         is_rim = lost >= RIM_SIGNS or max(changes_m) - min(changes_m) > 2 * self._noise_m  # radios err alike
-        return self._verdict(WARNING_HOPS) if is_rim else None
+        least_m = min(map(abs, changes_m)) * (len(changes_m) > 1)
+        return self._verdict(WARNING_HOPS, least_m=least_m) if is_rim else None
 
     def _withhold_links(self, restarted_s: float) -> None:
         """A link without a range in the table passes on no belief, baseline or pose.

@@ -4,12 +4,13 @@ It sees just what a partition without GPS sees: some peers fall silent together,
 them. So its regions must hold both accounts. Only its rim has lost peers, so the rim's word is flooded inwards. The
 belief is kept, and is published again with the first news.
 
-One lost link is enough where no GPS stake is heard at all. One that calls without fixes may have been carried along,
-so it takes a second to outweigh a rim of many links.
+Word of the anchors is their news, or the calls of a quorum. Without it one lost link is enough. A rim of many links
+does not wait for calls that may be on their way.
 """
 
 import math
 
+from icestake.stake.gnss.beacons import Beacons
 from icestake.stake.integrity.roll_call import RollCall
 from icestake.stake.model import Model
 from icestake.stake.radio import wire
@@ -20,24 +21,23 @@ from icestake.stake.schedule.stride import Stride
 SILENT, TOGETHER, NO_NEWS = 0.3, 0.4, 0.5  # of the time that makes a peer absent. The last is two stamps of an anchor
 LEAST_LOST, LOST_SHARE = 2, 0.25  # of its links: outages take fewer
 RANGED_SHARE = 0.75  # of the links that are left. A group's own work well, where heavy loss spoils all alike
-LEAST_TRIES = 2  # failed rangings of a silent peer, before others are told of it: one lost heartbeat is common
+LEAST_TRIES = 2  # failed rangings of a silent peer, before it counts as lost: it may only be short of bytes
 LONE_TRIES = 3  # the same, if that one link is to close the group
 CUT_LINKS = 5  # lost by a stake and its peers together. Fewer can be outages, and one such place would close a survey
-CUT_OFF = 0x80  # beside that count: a link was lost somewhere, as the last word of any GPS stake ended
-RECORD_BYTES = 3
+CUT_OFF = 0x80  # beside that count: a link was lost somewhere, as word of the anchors ended
 
 
 class IsolationMonitor:
     """Its record counts the links that the stake has lost at the rim, or is CUT_LINKS once it knows of so many."""
 
-    def __init__(self, neighbours: Neighbours, outbox: Outbox, model: Model) -> None:
+    def __init__(self, neighbours: Neighbours, beacons: Beacons, outbox: Outbox, model: Model) -> None:
         self._neighbours, self._outbox, self._stride = neighbours, outbox, Stride(model.round_s)
-        self.roll_call = RollCall(neighbours.address, model, neighbours.absent_s)
-        self._heard_s = self._news_s = self._word_s = -math.inf  # word is news, or a call
+        self._beacons, self.roll_call = beacons, RollCall(beacons, model, neighbours.absent_s)
+        self._heard_s = self._news_s = self._word_s = -math.inf  # of any peer; of an anchor; that, or of a quorum
         self._company_s = math.inf  # since when it has heard peers. Silence or a pause is no sign of a move
         self._told: dict[Peer, int] = {}  # the peers' counts, since the last news
         self._cut, self._is_cut_off = 0, False  # the second is by anyone's account, since the last word
-        self._said = bytes(RECORD_BYTES)
+        self._said = bytes(1)
         self.wants_ranges = False  # a peer has fallen silent, and only ranging all links can show why
 
     @property
@@ -46,26 +46,26 @@ class IsolationMonitor:
         return any(self._said) and not self._outbox.was_sent(wire.ADRIFT, None)
 
     def hear(self, peer: Peer, body: bytes) -> None:
-        if len(body) == RECORD_BYTES:
+        if body:
             self._told[peer] = body[0] & ~CUT_OFF
             self._is_cut_off |= bool(body[0] & CUT_OFF)
-            self.roll_call.hear(self._neighbours.heard_s, body[1], body[2])
+            self.roll_call.hear(self._neighbours.heard_s, body[1:])
 
-    def may_be_adrift(self, now_s: float, news_s: float) -> bool:
-        """`news_s` is when it last heard from any anchor. Call it in every full wake, before the stake speaks."""
-        neighbours = self._neighbours
+    def may_be_adrift(self, now_s: float) -> bool:
+        """Call it in every full wake, before the stake speaks."""
+        neighbours, news_s = self._neighbours, self._beacons.news_s
         self._stride.note(neighbours.round, now_s)  # stakes that skip wakes speak and hear that much less
         heard_s, absent_s = neighbours.heard_s, neighbours.absent_s * self._stride.rounds
         if heard_s > self._heard_s + NO_NEWS * absent_s:
             self._company_s = heard_s
-        self.roll_call.update(now_s, news_s)
+        self.roll_call.update(now_s)
         word_s = max(news_s, self.roll_call.heard_s)
         if news_s > self._news_s:
             self._told, self._cut = {}, 0
         self._is_cut_off &= word_s <= self._word_s
         self._heard_s, self._news_s, self._word_s = heard_s, news_s, word_s
         is_at_rim = now_s - news_s >= NO_NEWS * absent_s and self._review_rim(absent_s)
-        is_cut_off = self._review_cut_off(now_s - word_s, absent_s)
+        is_cut_off = self._review_cut_off(now_s - word_s - self.roll_call.delay_s, absent_s)
         self._say(bytes((self._cut | CUT_OFF * is_cut_off,)) + self.roll_call.record())
         return is_at_rim or is_cut_off or self._cut == CUT_LINKS
 
@@ -74,13 +74,14 @@ class IsolationMonitor:
         lost, kept = self._parted(self._news_s, absent_s)
         if len(lost) < max(LEAST_LOST, LOST_SHARE * len(lost + kept)) or not self._are_ranged(kept, lost):
             lost = []
-        if not self.roll_call.has_several:
-            cut = max(self._cut, sum(peer.tries >= LEAST_TRIES for peer in lost))
+        lost = [peer for peer in lost if peer.tries >= LEAST_TRIES]
+        if not self.roll_call.has_quorum:
+            cut = max(self._cut, len(lost))
             self._cut = CUT_LINKS if cut + sum(self._told.values()) >= CUT_LINKS else cut
         return bool(lost)
 
     def _review_cut_off(self, wordless_s: float, absent_s: float) -> bool:
-        """Whether no GPS stake is heard, and some link was lost as that began."""
+        """Whether there is no word of the anchors, and some link was lost as that began."""
         self.wants_ranges = False
         if not self._is_cut_off and wordless_s >= TOGETHER * absent_s:
             lost, kept = self._parted(self._word_s, absent_s)
@@ -89,13 +90,14 @@ class IsolationMonitor:
         return self._is_cut_off and wordless_s >= NO_NEWS * absent_s
 
     def _parted(self, since_s: float, absent_s: float) -> tuple[list[Peer], list[Peer]]:
-        """The peers that fell silent at about that time, and those that are left."""
+        """The peers whose frames and ranges ended at about that time, and those that are left."""
         neighbours, span_s = self._neighbours, TOGETHER * absent_s
         if neighbours.heard_s - self._company_s < NO_NEWS * absent_s:
             return [], []
         peers = [peer for peer in neighbours.peers.values() if peer.link and peer.heard_s > since_s - span_s]
         last_s = min(neighbours.heard_s - SILENT * absent_s, since_s + span_s)
-        return [peer for peer in peers if peer.heard_s < last_s], [peer for peer in peers if peer.heard_s >= last_s]
+        lost = [peer for peer in peers if max(peer.heard_s, neighbours.table.item(peer.slot, CHECKED)) < last_s]
+        return lost, [peer for peer in peers if peer not in lost]
 
     def _are_ranged(self, kept: list[Peer], lost: list[Peer]) -> bool:
         """Whether the links that are left have worked since. If not, loss could explain the silence."""
@@ -105,8 +107,9 @@ class IsolationMonitor:
 
     def _say(self, record: bytes) -> None:
         if record != self._said:
+            eager = 3 if record[0] != self._said[0] else 1 + self._neighbours.sparse  # many peers pass a call on
             self._said = record
             if any(record):
-                self._outbox.post(wire.ADRIFT, None, record, eager=3)
+                self._outbox.post(wire.ADRIFT, None, record, eager)
             else:
                 self._outbox.withdraw(wire.ADRIFT, None)

@@ -1,10 +1,12 @@
 """The `moved` alarm: whether a stake now stands elsewhere than the place that it last held.
 
 Votes of links show only the moves that break most of them. So after a restart, a vote or news of a moved group, each
-region that the stake publishes is also compared with its former place.
+region that the stake publishes is also compared with its former place. A stake that finds itself elsewhere tells its
+peers how it was moved, and one range shows each of them whether it was carried along.
 """
 
 import math
+from typing import NamedTuple
 
 from icestake.stake.core.gaussian import Gaussian
 from icestake.stake.model import Model
@@ -12,9 +14,16 @@ from icestake.stake.ports import DAY_S, Estimate
 
 HOME_DEVIATIONS = 3.0  # the former place is a disc of this radius
 UNHELD_REACH = 2.0  # times its size, for a region that is still settling: beside a move these miss by up to 1.6
-AGREED_ROUNDS = (
-    30  # a moved group can take its old place back for this long, so a place that agrees ends nothing sooner
-)
+AGREED_ROUNDS = 30  # a moved group can claim its old place for this long, so a place that agrees ends nothing sooner
+LINK_DEVIATIONS = 5.0  # of a link's error: a range this near to the distance of two former places is unchanged
+
+
+class Shift(NamedTuple):
+    """How a stake was moved."""
+
+    home: complex  # its former place
+    by: complex
+    doubt_m: float  # the radius about `home + by` that holds its new place
 
 
 class MoveAlarm:
@@ -29,6 +38,9 @@ class MoveAlarm:
         self._least_m = 0.0  # how far the stake has gone, if the alarm is right; 0 once it holds its new place
         self._stood = self._is_new = False  # in the last wake; and whether another move has been found since
         self._was_placed = stored is not None  # to within the radio's range
+        self._has_voted = False  # since it last held a place
+        self._is_held = False  # in the last wake
+        self.shift: Shift | None = None  # the sharpest account of its last move
 
     def stands(self, now_s: float) -> bool:
         """Call it once a wake. Between two moves it falls for one wake, since only changes are reported."""
@@ -41,29 +53,59 @@ class MoveAlarm:
         self._is_comparing, self._agreed_s = True, math.inf
 
     def take_vote(self, now_s: float, is_sure: bool, least_m: float) -> None:
-        """A vote has ended a life. One that is not sure waits for the new place, if it knows an old one."""
+        """A vote has ended a life. Its broken links show a move of `least_m`, if several broke.
+
+        One that is not sure waits for the new place, unless the stake has held none that could show such a move.
+        """
         self.suspect()
+        self._has_voted = True
+        is_blind = self._home is None or bool(self._least_m) or self._radius_m(now_s, self._home) > least_m
+        is_sure |= is_blind and least_m > 0
         if is_sure or not self._was_placed:
             self._raised_s, self._least_m, self._is_new = now_s, least_m, is_sure
 
-    def update(self, now_s: float, estimate: Estimate, held: Gaussian | None) -> None:
-        """`held` is the stake's place, if its anchors and its links agree on one."""
+    def hear_shift(self, now_s: float, peers: Shift, range_m: float) -> None:
+        """Raises the alarm if the range to a moved peer is as it was, though the peer's move alone would change it."""
+        if self._home is None or self._is_held or not self._is_comparing:
+            return
+        apart, noise_m = peers.home - self._home.mean, LINK_DEVIATIONS * self._model.link_sigma_m
+        slack_m = noise_m + peers.doubt_m + self._radius_m(now_s, self._home)
+        if abs(range_m - abs(apart)) < noise_m and abs(range_m - abs(apart + peers.by)) > slack_m:
+            self._raise(now_s, Shift(self._home.mean, peers.by, peers.doubt_m + self._model.link_sigma_m))
+
+    def update(self, now_s: float, estimate: Estimate, held: Gaussian | None, fix: Gaussian | None) -> None:
+        """`held` is the stake's place, if its anchors and its links agree on one. `fix` is its own receiver's."""
         self._was_placed |= estimate.region[0].a < self._model.range_m
+        self._is_held = held is not None
         if self._is_comparing and self._home is not None:
-            is_elsewhere = self._compare(now_s, estimate, self._home, 1.0 if held else UNHELD_REACH)
+            discs = [(complex(each.x, each.y), each.a * (1.0 if held else UNHELD_REACH)) for each in estimate.region]
+            if fix and self._has_voted and not held:  # without a vote of the links, the receiver may have jumped
+                discs = [(fix.mean, UNHELD_REACH * HOME_DEVIATIONS * fix.major_m)]
+            is_elsewhere = self._compare(now_s, discs, self._home)
             self._agreed_s = min(self._agreed_s, now_s) if held else math.inf
             if not (held and is_elsewhere) and now_s < self._agreed_s + AGREED_ROUNDS * self._model.round_s:
                 return
         if held:
-            self._home, self._home_s, self._is_comparing, self._least_m = held, now_s, False, 0.0
+            self._home, self._home_s, self._least_m = held, now_s, 0.0
+            self._is_comparing = self._has_voted = False
 
-    def _compare(self, now_s: float, estimate: Estimate, home: Gaussian, reach: float) -> bool:
-        """Raises the alarm if the region excludes the former place, and clears it if no such move is left."""
-        radius_m = HOME_DEVIATIONS * home.major_m + self._model.bound_m_per_s * (now_s - self._home_s)
-        lobes = [(abs(complex(each.x, each.y) - home.mean), reach * each.a + radius_m) for each in estimate.region]
+    def _radius_m(self, now_s: float, home: Gaussian) -> float:
+        return HOME_DEVIATIONS * home.major_m + self._model.bound_m_per_s * (now_s - self._home_s)
+
+    def _compare(self, now_s: float, discs: list[tuple[complex, float]], home: Gaussian) -> bool:
+        """Raises the alarm if discs that hold the stake exclude its former place. Clears it if no such move is left."""
+        radius_m = self._radius_m(now_s, home)
+        lobes = [(abs(centre - home.mean), reach_m + radius_m) for centre, reach_m in discs]
         if all(apart_m > slack_m for apart_m, slack_m in lobes):
-            self._raised_s, self._least_m, self._is_new = now_s, min(lobes)[0], self._is_new or not self._least_m
+            nearest, _ = discs[lobes.index(min(lobes))]
+            doubt_m = max(abs(centre - nearest) + reach_m for centre, reach_m in discs)
+            self._raise(now_s, Shift(home.mean, nearest - home.mean, doubt_m))
             return True
         if all(apart_m + slack_m < self._least_m for apart_m, slack_m in lobes):
-            self._raised_s, self._least_m = -math.inf, 0.0
+            self._raised_s, self._least_m, self.shift = -math.inf, 0.0, None
         return False
+
+    def _raise(self, now_s: float, shift: Shift) -> None:
+        self._raised_s, self._least_m, self._is_new = now_s, abs(shift.by), self._is_new or not self._least_m
+        if self.shift is None or shift.home != self.shift.home or shift.doubt_m < self.shift.doubt_m:
+            self.shift = shift

@@ -1,53 +1,77 @@
 """Tells an outage of GPS from a cut. News of the anchors ends in both, but in an outage the GPS stakes are still there.
 
-A GPS stake whose fixes ended with the news says so at fixed times, and stakes without news pass each call on.
+A GPS stake with neither fixes nor news calls at fixed times, and stakes without news pass on their anchors' calls.
+A receiver may lose its fixes as it is carried off, so it takes a quorum: more than half of a stake's anchors.
 """
 
 import math
+import struct
 
+from icestake.stake.gnss.beacons import Beacons
 from icestake.stake.model import Model
 
-CALL_SHARE = 0.2  # of the time that makes a peer absent, between calls: one may be lost before a stake gives up
-FIRST_CALL, LAST_FIX = 0.3, 0.5  # of that time: it calls after so long without news, if it had a fix so long before
-NOBODY, SEVERAL = 0, 255  # any other caller is a GPS stake's address, cut down to a byte
+# Shares of the time that makes a peer absent, which is 40 rounds on the default budget.
+CALL_SHARE = 0.2  # between calls: one may be lost before a stake gives up
+FIRST_CALL = 0.3  # a GPS stake calls after so long without news
+HOP_SHARE = 0.04  # a call takes this long for a hop, losses included
+FREE_HOPS = 3  # the usual wait for a call covers so many
+_NAME_BYTES = 2
+_CALL = struct.Struct(f"<{_NAME_BYTES}sB")  # the start of the caller's tag, and the low byte of the call's number
 
 
 class RollCall:
-    def __init__(self, address: int, model: Model, absent_s: float) -> None:
-        self._name, self._absent_s = 1 + address % (SEVERAL - 1), absent_s
+    def __init__(self, beacons: Beacons, model: Model, absent_s: float) -> None:
+        self._beacons, self._absent_s, self._range_m = beacons, absent_s, model.range_m
         self._fix_gap_s = model.sheet.gps.interval_s + model.round_s
-        self._fixed_s = self._news_s = self.heard_s = -math.inf  # the last is when the newest call came
-        self._number, self._caller = -1, NOBODY
+        self._fixed_s, self._news_s = math.inf, -math.inf  # a stake that never had a fix does not call
+        self._calls: dict[bytes, tuple[int, float]] = {}  # since the last news: each one's newest, and when it came
 
     @property
-    def has_several(self) -> bool:
-        """Whether two GPS stakes or more have called since the last news."""
-        return self._caller == SEVERAL
+    def heard_s(self) -> float:
+        """The latest time since which a quorum has called."""
+        if not self._calls:
+            return -math.inf
+        times_s = sorted((t_s for _, t_s in self._calls.values()), reverse=True)
+        return max(times_s[len(self._anchors()) // 2 :], default=-math.inf)
+
+    @property
+    def has_quorum(self) -> bool:
+        """Whether a quorum, of two at least, has called since the last news."""
+        return len(self._calls) > 1 and self.heard_s > self._news_s
+
+    @property
+    def delay_s(self) -> float:
+        """How much longer the first quorum may take. Once one anchor calls, further ones' calls may be on their way."""
+        if not self._calls or self.heard_s > self._news_s:
+            return 0.0
+        return max(self._beacons.span_m / self._range_m - FREE_HOPS, 0.0) * HOP_SHARE * self._absent_s
 
     def record(self) -> bytes:
-        return bytes((self._caller, self._number % 256 if self._caller else 0))
+        return b"".join(_CALL.pack(name, number % 256) for name, (number, _) in self._calls.items())
 
     def note_fix(self, now_s: float) -> None:
         self._fixed_s = now_s
 
-    def hear(self, now_s: float, caller: int, number: int) -> None:
-        if caller != NOBODY and now_s - self._news_s > CALL_SHARE * self._absent_s:
+    def hear(self, now_s: float, record: bytes) -> None:
+        if now_s - self._news_s > CALL_SHARE * self._absent_s and len(record) % _CALL.size == 0:
             latest = self._number_at(now_s) + 1  # the caller's clock may be ahead
-            self._take(now_s, caller, latest - (latest - number) % 256)
+            for name, number in _CALL.iter_unpack(record):
+                self._note_call(now_s, name, latest - (latest - number) % 256)
 
-    def update(self, now_s: float, news_s: float) -> None:
-        """A receiver that died long before the news ended does not explain that, and may be in a carried group."""
-        if news_s > self._news_s:
-            self._news_s, self._caller = news_s, NOBODY
-        has_stopped = news_s - LAST_FIX * self._absent_s < self._fixed_s + self._fix_gap_s < now_s
-        if has_stopped and now_s - news_s >= FIRST_CALL * self._absent_s:
-            self._take(now_s, self._name, self._number_at(now_s))
+    def update(self, now_s: float) -> None:
+        if self._beacons.news_s > self._news_s:
+            self._news_s, self._calls = self._beacons.news_s, {}
+        if now_s > self._fixed_s + self._fix_gap_s and now_s - self._news_s >= FIRST_CALL * self._absent_s:
+            self._note_call(now_s, self._beacons.own_tag[:_NAME_BYTES], self._number_at(now_s))
+
+    def _anchors(self) -> set[bytes]:
+        """The names of the GPS stakes that gave news until it ended."""
+        held = self._beacons.held.values()
+        return {each.tag[:_NAME_BYTES] for each in held if not (each.overdue or each.verdict.excluded)}
 
     def _number_at(self, now_s: float) -> int:
         return math.floor(now_s / (CALL_SHARE * self._absent_s))
 
-    def _take(self, now_s: float, caller: int, number: int) -> None:
-        if number > self._number:
-            self._number, self.heard_s = number, now_s
-        if number >= self._number - 1:
-            self._caller = caller if self._caller in (NOBODY, caller) else SEVERAL
+    def _note_call(self, now_s: float, name: bytes, number: int) -> None:
+        if (name not in self._calls or number > self._calls[name][0]) and name in self._anchors():
+            self._calls[name] = number, now_s

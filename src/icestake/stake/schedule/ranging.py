@@ -28,7 +28,7 @@ WATCH_ROUNDS = 12  # a stake has a result at least this often, so that it notice
 WATCH_SHARE = 0.1  # ... unless that would take more of its budget than this
 UNCHECKED_M = 2.0  # it checks a link that the other end keeps once the ice could have moved this far: ranging may fail
 CARRY_ROUNDS = 10  # ranges are carried forward this often
-STIR_ROUNDS = 10  # one link that leaves its trend has all the others checked, at most this often
+STIR_SHARE = 0.25  # of the time that makes a peer absent, between checks of all links: they must leave bytes for frames
 TOLERANCE_M, MOST_TOLERANCE_M = 0.1, 0.4  # by which a link may leave its trend; more as the logs fill
 TREND_SIGMAS = 1.5  # ... or by so many of the trend's own deviations, or each false departure would breed the next
 BLURRED = 0.4  # of a link's whole error, bias included: a trend that is this sure needs no early reading
@@ -297,7 +297,7 @@ class Ranger:
 
     def stir(self, now_s: float) -> None:
         """Has all the links checked soon."""
-        if now_s >= self._stirred_s + STIR_ROUNDS * self._model.round_s:
+        if now_s >= self._stirred_s + STIR_SHARE * self._neighbours.absent_s:
             self._stirred_s, self._neighbours.review_round = now_s, 0
             for peer, interval in self._intervals.items():
                 if peer.asked_s < now_s - PROBE_ROUNDS * self._model.round_s:

@@ -1,0 +1,28 @@
+# It takes a quorum of anchors to show an outage
+
+Entry: W12
+
+**Problem.** After [the roll call](a-roll-call-of-gps-stakes.md), any call kept a piece open, and two callers outweighed any rim. So a group kept its old place for good if it was carried off with two receivers that
+stopped then, or with any receiver in the middle of an outage.
+
+**Cause.** The record named one caller, or "several". But a stake knows which anchors it had, and in an outage all of them call.
+
+**Fix.** The record lists the newest call of each of the stake's anchors, six at most. Word of the anchors dates from the time since which more than half have called. Of two pieces with the same anchors, only one can have that.
+The rule that kept a receiver from calling if it had died early is gone: an anchor that was overdue when the news ended has no vote.
+
+| option | |
+| --- | --- |
+| All anchors must call | One GPS stake that restarts or dies in an outage would close its district. Not built. |
+| A mask of callers since the news ended | It cannot show that a caller has gone in the middle of an outage. Not built. |
+| **The newest call of each, and a majority** | Chosen. |
+
+A quorum's first calls come from further off than the nearest anchor's. So once one anchor calls, a stake waits 1.6 rounds longer for each hop beyond three to its middle anchor. A rim of five lost links does not wait.
+A record that changes only by a call is worth one frame, or two among few peers, where it was worth three.
+
+## The limit
+
+Take a piece that holds most of its stakes' anchors. In one history all receivers stop as the stakes outside the piece die. In the other the piece is carried out of their earshot, and its receivers stop at that instant.
+Its stakes get the same frames and ranges in both, and no fixes. So a design that closes the second closes the first, and with it a whole survey whenever a stake or link fails during an outage of GPS.
+Among 20,000 stakes some link fails in every outage. What is left of the fault is a crew that carries off most of a district's receivers, switched on and with no sky.
+
+**Tests.** `test_isolation.py`: `test_two_receivers_that_stop...` and `test_receivers_that_are_carried_off_during_an_outage...` fail without the change. `test_neighbours_that_die_together...` is the first history.
