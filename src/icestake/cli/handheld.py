@@ -1,5 +1,9 @@
 """`icestake handheld`"""
 
+import logging
+import signal
+import sys
+from contextlib import suppress
 from pathlib import Path
 
 import click
@@ -10,9 +14,9 @@ from icestake.errors import UserError
 
 
 @click.command()
-@click.argument("run", type=click.Path(path_type=Path))
-@click.option("--at", required=True, metavar="X,Y", help="Where it stands: in the survey's metres, or LAT,LON.")
-@click.option("--out", required=True, type=OUT_FILE, help="A JSON file, for `map` and `route`.")
+@click.argument("run", metavar="RUN|CONFIG.toml", type=click.Path(path_type=Path))
+@click.option("--at", metavar="X,Y", help="Where it stands: in the survey's metres, or LAT,LON.")
+@click.option("--out", type=OUT_FILE, help="A JSON file, for `map` and `route`.")
 @click.option(
     "--rounds",
     default=5,
@@ -26,11 +30,17 @@ from icestake.errors import UserError
     metavar="SECONDS",
     help="How long to wait.  [default: a minute, or twice the rounds and ten more]",
 )
-def command(run: Path, at: str, out: Path, rounds: int, timeout: float | None) -> None:
+def command(run: Path, at: str | None, out: Path | None, rounds: int, timeout: float | None) -> None:
     """Join a running network as one more radio, and save the map that the stakes there pass on.
 
     It holds the clear ground and the hazards within about 22 radio ranges. If it is blank, this exits with 1.
+
+    With the handheld.toml that `provision` wrote, and no options, it runs on a real radio until it is stopped.
     """
+    if run.suffix.lower() == ".toml" and not run.is_dir():
+        return _run_for_real(run)
+    if at is None or out is None:
+        raise click.UsageError(f"Missing option '{'--at' if at is None else '--out'}'.")
     from icestake.engines.host.control.handheld import unpacked
     from icestake.field.gis.coordinates import parse_point
     from icestake.field.handheld_map import from_chart, vouched_xy
@@ -51,3 +61,16 @@ def command(run: Path, at: str, out: Path, rounds: int, timeout: float | None) -
     if ground.clear.is_empty:
         click.echo("No stake may be in range, or none has a map yet: the first whole one takes about 90 rounds.")
         raise SystemExit(1)
+
+
+def _run_for_real(path: Path) -> None:
+    context = click.get_current_context()
+    for name in ("at", "out", "rounds", "timeout"):
+        if context.get_parameter_source(name) is not click.core.ParameterSource.DEFAULT:
+            raise click.UsageError(f"--{name} goes with a RUN; a real handheld takes all its settings from {path}")
+    from icestake.fleet.handheld import run
+
+    logging.basicConfig(format="%(message)s")
+    signal.signal(signal.SIGTERM, signal.default_int_handler)
+    with suppress(KeyboardInterrupt):
+        run(path, lambda line: click.echo(line + "\a" * ("WARNING" in line and sys.stdout.isatty())))

@@ -1,0 +1,36 @@
+"""`icestake provision`."""
+
+from datetime import UTC, datetime
+from pathlib import Path
+
+import click
+
+
+def _time(_: click.Context, __: click.Parameter, text: str | None) -> datetime | None:
+    try:
+        time = None if text is None else datetime.fromisoformat(text)
+    except ValueError:
+        raise click.BadParameter(f"{text!r} is not a time such as 2027-07-03 or 2027-07-03T06:00Z") from None
+    return time and (time if time.tzinfo else time.replace(tzinfo=UTC))
+
+
+@click.command()
+@click.argument("scenario")
+@click.option("--out", required=True, type=click.Path(file_okay=False, path_type=Path), help="A new folder.")
+@click.option("--start", callback=_time, help="The day of planting, in UTC.  [default: the scenario's start]")
+@click.option("--radio", metavar="PORT", help="Each stake's serial port, or udp://HOST:PORT.")
+@click.option("--gps", metavar="PORT", help="Each receiver's serial port.")
+@click.option("--altimeter", metavar="PORT", help="Each live altimeter's serial port.")
+@click.option("--data", metavar="DIR", help="The folder of each stake's disk.")
+@click.option("--secret", metavar="FILE", help="Where each stake finds the survey's secret. It is not copied.")
+def command(scenario: str, out: Path, start: datetime | None, **devices: str | None) -> None:
+    """Write the file of every real stake, a handheld's file, a manifest and the planting waypoints."""
+    from icestake.fleet.provision import provision
+    from icestake.world.scenario import load_scenario
+
+    loaded = load_scenario(scenario)
+    provision(loaded, out, start, {key: name for key, name in devices.items() if name is not None})
+    click.echo(f"Wrote ID/stake.toml for {len(loaded.stakes):,} stakes in {out}, with:")
+    click.echo("  manifest.csv and planting.gpx  in the order of planting, receivers first")
+    click.echo("  handheld.toml and ground.json  for each team's handheld")
+    click.echo("  scenario.toml                  the survey as its stakes are told it, for the office")

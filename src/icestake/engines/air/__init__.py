@@ -1,0 +1,1 @@
+"""Emulated radios, receivers and altimeters for real `stake` and `handheld` processes on this machine."""

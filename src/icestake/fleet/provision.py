@@ -1,0 +1,148 @@
+"""Writes every stake's file, the handhelds' file, a manifest and the planting waypoints."""
+
+import os
+import tempfile
+import tomllib
+from collections.abc import Callable, Iterator, Mapping
+from contextlib import contextmanager
+from dataclasses import replace
+from datetime import datetime
+from pathlib import Path
+from typing import Any
+
+import numpy as np
+import pyarrow as pa
+import shapely
+import tomli_w
+from scipy.spatial import cKDTree
+from tqdm import tqdm
+
+from icestake.engines.device.config import config_text, load_config, shared_settings
+from icestake.errors import UserError
+from icestake.field.gis.coordinates import to_degrees
+from icestake.field.gis.formats import Layer, write_layers
+from icestake.field.ground import Ground
+from icestake.field.handheld_map import blank_map
+from icestake.field.plan.terrain import read_terrain
+from icestake.storage.csv_file import write_csv
+from icestake.storage.sqlite import disk_path
+from icestake.world.scenario import SCENARIO_FILE, Scenario, load_scenario
+
+STAKE_FILE, HANDHELD_FILE, GROUND_FILE = "stake.toml", "handheld.toml", "ground.json"
+MANIFEST_FILE, WAYPOINTS_FILE = "manifest.csv", "planting.gpx"
+_LONGEST_NAME_BYTES = 200
+_OWN_SUFFIXES = (".toml", ".json", ".csv", ".gpx")
+
+Devices = Mapping[str, object]
+
+
+def provision(scenario: Scenario, out: Path, start: datetime | None = None, devices: Devices | None = None) -> None:
+    """`devices` holds keys of `[devices]` for all stakes, but `gps` and `uplink` go only to those that have one."""
+    if scenario.sheet.terrain.altimeter == "fixed" and not scenario.stakes.z.any():
+        raise UserError(
+            f"{scenario.name} has no altitudes, and a stake that is told a wrong one misplaces itself. Plan again with "
+            '--elevation, fill in the column z, or set terrain.altimeter = "live"'
+        )
+    if not (start or scenario.start):
+        raise UserError(f"{scenario.name} has no start; give the day of planting, as in --start 2027-07-03")
+    given = dict(devices or {})
+
+    def devices_of(row: int) -> Devices:
+        has = {"gps": scenario.stakes.gps[row]}
+        return {key: value for key, value in given.items() if has.get(key, True)}
+
+    with new_fleet(scenario, out, start) as fleet:
+        fleet.write_stakes(devices_of)
+        fleet.write_waypoints()
+        ports = {"radio": "/dev/ttyUSB0", "gps": "/dev/ttyACM0"}
+        fleet.write_handheld("handheld", ports | {key: given[key] for key in (*ports, "secret") if key in given})
+
+
+@contextmanager
+def new_fleet(scenario: Scenario, out: Path, start: datetime | None) -> Iterator["Fleet"]:
+    """The folder appears only once it is whole."""
+    try:
+        if out.exists() and any(out.iterdir()):
+            raise UserError(f"{out} is not empty; choose another --out")
+        out.mkdir(parents=True, exist_ok=True)
+        with tempfile.TemporaryDirectory(prefix=".icestake-", dir=out.resolve().parent) as scratch:
+            (folder := Path(scratch) / out.resolve().name).mkdir()
+            yield Fleet(scenario, folder, start)
+            os.sync()
+            folder.replace(out.resolve())
+    except OSError as error:
+        raise UserError(f"cannot write {out}: {error.strerror}") from error
+
+
+def folder_name(stake_id: str, scenario: Scenario) -> str:
+    """The id, unless that cannot name a folder or may name one of the survey's own files."""
+    is_plain = stake_id.isprintable() and "/" not in stake_id and len(stake_id.encode()) <= _LONGEST_NAME_BYTES
+    is_taken = stake_id.endswith(_OWN_SUFFIXES) or stake_id in scenario.files or stake_id in scenario.sidecars
+    return stake_id if is_plain and not is_taken and stake_id[0] != "." else disk_path(Path(), stake_id).stem
+
+
+class Fleet:
+    """A folder that begins with a copy of the scenario, which has the start that the stakes are told."""
+
+    def __init__(self, scenario: Scenario, folder: Path, start: datetime | None) -> None:
+        document = tomllib.loads(scenario.files[SCENARIO_FILE].decode()) | ({"start": start} if start else {})
+        files = scenario.files | scenario.sidecars | {SCENARIO_FILE: tomli_w.dumps(document).encode()}
+        for name, content in files.items():
+            (folder / name).write_bytes(content)
+        self.folder = folder
+        self.scenario = replace(load_scenario(folder / SCENARIO_FILE, as_run=True), name=scenario.name)
+        self._shared = shared_settings(self.scenario)
+
+    def write_stakes(self, devices_of: Callable[[int], Devices]) -> None:
+        stakes = self.scenario.stakes
+        checked = {int(each.argmax()) for each in (stakes.gps, stakes.z, -stakes.z)}  # no other can be wrong alone
+        for row, name in enumerate(tqdm(stakes.ids, "writing stakes' files", delay=2, leave=False)):
+            path = self.folder / folder_name(name, self.scenario) / STAKE_FILE
+            path.parent.mkdir()
+            path.write_text(config_text(self.scenario, name, devices_of(row), self._shared), encoding="utf-8")
+            if row in checked:
+                try:
+                    load_config(path)
+                except UserError as error:
+                    raise UserError(str(error).replace(str(path), f"the file of stake {name!r}")) from error
+
+    def write_handheld(self, name: str, devices: Devices, subfolder: str = "") -> None:
+        if not (ground := self.folder / GROUND_FILE).exists():
+            blank_map(self.scenario.survey or self.folder.name, self._ground()).save(ground)
+        (folder := self.folder / subfolder).mkdir(exist_ok=True)
+        own: dict[str, Any] = {"id": name, "devices": {**devices, "data": "."}}
+        own["map"] = {"ground": os.path.relpath(ground, folder), "file": "map.json", "page": "map.html"}
+        (folder / HANDHELD_FILE).write_text(tomli_w.dumps(own | self._shared), encoding="utf-8")
+
+    def write_waypoints(self) -> None:
+        scenario, stakes, crs = self.scenario, self.scenario.stakes, self._shared["crs"]
+        order = planting_order(stakes.xy, stakes.gps)
+        points, is_placed = shapely.points(stakes.xy[order]), np.isfinite(stakes.x[order])
+        degrees = np.full((len(order), 2), np.nan)
+        degrees[is_placed] = shapely.get_coordinates(to_degrees(points[is_placed], crs, scenario.box)).round(8)
+        ids = [stakes.ids[row] for row in order]
+        numbers = {"x": stakes.x[order], "y": stakes.y[order], "latitude": degrees[:, 1], "longitude": degrees[:, 0]}
+        brief = {"id": ids, "order": np.arange(len(ids)) + 1, "gps": stakes.gps[order].astype(int)}
+        whole = brief | {name: pa.array(column, from_pandas=True) for name, column in numbers.items()}
+        whole["altitude_m"] = scenario.ice.altitudes(stakes.planted_s)[order]
+        whole["address"] = [f"0x{each:012x}" for each in scenario.addresses[order].tolist()]
+        whole["file"] = [f"{folder_name(name, scenario)}/{STAKE_FILE}" for name in ids]
+        write_csv(pa.table(whole), self.folder / MANIFEST_FILE)
+        layer = Layer("stake", "Point", points[is_placed], pa.table(brief).filter(is_placed))
+        write_layers(self.folder / WAYPOINTS_FILE, [layer], crs, scenario.box)
+
+    def _ground(self) -> Ground:
+        scenario, files, xy = self.scenario, self.scenario.ground, self.scenario.stakes.xy
+        outline, elevation = (self.folder / name if name else None for name in (files.outline, files.elevation))
+        terrain = read_terrain(outline, elevation, scenario.crs, lambda: xy[np.isfinite(xy[:, 0])])
+        hazards, nothing = terrain.hazards(scenario.box, files.max_slope_deg), shapely.Polygon()
+        return Ground(0.0, scenario.crs, scenario.box, nothing, hazards, terrain.ice, map_scale=scenario.map_scale)
+
+
+def planting_order(xy: np.ndarray, has_gps: np.ndarray) -> np.ndarray:
+    """Receivers first, since no stake has a place until three are in. Then each one's district, from it outwards."""
+    distance_m, district = np.full((2, len(xy)), np.inf)
+    if has_gps.any():
+        is_placed = np.isfinite(xy[:, 0])
+        distance_m[is_placed], district[is_placed] = cKDTree(xy[has_gps]).query(xy[is_placed])
+    return np.lexsort((distance_m, district, ~has_gps))

@@ -1,0 +1,69 @@
+import csv
+from xml.etree import ElementTree
+
+import pyproj
+import pytest
+from click.testing import CliRunner
+
+from icestake.cli import main
+from icestake.engines.device.config import config_of, load_config
+from icestake.fleet.handheld import HandheldFile
+from icestake.world.document import read_document
+from icestake.world.scenario import load_scenario
+from tests.world import support
+
+IDS = ["S1", "../up", "manifest.csv", ".", "Pflöckli 氷", "x" * 300, "=1+1", "stakes.csv"]
+
+
+def provision(folder, *options, z=2900.0, **keys):
+    stakes = [
+        {"id": name, "x": 425e3 + 50 * n, "y": 5150e3 + 40 * (n % 2), "z": z, "gps": int(n in (2, 7))}
+        for n, name in enumerate(IDS)
+    ]
+    path = support.write(folder, stakes, {}, **{"crs": "EPSG:32632", "survey": "trial"} | keys)
+    return CliRunner().invoke(main, ["provision", str(path), "--out", str(folder / "fleet"), *options])
+
+
+def test_every_stake_gets_a_file_of_one_survey_whatever_its_id(tmp_path):
+    assert provision(tmp_path, "--start", "2027-07-03", "--gps", "/dev/gps", "--secret", "/etc/key").exit_code == 0
+    fleet = tmp_path / "fleet"
+    rows = list(csv.DictReader((fleet / "manifest.csv").read_text(encoding="utf-8-sig").splitlines()))
+    configs = {(each := load_config(path)).told.id: each for path in tmp_path.glob("fleet/*/stake.toml")}
+    assert sorted(configs) == sorted(IDS) and len(rows) == len(IDS)
+    assert load_config(fleet / "S1" / "stake.toml").told.id == "S1"
+    assert load_config(fleet / rows[0]["file"]).told.id == rows[0]["id"] == IDS[2]
+    assert [name for name in IDS if configs[name].devices.gps == "/dev/gps"] == [IDS[2], IDS[7]]
+    handheld = config_of(read_document(fleet / "handheld.toml", HandheldFile), fleet / "handheld.toml")
+    (told,) = {(each.told.survey, each.told.sheet, each.told.box) for each in (*configs.values(), handheld)}
+    assert told[0] == load_scenario(fleet / "scenario.toml").designation
+
+
+def test_the_waypoints_begin_with_the_receivers(tmp_path):
+    provision(tmp_path, "--start", "2027-07-03T06:00+02:00")
+    points = list(ElementTree.parse(tmp_path / "fleet" / "planting.gpx").getroot())
+    assert [point[0].text for point in points[:2]] == [IDS[2], IDS[7]] and len(points) == len(IDS)
+    to_metres = pyproj.Transformer.from_crs(4326, 32632, always_xy=True).transform
+    assert to_metres(float(points[0].get("lon")), float(points[0].get("lat"))) == pytest.approx(
+        (425_100, 5150e3), abs=0.01
+    )
+
+
+@pytest.mark.parametrize(
+    ("options", "z", "cause"),
+    [
+        (["--start", "2027-07-03"], 0.0, "has no altitudes"),
+        ([], 2900.0, "--start"),
+        (["--start", "July"], 2900.0, "not a time"),
+        (["--start", "2027-07-03", "--radio", "tcp://radio"], 2900.0, "udp://HOST:PORT"),
+    ],
+)
+def test_a_refusal_names_its_cause_and_leaves_no_file(tmp_path, options, z, cause):
+    result = provision(tmp_path, *options, z=z)
+    assert result.exit_code == 2 and cause in result.output
+    assert not list(tmp_path.rglob("stake.toml"))
+
+
+def test_live_altimeters_need_no_altitudes_and_no_fleet_is_written_over(tmp_path):
+    assert provision(tmp_path, "--start", "2027-07-03", z=0.0, terrain={"altimeter": "live"}).exit_code == 0
+    assert read_document(tmp_path / "fleet" / "handheld.toml", HandheldFile).devices.altimeter is None
+    assert "is not empty" in provision(tmp_path, "--start", "2027-07-04").output

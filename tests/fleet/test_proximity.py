@@ -1,0 +1,37 @@
+import pytest
+import shapely
+
+from icestake.field.export import route_layer
+from icestake.field.gis.formats import write_layers
+from icestake.field.ground import Ground, Hazard
+from icestake.fleet.proximity import RouteWatch, nearby
+
+X, Y, CRS = 425e3, 5150e3, "EPSG:32632"
+BOX = (X - 2000, Y - 2000, X + 2000, Y + 2000)
+OPEN = Ground(0.0, CRS, BOX, shapely.box(X - 500, Y - 500, X + 500, Y + 500))
+CRACKED = OPEN.avoiding([Hazard("crevasse", "opening links", shapely.box(X + 100, Y - 200, X + 140, Y + 200))])
+
+
+@pytest.mark.parametrize(
+    ("dx", "dy", "warning"),
+    [
+        (49, 0, ""),
+        (60, 0, "a crevasse is within 50 m: 40 m to the east"),
+        (120, 0, "you are on or beside a crevasse"),
+        (0, -480, "uncertain ground is within 50 m: 20 m to the south"),
+    ],
+)
+def test_barred_ground_within_50_m_is_named(dx, dy, warning):
+    assert "".join(nearby(CRACKED, X + dx, Y + dy)) == warning
+
+
+def test_a_route_is_watched_from_when_its_file_appears(tmp_path):
+    watch = RouteWatch(path := tmp_path / "route.gpx", CRS, BOX)
+    assert watch.problem(CRACKED) == ("", "")
+    write_layers(path, [route_layer(shapely.LineString([(X, Y), (X + 400, Y)]), OPEN, 5.0)], CRS, BOX)
+    assert watch.problem(OPEN) == ("", "")
+    assert watch.problem(CRACKED) == ("the route is cut by a crevasse", ", at 425100,5150000")
+    whole = path.read_bytes()
+    for broken in (b"", whole[: whole.index(b"</rte>")], b'<?xml version="1.0"?><gpx version="1.1"></gpx>'):
+        path.write_bytes(broken)
+        assert watch.problem(OPEN)[0] == "the route is not watched"

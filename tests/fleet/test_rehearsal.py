@@ -1,0 +1,84 @@
+"""Real `air`, `stake` and `handheld` commands. Each wait is for a state, so a busy machine only makes it longer."""
+
+import json
+import os
+import subprocess
+import sys
+import time
+from contextlib import ExitStack
+
+import numpy as np
+import pytest
+import shapely
+from click.testing import CliRunner
+
+from icestake.cli import main
+from icestake.field.handheld_map import read_handheld_map
+from icestake.world.scenario import load_scenario
+from tests.world import support
+
+X, Y = 425e3, 5150e3
+TEAM = X + 66, Y + 44
+
+
+def survey(folder, **keys):
+    jitter = np.random.default_rng(1).uniform(-8, 8, (12, 2)).tolist()
+    stakes = [
+        {"x": X + n % 4 * 44 + dx, "y": Y + n // 4 * 44 + dy, "z": 2900, "gps": int(n in (0, 3, 5, 8, 11))}
+        for n, (dx, dy) in enumerate(jitter)
+    ]
+    team = {"id": "team", "x": TEAM[0], "y": TEAM[1]}
+    return support.write(folder, stakes, {}, crs="EPSG:32632", duration_s=30_000, handheld=[team], **keys)
+
+
+@pytest.fixture
+def launch(tmp_path):
+    def start(log, *arguments):
+        command, file = [sys.executable, "-m", "icestake", *map(str, arguments)], (tmp_path / log).open("ab")
+        with file:
+            process = subprocess.Popen(
+                command, stdout=file, stderr=file, env=os.environ | {"OPENBLAS_NUM_THREADS": "1"}
+            )
+        stack.callback(process.wait)
+        stack.callback(process.kill)
+        return process
+
+    with ExitStack() as stack:
+        yield start
+
+
+def test_real_stakes_give_a_real_handheld_its_map_which_goes_blank_while_the_air_is_gone(tmp_path, launch):
+    path, out = survey(tmp_path, terrain={"altimeter": "live"}), tmp_path / "air"
+    running = [launch("air.log", "air", path, "--out", out, "--speedup", 60)]
+
+    def await_(condition):
+        while not condition():
+            assert all(each.poll() is None for each in running), [log.read_text() for log in tmp_path.glob("*.log")]
+            time.sleep(0.2)
+
+    def clear():
+        file = out / "team" / "map.json"
+        return read_handheld_map(file).ground().clear if file.exists() else shapely.Polygon()
+
+    await_((out / "air.json").exists)
+    running += [launch("stakes.log", "stake", file) for file in out.glob("*/stake.toml")]
+    running.append(launch("team.log", "handheld", out / "team" / "handheld.toml"))
+    await_(lambda: shapely.contains_xy(clear(), *TEAM))
+    assert (out / "team" / "map.html").exists()
+    status = CliRunner().invoke(main, ["stake", str(out / "s6" / "stake.toml"), "--status", "--json"])
+    estimate, (x, y) = json.loads(status.stdout)["estimate"], load_scenario(path).stakes.xy[6]
+    assert np.hypot(estimate["x"] - x, estimate["y"] - y) < estimate["reach_m"] < 10
+    assert "another `icestake air`" in CliRunner().invoke(main, ["air", str(path), "--out", str(out)]).output
+
+    running.pop(0).kill()
+    await_(lambda: clear().is_empty)
+    running.append(launch("air.log", "air", path, "--out", out))
+    (out / "team" / "at.txt").write_text(f"{X + 20},{Y + 30}")
+    await_(lambda: np.allclose(read_handheld_map(out / "team" / "map.json").at, (X + 20, Y + 30), 0, 0.01))
+    await_(lambda: not clear().is_empty)
+    assert "WARNING: you are on or beside uncertain ground" in (tmp_path / "team.log").read_text()
+
+
+def test_a_survey_that_is_too_large_to_rehearse_is_refused_at_once(tmp_path):
+    result = CliRunner().invoke(main, ["air", "demo", "--out", str(tmp_path / "air")])
+    assert "at most 300 radios" in result.output and not (tmp_path / "air").exists()
