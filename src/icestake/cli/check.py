@@ -19,15 +19,8 @@ def command(runs: tuple[Path, ...], as_json: bool, faults: Path | None) -> None:
     1 otherwise, and 2 if the record is damaged, lacks a part or holds no round, or lacks traffic that a verdict needs.
     The last rows of a killed host, which are in its journal, are saved as Parquet if its folder is writable.
     """
-    from icestake.errors import UserError
-    from icestake.record.check import check_runs
-    from icestake.record.journal import recover_where_possible
+    from icestake import api
 
-    try:
-        report = check_runs(runs, faults, progress=True)
-    finally:
-        recover_where_possible(runs)
-    if not report.run.rounds:
-        raise UserError(f"{runs[0]} holds no whole round, so there is nothing to judge")
+    report = api.check(runs, faults)
     click.echo(json.dumps(report.to_json(), allow_nan=False) if as_json else report.text())
     raise SystemExit(1 if report.is_broken else 2 if report.unjudged else 0)

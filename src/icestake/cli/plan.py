@@ -2,6 +2,7 @@
 
 import shlex
 from pathlib import Path
+from typing import Any
 
 import click
 
@@ -9,7 +10,6 @@ from icestake.cli._field import SLOPE
 from icestake.errors import UserError
 
 _FILE = click.Path(dir_okay=False, path_type=Path)
-_DAYS = {"m/yr": 365.25, "m/day": 1.0}
 _OUTPUTS = ("scenario.toml", "stakes.csv", "plan.png", "outline.gpkg", "elevation.tif")
 
 
@@ -27,7 +27,7 @@ _OUTPUTS = ("scenario.toml", "stakes.csv", "plan.png", "outline.gpkg", "elevatio
 )
 @click.option(
     "--velocity-unit",
-    type=click.Choice(list(_DAYS)),
+    type=click.Choice(["m/yr", "m/day"]),
     help="For files that state none. Needed unless the speeds are too high for m/day.",
 )
 @click.option("--range-m", type=float, default=90.0, show_default=True, help="The radio's range.")
@@ -42,7 +42,6 @@ _OUTPUTS = ("scenario.toml", "stakes.csv", "plan.png", "outline.gpkg", "elevatio
 @click.option("--crs", help="The CRS of the outline and of CSV tables.  [default: the one that the outline states]")
 @click.option(
     "--ice",
-    "choice",
     multiple=True,
     metavar="ATTRIBUTE=VALUE|all",
     help="Which of the outline's polygons are ice, where it has several. May be repeated.",
@@ -50,19 +49,7 @@ _OUTPUTS = ("scenario.toml", "stakes.csv", "plan.png", "outline.gpkg", "elevatio
 @click.option("--seed", type=int, default=1, show_default=True, help="Draws the layout, and is the scenario's seed.")
 @click.option("--overwrite", is_flag=True, help="Replace a plan that is already in the folder.")
 def command(
-    outline: Path,
-    stakes: int,
-    gps: int,
-    out: Path,
-    elevation: Path | None,
-    velocity: tuple[Path, ...],
-    velocity_unit: str | None,
-    range_m: float,
-    max_slope_deg: float,
-    crs: str | None,
-    choice: tuple[str, ...],
-    seed: int,
-    overwrite: bool,
+    outline: Path, out: Path, elevation: Path | None, velocity: tuple[Path, ...], overwrite: bool, **options: Any
 ) -> None:
     """Lay a survey on a glacier, place its GPS stakes, warn of weak parts and write a scenario.
 
@@ -74,13 +61,10 @@ def command(
     if not overwrite and (taken := [name for name in _OUTPUTS if (out / name).exists()]):
         raise UserError(f"{out / taken[0]} exists; choose another folder, or pass --overwrite")
 
-    from icestake.field.plan import plan_survey, read_outline
+    from icestake import api
     from icestake.field.plan.picture import draw
 
-    ice = read_outline(outline, crs, choice)
-    plan = plan_survey(
-        ice, stakes, gps, seed, elevation, velocity, _DAYS.get(velocity_unit or ""), range_m, max_slope_deg
-    )
+    plan = api.plan(outline, elevation=elevation, velocity=velocity, **options)
     try:
         scenario = plan.write(out)
         draw(plan, out / "plan.png")

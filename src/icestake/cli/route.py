@@ -70,13 +70,12 @@ def command(
     from icestake.field.gis.avoid import read_avoided
     from icestake.field.gis.coordinates import parse_point
     from icestake.field.gis.formats import SUFFIXES, check_destination, write_layers
-    from icestake.field.routing.route import NoRouteError, find_route
+    from icestake.field.routing.route import NoRouteError, check_margin, find_route
     from icestake.field.survey import Survey
     from icestake.storage.csv_file import write_csv
     from icestake.world.run_folder import refuse_own_file
 
-    if not 0 <= margin_m <= 10_000:
-        raise UserError(f"--margin must be from 0 to 10,000 metres, not {margin_m:g}")
+    check_margin(margin_m, "--margin")
     survey = saved_map(runs) or Survey(runs, max_slope_deg)
     if max_slope_deg is not None and not isinstance(survey, Survey):
         raise UserError(

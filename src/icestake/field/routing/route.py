@@ -3,6 +3,7 @@
 import numpy as np
 import shapely
 
+from icestake.errors import UserError
 from icestake.field.ground import KINDS, Ground, without
 from icestake.field.routing.shortest import GRAZE_M, shortest_way
 from icestake.field.shapes import polygons_of
@@ -12,6 +13,11 @@ MARGIN_M = 5.0
 
 class NoRouteError(Exception):
     """The message says why there is none."""
+
+
+def check_margin(margin_m: float, name: str = "the margin") -> None:
+    if not 0 <= margin_m <= 10_000:
+        raise UserError(f"{name} must be from 0 to 10,000 metres, not {margin_m:g}")
 
 
 def walkable_ground(ground: Ground, margin_m: float = MARGIN_M) -> np.ndarray:
@@ -29,6 +35,7 @@ def find_route(
     ground: Ground, start: tuple[float, float], end: tuple[float, float], margin_m: float = MARGIN_M
 ) -> shapely.LineString:
     """Keeps `margin_m` from all but clear ground, except for stepping from an end that is itself nearer."""
+    check_margin(margin_m)
     walkable = walkable_ground(ground, margin_m)
     first, first_steps = _step_in("start", shapely.Point(start), ground, walkable, margin_m)
     last, last_steps = _step_in("destination", shapely.Point(end), ground, walkable, margin_m)

@@ -1,0 +1,170 @@
+"""What `import icestake` gives. Bad input raises `UserError`, with the message that a command would print."""
+
+from collections.abc import Iterable, Sequence
+from datetime import datetime, timedelta
+from functools import cached_property
+from os import PathLike
+from pathlib import Path
+from typing import Literal, TypeAlias
+
+import numpy as np
+import pyarrow as pa
+import shapely
+
+from icestake.errors import UserError
+from icestake.field import export
+from icestake.field.crevasses.inventory import Crevasse
+from icestake.field.ground import KINDS, Ground, Hazard
+from icestake.field.plan import Plan, plan_survey, read_outline
+from icestake.field.routing.route import MARGIN_M, NoRouteError, find_route
+from icestake.field.shapes import region_polygons
+from icestake.field.survey import Moment, Survey
+from icestake.record.alarms import standing_alarms
+from icestake.record.check import check_runs
+from icestake.record.journal import recover_where_possible
+from icestake.record.report import Report
+from icestake.record.tables import SCHEMAS
+from icestake.stake.ports import RadioSheet
+from icestake.world.scenario import Scenario, load_scenario
+from icestake.world.settings import GroundFiles
+
+__all__ = ["NoRouteError", "Run", "Snapshot", "UserError", "check", "load_scenario", "open_run", "plan", "simulate"]
+
+Location = str | PathLike[str]
+Point: TypeAlias = tuple[float, float] | shapely.Point
+_VELOCITY_DAYS = {"m/yr": 365.25, "m/day": 1.0, None: None}
+
+
+def _paths(given: Location | Iterable[Location]) -> list[Path]:
+    return [Path(given)] if isinstance(given, str | PathLike) else list(map(Path, given))
+
+
+def _folders(given: Location | Iterable[Location]) -> list[Path]:
+    if not (folders := _paths(given)):
+        raise UserError("give at least one run folder")
+    return folders
+
+
+def plan(
+    outline: Location,
+    *,
+    stakes: int,
+    gps: int,
+    elevation: Location | None = None,
+    velocity: Location | Sequence[Location] = (),
+    velocity_unit: Literal["m/yr", "m/day"] | None = None,
+    range_m: float = RadioSheet.range_m,
+    max_slope_deg: float = GroundFiles().max_slope_deg,
+    crs: str | None = None,
+    ice: str | Sequence[str] = (),
+    seed: int = 1,
+) -> Plan:
+    """Lays a survey on a glacier, as `icestake plan` does. The plan's `write(folder)` saves its scenario."""
+    if velocity_unit not in _VELOCITY_DAYS:
+        raise UserError(f"velocity_unit must be 'm/yr' or 'm/day', not {velocity_unit!r}")
+    glacier = read_outline(Path(outline), crs, [ice] if isinstance(ice, str) else ice)
+    heights, days = Path(elevation) if elevation else None, _VELOCITY_DAYS[velocity_unit]
+    return plan_survey(glacier, stakes, gps, seed, heights, _paths(velocity), days, range_m, max_slope_deg)
+
+
+def simulate(scenario: Scenario | Location, out: Location, *, workers: int | None = None) -> Path:
+    """Runs a scenario, a `.toml` file or a built-in under the virtual clock, on all cores. Returns `out`."""
+    from icestake.engines.sim import run_sim  # loads the stakes' kernels, which nothing else here needs
+
+    if not isinstance(scenario, Scenario):
+        scenario = load_scenario(scenario if isinstance(scenario, str) else Path(scenario))
+    run_sim(scenario, Path(out), workers)
+    return Path(out)
+
+
+def check(folders: Location | Iterable[Location], faults: Location | None = None) -> Report:
+    """Judges a run's promises. `faults` is a file that declares faults which really happened."""
+    runs = _folders(folders)
+    try:
+        report = check_runs(runs, Path(faults) if faults else None, progress=True)
+    finally:
+        recover_where_possible(runs)
+    if not report.run.rounds:
+        raise UserError(f"{runs[0]} holds no whole round, so there is nothing to judge")
+    return report
+
+
+def open_run(folders: Location | Iterable[Location], *, max_slope_deg: float | None = None) -> "Run":
+    """The folders of one run, as they are now. Nothing that comes of it uses the truth."""
+    return Run(Survey(_folders(folders), max_slope_deg))
+
+
+class Run:
+    def __init__(self, survey: Survey) -> None:
+        self.survey = survey
+        self.crs, self.start, self.end_s = survey.crs, survey.start, survey.latest_s
+
+    def at(self, time: float | timedelta | datetime | None = None) -> "Snapshot":
+        """At a time since the start, in seconds if it is a number, or at a date. By default, at the present."""
+        if isinstance(time, datetime):
+            if self.start is None or time.tzinfo is None:
+                raise UserError("a date needs its time zone, and a scenario that has a `start`")
+            time = time - self.start
+        t_s = time.total_seconds() if isinstance(time, timedelta) else time
+        if t_s is not None and not t_s >= 0:
+            raise UserError(f"{t_s} s is no time since the survey's start")
+        return Snapshot(self.survey.at(t_s))
+
+
+class Snapshot:
+    """The survey at one time. Shapes are in its x and y. Each part is worked out when it is first asked for."""
+
+    def __init__(self, moment: Moment) -> None:
+        self.moment, self.t_s = moment, moment.t_s
+
+    @cached_property
+    def stakes(self) -> pa.Table:
+        return export.stake_layer(self.moment).table
+
+    @cached_property
+    def regions(self) -> dict[str, shapely.Geometry]:
+        """Each stake's 95% region, by its id."""
+        return dict(zip(self.moment.stakes.ids, region_polygons(self.moment.stakes), strict=True))
+
+    @cached_property
+    def alarms(self) -> pa.Table:
+        """Those that stand, with the time at which each was raised."""
+        rows = [each._asdict() for each in standing_alarms(self.moment.survey.record, self.t_s)]
+        return pa.Table.from_pylist(rows, SCHEMAS["alarms"]).drop_columns("raised")
+
+    @cached_property
+    def readings(self) -> pa.Table:
+        """Each one that was acknowledged by then, once, by link and time."""
+        links, ids = self.moment.survey.links, pa.array(self.moment.survey.record.names, pa.string())
+        link = links.link_of(rows := np.flatnonzero(links.known_s <= self.t_s))
+        ends = {"a": ids.take(links.a[link]), "b": ids.take(links.b[link])}
+        return pa.table(ends | {"t_s": links.t_s[rows], "range_m": links.range_m[rows], "count": links.results[rows]})
+
+    @property
+    def crevasses(self) -> list[Crevasse]:
+        """Closed ones too. Each has an `id`, a `state`, a `line`, and the ground that it bars as its `hazard`."""
+        return self.moment.crevasses
+
+    @cached_property
+    def ground(self) -> Ground:
+        return self.moment.ground()
+
+    @cached_property
+    def zones(self) -> dict[str, shapely.Geometry]:
+        """The `clear` and the `uncertain` ground, and that of each kind of hazard."""
+        ground = self.ground
+        barred = {kind: shapely.union_all([each.area for each in ground.of_kind(kind)]) for kind in KINDS}
+        return {"clear": ground.clear, "uncertain": shapely.MultiPolygon(ground.uncertain.tolist()), **barred}
+
+    def route(
+        self, start: Point, end: Point, *, margin_m: float = MARGIN_M, avoid: Iterable[shapely.Geometry] = ()
+    ) -> shapely.LineString:
+        """The shortest way over clear ground. Raises `NoRouteError`, which says why, if there is none."""
+        hazards = [Hazard("avoid", f"area {number}", area) for number, area in enumerate(avoid, 1)]
+        for _, name, area in hazards:
+            if not (isinstance(area, shapely.Polygon | shapely.MultiPolygon) and area.is_valid):
+                raise UserError(f"{name} to avoid is not a valid polygon; buffer a point or a line")
+            if not area.intersects(shapely.box(*self.ground.box)):
+                raise UserError(f"{name} to avoid lies outside the survey; give it in the survey's x and y")
+        first, last = (shapely.Point(each).coords[0][:2] for each in (start, end))
+        return find_route(self.ground.avoiding(hazards), first, last, margin_m)

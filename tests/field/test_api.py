@@ -1,0 +1,78 @@
+import json
+import subprocess
+import sys
+from datetime import UTC, datetime, timedelta
+from pathlib import Path
+
+import pytest
+import shapely
+from click.testing import CliRunner
+
+import icestake
+from icestake.cli import main
+
+EXAMPLE = Path(__file__).parents[2] / "examples" / "first_route.py"
+
+
+@pytest.fixture(scope="module")
+def now(glacier):
+    return icestake.open_run(str(glacier.run)).at()
+
+
+@pytest.fixture(scope="module")
+def ends(glacier):
+    return [tuple(xy) for xy in glacier.flow(glacier.end_s)[[7 * 14 + 7, 13 * 14 + 7]]]
+
+
+def test_the_example_runs_as_typed(tmp_path):
+    said = subprocess.run([sys.executable, EXAMPLE, tmp_path], capture_output=True, text=True)
+    assert "The promises hold: True" in said.stdout and "the way across is" in said.stdout, said.stderr
+
+
+def test_importing_the_package_loads_no_library():
+    script = "import sys, icestake; assert 'open_run' in dir(icestake) and 'numpy' not in sys.modules"
+    subprocess.run([sys.executable, "-c", script], check=True)
+
+
+def test_a_snapshot_agrees_with_the_commands(glacier, now, ends):
+    listed = json.loads(CliRunner().invoke(main, ["crevasses", str(glacier.run), "--json"]).stdout)["crevasses"]
+    assert [each.id for each in now.crevasses] == [each["id"] for each in listed] != []
+    first, last = ("{},{}".format(*each) for each in ends)
+    way = now.route(ends[0], shapely.Point(ends[1]))
+    said = CliRunner().invoke(main, ["route", str(glacier.run), "--from", first, "--to", last]).stdout
+    assert f"Route: {way.length:,.0f} m" in said
+    assert now.zones["clear"].covers(way) and now.zones["crevasse"].covers(now.crevasses[0].line)
+    assert now.stakes["id"].to_pylist() == list(now.regions) == glacier.ids
+    assert now.alarms.column_names == ["t_s", "stake", "about", "kind"]
+
+
+def test_an_earlier_snapshot_has_only_the_readings_of_its_time(glacier, now):
+    earlier = icestake.open_run([glacier.run]).at(timedelta(days=5))
+    assert 0.45 < len(earlier.readings) / len(now.readings) < 0.55
+    assert max(earlier.readings["t_s"].to_pylist()) <= earlier.t_s == 432_000
+
+
+def test_a_route_keeps_off_what_it_is_told_to_avoid(now, ends):
+    area = now.route(*ends).interpolate(0.5, normalized=True).buffer(10)
+    assert now.route(*ends, avoid=[area]).distance(area) >= 5
+    with pytest.raises(icestake.NoRouteError, match="no-go area"):
+        now.route(*ends, avoid=[shapely.Point(ends[0]).buffer(1)])
+
+
+@pytest.mark.parametrize(
+    ("keys", "cause"),
+    [
+        ({"avoid": [shapely.box(8, 46, 9, 47)]}, "outside the survey"),
+        ({"avoid": [shapely.LineString([(0, 0), (1e7, 1e7)])]}, "not a valid polygon"),
+        ({"margin_m": -20}, "margin"),
+    ],
+)
+def test_a_route_refuses_what_it_would_pass_over(now, ends, keys, cause):
+    with pytest.raises(icestake.UserError, match=cause):
+        now.route(*ends, **keys)
+
+
+@pytest.mark.parametrize("time", [-1, float("nan"), datetime(2027, 7, 1, tzinfo=UTC)])
+def test_a_time_that_the_run_cannot_place_is_refused(glacier, time):
+    with pytest.raises(icestake.UserError):
+        icestake.open_run(glacier.run).at(time)
