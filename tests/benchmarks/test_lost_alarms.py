@@ -1,4 +1,4 @@
-"""The `lost` alarm where it is known to err. The marks rest on the draws."""
+"""The `lost` alarm where a few lost stakes and a storm look alike."""
 
 import pytest
 
@@ -7,16 +7,14 @@ from benchmarks.lost import run_event
 SEEDS = range(101, 104)
 
 
-@pytest.mark.xfail(reason="a storm's rim looks like a few lost stakes", raises=AssertionError, strict=False)
+@pytest.mark.xfail(reason="a storm's rim looks like a few lost stakes", raises=AssertionError, strict=True)
 def test_a_storm_names_no_stake():
     assert not any(run_event(("storm", seed), neighbours=7).figures["named"] for seed in SEEDS)
 
 
-@pytest.mark.xfail(reason="five lost together can pass for a storm", raises=AssertionError, strict=False)
 def test_five_stakes_that_are_lost_together_are_all_named():
     assert all(run_event(("five", seed), neighbours=7).figures["named"] == 5 for seed in SEEDS)
 
 
-@pytest.mark.xfail(reason="from one side, a dozen dead stakes look like a few", raises=AssertionError, strict=False)
 def test_a_power_cut_of_twelve_stakes_names_none():
     assert not any(run_event(("twelve", seed), neighbours=12).figures["named"] for seed in SEEDS)

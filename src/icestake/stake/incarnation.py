@@ -79,10 +79,12 @@ class Incarnation:
         )
         self._speaker = Speaker(framer, budget, outbox, ledger)
         self.neighbours = neighbours = Neighbours(own, altitude, model)
-        self._failure_detector = FailureDetector(neighbours, outbox, alarms, disk, model, None if move else now_s)
         self._crowd = Crowd(neighbours, ledger)
         self._ranger = Ranger(neighbours, ledger, budget, self._speaker, model, config.replayed)
         self.anchors = anchors = Anchors(neighbours, outbox, model, first_frame_id)
+        self._failure_detector = FailureDetector(
+            neighbours, anchors.beacons, outbox, alarms, disk, model, None if move else now_s
+        )
         self._receiver_alarm = ReceiverAlarm(anchors.station, disk, now_s, move is not None)
         alarms.set(own, "gps", self._receiver_alarm.raised)
         memo = load_checkpoint(disk, now_s, model)

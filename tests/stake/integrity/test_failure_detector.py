@@ -10,6 +10,7 @@ from icestake.engines.sim import run_sim
 from icestake.record.alarms import standing_alarms
 from icestake.record.reader import Record
 from icestake.stake.core.alarms import Alarms
+from icestake.stake.gnss.beacons import Beacons
 from icestake.stake.integrity.failure_detector import JUST_MISSED, RECORD, FailureDetector
 from icestake.stake.model import model_of
 from icestake.stake.ports import DataSheet, address
@@ -160,7 +161,8 @@ def test_a_neighbour_that_drifted_out_of_range_is_not_lost_when_it_leaves_others
     for peer, flat_m in ((gone, 89.9), (3, 40.0), (4, 40.0)):
         link = SimpleNamespace(t_s=0.0)
         neighbours.peers[peer] = SimpleNamespace(address=peer, slot=0, heard_s=0.0, flat_m=flat_m, link=link)
-    failure_detector = FailureDetector(neighbours, outbox := Outbox(), alarms, MemoryDisk("s0"), model, 0.0)
+    beacons = Beacons(1, outbox := Outbox(), model)
+    failure_detector = FailureDetector(neighbours, beacons, outbox, alarms, MemoryDisk("s0"), model, 0.0)
     for number in range(1, 500):
         neighbours.round = outbox.round = number
         body = wire.section(wire.MISSING, RECORD.pack(gone, 1)) * (number == witnessed_round)
@@ -176,7 +178,8 @@ def test_a_cut_outlives_a_restart_but_not_a_replanting(was_moved):
     net.silenced = {name for name in net.places if name >= "3"}
     standing, alarms = net.run(60).stakes["2,2"].alarms.standing, Alarms()
     neighbours = Neighbours(address("2,2"), 0, MODEL)
-    FailureDetector(neighbours, Outbox(), alarms, net.disks["2,2"], MODEL, None if was_moved else 90 * ROUND_S)
+    beacons = Beacons(neighbours.address, outbox := Outbox(), MODEL)
+    FailureDetector(neighbours, beacons, outbox, alarms, net.disks["2,2"], MODEL, None if was_moved else 90 * ROUND_S)
     assert {kind for _, kind in standing} == {"cut"} and alarms.standing == (set() if was_moved else standing)
 
 
@@ -197,7 +200,8 @@ def test_a_crowd_whose_frames_collide_needs_more_silent_links_for_a_quick_cut(co
     neighbours.crowded, link = True, SimpleNamespace(t_s=0.0)
     for peer in (gone, witness):
         neighbours.peers[peer] = SimpleNamespace(address=peer, slot=0, heard_s=0.0, flat_m=40.0, link=link)
-    failure_detector = FailureDetector(neighbours, outbox := Outbox(), alarms, MemoryDisk("s0"), model, 0.0)
+    beacons = Beacons(1, outbox := Outbox(), model)
+    failure_detector = FailureDetector(neighbours, beacons, outbox, alarms, MemoryDisk("s0"), model, 0.0)
     missed = wire.section(wire.MISSING, b"".join(RECORD.pack(10 + each, JUST_MISSED) for each in range(others)))
     for number in range(1, 45):
         neighbours.round = outbox.round = number

@@ -11,6 +11,7 @@ from collections.abc import Iterable, Sequence
 from dataclasses import dataclass, field
 
 from icestake.stake.core.alarms import Alarms
+from icestake.stake.gnss.beacons import Beacons
 from icestake.stake.ledger.disk import Changes, Disk, DiskError, peer_of
 from icestake.stake.model import Model
 from icestake.stake.ports import Reading
@@ -38,7 +39,7 @@ MOST_ANSWERS = 5  # to one question
 CHANCE = 1e-3  # the most that dead links alone may explain of `lost`
 LEAST_DEAD_SHARE = 0.03  # runs of lost frames look like outages
 MOST_LOST = 6  # stakes missed within three hops at once; more are a storm, a partition or a power cut
-FEW_LOST, CARRY_ON = 3, 0.45  # with more, this share of a stake's neighbours must be heard to carry on
+FEW_LOST, CARRY_ON = 3, 0.45  # with more, a pocket must hear this share of a stake's neighbours carry on
 MOST_RUMOURS = 64
 IN_EARSHOT = 0.9  # of the radio's range: a logged neighbour that was last further off may have drifted away
 # What a record says of a stake. Any other value says that the sender surely misses it, and so many stakes in all.
@@ -95,11 +96,18 @@ def _grade(missing: int) -> int:
 
 class FailureDetector:
     def __init__(
-        self, neighbours: Neighbours, outbox: Outbox, alarms: Alarms, disk: Disk, model: Model, since_s: float | None
+        self,
+        neighbours: Neighbours,
+        beacons: Beacons,
+        outbox: Outbox,
+        alarms: Alarms,
+        disk: Disk,
+        model: Model,
+        since_s: float | None,
     ) -> None:
         """The neighbours of earlier lives are waited for from `since_s`, or not at all by a stake that was moved."""
         self._neighbours, self._outbox, self._alarms, self._disk, self._model = neighbours, outbox, alarms, disk, model
-        self._beat_s = neighbours.absent_s / ABSENT
+        self._beacons, self._beat_s = beacons, neighbours.absent_s / ABSENT
         self._heartbeats = Heartbeats(model, self._beat_s)
         self._watches: dict[int, _Watch] = {}  # this and the rest are by tag
         self._rumours: dict[int, _Spell] = {}  # that each stake is surely missing
@@ -228,6 +236,8 @@ class FailureDetector:
     def _take_witness(self, sender: int, tag: int, word: int, watch: _Watch | None) -> None:
         now_s, is_sure = self._now_s, word < ASKS
         self._due_s = now_s
+        if word == HEARSAY and tag not in self._rumours and self._spreads_hearsay():
+            self._untold.add(tag)
         if (is_sure or word == HEARSAY) and (tag in self._rumours or len(self._rumours) < MOST_RUMOURS):
             self._renew(self._rumours.setdefault(tag, _Spell()))
         if word == HEARSAY:
@@ -253,6 +263,10 @@ class FailureDetector:
                 watch.case.witnesses[sender] = word
         elif is_sure and tag in self._rumours:
             self._untold.add(tag)
+
+    def _spreads_hearsay(self) -> bool:
+        """Those who miss several stakes pass names along the rim, until there are enough to show a storm."""
+        return len(self._rumours) <= MOST_LOST and sum(each.case is not None for each in self._watches.values()) > 1
 
     def _silent_s(self, watch: _Watch) -> float:
         return self._now_s - max(watch.heard_s, self._hearing_s)
@@ -347,7 +361,7 @@ class FailureDetector:
         now_s, beat_s = self._now_s, self._beat_s
         firsts_s = {tag: each.first_s for tag, each in self._rumours.items() if self._lasts(each)}
         self._untold &= firsts_s.keys() - {watch.address & _TAG for watch, _ in cases}
-        while self._untold and any(case.witnesses for _, case in cases):
+        while self._untold and (len(cases) > 1 or cases[0][1].witnesses):
             self._say(self._untold.pop(), HEARSAY)
         firsts_s |= {watch.address & _TAG: case.first_s for watch, case in cases if case.asked > 1}
         is_jammed = self._neighbours.crowded and self._model.sheet.radio.collisions
@@ -396,15 +410,21 @@ class FailureDetector:
     def _is_in_storm(self, watch: _Watch, case: _Case, missing: int) -> bool:
         missing = max([missing, *case.witnesses.values()])
         is_beside = self._lasts(self._storm) and self._is_together(case, self._storm.first_s)
-        is_inside = len(case.witnesses) + 1 < CARRY_ON * watch.links
+        is_inside = len(case.witnesses) + 1 < CARRY_ON * watch.links and not self._is_joined(watch)
         return missing > MOST_LOST or (missing > FEW_LOST and (is_beside or is_inside))
 
+    def _is_joined(self, watch: _Watch) -> bool:
+        """Whether most anchors were heard of after a silence began. From a pocket, a storm looks like a few losses."""
+        held, begun = self._beacons.held.values(), (watch.heard_s + self._beat_s) / self._model.round_s
+        return 2 * sum(each.stamp > begun for each in held) > len(held)
+
     def _is_proven(self, watch: _Watch, case: _Case) -> bool:
-        """Each other witness is a second dead link at the same time, and outages that last long are rare."""
+        """Each other witness, and each other missing stake, is one more dead link. Outages that last long are rare."""
         radio = self._model.sheet.radio
         outage_s = max(radio.outage_mean_s * (radio.outage_share > 0), ABSENT * self._beat_s)
         lasts = 1.0 if case.may_have_left else math.exp((watch.heard_s - self._now_s) / outage_s)
-        return lasts * max(radio.outage_share, LEAST_DEAD_SHARE) ** len(case.witnesses) <= CHANCE
+        others = case.told - 1 if case.is_sudden and self._is_joined(watch) else 0
+        return lasts * max(radio.outage_share, LEAST_DEAD_SHARE) ** (len(case.witnesses) + others) <= CHANCE
 
     def _say(self, tag: int, word: int) -> None:
         self._said[tag], self._has_news = (word, self._now_s), True
