@@ -2,10 +2,12 @@
 
 import json
 import os
+import shutil
 import subprocess
 import sys
 import time
 from contextlib import ExitStack
+from functools import partial
 
 import numpy as np
 import pytest
@@ -47,14 +49,17 @@ def launch(tmp_path):
         yield start
 
 
+def wait(folder, running, condition):
+    """`air` ends with its scenario, and so ends a wait that is in vain."""
+    while not condition():
+        assert all(each.poll() is None for each in running), [log.read_text()[-900:] for log in folder.glob("*.log")]
+        time.sleep(0.5)
+
+
 def test_real_stakes_give_a_real_handheld_its_map_which_goes_blank_while_the_air_is_gone(tmp_path, launch):
     path, out = survey(tmp_path, terrain={"altimeter": "live"}), tmp_path / "air"
     running = [launch("air.log", "air", path, "--out", out, "--speedup", 60)]
-
-    def await_(condition):
-        while not condition():
-            assert all(each.poll() is None for each in running), [log.read_text() for log in tmp_path.glob("*.log")]
-            time.sleep(0.2)
+    await_ = partial(wait, tmp_path, running)
 
     def clear():
         file = out / "team" / "map.json"
@@ -82,3 +87,46 @@ def test_real_stakes_give_a_real_handheld_its_map_which_goes_blank_while_the_air
 def test_a_survey_that_is_too_large_to_rehearse_is_refused_at_once(tmp_path):
     result = CliRunner().invoke(main, ["air", "demo", "--out", str(tmp_path / "air")])
     assert "at most 300 radios" in result.output and not (tmp_path / "air").exists()
+
+
+def test_a_change_of_settings_and_release_reaches_every_stake_and_one_that_was_away(tmp_path, launch):
+    out = tmp_path / "air"
+    running = {"air": launch("air.log", "air", survey(tmp_path), "--out", out, "--speedup", 60)}
+    await_ = partial(wait, tmp_path, running.values())
+    await_((out / "air.json").exists)
+    install_release(tmp_path / "releases" / "9.9")
+    names = [file.parent.name for file in out.glob("*/stake.toml")]
+
+    def boot(name):
+        running[name] = launch(f"{name}.log", "stake", out / name / "stake.toml", "--json")
+
+    def reports(name):
+        lines = (tmp_path / f"{name}.log").read_text().split("\n")[:-1]
+        return [json.loads(line) for line in lines if line.startswith("{")]
+
+    def are_usable(names, release=None):
+        newest = [each for name in names for each in reports(name)[-1:] if release in (None, each["release"])]
+        return sum(each["estimate"]["reach_m"] <= 5 for each in newest) == len(names)
+
+    for name in names:
+        file = out / name / "stake.toml"
+        file.write_text(file.read_text().replace("[devices]", '[devices]\nreleases = "../../releases"'))
+        boot(name)
+    await_(lambda: are_usable(names))
+    running.pop("s6").kill()
+    change = ["settings", str(out), "terrain.max_speed_m_per_day=6", "--release", "9.9", "--at", "+15m"]
+    assert CliRunner().invoke(main, change).exit_code == 0
+    shutil.copy(out / "settings-0001.notice", out / "s0" / "data")
+    await_(lambda: are_usable(set(names) - {"s6"}, "9.9"))
+    boot("s6")
+    await_(lambda: are_usable(names, "9.9") and not any(reports(name)[-1]["settings"]["differing"] for name in names))
+    assert all(reports(name)[-1]["settings"]["changes"] == {"terrain.max_speed_m_per_day": 6} for name in names)
+
+
+def install_release(folder):
+    """This code, under that version."""
+    (info := folder / "icestake-9.9.dist-info").mkdir(parents=True)
+    (info / "METADATA").write_text("Metadata-Version: 2.1\nName: icestake\nVersion: 9.9\n")
+    (program := folder / "bin" / "icestake").parent.mkdir()
+    program.write_text(f'#!/bin/sh\nPYTHONPATH="{folder}" exec "{sys.executable}" -m icestake "$@"\n')
+    program.chmod(0o755)

@@ -6,18 +6,20 @@ from pathlib import Path
 import click
 
 
-def _time(_: click.Context, __: click.Parameter, text: str | None) -> datetime | None:
+def parse_date(text: str) -> datetime:
     try:
-        time = None if text is None else datetime.fromisoformat(text)
+        time = datetime.fromisoformat(text)
     except ValueError:
         raise click.BadParameter(f"{text!r} is not a time such as 2027-07-03 or 2027-07-03T06:00Z") from None
-    return time and (time if time.tzinfo else time.replace(tzinfo=UTC))
+    return time if time.tzinfo else time.replace(tzinfo=UTC)
 
 
 @click.command()
 @click.argument("scenario")
 @click.option("--out", required=True, type=click.Path(file_okay=False, path_type=Path), help="A new folder.")
-@click.option("--start", callback=_time, help="The day of planting, in UTC.  [default: the scenario's start]")
+@click.option(
+    "--start", type=parse_date, metavar="DATE", help="The day of planting, in UTC.  [default: the scenario's start]"
+)
 @click.option("--radio", metavar="PORT", help="Each stake's serial port, or udp://HOST:PORT.")
 @click.option("--gps", metavar="PORT", help="Each receiver's serial port.")
 @click.option("--altimeter", metavar="PORT", help="Each live altimeter's serial port.")
@@ -34,3 +36,4 @@ def command(scenario: str, out: Path, start: datetime | None, **devices: str | N
     click.echo("  manifest.csv and planting.gpx  in the order of planting, receivers first")
     click.echo("  handheld.toml and ground.json  for each team's handheld")
     click.echo("  scenario.toml                  the survey as its stakes are told it, for the office")
+    click.echo("  office.key                     signs changes of settings; keep it safe, and off the stakes")

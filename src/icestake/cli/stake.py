@@ -85,7 +85,7 @@ def command(
         logging.getLogger("icestake").setLevel(logging.INFO)
         signal.signal(signal.SIGTERM, signal.default_int_handler)
         with suppress(KeyboardInterrupt):  # a stake may stop at any instant
-            station.run(config, speedup or config.devices.speedup, _print_line if as_json else None)
+            station.run(path, speedup, _print_line if as_json else None)
 
 
 def _print_line(report: Mapping[str, Any]) -> None:
@@ -135,4 +135,17 @@ def _as_text(report: Mapping[str, Any], ids: Mapping[int, str]) -> str:
         lines.append("takes     NO READINGS: its radio could not refill a lost disk in time; its log has the remedy")
     else:
         lines.append(f"holds     {report['uncollected_share']:.0%} of the uncollected readings that it can protect")
+    if settings := report.get("settings"):
+        lines.append(f"release   {report['release']}")
+        lines.append(f"settings  {_changes_text(settings['changes'])}; its newest notice is {settings['notice']}")
+        if pending := settings["pending"]:
+            hours = (pending["at_s"] - report["t_s"]) / 3600
+            lines.append(f"pending   in {hours:.1f} h: {_changes_text(pending['changes'])}")
+        for sender, what in settings["differing"].items():
+            lines.append(f"DIFFERS   from {ids.get(int(sender, 16), sender)} in its {what}")
+        lines += [f"PROBLEM   {problem}" for problem in settings["problems"]]
     return "\n".join(lines)
+
+
+def _changes_text(changes: Mapping[str, object]) -> str:
+    return ", ".join(f"{name} = {value}" for name, value in changes.items()) or "those of its file"

@@ -6,17 +6,19 @@ import select
 from collections.abc import Callable
 from contextlib import ExitStack, closing
 from dataclasses import replace
+from functools import partial
 from pathlib import Path
 from typing import Self
 
 from pydantic import Field, model_validator
 
 from icestake.engines.device.clock import Clock
-from icestake.engines.device.config import Config, StakeFile, config_of
+from icestake.engines.device.config import StakeFile, config_of, load_config
 from icestake.engines.device.gps import Receiver
 from icestake.engines.device.port import RETRY_S, Port
 from icestake.engines.device.radio import Radio
 from icestake.engines.device.station import STALE_ROUNDS
+from icestake.engines.device.updates import Updates
 from icestake.engines.secret import Signer, read_secret
 from icestake.errors import UserError
 from icestake.field.gis.formats import check_destination
@@ -70,18 +72,21 @@ def run(path: Path, say: Callable[[str], None]) -> None:
         refuse_own_file(paths[key], [], [path, paths["ground"], paths["route"]])
     clock = Clock(config.start, devices.speedup)
     signer = Signer(read_secret(Path(devices.secret)) if devices.secret else b"", path.with_suffix(".heard"))
+    updates = Updates(partial(load_config, path, model=HandheldFile), clock)
     with ExitStack() as stack:
         radio_port = stack.enter_context(closing(Port("radio", devices.radio, devices.radio_baud)))
         gps_port = stack.enter_context(closing(Port("GPS receiver", devices.gps or "", devices.gps_baud)))
         sheet = replace(config.told.sheet, gps=replace(config.told.sheet.gps, interval_s=FIX_EVERY_S))
         receiver = Receiver(gps_port, config._replace(told=replace(config.told, sheet=sheet)), clock)
-        Console(config, clock, Radio(radio_port, config.told, clock, signer), receiver, blank, paths, say).live()
+        while True:
+            radio = Radio(radio_port, updates.config.told, clock, signer)
+            Console(updates, clock, radio, receiver, blank, paths, say).live()
 
 
 class Console:
     def __init__(
         self,
-        config: Config,
+        updates: Updates,
         clock: Clock,
         radio: Radio,
         receiver: Receiver,
@@ -89,6 +94,7 @@ class Console:
         paths: dict[str, Path],
         say: Callable[[str], None],
     ) -> None:
+        self._updates, config = updates, updates.config
         self._told, self._clock, self._radio, self._receiver = config.told, clock, radio, receiver
         self._blank, self._paths, self._say = blank, paths, say
         self._route = RouteWatch(paths["route"], config.crs, config.told.box)
@@ -99,8 +105,9 @@ class Console:
         self._said: dict[str, str] = {}  # by topic
 
     def live(self) -> None:
+        """Until the fleet's settings change."""
         clock, round_s = self._clock, self._told.round_s
-        while True:
+        while not self._updates.apply():
             due_s = clock.timer_s() + round_s * (1 if self._handheld else 1 / 6)
             self._wake()
             while (left_s := due_s - clock.timer_s()) > 0:
@@ -128,7 +135,9 @@ class Console:
     def _wake(self) -> None:
         radio, now_s, timer_s = self._radio, self._clock.now_s(), self._clock.timer_s()
         radio.greet()
-        heard = radio.take_frames(timer_s - STALE_ROUNDS * self._told.round_s)
+        heard = self._updates.sift(radio.take_frames(timer_s - STALE_ROUNDS * self._told.round_s))
+        for payload in self._updates.speak(lambda size: size <= radio.meter.left_bytes(timer_s) / 2):
+            radio.send(payload)
         if now_s < 0:
             self._tell("map", "this computer's clock is before the survey's start")
         if now_s < 0 or not (fix := self._fix):

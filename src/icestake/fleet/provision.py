@@ -14,6 +14,7 @@ import numpy as np
 import pyarrow as pa
 import shapely
 import tomli_w
+from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 from scipy.spatial import cKDTree
 from tqdm import tqdm
 
@@ -24,14 +25,15 @@ from icestake.field.gis.formats import Layer, write_layers
 from icestake.field.ground import Ground
 from icestake.field.handheld_map import blank_map
 from icestake.field.plan.terrain import read_terrain
+from icestake.files import write_whole
 from icestake.storage.csv_file import write_csv
 from icestake.storage.sqlite import disk_path
 from icestake.world.scenario import SCENARIO_FILE, Scenario, load_scenario
 
 STAKE_FILE, HANDHELD_FILE, GROUND_FILE = "stake.toml", "handheld.toml", "ground.json"
-MANIFEST_FILE, WAYPOINTS_FILE = "manifest.csv", "planting.gpx"
+MANIFEST_FILE, WAYPOINTS_FILE, KEY_FILE = "manifest.csv", "planting.gpx", "office.key"
 _LONGEST_NAME_BYTES = 200
-_OWN_SUFFIXES = (".toml", ".json", ".csv", ".gpx")
+_OWN_SUFFIXES = (".toml", ".json", ".csv", ".gpx", ".key", ".notice")
 
 Devices = Mapping[str, object]
 
@@ -91,7 +93,9 @@ class Fleet:
             (folder / name).write_bytes(content)
         self.folder = folder
         self.scenario = replace(load_scenario(folder / SCENARIO_FILE, as_run=True), name=scenario.name)
-        self._shared = shared_settings(self.scenario)
+        key = Ed25519PrivateKey.generate()
+        write_whole(folder / KEY_FILE, f"{key.private_bytes_raw().hex()}\n".encode(), 0o600)
+        self._shared = shared_settings(self.scenario) | {"office_key": key.public_key().public_bytes_raw().hex()}
 
     def write_stakes(self, devices_of: Callable[[int], Devices]) -> None:
         stakes = self.scenario.stakes

@@ -20,7 +20,7 @@ from icestake.stake.schedule.stride import DEAF_ROUNDS, Stride
 
 
 class Stake:
-    """Implements `ports.StakeLike`. It holds what lasts from boot to crash, and a `Incarnation` holds the rest.
+    """Implements `ports.StakeLike`. It holds what lasts from boot to crash, and an `Incarnation` holds the rest.
 
     A new life begins when the neighbours' time replaces the stake's own, or the stake finds that it was moved.
 
@@ -79,6 +79,12 @@ class Stake:
             heard, dated = clock.wake(now_s, timer_s, frames, fixes)
             self.life.hear(heard, bool(fixes))
         return self.life.attend(dated)
+
+    def lend(self, size_bytes: int) -> bool:
+        """Between `listen` and `speak`: pays for a frame that its computer sends, if the budget has room."""
+        if has_room := size_bytes <= self._budget.available:
+            self._budget.spend(size_bytes)
+        return has_room
 
     def speak(self, ranges_m: Sequence[float | None]) -> Output:
         output, allowed = self.life.speak(ranges_m), self._answers.allowed

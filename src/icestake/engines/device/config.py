@@ -40,6 +40,7 @@ if TYPE_CHECKING:
 UDP = "udp://"
 DATA = "/var/lib/icestake"
 _MOST_BOX_M = 1e6
+_CHANGEABLE, _UNCHANGEABLE = ("radio", "ranging", "gps", "terrain"), ("terrain.altimeter", "terrain.map_scale")
 
 
 class Devices(Table):
@@ -52,6 +53,7 @@ class Devices(Table):
     altimeter_baud: int = Field(default=9600, gt=0, le=10_000_000)
     data: str = Field(default=DATA, min_length=1)
     secret: str | None = Field(default=None, min_length=1)
+    releases: str = Field(default="/opt/icestake/releases", min_length=1)
     speedup: float = Field(default=1.0, ge=1, le=1000)  # only for emulated devices
 
     @field_validator("radio")
@@ -84,6 +86,7 @@ class StakeFile(Table):
     survey: SurveyName | None = None
     crs: ProjectedCrs
     start: StartTime
+    office_key: str | None = Field(default=None, pattern="^[0-9a-f]{64}$")  # public; it verifies notices
     devices: Devices
     radio: RadioTable = RadioTable()
     ranging: RangingTable = Field(default=RangingTable(), validate_default=True)
@@ -134,14 +137,25 @@ class Config(NamedTuple):
     start: datetime
     devices: Devices  # with whole paths
     survey: str | None = None
+    office_key: str | None = None
 
     @property
     def disk(self) -> Path:
         return disk_path(Path(self.devices.data), self.told.id)
 
 
-def load_config(path: Path) -> Config:
-    return config_of(read_document(path, StakeFile), path)
+def load_config(path: Path, changes: Mapping[str, Any] = {}, model: type[StakeFile] = StakeFile) -> Config:
+    """`changes` replace the file's values, by TABLE.KEY."""
+
+    def changed(document: dict[str, Any]) -> dict[str, Any]:
+        for name, value in changes.items():
+            table, _, key = name.partition(".")
+            if table not in _CHANGEABLE or name in _UNCHANGEABLE:
+                raise UserError(f"{name} cannot change in a running fleet; most keys of {', '.join(_CHANGEABLE)} can")
+            document.setdefault(table, {})[key] = value
+        return document
+
+    return config_of(read_document(path, model, changed), path)
 
 
 def config_of(file: StakeFile, path: Path) -> Config:
@@ -156,11 +170,13 @@ def config_of(file: StakeFile, path: Path) -> Config:
     if file.devices.secret:  # the stake pays for each frame's signature as it does for the radio's own overhead
         overhead_bytes = sheet.radio.frame_overhead_bytes + SIGNATURE_BYTES
         sheet = dataclasses.replace(sheet, radio=dataclasses.replace(sheet.radio, frame_overhead_bytes=overhead_bytes))
-    names = file.devices.model_dump(include={"radio", "gps", "altimeter", "data", "secret"}, exclude_none=True)
+    names = file.devices.model_dump(
+        include={"radio", "gps", "altimeter", "data", "secret", "releases"}, exclude_none=True
+    )
     whole = {key: str(path.parent.absolute() / name) for key, name in names.items() if not name.startswith(UDP)}
     designation = designation_of(file.survey, file.start, file.crs)
     told = StakeConfig(file.id, file.altitude_m, (x0, y0, x1, y1), file.round_s, sheet, survey=designation)
-    return Config(told, file.crs, file.start, file.devices.model_copy(update=whole), file.survey)
+    return Config(told, file.crs, file.start, file.devices.model_copy(update=whole), file.survey, file.office_key)
 
 
 def shared_settings(scenario: "Scenario") -> dict[str, Any]:

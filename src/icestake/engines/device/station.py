@@ -16,13 +16,14 @@ from typing import Any
 from icestake.engines.device import control_socket
 from icestake.engines.device.altimeter import Altimeter
 from icestake.engines.device.clock import Clock
-from icestake.engines.device.config import Config
+from icestake.engines.device.config import Config, load_config
 from icestake.engines.device.disk import own_disk
 from icestake.engines.device.gps import Receiver
 from icestake.engines.device.port import RETRY_S, Port
 from icestake.engines.device.radio import Radio
 from icestake.engines.device.start import Start
 from icestake.engines.device.status import Status
+from icestake.engines.device.updates import Updates
 from icestake.engines.device.upkeep import put_back
 from icestake.engines.secret import Signer, read_secret
 from icestake.stake.clock import logbook
@@ -36,12 +37,21 @@ MOST_RANGING_S = 30.0  # ... and never more than this
 STALE_ROUNDS = 2  # an older frame or fix is no news
 _IDLE_S = 10.0
 
+Publish = Callable[[control_socket.Message], None]
 log = logging.getLogger(__name__)
 
 
-def run(config: Config, speedup: float = 1.0, publish: Callable[[control_socket.Message], None] | None = None) -> None:
+def run(path: Path, speedup: float | None = None, publish: Publish | None = None) -> None:
     """Never returns. `publish` gets the status after each wake, with the readings acknowledged in it."""
-    clock, devices = Clock(config.start, speedup), config.devices
+    config = load_config(path)
+    clock = Clock(config.start, speedup or config.devices.speedup)
+    updates = Updates(partial(load_config, path), clock)
+    while True:
+        _run_until_changed(updates, clock, publish)
+
+
+def _run_until_changed(updates: Updates, clock: Clock, publish: Publish | None) -> None:
+    config, devices = updates.config, updates.config.devices
     secret = read_secret(Path(devices.secret)) if devices.secret else b""
     with ExitStack() as stack:
         disk = stack.enter_context(own_disk(config))
@@ -64,7 +74,12 @@ def run(config: Config, speedup: float = 1.0, publish: Callable[[control_socket.
         station.upkeep = partial(put_back, stack, config, disk)
         _tell_systemd(b"READY=1")
         station.await_start(logbook.has_entry(disk))
-        station.live(lambda now_s: Stake(config.told, disk, now_s), publish)
+
+        def make_stake(now_s: float) -> Stake:
+            station.follow(updates, (stake := Stake(config.told, disk, now_s)).lend)
+            return stake
+
+        station.live(make_stake, publish)
 
 
 def _tell_systemd(state: bytes) -> None:
@@ -88,8 +103,13 @@ class Station:
         self.upkeep: Callable[[], socket.socket | None] = lambda: None  # before each wake; may give a new listener
         self._status = Status(config, clock, radio, receiver, altimeter)
         self._stake: StakeLike | None = None
+        self._updates: tuple[Updates, Callable[[int], bool]] | None = None
         self._booted_s, self._polled_s = 0.0, clock.timer_s()
         self._resumed_s = -math.inf  # after the last stall
+
+    def follow(self, updates: Updates, pay: Callable[[int], bool]) -> None:
+        """`live` then returns when the fleet's settings change. `pay` takes bytes out of the stake's budget."""
+        self._updates, self._status.updates = (updates, pay), updates.report
 
     def await_start(self, has_run: bool = False) -> None:
         clock, start = self._clock, Start(self._config, self._clock, has_run)
@@ -124,6 +144,8 @@ class Station:
             acks = self._wake(stake)
             if publish:
                 publish(self._status.report() | {"acks": acks})
+            if self._updates and self._updates[0].apply():
+                return
 
     def _wake(self, stake: StakeLike) -> list[control_socket.Message]:
         clock, radio, round_s = self._clock, self._radio, self._config.told.round_s
@@ -131,7 +153,8 @@ class Station:
         radio.greet()
         now_s, timer_s = clock.now_s(), clock.timer_s()
         since_s = max(timer_s - STALE_ROUNDS * round_s, self._resumed_s)
-        frames = [each._replace(t_s=each.t_s + now_s - timer_s) for each in radio.take_frames(since_s)]
+        frames = self._updates[0].sift(radio.take_frames(since_s)) if self._updates else radio.take_frames(since_s)
+        frames = [each._replace(t_s=each.t_s + now_s - timer_s) for each in frames]
         fixes = self._receiver.take_fixes(since_s) if self._receiver else []
         fixes = [each._replace(t_s=each.t_s + now_s - timer_s) for each in fixes]
         if self._altimeter or self._config.told.sheet.ranging.answer_bytes:
@@ -145,8 +168,9 @@ class Station:
         radio.ask_ranges(peers, until_s)
         while radio.is_ranging and (left_s := until_s - clock.timer_s()) > 0:
             self._poll(left_s, takes_requests=False)  # the stake takes nothing between `listen` and `speak`
+        notices = self._updates[0].speak(self._updates[1]) if self._updates else []
         output = stake.speak(radio.take_ranges())
-        for payload in output.payloads:
+        for payload in (*output.payloads, *notices):
             if clock.timer_s() <= stalled_s:
                 radio.send(payload)
         radio.allow(output.answers)

@@ -2,6 +2,7 @@
 
 import logging
 import math
+from collections.abc import Callable
 from typing import Any
 
 from icestake.engines.device.altimeter import Altimeter
@@ -31,6 +32,7 @@ class Status:
         self._altimeter = altimeter
         self._ports |= {"altimeter": altimeter.port} if altimeter else {}
         self._problems: dict[str, str | None] = {}
+        self.updates: Callable[[], dict[str, Any]] = dict  # its release and settings
 
     def take(self, timer_s: float, output: Output) -> None:
         self._estimate, self._woke_s, self._wakes = output.estimate, timer_s, self._wakes + 1
@@ -67,6 +69,7 @@ class Status:
             "bytes_last_hour": self._radio.meter.used_bytes(self._clock.timer_s()),
             "uncollected_share": 1.0 if math.isinf(self._fill) else self._fill,
             "is_unable": math.isinf(self._fill),
+            **self.updates(),
         }
 
     def _device_problems(self) -> dict[str, str | None]:

@@ -1,0 +1,127 @@
+"""Keeps a device on its fleet's settings and release: stores the newest notice, and says when it must start anew."""
+
+import logging
+import os
+import random
+import subprocess
+import sys
+from collections.abc import Callable, Sequence
+from contextlib import suppress
+from dataclasses import replace
+from importlib.metadata import version
+from pathlib import Path
+from typing import Any
+
+from icestake.engines.device.clock import Clock
+from icestake.engines.device.config import Config
+from icestake.engines.device.notice import MOST_BYTES, NONE, RELEASE, SUFFIX, Changes, verify
+from icestake.engines.device.trickle import Trickle, digest
+from icestake.errors import UserError
+from icestake.files import listed, write_whole
+from icestake.stake.ports import Frame, address
+
+PROBE_S = 20.0  # for another release to say its version; well within the watchdog's time
+
+log = logging.getLogger(__name__)
+
+
+class Updates:
+    """`load` gives the device's config with some changes made to its file."""
+
+    def __init__(self, load: Callable[[Changes], Config], clock: Clock, inboxes: Sequence[Path] = ()) -> None:
+        self._load, self._clock = load, clock
+        self.config = config = load({})
+        self._key = bytes.fromhex(config.office_key or "")
+        self._path = config.disk.with_suffix(SUFFIX)
+        self._inboxes = [self._path.parent, *inboxes]
+        self._trickle = Trickle(address(config.told.id), self._key, NONE, config.told.round_s, random.Random())
+        self._release = version("icestake")
+        self._changes: Changes = {}
+        self._problems: dict[str, str] = {}  # by topic
+        self.apply()
+
+    def sift(self, frames: list[Frame]) -> list[Frame]:
+        """Takes its own frames, which are stamped by the boot timer, and returns the others."""
+        return [frame for frame in frames if not (self._key and self._trickle.hear(frame.payload, frame.t_s))]
+
+    def speak(self, pay: Callable[[int], bool]) -> list[bytes]:
+        clock, overhead = self._clock, self.config.told.sheet.radio.frame_overhead_bytes
+        if not self._key:
+            return []
+        return self._trickle.speak(clock.timer_s(), clock.now_s(), lambda size: pay(size + overhead))
+
+    def apply(self) -> bool:
+        """Once a round, between wakes. Whether `config` is new. It does not return if another release takes over."""
+        if not self._key:
+            return False
+        self._keep_newest()
+        before, agreed_s = self.config, self._trickle.agreed_s(self._clock.timer_s(), self._clock.now_s())
+        changes = dict(self._trickle.notice.changes_at(agreed_s))
+        self._hand_over(changes.pop(RELEASE, self._release))
+        if changes != self._changes:
+            self._changes = changes
+            try:
+                self.config = self._load(changes)
+                log.info("the settings now differ from its file by %s", changes)
+                self._note("settings", "")
+            except UserError as error:
+                self._note("settings", f"it cannot take the new settings, and keeps the old: {error}")
+        sheet = self.config.told.sheet
+        shared = replace(sheet, terrain=replace(sheet.terrain, map_scale=1.0)), self.config.told.round_s
+        self._trickle.announce(digest(self._release), digest(repr(shared)))
+        return self.config != before
+
+    def report(self) -> dict[str, Any]:
+        notice, (release, settings) = self._trickle.notice, self._trickle.running
+        differing = {
+            f"{sender:012x}": "release" if each.release != release else "settings"
+            for sender, each in sorted(self._trickle.neighbours.items())
+            if (each.release, each.settings) != (release, settings)
+            and not (each.number == notice.number and each.clock_s < notice.at_s <= self._clock.now_s())
+        }
+        is_pending = self._trickle.agreed_s(self._clock.timer_s(), self._clock.now_s()) < notice.at_s
+        pending = {"at_s": notice.at_s, "changes": notice.after} if notice.number and is_pending else None
+        state = {"notice": notice.number, "changes": self._changes, "pending": pending, "differing": differing}
+        return {"release": self._release, "settings": state | {"problems": list(self._problems.values())}}
+
+    def _keep_newest(self) -> None:
+        stored = b""
+        for folder in self._inboxes:
+            with suppress(UserError):
+                for path in listed(folder, f"*{SUFFIX}"):
+                    try:
+                        with path.open("rb") as file:
+                            signed = file.read(MOST_BYTES)
+                        stored = signed if path == self._path else stored
+                        if signed != self._trickle.notice.signed:
+                            self._trickle.offer(verify(signed, self._key))
+                        self._note(str(path), "")
+                    except (OSError, ValueError) as error:
+                        self._note(str(path), f"{path} is passed over: {error}")
+        for gone in [topic for topic in self._problems if topic.endswith(SUFFIX) and not os.path.exists(topic)]:
+            self._note(gone, "")
+        if self._trickle.notice.signed not in (stored, b""):
+            try:
+                write_whole(self._path, self._trickle.notice.signed)
+                self._note("disk", "")
+            except OSError as error:
+                self._note("disk", f"it cannot store its notice, and will ask for it again: {error.strerror}")
+
+    def _hand_over(self, release: str) -> None:
+        """Only to a release that runs, since one that does not could never be told to hand back."""
+        if release == self._release:
+            return self._note(RELEASE, "")
+        program = Path(self.config.devices.releases) / release / "bin" / "icestake"
+        with suppress(OSError, subprocess.SubprocessError):
+            said = subprocess.run([program, "--version"], capture_output=True, timeout=PROBE_S, check=True).stdout
+            if said.split()[-1:] == [release.encode()]:
+                log.info("handing over to release %s", release)
+                os.execv(program, [str(program), *sys.argv[1:]])
+        self._note(RELEASE, f"release {release} is due, but {program} does not run as that")
+
+    def _note(self, topic: str, problem: str) -> None:
+        if problem and self._problems.get(topic) != problem:
+            log.warning("%s", problem)
+            self._problems[topic] = problem
+        elif not problem:
+            self._problems.pop(topic, None)

@@ -1,0 +1,77 @@
+"""The office's side of a change of settings: checks it, numbers it and signs it."""
+
+import fcntl
+import re
+import tomllib
+from datetime import UTC, datetime, timedelta
+from pathlib import Path
+
+import tomli_w
+from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
+
+from icestake.engines.device.clock import Clock
+from icestake.engines.device.config import load_config
+from icestake.engines.device.notice import MOST_BYTES, NONE, RELEASE, SUFFIX, Changes, Notice, sign, verify
+from icestake.errors import UserError
+from icestake.files import listed, write_whole
+from icestake.fleet.provision import KEY_FILE, STAKE_FILE
+from icestake.world.document import read_bytes
+from icestake.world.scenario import SCENARIO_FILE
+
+_LAST_S = 2**31
+_BOUND = "terrain.max_speed_m_per_day"
+
+
+def issue(fleet: Path, changes: Changes, at: datetime | timedelta) -> tuple[Path, Notice]:
+    """`at` is a date, or a span from now. A notice that is not yet in force is replaced."""
+    if not (sample := next(fleet.glob(f"*/{STAKE_FILE}"), None)) or not (fleet / KEY_FILE).is_file():
+        raise UserError(f"{fleet} is not a folder from `icestake provision`, with its {KEY_FILE}")
+    if RELEASE in changes and not re.fullmatch(r"\w[\w.+-]*", str(changes[RELEASE])):
+        raise UserError(f"{changes[RELEASE]!r} is not the version of a release, such as 0.9.1")
+    config = load_config(sample)
+    now_s = Clock(config.start, config.devices.speedup).now_s()
+    wait = at if isinstance(at, timedelta) else (at - datetime.now(UTC)) * config.devices.speedup
+    if not now_s < (at_s := now_s + wait.total_seconds()) < _LAST_S:
+        raise UserError("--at must lie ahead, far enough for the notice to reach every stake: a round for each hop")
+    with (fleet / KEY_FILE).open("rb") as key_file:
+        fcntl.flock(key_file, fcntl.LOCK_EX)
+        key, public = _key(key_file.read(), config.office_key, fleet), bytes.fromhex(config.office_key or "")
+        last = max((_read(each, public) for each in listed(fleet, f"*{SUFFIX}")), key=lambda n: n.rank, default=NONE)
+        before = last.changes_at(now_s)
+        after = before | changes
+        load_config(sample, {name: value for name, value in after.items() if name != RELEASE})
+        notice = sign(last.number + 1, max(round(at_s), 0), before, after, key)
+        if len(notice.signed) > MOST_BYTES:
+            raise UserError(f"so many changes take {len(notice.signed)} bytes, and a notice holds {MOST_BYTES}")
+        try:
+            _raise_bound(fleet / SCENARIO_FILE, after.get(_BOUND, 0.0), config.told.sheet.terrain.max_speed_m_per_day)
+            write_whole(path := fleet / f"settings-{notice.number:04d}{SUFFIX}", notice.signed)
+        except OSError as error:
+            raise UserError(f"cannot write to {fleet}: {error.strerror}") from error
+    return path, notice
+
+
+def _key(digits: bytes, public: str | None, fleet: Path) -> Ed25519PrivateKey:
+    try:
+        key = Ed25519PrivateKey.from_private_bytes(bytes.fromhex(digits.decode()))
+    except ValueError:
+        key = None
+    if key is None or key.public_key().public_bytes_raw().hex() != public:
+        raise UserError(f"{fleet / KEY_FILE} is damaged, or is not the key of these stakes")
+    return key
+
+
+def _read(path: Path, public: bytes) -> Notice:
+    try:
+        return verify(read_bytes(path), public)
+    except ValueError as error:
+        raise UserError(f"{path}: {error}; put back a copy, such as any stake's") from error
+
+
+def _raise_bound(path: Path, bound_m_per_day: float, first_m_per_day: float) -> None:
+    """The office sweeps its bars at its scenario's speed bound, so that must be the highest that stakes were told."""
+    document = tomllib.loads(read_bytes(path).decode())
+    told = document.setdefault("datasheet", {}).setdefault("terrain", {})
+    if bound_m_per_day > told.get("max_speed_m_per_day", first_m_per_day):
+        told["max_speed_m_per_day"] = float(bound_m_per_day)
+        write_whole(path, tomli_w.dumps(document).encode())

@@ -1,0 +1,140 @@
+import random
+from datetime import UTC, datetime, timedelta
+from functools import partial
+
+import pytest
+from click.testing import CliRunner
+from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
+
+from icestake.cli import main
+from icestake.engines.device.config import load_config
+from icestake.engines.device.notice import NONE, sign
+from icestake.engines.device.trickle import Trickle
+from icestake.engines.device.updates import Updates
+from icestake.world.scenario import load_scenario
+from icestake.world.settings import MIN_PAYLOAD_BYTES
+from tests.fleet.test_provision import provision
+
+KEY = Ed25519PrivateKey.from_private_bytes(bytes(32))
+PUBLIC = KEY.public_key().public_bytes_raw()
+BOUND = "terrain.max_speed_m_per_day"
+NOTICE = sign(1, 86400, {}, {BOUND: 6}, KEY)
+
+
+class Strip:
+    """Radios in a line, each in earshot of two on either side, at 30% loss."""
+
+    def __init__(self, count, seed=0):
+        self.rng, self.t_s, self.off, self.sent_bytes = random.Random(seed), 0.0, set(), 0
+        self.radios = [Trickle(n, PUBLIC, NONE, 60.0, self.rng) for n in range(count)]
+        self.clock_errors_s = [0.0] * count
+
+    def run(self, rounds):
+        for _ in range(rounds):
+            self.t_s += 60.0
+            said = [
+                radio.speak(self.t_s, self.t_s + error_s, lambda size: size <= MIN_PAYLOAD_BYTES)
+                for radio, error_s in zip(self.radios, self.clock_errors_s, strict=True)
+            ]
+            self.sent_bytes += sum(len(frame) + 12 for frames in said for frame in frames)
+            for n, radio in enumerate(self.radios):
+                senders = {n - 2, n - 1, n + 1, n + 2} & set(range(len(said))) - self.off
+                for frame in (frame for sender in sorted(senders) for frame in said[sender]):
+                    assert n in self.off or self.rng.random() < 0.3 or radio.hear(frame, self.t_s)
+        return [radio.notice for radio in self.radios]
+
+
+@pytest.mark.parametrize("seed", range(10))
+def test_a_notice_crosses_100_hops_and_then_costs_almost_nothing(seed):
+    strip = Strip(200, seed)
+    strip.run(200)
+    strip.radios[0].offer(NOTICE)
+    assert strip.run(300) == [NOTICE] * 200
+    strip.run(120)
+    strip.sent_bytes = 0
+    strip.run(600)
+    assert strip.sent_bytes / 200 / 10 < 0.01 * 9000
+
+
+def test_a_district_that_was_silent_learns_the_newest_of_two_notices_with_one_number():
+    strip, rival = Strip(30), sign(1, 86400, {}, {BOUND: 7}, KEY)
+    strip.off = set(range(10, 20))
+    strip.radios[0].offer(NOTICE)
+    strip.radios[-1].offer(rival)
+    assert strip.run(300)[9:21] == [NOTICE, *[NONE] * 10, rival]
+    strip.off = set()
+    assert strip.run(120) == [max(NOTICE, rival, key=lambda each: each.rank)] * 30
+
+
+def test_a_notice_under_another_key_goes_nowhere_and_blocks_no_true_one():
+    strip = Strip(10)
+    strip.radios[0].offer(sign(9, 0, {}, {BOUND: 0.1}, Ed25519PrivateKey.from_private_bytes(b"x" * 32)))
+    assert strip.run(60)[1:] == [NONE] * 9
+    strip.radios[-1].offer(NOTICE)
+    assert strip.run(60)[1:] == [NOTICE] * 9
+
+
+def test_a_stake_whose_clock_is_a_day_off_changes_with_its_neighbours():
+    strip = Strip(9)
+    strip.clock_errors_s[4] = 86400.0
+    strip.run(60)
+    agreed_s = [radio.agreed_s(strip.t_s, strip.t_s + strip.clock_errors_s[n]) for n, radio in enumerate(strip.radios)]
+    assert agreed_s == [strip.t_s] * 9
+
+
+class Clock:
+    t_s = 0.0
+
+    def now_s(self):
+        return self.t_s
+
+    timer_s = now_s
+
+
+@pytest.fixture
+def fleet(tmp_path):
+    provision(tmp_path, "--start", (datetime.now(UTC) - timedelta(days=1)).isoformat())
+    return tmp_path / "fleet"
+
+
+def settings(fleet, *arguments):
+    return CliRunner().invoke(main, ["settings", str(fleet), *arguments])
+
+
+def test_a_stake_keeps_its_notice_and_stays_on_its_release_if_the_new_one_is_missing(fleet):
+    path, clock = fleet / "S1" / "stake.toml", Clock()
+    path.write_text(
+        path.read_text().replace("/var/lib/icestake", ".").replace("[devices]", '[devices]\nreleases = "."')
+    )
+    assert settings(fleet, f"{BOUND}=6", "--release", "9.9").exit_code == 0
+    updates = Updates(partial(load_config, path), clock, [fleet])
+    assert updates.report()["settings"]["pending"]["changes"] == {BOUND: 6, "release": "9.9"} and not updates.apply()
+    clock.t_s = 3 * 86400.0
+    assert updates.apply() and not updates.apply()
+    restarted = Updates(partial(load_config, path), clock)
+    assert restarted.config.told.sheet.terrain.max_speed_m_per_day == 6
+    assert "release 9.9 is due" in restarted.report()["settings"]["problems"][0]
+    assert load_scenario(fleet / "scenario.toml").sheet.terrain.max_speed_m_per_day == 6
+
+
+def test_a_pending_change_can_be_called_off(fleet):
+    settings(fleet, "radio.loss=0.2")
+    assert "the settings that were provisioned" in settings(fleet).output
+    assert (fleet / "settings-0002.notice").exists()
+
+
+@pytest.mark.parametrize(
+    ("arguments", "cause"),
+    [
+        (["round_s=30"], "cannot change"),
+        (['terrain.altimeter="live"'], "cannot change"),
+        (["terrain.max_sped=6"], "max_sped"),
+        ([f"{BOUND}=-1"], "max_speed_m_per_day"),
+        ([f"{BOUND}=6,5"], "TABLE.KEY=VALUE"),
+        (["--release", "../x"], "not the version"),
+        ([f"{BOUND}=6", "--at", "2020-01-01"], "must lie ahead"),
+    ],
+)
+def test_a_change_that_no_stake_could_take_is_not_signed(fleet, arguments, cause):
+    result = settings(fleet, *arguments)
+    assert result.exit_code == 2 and cause in result.output and not list(fleet.glob("*.notice"))
