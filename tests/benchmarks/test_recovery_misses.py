@@ -1,39 +1,60 @@
-"""Surveys that are known to miss `recovery`. Each rests on its draw, so none of the marks is strict."""
+"""Surveys that can miss `recovery`, and what holds where they would miss it without their faults too."""
 
+import shutil
+
+import numpy as np
 import pytest
 
 from benchmarks.campaign import run_seed
 from benchmarks.refills import trial
+from icestake.record.scars import scars_m
 from icestake.world.scenario import load_scenario
 from tests.stake.plots import Plot
 from tests.stake.surveys.test_known_misses import CASES, LONG
 from tests.stake.surveys.test_stake_in_the_sim import judged
 
-pytestmark = pytest.mark.xfail(reason="error or reach does not return in time", raises=AssertionError, strict=False)
+MISSES = pytest.mark.xfail(reason="error or reach does not return in time", raises=AssertionError, strict=False)
 
 
-@pytest.mark.parametrize("case", ["plain-partition", pytest.param("week-old-wipe", marks=LONG)])
-def test_a_survey_recovers(tmp_path, case):
-    report = judged(load_scenario(CASES / case / "scenario.toml"), tmp_path)
+def test_a_plain_partition_leaves_no_more_error_than_its_twin_has(tmp_path):
+    """To within the 0.1 m that `recovery` allows. The twin's own error can wander further than that."""
+    folder = shutil.copytree(CASES / "plain-partition", tmp_path / "case")
+    text = (folder / "scenario.toml").read_text()
+    (folder / "twin.toml").write_text(text.replace('kind = "partition"', 'kind = "surge"\nfactor = 1'))
+    cut, twin = (judged(load_scenario(folder / f"{each}.toml"), tmp_path / each) for each in ("scenario", "twin"))
+    assert all(each.holds for name, each in cut.promises.items() if name != "recovery"), cut.text()
+    (scar_m,) = scars_m(cut.to_json(), twin.to_json())
+    assert 0 != scar_m < 0.1
+
+
+@LONG
+@MISSES
+def test_a_week_old_survey_recovers_from_a_wipe(tmp_path):
+    report = judged(load_scenario(CASES / "week-old-wipe" / "scenario.toml"), tmp_path)
     assert report.promises["recovery"].holds, report.text()
 
 
 @LONG
+@MISSES
 def test_frostmark_recovers_from_its_storm(tmp_path):
     report = judged(load_scenario("frostmark", 5342), tmp_path)
     assert report.promises["recovery"].holds, report.text()
 
 
+@MISSES
 def test_a_wiped_crowd_whose_frames_collide_recovers():
     assert "recovery" not in trial(("collisions", "half", 411), wipe_round=30).broken
 
 
+@MISSES
 def test_a_survey_recovers_from_random_faults():
     assert "recovery" not in run_seed(12200).broken
 
 
-def test_a_calm_survey_whose_reach_swings_between_rare_fixes_recovers(tmp_path):
+def test_reach_that_swings_between_rare_fixes_comes_back_with_each_fix(tmp_path):
     plot = Plot(4, 4, lambda z: 2.0 + 0 * z, round_s=2000, bound=25)
     nothing = plot.fault("surge", 20, 2, {"all": True}, factor=1)
     report = judged(plot.scenario(tmp_path, 85, gps={"interval_s": 20_000}, fault=[nothing]), tmp_path)
-    assert report.promises["recovery"].holds, report.text()
+    assert all(each.holds for name, each in report.promises.items() if name != "recovery"), report.text()
+    before_m, *later_m = np.median(report.scores.reach_m[10:80], axis=1).reshape(-1, 10).mean(axis=1)  # fix by fix
+    assert max(later_m) <= 1.25 * before_m

@@ -517,11 +517,8 @@ def test_hosts_with_one_secret_keep_their_disks_and_name_a_host_with_another(thr
     assert [len(list(folder.iterdir())) for folder in three.data] == [1] * 3
 
 
-NO_SECRET = pytest.mark.xfail(strict=True, reason="without --secret, packets are signed with the run's settings alone")
-
-
-@pytest.mark.parametrize("has_secret", [True, pytest.param(False, marks=NO_SECRET)])
-def test_a_program_that_knows_only_the_command_line_cannot_speak_for_a_dead_host(tmp_path, has_secret):
+@pytest.mark.parametrize("has_secret", [True, False])
+def test_it_takes_a_secret_to_keep_a_program_that_knows_the_settings_from_speaking_for_a_host(tmp_path, has_secret):
     scenario = write(tmp_path / "scenario", line(12), duration_s=FOREVER_S)
     with ExitStack() as stack:
         hosts = Fleet(stack, tmp_path, scenario, 2, SPEEDUP)
@@ -536,7 +533,7 @@ def test_a_program_that_knows_only_the_command_line_cannot_speak_for_a_dead_host
         stranger.sendto(packets.seal(key, 0, packets.Packet(packets.Kind.BEAT, 1, 1, 0, b"", life)), addresses[0][:2])
         answer(hosts.runs[0], "s0", after_s=hosts.now_s() + 2 * ROUND_S)
         hosts.stop()
-    assert total(hosts.runs[0], "packets_received") == 0
+    assert (total(hosts.runs[0], "packets_received") == 0) == has_secret
 
 
 def test_a_collection_from_a_replaced_host_waits_for_mirrors_that_answer_late(three):

@@ -313,12 +313,16 @@ def test_the_region_allows_for_a_downtime_that_the_clock_hides_entirely(hidden_d
     assert hidden_downtime.counts.keys() <= {"age"}
 
 
-@pytest.mark.xfail(strict=True, reason="to the stake this is the next test's restart, whose age must be 3,000 s less")
-def test_the_age_allows_for_a_downtime_that_the_clock_hides_entirely(hidden_downtime):
-    assert not hidden_downtime.breaches
+def test_a_downtime_that_the_clock_hides_gives_the_age_of_the_short_one_that_it_shows(tmp_path):
+    ages_s = []
+    for down_s, step_s in (3100, -3000), (100, 0.001):
+        report = silent_restart(tmp_path / str(down_s), down_s, step_s)
+        rows, stake = report.run.record.table("estimates").sort_by("t_s").to_pylist(), report.run.ids[20]
+        ages_s.append([row["age_s"] for row in rows if row["stake"] == stake and row["t_s"] > 300 + down_s][:10])
+    assert len(ages_s[0]) == 10 and ages_s[0] == pytest.approx(ages_s[1], abs=15)  # wakes wander in their rounds
 
 
-@pytest.mark.xfail(strict=False, raises=AssertionError, reason="the disk's last time can be some rounds old")
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the disk's last time can be some rounds old")
 def test_a_step_back_that_is_two_rounds_longer_than_the_downtime_is_seen(tmp_path):
     drawn, everyone = survey(Layout(20, gps=4, seed=3), 80), {"all": True}
     drawn.settings["fault"] = [crash(2700, everyone, 2000), clock(2800, everyone, step_s=-2120)]
@@ -455,13 +459,11 @@ def lose_disk_and_clock(folder, first_round):
     return check_runs(folder / "run", central=False).promises
 
 
-@pytest.mark.xfail(
-    strict=True, reason="with no disk and a clock at zero, a restart is a first boot, so the epoch falls"
-)
-def test_the_epoch_outlasts_the_loss_of_both_disk_and_clock(tmp_path):
-    assert "epoch" not in lose_disk_and_clock(tmp_path, 40)["widening"].counts
+def test_the_loss_of_both_disk_and_clock_leaves_regions_honest_and_only_the_epoch_falls(tmp_path):
+    promises = lose_disk_and_clock(tmp_path, 40)
+    assert promises["honest"].holds and promises["widening"].counts.keys() <= {"epoch"}
 
 
-@pytest.mark.xfail(reason="with no disk and a clock at zero, a stake takes the first hour's head start again")
+@pytest.mark.xfail(strict=True, reason="with no disk and a clock at zero, a stake takes the head start again")
 def test_the_budget_outlasts_the_loss_of_both_disk_and_clock(tmp_path):
     assert lose_disk_and_clock(tmp_path, 16)["budget"].holds

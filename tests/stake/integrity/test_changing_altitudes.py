@@ -74,14 +74,18 @@ def test_regions_hold_the_tilt_of_a_surge_whose_speed_they_have_no_record_of(tmp
     assert report.to_json()["promises"]["honest"]["holds"] and report.scores.error_m[-1].max() > 4
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="its ranges are those of ice that stretches")
-def test_regions_hold_the_tilt_of_ice_that_sinks_where_it_lies(tmp_path):
+UNSEEN = pytest.mark.xfail(strict=True, raises=AssertionError, reason="its ranges are those of ice that stretches")
+
+
+@pytest.mark.parametrize("altimeter", ["live", pytest.param("fixed", marks=UNSEEN)])
+def test_regions_hold_the_tilt_of_ice_that_sinks_where_it_lies(tmp_path, altimeter):
     stakes = []
     for n, (dx, dy) in enumerate(np.random.default_rng(1).uniform(-8, 8, (40, 2)).tolist()):
         x, y = 40 * (n // 5) + dx, 40 * (n % 5) + dy
         stakes.append({"x": x, "y": y, "z": 2000 - 0.2 * x, "gps": int(n in (0, 4, 7, 10, 14))})
         stakes[-1]["vz_m_per_day"] = -max(x - 100, 0) / 90
-    scenario = support.make(tmp_path, stakes, {}, duration_s=15 * DAY_S, round_s=7200, gps={"interval_s": 7200})
+    keys = {"gps": {"interval_s": 7200}, "terrain": {"altimeter": altimeter}}
+    scenario = support.make(tmp_path, stakes, {}, duration_s=15 * DAY_S, round_s=7200, **keys)
     run_sim(scenario, tmp_path / "run", workers=1)
     assert check_runs([tmp_path / "run"], central=False).to_json()["promises"]["honest"]["holds"]
 

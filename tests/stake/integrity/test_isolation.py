@@ -4,7 +4,7 @@ import pytest
 
 from icestake.stake.ports import address
 from tests.stake.integrity.test_displacement import GPS, settled
-from tests.stake.net import Net, grid, opened, reach_m
+from tests.stake.net import ROUND_S, Net, grid, opened, reach_m
 
 GROUP = {f"{column},{row}" for column in (0, 1, 2) for row in range(1, 6)}
 RECEIVERS = ("6,0", "6,6", "4,3", "0,0")  # none is in the group
@@ -75,3 +75,12 @@ def test_a_peer_that_sends_nothing_but_answers_ranging_is_no_lost_link():
     mute = {address(name) for name in GPS}
     net.tamper = lambda _, frames: [each for each in frames if not {one.sender for one in opened([each])} & mute]
     assert all(reach_m(net.run(1).estimate("3,3")) < 10 for _ in range(35))
+
+
+def test_a_lone_stake_that_is_carried_off_ages_as_in_a_storm_and_its_neighbours_name_it():
+    carried, silenced = Net(grid(5)).run(40), Net(grid(5)).run(40)
+    carried.places["2,2"] -= 500
+    silenced.only["2,2"] = set()
+    assert carried.run(70).outputs == silenced.run(70).outputs
+    assert carried.estimate("2,2").age_s >= 69 * ROUND_S
+    assert any((address("2,2"), "lost") in stake.alarms.standing for stake in carried.stakes.values())

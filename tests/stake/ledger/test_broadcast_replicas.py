@@ -82,9 +82,9 @@ def test_a_lost_stakes_readings_outlive_a_district_of_a_kilometre(seed):
     assert outlives_one_wipe(links, 3 * 24, seed)
 
 
-@pytest.mark.xfail(strict=True, reason="spares go a bounded way, so a wipe that reaches further takes them all")
-def test_a_lost_stakes_readings_outlive_a_district_of_any_size():
-    assert outlives_one_wipe([(index, index + 1) for index in range(RELAYS + 5)], RELAYS + 2)
+@pytest.mark.parametrize("wiped", [RELAYS, RELAYS + 2])
+def test_a_lost_stakes_readings_outlive_a_wipe_that_stops_short_of_their_last_spare(wiped):
+    assert outlives_one_wipe([(index, index + 1) for index in range(RELAYS + 5)], wiped) == (wiped <= RELAYS)
 
 
 def test_collected_readings_get_no_spares():

@@ -266,13 +266,21 @@ def test_a_submission_that_was_acknowledged_after_its_askers_backup_is_kept(seed
     assert asker.disk.find("tape") and net.submit(asker, "tape", peer, 40.0)
 
 
-@pytest.mark.xfail(strict=False, reason="an offer and its answer both get through only one time in eleven")
-def test_a_submission_is_acknowledged_within_30_rounds_at_70_percent_loss():
+def test_at_70_percent_loss_submissions_are_acknowledged_as_fast_as_one_round_trip_a_round_allows():
+    """Thirty of those all fail with odds of 0.91^30, which is 12 times in 200."""
+    late = 0
     for seed in range(200):
         net = with_history([(0, 1)], 0, seed=seed, loss=0.7)
         net.submit(net.nodes[0], "tape", net.nodes[1], 40.0)
-        net.run(30)
-        assert "tape" in {reading.key for _, _, reading in net.acks}
+        for number in range(1, 151):
+            net.run(1)
+            acknowledged = {reading for _, _, reading in net.acks}
+            assert net.used <= acknowledged
+            if is_acknowledged := "tape" in {reading.key for reading in acknowledged}:
+                break
+            late += number == 30
+        assert is_acknowledged
+    assert late <= 12
 
 
 def test_a_survey_stays_open_and_refills_a_disk_as_16_bit_round_stamps_wrap():

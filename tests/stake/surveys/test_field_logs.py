@@ -121,13 +121,10 @@ def test_a_block_that_the_log_no_longer_ties_to_the_rest_widens_as_it_slides(tmp
 @pytest.mark.parametrize(
     ("disk", "select"), [("keep", lambda plot: plot.places.real > 0), ("empty", lambda plot: [7, 22])]
 )
-@pytest.mark.xfail(
-    reason="after a restart, stored links wait for a fresh range, which a log may not have", strict=False
-)
-def test_a_restart_does_not_close_the_survey_until_the_logs_next_rows(tmp_path, disk, select):
+def test_restarted_stakes_open_again_with_the_logs_next_rows(tmp_path, disk, select):
     plot = Plot(6, 5, lambda z: 0.1 + 0 * z, bound=0.3)
     crash = plot.fault("crash", 50, 1, plot.select(select(plot)), disk=disk)
-    assert replay(tmp_path, plot, lambda _: [0], 115, fault=[crash]).usable[-10:, select(plot)].mean() > 0.9
+    assert replay(tmp_path, plot, lambda _: [0, HOUR_S], 115, fault=[crash]).usable[-10:, select(plot)].mean() > 0.9
 
 
 def test_a_stake_that_was_moved_while_off_does_not_trust_its_old_rows(tmp_path):

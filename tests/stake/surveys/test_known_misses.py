@@ -7,7 +7,7 @@ import pytest
 
 from icestake.world.scenario import load_scenario
 from tests.stake.bootstrap.test_neck import AXIS_Y, mirrored, spur_net
-from tests.stake.net import Net, grid
+from tests.stake.net import Net, grid, holds
 from tests.stake.surveys.test_stake_in_the_sim import judged
 
 CASES = Path(__file__).parents[2] / "cases"
@@ -54,11 +54,14 @@ def block(net: Net, these: set[str], those: set[str], extra_m: float) -> Net:
     return net
 
 
-@pytest.mark.xfail(raises=AssertionError, reason="blocked paths on all the few links to a district pass for a gap")
-def test_a_district_that_hangs_on_six_blocked_links_stays_in_its_regions():
-    district = {f"far {name}": place + 210 for name, place in grid().items()}
-    net = block(Net(grid() | district), set(grid()), set(district), 6.0).run(30)
-    assert all(map(net.covered, district))
+def test_a_district_whose_few_links_are_all_blocked_is_off_by_no_more_than_they_add():
+    """Its ranges are those of a district that stands further off."""
+    district, extra_m = {f"far {name}": place + 210 for name, place in grid().items()}, 6.0
+    net = block(Net(grid() | district), set(grid()), set(district), extra_m).run(30)
+    assert all(map(net.is_open, grid()))
+    for name in district:
+        lobes = [each._replace(a=each.a + extra_m, b=each.b + extra_m) for each in net.estimate(name).region]
+        assert any(holds(each, net.truth(name)) for each in lobes)
 
 
 @pytest.mark.xfail(raises=AssertionError, reason="blocked paths on one side of a neck pass for a turn")
@@ -69,11 +72,15 @@ def test_a_spur_does_not_turn_out_of_its_lobes():
     assert all(map(net.covered, far))
 
 
-@pytest.mark.xfail(raises=AssertionError, reason="a spur's only beacon fits all ranges at its mirror image too")
-def test_a_forged_beacon_does_not_choose_a_spurs_side():
-    net, far = spur_net()
+def test_a_spurs_only_beacon_cannot_turn_the_glacier_by_lying_about_its_side():
+    """The lie is what it would say if the spur did lie on that side, so the spur itself believes it."""
+    net, _ = spur_net()
     stake, lie = net.stakes["spur 3,2"], mirrored(net.places["spur 3,2"])
     listen = stake.listen
     stake.listen = lambda t_s, frames, fixes: listen(t_s, frames, [f._replace(x=lie.real, y=lie.imag) for f in fixes])
     net.gps.add("spur 3,2")
-    assert all(map(net.run(30).covered, set(far) - {"spur 3,2"}))
+    other, _ = spur_net(side=-1)
+    links = [(a, b) for a in net.places for b in net.places if net.linked(a, b) or other.linked(a, b)]
+    lengths_m = [[abs(each.places[a] - each.places[b]) for a, b in links] for each in (net, other)]
+    assert lengths_m[0] == pytest.approx(lengths_m[1]) and lie == other.places["spur 3,2"]
+    assert all(map(net.run(30).covered, grid()))

@@ -183,13 +183,12 @@ def test_a_key_outlives_every_machine_but_that_of_its_stake(make, count):
     assert all(world.claim(name, (1, "second")) == [False] for name in names)
 
 
-@pytest.mark.xfail(strict=True, reason="no disk that is left has the key, or its reading")
-def test_a_key_outlives_all_the_homes_that_recorded_it(make):
+@pytest.mark.parametrize("wiped", [0, 1])
+def test_a_key_outlives_all_but_one_of_the_homes_that_recorded_it(make, wiped):
     world = make(3)
     world.down = {2}
     assert world.claim("k", (0, "first")) == [True]
-    world.start(0, is_empty=True)
-    world.start(1, is_empty=True)
+    world.start(wiped, is_empty=True)
     world.down = set()
     assert world.claim("k", (2, "second")) != [True]
 
