@@ -97,7 +97,7 @@ class ReceiverAlarm:
             charge = charge._replace(former=None)
         if charge and has_moved:
             charge = charge._replace(jump=0j)
-        station.inherit(charge, self._frozen_at, self.raised)
+        station.inherit(charge, self._frozen_at)
 
     def update(self) -> bool:
         """Returns whether it is raised. One from an earlier life stands until this life has cleared the receiver."""

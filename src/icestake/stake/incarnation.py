@@ -147,6 +147,7 @@ class Incarnation:
         clock, neighbours, anchors, ledger = self._clock, self.neighbours, self.anchors, self.ledger
         self._outbox.round = neighbours.round
         anchors.beacons.begin_round(now_s)
+        anchors.disputes.begin_round(now_s)
         self._framer.tick = clock.tick
         self._alarms.set(self._address, "clock", clock.is_clock_wrong)
         self._reception.meet(now_s, messages)
@@ -221,7 +222,8 @@ class Incarnation:
             self._publisher.forget()
         if self._isolation.wants_ranges:
             self._ranger.stir(now_s)
-        unheard, self._framer.calm = self._unheard(), self._censor.settled and not self._isolation.is_calling
+        is_calling = self._isolation.is_calling or self.anchors.disputes.is_urgent
+        unheard, self._framer.calm = self._unheard(), self._censor.settled and not is_calling
         payloads = self._speaker.aside(wire.TIME, self._clock.call()) + self._speaker.speak(now_s, unheard)
         self._censor.settle(unheard)
         # A later life starts from the survey's circle, even if frames were waiting for its first wake.

@@ -85,7 +85,6 @@ def test_a_dispute_among_twelve_reaches_every_stake_and_stands_when_the_sound_on
     assert scores.covered.mean(axis=1).min() >= 0.9 and not scores.misleading.any()
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="in the crowded air of a restart, a dispute spreads late")
 def test_a_dispute_among_twelve_misleads_nobody_after_every_disk_is_wiped(tmp_path):
     plot = Plot(12, 7, lambda z: 0.5 + 0 * z, receivers=12, seed=305)
     wrong = plot.select([17, 21, 30, 49, 62, 66, 78, 83])

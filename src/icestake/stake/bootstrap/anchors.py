@@ -16,6 +16,7 @@ from icestake.stake.core.arrays import Floats
 from icestake.stake.core.gaussian import Gaussian
 from icestake.stake.core.particles import Cloud, as_gaussian, new_clouds
 from icestake.stake.gnss.beacons import FIX_ERROR, PATH, Beacons
+from icestake.stake.gnss.disputes import Disputes
 from icestake.stake.gnss.kriging import fix_at
 from icestake.stake.gnss.receiver import Receiver
 from icestake.stake.gnss.station import Station
@@ -45,6 +46,7 @@ class Anchors:
         self.neck = Neck(neighbours, self.frame, self.beacons, self.baselines, outbox, model, self._locate)
         self.hand = Chirality(neighbours, self.frame, outbox)
         self.station = Station(self.beacons, model)
+        self.disputes = Disputes(self.beacons, outbox, model)
         self.receiver: Receiver | None = None  # the station's, while it may be used
         outrun = min(max(model.bound_m_per_s * model.round_s / OUTRUN_M - 1.0, 0.05), 1.0)
         self.speed_m_per_s = self._least_m_per_s = outrun * model.bound_m_per_s  # a working figure for the ice here
@@ -101,7 +103,8 @@ class Anchors:
 
     def take_fixes(self, fixes: Sequence[Fix], now_s: float) -> None:
         fellows = self.baselines.to_fellows(now_s)._replace(fits_pose=self._fits_pose)
-        self.station.take_fixes(fixes, now_s, fellows, alone=not self._neighbours.peers)
+        self.station.take_fixes(fixes, now_s, fellows)
+        self.disputes.announce(self.station.verdict)
         self.receiver = self.station.receiver
 
     def update(self, now_s: float) -> bool:

@@ -22,8 +22,6 @@ from icestake.stake.radio import wire
 from icestake.stake.radio.outbox import Outbox
 
 MAX_BEACONS = 6
-DISPUTANTS = 2  # places for receivers in a dispute: when one stands down, word of the other is there already
-STAND_DOWN_ROUNDS = 6  # one that stands down is kept to pass that on, or old copies of its dispute would come back
 STALE_ROUNDS = 50  # from this age on, a GPS stake counts as further away with every round
 EXPIRED_ROUNDS = 2**14  # a track is forgotten long before its 16-bit stamp could come round as new
 OVERDUE_SPEED = 0.45  # of the speed bound: the doubt about a receiver that has fallen silent while others are heard
@@ -73,7 +71,6 @@ class Beacon:
         "path",
         "slot",
         "stamp",
-        "stood_down",
         "tag",
         "tie_point",
         "tie_point_copies",
@@ -88,7 +85,6 @@ class Beacon:
         self.tag, self.slot = tag, slot
         self.track = self.tie_point = b""
         self.stamp = self.tie_point_stamp = self.passed_stamp = -(2**40)
-        self.stood_down = -math.inf  # the round in which it was heard to have left a dispute
         self.path = self.told = 0xFFFF
         self.copies = self.tie_point_copies = 0
         self.variance = 0.0  # that its error in each world was drawn for
@@ -157,10 +153,11 @@ class Beacons:
     @property
     def disputed_m(self) -> float:
         """How far any place may be off, while live receivers say that they form two groups that disagree."""
-        return max((each.verdict.doubt_m for each in self._disputants()), default=0.0)
+        return max((each.verdict.doubt_m for each in self.live() if each.verdict.disputed), default=0.0)
 
-    def _disputants(self) -> list[Beacon]:
-        return [each for each in self.held.values() if each.verdict.disputed and not each.overdue]
+    def live(self) -> list[Beacon]:
+        """The GPS stakes that have not fallen silent while others are heard."""
+        return [each for each in self.held.values() if not each.overdue]
 
     def witnesses(self) -> list[Beacon]:
         """The other GPS stakes, which a receiver can be checked against."""
@@ -236,19 +233,9 @@ class Beacons:
         return path + max(self._tick - max(stamp, self._deaf_tick) - STALE_ROUNDS, 0) * _PATH_UNITS / 4
 
     def _to_give_up(self, track: bytes, path: int, stamp: int) -> Beacon | None:
-        """The beacon that a new one should replace, if any. See `selection`.
-
-        A small survey is one district, so a dispute concerns all of it: the nearest in one are kept, however far.
-        """
+        """The beacon that a new one should replace, if any. See `selection`."""
         distances = {each: self._distance(each.path, each.stamp) for each in self.held.values()}
         distance = self._distance(path, stamp) + _PATH_UNITS / 4
-        if self._is_small:
-            kept = sorted(self._disputants(), key=distances.__getitem__)[:DISPUTANTS]
-            is_near = len(kept) < DISPUTANTS or distance < distances[kept[-1]]
-            if is_near and VERDICT_OF_CODE[track[-1]].disputed and not self._is_overdue(stamp, path):
-                distance = 0.0
-            kept += [each for each in distances if self._tick <= each.stood_down + STAND_DOWN_ROUNDS]
-            distances |= dict.fromkeys(kept, 0.0)
         held = sorted(distances, key=distances.__getitem__)
         if self._lined is None or self._lined[0] != held[-1].tag:
             self._lined = held[-1].tag, in_line([self._place(each) for each in held[:-1]])
@@ -296,8 +283,6 @@ class Beacons:
             jump_m = abs(position - last.position) - model.bound_m_per_s * abs(t_s - last.t_s)
             if jump_m > 0 or verdict != SOUND:
                 verdict = self._sequel(beacon, verdict, jump_m, noise_m)
-        if told.disputed and not verdict.disputed:
-            beacon.stood_down = self._tick
         beacon.last, beacon.verdict, beacon.overdue, self.changed = track, verdict, False, True
         self.plain_m2[slot] = noise_m**2 + model.sheet.gps.bias_sigma_m**2
         motion = position.real, position.imag, velocity.real, velocity.imag, t_s
@@ -402,7 +387,7 @@ class Beacons:
 
     def _worth_passing(self, beacon: Beacon, track: Track) -> bool:
         passed = beacon.passed
-        if beacon.verdict.disputed or (beacon.stamp - beacon.passed_stamp) * self._model.round_s >= self._gap_s:
+        if (beacon.stamp - beacon.passed_stamp) * self._model.round_s >= self._gap_s:
             return True
         if passed is None or (gap_s := track.t_s - passed.t_s) >= self._gap_s or track.noise_m > 1.5 * passed.noise_m:
             return True

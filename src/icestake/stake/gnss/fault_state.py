@@ -19,7 +19,6 @@ from icestake.stake.gnss.witnesses import CLEARED, WITNESSES, Fellows, Witnesses
 from icestake.stake.model import Model
 
 PATIENCE_ROUNDS = 20  # for a further witness. A track then makes do with those that it has, if it has any
-ALONE_ROUNDS = 2  # a stake that has heard no other for this long has no witness to wait for
 FIRMING_ROUNDS = 2  # a first baseline rests on one road, and is too rough to show an offset until others come
 JUMP_ODDS = 30.0  # that a jump is the receiver going wrong, rather than coming right or being moved
 OUT, IN = 0.95, 0.5  # the probability of being wrong at which a receiver is left out, and let in again
@@ -86,7 +85,6 @@ class FaultState:
         self._shown_m = 0.0  # among few receivers, the error that their misfit makes credible
         self._jump = 0j  # by which it was seen to go wrong, while it is out for that. This settles a dispute
         self._followed: Receiver | None = None  # the track of the last wake
-        self._was_named = False  # in an earlier life
         self._witnesses = 0  # behind the verdict: up to those that it takes, or all in a dispute
         self._heard = 0  # other receivers with baselines: the most that there have been, while there is a charge
         self._most_baselines = self._grown_round = 0  # in this life, and when the last of them came
@@ -99,8 +97,8 @@ class FaultState:
         """The doubt that has evidence."""
         return min(self.verdict.doubt_m, max(self.suspected_m, self._shown_m))
 
-    def inherit(self, charge: Charge | None, was_named: bool) -> None:
-        self.charge, self._was_named = charge, was_named
+    def inherit(self, charge: Charge | None) -> None:
+        self.charge = charge
         if charge:
             self.verdict, self.suspected_m = charge.verdict, charge.verdict.doubt_m
             self._witnesses, self._heard, self._jump = charge.witnesses, charge.heard, charge.jump
@@ -134,14 +132,14 @@ class FaultState:
             track = former.track(former.fixed_s) if former and former.fixes >= CONFIRMED else None
             self.charge = Charge(verdict, self._witnesses, self._heard, track, self._jump)
 
-    def judge(self, receiver: Receiver, others: Witnesses, everyone: Fellows, is_new: bool, alone: bool) -> None:
-        """Tests a track, which `is_new` until it has been announced. The stake is `alone` if it has no peer."""
+    def judge(self, receiver: Receiver, others: Witnesses, everyone: Fellows, is_new: bool) -> None:
+        """Tests a track, which `is_new` until it has been announced."""
         if len(everyone.slots) > self._most_baselines:
             self._most_baselines, self._grown_round = len(everyone.slots), self.rounds
         test = _Test(
             *(receiver, others, everyone, everyone.among(self._beacons.trusted())),
             lost=others.lost(self.verdict.doubt_m) if self.charge else set(),
-            has_waited=self.rounds > (ALONE_ROUNDS if alone else PATIENCE_ROUNDS),
+            has_waited=self.rounds > PATIENCE_ROUNDS,
             may_grow=self.rounds <= self._grown_round + PATIENCE_ROUNDS,
         )
         self._heard = max(test.heard, self._heard if self.charge else 0)
@@ -151,7 +149,7 @@ class FaultState:
         self._weigh_dispute(test)
         self._weigh_jump(test)
         if not self._stands(test, is_new):
-            self._revise(test, alone)
+            self._revise(test)
 
     def _weigh_fixes(self, test: _Test) -> None:
         """Receivers that are left out cannot convict this one, but they can help to clear it."""
@@ -206,7 +204,7 @@ class FaultState:
         found = Verdict(True, test.wrong > IN, math.sqrt(test.error_m2), test.is_disputed)
         return self.verdict.worse_than(found) and (is_blinded or self._awaits_retrial)
 
-    def _revise(self, test: _Test, alone: bool) -> None:
+    def _revise(self, test: _Test) -> None:
         witnesses, is_first = len(test.trusted.slots), self._witnesses < WITNESSES
         self.suspected_m = math.sqrt(test.error_m2)
         if not self._awaits_retrial:
@@ -218,10 +216,9 @@ class FaultState:
         is_firm = self.rounds >= self._grown_round + FIRMING_ROUNDS
         if not self._is_small or (test.has_all and is_firm and not test.may_be_tied):
             self.is_witnessed |= (witnesses >= WITNESSES and not is_early) or (test.has_waited and has_any)
-        is_lone = alone and test.has_waited and not (self._beacons.witnesses() or self._was_named)
         excluded = test.wrong > (IN if self.verdict.excluded else OUT)
         self._jump *= excluded
-        self.verdict = Verdict.of(self.is_witnessed or is_lone, excluded, doubt_m, test.is_disputed)
+        self.verdict = Verdict.of(self.is_witnessed, excluded, doubt_m, test.is_disputed)
 
     def _hidden_m2(self, test: _Test, is_among_few: bool) -> float:
         """The doubt for an error that the witnesses are too few, or too badly placed, to show."""

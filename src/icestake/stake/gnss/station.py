@@ -24,7 +24,7 @@ FIRM_M2 = 0.5  # the baselines and the particles already allow for a tie as loos
 UNWITNESSED_ROUNDS = 100  # a receiver that was named before a restart waits this long for witnesses
 JUDGE_ROUNDS = 3  # a verdict of no doubt stands for this long
 ALARM_ROUNDS = 8  # baselines that came through a folded patch are mended within this time
-WORD_ROUNDS = 4  # a dispute's flood trailed the first places by this much, among 200 stakes with 8 or 12 receivers
+WORD_ROUNDS = 4, 20  # the least and the most that a first map waits for word of a dispute
 DEAD_FIXES = 3  # after a storm, the others' fixes may come this much sooner than its own
 
 
@@ -44,7 +44,7 @@ class Station:
         self._woke_s = -math.inf
         self._is_vouched = model.box_radius_m >= SMALL_SURVEY_M
         self._agreed_rounds = 0  # running, in which its own baselines have fitted the fixes
-        self._word_due_s = -math.inf
+        self._first_heard_s, self._word_due_s = math.inf, -math.inf
         self._stamped = self._judged = -(2**40)
         self._out_s = self._dead_s = math.inf  # since when it has been left out or in dispute, and dead
         self._stamped_tie_m, self._told_s = 0.0, -math.inf  # the time is that of the fix last announced
@@ -95,17 +95,20 @@ class Station:
 
         A small survey is one district, so a first map that rested on the wrong fixes would be wrong everywhere.
         If it has more receivers than a stake holds, the first map also waits for word of a dispute among the others.
+        Their tests may take as long again as those of its own anchors took, which is longer in crowded air.
         """
         if self._is_backed(now_s, fellows):
             return not self._beacons.knows_of_more or now_s > self._word_due_s
         if self._beacons.held and not self._are_most_checked:
-            self._word_due_s = now_s + WORD_ROUNDS * self._model.round_s
+            least_s, most_s = (rounds * self._model.round_s for rounds in WORD_ROUNDS)
+            self._first_heard_s = min(self._first_heard_s, now_s)
+            self._word_due_s = now_s + min(max(now_s - self._first_heard_s, least_s), most_s)
         return False
 
     @property
     def _are_most_checked(self) -> bool:
-        held = self._beacons.held.values()
-        return 2 * sum(each.verdict.checked for each in held) > len(held)
+        live = self._beacons.live()
+        return 2 * sum(each.verdict.checked for each in live) > len(live)
 
     def _is_backed(self, now_s: float, fellows: Callable[[float], Fellows]) -> bool:
         """Whether most of the stake's anchors have been checked, or its own baselines fit them."""
@@ -120,14 +123,14 @@ class Station:
     def _others(self, now_s: float) -> Witnesses:
         return Witnesses(self._beacons, self._model, now_s, self.tilted_m)
 
-    def inherit(self, charge: Charge | None, frozen_at: complex | None, was_named: bool) -> None:
+    def inherit(self, charge: Charge | None, frozen_at: complex | None) -> None:
         """Takes what an earlier life held against the receiver. Call it before the first fix."""
         if frozen_at is not None:
             self._screen.recall_frozen(frozen_at)
-        self._state.inherit(charge, was_named)
+        self._state.inherit(charge)
 
-    def take_fixes(self, fixes: Sequence[Fix], now_s: float, fellows: Fellows, alone: bool) -> None:
-        """Called in every wake from the first fix on. The stake is `alone` if it has no peer."""
+    def take_fixes(self, fixes: Sequence[Fix], now_s: float, fellows: Fellows) -> None:
+        """Called in every wake from the first fix on."""
         model, screen, state, self.fitted = self._model, self._screen, self._state, True
         since_s = self._woke_s if -math.inf < self._woke_s <= now_s else now_s - model.round_s
         self._woke_s = now_s
@@ -147,7 +150,7 @@ class Station:
         is_new = receiver is not self._announced
         if is_new or self.verdict != SOUND or state.rounds >= self._judged + JUDGE_ROUNDS:
             self._judged = state.rounds
-            state.judge(receiver, self._others(now_s), fellows, is_new, alone)
+            state.judge(receiver, self._others(now_s), fellows, is_new)
         self._out_s = min(self._out_s, now_s) if self.verdict.excluded or self.verdict.disputed else math.inf
         # A stake that was moved is left out too, but its later fixes leave the track.
         persists = receiver.fixes >= CONFIRMED and receiver.fixed_s >= self._out_s - model.round_s

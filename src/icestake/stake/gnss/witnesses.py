@@ -91,7 +91,7 @@ class Witnesses(NamedTuple):
 
     def agree(self, fellows: Fellows) -> bool:
         """Whether the baselines fit three fixes or more, and leave too few others for one side of a dispute."""
-        quorum = max(len(self.beacons.held) - 1, WITNESSES + 1)
+        quorum = max(len(self.beacons.live()) - 1, WITNESSES + 1)
         if len(fellows.slots) < quorum:
             return False
         (places, v, b), fixes = self._placed(fellows, 0.0)

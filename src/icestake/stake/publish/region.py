@@ -177,7 +177,7 @@ class Publisher:
         self.speed_m_per_s = abs(velocity)
         if region and (tilted_m := self.tilted_m(now_s, region)):
             region = self._tilted(region, tilted_m)
-        if offset_m := _snap(self._anchors.beacons.disputed_m):
+        if offset_m := _snap(self._anchors.disputes.offset_m):
             region = tuple(lobe._replace(a=lobe.a + offset_m, b=lobe.b + offset_m) for lobe in region)
         if not self._widen:
             velocity, growth = 0.0j, 0.0
