@@ -41,7 +41,10 @@ def stake_configs(scenario: Scenario, rows: np.ndarray, without: frozenset[str] 
 
 
 class Receivers:
-    """GPS. A receiver tries for a fix when it is planted, and every `interval_s` from then on."""
+    """GPS. A receiver tries for a fix when it is planted, and every `interval_s` from then on.
+
+    Where that is over a round, it also tries a round after each restart, as a real stake takes its first sentence.
+    """
 
     def __init__(self, scenario: Scenario, known: np.ndarray) -> None:
         self.fitted = scenario.stakes.gps[known]
@@ -56,7 +59,12 @@ class Receivers:
             for number, (fault, rows) in enumerate(scenario.faults)
             if fault.kind == "gps_error"
         ]
-        self._last_sound: dict[int, tuple[int, float]] = {}  # by stake: tries looked at, and when that fix was taken
+        self._restarts = [
+            (fault.end_s + scenario.round_s, np.isin(known, rows) & self.fitted)
+            for fault, rows in scenario.faults
+            if fault.acts_as == "crash" and fault.start_s < fault.end_s and self._gps.interval_s > scenario.round_s
+        ]
+        self._last_sound: dict[int, tuple[float, float]] = {}  # by stake: how far it was sought, and its time
 
     def positions(self, stakes: np.ndarray, t_s: np.ndarray) -> np.ndarray:
         """Where sound fixes taken at these times put these stakes."""
@@ -75,17 +83,27 @@ class Receivers:
     def fixes(self, stakes: np.ndarray, after_s: np.ndarray, until_s: np.ndarray) -> list[list[Fix]]:
         """Each stake's fixes in its span, stamped by its own clock."""
         fixes: list[list[Fix]] = [[] for _ in stakes]
-        planted_s = self._conditions.planted_s[stakes]
-        first = np.maximum(np.floor((after_s - planted_s) / self._gps.interval_s) + 1, 0)
-        counts = (np.floor((until_s - planted_s) / self._gps.interval_s) + 1 - first) * self.fitted[stakes]
-        if counts.any():
-            owner, nth = spread(counts.astype(np.int64))
-            t_s = planted_s[owner] + (first[owner] + nth) * self._gps.interval_s
+        owner, t_s = self._tries(stakes, after_s, until_s)
+        if len(owner):
             taken = ~self._conditions.hit(NO_GPS, stakes[owner], t_s, t_s)
             owner, t_s = owner[taken], t_s[taken]
             for place, row in zip(owner.tolist(), self._reported(stakes[owner], t_s).tolist(), strict=True):
                 fixes[place].append(Fix(*row))
         return fixes
+
+    def _tries(self, stakes: np.ndarray, after_s: np.ndarray, until_s: np.ndarray) -> tuple[np.ndarray, np.ndarray]:
+        """Each try for a fix in the stakes' spans, earliest first: its place in `stakes`, and its time."""
+        planted_s = self._conditions.planted_s[stakes]
+        first = np.maximum(np.floor((after_s - planted_s) / self._gps.interval_s) + 1, 0)
+        counts = (np.floor((until_s - planted_s) / self._gps.interval_s) + 1 - first) * self.fitted[stakes]
+        owner, nth = spread(np.maximum(counts, 0).astype(np.int64))
+        t_s = planted_s[owner] + (first[owner] + nth) * self._gps.interval_s
+        for at_s, selected in self._restarts:
+            restarted = np.flatnonzero(selected[stakes] & (after_s < at_s) & (at_s <= until_s))
+            restarted = np.setdiff1d(restarted, owner[t_s == at_s]) if len(restarted) else restarted
+            owner, t_s = np.append(owner, restarted), np.append(t_s, np.full(len(restarted), at_s))
+        order = np.argsort(t_s, kind="stable")
+        return owner[order], t_s[order]
 
     def _reported(self, stakes: np.ndarray, t_s: np.ndarray) -> np.ndarray:
         """The stamp, x and y of each fix, with what faults do to them."""
@@ -104,15 +122,15 @@ class Receivers:
     def _last_sound_s(self, stake: int, before_s: float) -> float:
         """When the fix that a frozen receiver repeats was taken. One that never had a sound fix repeats its first."""
         planted_s = self._conditions.planted_s[stake]
-        tries = round((before_s - planted_s) / self._gps.interval_s)
-        seen, sound_s = self._last_sound.get(stake, (0, planted_s))
-        if seen > tries:
-            seen, sound_s = 0, planted_s
-        t_s, stakes = planted_s + np.arange(seen, tries) * self._gps.interval_s, np.full(tries - seen, stake)
+        seen_s, sound_s = self._last_sound.get(stake, (-np.inf, planted_s))
+        if seen_s > before_s:
+            seen_s, sound_s = -np.inf, planted_s
+        _, t_s = self._tries(np.array([stake]), np.array([seen_s]), np.array([before_s]))
+        stakes = np.full(len(t_s), stake)
         unsound = self._conditions.hit(NO_GPS, stakes, t_s, t_s)
         for _, spoiled in self._spoiled(stakes, t_s):
             unsound |= spoiled
-        self._last_sound[stake] = tries, t_s[~unsound].max(initial=sound_s)
+        self._last_sound[stake] = before_s, t_s[~unsound].max(initial=sound_s)
         return self._last_sound[stake][1]
 
 

@@ -1,4 +1,4 @@
-"""No receiver is believed for want of evidence. The README describes the cases that are marked as known."""
+"""No receiver is believed for want of evidence."""
 
 from pathlib import Path
 
@@ -13,10 +13,6 @@ from tests.stake.plots import Plot
 
 ALL = {"all": True}
 CASES = Path(__file__).parents[2] / "cases"
-
-
-def known(reason):
-    return pytest.mark.xfail(strict=False, raises=AssertionError, reason=reason)
 
 
 def survey(columns=5, rows=4, seed=1):
@@ -38,6 +34,17 @@ def test_a_wrong_receiver_stays_out_after_its_disk_is_lost_in_a_partition(tmp_pa
         plot.fault("crash", 58, 1, corner, disk=disk),
     ]
     assert not judged(plot, tmp_path, 95, faults).scores.misleading[58:].any()
+
+
+def test_a_wrong_receiver_is_not_believed_by_its_stake_when_that_is_wiped_and_alone(tmp_path):
+    plot = survey(3, 3)
+    own = plot.select([0])
+    faults = [
+        plot.fault("gps_error", 15, None, own, offset_m=[25, 10]),
+        plot.fault("partition", 25, None, own),
+        plot.fault("crash", 28, 1, own, disk="empty"),
+    ]
+    assert not judged(plot, tmp_path, 55, faults).scores.misleading.any()
 
 
 def test_four_of_six_that_share_an_offset_mislead_nobody(tmp_path):
@@ -67,7 +74,6 @@ def test_a_wrong_first_fix_waits_for_witnesses_that_are_slow(tmp_path):
     assert not judged(plot, tmp_path, 40, faults).scores.misleading.any()
 
 
-@known("a new life places nobody until a receiver gives a fix")
 def test_the_map_is_back_within_50_rounds_of_a_restart_between_hourly_fixes(tmp_path):
     plot = survey()
     report = judged(plot, tmp_path, 125, [plot.fault("crash", 62, 2, ALL)], gps={"interval_s": 3600})
@@ -113,9 +119,11 @@ def test_two_that_jumped_side_by_side_stay_out_when_the_ice_has_left_their_old_t
     assert scores.covered.mean(axis=1).min() >= 0.9 and not scores.misleading.any() and scores.usable[-1].mean() > 0.3
 
 
-def test_a_far_receiver_that_is_wrong_across_a_strip_is_not_used_before_it_is_checked(tmp_path):
+@pytest.mark.parametrize("apart_m", [0, 5000], ids=["small survey", "large survey"])
+def test_a_far_receiver_that_is_wrong_across_a_strip_is_not_used_before_it_is_checked(tmp_path, apart_m):
     plot = Plot(21, 4, lambda z: 0.5 + 0 * z, receivers=5, seed=101, among=lambda z: z.real < z.real.min() + 220)
     plot.gps[80] = True
+    plot.places[[1, 2, 5, 6]] -= apart_m
     scores = judged(plot, tmp_path, 25, [plot.fault("gps_error", 0, None, plot.select([80]), offset_m=[0, -28])]).scores
     assert scores.covered.mean(axis=1).min() >= 0.9 and not scores.misleading.any()
 

@@ -94,3 +94,12 @@ def test_a_dispute_among_twelve_misleads_nobody_after_every_disk_is_wiped(tmp_pa
     ]
     run_sim(plot.scenario(tmp_path, 62, fault=faults), tmp_path / "run", 1)
     assert not check_runs(tmp_path / "run", central=False).scores.misleading.any()
+
+
+def test_word_of_a_dispute_reaches_the_far_end_of_a_district_of_wrong_receivers_in_a_large_survey(tmp_path):
+    plot = Plot(32, 4, lambda z: 0.5 + 0 * z, receivers=16, among=lambda z: z.real < z.real.max() - 30)
+    plot.places[-4:] += 5000
+    fault = plot.fault("gps_error", 0, None, plot.select(np.flatnonzero(plot.gps)[:12]), offset_m=[15, 5])
+    run_sim(plot.scenario(tmp_path, 35, fault=[fault]), tmp_path / "run", 1)
+    scores = check_runs(tmp_path / "run", central=False).scores
+    assert scores.covered[25:].mean(axis=1).min() >= 0.9 and not scores.misleading[25:].any()

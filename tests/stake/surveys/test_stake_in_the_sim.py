@@ -64,10 +64,10 @@ def test_an_unusual_data_sheet_still_maps_the_survey(tmp_path, request, rounds, 
     assert report.series["open_share"][-1] >= 0.85
 
 
-def test_a_lone_stake_with_gps_is_usable_from_its_second_fix(tmp_path):
-    """At its first it cannot yet know that nobody will come to check it."""
+def test_a_lone_stake_with_gps_does_not_believe_its_receiver(tmp_path):
+    """It cannot tell its first life from one after the loss of a disk that held the receiver's conviction."""
     scores = run(tmp_path, [{"gps": 1}], 30).scores
-    assert scores.covered.all() and scores.usable[10:].all()
+    assert scores.covered.all() and not scores.usable.any()
 
 
 @pytest.mark.parametrize("planted_s", [1000, 2000, 3000])

@@ -120,7 +120,8 @@ class Beacons:
         self._speeds, self._sure_speeds = [0.0] * MAX_BEACONS, [0.0] * MAX_BEACONS
         self._is_small = model.box_radius_m < SMALL_SURVEY_M
         self._bare = (BARE, FEW) if self._is_small else (BARE,)
-        self.knows_of_more = False  # in a small survey, of more GPS stakes than it can hold
+        self._knows_of_more = False  # in a small survey, of more GPS stakes than it can hold
+        self.first_s = self._grown_s = math.inf  # when it first heard of a GPS stake, and last of a new one
         self._shown_tick = math.inf  # when it passed on one of those
         self._path_unit_m = model.range_m / _PATH_UNITS
         self._now_s = 0.0
@@ -154,6 +155,12 @@ class Beacons:
     def disputed_m(self) -> float:
         """How far any place may be off, while live receivers say that they form two groups that disagree."""
         return max((each.verdict.doubt_m for each in self.live() if each.verdict.disputed), default=0.0)
+
+    @property
+    def may_be_more(self) -> bool:
+        """Whether a small survey may have GPS stakes besides these. The list must rest for as long as it grew."""
+        is_growing = self._now_s - self._grown_s < self._grown_s - self.first_s
+        return self._is_small and (self._knows_of_more or is_growing)
 
     def live(self) -> list[Beacon]:
         """The GPS stakes that have not fallen silent while others are heard."""
@@ -251,8 +258,8 @@ class Beacons:
 
     def _show_seventh(self, record: bytes) -> None:
         """Passes on one beacon that it has no room for, from which its neighbours too learn that there are more."""
-        if self._is_small and not self.knows_of_more:
-            self.knows_of_more, self._shown_tick = True, self._tick
+        if self._is_small and not self._knows_of_more:
+            self._knows_of_more, self._shown_tick = True, self._tick
             self._outbox.post(wire.BEACONS, None, record, eager=1)
 
     def _make_room(self, tag: bytes, track: bytes, path: int, stamp: int) -> Beacon | None:
@@ -262,7 +269,7 @@ class Beacons:
             if victim is None:
                 return None
             self._drop(victim)
-        self._lined = None
+        self._lined, self.first_s, self._grown_s = None, min(self.first_s, self._now_s), self._now_s
         slot = min(set(range(MAX_BEACONS)).difference(each.slot for each in self.held.values()))
         beacon = self.held[tag] = Beacon(tag, slot)
         number = int.from_bytes(tag, "little")

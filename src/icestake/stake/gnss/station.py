@@ -24,7 +24,8 @@ FIRM_M2 = 0.5  # the baselines and the particles already allow for a tie as loos
 UNWITNESSED_ROUNDS = 100  # a receiver that was named before a restart waits this long for witnesses
 JUDGE_ROUNDS = 3  # a verdict of no doubt stands for this long
 ALARM_ROUNDS = 8  # baselines that came through a folded patch are mended within this time
-WORD_ROUNDS = 4, 20  # the least and the most that a first map waits for word of a dispute
+WORD_ROUNDS = 4  # the least that a first map waits for word of a dispute
+TESTED_ROUNDS = 24  # from a stake's first beacon, by when the receivers have tested each other, even after a wipe
 DEAD_FIXES = 3  # after a storm, the others' fixes may come this much sooner than its own
 
 
@@ -44,7 +45,7 @@ class Station:
         self._woke_s = -math.inf
         self._is_vouched = model.box_radius_m >= SMALL_SURVEY_M
         self._agreed_rounds = 0  # running, in which its own baselines have fitted the fixes
-        self._first_heard_s, self._word_due_s = math.inf, -math.inf
+        self._word_due_s = -math.inf
         self._stamped = self._judged = -(2**40)
         self._out_s = self._dead_s = math.inf  # since when it has been left out or in dispute, and dead
         self._stamped_tie_m, self._told_s = 0.0, -math.inf  # the time is that of the fix last announced
@@ -94,15 +95,14 @@ class Station:
         """Whether the fixes around any stake may place it.
 
         A small survey is one district, so a first map that rested on the wrong fixes would be wrong everywhere.
-        If it has more receivers than a stake holds, the first map also waits for word of a dispute among the others.
+        If it may have more receivers than a stake holds, the first map also waits for word of a dispute among them.
         Their tests may take as long again as those of its own anchors took, which is longer in crowded air.
         """
         if self._is_backed(now_s, fellows):
-            return not self._beacons.knows_of_more or now_s > self._word_due_s
+            return not self._beacons.may_be_more or now_s > self._word_due_s
         if self._beacons.held and not self._are_most_checked:
-            least_s, most_s = (rounds * self._model.round_s for rounds in WORD_ROUNDS)
-            self._first_heard_s = min(self._first_heard_s, now_s)
-            self._word_due_s = now_s + min(max(now_s - self._first_heard_s, least_s), most_s)
+            taken = (now_s - self._beacons.first_s) / self._model.round_s
+            self._word_due_s = now_s + max(min(taken, TESTED_ROUNDS - taken), WORD_ROUNDS) * self._model.round_s
         return False
 
     @property
