@@ -34,6 +34,7 @@ FAULTY_M2 = 4.0  # more than a sound track's noise: a fix that is this much vagu
 REDRAWN = 0.9  # a fix keeps its errors in the worlds until its variance rises, or falls to this share
 ENOUGH_COPIES = 3
 SHOWN_ROUNDS = 2  # a beacon that is not held is on offer for a sending and its first repeat
+SEVENTH_RANK = -8.0  # and goes ahead of range lists and patches, which fill the air after a wipe
 JUMP_M, AHEAD = 0.7, 4.0  # a tie point that has moved this far goes ahead of other records, by this much rank
 STALE_RANK = 6.0  # recalled records go behind all others
 PROMPT_BEACONS = 2  # every stamp of this many is passed on. Of the others, only one that is news or ends a long gap:
@@ -260,7 +261,7 @@ class Beacons:
         """Passes on one beacon that it has no room for, from which its neighbours too learn that there are more."""
         if self._is_small and not self._knows_of_more:
             self._knows_of_more, self._shown_tick = True, self._tick
-            self._outbox.post(wire.BEACONS, None, record, eager=1)
+            self._outbox.post(wire.BEACONS, None, record, eager=1, rank=SEVENTH_RANK)
 
     def _make_room(self, tag: bytes, track: bytes, path: int, stamp: int) -> Beacon | None:
         if len(self.held) == MAX_BEACONS:
