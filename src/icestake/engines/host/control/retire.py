@@ -5,7 +5,6 @@ call, and goes ahead only if the named hosts are silent and all the others answe
 """
 
 import struct
-import time
 from collections.abc import Callable, Collection
 from dataclasses import dataclass, field
 
@@ -39,7 +38,7 @@ class Retiring:
         self._refuse_slips(gone, living)
         if number not in self._calls and len(self._calls) >= _MOST_CALLS:
             del self._calls[next(iter(self._calls))]
-        call = self._calls.setdefault(number, _Call(time.monotonic()))
+        call = self._calls.setdefault(number, _Call(self._network.clock()))
         others = [host for host in living if host != network.index]
         if gone:
             if hindrance := self._call_the_roll(call, gone, others):
@@ -67,7 +66,7 @@ class Retiring:
 
     def _call_the_roll(self, call: _Call, gone: set[int], others: list[int]) -> str:
         """Why the retirement must wait, if it must."""
-        network, age_s = self._network, time.monotonic() - call.begun_s
+        network, age_s = self._network, self._network.clock() - call.begun_s
         if running := [host for host in gone if network.silent_s(host) < min(age_s - _IN_FLIGHT_S, ROLL_CALL_S)]:
             raise UserError(f"host {_named(running)} still answers; stop it first")
         silent = [host for host in others if network.silent_s(host) > min(age_s, ROLL_CALL_S)]

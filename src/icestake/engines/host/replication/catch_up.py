@@ -13,24 +13,30 @@ _PATIENCE_S = 5.0
 
 
 class CatchUp:
-    def __init__(self, network: Network, keepers: Iterable[int], owes: Callable[[int], bool]) -> None:
+    def __init__(
+        self,
+        network: Network,
+        keepers: Iterable[int],
+        owes: Callable[[int], bool],
+        clock: Callable[[], float] = time.monotonic,
+    ) -> None:
         """`owes` says whether this machine has logs of a host that it has yet to give back.
 
         Any host may have stood in for the `keepers`. One that did keeps sending to this one, and is then asked too.
         """
         self.awaited = set(keepers)
-        self._network, self._owes = network, owes
+        self._network, self._owes, self._clock = network, owes, clock
         self._is_returning, self._asked_hosts = bool(self.awaited), set(self.awaited)
-        self._moved_s = self._due_s = time.monotonic()
+        self._moved_s = self._due_s = self._clock()
         network.handlers |= {Kind.OWING: self._asked, Kind.REPAID: self._answered}
 
     @property
     def is_worth_waiting_for(self) -> bool:
-        return bool(self.awaited) and time.monotonic() - self._moved_s < _PATIENCE_S
+        return bool(self.awaited) and self._clock() - self._moved_s < _PATIENCE_S
 
     def moved(self) -> None:
         """Some readings have come back."""
-        self._moved_s = time.monotonic()
+        self._moved_s = self._clock()
 
     def work(self) -> None:
         if self._is_returning:
@@ -38,7 +44,7 @@ class CatchUp:
             self.awaited |= heard
             self._asked_hosts |= heard
             self.awaited -= self._network.retired
-        if self.awaited and (now_s := time.monotonic()) >= self._due_s:
+        if self.awaited and (now_s := self._clock()) >= self._due_s:
             self._due_s = now_s + _ASK_EVERY_S
             for host in self.awaited:
                 self._network.send(host, Kind.OWING, _LIFE.pack(self._network.life))

@@ -85,15 +85,17 @@ class Mirror:
         release: Callable[[Sequence[Ack]], None],
         restore: Callable[[Sequence[Ack]], None],
         released: dict[Name, int] | None = None,
+        clock: Callable[[], float] | None = None,
     ) -> None:
         """`release` gets acknowledgements that the buddies now have, from the offsets in `released` on."""
         self.released = released or {}
+        self._clock, self._random = clock or time.monotonic, random.Random(network.life)
         self.on_copy: Callable[[Sequence[Ack]], None] = lambda _: None  # gets all that other machines give it
         self.on_loss: Callable[[], None] = lambda: None  # when no other machine has filled a gap in this host's logs
         self._network, self._folder, self._release, self._restore = network, folder, release, restore
         self._keepers: dict[int, Keepers] = {}  # of this host's logs, and of those of each host that is not heard
         self._searches: dict[int, _Search] = {}  # by the same hosts, while a usual keeper fails
-        self._started_s = time.monotonic()
+        self._started_s = self._clock()
         self._silent_s = max(1.0, _SILENT_BEATS * network.beat_s)
         self._logs = {(found.host, found.life): found for found in ack_log.open_logs(folder)}
         self._streams: dict[tuple[int, Name], _Stream] = {}
@@ -212,7 +214,7 @@ class Mirror:
             held.close()
 
     def _restore_own(self) -> None:
-        if not self._unrestored or time.monotonic() < self._restore_s:
+        if not self._unrestored or self._clock() < self._restore_s:
             return
         try:
             for name, start in list(self._unrestored.items()):
@@ -223,12 +225,12 @@ class Mirror:
                 if not self._logs[name].gaps:
                     self._logs[name].mark_unbroken()
         except OSError as error:
-            self._restore_s = time.monotonic() + _RESTORE_AGAIN_S
+            self._restore_s = self._clock() + _RESTORE_AGAIN_S
             self._fail(error)
 
     def _look_after_logs(self) -> None:
-        if time.monotonic() >= self._look_s:
-            self._look_s = time.monotonic() + _LOOK_EVERY_S
+        if self._clock() >= self._look_s:
+            self._look_s = self._clock() + _LOOK_EVERY_S
             try:
                 for held in self._logs.values():
                     held.keep_in_place()
@@ -249,7 +251,7 @@ class Mirror:
             yield
 
     def _ask_for_gaps(self) -> None:
-        network, now_s = self._network, time.monotonic()
+        network, now_s = self._network, self._clock()
         for name, held in self._logs.items():
             if not held.gaps:
                 self._damage.pop(name, None)
@@ -259,7 +261,7 @@ class Mirror:
                 continue
             damage.asked_s = now_s
             holders = {held.host, *self._keepers_of(held.host).likely, *network.watched}
-            for gap in random.sample(list(held.gaps.items()), min(len(held.gaps), _WANTS_AT_ONCE)):
+            for gap in self._random.sample(list(held.gaps.items()), min(len(held.gaps), _WANTS_AT_ONCE)):
                 if not self._fills_itself(held, gap[0]):
                     for host in holders - {network.index}:
                         network.send(host, Kind.WANT, _SPAN.pack(*name, *gap))
@@ -278,7 +280,7 @@ class Mirror:
 
     def _is_mending(self, name: Name) -> bool:
         """Meanwhile this machine does not say that it has the log."""
-        return name in self._damage and time.monotonic() - self._damage[name].found_s < _MENDING_S
+        return name in self._damage and self._clock() - self._damage[name].found_s < _MENDING_S
 
     def _unreleased(self) -> list[tuple[AckLog, int]]:
         """This host's logs that have entries yet to be released, and where those start."""
@@ -331,7 +333,7 @@ class Mirror:
 
     def _chosen(self, owner: int) -> list[int]:
         """The best keepers that take copies. A copy stays for good, so the likelier hosts get time to answer first."""
-        keepers, now_s = self._keepers_of(owner), time.monotonic()
+        keepers, now_s = self._keepers_of(owner), self._clock()
 
         def is_fit(host: int) -> bool:
             return self._is_heard(host) and self._is_taking(host)
@@ -360,10 +362,10 @@ class Mirror:
         """All of them only while acknowledgements wait for the outcome, and after the likely ones have had a turn."""
         keepers = self._keepers_of(owner)
         called = set(keepers.likely)
-        if short_s is not None and (age_s := time.monotonic() - short_s) >= self._silent_s / _SILENT_BEATS:
+        if short_s is not None and (age_s := self._clock() - short_s) >= self._silent_s / _SILENT_BEATS:
             count = len(keepers.candidates)
             is_awaited = owner == self._network.index and age_s < self._silent_s
-            called.update(random.sample(keepers.candidates, count if is_awaited else min(count, _CALLS_AT_ONCE)))
+            called.update(self._random.sample(keepers.candidates, count if is_awaited else min(count, _CALLS_AT_ONCE)))
         for host in called:
             if self._network.silent_s(host) > self._silent_s / _SILENT_BEATS:
                 self._network.send(host, Kind.PING)
@@ -376,29 +378,29 @@ class Mirror:
         keepers, chosen = self._keepers_of(owner), self._chosen(owner)
         if (search := self._searches.get(owner)) and search.short_s is not None:
             since_s = self._started_s if len(keepers.usual) == len(keepers.candidates) else search.short_s
-            return chosen if time.monotonic() - max(since_s, search.alone_s) >= self._silent_s else []
+            return chosen if self._clock() - max(since_s, search.alone_s) >= self._silent_s else []
         return chosen
 
     def _is_taking(self, host: int) -> bool:
         """A machine with a full disk is heard, and stores nothing."""
-        return time.monotonic() - self._waiting_s.get(host, math.inf) < self._silent_s
+        return self._clock() - self._waiting_s.get(host, math.inf) < self._silent_s
 
     def _is_heard(self, host: int) -> bool:
         return self._network.silent_s(host) < self._silent_s
 
     def _is_lost(self, host: int) -> bool:
-        return not self._is_heard(host) and time.monotonic() - self._started_s >= self._silent_s
+        return not self._is_heard(host) and self._clock() - self._started_s >= self._silent_s
 
     def _is_owed_back(self, held: AckLog) -> bool:
         stream = self._streams.get((held.host, (held.host, held.life)))
         return held.life != self._network.life_of(held.host) and held.size > (stream.held if stream else 0)
 
     def _offer(self, host: int, name: Name) -> None:
-        held, now_s = self._logs[name], time.monotonic()
+        held, now_s = self._logs[name], self._clock()
         stream = self._stream(host, name)
         if stream.gaps and now_s - stream.refilled_s > _RETRY_S:  # each packet also draws a new list of them
             stream.refilled_s = now_s
-            for gap in random.sample(stream.gaps, min(len(stream.gaps), _WANTS_AT_ONCE)):
+            for gap in self._random.sample(stream.gaps, min(len(stream.gaps), _WANTS_AT_ONCE)):
                 self._send_span(host, name, *gap, 1)
         if stream.sent <= stream.held or now_s - stream.moved_s > _RETRY_S:
             stream.sent, stream.moved_s = stream.held, now_s
@@ -474,7 +476,7 @@ class Mirror:
         if size >= stream.held:
             stream.gaps = list(_GAP.iter_unpack(body[_PLACE.size :]))
         if size > stream.held:
-            stream.held, stream.moved_s, stream.is_known = size, time.monotonic(), True
+            stream.held, stream.moved_s, stream.is_known = size, self._clock(), True
             self._waiting_s.pop(host, None)
         if (owner, life) == (self._own.host, self._own.life):
             self._copied = max(self._copied, size)

@@ -7,10 +7,8 @@ Each also names the hosts that its sender knows to be retired. Hosts that differ
 
 import logging
 import math
-import socket
 import struct
 import threading
-import time
 import zlib
 from collections import Counter, defaultdict
 from collections.abc import Callable, Iterable, Sequence
@@ -21,13 +19,12 @@ from icestake.engines.host.addresses import Address
 from icestake.engines.host.channel import Loop
 from icestake.engines.host.transport import packets
 from icestake.engines.host.transport.packets import Kind, Packet
+from icestake.engines.host.transport.platform import THIS_MACHINE, Platform
 from icestake.engines.host.transport.roster import Roster
 from icestake.engines.secret import ReplayWindow
-from icestake.errors import UserError
 
 log = logging.getLogger(__name__)
 
-_BUFFER_BYTES = 4 << 20
 _READS_AT_ONCE = 512  # so that a flood cannot hold up the clock
 _LOOK_UP_EVERY_S = 5.0
 _IP_UDP_BYTES = 28
@@ -85,10 +82,12 @@ class Network:
         beat_s: float,
         counts: Counter[str],
         roster: Roster,
+        platform: Platform = THIS_MACHINE,
     ) -> None:
         self.hosts, self.index, self.beat_s = hosts, index, beat_s
         self.name = f"{packets.run_key(key).hex()[:24]}-host{index}"  # the same in each life, and in no other run
-        self.life = time.time_ns() // 1000
+        self.clock, self._ips_of = platform.clock, platform.ips_of
+        self.life = platform.time_ns() // 1000
         self.watched: set[int] = set()  # these get a packet at least every `beat_s`, and answer in kind
         self.handlers: dict[int, Callable[[int, bytes], None]] = {
             Kind.BEAT: lambda host, body: None,
@@ -100,7 +99,7 @@ class Network:
         self.on_retirement: Callable[[], None] = lambda: None
         self._key, self._counts, self._roster = key, counts, roster
         self._peers: dict[int, Peer] = {}
-        self._socket = listen(hosts[index])
+        self._socket = platform.listen(hosts[index])
         loop.watch(self._socket.fileno(), self._read)
 
     @property
@@ -121,7 +120,7 @@ class Network:
     def send(self, host: int, kind: Kind, body: bytes = b"") -> None:
         if host not in self.retired:
             peer = self._peer(host)
-            peer.sent_s = time.monotonic()
+            peer.sent_s = self.clock()
             peer.last = self._packet(kind, body, peer.life)
             self._post(host, peer.last)
 
@@ -131,7 +130,7 @@ class Network:
 
     def _post(self, host: int, packet: Packet) -> None:
         peer = self._peer(host)
-        if time.monotonic() - max(peer.heard_s, peer.looked_up_s) > _LOOK_UP_EVERY_S or not peer.ips:
+        if self.clock() - max(peer.heard_s, peer.looked_up_s) > _LOOK_UP_EVERY_S or not peer.ips:
             self._look_up(host, peer)
         if not peer.ips:
             return
@@ -143,14 +142,14 @@ class Network:
             self._counts["bytes_sent"] += len(datagram) + _IP_UDP_BYTES
 
     def beat(self) -> None:
-        now_s = time.monotonic()
+        now_s = self.clock()
         for host in self.watched:
             if now_s - self._peer(host).sent_s >= self.beat_s:
                 self.send(host, Kind.BEAT)
 
     def silent_s(self, host: int) -> float:
         """How long ago the host was last heard."""
-        return math.inf if host in self.retired else time.monotonic() - self._peer(host).heard_s
+        return math.inf if host in self.retired else self.clock() - self._peer(host).heard_s
 
     def life_of(self, host: int) -> int:
         return self._peer(host).life
@@ -165,13 +164,13 @@ class Network:
         """Finds the host's addresses in the background: a name server may be slow, and a new machine may have moved."""
 
         def work() -> None:
-            peer.ips = ips_of(self.hosts[host].name) or peer.ips
+            peer.ips = self._ips_of(self.hosts[host].name) or peer.ips
             if not peer.ips and not peer.is_suspect:
                 peer.is_suspect = True
                 log.warning("host %d: the name %s is unknown; trying again", host, self.hosts[host].name)
 
-        if time.monotonic() - peer.looked_up_s > _LOOK_UP_EVERY_S:
-            peer.looked_up_s = time.monotonic()
+        if self.clock() - peer.looked_up_s > _LOOK_UP_EVERY_S:
+            peer.looked_up_s = self.clock()
             if self.hosts[host].name.replace(".", "").isdigit():  # an address needs no name server
                 work()
             else:
@@ -200,7 +199,7 @@ class Network:
             if packet.kind != Kind.PONG:
                 self._post(host, self._packet(Kind.PONG, b"", packet.life))
         elif peer.windows[packet.life].take(packet.sequence) and self._note(packet):
-            is_refusal = packet.kind == Kind.PONG and time.monotonic() - peer.sent_s < _RESEND_WITHIN_S
+            is_refusal = packet.kind == Kind.PONG and self.clock() - peer.sent_s < _RESEND_WITHIN_S
             if is_refusal and peer.last and peer.last.to_life != peer.life:
                 peer.last = peer.last._replace(to_life=peer.life)
                 self._post(host, peer.last)
@@ -220,7 +219,7 @@ class Network:
 
     def _tell_retired(self, packet: Packet) -> None:
         """In answer to this packet. Even an empty list is sent, since it draws the other host's."""
-        peer, now_s = self._peer(packet.sender), time.monotonic()
+        peer, now_s = self._peer(packet.sender), self.clock()
         if now_s - peer.told_s >= _TELL_EVERY_S:
             peer.told_s, listed = now_s, b"".join(map(_INDEX.pack, sorted(self.retired)))
             most_bytes = packets.BODY_BYTES // _INDEX.size * _INDEX.size
@@ -270,32 +269,5 @@ class Network:
         peer.gaps += skipped
         self._counts["packets_lost"] += skipped
         peer.next_in = max(peer.next_in, packet.sequence + 1)
-        peer.heard_s = time.monotonic()
+        peer.heard_s = self.clock()
         return True
-
-
-def ips_of(name: str) -> tuple[str, ...]:
-    try:
-        return tuple(socket.gethostbyname_ex(name)[2])
-    except OSError:
-        return ()
-
-
-def listen(address: Address) -> socket.socket:
-    """Listens on the listed address, which is then also the source of our packets, or else on all of them."""
-    if not (ips := ips_of(address.name)):
-        raise UserError(f"this host's name, {address.name}, is unknown here")
-    end = socket.socket(socket.AF_INET, socket.SOCK_DGRAM)
-    end.setblocking(False)
-    for option in (socket.SO_RCVBUF, socket.SO_SNDBUF):
-        end.setsockopt(socket.SOL_SOCKET, option, _BUFFER_BYTES)
-    # Debian gives a machine's own name a loopback address, which other machines cannot reach.
-    is_alias = ips[0].startswith("127.") and address.name not in (ips[0], "localhost")
-    try:
-        end.bind(("0.0.0.0" if is_alias else ips[0], address.port))
-    except OSError as error:
-        end.close()
-        raise UserError(
-            f"cannot listen on {address}: {error.strerror}; is --index right, and is the port free?"
-        ) from error
-    return end

@@ -1,0 +1,49 @@
+"""The hosts' promises: those that hold at every moment, and those that hold once the faults have ended."""
+
+from collections.abc import Iterator, Sequence
+
+from benchmarks.cluster.machine import Machine
+from icestake.stake.ports import Reading
+from icestake.storage.ack_log import Ack
+
+
+class BrokenPromiseError(AssertionError):
+    pass
+
+
+class Checker:
+    def __init__(self, machines: list[Machine]) -> None:
+        """`machines` are all that there have been."""
+        self.released: dict[Reading, None] = {}
+        self.granted: dict[str, float] = {}
+        self.is_calm = False  # no host has been cut off from the others for a while
+        self._machines = machines
+
+    def release(self, machine: Machine, acks: Sequence[Ack]) -> None:
+        for reading in (ack.reading for ack in acks if ack.reading not in self.released):
+            holders = [each for each in self._machines if reading in each.disk.ever_held]
+            if len({each.address.name for each in holders}) < 2 or (self.is_calm and not _is_spread(holders)):
+                raise BrokenPromiseError(f"{machine} acknowledged {reading}, which only {holders} had synced")
+            self.released[reading] = None
+
+    def grant(self, machine: Machine, key: str, range_m: float) -> None:
+        if self.granted.setdefault(key, range_m) != range_m:
+            raise BrokenPromiseError(f"{machine} granted the key {key!r} to a second reading")
+
+    def unmet(self, members: Sequence[Machine]) -> Iterator[str]:
+        """What has yet to be made up. Every member must be running."""
+        hosts = {machine.index: machine.host for machine in members}
+        for machine in members:
+            if machine.host.catch_up.awaited:
+                yield f"{machine} waits for its logs from hosts {machine.host.catch_up.awaited}"
+            if machine.host.mirror.held_back:
+                yield f"{machine} holds acknowledgements back"
+        for reading in self.released:
+            if not _is_spread(holders := [each for each in members if reading in each.disk.held]):
+                yield f"{reading} is only on {holders}"
+            if reading.a in hosts and reading not in hosts[reading.a].on_stakes:
+                yield f"{reading} is not back on its stakes"
+
+
+def _is_spread(holders: Sequence[Machine]) -> bool:
+    return len({each.address.name for each in holders}) >= 3 and len({each.address.rack for each in holders}) >= 2

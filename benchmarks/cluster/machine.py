@@ -1,0 +1,113 @@
+"""One machine: a disk, and while its host runs, the parts that a supervisor joins."""
+
+import math
+from collections import Counter
+from collections.abc import Callable, Iterable, Sequence
+from types import SimpleNamespace
+
+from benchmarks.cluster.disk import Disk, Disks
+from benchmarks.cluster.wire import Wire
+from icestake.engines.host.addresses import Address
+from icestake.engines.host.control.retire import Retiring
+from icestake.engines.host.idempotency.quorum import Keys
+from icestake.engines.host.idempotency.store import Places, Row
+from icestake.engines.host.replication.catch_up import CatchUp
+from icestake.engines.host.replication.replica import Mirror
+from icestake.engines.host.transport.network import Network
+from icestake.engines.host.transport.roster import Roster
+from icestake.errors import UserError
+from icestake.stake.ports import Reading
+from icestake.storage.ack_log import Ack
+from icestake.storage.copies import LOGS
+
+BEAT_S = 0.55
+
+
+class Machine:
+    def __init__(
+        self, wire: Wire, disks: Disks, disk: Disk, index: int, hosts: Sequence[Address], on_release: Callable
+    ) -> None:
+        """`hosts` is its hosts file."""
+        self.wire, self.disk, self.index, self.hosts, self.address = wire, disk, index, hosts, hosts[index]
+        self.on_release, self._disks = on_release, disks
+        self.host: Host | None = None
+        self.resumes_s = 0.0  # when it starts again, or thaws
+        self.has_run = self.is_fenced = False
+
+    def __repr__(self) -> str:
+        return f"host {self.index} ({self.address})"
+
+    def running(self) -> "Host | None":
+        """Its host, unless that is stopped or paused."""
+        self._disks.current = self.disk
+        return self.host if self.resumes_s <= self.wire.now_s else None
+
+    def work(self) -> None:
+        try:
+            if not self.running() and self.resumes_s <= self.wire.now_s:
+                self.host, self.has_run = Host(self), True
+            if host := self.running():
+                host.work()
+        except UserError:
+            self.is_fenced = True
+            self.kill(math.inf)
+
+    def kill(self, down_s: float, has_power: bool = True) -> None:
+        self.disk.stop(has_power)
+        if self.host:
+            self.host.die()
+        self.host, self.resumes_s = None, self.wire.now_s + down_s
+
+
+class Host:
+    def __init__(self, machine: Machine) -> None:
+        platform, disk, index, count = machine.wire.platform, machine.disk, machine.index, len(machine.hosts)
+        self.on_stakes: set[Reading] = set()
+        loop, roster = SimpleNamespace(watch=lambda _, read: setattr(self, "_read", read)), Roster([disk.folder], index)
+        self.network = network = Network(loop, machine.hosts, index, b"key", BEAT_S, Counter(), roster, platform)
+        network.watched.update({(index + 1) % count})
+        self.mirror = Mirror(
+            network,
+            disk.folder / LOGS,
+            lambda acks: machine.on_release(machine, acks),
+            lambda acks: self.on_stakes.update(ack.reading for ack in acks),
+            clock=platform.clock,
+        )
+        keepers = self.mirror.keepers() if machine.has_run else ()
+        self.catch_up = CatchUp(network, keepers, self.mirror.owes, platform.clock)
+        self.keys = Keys(network, Places(disk.folder, None, disk.memory), not machine.has_run, platform.clock)
+        self._note_winners(disk)
+        self._remember(self.mirror.logged())
+        self.mirror.on_copy = self._remember
+        self.membership = Retiring(network, lambda: self.keys.has_heard_all and self.mirror.has_spread())
+
+    def acknowledge(self, reading: Reading) -> None:
+        self.on_stakes.add(reading)
+        self.mirror.add([Ack(reading.t_s, reading.a, reading)])
+        self.mirror.secure()
+
+    def work(self) -> None:
+        self._read(0)
+        self.mirror.work()
+        self.catch_up.work()
+        self.keys.work()
+        self.network.beat()
+
+    def die(self) -> None:
+        """Lets go of its files and socket, and saves nothing."""
+        self.network.close()
+        for log in self.mirror._logs.values():
+            log.close()
+        if db := self.keys._votes._db:
+            db.close()
+
+    def _remember(self, acks: Iterable[Ack]) -> None:
+        self.keys.remember((each.key, each.range_m) for _, _, each in acks if each.key)
+
+    def _note_winners(self, disk: Disk) -> None:
+        def put(votes: Iterable[Row], real: Callable = self.keys._votes.put) -> bool:
+            if is_synced := real(votes := list(votes)):
+                disk.note([key for key, _, has_won in votes if has_won])
+            return is_synced
+
+        self.keys._votes.put = put

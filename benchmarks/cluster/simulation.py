@@ -1,0 +1,125 @@
+"""The hosts and their clients, a tick at a time."""
+
+import math
+import random
+from collections.abc import Callable, Iterator, Sequence
+from pathlib import Path
+from typing import NamedTuple
+
+from benchmarks.cluster.checker import BrokenPromiseError, Checker
+from benchmarks.cluster.disk import Disk, Disks
+from benchmarks.cluster.machine import Machine
+from benchmarks.cluster.wire import Wire
+from icestake.engines.host.addresses import Address
+from icestake.stake.ports import Reading
+from icestake.storage.ack_log import Ack
+
+PATIENCE_S = 120.0  # for what must happen once the faults have ended
+_CLIENT_S = 6.0  # how long a client keeps trying
+_OLD_KEYS_TRIED = 30
+
+
+class Claim(NamedTuple):
+    machine: Machine
+    key: str
+    range_m: float
+    until_s: float
+
+
+class Simulation:
+    def __init__(self, folder: Path, disks: Disks, seed: int, count: int) -> None:
+        self.draw = draw = random.Random(seed)
+        self.wire = Wire(draw, draw.choice((0.0, 0.01, 0.05)))
+        self.machines: list[Machine] = []
+        self.checker = Checker(self.machines)
+        self.history: list[str] = []
+        self.claims: list[Claim] = []
+        self.ousted: list[Machine] = []  # the operator has been told that they are out
+        self.has_clients = True
+        self._folder, self._disks, self._keys = folder, disks, 0
+        each, racks = draw.choice((1, 1, 2)) if count >= 12 else 1, draw.choice((3, 5))
+        self.listed = [
+            Address(f"10.0.{n // each // 250}.{n // each % 250}", n + 1, f"rack{n // each % racks}")
+            for n in range(count)
+        ]
+        self.members = [self.add_machine(index) for index in range(count)]
+
+    def add_machine(self, index: int) -> Machine:
+        disk = Disk(self._folder / str(len(self.machines)))
+        self.machines.append(Machine(self.wire, self._disks, disk, index, list(self.listed), self._released))
+        return self.machines[-1]
+
+    def note(self, event: str) -> None:
+        self.history.append(f"{self.wire.now_s:7.1f} s  {event}")
+
+    def tick(self) -> None:
+        self.wire.tick()
+        for machine in self.draw.sample(self.machines, len(self.machines)):
+            machine.work()
+            if machine.is_fenced and machine in self.members:
+                raise BrokenPromiseError(f"{machine} is a member, and was fenced")
+        if self.has_clients:
+            self._call()
+        self.claims = [
+            claim for claim in self.claims if claim.until_s > self.wire.now_s and not self._is_settled(claim)
+        ]
+
+    def run(self, span_s: float) -> None:
+        until_s = self.wire.now_s + span_s
+        while self.wire.now_s < until_s:
+            self.tick()
+
+    def run_until(self, unmet: Callable[[], Iterator[str]]) -> None:
+        until_s = self.wire.now_s + PATIENCE_S
+        while (lack := next(unmet(), None)) is not None:
+            if self.wire.now_s > until_s:
+                raise BrokenPromiseError(f"{PATIENCE_S:g} s after the last fault, {lack}")
+            self.run(0.4)
+
+    def settle(self) -> None:
+        """Ends every fault and waits for the repairs. Then new keys must be granted, and old ones refused."""
+        self.has_clients, self.wire.cuts = False, []
+        for machine in self.members + [each for each in self.ousted if not each.is_fenced]:
+            machine.resumes_s = 0.0
+        self.run(_CLIENT_S)
+        self.run_until(lambda: (f"{each} is not fenced" for each in self.ousted if not each.is_fenced))
+        old = self.draw.sample(list(self.checker.granted), min(len(self.checker.granted), _OLD_KEYS_TRIED))
+        for key in old + [self.new_key() for _ in self.members]:
+            self.claim(self.draw.choice(self.members), key, math.inf)
+        self.run_until(lambda: (f"{each.machine} has no verdict on the key {each.key!r}" for each in self.claims))
+        self.run_until(lambda: self.checker.unmet(self.members))
+
+    def new_key(self) -> str:
+        self._keys += 1
+        return f"k{self._keys}"
+
+    def claim(self, machine: Machine, key: str, patience_s: float = _CLIENT_S) -> None:
+        self.claims.append(Claim(machine, key, self.draw.random(), self.wire.now_s + patience_s))
+
+    def _call(self) -> None:
+        """A stake acknowledges a reading, and clients race for a new key, or try a recent one for another reading."""
+        draw, machine = self.draw, self.draw.choice(self.machines)
+        if host := machine.running():
+            host.acknowledge(Reading(machine.index, 0, self.wire.now_s, draw.random()))
+        if draw.random() < 0.5:
+            key = self.new_key() if draw.random() < 0.5 else f"k{max(self._keys - int(draw.expovariate(0.1)), 0)}"
+            for machine in draw.sample(self.machines, draw.choice((1, 1, 2, 3))):
+                self.claim(machine, key)
+
+    def _is_settled(self, claim: Claim) -> bool:
+        machine, key, range_m, _ = claim
+        if not (host := machine.running()) or (is_granted := host.keys.claim(key, range_m)) is None:
+            return False
+        if is_granted:
+            self.note(f"{machine} grants {key}")
+            if machine in self.ousted:
+                raise BrokenPromiseError(f"{machine} granted the key {key!r} after it was ousted")
+            if machine in self.members:
+                self.checker.grant(machine, key, range_m)
+            host.acknowledge(Reading(machine.index, 0, self.wire.now_s, range_m, key))
+        return True
+
+    def _released(self, machine: Machine, acks: Sequence[Ack]) -> None:
+        """What a host acknowledges once it is cut off for good stays in its folder, and those of its like."""
+        if machine in self.members:
+            self.checker.release(machine, acks)
