@@ -50,39 +50,60 @@ class Faults:
         self._strike("wipe", struck, 1.0)
 
     def retire(self) -> None:
-        """Some hosts die, or are cut off together and run on. Faults go on while they are retired."""
-        world, draw = self._world, self._draw
-        gone = draw.sample(world.members, draw.choice((1, 1, 2, len(world.members) // 3)))
+        world, gone = self._world, self._some_members()
         left = [each for each in world.members if each not in gone]
         names, racks = {each.address.name for each in left}, {each.address.rack for each in left}
-        if len(names) < _LEAST_MACHINES or len(racks) < 2 or self._only_on(gone):
-            return
-        world.note(f"retire {gone}")
-        world.members = left
-        self._wire.cuts.append(cut := Cut({each.address[:2] for each in world.machines if each not in left}, math.inf))
-        if draw.random() < 2:
-            for machine in gone:
+        if gone and len(names) >= _LEAST_MACHINES and len(racks) >= 2:
+            self._oust("retire", gone, [], [each.index for each in gone])
+
+    def replace(self) -> None:
+        """New machines take the places of some hosts, and perhaps of one that was retired."""
+        world, gone = self._world, self._some_members()
+        retired = sorted(set(range(len(world.listed))) - {each.index for each in world.members})
+        new = [world.add_spare(index) for index in [each.index for each in gone] + retired[: self._draw.randint(0, 1)]]
+        if new:
+            self._oust("replace", gone, new, {each.index: each.address for each in new})
+
+    def _some_members(self) -> list[Machine]:
+        members = self._world.members
+        some = self._draw.sample(
+            members, min(self._draw.choice((1, 1, 2, len(members) // 3, 3)), (len(members) - 1) // 2)
+        )
+        return [] if self._only_on(some) else some
+
+    def _oust(self, verb: str, gone: list[Machine], new: list[Machine], hosts: object) -> None:
+        """The old machines are dead, or cut off together and still running. Faults may go on while word spreads."""
+        world, draw = self._world, self._draw
+        left = [each for each in world.members if each not in gone]
+        asked, call, storms = draw.choice(left), draw.getrandbits(60), [3.0] * draw.randint(0, 1)
+        world.note(f"{verb} {gone} through {asked}; new: {new}")
+        world.members = left + new
+        self._wire.cuts.append(cut := Cut({each.address[:2] for each in gone + world.ousted}, math.inf))
+
+        def switch_off() -> None:
+            for machine in gone + world.ousted:
                 machine.kill(math.inf)
-        asked, call = draw.choice(left), draw.getrandbits(60)
-        storms = [3.0] * draw.randint(0, 1)
+                machine.is_fenced = True
 
         def unmet() -> Iterator[str]:
-            if not (host := asked.running()):
-                yield f"{asked} does not run"
-                return
-            try:
-                outcome = host.membership.retire(call, [each.index for each in gone])
-            except UserError as error:
-                outcome = {"waiting": str(error)}
-            if "waiting" in outcome:
-                if "stands" in outcome["waiting"] and storms:
+            waiting, are_off = f"{asked} does not run", all(each.is_fenced for each in gone + world.ousted)
+            if host := asked.running():
+                try:
+                    waiting = getattr(host.membership, verb)(call, hosts, are_off).get("waiting")
+                except UserError as error:
+                    if "--switched-off" in (waiting := str(error)):
+                        switch_off()
+            if waiting:
+                if "stands" in waiting and storms:
                     self.storm(storms.pop())
-                yield outcome["waiting"]
+                yield waiting
 
+        for machine in gone * draw.randint(0, 1):
+            machine.kill(math.inf)
         world.run_until(unmet)
         world.ousted += gone
-        self.counts["retire"] += len(gone)
-        cut.until_s = 0
+        self.counts[verb] += len(new or gone)
+        cut.until_s = self._wire.now_s + draw.choice((0, _CALM_S))
 
     def _strike(self, kind: str, struck: Sequence[Machine], span_s: float) -> None:
         draw, until_s = self._draw, self._wire.now_s + span_s

@@ -8,11 +8,12 @@ from types import SimpleNamespace
 from benchmarks.cluster.disk import Disk, Disks
 from benchmarks.cluster.wire import Wire
 from icestake.engines.host.addresses import Address
-from icestake.engines.host.control.retire import Retiring
+from icestake.engines.host.control.membership import Membership
 from icestake.engines.host.idempotency.quorum import Keys
 from icestake.engines.host.idempotency.store import Places, Row
 from icestake.engines.host.replication.catch_up import CatchUp
 from icestake.engines.host.replication.replica import Mirror
+from icestake.engines.host.transport.majority import Majority
 from icestake.engines.host.transport.network import Network
 from icestake.engines.host.transport.roster import Roster
 from icestake.errors import UserError
@@ -27,10 +28,10 @@ class Machine:
     def __init__(
         self, wire: Wire, disks: Disks, disk: Disk, index: int, hosts: Sequence[Address], on_release: Callable
     ) -> None:
-        """`hosts` is its hosts file."""
         self.wire, self.disk, self.index, self.hosts, self.address = wire, disk, index, hosts, hosts[index]
         self.on_release, self._disks = on_release, disks
-        self.host: Host | None = None
+        self.network: Network | None = None
+        self.host: Host | None = None  # once the roster gives it a place
         self.resumes_s = 0.0  # when it starts again, or thaws
         self.has_run = self.is_fenced = False
 
@@ -43,11 +44,15 @@ class Machine:
         return self.host if self.resumes_s <= self.wire.now_s else None
 
     def work(self) -> None:
+        if self.resumes_s > self.wire.now_s:
+            return
+        self._disks.current, self.network = self.disk, self.network or self._connect()
         try:
-            if not self.running() and self.resumes_s <= self.wire.now_s:
-                self.host, self.has_run = Host(self), True
-            if host := self.running():
-                host.work()
+            self._read(0)
+            if self.host or not self.network.is_fenced:
+                self.host, self.has_run = self.host or Host(self), True
+                self.host.work()
+            self.network.beat()
         except UserError:
             self.is_fenced = True
             self.kill(math.inf)
@@ -56,16 +61,21 @@ class Machine:
         self.disk.stop(has_power)
         if self.host:
             self.host.die()
-        self.host, self.resumes_s = None, self.wire.now_s + down_s
+        if self.network:
+            self.network.close()
+        self.host, self.network, self.resumes_s = None, None, self.wire.now_s + down_s
+
+    def _connect(self) -> Network:
+        loop = SimpleNamespace(watch=lambda _, read: setattr(self, "_read", read))
+        roster, platform = Roster([self.disk.folder], self.index), self.wire.platform
+        return Network(loop, self.hosts, self.index, b"key", BEAT_S, Counter(), roster, platform, self.address)
 
 
 class Host:
     def __init__(self, machine: Machine) -> None:
-        platform, disk, index, count = machine.wire.platform, machine.disk, machine.index, len(machine.hosts)
+        platform, disk, network = machine.wire.platform, machine.disk, machine.network
         self.on_stakes: set[Reading] = set()
-        loop, roster = SimpleNamespace(watch=lambda _, read: setattr(self, "_read", read)), Roster([disk.folder], index)
-        self.network = network = Network(loop, machine.hosts, index, b"key", BEAT_S, Counter(), roster, platform)
-        network.watched.update({(index + 1) % count})
+        network.watched.add((machine.index + 1) % len(machine.hosts))  # as if their stakes were neighbours
         self.mirror = Mirror(
             network,
             disk.folder / LOGS,
@@ -75,11 +85,14 @@ class Host:
         )
         keepers = self.mirror.keepers() if machine.has_run else ()
         self.catch_up = CatchUp(network, keepers, self.mirror.owes, platform.clock)
-        self.keys = Keys(network, Places(disk.folder, None, disk.memory), not machine.has_run, platform.clock)
+        self.majority, places = Majority(network), Places(disk.folder, None, disk.memory)
+        self.keys = Keys(network, places, not machine.has_run, platform.clock, self.majority.is_held)
         self._note_winners(disk)
         self._remember(self.mirror.logged())
         self.mirror.on_copy = self._remember
-        self.membership = Retiring(network, lambda: self.keys.has_heard_all and self.mirror.has_spread())
+        self.membership = Membership(
+            network, self.majority, lambda: self.keys.is_caught_up and self.mirror.has_spread()
+        )
 
     def acknowledge(self, reading: Reading) -> None:
         self.on_stakes.add(reading)
@@ -87,15 +100,13 @@ class Host:
         self.mirror.secure()
 
     def work(self) -> None:
-        self._read(0)
         self.mirror.work()
         self.catch_up.work()
         self.keys.work()
-        self.network.beat()
+        self.majority.work()
 
     def die(self) -> None:
-        """Lets go of its files and socket, and saves nothing."""
-        self.network.close()
+        """Lets go of its files, and saves nothing."""
         for log in self.mirror._logs.values():
             log.close()
         if db := self.keys._votes._db:

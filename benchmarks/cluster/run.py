@@ -3,7 +3,8 @@
 import logging
 import tempfile
 from collections import Counter
-from contextlib import ExitStack
+from collections.abc import Iterator
+from contextlib import ExitStack, contextmanager
 from pathlib import Path
 from typing import NamedTuple
 
@@ -25,20 +26,26 @@ class Outcome(NamedTuple):
     history: list[str]
 
 
-def simulate(seed: int, hosts: int, storms: int = 4) -> Outcome:
+@contextmanager
+def simulation(seed: int, hosts: int) -> Iterator[Simulation]:
     with ExitStack() as stack:
         folder = stack.enter_context(tempfile.TemporaryDirectory(prefix="cluster-", dir=MEMORY))  # SQLite does sync
         stack.enter_context((disks := Disks()).mounted())
         logging.disable(logging.WARNING)
         stack.callback(logging.disable, logging.NOTSET)
-        world, broken = Simulation(Path(folder), disks, seed, hosts), ""
+        world = Simulation(Path(folder), disks, seed, hosts)
         stack.callback(lambda: [machine.kill(0) for machine in world.machines])
-        faults = Faults(world)
+        yield world
+
+
+def simulate(seed: int, hosts: int, storms: int = 4) -> Outcome:
+    with simulation(seed, hosts) as world:
+        faults, broken = Faults(world), ""
         try:
             world.run(2.0)
             for _ in range(storms):
                 faults.storm(_STORM_S)
-                world.draw.choice((faults.retire, faults.retire, faults.lose_what_is_promised))()
+                world.draw.choice((faults.retire, faults.replace, faults.lose_what_is_promised))()
             world.settle()
         except BrokenPromiseError as error:
             broken = f"at {world.wire.now_s:.1f} s: {error}"

@@ -42,11 +42,17 @@ class Simulation:
             Address(f"10.0.{n // each // 250}.{n // each % 250}", n + 1, f"rack{n // each % racks}")
             for n in range(count)
         ]
-        self.members = [self.add_machine(index) for index in range(count)]
+        self.members = [self._add_machine(index) for index in range(count)]
 
-    def add_machine(self, index: int) -> Machine:
+    def add_spare(self, index: int) -> Machine:
+        """A new machine that waits to be given this host's place."""
+        spare = self._add_machine(index)
+        spare.address, spare.has_run = spare.address._replace(name=f"10.1.0.{len(self.machines)}"), True
+        return spare
+
+    def _add_machine(self, index: int) -> Machine:
         disk = Disk(self._folder / str(len(self.machines)))
-        self.machines.append(Machine(self.wire, self._disks, disk, index, list(self.listed), self._released))
+        self.machines.append(Machine(self.wire, self._disks, disk, index, self.listed, self._released))
         return self.machines[-1]
 
     def note(self, event: str) -> None:
@@ -82,7 +88,8 @@ class Simulation:
         for machine in self.members + [each for each in self.ousted if not each.is_fenced]:
             machine.resumes_s = 0.0
         self.run(_CLIENT_S)
-        self.run_until(lambda: (f"{each} is not fenced" for each in self.ousted if not each.is_fenced))
+        if any(each.address == self.listed[each.index] for each in self.members):  # or the ousted may know of none
+            self.run_until(lambda: (f"{each} is not fenced" for each in self.ousted if not each.is_fenced))
         old = self.draw.sample(list(self.checker.granted), min(len(self.checker.granted), _OLD_KEYS_TRIED))
         for key in old + [self.new_key() for _ in self.members]:
             self.claim(self.draw.choice(self.members), key, math.inf)

@@ -23,6 +23,11 @@ from icestake.files import STARTING_FILE, marked
     "--data", type=click.Path(path_type=Path), metavar="DIR", help="Where the stakes' disks go.  [default: in RUN]"
 )
 @click.option("--secret", type=click.Path(path_type=Path), metavar="FILE", help="Signs packets. The same on all hosts.")
+@click.option(
+    "--address",
+    metavar="HOST[:PORT]",
+    help="This machine's, if it takes the listed one's place: see `icestake replace`.",
+)
 @click.option("--seed", type=int, help="Replaces the scenario's seed.")
 def command(
     scenario: str,
@@ -33,6 +38,7 @@ def command(
     speedup: float,
     data: Path | None,
     secret: Path | None,
+    address: str | None,
     seed: int | None,
 ) -> None:
     """Run one machine's share of the stakes.
@@ -43,13 +49,14 @@ def command(
     launched_at = time.time()
 
     with marked(out, STARTING_FILE):  # or a client would be told that this is no run, and give up its reading
-        from icestake.engines.host.addresses import read_hosts
+        from icestake.engines.host.addresses import parse_address, read_hosts
         from icestake.engines.processes import refuse_other_scale, run_host
         from icestake.world.run_folder import load_to_rejoin
 
         addresses = read_hosts(hosts)
+        own = None if address is None else parse_address([address], "--address")
         loaded = load_to_rejoin(scenario, seed, out)
         if len(addresses) > 1:
             refuse_other_scale(scenario, seed, loaded)
-        run_host(loaded, out, addresses, index, start_at, speedup, data, launched_at, secret=secret)
+        run_host(loaded, out, addresses, index, start_at, speedup, data, launched_at, secret=secret, address=own)
     click.echo(f"Host {index} has finished. Give {out} to `icestake check` with the other hosts' folders.")

@@ -62,10 +62,12 @@ def run_host(
     launched_at: float | None = None,
     stake_module: str = STAKE_MODULE,
     secret: Path | None = None,
+    address: Address | None = None,
 ) -> None:
     """Runs one machine's share by the wall clock, from the Unix time `start_at`.
 
     If that time had passed at `launched_at`, which is by default now, it rejoins the run from then.
+    A machine with an `address` of its own waits until `icestake replace` has given it this host's place.
     """
     if not 0 <= index < len(hosts):
         raise UserError(f"--index is {index}, but the {len(hosts)} hosts are numbered from 0 to {len(hosts) - 1}")
@@ -77,7 +79,9 @@ def run_host(
     share = Share(scenario, Path(out), speedup, start_at, hosts, index, data, frozenset(), stake_module, launched_at)
     if share.weights and (idle := set(range(len(hosts))) - set(share.host_of.tolist())):
         raise UserError(f"the weight of host {min(idle)} ({hosts[min(idle)]}) is too small to give it a stake")
-    _run(replace(share, secret=read_secret(secret)) if secret else share)
+    if address and len(hosts) == 1:
+        raise UserError("a run of one host needs no --address; change its line in the hosts file")
+    _run(replace(share, secret=read_secret(secret) if secret else b"", address=address))
 
 
 def refuse_other_scale(name: str, seed: int | None, begun: Scenario) -> None:
@@ -158,4 +162,4 @@ def _connect(share: Share, key: bytes, roster: Roster, loop: Loop, health: Healt
     if share.host_count == 1:
         return None
     beat_s = min(max(share.round_wall_s / SLOTS, _BEAT_S[0]), _BEAT_S[1])
-    return Network(loop, share.hosts, share.index, key, beat_s, health.counts, roster)
+    return Network(loop, share.hosts, share.index, key, beat_s, health.counts, roster, address=share.address)

@@ -1,6 +1,8 @@
 """The hosts file: one `host[:port] [rack=NAME] [weight=N]` a line."""
 
 import re
+from collections import defaultdict
+from collections.abc import Collection, Sequence
 from pathlib import Path
 from typing import NamedTuple
 
@@ -34,7 +36,7 @@ def read_hosts(path: Path) -> list[Address]:
     for number, line in enumerate(lines, 1):
         if not (words := line.partition("#")[0].split()):
             continue
-        hosts.append(address := _address(words, f"{path}, line {number}"))
+        hosts.append(address := parse_address(words, f"{path}, line {number}"))
         if listed_on.setdefault(str(address), number) != number:
             raise UserError(
                 f"{path}, line {number}: {address} is already on line {listed_on[str(address)]}; "
@@ -45,7 +47,16 @@ def read_hosts(path: Path) -> list[Address]:
     return hosts
 
 
-def _address(words: list[str], where: str) -> Address:
+def group(hosts: Sequence[Address], retired: Collection[int] = ()) -> list[list[int]]:
+    """Hosts by machine. On fewer than three machines none could be spared, so each host then counts as one."""
+    by_name = defaultdict(list)
+    for index in (living := [index for index in range(len(hosts)) if index not in retired]):
+        by_name[hosts[index].name].append(index)
+    return list(by_name.values()) if len(by_name) >= 3 else [[index] for index in living]
+
+
+def parse_address(words: list[str], where: str) -> Address:
+    """From the words of a line. `where` starts any message."""
     match = _LINE.fullmatch(words[0])
     if not match or not 0 < int(match[2] or DEFAULT_PORT) < 65_536:
         raise UserError(f"{where}: {words[0]!r} is not a host name or IPv4 address with an optional :port")

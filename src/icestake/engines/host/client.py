@@ -1,4 +1,4 @@
-"""The client's side of `ask`, `submit`, `collect`, `retire` and `handheld`.
+"""The client's side of `ask`, `submit`, `collect`, `retire`, `replace` and `handheld`.
 
 A running host names its Unix datagram socket in RUN/control.json. The socket is abstract, so a run folder may have any
 path and holds nothing that cannot be copied; the token in that file, which only its owner can read, grants access.
@@ -11,7 +11,7 @@ import os
 import select
 import socket
 import time
-from collections.abc import Iterable
+from collections.abc import Iterable, Mapping
 from contextlib import suppress
 from pathlib import Path
 from typing import Any
@@ -57,10 +57,21 @@ def collect(run: Path | str, timeout_s: float | None = None) -> Message:
     return _call(Path(run), {"verb": "collect"}, timeout_s, COLLECT_PATIENCE, "the collection is not complete")
 
 
-def retire(run: Path | str, hosts: Iterable[int], timeout_s: float | None = None) -> Message:
-    """Returns once the other hosts have these hosts' keys and copies. Counts the hosts that are `living`."""
-    request = {"verb": "retire", "hosts": sorted(set(hosts))}
+def retire(run: Path | str, hosts: Iterable[int], timeout_s: float | None = None, are_off: bool = False) -> Message:
+    """Returns once the other hosts have these hosts' keys and copies. Counts the hosts that are `living`.
+
+    Half of the machines or more are refused, unless the caller vouches that they `are_off` for good.
+    """
+    request = {"verb": "retire", "hosts": sorted(set(hosts)), "are_off": are_off}
     return _call(Path(run), request, timeout_s, COLLECT_PATIENCE, "the retirement is not complete")
+
+
+def replace(
+    run: Path | str, addresses: Mapping[int, str], rack: str = "", timeout_s: float | None = None, are_off: bool = False
+) -> None:
+    """Returns once the machines at these addresses, each `host[:port]`, have taken the places of those hosts."""
+    request = {"verb": "replace", "hosts": sorted(addresses.items()), "rack": rack, "are_off": are_off}
+    _call(Path(run), request, timeout_s, COLLECT_PATIENCE, "the replacement is not complete")
 
 
 def handheld(run: Path | str, x: float, y: float, rounds: int, timeout_s: float | None = None) -> Message:

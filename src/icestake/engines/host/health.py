@@ -41,6 +41,7 @@ class Health:
         self._cpu_before_s = 0.0
         self.pids: Sequence[int] = ()  # of the supervisor and the emulators
         self.zygote = 0
+        self.address = share.hosts[share.index] if share.hosts else None
 
     def start(self, wait_s: float) -> None:
         """Times count from the first step, which is due after `wait_s`."""
@@ -68,9 +69,8 @@ class Health:
             "engine_cpu_s": round(engine_cpu_s, 3),
             **{name: counts[name] for name in COUNTS},
         }
-        if self._share.hosts:
-            address = self._share.hosts[self._share.index]
-            report |= {"machine": address.name, "rack": address.rack}
+        if self.address:
+            report |= {"machine": self.address.name, "rack": self.address.rack}
         self._background.begin(partial(self._write, report, [pid for usage in usages for pid in usage.pids]))
 
     def finish(self) -> None:

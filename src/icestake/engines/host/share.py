@@ -35,6 +35,7 @@ class Share:
     stake_module: str = STAKE_MODULE  # has `Stake` and `warm_up`
     launched_at: float = field(default_factory=time.time)
     secret: bytes = field(default=b"", repr=False)
+    address: Address | None = None  # of a machine that takes the place of the listed one
 
     @property
     def host_count(self) -> int:
@@ -57,7 +58,7 @@ class Share:
 
     @property
     def is_rejoining(self) -> bool:
-        return self.start_at is not None and self.launched_at > self.start_at
+        return bool(self.address) or (self.start_at is not None and self.launched_at > self.start_at)
 
     def age_s(self, t_s: float) -> float:
         """How long ago this time of the survey was due by the wall clock. 0 if that does not rule."""

@@ -120,6 +120,7 @@ class Supervisor:
             self.loop = stack.enter_context(closing(Loop()))
             if network := connect(self.loop, self.health):
                 stack.enter_context(closing(network))
+                self._await_place(network)
             self._network = network
             self._start_processes(stack)
             self.exchange = Exchange(self._share, network)
@@ -140,6 +141,19 @@ class Supervisor:
     def sort_acks(self) -> None:
         unsorted, self.unsorted_acks = self.unsorted_acks, []
         self.acks.add([Ack(t_s, self._addresses[row], Reading._make(reading)) for t_s, row, reading in unsorted])
+
+    def _await_place(self, network: Network) -> None:
+        """No stake starts until the roster gives this machine its host's place."""
+        if network.is_fenced and self._share.address:
+            log.warning(
+                "waiting for word of `icestake replace RUN %d=%s` from the others", network.index, network.address
+            )
+        while network.is_fenced:
+            self._check_signals()
+            network.beat()
+            self.loop.poll(_POLL_S)
+            if self._share.address and self._share.age_s(self._share.scenario.duration_s) > 0:
+                raise UserError(f"the run is over, and {network.address} was not given host {network.index}'s place")
 
     def _start_processes(self, stack: ExitStack) -> None:
         share = self._share
@@ -273,6 +287,8 @@ class Supervisor:
 
     def _write_health(self) -> None:
         self.health.counts["acks_held_back"] = self.acks.held_back
+        if self._network and not self._network.is_fenced:
+            self.health.address = self._network.hosts[self._share.index]
         first_s, last_s = (
             step_start_s(s, self._share.scenario.round_s) for s in (self._first_step, self._pace.next_step)
         )

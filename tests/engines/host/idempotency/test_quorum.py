@@ -260,7 +260,6 @@ def test_five_homes_with_one_dead_grant_keys_after_reboots_that_come_one_at_a_ti
         assert world.claim(f"new {world.now_s}", (4, "first"), steps=200) == [True]
 
 
-@pytest.mark.xfail(strict=True, reason="a host has caught up on all keys or on none, so it speaks for none")
 def test_hosts_that_are_replaced_beside_two_dead_ones_grant_the_keys_that_have_four_living_homes(make):
     world, machines = make(7), [[index] for index in range(7)]
     world.down = {5, 6}
@@ -487,3 +486,38 @@ def test_a_bad_bit_in_a_homes_votes_stops_no_key_and_frees_none(make, tmp_path, 
     for index in (0, 2):
         world.start(index, is_rebooted=True)
     assert world.claim("new", (1, "first")) == world.claim("k", (1, "first")) == [True]
+
+
+def test_a_claim_does_not_count_a_vote_that_went_with_its_homes_disk(make):
+    def only(hosts):
+        return lambda host, kind, body: host in hosts and world._send(asker, host, kind, body)
+
+    world = make(6)
+    a, b, c, d, _ = homes = quorum.homes([[index] for index in range(6)], key := quorum._digest("k"))
+    (asker,), first = set(range(6)) - set(homes), quorum._digest("first")
+    world.claim("none")
+    for home in (a, b):  # the word that it has won has got this far
+        world.keys[home].learn([(key, first)])
+    world.networks[asker].send = only({a, b})
+    assert world.claim("k", (asker, "first")) == [None]
+    world.down = {asker, b}
+    world.start(a, is_empty=True)
+    world.claim("none")
+    world.down, world.networks[asker].send = {b}, only({c})
+    told = world.claim("k", (asker, "first"))
+    world.down = {asker, b, c}
+    assert told + world.claim("k", (d, "second")) != [True, True]
+
+
+@pytest.mark.parametrize("is_empty", [False, True])
+def test_a_host_that_rejoins_sixty_asks_eight_for_their_keys(make, is_empty):
+    def send(host, kind, body):
+        asked.add(host)
+        world._send(7, host, kind, body)
+
+    world, asked = make(60), set()
+    world.claim("none")
+    world.start(7, is_empty)
+    world.networks[7].send = send
+    world.claim("none")
+    assert world.keys[7].is_caught_up and len(asked) == 8

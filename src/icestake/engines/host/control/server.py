@@ -20,11 +20,12 @@ from pathlib import Path
 from typing import Any, NamedTuple
 
 from icestake.engines.host import client
+from icestake.engines.host.addresses import parse_address
 from icestake.engines.host.channel import Loop
 from icestake.engines.host.client import Message
 from icestake.engines.host.control.collect import Dispatch
 from icestake.engines.host.control.handheld import Visitors
-from icestake.engines.host.control.retire import Retiring
+from icestake.engines.host.control.membership import Membership
 from icestake.engines.host.disk_full import with_room
 from icestake.engines.host.idempotency.index import Meaning, meaning
 from icestake.engines.host.idempotency.quorum import Keys
@@ -32,6 +33,7 @@ from icestake.engines.host.idempotency.store import MEMORY, Places
 from icestake.engines.host.pace import STALE_ROUNDS
 from icestake.engines.host.replication.commit import Acknowledgements
 from icestake.engines.host.share import Share
+from icestake.engines.host.transport.majority import Majority
 from icestake.engines.host.transport.network import Network
 from icestake.engines.host.transport.packets import Kind
 from icestake.errors import LaterError, UserError
@@ -87,7 +89,9 @@ class ControlServer:
         self._tickets: dict[int, tuple[Request, Reply]] = {}
         self._unmirrored: dict[int, Reading] = {}  # by ticket
         acks.on_submitted = self._acknowledged
-        self._keys = Keys(network, _places(share, network, disks), not share.is_rejoining)
+        self._majority = network and Majority(network)
+        is_in_touch = self._majority.is_held if self._majority else lambda: True
+        self._keys = Keys(network, _places(share, network, disks), not share.is_rejoining, is_in_touch=is_in_touch)
         self.had_own_disk = self._keys.had_own_disk
         if not self.had_own_disk:
             self._keys.remember(acks.meanings_on_disks())
@@ -97,7 +101,11 @@ class ControlServer:
         self.dispatch = Dispatch(
             share, network, send, lambda: not (self.closed_because or acks.is_catching_up), lambda: acks.is_whole
         )
-        self._retiring = network and Retiring(network, lambda: self._keys.has_heard_all and acks.has_spread())
+        self._membership = (
+            network
+            and self._majority
+            and Membership(network, self._majority, lambda: self._keys.is_caught_up and acks.has_spread())
+        )
         self.visitors = Visitors(share, send)
         self._token, name = secrets.token_hex(16), f"icestake-{secrets.token_hex(8)}"
         self._socket = socket.socket(socket.AF_UNIX, socket.SOCK_DGRAM | socket.SOCK_NONBLOCK)
@@ -152,6 +160,8 @@ class ControlServer:
     def work(self) -> None:
         """Answers the submissions that are now in the record. Call it once the record is synced."""
         self._keys.work()
+        if self._majority:
+            self._majority.work()
         for ticket in [ticket for ticket, reading in self._unmirrored.items() if self._acks.is_released(reading)]:
             self._settle(ticket, {"done": {}})
 
@@ -187,8 +197,8 @@ class ControlServer:
                     try:
                         if message["verb"] == "collect":
                             self.dispatch.collect(self._number(caller), reply)
-                        elif message["verb"] == "retire":
-                            reply(self._retire(self._number(caller), message))
+                        elif message["verb"] in ("retire", "replace"):
+                            reply(self._amend(self._number(caller), message))
                         elif message["verb"] == "handheld":
                             self.visitors.visit(self._number(caller), message, reply)
                         else:
@@ -196,12 +206,16 @@ class ControlServer:
                     except UserError as error:
                         reply({"refused": str(error)})
 
-    def _retire(self, number: int, message: Message) -> Message:
-        if not (self._retiring and self._network):
+    def _amend(self, number: int, message: Message) -> Message:
+        if not (self._membership and self._network):
             raise UserError("this run has only one host")
-        outcome = self._retiring.retire(number, [int(host) for host in message["hosts"]])
+        if message["verb"] == "replace":
+            labels = [f"rack={message['rack']}"] if message["rack"] else []
+            places = {int(host): parse_address([text, *labels], f"host {host}") for host, text in message["hosts"]}
+            return self._membership.replace(number, places, message["are_off"])
+        outcome = self._membership.retire(number, [int(host) for host in message["hosts"]], message["are_off"])
         if "done" in outcome:
-            note_complete(self._share.out, self._network.retired)
+            note_complete(self._share.out, (change[:2] for change in self._network.roster.changes if change.is_retired))
         return outcome
 
     def _parse(self, message: Message) -> Request:
@@ -237,7 +251,7 @@ class ControlServer:
             self._network.send(host, Kind.REQUEST, _REQUEST.pack(ticket, *request[:3]) + request.key.encode())
             if self._network.silent_s(host) > _SILENT_S:
                 why = "was retired" if host in self._network.retired else "does not answer"
-                reply({"waiting": f"host {host} ({self._share.hosts[host]}), which runs the stake, {why}"})
+                reply({"waiting": f"host {host} ({self._network.hosts[host]}), which runs the stake, {why}"})
         elif self.closed_because:
             reply({"waiting": self.closed_because})
         elif not request.key or self._has_key(ticket):

@@ -1,23 +1,25 @@
 """Gives a host that starts the winners of the keys whose home it is, since it may have lost them with its disk.
 
-It asks every other host that is not retired for its winners, a page at a time, and goes on asking those that do not
-answer. Meanwhile it asks those that may have lacked some whether they have caught up.
+It asks its partners for their winners, a page at a time, and goes on asking those that do not answer, or that may have
+lacked some. If they have all answered and that is not enough, it asks every host.
 """
 
 import struct
 from collections import deque
-from collections.abc import Callable
+from collections.abc import Callable, Collection
+from dataclasses import dataclass
 from typing import NamedTuple, Protocol
 
 from icestake.engines.host.transport.network import Network
 from icestake.engines.host.transport.packets import BODY_BYTES, Kind
 
 _ASKING = struct.Struct("<16sq?")  # the key that a page is to follow, and the asker's `Life`
-_PLACE = struct.Struct("<16s16s??q?")  # that key, `last`, `is_blank`, whether the asker is known, the giver's `Life`
+_PLACE = struct.Struct("<16s16sB?q?")  # that key, `last`, `blank_seats`, if the asker is known, the giver's `Life`
 _WINNER = struct.Struct("<16s16s")  # digests of a key and its reading
 PAGE = (BODY_BYTES - _PLACE.size) // _WINNER.size
 START, END = bytes(16), b"\xff" * 16
 _AT_ONCE, _EVERY_S = 16, 0.5
+_ALL_SEATS = 0xFF
 
 Winners = list[tuple[bytes, bytes]]
 
@@ -25,7 +27,11 @@ Winners = list[tuple[bytes, bytes]]
 class Page(NamedTuple):
     winners: Winners
     last: bytes
-    is_blank: bool  # its giver may lack winners, and has not caught up
+    blank_seats: int  # a bit for each seat in which its giver may lack winners, and has not caught up
+
+    @property
+    def is_blank(self) -> bool:
+        return bool(self.blank_seats)
 
 
 class Life(NamedTuple):
@@ -39,6 +45,9 @@ class Home(Protocol):
     @property
     def life(self) -> Life: ...
 
+    @property
+    def is_caught_up(self) -> bool: ...
+
     def meet(self, host: int, life: Life) -> bool: ...
 
     def winners_for(self, host: int, after: bytes) -> Page | None: ...
@@ -47,44 +56,66 @@ class Home(Protocol):
         """Whether they are synced."""
 
 
+@dataclass
+class _Giver:
+    after: bytes = START  # where the pass over its winners has come to
+    blank_seats: int = 0  # at any time in that pass
+    lacking_seats: int = _ALL_SEATS  # those that were blank in every pass that has ended
+    vouches: bool = False  # for this host's chain of lives
+
+
 class Recall:
-    def __init__(self, network: Network, home: Home, clock: Callable[[], float]) -> None:
-        self._network, self._home, self._clock = network, home, clock
-        self._after = dict.fromkeys(set(range(len(network.hosts))) - network.retired - {network.index}, START)
-        self._turns = deque(sorted(self._after, key=lambda host: (host - network.index) % len(network.hosts)))
-        self._unheard, self._blank = set(self._after), set[int]()
-        self._knowing, self._strangers = set[int](), set[int]()
+    def __init__(self, network: Network, home: Home, partners: Collection[int], clock: Callable[[], float]) -> None:
+        self._network, self._home, self._partners, self._clock = network, home, partners, clock
+        count = len(network.hosts)
+        others = ((network.index + step) % count for step in range(1, count))
+        self._givers = {host: _Giver() for host in others if host not in network.retired}
+        self._turns = deque(host for host in self._givers if host in partners)
+        self._unheard, self._strangers = set(self._givers), set[int]()
+        self._is_wide = False
         self._due_s = clock()
         network.handlers |= {Kind.RECALL: self._asked, Kind.WINNERS: self._answered}
 
     @property
     def is_done(self) -> bool:
+        """Whether it has the winners of every host."""
         return not self._unheard
 
-    def has_all_of(self, host: int) -> bool:
-        """Whether it has every winner that this host ever recorded."""
-        return host not in self._after
+    def has_all_of(self, host: int, seat: int) -> bool:
+        """Whether it has every winner that this host ever recorded in that seat."""
+        return not self._givers[host].lacking_seats >> seat & 1
 
     def is_known_to(self, host: int) -> bool:
         """Whether that host vouches for this one's chain of lives."""
-        return host in self._knowing and host not in self._unheard
+        return self._givers[host].vouches and host not in self._unheard
 
     def work(self) -> None:
         if (self._unheard or self._strangers) and self._clock() >= self._due_s:
             self._due_s = self._clock() + _EVERY_S
-            self._turns = deque(host for host in self._turns if host in self._after and self._unheard)
+            is_behind = not self._home.is_caught_up
+            if is_behind and not self._is_wide and self._unheard.isdisjoint(self._partners):
+                self._is_wide, self._turns = True, deque(self._givers)
+            self._turns = deque(host for host in self._turns if self._is_needed(host, is_behind))
             for _ in range(min(_AT_ONCE, len(self._turns))):
-                self._ask(self._turns[0])
-                self._turns.rotate(-1)
+                self._ask_next()
             for host in self._strangers.difference(self._turns):
                 self._ask(host)
 
+    def _is_needed(self, host: int, is_behind: bool) -> bool:
+        """A partner must meet this life even if its winners are not needed, to vouch for the next."""
+        reasons = host in self._partners, host in self._unheard
+        return any(reasons) if is_behind else all(reasons)
+
+    def _ask_next(self) -> None:
+        self._ask(self._turns[0])
+        self._turns.rotate(-1)
+
     def _ask(self, host: int) -> None:
-        self._network.send(host, Kind.RECALL, _ASKING.pack(self._after.get(host, END), *self._home.life))
+        self._network.send(host, Kind.RECALL, _ASKING.pack(self._givers[host].after, *self._home.life))
 
     def _meet(self, host: int, life: Life) -> bool:
         """A host whose chain it cannot vouch for is asked again, until that one has caught up."""
-        if is_known := self._home.meet(host, life):
+        if is_known := host not in self._partners or self._home.meet(host, life):
             self._strangers.discard(host)
         else:
             self._strangers.add(host)
@@ -94,25 +125,24 @@ class Recall:
         after, *life = _ASKING.unpack(body)
         is_known = self._meet(host, Life(*life))
         if page := self._home.winners_for(host, after):
-            place = _PLACE.pack(after, page.last, page.is_blank, is_known, *self._home.life)
+            place = _PLACE.pack(after, page.last, page.blank_seats, is_known, *self._home.life)
             self._network.send(host, Kind.WINNERS, place + b"".join(_WINNER.pack(*winner) for winner in page.winners))
 
     def _answered(self, host: int, body: bytes) -> None:
-        after, last, is_blank, is_known, *life = _PLACE.unpack_from(body)
+        after, last, blank_seats, is_known, *life = _PLACE.unpack_from(body)
         self._meet(host, Life(*life))
-        if self._after.get(host) != after or not self._home.learn(list(_WINNER.iter_unpack(body[_PLACE.size :]))):
+        giver = self._givers[host]
+        if giver.after != after or not self._home.learn(list(_WINNER.iter_unpack(body[_PLACE.size :]))):
             return
-        if is_known:
-            self._knowing.add(host)
-        if is_blank:
-            self._blank.add(host)
-        elif after == END:
-            self._blank.discard(host)
-            last = START
-        if last == END:
-            self._unheard.discard(host)
-        self._after[host] = last
-        if last != END:
+        giver.vouches |= is_known
+        if after != END:
+            giver.after, giver.blank_seats = last, giver.blank_seats | blank_seats
+        elif giver.lacking_seats & ~blank_seats:  # it has caught up since
+            giver.after, giver.blank_seats = START, 0
+        if giver.after != END:
             self._ask(host)
-        elif host not in self._blank:
-            del self._after[host]
+        elif after != END:
+            giver.lacking_seats &= giver.blank_seats
+            self._unheard.discard(host)
+            if host not in self._partners and len(self._turns) > _AT_ONCE:  # so the answers set the pace
+                self._ask_next()

@@ -13,17 +13,17 @@ client's repeated requests drive the retries.
 """
 
 import hashlib
-import heapq
 import struct
 import time
-from collections import Counter, defaultdict
-from collections.abc import Callable, Collection, Iterable, Sequence
+from collections import Counter
+from collections.abc import Callable, Iterable
 from dataclasses import dataclass, field
 from itertools import islice
 from typing import NamedTuple
 
-from icestake.engines.host.addresses import Address
-from icestake.engines.host.idempotency.catch_up import END, PAGE, START, Life, Page, Recall, Winners
+from icestake.engines.host.addresses import group
+from icestake.engines.host.idempotency.catch_up import END, PAGE, Life, Page, Recall, Winners
+from icestake.engines.host.idempotency.homes import Machines, copysets_of, homes
 from icestake.engines.host.idempotency.store import Places, Votes
 from icestake.engines.host.transport.network import Network
 from icestake.engines.host.transport.packets import Kind
@@ -31,8 +31,9 @@ from icestake.engines.host.transport.packets import Kind
 GRACE_S = 1.0  # how long a majority waits for the other homes, one of which may know an earlier winner
 _MOST_HOMES = 5
 _MOST_CLAIMS = 10_000
-_LEARNT_AT_ONCE = 400
+_LEARNT_AT_ONCE = _SCANNED_AT_ONCE = 400
 _MESSAGE = struct.Struct("<16s16s16s?")  # digests of the key, the claimed reading and the one voted for; whether it won
+_CHAIN = struct.Struct("<q")  # a vote ends with one for each home
 
 Waiter = tuple[Callable[[int], None], int]  # a function, and what to call it with
 
@@ -48,51 +49,47 @@ class _Claim:
     asked_s: float  # when a client last did
     majority_s: float | None = None  # since when its votes would settle it, while a client has kept asking
     votes: dict[int, Vote] = field(default_factory=dict)
+    chains: dict[int, dict[int, int]] = field(default_factory=dict)  # of the homes, as each voter knew them
+    doubts: set[tuple[int, ...]] = field(default_factory=set)  # for which a home has been asked again
     is_announced: bool = False  # the homes have been sent word that it has won
     waiters: set[Waiter] = field(default_factory=set)
 
 
-def homes(machines: Sequence[Sequence[int]], key: bytes) -> list[int]:
-    """One host on each of five machines, or of three, or of all if there are fewer."""
-    count = _MOST_HOMES if len(machines) >= _MOST_HOMES else 3
-    chosen = heapq.nsmallest(count, machines, key=lambda hosts: _digest((key, hosts[0])))
-    return [hosts[int.from_bytes(key) % len(hosts)] for hosts in chosen]
-
-
-def group(hosts: Sequence[Address], retired: Collection[int] = ()) -> list[list[int]]:
-    """Hosts by machine. On fewer than three machines none could be spared, so each host then counts as one."""
-    by_name = defaultdict(list)
-    for index in (living := [index for index in range(len(hosts)) if index not in retired]):
-        by_name[hosts[index].name].append(index)
-    return list(by_name.values()) if len(by_name) >= 3 else [[index] for index in living]
-
-
 class Keys:
     def __init__(
-        self, network: Network | None, places: Places, is_new: bool = True, clock: Callable[[], float] = time.monotonic
+        self,
+        network: Network | None,
+        places: Places,
+        is_new: bool = True,
+        clock: Callable[[], float] = time.monotonic,
+        is_in_touch: Callable[[], bool] = lambda: True,
     ) -> None:
-        self._network, self._clock = network, clock
+        """`is_in_touch` says whether it still hears most machines. If not, it may have been ousted unawares."""
+        self._network, self._clock, self._is_in_touch = network, clock, is_in_touch
         self._is_new = is_new and not (network and network.retired)
         self._index, self._machines = (network.index, group(network.hosts, network.retired)) if network else (0, [[0]])
         self._claims: dict[tuple[bytes, bytes], _Claim] = {}
         self._votes = Votes(places, self._is_new, network.view if network else 0)
         self.had_own_disk = self._votes.is_whole  # as it started, and as far as it can tell
         self._unlearnt: list[Winners] = []  # that the disk would not take
-        self._recall = network and Recall(network, self, clock)
+        self._copysets = copysets_of(self._machines, self._index)
+        self._recall = network and self._new_recall(network)
         if network:
             network.handlers |= {Kind.CLAIM: self._claimed, Kind.VOTE: self._voted}
-            network.on_retirement = self._regroup
+            network.on_retirement, network.on_move = self._regroup, self._claims.clear
 
     @property
-    def has_heard_all(self) -> bool:
-        """Whether it has the winners of every host that is not retired."""
-        return not self._recall or self._recall.is_done
+    def is_caught_up(self) -> bool:
+        """Whether it may vote on every key whose home it is."""
+        return bool(self._copysets) and all(map(self._may_vote_in, self._copysets))
 
     def claim(self, key: str, meaning: object, waiter: Waiter | None = None) -> bool | None:
         """Whether the key names this reading. None while too few homes have answered: call again.
 
         The waiter is called if a vote then settles it.
         """
+        if not self._is_in_touch():
+            return None
         name = _digest(key), _digest(meaning)
         if name not in self._claims:
             if len(self._claims) >= _MOST_CLAIMS:
@@ -122,7 +119,7 @@ class Keys:
     def work(self) -> None:
         if self._recall:
             self._recall.work()
-            if not self._votes.is_caught_up and self._may_vote_on_any():
+            if not self._votes.is_caught_up and self.is_caught_up:
                 self._votes.note_caught_up()
 
     def close(self, is_over: bool = False) -> None:
@@ -130,7 +127,8 @@ class Keys:
 
     @property
     def life(self) -> Life:
-        return Life(self._votes.chain, not self._votes.is_current or bool(self._recall and self._recall.is_done))
+        has_learnt = not self._recall or self._recall.is_done or all(map(self._has_learnt, self._copysets))
+        return Life(self._votes.chain, not self._votes.is_current or has_learnt)
 
     def meet(self, host: int, life: Life) -> bool:
         return self._votes.meet(host, *life)
@@ -140,9 +138,11 @@ class Keys:
             return None
         with self._votes.reading() as opened:
             query = "SELECT key, reading FROM votes WHERE has_won AND key > ? ORDER BY key LIMIT ?"
-            page = opened().execute(query, (after, PAGE)).fetchall()
+            page = opened().execute(query, (after, _SCANNED_AT_ONCE)).fetchall()
             wanted = [winner for winner in page if host in homes(self._machines, winner[0])]
-            return Page(wanted, page[-1][0] if len(page) == PAGE else END, self._is_blank())
+            last = wanted[PAGE - 1][0] if len(wanted) > PAGE else page[-1][0] if len(page) == _SCANNED_AT_ONCE else END
+            blank = (seat for seat, copyset in enumerate(self._copysets) if not self._speaks_for(copyset))
+            return Page(wanted[:PAGE], last, sum(1 << seat for seat in blank))
         return None
 
     def learn(self, winners: Winners) -> bool:
@@ -154,7 +154,12 @@ class Keys:
         self._machines, self._is_new = group(self._network.hosts, self._network.retired), False
         self._claims.clear()
         self._votes.fall_behind(self._network.view)
-        self._recall = Recall(self._network, self, self._clock)
+        self._copysets = copysets_of(self._machines, self._index)
+        self._recall = self._new_recall(self._network)
+
+    def _new_recall(self, network: Network) -> Recall:
+        machines = (hosts for copyset in self._copysets for hosts in copyset if self._index not in hosts)
+        return Recall(network, self, {host for hosts in machines for host in hosts}, self._clock)
 
     def _verdict(self, claim: _Claim, reading: bytes) -> bool | None:
         rivals = [vote for vote in claim.votes.values() if vote.reading != reading]
@@ -184,19 +189,25 @@ class Keys:
             if self._network and home != self._index:
                 self._network.send(home, Kind.CLAIM, _MESSAGE.pack(key, reading, reading, has_won))
             elif vote := self._vote(key, Vote(reading, has_won)):
-                claim.votes[home] = vote
+                _count(claim, home, vote, map(self._chain_of, claim.homes))
 
     def _claimed(self, host: int, body: bytes) -> None:
         assert self._network
         key, reading, _, has_won = _MESSAGE.unpack(body)
         if vote := self._vote(key, Vote(reading, has_won)):
-            self._network.send(host, Kind.VOTE, _MESSAGE.pack(key, reading, *vote))
+            chains = b"".join(_CHAIN.pack(self._chain_of(home)) for home in homes(self._machines, key))
+            self._network.send(host, Kind.VOTE, _MESSAGE.pack(key, reading, *vote) + chains)
+
+    def _chain_of(self, host: int) -> int:
+        return self._votes.chain if host == self._index else self._votes.chain_of(host)
 
     def _voted(self, host: int, body: bytes) -> None:
-        key, claimed, reading, has_won = _MESSAGE.unpack(body)
+        key, claimed, reading, has_won = _MESSAGE.unpack_from(body)
         claim = self._claims.get((key, claimed))
         if claim and host in claim.homes and not (host in claim.votes and claim.votes[host].has_won):
-            claim.votes[host] = Vote(reading, has_won)
+            _count(
+                claim, host, Vote(reading, has_won), (chain for (chain,) in _CHAIN.iter_unpack(body[_MESSAGE.size :]))
+            )
             if not claim.is_announced and self._has_won(claim, claimed):
                 self._canvass(claim, key, claimed, True)
             if self._verdict(claim, claimed) is not None:
@@ -215,42 +226,49 @@ class Keys:
         return None
 
     def _may_vote_on(self, key: bytes) -> bool:
-        """After a restart, only once it has the winners of some other member of every majority, or of every host.
+        return self._has_learnt_all() and self._may_vote_in([[host] for host in homes(self._machines, key)])
+
+    def _may_vote_in(self, copyset: Machines) -> bool:
+        """After a restart, only once it has learnt the winners again.
 
         Or if it has the votes of its last life on this machine, and no life elsewhere can have voted since. Such a life
         would have met most of the other homes.
         """
-        if not self._has_learnt_all():
-            return False
-        if not self._recall or self._is_new or self._recall.is_done:
+        if not (recall := self._recall) or self._is_new or recall.is_done or self._has_learnt(copyset):
             return True
-        others = set(homes(self._machines, key)) - {self._index}
-        if self._votes.is_current and 2 * sum(map(self._recall.is_known_to, others)) >= len(others):
-            return True
-        return sum(map(self._recall.has_all_of, others)) > len(others) // 2
+        vouching = sum(all(map(recall.is_known_to, hosts)) for hosts in copyset if self._index not in hosts)
+        return self._votes.is_current and 2 * vouching >= len(copyset) - 1
 
-    def _may_vote_on_any(self) -> bool:
-        """As `_may_vote_on`, were the hosts that have not answered all among one key's homes."""
-        if not (recall := self._recall) or self._is_new or recall.is_done:
-            return True
-        others = len(homes(self._machines[:_MOST_HOMES], START)) - 1
+    def _has_learnt(self, copyset: Machines) -> bool:
+        """Whether it has the winners of some other member of every majority."""
+        recall = self._recall
+        assert recall
+        others = [(seat, hosts) for seat, hosts in enumerate(copyset) if self._index not in hosts]
+        return sum(all(recall.has_all_of(host, seat) for host in hosts) for seat, hosts in others) > len(others) // 2
 
-        def lacks_at_most(count: int, has: Callable[[int], bool]) -> bool:
-            lacking = (hosts for hosts in self._machines if self._index not in hosts and not all(map(has, hosts)))
-            return len(list(islice(lacking, count + 1))) <= count
-
-        has_chain = self._votes.is_current and lacks_at_most(others // 2, recall.is_known_to)
-        return has_chain or lacks_at_most(max(others - 1, 0) // 2, recall.has_all_of)
-
-    def _is_blank(self) -> bool:
+    def _speaks_for(self, copyset: Machines) -> bool:
         """A disk that is current on its machine still lacks what another machine did in its place."""
-        return not self._votes.is_caught_up or (self._votes.is_current and not self._may_vote_on_any())
+        return self._has_learnt(copyset) or (self._votes.is_caught_up and self._may_vote_in(copyset))
 
     def _has_learnt_all(self) -> bool:
         """Of the keys that it was told to remember."""
         while self._unlearnt and self.learn(self._unlearnt[-1]):
             self._unlearnt.pop()
         return not self._unlearnt
+
+
+def _count(claim: _Claim, voter: int, vote: Vote, chains: Iterable[int]) -> None:
+    """A home is asked again if another knows it in another chain, since its vote may have gone with its disk.
+
+    These are the crash vectors of Michael and others, "Recovering shared objects without stable storage" (2017).
+    """
+    claim.chains[voter], claim.votes[voter] = dict(zip(claim.homes, chains, strict=True)), vote
+    for home in list(claim.votes):
+        own = claim.chains[home][home]
+        doubts = {(home, known[home], known[other]) for other, known in claim.chains.items() if known[home] != own}
+        if doubts - claim.doubts:
+            claim.doubts |= doubts
+            del claim.votes[home]
 
 
 def _leader(claim: _Claim) -> bytes | None:

@@ -110,6 +110,10 @@ class Votes:
             return not news or self._write(news)
         return False
 
+    def chain_of(self, host: int) -> int:
+        """As this one last met it. 0 if it cannot vouch for any."""
+        return self._chains.get(host, 0)
+
     def meet(self, host: int, chain: int, is_fresh: bool) -> bool:
         """Notes another host's life. Whether no life of another chain has come between.
 

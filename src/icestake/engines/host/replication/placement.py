@@ -31,7 +31,7 @@ class Keepers:
         others = [host for host in far_first(len(hosts), owner) if host != holder]
         self.candidates = [host for host in others if hosts[host].name != hosts[holder].name] or others
         self._in_other_racks = [host for host in self.candidates if hosts[host].rack != hosts[holder].rack]
-        self._hosts, self._holder = hosts, holder
+        self.hosts, self._holder = hosts, holder
         self._has_choice = len({hosts[host].name for host in self.candidates}) > 1
         self.usual = self.among(lambda _: True)
         self.likely = {*self.usual, *self.candidates[:_LIKELY]}
@@ -44,7 +44,7 @@ class Keepers:
             return []
         beside_it = []
         for host in (host for host in self.candidates if host != first and is_fit(host)):
-            if not self._has_choice or self._hosts[host].name != self._hosts[first].name:
+            if not self._has_choice or self.hosts[host].name != self.hosts[first].name:
                 return [first, host]
             beside_it.append(host)
         return [first, *beside_it[:1]]
@@ -54,5 +54,5 @@ class Keepers:
         return self._spread(chosen) == self._spread(self.usual)
 
     def _spread(self, chosen: Sequence[int]) -> tuple[int, int, bool]:
-        addresses, own = [self._hosts[host] for host in chosen], self._hosts[self._holder]
+        addresses, own = [self.hosts[host] for host in chosen], self.hosts[self._holder]
         return len(chosen), len({each.name for each in addresses}), any(each.rack != own.rack for each in addresses)

@@ -315,7 +315,7 @@ class Mirror:
                 self.released[name] = end
 
     def _keepers_of(self, owner: int) -> Keepers:
-        if owner not in self._keepers:
+        if owner not in self._keepers or self._keepers[owner].hosts is not self._network.hosts:
             self._keepers[owner] = Keepers(self._network.hosts, owner, self._network.index)
             self._network.watched.update(self._keepers[owner].usual)
         return self._keepers[owner]
@@ -334,19 +334,15 @@ class Mirror:
     def _chosen(self, owner: int) -> list[int]:
         """The best keepers that take copies. A copy stays for good, so the likelier hosts get time to answer first."""
         keepers, now_s = self._keepers_of(owner), self._clock()
-
-        def is_fit(host: int) -> bool:
-            return self._is_heard(host) and self._is_taking(host)
-
-        if all(map(is_fit, keepers.usual)):
+        if all(map(self._is_fit, keepers.usual)):
             self._searches.pop(owner, None)
             return keepers.usual
         search = self._searches.setdefault(owner, _Search(now_s))
         if now_s - self._started_s < self._silent_s:
-            chosen = list(filter(is_fit, keepers.usual))
+            chosen = list(filter(self._is_fit, keepers.usual))
         else:
             is_wide = now_s - search.begun_s >= self._silent_s / 2
-            chosen = keepers.among(lambda host: (is_wide or host in keepers.likely) and is_fit(host))
+            chosen = keepers.among(lambda host: (is_wide or host in keepers.likely) and self._is_fit(host))
         if not chosen:
             search.alone_s = now_s
         if keepers.are_best(chosen):
@@ -359,10 +355,11 @@ class Mirror:
         return chosen
 
     def _call_candidates(self, owner: int, short_s: float | None) -> None:
-        """All of them only while acknowledgements wait for the outcome, and after the likely ones have had a turn."""
+        """All of them only while acknowledgements wait for the outcome, and if the likely ones have not sufficed."""
         keepers = self._keepers_of(owner)
         called = set(keepers.likely)
-        if short_s is not None and (age_s := self._clock() - short_s) >= self._silent_s / _SILENT_BEATS:
+        is_short = not keepers.are_best(keepers.among(lambda host: host in keepers.likely and self._is_fit(host)))
+        if is_short and short_s is not None and (age_s := self._clock() - short_s) >= self._silent_s / _SILENT_BEATS:
             count = len(keepers.candidates)
             is_awaited = owner == self._network.index and age_s < self._silent_s
             called.update(self._random.sample(keepers.candidates, count if is_awaited else min(count, _CALLS_AT_ONCE)))
@@ -380,6 +377,9 @@ class Mirror:
             since_s = self._started_s if len(keepers.usual) == len(keepers.candidates) else search.short_s
             return chosen if self._clock() - max(since_s, search.alone_s) >= self._silent_s else []
         return chosen
+
+    def _is_fit(self, host: int) -> bool:
+        return self._is_heard(host) and self._is_taking(host)
 
     def _is_taking(self, host: int) -> bool:
         """A machine with a full disk is heard, and stores nothing."""

@@ -1,1 +1,1 @@
-"""Signed UDP between machines: packets, peers, the roster of retired hosts, and radio frames on their way."""
+"""Signed UDP between machines: packets, peers, the roster of members, and radio frames on their way."""

@@ -2,11 +2,14 @@
 
 No packet is taken twice. Each names the life of its receiver, and that life keeps the numbers that it has taken. A
 packet for another life is only answered with a `PONG`, from which its sender learns the present one.
-Each also names the hosts that its sender knows to be retired. Hosts that differ on that exchange their lists.
+Each also names its sender's roster, and hosts that differ on that exchange theirs. A host that the roster has retired,
+or places at another address, is fenced: it takes nothing but rosters.
 """
 
+import json
 import logging
 import math
+import random
 import struct
 import threading
 import zlib
@@ -18,10 +21,11 @@ from dataclasses import dataclass, field
 from icestake.engines.host.addresses import Address
 from icestake.engines.host.channel import Loop
 from icestake.engines.host.transport import packets
-from icestake.engines.host.transport.packets import Kind, Packet
+from icestake.engines.host.transport.packets import Joiner, Kind, Packet
 from icestake.engines.host.transport.platform import THIS_MACHINE, Platform
-from icestake.engines.host.transport.roster import Roster
+from icestake.engines.host.transport.roster import Change, Members, Roster, changes_from
 from icestake.engines.secret import ReplayWindow
+from icestake.errors import UserError
 
 log = logging.getLogger(__name__)
 
@@ -43,16 +47,18 @@ _FOR_CLIENTS = (
     Kind.WANT,
     Kind.PING,
     Kind.PONG,
-    Kind.RETIRED,
+    Kind.ROSTER,
+    Kind.GOSSIP,
     Kind.SETTLING,
     Kind.SETTLED,
 )
-# These mean nothing to a host that has retired others, since the keys then have other homes.
-_WITHIN_A_VIEW = Kind.CLAIM, Kind.VOTE, Kind.RECALL, Kind.WINNERS, Kind.SETTLING, Kind.SETTLED
+# These mean nothing to a host with another roster, since other machines then speak for the keys.
+_WITHIN_A_ROSTER = Kind.GOSSIP, Kind.CLAIM, Kind.VOTE, Kind.RECALL, Kind.WINNERS, Kind.SETTLING, Kind.SETTLED
 _WINDOW = 4096  # packets by which one may be overtaken
 _TELL_EVERY_S = 0.2
 _RESEND_WITHIN_S = 1.0
-_INDEX = struct.Struct("<H")
+_APPEAL_S = 2.0  # how long an ousted host asks around, in case it was told by one that is out of date
+_APPEALS_AT_ONCE = 4
 
 
 @dataclass
@@ -66,7 +72,7 @@ class Peer:
     next_in: int = 0
     gaps: int = 0  # packets of this life that were skipped, and have not turned up since
     is_suspect: bool = False
-    told_s: float = -math.inf  # of the retired hosts
+    told_s: float = -math.inf  # of the roster
     last: Packet | None = None  # that it was sent
     # by each of its lives
     windows: dict[int, ReplayWindow] = field(default_factory=lambda: defaultdict(lambda: ReplayWindow(_WINDOW)))
@@ -83,9 +89,12 @@ class Network:
         counts: Counter[str],
         roster: Roster,
         platform: Platform = THIS_MACHINE,
+        address: Address | None = None,
     ) -> None:
-        self.hosts, self.index, self.beat_s = hosts, index, beat_s
-        self.name = f"{packets.run_key(key).hex()[:24]}-host{index}"  # the same in each life, and in no other run
+        """`address` is this machine's, if it is not the one that the hosts file gives."""
+        self.index, self.beat_s, self.roster, self.address = index, beat_s, roster, address or hosts[index]
+        self.members = Members(hosts, roster.changes)
+        self.name = f"{packets.run_key(key, packets.VERSION).hex()[:24]}-host{index}"  # the same in each life
         self.clock, self._ips_of = platform.clock, platform.ips_of
         self.life = platform.time_ns() // 1000
         self.watched: set[int] = set()  # these get a packet at least every `beat_s`, and answer in kind
@@ -93,29 +102,58 @@ class Network:
             Kind.BEAT: lambda host, body: None,
             Kind.PING: lambda host, body: self.send(host, Kind.PONG),
             Kind.PONG: lambda host, body: None,
-            Kind.RETIRED: self._told_of_retired,
+            Kind.ROSTER: self._told_roster,
         }
         self.on_new_life: Callable[[int], None] = lambda host: None
-        self.on_retirement: Callable[[], None] = lambda: None
-        self._key, self._counts, self._roster = key, counts, roster
+        self.on_retirement: Callable[[], None] = lambda: None  # or any other change of `view`
+        self.on_move: Callable[[], None] = lambda: None
+        self.drained_s = self.clock()  # the packet in hand came after this
+        self._key, self._counts, self._joiner = key, counts, Joiner()
+        self._amended_s, self._appealed_s = self.clock(), -math.inf
+        self._random = random.Random(self.life)
         self._peers: dict[int, Peer] = {}
-        self._socket = platform.listen(hosts[index])
+        self._socket = platform.listen(self.address)
         loop.watch(self._socket.fileno(), self._read)
+
+    @property
+    def hosts(self) -> Sequence[Address]:
+        return self.members.hosts
 
     @property
     def retired(self) -> frozenset[int]:
         """These hosts are sent nothing, and never count as heard."""
-        return self._roster.retired
+        return self.members.retired
 
     @property
     def view(self) -> int:
-        return self._roster.view
+        """It changes whenever keys may have new homes."""
+        return self.members.view
+
+    @property
+    def is_fenced(self) -> bool:
+        return self.index in self.retired or self.hosts[self.index][:2] != self.address[:2]
 
     def retire(self, hosts: Iterable[int]) -> bool:
         """As `Roster.add`. The other hosts learn of it from this one's packets."""
-        if has_grown := self._roster.add(hosts):
-            self.on_retirement()
+        if has_grown := self.roster.add(hosts):
+            self._follow_roster()
         return has_grown
+
+    def amend(self, changes: Iterable[Change]) -> bool:
+        """As `Roster.merge`."""
+        if has_grown := self.roster.merge(changes):
+            self._follow_roster()
+        return has_grown
+
+    def _follow_roster(self) -> None:
+        before, self.members = self.members, Members(self.members.listed, self.roster.changes)
+        self._amended_s = self.clock()
+        for host in (host for host, address in enumerate(self.hosts) if address[:2] != before.hosts[host][:2]):
+            self._peers[host] = Peer(next_out=self._peer(host).next_out, windows=self._peer(host).windows)
+            self.on_new_life(host)
+            self.on_move()
+        if self.view != before.view:
+            self.on_retirement()
 
     def send(self, host: int, kind: Kind, body: bytes = b"") -> None:
         if host not in self.retired:
@@ -126,23 +164,27 @@ class Network:
 
     def _packet(self, kind: Kind, body: bytes, to_life: int) -> Packet:
         """It is numbered when it is posted."""
-        return Packet(kind, self.index, self.life, 0, body, to_life, self.view)
+        return Packet(kind, self.index, self.life, 0, body, to_life, self.members.digest)
 
-    def _post(self, host: int, packet: Packet) -> None:
+    def _post(self, host: int, packet: Packet, target: tuple[str, int] | None = None) -> None:
+        """To the host's address, unless a target is given."""
         peer = self._peer(host)
         if self.clock() - max(peer.heard_s, peer.looked_up_s) > _LOOK_UP_EVERY_S or not peer.ips:
             self._look_up(host, peer)
-        if not peer.ips:
+        if not (target or peer.ips):
             return
         datagram = packets.seal(self._key, host, packet._replace(sequence=peer.next_out))
         peer.next_out += 1
         with suppress(OSError):  # the receiver sees the gap, and counts it
-            self._socket.sendto(datagram, (peer.ips[0], self.hosts[host].port))
+            self._socket.sendto(datagram, target or (peer.ips[0], self.hosts[host].port))
             self._counts["packets_sent"] += 1
             self._counts["bytes_sent"] += len(datagram) + _IP_UDP_BYTES
 
     def beat(self) -> None:
+        """Raises `UserError` once this host knows that it was ousted."""
         now_s = self.clock()
+        if self.is_fenced:
+            self._appeal()
         for host in self.watched:
             if now_s - self._peer(host).sent_s >= self.beat_s:
                 self.send(host, Kind.BEAT)
@@ -181,21 +223,22 @@ class Network:
             try:
                 datagram, source = self._socket.recvfrom(packets.PACKET_BYTES + 1)
             except OSError:
+                self.drained_s = self.clock()
                 return
             packet = packets.unseal(self._key, self.index, datagram)
-            if not packet or packet.sender >= len(self.hosts) or packet.kind not in self.handlers:
+            if not packet or packet.sender >= len(self.hosts) or not (self.is_fenced or packet.kind in self.handlers):
                 self._counts["packets_foreign"] += 1
                 self._note_stranger(*source)
-            elif self._is_from(packet.sender, *source) and self._admit(packet):
+            elif not self._is_from(packet.sender, *source) or packet.sender in self.retired:
+                self._answer_outsider(packet, source)
+            elif self._admit(packet):
                 self._counts["packets_received"] += 1
                 self._counts["bytes_received"] += len(datagram) + _IP_UDP_BYTES
                 self._handle(packet)
 
     def _admit(self, packet: Packet) -> bool:
         host, peer = packet.sender, self._peer(packet.sender)
-        if host in self.retired:
-            self._tell_retired(packet)
-        elif packet.to_life != self.life:
+        if packet.to_life != self.life:
             if packet.kind != Kind.PONG:
                 self._post(host, self._packet(Kind.PONG, b"", packet.life))
         elif peer.windows[packet.life].take(packet.sequence) and self._note(packet):
@@ -209,28 +252,59 @@ class Network:
     def _handle(self, packet: Packet) -> None:
         if packet.kind not in _FOR_CLIENTS:
             self.watched.add(packet.sender)
+        is_meant = packet.roster == self.members.digest or packet.kind not in _WITHIN_A_ROSTER
+        if packet.kind == Kind.ROSTER or (is_meant and not self.is_fenced):
+            self._dispatch(packet)
+        if packet.roster != self.members.digest:
+            self._tell_roster(packet)
+        if self.is_fenced:
+            self._appeal()
+
+    def _dispatch(self, packet: Packet) -> None:
         try:
-            if packet.view == self.view or packet.kind not in _WITHIN_A_VIEW:
-                self.handlers[packet.kind](packet.sender, packet.body)
+            self.handlers[packet.kind](packet.sender, packet.body)
         except (ValueError, struct.error, zlib.error):
             self._counts["packets_foreign"] += 1
-        if packet.view != self.view:
-            self._tell_retired(packet)
 
-    def _tell_retired(self, packet: Packet) -> None:
-        """In answer to this packet. Even an empty list is sent, since it draws the other host's."""
+    def _answer_outsider(self, packet: Packet, source: tuple[str, int]) -> None:
+        """It has this run's key, but no place. It may have been given one, if nobody else has spoken from that."""
+        is_vacant = self.is_fenced or not self.life_of(packet.sender)
+        if packet.kind == Kind.ROSTER and packet.to_life == self.life and is_vacant:
+            self._dispatch(packet)
+        if packet.kind != Kind.ROSTER or packet.roster != self.members.digest:
+            self._tell_roster(packet, source)
+
+    def _tell_roster(self, packet: Packet, target: tuple[str, int] | None = None) -> None:
+        """In answer to this packet. Even an empty one is sent, since it draws the other host's."""
         peer, now_s = self._peer(packet.sender), self.clock()
         if now_s - peer.told_s >= _TELL_EVERY_S:
-            peer.told_s, listed = now_s, b"".join(map(_INDEX.pack, sorted(self.retired)))
-            most_bytes = packets.BODY_BYTES // _INDEX.size * _INDEX.size
-            for start in range(0, len(listed) or 1, most_bytes):
-                self._post(packet.sender, self._packet(Kind.RETIRED, listed[start : start + most_bytes], packet.life))
+            peer.told_s, message = now_s, zlib.compress(json.dumps(sorted(self.roster.changes)).encode())
+            for body in packets.cut(message, self.members.digest):
+                self._post(packet.sender, self._packet(Kind.ROSTER, body, packet.life), target)
 
-    def _told_of_retired(self, _: int, body: bytes) -> None:
-        hosts = [host for (host,) in _INDEX.iter_unpack(body)]
-        if max(hosts, default=0) >= len(self.hosts):
-            raise ValueError("no such host")
-        self.retire(hosts)
+    def _told_roster(self, host: int, body: bytes) -> None:
+        if message := self._joiner.join(host, body):
+            try:
+                changes = changes_from(json.loads(zlib.decompress(message)))
+            except TypeError as error:
+                raise ValueError("malformed roster") from error
+            if any(change.host not in range(len(self.hosts)) for change in changes):
+                raise ValueError("no such host")
+            self.amend(changes)
+
+    def _appeal(self) -> None:
+        """Draws other hosts' rosters. A machine that has never had this place goes on waiting to be given it."""
+        now_s = self.clock()
+        if (self.index, *self.address[:2]) in self.members.ever and now_s - self._amended_s >= _APPEAL_S:
+            fate = "retired" if self.index in self.retired else f"replaced by {self.hosts[self.index]}"
+            raise UserError(
+                f"host {self.index} was {fate}, and the others go on without this machine. "
+                "Give its folder to `icestake readings` for what only it holds"
+            )
+        if now_s - self._appealed_s >= _TELL_EVERY_S:
+            self._appealed_s, others = now_s, sorted(set(range(len(self.hosts))) - self.retired - {self.index})
+            for host in self._random.sample(others, min(len(others), _APPEALS_AT_ONCE)):
+                self.send(host, Kind.PING)
 
     def _note_stranger(self, ip: str, port: int) -> None:
         for host, peer in self._peers.items():

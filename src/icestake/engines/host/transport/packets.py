@@ -6,7 +6,7 @@ import struct
 from enum import IntEnum
 from typing import NamedTuple
 
-VERSION = 2
+VERSION = 3
 PACKET_BYTES = 1400  # leaves room in a 1,500-byte MTU for IP, UDP and a tunnel
 _TAG_BYTES = 12
 _HEADER = struct.Struct("<BBHQQQQ")  # version, then a `Packet` without its body
@@ -35,9 +35,10 @@ class Kind(IntEnum):
     WANT = 15
     PING = 16
     PONG = 17
-    RETIRED = 18
+    ROSTER = 18
     SETTLING = 19
     SETTLED = 20
+    GOSSIP = 21
 
 
 class Packet(NamedTuple):
@@ -47,7 +48,7 @@ class Packet(NamedTuple):
     sequence: int  # counts this life's packets to this receiver
     body: bytes
     to_life: int = 0  # the receiver's, as far as the sender knows. No other life takes the packet
-    view: int = 0  # names the hosts that the sender knows to be retired
+    roster: int = 0  # the digest of the sender's
 
 
 def run_key(*facts: object) -> bytes:
@@ -57,7 +58,7 @@ def run_key(*facts: object) -> bytes:
 
 def seal(key: bytes, receiver: int, packet: Packet) -> bytes:
     assert len(packet.body) <= BODY_BYTES
-    data = _HEADER.pack(VERSION, *packet[:4], packet.to_life, packet.view) + packet.body
+    data = _HEADER.pack(VERSION, *packet[:4], packet.to_life, packet.roster) + packet.body
     return _tag(key, receiver, data) + data
 
 

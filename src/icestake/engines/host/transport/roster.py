@@ -1,66 +1,126 @@
-"""The hosts that an operator has retired. The set only grows, so hosts agree on it by uniting what they hear.
+"""The changes that an operator has made to the hosts file's members: hosts retired, and places taken by new machines.
 
-It is kept both in the run and beside the votes, since either folder may be lost.
+The set of changes only grows, so hosts agree on it by uniting what they hear. It is kept both in the run and beside
+the votes, since either folder may be lost.
 """
 
 import hashlib
 import json
 import logging
+from collections import Counter
 from collections.abc import Iterable, Sequence
 from contextlib import suppress
 from pathlib import Path
+from typing import Any, NamedTuple
 
-from icestake.errors import UserError
+from icestake.engines.host.addresses import Address
 from icestake.files import write_whole
+from icestake.storage.retirements import ROSTER_FILE as FILE
 
 log = logging.getLogger(__name__)
 
-FILE = "retired.json"
+
+class Change(NamedTuple):
+    """Of one host's changes, the greatest stands."""
+
+    host: int
+    generation: int
+    is_retired: bool = True
+    name: str = ""
+    port: int = 0
+    rack: str = ""
+    listing: int = 0  # names the hosts file that it amends. Under another file, the host is where that one says
 
 
-def view_of(retired: Iterable[int]) -> int:
+def view_of(facts: Iterable[Any]) -> int:
     """A name of 63 bits for this set. That of the empty one is 0."""
-    hosts = sorted(retired)
-    return int.from_bytes(hashlib.blake2b(repr(hosts).encode(), digest_size=8).digest()) >> 1 if hosts else 0
+    ordered = sorted(facts)
+    return int.from_bytes(hashlib.blake2b(json.dumps(ordered).encode(), digest_size=8).digest()) >> 1 if ordered else 0
+
+
+def changes_from(rows: Iterable[Sequence[Any]]) -> frozenset[Change]:
+    """From JSON. Raises `ValueError` or `TypeError` if it is malformed."""
+    kinds = Change.__annotations__.values()
+    return frozenset(Change._make(kind(field) for kind, field in zip(kinds, row, strict=True)) for row in rows)
+
+
+def _latest(changes: Iterable[Change]) -> dict[int, Change]:
+    return {change.host: change for change in sorted(changes)}
+
+
+def _retired(changes: Iterable[Change]) -> frozenset[int]:
+    return frozenset(host for host, change in _latest(changes).items() if change.is_retired)
+
+
+class Members:
+    """A hosts file, as some changes amend it."""
+
+    def __init__(self, listed: Sequence[Address], changes: frozenset[Change]) -> None:
+        self.listed, self.changes, self.retired = listed, changes, _retired(changes)
+        self.listing, self.digest = view_of(enumerate(listed)), view_of(changes)
+        self.hosts, latest = list(listed), _latest(changes)
+        self.ever = {(host, *address[:2]) for host, address in enumerate(listed)}  # each host's addresses, past too
+        for change in (each for each in changes if each.listing == self.listing):
+            self.ever.add((change.host, change.name, change.port))
+            if change == latest[change.host]:
+                self.hosts[change.host] = Address(change.name, change.port, change.rack, listed[change.host].weight)
+        # Keys have their homes by machine. So a move gives none a new home if the host never shared a machine.
+        tenants = Counter(name for _, name in {each[:2] for each in self.ever})
+        sharing = {host for host, name, _ in self.ever if tenants[name] > 1}
+        rehoming = sharing | {change.host for change in changes if change.is_retired}
+        self.view = view_of(change for change in changes if change.host in rehoming)
 
 
 class Roster:
     def __init__(self, folders: Sequence[Path], index: int) -> None:
-        """Raises `UserError` if this host is retired. A damaged file is passed over, since the others know."""
+        """A damaged file is passed over, since the other hosts know."""
+        self.changes = self.agreed = frozenset[Change]()  # every member is known to have taken those that are agreed
         self._paths, self._index = [folder / FILE for folder in folders], index
         self._is_failing = False
-        known: set[int] = set()
         for path in self._paths:
-            with suppress(OSError, ValueError, TypeError, KeyError):
+            with suppress(OSError, ValueError, TypeError, KeyError, AttributeError):
                 saved = json.loads(path.read_bytes())
-                known |= set(saved["retired"]) if saved["view"] == view_of(saved["retired"]) else set()
-        self._adopt(frozenset(known))
+                if saved.pop("checksum") == view_of(saved.items()):
+                    self.changes |= changes_from(saved["changes"])
+                    self.agreed = max(self.agreed, changes_from(saved["agreed"]), key=len)
+
+    @property
+    def retired(self) -> frozenset[int]:
+        return _retired(self.changes)
+
+    def next_generation(self, host: int) -> int:
+        return 1 + max((change.generation for change in self.changes if change.host == host), default=0)
 
     def add(self, hosts: Iterable[int]) -> bool:
-        """Whether the set has grown, which it does only once that is synced. Raises `UserError` if it has this host."""
-        if (retired := self.retired.union(hosts)) == self.retired:
+        """Retires these, as `merge` does."""
+        return self.merge(Change(host, self.next_generation(host)) for host in set(hosts) - self.retired)
+
+    def merge(self, changes: Iterable[Change]) -> bool:
+        """Whether the set has grown. It does only once that is synced, unless this host's own place has changed."""
+        if not (news := frozenset(changes) - self.changes):
             return False
-        content, errors = json.dumps({"retired": sorted(retired), "view": view_of(retired)}).encode(), []
+        if not self._save(self.changes | news) and all(change.host != self._index for change in news):
+            return False
+        self.changes |= news
+        for change in news.intersection(_latest(self.changes).values()):
+            fate = "is retired" if change.is_retired else f"now runs at {change.name}:{change.port}"
+            log.warning("host %d %s", change.host, fate)
+        return True
+
+    def note_agreed(self) -> None:
+        if self.agreed != self.changes:
+            self.agreed = self.changes
+            self._save(self.changes)
+
+    def _save(self, changes: frozenset[Change]) -> bool:
+        state = {"retired": sorted(_retired(changes)), "changes": sorted(changes), "agreed": sorted(self.agreed)}
+        content, errors = json.dumps(state | {"checksum": view_of(state.items())}).encode(), []
         for path in self._paths:
             try:
                 write_whole(path, content)
             except OSError as error:
                 errors.append(error)
-        if len(errors) == len(self._paths) and self._index not in retired:
-            if not self._is_failing:
-                self._is_failing = True
-                log.warning(
-                    "cannot write to %s (%s); this host votes on no key until it can", self._paths[0], errors[0]
-                )
-            return False
-        log.warning("retired for good: host %s", ", ".join(map(str, sorted(retired - self.retired))))
-        self._adopt(retired)
-        return True
-
-    def _adopt(self, retired: frozenset[int]) -> None:
-        if self._index in retired:
-            raise UserError(
-                f"host {self._index} was retired, and the others go on without it. "
-                "Give its folder to `icestake readings` for what only it holds"
-            )
-        self.retired, self.view = retired, view_of(retired)
+        if len(errors) == len(self._paths) and not self._is_failing:
+            self._is_failing = True
+            log.warning("cannot write to %s (%s); this host votes on no key until it can", self._paths[0], errors[0])
+        return len(errors) < len(self._paths)

@@ -1,0 +1,39 @@
+"""Which hosts vote on a key.
+
+The key's hash picks a *copyset*: five machines, evenly spaced round the hosts file (Cidon and others, "Copysets",
+2013). A machine is in five of them, with eight partners in all, so a host that starts needs few others' keys however
+many there are. The spacing shares no factor with the number of machines, so racks that take turns in the file get a
+home each.
+"""
+
+import math
+from collections.abc import Sequence
+from functools import cache
+
+_MOST_HOMES, _FEW_HOMES = 5, 3
+
+Machines = Sequence[Sequence[int]]  # the hosts of each
+
+
+def homes(machines: Machines, key: bytes) -> list[int]:
+    """One host on each of five machines, or of three, or of all if there are fewer. A host's place here is its seat."""
+    turn, first = divmod(int.from_bytes(key), len(machines))
+    return [hosts[turn % len(hosts)] for hosts in _copyset(machines, first)]
+
+
+def copysets_of(machines: Machines, host: int) -> list[Machines]:
+    """Those that this host's machine is in, by its seat."""
+    own = next((place for place, hosts in enumerate(machines) if host in hosts), None)
+    return [] if own is None else [_copyset(machines, own - step) for step in _steps(len(machines))]
+
+
+def _copyset(machines: Machines, first: int) -> Machines:
+    return [machines[(first + step) % len(machines)] for step in _steps(len(machines))]
+
+
+@cache
+def _steps(count: int) -> range:
+    seats = _MOST_HOMES if count >= _MOST_HOMES else min(count, _FEW_HOMES)
+    strides = (stride for stride in range(1, count + 1) if math.gcd(stride, count) == 1)
+    stride = min(strides, key=lambda stride: abs(stride - count / seats))
+    return range(0, seats * stride, stride)

@@ -1,0 +1,94 @@
+"""Whether this host is in touch with most of the machines, so that hosts which were ousted together grant no key.
+
+Each host keeps the age of its newest word of every other, and gossips that table to one host at a time, as in van
+Renesse, Minsky and Hayden, "A gossip-style failure detection service" (1998). Word passes only between hosts with the
+same roster. A host is in touch while its word of most machines is younger than the lease. No clocks are compared.
+"""
+
+import math
+import random
+import struct
+from collections.abc import Collection, Sequence
+
+import numpy as np
+
+from icestake.engines.host.addresses import group
+from icestake.engines.host.transport.network import Network
+from icestake.engines.host.transport.packets import BODY_BYTES, Kind
+
+_GOSSIP_EVERY_S = 0.15
+_SPARE_LEASE_S = 2.0  # on top of a second for each doubling of the hosts, which is some four times what gossip takes
+_AGE_UNIT_S = 0.1
+_OLDEST, _NEVER = 254, 255  # in those units
+_HEAD = struct.Struct("<H?")  # the first host of the ages that follow, and whether the sender wants a table back
+_AGES_A_PACKET = BODY_BYTES - _HEAD.size
+
+
+def is_majority(machines: Sequence[Sequence[int]], hosts: Collection[int]) -> bool:
+    """A machine has one vote, which its hosts share. Of two halves, that with the first host counts."""
+    votes = math.fsum(sum(host in hosts for host in machine) / len(machine) for machine in machines)
+    return machines[0][0] in hosts if math.isclose(2 * votes, len(machines)) else 2 * votes > len(machines)
+
+
+class Majority:
+    def __init__(self, network: Network) -> None:
+        self._network, self._random = network, random.Random(network.life + network.index)
+        self._lease_s = _SPARE_LEASE_S + math.log2(len(network.hosts))
+        self._due_s = self._held_until_s = self._counted_s = -math.inf
+        self._begin()
+        network.handlers[Kind.GOSSIP] = self._heard
+
+    def is_held(self) -> bool:
+        self._follow_roster()
+        if (now_s := self._network.clock()) >= max(self._held_until_s, self._counted_s + _AGE_UNIT_S):
+            self._counted_s = self._seen_s[self._network.index] = now_s
+            is_recent = self._seen_s > now_s - self._lease_s
+            if is_majority(self._machines, set(np.flatnonzero(is_recent).tolist())):
+                self._held_until_s = float(self._seen_s[is_recent].min()) + self._lease_s
+        return now_s < self._held_until_s and not self._network.is_fenced
+
+    @property
+    def has_outwaited(self) -> bool:
+        """Whether no lease under an earlier roster can still rest on word of this host."""
+        self._follow_roster()
+        return self._network.clock() - self._begun_s >= self._lease_s
+
+    def work(self) -> None:
+        self._follow_roster()
+        if (now_s := self._network.clock()) >= self._due_s and self._others:
+            self._due_s = now_s + _GOSSIP_EVERY_S
+            self._tell(self._random.choice(self._others), wants_answer=not self.is_held())
+            if (roster := self._network.roster).agreed != roster.changes and np.isfinite(
+                self._seen_s[self._others]
+            ).all():
+                roster.note_agreed()
+
+    def _follow_roster(self) -> None:
+        if self._members is not self._network.members:
+            self._begin()
+
+    def _begin(self) -> None:
+        network = self._network
+        self._members, self._machines = network.members, group(network.hosts, network.retired)
+        self._others = [host for machine in self._machines for host in machine if host != network.index]
+        self._seen_s = np.full(len(network.hosts), -np.inf)
+        self._begun_s = network.clock()
+        self._held_until_s = self._counted_s = -math.inf
+
+    def _tell(self, host: int, wants_answer: bool) -> None:
+        now_s = self._seen_s[self._network.index] = self._network.clock()
+        units = np.minimum(np.floor((now_s - self._seen_s) / _AGE_UNIT_S) + 1, _OLDEST)  # so each hop ages the word
+        ages = np.where(np.isfinite(self._seen_s), units, _NEVER).astype(np.uint8).tobytes()
+        for first in range(0, len(ages), _AGES_A_PACKET):
+            head = _HEAD.pack(first, wants_answer and not first)
+            self._network.send(host, Kind.GOSSIP, head + ages[first : first + _AGES_A_PACKET])
+
+    def _heard(self, host: int, body: bytes) -> None:
+        """The packet may have lain in the socket while this host was frozen."""
+        self._follow_roster()
+        first, wants_answer = _HEAD.unpack_from(body)
+        ages = np.frombuffer(body, np.uint8, offset=_HEAD.size)
+        known_s = self._seen_s[first : first + len(ages)]
+        np.maximum(known_s, self._network.drained_s - ages * _AGE_UNIT_S, out=known_s, where=ages != _NEVER)
+        if wants_answer:
+            self._tell(host, wants_answer=False)

@@ -1,0 +1,113 @@
+"""Hosts in the seeded simulation. `python -m benchmarks.cluster --hosts N --seeds SEED --history` replays a failure."""
+
+import math
+
+import pytest
+
+from benchmarks.cluster.run import simulate, simulation
+from benchmarks.cluster.wire import Cut
+from icestake.engines.host.idempotency.quorum import Keys
+from icestake.engines.host.replication.placement import Keepers
+from icestake.engines.host.replication.replica import Mirror
+from icestake.engines.host.transport.network import Network
+from icestake.errors import UserError
+from icestake.storage.ack_log import AckLog
+
+
+@pytest.mark.parametrize(("hosts", "storms"), [(3, 4), (4, 4), (5, 4), (7, 4), (12, 4), (50, 1)])
+@pytest.mark.parametrize("seed", [1, 2])
+def test_hosts_keep_their_promises_through_storms_of_faults(seed, hosts, storms):
+    outcome = simulate(seed, hosts, storms)
+    assert not outcome.broken
+    assert outcome.faults.total() > hosts and outcome.readings > 50 and outcome.keys > 10
+
+
+def test_a_seed_replays_its_history():
+    assert simulate(3, 6, 2) == simulate(3, 6, 2)
+
+
+@pytest.mark.parametrize(
+    ("part", "name", "bug", "symptom"),
+    [
+        (AckLog, "_sync_data", lambda _: None, "had synced"),
+        (Keepers, "among", lambda self, is_fit: list(filter(is_fit, self.candidates))[:1], "is only on"),
+        (Mirror, "_is_owed_back", lambda *_: False, "is not back|is only on"),
+        (Keys, "_vote", lambda _, key, wanted: wanted, "second reading"),
+        (Network, "_appeal", lambda _: None, "is not fenced"),
+    ],
+)
+def test_the_simulation_finds_a_planted_bug(monkeypatch, part, name, bug, symptom):
+    monkeypatch.setattr(part, name, bug)
+    broken = next(filter(None, (simulate(seed, 6, 2).broken for seed in range(5))))
+    assert any(words in broken for words in symptom.split("|"))
+
+
+def finish(world, verb, hosts, asked=0, are_off=False):
+    def unmet():
+        outcome = getattr(world.machines[asked].running().membership, verb)(call, hosts, are_off)
+        return iter(outcome.keys() & {"waiting"})
+
+    call = world.draw.getrandbits(60)
+    world.run_until(unmet)
+
+
+@pytest.mark.parametrize("is_frozen", [False, True])
+def test_retired_hosts_that_reach_only_each_other_grant_no_key(is_frozen):
+    """Frozen ones thaw to a socket that is full of old gossip."""
+    with simulation(1, 7) as world:
+        world.run(3)
+        gone, world.members = world.members[4:], world.members[:4]
+        for machine in gone * is_frozen:
+            machine.resumes_s = math.inf
+        world.run(2)
+        world.wire.cuts.append(Cut({each.address[:2] for each in gone}, math.inf))
+        finish(world, "retire", [4, 5, 6])
+        world.ousted, world.has_clients, world.claims = gone, False, []
+        for machine in gone * 10:
+            machine.resumes_s = 0
+            world.claim(machine, world.new_key(), math.inf)
+        world.run(10)
+        assert len(world.claims) == 30
+
+
+def test_most_of_the_machines_are_retired_only_on_the_operators_word_that_they_are_off():
+    with simulation(1, 7) as world:
+        world.has_clients = False
+        world.run(3)
+        for machine in world.members[3:]:
+            machine.kill(math.inf)
+        del world.members[3:]
+        with pytest.raises(UserError, match="--switched-off"):
+            finish(world, "retire", [3, 4, 5, 6])
+        finish(world, "retire", [3, 4, 5, 6], are_off=True)
+        world.settle()
+        assert len(world.checker.granted) == 3
+
+
+def test_a_host_is_replaced_while_another_is_dead_and_keys_go_on():
+    with simulation(1, 7) as world:
+        world.run(3)
+        world.has_clients, world.claims = False, []
+        for index in (3, 4):
+            world.members[index].kill(math.inf)
+        world.members[3] = new = world.add_spare(3)
+        finish(world, "replace", {3: new.address})
+        world.members[2].kill(math.inf)
+        for _ in range(20):
+            world.claim(new, world.new_key(), math.inf)
+        world.run(10)
+        assert not world.claims
+
+
+def test_a_replacement_is_remembered_though_all_the_other_hosts_lose_their_disks():
+    with simulation(1, 3) as world:
+        world.run(3)
+        world.members[2].kill(math.inf)
+        world.members[2] = new = world.add_spare(2)
+        finish(world, "replace", {2: new.address})
+        world.settle()
+        for machine in world.members[:2]:
+            machine.kill(1)
+            machine.disk.wipe()
+        world.settle()
+        assert all(machine.network.hosts[2] == new.address for machine in world.members)

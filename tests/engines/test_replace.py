@@ -1,0 +1,68 @@
+"""`icestake replace`, on hosts that really run."""
+
+import shutil
+import socket
+
+import pytest
+from click.testing import CliRunner
+
+from icestake.cli import main
+from icestake.engines.host import client
+from icestake.errors import UserError
+from icestake.record.gathering import gather
+from tests.engines.host.support import LOOPBACK, PATIENCE_S, answer, eventually, fleet, held, line
+from tests.engines.test_retire import FOREVER_S, SPEEDUP, retire
+from tests.world.support import write
+
+
+def replace(run, *arguments):
+    result = CliRunner().invoke(main, ["replace", str(run), *arguments])
+    return result.exit_code, result.output
+
+
+def test_new_machines_take_the_places_of_a_dead_host_and_a_retired_one_and_the_old_one_is_fenced(tmp_path):
+    def start_elsewhere(index):
+        with socket.socket(socket.AF_INET, socket.SOCK_DGRAM) as end:
+            end.bind((LOOPBACK, 0))
+            address = f"{LOOPBACK}:{end.getsockname()[1]}"
+        hosts.runs[index], hosts.data[index] = tmp_path / f"new run{index}", tmp_path / f"new data{index}"
+        hosts.start(index, "--address", address)
+        return address
+
+    with fleet(tmp_path, write(tmp_path / "scenario", line(8), duration_s=FOREVER_S), 4, SPEEDUP) as hosts:
+        run, old = hosts.runs[0], (hosts.runs[2], hosts.data[2])
+        for index in range(4):
+            answer(hosts.runs[index], f"s{2 * index}")
+            client.submit(run, f"s{2 * index}", f"s{2 * index + 1}", 40.0, f"on {index}", 120)
+        for place, cause in (
+            (f"2={LOOPBACK}:1", "still answers"),
+            (f"2={LOOPBACK}:{hosts.ports[1]}", "different ports"),
+            (f"4={LOOPBACK}", "no host 4"),
+            ("2=two words", "not a host name"),
+            ("2", "such as"),
+        ):
+            code, said = replace(run, place)
+            assert code == 2 and cause in said
+
+        hosts.hosts[3].kill()
+        assert retire(run, 3)[0] == 0
+        hosts.hosts[2].kill()
+        addresses = {index: start_elsewhere(index) for index in (2, 3)}
+        eventually(lambda: "waiting for word" in hosts.hosts[3].output)
+        assert replace(run, *(f"{index}={address}" for index, address in addresses.items()))[0] == 0
+        for index, stake in ((2, "s4"), (3, "s6")):
+            eventually(lambda: (stake, f"on {index}") in held([hosts.runs[index]], [stake]))  # noqa: B023
+        client.submit(run, "s5", "s6", 40.0, "new", 120)
+        with pytest.raises(UserError, match="already names another reading"):
+            client.submit(run, "s6", "s7", 41.0, "on 0", 120)
+        eventually(lambda: not any(map(client.collect(run).get, ("failed", "unreached"))))
+
+        new, hosts.runs[2], hosts.data[2] = hosts.hosts[2], *old
+        hosts.start(2)
+        assert hosts.hosts[2].process.wait(PATIENCE_S) == 2
+        assert f"host 2 was replaced by {addresses[2]}" in hosts.hosts[2].output
+        answer(run, "s4", hosts.now_s())
+        new.kill()
+        hosts.stop()
+    shutil.rmtree(hosts.data[3])
+    assert gather(hosts.runs[:2]).doubts == ["the disks of hosts 2, 3 are in none of these folders"]
