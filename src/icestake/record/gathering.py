@@ -44,7 +44,7 @@ def gather(runs: Sequence[Path]) -> Gathered:
         acks = (record := Record(runs)).table("acks")  # first, so that running stakes' disks are newer
         ran_s = max(record.last_t_s or 0.0, read_machines(runs, scenario.stakes, scenario.duration_s).ran_s)
         refuse_damaged_journals(runs)
-    holdings = read_holdings(runs, scenario.stakes.ids, damage)
+    holdings = read_holdings(runs, scenario.stakes.ids, damage, acks)
     collected = read_collected(runs, damage)
     logged = not_in(holdings.only_logged, collected)
     on_disks = pa.concat_tables([holdings.table, holdings.strangers])

@@ -7,8 +7,10 @@ writer's journal into parts lists those too.
 """
 
 import math
+from collections import defaultdict
 from collections.abc import Container, Iterator, Sequence
 from contextlib import suppress
+from itertools import chain
 from pathlib import Path
 from typing import NamedTuple
 
@@ -60,6 +62,7 @@ class _Listed(NamedTuple):
     parts: list[tuple[str, str, float]]
     is_closed: bool
     lines: frozenset[str]
+    run: Path  # where the list is, and so nearly always its parts
 
     def is_redone(self, table: str, part: str) -> bool:
         return f"{_REDONE_LINE} {table}/{part}" in self.lines
@@ -94,10 +97,12 @@ def settled_writers(runs: Sequence[Path]) -> set[str]:
 
 def outrun(runs: Sequence[Path]) -> Iterator[str]:
     """Writers with estimates well beyond their lists. One part may be on its way into a list."""
-    names = {path.stem for run in runs for path in (run / "estimates").glob("[!.]*.parquet")}  # before the lists
+    names = defaultdict(set)  # by writer. They are read before the lists
+    for path in (path for run in runs for path in (run / "estimates").glob("[!.]*.parquet")):
+        names[path.stem.rpartition("-")[0]].add(path.stem)
     for listed in _lists(runs):
         newest = max((part for _, part, _ in listed.parts), default="")
-        beyond = sum(name.rpartition("-")[0] == listed.writer and name > newest for name in names)
+        beyond = sum(name > newest for name in names[listed.writer])
         if beyond > 1 and not (listed.is_closed or _REDONE_LINE in listed.lines):
             yield listed.writer
 
@@ -118,7 +123,7 @@ def _missing(runs: Sequence[Path], listed: _Listed) -> list[tuple[str, str]]:
     return [
         (table, part)
         for table, part, _ in listed.parts
-        if part and not any(part_path(run, table, part).exists() for run in runs)
+        if part and not any(part_path(run, table, part).exists() for run in chain([listed.run], runs))
     ]
 
 
@@ -144,4 +149,4 @@ def _lists(runs: Sequence[Path]) -> Iterator[_Listed]:
             with suppress(ValueError):  # the closing line, or one that a full disk cut short
                 table, part, last_s = line.split("\t")
                 parts.append((table, part, float(last_s)))
-        yield _Listed(path.stem, parts, _CLOSED in lines, frozenset(lines))
+        yield _Listed(path.stem, parts, _CLOSED in lines, frozenset(lines), path.parents[1])

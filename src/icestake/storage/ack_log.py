@@ -67,6 +67,10 @@ def encode(ack: Ack) -> bytes:
     return entry + _CRC.pack(zlib.crc32(entry))
 
 
+def entry_bytes(key: str, is_normal_point: bool) -> int:
+    return _FIELDS.size + (_SPAN.size if is_normal_point else len(key.encode())) + _CRC.size
+
+
 def entry_ends(data: bytes) -> Iterator[int]:
     """Where each entry ends, up to the first that is cut short or damaged."""
     start = 0
@@ -201,14 +205,16 @@ class AckLog:
         data = self._mended(min(most_bytes, self.size - start), start)
         return data[: max(entry_ends(data), default=0)]
 
-    def pieces(self, start: int = 0, stop: int | None = None) -> Iterator[tuple[int, list[Ack]]]:
-        """The entries between two offsets, a few thousand at a time, each lot with the offset at which it ends.
+    def pieces(
+        self, start: int = 0, stop: int | None = None, lot_bytes: int = _CHUNK_BYTES
+    ) -> Iterator[tuple[int, list[Ack]]]:
+        """The entries between two offsets, a lot at a time, each with the offset at which it ends.
 
         A gap is an empty lot.
         """
         stop = self.size if stop is None else min(stop, self.size)
         while start < stop:
-            lot = list(decode(self._mended(min(_CHUNK_BYTES, stop - start), start)))
+            lot = list(decode(self._mended(min(lot_bytes, stop - start), start)))
             if not (end := start + lot[-1][0] if lot else self.gap_end(start)):
                 return
             start = end

@@ -2,7 +2,7 @@
 
 RUN/disks/ has the stakes' SQLite files, or a NAME.folder file that says where they are, and NAME.parquet dumps of them.
 NAME.*.former files say where they were before.
-The hosts' logs are in mirror/ beside either. Dumps under RUN/mirrored/ are backups of another machine's disks.
+The hosts' logs are in mirror/ beside either. Releases up to 0.8.0 also dumped lost machines' readings in RUN/mirrored/.
 """
 
 import json

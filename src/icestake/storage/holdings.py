@@ -17,10 +17,12 @@ import pyarrow as pa
 import pyarrow.compute as pc
 
 from icestake.errors import UserError, noted_in
+from icestake.stake.ledger.disk import DERIVED_ID
 from icestake.stake.ports import Reading, address
 from icestake.storage import parquet
+from icestake.storage.ack_log import entry_bytes
 from icestake.storage.copies import MIRRORED, Copies, disk_folder, find_copies
-from icestake.storage.logs import read_logs
+from icestake.storage.logs import Recorded, read_logs
 from icestake.storage.salvage import named_owner, salvage
 
 __all__ = ["HELD", "MIRRORED", "Holdings", "disk_folder", "dump_disks", "held_table", "not_in", "read_holdings"]
@@ -42,7 +44,7 @@ _DUMP = pa.schema(
     metadata={"icestake_disks": str(DUMP_VERSION)},
 )
 _SAME = ["reading", "low", "high", "range_m"]
-_DISKS_PER_BATCH = 500
+_DISKS_PER_BATCH, _ROWS_PER_BATCH = 500, 10_000
 _MAX_READERS = 8
 
 
@@ -89,11 +91,16 @@ def dump_disks(run: Path, name: str, disks: Iterable[Contents | Path]) -> None:
             writer.write_table(_disk_rows(batch))
 
 
-def read_holdings(runs: Sequence[Path], ids: Sequence[str], damage: list[str] | None = None) -> Holdings:
-    """Unites every copy of the disks of the stakes `ids`. A damaged dump is refused, or else named in `damage`."""
+def read_holdings(
+    runs: Sequence[Path], ids: Sequence[str], damage: list[str] | None = None, acks: pa.Table | None = None
+) -> Holdings:
+    """Unites every copy of the disks of the stakes `ids`. A damaged dump is refused, or else named in `damage`.
+
+    Damage to a log is no problem if the record's `acks` show what it held.
+    """
     names, problems = {address(stake_id): stake_id for stake_id in ids}, list[str]()
     found = [find_copies(run, damage) for run in dict.fromkeys(runs)]
-    backups, logged, logged_hosts = _from_logs(found, names, problems)  # first, so that running stakes' disks are newer
+    backups, logged, logged_hosts = _from_logs(found, names, problems, acks)  # first, so that live disks are newer
     own = _own_disks(found, problems, damage)
     backups = pa.concat_tables([_read_dumps([path for each in found for path in each.backups], damage), backups])
     is_whole = set(own.filter(own["problem"].is_null())["owner"].to_pylist())
@@ -153,7 +160,7 @@ def _own_disks(found: Sequence[Copies], problems: list[str], damage: list[str] |
 
 
 def _from_logs(
-    found: Sequence[Copies], names: Mapping[int, str], problems: list[str]
+    found: Sequence[Copies], names: Mapping[int, str], problems: list[str], acks: pa.Table | None
 ) -> tuple[pa.Table, pa.Table, list[int]]:
     """As dumps: the entries that stand in for disks, and the others, by who acknowledged them. Also the logs' hosts."""
     homes: dict[int, set[Path]] = {}
@@ -165,7 +172,12 @@ def _from_logs(
     backups: dict[int, dict[Reading, None]] = {}
     others: dict[int, dict[Reading, None]] = {}
     hosts = set()
-    for host, is_home, (_, stake, reading) in read_logs((log for each in found for log in each.logs), homes, problems):
+
+    def recorded(host: int) -> Iterator[Recorded]:
+        return (row for row in _recorded(acks) if host_of.get(row.stake) == host)
+
+    files = (log for each in found for log in each.logs)
+    for host, is_home, (_, stake, reading) in read_logs(files, homes, problems, recorded):
         hosts.add(host)
         for end in (reading.a, reading.b):
             if end not in host_of or (host_of[end] == host and not is_home):
@@ -173,6 +185,13 @@ def _from_logs(
         if stake in names:
             others.setdefault(stake, {})[reading] = None
     return _as_dump(backups), _as_dump(others), sorted(hosts)
+
+
+def _recorded(acks: pa.Table | None) -> Iterator[Recorded]:
+    for row in (row for batch in (acks.to_batches(_ROWS_PER_BATCH) if acks else ()) for row in batch.to_pylist()):
+        key = "" if DERIVED_ID.fullmatch(row["reading"]) else row["reading"]
+        is_normal_point = row["count"] > 1 or row["first_s"] < row["last_s"]
+        yield Recorded(row["t_s"], address(row["stake"]), row["range_m"], entry_bytes(key, is_normal_point))
 
 
 def _as_dump(held: Mapping[int, Iterable[Reading]]) -> pa.Table:

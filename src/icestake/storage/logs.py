@@ -1,8 +1,9 @@
 """The hosts' logs of acknowledged readings, as a reader finds them: in several copies, some short and some damaged."""
 
+import math
 import sys
 from collections import defaultdict
-from collections.abc import Iterable, Iterator, Mapping, Sequence
+from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 from itertools import pairwise
 from pathlib import Path
 from typing import NamedTuple
@@ -17,8 +18,23 @@ class Logged(NamedTuple):
     ack: Ack
 
 
-def read_logs(files: Iterable[Path], homes: Mapping[int, set[Path]], problems: list[str]) -> Iterator[Logged]:
-    """Each entry once. `homes` has, for each host, the files that lie with its own disks."""
+class Recorded(NamedTuple):
+    t_s: float
+    stake: int
+    range_m: float
+    entry_bytes: int
+
+
+def read_logs(
+    files: Iterable[Path],
+    homes: Mapping[int, set[Path]],
+    problems: list[str],
+    recorded: Callable[[int], Iterable[Recorded]],
+) -> Iterator[Logged]:
+    """Each entry once. `homes` has, for each host, the files that lie with its own disks.
+
+    `recorded` gives the rows of `acks/` that came through a host's logs.
+    """
     copies: dict[tuple[int, int], list[Path]] = defaultdict(list)
     for path in files:
         copies[ack_log.name_of(path)].append(path)
@@ -40,7 +56,25 @@ def read_logs(files: Iterable[Path], homes: Mapping[int, set[Path]], problems: l
                 yield Logged(host, place < home_count, ack)
     for name, holes, flaws in holed:
         if not all(any(hole[0] in gap and hole[-1] in gap for gap in made_up[name]) for hole in holes):
-            problems += flaws  # neither another copy nor later entries make up for them
+            lives = {life: paths for (host, life), paths in copies.items() if host == name[0]}
+            if not _is_accounted_for(lives, name[1], recorded(name[0])):
+                problems += flaws  # no other copy, later entry or row makes up for them
+
+
+def _is_accounted_for(lives: Mapping[int, Sequence[Path]], life: int, rows: Iterable[Recorded]) -> bool:
+    """Whether the record has what the holes in this life's log held, so that it can be sought on the disks.
+
+    It has if the rows that are in no entry, up to this log's end, would fill the holes so far to the byte.
+    """
+    logged, hole_bytes, end_s = set[tuple[float, int, float]](), 0, -math.inf
+    for other, paths in lives.items():
+        entries: dict[int, Ack] = {}
+        _unite(paths, b"", entries, [])
+        logged.update((t_s, stake, reading.range_m) for t_s, stake, reading in entries.values())
+        if other == life or (other < life and entries):
+            hole_bytes += sum(map(len, _holes(entries)))
+            end_s = max([end_s, *(ack.t_s for ack in entries.values() if ack.stake)])
+    return hole_bytes == sum(row.entry_bytes for row in set(rows) if row.t_s <= end_s and row[:3] not in logged)
 
 
 def _holes(entries: Mapping[int, Ack]) -> list[range]:

@@ -11,7 +11,7 @@ from icestake.files import listed, readable_bytes
 from icestake.stake.ledger.disk import DiskDamagedError, DiskError, Entry, each_once
 from icestake.stake.ports import Reading
 from icestake.storage import wal
-from icestake.storage.sqlite import DAMAGED, REPLACED, SUFFIX, owner_of, read_disk, sound_entries
+from icestake.storage.sqlite import DAMAGED, REPLACED, SUFFIX, owner_of, read_disk, read_entries, sound_entries
 
 _WHY = "|".join(map(re.escape, (DAMAGED, REPLACED)))
 DISK_NAME = re.compile(rf"(?P<disk>.*-[0-9a-f]{{12}}{re.escape(SUFFIX)})(?P<aside>(\.\d+)?(?P<why>{_WHY}))?")
@@ -31,7 +31,11 @@ def entries_in(folder: Path) -> Iterator[tuple[int, list[Entry]]]:
     """For each disk in use, its stake's address and its sound entries."""
     for path in listed(folder, f"*{SUFFIX}"):
         if (owner := named_owner(path)) is not None:
-            yield owner, sound_entries(path, owner)
+            try:
+                entries = read_entries(path)
+            except (DiskError, UserError):
+                entries = sound_entries(path, owner)
+            yield owner, entries
 
 
 def salvage(path: Path) -> tuple[list[Reading], str | None]:

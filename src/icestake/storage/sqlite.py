@@ -260,11 +260,16 @@ class SqliteDisk:
 
 def read_disk(path: Path) -> list[Reading]:
     """Every reading in a stake's file, once, whether the stake is running, paused, killed or finished."""
+    return each_once(read_entries(path), owner_of(path))
+
+
+def read_entries(path: Path) -> list[Entry]:
+    """Raises `DiskError` unless the file is whole."""
     with disk_errors(path), closing(_connect_to_read(path)) as connection:
         connection.execute("BEGIN")  # the stake may be rewriting an earlier format
-        readings = each_once(_entries(connection, _version(connection, path), path), owner_of(path))
+        entries = list(_entries(connection, _version(connection, path), path))
         check_integrity(connection, path)
-        return readings
+        return entries
 
 
 def sound_entries(path: Path, owner: int) -> list[Entry]:

@@ -21,7 +21,6 @@ from icestake.engines.host import saved_data, system
 from icestake.engines.host.channel import Channel, Loop
 from icestake.engines.host.console import STDERR, log_fds
 from icestake.engines.host.control.server import ControlServer
-from icestake.engines.host.disk_full import with_room
 from icestake.engines.host.emulation import emulator_process
 from icestake.engines.host.emulation.stake_handle import Row
 from icestake.engines.host.forkserver.zygote import start_zygote
@@ -252,7 +251,8 @@ class Supervisor:
         ended_s = time.monotonic()
         while self._network and time.monotonic() - ended_s < _LINGER_S[bool(self.acks.held_back)]:
             self._serve(_POLL_S)
-        with_room(self.acks.dump_orphans)
+        for host in sorted(self.acks.lost_hosts()):
+            log.info("host %d is not heard at the end; this folder has a copy of its readings", host)
         self.health.finish()  # it measures the stakes, which are about to end
         for emulator in self._emulators:
             emulator.order("finish")
@@ -272,7 +272,7 @@ class Supervisor:
         if self._network:
             self._network.beat()
             timeout_s = min(timeout_s, self._network.beat_s)
-        self.loop.poll(min(timeout_s, _POLL_S))
+        self.loop.poll(0.0 if self.acks.is_busy else min(timeout_s, _POLL_S))
         self.sort_acks()
         if self.unposted:
             self._held.append((self.acks.secure(), self.unposted))

@@ -17,6 +17,7 @@ from icestake.engines.host.transport.packets import Kind
 from icestake.record.gathering import gather
 from icestake.record.reader import Record
 from icestake.record.torn import refuse_torn
+from icestake.record.writer import RecordWriter
 from icestake.stake.ledger.disk import Changes, Entry
 from icestake.stake.ports import Reading, address
 from icestake.storage import ack_log
@@ -239,3 +240,53 @@ def test_a_record_that_is_older_than_its_note_of_what_was_released_is_made_whole
     with life(share, 3) as (_, confirm):
         confirm()
     assert sorted(Record(share.out).table("acks")["t_s"].to_pylist()) == [ack.t_s for ack in earlier]
+
+
+def put_on_disks(folder, acks, unconfirmed=()):
+    for name, peer in (("s0", B), ("s1", A)):
+        with closing(SqliteDisk(disk_path(folder, name))) as disk:
+            disk.commit(Changes(enter=[Entry(peer, each.reading, each in unconfirmed) for each in acks]))
+
+
+def test_a_restart_gives_the_stakes_only_what_their_disks_lack_or_have_yet_to_confirm(share):
+    earlier = history(300)
+    with life(share, 1) as (acks, confirm):
+        acks.add(earlier)
+        confirm()
+    put_on_disks(share.out, earlier[:290], unconfirmed=earlier[:1])
+    with life(share, 2) as (_, confirm):
+        confirm()
+        assert RestoreQueue(share.out, 1).peek() == [ack.reading for ack in earlier[:1] + earlier[290:]]
+
+
+def test_readings_that_only_the_record_has_return_to_the_log_and_the_stakes(share):
+    readings = [ack.reading for ack in history(300)]
+    with life(share, 1) as (acks, confirm):
+        acks.add(history(300))
+        confirm()
+    shutil.rmtree(share.out / "mirror")
+    for number in (2, 3):
+        with life(share, number) as (acks, confirm):
+            assert not acks.is_whole
+            confirm()
+            assert acks.is_whole and RestoreQueue(share.out, 1).peek() == readings
+            assert [ack.reading for ack in acks._mirror.logged()] == readings
+    assert sum(map(len, Record(share.out).batches("acks"))) == 300
+
+
+@pytest.mark.parametrize("lacks", [None, "row", "reading"])
+def test_a_gap_of_unknown_origin_leaves_no_doubt_if_the_record_shows_what_it_held_and_the_disks_have_that(
+    share, tmp_path, lacks
+):
+    earlier = history(100)
+    start_run(share.scenario, run := tmp_path / "saved", {})
+    (run / "hosts").mkdir(exist_ok=True)
+    (run / "hosts" / "0.stakes.json").write_text('["s0", "s1"]')
+    put_on_disks(disk_folder(run), earlier[lacks == "reading" :])
+    with RecordWriter(run, "host0") as record:
+        for t_s, _, reading in earlier[lacks == "row" :]:
+            record.acknowledged(t_s, "s1", reading, share.ids)
+    (run / "disks" / "mirror").mkdir()
+    entries = b"".join(map(ack_log.encode, earlier[:90]))
+    (run / "disks" / "mirror" / f"0-1{ack_log.SUFFIX}").write_bytes(bytes(1000) + entries[1000:])
+    assert bool(gather([run]).doubts) == bool(lacks)

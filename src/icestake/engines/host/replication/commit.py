@@ -4,10 +4,9 @@ import json
 import math
 import sys
 import time
-from collections import defaultdict
 from collections.abc import Callable, Iterator, Sequence
 from contextlib import suppress
-from dataclasses import dataclass, field
+from functools import partial
 from itertools import chain
 from pathlib import Path
 
@@ -17,23 +16,20 @@ import pyarrow.compute as pc
 from icestake.engines.host.idempotency.index import KeyIndex, Meaning, meaning
 from icestake.engines.host.quarantine import set_aside_damaged
 from icestake.engines.host.recorder import Recorder
-from icestake.engines.host.replication.backfill import Backfill
 from icestake.engines.host.replication.catch_up import CatchUp
-from icestake.engines.host.replication.relogging import unlogged
+from icestake.engines.host.replication.reconcile import Reconciliation, Store
 from icestake.engines.host.replication.replica import Mirror, Name
-from icestake.engines.host.replication.restore_queue import clear_owed, owe
+from icestake.engines.host.replication.stores import StakeDisks, scan_record
 from icestake.engines.host.share import Share
 from icestake.engines.host.transport.network import Network
 from icestake.files import listed
 from icestake.record.reader import Record
-from icestake.record.tables import SCHEMAS
 from icestake.record.torn import torn_lists
 from icestake.record.writer import SAME_ROWS, RecordWriter, name_of
 from icestake.stake.ledger.disk import DERIVED_ID, reading_id
 from icestake.stake.ports import Reading
-from icestake.storage.ack_log import Ack, encode
-from icestake.storage.copies import LOGS, has_disks
-from icestake.storage.holdings import MIRRORED, dump_disks, not_in, read_holdings
+from icestake.storage.ack_log import Ack
+from icestake.storage.copies import LOGS
 from icestake.storage.salvage import named_owner, salvage
 from icestake.storage.sqlite import SUFFIX
 
@@ -43,26 +39,17 @@ _SAVE_EVERY_S = 1.0
 _RECENT_ROUNDS = 60  # a restart may acknowledge again what its last life did in this time, or in three saves
 
 
-@dataclass
-class _Backup:
-    owner: int
-    readings: dict[str, Reading] = field(default_factory=dict)
-
-    def __iter__(self) -> Iterator[Reading]:
-        return iter(self.readings.values())
-
-
 class Acknowledgements:
     def __init__(
         self, share: Share, earlier: Record, network: Network | None, disks: Path, send: Callable[..., None]
     ) -> None:
         """`earlier` is what this machine's earlier lives recorded. `send` takes an emulator's number and a message."""
-        self._share, self._disks, self._send = share, disks, send
+        self._share, self._disks, self._stakes = share, disks, StakeDisks(share, disks, send)
         self._ids = share.scenario.stakes.ids
         self._record = Recorder(share.out, f"host{share.index}", 1)
         self._is_dirty = False
         self._catch_up: CatchUp | None = None
-        self._unlogged: Iterator[list[Reading]] = iter(())
+        self._notes: list[Ack] = []  # of the gaps that the reconciliation in progress makes up for
         self._submitted: dict[Reading, bool] = {}  # in this life, and whether each is released
         self.on_submitted: Callable[[Reading, Meaning], None] = lambda *_: None  # when either end first acknowledges it
         self.on_copied: Callable[[list[tuple[str, Meaning]]], None] = lambda _: None  # from another machine
@@ -74,40 +61,46 @@ class Acknowledgements:
         self._rows = sum(map(len, earlier.batches("acks")))
         torn = torn_lists(share.out)  # it was restored from a copy made while it ran
         self._saved, rows = self._load_released()
-        if is_short := bool(was_damaged or torn or self._rows < rows):
+        if was_damaged or torn or self._rows < rows:
             self._saved = {}
             (share.out / RELEASED_FILE).unlink(missing_ok=True)
         self._recall(earlier, whole=bool(network) and not self._saved)
-        if not network and has_disks(disks):
-            self._record_disks(earlier, None if is_short else earlier.last_t_s)
-            self._commit()
+        self._mirror = network and Mirror(network, disks / LOGS, self._release, self._restore, dict(self._saved))
+        self._reconciliation = self._reconcile()
+        if network and self._mirror:
+            self._mirror.on_copy, self._mirror.on_loss = self._copied, self._make_up_for_gaps
+            self._catch_up = CatchUp(network, self._mirror.keepers() if share.is_rejoining else (), self._mirror.owes)
+        while not network and self.is_busy:
+            self._reconciliation.work()
+        self._commit()
         for part_list in torn:
             part_list.mark_redone()
         if not earlier.table("faults").num_rows:
             self._record_faults()
-        clear_owed(disks)
         self._saved_s = time.monotonic()
-        self._mirror = network and Mirror(network, disks / LOGS, self._release, self._restore, dict(self._saved))
-        self._backfill = None if network else Backfill(earlier, self._restore)
-        if network and self._mirror:
-            self._mirror.on_copy, self._mirror.on_loss = self._copied, self._log_again
-            self._catch_up = CatchUp(network, self._mirror.keepers() if share.is_rejoining else (), self._mirror.owes)
 
     @property
     def held_back(self) -> int:
         return self._mirror.held_back if self._mirror else 0
 
     @property
+    def is_busy(self) -> bool:
+        """Whether `work` has more to do at once. What other machines give back need not be logged again."""
+        return self._reconciliation.is_busy and not self._awaits_logs
+
+    @property
     def is_catching_up(self) -> bool:
         """Whether the readings of an earlier life may still be on their way back."""
+        return self._awaits_logs or self.is_busy
+
+    @property
+    def _awaits_logs(self) -> bool:
         return self._catch_up is not None and self._catch_up.is_worth_waiting_for
 
     @property
     def is_whole(self) -> bool:
         """Whether they are known to be back."""
-        if self._backfill:
-            return self._backfill.is_done
-        return not (self._catch_up and self._catch_up.awaited) and (not self._mirror or self._mirror.has_restored)
+        return self._reconciliation.is_done and not (self._catch_up and self._catch_up.awaited)
 
     def has_spread(self) -> bool:
         """Whether the copies that went with retired hosts have been made up."""
@@ -116,7 +109,7 @@ class Acknowledgements:
     def has_all_to_be_had(self, had_own_disk: bool) -> bool:
         """A host that kept its disk needs nothing of a machine that stays silent."""
         is_restored = bool(self._mirror and self._mirror.has_restored)
-        return self.is_whole or (had_own_disk and is_restored and not self.is_catching_up)
+        return self.is_whole or (had_own_disk and is_restored and not self._awaits_logs)
 
     def add(self, acks: Sequence[Ack]) -> None:
         acks = [ack for ack in acks if not ack.reading.key or self._is_news(ack)]
@@ -163,37 +156,29 @@ class Acknowledgements:
         return self._mirror.secured if self._mirror else 0
 
     def work(self) -> None:
-        if readings := next(self._unlogged, None):
-            self.guard(max(reading.t_s for reading in readings), readings)
+        if self.is_busy:
+            self._reconciliation.work()
         if self._mirror:
+            if self._notes and self._reconciliation.is_done:
+                self._mirror.add(self._notes)
+                self._notes = []
             self._mirror.work()
         if self._catch_up:
             self._catch_up.work()
-        if self._backfill:
-            self._backfill.work()
         self._commit()
         if time.monotonic() - self._saved_s >= _SAVE_EVERY_S:
             self._save_released()
         self._record.tidy()
 
-    def dump_orphans(self) -> None:
-        """Saves in the run what this machine keeps for machines that never came back, as their stakes' disks."""
-        if not (self._mirror and (lost := self._mirror.lost_hosts())):
-            return
-        backups: dict[int, _Backup] = {}
-        # A link between two machines may have been acknowledged on the one that survived.
-        for _, _, reading in self._mirror.logged():
-            for end in (reading.a, reading.b):
-                if self._host_of(end) in lost:
-                    backups.setdefault(end, _Backup(end)).readings[reading_id(reading)] = reading
-        if backups:
-            dump_disks(self._share.out / MIRRORED, f"host{self._share.index}", backups.values())
+    def lost_hosts(self) -> set[int]:
+        """Those that have not taken back the readings that this machine keeps for them."""
+        return self._mirror.lost_hosts() if self._mirror else set()
 
     def close(self) -> None:
         self._record.close()
         self._save_released()
         self._meanings.close()
-        clear_owed(self._disks)
+        self._stakes.close()
         if self._mirror:
             self._mirror.close()
 
@@ -240,23 +225,6 @@ class Acknowledgements:
                 for row in rows[share.host_of[rows] == share.index].tolist():
                     writer.fault(number, self._ids[row])
 
-    def _record_disks(self, earlier: Record, whole_until_s: float | None) -> None:
-        """A lone host has no log. If its record is lost or old, it acknowledged what is on both ends' disks."""
-        rows = read_holdings([self._share.out], self._ids, []).table
-        end_s = -math.inf if whole_until_s is None else whole_until_s + self._share.scenario.round_s
-        if not pc.any(pc.greater(rows["last_s"], end_s)).as_py():
-            return
-        at_b = rows.filter(pc.equal(rows["stake"], rows["b"]))
-        at_a = rows.filter(pc.equal(rows["stake"], rows["a"]))["reading"].combine_chunks()
-        at_both = at_b.filter(pc.is_in(at_b["reading"], at_a))
-        for batch in not_in(at_both, earlier.table("acks")).to_batches(10_000):
-            for row in batch.to_pylist():
-                fields = [row[name] for name in SCHEMAS["acks"].names[1:]]
-                self._record.ack(row["last_s"], *fields)
-                if not DERIVED_ID.fullmatch(row["reading"]):
-                    self._meanings.record(row["last_s"], row["reading"], meaning(row["a"], row["b"], row["range_m"]))
-        self._is_dirty = True
-
     def _is_news(self, ack: Ack) -> bool:
         is_news = ack.reading not in self._submitted
         self._submitted.setdefault(ack.reading, False)
@@ -279,39 +247,39 @@ class Acknowledgements:
                 self._record.acknowledged(t_s, name_of(stake, self._share.ids), reading, self._share.ids)
                 self._is_dirty, self._rows = True, self._rows + 1
 
-    def _log_again(self) -> None:
+    def _reconcile(self) -> Reconciliation:
+        disks, recorded = Store(self._stakes.scan, self._give_to_stakes), partial(scan_record, self._share.out)
+        if self._mirror:
+            return Reconciliation(Store(self._mirror.own_lots, self._log_again), disks, [recorded])
+        return Reconciliation(Store(recorded, self._record_again), disks)
+
+    def _log_again(self, acks: Sequence[Ack]) -> None:
+        self.guard(max(ack.t_s for ack in acks), [ack.reading for ack in acks])
+
+    def _record_again(self, acks: Sequence[Ack]) -> None:
+        """A stake that was killed before it had answered will acknowledge them too."""
+        self._release(acks)
+        self._recent.update(hash((reading_id(ack.reading), self._meaning(ack.reading))) for ack in acks)
+
+    def _make_up_for_gaps(self) -> None:
         """A submission that was not yet released is added again when its client repeats it."""
         assert self._mirror
         self._submitted = {reading: True for reading, is_released in self._submitted.items() if is_released}
-        self._unlogged = self._relog(self._mirror, self._mirror.notes_of_gaps())
-
-    def _relog(self, mirror: Mirror, notes: Sequence[Ack]) -> Iterator[list[Reading]]:
-        yield from unlogged(mirror.own_lots(), self._disks)
-        mirror.add(notes)
+        self._reconciliation, self._notes = self._reconcile(), self._mirror.notes_of_gaps()
 
     def _copied(self, acks: Sequence[Ack]) -> None:
         self.on_copied([(reading.key, self._meaning(reading)) for _, _, reading in acks if reading.key])
 
     def _restore(self, acks: Sequence[Ack]) -> None:
-        share, owed, rows = self._share, defaultdict(list), defaultdict(list)
         if self._catch_up:
             self._catch_up.moved()
-        for ack in acks:
-            if ack.reading.key:
-                self._meanings.learn(ack.t_s, ack.reading.key, self._meaning(ack.reading))
-            entry = encode(ack)
-            owed[ack.reading.a].append(entry)
-            owed[ack.reading.b].append(entry)
-        for end, own in owed.items():
-            if self._host_of(end) == share.index:
-                owe(self._disks, row := share.row_of[end], b"".join(own))
-                rows[share.owners[row]].append(row)
-        for emulator, due in rows.items():
-            self._send(emulator, "restore", due)
+        self._give_to_stakes(acks)
 
-    def _host_of(self, address: int) -> int | None:
-        row = self._share.row_of.get(address)
-        return None if row is None else int(self._share.host_of[row])
+    def _give_to_stakes(self, acks: Sequence[Ack]) -> None:
+        for t_s, _, reading in acks:
+            if reading.key:
+                self._meanings.learn(t_s, reading.key, self._meaning(reading))
+        self._stakes.add(acks)
 
     def _meaning(self, reading: Reading) -> Meaning:
         return meaning(name_of(reading.a, self._share.ids), name_of(reading.b, self._share.ids), reading.range_m)

@@ -203,7 +203,7 @@ class Mirror:
     def own_lots(self) -> Iterator[list[Ack]]:
         """What a replacement of this machine would be given."""
         own = [held for held in self._logs.values() if held.host == self._network.index]
-        return (acks for held in own for _, acks in held.pieces())
+        return (acks for held in own for _, acks in held.pieces(lot_bytes=_LOOK_BYTES))
 
     def close(self) -> None:
         try:
@@ -218,7 +218,7 @@ class Mirror:
             return
         try:
             for name, start in list(self._unrestored.items()):
-                for end, acks in self._logs[name].pieces(start):
+                for end, acks in self._logs[name].pieces(start, lot_bytes=_LOOK_BYTES):
                     self._restore(acks)
                     self._unrestored[name] = end
                 del self._unrestored[name]

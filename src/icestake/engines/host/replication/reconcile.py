@@ -1,0 +1,81 @@
+"""Acknowledged readings are a set that only grows, so every repair is a union.
+
+Its authority is a host's replicated log, or the record of a lone host, which has no log. The authority is given what
+only another store has, and the stakes' disks what they lack. It goes a lot at a time, since there may be a season's.
+"""
+
+import math
+import time
+from collections.abc import Callable, Iterable, Iterator, Sequence
+from itertools import compress
+from typing import NamedTuple
+
+import numpy as np
+
+from icestake.stake.ports import Reading
+from icestake.storage.ack_log import Ack
+
+_RETRY_S = 2.0
+
+Scan = Callable[[], Iterable[Sequence[Ack]]]
+
+
+class Store(NamedTuple):
+    scan: Scan
+    add: Callable[[Sequence[Ack]], None]
+
+
+def fingerprint(reading: Reading) -> int:
+    """The same from every store. The two ends of a submitted reading may give it different times and directions."""
+    a, b, t_s, range_m, key = reading[:5]
+    return hash((key, min(a, b), max(a, b), range_m) if key else (a, b, int(t_s), range_m))
+
+
+class Fingerprints:
+    """A set of them, in eight bytes each."""
+
+    def __init__(self, first: Iterable[int] = ()) -> None:
+        self._sorted = np.sort(np.fromiter(first, np.int64))
+
+    def lacks(self, some: Sequence[int]) -> list[bool]:
+        return (np.searchsorted(self._sorted, some) == np.searchsorted(self._sorted, some, "right")).tolist()
+
+    def add(self, some: Iterable[int]) -> None:
+        if ordered := sorted(some):
+            self._sorted = np.insert(self._sorted, np.searchsorted(self._sorted, ordered), ordered)
+
+
+class Reconciliation:
+    def __init__(self, authority: Store, disks: Store, others: Sequence[Scan] = ()) -> None:
+        """`disks.add` passes over what they hold. It may raise `OSError`, as on a full disk, and is tried again."""
+        self.is_done = False
+        self._disks, self._lots = disks, _union(authority, [*others, disks.scan])
+        self._lot: Sequence[Ack] | None = None
+        self._due_s = -math.inf
+
+    @property
+    def is_busy(self) -> bool:
+        return not self.is_done and time.monotonic() >= self._due_s
+
+    def work(self) -> None:
+        if self.is_busy:
+            self._lot = self._lot or next(self._lots, None)
+            self.is_done = self._lot is None
+            try:
+                self._disks.add(self._lot or ())
+                self._lot = None
+            except OSError:
+                self._due_s = time.monotonic() + _RETRY_S
+
+
+def _union(authority: Store, others: Sequence[Scan]) -> Iterator[list[Ack]]:
+    """Each reading once. The authority has it by then."""
+    known = Fingerprints()
+    for scan in (authority.scan, *others):
+        for acks in scan():
+            distinct = {fingerprint(ack.reading): ack for ack in acks}
+            are_new = known.lacks(list(distinct))
+            known.add(compress(distinct, are_new))
+            if (news := list(compress(distinct.values(), are_new))) and scan is not authority.scan:
+                authority.add(news)
+            yield news

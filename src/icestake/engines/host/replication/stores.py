@@ -1,0 +1,79 @@
+"""The stakes' disks and the record's `acks/`, as stores of acknowledged readings."""
+
+import math
+from collections import defaultdict
+from collections.abc import Callable, Iterator, Sequence
+from contextlib import suppress
+from itertools import compress
+from pathlib import Path
+
+from icestake.engines.host.replication.reconcile import Fingerprints, fingerprint
+from icestake.engines.host.replication.restore_queue import clear_owed, owe
+from icestake.engines.host.share import Share
+from icestake.errors import UserError
+from icestake.record.reader import Record
+from icestake.stake.ledger.disk import DERIVED_ID
+from icestake.stake.ports import Reading, address
+from icestake.storage.ack_log import Ack, encode
+from icestake.storage.salvage import entries_in
+
+_ROWS_AT_ONCE = 2000
+
+
+class StakeDisks:
+    def __init__(self, share: Share, folder: Path, send: Callable[..., None]) -> None:
+        """No stake may be running yet. `send` takes an emulator's number and a message."""
+        self._share, self._folder, self._send = share, folder, send
+        self._rows = dict(zip(share.scenario.addresses[share.rows].tolist(), share.rows.tolist(), strict=True))
+        held = (fingerprint(each) ^ owner for owner, readings in self._confirmed() for each in readings)
+        self._held = Fingerprints(held)  # or on its way
+        clear_owed(folder)
+
+    def scan(self) -> Iterator[list[Ack]]:
+        return ([Ack(each.last_s, each.b, each) for each in readings] for _, readings in self._confirmed())
+
+    def add(self, acks: Sequence[Ack]) -> None:
+        """Queues each reading for those of its ends that lack it. Raises `OSError` if there is no room."""
+        ends = {
+            fingerprint(ack.reading) ^ end: (end, ack) for ack in acks for end in ack.reading[:2] if end in self._rows
+        }
+        lacking = list(compress(ends, self._held.lacks(list(ends))))
+        owed, rows = defaultdict(list), defaultdict(list)
+        for end, ack in map(ends.__getitem__, lacking):
+            owed[self._rows[end]].append(encode(ack))
+        for row, entries in owed.items():
+            owe(self._folder, row, b"".join(entries))
+            rows[self._share.owners[row]].append(row)
+        self._held.add(lacking)
+        for emulator, due in rows.items():
+            self._send(emulator, "restore", due)
+
+    def close(self) -> None:
+        clear_owed(self._folder)
+
+    def _confirmed(self) -> Iterator[tuple[int, list[Reading]]]:
+        """A submission that is not confirmed may yet be refused."""
+        for owner, entries in entries_in(self._folder):
+            yield owner, [each.reading for each in entries if not (each.unconfirmed or each.is_copy(owner))]
+
+
+def scan_record(run: Path) -> Iterator[list[Ack]]:
+    """As far as it can be read."""
+    with suppress(UserError, OSError):
+        for rows in Record(run).batches("acks"):
+            for batch in rows.to_batches(_ROWS_AT_ONCE):
+                yield [_ack(*row) for row in zip(*(column.to_pylist() for column in batch.columns), strict=True)]
+
+
+def _ack(
+    t_s: float, stake: str, name: str, a: str, b: str, range_m: float, count: int, first_s: float, last_s: float
+) -> Ack:
+    """A record of 0.6.0 has no first and last times."""
+    ends = address(a), address(b)
+    if not DERIVED_ID.fullmatch(name):
+        reading = Reading(*ends, float(round(t_s)) if math.isnan(last_s) else last_s, range_m, name)
+    else:
+        read_s = float(name.split("-", 3)[3])
+        span = (0.0, 0.0) if math.isnan(last_s) else (read_s - first_s, last_s - read_s)
+        reading = Reading(*ends, read_s, range_m, "", count, *span)
+    return Ack(t_s, address(stake), reading)
