@@ -2,6 +2,7 @@
 
 import shutil
 import socket
+import time
 
 import pytest
 from click.testing import CliRunner
@@ -9,6 +10,7 @@ from click.testing import CliRunner
 from icestake.cli import main
 from icestake.engines.host import client
 from icestake.errors import UserError
+from icestake.field.status import describe, read_status
 from icestake.record.gathering import gather
 from tests.engines.host.support import LOOPBACK, PATIENCE_S, answer, eventually, fleet, held, line
 from tests.engines.test_retire import FOREVER_S, SPEEDUP, retire
@@ -66,3 +68,17 @@ def test_new_machines_take_the_places_of_a_dead_host_and_a_retired_one_and_the_o
         hosts.stop()
     shutil.rmtree(hosts.data[3])
     assert gather(hosts.runs[:2]).doubts == ["the disks of hosts 2, 3 are in none of these folders"]
+
+
+def test_status_names_hosts_whose_copies_are_on_too_few_machines_until_the_lost_one_is_back(tmp_path):
+    def short():
+        return read_status(hosts.runs)["short_of_copies"]
+
+    with fleet(tmp_path, write(tmp_path / "scenario", line(6), duration_s=FOREVER_S), 3, SPEEDUP) as hosts:
+        for index in range(3):
+            answer(hosts.runs[index], f"s{2 * index}", 200)
+        hosts.hosts[2].kill()
+        eventually(lambda: time.sleep(1) or short() == [0, 1])
+        assert "Host 0, 1 reached too few others" in describe(read_status(hosts.runs))
+        hosts.start(2)
+        eventually(lambda: time.sleep(1) or not short())

@@ -61,6 +61,7 @@ def read_status(runs: Sequence[Path]) -> Data:
         "behind_s": lag_s,
         "skipped_rounds": int(run.machines.totals.get("skipped_rounds", 0)),
         "missing_hosts": run.machines.missing,
+        "short_of_copies": _short_of_copies(run),
         "open_share": {"now": _mean(usable[rows]), "mean": mean_usable, "from_round": first_round},
         "silent": names[rows[silent[rows]]].tolist(),
         "unable": names[is_unable].tolist(),
@@ -89,6 +90,13 @@ def read_status(runs: Sequence[Path]) -> Data:
 def count_unable(runs: Sequence[Path]) -> int:
     """The stakes whose radios allow no reading at all, however often they are collected."""
     return int(np.isinf(_fills(open_run(runs, tables=("uncollected",)))).sum())
+
+
+def _short_of_copies(run: Run) -> list[int]:
+    """Of the hosts that still report."""
+    newest = {life.host: life for life in sorted(run.machines.lives)}
+    lately_s = max((life.counted_s for life in newest.values()), default=0.0)
+    return [host for host, life in newest.items() if life.is_short_of_copies and life.last_s >= lately_s]
 
 
 def _counted(run: Run, t_s: float) -> np.ndarray:
@@ -146,6 +154,9 @@ def describe(status: Data) -> str:
         lines.append(f"Hosts that were frozen or overloaded have skipped {skipped:,} rounds in all.")
     if missing := status["missing_hosts"]:
         lines.append(f"The stakes of {len(missing):,} other hosts are left out; give their folders too.")
+    if short := status["short_of_copies"]:
+        named = ", ".join(map(str, short[:_NAMED])) + f" and {len(short) - _NAMED:,} more" * (len(short) > _NAMED)
+        lines.append(f"Host {named} reached too few others lately: readings may not outlive a rack or two machines.")
     if unable := status["unable"]:
         lines.append(f"{len(unable):,} stakes {UNABLE}")
     if status["stakes"]:

@@ -40,6 +40,7 @@ class Life(NamedTuple):
     counted_s: float  # the counts are complete up to here
     skipped_rounds: int
     lost_wakes: int  # of single stakes that were slow or died
+    is_short_of_copies: bool = False  # it reached too few machines or racks, at its newest report
 
 
 class Site(NamedTuple):
@@ -129,4 +130,5 @@ def _life(report: dict[str, Any], end_s: float) -> Life:
     if last_s < end_s:
         counted_s -= (last_s - first_s) * _STALE_WALL_S / max(report.get("wall_s", 0.0), _STALE_WALL_S)
     lost_wakes = report.get("skipped_wakes", 0) + report.get("unexpected_deaths", 0)
-    return Life(report["host"], first_s, last_s, counted_s, report.get("skipped_rounds", 0), lost_wakes)
+    is_short = report.get("short_of_copies", False)
+    return Life(report["host"], first_s, last_s, counted_s, report.get("skipped_rounds", 0), lost_wakes, is_short)

@@ -41,6 +41,7 @@ class Health:
         self._cpu_before_s = 0.0
         self.pids: Sequence[int] = ()  # of the supervisor and the emulators
         self.zygote = 0
+        self.is_short_of_keepers = False
         self.address = share.hosts[share.index] if share.hosts else None
 
     def start(self, wait_s: float) -> None:
@@ -70,7 +71,11 @@ class Health:
             **{name: counts[name] for name in COUNTS},
         }
         if self.address:
-            report |= {"machine": self.address.name, "rack": self.address.rack}
+            report |= {
+                "machine": self.address.name,
+                "rack": self.address.rack,
+                "short_of_copies": self.is_short_of_keepers,
+            }
         self._background.begin(partial(self._write, report, [pid for usage in usages for pid in usage.pids]))
 
     def finish(self) -> None:

@@ -287,6 +287,7 @@ class Supervisor:
 
     def _write_health(self) -> None:
         self.health.counts["acks_held_back"] = self.acks.held_back
+        self.health.is_short_of_keepers = self.acks.is_short_of_keepers and not self._pace.is_over
         if self._network and not self._network.is_fenced:
             self.health.address = self._network.hosts[self._share.index]
         first_s, last_s = (

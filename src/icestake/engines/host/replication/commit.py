@@ -102,6 +102,10 @@ class Acknowledgements:
         """Whether they are known to be back."""
         return self._reconciliation.is_done and not (self._catch_up and self._catch_up.awaited)
 
+    @property
+    def is_short_of_keepers(self) -> bool:
+        return bool(self._mirror and self._mirror.is_short_of_keepers)
+
     def has_spread(self) -> bool:
         """Whether the copies that went with retired hosts have been made up."""
         return not self._mirror or self._mirror.has_spread()

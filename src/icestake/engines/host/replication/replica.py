@@ -132,6 +132,12 @@ class Mirror:
         """Whether the stakes have been given all that this machine kept of its own earlier lives."""
         return not self._unrestored
 
+    @property
+    def is_short_of_keepers(self) -> bool:
+        """Whether this host's copies have for some time outlived less than its hosts file allows."""
+        search = self._searches.get(self._network.index)
+        return bool(search and search.short_s is not None and self._clock() - search.short_s >= self._silent_s)
+
     def add(self, acks: Sequence[Ack]) -> None:
         self._own.append(b"".join(map(ack_log.encode, acks)))
 
