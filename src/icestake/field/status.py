@@ -18,6 +18,7 @@ from icestake.record.estimates import Estimates
 from icestake.record.promises.budget import WINDOW_S
 from icestake.record.run import Run, open_run
 from icestake.record.torn import refuse_torn
+from icestake.record.uncollected import LogFills
 
 MOST_STAKE_ROUNDS = 1_500_000  # that the mean share is taken over, though it always has `_LEAST_ROUNDS`
 _LEAST_ROUNDS, _MOST_ROUNDS = 2 * SILENT_ROUNDS, 1440
@@ -126,12 +127,8 @@ def _last_hour_bytes(run: Run, t_s: float) -> np.ndarray:
 
 def _fills(run: Run) -> np.ndarray:
     """NaN for a stake that has never said, and infinite for one that can take no readings."""
-    fill, newest_s = np.full((2, len(run.ids)), [[np.nan], [-np.inf]])
-    for rows in run.record.batches("uncollected"):
-        stakes, t_s = run.rows_of(rows["stake"]), rows["t_s"].to_numpy()
-        np.maximum.at(newest_s, stakes, t_s)
-        is_newest = t_s == newest_s[stakes]
-        fill[stakes[is_newest]] = rows["share"].to_numpy()[is_newest]
+    fill = LogFills(run.record).at()
+    run.refuse_strangers()
     return fill
 
 

@@ -38,6 +38,8 @@ from icestake.record.alarms import Standing, standing_alarms
 from icestake.record.estimates import Estimates
 from icestake.record.run import open_run
 from icestake.record.torn import refuse_torn
+from icestake.record.uncollected import LogFills
+from icestake.stake.ledger.records import FIRST_NOTICED
 from icestake.stake.ports import DAY_S
 from icestake.world.run_folder import SCENARIO_FOLDER, read_run
 
@@ -165,6 +167,10 @@ class Survey:
         """In ISO 8601, if the scenario has a `start`."""
         return (self.start + timedelta(seconds=round(t_s))).isoformat() if self.start else None
 
+    @cached_property
+    def log_fills(self) -> LogFills:
+        return LogFills(self.record)
+
     def at(self, t_s: float | None = None) -> "Moment":
         """By default the present: the end of the newest round on record, unless the clock has left that behind."""
         return next(self.moments([self.present_s if t_s is None else t_s]))
@@ -224,7 +230,8 @@ class Moment:
     def vanished(self) -> np.ndarray:
         survey = self.survey
         reported = reported_lost(self.stakes, self._alarms, survey.round_s, survey.range_m)
-        return reported | find_vanished(self.stakes, self.before, survey.links, self.t_s, survey.round_s, survey.log)
+        links, is_full = survey.links, survey.log_fills.at(self.t_s) >= FIRST_NOTICED
+        return reported | find_vanished(self.stakes, self.before, links, self.t_s, survey.round_s, survey.log, is_full)
 
     @property
     def usable(self) -> np.ndarray:

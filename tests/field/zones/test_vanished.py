@@ -49,6 +49,18 @@ def test_a_stake_that_takes_the_rows_of_its_log_has_not_vanished_though_they_giv
     assert np.flatnonzero(find_vanished(now, before, links, NOW_S, 60, log)).tolist() == gone
 
 
+@pytest.mark.parametrize(
+    ("wider_m", "stopped_s", "gone"),
+    [(9, np.inf, [INSIDE]), (0, np.inf, [INSIDE, OUTSIDE]), (9, 600, [INSIDE, OUTSIDE])],
+)
+def test_a_full_log_excuses_a_stake_that_runs_on_and_is_not_usable(wider_m, stopped_s, gone):
+    quiet, is_full = [(np.isin(ROWS, [INSIDE, OUTSIDE]), 600, np.inf)], ROWS == OUTSIDE
+    times_s = NOW_S, NOW_S - GRACE_ROUNDS * 60
+    now, before = (survey(t_s, quiet, np.where(is_full, stopped_s, np.inf)) for t_s in times_s)
+    now = replace(now, ellipses=now.ellipses + np.array([0, 0, wider_m, wider_m, 0]))
+    assert np.flatnonzero(find_vanished(now, before, LINKS, NOW_S, 60, None, is_full)).tolist() == gone
+
+
 def test_a_short_silence_and_one_that_has_ended_are_no_hazard():
     assert vanished((ROWS == 5, NOW_S - 400, np.inf), (ROWS == 200, 600, NOW_S - 10)) == []
 

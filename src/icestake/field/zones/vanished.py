@@ -24,13 +24,20 @@ _RADIUS = 0.4  # in radio ranges, like the strip beside a crevasse
 
 
 def find_vanished(
-    stakes: Estimates, before: Estimates, links: Histories, t_s: float, round_s: float, log: FieldReadings | None = None
+    stakes: Estimates,
+    before: Estimates,
+    links: Histories,
+    t_s: float,
+    round_s: float,
+    log: FieldReadings | None = None,
+    is_full: np.ndarray | None = None,
 ) -> np.ndarray:
     """A mask over `stakes`, which are carried to `t_s`. `before` is the survey `GRACE_ROUNDS` earlier.
 
     With a field `log`, a stake has evidence only as often as it has rows, so a neighbour must have rows since. A row
     that it acknowledged shows that it was heard, even if its few links gave no position.
     A storm silences a whole patch, whose stakes go on running. A stake that stops running is never excused by it.
+    A link gets few readings if either end `is_full`, or nearly. That excuses a stake whose ground is closed anyway.
     """
     stop_s, before_s = _quiet_s(round_s), t_s - GRACE_ROUNDS * round_s
     ranged_s, gap_s = (np.inf, 0.0) if log is None else _pace(log, before_s, len(stakes.names))
@@ -51,6 +58,9 @@ def find_vanished(
         storm[own[together & storm[peer]]] = True
     unheard_since = t_s - stakes.age_s <= heard_s[stakes.stake] + stop_s
     stopped = stakes.t_s < stakes.t_s.max(initial=0) - stop_s - GRACE_ROUNDS * round_s
+    if is_full is not None:
+        is_rationed = np.bincount(own, is_full[own] | is_full[peer], len(heard_s)) > 0
+        unheard_since &= stakes.usable | ~is_rationed[stakes.stake]
     return stopped | (((outlived > 0) & ~storm)[stakes.stake] & unheard_since)
 
 
