@@ -88,7 +88,7 @@ def dump_disks(run: Path, name: str, disks: Iterable[Contents | Path]) -> None:
     )
     with parquet.writing(next(path for path in paths if not path.exists()), _DUMP) as writer:
         for batch in _batches(list(disks)):
-            writer.write_table(_disk_rows(batch))
+            writer.write_table(pa.concat_tables(_disk_rows([disk]) for disk in batch))  # as tuples they are large
 
 
 def read_holdings(

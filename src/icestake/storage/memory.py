@@ -25,9 +25,9 @@ class MemoryDisk:
         self.set_aside()
 
     def set_aside(self) -> None:
-        # For each peer, sorted rows of measured readings. Half a second on the time says that the peer asked.
-        self._links: dict[int, array[float]] = {}
-        self._others: dict[int, dict[Reading, Entry]] = {}  # submitted readings and copies
+        # By peer and link, sorted rows of measured readings. Half a second on the time says that the higher end asked.
+        self._links: dict[int, dict[tuple[int, int], array[float]]] = {}
+        self._others: dict[int, dict[Reading, Entry]] = {}  # submitted readings
         self._submitted: dict[str, Reading] = {}
         self._evidence_s: float | None = None
         self._memo = b""
@@ -37,7 +37,7 @@ class MemoryDisk:
         """The disk as it is now, untouched by later commits."""
         twin = MemoryDisk.__new__(MemoryDisk)
         twin.owner, twin._evidence_s, twin._memo = self.owner, self._evidence_s, self._memo
-        twin._links = {peer: rows[:] for peer, rows in self._links.items()}
+        twin._links = {peer: {ends: rows[:] for ends, rows in log.items()} for peer, log in self._links.items()}
         twin._others = {peer: dict(entries) for peer, entries in self._others.items()}
         twin._submitted, twin._slots = dict(self._submitted), dict(self._slots)
         return twin
@@ -59,10 +59,10 @@ class MemoryDisk:
 
     def log(self, peer: int, first_s: int = ALL_TIME_S[0], last_s: int = ALL_TIME_S[1]) -> list[Entry]:
         found = []
-        if (rows := self._links.get(peer)) and rows[-_ROW] >= first_s:
+        for ends, rows in self._links.get(peer, {}).items():
             for at in range(_place(rows, first_s), _place(rows, last_s + 1), _ROW):
                 (t_s, half), rest = divmod(rows[at], 1.0), int(rows[at + 2])
-                a, b = (peer, self.owner) if half else (self.owner, peer)
+                a, b = ends[::-1] if half else ends
                 count, lead_s, lag_s = rest >> _COUNT_AT & 0xFFFF, rest >> _LEAD_AT & 0x1FFFF, rest >> _LAG_AT
                 reading = Reading(a, b, t_s, rows[at + 1], "", count, float(lead_s), float(lag_s))
                 found.append(Entry(peer, reading, bool(rest & _UNCONFIRMED), bool(rest & _COLLECTED)))
@@ -95,12 +95,13 @@ class MemoryDisk:
 
     def _enter(self, entry: Entry) -> None:
         peer, reading, unconfirmed, collected = entry
-        if (is_copy := entry.is_copy(self.owner)) or reading.key:
+        if reading.key:
             self._others.setdefault(peer, {})[reading] = entry
-            if not is_copy:
+            if not entry.is_copy(self.owner):
                 self._submitted[reading.key] = reading
             return
-        rows, stamp = self._links.setdefault(peer, array("d")), reading.t_s + 0.5 * (reading.a == peer)
+        ends, stamp = _name(reading)
+        rows = self._links.setdefault(peer, {}).setdefault(ends, array("d"))
         rest = reading.count << _COUNT_AT | int(reading.lead_s) << _LEAD_AT | int(reading.lag_s) << _LAG_AT
         at = _place(rows, stamp)
         rows[at : at + _ROW * (at < len(rows) and rows[at] == stamp)] = array(
@@ -111,23 +112,32 @@ class MemoryDisk:
         if self._others.get(entry.peer, {}).pop(entry.reading, None):
             if not entry.is_copy(self.owner):
                 self._submitted.pop(entry.reading.key, None)
-        elif (at := self._row_of(entry)) is not None:
-            del self._links[entry.peer][at : at + _ROW]
+        elif found := self._row_of(entry):
+            rows, at = found
+            del rows[at : at + _ROW]
+            if not rows:
+                del self._links[entry.peer][_name(entry.reading)[0]]
 
     def _mark(self, entry: Entry, on: int, off: int) -> None:
         if held := self._others.get(entry.peer, {}).get(entry.reading):
             marked = held._replace(unconfirmed=held.unconfirmed and not off, collected=held.collected or bool(on))
             self._others[entry.peer][entry.reading] = marked
-        elif (at := self._row_of(entry)) is not None:
-            rows = self._links[entry.peer]
+        elif found := self._row_of(entry):
+            rows, at = found
             rows[at + 2] = int(rows[at + 2]) & ~off | on
 
-    def _row_of(self, entry: Entry) -> int | None:
-        rows, stamp = self._links.get(entry.peer), entry.reading.t_s + 0.5 * (entry.reading.a == entry.peer)
-        is_row = rows and not (entry.reading.key or entry.is_copy(self.owner))
-        if rows and is_row and (at := _place(rows, stamp)) < len(rows) and rows[at] == stamp:
-            return at
+    def _row_of(self, entry: Entry) -> "tuple[array[float], int] | None":
+        ends, stamp = _name(entry.reading)
+        rows = self._links.get(entry.peer, {}).get(ends)
+        if rows and not entry.reading.key and (at := _place(rows, stamp)) < len(rows) and rows[at] == stamp:
+            return rows, at
         return None
+
+
+def _name(reading: Reading) -> tuple[tuple[int, int], float]:
+    """A measured reading's link, lower end first, and the stamp of its row."""
+    a, b, t_s = reading[:3]
+    return ((b, a), t_s + 0.5) if a > b else ((a, b), t_s)
 
 
 def _place(rows: "array[float]", stamp: float) -> int:

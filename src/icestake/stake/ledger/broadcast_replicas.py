@@ -7,6 +7,8 @@ earshot. Whenever a neighbour restarts, they are said again. They count against 
 
 import math
 import zlib
+from array import array
+from bisect import bisect_left, insort
 from collections.abc import Iterable
 from dataclasses import dataclass
 
@@ -35,19 +37,19 @@ class _Unsaid:
 
 
 class Spares:
-    """On the disk they are the log whose peer is the stake itself. Methods that write may raise `DiskError`."""
+    """On the disk they are the log whose peer is the stake itself. Its methods may raise `DiskError`."""
 
     def __init__(self, own_address: int, disk: Disk, senders: Senders, means: Means, round_s: float) -> None:
         self.due_s = math.inf  # from then on there is something to say
         self._own, self._disk, self._senders, self._means, self._round_s = own_address, disk, senders, means, round_s
-        self._held: dict[tuple, Reading] = {}  # by all that identifies it on the disk
+        self._times_s: dict[tuple[int, int, str], array[float]] = {}  # of those held, in order, by ends and key
         self._held_bytes = 0.0
         self._unsaid: dict[_Ends, _Unsaid] = {}  # in the order of saying
         self._note(entry.reading for entry in disk.log(own_address))
 
     @property
     def entries(self) -> list[Entry]:
-        return [Entry(self._own, reading) for reading in self._held.values()]
+        return self._disk.log(self._own) if self._times_s else []
 
     def spread(self, readings: list[Reading], now_s: float) -> None:
         """Takes the log of a peer that is out of reach."""
@@ -73,14 +75,17 @@ class Spares:
 
     def say_again(self, now_s: float) -> None:
         """A neighbour may have lost its spares, and those that still have them may be next."""
-        self._plan(self._held.values(), RELAYS_AGAIN, SAYINGS, now_s + YIELD_ROUNDS * self._round_s)
+        held = (entry.reading for entry in self.entries)
+        self._plan(held, RELAYS_AGAIN, SAYINGS, now_s + YIELD_ROUNDS * self._round_s)
 
     def drop(self, entries: list[Entry]) -> None:
         """These are collected."""
         if entries:
             self._disk.commit(Changes(drop=entries))
         for _, reading, _, _ in entries:
-            del self._held[log_order(reading)]
+            (times_s := self._times_s[_series(reading)]).remove(reading.t_s)
+            if not times_s:
+                del self._times_s[_series(reading)]
             self._held_bytes -= rough_bytes(reading)
             self._count(_ends(reading), [reading], SAYINGS)
 
@@ -109,15 +114,19 @@ class Spares:
         return section
 
     def _store(self, readings: Iterable[Reading]) -> list[Reading]:
-        new = list({name: each for each in readings if (name := log_order(each)) not in self._held}.values())
+        new = list({log_order(each): each for each in readings if not self._holds(each)}.values())
         if new:
             self._disk.commit(Changes(enter=[Entry(self._own, reading) for reading in new]))
             self._note(new)
         return new
 
+    def _holds(self, reading: Reading) -> bool:
+        times_s = self._times_s.get(_series(reading), ())
+        return (at := bisect_left(times_s, reading.t_s)) < len(times_s) and times_s[at] == reading.t_s
+
     def _note(self, readings: Iterable[Reading]) -> None:
         for reading in readings:
-            self._held[log_order(reading)] = reading
+            insort(self._times_s.setdefault(_series(reading), array("d")), reading.t_s)
             self._held_bytes += rough_bytes(reading)
 
     def _plan(self, readings: Iterable[Reading], relays: int, times: int, from_s: float) -> None:
@@ -152,6 +161,10 @@ class Spares:
 
     def _is_near(self, ends: _Ends) -> bool:
         return any(end == self._own or end in self._senders.lives for end in ends)
+
+
+def _series(reading: Reading) -> tuple[int, int, str]:
+    return reading.a, reading.b, reading.key
 
 
 def _ends(reading: Reading) -> _Ends:
