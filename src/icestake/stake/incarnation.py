@@ -295,6 +295,8 @@ class Incarnation:
     def _unheard(self) -> bool:
         """In a crowd most stakes are nobody's peer. They listen, and leave the air to the backbone."""
         neighbours = self.neighbours
+        if self.ledger.load.keeps_quiet and self.ledger.load.hushed:
+            return True
         if not neighbours.crowded or self.anchors.station.fitted:
             return False
         if self.ledger.load.hushed and neighbours.listens:

@@ -64,7 +64,7 @@ class Reception:
         peers, absent_s = neighbours.peers, now_s - neighbours.absent_s
         self._stride.note(neighbours.round, now_s)
         for message in messages:
-            sender, boot, t_s, altitude, body, has_gps, _, _, spacing, _ = message
+            sender, boot, t_s, altitude, body, has_gps, _, _, spacing, serial = message
             for_ledger = body[2 : 2 + body[1]] if len(body) > 1 and body[0] == wire.LEDGER else b""
             is_new_life, peer = hear(sender, for_ledger, t_s, boot), peers.get(sender)
             stamp = self._ledger.senders.stamp_of(sender) if is_new_life or peer is None else b""
@@ -83,6 +83,7 @@ class Reception:
                 peer.has_gps, peer.spacing = has_gps or peer.has_gps, spacing or peer.spacing
                 neighbours.rank_peers()
             peer.heard_s = neighbours.heard_s = now_s
+            self._ledger.load.delivery.hear(sender, boot, serial)
             bodies.append((peer, body, t_s))
 
     def read(self, now_s: float) -> None:
@@ -121,6 +122,7 @@ class Reception:
                 return None
             if ousted:
                 self._forget(ousted)
+                self._ledger.load.delivery.forget(ousted.address)
         elif is_reborn:
             self._displacement.meet(peer, now_s)
             self._censor.greet()

@@ -9,6 +9,7 @@ from icestake.stake.ledger.disk import Disk, reading_id
 from icestake.stake.ledger.ledger import Ledger
 from icestake.stake.ports import RadioSheet, Reading, address
 from icestake.stake.radio.budget import Budget
+from icestake.stake.radio.wire import SERIALS
 from icestake.storage.memory import MemoryDisk
 
 FRAME_BYTES = 21  # the radio's overhead and a frame's header
@@ -35,6 +36,7 @@ class Node:
         self.clock_error_s = rng.uniform(-2, 2)
         self.silent = False
         self.stalled_until = 0  # it does not wake before this round
+        self.boots = 0
         self.notes: list[str] = []
 
     def boot(self, t_s: float, room: int, trip_s: float) -> None:
@@ -44,7 +46,9 @@ class Node:
         self.budget = Budget(RadioSheet(), ROUND_S, t_s + self.clock_error_s)
         self.inbox: list[tuple[float, int, bytes]] = []
         self.fresh: Counter[str] = Counter()  # in this life
-        self.quiet_rounds = 0
+        self.serials: list[tuple[float, int, int, int]] = []  # of frames on their way: arrival, sender, boot, serial
+        self.quiet_rounds = self.serial = 0
+        self.boots += 1
 
     def held(self, peer: "Node | None" = None) -> list[Reading]:
         peers = [peer.address] if peer else self.disk.peers()
@@ -112,6 +116,10 @@ class Net:
         for arrived_s, sender, section in sorted(node.inbox):
             if arrived_s <= t_s and not node.silent:
                 ledger.hear(sender, section, arrived_s + node.clock_error_s)
+        for arrived_s, *header in sorted(node.serials):
+            if arrived_s <= t_s and not node.silent:
+                ledger.load.delivery.hear(*header)
+        node.serials = [frame for frame in node.serials if frame[0] > t_s]
         node.inbox = [frame for frame in node.inbox if frame[0] > t_s]
         self._sync(node, t_s)
         for peer in self.rng.sample(node.neighbours, min(exchanges, len(node.neighbours))):
@@ -154,12 +162,13 @@ class Net:
         return not (sender.silent or receiver.silent) and self.rng.random() >= self.loss
 
     def _broadcast(self, sender: Node, t_s: float, section: bytes) -> None:
+        sender.serial = (sender.serial + 1) % SERIALS
         for receiver in sender.neighbours:
             if self._passes(sender, receiver):
                 for _ in range(1 + (self.rng.random() < 0.05)):
-                    receiver.inbox.append(
-                        (t_s + 0.5 + self.rng.uniform(0, self.jitter_s + self.late_s), sender.address, section)
-                    )
+                    arrived_s = t_s + 0.5 + self.rng.uniform(0, self.jitter_s + self.late_s)
+                    receiver.inbox.append((arrived_s, sender.address, section))
+                    receiver.serials.append((arrived_s, sender.address, sender.boots, sender.serial))
 
 
 class Mishaps:

@@ -92,7 +92,6 @@ def test_an_offer_that_an_earlier_life_refused_is_not_stored_when_its_duplicate_
     assert not (asker.disk.find("tape") or peer.disk.find("tape"))
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the limit comes from the data sheet's loss, 30%")
 def test_a_stake_whose_link_always_loses_70_percent_takes_no_more_than_it_can_give_back():
     net = Net([(0, 1)], loss=0.7)
     asker, peer = net.nodes

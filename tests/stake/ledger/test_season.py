@@ -1,12 +1,17 @@
 """Over a season: collections lift the debt, no flood overfills a stake, and a lone copy gets a second."""
 
 from contextlib import suppress
+from itertools import takewhile
+from types import SimpleNamespace
 
 import pytest
 
 from icestake.errors import CollectFirstError, LaterError
+from icestake.stake.ledger.ledger import Ledger
 from icestake.stake.ledger.senders import CLOSED
-from icestake.stake.ports import DAY_S
+from icestake.stake.ports import DAY_S, Reading, address
+from icestake.stake.schedule.ration import Ration
+from icestake.storage.memory import MemoryDisk
 from icestake.storage.sqlite import SqliteDisk, disk_path
 from tests.stake.ledger.net import ROUND_S, Net
 from tests.stake.ledger.test_ledger import PAIR, TRIANGLE, submit, with_history
@@ -182,3 +187,15 @@ def test_a_storm_of_two_days_brings_no_copies():
             node.silent = silent
         net.run(2 * DAY_ROUNDS if silent else 200)
     assert [len(node.held()) for node in net.nodes] == [20] * 3
+
+
+@pytest.mark.parametrize(("days", "leaves_days_out"), [(8, True), (28, False), (33, True)])
+def test_room_that_lasts_to_the_monthly_collection_is_spent_on_daily_readings(days, leaves_days_out):
+    """The log is 85% full after so many days, with a dozen links."""
+    ledger, now_s, peers = Ledger(address("own"), MemoryDisk("own"), 60.0, 0.0), days * DAY_S, range(1, 13)
+    for peer in peers:
+        ledger.hear(peer, b"", now_s)
+    ledger.sync(now_s)
+    for t_s in takewhile(lambda _: ledger.load.fill < 0.85, range(0, 10**6, 3001)):
+        ledger.restore([Reading(address("own"), peer, float(t_s), 40.0) for peer in peers])
+    assert (Ration(None, ledger).gap_s(SimpleNamespace(address=1)) > DAY_S) == leaves_days_out

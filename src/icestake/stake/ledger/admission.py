@@ -141,7 +141,7 @@ class Admission:
         if self._load.obstacle:  # until it is refilled, the key may be on its way back
             kind = UserError if now_s >= self._refilled_s else LaterError
             raise kind(f"reading {reading.key!r} was not taken: this stake {self._load.obstacle}")
-        is_too_large = LOG_BYTES + rough_bytes(reading) > CLOSED * self._load.lasting_limit_bytes
+        is_too_large = LOG_BYTES + rough_bytes(reading) > CLOSED * self._load.rated_limit_bytes
         if is_too_large or not self._means.carries(reading):
             raise UserError(f"reading {reading.key!r} was not taken: this radio could not protect so long a key")
         # Until it is refilled, the other end may have this very reading to give back.

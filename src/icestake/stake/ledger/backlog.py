@@ -13,6 +13,7 @@ from icestake.stake.ledger.capacity import (
     REFILL_ROUNDS,
     Means,
 )
+from icestake.stake.ledger.delivery import Delivery
 from icestake.stake.ledger.log import LOG_BYTES, Log, refill_bytes
 from icestake.stake.ledger.pending import STALLED_SNUBS, STALLED_TRIES, Outbox
 from icestake.stake.ledger.senders import Senders
@@ -43,6 +44,7 @@ class Load:
     """Everything here is as of the last `review`."""
 
     def __init__(self, own_address: int, means: Means, senders: Senders, round_s: float, now_s: float) -> None:
+        self.delivery = Delivery(means.loss)
         self.fill = 0.0  # the debt as a share of the limit
         self.rises_s = math.inf  # when the limit next does
         self.pressed = False  # refills need all the stake's bytes
@@ -54,14 +56,18 @@ class Load:
         self.needs_air = False  # the map must wait
         self.is_hub = False  # it needs a backbone stake's share of that air
         self.refillers = 0  # on a slow channel: the stakes in earshot that are pressed, if this one is
+        self.keeps_quiet = False  # it can take no readings, and leaves the air to those that stakes took before
+        self.uncollected_s = 0.0  # the age of its oldest uncollected reading
         self.notice = b""
         self.is_counting = means.is_cramped  # its limit is not known yet
         self._counted_s = now_s + COUNTING_ROUNDS * round_s
         self._own, self._means, self._senders, self._round_s = own_address, means, senders, round_s
         self._hush_s = HUSH_ROUNDS * (1 + own_address % 16 / 16) * round_s  # or all the full buckets would go at once
         self._booted_s, self._began_empty, self._turn_rounds = -math.inf, False, QUEUE_TURN
+        self._links = 0  # that have a log
         self._warned = self._own_bytes = self._hub_bytes = 0.0
         self._take_census()
+        self.rated_limit_bytes = self._own_bytes  # on links that are as good as the data sheet
         self.limit_bytes = self.lasting_limit_bytes = self._own_bytes  # now, and after the first hour
 
     def note_boot(self, now_s: float, empty: bool) -> None:
@@ -71,7 +77,9 @@ class Load:
         """Returns any notes for the log."""
         if len(self._senders.lives) != self.census:
             self._take_census()
-        self.lasting_limit_bytes = self._hub_bytes if len(book.tallies) > CROWD else self._own_bytes
+        self._links, self.uncollected_s = len(book.tallies), max(now_s - book.oldest_s, 0.0)
+        self.rated_limit_bytes = self._hub_bytes if len(book.tallies) > CROWD else self._own_bytes
+        self.lasting_limit_bytes = self.rated_limit_bytes * self._delivered_share(book)
         share, self.rises_s = 1.0, math.inf
         if now_s < FIRST_HOUR_S:
             share, self.rises_s = FIRST_HOUR_SHARE, FIRST_HOUR_S
@@ -82,6 +90,7 @@ class Load:
         self.is_counting &= now_s < self._counted_s
         if self.is_counting:
             self.rises_s = min(self.rises_s, self._counted_s)
+        self.keeps_quiet = self.obstacle == TOO_CROWDED and not self.is_counting
         self.limit_bytes = self.lasting_limit_bytes * share
         self.fill = max(book.debt_bytes / max(self.limit_bytes, 1.0), bool(self.obstacle))
         is_stretched = self.jammed or len(book.tallies) > CROWD or self._means.last_tries_rounds > STRETCHED_ROUNDS / 2
@@ -99,12 +108,14 @@ class Load:
         self.saving |= self.late or hushed
         self.is_hub = self.late or (hushed and len(book.tallies) > CROWD) or (self.pressed and self._takes_turns)
         if self._takes_turns:
-            is_refill = self.late or hushed
+            is_refill = (self.late or hushed) and not self.has_air_for_all
             self._turn_rounds = (TAKER_TURN if self._is_taker(now_s) else GIVER_TURN) if is_refill else QUEUE_TURN
         self.refillers = 0
-        if self.pressed and self._takes_turns and self.census <= CROWD:  # more would go unheard, and overfill the air
+        if self.obstacle == TOO_CROWDED and self.has_air_for_all:
+            self.refillers = 1 + self._links
+        elif self.pressed and self._takes_turns and self.census <= CROWD:  # more would go unheard, and fill the air
             self.refillers = 1 + self._senders.refillers(now_s - REFILLER_ROUNDS * self._round_s)
-        self.needs_air = self.saving or (self.jammed and bool(outbox.links))
+        self.needs_air = self.saving or self.keeps_quiet or (self.jammed and bool(outbox.links))
         self.notice = wire.pack_notice(self.fill, self.pressed and is_stretched)
         level = 1.0 if self.fill >= 1.0 else wire.FIRST_NOTICED * (self.fill >= wire.FIRST_NOTICED)
         if level > self._warned:
@@ -128,12 +139,26 @@ class Load:
 
     @property
     def has_air_for_all(self) -> bool:
-        """Whether it was for so few stakes, all speaking freely, that it took its readings."""
-        return self._means.is_cramped and self.obstacle != TOO_CROWDED
+        """Whether it was for so few stakes, all speaking freely, that it took its readings.
+
+        A crowd that was planted later keeps quiet, so only the stakes that it has logs with count.
+        """
+        if self.obstacle == TOO_CROWDED:
+            return self._links > 0 and self._means.gets_through(self._links, self._round_s)
+        return self._means.is_cramped
 
     @property
     def _takes_turns(self) -> bool:
-        return self._means.is_slow and self.jammed and self.saving and not self.has_air_for_all
+        """Even two that wake together would jam each other. Among few, one that has nothing yet asks in any round."""
+        return self._means.is_slow and self.saving and (self._links > 0 or not self.has_air_for_all)
+
+    def _delivered_share(self, book: Log) -> float:
+        """Of the rated limit: the harmonic mean of the links' shares, weighted by what each is owed."""
+        if not (self.delivery.is_poor and book.debt_bytes):
+            return self.delivery.common_share
+        debts = book.debts()
+        dearer_bytes = sum(size / self.delivery.share_of(peer) for peer, size in debts.items())
+        return sum(debts.values()) / dearer_bytes if dearer_bytes else 1.0
 
     def _is_taker(self, now_s: float) -> bool:
         """Whether it has restarted, and others are likelier to hold what it lacks than to lack what it holds."""
@@ -175,5 +200,5 @@ class Load:
         self.obstacle = TOO_SCARCE if most_bytes < LOG_BYTES + SINGLE_BYTES else ""  # why it can take no reading at all
         if not means.gets_through(self.census, self._round_s):
             self.obstacle = TOO_CROWDED
-        is_crowd = self.census > CROWD or self._hub_bytes < limit(0, (), self._round_s)  # few can fill a slow channel
+        is_crowd = self.census > CROWD or self._hub_bytes < limit(0, (), self._round_s) or means.is_slow
         self.jammed = is_crowd and self._means.shared_bps > 0  # it is in a crowd whose frames collide

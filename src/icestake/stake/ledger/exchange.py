@@ -63,7 +63,7 @@ class Exchange:
         self._unsure_before_s, self._unreported = unsure_s, Unreported(disk, round_s)
         self._booted_s, self._unfinished = unsure_s - round_s, Unfinished(disk, round_s)
         self._refused = cursor.names_in(disk.slot(_REFUSED_SLOT))  # my submissions that a peer's backup may hold
-        self._slots: dict[str, bytes] = {}  # for the next commit
+        self.slots: dict[str, bytes] = {}  # for the next commit
         self._acked_early: set[Reading] = set()
         self._withheld: set[Reading] = set()  # from the estimator, as their acknowledgement went with a failed commit
         self._waiting = Synced([], [reading for reading in book.submitted() if reading in self._unreported], [])
@@ -189,7 +189,7 @@ class Exchange:
         has_acks = self.is_stuck or (result.acks and self.book.is_due)
         slots = [self._unreported.slot(result.acks, now_s)] if has_acks else []
         try:
-            changes = self.book.commit(evidence_s, [*slots, *self._slots.items()])
+            changes = self.book.commit(evidence_s, [*slots, *self.slots.items()])
         except DiskError:
             # By the time that this commit is made, their askers may have lost them. Those will offer them again.
             self._withheld.update(each for each in result.acks if not each.key and each in result.fresh)
@@ -198,7 +198,7 @@ class Exchange:
             self.is_stuck, self._answers = True, []
             raise
         if changes:
-            self._slots = {}
+            self.slots = {}
             for entry in (*changes.drop, *(each for each in changes.confirmed if each.reading.key)):
                 if link := self.outbox.links.get(entry.peer):
                     self.outbox.withdraw(link, [entry.reading])
@@ -445,7 +445,7 @@ class Exchange:
         self.book.drop(entry)
         if is_mine and reading.key and self._admission.note_absence(reading):
             self._refused = [*self._refused, cursor.name_of(reading)][-_MOST_REFUSED:]
-            self._slots[_REFUSED_SLOT] = b"".join(self._refused)
+            self.slots[_REFUSED_SLOT] = b"".join(self._refused)
         if is_mine and not (reading.key and cargo is Cargo.REOFFER):
             self._admission.note_refusal(reading, reply, now_s)
 

@@ -10,7 +10,7 @@ from collections.abc import Callable, Iterable, Sequence
 from typing import TypeVar
 
 from icestake.errors import UserError
-from icestake.stake.ledger import packing
+from icestake.stake.ledger import delivery, packing
 from icestake.stake.ledger import records as wire
 from icestake.stake.ledger.admission import Admission
 from icestake.stake.ledger.backlog import Load
@@ -67,6 +67,7 @@ class Ledger:
         self._result = Synced([], [], [])
         self._lone: Sequence[Reading] = ()
         self._failing = False
+        self._saved_delivery = b""
         self._taken = True  # something may be waiting for a commit
         self._fresh_from_s = self._unsure_before_s = self._composed_s = -math.inf
         self._stamp, self._announcements, self._composed = b"", 0, 0
@@ -442,6 +443,8 @@ class Ledger:
 
     def _commit(self, exchange: Exchange) -> None:
         is_write, late = exchange.book.is_due, {entry.peer for entry in exchange.book.waiting if exchange.is_stuck}
+        if is_write and (state := self.load.delivery.state()) != self._saved_delivery:
+            exchange.slots[delivery.SLOT] = self._saved_delivery = state
         fresh, acks, notes = exchange.commit(self._now_s, self.evidence_s)
         self._result.fresh.extend(reading for reading in fresh if reading.last_s >= self._fresh_from_s)
         if self._failing and is_write:
@@ -457,6 +460,8 @@ class Ledger:
         """Acts on the exchange. If the disk fails, nothing that waited for it is acknowledged, and None is returned."""
         try:
             if self._exchange is None:
+                self._saved_delivery = self._disk.slot(delivery.SLOT)
+                self.load.delivery.resume(self._saved_delivery)
                 spares = Spares(self._own, self._disk, self.senders, self.means, self._round_s)
                 parts = self.means, self.admission, self.copies, spares
                 self._exchange = Exchange(self._own, self._disk, self._round_s, *parts, self._unsure_before_s)

@@ -1,5 +1,6 @@
 """A stake's logs: what is on its disk, what waits for the next commit, and what it would cost to give back."""
 
+import math
 from collections.abc import Iterable, Sequence
 from dataclasses import dataclass
 
@@ -28,6 +29,7 @@ class Tally:
 
     size_bytes: float = 0.0  # on air
     guessed_bytes: float = 0.0  # the part of that which is not counted yet
+    oldest_s: float = math.inf
     newest_s: float = 0.0  # of any reading that the peer is known to have had
 
 
@@ -44,6 +46,7 @@ class Log:
         self.unkept: frozenset[int] = frozenset()  # those of them for some of whose readings no keeper had room
         self.surplus: set[tuple[int, Reading]] = set()  # copies that are about to be released
         self.debt_bytes = 0.0  # what it would take to refill every other peer with what is not collected
+        self.oldest_s = math.inf  # of those readings
         self._confirmed: list[Entry] = []  # still marked on disk; a stale mark costs a resend, so they can wait
         self._uncounted: set[int] = set()  # peers whose tallies are out of date
         self._submitted: list[Reading] = []
@@ -173,8 +176,14 @@ class Log:
         self.surplus = surplus
 
     def cover(self, peers: frozenset[int]) -> None:
-        self.covered, moved = peers, peers - self.unkept
-        self.debt_bytes = sum(refill_bytes(each.size_bytes) for peer, each in self.tallies.items() if peer not in moved)
+        self.covered = peers
+        self.debt_bytes = sum(self.debts().values())
+        self.oldest_s = min((each.oldest_s for each in self.tallies.values()), default=math.inf)
+
+    def debts(self) -> dict[int, float]:
+        """By peer, the bytes of its refill."""
+        moved = self.covered - self.unkept
+        return {peer: refill_bytes(each.size_bytes) for peer, each in self.tallies.items() if peer not in moved}
 
     def commit(self, evidence_s: float | None, slots: Sequence[tuple[str, bytes]] = ()) -> Changes | None:
         """Syncs the changes, if they are due. If the disk raises, they go on waiting. Call `recount` afterwards."""
@@ -196,7 +205,7 @@ class Log:
                 self.unconfirmed.add(entry[:2])
             self._date(entry)
             if not entry.collected:
-                size = rough_bytes(entry.reading)
+                size, tally.oldest_s = rough_bytes(entry.reading), min(tally.oldest_s, entry.reading.t_s)
                 tally.size_bytes, tally.guessed_bytes = (
                     (tally.size_bytes or LOG_BYTES) + size,
                     tally.guessed_bytes + size,
@@ -239,6 +248,7 @@ class Log:
         for entry in entries if self.unconfirmed else [max(entries, key=lambda entry: entry.reading.last_s)]:
             self._date(entry)
         readings = [each.reading for each in reversed(entries) if not (each.collected or each[:2] in self.surplus)]
+        tally.oldest_s = min((reading.t_s for reading in readings), default=math.inf)
         while readings:
             record, count = wire.pack_batch(self._own, peer, wire.Cargo.REFILL, readings, self._batch_room)
             tally.size_bytes += len(record) or LOG_BYTES + rough_bytes(readings[0])

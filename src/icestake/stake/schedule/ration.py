@@ -15,6 +15,7 @@ GROWING = 1.07  # a crowd that seems this much larger than a round ago has not b
 POINT_BYTES = 2.2  # of a normal point in a log
 SEASON_S = 120 * DAY_S  # intervals lengthen, up to a day, so that the room that is left would last this long ...
 RESERVE_S = 25 * DAY_S  # ... and if daily readings would use it up sooner than this, days are left out
+MONTH_S, LEAST_RESERVE_S = 31 * DAY_S, 3 * DAY_S  # until a monthly collection is overdue, it need last only to that
 
 
 class Ration:
@@ -31,7 +32,9 @@ class Ration:
             return math.inf
         fill = max(fill, CROWD_SHARE * min(1.0 / load.share(1), 1.0))  # a hub says nothing until it is near full
         wave_share = POINT_BYTES * max(load.census, 1) / ((1.0 - fill) * load.lasting_limit_bytes)
-        return max(min(wave_share * SEASON_S, DAY_S), wave_share * RESERVE_S)
+        left_s = MONTH_S - load.uncollected_s
+        reserve_s = min(max(left_s, LEAST_RESERVE_S), RESERVE_S) if left_s > 0 else RESERVE_S
+        return max(min(wave_share * SEASON_S, DAY_S), wave_share * reserve_s)
 
     def affords_single(self, peer: Peer) -> bool:
         """Whether a young link may have one more result as a reading of its own."""

@@ -50,7 +50,7 @@ class Speaker:
     def speak(self, now_s: float, unheard: bool) -> list[bytes]:
         """An `unheard` stake sends nothing but its readings and a rare heartbeat. Nor does one that is refilling."""
         framer, outbox, ledger = self._framer, self._outbox, self._ledger
-        items, pressing = ([], False) if unheard or ledger.load.saving else outbox.waiting()
+        items, pressing = ([], False) if unheard or ledger.load.saving or ledger.load.keeps_quiet else outbox.waiting()
         pressing |= self._messages < HELLOS or outbox.round >= self.heartbeat_round(unheard)
         payloads: list[bytes] = []
         if not pressing and now_s < ledger.idle_until_s:
