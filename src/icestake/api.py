@@ -67,13 +67,16 @@ def plan(
     return plan_survey(glacier, stakes, gps, seed, heights, _paths(velocity), days, range_m, max_slope_deg)
 
 
-def simulate(scenario: Scenario | Location, out: Location, *, workers: int | None = None) -> Path:
-    """Runs a scenario, a `.toml` file or a built-in under the virtual clock, on all cores. Returns `out`."""
+def simulate(scenario: Scenario | Location, out: Location, *, workers: int | None = None, resume: bool = False) -> Path:
+    """Runs a scenario, a `.toml` file or a built-in under the virtual clock, on all cores. Returns `out`.
+
+    With `resume`, a run in `out` that was stopped or killed goes on.
+    """
     from icestake.engines.sim import run_sim  # loads the stakes' kernels, which nothing else here needs
 
     if not isinstance(scenario, Scenario):
         scenario = load_scenario(scenario if isinstance(scenario, str) else Path(scenario))
-    run_sim(scenario, Path(out), workers)
+    run_sim(scenario, Path(out), workers, resume=resume)
     return Path(out)
 
 

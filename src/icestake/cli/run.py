@@ -29,8 +29,9 @@ if TYPE_CHECKING:
 )
 @click.option("--workers", type=click.IntRange(1), help="Processes of the sim engine.  [default: all cores]")
 @click.option("--seed", type=int, help="Replaces the scenario's seed. It also draws a built-in scenario's layout.")
+@click.option("--resume", is_flag=True, help="Go on with the sim in --out, if it was stopped or killed.")
 def command(
-    scenario: str, out: Path, engine: str, speedup: float | None, workers: int | None, seed: int | None
+    scenario: str, out: Path, engine: str, speedup: float | None, workers: int | None, seed: int | None, resume: bool
 ) -> None:
     """Run a scenario, write its record and print the check.
 
@@ -39,6 +40,8 @@ def command(
     """
     if speedup is not None and math.isnan(speedup):
         raise click.BadParameter("nan is not a speed", param_hint="--speedup")
+    if resume and engine != "sim":
+        raise click.UsageError("--resume needs --engine sim. Real processes rejoin their run with `icestake host`.")
     if engine == "sim" and speedup is not None:
         click.echo("--speedup has no effect on the sim engine, which runs as fast as it can.", err=True)
     if engine == "processes" and workers is not None:
@@ -51,7 +54,7 @@ def command(
     loaded = load_scenario(scenario, seed)
     click.echo(f"{scenario}: {len(loaded.stakes):,} stakes, {loaded.rounds:,} rounds, seed {loaded.seed}", err=True)
     if engine == "sim":
-        _simulate(loaded, out, workers)
+        _simulate(loaded, out, workers, resume)
     else:
         from icestake.engines.processes import run_processes
 
@@ -61,18 +64,18 @@ def command(
         click.echo(f"\n{unable:,} stakes {UNABLE}", err=True)
 
 
-def _simulate(scenario: "Scenario", out: Path, workers: int | None) -> None:
-    from icestake.engines.sim import run_sim
+def _simulate(scenario: "Scenario", out: Path, workers: int | None, resume: bool) -> None:
+    from icestake import api
     from icestake.engines.sim.stops import heeded_stops
 
     def stop(number: int, _: object) -> None:
         with suppress(OSError):  # the terminal may be gone
-            click.echo(f"stopped; the record so far is in {out}", err=True)
+            click.echo(f"stopped; the record so far is in {out}. Add --resume to go on", err=True)
         raise SystemExit(128 + number)
 
     handlers = {each: signal.signal(each, stop) for each in heeded_stops()}
     try:
-        run_sim(scenario, out, workers)
+        api.simulate(scenario, out, workers=workers, resume=resume)
     finally:
         for each, handler in handlers.items():
             signal.signal(each, handler)

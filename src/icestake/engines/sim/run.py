@@ -2,7 +2,7 @@
 
 import gc
 import json
-import os
+import logging
 import time
 from collections.abc import Iterator
 from contextlib import closing, contextmanager
@@ -12,7 +12,10 @@ from typing import NamedTuple
 import numpy as np
 from tqdm import tqdm
 
+from icestake.cores import cores
 from icestake.engines.machine import MIB, free_memory_bytes
+from icestake.engines.sim import checkpoints
+from icestake.engines.sim.checkpoints import Checkpoint
 from icestake.engines.sim.share import Job, MakeStake, Spent
 from icestake.engines.sim.stops import held_stops
 from icestake.engines.sim.workers import Solo, Workers
@@ -22,11 +25,15 @@ from icestake.record.machines import USAGE_FILE
 from icestake.world.draws import stake_keys
 from icestake.world.links import neighbour_counts
 from icestake.world.placement import place
-from icestake.world.run_folder import start_run
-from icestake.world.run_lock import sole_use
+from icestake.world.run_folder import RUN_FILE, start_run
+from icestake.world.run_lock import is_in_use, sole_use
 from icestake.world.scenario import Scenario
 from icestake.world.schedule import SLOTS, slots
 
+log = logging.getLogger(__name__)
+
+CHECKPOINT_S = 300.0  # of wall time, which is the most work that a kill can cost
+_ORPHANS_S = 30.0
 _MIN_STAKES_PER_WORKER = 100
 _OWN_WORK_NEIGHBOURS = 80  # a wake costs about as much as this many neighbours add to it
 _STAKE_BYTES, _WORKER_BYTES = 60 << 10, 40 * MIB
@@ -51,30 +58,57 @@ def run_sim(
     workers: int | None = None,
     without: frozenset[str] = frozenset(),
     make_stake: MakeStake | None = None,
+    resume: bool = False,
 ) -> Usage:
     """Writes the record of a run into `out`. A single worker runs in this process.
 
     `without` names defences to switch off. `make_stake(config, disk, now_s)` stands in for the real stake.
-    SIGINT, SIGTERM and SIGHUP take effect once the record so far and the disks are written.
+    SIGINT, SIGTERM and SIGHUP take effect once a checkpoint, the record so far and the disks are written.
+    With `resume`, a run that `out` already holds goes on from its last checkpoint, on as many workers as it had.
     """
-    out, stakes = Path(out), len(scenario.stakes)
-    workers = min(workers, stakes) if workers else min(_cores(), max(1, stakes // _MIN_STAKES_PER_WORKER))
-    _check_memory(stakes, workers)
-    start_run(scenario, out, {"engine": "sim", "without": sorted(without)})
-    make_stake = make_stake or _real_stake()
-    began_s, began_cpu_s = time.monotonic(), time.process_time()
-    ids = dict(zip(scenario.addresses.tolist(), scenario.stakes.ids, strict=True))
-    job = Job(scenario, out, share_out(scenario, workers), ids, frozenset(without), make_stake)
+    out, stakes, details = Path(out), len(scenario.stakes), {"engine": "sim", "without": sorted(without)}
+    workers = min(workers, stakes) if workers else min(cores(), max(1, stakes // _MIN_STAKES_PER_WORKER))
+    if is_begun := resume and (out / RUN_FILE).exists():
+        _await_earlier_workers(out)
+    else:
+        _check_memory(stakes, workers)
+    scenario = start_run(scenario, out, details, rejoin=is_begun)
     try:
-        with sole_use(out), _lazy_collector():
-            spent = _run(job, workers)
+        if is_begun and (out / USAGE_FILE).exists():
+            checkpoints.discard(out)
+            return Usage(**json.loads((out / USAGE_FILE).read_bytes()))
+        with sole_use(out):
+            start = _starting_point(scenario, out, workers, is_begun)
+        make_stake = make_stake or _real_stake()
+        ids = dict(zip(scenario.addresses.tolist(), scenario.stakes.ids, strict=True))
+        job = Job(scenario, out, share_out(scenario, start.workers), ids, frozenset(without), make_stake)
+        with sole_use(out), _lazy_collector(), held_stops() as stops:
+            if is_begun:
+                checkpoints.roll_back(out, start)
+            return _run(job, start, stops)
     except OSError as error:
         raise UserError(f"the run in {out} cannot go on: {error}") from error
-    total = Spent(*map(sum, zip(*spent, strict=True)))
-    wall_s, cpu_s = time.monotonic() - began_s, time.process_time() - began_cpu_s + (total.cpu_s if workers > 1 else 0)
-    usage = Usage(workers, stakes, total.stake_rounds, wall_s, cpu_s, total.stake_cpu_s, total.peak_memory_bytes)
-    write_whole(out / USAGE_FILE, json.dumps(usage._asdict(), indent=2).encode() + b"\n")
-    return usage
+
+
+def _await_earlier_workers(out: Path) -> None:
+    """Those whose parent was killed write their disks before they end."""
+    deadline_s = time.monotonic() + _ORPHANS_S
+    while is_in_use(out):
+        if time.monotonic() > deadline_s:
+            raise UserError(f"the run in {out} is still going, or still writing its disks; resume it once it has ended")
+        time.sleep(0.1)
+
+
+def _starting_point(scenario: Scenario, out: Path, workers: int, is_begun: bool) -> Checkpoint:
+    if is_begun and checkpoints.has_checkpoint(out):
+        start = checkpoints.read_checkpoint(out)
+        _check_memory(len(scenario.stakes), start.workers)
+        log.warning("resuming after round %s, on %d workers as before", f"{start.step // SLOTS:,}", start.workers)
+    elif is_begun and checkpoints.has_rows(out):
+        raise UserError(f"the run in {out} has no checkpoint to resume from; start a new one with another --out")
+    else:
+        checkpoints.commit(out, start := checkpoints.first_checkpoint(workers))
+    return start
 
 
 def _check_memory(stakes: int, workers: int) -> None:
@@ -86,14 +120,32 @@ def _check_memory(stakes: int, workers: int) -> None:
         )
 
 
-def _run(job: Job, workers: int) -> list[Spent]:
-    with held_stops() as stops, closing(Workers(job, workers) if workers > 1 else Solo(job)) as crew:
-        for number in tqdm(range(job.scenario.rounds), unit="round", disable=None, leave=False):
-            for slot in range(SLOTS):
-                crew.step(number * SLOTS + slot)
-                if stops:
-                    return crew.finish()
-        return crew.finish()
+def _run(job: Job, start: Checkpoint, stops: list[int]) -> Usage:
+    step, steps, workers = start.step, job.scenario.rounds * SLOTS, start.workers
+    saved_s, began_cpu_s = time.monotonic(), time.process_time()
+    began_s = saved_s - start.wall_s
+    with (
+        closing(Workers(job, workers, step) if workers > 1 else Solo(job, step)) as shares,
+        tqdm(total=steps // SLOTS, initial=step // SLOTS, unit="round", disable=None, leave=False) as bar,
+    ):
+        is_stopped = False
+        while step < steps and not is_stopped:
+            shares.step(step)
+            step, is_stopped = step + 1, bool(stops)
+            bar.update(step % SLOTS == 0)
+            if step < steps and (is_stopped or time.monotonic() >= saved_s + CHECKPOINT_S):
+                states, saved_s = shares.save(), time.monotonic()
+                if all(states):
+                    news = {"step": step, "states": states, "wall_s": saved_s - began_s}
+                    checkpoints.commit(job.out, start.model_copy(update=news))
+        total = Spent(*map(sum, zip(*shares.finish(), strict=True)))
+    cpu_s = total.cpu_s + (time.process_time() - began_cpu_s if workers > 1 else 0)
+    spent = total.stake_rounds, time.monotonic() - began_s, cpu_s, total.stake_cpu_s, total.peak_memory_bytes
+    usage = Usage(workers, len(job.scenario.stakes), *spent)
+    if step == steps:
+        write_whole(job.out / USAGE_FILE, json.dumps(usage._asdict(), indent=2).encode() + b"\n")
+        checkpoints.discard(job.out)
+    return usage
 
 
 def share_out(scenario: Scenario, workers: int) -> np.ndarray:
@@ -112,10 +164,6 @@ def _real_stake() -> MakeStake:
 
     warm_up()
     return Stake
-
-
-def _cores() -> int:
-    return len(os.sched_getaffinity(0)) if hasattr(os, "sched_getaffinity") else os.cpu_count() or 1
 
 
 @contextmanager

@@ -1,5 +1,6 @@
 """One worker's stakes, with their disks, their link emulator and their part of the record."""
 
+import logging
 import math
 import resource
 import time
@@ -11,6 +12,8 @@ from typing import NamedTuple, TypeVar
 import numpy as np
 
 from icestake.engines.handhelds import Handhelds
+from icestake.engines.sim import pickling
+from icestake.engines.sim.checkpoints import LOG_FOLDER, digest_of, state_path
 from icestake.engines.sim.huge_pages import HugePages
 from icestake.record.alarms import AlarmLog
 from icestake.record.handhelds import HandheldLog
@@ -26,6 +29,8 @@ from icestake.world.instruments import stake_configs
 from icestake.world.scenario import Scenario
 from icestake.world.schedule import SLOTS, step_start_s
 from icestake.world.transmissions import Transmissions
+
+log = logging.getLogger(__name__)
 
 MakeStake = Callable[[StakeConfig, MemoryDisk, float], StakeLike]
 _T = TypeVar("_T")
@@ -49,6 +54,11 @@ class Spent(NamedTuple):
     cpu_s: float
     stake_cpu_s: float
     peak_memory_bytes: int
+
+
+def _given(job: Job) -> list[object]:
+    """What a resumed worker has already."""
+    return [job, job.scenario, job.ids, job.make_stake]
 
 
 class _Device:
@@ -114,7 +124,7 @@ class Share:
     def __init__(self, job: Job, number: int) -> None:
         self._began_s = time.process_time()
         self._pages = HugePages()
-        self._job, self._name = job, f"sim-{number:03d}"
+        self._job, self._number, self._name = job, number, f"sim-{number:03d}"
         self._emulator = Emulator(job.scenario, job.owners, number)
         scenario, rows = job.scenario, self._emulator.rows
         devices = map(_Device, stake_configs(scenario, rows, job.without), Clocks(scenario, rows).each())
@@ -131,6 +141,28 @@ class Share:
         self._visits = deque(scenario.visits)
         self._sent = Transmissions.from_bytes([])
         self._steps, self._stake_rounds, self._stake_cpu_s = 0, 0, 0.0
+
+    @staticmethod
+    def at_step(job: Job, number: int, step: int) -> "Share":
+        """A new one, or the one that was saved before that step."""
+        if not step:
+            return Share(job, number)
+        pages, began_s = HugePages(), time.process_time()
+        share, cpu_s = pickling.load(state_path(job.out, step, number), _given(job), job.out)
+        share._pages, share._began_s = pages, began_s - cpu_s
+        return share
+
+    def save(self, mail: Iterable[bytes]) -> str | None:
+        """Takes the mail as `step` would. Returns the digest of its file, or None if that could not be written."""
+        self._sent = Transmissions.join([self._sent, Transmissions.from_bytes(mail)])
+        path = state_path(self._job.out, self._steps, self._number)
+        try:
+            pickling.dump((self, time.process_time() - self._began_s), path, _given(self._job), self._job.out)
+            return digest_of(path)
+        except Exception as error:  # the run and its disks matter more
+            log.warning("%s could not be saved, so --resume would go further back: %s", path, error)
+            path.unlink(missing_ok=True)
+            return None
 
     def step(self, step: int, mail: Iterable[bytes]) -> dict[int, bytes]:
         """Takes what other shares sent in the last step, runs one slot, and returns what to send to each."""
@@ -219,6 +251,6 @@ class Share:
             if output.notes:
                 lines += [f"{t_s:.1f} s, stake {stake_id!r}: {note}\n" for note in output.notes]
         if lines:
-            (self._job.out / "logs").mkdir(exist_ok=True)
-            with (self._job.out / "logs" / f"{self._name}.log").open("a", encoding="utf-8") as log:
-                log.writelines(lines)
+            (self._job.out / LOG_FOLDER).mkdir(exist_ok=True)
+            with (self._job.out / LOG_FOLDER / f"{self._name}.log").open("a", encoding="utf-8") as file:
+                file.writelines(lines)

@@ -23,8 +23,11 @@ class WorkerError(RuntimeError):
 class Solo:
     """One share in the calling process, where a debugger, a profiler or a test can see its stakes."""
 
-    def __init__(self, job: Job) -> None:
-        self._share = Share(job, 0)
+    def __init__(self, job: Job, first_step: int) -> None:
+        self._share = Share.at_step(job, 0, first_step)
+
+    def save(self) -> list[str | None]:
+        return [self._share.save([])]
 
     def step(self, step: int) -> None:
         self._share.step(step, [])
@@ -39,7 +42,7 @@ class Solo:
 class Workers:
     """Forked, so that workers share the scenario and the compiled kernels, and `make_stake` need not pickle."""
 
-    def __init__(self, job: Job, workers: int) -> None:
+    def __init__(self, job: Job, workers: int, first_step: int) -> None:
         context = multiprocessing.get_context("fork")
         self._pipes: list[Connection] = []
         self._processes: list[BaseProcess] = []
@@ -48,7 +51,8 @@ class Workers:
             for number in range(workers):
                 ours, theirs = context.Pipe()
                 self._pipes.append(ours)
-                process = context.Process(target=_work, args=(job, number, theirs, self._pipes), daemon=True)
+                arguments = job, number, first_step, theirs, self._pipes
+                process = context.Process(target=_work, args=arguments, daemon=True)
                 process.start()
                 self._processes.append(process)
                 theirs.close()
@@ -57,11 +61,12 @@ class Workers:
             raise
 
     def step(self, step: int) -> None:
-        orders = [(step, self._mail.get(number, [])) for number in range(len(self._pipes))]
-        self._mail = defaultdict(list)
-        for sent in self._ask(orders):
+        for sent in self._ask([("step", step, mail) for mail in self._take_mail()]):
             for number, blob in sent.items():
                 self._mail[number].append(blob)
+
+    def save(self) -> list[str | None]:
+        return self._ask([("save", mail) for mail in self._take_mail()])
 
     def finish(self) -> list[Spent]:
         return self._ask([None] * len(self._pipes))
@@ -73,6 +78,10 @@ class Workers:
             process.join()
         for pipe in self._pipes:
             pipe.close()
+
+    def _take_mail(self) -> list[list[bytes]]:
+        mail, self._mail = self._mail, defaultdict(list)
+        return [mail.get(number, []) for number in range(len(self._pipes))]
 
     def _ask(self, orders: list[Any]) -> list[Any]:
         for pipe, order in zip(self._pipes, orders, strict=True):
@@ -93,17 +102,17 @@ class Workers:
         return answer
 
 
-def _work(job: Job, number: int, pipe: Connection, parents_ends: list[Connection]) -> None:
+def _work(job: Job, number: int, first_step: int, pipe: Connection, parents_ends: list[Connection]) -> None:
     """Carries out orders until the pipe closes, which also happens if the parent is killed."""
     for stop in STOPS:  # they reach the whole group, and the parent orders the end
         signal.signal(stop, signal.SIG_IGN)
     for end in parents_ends:
         end.close()
     try:
-        share = Share(job, number)
+        share = Share.at_step(job, number, first_step)
         with suppress(EOFError, ConnectionError):
             while order := pipe.recv():
-                pipe.send(share.step(*order))
+                pipe.send(getattr(share, order[0])(*order[1:]))
         answer: Any = share.finish()
     except (UserError, OSError, MemoryError) as error:
         answer = error

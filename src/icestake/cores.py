@@ -1,0 +1,36 @@
+"""Spreads pieces of work over forked processes, which inherit whatever the work needs."""
+
+import multiprocessing
+import os
+from collections import deque
+from collections.abc import Callable, Iterable, Iterator
+from concurrent.futures import Future, ProcessPoolExecutor
+from typing import Any, TypeVar
+
+_Item = TypeVar("_Item")
+_Result = TypeVar("_Result")
+
+_inherited: list[Callable[[Any], Any]] = []
+
+
+def cores() -> int:
+    return len(os.sched_getaffinity(0)) if hasattr(os, "sched_getaffinity") else os.cpu_count() or 1
+
+
+def forked_map(work: Callable[[_Item], _Result], items: Iterable[_Item], workers: int) -> Iterator[_Result]:
+    """As `map`, with about one item in hand for each worker. Items and results are pickled, but `work` is not."""
+    if workers < 2 or multiprocessing.parent_process():
+        yield from map(work, items)
+        return
+    with ProcessPoolExecutor(workers, multiprocessing.get_context("fork"), _inherited.append, (work,)) as pool:
+        waiting: deque[Future[_Result]] = deque()
+        for item in items:
+            waiting.append(pool.submit(_work, item))
+            if len(waiting) > workers:
+                yield waiting.popleft().result()
+        while waiting:
+            yield waiting.popleft().result()
+
+
+def _work(item: Any) -> Any:
+    return _inherited[0](item)
