@@ -46,3 +46,10 @@ def test_regions_hold_an_error_that_all_receivers_share(tmp_path):
 def test_the_slow_errors_of_a_common_receiver_leave_the_ground_open(tmp_path):
     gps = {"sigma_m": 0.7, "wander_sigma_m": 0.7, "shared_sigma_m": 0.3}
     assert judged(tmp_path, gps).measures["open_share"] > 0.9
+
+
+def test_ground_opens_as_noisy_fixes_are_averaged(tmp_path):
+    plot = Plot(5, 5, lambda z: 0.5 + 0 * z, receivers=6)
+    run_sim(plot.scenario(tmp_path, 120, gps={"sigma_m": 2.0}), tmp_path / "run", 1)
+    report = check_runs(tmp_path / "run", central=False)
+    assert report.holds and not report.scores.usable[:10].any() and report.scores.usable[-1].mean() >= 0.9

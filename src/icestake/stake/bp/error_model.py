@@ -18,6 +18,7 @@ from icestake.stake.bp.process_noise import Slip
 from icestake.stake.bp.solution_separation import RIVAL_DEVIATIONS, link_faults
 from icestake.stake.core.gaussian import Gaussian
 from icestake.stake.core.particles import shape_of
+from icestake.stake.gnss.receiver import district_m2
 from icestake.stake.model import Model
 from icestake.stake.radio.neighbours import Neighbours
 
@@ -48,7 +49,6 @@ class ErrorModel:
         self.radio_came_right = False  # stakes that are all muted cannot clear each other's doubt, so this ends it
         self._stands_rounds = min(STANDS_ROUNDS, int(STANDS_M / (model.bound_m_per_s * model.round_s)))
         self._due, self._wait, self._misfit = 0, 1, 1.0  # a round, the rounds before it, and the links' last misfit
-        self._fix_m2 = model.sheet.gps.sigma_m**2 + model.sheet.gps.bias_sigma_m**2
         self._diluted_m = DILUTION * model.link_sigma_m
         self._parting = Detachment(model, self._diluted_m)
 
@@ -128,7 +128,8 @@ class ErrorModel:
         slip_m2 = self.slip.unmended_m2(position, self._anchors.images[0]) if choice.confirmed else self.slip.m2
         variance += unseen_m2 + doubt_m2 + slip_m2 + self.lag.m2 + self._anchors.frame.stretch.error_m2
         if self._anchors.receiver is None:
-            variance += self._fix_m2 * leverage_beyond(self._anchors.beacons.table, position)
+            beacons = self._anchors.beacons
+            variance += district_m2(model, beacons.track_m2) * leverage_beyond(beacons.table, position)
         mode.world = Gaussian(position, variance, factor * SAMPLED * v * shape_of(v, b))
         if choice.confirmed and self._anchors.frame.bends and self._anchors.receiver is None:
             mode.world = with_bend(mode.world, sampled, self._anchors.images[0])

@@ -106,6 +106,7 @@ class Beacons:
         self.table = np.zeros((MAX_BEACONS, 10))
         self.table[:, PATH] = math.inf
         self.plain_m2 = np.zeros(MAX_BEACONS)  # the table's VARIANCE without the verdict's doubt
+        self.track_m2 = math.inf  # the median variance of the tracks, without their receivers' bias
         self._common_m2 = 0.0  # see `_common_fault_m2`
         self.clouds = new_clouds(MAX_BEACONS, 3)
         self.news_s = -math.inf  # when a stamp last advanced ...
@@ -293,6 +294,8 @@ class Beacons:
                 verdict = self._sequel(beacon, verdict, jump_m, noise_m)
         beacon.last, beacon.verdict, beacon.overdue, self.changed = track, verdict, False, True
         self.plain_m2[slot] = noise_m**2 + model.sheet.gps.bias_sigma_m**2
+        noises_m = sorted([each.last.noise_m for each in self.held.values() if each.last])
+        self.track_m2 = noises_m[len(noises_m) // 2] ** 2
         motion = position.real, position.imag, velocity.real, velocity.imag, t_s
         _ROW.pack_into(
             self.table.data,
@@ -334,9 +337,7 @@ class Beacons:
 
     def _common_fault_m2(self) -> float:
         """Where half the GPS stakes allow for a fault in their radios, the rest may have it too, and not know."""
-        variances_m2 = sorted(self.plain_m2.item(each.slot) for each in self.held.values())
-        median_m2 = variances_m2[len(variances_m2) // 2]
-        return median_m2 if len(variances_m2) >= BARE and median_m2 > LOOSEST_M2 + FAULTY_M2 else 0.0
+        return self.track_m2 if len(self.held) >= BARE and self.track_m2 > LOOSEST_M2 + FAULTY_M2 else 0.0
 
     def _add_doubt(self, beacon: Beacon) -> None:
         """Gives a fix its variance and its error in each world."""

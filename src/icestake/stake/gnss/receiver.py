@@ -18,6 +18,8 @@ UNNOTICED_FIXES = 8  # a surge can run this long before it shows, or until it ha
 UNSEEN_SURGE = 0.35  # of the speed bound: a longer gap may hide a whole surge, which says nothing of the speed since
 SURPRISE = 15.0  # chi-square of the recent innovations that marks a surge
 LAG = 2.0  # standard deviations of a fix: a track that lags a surge by more has noticed it
+LEANED = 0.5  # of a track's variance: a district lies between two anchors at least
+FITTED_M2 = 0.25  # regions were fitted with fixes of this variance, which stands for faults that no averaging removes
 RESUME_FIXES = 6
 RESUMED = 0.7  # the correlation of a resumed position with the other states, which no track records
 
@@ -35,6 +37,16 @@ class Track(NamedTuple):
 def slow_m2(model: Model) -> float:
     """The variance, on each axis, of the error that lasts from one fix to the next."""
     return model.sheet.gps.wander_sigma_m**2 + model.sheet.gps.shared_sigma_m**2
+
+
+def district_m2(model: Model, track_m2: float) -> float:
+    """The variance that tracks of this variance leave in a whole district, without the error that all receivers share.
+
+    It is at most that of one fix, and falls as fixes are averaged.
+    """
+    gps = model.sheet.gps
+    noise_m2 = max(LEANED * (track_m2 - gps.shared_sigma_m**2), FITTED_M2)
+    return min(noise_m2, gps.sigma_m**2 + gps.wander_sigma_m**2) + gps.bias_sigma_m**2
 
 
 class Receiver:

@@ -85,7 +85,7 @@ class Publisher:
         self._reseated = -1
         self.speed_m_per_s = 0.0  # as last estimated
         self.tilted_m: Callable[[float, tuple[Ellipse, ...]], float] = lambda *_: 0.0  # see `StaleAltitude`
-        self._bias_m = 0.0 if "alignment" in without else slack.bias_m(model)
+        self._has_bias = "alignment" not in without
 
     def publish(self, now_s: float, heard: bool) -> Estimate:
         model, modes, epoch = self._model, self._belief.modes, max(math.floor(now_s), 0)
@@ -216,8 +216,9 @@ class Publisher:
 
     def _lobe(self, lobe: Gaussian, freedom: float, least_m: float = 0.0) -> Ellipse:
         radius = slack.radius(freedom)
-        least_m = max(self._bias_m + slack.BESIDE_BIAS * lobe.major_m, least_m)
-        return _ellipse(lobe, radius, radius, self._bias_m, least_m)
+        bias_m = slack.bias_m(self._model, self._anchors.beacons.track_m2) * self._has_bias
+        least_m = max(bias_m + slack.BESIDE_BIAS * lobe.major_m, least_m)
+        return _ellipse(lobe, radius, radius, bias_m, least_m)
 
     def _wide_region(self, now_s: float) -> tuple[Ellipse, ...]:
         """The smallest of what the anchors, the neighbours and the road to the nearest GPS stake each allow."""

@@ -8,6 +8,7 @@ error and such a bias in quadrature, and at least a common error beside the whol
 import math
 
 from icestake.stake.gnss.raim import SMALL_SURVEY_M
+from icestake.stake.gnss.receiver import district_m2
 from icestake.stake.model import Model
 
 RISK = 0.015  # that the error is beyond the radius
@@ -17,10 +18,13 @@ BESIDE_BIAS = 1.5  # standard deviations: so large a bias is rare, and seldom me
 MOTION_SHARE = 0.4  # of a semi-axis of 3 deviations. The ice moves one way, and 1.8 hold 95% of the error on that side
 
 
-def bias_m(model: Model) -> float:
-    """What one bad fix or tie can do to a district: the few that it rests on do not average out."""
+def bias_m(model: Model, track_m2: float = math.inf) -> float:
+    """What one bad fix or tie can do to a district: the few that it rests on do not average out.
+
+    `track_m2` is the variance of the anchors' tracks, which falls as their fixes are averaged.
+    """
     small, gps = min(SMALL_SURVEY_M / model.box_radius_m, 1.0) ** 2, model.sheet.gps
-    own_m = math.hypot(gps.sigma_m, gps.bias_sigma_m, gps.wander_sigma_m, model.link_sigma_m)
+    own_m = math.sqrt(district_m2(model, track_m2) + model.link_sigma_m**2)
     return math.hypot(own_m * (BIAS[0] + (BIAS[1] - BIAS[0]) * small), SHARED * gps.shared_sigma_m)
 
 
