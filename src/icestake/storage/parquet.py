@@ -63,7 +63,7 @@ def read_group(file: pq.ParquetFile, group: int, schema: pa.Schema, added: Mappi
     if len(rows) != file.metadata.row_group(group).num_rows:
         raise ValueError("its footer is damaged")
     missing = _leaves(schema) - _leaves(rows.schema)
-    if missing and missing != added.keys() & set(schema.names):
+    if missing and missing != added.keys() & _leaves(schema):
         raise ValueError(f"it has no column {min(missing)!r}")
     if not missing:
         return rows.select(schema.names).cast(schema)
