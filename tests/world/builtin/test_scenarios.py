@@ -7,7 +7,7 @@ from icestake.world.builtin.sites import neighbour_counts
 from icestake.world.scenario import load_scenario
 
 
-@pytest.mark.parametrize("name", NAMES)
+@pytest.mark.parametrize("name", [name for name in NAMES if not name.startswith("season")])
 def test_every_built_in_loads_under_another_seed(name):
     scenario = load_scenario(name, seed=9)
     assert scenario.seed == 9
@@ -40,3 +40,19 @@ def test_the_partition_has_no_gps_inside_and_the_split_has_some_on_each_side():
     assert stakes.in_group("storm").sum() == 4000 and not stakes.gps[stakes.in_group("storm")].any()
     stakes = BUILT_IN["storm-split"](2).stakes
     assert stakes.in_group("storm").sum() == 10_000 and 20 < stakes.gps[stakes.in_group("storm")].sum() < 40
+
+
+@pytest.mark.parametrize(
+    ("name", "count", "days", "gateways"), [("season", 20_000, 120, 10), ("season-small", 1000, 30, 2)]
+)
+def test_a_season_has_its_deaths_storms_gateways_and_collections(name, count, days, gateways):
+    scenario = load_scenario(name, 9)
+    struck = {kind: [rows for each, rows in scenario.faults if each.kind == kind] for kind in ("crash", "silence")}
+    assert len(np.unique(np.concatenate(struck["crash"]))) == count // 10 and len(struck["crash"]) == days
+    assert [len(rows) for rows in struck["silence"]] == [count // 5] * (days // 7)
+    assert (scenario.rounds, len(scenario.visits), len(scenario.handhelds)) == (1440 * days, days // 30, 1)
+    stakes = scenario.stakes
+    assert (len(stakes), stakes.gateway.sum()) == (count, gateways) and np.median(stakes.vz_m_per_day) < 0
+    assert (
+        np.hypot(stakes.vx_m_per_day, stakes.vy_m_per_day).max() <= 2 < 86400 * scenario.ice.top_speed_m_per_s().max()
+    )

@@ -36,7 +36,9 @@ class Layout:
     spur: int = 0  # stakes in a mirror-ambiguous spur
     late_gps_s: float | None = None  # when a GPS stake is planted off the axis of the ridge, and of the spur
     storm: int = 0  # this many stakes on the fastest ice form the group "storm"
-    crevasse_m_per_day: float = 0.0  # opening rate at the middle of one crevasse across the flow
+    crevasse_m_per_day: float = 0.0  # opening rate at the middle of a crevasse across the flow
+    crevasses: int = 1  # with that rate: the first above the icefall, and the others evenly along the valley
+    sinks: bool = False  # stakes follow the surface down, and do not keep their altitudes
 
 
 @dataclass
@@ -68,10 +70,13 @@ def lay(layout: Layout) -> Stakes:
     carried_at = np.vstack([np.broadcast_to(_carried_at(part), part.points.shape) for part in parts])
     velocity = layout.speed_m_per_day * valley.flow(carried_at, width_m)
     groups = [part.groups for part in parts for _ in part.points]
-    if layout.crevasse_m_per_day:
-        opening, flanks = _crevasse(points, valley, width_m)
+    flanks = np.zeros(len(points), bool)
+    for number in range(layout.crevasses if layout.crevasse_m_per_day else 0):
+        along = (valley.icefall + number / layout.crevasses * valley.length) % valley.length
+        opening, beside = _crevasse(points, valley.point(along, 0) * width_m, width_m)
         velocity[:, 0] += layout.crevasse_m_per_day * opening
-        groups = _joined(groups, "crevasse", flanks)
+        flanks |= beside
+    groups, surface_m = _joined(groups, "crevasse", flanks), valley.surface_m(points, width_m)
 
     angle = rng.uniform(0, 2 * np.pi)
     turn = np.array([[np.cos(angle), np.sin(angle)], [-np.sin(angle), np.cos(angle)]])
@@ -81,12 +86,13 @@ def lay(layout: Layout) -> Stakes:
         ids=numbered_ids(len(points)),
         x=x,
         y=y,
-        z=valley.surface_m(points, width_m).round(2),
+        z=surface_m.round(2),
         gps=np.concatenate([np.isin(np.arange(len(part.points)), part.gps) for part in parts]),
         vx_m_per_day=vx,
         vy_m_per_day=vy,
         planted_s=np.concatenate([np.broadcast_to(part.planted_s, len(part.points)) for part in parts]).round(),
         groups=groups,
+        vz_m_per_day=(valley.surface_m(points + velocity, width_m) - surface_m).round(6) if layout.sinks else None,
     )
     return with_group(stakes, "storm", fastest(stakes, layout.storm))
 
@@ -187,13 +193,13 @@ def _ambiguous_parts(layout: Layout, glacier: np.ndarray, rng: np.random.Generat
     return parts
 
 
-def _crevasse(points: np.ndarray, valley: Valley, width_m: float) -> tuple[np.ndarray, np.ndarray]:
-    """Speed along the valley that opens a crack at unit rate above the icefall, and a mask of the stakes beside it.
+def _crevasse(points: np.ndarray, middle: np.ndarray, width_m: float) -> tuple[np.ndarray, np.ndarray]:
+    """Speed along the valley that opens a crack at unit rate, and a mask of the stakes beside it.
 
     The two walls move apart, fastest at the middle and not at all at the tips, and the motion fades with distance.
     """
     half_length_m = min(300.0, 0.35 * width_m)
-    along_m, across_m = (points - valley.point(valley.icefall, 0) * width_m).T
+    along_m, across_m = (points - middle).T
     gape = np.maximum(1 - (across_m / half_length_m) ** 4, 0)
     opening = 0.5 * np.sign(along_m) * gape * np.exp(-((along_m / (2 * half_length_m)) ** 2))
     return opening, (gape > 0) & (np.abs(along_m) < RADIO_RANGE_M)

@@ -9,6 +9,8 @@ from typing import Any, Literal
 import numpy as np
 import tomli_w
 
+from icestake.stake.ports import DAY_S
+from icestake.world.builtin import sites
 from icestake.world.builtin.layout import CRS, Layout, fastest, lay, with_group
 from icestake.world.tables import Stakes, write_stakes
 
@@ -16,6 +18,9 @@ ROUND_S = 60
 FAST_ICE_M_PER_DAY = 14.0
 FAST_BOUND = {"max_speed_m_per_day": 25.0}
 SURGE_FACTOR = 1.75  # takes the fastest ice to just under the bound
+FROSTMARK = Layout(20_000, 60, speed_m_per_day=FAST_ICE_M_PER_DAY, clusters=(300,) * 5, ridge=300, storm=4000)
+STAKES_PER_GATEWAY = 2000
+SPEED_UP = 1.4  # takes a season's fastest ice, of 2 m a day, to just under its bound of 3
 
 
 @dataclass(frozen=True)
@@ -51,7 +56,7 @@ def demo(seed: int) -> Survey:
 
 
 def frostmark(seed: int, small: bool = False) -> Survey:
-    layout = Layout(20_000, 60, seed, speed_m_per_day=FAST_ICE_M_PER_DAY, clusters=(300,) * 5, ridge=300, storm=4000)
+    layout = replace(FROSTMARK, seed=seed)
     if small:
         layout = replace(layout, stakes=600, gps=7, clusters=(80,), cluster_neighbours=50, ridge=36, storm=120)
         return survey(layout, 160, terrain=FAST_BOUND, fault=[storm_fault("silence", 60, 40)])
@@ -67,6 +72,38 @@ def frostmark_field(seed: int, small: bool = False) -> Survey:
     gps = {"sigma_m": 0.7, "wander_sigma_m": 0.7, "shared_sigma_m": 0.3}
     hardware = {"radio": radio, "ranging": ranging, "gps": gps}
     return replace(plain, settings=plain.settings | hardware)
+
+
+def season(seed: int, small: bool = False) -> Survey:
+    """`frostmark`'s layout on slow ice, for as long as crevasses take to show."""
+    layout, days = replace(FROSTMARK, seed=seed, storm=0, sinks=True), 120
+    layout = replace(layout, speed_m_per_day=1.9, crevasse_m_per_day=0.1, crevasses=5)
+    if small:
+        layout = replace(layout, stakes=1000, gps=9, clusters=(80,), cluster_neighbours=50, ridge=36, crevasses=2)
+        days = 30
+    calm = survey(layout, days * int(DAY_S) // ROUND_S, terrain={"max_speed_m_per_day": 3.0, "altimeter": "live"})
+    stakes, rng = calm.stakes, np.random.default_rng([seed % 2**64, days])
+    rows, body = np.arange(len(stakes)), np.flatnonzero(stakes.in_group("body"))
+    gateways = body[sites.spread(stakes.xy[body], max(len(stakes) // STAKES_PER_GATEWAY, 2), rng)]
+    stakes = replace(stakes, gateway=np.isin(rows, gateways))
+    doomed = rng.choice(np.setdiff1d(rows, gateways), len(stakes) // 10, replace=False)
+    faults: list[dict[str, Any]] = [
+        {"kind": "crash", "start_s": (day + 0.25) * DAY_S, "select": {"ids": [stakes.ids[row] for row in dying]}}
+        for day, dying in enumerate(np.array_split(doomed, days))
+    ]
+    for week, day in enumerate(range(3, days, 7), 1):
+        nearest = np.argsort(np.hypot(*(stakes.xy - stakes.xy[rng.choice(body)]).T))
+        stakes = with_group(stakes, f"storm{week}", np.isin(rows, nearest[: len(stakes) // 5]))
+        times = {"start_s": (day + 0.5) * DAY_S, "duration_s": DAY_S / 2}
+        faults.append({"kind": "silence", **times, "select": {"group": f"storm{week}"}})
+    for day in range(6, days - 2, 14):
+        times = {"start_s": (day + 0.5) * DAY_S, "duration_s": 2 * DAY_S}
+        faults.append({"kind": "surge", **times, "factor": SPEED_UP, "select": {"all": True}})
+    x, y = stakes.xy[rng.choice(body)].tolist()
+    team = {"id": "team", "at_s": 120 * ROUND_S, "x": x, "y": y}
+    visits = [{"at_s": (day - 0.125) * DAY_S, "select": {"all": True}} for day in range(30, days + 1, 30)]
+    events = {"fault": faults, "handheld": [team], "collection": visits}
+    return Survey(with_group(stakes, "living", ~np.isin(rows, doomed)), calm.settings | events)
 
 
 def clusters(seed: int, small: bool = False) -> Survey:
@@ -103,6 +140,7 @@ def storm(seed: int, small: bool = False, form: Literal["silence", "partition", 
 _IN_TWO_SIZES: dict[str, Callable[..., Survey]] = {
     "frostmark": frostmark,
     "frostmark-field": frostmark_field,
+    "season": season,
     "clusters": clusters,
     "ridge": ridge,
     "storm": storm,
