@@ -157,3 +157,9 @@ def test_a_sim_whose_whole_group_is_told_to_stop_writes_its_disks(tmp_path, stop
     with (tmp_path / "readings.csv").open() as file:
         held = {row["reading"] for row in csv.DictReader(file)}
     assert held >= {row["reading"] for row in table(run, "acks")} != set()
+
+
+def test_parts_grow_with_the_run(tmp_path, monkeypatch):
+    monkeypatch.setattr("icestake.engines.sim.share._MOST_FLUSH_ROUNDS", 1)
+    run_sim(make(tmp_path, pairs(1, 50), duration_s=300 * 60), tmp_path / "run", make_stake=Diarist)
+    assert len(list(tmp_path.glob("run/estimates/*"))) < 60 and len(table(tmp_path / "run", "estimates")) == 600

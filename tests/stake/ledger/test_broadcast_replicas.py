@@ -1,6 +1,7 @@
 """The readings of a stake that is lost for good go to many disks, which hand them on as waves of disks are lost."""
 
 import math
+import tracemalloc
 
 import pytest
 
@@ -134,3 +135,14 @@ def test_a_spare_that_no_frame_holds_does_not_block_the_rest():
     sections = [ledger.compose(ROUND_S * number, ledger.least_room(ROUND_S * number)) for number in range(1, 30)]
     assert {each for section in sections for spare in wire.unpack(section, OWN, TELLER) for each in spare[1]} == {short}
     assert ledger.urgency(30 * ROUND_S) == 0
+
+
+def test_a_spare_takes_little_memory():
+    disk = MemoryDisk("own")
+    ledger = Ledger(OWN, disk, ROUND_S, 0.0, Means(round_bytes=4000.0))
+    tracemalloc.start()
+    for batch in range(500):
+        told(ledger, [Reading(A, B + batch % 50, 20.0 * batch - t_s, 40.0) for t_s in range(20)])
+    held_bytes = tracemalloc.get_traced_memory()[0]
+    tracemalloc.stop()
+    assert len(list(disk)) == 10_000 and held_bytes < 50 * 10_000

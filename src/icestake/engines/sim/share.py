@@ -35,6 +35,7 @@ log = logging.getLogger(__name__)
 MakeStake = Callable[[StakeConfig, MemoryDisk, float], StakeLike]
 _T = TypeVar("_T")
 _FLUSH_STAKE_ROUNDS, _MOST_FLUSH_ROUNDS = 20_000, 500  # a reader of a running sim waits for every worker
+_FLUSH_SHARE, _MOST_PART_ROWS = 0.1, 600_000  # later parts hold this share of the rounds so far, up to about 50 MB
 _GATHER_STEPS = 8 * SLOTS
 
 
@@ -131,8 +132,9 @@ class Share:
         self._devices = dict(zip(rows.tolist(), devices, strict=True))
         for event in reversed(lifecycle.events(scenario, rows)):
             self._devices[event.row].events.append(event)
-        self._record = RecordWriter(job.out, self._name)
+        self._record = RecordWriter(job.out, self._name, _MOST_PART_ROWS)
         self._flush_rounds = min(_FLUSH_STAKE_ROUNDS // (len(rows) + 1) + 1, _MOST_FLUSH_ROUNDS)
+        self._flush_round = self._flush_rounds  # the next
         self._alarms = AlarmLog(self._record, job.ids)
         for fault, selected in enumerate(scenario.faults):
             for row in np.intersect1d(selected.stakes, rows).tolist():
@@ -169,7 +171,8 @@ class Share:
         emulator, ids = self._emulator, self._job.scenario.stakes.ids
         if step % _GATHER_STEPS == SLOTS:
             self._pages.gather()
-        if step and step % (SLOTS * self._flush_rounds) == 0:
+        if step == SLOTS * self._flush_round:
+            self._flush_round += max(self._flush_rounds, int(_FLUSH_SHARE * self._flush_round))
             self._record.reach(step_start_s(step, self._job.scenario.round_s))
         self._collect(step)
         heard = Transmissions.join([self._sent, Transmissions.from_bytes(mail)])
