@@ -11,6 +11,8 @@ import numpy as np
 import pyarrow as pa
 import shapely
 
+from icestake.cores import cores
+from icestake.engines.machine import free_memory_bytes
 from icestake.errors import UserError
 from icestake.field import export
 from icestake.field.crevasses.inventory import Crevasse
@@ -32,6 +34,7 @@ __all__ = ["NoRouteError", "Run", "Snapshot", "UserError", "check", "load_scenar
 
 Location = str | PathLike[str]
 Point: TypeAlias = tuple[float, float] | shapely.Point
+_CHECKER_BYTES = 1e9  # of memory, for each process that reads a long record
 _VELOCITY_DAYS = {"m/yr": 365.25, "m/day": 1.0, None: None}
 
 
@@ -43,6 +46,10 @@ def _folders(given: Location | Iterable[Location]) -> list[Path]:
     if not (folders := _paths(given)):
         raise UserError("give at least one run folder")
     return folders
+
+
+def _checkers() -> int:
+    return int(max(min(cores(), free_memory_bytes() / _CHECKER_BYTES), 1))
 
 
 def plan(
@@ -84,7 +91,7 @@ def check(folders: Location | Iterable[Location], faults: Location | None = None
     """Judges a run's promises. `faults` is a file that declares faults which really happened."""
     runs = _folders(folders)
     try:
-        report = check_runs(runs, Path(faults) if faults else None, progress=True)
+        report = check_runs(runs, Path(faults) if faults else None, progress=True, workers=_checkers())
     finally:
         recover_where_possible(runs)
     if not report.run.rounds:

@@ -17,8 +17,10 @@ def cores() -> int:
     return len(os.sched_getaffinity(0)) if hasattr(os, "sched_getaffinity") else os.cpu_count() or 1
 
 
-def forked_map(work: Callable[[_Item], _Result], items: Iterable[_Item], workers: int) -> Iterator[_Result]:
-    """As `map`, with about one item in hand for each worker. Items and results are pickled, but `work` is not."""
+def forked_map(
+    work: Callable[[_Item], _Result], items: Iterable[_Item], workers: int, ahead: int = 0
+) -> Iterator[_Result]:
+    """As `map`, with an item in hand for each worker, and `ahead` more. Items and results are pickled."""
     if workers < 2 or multiprocessing.parent_process():
         yield from map(work, items)
         return
@@ -26,7 +28,7 @@ def forked_map(work: Callable[[_Item], _Result], items: Iterable[_Item], workers
         waiting: deque[Future[_Result]] = deque()
         for item in items:
             waiting.append(pool.submit(_work, item))
-            if len(waiting) > workers:
+            if len(waiting) > workers + ahead:
                 yield waiting.popleft().result()
         while waiting:
             yield waiting.popleft().result()

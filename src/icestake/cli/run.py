@@ -47,8 +47,8 @@ def command(
     if engine == "processes" and workers is not None:
         click.echo("--workers has no effect without --engine sim: each stake is a process.", err=True)
 
+    from icestake import api
     from icestake.field.status import UNABLE, count_unable
-    from icestake.record.check import check_runs
     from icestake.world.scenario import load_scenario
 
     loaded = load_scenario(scenario, seed)
@@ -59,7 +59,7 @@ def command(
         from icestake.engines.processes import run_processes
 
         run_processes(loaded, out, speedup)
-    click.echo(check_runs([out], progress=True).text())
+    click.echo(api.check(out).text())
     if unable := count_unable([out]):
         click.echo(f"\n{unable:,} stakes {UNABLE}", err=True)
 

@@ -1,6 +1,6 @@
 """Judges the handhelds' maps by the stakes that truly stand on the ground which they show as clear."""
 
-from typing import Any
+from typing import Any, NamedTuple
 
 import numpy as np
 import shapely
@@ -8,7 +8,7 @@ from scipy.sparse import coo_array
 from scipy.sparse.csgraph import shortest_path
 from scipy.spatial import KDTree
 
-from icestake.record.handhelds import read_handhelds
+from icestake.record.handhelds import handheld_rows
 from icestake.record.promises.budget import WINDOW_S
 from icestake.record.run import Run
 from icestake.record.scores import Scores
@@ -29,26 +29,72 @@ _COUNTS = (
 )
 
 
-def judge_handhelds(run: Run, scores: Scores) -> dict[str, Any] | None:
-    """None unless the scenario has handhelds. Counts are of stakes in rounds, and need the truth."""
-    if not (run.scenario.handhelds and run.rounds):
-        return None
-    rows, usable = read_handhelds(run.record.runs), scores.usable
-    seeking = _seeking(run, usable)
-    each: list[dict[str, Any]] = [
-        {"id": table.id} | _judge(run, scores, usable, seeking, table, rows.get(table.id, []))
-        for table in run.scenario.handhelds
-    ]
-    total = {name: sum(one[name] for one in each) for name in _COUNTS}
-    return total | {
-        "safe": all(one["safe"] for one in each),
-        "within_budget": all(one["within_budget"] for one in each),
-        "unchecked": _unchecked(run, each),
-        "worst_unsafe_share": max(one["unsafe"] / max(one["stake_rounds"], 1) for one in each),
-        "worst_unusable_share": max(one["unusable"] / max(one["stake_rounds"], 1) for one in each),
-        "usable_outside_region_share": (usable & ~scores.covered).sum() / max(usable.sum(), 1),
-        "each": each,
-    }
+class _Round(NamedTuple):
+    """Flags by stake."""
+
+    xy: np.ndarray
+    counted: np.ndarray
+    covered: np.ndarray
+    seeking: np.ndarray  # it has restarted where it stood, and has not been usable since
+    usable: np.ndarray  # for this round and up to `MOST_NEWS_ROUNDS` before it, oldest first
+
+
+class ClearGround:
+    """Takes the scores of every span, in order."""
+
+    def __init__(self, run: Run) -> None:
+        self._run, self._teams = run, {table.id: _Team(run, table) for table in run.scenario.handhelds}
+        rows = handheld_rows(run.record.runs if self._teams and run.rounds else [])
+        self._rows = (row for row in rows if row["handheld"] in self._teams)
+        self._next = next(self._rows, None)
+        self._earlier = np.zeros((0, len(run.ids)), bool)  # usable, in the last rounds
+        self._seeking = np.zeros(len(run.ids), bool)
+        self._usable = self._usable_outside = 0
+
+    def see(self, first: int, scores: Scores) -> None:
+        if not self._teams:
+            return
+        run, usable = self._run, scores.usable
+        seeking, history = self._seek(first, usable), np.vstack([self._earlier, usable])
+        while (row := self._next) and (index := run.rounds_by(row["t_s"]) - first) < len(usable):
+            self._teams[row["handheld"]].take(row)
+            if run.has_truth:
+                recent = history[: len(self._earlier) + index + 1][-MOST_NEWS_ROUNDS - 1 :]
+                xy = run.scenario.ice.positions(float(run.ends_s[first + index]))
+                now = _Round(xy, scores.counted[index], scores.covered[index], seeking[index], recent)
+                self._teams[row["handheld"]].judge(row["clear"], now)
+            self._next = next(self._rows, None)
+        self._earlier = history[-MOST_NEWS_ROUNDS:].copy()
+        self._usable += int(usable.sum())
+        self._usable_outside += int((usable & ~scores.covered).sum())
+
+    def finish(self) -> dict[str, Any] | None:
+        """None unless the scenario has handhelds. Counts are of stakes in rounds, and need the truth."""
+        if not (self._teams and self._run.rounds):
+            return None
+        for row in (self._next, *self._rows) if self._next else ():
+            self._teams[row["handheld"]].take(row)
+        each = [team.figures() for team in self._teams.values()]
+        total = {name: sum(one[name] for one in each) for name in _COUNTS}
+        return total | {
+            "safe": all(one["safe"] for one in each),
+            "within_budget": all(one["within_budget"] for one in each),
+            "unchecked": _unchecked(self._run, each),
+            "worst_unsafe_share": max(one["unsafe"] / max(one["stake_rounds"], 1) for one in each),
+            "worst_unusable_share": max(one["unusable"] / max(one["stake_rounds"], 1) for one in each),
+            "usable_outside_region_share": self._usable_outside / max(self._usable, 1),
+            "each": each,
+        }
+
+    def _seek(self, first: int, usable: np.ndarray) -> np.ndarray:
+        run, seeking = self._run, np.zeros_like(usable)
+        for incident in run.incidents:
+            if incident.fault.kind == "crash" and incident.fault.end_s < run.rounds * run.round_s:
+                back = run.rounds_by(incident.fault.end_s) - first
+                seeking[max(back, 0) : max(back + 2, 0), incident.stakes] = True  # its first wake is in one of the two
+        for index in range(len(usable)):
+            self._seeking = seeking[index] = (seeking[index] | self._seeking) & ~usable[index]
+        return seeking
 
 
 def _unchecked(run: Run, each: list[dict[str, Any]]) -> list[str]:
@@ -60,19 +106,6 @@ def _unchecked(run: Run, each: list[dict[str, Any]]) -> list[str]:
     return unchecked if run.has_truth else [*unchecked, "without the truth, the handhelds' ground cannot be judged"]
 
 
-def _seeking(run: Run, usable: np.ndarray) -> np.ndarray:
-    """By round and stake: it has restarted where it stood, and has not been usable since."""
-    seeking = np.zeros_like(usable)
-    for incident in run.incidents:
-        if incident.fault.kind == "crash" and incident.fault.end_s < run.ends_s[-1]:
-            first = run.rounds_by(incident.fault.end_s)
-            seeking[first : first + 2, incident.stakes] = True  # its first wake is in one of the two
-    seeking &= ~usable
-    for index in range(1, run.rounds):
-        seeking[index] |= seeking[index - 1] & ~usable[index]
-    return seeking
-
-
 def news_rounds(xy: np.ndarray, place: tuple[float, float], range_m: float) -> np.ndarray:
     """For each stake, by its fewest hops to a handheld at `place`. Links go by level distance, whatever the faults."""
     radios = np.vstack([xy, place])
@@ -82,47 +115,50 @@ def news_rounds(xy: np.ndarray, place: tuple[float, float], range_m: float) -> n
     return np.minimum(NEWS_ROUNDS + np.floor(hops / HOPS_A_ROUND), MOST_NEWS_ROUNDS)
 
 
-def _unusable_rounds(usable: np.ndarray, index: int, stakes: np.ndarray) -> np.ndarray:
-    """For how many rounds, up to this one, each has been unusable. Infinite if it was not usable just before them."""
-    recent = usable[max(index - MOST_NEWS_ROUNDS, 0) : index + 1, stakes][::-1]
+def _unusable_rounds(usable: np.ndarray, stakes: np.ndarray) -> np.ndarray:
+    """For how many rounds, up to the last, each has been unusable. Infinite if it was not usable just before them."""
+    recent = usable[::-1, stakes]
     return np.where(recent.any(axis=0), recent.argmax(axis=0), np.inf)
 
 
-def _judge(
-    run: Run,
-    scores: Scores,
-    usable: np.ndarray,
-    seeking: np.ndarray,
-    table: HandheldTable,
-    rows: list[dict[str, Any]],
-) -> dict[str, Any]:
-    scenario, counts = run.scenario, np.zeros(len(_COUNTS), np.int64)
-    ice, drawn = scenario.ice, None
-    for row in rows if run.has_truth else ():
-        if (index := run.rounds_by(row["t_s"])) >= run.rounds:
-            break
-        if drawn != (drawn := row["clear"]):
-            shapely.prepare(clear := shapely.from_wkb(drawn))
-        xy = ice.positions(float(run.ends_s[index]))
-        on_it = np.flatnonzero(shapely.contains_xy(clear, *xy.T))
-        nearby = np.hypot(*(xy - (table.x, table.y)).T) <= NEARBY_M * scenario.map_scale
-        shown = on_it[scores.counted[index, on_it]]
-        unusable_rounds = _unusable_rounds(usable, index, shown)
-        is_news = (unusable_rounds > 0) & scores.covered[index, shown]
+class _Team:
+    def __init__(self, run: Run, table: HandheldTable) -> None:
+        self._run, self._table, self._counts = run, table, np.zeros(len(_COUNTS), np.int64)
+        self._times_s, self._spent = list[float](), [0]
+        self._drawn, self._clear = b"", shapely.MultiPolygon()
+
+    def take(self, row: dict[str, Any]) -> None:
+        self._times_s.append(row["t_s"])
+        self._spent.append(row["bytes"])
+
+    def judge(self, drawn: bytes, now: _Round) -> None:
+        scenario, place, usable = self._run.scenario, (self._table.x, self._table.y), now.usable[-1]
+        if drawn != self._drawn:
+            self._drawn, self._clear = drawn, shapely.from_wkb(drawn)
+            shapely.prepare(self._clear)
+        on_it = np.flatnonzero(shapely.contains_xy(self._clear, *now.xy.T))
+        nearby = np.hypot(*(now.xy - place).T) <= NEARBY_M * scenario.map_scale
+        shown = on_it[now.counted[on_it]]
+        unusable_rounds = _unusable_rounds(now.usable, shown)
+        is_news = (unusable_rounds > 0) & now.covered[shown]
         if (is_news & (unusable_rounds > NEWS_ROUNDS)).any():
-            is_news &= unusable_rounds <= news_rounds(xy, (table.x, table.y), scenario.map_range_m)[shown]
+            is_news &= unusable_rounds <= news_rounds(now.xy, place, scenario.map_range_m)[shown]
         shown = shown[~is_news]
-        sound, covered = usable[index, shown], scores.covered[index, shown]
-        faults = (~sound | ~covered).sum(), (~sound).sum(), seeking[index, shown].sum(), (~covered).sum()
-        near = (usable[index] & nearby).sum(), (sound & nearby[shown]).sum()
-        counts += len(shown), *faults, is_news.sum(), *near
-    t_s, spent = np.array([row["t_s"] for row in rows]), np.cumsum([0, *(row["bytes"] for row in rows)])
-    peak = (spent[1:] - spent[np.searchsorted(t_s, t_s - WINDOW_S, side="right")]).max(initial=0)
-    figures = dict(zip(_COUNTS, counts.tolist(), strict=True))
-    return figures | {
-        "rounds": len(rows),
-        "rounds_missing": len(np.setdiff1d(np.arange(run.rounds_begun(table.at_s), run.rounds), t_s // run.round_s)),
-        "peak_bytes_per_hour": int(peak),
-        "safe": figures["unsafe"] <= MOST_UNSAFE * figures["stake_rounds"],
-        "within_budget": bool(peak <= scenario.hardware.radio.budget_bytes_per_hour),
-    }
+        sound, covered = usable[shown], now.covered[shown]
+        faults = (~sound | ~covered).sum(), (~sound).sum(), now.seeking[shown].sum(), (~covered).sum()
+        self._counts += len(shown), *faults, is_news.sum(), (usable & nearby).sum(), (sound & nearby[shown]).sum()
+
+    def figures(self) -> dict[str, Any]:
+        run, t_s, spent = self._run, np.array(self._times_s), np.cumsum(self._spent)
+        peak = (spent[1:] - spent[np.searchsorted(t_s, t_s - WINDOW_S, side="right")]).max(initial=0)
+        figures = dict(zip(_COUNTS, self._counts.tolist(), strict=True))
+        due = np.arange(run.rounds_begun(self._table.at_s), run.rounds)
+        return {
+            "id": self._table.id,
+            **figures,
+            "rounds": len(t_s),
+            "rounds_missing": len(np.setdiff1d(due, t_s // run.round_s)),
+            "peak_bytes_per_hour": int(peak),
+            "safe": figures["unsafe"] <= MOST_UNSAFE * figures["stake_rounds"],
+            "within_budget": bool(peak <= run.scenario.hardware.radio.budget_bytes_per_hour),
+        }

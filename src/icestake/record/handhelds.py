@@ -1,8 +1,9 @@
 """The table handhelds/: the ground that each handheld would show as clear in each round."""
 
+import math
 import operator
 import secrets
-from collections.abc import Callable, Iterable
+from collections.abc import Callable, Iterable, Iterator
 from pathlib import Path
 from typing import TYPE_CHECKING, Any
 
@@ -75,10 +76,22 @@ class HandheldLog:
 
 
 def read_handhelds(runs: Iterable[Path]) -> dict[str, list[dict[str, Any]]]:
-    """Each handheld's rows, oldest first. A part that is in two folders is read once."""
+    """Each handheld's rows, oldest first."""
     rows: dict[str, list[dict[str, Any]]] = {}
+    for row in handheld_rows(runs):
+        rows.setdefault(row["handheld"], []).append(row)
+    return dict(sorted(rows.items()))
+
+
+def handheld_rows(runs: Iterable[Path]) -> Iterator[dict[str, Any]]:
+    """Oldest first, holding only the parts that overlap in time. A part that is in two folders is read once."""
+    parts, waiting = [], list[dict[str, Any]]()
     for path in {path.name: path for run in runs for path in (run / TABLE).glob("[!.]*.parquet")}.values():
         with parquet.reading(path) as file:
-            for row in parquet.read_all(file, SCHEMA, {}).to_pylist():
-                rows.setdefault(row["handheld"], []).append(row)
-    return {name: sorted(rows[name], key=lambda row: row["t_s"]) for name in sorted(rows)}
+            parts.append((file.read(["t_s"])["t_s"].to_numpy().min(initial=math.inf), path))
+    for first_s, path in sorted(parts):
+        yield from (row for row in waiting if row["t_s"] < first_s)
+        with parquet.reading(path) as file:
+            rows = [row for row in waiting if row["t_s"] >= first_s] + parquet.read_all(file, SCHEMA, {}).to_pylist()
+        waiting = sorted(rows, key=lambda row: row["t_s"])
+    yield from waiting

@@ -9,15 +9,19 @@ RESTART_ROUNDS = 2
 RANGING_ROUNDS = 30
 
 
-def unaware(run: Run) -> np.ndarray:
-    """Flags of (rounds, stakes): from a move until two rounds after the restart, or 30 rounds of ranging."""
-    flags = np.zeros((run.rounds, len(run.ids)), bool)
+def unaware(run: Run) -> list[tuple[int, np.ndarray, np.ndarray]]:
+    """For each move: its first round, its stakes, and the round from which each must know of it.
+
+    That is two rounds after the restart, or after 30 rounds of ranging.
+    """
+    moves = []
     for _, fault, stakes, _ in run.incidents:
         if fault.kind != "move":
             continue
         able_s = np.zeros(len(stakes))
         needed_s = (RESTART_ROUNDS if fault.acts_as == "crash" else RANGING_ROUNDS) * run.round_s
-        for index in range(max(run.rounds_begun(fault.start_s) - 1, 0), run.rounds):
+        moved, stops = stakes, np.full(len(run.ids), first := max(run.rounds_begun(fault.start_s) - 1, 0))
+        for index in range(first, run.rounds):
             t_s = float(run.ends_s[index])
             if fault.acts_as == "crash":
                 able_s = run.running_s(t_s, fault.start_s)[stakes]
@@ -27,8 +31,9 @@ def unaware(run: Run) -> np.ndarray:
             stakes, able_s = stakes[able_s < needed_s], able_s[able_s < needed_s]
             if not len(stakes):
                 break
-            flags[index, stakes] = True
-    return flags
+            stops[stakes] = index + 1
+        moves.append((first, moved, stops[moved]))
+    return moves
 
 
 def _can_range(run: Run, stakes: np.ndarray, t_s: float) -> np.ndarray:

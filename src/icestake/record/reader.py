@@ -82,9 +82,25 @@ class Record:
             return rows.group_by(rows.column_names, use_threads=False).aggregate([])
         return rows
 
-    def batches(self, table: str, since_s: float = -math.inf) -> Iterator[pa.Table]:
-        """A table in pieces of bounded size, in no particular order. Rows from before `since_s` may be left out."""
-        return (rows for rows, _ in self._batches(table, math.inf, since_s))
+    def batches(self, table: str, since_s: float = -math.inf, until_s: float = math.inf) -> Iterator[pa.Table]:
+        """A table in pieces of bounded size, in no particular order. Rows outside those times may be left out."""
+        return (rows for rows, _ in self._batches(table, until_s, since_s))
+
+    def count(self, table: str) -> int:
+        return sum(chunk.rows for chunk in self._chunks_of(table))
+
+    def last_rows(self, since_s: float, until_s: float) -> Estimates:
+        """Each stake's newest estimate from one time to the other, as published. Few row groups are read whole."""
+        newest_s, found = np.empty(0), [SCHEMAS["estimates"].empty_table()]
+        for chunk in reversed(self._chunks_in("estimates", since_s, until_s)):
+            keys = _load("estimates", chunk, ["t_s", "stake"])
+            stakes, t_s = self.places(keys["stake"]), keys["t_s"].to_numpy()
+            newest_s = np.append(newest_s, np.full(len(self.names) - len(newest_s), since_s))
+            np.maximum.at(newest_s, stakes[t_s <= until_s], t_s[t_s <= until_s])
+            if (is_newest := t_s == newest_s[stakes]).any():
+                found.append(_load("estimates", chunk).filter(is_newest))
+        rows = self._to_estimates(pa.concat_tables(found[::-1]))
+        return rows.take(np.lexsort((rows.epoch, rows.t_s))).newest()
 
     def rows_by_writer(self, table: str) -> dict[str, dict[int, int]]:
         """The rows of each writer's parts, by their numbers."""
@@ -155,10 +171,9 @@ class Record:
 
     def _batches(self, table: str, until_s: float, since_s: float = -math.inf) -> Iterator[tuple[pa.Table, float]]:
         """Row groups by their first time, gathered into batches, each with the first time of the next."""
-        chunks = [chunk for chunk in self._chunks_of(table) if chunk.first_s <= until_s and chunk.last_s >= since_s]
         groups = defaultdict(list)
         total = 0
-        for chunk in chunks:
+        for chunk in self._chunks_in(table, since_s, until_s):
             groups[total // BATCH_ROWS].append(chunk)
             total += chunk.rows
         batches = list(groups.values())
@@ -168,6 +183,9 @@ class Record:
             for following in [*batches[1:], []][: len(batches)]:
                 loaded, ahead = list(ahead), load(following)
                 yield pa.concat_tables(loaded), following[0].first_s if following else math.inf
+
+    def _chunks_in(self, table: str, since_s: float, until_s: float) -> list[_Chunk]:
+        return [chunk for chunk in self._chunks_of(table) if chunk.first_s <= until_s and chunk.last_s >= since_s]
 
     def _chunks_of(self, table: str) -> list[_Chunk]:
         if table not in self._chunks:
@@ -218,8 +236,11 @@ def _list_chunks(source: Path | pa.Table) -> Iterator[_Chunk]:
             yield _Chunk(*span, about.num_rows, source, group)
 
 
-def _load(table: str, chunk: _Chunk) -> pa.Table:
+def _load(table: str, chunk: _Chunk, columns: list[str] | None = None) -> pa.Table:
     if not isinstance(chunk.source, Path):
         return chunk.source
     with parquet.reading(chunk.source) as file:
+        if columns:
+            schema = pa.schema(map(SCHEMAS[table].field, columns))
+            return file.read_row_group(chunk.group, columns, use_threads=False).select(columns).cast(schema)
         return parquet.read_group(file, chunk.group, SCHEMAS[table], DEFAULTS)

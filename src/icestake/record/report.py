@@ -13,6 +13,7 @@ from icestake.record.machines import UNKNOWN
 from icestake.record.promises.budget import WINDOW_S
 from icestake.record.run import Run
 from icestake.record.scores import Scores, rounds_to_map
+from icestake.record.spans import read_spans
 from icestake.record.text import describe
 from icestake.record.verdict import Verdict
 
@@ -23,11 +24,21 @@ VERSION = 1
 class Report:
     run: Run
     promises: dict[str, Verdict]
-    scores: Scores  # every stake in every round
-    sent_bytes: np.ndarray  # by round
+    totals: dict[str, np.ndarray]  # by round
     settled_round: int  # the last of a fault-free stretch; the central bound is for its end
+    settled_scores: Scores  # of that round
     central: Central | None
-    handhelds: dict[str, Any] | None = None
+    handhelds: dict[str, Any] | None
+    kept_scores: Scores | None
+
+    @cached_property
+    def scores(self) -> Scores:
+        """Every stake in every round, at 18 bytes each. A long run's record is read again for them."""
+        return self.kept_scores or Scores.joined([span.scores for span in read_spans(self.run)])
+
+    @property
+    def sent_bytes(self) -> np.ndarray:
+        return self.totals["bytes"]
 
     @property
     def holds(self) -> bool:
@@ -51,19 +62,19 @@ class Report:
     @cached_property
     def series(self) -> dict[str, np.ndarray]:
         """One value for each round. Those that need the truth are left out without it."""
-        scores = self.scores
+        totals = self.totals
+        with np.errstate(invalid="ignore"):
+            shares = {name: totals[name] / totals["stakes"] for name in ("usable", "covered", "open")}
         series = {
             "t_s": self.run.ends_s,
-            "stakes": scores.counted.sum(axis=1),
-            "usable_share": scores.share(scores.usable),
-            "median_reach_m": scores.median(scores.reach_m),
+            "stakes": totals["stakes"],
+            "usable_share": shares["usable"],
+            "median_reach_m": totals["median_reach_m"],
             "bytes": self.sent_bytes,
         }
         if self.run.has_truth:
-            series["coverage"] = scores.share(scores.covered)
-            series["open_share"] = scores.share(scores.usable & scores.covered)
-            series["median_error_m"] = scores.median(scores.error_m)
-            series["misleading"] = scores.misleading.sum(axis=1)
+            series |= {"coverage": shares["covered"], "open_share": shares["open"]}
+            series |= {name: totals[name] for name in ("median_error_m", "misleading")}
         return series
 
     @cached_property
@@ -74,8 +85,8 @@ class Report:
             return {}
         per_hour = self.sent_bytes.sum() / stake_rounds * WINDOW_S / run.round_s
         measures: dict[str, Any] = {
-            "usable_share": self.scores.usable.sum() / stake_rounds,
-            "rounds_to_map": rounds_to_map(run, self.scores),
+            "usable_share": self.totals["usable"].sum() / stake_rounds,
+            "rounds_to_map": rounds_to_map(run, self.totals["mapped"]),
             "rounds_to_reopen": [each["rounds_to_reopen"] for each in self.promises["recovery"].figures["episodes"]],
             "bytes_sent": self.sent_bytes.sum(),
             "bytes_per_stake_hour": per_hour,
@@ -85,15 +96,15 @@ class Report:
         }
         if run.has_truth:
             measures |= {
-                "open_share": (self.scores.usable & self.scores.covered).sum() / stake_rounds,
+                "open_share": self.totals["open"].sum() / stake_rounds,
                 "open_share_counts": self.keeps_promises,
-                "coverage": self.scores.covered.sum() / stake_rounds,
+                "coverage": self.totals["covered"].sum() / stake_rounds,
                 "worst_coverage": np.nanmin(series["coverage"]),
                 "worst_coverage_round": np.nanargmin(series["coverage"]) + 1,
                 "most_misleading": series["misleading"].max(),
             }
         if self.central is not None:
-            measures["central_bound"] = self.against(self.central, self.settled_round)
+            measures["central_bound"] = self._against(self.central)
         return _plain(measures)
 
     def _alarms(self) -> dict[str, dict[str, int]]:
@@ -106,11 +117,11 @@ class Report:
     def at_round(self, number: int) -> dict[str, Any]:
         return {"round": number} | {name: values[number - 1] for name, values in self.series.items()}
 
-    def against(self, central: Central, number: int) -> dict[str, Any]:
-        """The central bound, and the ratios to it of the same stakes' medians in that round."""
-        figures: dict[str, Any] = {"round": number, "mirror_ambiguous": central.ambiguous.sum()}
+    def _against(self, central: Central) -> dict[str, Any]:
+        """The central bound, and the ratios to it of the same stakes' medians in the settled round."""
+        figures: dict[str, Any] = {"round": self.settled_round, "mirror_ambiguous": central.ambiguous.sum()}
         if medians_m := central.medians_m():
-            now = self.scores.part(slice(number - 1, number), central.network.rows[~central.ambiguous])
+            now = self.settled_scores.part(stakes=central.network.rows[~central.ambiguous])
             for name, bound_m, values in zip(("error", "reach"), medians_m, (now.error_m, now.reach_m), strict=True):
                 figures[f"median_{name}_m"] = bound_m
                 figures[f"{name}_ratio"] = now.median(values)[0] / bound_m if bound_m else None

@@ -1,12 +1,12 @@
 """Every stake's measures at the end of every round, and the figures that follow from them."""
 
-from dataclasses import dataclass
+from dataclasses import dataclass, fields
 
 import numpy as np
 from numpy.lib.stride_tricks import sliding_window_view
 
 from icestake.record.estimates import USABLE_REACH_M, Estimates
-from icestake.record.run import Episode, Run
+from icestake.record.run import Run
 
 GRACE_ROUNDS = 2
 MISLEADING_ERROR_M = 10.0
@@ -33,6 +33,10 @@ class Scores:
         shape = rounds, stakes
         return Scores(np.zeros(shape, bool), np.zeros(shape, bool), np.full(shape, np.inf), np.full(shape, np.inf))
 
+    @staticmethod
+    def joined(parts: "list[Scores]") -> "Scores":
+        return Scores(*(np.concatenate([getattr(part, each.name) for part in parts]) for each in fields(Scores)))
+
     @property
     def usable(self) -> np.ndarray:
         return self.counted & (self.reach_m <= USABLE_REACH_M)
@@ -54,8 +58,7 @@ class Scores:
         rows = zip(values, self.counted, strict=True)
         return np.array([np.median(row[counted]) if counted.any() else np.nan for row, counted in rows])
 
-    def score_round(self, run: Run, index: int, newest: Estimates) -> None:
-        t_s = float(run.ends_s[index])
+    def score_round(self, run: Run, index: int, t_s: float, newest: Estimates) -> None:
         counted = self.counted[index] = (run.scenario.stakes.planted_s <= t_s) & (run.recorded_from_s <= t_s)
         if len(newest) < len(run.ids):
             self.covered[index] = run.running_s(t_s, run.recorded_from_s) < GRACE_ROUNDS * run.round_s
@@ -66,6 +69,33 @@ class Scores:
             self.covered[index, now.stake] = now.covers(x, y)
             self.error_m[index, now.stake] = np.nan_to_num(np.hypot(now.x - x, now.y - y), nan=np.inf, posinf=np.inf)
         self.covered[index] &= counted
+
+
+class Excerpt:
+    """Keeps the scores of the rounds from `first` up to `stop`, as the spans go by."""
+
+    def __init__(self, run: Run, first: int, stop: int) -> None:
+        self._first, self._stop, self._parts = first, stop, [Scores.blank(0, len(run.ids))]
+        self.is_whole = False
+
+    def see(self, first: int, scores: Scores) -> None:
+        stop = first + len(scores.counted)
+        if first < self._stop and self._first < stop:  # it is copied, or it would keep its whole span alive
+            self._parts.append(Scores.joined([scores.part(slice(max(self._first - first, 0), self._stop - first))]))
+        self.is_whole = stop >= self._stop
+
+    @property
+    def scores(self) -> Scores:
+        return Scores.joined(self._parts)
+
+
+def round_totals(run: Run, scores: Scores) -> dict[str, np.ndarray]:
+    """For each round: counts of stakes, and medians."""
+    usable = scores.usable
+    flags = {"stakes": scores.counted, "usable": usable, "covered": scores.covered, "open": usable & scores.covered}
+    flags |= {"misleading": scores.misleading, "mapped": usable & (run.recorded_from_s == 0)}
+    medians = {"median_reach_m": scores.median(scores.reach_m), "median_error_m": scores.median(scores.error_m)}
+    return {name: each.sum(axis=1) for name, each in flags.items()} | medians
 
 
 def first_steady(good: np.ndarray) -> int | None:
@@ -89,23 +119,10 @@ def settled_round(run: Run) -> int:
     return lasts[lengths.argmax()] if lengths.max() > 0 else run.rounds
 
 
-def rounds_to_map(run: Run, scores: Scores) -> int | None:
-    """Of all stakes, planted yet or not."""
+def rounds_to_map(run: Run, usable: np.ndarray) -> int | None:
+    """Of all stakes, planted yet or not. `usable` counts, by round, those that are on record from the start."""
     recorded = run.recorded_from_s == 0
-    usable = scores.part(slice(calm_rounds(run)), recorded).usable
-    mapped = usable.sum(axis=1) >= MAPPED_SHARE * recorded.sum() - EPSILON
+    mapped = usable[: calm_rounds(run)] >= MAPPED_SHARE * recorded.sum() - EPSILON
     if not len(mapped) or not mapped[-1] or not recorded.any():
         return None
     return int(np.flatnonzero(~mapped).max(initial=-1)) + 2
-
-
-def rounds_to_reopen(run: Run, scores: Scores, episode: Episode) -> int | None:
-    """0 if its stakes are still usable as it ends. None if none was usable before, or they never reopen."""
-    before = run.rounds_by(episode.start_s)
-    if not 0 < before <= run.rounds:
-        return None
-    stakes = episode.stakes[scores.part(slice(before - 1, before), episode.stakes).usable[0]]
-    first = max(run.rounds_begun(episode.end_s) - 1, 0)
-    after = scores.part(slice(first, None), stakes)
-    steady = first_steady(after.share(after.usable) >= MAPPED_SHARE - EPSILON)
-    return None if steady is None else run.rounds_begun((first + steady + 1) * run.round_s - episode.end_s)

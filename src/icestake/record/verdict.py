@@ -50,6 +50,18 @@ class Verdict:
         if self.room(clause, 1):
             self.name(clause, round_number, stake, message)
 
+    def absorb(self, later: "Verdict") -> None:
+        """Takes in the verdict on another part of the record. Their figures are counts."""
+        shown = Counter(breach.clause for breach in self.breaches)
+        for breach in later.breaches:
+            shown[breach.clause] += 1
+            if shown[breach.clause] <= SHOWN_PER_CLAUSE:
+                self.breaches.append(breach)
+        self.counts += later.counts
+        self.unchecked += later.unchecked
+        self.unjudged += later.unjudged
+        self.figures |= {name: self.figures.get(name, 0) + count for name, count in later.figures.items()}
+
     def to_json(self) -> dict[str, Any]:
         return {
             "holds": self.holds,

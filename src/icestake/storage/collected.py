@@ -1,7 +1,7 @@
 """RUN/collected/: the readings that crews have taken from stakes, as Parquet parts that are only ever added."""
 
 import secrets
-from collections.abc import Sequence
+from collections.abc import Iterator, Sequence
 from pathlib import Path
 
 import numpy as np
@@ -30,17 +30,22 @@ def save_collected(run: Path, writer: str, t_s: float, held: pa.Table) -> Path |
     return path
 
 
+def collected_parts(runs: Sequence[Path], problems: list[str] | None = None) -> Iterator[pa.Table]:
+    """As `HELD`, oldest first, with any repeats."""
+    for path in sorted(
+        (path for run in runs for path in listed(run / FOLDER, "*.parquet")), key=lambda path: path.name
+    ):
+        rows = HELD.empty_table()
+        with noted_in(problems), parquet.reading(path) as file:
+            rows = parquet.read_all(file, HELD, {})
+        yield rows
+
+
 def read_collected(runs: Sequence[Path], problems: list[str] | None = None) -> pa.Table:
     """As `HELD`, by stake and time. What a stake handed over again, as it does after a kill, counts once.
 
     A damaged part is refused, or else named in `problems`.
     """
-    parts = [HELD.empty_table()]
-    for path in sorted(
-        (path for run in runs for path in listed(run / FOLDER, "*.parquet")), key=lambda path: path.name
-    ):
-        with noted_in(problems), parquet.reading(path) as file:
-            parts.append(parquet.read_all(file, HELD, {}))
-    rows = pa.concat_tables(parts)
+    rows = pa.concat_tables([HELD.empty_table(), *collected_parts(runs, problems)])
     firsts = rows.append_column("row", pa.array(np.arange(len(rows)))).group_by(_SAME).aggregate([("row", "min")])
     return rows.take(firsts["row_min"]).sort_by([(name, "ascending") for name in ("stake", "t_s", "reading")])

@@ -45,6 +45,7 @@ _DUMP = pa.schema(
 )
 _SAME = ["reading", "low", "high", "range_m"]
 _DISKS_PER_BATCH, _ROWS_PER_BATCH = 500, 10_000
+_GROUP_READINGS = 200_000  # in one row group of a dump, which is written and read whole
 _MAX_READERS = 8
 
 
@@ -87,8 +88,15 @@ def dump_disks(run: Path, name: str, disks: Iterable[Contents | Path]) -> None:
         folder / (f"{name}.{number}.parquet" if number > 1 else f"{name}.parquet") for number in itertools.count(1)
     )
     with parquet.writing(next(path for path in paths if not path.exists()), _DUMP) as writer:
-        for batch in _batches(list(disks)):
-            writer.write_table(pa.concat_tables(_disk_rows([disk]) for disk in batch))  # as tuples they are large
+        group, readings = [], 0
+        for disk in disks:
+            group.append(_disk_rows([disk]))
+            readings += len(group[-1]["readings"].combine_chunks().values)
+            if readings >= _GROUP_READINGS:
+                writer.write_table(pa.concat_tables(group))
+                group, readings = [], 0
+        if group:
+            writer.write_table(pa.concat_tables(group))
 
 
 def read_holdings(
@@ -123,6 +131,25 @@ def read_holdings(
         [host for host in range(max(each.hosts for each in found)) if host not in present],
         logged_hosts,
     )
+
+
+def holdings_in_parts(runs: Sequence[Path], ids: Sequence[str]) -> Iterator[Holdings]:
+    """What `read_holdings` gives of these stakes. If each disk is in one dump alone, as a sim's is, a few at a time."""
+    found = [find_copies(run, None) for run in dict.fromkeys(runs)]
+    dumps = [path for each in found for path in each.dumps]
+    if any(each.files or each.set_aside or each.logs or each.backups or each.missing or each.hosts for each in found):
+        dumps = []
+    heads = [_DUMP.empty_table().select(["owner", "problem"])]
+    heads += [disks.select(["owner", "problem"]) for path in dumps for disks in _dump_groups(path)]
+    head = pa.concat_tables(heads)
+    if not 0 < len(head) == pc.count_distinct(head["owner"]).as_py() == head["problem"].null_count:
+        yield read_holdings(runs, ids)
+        return
+    names, empty = {address(stake_id): stake_id for stake_id in ids}, HELD.empty_table()
+    for disks in (disks for path in dumps for disks in _dump_groups(path)):
+        disks = disks.filter(pc.is_in(disks["owner"], pa.array(names, pa.int64())))
+        stakes = [names[owner] for owner in disks["owner"].to_pylist()]
+        yield Holdings(_united(disks, names)[0], stakes, [], [], [], empty, empty, [], [])
 
 
 def not_in(rows: pa.Table, others: pa.Table) -> pa.Table:
@@ -245,16 +272,17 @@ def _read_dumps(paths: Sequence[Path], damage: list[str] | None) -> pa.Table:
     dumps = [_DUMP.empty_table()]
     for path in paths:
         with noted_in(damage):
-            dumps.append(_read_dump(path))
+            dumps += list(_dump_groups(path))
     return pa.concat_tables(dumps)
 
 
-def _read_dump(path: Path) -> pa.Table:
+def _dump_groups(path: Path) -> Iterator[pa.Table]:
     with parquet.reading(path) as file:
         version = int((file.schema_arrow.metadata or {}).get(b"icestake_disks", 0))
         if version != DUMP_VERSION:
             raise UserError(f"{path} has disk dump format {version}, but this icestake reads {DUMP_VERSION}")
-        return parquet.read_all(file, _DUMP, _SINGLE)
+        for group in range(file.num_row_groups):
+            yield parquet.read_group(file, group, _DUMP, _SINGLE)
 
 
 def _read_files(files: Sequence[Path]) -> list[pa.Table]:

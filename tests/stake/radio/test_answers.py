@@ -5,7 +5,7 @@ import pytest
 
 from icestake.engines.sim import run_sim
 from icestake.record.check import check_runs
-from icestake.record.promises.reading_rules import exchanges_begun
+from icestake.record.promises.budget import exchanges_begun, read_traffic
 from icestake.record.reader import Record
 from icestake.record.run import open_run
 from icestake.stake.ports import DataSheet, RadioSheet, RangingSheet
@@ -67,4 +67,5 @@ def test_check_takes_no_answer_for_a_question_of_the_same_size(tmp_path, monkeyp
     scenario = support.make(tmp_path, stakes, {}, duration_s=40 * round_s, round_s=round_s, ranging={"answer_bytes": 8})
     run_sim(scenario, tmp_path / "run", workers=1)
     assert Record(tmp_path / "run").table("traffic")["bytes"].to_pylist().count(8) > asked.sum() > 0
-    assert exchanges_begun(open_run([tmp_path / "run"])).tolist() == asked.tolist()
+    run = open_run([tmp_path / "run"])
+    assert exchanges_begun(run, read_traffic(run)).tolist() == asked.tolist()

@@ -1,28 +1,39 @@
 """durable: every acknowledged reading is on the disks at both ends of its link, once, or else safe elsewhere."""
 
+import tempfile
+from collections.abc import Iterator
+from functools import partial
+from pathlib import Path
 from typing import NamedTuple
 
 import numpy as np
 import pyarrow as pa
 import pyarrow.compute as pc
 
+from icestake.cores import forked_map
 from icestake.record.attendance import Attendance
 from icestake.record.machines import UNKNOWN
 from icestake.record.promises.racks import Racks
 from icestake.record.promises.reach import Reach
 from icestake.record.promises.reading_rules import (
     ACK_ROUNDS,
+    check_counts,
     check_in_use,
     check_normal_points,
+    count_results,
     has_false_clock,
     is_measured,
 )
 from icestake.record.run import DOWN, Incident, Run
+from icestake.record.shards import Shards
+from icestake.record.tables import SCHEMAS
 from icestake.record.verdict import Verdict
-from icestake.storage.collected import read_collected
-from icestake.storage.holdings import Holdings, read_holdings
+from icestake.storage.collected import collected_parts
+from icestake.storage.holdings import HELD, Holdings, holdings_in_parts
 from icestake.world.ragged import spread
 
+SHARD_ACKS = 200_000  # readings that are judged at a time; with all their copies they take about 1 GB
+MOST_WORKERS = 6
 REPAIR_ROUNDS = 50
 TOLERANCE_M = 1e-9
 FLIGHT_ROUNDS = 4  # the longest that one end's word may wait, on a late host, before the other acts on it
@@ -44,42 +55,92 @@ class _Copies(NamedTuple):
     is_right: np.ndarray  # it has the acknowledged value
 
 
-def check_durable(run: Run, attendance: Attendance) -> Verdict:
-    verdict, reach, table = Verdict(), Reach(run), _distinct_acks(run)
+class _Evidence(NamedTuple):
+    """Dealt by the readings' ids, but for `by_asker`."""
+
+    acks: Shards
+    by_asker: Shards
+    used: Shards
+    disks: Shards
+    collected: Shards
+    unseen: np.ndarray | None  # by stake. None if the run has written no disks yet
+
+
+def check_durable(run: Run, attendance: Attendance, exchanges: np.ndarray, workers: int = 1) -> Verdict:
+    """`exchanges` counts those that each stake began."""
+    verdict, shards = Verdict(), run.record.count("acks") // SHARD_ACKS + 1
+    verdict.figures = dict.fromkeys(("exempt", "exempt_and_gone", "collected", "only_elsewhere", "partly_unchecked"), 0)
+    verdict.beyond.append("that readings delivered twice give the same estimates, which takes a second run")
+    verdict.beyond.append("that estimates use readings alone, and no others than their stakes report in used/")
+    results = np.zeros((4, len(run.ids)))
+    with tempfile.TemporaryDirectory(prefix="icestake-check-") as scratch:
+        evidence, problems = _gather(run, shards, Path(scratch))
+        verdict.figures |= {"acknowledged": 0, "unreadable_disks": problems}
+        judge = partial(_check_shard, run, attendance, evidence)
+        for part, its_results in forked_map(judge, range(shards), min(workers, shards, MOST_WORKERS)):
+            verdict.absorb(part)
+            results += its_results
+    check_counts(run, results, exchanges, verdict)
+    if evidence.unseen is None:
+        verdict.checked = False
+        verdict.unchecked.append("the run has not ended and has written no disks")
+    elif 2 * (unlisted := verdict.figures.pop("unlisted")) > verdict.figures.pop("at_both_ends"):
+        verdict.unchecked.append(f"{unlisted:,} readings are on two disks and not in acks/, which may lack parts")
+    if partly := verdict.figures["partly_unchecked"]:
+        verdict.unchecked.append(f"{partly:,} acknowledged readings may be on a disk that is not in these folders")
+    return verdict
+
+
+def _gather(run: Run, shards: int, scratch: Path) -> tuple[_Evidence, list[str]]:
+    """Also returns what could not be read of the disks."""
+    record, found = run.record, list[Holdings]()
+
+    def on_disks() -> Iterator[pa.Table]:
+        for part in holdings_in_parts(record.runs, run.ids):
+            found.append(part._replace(table=None))
+            yield part.table
+
+    def dealt(table: str, key: str) -> Shards:
+        return Shards(record.batches(table), SCHEMAS[table], key, shards, scratch / f"{table}-{key}")
+
+    acks, used = dealt("acks", "reading"), dealt("used", "reading")
+    disks = Shards(on_disks(), HELD, "reading", shards, scratch / "disks")
+    is_written = run.complete or any(part.stakes for part in found)
+    collected = Shards(collected_parts(record.runs if is_written else []), HELD, "reading", shards, scratch / "crews")
+    unseen = _unseen(run, found) if is_written else None
+    evidence = _Evidence(acks, dealt("acks", "a") if shards > 1 else acks, used, disks, collected, unseen)
+    return evidence, [problem for part in found for problem in part.problems]
+
+
+def _check_shard(run: Run, attendance: Attendance, evidence: _Evidence, shard: int) -> tuple[Verdict, np.ndarray]:
+    reach, table = Reach(run), _distinct(evidence.acks[shard])
+    verdict = Verdict(figures={"acknowledged": len(table)})
     ends = np.array([run.rows_of(table["a"]), run.rows_of(table["b"])])
     acks = _Acks(
         table["t_s"].to_numpy(), table["reading"], ends, table["range_m"].to_numpy(), run.rows_of(table["stake"])
     )
-    holdings = read_holdings(run.record.runs, run.ids)
-    verdict.figures = dict.fromkeys(("exempt", "exempt_and_gone", "collected", "only_elsewhere", "partly_unchecked"), 0)
-    verdict.figures |= {"acknowledged": len(table), "unreadable_disks": holdings.problems}
-    verdict.beyond.append("that readings delivered twice give the same estimates, which takes a second run")
-    verdict.beyond.append("that estimates use readings alone, and no others than their stakes report in used/")
     _check_ids(run, acks, verdict)
-    check_normal_points(run, table, attendance, verdict)
-    check_in_use(run, table, reach, attendance, verdict)
-    if not run.complete and not holdings.stakes:
-        verdict.checked = False
-        verdict.unchecked.append("the run has not ended and has written no disks")
-        return verdict
-    collected = read_collected(run.record.runs)
-    acked, on_disks, in_collected = _numbered([table, holdings.table, collected])
-    _check_once(run, holdings.table, on_disks, verdict)
-    at_both_ends = np.flatnonzero(np.bincount(on_disks) > 1)
-    if 2 * (unlisted := len(np.setdiff1d(at_both_ends, acked))) > len(at_both_ends):
-        verdict.unchecked.append(f"{unlisted:,} readings are on two disks and not in acks/, which may lack parts")
-    copies = _copies(run, acks, acked, holdings.table, on_disks)
-    handed_over = _copies(run, acks, acked, collected, in_collected)
-    is_collected = np.zeros(len(table), bool)
-    is_collected[handed_over.ack[handed_over.is_right]] = True
-    _check_held(run, acks, holdings, copies, is_collected, reach, attendance, verdict)
-    return verdict
+    by_asker = table if evidence.by_asker is evidence.acks else _distinct(evidence.by_asker[shard])
+    check_normal_points(run, by_asker, verdict)
+    check_in_use(run, evidence.used[shard], table, reach, attendance, verdict)
+    if evidence.unseen is not None:
+        disks, collected = evidence.disks[shard], evidence.collected[shard]
+        acked, on_disks, in_collected = _numbered([table, disks, collected])
+        _check_once(run, disks, on_disks, verdict)
+        at_both_ends = np.flatnonzero(np.bincount(on_disks) > 1)
+        verdict.figures |= {"at_both_ends": len(at_both_ends), "unlisted": len(np.setdiff1d(at_both_ends, acked))}
+        copies = _copies(run, acks, acked, disks, on_disks)
+        handed_over = _copies(run, acks, acked, collected, in_collected)
+        is_collected = np.zeros(len(table), bool)
+        is_collected[handed_over.ack[handed_over.is_right]] = True
+        _check_held(run, acks, disks, evidence.unseen, copies, is_collected, reach, attendance, verdict)
+    return verdict, count_results(run, by_asker, attendance)
 
 
-def _distinct_acks(run: Run) -> pa.Table:
+def _distinct(acks: pa.Table) -> pa.Table:
     """Each reading with its first acknowledgement."""
     picks = [("stake", "first"), *((name, "min") for name in ("t_s", "count", "first_s", "last_s"))]
-    repeats = run.record.table("acks").sort_by("t_s").group_by(["reading", "a", "b", "range_m"], use_threads=False)
+    repeats = acks.sort_by("t_s").group_by(["reading", "a", "b", "range_m"], use_threads=False)
     return repeats.aggregate(picks).rename_columns({f"{name}_{how}": name for name, how in picks})
 
 
@@ -110,14 +171,15 @@ def _check_once(run: Run, disks: pa.Table, number: np.ndarray, verdict: Verdict)
 def _check_held(
     run: Run,
     acks: _Acks,
-    holdings: Holdings,
+    disks: pa.Table,
+    unseen_stakes: np.ndarray,
     copies: _Copies,
     is_collected: np.ndarray,
     reach: Reach,
     attendance: Attendance,
     verdict: Verdict,
 ) -> None:
-    disks, ends = holdings.table, acks.ends
+    ends = acks.ends
     at_end = run.rows_of(disks["stake"])[copies.row] == ends[:, copies.ack]
     held_m = np.full(ends.shape, np.nan)
     for end in (0, 1):
@@ -126,7 +188,6 @@ def _check_held(
     is_copied = np.zeros(len(acks.t_s), bool)
     is_copied[copies.ack[copies.is_right & ~at_end.any(axis=0)]] = True
 
-    unseen_stakes = _unseen(run, holdings)
     unseen = unseen_stakes[ends] & ~present
     lost, losses = _disk_losses(run, acks, _taken_s(run, acks, disks, copies), attendance)
     is_cut_off, is_unprotected = _double_losses(run, reach, acks, lost, losses)
@@ -153,15 +214,14 @@ def _check_held(
         "partly_unchecked": unseen.any(axis=0) | may_be_copied,
     }
     verdict.figures |= {name: int(mask.sum()) for name, mask in masks.items()}
-    if partly := verdict.figures["partly_unchecked"]:
-        verdict.unchecked.append(f"{partly:,} acknowledged readings may be on a disk that is not in these folders")
 
 
-def _unseen(run: Run, holdings: Holdings) -> np.ndarray:
+def _unseen(run: Run, parts: list[Holdings]) -> np.ndarray:
     """The stakes whose disks may well exist, though they are not in these folders."""
     is_read, is_backup = np.zeros((2, len(run.ids)), bool)
-    for mask, ids in ((is_read, holdings.stakes), (is_backup, holdings.from_backup)):
-        mask[run.rows_of(pa.chunked_array([ids], pa.string()))] = True
+    for holdings in parts:
+        for mask, ids in ((is_read, holdings.stakes), (is_backup, holdings.from_backup)):
+            mask[run.rows_of(pa.chunked_array([ids], pa.string()))] = True
     unseen = (run.machines.of_stake == UNKNOWN) | (~is_read & (not run.complete))
     for incident in run.incidents:  # a machine that never came back has copied no disks into its folder
         is_down_at_end = incident.fault.acts_as in DOWN and incident.fault.end_s >= run.rounds * run.round_s

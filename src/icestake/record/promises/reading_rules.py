@@ -12,8 +12,6 @@ from icestake.record.verdict import Verdict
 from icestake.stake.clock.logbook import MOST_CLOCK_ERROR_S
 from icestake.stake.ledger.disk import DERIVED_ID
 from icestake.stake.ports import DAY_S
-from icestake.world.draws import stake_keys
-from icestake.world.schedule import is_wake
 
 ACK_ROUNDS = 30
 
@@ -32,8 +30,8 @@ def has_false_clock(run: Run, askers: np.ndarray, t_s: np.ndarray) -> np.ndarray
     return t_s >= from_s[askers]
 
 
-def check_normal_points(run: Run, acks: pa.Table, attendance: Attendance, verdict: Verdict) -> None:
-    """`acks` has each acknowledged reading once."""
+def check_normal_points(run: Run, acks: pa.Table, verdict: Verdict) -> None:
+    """`acks` has each acknowledged reading of some askers once."""
     a, b, measured = run.rows_of(acks["a"]), run.rows_of(acks["b"]), is_measured(acks["reading"])
     t_s, count, first_s, last_s = (acks[name].to_numpy() for name in ("t_s", "count", "first_s", "last_s"))
     is_point, overlaps = count != 1, np.zeros(len(acks), bool)
@@ -56,8 +54,6 @@ def check_normal_points(run: Run, acks: pa.Table, attendance: Attendance, verdic
         for row in rows[: verdict.room(clause, len(rows))]:
             message = f"has a {'normal point' if is_point[row] else 'reading'}, {acks['reading'][row]}, that {why}"
             verdict.name(clause, run.round_of(t_s[row]), run.ids[a[row]], message)
-    if run.complete or is_point.any():
-        _check_counts(run, acks.filter(measured), bool(is_point.any()), attendance, verdict)
 
 
 def _overlaps(link: np.ndarray, first_s: np.ndarray, last_s: np.ndarray) -> np.ndarray:
@@ -70,33 +66,31 @@ def _overlaps(link: np.ndarray, first_s: np.ndarray, last_s: np.ndarray) -> np.n
     return overlaps
 
 
-def exchanges_begun(run: Run) -> np.ndarray:
-    """By stake. An answer may have a question's size, but only a question bears the time of its stake's own wake."""
-    ranging, keys = run.scenario.hardware.ranging, stake_keys(run.scenario.seed, run.scenario.addresses)
-    exchanges = np.zeros(len(run.ids), np.int64)
-    for rows in run.record.batches("traffic"):
-        rows = rows.filter(pc.equal(rows["bytes"], ranging.question_bytes))
-        stakes = run.rows_of(rows["stake"])
-        if ranging.answer_bytes == ranging.question_bytes > 0:
-            stakes = stakes[is_wake(keys[stakes], rows["t_s"].to_numpy(), run.round_s)]
-        exchanges += np.bincount(stakes, minlength=len(run.ids))
-    return exchanges
+def count_results(run: Run, acks: pa.Table, attendance: Attendance) -> np.ndarray:
+    """Four sums by asker, for `check_counts`.
+
+    They are the results in its readings; those whose traffic should be on record; those of them that touch no round
+    in which its machine was off; and its readings that were taken while it was.
+    """
+    measured = acks.filter(is_measured(acks["reading"]))
+    askers, counts = run.rows_of(measured["a"]), measured["count"].to_numpy()
+    touches, is_witness = _in_forgotten_rounds(run, askers, measured, attendance)
+    logged = counts * ~_may_be_unlogged(run, askers, measured)
+    sums = [np.bincount(askers, each, len(run.ids)) for each in (counts, logged, logged * ~touches, is_witness)]
+    return np.array(sums, float)
 
 
-def _check_counts(run: Run, measured: pa.Table, has_points: bool, attendance: Attendance, verdict: Verdict) -> None:
+def check_counts(run: Run, results: np.ndarray, exchanges: np.ndarray, verdict: Verdict) -> None:
     """Results are not recorded, but no stake can have had more of them than it began exchanges.
 
     Nothing else shows a result that went into two normal points, so a hole in the traffic leaves those unjudged.
     """
-    askers, counts = run.rows_of(measured["a"]), measured["count"].to_numpy()
-    exchanges = exchanges_begun(run)
-    forgotten = _in_forgotten_rounds(run, askers, measured, attendance)
-    known = _may_be_unlogged(run, askers, measured)
-    unlogged = known | forgotten
-    counted = np.bincount(askers, counts * ~unlogged, len(run.ids))
+    if not ((has_points := verdict.figures["normal_points"] > 0) or run.complete):
+        return
+    (claimed, logged, remembered, witnesses), hosts = results, run.machines.of_stake
+    counted = np.where(np.isin(hosts, hosts[witnesses > 0]), remembered, logged)
     is_over = (counted > exchanges) & np.isfinite(run.recorded_from_s)
-    claimed = np.bincount(askers, counts, len(run.ids))
-    is_forgotten = (np.bincount(askers, counts * ~known, len(run.ids)) > exchanges) & np.isfinite(run.recorded_from_s)
+    is_forgotten = (logged > exchanges) & np.isfinite(run.recorded_from_s)
     is_open = ((claimed > exchanges) & (run.recorded_from_s == 0) | is_forgotten) & ~is_over
     if is_open.any():
         what = f"{is_open.sum():,} stakes have results from a time whose traffic their folder lacks"
@@ -113,18 +107,18 @@ def _check_counts(run: Run, measured: pa.Table, has_points: bool, attendance: At
 
 
 def _in_forgotten_rounds(run: Run, askers: np.ndarray, measured: pa.Table, attendance: Attendance) -> np.ndarray:
-    """A restore that nobody declared: the folder has a machine off in rounds in which its stakes took readings."""
-    t_s, off = measured["t_s"].to_numpy(), attendance.excused
-    if not off.any():
-        return np.zeros(len(askers), bool)
+    """A restore that nobody declared: the folder has a machine off in rounds in which its stakes took readings.
+
+    Returns whether each reading touches such rounds, and whether it surely ends in one.
+    """
+    t_s = measured["t_s"].to_numpy()
+    if not attendance.excused_total:
+        return np.zeros((2, len(askers)), bool)
     spans_s = np.nan_to_num([np.fmin(measured[name].to_numpy(), t_s) for name in ("first_s", "last_s")])
     first, last = np.clip(spans_s // run.round_s, 0, run.rounds - 1).astype(np.int64)
     near = np.clip(last[:, None] + (-1, 0, 1), 0, run.rounds - 1)  # clocks err, and a kill takes a round's last rows
-    is_witness = off[near, askers[:, None]].all(axis=1) & ~has_false_clock(run, askers, t_s)
-    hosts = run.machines.of_stake[askers]
-    rounds_off = np.cumsum(off, axis=0, dtype=np.int32)
-    touches = off[first, askers] | (rounds_off[near[:, -1], askers] > rounds_off[first, askers])
-    return touches & np.isin(hosts, hosts[is_witness])
+    is_witness = attendance.is_excused(askers[:, None], near).all(axis=1) & ~has_false_clock(run, askers, t_s)
+    return np.array([attendance.count_excused(askers, first, np.maximum(first, near[:, -1]) + 1) > 0, is_witness])
 
 
 def _may_be_unlogged(run: Run, askers: np.ndarray, measured: pa.Table) -> np.ndarray:
@@ -147,9 +141,11 @@ def _may_be_unlogged(run: Run, askers: np.ndarray, measured: pa.Table) -> np.nda
     return may
 
 
-def check_in_use(run: Run, acks: pa.Table, reach: Reach, attendance: Attendance, verdict: Verdict) -> None:
+def check_in_use(
+    run: Run, used: pa.Table, acks: pa.Table, reach: Reach, attendance: Attendance, verdict: Verdict
+) -> None:
     """A reading is no longer in use once its asker has lost its disk."""
-    used = run.record.table("used").group_by(["reading", "stake", "b"], use_threads=False).aggregate([("t_s", "min")])
+    used = used.group_by(["reading", "stake", "b"], use_threads=False).aggregate([("t_s", "min")])
     if not len(used):
         return
     place = pc.index_in(used["reading"], acks["reading"].combine_chunks())
@@ -163,11 +159,11 @@ def check_in_use(run: Run, acks: pa.Table, reach: Reach, attendance: Attendance,
     stop = np.floor(np.minimum(until_s / run.round_s, run.rounds)).astype(np.int64)
     slow = np.flatnonzero((stop - first >= ACK_ROUNDS) & (used_s >= run.recorded_from_s[links[1]]))
     late = slow[reach.connected(links[:, slow], first[slow], stop[slow], ACK_ROUNDS)]
-    excused, counts = attendance.excused, []
+    is_excused, counts = attendance.is_excused, []
     for row in late:  # a host that skipped rounds did not run its stakes in them, though no fault says so
         a, b = links[:, row]
         rounds = np.arange(first[row], stop[row])
-        counts.append(reach.live(a, b, rounds[~excused[rounds, a] & ~excused[rounds, b]]).sum())
+        counts.append(reach.live(a, b, rounds[~is_excused(a, rounds) & ~is_excused(b, rounds)]).sum())
     late = late[np.array(counts) >= ACK_ROUNDS]
     for row in late[: verdict.room("late", len(late))]:
         message = f"used reading {used['reading'][row]} for {ACK_ROUNDS} connected rounds without an acknowledgement"

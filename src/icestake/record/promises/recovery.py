@@ -6,7 +6,7 @@ import numpy as np
 
 from icestake.record.promises.honest import LEAST_COVERAGE, LEAST_GROUP
 from icestake.record.run import Episode, Run
-from icestake.record.scores import EPSILON, STEADY_ROUNDS, Scores, first_steady, rounds_to_reopen
+from icestake.record.scores import EPSILON, MAPPED_SHARE, STEADY_ROUNDS, Excerpt, Scores, first_steady
 from icestake.record.verdict import Verdict
 
 BEFORE_ROUNDS = 10
@@ -17,45 +17,99 @@ ERROR_RATIO, ERROR_SLACK_M = 1.1, 0.1
 REACH_RATIO = 1.25
 
 
-def check_recovery(run: Run, scores: Scores) -> Verdict:
-    verdict = Verdict()
-    episodes: list[dict[str, Any]] = []
-    next_starts_s = [episode.start_s for episode in run.episodes[1:]] + [np.inf]
-    for episode, next_s in zip(run.episodes, next_starts_s, strict=False):
-        calm_until_s = min(next_s, run.rounds * run.round_s)
-        label = f"the episode from {episode.start_s:g} s to {episode.end_s:g} s"
-        status, rounds = "unchecked", None
-        if run.rounds_by(episode.start_s) < BEFORE_ROUNDS:
-            verdict.unchecked.append(f"{label} has fewer than {BEFORE_ROUNDS} rounds before it")
-        elif run.rounds_by(calm_until_s - episode.end_s) < AFTER_ROUNDS:
-            verdict.unchecked.append(f"{label} has fewer than {AFTER_ROUNDS} fault-free rounds after it")
-        elif not len(stakes := _eligible(run, episode)):
-            verdict.unchecked.append(
-                f"{label} has no recorded stake that was planted before it and is free of endless faults"
+class Recovery:
+    """Takes the scores of every span, in order. Each episode is judged as soon as its rounds have gone by."""
+
+    def __init__(self, run: Run) -> None:
+        self._run = run
+        next_starts_s = [episode.start_s for episode in run.episodes[1:]] + [np.inf]
+        self._trials = [_Trial(run, *each) for each in zip(run.episodes, next_starts_s, strict=False)]
+        self._reopenings = [_Reopening(run, episode) for episode in run.episodes]
+
+    def see(self, first: int, scores: Scores) -> None:
+        for trial, reopening in zip(self._trials, self._reopenings, strict=True):
+            trial.see(first, scores)
+            reopening.see(first, scores)
+
+    def finish(self) -> Verdict:
+        verdict = Verdict()
+        episodes: list[dict[str, Any]] = []
+        for episode, trial, reopening in zip(self._run.episodes, self._trials, self._reopenings, strict=True):
+            verdict.absorb(trial.verdict)
+            episodes.append(
+                {
+                    "start_s": episode.start_s,
+                    "end_s": episode.end_s,
+                    "faults": episode.names,
+                    "stakes": len(episode.stakes),
+                    "status": trial.status,
+                    "rounds_to_recover": trial.rounds,
+                    "rounds_to_reopen": reopening.rounds,
+                }
             )
+        verdict.checked = not episodes or any(episode["status"] != "unchecked" for episode in episodes)
+        if episodes and verdict.checked and not self._run.has_truth:
+            verdict.unchecked.append("without the truth only reach is judged, not coverage or error")
+        verdict.figures["episodes"] = episodes
+        return verdict
+
+
+class _Trial:
+    """One episode's rounds before and after."""
+
+    def __init__(self, run: Run, episode: Episode, next_s: float) -> None:
+        self._run, self._episode, self.verdict, self.status = run, episode, Verdict(), "unchecked"
+        self.rounds: int | None = None
+        self._excerpts: list[Excerpt] = []
+        calm_until_s, before = min(next_s, run.rounds * run.round_s), run.rounds_by(episode.start_s)
+        if before < BEFORE_ROUNDS:
+            self._note(f"has fewer than {BEFORE_ROUNDS} rounds before it")
+        elif run.rounds_by(calm_until_s - episode.end_s) < AFTER_ROUNDS:
+            self._note(f"has fewer than {AFTER_ROUNDS} fault-free rounds after it")
+        elif not len(_eligible(run, episode)):
+            self._note("has no recorded stake that was planted before it and is free of endless faults")
         else:
-            rounds = _rounds_to_recover(run, scores, episode, stakes, calm_until_s, verdict)
-            status = "broken" if rounds is None else "recovered"
-            if _was_unmapped(run, scores, episode, stakes):
-                verdict.unchecked.append(
-                    f"{label} came before most stakes were placed, so its limits are too wide to tell"
-                )
-        episodes.append(
-            {
-                "start_s": episode.start_s,
-                "end_s": episode.end_s,
-                "faults": episode.names,
-                "stakes": len(episode.stakes),
-                "status": status,
-                "rounds_to_recover": rounds,
-                "rounds_to_reopen": rounds_to_reopen(run, scores, episode),
-            }
+            stop = min(run.rounds_by(episode.end_s) + WITHIN_ROUNDS + STEADY_ROUNDS, run.rounds_by(calm_until_s))
+            spans = (before - BEFORE_ROUNDS, before), (run.rounds_begun(episode.end_s), stop)
+            self._excerpts = [Excerpt(run, *span) for span in spans]
+
+    def see(self, first: int, scores: Scores) -> None:
+        for excerpt in self._excerpts:
+            excerpt.see(first, scores)
+        if self._excerpts and self._excerpts[-1].is_whole:
+            run, stakes = self._run, _eligible(self._run, self._episode)
+            (before, after), self._excerpts = [excerpt.scores for excerpt in self._excerpts], []
+            self.rounds = _rounds_to_recover(run, before, after, self._episode, stakes, self.verdict)
+            self.status, was = "broken" if self.rounds is None else "recovered", before.part(stakes=stakes)
+            if np.nanmean(was.median(was.reach_m)) > run.scenario.hardware.radio.range_m:
+                self._note("came before most stakes were placed, so its limits are too wide to tell")
+
+    def _note(self, why: str) -> None:
+        self.verdict.unchecked.append(
+            f"the episode from {self._episode.start_s:g} s to {self._episode.end_s:g} s {why}"
         )
-    verdict.checked = not episodes or any(episode["status"] != "unchecked" for episode in episodes)
-    if episodes and verdict.checked and not run.has_truth:
-        verdict.unchecked.append("without the truth only reach is judged, not coverage or error")
-    verdict.figures["episodes"] = episodes
-    return verdict
+
+
+class _Reopening:
+    """`rounds` is 0 if an episode's stakes are still usable as it ends. None if none was before, or they never are."""
+
+    def __init__(self, run: Run, episode: Episode) -> None:
+        self._run, self._episode = run, episode
+        self.rounds: int | None = None
+        self._stakes = episode.stakes[:0]  # that were usable before
+        self._good = np.zeros(0, bool)  # the last few rounds: whether enough of those were usable
+
+    def see(self, first: int, scores: Scores) -> None:
+        run, episode, stop = self._run, self._episode, first + len(scores.counted)
+        if first <= (before := run.rounds_by(episode.start_s) - 1) < stop:
+            then = scores.part(slice(before - first, before - first + 1), episode.stakes)
+            self._stakes = episode.stakes[then.usable[0]]
+        if self.rounds is None and len(self._stakes):
+            after = scores.part(slice(max(run.rounds_begun(episode.end_s) - 1 - first, 0), None), self._stakes)
+            good = np.append(self._good, after.share(after.usable) >= MAPPED_SHARE - EPSILON)
+            if (steady := first_steady(good)) is not None:
+                self.rounds = run.rounds_begun((stop - len(good) + steady + 1) * run.round_s - episode.end_s)
+            self._good = good[-STEADY_ROUNDS:]
 
 
 def _eligible(run: Run, episode: Episode) -> np.ndarray:
@@ -69,25 +123,17 @@ def _eligible(run: Run, episode: Episode) -> np.ndarray:
     return np.flatnonzero(eligible)
 
 
-def _was_unmapped(run: Run, scores: Scores, episode: Episode, stakes: np.ndarray) -> bool:
-    before = run.rounds_by(episode.start_s)
-    was = scores.part(slice(before - BEFORE_ROUNDS, before), stakes)
-    return bool(np.nanmean(was.median(was.reach_m)) > run.scenario.hardware.radio.range_m)
-
-
 def _rounds_to_recover(
-    run: Run, scores: Scores, episode: Episode, stakes: np.ndarray, calm_until_s: float, verdict: Verdict
+    run: Run, before: Scores, after: Scores, episode: Episode, stakes: np.ndarray, verdict: Verdict
 ) -> int | None:
-    before = run.rounds_by(episode.start_s)
     first = run.rounds_begun(episode.end_s)
-    stop = min(run.rounds_by(episode.end_s) + WITHIN_ROUNDS + STEADY_ROUNDS, run.rounds_by(calm_until_s))
     cohorts = {"all stakes": stakes}
     if len(own := np.intersect1d(stakes, episode.stakes)) >= LEAST_GROUP:
         cohorts["the episode's stakes"] = own
-    good = np.ones(stop - first, bool)
+    good = np.ones(len(after.counted), bool)
     last_miss = (-1, "", "")
     for who, rows in cohorts.items():
-        was, now = scores.part(slice(before - BEFORE_ROUNDS, before), rows), scores.part(slice(first, stop), rows)
+        was, now = before.part(stakes=rows), after.part(stakes=rows)
         for what, values, limit, met, blame in _conditions(run, was, now):
             good &= met
             if not met.all() and (index := int(np.flatnonzero(~met)[-1])) > last_miss[0]:

@@ -4,7 +4,9 @@ A stake has no new evidence while it is silenced, and at its first wake after a 
 empty. From there on it has none for as long as its own `age_s` says so, or it has no live link and no receiver.
 """
 
+from collections import deque
 from collections.abc import Callable
+from typing import NamedTuple
 
 import numpy as np
 
@@ -22,6 +24,14 @@ AGE_TOLERANCE_S = 0.01
 GAP_ROUNDS = 1.5  # a longer wait between estimates shows where a declared crash or pause really was
 
 
+class WideningState(NamedTuple):
+    """What a span of the record has shown."""
+
+    verdict: Verdict
+    binding: set[str]
+    flags: np.ndarray  # (2, stakes), at its end: unheard, and blank
+
+
 class Widening:
     """Takes every estimate in time order, and compares it with the same stake's one before."""
 
@@ -36,6 +46,15 @@ class Widening:
         self._unheard = np.zeros(count, bool)  # restarted or resumed, and has claimed no evidence since
         self._blank = np.zeros(count, bool)  # lost its disk, and has published the survey box ever since
         self._binding: set[str] = set()  # the incidents that some estimate was judged under
+
+    @property
+    def state(self) -> WideningState:
+        return WideningState(self.verdict, self._binding, np.array([self._unheard, self._blank]))
+
+    def resume(self, newest: Estimates, flags: np.ndarray) -> None:
+        """Goes on from every stake's newest estimate, and the flags of the span before."""
+        stake, (self._unheard, self._blank) = newest.stake, flags.copy()
+        self._t_s[stake], self._age_s[stake], self._epoch[stake] = newest.t_s, newest.age_s, newest.epoch
 
     def see(self, rows: Estimates, earlier: Estimates) -> None:
         """`rows` has each stake at most once. `earlier` is every stake's newest estimate before them, by stake."""
@@ -96,6 +115,8 @@ class Widening:
             fault = incident.fault
             if fault.acts_as not in ("silence", *DOWN) or fault.start_s > latest_s or fault.end_s <= earliest_s:
                 continue
+            if fault.acts_as in DOWN and not incident.declared and fault.end_s > latest_s:
+                continue  # it binds no row before its end
             own = row_of[incident.stakes]
             own = own[own >= 0]
             bound = self._binds(incident, rows.stake[own], rows.t_s[own], before_s[own])
@@ -137,10 +158,27 @@ class Widening:
         restarted = (fault.acts_as == "crash") & (last_s < fault.start_s) & (t_s >= fault.end_s)
         return first & (after_gap | restarted)
 
-    def finish(self, scores: Scores) -> Verdict:
+
+class WideningVerdict:
+    """Takes every span in order: what its estimates showed, and its scores for the clause on partitions."""
+
+    def __init__(self, run: Run) -> None:
+        self.run, self.verdict = run, Verdict()
+        self._binding: set[str] = set()
+        self._partitions = [_Partition(run, each) for each in run.incidents if each.fault.acts_as == "partition"]
+
+    def absorb(self, span: WideningState) -> None:
+        self.verdict.absorb(span.verdict)
+        self._binding |= span.binding
+
+    def see(self, first: int, scores: Scores) -> None:
+        for partition in self._partitions:
+            partition.see(first, scores)
+
+    def finish(self) -> Verdict:
+        for partition in self._partitions:
+            self.verdict.absorb(partition.verdict)
         for incident in self.run.incidents:
-            if incident.fault.acts_as == "partition":
-                self._check_partition(incident, scores)
             if incident.declared and incident.fault.duration_s is not None:
                 self._note_unchecked(incident)
         return self.verdict
@@ -153,28 +191,39 @@ class Widening:
         elif kind in ("silence", "partition") and lag_s:
             self.verdict.unchecked.append(f"up to the last {lag_s:.0f} s of {incident.name}: a machine ran that late")
 
-    def _check_partition(self, incident: Incident, scores: Scores) -> None:
-        run, members = self.run, incident.stakes
-        x0, y0, x1, y1 = run.scenario.box
-        receivers = members[run.scenario.stakes.gps[members]]
-        wiped = any(other.loses_disk and np.isin(other.stakes, members).any() for other in run.incidents)
-        without_gps = 0  # rounds running
-        end_s = run.in_force_until_s(incident, members).min(initial=min(incident.fault.end_s, run.rounds * run.round_s))
-        for number in range(run.rounds_begun(incident.fault.start_s), run.rounds_by(end_s) + 1):
+
+class _Partition:
+    def __init__(self, run: Run, incident: Incident) -> None:
+        self._run, self._incident, self.verdict = run, incident, Verdict()
+        members, fault = incident.stakes, incident.fault
+        self._is_wiped = any(other.loses_disk and np.isin(other.stakes, members).any() for other in run.incidents)
+        self._reach_m: deque[np.ndarray] = deque(maxlen=PARTITION_STEP_ROUNDS + 1)  # its members', in the last rounds
+        end_s = run.in_force_until_s(incident, members).min(initial=min(fault.end_s, run.rounds * run.round_s))
+        self._numbers = range(run.rounds_begun(fault.start_s), run.rounds_by(end_s) + 1)  # of its rounds, from 1
+        self._is_judged: list[bool] = []  # for each of those
+        receivers, without_gps = members[run.scenario.stakes.gps[members]], 0  # rounds running
+        for number in self._numbers:
             t_s = min(number * run.round_s, np.nextafter(end_s, 0))
             working = (run.scenario.stakes.planted_s <= t_s) & ~run.struck(("gps_outage", "silence", *DOWN), t_s)
             without_gps = 0 if working[receivers].any() else without_gps + 1
-            if without_gps <= PARTITION_AFTER_ROUNDS + PARTITION_STEP_ROUNDS:
-                continue
-            then_m, now_m = scores.reach_m[[number - 1 - PARTITION_STEP_ROUNDS, number - 1]][:, members]
-            known = np.isfinite(then_m)
-            if not known.any():
-                continue
-            was_m, is_m = np.median(then_m[known]), np.median(now_m[known])
-            if is_m <= was_m and not (wiped and is_m >= np.hypot(x1 - x0, y1 - y0) / 2):
-                worst = members[known][(now_m[known] - then_m[known]).argmin()]
-                message = (
-                    f"median reach in the partition of {incident.name} went from {was_m:.4f} m to {is_m:.4f} m "
-                    f"in {PARTITION_STEP_ROUNDS} rounds"
-                )
-                self.verdict.breach("partition", number, run.ids[worst], message)
+            self._is_judged.append(without_gps > PARTITION_AFTER_ROUNDS + PARTITION_STEP_ROUNDS)
+
+    def see(self, first: int, scores: Scores) -> None:
+        start, stop = self._numbers.start, self._numbers.stop
+        for number in range(max(start, first + 1), min(stop, first + len(scores.reach_m) + 1)):
+            self._reach_m.append(scores.reach_m[number - 1 - first, self._incident.stakes])
+            if self._is_judged[number - start]:
+                self._judge(number, self._reach_m[0], self._reach_m[-1])
+
+    def _judge(self, number: int, then_m: np.ndarray, now_m: np.ndarray) -> None:
+        if not (known := np.isfinite(then_m)).any():
+            return
+        x0, y0, x1, y1 = self._run.scenario.box
+        was_m, is_m = np.median(then_m[known]), np.median(now_m[known])
+        if is_m <= was_m and not (self._is_wiped and is_m >= np.hypot(x1 - x0, y1 - y0) / 2):
+            worst = self._incident.stakes[known][(now_m[known] - then_m[known]).argmin()]
+            message = (
+                f"median reach in the partition of {self._incident.name} went from {was_m:.4f} m to {is_m:.4f} m "
+                f"in {PARTITION_STEP_ROUNDS} rounds"
+            )
+            self.verdict.breach("partition", number, self._run.ids[worst], message)
