@@ -17,4 +17,4 @@ which was 62 m. So a test that could not exclude the old place was taken as proo
 - A life that a move began takes the cloud off the disk. Before, a restart while the stake sought its place loaded the cloud again, and forgot the news. The old place stays there, for the `moved` alarm.
 
 **Evidence.** The fault came in 1 survey of 40, so the tests force the trigger: `test_move_alarm.py::test_a_wide_image_admits...` and `test_a_move_takes_the_old_cloud...`.
-`test_the_regions_are_honest[group-back-in-its-old-place]` is the survey.
+`test_the_regions_are_honest[group-back-in-its-old-place]` is the survey. On 60 fresh seeds of its kind, 9101 to 9160, none broke `honest`, and seven missed `recovery`.

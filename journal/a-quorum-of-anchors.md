@@ -19,6 +19,20 @@ The rule that kept a receiver from calling if it had died early is gone: an anch
 A quorum's first calls come from further off than the nearest anchor's. So once one anchor calls, a stake waits 1.6 rounds longer for each hop beyond three to its middle anchor. A rim of five lost links does not wait.
 A record that changes only by a call is worth one frame, or two among few peers, where it was worth three.
 
+Each row is six fresh surveys of 81 stakes with five receivers outside the group. A group has 8 to 24 stakes.
+
+| | before | now |
+| --- | --- | --- |
+| carried off with no receiver: the last round that misleads | 13 to 21 | 13 to 21 |
+| with one that stops then | 18 to 24 | 13 to 24 |
+| with two | to the end | 14 to 24 |
+| with one or two, 30 to 40 rounds into an outage | to the end | 15 to 21 |
+| 90 rounds of outage: open share | 0.951 | 0.954 |
+| the same, as four neighbours die | 0.909 | 0.910 |
+| an outage in one survey of 576 stakes with seven receivers | 0.983 | 0.983 |
+
+On seeds 1 and 2 of seven grounds of the scoreboard, this and the changes to `moved` and `lost` together moved the open share by 0.002 or less, except on `return-after-surge` (0.630 to 0.623).
+
 ## The limit
 
 Take a piece that holds most of its stakes' anchors. In one history all receivers stop as the stakes outside the piece die. In the other the piece is carried out of their earshot, and its receivers stop at that instant.

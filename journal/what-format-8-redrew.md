@@ -12,4 +12,7 @@ Each keeps its seed, workload and limit, and is an expected failure. All that th
 | `test_stakes_that_restart_with_one_wrong_time_take_that_of_those_that_kept_running[error0-30]` | 84% are usable at the end, where 90% are asked | The clocks are put right and named as before. Seven stakes have a reach of 5.1 to 10.6 m, and one has no place; 0.8.0 ends at 98%. It passed until the last fixes to refills, disputes and wary stakes. Not traced to one of them. |
 | `test_a_ridge_keeps_both_images_against_a_liar_until_gps_decides` | liars cost 2.6% of the open share near the neck, where 1% is allowed | It is four of 25 stakes. Once GPS has decided the side, they have a reach of 5.4 to 6.1 m with the liars, and 4.0 to 4.9 m without. The whole glacier loses 0.3%. Not traced further. |
 
+The first row [is mended](silence-that-fed-itself.md). The third has nothing to do with clocks: a plain restart of the same stakes is nearly as slow.
+Baselines take 25 rounds to cross the restarted part, and in a small survey a restarted GPS stake stays unchecked until it has them all. The survey is 98% usable four rounds after the test ends.
+
 Three more failures were plain faults, and are mended. The blend in a span called a kernel from Python that the rehearsal had not compiled, so a real stake compiled it while running and passed its memory limit.

@@ -72,9 +72,10 @@ def test_receivers_that_are_carried_off_during_an_outage_do_not_keep_their_group
 def test_a_peer_that_sends_nothing_but_answers_ranging_is_no_lost_link():
     """As when it is short of bytes. No anchor is heard either."""
     net = settled()
-    mute = {address(name) for name in GPS}
+    mute = {address(name) for name in net.places.keys() - GROUP}
     net.tamper = lambda _, frames: [each for each in frames if not {one.sender for one in opened([each])} & mute]
-    assert all(reach_m(net.run(1).estimate("3,3")) < 10 for _ in range(35))
+    net.run(35)
+    assert all(reach_m(net.estimate(name)) < 10 for name in GROUP)
 
 
 def test_a_lone_stake_that_is_carried_off_ages_as_in_a_storm_and_its_neighbours_name_it():

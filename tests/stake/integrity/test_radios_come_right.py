@@ -35,7 +35,7 @@ def test_the_survey_recovers_in_time(tmp_path):
     assert check_runs(tmp_path / "run", central=False).promises["recovery"].holds
 
 
-@pytest.mark.xfail(strict=False, raises=AssertionError, reason="the end of an unseen fault is stored as a fault")
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the end of an unseen fault is stored as a fault")
 def test_a_restart_clears_radios_that_were_wrong_from_the_start_and_came_right(tmp_path):
     run_sim(load_scenario(CASES / "right-before-a-restart" / "scenario.toml"), tmp_path / "run", 1)
     assert check_runs(tmp_path / "run", central=False).scores.usable[-1].mean() >= 0.9

@@ -1,4 +1,4 @@
-"""Surveys whose regions are known to miss. Each rests on its draw, so none of the marks is strict."""
+"""Surveys whose regions are known to miss. A mark that rests on one draw is not strict."""
 
 import os
 from pathlib import Path
@@ -41,10 +41,11 @@ def test_regions_hold_long_after_a_pair_was_replanted(tmp_path, seed):
     assert report.scores.covered[30:].mean(axis=1).min() >= 0.9
 
 
-@pytest.mark.xfail(raises=AssertionError, reason="on few bytes a round, news from before the cut is still arriving")
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="on so few bytes, news from before the cut still arrives")
 def test_regions_grow_from_30_rounds_into_a_partition_with_short_rounds(tmp_path):
-    report = judged(load_scenario(CASES / "short-rounds-partition" / "scenario.toml"), tmp_path)
-    assert report.promises["widening"].holds, report.text()
+    for seed in range(1, 9):
+        report = judged(load_scenario(CASES / "short-rounds-partition" / "scenario.toml", seed), tmp_path / str(seed))
+        assert report.promises["widening"].holds, report.text()
 
 
 def block(net: Net, these: set[str], those: set[str], extra_m: float) -> Net:
