@@ -13,7 +13,7 @@ A moved GPS stake had a fix 31 m from its former place and said nothing, since i
 - A vote with several broken links raises the alarm at once if the stake has no former place that is tight enough to show such a move. That is the stake which is put back from where it had two links.
 - The alarm is set in the wake that publishes the new place. It came one wake later.
 
-40 fresh surveys of 100 stakes with six receivers. 3 to 15 are moved by 12 to 70 m, half of them while running. Counts are for the 75 rounds from the move or the restart.
+40 surveys of 100 stakes with six receivers. 3 to 15 are moved by 12 to 70 m, half of them while running. Counts are for the 75 rounds from the move or the restart.
 
 | | before | after |
 | --- | --- | --- |
@@ -25,6 +25,7 @@ A moved GPS stake had a fix 31 m from its former place and said nothing, since i
 | open share | 0.808 | 0.811 |
 
 The second column includes [the fix to saved clouds](a-group-back-in-its-old-place.md). The four changes were not measured one by one.
+I had looked at 24 of those surveys while making them. In 20 fresh ones, on a later tree, all 138 moved stakes were named, 128 within 30 rounds, and none misled.
 `moved-beside-a-pause` names all seven by round 80, 15 rounds after their neighbours resume.
 
 **What is left.** The first alarm of a group without a receiver still waits for one stake's new place, so a seventh of the alarms take over 30 rounds. Until then the regions hold both places.

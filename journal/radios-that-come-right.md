@@ -24,4 +24,7 @@ With all radios faulty, 12 surveys end at 87 to 100%. All but the rule for a vot
 **Open.** About one survey in four still misses `recovery`, mostly by a few centimetres of error or reach. Where a district's links jump by one radio's error or by two, its rim can still raise `moved`.
 A second fault within a day of one that no vote saw can pass for a return; the stake then has only its links' misfit to go by.
 
+On 24 fresh surveys (seeds 301 to 324, all radios off by -2, 1.5 or 3 m), five missed `recovery` where one twin did. I traced the other four. In two, every link was right within 15 rounds, and the mesh was still relaxing from its wrong scale 40 rounds later.
+In the other two a stake took the fault's onset for a move and began again, and two links stayed over 0.8 m from the twin's to the end.
+
 **Tests.** `tests/stake/integrity/test_radios_come_right.py`. `test_the_survey_recovers_in_time` is the expected failure.
