@@ -89,8 +89,11 @@ class Share:
 
     @cached_property
     def neighbours(self) -> list[int]:
-        """The hosts whose stakes are ever linked to ours."""
-        return np.unique(self.host_of[ever_linked(self.scenario, self.rows)[1]]).tolist()
+        return self.neighbours_of(self.index)
+
+    def neighbours_of(self, host: int) -> list[int]:
+        """The hosts whose stakes are ever linked to that one's."""
+        return np.unique(self.host_of[ever_linked(self.scenario, np.flatnonzero(self.host_of == host))[1]]).tolist()
 
     @cached_property
     def row_of(self) -> dict[int, int]:

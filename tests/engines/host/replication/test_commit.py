@@ -290,3 +290,16 @@ def test_a_gap_of_unknown_origin_leaves_no_doubt_if_the_record_shows_what_it_hel
     entries = b"".join(map(ack_log.encode, earlier[:90]))
     (run / "disks" / "mirror" / f"0-1{ack_log.SUFFIX}").write_bytes(bytes(1000) + entries[1000:])
     assert bool(gather([run]).doubts) == bool(lacks)
+
+
+def test_a_host_takes_over_the_readings_that_its_stakes_share_with_a_retired_one(share):
+    shared, other = (Ack(1.0, address("s2"), Reading(end, address("s2"), 0.0, 40.0)) for end in (B, address("s3")))
+    (share.out / "mirror").mkdir()
+    (share.out / "mirror" / f"1-1{ack_log.SUFFIX}").write_bytes(b"".join(map(ack_log.encode, (shared, other))))
+    with life(share, 1) as (acks, confirm):
+        confirm()
+        assert not RestoreQueue(share.out, 1).peek()
+        acks._network.retired = {1}
+        confirm()
+        assert RestoreQueue(share.out, 1).peek() == [shared.reading]
+        assert [ack.reading for lot in acks._mirror.lots_of({0}) for ack in lot] == [shared.reading]

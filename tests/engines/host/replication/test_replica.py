@@ -468,3 +468,13 @@ def test_after_a_cut_the_first_host_that_is_heard_does_not_release_the_backlog_a
     owner.mirror.add(acks := some_acks(0, 0, 5))
     world.run(15)
     assert owner.released == acks
+
+
+def test_a_lost_hosts_logs_go_to_its_heirs_too(world):
+    world.machines[0].mirror.add(acks := some_acks(0, 0, 20))
+    world.run(10)
+    world.lose(0)
+    for index, machine in world.machines.items():
+        machine.mirror.heirs_of = lambda owner, index=index: {1, 3, 5} - {index} if owner == 0 else set()
+    world.run(20)
+    assert all(list(world.machines[index].mirror.logged()) == acks for index in (1, 3, 5))

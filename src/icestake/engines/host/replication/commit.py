@@ -6,7 +6,7 @@ import sys
 import time
 from collections.abc import Callable, Iterator, Sequence
 from contextlib import suppress
-from functools import partial
+from functools import cache, partial
 from itertools import chain
 from pathlib import Path
 
@@ -66,8 +66,11 @@ class Acknowledgements:
             (share.out / RELEASED_FILE).unlink(missing_ok=True)
         self._recall(earlier, whole=bool(network) and not self._saved)
         self._mirror = network and Mirror(network, disks / LOGS, self._release, self._restore, dict(self._saved))
+        self._network, self._neighbours_of = network, cache(share.neighbours_of)
+        self._inherited_bytes = 0  # of retired hosts' logs, as the last reconciliation began
         self._reconciliation = self._reconcile()
         if network and self._mirror:
+            self._mirror.heirs_of = self._heirs_of
             self._mirror.on_copy, self._mirror.on_loss = self._copied, self._make_up_for_gaps
             self._catch_up = CatchUp(network, self._mirror.keepers() if share.is_rejoining else (), self._mirror.owes)
         while not network and self.is_busy:
@@ -108,7 +111,7 @@ class Acknowledgements:
 
     def has_spread(self) -> bool:
         """Whether the copies that went with retired hosts have been made up."""
-        return not self._mirror or self._mirror.has_spread()
+        return not self._mirror or (self._reconciliation.is_done and self._mirror.has_spread())
 
     def has_all_to_be_had(self, had_own_disk: bool) -> bool:
         """A host that kept its disk needs nothing of a machine that stays silent."""
@@ -162,10 +165,12 @@ class Acknowledgements:
     def work(self) -> None:
         if self.is_busy:
             self._reconciliation.work()
-        if self._mirror:
-            if self._notes and self._reconciliation.is_done:
+        if self._network and self._mirror:
+            if self._reconciliation.is_done:
                 self._mirror.add(self._notes)
                 self._notes = []
+                if self._mirror.bytes_of(self._network.retired) != self._inherited_bytes:
+                    self._reconciliation = self._reconcile()
             self._mirror.work()
         if self._catch_up:
             self._catch_up.work()
@@ -253,9 +258,17 @@ class Acknowledgements:
 
     def _reconcile(self) -> Reconciliation:
         disks, recorded = Store(self._stakes.scan, self._give_to_stakes), partial(scan_record, self._share.out)
-        if self._mirror:
-            return Reconciliation(Store(self._mirror.own_lots, self._log_again), disks, [recorded])
-        return Reconciliation(Store(recorded, self._record_again), disks)
+        if not (self._network and (mirror := self._mirror)):
+            return Reconciliation(Store(recorded, self._record_again), disks)
+        logged, retired = partial(mirror.lots_of, {self._share.index}), self._network.retired
+        self._inherited_bytes = mirror.bytes_of(retired)
+        others = recorded, lambda: map(self._stakes.with_an_end_here, mirror.lots_of(retired))
+        return Reconciliation(Store(logged, self._log_again), disks, others)
+
+    def _heirs_of(self, host: int) -> set[int]:
+        """A retired host's stakes can give a neighbour nothing back, so the neighbour's host logs what they share."""
+        retired = self._network.retired if self._network else frozenset()
+        return set(self._neighbours_of(host)) - retired - {self._share.index} if host in retired else set()
 
     def _log_again(self, acks: Sequence[Ack]) -> None:
         self.guard(max(ack.t_s for ack in acks), [ack.reading for ack in acks])

@@ -14,7 +14,7 @@ import math
 import random
 import struct
 import time
-from collections.abc import Callable, Iterator, Sequence
+from collections.abc import Callable, Container, Iterator, Sequence
 from dataclasses import dataclass, field
 from pathlib import Path
 
@@ -92,6 +92,7 @@ class Mirror:
         self._clock, self._random = clock or time.monotonic, random.Random(network.life)
         self.on_copy: Callable[[Sequence[Ack]], None] = lambda _: None  # gets all that other machines give it
         self.on_loss: Callable[[], None] = lambda: None  # when no other machine has filled a gap in this host's logs
+        self.heirs_of: Callable[[int], set[int]] = lambda _: set()  # who else needs a lost host's logs
         self._network, self._folder, self._release, self._restore = network, folder, release, restore
         self._keepers: dict[int, Keepers] = {}  # of this host's logs, and of those of each host that is not heard
         self._searches: dict[int, _Search] = {}  # by the same hosts, while a usual keeper fails
@@ -170,7 +171,7 @@ class Mirror:
         for name, held in self._logs.items():
             if held.host == self._network.index or self._is_lost(held.host):
                 if held.host not in takers:
-                    takers[held.host] = self._takers(held.host)
+                    takers[held.host] = self._takers(held.host) | self._heard_heirs(held.host)
                 for host in takers[held.host]:
                     self._offer(host, name)
             elif self._is_heard(held.host) and self._is_owed_back(held):
@@ -191,7 +192,11 @@ class Mirror:
         due = {name: min(self.released[name], held.size) for name, held in self._logs.items() if name in self.released}
         due |= {name: held.size for name, held in self._logs.items() if held.host in self._network.retired}
         keepers = {owner: self._settled_keepers(owner) for owner in {owner for owner, _ in due}}
-        copies = ((self._stream(host, name), size) for name, size in due.items() for host in keepers[name[0]])
+        copies = (
+            (self._stream(host, name), size)
+            for name, size in due.items()
+            for host in {*keepers[name[0]], *self.heirs_of(name[0])}
+        )
         return all(keepers.values()) and all(copy.held >= size for copy, size in copies)
 
     def owes(self, host: int) -> bool:
@@ -206,10 +211,13 @@ class Mirror:
         """What any host has acknowledged, as far as this machine has their logs."""
         return (ack for held in self._logs.values() for _, acks in held.pieces() for ack in acks)
 
-    def own_lots(self) -> Iterator[list[Ack]]:
-        """What a replacement of this machine would be given."""
-        own = [held for held in self._logs.values() if held.host == self._network.index]
-        return (acks for held in own for _, acks in held.pieces(lot_bytes=_LOOK_BYTES))
+    def bytes_of(self, hosts: Container[int]) -> int:
+        return sum(held.size for held in self._logs.values() if held.host in hosts)
+
+    def lots_of(self, hosts: Container[int]) -> Iterator[list[Ack]]:
+        """The entries of these hosts' logs."""
+        logs = [held for held in self._logs.values() if held.host in hosts]
+        return (acks for held in logs for _, acks in held.pieces(lot_bytes=_LOOK_BYTES))
 
     def close(self) -> None:
         try:
@@ -336,6 +344,10 @@ class Mirror:
                 del self._waiting_s[host]
         self._network.watched.update(takers)
         return takers
+
+    def _heard_heirs(self, owner: int) -> set[int]:
+        self._network.watched.update(heirs := self.heirs_of(owner))
+        return set(filter(self._is_heard, heirs))
 
     def _chosen(self, owner: int) -> list[int]:
         """The best keepers that take copies. A copy stays for good, so the likelier hosts get time to answer first."""

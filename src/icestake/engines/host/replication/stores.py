@@ -32,6 +32,9 @@ class StakeDisks:
     def scan(self) -> Iterator[list[Ack]]:
         return ([Ack(each.last_s, each.b, each) for each in readings] for _, readings in self._confirmed())
 
+    def with_an_end_here(self, acks: Sequence[Ack]) -> list[Ack]:
+        return [ack for ack in acks if ack.reading.a in self._rows or ack.reading.b in self._rows]
+
     def add(self, acks: Sequence[Ack]) -> None:
         """Queues each reading for those of its ends that lack it. Raises `OSError` if there is no room."""
         ends = {
