@@ -111,3 +111,12 @@ def test_a_replacement_is_remembered_though_all_the_other_hosts_lose_their_disks
             machine.disk.wipe()
         world.settle()
         assert all(machine.network.hosts[2] == new.address for machine in world.members)
+
+
+def test_the_first_of_200_hosts_to_start_does_not_call_all_the_others():
+    with simulation(1, 200) as world:
+        world.has_clients = False
+        for machine in world.members[1:]:
+            machine.resumes_s = math.inf
+        world.run(3)
+        assert 0 < world.wire.sent < 200

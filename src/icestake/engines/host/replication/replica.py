@@ -365,7 +365,7 @@ class Mirror:
             search.alone_s = now_s
         if keepers.are_best(chosen):
             search.short_s = None
-        elif search.short_s is None:
+        elif search.short_s is None or not self.bytes_of({owner}):  # the first hosts to start need not call all
             search.short_s = now_s
         if now_s - search.asked_s >= self._silent_s / _SILENT_BEATS:
             search.asked_s = now_s
