@@ -173,7 +173,8 @@ class Admission:
             return Reply.FULL
         after = book.debt_bytes + book.waiting_bytes + size
         if not reading.key:
-            return Reply.HELD if after - size < limit and self._load.fill < 1.0 else Reply.FULL  # it then says so
+            has_room = after - size < self._load.most_bytes and self._load.fill < 1.0
+            return Reply.HELD if has_room else Reply.FULL  # it then says so
         if after > CLOSED * limit:
             return Reply.FULL if after > CLOSED * self._load.lasting_limit_bytes else Reply.LATER
         is_over = self._taken_bytes and self._taken_bytes + size > (1 - CLOSED) * limit

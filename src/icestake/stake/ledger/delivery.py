@@ -38,7 +38,9 @@ class _Window:
         recent = (self.heard & (1 << RECENT) - 1).bit_count()
         if self.length > 2 * RECENT and _sigmas(recent, RECENT, self.heard.bit_count() / self.length) > CHANGE_SIGMAS:
             self.keep(RECENT)
-        longest = max(map(len, f"{self.heard:0{self.length}b}".split("1")))
+        missed, longest = ~self.heard & (1 << self.length) - 1, 0
+        while missed:  # each pass shortens every gap by one
+            missed, longest = missed & missed << 1, longest + 1
         self.counts, self.unreviewed = (self.heard.bit_count(), self.length - longest), 0
 
 
