@@ -34,7 +34,7 @@ __all__ = ["NoRouteError", "Run", "Snapshot", "UserError", "check", "load_scenar
 
 Location = str | PathLike[str]
 Point: TypeAlias = tuple[float, float] | shapely.Point
-_CHECKER_BYTES = 1e9  # of memory, for each process that reads a long record
+_CHECKER_BYTES = 1.4e9  # of memory, for each process that reads a long record
 _VELOCITY_DAYS = {"m/yr": 365.25, "m/day": 1.0, None: None}
 
 

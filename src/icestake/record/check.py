@@ -22,7 +22,7 @@ from icestake.record.spans import read_spans, span_rounds
 from icestake.record.verdict import Verdict
 
 KEPT_STAKE_ROUNDS = 12_000_000  # a report of a longer run reads the record again if it is asked for every score
-MOST_WORKERS = 16  # each takes about 0.6 GB for 20,000 stakes
+MOST_WORKERS = 10  # each takes 1.1 GB for 20,000 stakes, so a season fits 16 GB
 _PROMISE_OF = {"estimates": "honest", "traffic": "budget"}
 
 
