@@ -10,6 +10,7 @@ import shapely
 
 from benchmarks.realworld import worse_hardware
 from icestake.field.plan import read_outline
+from icestake.field.plan.planner import JITTER
 from icestake.world.builtin import Layout, Survey, sites, survey
 from icestake.world.builtin.layout import CENTRE_M, CRS, STAKES_PER_GPS, numbered_ids, with_group
 from icestake.world.builtin.scenarios import (
@@ -109,6 +110,16 @@ def six_neighbours(seed: int, *_: object) -> Survey:
     return survey(Layout(600, 6, seed, neighbours=6), 120)
 
 
+def thin_valleys(seed: int, *_: object) -> Survey:
+    """Like the Aletsch under 20,000 stakes: three valleys that meet, stakes 64 m apart, and a receiver for 300."""
+    rng, count, width_m = np.random.default_rng(seed), 1800, 1200.0
+    ends = 1800 * np.exp(2j * np.pi * (np.arange(3) + rng.uniform(-0.2, 0.2, 3)) / 3)
+    ice = shapely.MultiLineString([[(0, 0), (end.real, end.imag)] for end in ends]).buffer(width_m / 2)
+    scale = 64 * np.sqrt(count / ice.area)
+    xy = sites.fill(shapely.transform(ice, lambda points: points * scale), count, rng, JITTER, triangular=True)
+    return _survey(xy, sites.spread(xy, 6, rng), _smooth_flow(xy, rng), seed, 120)
+
+
 def random_receivers(seed: int, *_: object) -> Survey:
     return survey(Layout(2000, 6, seed, gps_pattern="random"), 90)
 
@@ -191,6 +202,7 @@ GROUNDS: dict[str, Ground] = {
     "strip": winding_strip,
     "one-end": one_end,
     "six-neighbours": six_neighbours,
+    "thin-valleys": thin_valleys,
     "random-receivers": random_receivers,
     "restart-kept": partial(restart, disk="keep"),
     "restart-empty": partial(restart, disk="empty"),

@@ -16,6 +16,7 @@ BOARDS = {
         "frostmark-field-small",
         "large-strain-net",
         "strain-nets",
+        "thin-valleys",
         "random-receivers",
         "cross-profiles",
         "colliding-crowd",

@@ -1,5 +1,8 @@
+import pyarrow.parquet as pq
 import pytest
+from click.testing import CliRunner
 
+from benchmarks.scoreboard import why
 from benchmarks.scoreboard.__main__ import newly_broken, row
 from benchmarks.scoreboard.boards import BOARDS, is_ground, write_ground
 from benchmarks.scoreboard.measure import measure, need
@@ -37,3 +40,10 @@ def test_only_a_breach_that_the_other_version_lacks_counts_against_a_change():
 
 def test_every_board_names_grounds_that_exist():
     assert all(is_ground(name) for names in BOARDS.values() for name in names)
+
+
+def test_why_records_the_budgets_and_names_what_closes_a_ground(tmp_path):
+    result = CliRunner().invoke(why.main, ["four-corners", "--out", str(tmp_path / "budgets.parquet")])
+    assert result.exit_code == 0 and "no place" in result.output
+    last = pq.read_table(tmp_path / "budgets.parquet").to_pylist()[-30:]
+    assert any(row["basis"] == "mesh" and row["error_budget_m"]["particles"] > 0 for row in last)

@@ -7,12 +7,13 @@ import click
 from icestake.engines.host import client
 
 DAY_S = 86400
+SHOWN_M = 0.05  # a smaller term of the error budget is left out of the text
 
 
 @click.command()
 @click.argument("run", type=click.Path(path_type=Path))
 @click.argument("stake", metavar="ID")
-@click.option("--json", "as_json", is_flag=True, help="Print the columns of estimates/ as JSON.")
+@click.option("--json", "as_json", is_flag=True, help="Print the columns of estimates/ and the error budget as JSON.")
 @click.option(
     "--timeout",
     type=click.FloatRange(0, 1e9, min_open=True),
@@ -20,7 +21,7 @@ DAY_S = 86400
     help="How long to wait for the stake.  [default: 5 s or 1.5 rounds, whichever is longer]",
 )
 def command(run: Path, stake: str, as_json: bool, timeout: float | None) -> None:
-    """Ask one stake of a running network for its estimate.
+    """Ask one stake of a running network for its estimate, and why its region has that size.
 
     With several machines, RUN may be the folder of any host that runs on this one.
     """
@@ -41,4 +42,7 @@ def _as_text(answer: client.Message) -> str:
     for lobe in region:
         shape = f"{lobe['a']:.2f} by {lobe['b']:.2f} m at {math.degrees(lobe['theta']):.0f} degrees"
         lines.append(f"95% lobe  {lobe['x']:.2f}, {lobe['y']:.2f}, semi-axes {shape}")
+    terms = sorted(answer["error_budget_m"].items(), key=lambda term: -term[1])
+    lines.append(f"basis     {answer['basis']}")
+    lines += [f"  {name.replace('_', ' '):<12}{size_m:7.2f} m" for name, size_m in terms if size_m >= SHOWN_M]
     return "\n".join(lines)

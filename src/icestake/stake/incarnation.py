@@ -25,7 +25,7 @@ from icestake.stake.ledger.disk import Disk
 from icestake.stake.ledger.ledger import FIRST_BOOT_ROUNDS, Ledger
 from icestake.stake.ledger.records import tag
 from icestake.stake.model import Model
-from icestake.stake.ports import Estimate, Fix, Frame, Output, Reading, StakeConfig, address
+from icestake.stake.ports import Estimate, Explanation, Fix, Frame, Output, Reading, StakeConfig, address
 from icestake.stake.publish.region import Publisher
 from icestake.stake.radio import wire
 from icestake.stake.radio.budget import Budget
@@ -239,6 +239,9 @@ class Incarnation:
         self.ledger.evidence_s = self._publisher.evidence_s  # only now: this wake's estimate may never get out
         neighbours.woke_round = neighbours.round
         return payloads, estimate
+
+    def explain(self) -> Explanation:
+        return self._publisher.explain()
 
     def submit(self, now_s: float, key: str, peer: int, range_m: float) -> bool:
         self._rest.stir(ON_ERRAND)

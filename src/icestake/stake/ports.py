@@ -210,6 +210,13 @@ class Estimate(NamedTuple):
         return {**numbers, "epoch": int(self.epoch), "region": region}
 
 
+class Explanation(NamedTuple):
+    """Why a region has its size. docs/algorithm.md says how the terms combine."""
+
+    basis: str  # "mesh", "own fix", "rough place", "several places" or "no place"
+    error_budget_m: dict[str, float]
+
+
 class Alarm(NamedTuple):
     about: int  # a radio address, which may be the stake's own
     kind: str  # gps, ranging, moved, clock, lost, cut or opening
@@ -249,6 +256,9 @@ class StakeLike(Protocol):
         Raises `UserError` if the reading cannot be taken, such as a known key with another value. That is a
         `LaterError` or a `CollectFirstError` if it is only for now.
         """
+
+    def explain(self) -> Explanation:
+        """Of the newest estimate."""
 
     def uncollected(self) -> tuple[list[Reading], bytes]:
         """The readings that a crew has yet to take, and a mark that stands for them. May raise `DiskError`."""

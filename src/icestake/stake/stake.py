@@ -11,7 +11,7 @@ from icestake.stake.integrity.displacement import Move
 from icestake.stake.ledger.disk import Disk
 from icestake.stake.ledger.ledger import FIRST_BOOT_ROUNDS
 from icestake.stake.model import model_of
-from icestake.stake.ports import Fix, Frame, Gauges, Output, Reading, StakeConfig, address
+from icestake.stake.ports import Explanation, Fix, Frame, Gauges, Output, Reading, StakeConfig, address
 from icestake.stake.radio.answers import Answers
 from icestake.stake.radio.budget import Budget
 from icestake.stake.radio.duplicates import Duplicates
@@ -92,6 +92,9 @@ class Stake:
 
     def submit(self, now_s: float, key: str, peer: int, range_m: float) -> bool:
         return self.life.submit(now_s, key, peer, range_m)
+
+    def explain(self) -> Explanation:
+        return self.life.explain()
 
     def uncollected(self) -> tuple[list[Reading], bytes]:
         return self.life.ledger.uncollected()

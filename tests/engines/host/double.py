@@ -9,7 +9,17 @@ import time
 
 from icestake.engines.script import Script
 from icestake.stake.ledger.ledger import Ledger
-from icestake.stake.ports import ADDRESS_BYTES, Alarm, DataSheet, Ellipse, Estimate, Output, StakeConfig, address
+from icestake.stake.ports import (
+    ADDRESS_BYTES,
+    Alarm,
+    DataSheet,
+    Ellipse,
+    Estimate,
+    Explanation,
+    Output,
+    StakeConfig,
+    address,
+)
 from icestake.stake.radio.budget import Budget
 
 
@@ -46,6 +56,9 @@ class Stake:
         self._asked = [self._peers[self._wakes // 4 % len(self._peers)]] if is_due else []
         self._budget.spend(len(self._asked) * self._config.sheet.ranging.exchange_bytes)
         return self._asked
+
+    def explain(self):
+        return Explanation("mesh", {"particles": 0.5})
 
     def speak(self, ranges_m):
         now_s, ledger, radio = self._now_s, self._ledger, self._config.sheet.radio

@@ -8,8 +8,8 @@ import pytest
 from icestake.stake.bootstrap.chirality import _RECORD, MOST_TERM
 from icestake.stake.bootstrap.local_frame import WARY_ROUNDS
 from icestake.stake.bootstrap.odds import DECISIVE
-from icestake.stake.bootstrap.path_lengths import PX, PY, ROAD, V
-from icestake.stake.bootstrap.resection import resect
+from icestake.stake.bootstrap.path_lengths import BASELINE_FIELDS, PX, PY, ROAD, V
+from icestake.stake.bootstrap.resection import CLOUDS, resect
 from icestake.stake.core import particles
 from icestake.stake.core.gaussian import mahalanobis2
 from icestake.stake.core.particles import as_gaussian, new_clouds
@@ -25,7 +25,12 @@ RING = [0j, 400 + 0j, 200 + 350j, 450 + 300j, -100 + 300j, 250 - 200j]
 def resected(places: list[complex], errors: dict[int, complex]):
     """The log-odds and the right hand's image in a right-handed frame, when these fixes are off."""
     count = len(places)
-    table, clouds, baselines, out = np.zeros((count, 10)), new_clouds(count, 3), np.zeros((count, 8)), new_clouds(2)
+    table, clouds, baselines, out = (
+        np.zeros((count, 10)),
+        new_clouds(count, 3),
+        np.zeros((count, BASELINE_FIELDS)),
+        new_clouds(CLOUDS),
+    )
     for slot, place in enumerate(places):
         fix, baseline = place + errors.get(slot, 0), (place - HERE) * 1j
         table[slot, [X, Y, VARIANCE, PATH, TAG]] = fix.real, fix.imag, 0.3, abs(baseline), slot

@@ -85,7 +85,7 @@ def test_two_baselines_whose_source_is_gone_do_not_overrule_the_pose():
     stake = net.run(25).stakes["spur 1,1"]
     anchors, peer = stake.anchors, stake.neighbours.peers[address("spur 0,1")]
     for slot, place in enumerate((400 + 0j, 430 + 90j)):  # as a folded patch once gave them, and never took back
-        anchors.baselines._offers[slot, peer.slot] = place.real, place.imag, 1, 0, 0, 300, 0, peer.patch[0]
+        anchors.baselines._offers[slot, peer.slot] = place.real, place.imag, 1, 0, 0, 300, 0, peer.patch[0], 0
         anchors.baselines._dirty |= 1 << slot
     assert_two_tight_lobes(net.run(40), far)
     assert all(net.stakes[name].anchors.count == 0 for name in far)

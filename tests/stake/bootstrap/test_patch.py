@@ -142,6 +142,6 @@ def test_radios_that_read_short_or_long_are_left_out_and_no_sound_link_takes_the
         near = [j for j, other in enumerate(places) if 0 < abs(place - other) < MODEL.range_m]
         ranges_m = [abs(place - places[j]) + extra_m * len({i, j} & faulty) for j in near]
         words += [i, len(near), *np.ravel([near, np.round(np.array(ranges_m) / MODEL.range_unit_m)], "F").astype(int)]
-    whole, _, dropped, _ = build_patch(struct.pack(f"<{len(words)}H", *words), False, True, MODEL)
+    whole, _, dropped, *_ = build_patch(struct.pack(f"<{len(words)}H", *words), False, True, MODEL)
     assert set(dropped) == faulty and len(whole.tags) > 18 and not faulty & set(whole.tags.tolist())
     assert np.abs(whole.points) == pytest.approx(np.abs(places[whole.tags] - places[0]), abs=0.3)

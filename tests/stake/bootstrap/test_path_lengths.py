@@ -6,7 +6,7 @@ import numpy as np
 import pytest
 
 from icestake.stake.bootstrap.patch import LINK_FIELDS, NOISE, PIVOT, ROTATION, SHIFT
-from icestake.stake.bootstrap.path_lengths import BX, FRAME, PX, PY, ROAD, V, derive, edgeness
+from icestake.stake.bootstrap.path_lengths import BASELINE_FIELDS, BX, FRAME, PX, PY, ROAD, V, derive, edgeness
 from icestake.stake.gnss.beacons import PATH, TAG
 from icestake.stake.radio.neighbours import COLUMNS, RANGE
 
@@ -17,15 +17,19 @@ FAN = [60 * cmath.rect(1, angle) for angle in (-1.1, -0.5, 0.0, 0.5, 1.1)]
 def hop(parents, seen, edge=0.0):
     """The row of a stake at the origin. `seen` gives the GPS stake's place, as the parent at a place has it."""
     count = len(parents)
-    offers, links, peers = np.zeros((count, 8)), np.zeros((count, LINK_FIELDS), complex), np.zeros((count, COLUMNS))
+    offers, links, peers = (
+        np.zeros((count, BASELINE_FIELDS)),
+        np.zeros((count, LINK_FIELDS), complex),
+        np.zeros((count, COLUMNS)),
+    )
     for slot, parent in enumerate(parents):
         place = seen(parent) - parent
         offers[slot, [PX, PY, V, BX, ROAD, FRAME]] = place.real, place.imag, 50.0, -49.0, abs(place), 0
         links[slot, [ROTATION, SHIFT, PIVOT, NOISE]] = 1.0, parent, parent / 2, complex(0.03, 5e-6)
         peers[slot, RANGE] = abs(parent)
-    beacon, out = np.zeros(10), np.zeros(8)
+    beacon, out = np.zeros(10), np.zeros(BASELINE_FIELDS)
     beacon[[PATH, TAG]] = abs(GPS), 7
-    patch = np.zeros(1, np.int64), np.zeros(1, complex), np.ones(1)
+    patch = np.zeros(1, np.int64), np.zeros(1, complex), np.ones(1), np.ones(1)
     derive(beacon, offers, np.zeros(count, np.int64), links, peers, *patch, 90.0, 0.0, edge, out)
     return out
 
@@ -61,8 +65,13 @@ def test_a_stake_is_at_an_edge_if_one_side_of_its_patch_is_empty():
 
 @pytest.mark.parametrize(("road_m", "taken"), [(120.0, True), (200.0, False)])
 def test_a_point_with_a_gps_stakes_tag_is_that_stake_only_if_the_road_fits(road_m, taken):
-    beacon, out = np.zeros(10), np.zeros(8)
+    beacon, out = np.zeros(10), np.zeros(BASELINE_FIELDS)
     beacon[[PATH, TAG]] = road_m, 0x30007
-    nobody = np.zeros((1, 8)), np.zeros(1, np.int64), np.zeros((1, LINK_FIELDS), complex), np.zeros((1, COLUMNS))
-    derive(beacon, *nobody, np.array([1, 7]), np.array([0j, 100 + 0j]), np.ones(2), 90.0, 0.0, 0.0, out)
+    nobody = (
+        np.zeros((1, BASELINE_FIELDS)),
+        np.zeros(1, np.int64),
+        np.zeros((1, LINK_FIELDS), complex),
+        np.zeros((1, COLUMNS)),
+    )
+    derive(beacon, *nobody, np.array([1, 7]), np.array([0j, 100 + 0j]), *np.ones((2, 2)), 90.0, 0.0, 0.0, out)
     assert (out[ROAD] < np.inf) == taken

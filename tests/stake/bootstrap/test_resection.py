@@ -6,8 +6,8 @@ import math
 import numpy as np
 import pytest
 
-from icestake.stake.bootstrap.path_lengths import BX, BY, PX, PY, ROAD, V
-from icestake.stake.bootstrap.resection import STRIP_SCALE, contradicted, misled, resect
+from icestake.stake.bootstrap.path_lengths import BASELINE_FIELDS, BX, BY, PX, PY, ROAD, V
+from icestake.stake.bootstrap.resection import CLOUDS, SEED, STRIP_SCALE, contradicted, misled, resect
 from icestake.stake.core import particles
 from icestake.stake.core.gaussian import mahalanobis2
 from icestake.stake.core.particles import as_gaussian, new_clouds
@@ -27,7 +27,12 @@ def images(
 ):
     """`bend_rad` turns one baseline against the other, `stretch` lengthens both, and `sigmas` scales their doubt.
     `short_m` shortens the longer one."""
-    table, clouds, baselines, out = np.zeros((2, 10)), new_clouds(2, 3), np.zeros((2, 8)), new_clouds(2)
+    table, clouds, baselines, out = (
+        np.zeros((2, 10)),
+        new_clouds(2, 3),
+        np.zeros((2, BASELINE_FIELDS)),
+        new_clouds(CLOUDS),
+    )
     for slot, end in enumerate(ENDS):
         baseline = (end - HERE) * cmath.rect(stretch - slot * short_m / abs(end - HERE), slot * bend_rad)
         across = 0.5 * (0.02j * baseline) ** 2
@@ -37,7 +42,7 @@ def images(
         clouds[slot, BASELINE_DRAWS] = particles.draws(particles.BASELINE, 2 * seed + slot)
     ice = 0.0, 0.0, MODEL.bound_m_per_s, sigmas * MODEL.scale_sigma, MODEL.range_m
     assert resect(table, clouds, baselines, 0j, new_clouds(), *ice, False, strip, out) == (0.0, 2)
-    return [as_gaussian(cloud) for cloud in out]
+    return [as_gaussian(cloud) for cloud in out[:SEED]]
 
 
 def widths_m(seed: int, bend_rad: float = 0.0, strip: bool = True) -> list[float]:
@@ -89,7 +94,7 @@ def test_one_short_baseline_of_two_does_not_pass_for_the_radios_scale(short_m):
     ],
 )
 def test_baselines_that_went_far_round_cannot_place_a_stake_beyond_two_roads(roads_m, beyond_m, is_misled):
-    table, baselines = np.zeros((2, 10)), np.zeros((2, 8))
+    table, baselines = np.zeros((2, 10)), np.zeros((2, BASELINE_FIELDS))
     table[:, [VARIANCE, PATH]], baselines[:, ROAD] = (0.1, 300.0), roads_m
     place = 300.0 + beyond_m + 0j, 3.0, 0.0, MODEL.bound_m_per_s, MODEL.range_m
     assert misled(table, baselines, *place) == contradicted(table, baselines, 0j, *place, False) == is_misled

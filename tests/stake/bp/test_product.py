@@ -40,7 +40,7 @@ def follow(heard, rounds=30):
         fresh = list(range(8) if number == 0 else heard)
         clouds[fresh, 0, 0], table[fresh, MISSED] = PEERS[fresh] + (number + 0.5) * SPEED, 0
         relax(rows[TOLD], 0.5, False, False, rows[TOLD][0], *links, rows[MOMENTUM], rows[STEP])
-        advance(mode.clouds, *momentum_of(8, 1, LONG_SPAN, False, False)[:3], zero, 0.0, -1.0, 1.2, False)
+        advance(mode.clouds, *momentum_of(8, 1, LONG_SPAN, False, False)[:3], zero, zero, 0.0, -1.0, 1.2, False)
         adopt(mode.clouds, rows[NOW])
         keep_momentum(table, clouds, rows[MOMENTUM], 1.0, True)
     return abs(rows[TOLD][0] - rounds * SPEED)
@@ -82,7 +82,7 @@ def after_steps(particle_m, shifted):
     mode, zero = Mode(new_clouds() + particle_m), new_clouds()
     for _ in range(10_000):
         mode.rows[SHIFT][:] = -mode.rows[TOLD] * shifted
-        advance(mode.clouds, 0.0, 0.0, 0.0, zero, 0.0, -1.0, 1.2, False)
+        advance(mode.clouds, 0.0, 0.0, 0.0, zero, zero, 0.0, -1.0, 1.2, False)
         adopt(mode.clouds, mode.rows[NOW])
     return mode.rows[TOLD][:2].real.tolist()
 

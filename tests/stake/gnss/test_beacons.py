@@ -176,7 +176,7 @@ def test_sections_have_the_documented_sizes_and_order(wide):
         wire.RANGES: (0, 1),
         wire.PATCH: (0, 2),
         wire.BEACONS: (0, 20),
-        wire.BASELINES: (0, 16),
+        wire.BASELINES: (0, 17),
         wire.TIE_POINT: (0, 45),
         wire.BELIEF: (3, 39),
         wire.HAND: (0, 7),

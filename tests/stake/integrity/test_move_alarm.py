@@ -44,7 +44,7 @@ def test_a_wide_image_admits_the_saved_cloud_only_near_by_and_without_news_of_a_
     choice.clear()
     anchors.frame.doubt_silence(of_a_group=is_wary)
     anchors.images = [anchors.images[0]._replace(v=15.0**2)]
-    anchors.clouds[0, 1:] *= 15.0 / abs(anchors.clouds[0, 1:]).std()
+    anchors.clouds[:, 1:] *= 15.0 / abs(anchors.clouds[0, 1:]).std()
     choice.update(net.rounds * ROUND_S, new_images=True)
     assert (choice.modes[0].rows[NOW][0] == cloud[0]) == is_taken
 

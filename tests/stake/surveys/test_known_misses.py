@@ -32,10 +32,7 @@ def test_the_regions_are_honest(tmp_path, case):
     assert report.to_json()["promises"]["honest"]["holds"], report.text()
 
 
-FOLDED = pytest.mark.xfail(raises=AssertionError, reason="patches that old ranges have folded can outlast round 30")
-
-
-@pytest.mark.parametrize("seed", [23, 202, 226, 228, pytest.param(205, marks=FOLDED)])
+@pytest.mark.parametrize("seed", [23, 202, 226, 228, 205])
 def test_regions_hold_long_after_a_pair_was_replanted(tmp_path, seed):
     report = judged(load_scenario(CASES / "replanted-pair" / "scenario.toml", seed), tmp_path)
     assert report.scores.covered[30:].mean(axis=1).min() >= 0.9
@@ -65,7 +62,6 @@ def test_a_district_whose_few_links_are_all_blocked_is_off_by_no_more_than_they_
         assert any(holds(each, net.truth(name)) for each in lobes)
 
 
-@pytest.mark.xfail(raises=AssertionError, reason="blocked paths on one side of a neck pass for a turn")
 def test_a_spur_does_not_turn_out_of_its_lobes():
     net, far = spur_net()
     side = {name for name, place in net.places.items() if name.startswith("spur") and place.imag > AXIS_Y}

@@ -46,7 +46,7 @@ def show_images(net: Net, offsets: list[complex], sigma_m: float) -> None:
     """From now on the middle stake's baselines give it images this far from the truth, and leave its hand open."""
 
     def resect(baselines, point, error, now_s, out):
-        for cloud, offset in zip(out, (offsets[0], offsets[-1]), strict=True):
+        for cloud, offset in zip(out, (offsets[0], offsets[-1]) * 2, strict=True):
             cloud[:] = sigma_m * particles.draws(particles.OWN, 1)
             cloud[0] = net.places[MIDDLE] + offset
         return 0.0, 4

@@ -75,8 +75,8 @@ class _Emulator:
     def absent(self, ticket: int, why: str) -> None:
         self._boss.desk.absent(ticket, why)
 
-    def answered(self, ticket: int, t_s: float | None, estimate: Row | None, pid: int) -> None:
-        self._boss.desk.answered(ticket, t_s, estimate, pid)
+    def answered(self, ticket: int, t_s: float | None, estimate: Row | None, details: dict[str, object]) -> None:
+        self._boss.desk.answered(ticket, t_s, estimate, details)
 
     def submitted(
         self, ticket: int, t_s: float, reading: Row | None, is_answered: bool, refusal: UserError | None

@@ -10,7 +10,7 @@ from icestake.stake.bootstrap.local_frame import LocalFrame
 from icestake.stake.bootstrap.neck import Neck
 from icestake.stake.bootstrap.odds import hands_left, rival_share
 from icestake.stake.bootstrap.path_lengths import ROAD, SURVEYED, over_weak_joints
-from icestake.stake.bootstrap.resection import contradicted, has_news, misled, resect, road_cost
+from icestake.stake.bootstrap.resection import CLOUDS, SEED, contradicted, has_news, misled, resect, road_cost
 from icestake.stake.core import particles
 from icestake.stake.core.arrays import Floats
 from icestake.stake.core.gaussian import Gaussian
@@ -50,7 +50,7 @@ class Anchors:
         self.receiver: Receiver | None = None  # the station's, while it may be used
         outrun = min(max(model.bound_m_per_s * model.round_s / OUTRUN_M - 1.0, 0.05), 1.0)
         self.speed_m_per_s = self._least_m_per_s = outrun * model.bound_m_per_s  # a working figure for the ice here
-        self.clouds = new_clouds(2)
+        self.clouds = new_clouds(CLOUDS)  # see `resect`
         self.images: list[Gaussian] = []
         self.own_fix: Gaussian | None = None  # a GPS stake's image, without the doubt about its links
         self.twin_m2 = 0.0  # what a lone image must allow for an undecided twin beside it
@@ -167,7 +167,7 @@ class Anchors:
         posed = self.neck.images(now_s, self.speed_m_per_s)
         self.behind_neck, self._fits_pose = bool(posed) and not has_gps, bool(posed) and has_gps and self.count > 0
         if posed:
-            self.clouds[:] = posed[1] + own_error
+            self.clouds[:SEED] = self.clouds[SEED:] = posed[1] + own_error
             return posed[0]
         if self.neck.pose and self.count == 2 and not has_gps:  # it refutes both images, and no third can check them
             self.baselines.renounce()
@@ -180,6 +180,7 @@ class Anchors:
         position, carried_m = fix_at(beacons.table[slot], now_s, model.bound_m_per_s)
         self.clouds[0] = beacons.clouds[slot, FIX_ERROR] + carried_m * self.own_draws
         self.clouds[0, 0] = position
+        self.clouds[SEED] = self.clouds[0]
         sigma_m = math.hypot(self.station.noise_m, model.sheet.gps.bias_sigma_m, carried_m)
         self.own_fix = Gaussian(position, sigma_m**2, 0j)
         self.images = [self._along_arc(as_gaussian(self.clouds[0]))]
@@ -194,16 +195,16 @@ class Anchors:
             # The stake is within that of a fix, but a wrong baseline can put the images further from them all.
             fixes = [complex(*self.beacons.table[each.slot, :2]) for each in self.beacons.held.values()]
             away_m = max(min(abs(cloud[0] - fix) for fix in fixes) for cloud in self.clouds)
-            self.images = [as_gaussian(cloud)._replace(v=max(road_m, away_m) ** 2, b=0j) for cloud in self.clouds]
+            self.images = [Gaussian(complex(cloud[0]), max(road_m, away_m) ** 2, 0j) for cloud in self.clouds[:SEED]]
             return
         known, ice = (self.beacons.table, self.baselines.own), (now_s, model.bound_m_per_s, model.range_m)
         if len(hands_left(log_odds)) > 1:
-            for sign, cloud in zip((-1, 1), self.clouds, strict=True):
+            for sign, cloud in zip((-1, 1), self.clouds[:SEED], strict=True):
                 image = self._along_arc(as_gaussian(cloud))
                 log_odds += sign * road_cost(*known, image.mean, image.major_m, *ice)
         hands = hands_left(log_odds)
         if hands[0]:
-            self.clouds[:] = self.clouds[::-1].copy()
+            self.clouds[:] = self.clouds[[1, 0, SEED + 1, SEED]]
         self.images = [self._along_arc(as_gaussian(self.clouds[i])) for i in range(len(hands))]
         if len(hands) == 1 and misled(*known, self.images[0].mean, self.images[0].major_m, *ice):
             self.images = []
@@ -221,7 +222,7 @@ class Anchors:
 
     def _locate(self, baselines: Floats, point: complex, now_s: float) -> Cloud | None:
         """Where a point of a peer's frame is, if that peer's baselines leave one image."""
-        clouds = new_clouds(2)
+        clouds = new_clouds(CLOUDS)
         hands = hands_left(self._resect(baselines, point, new_clouds(), now_s, clouds)[0])
         return clouds[hands[0]] if len(hands) == 1 else None
 

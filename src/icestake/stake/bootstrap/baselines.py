@@ -5,11 +5,14 @@ import math
 
 import numpy as np
 
+from icestake.stake.bootstrap.leaps import LENGTHENED, Leaps
 from icestake.stake.bootstrap.local_frame import LocalFrame
 from icestake.stake.bootstrap.path_lengths import (
+    BASELINE_FIELDS,
     BX,
     BY,
     DETOUR,
+    FAULTS,
     FRAME,
     PATCH_RANGES,
     PX,
@@ -42,15 +45,16 @@ YOUNG_ROUNDS = 13  # a first baseline rests on the first parent to be heard, so 
 FIRMED = 0.92
 RESEND = 0.25  # chi-square of a change that is worth sending
 HOST_ROUNDS, HOST_RANGES = 10, 2.0  # a GPS stake that has been known this long, and is this near, may be an outpost
-LENGTHENED, HELD_ROUNDS = 0.5, 14  # of the radio's range, and how long such a road is refused after a move
+HELD_ROUNDS = 14  # how long a road that has lengthened is refused after a move
 LOOSE_ROAD, EXTRA_ROADS = 6.0, (1.0, 3.5)  # its road is longer by this many deviations, within these radio ranges
 
-_BITS = np.array([24, 6, 22, 22, 10, 10, 10, 14, 10])  # tag, frame, x, y, major, minor, angle, road, round
+_BITS = np.array([24, 6, 22, 22, 10, 10, 10, 14, 10, 8])  # tag, frame, x, y, major, minor, angle, road, round, nominal
 _RECORD = wire.Fields(*_BITS.tolist())
 _RECORD_BYTES = _RECORD.size
 PLACE_UNITS = 2048  # to the radio's range
 _NO_ROAD = 2**14 - 1  # the field's largest value, which an infinite road is clipped to: it withdraws the baseline
 _LOG_UNITS = 48
+_NOMINAL_UNITS = 255  # the nominal deviation goes on air as a share of the whole
 _SMALLEST_M = 0.02
 
 
@@ -67,6 +71,7 @@ def _decode(fields: Ints, radio_m: float, latest_round: int, round_s: float, out
         0.5 * (wide - thin) * math.sin(angle),
     )
     out[ROAD], out[FRAME] = math.inf if road == _NO_ROAD else road * radio_m / ROAD_UNITS, frame
+    out[FAULTS] = out[V] * (1.0 - (fields[9] / _NOMINAL_UNITS) ** 2)
     out[SURVEYED] = (latest_round - (latest_round - stamp) % 1024) * round_s
 
 
@@ -109,16 +114,17 @@ class Baselines:
     def __init__(self, neighbours: Neighbours, frame: LocalFrame, beacons: Beacons, outbox: Outbox, model: Model):
         self._neighbours, self._frame, self._beacons = neighbours, frame, beacons
         self._outbox, self._model = outbox, model
-        self._offers = np.full((MAX_BEACONS, MAX_PEERS, 8), math.inf)
+        self._offers = np.full((MAX_BEACONS, MAX_PEERS, BASELINE_FIELDS), math.inf)
         self._heard = np.full((MAX_BEACONS, MAX_PEERS, len(_BITS)), -1)  # the offers' fields
-        self.own = np.full((MAX_BEACONS, 8), math.inf)
-        self._sent = np.full((MAX_BEACONS, 8), math.inf)
+        self.own = np.full((MAX_BEACONS, BASELINE_FIELDS), math.inf)
+        self._sent = np.full((MAX_BEACONS, BASELINE_FIELDS), math.inf)
         self._young_until = [0] * MAX_BEACONS
         self._new_until: dict[int, int] = {}  # by slot, while the patches may still take its GPS stake in
         self._first_beacon = math.inf  # the round that began the cold start, however long the stake had waited
         self._least_m = [math.inf] * MAX_BEACONS  # the shortest road since the stake became wary
         self._held_until: dict[int, int] = {}
         self.returns = Returns(beacons, model)
+        self._leaps = Leaps(beacons.table, model)
         self._frame_id = -1
         self._dirty = 0  # a bit for each slot
 
@@ -172,6 +178,7 @@ class Baselines:
             self._offers[slot] = self.own[slot] = self._sent[slot] = math.inf
             self._heard[slot], self._least_m[slot] = -1, math.inf
             self._held_until.pop(slot, None)
+            self._leaps.forget(slot)
             self._new_until[slot] = self._neighbours.round + HOST_ROUNDS
             self._first_beacon = min(self._first_beacon, self._neighbours.round)
             self._dirty |= 1 << slot
@@ -186,11 +193,14 @@ class Baselines:
         """Returns whether any baseline may have changed. `third` says that a new one would be the stake's third."""
         if self._beacons.replaced or self._new_until:
             self._review_new()
+        frame, neighbours, model = self._frame, self._neighbours, self._model
+        me = complex(frame.patch.points[0]) if frame.patch else 0j
+        if self._beacons.changed and self._leaps.look(self._beacons.table, self.own, me) < PATCH_RANGES * model.range_m:
+            frame.doubt_silence(of_a_group=True)
         for slot, until in self._held_until.items():
             self._dirty |= (until <= self._neighbours.round) << slot
         if not (self._dirty or frame_changed):
             return False
-        frame, neighbours = self._frame, self._neighbours
         if frame.id != self._frame_id:
             self._frame_id, self._sent[:] = frame.id, math.inf
             for tag in self._beacons.held:  # peers refuse those of the old frame by its id
@@ -208,11 +218,22 @@ class Baselines:
                 around = self._offers[slot], frame.peer_ids, frame.links, neighbours.table
                 is_listed = frame.lists_anchor(int.from_bytes(beacon.tag, "little"))
                 patch = frame.patch if is_listed or beacon.tag == self._beacons.own_tag else frame.patch.unnamed()
-                derive(self._beacons.table[slot], *around, *patch, self._model.range_m, frame.built_s, edge, own)
+                derive(
+                    self._beacons.table[slot],
+                    *around,
+                    *patch,
+                    frame.nominal,
+                    self._model.range_m,
+                    frame.built_s,
+                    edge,
+                    own,
+                )
                 own[V] += frame.stretch.excess_m**2 * (0 < own[ROAD] < math.inf)  # for the stakes beyond such radios
                 if is_listed and self._may_host(slot):
                     self._host(beacon, complex(frame.patch.points[0]))
-            if self._is_held_down(slot):
+            if self._is_held_down(slot) or self._leaps.is_echo(
+                slot, own, me, self._beacons.latest_round * model.round_s
+            ):
                 own[ROAD] = math.inf
             if own[ROAD] == math.inf:
                 self._withdraw(beacon)
@@ -278,6 +299,7 @@ class Baselines:
         if (road_m := path_m + min(least_m + LOOSE_ROAD * place.major_m, most_m)) < own[ROAD]:
             own[[PX, PY, V, BX, BY]] = place.mean.real, place.mean.imag, place.v, place.b.real, place.b.imag
             own[ROAD], own[SURVEYED] = road_m, self._frame.built_s
+            own[FAULTS] = 0.0
 
     def _withdraw(self, beacon: Beacon) -> None:
         """Peers keep an offer until they hear another, so a baseline that is lost must be taken back on air."""
@@ -289,7 +311,7 @@ class Baselines:
 
     def _pack(self, tag: bytes, baseline: Floats) -> bytes:
         model = self._model
-        x, y, v, bx, by, road_m, surveyed_s, _ = baseline.tolist()
+        x, y, v, bx, by, road_m, surveyed_s, _, faults_m2 = baseline.tolist()
         b, scale = complex(bx, by), PLACE_UNITS / model.range_m
         major, minor = (0.5 * _LOG_UNITS * math.log(max(w / _SMALLEST_M**2, 1.0)) for w in (v + abs(b), v - abs(b)))
         return _RECORD.pack(
@@ -297,4 +319,5 @@ class Baselines:
             round(cmath.phase(b) * 1024 / math.tau) % 1024,
             road_m * ROAD_UNITS / model.range_m,
             round(surveyed_s / model.round_s) % 1024,
+            _NOMINAL_UNITS * math.sqrt(max(1.0 - faults_m2 / v, 0.0)),
         )

@@ -31,6 +31,9 @@ CHAINS, COOLING, SWEEPS = 8, 8, 12  # each chain starts hot and from no NLOS pat
 HEAT = 1.5  # a factor for each sweep of cooling that is left
 BENDS_M = (0.05, 0.3, 1.0, 3.0)  # how far a neck's stakes may stand off its line, each as likely as the others
 MISFIT = 4.0  # chi-square for each degree of freedom, beyond which a patch must be folded
+# One obstacle can block many links alike. Most of their excess then turns the hinge, and the rest is lost among the
+# sound links. So a chi-square beyond chance is put down to the hinge, as if it had only these degrees of freedom.
+HINGE_FREEDOM = 6.0
 _MODULUS = 2**31 - 1
 
 Flags = NDArray[np.bool_]
@@ -69,7 +72,7 @@ def solve_hinge(guess: Pose, near: Places, far: Places, lists: bytes, readings: 
     for hand in HANDS:
         points = np.array([_start(guess, hand, near.get(tag), far.get(tag)) for tag in tags]) - guess.places[hand]
         mean, covariance, along_m, misfit = _settle(points, holds, carried, np.flatnonzero(shared), ranges, noise)
-        body, covariance = _straighten(mean, covariance * max(misfit, 1.0), along_m)
+        body, covariance = _straighten(mean, covariance, along_m)
         if not (misfit < MISFIT and np.isfinite(covariance).all()):
             return None
         poses.append(_moved(guess, hand, body, covariance))
@@ -280,7 +283,10 @@ def _settle(
             covariance[p, q] = _along(probed, probes, q, lever)
             for draw in draws:
                 covariance[p, q] += (draw[p] - taken[p]) * (draw[q] - taken[q]) / len(draws)
-    return mean, covariance, along_m, (chi - taken[-1] + 4.0) / (max(spare, 0.0) + 4.0)
+    chi, spare = chi - taken[-1], max(spare, 0.0)
+    misfit = (chi + 4.0) / (spare + 4.0)
+    worse = max(1.0, misfit, 1.0 + (chi - spare - math.sqrt(2.0 * spare)) / HINGE_FREEDOM)
+    return mean, covariance * worse, along_m, misfit
 
 
 def _straighten(mean: Floats, covariance: Floats, along_m: Floats) -> tuple[Floats, Floats]:

@@ -18,6 +18,7 @@ from icestake.stake.bootstrap.patch import (
     is_narrow,
     moved_into,
     pack_patch,
+    set_nominal,
     unpack_patch,
 )
 from icestake.stake.bootstrap.path_lengths import edgeness
@@ -65,7 +66,7 @@ class LocalFrame:
         self.narrow = False  # the patch is much longer than wide: the stakes here are in a strip, however dense
         self.bends = False  # it is narrow, or a thin strip of a row more
         self.band_m = 0.0  # see `flat_band_m`
-        self.excess_m = 0.0  # see `Built`
+        self.excess_m, self.nominal = 0.0, np.zeros(0)  # see `Built`
         self.stretch = Stretch(neighbours, outbox, model)
         self.footed = True  # the patch does not rest on stored links that have yet to be checked
         self._refooted = False
@@ -83,6 +84,7 @@ class LocalFrame:
         self._long_tags: set[int] = set()  # in the lists that the patch was built from
         self._relayed: dict[int, RangeList] = {}
         self._lists: dict[int, RangeList] = {}
+        self._denied: dict[int, set[int]] = {}  # by a list's owner: the stakes that have since disowned their link
         self._nlos: list[int] = []
         self._complete = True  # a link that the lists lack does not exist
         self._outposts: dict[int, Gaussian | None] = {}
@@ -114,10 +116,25 @@ class LocalFrame:
         if old:
             self._compare(old.ranges(), body.ranges())
         self._stale |= old is None or old.is_partial != body.is_partial
+        self._note_denials(body)
         if len(self._lists) > MAX_LISTS:
             del self._lists[next(iter(self._lists))]
         if direct:
             self._neighbours.table[peer.slot, MUTUAL] = self._tag in body.tags or len(body.tags) < MAX_PEERS - 2
+
+    def _note_denials(self, body: RangeList) -> None:
+        """A link needs the word of both ends. One that a newer list disowns may be to where its owner once stood."""
+        owner, tags = body.owner, body.tags
+        denies = body.is_short and (self._neighbours.round > GONE_ROUNDS or self.is_wary)
+        if owner in self._denied:
+            self._denied[owner].intersection_update(tags)
+        for other in (self._own_list, *self._lists.values()) if denies or self._denied else ():
+            if denies and owner in other.tags and other.owner not in tags:
+                self._stale |= owner not in self._denied.get(other.owner, ())
+                self._denied.setdefault(other.owner, set()).add(owner)
+            elif other.owner in self._denied:
+                self._denied[other.owner].discard(owner)
+        self._denied = {tag: by for tag, by in self._denied.items() if by and (tag in self._lists or tag == self._tag)}
 
     def _compare(self, before: dict[int, int], after: dict[int, int]) -> None:
         """A mere refresh of a list waits for the stake's own.
@@ -208,8 +225,11 @@ class LocalFrame:
         self._unaligned.discard(peer)
         self.stretch.forget(peer)
         peer.patch, self.peer_ids[peer.slot] = b"", -1
-        if self._relayed.pop(tag_of(peer.address), None):
-            self._outbox.withdraw(wire.RANGES, tag_of(peer.address))
+        self._stop_relaying(tag_of(peer.address))
+
+    def _stop_relaying(self, tag: int) -> None:
+        if self._relayed.pop(tag, None):
+            self._outbox.withdraw(wire.RANGES, tag)
 
     @property
     def allows_kinks(self) -> bool:
@@ -249,7 +269,8 @@ class LocalFrame:
         if not self._unaligned or self.patch is None:
             return rebuilt or refooted
         for peer in self._unaligned:
-            align(*self.patch_of(peer), *self.patch, self.links[peer.slot])
+            if align(*(theirs := self.patch_of(peer)), *self.patch, self.links[peer.slot]):
+                set_nominal(theirs.tags, theirs.variances, *self.patch, self.nominal, self.links[peer.slot])
             self.links[peer.slot, NOISE] *= tag_of(peer.address) not in self._gone
         self._unaligned.clear()
         return True
@@ -269,14 +290,16 @@ class LocalFrame:
 
     def joined_lists(self) -> bytes:
         """The range lists that a patch would be built from now, this stake's first."""
-        return join_lists([self._own_list, *self._lists_in_use().values()])
+        lists, denied = (self._own_list, *self._lists_in_use().values()), self._denied
+        return join_lists([each.without(denied[each.owner]) if each.owner in denied else each for each in lists])
 
     def _lists_in_use(self) -> dict[int, RangeList]:
         """One at second hand is never refreshed once no peer has a link to its owner."""
         direct = {tag: self._lists[tag] for tag in self._listed if tag in self._lists}
         if not self._neighbours.sparse:
             return direct
-        near = {tag_of(address) for address in self._neighbours.peers} - self._gone
+        unranged = {tag_of(peer.address) for peer in self._neighbours.peers.values() if peer.link is None}
+        near = (self._listed.keys() | unranged) - self._gone
         near.update(*[self._lists[tag].tags for tag in near if tag in self._lists])
         return {tag: body for tag, body in self._lists.items() if tag in near}
 
@@ -304,6 +327,9 @@ class LocalFrame:
         if overdue or is_other or any(abs(ranges[t] - listed[t]) > most_m for t in ranges):
             self._listed, self._listed_s, self._stale = ranges, now_s, True
             self._own_list = neighbours.pack_list(ranges)
+            self._note_denials(self._own_list)
+            for tag in listed.keys() - ranges.keys():
+                self._stop_relaying(tag)
             self._outbox.post(wire.RANGES, None, self._own_list.pack(), eager=2 if self.patch is None else 1)
             for peer in neighbours.peers.values():
                 peer.listed_m = ranges.get(tag_of(peer.address), 0.0)
@@ -351,7 +377,7 @@ class LocalFrame:
                 self._outbox.withdraw(wire.PATCH, None)
             return lost
         nlos, former_id = self._nlos, self.id
-        whole, sent, self._nlos, self.excess_m = built
+        whole, sent, self._nlos, self.excess_m, self.nominal = built
         for peer in neighbours.peers.values() if self._nlos != nlos else ():
             self._mark_nlos(peer)
         link = np.zeros(LINK_FIELDS, np.complex128)

@@ -33,14 +33,16 @@ MOST_EXCESS = 0.6  # of the radio's range: more would shrink the links to nothin
 LINEAR_EXCESS = 0.05  # of the radio's range: a larger one bends the first layout, and takes a second step to find
 FLAT_SIGMAS = 4.0  # of a link
 FIRM_M2, TOGETHER = 1.0, 4.0  # a point's variance beyond the first is shared with about so many others
+THEIR_NOMINAL = 4.0  # at most, times a point's own: it may lie at the rim of the peer's patch
 MIRROR_GAP = 60.0  # by this much chi-square the other reflection must fit worse
 LINE_TURN, PAIR_TURN = 3.7, 5.5  # measured: a line's points err together, so it turns this much more than they suggest
 LINE_MISFIT = 6.0  # chi-square for each degree of freedom
 
 # How a peer's frame maps into mine: z -> ROTATION * (conj(z) if FLIP else z) + SHIFT. NOISE holds the variances of
-# the shift at PIVOT (real part) and of the rotation (imaginary part); it is zero if there is no such map.
-ROTATION, SHIFT, PIVOT, NOISE, FLIP = range(5)
-LINK_FIELDS = 5
+# the shift at PIVOT (real part) and of the rotation (imaginary part); it is zero if there is no such map. They allow
+# for hidden paths and rival layouts. NOMINAL holds the same two without such faults.
+ROTATION, SHIFT, PIVOT, NOISE, FLIP, NOMINAL = range(6)
+LINK_FIELDS = 6
 
 
 class Patch(NamedTuple):
@@ -85,6 +87,7 @@ class Built(NamedTuple):
     sent: Patch  # those of them that are worth sending
     nlos: list[int]  # the tags of the peers whose path looks NLOS
     excess_m: float  # by which all ranges here read long, if they plainly do. The points are without it
+    nominal: Floats  # the variances of `whole` if no path is hidden and no rival layout is right
 
 
 def build_patch(
@@ -112,7 +115,7 @@ def build_patch(
         allows_kinks,
     )
     solved, excess_m = solve(0.0), 0.0
-    cost, left_m, precision = solved[5:]
+    cost, left_m, precision = solved[5:8]
     is_hinted = left_m**2 * precision > EXCESS_HINT and abs(left_m) > EXCESS_SIGMAS * model.sheet.ranging.offset_sigma_m
     is_hinted &= abs(left_m) < MOST_EXCESS * model.range_m
     if is_hinted and abs(left_m) > LINEAR_EXCESS * model.range_m:
@@ -130,7 +133,7 @@ def build_patch(
         sent += sorted(trusted[len(sent) :], key=values.__getitem__)[: max(SPARSE_POINTS - len(sent), 0)]
     points = points - points[0]
     whole, part = (Patch(tags[rows], points[rows], variances[rows]) for rows in (trusted, sent))
-    return Built(whole, part, [int(tags[i]) for i in range(ring) if dropped >> i & 1], excess_m)
+    return Built(whole, part, [int(tags[i]) for i in range(ring) if dropped >> i & 1], excess_m, solved[8][trusted])
 
 
 @inner
@@ -179,9 +182,29 @@ def align(
             return False
         link[ROTATION], link[SHIFT], link[PIVOT], link[FLIP] = rotation, shift, pivot, 1.0 if flip else 0.0
         worse *= _shared(weights, total)
-        link[NOISE] = complex(worse / total, worse / inertia)
+        link[NOISE] = link[NOMINAL] = complex(worse / total, worse / inertia)
         return True
     return False
+
+
+@kernel
+def set_nominal(
+    tags: Ints, variances: Floats, own_tags: Ints, own: Points, own_variances: Floats, nominal: Floats, link: Points
+) -> None:
+    """Takes the faults out of the NOMINAL noise of a map that `align` has made.
+
+    A peer sends no nominal variances, but its patch has much the same links as this one.
+    """
+    weights, total, inertia, firm_total, firm_inertia = np.zeros(len(tags)), 0.0, 0.0, 1e-9, 1e-9
+    for i in range(len(tags)):
+        for j in range(len(own_tags)):
+            if tags[i] == own_tags[j] and weights[i] == 0:
+                weights[i], arm_m2 = 2.0 / (variances[i] + own_variances[j]), norm2(own[j] - link[PIVOT])
+                firm = 2.0 / (min(variances[i], THEIR_NOMINAL * nominal[j]) + nominal[j])
+                total, inertia = total + weights[i], inertia + weights[i] * arm_m2
+                firm_total, firm_inertia = firm_total + firm, firm_inertia + firm * arm_m2
+    noise = link[NOISE] / _shared(weights, total)
+    link[NOMINAL] = complex(noise.real * total / firm_total, noise.imag * inertia / firm_inertia)
 
 
 class Line(NamedTuple):

@@ -5,7 +5,7 @@ import math
 import numpy as np
 from numpy.typing import NDArray
 
-from icestake.stake.bootstrap.patch_fit import converge, redundancy_of, take_step
+from icestake.stake.bootstrap.patch_fit import converge, normal_equations, redundancy_of, take_step
 from icestake.stake.bootstrap.patch_graph import EARSHOT, first_layout, gather, settle_flips, strangers_of
 from icestake.stake.bootstrap.patch_rivals import search_layouts
 from icestake.stake.core.arrays import Floats, Ints, Points
@@ -27,6 +27,7 @@ LONGEST_PATH, TAIL_DEVIATIONS = 4.0, 3.5  # ... of this many mean lengths, which
 TIP_LINKS = 3
 UNHELD_M2 = 40.0  # a point that such a path or a rival layout leaves this loose is given up on
 LAYOUT_SIGMA = 0.2  # of the radio's range: how far the first layout is trusted where the ranges leave play
+FREE_SIGMA = 2.0  # of the radio's range: the play in the variances, so a part that swings freely is given up on
 
 
 @inner
@@ -284,14 +285,14 @@ def solve_patch(
     gps_tags: Ints,
     allows_kinks: bool,
     excess_m: float,
-) -> tuple[Ints, Points, Floats, int, int, float, float, float]:
+) -> tuple[Ints, Points, Floats, int, int, float, float, float, Floats]:
     """Returns tags, points and their variances (infinite if not to be trusted), the size of the inner ring, and a bit
     for each of its stakes whose link to the first was dropped, or whose radio is faulty.
 
     If the resection `allows_kinks`, the variances need not.
 
     `excess_m` is taken off every range. Also returns a chi-square that counts what was dropped, and what
-    `_common_excess` shows to be left.
+    `_common_excess` shows to be left. Last come the nominal variances, which hold no hidden path and no rival layout.
     """
     tags, ranges, listed, ring = gather(words, unit_m, most, least_links)
     n, play = len(tags), (LAYOUT_SIGMA * radio_m) ** -2
@@ -323,8 +324,10 @@ def solve_patch(
         tails = _allow_for_hidden_paths(z, cov, weights, excused, sigma_m, nlos_share, nlos_mean_m)
         take_step(z, step)
         too_long += outliers
-    normal, step = converge(z, ranges, weights, math.inf, play)
-    doubt += invert(normal)
+    step = converge(z, ranges, weights, math.inf, play)[1]
+    cov = invert(normal_equations(z, ranges, weights, math.inf, (FREE_SIGMA * radio_m) ** -2)[0])
+    nominal = _point_variances(z, cov, ring)
+    doubt += cov
     variance, tailed = _point_variances(z, doubt, ring), _point_variances(z, doubt + tails, ring)
     take_step(z, step)
     doubtful, moved = settle_flips(z, weights, strangers, band_m, near_m)
@@ -343,6 +346,7 @@ def solve_patch(
         for j in range(n):
             held += weights[i, j] > 0
         variance[i] = math.inf if folded or (doubtful | radios) >> i & 1 or held < 2 else variance[i] * worse
+        nominal[i] *= worse
         other_m2 = max(tailed[i] if held > 2 else min(tailed[i], UNHELD_M2), rivals_m2[i])  # a tip is no joint
         variance[i] = max(variance[i], other_m2 if other_m2 > UNHELD_M2 else min(other_m2, MOST_DOUBT_M2))
-    return tags, z, variance, ring, dropped, cost, left_m, precision
+    return tags, z, variance, ring, dropped, cost, left_m, precision, nominal

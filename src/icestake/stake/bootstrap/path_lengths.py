@@ -4,7 +4,7 @@ import math
 
 import numpy as np
 
-from icestake.stake.bootstrap.patch import FLIP, NOISE, PIVOT, ROTATION, SHIFT
+from icestake.stake.bootstrap.patch import FLIP, NOISE, NOMINAL, PIVOT, ROTATION, SHIFT
 from icestake.stake.core.arrays import Floats, Ints, Points
 from icestake.stake.core.gaussian import length, mahalanobis2, norm2, unit
 from icestake.stake.core.jit import inner, kernel
@@ -13,7 +13,9 @@ from icestake.stake.radio.neighbours import RANGE
 
 # A baseline: the GPS stake's place in the frame, its covariance (v, b), the road there, and when that was surveyed.
 # ROAD is infinite where there is none. An offer from a peer also names the peer's frame.
-PX, PY, V, BX, BY, ROAD, SURVEYED, FRAME = range(8)
+# V allows for a fault at every joint of the road, and FAULTS is that part of it.
+BASELINE_FIELDS = 9
+PX, PY, V, BX, BY, ROAD, SURVEYED, FRAME, FAULTS = range(BASELINE_FIELDS)
 ROAD_UNITS = 16  # to the radio's range
 HOP_NOISE, TURN_NOISE = 2.0, 4.8  # measured: the variance that a hop adds, over what its alignment suggests ...
 FULL_RING = 10.5  # ... with this many peers. With fewer there are fewer roads side by side to average over
@@ -77,6 +79,19 @@ def _carry(offer: Floats, link: Points, thin: float, edge: float) -> tuple[compl
 
 
 @inner
+def _faults(link: Points, thin: float, v: float, b: complex) -> float:
+    """The part of a hop's variance `v` that allows for faults. So does its `thinness`, beyond what the patch shows."""
+    (shift, turn), nominal, plain = hop_noise(link, thin), link[NOMINAL], min(thin, 1.0)
+    shifted_m2 = (v - length(b)) * plain * HOP_NOISE * nominal.real / shift
+    return max(v - shifted_m2 - length(b) * plain * TURN_NOISE * nominal.imag / turn, 0.0)
+
+
+@inner
+def _tie_m2(point_m2: float) -> float:
+    return point_m2 + min(point_m2**2 / WEAK_TIE_M2, 10.0)
+
+
+@inner
 def _mean_baseline(radius: Floats, heading: Points, parents: Points, weights: Floats, baseline_m: float) -> complex:
     """The parents' mean, turned so that its length is the same from each. The weights add up to 1.
 
@@ -105,7 +120,7 @@ def _fuse(
     n = len(offers)
     radius, heading, time, count = np.zeros(n), np.zeros(n, np.complex128), np.zeros(n), 0
     old_v, new_v, old_b, new_b = np.zeros(n), np.zeros(n), np.zeros(n, np.complex128), np.zeros(n, np.complex128)
-    parents = np.zeros(n, np.complex128)
+    parents, old_faults, new_faults = np.zeros(n, np.complex128), np.zeros(n), np.zeros(n)
     for slot in range(n):
         if usable[slot]:  # covariances are turned so that the baseline lies along x
             place, b, new_v[count], hop_b = _carry(offers[slot], links[slot], thin, edge)
@@ -116,6 +131,7 @@ def _fuse(
             )
             back = (heading[count] * heading[count]).conjugate()
             old_v[count], old_b[count], new_b[count] = offers[slot, V], b * back, hop_b * back
+            old_faults[count], new_faults[count] = offers[slot, FAULTS], _faults(links[slot], thin, new_v[count], hop_b)
             time[count], count = offers[slot, SURVEYED], count + 1
     apart = np.zeros((count, count))
     centre, least = 0, math.inf
@@ -135,11 +151,12 @@ def _fuse(
             weights[a] = 1.0 / new_v[a]
             total, squares = total + weights[a], squares + weights[a] ** 2
     independent = math.sqrt(squares) / total  # parents share my patch, so their hops are only partly independent
-    mean_v, mean_b, mean_time = 0.0, 0.0j, 0.0
+    mean_v, mean_b, mean_time, out[FAULTS] = 0.0, 0.0j, 0.0, 0.0
     for a in range(count):
         weights[a] /= total
         mean_v += weights[a] * (old_v[a] + independent * new_v[a])
         mean_b += weights[a] * (old_b[a] + independent * new_b[a])
+        out[FAULTS] += weights[a] * (old_faults[a] + independent * new_faults[a])
         mean_time += weights[a] * time[a]
     baseline = _mean_baseline(radius, heading, parents, weights, BASELINE * radio_m)
     place, mean_b = me + baseline, mean_b * unit(baseline) * unit(baseline)
@@ -157,6 +174,7 @@ def derive(
     tags: Ints,
     points: Points,
     variances: Floats,
+    nominal: Floats,
     radio_m: float,
     built_s: float,
     edge: float,
@@ -172,9 +190,10 @@ def derive(
         fitting_m = min(DETOUR * length(points[i] - points[0]), PATCH_RANGES * radio_m)
         near = beacon[PATH] < 1.1 * radio_m or (road == math.inf and beacon[PATH] < fitting_m)
         if tags[i] == int(beacon[TAG]) & 0xFFFF and near and (i > 0 or beacon[PATH] == 0):
-            variance = variances[i] + min(variances[i] ** 2 / WEAK_TIE_M2, 10.0)
+            variance = _tie_m2(variances[i])
             out[PX], out[PY], out[V], out[BX], out[BY] = points[i].real, points[i].imag, variance, 0.0, 0.0
             out[ROAD], out[SURVEYED] = length(points[i] - points[0]), built_s
+            out[FAULTS] = max(variance - _tie_m2(nominal[i]), 0.0)
             return
     if road > 3.0 * beacon[PATH] + 4.0 * radio_m:  # none, or one that has only been going round in circles
         out[ROAD] = math.inf
@@ -217,7 +236,9 @@ def over_weak_joints(baselines: Floats, me: complex, radio_m: float) -> Floats:
         b = complex(baselines[i, BX], baselines[i, BY])
         if sharing:
             out[i, V] += sharing * length(b)
+            out[i, FAULTS] += sharing * length(b)
             out[i, BX], out[i, BY] = (1.0 + sharing) * b.real, (1.0 + sharing) * b.imag
         if baselines[i, ROAD] < math.inf:
-            out[i, V] += _sag_m(b, arm, radio_m) ** 2
+            sag_m2 = _sag_m(b, arm, radio_m) ** 2
+            out[i, V], out[i, FAULTS] = out[i, V] + sag_m2, out[i, FAULTS] + sag_m2
     return out

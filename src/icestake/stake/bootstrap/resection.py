@@ -11,7 +11,7 @@ import numpy as np
 
 from icestake.stake.bootstrap.odds import FAULT, blame, rival_share
 from icestake.stake.bootstrap.patch_fit import procrustes
-from icestake.stake.bootstrap.path_lengths import BX, BY, PX, PY, ROAD, SURVEYED, V
+from icestake.stake.bootstrap.path_lengths import BX, BY, FAULTS, PX, PY, ROAD, SURVEYED, V
 from icestake.stake.core import particles
 from icestake.stake.core.arrays import Floats, Ints, Points
 from icestake.stake.core.gaussian import colour, dot, length, mahalanobis2, norm2, solve, unit
@@ -22,6 +22,7 @@ from icestake.stake.gnss.beacons import BASELINE_DRAWS, FIX_ERROR, PATH, TAG, VA
 from icestake.stake.gnss.flow import SHEAR
 from icestake.stake.gnss.kriging import fix_at
 
+SEED, CLOUDS = 2, 4  # the rows of a resection: each hand's image, and from SEED on each hand's seed for the mesh
 OUTLIER = 7.0  # chi-square above which an anchor loses weight
 SHEET_DOF = 16.0  # how firmly the baselines' variances are believed, as degrees of freedom
 HOPELESS = 45.0  # a cost at which a hand needs no better excuse
@@ -241,7 +242,11 @@ def resect(
     out: Cloud,
 ) -> tuple[float, int]:
     """Writes the right hand's image and the left's to `out`. Returns the log-odds of the right hand, which is not a
-    number if there are no images, and how many anchors have baselines."""
+    number if there are no images, and how many anchors have baselines.
+
+    An image allows for a fault at every joint of every road, and so is fit to decide on. Its seed leaves those out, as
+    far as the anchors' chi-square shows none: the mesh would take an hour to shed them.
+    """
     slots = _nearest_first(table, baselines)
     n = len(slots)
     if n < 2:
@@ -249,7 +254,7 @@ def resect(
     unchecked = strip and n == 2
     scale_sigma *= STRIP_SCALE if unchecked else 1.0
     baseline, fix, b = np.zeros(n, np.complex128), np.zeros(n, np.complex128), np.zeros(n, np.complex128)
-    own_v, all_v = np.zeros(n), np.zeros(n)
+    own_v, all_v, road_v, faulty = np.zeros(n), np.zeros(n), np.zeros(n), np.zeros(n)
     for i in range(n):
         row = baselines[slots[i]]
         baseline[i], b[i] = complex(row[PX], row[PY]) - me, complex(row[BX], row[BY])
@@ -259,6 +264,7 @@ def resect(
         averaged = 1.0 - SHEET_GAIN * row[ROAD] / (row[ROAD] + 7.0 * radio_m) if sheet else 1.0
         b[i] *= averaged
         own_v[i] = averaged * row[V] + sheared_m**2 + carried_m**2
+        road_v[i], faulty[i] = averaged * row[V], min(row[FAULTS] / row[V], 1.0)
         all_v[i] = own_v[i] + table[slots[i], VARIANCE]
     shared, trust, normal = _shared_draws(baseline, slots, clouds), np.zeros(n), np.zeros((4, 4))
     bend_m = math.sqrt((STRIP_BEND if strip else SHEET_BEND) * _bend_variance(table, slots, fix, baselines))
@@ -277,21 +283,27 @@ def resect(
         misfit = chi - (STRIP_EXCUSED if unchecked else 0.0)
         worse = math.sqrt(max(1.0, (misfit + 1.0) / (2 * used - 2)))  # anchors that disagree widen the image
         log_odds, out[hand, 0] = log_odds + (cost if hand else -cost), position
-        for k in range(1, PARTICLES + 1):
-            step.fill(0.0)
-            for i in range(n):
-                draw = _rippled(shared[i], clouds[slots[i]], k, position / radio_m) if sheet else shared[i, k]
-                error = worse * colour(own_v[i], b[i], unit(baseline[i]) * draw)
-                error += scale_sigma * scale_error[k].real * baseline[i]
-                miss = trust[i] * solve(v[i], b[i], clouds[slots[i], FIX_ERROR, k] * rotation.conjugate() - error)
-                for p, column in enumerate(_columns(rotation, (fix[i] - position) * rotation.conjugate())):
-                    step[p] += dot(miss, column)
-            substitute(normal, step)
-            sideways = 1j * unit(fix[0] - position) * (bend_m * bend[k].real)
-            out[hand, k] = complex(step[0], step[1]) + sideways + own_error[k] + colour(rivals_v, rivals_b, rival[k])
+        out[SEED + hand, 0], unshown = position, max(1.0 - chi / (2 * used - 3), 0.0) * (used > 2)
+        for cloud in (hand, SEED + hand):
+            most = unshown * (cloud != hand)
+            for k in range(1, PARTICLES + 1):
+                step.fill(0.0)
+                for i in range(n):
+                    draw = _rippled(shared[i], clouds[slots[i]], k, position / radio_m) if sheet else shared[i, k]
+                    less = min(faulty[i], most)
+                    error = worse * colour(own_v[i] - less * road_v[i], (1.0 - less) * b[i], unit(baseline[i]) * draw)
+                    error += scale_sigma * scale_error[k].real * baseline[i]
+                    miss = trust[i] * solve(v[i], b[i], clouds[slots[i], FIX_ERROR, k] * rotation.conjugate() - error)
+                    for p, column in enumerate(_columns(rotation, (fix[i] - position) * rotation.conjugate())):
+                        step[p] += dot(miss, column)
+                substitute(normal, step)
+                bent_m = bend_m * math.sqrt(1.0 - min(faulty[0], most)) * bend[k].real
+                out[cloud, k] = complex(step[0], step[1]) + 1j * unit(fix[0] - position) * bent_m + own_error[k]
+                out[cloud, k] += colour(rivals_v, rivals_b, rival[k])
         _mirror(baseline, b)
     if n == 2:
         _even_out(out)
+        _even_out(out[SEED:])
     if not math.isfinite(log_odds + norm2(out[0, 1] + out[1, 1] + out[0, 0] + out[1, 0])):
         return math.nan, n
     return (log_odds if n > 2 else 0.0), n

@@ -6,11 +6,10 @@ wide mixture. choice.py decides which modes there are; this file moves them, and
 
 import math
 
-import numpy as np
-
 from icestake.stake.bootstrap.anchors import Anchors
+from icestake.stake.bootstrap.resection import SEED
 from icestake.stake.bp.choice import Choice
-from icestake.stake.bp.datum import Datum
+from icestake.stake.bp.datum import Correction, Datum
 from icestake.stake.bp.error_model import ErrorModel
 from icestake.stake.bp.extrapolation import Extrapolation
 from icestake.stake.bp.meshes import Meshes, Saved
@@ -20,7 +19,6 @@ from icestake.stake.bp.momentum import PLAIN, SETTLING, Momentum, momentum_of
 from icestake.stake.bp.tie_point import Tie, TiePoint
 from icestake.stake.core.gaussian import Gaussian
 from icestake.stake.core.particles import new_clouds
-from icestake.stake.gnss.beacons import MAX_BEACONS
 from icestake.stake.model import Model
 from icestake.stake.radio.neighbours import MAX_PEERS, Neighbours
 from icestake.stake.radio.outbox import Outbox
@@ -53,11 +51,7 @@ class Belief:
         self.errors = ErrorModel(neighbours, anchors, self.choice, model)
         self.misfit = 1.0  # how much worse than predicted the links around here fit
         self._now_s = 0.0
-        self._unseen_m2, self._anchors_misfit, self._weights = (
-            0.0,
-            1.0,
-            np.zeros(MAX_BEACONS, np.complex128),
-        )  # of the last correction
+        self._correction = Correction()  # the last one
         self._stepped = 0  # the round of the last step
         self._step_rounds = 1  # that it took
         self._settled = self._was_held = False
@@ -106,7 +100,7 @@ class Belief:
             elif not self._advance(mode, may_stand):
                 choice.clear()
                 break
-        self.errors.lag.follow(choice.modes, self._anchors.beacons.table, self._weights)
+        self.errors.lag.follow(choice.modes, self._anchors.beacons.table, self._correction.weights)
         self.meshes.invite(choice.modes)
 
     def _catch_up(self) -> None:
@@ -155,10 +149,8 @@ class Belief:
         self._settled = settled
 
     def _correct(self, mode: Mode) -> None:
-        correction = self._datum.correct(mode.rows[TOLD], mode.rows[SHIFT])
-        self._unseen_m2, self._anchors_misfit, mode.age_s, mode.velocity, mode.speed_variance, self._weights = (
-            correction
-        )
+        self._correction = found = self._datum.correct(mode.rows[TOLD], mode.rows[SHIFT])
+        mode.age_s, mode.velocity, mode.speed_variance = found.age_s, found.velocity, found.speed_variance
 
     def _advance(self, mode: Mode, may_stand: bool) -> bool:
         """Takes a step, and assesses it unless the last assessment stands. False if the arithmetic broke down."""
@@ -179,15 +171,18 @@ class Belief:
         pull = self._datum.pull(choice.age, mode.width_m) if choice.confirmed and anchors.receiver is None else -1.0
         slack = math.inf if choice.woven else SLACK
         gathering = momentum.small_m, momentum.carried / waited, momentum.resistance  # a slow step says less
-        stepped = advance(mode.clouds, *gathering, anchors.clouds[0], self._unseen_m2, pull, slack, choice.held)
+        unseen_m2 = self._correction.unseen_m2
+        stepped = advance(
+            mode.clouds, *gathering, anchors.clouds[0], anchors.clouds[SEED], unseen_m2, pull, slack, choice.held
+        )
         position, v, b, doubt, mode.moved_m = stepped
         if not math.isfinite(v + abs(position)):
             return False
         if stands and not doubt and errors.stands(mode, misfit):
             return True
-        former, unseen = mode.world, self._unseen_m2 + doubt + curved_m2 + choice.rival_m2
-        errors.assess(mode, Gaussian(position, v, b), max(self.misfit, 0.5 * misfit), self._anchors_misfit, unseen)
-        errors.allow_for_parting(mode, Gaussian(position, v, b), self._now_s)
+        former, sampled = mode.world, Gaussian(position, v, b)
+        errors.assess(mode, sampled, max(self.misfit, 0.5 * misfit), self._correction, curved_m2, doubt)
+        errors.allow_for_parting(mode, sampled, self._now_s)
         if "alignment" in self._without:
             mode.world = Gaussian(position, mode.local_m2, 0.0j)
             mode.width_m, mode.bound_m = mode.world.major_m, 0.0

@@ -3,6 +3,7 @@
 import math
 
 from icestake.stake.bootstrap.anchors import Anchors
+from icestake.stake.bootstrap.resection import SEED
 from icestake.stake.bp.claims import Claims
 from icestake.stake.bp.datum import Datum
 from icestake.stake.bp.dispute import inherited_m2
@@ -123,9 +124,10 @@ class Choice:
         image = self._overruled
         image_m2 = (abs(image.mean - mode.world.mean) / DEVIATIONS) ** 2 + image.v if image else 0.0
         flip_m2, now = self._messages.flip_m2(mode), self._neighbours.round
-        if not self.held or now > self._flip_round + FLIP_ROUNDS:
+        is_open = self._messages.blames_unplaced()
+        if not (self.held or is_open) or now > self._flip_round + FLIP_ROUNDS:
             self._flip_m2 = 0.0
-        if flip_m2 > 0.5 * self._flip_m2 and self.held and self._messages.all_placed():
+        if flip_m2 > 0.5 * self._flip_m2 and (is_open or (self.held and self._messages.all_placed())):
             self._flip_m2, self._flip_round = flip_m2, now
         disputed_m2 = inherited_m2(self._neighbours, self._anchors.frame, self.links, self._model.nlos_mean_m)
         return max(flip_m2, self._flip_m2, self._anchors.twin_m2, image_m2, disputed_m2 * self.held)
@@ -230,7 +232,7 @@ class Choice:
         return abs(apart) < basin_m or mahalanobis2(a.v + b.v, a.b + b.b, apart) < 16.0
 
     def _in_mesh(self, index: int) -> Cloud:
-        cloud = self._anchors.clouds[index]
+        cloud = self._anchors.clouds[SEED + index]
         self._datum.correct(cloud, self._shift)
         return cloud - self._shift
 

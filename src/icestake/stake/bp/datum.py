@@ -1,10 +1,14 @@
 """Ties a stake's mesh to the world, allowing for how far the mesh lags behind the ice."""
 
+from typing import NamedTuple
+
+import numpy as np
+
 from icestake.stake.bootstrap.anchors import Anchors
 from icestake.stake.bp.process_noise import unseen_turn
 from icestake.stake.core.arrays import Points
 from icestake.stake.core.particles import Cloud
-from icestake.stake.gnss.beacons import STALE_ROUNDS
+from icestake.stake.gnss.beacons import MAX_BEACONS, STALE_ROUNDS
 from icestake.stake.gnss.flow import SHEAR
 from icestake.stake.gnss.heading import turn_back
 from icestake.stake.gnss.kriging import correct
@@ -15,6 +19,19 @@ MENDING, MOST_PULL = 2.0, 0.6  # the pull is so many times as strong while two p
 HELD_ROUNDS = 15  # baselines improve for this long, and the mesh would keep the long bend of the first ones ...
 HELD_M, HELD_PULL = 1.8, 0.15  # ... so a mode wider than this stays tied to its image
 FOLLOW_ROUNDS = 100  # how long the mesh takes to follow a shear of the ice
+
+
+class Correction(NamedTuple):
+    """What `kriging.correct` returns. The defaults are those before any correction."""
+
+    unseen_m2: float = 0.0
+    misfit: float = 1.0
+    age_s: float = -1.0
+    velocity: complex = 0j
+    speed_variance: float = np.inf
+    weights: Points = np.zeros(MAX_BEACONS, np.complex128)
+    old_fixes_m2: float = 0.0
+    mistied_m2: float = 0.0
 
 
 class Datum:
@@ -33,11 +50,12 @@ class Datum:
         lag_s = min(now_s - self._seated_s, FOLLOW_ROUNDS * model.round_s, model.round_s / self._least_pull)
         self._bent_m = SHEAR * speed_m_per_s * lag_s
 
-    def correct(self, cloud: Cloud, shift: Cloud) -> tuple[float, float, float, complex, float, Points]:
+    def correct(self, cloud: Cloud, shift: Cloud) -> Correction:
         """See `kriging.correct`."""
         beacons, model, now_s = self._anchors.beacons, self._model, self._now_s
         spun = unseen_turn(beacons.table, now_s, self._seated_s, model.round_s, model.bound_m_per_s)
-        return correct(beacons.table, beacons.clouds, cloud, now_s, model.bound_m_per_s, self._bent_m, spun, shift)
+        ice = now_s, model.bound_m_per_s, self._bent_m, spun
+        return Correction._make(correct(beacons.table, beacons.clouds, cloud, *ice, shift))
 
     def turn_back(self, place: complex) -> complex:
         """See `heading.turn_back`."""

@@ -1,8 +1,7 @@
 """A mode's error in the world: a Student-t distribution, and a bound on what faulty links could do.
 
-    covariance = variance factor x the particles' + the anchors' unseen part + link faults + process noise
-
-The weights were fitted to true errors by likelihood (journal/one-error-model.md).
+Its variance is the sum of an `ErrorBudget`. The weights were fitted to true errors (journal/one-error-model.md and
+journal/each-doubt-once.md).
 """
 
 import math
@@ -10,7 +9,9 @@ import math
 from icestake.stake.bootstrap.anchors import Anchors
 from icestake.stake.bp.bend import with_bend
 from icestake.stake.bp.choice import Choice
+from icestake.stake.bp.datum import Correction
 from icestake.stake.bp.detachment import Detachment
+from icestake.stake.bp.error_budget import ErrorBudget
 from icestake.stake.bp.lag import Lag
 from icestake.stake.bp.leverage import leverage_beyond
 from icestake.stake.bp.mode import BEST, Mode
@@ -22,8 +23,12 @@ from icestake.stake.gnss.receiver import district_m2
 from icestake.stake.model import Model
 from icestake.stake.radio.neighbours import Neighbours
 
-SAMPLED, LOCAL = 0.85, 0.6  # weights of the particles' variance, and of what the stake's own links leave
-IMAGE, MOST_IMAGE = 0.07, 16.0  # a mesh keeps some of the error of the image that it started from, up to this ratio
+SAMPLED, LOCAL = 0.85, 0.9  # weights of the particles' variance, and of what the stake's own links leave
+IMAGE, MOST_IMAGE = 0.05, 16.0  # of the squared distance to the image, up to so many of the particles' variances
+CHANCE, TIE_M2 = 0.7, 0.3  # a miss at the ties of this share of the particles' variance and a tie's is only chance
+# Beyond the anchors, nothing checks a turn at the weakest cut. It has so many times the particles' variance for each
+# unit of leverage, up to this leverage. Measured on the case `folded-district`.
+SWING, MOST_SWING = 2.5, 1.5
 VOUCHED = 2.0  # of the image's variance, where that stands in for the mesh's
 PRIOR, LINKS, ANCHORS = 0.2, 0.7, 0.35  # weights in the variance factor: the data sheet, and the two misfits
 FREEDOM, LEAST_FREEDOM = 12.0, 5.0  # degrees of freedom for each link that a stake brings beyond its first ...
@@ -85,9 +90,18 @@ class ErrorModel:
         mode.assessed_s = now_s if self._wait > 1 else math.inf
 
     def assess(
-        self, mode: Mode, sampled: Gaussian, links_misfit: float, anchors_misfit: float, unseen_m2: float
+        self,
+        mode: Mode,
+        sampled: Gaussian,
+        links_misfit: float,
+        correction: Correction,
+        curved_m2: float,
+        apart_m2: float,
     ) -> None:
-        """Sets the mode's `world`, `width_m`, `freedom` and `bound_m`, from its particles' own Gaussian."""
+        """Sets the mode's `budget`, `world`, `width_m`, `freedom` and `bound_m`, from its particles' own Gaussian.
+
+        `curved_m2` is the variance of linearising very short links, and `apart_m2` that of a gross miss of the image.
+        """
         choice, n, model = self._choice, self._neighbours, self._model
         faults = link_faults(
             mode.rows[BEST][0],
@@ -108,34 +122,56 @@ class ErrorModel:
             unsettled = self.radio_faulty and (radio > CLEAR or doubt_m2 > model.link_sigma_m**2)
             unsettled = unsettled and not self.radio_came_right
             self._faulty_rounds = self._faulty_rounds + 1 if radio > RAISE or unsettled else 0
-        position, v, b = sampled
-        factor = PRIOR + LINKS * links_misfit + ANCHORS * anchors_misfit
-        if not choice.confirmed and choice.hinged and v > 1.0:
-            factor *= HINGE
-        local_m2, doubt_m2 = min(mode.local_m2, v), min(doubt_m2, MOST_DOUBT_M2)
-        if self._anchors.receiver is not None:  # its fix makes up for its links, but its tie point is that much looser
-            mode.local_m2, doubt_m2 = mode.local_m2 + 8.0 * faults[0] + self.slip.m2, 0.0
-            if fix := self._anchors.own_fix:  # a region is at least half the bound, and must hold a credible fix
-                mode.bound_m = 2.0 * min(mode.bound_m, abs(position - fix.mean) + RIVAL_DEVIATIONS * fix.major_m)
-        image_m2 = min(self._anchors.images[0].v, MOST_IMAGE * v) if choice.confirmed else v
-        variance = factor * (SAMPLED * v + LOCAL * local_m2) + IMAGE * image_m2
-        if choice.confirmed and self._anchors.is_mending and self._anchors.receiver is None:
-            image = self._anchors.images[0]  # the tie points disagree, but the roads can vouch for the place
-            if (vouched_m2 := VOUCHED * image.v + abs(image.mean - position) ** 2) < variance + unseen_m2:
-                variance, unseen_m2, factor = vouched_m2, choice.rival_m2, 0.0
+        anchors, (position, v, b) = self._anchors, sampled
+        budget = self._of_mesh(mode, sampled, links_misfit, correction, curved_m2, apart_m2)
         if mode is choice.modes[0]:
-            self.lag.update(mode.rows[BEST][0], self._anchors.beacons.table, variance + unseen_m2)
-        slip_m2 = self.slip.unmended_m2(position, self._anchors.images[0]) if choice.confirmed else self.slip.m2
-        variance += unseen_m2 + doubt_m2 + slip_m2 + self.lag.m2 + self._anchors.frame.stretch.error_m2
-        if self._anchors.receiver is None:
-            beacons = self._anchors.beacons
-            variance += district_m2(model, beacons.track_m2) * leverage_beyond(beacons.table, position)
-        mode.world = Gaussian(position, variance, factor * SAMPLED * v * shape_of(v, b))
-        if choice.confirmed and self._anchors.frame.bends and self._anchors.receiver is None:
-            mode.world = with_bend(mode.world, sampled, self._anchors.images[0])
+            self.lag.update(mode.rows[BEST][0], anchors.beacons.table, sum(budget))
+        lever_m2 = 0.0
+        if anchors.receiver is None:
+            leverage = leverage_beyond(anchors.beacons.table, position)
+            lever_m2 = district_m2(model, anchors.beacons.track_m2) * leverage + SWING * min(leverage, MOST_SWING) * v
+        else:  # its fix makes up for its links, but its tie point is that much looser
+            mode.local_m2, doubt_m2 = mode.local_m2 + 8.0 * faults[0] + self.slip.m2, 0.0
+            if fix := anchors.own_fix:  # a region is at least half the bound, and must hold a credible fix
+                mode.bound_m = 2.0 * min(mode.bound_m, abs(position - fix.mean) + RIVAL_DEVIATIONS * fix.major_m)
+        budget = budget._replace(
+            lever=lever_m2,
+            link_faults=min(doubt_m2, MOST_DOUBT_M2),
+            long_radios=anchors.frame.stretch.error_m2,
+            slip=self.slip.unmended_m2(position, anchors.images[0]) if choice.confirmed else self.slip.m2,
+            lag=self.lag.m2,
+        )
+        mode.world = Gaussian(position, sum(budget), budget.particles * shape_of(v, b))
+        if choice.confirmed and anchors.frame.bends and anchors.receiver is None:
+            mode.world = with_bend(mode.world, sampled, anchors.images[0])
+            budget = budget._replace(bend=mode.world.v - sum(budget))
+        mode.budget, mode.behind = budget, self.lag.behind
         mode.width_m = mode.world.major_m
         spare_links = min(0.5 * mean_links - 1.0, MOST_SPARE) / (1.0 + (mode.width_m / self._diluted_m) ** 4)
         mode.freedom = max(FREEDOM * spare_links, LEAST_FREEDOM)
+
+    def _of_mesh(
+        self, mode: Mode, sampled: Gaussian, misfit: float, correction: Correction, curved_m2: float, apart_m2: float
+    ) -> ErrorBudget:
+        """The terms of the mesh and its ties. The image and the anchors count by what they disagree, beyond chance."""
+        anchors, choice, v = self._anchors, self._choice, sampled.v
+        factor = PRIOR + LINKS * misfit + ANCHORS * correction.misfit
+        if not choice.confirmed and choice.hinged and v > 1.0:
+            factor *= HINGE
+        missed_m2 = abs(anchors.images[0].mean - sampled.mean) ** 2 if choice.confirmed else v
+        chance_m2 = min(correction.mistied_m2, CHANCE * (factor * SAMPLED * v + TIE_M2))
+        budget = ErrorBudget(
+            particles=factor * SAMPLED * v,
+            own_links=factor * LOCAL * min(mode.local_m2, v) + curved_m2,
+            image=IMAGE * min(missed_m2, MOST_IMAGE * v) + apart_m2,
+            anchors=max(correction.unseen_m2 - correction.old_fixes_m2 - chance_m2, 0.0),
+            old_fixes=correction.old_fixes_m2,
+            rivals=choice.rival_m2,
+        )
+        if not (choice.confirmed and anchors.is_mending and anchors.receiver is None):
+            return budget
+        vouched_m2 = VOUCHED * anchors.images[0].v + missed_m2  # the ties disagree, but the roads vouch for the place
+        return ErrorBudget(image=vouched_m2, rivals=choice.rival_m2) if vouched_m2 < sum(budget) else budget
 
     def allow_for_parting(self, mode: Mode, sampled: Gaussian, now_s: float) -> None:
         """Call it after `assess`. A stake with a receiver is parting from nothing."""
@@ -144,7 +180,7 @@ class ErrorModel:
             self._parting.take(now_s, mode.width_m, sampled_m, self.lag.outrun_m, self._anchors.are_stale(now_s))
         if (short_m2 := self._parting.least_m(now_s) ** 2 - mode.width_m**2) > 0.0:
             mode.world = mode.world._replace(v=mode.world.v + short_m2)
-            mode.width_m = mode.world.major_m
+            mode.width_m, mode.budget = mode.world.major_m, mode.budget._replace(detachment=short_m2)
 
     def _kept(self, shown_m2: float, unchecked: bool) -> float:
         """Links can clear a lone mode's doubt, but the loss of links cannot.

@@ -13,7 +13,7 @@ from icestake.stake.core.gaussian import length, solve, unit
 from icestake.stake.core.jit import inner, kernel
 from icestake.stake.core.particles import Cloud
 from icestake.stake.core.range_model import LIAR_LOG, range_likelihood
-from icestake.stake.radio.neighbours import FLAGS, LINKS, MODES, RANGE, VARIANCE, WIDTH
+from icestake.stake.radio.neighbours import FLAGS, LINKS, MODES, NLOS, RANGE, VARIANCE, WIDTH
 
 NEAR = 0.3  # of the radio's range: a further reflection has other stakes in earshot, which the patch would show
 YIELD = 2.0  # of a link's variance: the peers have bent towards the stake's present side
@@ -75,12 +75,22 @@ def _crossing(one: complex, one_m: float, other: complex, other_m: float) -> com
 
 
 @kernel
+def blames_unplaced(peers: Floats) -> bool:
+    """Whether a link to a peer without a place is blamed: a fault of the present side, which another may not need."""
+    blamed = False
+    for slot in range(len(peers)):
+        blamed |= peers[slot, MODES] != 1 and peers[slot, RANGE] > 0 and peers[slot, NLOS] > 0
+    return blamed
+
+
+@kernel
 def flip_m2(place: complex, peers: Floats, clouds: Cloud, share: float, mean_m: float, radio_m: float) -> float:
     """The variance that holds the stake's other sides, but for those that the log-odds rules out.
 
     One is its reflection in its peers' line. Among few peers, so is any crossing of two rings: the rest may be NLOS.
     """
     arms, ranges_m, count = np.zeros(len(peers), np.complex128), np.zeros(len(peers)), 0
+    decisive = DECISIVE + FAULT * blames_unplaced(peers)
     for slot in range(len(peers)):
         if peers[slot, MODES] == 1 and peers[slot, RANGE] > 0:
             arms[count], ranges_m[count], count = clouds[slot, 0, 0] - place, peers[slot, RANGE], count + 1
@@ -99,6 +109,6 @@ def flip_m2(place: complex, peers: Floats, clouds: Cloud, share: float, mean_m: 
                 here, cost = _settle(place, peers, clouds, share, mean_m)
             other, other_cost = _settle(place + moves[k], peers, clouds, share, mean_m)
             is_side = k == 0 or (length(other - here) > OTHER_SIDE_M and not _falls_short(other, peers, clouds))
-            if is_side and length(other - here) > 1.0 and other_cost - cost < DECISIVE:
+            if is_side and length(other - here) > 1.0 and other_cost - cost < decisive:
                 furthest_m = max(furthest_m, length(other - place))
     return (furthest_m / DEVIATIONS) ** 2

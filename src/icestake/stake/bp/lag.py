@@ -16,6 +16,7 @@ from icestake.stake.bp.datum import FOLLOW_ROUNDS
 from icestake.stake.bp.mode import BEST, Mode
 from icestake.stake.bp.process_noise import JOLT_SHARE
 from icestake.stake.core.arrays import Floats, Points
+from icestake.stake.core.gaussian import unit
 from icestake.stake.core.jit import kernel
 from icestake.stake.core.particles import Cloud
 from icestake.stake.gnss.beacons import MAX_BEACONS, PATH, TAG, TIED, VARIANCE
@@ -127,6 +128,7 @@ class Lag:
         self._hasty_m = HASTY * max(step_m - HASTY_M, 0.0)
         self.is_watchful = UNSEEN_ROUNDS * step_m > UNSEEN_M  # the ice can shear too fast to wait for any one link
         self.sheared_m = 0.0  # how far the ice near by has moved past itself ahead of the mesh, for the peers
+        self.behind = 0j  # how far steady shear has left the mesh behind. The published point is moved on by it
         self.m2 = 0.0
 
     @property
@@ -154,7 +156,8 @@ class Lag:
         far = min(hops / FAR_HOPS, 1.0)
         if not shown_m:
             self._unstrained = neighbours.round
-        calm_m = math.hypot(far * unseen_m, max(far, min(step_m / OUTPACED_M, 1.0)) * STEADY * steady_m)
+        steady_m *= max(far, min(step_m / OUTPACED_M, 1.0))
+        calm_m, self.behind = math.hypot(far * unseen_m, STEADY * steady_m), steady_m * unit(sum(self._gained))
         gained_m = (neighbours.round - self._unstrained + NEWS_ROUNDS) * step_m
         heeded = min(shown_m / ECHO_M, 1.0) if step_m <= HASTIER_M else float(shown_m > 0)
         loud = min(max(shown_m / ECHO_M - 1.0, 0.0), 1.0) * (step_m > HASTIER_M)

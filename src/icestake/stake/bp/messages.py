@@ -5,7 +5,7 @@ import math
 import numpy as np
 
 from icestake.stake.bp.aggregate import follow
-from icestake.stake.bp.flip import flip_m2
+from icestake.stake.bp.flip import blames_unplaced, flip_m2
 from icestake.stake.bp.mode import MOMENTUM, NOW, STEP, TOLD, Mode
 from icestake.stake.bp.product import keep_momentum, read_flags, relax, witnesses
 from icestake.stake.bp.sampling import multiply
@@ -58,6 +58,10 @@ class Messages:
         """See `flip.flip_m2`."""
         n = self._neighbours
         return flip_m2(mode.rows[TOLD][0], n.table, n.clouds, *self._nlos, self._model.range_m)
+
+    def blames_unplaced(self) -> bool:
+        """See `flip.blames_unplaced`."""
+        return blames_unplaced(self._neighbours.table)
 
     def pin(self, place: complex) -> bool:
         """Whether most peers with one mode are at their range from a place, and in directions that fix it."""

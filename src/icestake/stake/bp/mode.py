@@ -2,6 +2,7 @@
 
 import math
 
+from icestake.stake.bp.error_budget import ErrorBudget
 from icestake.stake.core.gaussian import length, norm2, unit
 from icestake.stake.core.jit import inner, kernel
 from icestake.stake.core.particles import PARTICLES, Cloud, as_gaussian, distance_between, new_clouds, spread
@@ -20,7 +21,9 @@ class Mode:
     __slots__ = (
         "age_s",
         "assessed_s",
+        "behind",
         "bound_m",
+        "budget",
         "clouds",
         "freedom",
         "local_m2",
@@ -37,8 +40,9 @@ class Mode:
         self.clouds[TOLD] = self.clouds[NOW] = cloud
         self.rows = tuple(self.clouds)
         self.world = as_gaussian(cloud)
-        self.width_m = self.world.major_m
+        self.width_m, self.budget = self.world.major_m, ErrorBudget(self.world.v)
         self.bound_m = 0.0  # the furthest that faulty links may credibly have moved it
+        self.behind = 0j  # see `Lag.behind`
         self.freedom = 5.0  # the degrees of freedom of `world`, as a Student-t distribution
         self.assessed_s = math.inf  # when `world` was made, if it is left as it is for a few rounds
         self.moved_m = math.inf
@@ -64,6 +68,7 @@ def advance(
     carried: float,
     resistance: float,
     image: Cloud,
+    seed: Cloud,
     unseen: float,
     least_pull: float,
     slack: float,
@@ -74,6 +79,7 @@ def advance(
     Of a step under `small_m`, the share `carried` joins the momentum. That meets its `resistance` within the
     step, so a stake in steady motion moves by its momentum alone, as it supposes of the peers that it does not hear.
     A mode that is `held` does not yield to disagreement: its links would pull it back, round after round.
+    The image's whole spread decides that, but the particles go towards its nominal `seed`.
     A negative `least_pull` means that there is no image. Returns the world position and its particles' covariance,
     the variance that disagreement with the image adds, and how far the cloud is from what the neighbours have.
     """
@@ -91,7 +97,7 @@ def advance(
         doubt = max(apart - 9.0 * (own + unseen + theirs[0] + abs(theirs[1])), 0.0) / 6.0
         pull = min(max(0.5 * ((own if held else own + doubt) / theirs[0] - slack), least_pull), 0.8)
         for k in range(PARTICLES + 1):
-            now[k] += pull * (image[k] - shift[k] - now[k])
+            now[k] += pull * (seed[k] - shift[k] - now[k])
     _tether(now, shift, TETHER + TETHER_PER_PULL * pull)
     for k in range(PARTICLES + 1):
         clouds[NEXT_MOMENTUM, k] = (1.0 - pull) * (clouds[MOMENTUM, k] + carried * small * gain * step[k])

@@ -202,13 +202,13 @@ def correct(
     bent_m: float,
     spun: float,
     shift: Cloud,
-) -> tuple[float, float, float, complex, float, Points]:
+) -> tuple[float, float, float, complex, float, Points, float, float]:
     """Writes to `shift` what turns the mesh cloud `own` into a world cloud.
 
     `bent_m` is how far the ice may have sheared, over a kilometre, without the mesh following, and `spun` how far it
     may have turned, in radians. Returns the variance that the particles do not show, the residuals' variance factor,
     the fixes' mean age (negative if no GPS stake is in the mesh yet), the interpolated velocity with its variance,
-    and the weights by slot.
+    the weights by slot, and two parts of the first variance: that of old fixes, and the miss at loose ties.
     """
     slots, n = np.zeros(len(table), np.int64), 0
     for slot in range(len(table)):
@@ -218,7 +218,7 @@ def correct(
         shift[k] = 0.0
     by_slot = np.zeros(len(table), np.complex128)
     if n == 0:
-        return 0.0, 1.0, -1.0, 0.0j, bound_m_per_s**2, by_slot
+        return 0.0, 1.0, -1.0, 0.0j, bound_m_per_s**2, by_slot, 0.0, 0.0
     slots, residual, nugget, carried = slots[:n], np.zeros(n, np.complex128), np.zeros(n), np.zeros(n)
     arms, loose, tied = np.zeros(n, np.complex128), np.zeros(n), np.zeros(n)
     for a in range(n):
@@ -256,7 +256,8 @@ def correct(
         age_s, mass = age_s + length(weight) * max(now_s - row[TIME], 0.0), mass + length(weight)
     gap, spun_m2 = max(gap, 0.0), 0.5 * spun**2 * norm2(lever)
     velocity, speed_variance = flow(table, slots, shape, bound_m_per_s)
-    unseen = (unmodelled - STEPPED * unexplained) * gap + max(stale_m**2, stale_m2) + spun_m2
-    unseen += MISTIED * _mistied(tied, weights, unturned) + kept_m2
+    old_m2, mistied_m2 = max(stale_m**2, stale_m2) + spun_m2, MISTIED * _mistied(tied, weights, unturned)
+    unseen = (unmodelled - STEPPED * unexplained) * gap + old_m2 + mistied_m2 + kept_m2
     unseen += OVERRULED * _denied(system, loose, residual, shift[0])
-    return unseen, _variance_factor(lower, residual, shift[0], tied), age_s / mass, velocity, speed_variance, by_slot
+    misfit = _variance_factor(lower, residual, shift[0], tied)
+    return unseen, misfit, age_s / mass, velocity, speed_variance, by_slot, old_m2, mistied_m2

@@ -12,13 +12,12 @@ from icestake.stake.bp.process_noise import Slip
 from icestake.stake.core.gaussian import Gaussian
 from icestake.stake.gnss.kriging import fix_at
 from icestake.stake.model import Model
-from icestake.stake.ports import Ellipse, Estimate
+from icestake.stake.ports import Ellipse, Estimate, Explanation
 from icestake.stake.publish import slack
 from icestake.stake.publish.velocity import VelocityFit
 
 TWIN_RADIUS = 4.5  # an ambiguous piece is a small survey of its own
 TWIN_BOUND = 0.4  # of what faulty links can do at a risk of 1 in 10,000: about that at 1 in 200
-HINGE_RADIUS = 3.6  # along twin lobes behind a neck: their error is one turn, and the hinge allows for NLOS paths
 FIX_FREEDOM = 15.0  # of a receiver's own track
 BETTER = 0.8  # once the links or the fixes are overdue, the belief is news only if it cuts the reach to this share ...
 ASIDE = 0.5  # ... or, between fixes, if it is wider or lies this share of the reach aside
@@ -42,12 +41,12 @@ def _motion(velocity: complex, growth: float) -> tuple[float, float, float]:
     return vx, vy, math.ceil(growth * _SPEED_GRID) / _SPEED_GRID
 
 
-def _ellipse(lobe: Gaussian, along: float, across: float, bias_m: float = 0.0, least_m: float = 0.0) -> Ellipse:
-    """`along` and `across` are in standard deviations."""
+def _ellipse(lobe: Gaussian, radius: float, bias_m: float = 0.0, least_m: float = 0.0) -> Ellipse:
+    """`radius` is in standard deviations."""
     mean, v, shape = lobe
     skew, angle = cmath.polar(shape)
-    a = max(math.hypot(along * math.sqrt(v + skew), bias_m), least_m)
-    b = min(max(math.hypot(across * math.sqrt(max(v - skew, 0.0)), bias_m), least_m), a)
+    a = max(math.hypot(radius * math.sqrt(v + skew), bias_m), least_m)
+    b = min(max(math.hypot(radius * math.sqrt(max(v - skew, 0.0)), bias_m), least_m), a)
     return _new(Ellipse, (_snap(mean.real), _snap(mean.imag), _snap(a), _snap(b), _snap(angle / 2)))
 
 
@@ -57,7 +56,7 @@ def _widened(lobe: Ellipse, by_m: float) -> Ellipse:
 
 def _twin_ellipse(mode: Mode) -> Ellipse:
     """Two rings meet in two places, and nothing then checks either for an NLOS path."""
-    return _ellipse(mode.world, TWIN_RADIUS, TWIN_RADIUS, least_m=TWIN_BOUND * mode.bound_m)
+    return _ellipse(mode.world, TWIN_RADIUS, least_m=TWIN_BOUND * mode.bound_m)
 
 
 def _reach_m(region: tuple[Ellipse, ...], x: float, y: float) -> float:
@@ -82,7 +81,7 @@ class Publisher:
         self._fresh_reach_m, self._carried_s = math.inf, 0.0  # of `_last`: before it was carried, and for how long
         self._silent_s = min(CUT_OFF_ROUNDS * model.round_s, SILENT_M / model.bound_m_per_s)
         self._is_silent = False  # `_last` moves and grows as for a silence
-        self._reseated = -1
+        self._reseated, self._tilt_m = -1, 0.0
         self.speed_m_per_s = 0.0  # as last estimated
         self.tilted_m: Callable[[float, tuple[Ellipse, ...]], float] = lambda *_: 0.0  # see `StaleAltitude`
         self._has_bias = "alignment" not in without
@@ -114,6 +113,29 @@ class Publisher:
         centre, radius_m, growth = model.centre, self._circle_m(now_s), BOX_GROWTH * model.bound_m_per_s
         circle = Ellipse(centre.real, centre.imag, radius_m, radius_m, 0.0)
         return Estimate(epoch, max(now_s - self.evidence_s, 0.0), circle.x, circle.y, 0.0, 0.0, growth, (circle,))
+
+    def explain(self) -> Explanation:
+        """Why the last region has its size."""
+        modes, last = self._belief.modes, self._last
+        if last is None:
+            return Explanation("no place", {})
+        terms = {
+            "bias": self._bias_m,
+            "tilt": self._tilt_m,
+            "dispute": self._anchors.disputes.offset_m,
+            "silence": _reach_m(last.region, last.x, last.y) - self._fresh_reach_m,
+        }
+        fix, is_meshed = self._anchors.own_fix, len(modes) == 1 and modes[0].age_s >= 0
+        if len(last.region) > 1:
+            basis = "several places"
+        elif fix and not (is_meshed and fix.major_m >= OWN_FIX * modes[0].width_m):
+            basis, terms["own_fix"] = "own fix", fix.major_m
+        elif is_meshed:
+            basis, terms["worst_fault"] = "mesh", 0.5 * modes[0].bound_m
+            terms |= {name: math.sqrt(max(m2, 0.0)) for name, m2 in modes[0].budget._asdict().items()}
+        else:
+            basis = "rough place"
+        return Explanation(basis, {name: round(float(m), 3) for name, m in terms.items() if m >= 0.001})
 
     def forget(self) -> None:
         """The last region may be anywhere from the truth, so it is not carried on."""
@@ -175,8 +197,9 @@ class Publisher:
         else:
             region = self._wide_region(now_s)
         self.speed_m_per_s = abs(velocity)
-        if region and (tilted_m := self.tilted_m(now_s, region)):
-            region = self._tilted(region, tilted_m)
+        self._tilt_m = self.tilted_m(now_s, region) if region else 0.0
+        if self._tilt_m:
+            region = self._tilted(region, self._tilt_m)
         if offset_m := _snap(self._anchors.disputes.offset_m):
             region = tuple(lobe._replace(a=lobe.a + offset_m, b=lobe.b + offset_m) for lobe in region)
         if not self._widen:
@@ -212,13 +235,16 @@ class Publisher:
         if self._belief.confirmed and not fix and is_in_span(anchors.beacons.table, world.mean):
             image = anchors.images[0]
             world = blended(world, image._replace(mean=image.mean + mode.velocity * (now_s - self._belief.imaged_s)))
-        return self._lobe(world, mode.freedom, 0.5 * mode.bound_m)
+        return self._lobe(world._replace(mean=world.mean + mode.behind), mode.freedom, 0.5 * mode.bound_m)
+
+    @property
+    def _bias_m(self) -> float:
+        return slack.bias_m(self._model, self._anchors.beacons.track_m2) * self._has_bias
 
     def _lobe(self, lobe: Gaussian, freedom: float, least_m: float = 0.0) -> Ellipse:
-        radius = slack.radius(freedom)
-        bias_m = slack.bias_m(self._model, self._anchors.beacons.track_m2) * self._has_bias
+        radius, bias_m = slack.radius(freedom), self._bias_m
         least_m = max(bias_m + slack.BESIDE_BIAS * lobe.major_m, least_m)
-        return _ellipse(lobe, radius, radius, bias_m, least_m)
+        return _ellipse(lobe, radius, bias_m, least_m)
 
     def _wide_region(self, now_s: float) -> tuple[Ellipse, ...]:
         """The smallest of what the anchors, the neighbours and the road to the nearest GPS stake each allow."""
@@ -242,5 +268,4 @@ class Publisher:
         lobes = [lobe._replace(v=lobe.v + self._slip.m2 + surged_m**2) for lobe in lobes]
         if len(lobes) == 1:
             return (self._lobe(lobes[0], 1.0 + 2.0 * max(self._anchors.count, 2)),)  # only anchors have checked it
-        along = HINGE_RADIUS if self._belief.mirrored and self._anchors.behind_neck else TWIN_RADIUS
-        return tuple(_ellipse(lobe, along, TWIN_RADIUS) for lobe in lobes)
+        return tuple(_ellipse(lobe, TWIN_RADIUS) for lobe in lobes)

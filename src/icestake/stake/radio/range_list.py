@@ -6,7 +6,7 @@ one patch and share a tag, and as one point they would fold it.
 
 import itertools
 import struct
-from collections.abc import Iterator, Sequence
+from collections.abc import Container, Iterator, Sequence
 from typing import NamedTuple
 
 import numpy as np
@@ -42,6 +42,12 @@ class RangeList(NamedTuple):
 
     def ranges(self) -> dict[int, int]:
         return {tag: word & RANGE_BITS for tag, word in _PAIR.iter_unpack(self.words[_PAIR.size :])}
+
+    def without(self, tags: Container[int]) -> "RangeList":
+        links = zip(_PAIR.iter_unpack(self.words[_PAIR.size :]), self.marks, strict=True)
+        kept = [(_PAIR.pack(*link), mark) for link, mark in links if link[0] not in tags]
+        words = _PAIR.pack(self.owner, len(kept)) + b"".join(link for link, _ in kept)
+        return self._replace(words=words, marks=tuple(mark for _, mark in kept))
 
     def pack(self) -> bytes:
         head = _PAIR.pack(self.owner, len(self.marks) | PARTIAL * self.is_partial)

@@ -126,14 +126,14 @@ class ControlServer:
         if held := self._tickets.get(ticket):
             held[1]({"waiting": f"stake {self._name(held[0].stake)} {why}"})
 
-    def answered(self, ticket: int, t_s: float | None, row: tuple[Any, ...] | None, pid: int) -> None:
+    def answered(self, ticket: int, t_s: float | None, row: tuple[Any, ...] | None, details: dict[str, object]) -> None:
         if t_s is None or row is None:
             self.absent(ticket, "has not published since it started or resumed")
         elif self._is_stale(t_s):
             self.absent(ticket, "has no recent estimate: its host was paused, or is overloaded")
         elif held := self._tickets.pop(ticket, None):
             answer = {"t_s": t_s, **Estimate._make(row).as_row()}
-            held[1]({"done": answer | {"host": self._share.index, "pid": pid}})
+            held[1]({"done": answer | details | {"host": self._share.index}})
 
     def submitted(
         self, ticket: int, t_s: float, reading: Reading | None, is_answered: bool, refusal: UserError | None

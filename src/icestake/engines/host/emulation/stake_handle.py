@@ -213,8 +213,8 @@ class StakeHandle:
         self._home.alarms.take(self.wake_s, self.id, list(map(Alarm._make, alarms)))
         self._home.spoke(self, payloads, estimate, acks, notes)
 
-    def answered(self, ticket: int, estimate: Row | None, pid: int) -> None:
-        self._home.answered(self, ticket, self.published_s, estimate, pid)
+    def answered(self, ticket: int, estimate: Row | None, details: dict[str, object]) -> None:
+        self._home.answered(self, ticket, self.published_s, estimate, details)
 
     def submitted(self, ticket: int, reading: Row | None, is_answered: bool, refusal: UserError | None) -> None:
         """A stake that restarted during the call may have lost its disk, and so all word of what it had offered."""

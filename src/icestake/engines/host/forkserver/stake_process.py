@@ -108,7 +108,8 @@ class StakeProcess:
             self._shed()
 
     def ask(self, ticket: int) -> None:
-        self._send("answered", ticket, self._estimate, os.getpid())
+        why = self._stake.explain()._asdict() if self._estimate else {}
+        self._send("answered", ticket, self._estimate, why | {"pid": os.getpid()})
 
     def submit(self, ticket: int, now_s: float, *reading: object) -> None:
         """Says how the submission stands, and speaks again after the wake that settles it."""
