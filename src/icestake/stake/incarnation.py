@@ -170,7 +170,7 @@ class Incarnation:
         if rest.state == ASLEEP:
             estimate = self._publisher.carry(now_s)
             return Output(self._mapper.speak(now_s, estimate), self._clock.vouch(estimate), [], [])
-        has_readings = self._ranger.take(now_s, ranges_m)
+        has_readings = self._ranger.take(now_s, ranges_m, self._reception.seat)
         self.displacement.take(now_s, self._ranger.results)
         lag, ranger = self.belief.errors.lag, self._ranger
         if ranger.results and lag.is_watchful and lag.heeds(*ranger.departures_m(now_s)):

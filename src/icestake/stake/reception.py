@@ -86,6 +86,15 @@ class Reception:
             self._ledger.load.delivery.hear(sender, boot, serial)
             bodies.append((peer, body, t_s))
 
+    def seat(self, candidate: Peer, now_s: float) -> bool:
+        """Makes a peer of a candidate that has answered an exchange, if there is a place for it."""
+        peer, ousted = self._neighbours.seat(candidate, now_s)
+        if ousted:
+            self._drop(ousted)
+        if peer:
+            peer.stamp, self.missed = self._ledger.senders.stamp_of(peer.address), 0
+        return peer is not None
+
     def read(self, now_s: float) -> None:
         peers, readers = self._neighbours.peers, self._readers
         for peer, body, t_s in self._bodies:
@@ -121,8 +130,7 @@ class Reception:
                 self._crowd.pass_over(message.sender, message.spacing)
                 return None
             if ousted:
-                self._forget(ousted)
-                self._ledger.load.delivery.forget(ousted.address)
+                self._drop(ousted)
         elif is_reborn:
             self._displacement.meet(peer, now_s)
             self._censor.greet()
@@ -134,6 +142,10 @@ class Reception:
             self._censor.rejoin(now_s - peer.heard_s)
         self.missed = missed if self.missed is None else min(missed, self.missed)
         return peer
+
+    def _drop(self, ousted: Peer) -> None:
+        self._forget(ousted)
+        self._ledger.load.delivery.forget(ousted.address)
 
     def _forget(self, peer: Peer) -> None:
         for part in (self._anchors.frame, self._anchors.baselines, self._anchors.neck, self._anchors.hand):

@@ -179,12 +179,24 @@ def test_a_small_change_of_range_rebuilds_only_a_loose_gps_stakes_patch(monkeypa
 
 
 @pytest.mark.parametrize("collisions", [False, True])
-def test_a_missing_link_decides_a_flip_only_where_frames_do_not_collide(collisions):
+def test_a_missing_link_decides_a_flip_whether_or_not_frames_collide(collisions):
     """The tip hangs on two stakes. Flipped, it would lie among stakes that it has no link to."""
     sheet = replace(SHEET, radio=replace(SHEET.radio, collisions=collisions))
     net = Net(grid() | {"tip": -80 + 20j}, gps=(), sheet=sheet).run(15)
     assert len(net.stakes["tip"].neighbours.peers) == 2
-    assert (tag_of(address("tip")) in net.stakes["0,1"].anchors.frame.patch.tags) != collisions
+    assert tag_of(address("tip")) in net.stakes["0,1"].anchors.frame.patch.tags
+
+
+def test_where_frames_collide_no_list_ever_denies_a_peer_that_has_yet_to_be_ranged():
+    net = Net(grid(), sheet=replace(SHEET, radio=replace(SHEET.radio, collisions=True, budget_bytes_per_hour=2000)))
+    unfinished = 0
+    for _ in range(25):
+        for stake in net.run(1).stakes.values():
+            listed = stake.anchors.frame._own_list
+            if listed.marks and any(peer.link is None for peer in stake.neighbours.peers.values()):
+                unfinished += 1
+                assert not listed.is_short
+    assert unfinished
 
 
 def test_a_list_does_not_deny_a_peer_whose_rangings_fail(monkeypatch):

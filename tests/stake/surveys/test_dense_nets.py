@@ -5,7 +5,7 @@ import cmath
 import pytest
 
 from icestake.stake.ports import address
-from icestake.stake.radio.spacing import CLEAR, HEMMED, PACKED, UNTOLD, spacing_of
+from icestake.stake.radio.spacing import CLEAR, HEMMED, PACKED, UNTOLD, Near, spacing_of
 from tests.stake.net import Net, grid
 
 GRID = grid(4, 50.0)
@@ -71,4 +71,4 @@ def test_a_survey_with_a_tight_net_is_back_within_25_rounds(open_by):
     ],
 )
 def test_a_stake_claims_to_stand_clear_only_if_enough_ranges_show_it(links, peers, crowded, spacing):
-    assert spacing_of(links, peers, crowded) == spacing
+    assert spacing_of([Near(*link) for link in links], peers, crowded) == spacing

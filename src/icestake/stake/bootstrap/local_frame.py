@@ -51,6 +51,7 @@ CROWD_SWAPS = 4  # links that a list may gain or lose in a crowd without a new p
 SMALL_SWAPS, SMALL_M = 2, 2.0  # such changes in a peer's list mean little to a stake whose anchors are firm ...
 PATIENT_ROUNDS = 120  # ... so they wait until its patch is this old, or up to thrice: a storm puts all patches in step
 STEEP = 0.4  # a patch knows no heights, and would blame only those links of such steepness that err on the long side
+FRESH_ROUNDS, LINKING_ROUNDS = 3, 8  # a first list waits for a new peer's range; and at most, where frames collide
 EXPIRY_ROUNDS = 40  # how often a stake looks for links that have left its list by age alone
 
 
@@ -115,12 +116,13 @@ class LocalFrame:
         old, self._lists[owner] = self._lists.pop(owner, None), body
         if old:
             self._compare(old.ranges(), body.ranges())
-        self._stale |= old is None or old.is_partial != body.is_partial
+        self._stale |= old is None or old.is_short != body.is_short
         self._note_denials(body)
         if len(self._lists) > MAX_LISTS:
             del self._lists[next(iter(self._lists))]
         if direct:
-            self._neighbours.table[peer.slot, MUTUAL] = self._tag in body.tags or len(body.tags) < MAX_PEERS - 2
+            has_room = len(body.tags) < MAX_PEERS - 2 and not body.is_sample
+            self._neighbours.table[peer.slot, MUTUAL] = has_room or self._tag in body.tags
 
     def _note_denials(self, body: RangeList) -> None:
         """A link needs the word of both ends. One that a newer list disowns may be to where its owner once stood."""
@@ -251,7 +253,7 @@ class LocalFrame:
         self._review_awaited()
         if self._shifted or self._gone or neighbours.unranged():
             self._review_shifts(now_s)
-        neighbours.links_changed |= neighbours.lacks_links != self._own_list.is_partial
+        neighbours.links_changed |= self._misstates_its_gaps()
         if overdue or neighbours.links_changed or neighbours.round >= self._next_relist:
             self._next_relist = neighbours.round + EXPIRY_ROUNDS
             self._relist(now_s, overdue)
@@ -318,12 +320,11 @@ class LocalFrame:
     def _relist(self, now_s: float, overdue: bool) -> None:
         neighbours, listed = self._neighbours, self._listed
         ranges = {tag: range_m for tag, range_m in neighbours.range_list(now_s).items() if tag not in self._gone}
-        fresh = sum(peer.link is None and neighbours.round - peer.met < 3 for peer in neighbours.peers.values())
-        if len(ranges) < 2 or (not listed and 4 * fresh > len(neighbours.peers)):
+        if len(ranges) < 2 or (not listed and self._awaits_links()):
             return
         neighbours.links_changed = False
         most_m = neighbours.relist_m
-        is_other = ranges.keys() != listed.keys() or neighbours.lacks_links != self._own_list.is_partial
+        is_other = ranges.keys() != listed.keys() or self._misstates_its_gaps()
         if overdue or is_other or any(abs(ranges[t] - listed[t]) > most_m for t in ranges):
             self._listed, self._listed_s, self._stale = ranges, now_s, True
             self._own_list = neighbours.pack_list(ranges)
@@ -333,6 +334,22 @@ class LocalFrame:
             self._outbox.post(wire.RANGES, None, self._own_list.pack(), eager=2 if self.patch is None else 1)
             for peer in neighbours.peers.values():
                 peer.listed_m = ranges.get(tag_of(peer.address), 0.0)
+
+    def _awaits_links(self) -> bool:
+        """Each link that comes after the first list costs a new list, and new patches and baselines all around.
+
+        Where frames collide, those would also jam the exchanges and readings that are still missing.
+        """
+        neighbours, peers = self._neighbours, self._neighbours.peers.values()
+        if self._model.sheet.radio.collisions and neighbours.round < LINKING_ROUNDS:
+            is_meeting = any(neighbours.round - peer.met < FRESH_ROUNDS - 1 for peer in peers)
+            return is_meeting or any(peer.link is None and not peer.is_beyond for peer in peers)
+        return 4 * sum(peer.link is None and neighbours.round - peer.met < FRESH_ROUNDS for peer in peers) > len(peers)
+
+    def _misstates_its_gaps(self) -> bool:
+        """Whether a link that the stake's list lacks no longer means what the list says."""
+        neighbours, own = self._neighbours, self._own_list
+        return neighbours.crowded != own.is_sample or (not own.is_sample and neighbours.lacks_links != own.is_partial)
 
     def _ready(self) -> bool:
         """Waits a little for the peers' lists: a patch built without them would only have to be sent again."""
@@ -348,8 +365,7 @@ class LocalFrame:
         lists = self._lists_in_use()
         if neighbours.sparse:
             self._relay_lists()
-        # Where frames collide, a link can go unranged for hours, and its absence from a list says nothing.
-        self._complete = not (model.sheet.radio.collisions or neighbours.misses_some(now_s))
+        self._complete = not neighbours.misses_some(now_s)
         build = partial(
             build_patch,
             self.joined_lists(),
@@ -366,7 +382,7 @@ class LocalFrame:
         self._long_tags = long_tags([self._own_list, *lists.values()])
         self.narrow = is_narrow(built[0].points, model.range_m) if built else self.narrow
         self.band_m = flat_band_m(built[0].points, model.link_sigma_m) if built else self.band_m
-        links = sum(len(body.tags) for body in lists.values()) / max(len(lists), 1)
+        links = sum(MAX_PEERS if each.is_sample else len(each.tags) for each in lists.values()) / max(len(lists), 1)
         self.thin, self.full = links < THIN_LINKS and not self.narrow, links >= FULL_LINKS and not self.narrow
         if built:
             self.bends = self.narrow or (self.thin and is_narrow(built[0].points, THIN_STRIP * model.range_m))

@@ -15,12 +15,16 @@ from icestake.stake.ports import Reading
 from icestake.stake.radio import slope, wire
 from icestake.stake.radio.link import KEPT_READINGS, RANGE_AGAIN_M, RANGE_AGAIN_S, LinkRange, link_range
 from icestake.stake.radio.range_list import MAX_LINKS, RANGE_BITS, RangeList, mark_of
-from icestake.stake.radio.spacing import CLEAR, PACKED, UNTOLD, spacing_of
+from icestake.stake.radio.rangeability import Rangeability
+from icestake.stake.radio.spacing import CLEAR, UNTOLD, Near, spacing_of
 
 MAX_PEERS = MAX_LINKS
 MAX_STRAYS, CHOOSING_ROUNDS = 32, 60  # after a boot, any stored link may turn out to be a peer's for so long
 GPS_PEERS = 4  # places that GPS stakes get whatever their address, or in a crowd nobody would hear them
 CROWD_PEERS = 5  # places that a tight crowd keeps, however many stakes stand clear of it
+MAX_CANDIDATES, NO_SLOT = 64, -1
+DOUBTING_PEERS = 2  # so many that are heard and never answer show that frames carry further than the data sheet says
+CROWD_MARGIN = 1.5  # a count of stakes that have yet to be ranged shows a crowd at this many times the places
 MAX_MODES = 2
 SPARSE_PEERS = 8
 UNLUCKY_TRIES = 3  # a peer that is heard, but not ranged in so many, shows that links are being lost
@@ -59,7 +63,7 @@ def tag_of(address: int) -> int:
 class Peer:
     __slots__ = (
         "address", "admitted_s", "aged_m", "altitude", "asked", "asked_s", "boot", "era", "flat_m",
-        "has_gps", "heard_s", "is_full", "link", "listed_m", "met", "patch", "readings",
+        "has_gps", "heard_s", "is_beyond", "is_full", "is_proven", "link", "listed_m", "met", "patch", "readings",
         "slant_m", "slot", "spacing", "stamp", "steep", "tries",
     )  # fmt: skip
 
@@ -74,21 +78,30 @@ class Peer:
         self.listed_m = 0.0  # what the stake's range list has for it
         self.aged_m = 0.0  # the doubt about a range that nothing has checked for long
         self.is_full = False  # either end's log, so that the link gets no readings
+        self.is_proven = False  # it has been ranged
+        self.is_beyond = False  # it never has, in so many tries that it must be out of ranging's reach
         self.steep = 0.0  # see `slope.steepness`
         self.asked = self.tries = 0
         self.patch, self.era = b"", 0
         self.has_gps, self.spacing = message.has_gps, message.spacing
 
 
-class Neighbours:
-    """Peers are the audible stakes of lowest address, so that the stakes of a crowd agree on one backbone.
+def _precedence(peer: Peer) -> tuple[bool, bool, int]:
+    return not peer.has_gps, peer.spacing != CLEAR, peer.address
 
-    GPS stakes come first. So do stakes that stand clear, where a tight crowd would take more than its places.
+
+class Neighbours:
+    """Peers are the stakes of lowest address that can be ranged, so that the stakes of a crowd agree on one backbone.
+
+    GPS stakes come first, and then stakes that stand clear. Where hearing a stake does not show that it can be ranged,
+    one that finds no free place is a candidate, and must answer an exchange before it takes a ranged peer's.
     """
 
     def __init__(self, address: int, altitude: int, model: Model) -> None:
         self.address, self._altitude, self._model = address, altitude, model
         self.peers: dict[int, Peer] = {}
+        self.candidates: dict[int, Peer] = {}
+        self.rangeability = Rangeability(model)
         self._cells = array("d", bytes(8 * MAX_PEERS * COLUMNS))  # quicker than NumPy for one cell at a time
         self.table = np.frombuffer(self._cells).reshape(MAX_PEERS, COLUMNS)
         self.noise = new_clouds(MAX_PEERS)  # each link's error in each world, for a unit variance
@@ -104,7 +117,7 @@ class Neighbours:
         self.beliefs_heard = 0
         self._highest = -1  # the peer that is the first to be ousted
         self._gps_below = math.inf  # a GPS stake below this address has a place
-        self._clear_below: float = -1  # and so has one that stands clear
+        self._clear_below = math.inf  # and so has one that stands clear
         self.spacing = UNTOLD  # its own
         self._spaced = True  # nothing has changed that it follows from
         self.review_round = 0  # when to look for links that want ranging; 0 after any change
@@ -118,6 +131,8 @@ class Neighbours:
 
     @property
     def sparse(self) -> bool:
+        if self.rangeability.is_doubted and not self.crowded:
+            return sum(not each.is_beyond for each in self.peers.values()) <= SPARSE_PEERS
         return len(self.peers) <= SPARSE_PEERS
 
     @property
@@ -137,18 +152,24 @@ class Neighbours:
 
     def admit(self, message: wire.Message, now_s: float) -> tuple[Peer | None, Peer | None]:
         """Considers a stake that is not a peer. Returns it as a peer if it is taken, and the peer that it ousted."""
+        peer = self.candidates.get(message.sender) or Peer(message.sender, NO_SLOT, self.round, message)
+        peer.altitude, peer.boot, peer.heard_s = message.altitude, message.boot, now_s
+        peer.has_gps, peer.spacing = message.has_gps, message.spacing
+        return self.seat(peer, now_s, message.t_s > self.slept_s)
+
+    def seat(self, peer: Peer, now_s: float, is_fresh: bool = True) -> tuple[Peer | None, Peer | None]:
+        """As `admit`, for a candidate."""
         ousted = None
+        peer.is_proven |= peer.address in self._strays
+        peer.is_beyond &= not peer.is_proven
         if len(self.peers) == MAX_PEERS:
-            self.crowded = True
-            wanted = self.outranks(message.sender, message.has_gps, message.spacing)
-            if not (wanted or (message.t_s > self.slept_s and self.vacancy(now_s))):
+            self.crowded |= not self.rangeability.is_doubted
+            if (ousted := self._loser_to(peer, now_s, is_fresh)) is None:
+                self._keep_candidate(peer)
                 return None, None
-            ousted = self._first_absent(now_s) or self.peers[self._highest]
-            del self.peers[ousted.address]
-            if ousted.readings and not self.absent(ousted, now_s):  # it may be taken again, and keeps its end of them
-                self._strays[ousted.address] = ousted.readings
-            self.links_changed = True
-        peer = Peer(message.sender, ousted.slot if ousted else len(self.peers), self.round, message)
+            self._oust(ousted, now_s)
+        self.candidates.pop(peer.address, None)
+        peer.slot, peer.met = ousted.slot if ousted else len(self.peers), self.round
         self.peers[peer.address], peer.admitted_s = peer, now_s
         self.review_round = 0
         self.rank_peers()
@@ -159,6 +180,79 @@ class Neighbours:
             peer.readings = readings
             self._measure(peer)
         return peer, ousted
+
+    def _loser_to(self, stranger: Peer, now_s: float, is_fresh: bool) -> Peer | None:
+        outranks = self.outranks(stranger.address, stranger.has_gps, stranger.spacing)
+        if self.rangeability.is_doubted and not stranger.is_proven:
+            last = self.peers[self._highest]
+            return last if outranks and not (stranger.tries or last.is_proven) else None
+        if self.rangeability.is_doubted and (weak := self._weak_peers()):
+            return max(weak, key=lambda peer: (peer.tries, peer.address))
+        if outranks or (is_fresh and self.vacancy(now_s)):
+            return self._first_absent(now_s) or self.peers[self._highest]
+        return None
+
+    def _weak_peers(self) -> list[Peer]:
+        """Those that give way to any stake that answers. In a crowd that takes more, or all would choose otherwise."""
+        return [peer for peer in self.peers.values() if (peer.is_beyond if self.crowded else not peer.is_proven)]
+
+    def _oust(self, peer: Peer, now_s: float) -> None:
+        del self.peers[peer.address]
+        self.links_changed = True
+        if self.absent(peer, now_s):
+            return
+        if peer.readings:  # it may be taken again, and keeps its end of them
+            self._strays[peer.address] = peer.readings
+        header = wire.Message(peer.address, peer.boot, now_s, peer.altitude, b"", peer.has_gps, spacing=peer.spacing)
+        again = Peer(peer.address, NO_SLOT, peer.met, header)
+        again.heard_s, again.asked, again.tries = peer.heard_s, peer.asked, peer.tries
+        again.is_proven, again.is_beyond = peer.is_proven, peer.is_beyond
+        self._keep_candidate(again)
+
+    def _keep_candidate(self, peer: Peer) -> None:
+        if self.rangeability.is_doubted:
+            self.candidates[peer.address] = peer
+            if len(self.candidates) > MAX_CANDIDATES:
+                last = max(self.candidates.values(), key=_precedence)
+                del self.candidates[last.address]
+
+    def worth_probing(self, now_s: float) -> list[Peer]:
+        """The candidates that would get a place if they answered, best first."""
+        unproven = (each for each in self.candidates.values() if not (each.is_proven or self.absent(each, now_s)))
+        places: float = len(self._weak_peers()) + sum(self.absent(peer, now_s) for peer in self.peers.values())
+        chosen = []
+        for each in sorted(unproven, key=_precedence):
+            if places > 0 or self.outranks(each.address, each.has_gps, each.spacing):
+                chosen.append(each)
+                places -= self.rangeability.chance(each.tries)
+        return chosen
+
+    def note_exchanges(self, outcomes: Iterable[tuple[Peer, bool]]) -> None:
+        """Takes whether each stake that was asked has answered. Failures count only while the own radio works."""
+        odds, failed = self.rangeability, []
+        for peer, has_answered in outcomes:
+            if has_answered:
+                odds.note_answer(peer.tries, self.round)
+                peer.is_proven, peer.is_beyond = True, False
+            elif not (peer.is_proven or self._model.replayed):
+                failed.append(peer)
+        if failed and not odds.is_doubted and sum(map(self._seems_beyond, self.peers.values())) >= DOUBTING_PEERS:
+            odds.is_doubted, failed, self.rankings = True, list(self.peers.values()), self.rankings + 1
+        if odds.is_doubted:
+            for peer in failed:
+                peer.is_beyond |= self._seems_beyond(peer)
+            self._count_the_rangeable()
+
+    def _seems_beyond(self, peer: Peer) -> bool:
+        odds = self.rangeability
+        return not peer.is_proven and peer.tries >= odds.vain_tries and odds.answered_round >= peer.met
+
+    def _count_the_rangeable(self) -> None:
+        heard, chance = (*self.peers.values(), *self.candidates.values()), self.rangeability.chance
+        proven = sum(each.is_proven for each in heard)
+        likely = sum(chance(each.tries) for each in heard if not each.is_proven)
+        is_full = len(self.candidates) == MAX_CANDIDATES
+        self.crowded = is_full or proven > MAX_PEERS or proven + likely > CROWD_MARGIN * MAX_PEERS
 
     def every(self, rounds: int, phase: int = 0) -> bool:
         """True in one wake of every so many rounds, whichever of them the stake sleeps through."""
@@ -175,23 +269,18 @@ class Neighbours:
         peers, bars = self.peers.values(), (self._highest, self._clear_below)
         favoured = sorted(peer.address for peer in peers if peer.has_gps)[:GPS_PEERS]
         self._gps_below = favoured[-1] if len(favoured) == GPS_PEERS else math.inf
-        if self._beside_crowd or sum(peer.spacing == PACKED for peer in peers) > CROWD_PEERS:
-            places = MAX_PEERS - CROWD_PEERS - len(favoured)
-            clear = sorted({peer.address for peer in peers if peer.spacing == CLEAR}.difference(favoured))[:places]
-            self._clear_below = clear[-1] if len(clear) == places else math.inf
-            favoured += clear
+        places = max(MAX_PEERS - CROWD_PEERS - len(favoured), 0)
+        clear = sorted({peer.address for peer in peers if peer.spacing == CLEAR}.difference(favoured))[:places]
+        self._clear_below = max(clear, default=-1) if len(clear) == places else math.inf
+        favoured += clear
         self._highest, self._spaced = max(self.peers.keys() - favoured, default=-1), False
         self.rankings += self._highest > bars[0] or self._clear_below > bars[1]
-
-    @property
-    def _beside_crowd(self) -> bool:
-        return self._clear_below >= 0
 
     def review_spacing(self) -> int:
         """Returns the stake's own."""
         if not self._spaced:
             radio_m, peers = self._model.range_m, self.peers.values()
-            links = [(peer.flat_m / radio_m, peer.spacing) for peer in peers if peer.link]
+            links = [Near(p.flat_m / radio_m, p.spacing, p.address < self.address) for p in peers if p.link]
             self.spacing, self._spaced = max(self.spacing, spacing_of(links, len(peers), self.crowded)), True
         return self.spacing
 
@@ -200,7 +289,7 @@ class Neighbours:
 
     def misses_some(self, now_s: float) -> bool:
         """Whether stakes that are known to be in range are unheard or unranged. Then a missing link says nothing."""
-        unranged = sum(peer.link is None and peer.tries >= UNLUCKY_TRIES for peer in self.peers.values())
+        unranged = sum(peer.link is None and self._is_unlucky(peer) for peer in self.peers.values())
         unranged += sum(map(self.is_stale, self.peers.values()))
         unmet = 0 if self.crowded else len(self._strays) + unranged
         absent = [tag_of(peer.address) for peer in self.peers.values() if self.absent(peer, now_s)]
@@ -208,13 +297,21 @@ class Neighbours:
 
     @property
     def lacks_links(self) -> bool:
-        """Whether a peer is unranged, and no start explains it: rangings fail, or a log or a budget is full."""
+        """Whether a peer is unranged, and no start explains it: rangings fail, or a log or a budget is full.
+
+        Where frames collide, a link can go unranged for hours, so a start is no excuse.
+        """
+        grace = 0 if self._model.sheet.radio.collisions else UNRANGED_ROUNDS
         return any(
             self.is_stale(peer)
             if peer.link
-            else peer.tries >= UNLUCKY_TRIES or self.round - peer.met >= UNRANGED_ROUNDS
+            else self._is_unlucky(peer) or (self.round - peer.met >= grace and not peer.is_beyond)
             for peer in self.peers.values()
         )
+
+    def _is_unlucky(self, peer: Peer) -> bool:
+        odds = self.rangeability
+        return not peer.is_beyond and peer.tries >= (odds.vain_tries if odds.is_doubted else UNLUCKY_TRIES)
 
     def take_readings(self, readings: Iterable[Reading]) -> None:
         """Readings with a stake that is not a peer wait in case it becomes one."""
@@ -302,7 +399,7 @@ class Neighbours:
     def _measure(self, peer: Peer) -> None:
         link = peer.link = link_range(peer.readings, self._model)
         row, peer.tries, self.review_round = self.table[peer.slot], 0, 0
-        self._spaced = False
+        self._spaced, peer.is_proven, peer.is_beyond = False, True, False
         if self._model.replayed:
             self._logged_s = min(heapq.nlargest(2, (each.link.t_s for each in self.peers.values() if each.link)))
             self.links_changed = True
@@ -369,6 +466,8 @@ class Neighbours:
         if self.heard_s - self._noted_s > LULL_SHARE * self.absent_s:
             self._hearing_s = self.heard_s
         self._noted_s = self.heard_s
+        if self.candidates:
+            self._count_the_rangeable()
 
     def missed_s(self, peer: Peer) -> float:
         """How long the stake has been hearing others, but not this peer. A stake that hears nobody misses nobody."""
@@ -390,14 +489,11 @@ class Neighbours:
         }
 
     def pack_list(self, ranges: dict[int, float]) -> RangeList:
-        """A short list says that nobody else is in range. So one from a crowd is filled up with links to its owner."""
-        own, is_filled = tag_of(self.address), self.listens or (self.crowded and self._beside_crowd)
-        filling = [(own, self._model.range_m)] * (MAX_PEERS - len(ranges)) * is_filled
-        words, marks = [own, len(ranges) + len(filling)], []
-        addresses = {tag_of(each): each for each in (*self.peers, self.address)}
-        for tag, range_m in sorted(ranges.items()) + filling:
+        words, marks = [tag_of(self.address), len(ranges)], []
+        addresses = {tag_of(each): each for each in self.peers}
+        for tag, range_m in sorted(ranges.items()):
             units = min(2 * max(round(0.5 * range_m / self._model.range_unit_m), 1), RANGE_BITS)
             mark, bits = mark_of(addresses.get(tag, 0))
             words += (tag, units | bits if range_m else 0)
             marks.append(mark)
-        return RangeList(struct.pack(f"<{len(words)}H", *words), tuple(marks), self.lacks_links)
+        return RangeList(struct.pack(f"<{len(words)}H", *words), tuple(marks), self.lacks_links, self.crowded)

@@ -25,6 +25,7 @@ _RANK = {
 }
 _RANK_PER_REPEAT = 2.5
 _RANK_PER_ROUND_WAITED = 0.5
+_RANK_OF_RIDERS, _RIDERS_PER_ROUND_WAITED = 10.0, 0.1  # when bytes are short, late repeats must not hold up news
 
 
 class Item:
@@ -95,7 +96,10 @@ class Outbox:
         return due, any(item.sends < item.eager for item in due)
 
     def _urgency(self, item: Item) -> float:
-        return item.rank + _RANK_PER_REPEAT * item.sends - _RANK_PER_ROUND_WAITED * (self.round - item.due)
+        rank, waited = item.rank + _RANK_PER_REPEAT * item.sends, self.round - item.due
+        if item.sends >= max(item.eager, 1):
+            return rank + _RANK_OF_RIDERS - _RIDERS_PER_ROUND_WAITED * waited
+        return rank - _RANK_PER_ROUND_WAITED * waited
 
     def size(self, item: Item, taken: Container[int] = ()) -> int:
         """What a record adds to a message that has sections of these kinds."""

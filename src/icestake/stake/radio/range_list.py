@@ -13,7 +13,7 @@ import numpy as np
 
 MAX_LINKS = 16
 RANGE_BITS, MARK_BITS = 0x3FFE, 0xC001  # of a link's word. The rest of its mark has two bytes to itself
-PARTIAL = 0x8000  # beside the count
+PARTIAL, SAMPLE = 0x8000, 0x4000  # beside the count
 _PAIR = struct.Struct("<HH")
 
 
@@ -26,6 +26,7 @@ class RangeList(NamedTuple):
     words: bytes  # the owner's tag and the count, then each link's tag and word
     marks: tuple[int, ...]
     is_partial: bool  # its owner hears a stake that it has no range to, so a missing link says nothing
+    is_sample: bool = False  # nor does it if its owner could range more stakes than it has places for
 
     @property
     def owner(self) -> int:
@@ -38,7 +39,7 @@ class RangeList(NamedTuple):
     @property
     def is_short(self) -> bool:
         """Whether it says that nobody else is in range."""
-        return len(self.marks) < MAX_LINKS and not self.is_partial
+        return len(self.marks) < MAX_LINKS and not (self.is_partial or self.is_sample)
 
     def ranges(self) -> dict[int, int]:
         return {tag: word & RANGE_BITS for tag, word in _PAIR.iter_unpack(self.words[_PAIR.size :])}
@@ -50,18 +51,19 @@ class RangeList(NamedTuple):
         return self._replace(words=words, marks=tuple(mark for _, mark in kept))
 
     def pack(self) -> bytes:
-        head = _PAIR.pack(self.owner, len(self.marks) | PARTIAL * self.is_partial)
+        head = _PAIR.pack(self.owner, len(self.marks) | PARTIAL * self.is_partial | SAMPLE * self.is_sample)
         return head + self.words[_PAIR.size :] + struct.pack(f"<{len(self.marks)}H", *self.marks)
 
 
 def unpack_lists(data: bytes) -> Iterator[RangeList]:
     while len(data) >= _PAIR.size:
         owner, field = _PAIR.unpack_from(data)
-        count = field & ~PARTIAL
+        count = field & ~(PARTIAL | SAMPLE)
         end, size = _PAIR.size * (1 + count), 2 * count
         links, marks, data = data[_PAIR.size : end], data[end : end + size], data[end + size :]
         if len(marks) == size and count <= MAX_LINKS:
-            yield RangeList(_PAIR.pack(owner, count) + links, struct.unpack(f"<{count}H", marks), field >= PARTIAL)
+            flags = bool(field & PARTIAL), bool(field & SAMPLE)
+            yield RangeList(_PAIR.pack(owner, count) + links, struct.unpack(f"<{count}H", marks), *flags)
 
 
 def _marked_links(lists: Sequence[RangeList]) -> Iterator[tuple[int, int, int]]:
@@ -87,7 +89,7 @@ def join_lists(lists: Sequence[RangeList]) -> bytes:
     twins = {tag for tag, after in itertools.pairwise(tags) if tag == after}
     words: list[int] = []
     for each in lists:
-        filling = (MAX_LINKS - len(each.marks)) * each.is_partial
+        filling = (MAX_LINKS - len(each.marks)) * (each.is_partial or each.is_sample)
         words += each.owner, len(each.marks) + filling
         for tag, word in _PAIR.iter_unpack(each.words[_PAIR.size :]):
             words += tag, 0 if tag in twins else word & RANGE_BITS

@@ -96,7 +96,7 @@ class Framer:
 
     def __init__(self, sender: int, boot: int, altitude: int, seed: int, max_payload: int, overhead: int) -> None:
         self._sender, self._boot, self.altitude, self._seed = sender, boot, altitude, seed
-        self._room = max_payload - FRAMING_BYTES
+        self._room = self.whole_body = max_payload - FRAMING_BYTES  # a longer one goes in fragments
         self._frame_cost = FRAMING_BYTES + overhead
         self._serial = 0
         self.has_gps, self.calm, self.tick, self.spacing = False, False, 0, 0

@@ -5,7 +5,7 @@ A result that only agrees with the link's trend changes no range: it shows that 
 """
 
 import math
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 
 import numpy as np
 
@@ -17,7 +17,7 @@ from icestake.stake.model import Model
 from icestake.stake.ports import DAY_S, Logged, Reading
 from icestake.stake.radio.budget import Budget
 from icestake.stake.radio.link import RANGE_AGAIN_S, LinkRange, noise_m
-from icestake.stake.radio.neighbours import CHECKED, MAX_PEERS, MODES, MUTUAL, Neighbours, Peer
+from icestake.stake.radio.neighbours import CHECKED, MAX_PEERS, MODES, MUTUAL, NO_SLOT, Neighbours, Peer
 from icestake.stake.schedule.interval import Interval, Result
 from icestake.stake.schedule.ration import Ration
 from icestake.stake.schedule.scheduler import RESUMING_ROUNDS, Speaker
@@ -36,6 +36,7 @@ SUSPECT, MAX_PROBES, PROBE_ROUNDS = 0.55, 4, 2  # results this near to being off
 NOISE_RESULTS = 30  # the radio's own noise is learnt over about so many
 REPLAN_ROUNDS = 60
 MOST_REST_ROUNDS = 30  # between tries of a link that keeps failing
+BEYOND_REST_ROUNDS = 30, 480  # the same for a stake that seems out of reach: at first, and at most
 PRESSING_CHECKS = 3  # after a boot
 
 
@@ -80,10 +81,17 @@ class Ranger:
             peer.asked, peer.asked_s, peer.tries = neighbours.round, now_s, peer.tries + 1
         return [peer.address for peer in self._asked]
 
-    def take(self, now_s: float, ranges_m: Sequence[float | None]) -> bool:
-        """Takes one result for each address chosen. Returns whether the ledger has new readings to sync."""
+    def take(self, now_s: float, ranges_m: Sequence[float | None], seat: Callable[[Peer, float], bool]) -> bool:
+        """Takes one result for each address chosen. Returns whether the ledger has new readings to sync.
+
+        `seat` tries to make a peer of a candidate that has answered.
+        """
         self.results, is_new = [], False
-        for peer, range_m in zip(self._asked, ranges_m, strict=True):
+        if self._asked:
+            self._neighbours.note_exchanges(zip(self._asked, [each is not None for each in ranges_m], strict=True))
+        for peer, range_m in sorted(zip(self._asked, ranges_m, strict=True), key=lambda pair: pair[0].slot == NO_SLOT):
+            if peer.slot == NO_SLOT and not (peer.is_proven and seat(peer, now_s)):
+                continue
             if isinstance(range_m, Logged):
                 is_new |= self._take_logged(peer, now_s, range_m)
             elif range_m is not None and self._neighbours.plausible(range_m):
@@ -94,6 +102,7 @@ class Ranger:
                     self._ledger.record(reading)
                     is_new = True
                 self._intervals[peer].due_s = None
+        self.results = [each for each in self.results if each[0].address in self._neighbours.peers]
         return is_new
 
     def departures_m(self, now_s: float) -> tuple[Floats, float]:
@@ -175,6 +184,9 @@ class Ranger:
             ready = sorted((peer.met + 2 * (not self._asks_first(peer)), peer.slot, peer) for peer in new)
             new = [peer for since, _, peer in ready if since <= neighbours.round and self._may_try(peer)]
             wanted = self._ration.first_readings(new, now_s, has_gps) + wanted
+        if neighbours.candidates and self._ration.wants_links():
+            wanted += filter(self._may_try, neighbours.worth_probing(now_s))
+            wanted.sort(key=lambda peer: 0 if peer.is_proven else peer.tries)
         is_new = len(due) < len(present) and any(neighbours.round - peer.met < 2 * CARRY_ROUNDS for peer in present)
         next_s = min(due[0][0] if due else math.inf, self._result_s + self._watch_s, (now_s // step_s + 1) * step_s)
         rounds = math.ceil((next_s - now_s) / round_s - 0.3) if next_s > now_s else 2
@@ -316,6 +328,12 @@ class Ranger:
             if self._ledger.unconfirmed_with(peer.address):
                 return False
             most = min(int(self._period_s / round_s), most)
+        odds = self._neighbours.rangeability
+        if peer.is_beyond:
+            first, most = BEYOND_REST_ROUNDS
+            return rounds >= peer.asked + min(first << max(peer.tries - odds.vain_tries, 0), most) + peer.address % 16
+        if odds.is_doubted and not peer.is_proven and peer.tries < odds.vain_tries:
+            return True
         return peer.tries < 3 or rounds >= peer.asked + min(2 ** (peer.tries - 2), most)
 
     def _is_mine(self, peer: Peer) -> bool:

@@ -43,14 +43,27 @@ class Ration:
 
     def first_readings(self, new: list[Peer], now_s: float, has_gps: bool) -> list[Peer]:
         """Those of the links without a reading which are worth their place on two disks."""
+        neighbours = self._neighbours
+        if self._is_too_early():
+            return []
+        new = [peer for peer in new if self.gap_s(peer) < math.inf]
+        return self._choose_links(new, now_s) if new and neighbours.listens and not has_gps else new
+
+    def wants_links(self) -> bool:
+        """Whether it is worth seeking more stakes that can be ranged."""
+        neighbours, load = self._neighbours, self._load
+        if self._is_too_early() or load.fill >= 1.0:
+            return False
+        links = sum(peer.is_proven for peer in neighbours.peers.values())
+        return not neighbours.listens or links < max(LEAST_LINKS, MAX_PEERS * load.share(1))
+
+    def _is_too_early(self) -> bool:
+        """To know how many links are due, or with whom."""
         neighbours, load = self._neighbours, self._load
         if neighbours.round != self._counted_round:
             self._growing = load.census > GROWING * self._counted
             self._counted, self._counted_round = load.census, neighbours.round
-        if neighbours.crowded and self._growing and (load.share(1) < 1.0 or load.jammed):
-            return []  # it is too early to know how many links are due, or with whom
-        new = [peer for peer in new if self.gap_s(peer) < math.inf]
-        return self._choose_links(new, now_s) if new and neighbours.listens and not has_gps else new
+        return neighbours.crowded and self._growing and (load.share(1) < 1.0 or load.jammed)
 
     def _choose_links(self, new: list[Peer], now_s: float) -> list[Peer]:
         """Each listener ranks the backbone in an order of its own, so that their links spread evenly.

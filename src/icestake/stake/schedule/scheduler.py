@@ -12,6 +12,7 @@ HEARTBEAT_ROUNDS = 10
 UNHEARD_HEARTBEAT_ROUNDS = 60
 RESUMING_ROUNDS = 15  # after a boot, what lets the stakes around resume comes first for this long
 MAX_MESSAGES = 8  # in one wake, unless the ledger is hurried
+LEAST_WHOLE_BYTES = 64  # in smaller frames, whole records would leave too much unused
 LEDGER_SHARE = 0.6  # of a frame that has other things waiting, at most, for new readings and answers
 
 
@@ -70,6 +71,8 @@ class Speaker:
             first = outbox.size(items[0]) if items and not hurried else rider
             if room < min(for_ledger + first, self._most_room):
                 break  # save up, so that small records cannot starve a large one
+            if max(for_ledger, first) <= framer.whole_body >= LEAST_WHOLE_BYTES:
+                room = min(room, framer.whole_body)  # a message in fragments is lost with any of them
             if hurried:
                 room = min(room, max(ledger.means.batch_room + wire.SECTION_BYTES, for_ledger) + rider)
                 share = max(room - rider, for_ledger)
