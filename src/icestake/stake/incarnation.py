@@ -90,7 +90,8 @@ class Incarnation:
         memo = load_checkpoint(disk, now_s, model)
         if move:  # or a restart would resume from the old place
             save_checkpoint(disk, now_s, ledger.evidence_s, model, memo := Checkpoint(place=memo.place))
-        anchors.beacons.own_echo, anchors.beacons.remembered = memo.track, memo.beacons
+        anchors.station.recall(memo.track)
+        anchors.beacons.remembered = memo.beacons
         restarted_s = now_s if now_s >= FIRST_BOOT_ROUNDS * model.round_s else None
         new_until_s = new_disk_until_s(disk, restarted_s if ledger.evidence_s is None else None)
         self._mapper = Mapper(neighbours, alarms, budget, disk, model, seed, "map" not in without, new_until_s)
@@ -289,7 +290,7 @@ class Incarnation:
     def _save(self) -> None:
         modes, receiver = self.belief.modes, self.anchors.receiver
         if len(modes) == 1:
-            track = receiver.track(receiver.fixed_s) if receiver else None
+            track = receiver.track(receiver.fixed_s) if receiver and self.anchors.station.has_been_checked else None
             saved = Saved(modes[0].rows[NOW], self.belief.choice.era)
             place = modes[0].world if self.belief.choice.confirmed else None
             memo = Checkpoint(saved, track, self.anchors.beacons.remember(), place)

@@ -53,6 +53,7 @@ def test_a_piece_without_gps_is_cut_off():
     stakes = made.survey.stakes
     assert np.array_equal(stakes.in_group("cut_off"), stakes.x - ORIGIN[0] > 1200)
     assert "(group cut_off) have no radio path" in made.warnings[0]
+    assert made.warnings[-1].endswith("Use five.")
 
 
 def test_two_receivers_leave_the_survey_mirror_ambiguous():

@@ -3,7 +3,8 @@
 import numpy as np
 import pytest
 
-from icestake.stake.gnss.raim import Figure, examine, implied_m, protection_m2, with_shared_road
+from icestake.stake.core.particles import OWN, draws
+from icestake.stake.gnss.raim import Figure, examine, implied_m, left_by_mesh_m2, protection_m2, with_shared_road
 from icestake.stake.gnss.verdict import Verdict
 from icestake.stake.gnss.witnesses import Fellows
 from tests.stake.net import Net, grid
@@ -114,6 +115,26 @@ def test_loose_baselines_that_fit_bring_much_doubt_only_with_no_receiver_to_spar
 def test_an_error_that_makes_the_wrong_hand_fit_is_still_doubted():
     """The fixes are just the mirror image of the figure."""
     assert 3.0 * protection_m(np.array([4j, -300, 300]), -8j) > 8.0
+
+
+def left_by_mesh_m(bent_m, error=0j):
+    places = np.array([0, 400 + 350j, 800])
+    tie_points = np.array([bent_m * draws(OWN, number) for number in range(3)])
+    tie_points[:, 0] = places * np.exp(0.002j) + 9.0
+    return left_by_mesh_m2(tie_points, np.full(3, 0.3), places + np.eye(3)[0] * error) ** 0.5
+
+
+def test_a_settled_mesh_that_fits_three_fixes_leaves_little_doubt():
+    assert left_by_mesh_m(0.5) <= 1.0
+
+
+@pytest.mark.parametrize("angle", np.arange(0.0, np.pi, np.pi / 6))
+def test_a_settled_mesh_leaves_a_doubt_that_holds_an_error_in_any_direction(angle):
+    assert 3.0 * left_by_mesh_m(0.5, 7.0 * np.exp(1j * angle)) > 7.0
+
+
+def test_a_mesh_that_may_still_be_bent_by_the_fixes_clears_none_though_it_fits_them():
+    assert left_by_mesh_m(3.0) > 4.0
 
 
 def test_a_doubt_passes_from_the_middle_one_of_three_to_the_ends_and_not_back():

@@ -8,6 +8,7 @@ import pytest
 from icestake.engines.sim import run_sim
 from icestake.record.check import check_runs
 from icestake.stake.gnss.charge import Charge
+from icestake.world import builtin
 from icestake.world.scenario import load_scenario
 from tests.stake.plots import Plot
 
@@ -133,3 +134,10 @@ def test_a_receiver_that_alone_sets_the_turn_places_no_stake_wrongly(tmp_path):
     plot.gps[[1, 57]] = True
     scores = judged(plot, tmp_path, 35, [plot.fault("gps_error", 0, None, plot.select([57]), offset_m=[-3, 18])]).scores
     assert scores.covered.mean(axis=1).min() >= 0.9 and not scores.misleading.any()
+
+
+def test_the_mesh_opens_the_ground_between_three_receivers_that_baselines_cannot_clear(tmp_path):
+    made = builtin.survey(builtin.Layout(130, 3, 2), 90)
+    run_sim(load_scenario(made.write(tmp_path)), tmp_path / "run", 1)
+    report = check_runs(tmp_path / "run", central=False)
+    assert report.holds and report.scores.usable[-1].mean() >= 0.5

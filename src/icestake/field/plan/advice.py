@@ -37,6 +37,8 @@ def warnings(stakes: Stakes, central: Central, at_risk: dict[str, np.ndarray]) -
         if members.any():
             where = _largest_parts(stakes, central.network.links, members)
             found.append(f"{members.sum():,} stakes (group {name}) {_RISKS[name]}.{where}")
+    if 3 <= stakes.gps.sum() < min(5, len(stakes)):
+        found.append("Three or four GPS stakes check each other so weakly that ground opens late or never. Use five.")
     return found
 
 

@@ -104,7 +104,7 @@ class Anchors:
     def take_fixes(self, fixes: Sequence[Fix], now_s: float) -> None:
         fellows = self.baselines.to_fellows(now_s)._replace(fits_pose=self._fits_pose)
         self.station.take_fixes(fixes, now_s, fellows)
-        self.disputes.announce(self.station.verdict)
+        self.disputes.announce(self.station.claim)
         self.receiver = self.station.receiver
 
     def update(self, now_s: float) -> bool:

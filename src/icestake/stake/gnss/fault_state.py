@@ -14,7 +14,7 @@ from icestake.stake.gnss.charge import Charge
 from icestake.stake.gnss.fix_gate import CONFIRMED, WILD, FixGate
 from icestake.stake.gnss.raim import FEW, SMALL_SURVEY_M
 from icestake.stake.gnss.receiver import Receiver, slow_m2
-from icestake.stake.gnss.verdict import Verdict
+from icestake.stake.gnss.verdict import NEWS_M, Verdict
 from icestake.stake.gnss.witnesses import CLEARED, WITNESSES, Fellows, Witnesses
 from icestake.stake.model import Model
 
@@ -25,6 +25,7 @@ OUT, IN = 0.95, 0.5  # the probability of being wrong at which a receiver is lef
 TIED = 3.0  # of a disputed offset's square: three may share it, and stakes average their doubts as if none did
 SURELY = 0.8  # of the doubt about a receiver that has jumped: the jump is at least this long
 SETTLED = 0.01  # a former track that is less probable than this is forgotten
+FREE_M = 0.025  # where ice may move further in a round, the mesh leans on the fixes, and is no witness to them
 SUSPECT_LINKS = 10.0  # a likely error of so many times a link's convicts no receiver, but keeps an alarm standing
 
 
@@ -76,10 +77,12 @@ class FaultState:
     def __init__(self, screen: FixGate, beacons: Beacons, model: Model) -> None:
         self._screen, self._beacons, self._model = screen, beacons, model
         self._is_small = model.box_radius_m < SMALL_SURVEY_M
+        self._is_mesh_free = model.bound_m_per_s * model.round_s < FREE_M
         self.verdict = Verdict(checked=False)
         self.charge: Charge | None = None  # what a later life must know
         self.rounds = 0  # since the first track began
         self.is_witnessed = False  # in this life
+        self.was_checked = False  # the track on the disk, by an earlier life
         self.suspected_m = 0.0  # the part of the verdict's doubt that has evidence behind it
         self.turn_m = 0.0  # see `raim.unchecked_turn_m2`
         self._shown_m = 0.0  # among few receivers, the error that their misfit makes credible
@@ -211,10 +214,14 @@ class FaultState:
             self._witnesses = test.present if test.is_disputed else min(witnesses, WITNESSES)
         is_among_few = (test.has_waited or self._is_small) and WITNESSES < len(self._beacons.held) <= FEW
         doubt_m = math.sqrt(max(test.error_m2, self._hidden_m2(test, is_among_few)))
+        if doubt_m > NEWS_M:
+            doubt_m = min(doubt_m, self._left_by_mesh_m(test))
+            self.turn_m = min(self.turn_m, doubt_m)
         is_early = is_first and is_among_few  # the first baselines to arrive are poor, and nobody outvotes this fix
         has_any = test.heard > 0 or test.everyone.fits_pose
         is_firm = self.rounds >= self._grown_round + FIRMING_ROUNDS
-        if not self._is_small or (test.has_all and is_firm and not test.may_be_tied):
+        needs_all = self._is_small and not (self.was_checked and test.receiver.is_resumed)
+        if not needs_all or (test.has_all and is_firm and not test.may_be_tied):
             self.is_witnessed |= (witnesses >= WITNESSES and not is_early) or (test.has_waited and has_any)
         excluded = test.wrong > (IN if self.verdict.excluded else OUT)
         self._jump *= excluded
@@ -232,3 +239,8 @@ class FaultState:
         if len(trusted.slots) >= WITNESSES:
             self.turn_m = math.sqrt(others.unchecked_turn_m2(receiver, trusted))
         return max(hidden_m2, self.turn_m**2)
+
+    def _left_by_mesh_m(self, test: _Test) -> float:
+        """The mesh may end a doubt that comes from weak baselines, but not one that they or a jump speak for."""
+        may_speak = self._is_mesh_free and test.has_waited and test.wrong < CLEARED and self._screen.former is None
+        return math.sqrt(test.others.left_by_mesh_m2(test.receiver, test.trusted.patch_m2)) if may_speak else math.inf

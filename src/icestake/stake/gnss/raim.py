@@ -12,6 +12,7 @@ from typing import NamedTuple
 import numpy as np
 
 from icestake.stake.core.arrays import Floats, Points
+from icestake.stake.core.particles import PARTICLES
 
 PRIOR = 0.1  # the odds that a receiver is wrong, or the baseline to it
 DECADES = math.log(1e4 / 2.0)  # an error is as likely to be of any order of size, from 2 m to 10 km
@@ -33,6 +34,8 @@ BATCH = 0.03  # the odds that several given receivers share an offset, as when t
 CLEAR_OFFSET = 30.0  # the chi-square from which such an offset is told from a bend of the baselines
 DILUTED = 2.5, 3.5  # the dilution over which a turn comes to rest on one fix. At the end of three in a row it is 2.1
 BARE_SHARE = 0.45  # (2 / 3)²: an error passes unseen up to two deviations, and a region spans three of a doubt
+MESH_SLACK = 1.6  # of the doubt that the mesh leaves: 16 particles understate a variance so far one time in seven
+BARE_M2 = 1.0  # the least that it leaves among three, where an error of 4 m can fit every link
 _UNHEEDED = 1e-8  # the weight of a wrong receiver, which settles only what the sound ones leave free
 
 
@@ -95,10 +98,13 @@ def _gravity(size_m2: Floats | float) -> Floats:
     return np.clip((np.sqrt(size_m2) - SLIGHT_M) / (GRAVE_M - SLIGHT_M), 0.0, 1.0)
 
 
-def _precision(figure: Figure, scale_sigma: float) -> Floats:
-    """Of the fixes' misses, all x and then all y, when a centred figure is free to shift and turn."""
+def _precision(figure: Figure, scale_sigma: float, *errors: Points) -> Floats:
+    """Of the fixes' misses, all x and then all y, when a centred figure is free to shift and turn.
+
+    Each of the `errors` is a further way in which all its places may be off, at one standard deviation.
+    """
     (places, v, b), count = figure, len(figure.v)
-    free = np.array([np.full(count, 100.0), np.full(count, 100.0j), 0.1j * places, scale_sigma * places])
+    free = np.array([np.full(count, 100.0), np.full(count, 100.0j), 0.1j * places, scale_sigma * places, *errors])
     columns = np.hstack([free.real, free.imag])
     noise = np.diag(np.r_[v + b.real, v - b.real]) + np.diag(b.imag, count) + np.diag(b.imag, -count)
     return np.linalg.inv(noise + columns.T @ columns)
@@ -124,8 +130,34 @@ def unchecked_turn_m2(figure: Figure, scale_sigma: float, is_bare: bool) -> floa
     if not share:
         return 0.0
     precision = _precision(figure._replace(places=figure.places - figure.places.mean()), scale_sigma)
-    major_m2 = 1.0 / max(np.linalg.eigvalsh(precision[np.ix_(own, own)])[0], _UNHEEDED)
+    return _unseen_m2(precision[np.ix_(own, own)], share)
+
+
+def _unseen_m2(precision: Floats, share: float) -> float:
+    major_m2 = 1.0 / max(np.linalg.eigvalsh(precision)[0], _UNHEEDED)
     return float(share * _gravity(major_m2) * major_m2)
+
+
+def left_by_mesh_m2(tie_points: Points, variances: Floats, fixes: Points) -> float:
+    """What is left of `unchecked_turn_m2` and `protection_m2` when the witness is the mesh, and not the baselines.
+
+    A baseline rests on the roads between two stakes, and a settled mesh on every link, so it is several times sharper.
+    `tie_points` are clouds. Their particles show how far the mesh may be bent, by the fixes that it started from too.
+    """
+    count, places, fixes = len(fixes), tie_points[:, 0] - tie_points[:, 0].mean(), fixes - fixes.mean()
+    errors = tie_points[:, 1:].T / math.sqrt(PARTICLES)
+    precision = _precision(Figure(places, variances, np.zeros(count, complex)), 0.0, *errors)
+    chi2, pull, own_precision = _fit(places, fixes, precision)
+    share = max(turn_share(places[0], places[1:]), BARE_SHARE)
+    left_m2 = max(_own_error(chi2, pull, own_precision, count >= FEW)[1], _unseen_m2(own_precision, share))
+    return max(MESH_SLACK * left_m2, BARE_M2 * (count < FEW))
+
+
+def _fit(places: Points, fixes: Points, precision: Floats) -> tuple[float, Floats, Floats]:
+    """Of centred fixes on a centred figure: the chi-square, and the pull and the precision at the first."""
+    miss, own = fixes * np.exp(-1j * np.angle(fixes @ places.conj())) - places, [0, len(fixes)]
+    misses = np.r_[miss.real, miss.imag]
+    return misses @ precision @ misses, (precision @ misses)[own], precision[np.ix_(own, own)]
 
 
 def protection_m2(figure: Figure, fixes: Points, scale_sigma: float, awaited: int = 0) -> tuple[float, float]:
@@ -137,12 +169,9 @@ def protection_m2(figure: Figure, fixes: Points, scale_sigma: float, awaited: in
     Nearly in line, an error can make the wrong hand fit better. Regions hold both hands then, so each needs its doubt.
     `awaited` counts further receivers that the survey rests on, to which there is no baseline yet.
     """
-    count, fixes, fits = len(fixes), fixes - fixes.mean(), []
-    centred, own = figure.places - figure.places.mean(), [0, count]
-    for places, b in ((centred, figure.b), (centred.conj(), figure.b.conj())):
-        miss = fixes * np.exp(-1j * np.angle(fixes @ places.conj())) - places
-        misses, precision = np.r_[miss.real, miss.imag], _precision(Figure(places, figure.v, b), scale_sigma)
-        fits.append((misses @ precision @ misses, (precision @ misses)[own], precision[np.ix_(own, own)]))
+    count, fixes, centred = len(fixes), fixes - fixes.mean(), figure.places - figure.places.mean()
+    hands = Figure(centred, figure.v, figure.b), Figure(centred.conj(), figure.v, figure.b.conj())
+    fits = [_fit(hand.places, fixes, _precision(hand, scale_sigma)) for hand in hands]
     accounts = [_own_error(*fit, has_spare=count >= FEW or awaited > 0) for fit in fits]
     best = max(log_fit for log_fit, _, _ in accounts)
     held = [(min(math.exp(log_fit - best) / OPEN_HAND, 1.0), *rest) for log_fit, *rest in accounts]

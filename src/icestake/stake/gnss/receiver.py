@@ -61,6 +61,7 @@ class Receiver:
         self._position = self._velocity = self._slow = self._drift = 0.0j
         self._pp = self._pv = self._vv = self._pe = self._ve = self._ee = 0.0
         self.fixes = 0
+        self.is_resumed = False  # its fixes continue the track of an earlier life
         self._first: list[Fix] = []  # all of this life's, while an earlier life's track may still turn up
 
     def take(self, fix: Fix, doubt_m2: float = 0.0) -> None:
@@ -97,7 +98,7 @@ class Receiver:
         if trial.miss(first[0]) > gate:
             return
         self.start_from(track)
-        self.fixes += 1
+        self.fixes, self.is_resumed = self.fixes + 1, True
         for fix in first:
             self._update(fix.t_s, complex(fix.x, fix.y), self._fix_variance)
 

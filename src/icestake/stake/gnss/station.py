@@ -12,7 +12,7 @@ from icestake.stake.gnss.charge import Charge
 from icestake.stake.gnss.fault_state import FIRMING_ROUNDS, SUSPECT_LINKS, FaultState
 from icestake.stake.gnss.fix_gate import CONFIRMED, FixGate
 from icestake.stake.gnss.raim import SMALL_SURVEY_M
-from icestake.stake.gnss.receiver import Receiver
+from icestake.stake.gnss.receiver import Receiver, Track
 from icestake.stake.gnss.verdict import SOUND, Verdict
 from icestake.stake.gnss.witnesses import WITNESSES, Fellows, Witnesses
 from icestake.stake.model import Model
@@ -55,6 +55,11 @@ class Station:
         return self._state.verdict
 
     @property
+    def claim(self) -> Verdict:
+        """For the whole survey. A dead receiver announces no track, and its old one can start no dispute."""
+        return self._told if self.verdict.disputed else self.verdict
+
+    @property
     def charge(self) -> Charge | None:
         return self._state.charge
 
@@ -82,6 +87,11 @@ class Station:
     def unchecked(self) -> bool:
         """Whether the stake's place may rest on a fix that nothing has checked yet."""
         return not self.verdict.checked and self.receiver is not None
+
+    @property
+    def has_been_checked(self) -> bool:
+        """The track, in this life or in an earlier one."""
+        return self.verdict.checked or (self._state.was_checked and bool(self.receiver and self.receiver.is_resumed))
 
     @property
     def alarm(self) -> bool:
@@ -128,6 +138,10 @@ class Station:
         if frozen_at is not None:
             self._screen.recall_frozen(frozen_at)
         self._state.inherit(charge)
+
+    def recall(self, track: Track | None) -> None:
+        """Takes the checked track that an earlier life saved."""
+        self._beacons.own_echo, self._state.was_checked = track, track is not None
 
     def take_fixes(self, fixes: Sequence[Fix], now_s: float, fellows: Fellows) -> None:
         """Called in every wake from the first fix on."""

@@ -1,5 +1,6 @@
 """The other receivers as witnesses: where ranges put them, and what that says of a fix."""
 
+import math
 from itertools import compress
 from typing import NamedTuple, Self
 
@@ -7,7 +8,7 @@ import numpy as np
 
 from icestake.stake.core.arrays import Points
 from icestake.stake.gnss import raim
-from icestake.stake.gnss.beacons import PATH, Beacon, Beacons
+from icestake.stake.gnss.beacons import PATH, TIE_POINT, TIED, Beacon, Beacons
 from icestake.stake.gnss.kriging import fix_at
 from icestake.stake.gnss.raim import Figure, Finding
 from icestake.stake.gnss.receiver import Receiver
@@ -17,6 +18,8 @@ WITNESSES = 2  # other receivers that it takes to check a track, whichever way i
 CLEARED = 0.1  # the probability of being wrong under which a fix agrees with the others
 LEAST_M2 = 0.01  # rounding on air leaves this much, whatever the hardware
 THINNEST = 1e-12  # of a vast doubt's long axis, in variance: floats round a shorter one to nothing, or below
+HELD_M2 = 4.0  # a looser tie point is little more than its own fix
+CLEAR_LINKS = 0.25  # of a stake's variance in its patch, the rest of which allows for blocked links
 QUIET_ROUNDS, BLURRED = 2, 0.1  # a witness whose fix is this late, and has aged by this share of a doubt, is lost
 
 
@@ -63,6 +66,19 @@ class Witnesses(NamedTuple):
         """See `raim.unchecked_turn_m2`."""
         figure, _, scale_sigma = self._evidence(receiver, fellows)
         return raim.unchecked_turn_m2(figure, scale_sigma, len(self.beacons.witnesses()) == WITNESSES)
+
+    def left_by_mesh_m2(self, receiver: Receiver, patch_m2: float | None) -> float:
+        """See `raim.left_by_mesh_m2`. Infinite unless the mesh holds this stake firmly, and two others."""
+        beacons, model, now_s, tilted_m = self
+        table, own = beacons.table, beacons.held.get(beacons.own_tag)
+        others = [each.slot for each in beacons.trusted() if 0.0 < table[each.slot, TIED] < HELD_M2]
+        if own is None or patch_m2 is None or not 0.0 < table[own.slot, TIED] < HELD_M2 or len(others) < WITNESSES:
+            return math.inf
+        slots = [own.slot, *others]
+        fixes, carried_m = zip(*(fix_at(table[slot], now_s, model.bound_m_per_s) for slot in others), strict=True)
+        variances = beacons.plain_m2[slots] + table[slots, TIED] + np.r_[CLEAR_LINKS * patch_m2, np.square(carried_m)]
+        tie_points, own_fix = beacons.clouds[slots, TIE_POINT], receiver.track(now_s).position
+        return raim.left_by_mesh_m2(tie_points, variances + (0.5 * tilted_m) ** 2, np.r_[own_fix, fixes])
 
     def implied_m(self, fellows: Fellows) -> float:
         """See `raim.implied_m`. If there is a fourth receiver, the others' doubts are about other shapes."""
