@@ -57,6 +57,7 @@ def plan(
     *,
     stakes: int,
     gps: int,
+    gateways: int = 0,
     elevation: Location | None = None,
     velocity: Location | Sequence[Location] = (),
     velocity_unit: Literal["m/yr", "m/day"] | None = None,
@@ -71,7 +72,7 @@ def plan(
         raise UserError(f"velocity_unit must be 'm/yr' or 'm/day', not {velocity_unit!r}")
     glacier = read_outline(Path(outline), crs, [ice] if isinstance(ice, str) else ice)
     heights, days = Path(elevation) if elevation else None, _VELOCITY_DAYS[velocity_unit]
-    return plan_survey(glacier, stakes, gps, seed, heights, _paths(velocity), days, range_m, max_slope_deg)
+    return plan_survey(glacier, stakes, gps, seed, heights, _paths(velocity), days, range_m, max_slope_deg, gateways)
 
 
 def simulate(scenario: Scenario | Location, out: Location, *, workers: int | None = None, resume: bool = False) -> Path:

@@ -17,6 +17,7 @@ _OUTPUTS = ("scenario.toml", "stakes.csv", "plan.png", "outline.gpkg", "elevatio
 @click.argument("outline", type=click.Path(exists=True, path_type=Path))
 @click.option("--stakes", required=True, type=int, help="How many stakes, those with GPS included.")
 @click.option("--gps", required=True, type=int, help="How many of them carry GPS.")
+@click.option("--gateways", type=int, default=0, help="How many of them have an uplink to the office.")
 @click.option("--out", required=True, type=click.Path(file_okay=False, path_type=Path), help="Folder for the plan.")
 @click.option("--elevation", type=_FILE, help="A GeoTIFF, a NetCDF FILE[:VARIABLE], or a CSV table of x, y and z.")
 @click.option(

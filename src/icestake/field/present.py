@@ -1,4 +1,4 @@
-"""Whether a record still keeps up with the present, which hosts take from the wall clock."""
+"""Whether a record still keeps up with the present, which hosts and a real survey's office take from the wall clock."""
 
 from pathlib import Path
 
@@ -37,6 +37,9 @@ def _grace_s(run: Run) -> float:
 def _clock_s(run: Run, folder: Path, now_s: float, reached_s: float, grace_s: float) -> float | None:
     """The time by the hosts' clock, if that is over `grace_s` past `reached_s`."""
     about = read_run(folder)
+    if about.get("is_real") and run.scenario.start:
+        since_s = now_s - run.scenario.start.timestamp()
+        return since_s if since_s - reached_s > grace_s else None
     if not about.get("start_at") or run.complete:
         return None
     clock_s: float = min((now_s - about["start_at"]) * about["speedup"], run.scenario.duration_s)

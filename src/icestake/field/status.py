@@ -13,8 +13,10 @@ from icestake.errors import UserError
 from icestake.field.present import behind_s, is_abandoned
 from icestake.field.zones.inspections import read_inspections
 from icestake.field.zones.vouched import SILENT_ROUNDS, is_silent
+from icestake.office.news import News
 from icestake.record.alarms import standing_alarms
 from icestake.record.estimates import Estimates
+from icestake.record.office_parts import is_office
 from icestake.record.promises.budget import WINDOW_S
 from icestake.record.run import Run, open_run
 from icestake.record.torn import refuse_torn
@@ -41,23 +43,28 @@ def read_status(runs: Sequence[Path]) -> Data:
         raise UserError(f"{runs[0]} holds no whole round yet; try again after its first")
     t_s, lag_s = run.rounds * run.round_s, behind_s(run, runs[0], now_s)
     rows = np.flatnonzero(_counted(run, t_s))
-    first_round, mean_usable, newest = _recent(run)
+    news = News(runs, run) if is_office(runs[0]) else None
+    first_round, mean_usable, newest = _recent(run, math.inf if news else 2 * run.round_s)
     usable, silent = np.zeros(len(run.ids), bool), np.ones(len(run.ids), bool)
     silent[run.scenario.stakes.planted_s > t_s - SILENT_ROUNDS * run.round_s] = False
     usable[newest.stake], silent[newest.stake] = newest.usable, is_silent(newest, run.round_s)
+    if news:
+        silent = news.overdue(t_s)
+        usable &= ~silent
     published_s, age_s, reach_m = np.full((3, len(run.ids)), np.nan)
     published_s[newest.stake], age_s[newest.stake], reach_m[newest.stake] = newest.t_s, newest.age_s, newest.reach_m
     sent_bytes, fill = _last_hour_bytes(run, t_s), _fills(run)
     is_unable = np.isinf(fill)
     fill[is_unable] = np.nan
     columns = {"usable": usable, "silent": silent, "published_s": published_s, "age_s": age_s, "reach_m": reach_m}
-    columns |= {"bytes_last_hour": sent_bytes, "uncollected": fill}
+    columns |= {"bytes_last_hour": sent_bytes * np.nan if news else sent_bytes, "uncollected": fill}
     cells = zip(*(map(_finite, column[rows].tolist()) for column in columns.values()), strict=True)
     names, budget = np.array(run.ids, object), run.scenario.hardware.radio.budget_bytes_per_hour
     return {
         "t_s": t_s,
         "round": run.rounds,
         "rounds": run.scenario.rounds,
+        "office": news is not None,
         "stopped": bool(lag_s) or (abandoned and not run.complete),
         "behind_s": lag_s,
         "skipped_rounds": int(run.machines.totals.get("skipped_rounds", 0)),
@@ -72,7 +79,9 @@ def read_status(runs: Sequence[Path]) -> Data:
             for each in read_inspections(runs)
             if t_s < each.until_s
         ],
-        "budget": {
+        "budget": None
+        if news
+        else {
             "bytes_per_hour": budget,
             "mean_share": _mean(sent_bytes[rows] / budget),
             "most_share": float(sent_bytes.max() / budget),
@@ -104,12 +113,12 @@ def _counted(run: Run, t_s: float) -> np.ndarray:
     return (run.scenario.stakes.planted_s <= t_s) & (run.recorded_from_s <= t_s)
 
 
-def _recent(run: Run) -> tuple[int, float | None, Estimates]:
+def _recent(run: Run, oldest_s: float) -> tuple[int, float | None, Estimates]:
     """The first of the latest rounds, the usable share of their stake-rounds, and the estimates at their end."""
     count = min(max(MOST_STAKE_ROUNDS // len(run.ids), _LEAST_ROUNDS), _MOST_ROUNDS, run.rounds)
     ends_s = np.arange(run.rounds - count + 1, run.rounds + 1) * run.round_s
     usable = counted = 0
-    for t_s, newest in zip(ends_s, run.record.snapshots(ends_s, ends_s[0] - 2 * run.round_s), strict=True):
+    for t_s, newest in zip(ends_s, run.record.snapshots(ends_s, ends_s[0] - oldest_s), strict=True):
         run.refuse_strangers()
         is_counted = _counted(run, t_s)
         usable, counted = usable + int(newest.usable[is_counted[newest.stake]].sum()), counted + int(is_counted.sum())
@@ -143,10 +152,12 @@ def _mean(values: np.ndarray) -> float | None:
 def describe(status: Data) -> str:
     """The status, worded for a terminal."""
     stage = "the run is over" if status["round"] == status["rounds"] else f"of {status['rounds']:,}"
+    stage = "the office's newest news" if status["office"] else stage
     lines = [f"{len(status['stakes']):,} stakes at {status['t_s']:,.0f} s, round {status['round']:,} ({stage})"]
     if status["stopped"]:
         when = f"{status['behind_s']:,.0f} s ago" if status["behind_s"] else "before its end"
-        lines.append(f"STOPPED {when}: no host has published since. All below is as of then.")
+        cause = "no news has been imported" if status["office"] else "no host has published"
+        lines.append(f"STOPPED {when}: {cause} since. All below is as of then.")
     if skipped := status["skipped_rounds"]:
         lines.append(f"Hosts that were frozen or overloaded have skipped {skipped:,} rounds in all.")
     if missing := status["missing_hosts"]:
@@ -168,9 +179,15 @@ def _rows(status: Data) -> Iterator[tuple[str, str]]:
         "open share",
         f"{share['now']:.1%} usable {when}; {share['mean']:.1%} since round {share['from_round']:,}",
     )
-    yield "", "by the stakes' own regions; `icestake check` holds those against the truth"
+    if status["office"]:
+        ages_s = [status["t_s"] - each["published_s"] for each in stakes if each["published_s"] is not None] or [0]
+        yield "reports", f"half are under {np.median(ages_s):,.0f} s old, and the oldest is {max(ages_s):,.0f} s"
+    else:
+        yield "", "by the stakes' own regions; `icestake check` holds those against the truth"
+    why = "whose report is overdue, or whose gateway is quiet"
+    why = why if status["office"] else f"with no evidence for {SILENT_ROUNDS} rounds"
     silent = sorted((each for each in stakes if each["silent"]), key=lambda each: -(each["age_s"] or math.inf))
-    yield "silent", f"{len(silent):,} with no evidence for {SILENT_ROUNDS} rounds" if silent else "none"
+    yield "silent", f"{len(silent):,} {why}" if silent else "none"
     yield from _some([f"{each['id']!r}: {_silence(each, status)}" for each in silent])
     kinds = Counter(kind for kind, _ in {(each["kind"], each["about"]) for each in status["alarms"]})
     yield "alarms", ", ".join(f"{kind}: {count:,}" for kind, count in sorted(kinds.items())) or "none"
@@ -183,9 +200,10 @@ def _rows(status: Data) -> Iterator[tuple[str, str]]:
     if inspections := status["inspections"]:
         yield "inspections", f"{len(inspections):,} in force"
         yield from _some([f"{each['id']} until {each['until_s']:,.0f} s: {each['note']!r}" for each in inspections])
-    busiest = max(stakes, key=lambda each: each["bytes_last_hour"])["id"]
-    used = f"{budget['mean_share']:.0%} of {budget['bytes_per_hour']:,} bytes in the last hour"
-    yield "budget", f"{used}; at most {budget['most_share']:.0%}, by {busiest!r}"
+    if budget:
+        busiest = max(stakes, key=lambda each: each["bytes_last_hour"])["id"]
+        used = f"{budget['mean_share']:.0%} of {budget['bytes_per_hour']:,} bytes in the last hour"
+        yield "budget", f"{used}; at most {budget['most_share']:.0%}, by {busiest!r}"
     if len(status["unable"]) < len(stakes):
         yield from _collection(status["collection"], stakes)
 

@@ -30,12 +30,14 @@ from icestake.field.zones.broken_links import cut_since_s, less_carried_off, tor
 from icestake.field.zones.inspections import in_force, read_inspections, ridden_on
 from icestake.field.zones.stretched import stretched_ground
 from icestake.field.zones.trail import Stops, Trail
-from icestake.field.zones.unanswered import LinkAlarms, opened_links
+from icestake.field.zones.unanswered import LinkAlarms, opened_links, unread_links
 from icestake.field.zones.vanished import GRACE_ROUNDS, find_vanished, reported_lost, vanished_hazards, vanished_since_s
-from icestake.field.zones.vouched import find_zones, is_silent
+from icestake.field.zones.vouched import SILENT_ROUNDS, find_zones, is_silent
 from icestake.field.zones.waypoints import unheard_places
+from icestake.office.news import News, overdue_s
 from icestake.record.alarms import Standing, standing_alarms
 from icestake.record.estimates import Estimates
+from icestake.record.office_parts import is_office
 from icestake.record.run import open_run
 from icestake.record.torn import refuse_torn
 from icestake.record.uncollected import LogFills
@@ -79,6 +81,8 @@ class Survey:
         if self.record.last_t_s is None:
             raise UserError(f"{runs[0]} holds no estimates yet; try again after its first round")
         self.latest_s = max(math.ceil(self.record.last_t_s / self.round_s), 1) * self.round_s
+        self.news = News(runs, run) if is_office(runs[0]) else None
+        self.beat_s = overdue_s(self.round_s) / SILENT_ROUNDS if self.news else self.round_s  # silence counts in these
         self.behind_s = behind_s(run, runs[0], now_s)
         self.present_s = present_s(run, runs[0], now_s, self.latest_s)
 
@@ -230,6 +234,8 @@ class Moment:
     def vanished(self) -> np.ndarray:
         survey = self.survey
         reported = reported_lost(self.stakes, self._alarms, survey.round_s, survey.range_m)
+        if survey.news:
+            return reported | survey.news.overdue(min(self.t_s, survey.present_s))[self.stakes.stake]
         links, is_full = survey.links, survey.log_fills.at(self.t_s) >= FIRST_NOTICED
         return reported | find_vanished(self.stakes, self.before, links, self.t_s, survey.round_s, survey.log, is_full)
 
@@ -242,7 +248,7 @@ class Moment:
         """Each stake's place in `STATES`."""
         stakes = self.stakes
         longest_m = longest_axis_m(stakes)
-        silent = is_silent(stakes, self.survey.round_s)
+        silent = is_silent(stakes, self.survey.beat_s)
         lost = ~(stakes.reach_m < math.inf) | (longest_m >= 1000)
         ambiguous = stakes.reach_m > 4 * longest_m
         cases = {"vanished": self.vanished, "usable": stakes.usable & ~silent}
@@ -311,7 +317,7 @@ class Moment:
         visited = {name for name, bar in self._vanished_bars.items() if lifts.of(bar)}
         barred = np.isin(stakes.stake, self._unheard) | np.array([name in visited for name in stakes.ids], bool)
         unpublished = len(np.setdiff1d(self.unpublished, self._unheard))
-        zones = find_zones(stakes, survey.links, t_s, survey.round_s, survey.sheet, unpublished, self.vanished, barred)
+        zones = find_zones(stakes, survey.links, t_s, survey.beat_s, survey.sheet, unpublished, self.vanished, barred)
         listed = shapely.union_all([each.hazard for each in crevasses])
         torn = shapely.union_all(list(map(lifts.left_of, self._torn)))
         doubted = shapely.union_all([torn, *map(lifts.left_of, self._doubts(listed, inspected))])
@@ -362,7 +368,7 @@ class Moment:
     @property
     def _torn(self) -> list[Bar]:
         survey, links = self.survey, self.survey.ranging.links
-        cut_s = cut_since_s(links, self._unanswered, self.stakes, is_silent(self.stakes, survey.round_s))
+        cut_s = cut_since_s(links, self._unanswered, self.stakes, is_silent(self.stakes, survey.beat_s))
         torn = torn_links(survey.ranging, self.t_s, self._places_of_banks(cut_s), survey.range_m, cut_s)
         return link_bars(torn, links, self._trail, shapely.Polygon()) if len(torn.link) else []
 
@@ -380,6 +386,10 @@ class Moment:
             for count in np.unique(earlier):
                 held = reduce(shapely.difference, (each.area for each in inspected[:count]), listed)
                 bars += link_bars(suspects.take(earlier == count), links, self._trail, held)
+        if survey.news:
+            bars += link_bars(
+                *unread_links(self._unanswered, links, self.stakes.names, t_s), self._trail, shapely.Polygon()
+            )
         if len(self._unheard):
             places = unheard_places(self._unheard, survey.waypoints, survey.planted_s, self._trail)
             bars += [Bar(area, survey.planted_s[stake]) for stake, area in places.items()]

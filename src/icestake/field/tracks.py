@@ -31,7 +31,7 @@ def read_tracks(survey: Survey, end_s: float) -> Tracks:
     t_s, reach_m = np.full((2, len(times_s), count), np.nan)
     xy = np.full((len(times_s), count, 2), np.nan)
     for at, stakes in enumerate(survey.record.snapshots(times_s)):
-        stakes = stakes.take(~is_silent(stakes, survey.round_s) & (stakes.t_s > (times_s[at - 1] if at else -1)))
+        stakes = stakes.take(~is_silent(stakes, survey.beat_s) & (stakes.t_s > (times_s[at - 1] if at else -1)))
         xy[at] = places_of(stakes, survey.range_m)[:count]
         reach_m[at, stakes.stake] = stakes.reach_m
         t_s[at] = np.where(np.isfinite(xy[at, :, 0]), times_s[at], np.nan)

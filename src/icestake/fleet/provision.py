@@ -50,7 +50,7 @@ def provision(scenario: Scenario, out: Path, start: datetime | None = None, devi
     given = dict(devices or {})
 
     def devices_of(row: int) -> Devices:
-        has = {"gps": scenario.stakes.gps[row]}
+        has = {"gps": scenario.stakes.gps[row], "uplink": scenario.stakes.is_gateway(row)}
         return {key: value for key, value in given.items() if has.get(key, True)}
 
     with new_fleet(scenario, out, start) as fleet:

@@ -75,6 +75,7 @@ def _write(scenario: Scenario, out: Path, speedup: float, radios: list[RadioPort
 
     def devices_of(row: int) -> Devices:
         ports = {key: key for key in (*_sensors(scenario, row), "data")}
+        ports |= {"uplink": "uplink"} if row < len(scenario.stakes) and scenario.stakes.is_gateway(row) else {}
         return {"radio": f"udp://{LOOPBACK}:{radios[row].number}", **ports, "speedup": speedup}
 
     if scenario.crs and not (out.is_dir() and any(out.iterdir())):  # or it is about to be refused

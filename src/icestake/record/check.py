@@ -7,9 +7,11 @@ from pathlib import Path
 import numpy as np
 from tqdm import tqdm
 
+from icestake.errors import UserError
 from icestake.record.attendance import Attendance, check_attendance
 from icestake.record.central import central_bound
 from icestake.record.clear_ground import ClearGround
+from icestake.record.office_parts import is_office
 from icestake.record.promises.budget import Sent, check_budget
 from icestake.record.promises.durable import check_durable
 from icestake.record.promises.honest import Honest
@@ -39,6 +41,10 @@ def check_runs(
     A long record is read by up to `workers` forked processes.
     """
     folders = [Path(runs)] if isinstance(runs, Path | str) else [Path(folder) for folder in runs]
+    if is_office(folders[0]):
+        raise UserError(
+            f"{folders[0]} is an office's folder, which has no truth to check against; try `icestake status`"
+        )
     run = open_run(folders, None if faults is None else Path(faults))
     settled, workers = settled_round(run), min(workers, MOST_WORKERS, len(span_rounds(run)))
     honest, widening, recovery, ground = Honest(run), WideningVerdict(run), Recovery(run), ClearGround(run)

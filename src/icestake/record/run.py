@@ -14,6 +14,7 @@ from icestake.errors import UserError
 from icestake.record.folders import refuse_other_runs
 from icestake.record.journal import refuse_damaged_journals
 from icestake.record.machines import UNKNOWN, Machines, read_machines
+from icestake.record.office_parts import is_office, refuse_lost_parts
 from icestake.record.parts import missing_parts, written_by_all_s
 from icestake.record.reader import Record
 from icestake.record.tables import SCHEMAS
@@ -195,4 +196,9 @@ def open_run(runs: Sequence[Path], faults: Path | None = None, tables: Container
     # What the machines and writers say is read first, so that the record is at least as new.
     machines = read_machines(runs, scenario.stakes, end_s)
     written_s = written_by_all_s(runs) if read_run(runs[0]).get("engine") == "sim" else math.inf
-    return Run(scenario, Record(runs, scenario.stakes.ids, scenario.sheet), machines, incidents, written_s, missing)
+    record = Record(runs, scenario.stakes.ids, scenario.sheet)
+    if is_office(runs[0]):  # which lasts for as long as news comes
+        for office in runs:
+            refuse_lost_parts(office)
+        scenario = replace(scenario, duration_s=math.ceil((record.last_t_s or 0) / scenario.round_s) * scenario.round_s)
+    return Run(scenario, record, machines, incidents, written_s, missing)

@@ -233,10 +233,15 @@ class Output(NamedTuple):
     fill: float | None = None  # uncollected history as a share of its limit, if that has changed; inf if no room
     lone: Sequence[Reading] = ()  # acknowledged readings whose other end has just been found out of reach
     answers: int = 0  # how many exchanges the radio may answer until the next wake, where answers have a cost
+    parcels: Sequence[bytes] = ()  # that have reached this gateway, for the office
 
 
 class StakeLike(Protocol):
     """A stake as an engine sees it. A restart is a new object on whatever disk is left."""
+
+    @property
+    def now_s(self) -> float:
+        """The survey's time at the last wake, which may not be that of the stake's clock."""
 
     def read_gauges(self, gauges: Gauges) -> None:
         """Comes just before `listen`, if the altimeter is live or answers to ranging have a cost."""
@@ -262,6 +267,9 @@ class StakeLike(Protocol):
 
     def uncollected(self) -> tuple[list[Reading], bytes]:
         """The readings that a crew has yet to take, and a mark that stands for them. May raise `DiskError`."""
+
+    def take_receipts(self, codes: Sequence[bytes]) -> None:
+        """Takes the office's receipts for parcels that it has synced, at a gateway, between wakes."""
 
     def collected(self, mark: bytes) -> bool:
         """Takes word that the readings of this life's `mark` are safe elsewhere. True once that is synced."""

@@ -17,6 +17,7 @@ from icestake.stake.radio.budget import Budget
 from icestake.stake.radio.duplicates import Duplicates
 from icestake.stake.radio.neighbours import Neighbours
 from icestake.stake.schedule.stride import DEAF_ROUNDS, Stride
+from icestake.stake.uplink.reporter import Reporter
 
 
 class Stake:
@@ -37,8 +38,14 @@ class Stake:
         self._budget = Budget(self._answers.radio, config.round_s, self._clock.budget_s, self.address)
         self._duplicates = Duplicates(config.sheet.radio)
         self._stride, self._wakes = Stride(config.round_s), 0
+        is_restart = self._clock.now_s >= FIRST_BOOT_ROUNDS * config.round_s
+        self._reporter = Reporter(config, model, self._budget, is_restart)
         self._lasting = config, model, disk, self._clock, self._budget, self.alarms
         self.life = Incarnation(*self._lasting)
+
+    @property
+    def now_s(self) -> float:
+        return self._clock.now_s
 
     @property
     def neighbours(self) -> Neighbours:
@@ -62,6 +69,7 @@ class Stake:
         self, now_s: float, frames: Sequence[Frame], fixes: Sequence[Fix], timer_s: float | None = None
     ) -> list[int]:
         clock, frames = self._clock, self._duplicates.sift(frames, now_s if timer_s is None else timer_s)
+        frames = self._reporter.sift(frames)
         heard, dated = clock.wake(now_s, timer_s, frames, fixes)
         old_s, self._wakes = clock.now_s, self._wakes + 1
         self._stride.note(self._wakes, old_s)
@@ -70,6 +78,7 @@ class Stake:
             self._begin_again(move, "its ranges have jumped as if it was moved, so it seeks its place anew")
         is_awake = self.life.hear(heard, bool(fixes))
         self._answers.pay(self._budget)
+        self._reporter.listen(clock.now_s)
         if not is_awake:
             return []
         if clock.settle():  # once: three claims can each beat the next
@@ -88,6 +97,7 @@ class Stake:
 
     def speak(self, ranges_m: Sequence[float | None]) -> Output:
         output, allowed = self.life.speak(ranges_m), self._answers.allowed
+        output = self._reporter.speak(self._clock.now_s, output, self.life.ledger)
         return output._replace(answers=allowed) if allowed else output
 
     def submit(self, now_s: float, key: str, peer: int, range_m: float) -> bool:
@@ -101,6 +111,9 @@ class Stake:
 
     def collected(self, mark: bytes) -> bool:
         return self.life.ledger.collected(mark)
+
+    def take_receipts(self, codes: Sequence[bytes]) -> None:
+        self._reporter.take_receipts(codes)
 
     def restore(self, readings: Sequence[Reading]) -> bool:
         """Takes acknowledged readings from a backup, between wakes. True once they are synced."""

@@ -20,6 +20,7 @@ from icestake.storage import wal
 FORMAT_VERSION = 2
 SUFFIX = ".sqlite"
 DAMAGED, REPLACED = ".damaged", ".replaced"  # end the names of files that were set aside
+SURVEY_SLOT = "survey"  # on a real stake's disk: its start, CRS and any name, as JSON
 _SLOT_CRC = "#crc"  # ends the name of the slot that holds another's checksum
 _SALVAGED = ".salvaged"  # the file that is about to replace a damaged one
 _WHOLE = ".whole"  # the file as its damaged log would leave it, while that is read
@@ -146,11 +147,8 @@ class SqliteDisk:
         return self._cell("stake", "memo", "blob") or b""
 
     def slot(self, name: str) -> bytes:
-        """One that fails its checksum is empty. Earlier releases wrote none."""
         with self._open() as cursor:
-            query = "SELECT max(state) FROM slots WHERE name = ? AND typeof(state) = 'blob'"
-            state, crc = (cursor.execute(query, (each,)).fetchone()[0] or b"" for each in (name, name + _SLOT_CRC))
-            return state if crc in (b"", _slot_crc(state)) else b""
+            return _slot(cursor, name)
 
     def evidence_s(self) -> float | None:
         return self._cell("stake", "evidence_s", "real")
@@ -261,6 +259,20 @@ class SqliteDisk:
 def read_disk(path: Path) -> list[Reading]:
     """Every reading in a stake's file, once, whether the stake is running, paused, killed or finished."""
     return each_once(read_entries(path), owner_of(path))
+
+
+def read_slot(path: Path, name: str) -> bytes:
+    """Empty if the file has none that can be read, as in format 1."""
+    with suppress(sqlite3.Error), closing(_connect_to_read(path)) as connection:
+        return _slot(connection.cursor(), name)
+    return b""
+
+
+def _slot(cursor: sqlite3.Cursor, name: str) -> bytes:
+    """One that fails its checksum is empty. Earlier releases wrote none."""
+    query = "SELECT max(state) FROM slots WHERE name = ? AND typeof(state) = 'blob'"
+    state, crc = (cursor.execute(query, (each,)).fetchone()[0] or b"" for each in (name, name + _SLOT_CRC))
+    return state if crc in (b"", _slot_crc(state)) else b""
 
 
 def read_entries(path: Path) -> list[Entry]:

@@ -33,9 +33,8 @@ def stake_configs(scenario: Scenario, rows: np.ndarray, without: frozenset[str] 
         scenario.readings is not None,
         scenario.designation,
     )
-    gateway = scenario.stakes.gateway
     return [
-        StakeConfig(scenario.stakes.ids[row], altitude_m, *common, gateway is not None and bool(gateway[row]))
+        StakeConfig(scenario.stakes.ids[row], altitude_m, *common, scenario.stakes.is_gateway(row))
         for row, altitude_m in zip(rows, altitudes_m(scenario, rows).tolist(), strict=True)
     ]
 

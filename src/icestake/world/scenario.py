@@ -16,6 +16,7 @@ import tomli_w
 
 from icestake.errors import UserError
 from icestake.stake.ports import DAY_S, DataSheet, address
+from icestake.stake.uplink.frames import refuse_small_frames
 from icestake.world import slips
 from icestake.world.document import read_bytes, read_document
 from icestake.world.faults import Selected, select_all
@@ -181,6 +182,8 @@ def _load(name: str, path: Path, seed: int | None, as_run: bool) -> Scenario:
     )
     _check_speeds(scenario, path)
     _check_crowding(scenario, path)
+    if stakes.gateway is not None and not as_run:
+        refuse_small_frames(scenario.sheet.radio, path)
     _check_handhelds(scenario, path)
     return scenario
 

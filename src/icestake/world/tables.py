@@ -58,6 +58,9 @@ class Stakes:
     def group_names(self) -> list[str]:
         return sorted({name for names in self.groups for name in names})
 
+    def is_gateway(self, row: int) -> bool:
+        return self.gateway is not None and bool(self.gateway[row])
+
     def in_group(self, name: str) -> np.ndarray:
         return np.array([name in names for names in self.groups], dtype=bool)
 

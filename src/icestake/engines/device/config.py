@@ -16,6 +16,7 @@ from pydantic import Field, field_validator, model_validator
 from icestake.engines.secret import SIGNATURE_BYTES
 from icestake.errors import UserError
 from icestake.stake.ports import StakeConfig
+from icestake.stake.uplink.frames import refuse_small_frames
 from icestake.storage.sqlite import disk_path
 from icestake.world.document import Table, read_document
 from icestake.world.map_scale import survey_scale
@@ -53,6 +54,7 @@ class Devices(Table):
     altimeter_baud: int = Field(default=9600, gt=0, le=10_000_000)
     data: str = Field(default=DATA, min_length=1)
     secret: str | None = Field(default=None, min_length=1)
+    uplink: str | None = Field(default=None, min_length=1)
     releases: str = Field(default="/opt/icestake/releases", min_length=1)
     speedup: float = Field(default=1.0, ge=1, le=1000)  # only for emulated devices
 
@@ -171,11 +173,14 @@ def config_of(file: StakeFile, path: Path) -> Config:
         overhead_bytes = sheet.radio.frame_overhead_bytes + SIGNATURE_BYTES
         sheet = dataclasses.replace(sheet, radio=dataclasses.replace(sheet.radio, frame_overhead_bytes=overhead_bytes))
     names = file.devices.model_dump(
-        include={"radio", "gps", "altimeter", "data", "secret", "releases"}, exclude_none=True
+        include={"radio", "gps", "altimeter", "data", "secret", "uplink", "releases"}, exclude_none=True
     )
     whole = {key: str(path.parent.absolute() / name) for key, name in names.items() if not name.startswith(UDP)}
     designation = designation_of(file.survey, file.start, file.crs)
     told = StakeConfig(file.id, file.altitude_m, (x0, y0, x1, y1), file.round_s, sheet, survey=designation)
+    if file.devices.uplink:
+        refuse_small_frames(sheet.radio, path)
+        told = dataclasses.replace(told, is_gateway=True)
     return Config(told, file.crs, file.start, file.devices.model_copy(update=whole), file.survey, file.office_key)
 
 
@@ -213,6 +218,7 @@ def config_text(
         raise UserError(f"{scenario.name} has no stake {stake_id!r}; its first is {scenario.stakes.ids[0]!r}")
     usual = {"radio": "/dev/ttyUSB0", **({"gps": "/dev/ttyACM0"} if scenario.stakes.gps[row] else {}), "data": DATA}
     usual |= {"altimeter": "/dev/ttyUSB1"} if scenario.sheet.terrain.altimeter == "live" else {}
+    usual |= {"uplink": f"{devices.get('data', DATA)}/uplink"} if scenario.stakes.is_gateway(row) else {}
     altitude_m = float(scenario.ice.altitudes(scenario.stakes.planted_s[row], np.array([row]))[0])
     own = {"id": stake_id, "altitude_m": altitude_m, "devices": {**usual, **devices}}
     return tomli_w.dumps(own | (shared or shared_settings(scenario)))

@@ -13,9 +13,7 @@ from icestake.engines.device.config import Config
 from icestake.errors import LaterError, UserError
 from icestake.files import identity, make_folder
 from icestake.stake.ledger.disk import Changes, DiskError
-from icestake.storage.sqlite import SqliteDisk
-
-_SLOT = "survey"
+from icestake.storage.sqlite import SURVEY_SLOT, SqliteDisk
 
 
 @contextmanager
@@ -71,7 +69,7 @@ class _SurveyDisk(SqliteDisk):
         self._hold_lock()
         if not self._is_marked and self.is_unmarked():
             mark = json.dumps([self._start, self._crs, *self._name]).encode()
-            changes = changes._replace(slots=[*changes.slots, (_SLOT, mark)])
+            changes = changes._replace(slots=[*changes.slots, (SURVEY_SLOT, mark)])
         super().commit(changes)
         self._is_marked = True
 
@@ -87,7 +85,7 @@ class _SurveyDisk(SqliteDisk):
     def is_unmarked(self) -> bool:
         """Raises `UserError` if it is another survey's. One of a survey without a name may be given one."""
         try:
-            start, crs, *name = json.loads(self.slot(_SLOT))
+            start, crs, *name = json.loads(self.slot(SURVEY_SLOT))
             is_same_crs = crs == self._crs or pyproj.CRS(crs) == pyproj.CRS(self._crs)
             if start == self._start and is_same_crs and name in ([], self._name):
                 return name != self._name

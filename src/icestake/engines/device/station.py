@@ -19,6 +19,7 @@ from icestake.engines.device.clock import Clock
 from icestake.engines.device.config import Config, load_config
 from icestake.engines.device.disk import own_disk
 from icestake.engines.device.gps import Receiver
+from icestake.engines.device.outlets import Outlets
 from icestake.engines.device.port import RETRY_S, Port
 from icestake.engines.device.radio import Radio
 from icestake.engines.device.start import Start
@@ -26,6 +27,7 @@ from icestake.engines.device.status import Status
 from icestake.engines.device.updates import Updates
 from icestake.engines.device.upkeep import put_back
 from icestake.engines.secret import Signer, read_secret
+from icestake.office.spool import RECEIPTS_FOLDER
 from icestake.stake.clock import logbook
 from icestake.stake.clock.slew import QUEUE_S
 from icestake.stake.ledger.disk import DiskError
@@ -45,7 +47,8 @@ def run(path: Path, speedup: float | None = None, publish: Publish | None = None
     """Never returns. `publish` gets the status after each wake, with the readings acknowledged in it."""
     config = load_config(path)
     clock = Clock(config.start, speedup or config.devices.speedup)
-    updates = Updates(partial(load_config, path), clock)
+    inboxes = [Path(config.devices.uplink) / RECEIPTS_FOLDER] if config.devices.uplink else []
+    updates = Updates(partial(load_config, path), clock, inboxes)
     while True:
         _run_until_changed(updates, clock, publish)
 
@@ -72,6 +75,7 @@ def _run_until_changed(updates: Updates, clock: Clock, publish: Publish | None) 
         signer = Signer(secret, disk.path.with_suffix(".heard"))
         station = Station(config, clock, Radio(radio_port, config.told, clock, signer), receiver, listener, altimeter)
         station.upkeep = partial(put_back, stack, config, disk)
+        station.outlets = Outlets(config)
         _tell_systemd(b"READY=1")
         station.await_start(logbook.has_entry(disk))
 
@@ -101,6 +105,7 @@ class Station:
         self._config, self._clock, self._radio, self._receiver = config, clock, radio, receiver
         self._listener, self._altimeter = listener, altimeter
         self.upkeep: Callable[[], socket.socket | None] = lambda: None  # before each wake; may give a new listener
+        self.outlets: Outlets | None = None
         self._status = Status(config, clock, radio, receiver, altimeter)
         self._stake: StakeLike | None = None
         self._updates: tuple[Updates, Callable[[int], bool]] | None = None
@@ -175,6 +180,10 @@ class Station:
                 radio.send(payload)
         radio.allow(output.answers)
         self._status.take(timer_s, output)
+        if self.outlets:
+            dated = [each._replace(t_s=each.t_s + stake.now_s - now_s) for each in fixes]
+            self.outlets.take(stake.now_s, output, dated)
+            stake.take_receipts(self.outlets.receipts())
         return [each._asdict() | {"a": f"{each.a:012x}", "b": f"{each.b:012x}"} for each in output.acks]
 
     def _poll(self, most_s: float, takes_requests: bool) -> None:

@@ -11,6 +11,7 @@ from typing import NamedTuple, TypeVar
 
 import numpy as np
 
+from icestake.engines.backhaul import Backhaul
 from icestake.engines.handhelds import Handhelds
 from icestake.engines.sim import pickling
 from icestake.engines.sim.checkpoints import LOG_FOLDER, digest_of, state_path
@@ -140,6 +141,7 @@ class Share:
             for row in np.intersect1d(selected.stakes, rows).tolist():
                 self._record.fault(fault, scenario.stakes.ids[row])
         self._handhelds = Handhelds(scenario, job.owners, number, self._emulator, HandheldLog(job.out, self._name))
+        self._backhaul = Backhaul(scenario, job.out, job.ids)
         self._visits = deque(scenario.visits)
         self._sent = Transmissions.from_bytes([])
         self._steps, self._stake_rounds, self._stake_cpu_s = 0, 0, 0.0
@@ -175,6 +177,9 @@ class Share:
             self._flush_round += max(self._flush_rounds, int(_FLUSH_SHARE * self._flush_round))
             self._record.reach(step_start_s(step, self._job.scenario.round_s))
         self._collect(step)
+        for gateway, codes in self._backhaul.receipts(step_start_s(step, self._job.scenario.round_s)).items():
+            if stake := self._devices[self._job.scenario.stakes.index[gateway]].stake:
+                stake.take_receipts(codes)
         heard = Transmissions.join([self._sent, Transmissions.from_bytes(mail)])
         emulator.hear(heard)
         wakes = emulator.wake(step)
@@ -208,6 +213,7 @@ class Share:
         self._collect(self._steps)
         for device in self._devices.values():
             device.catch_up(last_s)
+        self._backhaul.flush()
         self._record.close()
         self._handhelds.close()
         dump_disks(self._job.out, self._name, [device.disk for device in self._devices.values()])
@@ -251,6 +257,9 @@ class Share:
                 self._record.acknowledged(t_s, stake_id, ack, ids)
             if output.used or output.fill is not None:
                 self._record.kept(t_s, stake_id, output.used, output.fill, ids)
+            if output.parcels:
+                gateway = self._devices[self._job.scenario.stakes.index[stake_id]]
+                self._backhaul.take(gateway.config, t_s, output.parcels)
             if output.notes:
                 lines += [f"{t_s:.1f} s, stake {stake_id!r}: {note}\n" for note in output.notes]
         if lines:

@@ -6,7 +6,7 @@ import tempfile
 from collections.abc import Sequence
 from dataclasses import dataclass, replace
 from functools import cached_property
-from itertools import pairwise
+from itertools import compress, pairwise
 from pathlib import Path
 
 import numpy as np
@@ -15,6 +15,7 @@ from scipy.spatial import cKDTree
 
 from icestake.errors import UserError
 from icestake.field.plan import advice, surface
+from icestake.field.plan.gateways import gateway_warnings, place_gateways
 from icestake.field.plan.margins import Margins, Outcome, margins
 from icestake.field.plan.outline import Outline
 from icestake.field.plan.receivers import least_variance
@@ -29,6 +30,7 @@ from icestake.world.slips import LONE_GROUP, is_lone
 from icestake.world.tables import Stakes
 
 MAX_STAKES = 200_000
+MAX_GATEWAYS = 500
 MAX_LINKS = 2_000_000
 MAX_LATTICE_POINTS = 20_000_000
 JITTER = 0.1  # of the spacing: no stake is planted exactly on its mark
@@ -71,6 +73,8 @@ class Plan:
             lines[-1] += f"; the median 95% reach of the unambiguous ones is {medians_m[1]:.2f} m"
         if fastest := np.hypot(stakes.vx_m_per_day, stakes.vy_m_per_day).max():
             lines.append(f"the fastest stake moves {fastest:.3g} m a day")
+        if stakes.gateway is not None:
+            lines.append(f"gateways: {', '.join(compress(stakes.ids, stakes.gateway))}")
         if self.terrain.elevation:
             share = self.steep.area / area_m2
             lines.append(
@@ -103,9 +107,12 @@ def plan_survey(
     velocity_days: float | None = None,
     range_m: float = RadioSheet.range_m,
     max_slope_deg: float = GroundFiles().max_slope_deg,
+    gateways: int = 0,
 ) -> Plan:
     """Lay `count` stakes on a triangular grid. Velocities with no stated unit are in metres per `velocity_days`."""
     _check_size(outline, count, gps, range_m)
+    if not 0 <= gateways <= min(count, MAX_GATEWAYS):
+        raise UserError(f"a plan of {count:,} stakes can have 0 to {min(count, MAX_GATEWAYS):,} gateways")
     rng = np.random.default_rng(seed % 2**64)
     xy = sites.fill(outline.ice, count, rng, JITTER, triangular=True).round(3)
     z, flow, warnings = _ground(outline, xy, elevation, velocity, velocity_days)
@@ -114,6 +121,10 @@ def plan_survey(
     stakes = Stakes(
         numbered_ids(count), xy[:, 0], xy[:, 1], z, has_gps, flow[:, 0], flow[:, 1], np.zeros(count), [()] * count
     )
+    if gateways:
+        chosen = place_gateways(xy, links, gateways)
+        stakes = replace(stakes, gateway=np.isin(np.arange(count), chosen))
+        warnings += gateway_warnings(count, links, chosen)
     if elevation and flow.any():
         stakes = replace(stakes, vz_m_per_day=_climbs_m_per_day(elevation, outline, xy, flow))
     bound = max(TerrainSheet.max_speed_m_per_day, math.ceil(SPEED_MARGIN * np.hypot(*flow.T).max()))

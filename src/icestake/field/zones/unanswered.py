@@ -74,6 +74,18 @@ def raised_s(alarms: Sequence[Standing], links: Histories, names: Sequence[str])
     return since_s
 
 
+def unread_links(
+    alarms: Sequence[Standing], links: Histories, names: Sequence[str], t_s: float
+) -> tuple[Suspects, Histories]:
+    """The links under these alarms that have no readings by then. An alarm reaches an office ahead of them."""
+    place, is_read = {name: row for row, name in enumerate(names)}, links.counts_until(t_s) > 0
+    ends = np.sort(np.array([(place[each.stake], place[each.about]) for each in alarms], int).reshape(-1, 2))
+    is_new = ~np.isin(ends @ (len(names), 1), links.a[is_read] * len(names) + links.b[is_read])
+    since_s, (a, b), none = np.array([each.t_s for each in alarms])[is_new], ends[is_new].T, np.empty(0)
+    empty = Histories(a, b, np.zeros(len(a) + 1, int), none, none, none, none)
+    return Suspects(np.arange(len(a)), since_s, since_s), empty
+
+
 def opened_links(
     unanswered: Sequence[Standing], standing: Sequence[Standing], links: Histories, names: Sequence[str], t_s: float
 ) -> Suspects:

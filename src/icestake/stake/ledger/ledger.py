@@ -127,7 +127,7 @@ class Ledger:
         entries = self._attempt(self._collectable)
         if entries is None:
             raise DiskError("the stake cannot read its disk")
-        return each_once(entries, self._own), b"".join({_mark(entry) for entry in entries})
+        return each_once(entries, self._own), b"".join({mark_of(entry.reading) for entry in entries})
 
     def collected(self, mark: bytes) -> bool:
         """Takes word that the readings of a mark are safe elsewhere. True once that is synced."""
@@ -135,7 +135,7 @@ class Ledger:
 
         def act(exchange: Exchange) -> bool:
             self._commit(exchange)
-            entries = [entry for entry in self._collectable(exchange) if _mark(entry) in marks]
+            entries = [entry for entry in self._collectable(exchange) if mark_of(entry.reading) in marks]
             exchange.book.collect([entry for entry in entries if entry.peer != self._own])
             exchange.shed()
             self._commit(exchange)
@@ -503,5 +503,6 @@ class Ledger:
         self._failing = True
 
 
-def _mark(entry: Entry) -> bytes:
-    return hash_of(entry.reading, _MARK_BYTES).to_bytes(_MARK_BYTES)
+def mark_of(reading: Reading) -> bytes:
+    """Its part of a mark for `Ledger.collected`."""
+    return hash_of(reading, _MARK_BYTES).to_bytes(_MARK_BYTES)

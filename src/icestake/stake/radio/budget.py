@@ -104,6 +104,10 @@ class Budget:
             raise ValueError(f"cannot spend {count} bytes of {self.available}")
         self._level -= count
 
+    def refund(self, count: int) -> None:
+        """Gives back bytes that were spent in this wake, and not sent."""
+        self._level = min(self._level + count, self._most)
+
     def _refill_by(self, now_s: float) -> float:
         """All refill since the clock's zero."""
         return self.bytes_per_s * max(now_s, 0.0) + self._lead(now_s)

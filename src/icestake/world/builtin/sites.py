@@ -4,7 +4,10 @@ from typing import Literal
 
 import numpy as np
 import shapely
+from scipy.cluster.vq import kmeans2
+from scipy.optimize import linear_sum_assignment
 from scipy.spatial import cKDTree
+from scipy.spatial.distance import cdist
 
 GpsPattern = Literal["spread", "random", "bunched", "tracks"]
 
@@ -52,6 +55,13 @@ def spread(points: np.ndarray, count: int, rng: np.random.Generator) -> np.ndarr
     """Indices of `count` points that lie far apart."""
     first = rng.integers(len(points))
     return np.r_[first, farthest(points, max(count - 1, 0), points[[first]])][:count]
+
+
+def central(points: np.ndarray, count: int) -> np.ndarray:
+    """Indices of `count` points, each in the middle of the ground that is nearest to it (Lloyd's algorithm)."""
+    centres = points[spread(points, count, np.random.default_rng(0))]
+    centres = kmeans2(points - points[0], centres - points[0], iter=50, minit="matrix")[0] + points[0]
+    return linear_sum_assignment(cdist(centres, points))[1]
 
 
 def place_gps(points: np.ndarray, count: int, pattern: GpsPattern, rng: np.random.Generator) -> np.ndarray:

@@ -6,6 +6,7 @@ only then lets their frames go. It stops waiting for a stake that is frozen or s
 
 import contextlib
 import logging
+import math
 import socket
 from collections import Counter, deque
 from collections.abc import Callable, Iterable
@@ -14,6 +15,7 @@ from pathlib import Path
 
 import numpy as np
 
+from icestake.engines.backhaul import Backhaul
 from icestake.engines.host import channel, system
 from icestake.engines.host.channel import Channel, Loop
 from icestake.engines.host.disk_full import with_room
@@ -60,6 +62,7 @@ class EmulatorProcess:
         }
         self._events = deque(lifecycle.events(scenario, rows))
         self.crew = Crew(share, self._name, self.warn)
+        self.backhaul = Backhaul(scenario, share.out, share.ids)
         self._visits = deque(scenario.visits)
         self._after_crew: Callable[[], None] | None = None  # the step that waits for a scenario's collection
         self._step_s = 0.0
@@ -123,6 +126,7 @@ class EmulatorProcess:
         if was_away:
             for member in self._members.values():
                 member.go_away()
+        self._serve_gateways(self._step_s)
         wakes = self._air.wake(step, heard, silent_hosts)
         rows, times_s = wakes.rows.tolist(), wakes.t_s.tolist()
         gauges = self._air.world.gauges(wakes.rows, wakes.t_s)
@@ -176,6 +180,7 @@ class EmulatorProcess:
             self._after_crew = self.finish
             return
         self._apply_events(step_start_s(self._share.steps, self._round_s), {})
+        self._serve_gateways(math.inf)
         self.report()
         running = [member for member in self._members.values() if member.pid]
         for member in running:
@@ -235,6 +240,16 @@ class EmulatorProcess:
             self.crew.visit(t_s, members, partial(self._log_visit, t_s))
             is_due = True
         return is_due
+
+    def _serve_gateways(self, t_s: float) -> None:
+        try:
+            receipts = self.backhaul.receipts(t_s)
+        except UserError as error:
+            self.warn(f"the gateways' parcels must wait: {error}")
+            return
+        for gateway, codes in receipts.items():
+            if (member := self._members[self._share.scenario.stakes.index[gateway]]).pid:
+                member.send("take_receipts", codes)
 
     def _log_visit(self, t_s: float, counts: dict[str, int]) -> None:
         level = logging.WARNING if counts.get("failed") else logging.INFO

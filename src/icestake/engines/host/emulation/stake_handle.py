@@ -8,6 +8,7 @@ from contextlib import closing
 from pathlib import Path
 from typing import Any, Protocol
 
+from icestake.engines.backhaul import Backhaul
 from icestake.engines.host import system
 from icestake.engines.host.channel import Channel, Loop
 from icestake.engines.host.forkserver.zygote import Nursery
@@ -38,6 +39,7 @@ class Home(Protocol):
     loop: Loop
     nursery: Nursery
     alarms: AlarmLog
+    backhaul: Backhaul
     counts: Counter[str]
     ended_cpu_s: float
 
@@ -234,6 +236,9 @@ class StakeHandle:
 
     def allows(self, answers: int) -> None:
         self.answers = answers
+
+    def sent_up(self, parcels: list[bytes]) -> None:
+        self._home.backhaul.take(self._config, self.wake_s, parcels)
 
     def alone_with(self, readings: list[Row]) -> None:
         self._home.answer("guard", self.wake_s, readings)

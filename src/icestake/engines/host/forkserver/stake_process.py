@@ -96,6 +96,8 @@ class StakeProcess:
             self._send("kept", list(map(tuple, output.used)), output.fill)
         if output.answers:
             self._send("allows", output.answers)
+        if output.parcels:
+            self._send("sent_up", list(output.parcels))
         if output.lone:
             self._send("alone_with", list(map(tuple, output.lone)))
         self._estimate = (*estimate[:7], tuple(map(tuple, estimate.region)), *estimate[8:])
@@ -126,6 +128,9 @@ class StakeProcess:
 
     def collected(self, visit: int, mark: bytes) -> None:
         self._send("visited", visit, self._stake.collected(mark))
+
+    def take_receipts(self, codes: list[bytes]) -> None:
+        self._stake.take_receipts(codes)
 
     def restore(self, readings: Sequence[Row]) -> None:
         before, is_done = self._uncollected(), self._stake.restore(list(map(Reading._make, readings)))

@@ -1,0 +1,42 @@
+"""The uplinks of an emulated run's gateways: their parcels go into RUN/office/, and receipts come back."""
+
+from collections.abc import Mapping, Sequence
+from pathlib import Path
+
+from icestake.office.folder import add_rows, open_office
+from icestake.office.intake import Intake
+from icestake.office.spool import Arrival, Label
+from icestake.stake.ports import StakeConfig
+from icestake.world.scenario import Scenario
+
+FOLDER = "office"
+IMPORT_ROUNDS = 30
+
+
+class Backhaul:
+    """For the gateways of one worker or emulator. Any number of these may share a run folder."""
+
+    def __init__(self, scenario: Scenario, run: Path, ids: Mapping[int, str]) -> None:
+        self._office, self._ids, self._every_s = run / FOLDER, ids, IMPORT_ROUNDS * scenario.round_s
+        self._waiting: dict[Label, list[Arrival]] = {}
+        self._due_s = 0.0
+        if scenario.stakes.gateway is not None:
+            open_office(self._office, scenario)
+
+    def take(self, gateway: StakeConfig, t_s: float, parcels: Sequence[bytes]) -> None:
+        self._waiting.setdefault(Label.of(gateway), []).extend(Arrival(t_s, parcel) for parcel in parcels)
+
+    def receipts(self, t_s: float) -> dict[str, list[bytes]]:
+        """Imports what waits, if that is due. Returns the receipts, by the gateway's id."""
+        if t_s < self._due_s:
+            return {}
+        self._due_s = (t_s // self._every_s + 1) * self._every_s
+        return self.flush()
+
+    def flush(self) -> dict[str, list[bytes]]:
+        intake = Intake(self._ids)
+        receipts = {label.stake: intake.add_parcels(label, arrivals) for label, arrivals in self._waiting.items()}
+        if receipts:
+            add_rows(self._office, intake)
+        self._waiting = {}
+        return receipts

@@ -1,0 +1,64 @@
+"""The files that a real stake leaves for `icestake import`: its own history, and at a gateway all that reaches it."""
+
+import logging
+import math
+from collections.abc import Sequence
+from pathlib import Path
+
+from icestake.engines.device.config import Config
+from icestake.office.spool import Arrival, Label, Spool
+from icestake.stake.ports import DAY_S, Fix, Output, address
+from icestake.stake.uplink.parcels import Report, pack_fix, pack_report, reach_m
+
+HISTORY_FOLDER = "history"
+HOUR_S = 3600.0
+_MOST_WAITING = 20_000  # parcels, while a folder cannot be written: over a day's at a gateway of 2,000 stakes
+
+log = logging.getLogger(__name__)
+
+
+class Outlets:
+    def __init__(self, config: Config) -> None:
+        self._label, devices = Label.of(config.told), config.devices
+        self._history = _Outlet(Path(devices.data) / HISTORY_FOLDER, self._label, DAY_S)
+        self._uplink = _Outlet(Path(devices.uplink), self._label, HOUR_S) if devices.uplink else None
+        self._own = address(config.told.id)
+        self._hour: float | None = None  # of the last estimate that was kept ...
+        self._reach_m = math.inf  # ... and its reach
+        self._fill: float | None = None
+
+    def receipts(self) -> list[bytes]:
+        return self._uplink.spool.new_receipts() if self._uplink else []
+
+    def take(self, now_s: float, output: Output, fixes: Sequence[Fix]) -> None:
+        """In survey time. An estimate is kept hourly, with each alarm, and if its reach halves or doubles."""
+        self._fill = self._fill if output.fill is None else output.fill
+        kept, now_m = [pack_fix(self._own, fix) for fix in fixes], reach_m(output.estimate)
+        if output.alarms or now_s // HOUR_S != self._hour or not self._reach_m / 2 < now_m < 2 * self._reach_m:
+            report = Report(self._own, now_s, output.estimate, self._fill, list(output.alarms), self._hour is None)
+            kept += pack_report(report, self._label.model)
+            self._hour, self._reach_m = now_s // HOUR_S, now_m
+        self._history.add(now_s, [Arrival(None, parcel) for parcel in kept])
+        if self._uplink:
+            self._uplink.add(now_s, [Arrival(round(now_s, 1), parcel) for parcel in output.parcels])
+
+
+class _Outlet:
+    """A folder that fails never stops the stake. What it could not take is tried again in each wake."""
+
+    def __init__(self, folder: Path, label: Label, span_s: float) -> None:
+        self.spool, self._folder = Spool(folder, label, span_s), folder
+        self._waiting: list[Arrival] = []
+
+    def add(self, now_s: float, arrivals: list[Arrival]) -> None:
+        was_failing, self._waiting = bool(self._waiting), (self._waiting + arrivals)[-_MOST_WAITING:]
+        try:
+            if self._waiting:
+                self.spool.append(now_s, self._waiting)
+        except OSError as error:
+            if not was_failing:
+                log.warning("cannot write in %s: %s; the stake keeps trying", self._folder, error.strerror)
+            return
+        self._waiting = []
+        if was_failing:
+            log.info("%s can be written again", self._folder)

@@ -1,0 +1,67 @@
+"""The readings in what crews bring back: a stake's disk, or a list from `icestake stake --collect`."""
+
+import json
+import math
+import re
+from datetime import datetime
+from pathlib import Path
+from typing import Any
+
+import pyarrow as pa
+from pyarrow import csv
+
+from icestake.errors import UserError
+from icestake.stake.ledger.disk import DERIVED_ID, reading_id
+from icestake.stake.ports import Reading, address
+from icestake.storage.holdings import HELD
+from icestake.storage.salvage import salvage
+from icestake.storage.sqlite import SURVEY_SLOT, read_slot
+from icestake.world.scenario import Scenario
+from icestake.world.settings import designation_of
+
+_GUARD = re.compile(r"^'(?='*\s*[=@+-])")  # see `write_csv`
+
+
+def read_stake_disk(path: Path, scenario: Scenario, problems: list[str]) -> list[Reading]:
+    """Of any format. A disk from before surveys had names may be of a survey that has one now."""
+    if mark := read_slot(path, SURVEY_SLOT):
+        start, crs, *name = json.loads(mark)
+        theirs = designation_of(name[0] if name else scenario.survey, datetime.fromisoformat(start), crs)
+        if theirs != scenario.designation:
+            raise UserError(f"{path} is of the survey {theirs!r}, not {scenario.designation!r} (survey, start and crs)")
+    readings, problem = salvage(path)
+    if problem:
+        problems.append(f"{path} cannot be read whole ({problem}); its {len(readings):,} sound readings were taken")
+    return readings
+
+
+def read_crew_list(path: Path, _: Scenario, problems: list[str]) -> list[Reading]:
+    """A list does not say which survey it is of. A measured reading's id must agree with its ends and its time."""
+    unsound: list[object] = []
+    content = path.read_bytes()
+
+    def pass_over(row: object) -> str:
+        unsound.append(row)
+        return "skip"
+
+    parsing = csv.ParseOptions(newlines_in_values=True, invalid_row_handler=pass_over)
+    columns = csv.ConvertOptions(include_columns=HELD.names, column_types=HELD)
+    whole = content[: content.rfind(b"\n") + 1]
+    try:
+        rows = csv.read_csv(pa.BufferReader(whole), parse_options=parsing, convert_options=columns).to_pylist()
+    except (pa.ArrowInvalid, pa.ArrowKeyError) as error:
+        raise UserError(f"{path} is no list of readings as icestake writes them: {error}") from error
+    readings = [reading for row in rows if (reading := _reading(row))]
+    if count := len(unsound) + len(rows) - len(readings) + (whole != content):
+        problems.append(f"{path} has {count:,} rows that are cut short, damaged or edited; the others were taken")
+    return readings
+
+
+def _reading(row: dict[str, Any]) -> Reading | None:
+    if not all(isinstance(value, str) or (value is not None and math.isfinite(value)) for value in row.values()):
+        return None
+    name, a, b = (_GUARD.sub("", row[column]) for column in ("reading", "a", "b"))
+    t_s, key = row["t_s"], "" if DERIVED_ID.fullmatch(name) else name
+    span_s = t_s - row["first_s"], row["last_s"] - t_s
+    reading = Reading(address(a), address(b), t_s, row["range_m"], key, row["count"], *span_s)
+    return reading if reading_id(reading) == name and min(span_s) >= 0 else None

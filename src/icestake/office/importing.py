@@ -1,0 +1,161 @@
+"""Adds gateways' folders, stakes' data folders, crews' lists and other offices' folders to an office's."""
+
+import hashlib
+import json
+import os
+from collections.abc import Iterator, Sequence
+from contextlib import suppress
+from pathlib import Path
+from typing import NamedTuple
+
+from tqdm import tqdm
+
+from icestake.errors import UserError, noted_in
+from icestake.files import write_whole
+from icestake.office import spool
+from icestake.office.fetched import read_crew_list, read_stake_disk
+from icestake.office.folder import add_rows, locked, open_office, read_parts
+from icestake.office.intake import TABLES, Intake
+from icestake.record.office_parts import is_office, refuse_lost_parts
+from icestake.storage.salvage import named_owner
+from icestake.world.run_folder import RUN_FILE, load_run_scenario, read_run
+from icestake.world.scenario import Scenario
+
+_DONE_FILE = "imported.json"  # the digests of the files of parcels that are wholly in the folder
+_BATCH_ROWS = 200_000
+
+
+class Imported(NamedTuple):
+    files: int  # that were read; unchanged ones are passed over
+    receipts: int
+    problems: list[str]  # what could not be taken, by name. All the rest was
+
+
+def import_sources(sources: Sequence[Path], scenario: Scenario, out: Path) -> Imported:
+    """A source is never changed, but for the receipts that are left beside a gateway's files."""
+    problems: list[str] = []
+    paths = [path for source in sources for path in _found_in(source, out, problems)]
+    open_office(out, scenario)
+    work = _Import(scenario, out, problems)
+    for path in tqdm(paths, unit="file", disable=None, leave=False):
+        with noted_in(problems):
+            work.read(path)
+        if len(work.intake) >= _BATCH_ROWS:
+            work.commit()
+    work.commit()
+    return Imported(work.files, work.receipts, problems)
+
+
+def _found_in(source: Path, out: Path, problems: list[str]) -> list[Path]:
+    if not source.exists():
+        raise UserError(f"there is no {source}")
+    if source.is_dir():
+        return list(_walk(source, out, problems))
+    if not _is_source(source):
+        raise UserError(f"{source} is not a file of parcels, a stake's disk or a CSV list of readings")
+    return [source]
+
+
+def _walk(source: Path, out: Path, problems: list[str]) -> Iterator[Path]:
+    def note(error: OSError) -> None:
+        problems.append(f"{error.filename} cannot be read: {error.strerror}")
+
+    for top, folders, names in os.walk(source, onerror=note):
+        folders[:] = [] if RUN_FILE in names else sorted(name for name in folders if not name.startswith("."))
+        if RUN_FILE not in names:
+            yield from filter(_is_source, (Path(top, name) for name in sorted(names) if not name.startswith(".")))
+        elif not (out.exists() and out.samefile(top)):
+            yield Path(top)
+
+
+def _is_source(path: Path) -> bool:
+    return path.suffix.lower() in (spool.SUFFIX, ".csv") or named_owner(path) is not None
+
+
+class _Import:
+    def __init__(self, scenario: Scenario, out: Path, problems: list[str]) -> None:
+        self._scenario, self._out, self._problems = scenario, out, problems
+        self._ids = dict(zip(scenario.addresses.tolist(), scenario.stakes.ids, strict=True))
+        self.intake, self.files, self.receipts = Intake(self._ids), 0, 0
+        self._done: set[str] = set()
+        with suppress(OSError, ValueError, TypeError):  # without it, every file is read again
+            self._done = set(json.loads((out / _DONE_FILE).read_bytes()))
+        self._is_real = False
+        self._due: dict[Path, list[bytes]] = {}  # receipts
+
+    def read(self, path: Path) -> None:
+        """Takes all that is sound of it, and then raises `UserError` if there was more."""
+        intake = self.intake
+        intake.strangers, intake.unreadable = set(), 0
+        try:
+            if path.is_dir():
+                self._read_office(path)
+            elif path.suffix.lower() == spool.SUFFIX:
+                self._read_parcels(path)
+            else:
+                read = read_crew_list if path.suffix.lower() == ".csv" else read_stake_disk
+                intake.add_readings(read(path, self._scenario, self._problems))
+                self.files += 1
+        except OSError as error:
+            raise UserError(f"{path} cannot be read: {error.strerror}") from error
+        if intake.unreadable:
+            self._problems.append(f"{path} is damaged in {intake.unreadable:,} lines; the others were taken")
+        if intake.strangers:
+            raise UserError(
+                f"{path} names {len(intake.strangers):,} stakes that {self._scenario.name} lacks, such as the one with "
+                f"the address {min(intake.strangers):012x}; add them, and import it again"
+            )
+
+    def commit(self) -> None:
+        """Rows first, receipts after: a kill in between only has the same parcels read again."""
+        if self._is_real and not read_run(self._out)["is_real"]:
+            open_office(self._out, self._scenario, is_real=True)
+        add_rows(self._out, self.intake)
+        with locked(self._out):
+            write_whole(self._out / _DONE_FILE, json.dumps(sorted(self._done)).encode())
+        for path, codes in self._due.items():
+            try:
+                spool.write_receipts(path, codes)
+                self.receipts += len(codes)
+            except OSError as error:
+                self._problems.append(f"{path} was taken, but its receipts cannot be written: {error.strerror}")
+        self.intake, self._due = Intake(self._ids), {}
+
+    def _read_parcels(self, path: Path) -> None:
+        content, receipts = path.read_bytes(), spool.receipts_of(path)
+        if _digest(content, receipts.read_bytes() if receipts.is_file() else b"") in self._done:
+            return
+        label, arrivals, self.intake.unreadable = spool.read_spool(path, content)
+        if label is None:
+            return
+        self._refuse_other_survey(path, label.survey)
+        codes, self._is_real = self.intake.add_parcels(label, arrivals), True
+        if is_gateway := any(each.received_s is not None for each in arrivals):
+            self._due[path] = codes
+        if not (self.intake.strangers or self.intake.unreadable):
+            self._done.add(_digest(content, spool.receipts_text(codes) if is_gateway else b""))
+        self.files += 1
+
+    def _read_office(self, path: Path) -> None:
+        if not is_office(path):
+            raise UserError(f"{path} is a simulated run. What its gateways sent up is in {path / 'office'}")
+        self._refuse_other_survey(path, load_run_scenario(path).designation)
+        self._is_real |= read_run(path)["is_real"]
+        for name in TABLES:
+            for rows in read_parts(path, name):
+                named = {
+                    each for end in {"stake", "about", "b"} & {*rows.column_names} for each in rows[end].to_pylist()
+                }
+                if strangers := named - self._scenario.stakes.index.keys():
+                    raise UserError(f"{path} names the stake {min(strangers)!r}, which {self._scenario.name} lacks")
+                add_rows(self._out, {name: rows})
+                self.files += 1
+        refuse_lost_parts(path)
+
+    def _refuse_other_survey(self, path: Path, designation: str) -> None:
+        if designation != (own := self._scenario.designation):
+            raise UserError(f"{path} is of the survey {designation!r}, not {own!r} (survey, start and crs)")
+
+
+def _digest(content: bytes, receipts: bytes) -> str:
+    return hashlib.blake2b(content + receipts, digest_size=12).hexdigest()

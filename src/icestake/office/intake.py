@@ -1,0 +1,101 @@
+"""Turns parcels and lists of readings into rows of the office's tables."""
+
+from collections import defaultdict
+from collections.abc import Iterable, Mapping
+from typing import Any
+
+import pyarrow as pa
+
+from icestake.office.spool import Arrival, Label
+from icestake.record.tables import SCHEMAS
+from icestake.stake.ports import Reading
+from icestake.stake.uplink import parcels
+from icestake.storage.holdings import HELD, held_table
+
+RESTART = "restart"  # a kind of row in `reported/`
+_MOST_AHEAD_S = 3600.0  # a report that is dated so long after it arrived was made by a wrong clock
+_RECEIVED = pa.field("received_s", pa.float64())  # null unless it came by a gateway
+TABLES = {
+    "reported": SCHEMAS["alarms"].append(_RECEIVED),
+    "acks": SCHEMAS["acks"].append(_RECEIVED),
+    "collected": HELD.append(_RECEIVED.with_name("collected_s")),
+    "fixes": pa.schema(
+        [("t_s", pa.float64()), ("stake", pa.string()), ("x", pa.float64()), ("y", pa.float64()), _RECEIVED]
+    ),
+    "uncollected": SCHEMAS["uncollected"].append(_RECEIVED),
+    "estimates": SCHEMAS["estimates"].append(pa.field("gateway", pa.string())).append(_RECEIVED),
+}
+
+
+class Intake:
+    """Rows on their way into an office's folder. `ids` is by address."""
+
+    def __init__(self, ids: Mapping[int, str]) -> None:
+        self._ids = ids
+        self._rows: dict[str, list[dict[str, Any]]] = defaultdict(list)
+        self._readings: list[Reading] = []
+        self._readings_s: list[float | None] = []
+        self.strangers: set[int] = set()  # stakes that the scenario lacks. Nothing that names one is taken
+        self.unreadable = 0  # parcels
+
+    def __len__(self) -> int:
+        return len(self._readings) + sum(map(len, self._rows.values()))
+
+    def add_parcels(self, label: Label, arrivals: Iterable[Arrival]) -> list[bytes]:
+        """Returns the receipts that are due once these rows are synced."""
+        receipts = []
+        for received_s, parcel in arrivals:
+            try:
+                if self._add(label, received_s, parcel) and parcels.needs_receipt(parcel):
+                    receipts.append(parcels.code_of(parcel))
+            except (ValueError, IndexError):
+                self.unreadable += 1
+        return receipts
+
+    def add_readings(self, readings: list[Reading], received_s: float | None = None) -> bool:
+        """Whether all were taken."""
+        known = [each for each in readings if self._knows(each.a, each.b)]
+        self._readings += known
+        self._readings_s += [received_s] * len(known)
+        return len(known) == len(readings)
+
+    def tables(self) -> dict[str, pa.Table]:
+        """In the order in which to write them: a reader must not find estimates ahead of their time's hazards."""
+        tables = {name: pa.Table.from_pylist(self._rows[name], schema) for name, schema in TABLES.items()}
+        if self._readings:
+            held = held_table([(self._ids[each.a], [each]) for each in self._readings], self._ids)
+            received_s = pa.array(self._readings_s, pa.float64())
+            tables["collected"] = held.append_column("collected_s", received_s)
+            acks = held.set_column(held.column_names.index("t_s"), "t_s", held["last_s"])
+            tables["acks"] = acks.append_column(_RECEIVED, received_s).select(TABLES["acks"].names)
+        return tables
+
+    def _knows(self, *addresses: int) -> bool:
+        strangers = [each for each in addresses if each not in self._ids]
+        self.strangers.update(strangers)
+        return not strangers
+
+    def _add(self, label: Label, received_s: float | None, parcel: bytes) -> bool:
+        if parcel[0] == parcels.READINGS:
+            return self.add_readings(parcels.unpack_readings(parcel), received_s)
+        if parcel[0] not in (parcels.FIX, parcels.REPORT, parcels.BOOT):
+            raise ValueError("an unknown kind of parcel")
+        if not self._knows(origin := parcels.origin_of(parcel)):
+            return False
+        rows = self._rows
+        common: dict[str, Any] = {"stake": self._ids[origin], "received_s": received_s}
+        if parcel[0] == parcels.FIX:
+            rows["fixes"].append(common | parcels.unpack_fix(parcel)._asdict())
+            return True
+        report = parcels.unpack_report(parcel, label.model)
+        if received_s is not None and report.t_s > received_s + _MOST_AHEAD_S:
+            return False
+        common["t_s"], gateway = report.t_s, None if received_s is None else label.stake
+        rows["estimates"].append(common | report.estimate.as_row() | {"gateway": gateway})
+        if report.fill is not None:
+            rows["uncollected"].append(common | {"share": report.fill})
+        if report.is_boot:
+            rows["reported"].append(common | {"about": common["stake"], "kind": RESTART, "raised": False})
+        known = [alarm for alarm in report.alarms if self._knows(alarm.about)]
+        rows["reported"] += [common | alarm._asdict() | {"about": self._ids[alarm.about]} for alarm in known]
+        return len(known) == len(report.alarms)

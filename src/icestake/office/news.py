@@ -1,0 +1,69 @@
+"""How old the office's news of each stake is, and when it is too old to count."""
+
+from collections.abc import Sequence
+from pathlib import Path
+
+import numpy as np
+import pyarrow as pa
+from scipy.sparse.csgraph import connected_components
+from scipy.spatial import cKDTree
+
+from icestake.office.folder import read_parts
+from icestake.office.intake import TABLES
+from icestake.record.alarms import standing_alarms
+from icestake.record.run import Run
+from icestake.stake.uplink.reporter import report_period_s
+
+TRIP_ROUNDS = 60  # in which a report reaches a gateway, and a gateway's files should reach the office
+_COLUMNS = ["t_s", "stake", "gateway"]
+
+
+def overdue_s(round_s: float) -> float:
+    """A stake's newest report is this old only if the next was lost, or never made."""
+    return 1.25 * report_period_s(round_s) + TRIP_ROUNDS * round_s
+
+
+class News:
+    def __init__(self, offices: Sequence[Path], run: Run) -> None:
+        record, self._run = run.record, run
+        parts = (rows.select(_COLUMNS) for office in offices for rows in read_parts(office, "estimates"))
+        rows = pa.concat_tables([TABLES["estimates"].empty_table().select(_COLUMNS), *parts]).sort_by("t_s")
+        self._t_s, self._stake = rows["t_s"].to_numpy(), record.places(rows["stake"])
+        self._is_sent = rows["gateway"].is_valid().to_numpy()  # or else it was fetched
+        self._gateway = np.full(len(rows), -1)
+        self._gateway[self._is_sent] = record.places(rows["gateway"].drop_null())
+        self._count, self._round_s = len(record.names), run.round_s
+
+    def overdue(self, t_s: float) -> np.ndarray:
+        """For each stake, whether an alarm of its might not have come.
+
+        That is if its report is late, its gateway is quiet, it has since been reported cut off, or it lies behind such.
+        """
+        rows = np.arange(np.searchsorted(self._t_s, t_s, side="right"))
+        newest, heard_s = np.full(self._count, -1), np.full(self._count, -np.inf)
+        np.maximum.at(newest, self._stake[rows], rows)
+        sent = rows[self._is_sent[rows]]
+        np.maximum.at(heard_s, self._gateway[sent], self._t_s[sent])
+        is_overdue, newest = newest < 0, newest[newest >= 0]
+        is_cut_off = self._is_sent[newest] & (t_s - heard_s[self._gateway[newest]] > TRIP_ROUNDS * self._round_s)
+        is_overdue[~is_overdue] = is_cut_off | (t_s - self._t_s[newest] > overdue_s(self._round_s))
+        reported_s = np.full(self._count, -np.inf)
+        reported_s[self._stake[newest]] = self._t_s[newest]
+        index, is_wall = self._run.scenario.stakes.index, is_overdue & np.isfinite(reported_s)
+        for alarm in standing_alarms(self._run.record, t_s):
+            is_wall[index[alarm.about]] |= alarm.kind == "cut" and reported_s[index[alarm.about]] < alarm.t_s
+        return is_overdue | self._behind(is_wall, t_s - heard_s <= TRIP_ROUNDS * self._round_s)
+
+    def _behind(self, is_wall: np.ndarray, is_live: np.ndarray) -> np.ndarray:
+        """The stakes that the plan joins to a live gateway, but only by way of the wall."""
+        is_planned = np.isfinite(self._run.scenario.stakes.x)
+        return self._joined(is_planned, is_live) & ~self._joined(is_planned & (is_live | ~is_wall), is_live)
+
+    def _joined(self, may_relay: np.ndarray, is_live: np.ndarray) -> np.ndarray:
+        scenario, is_joined = self._run.scenario, np.zeros(self._count, bool)
+        if (may_relay & is_live).any():
+            tree = cKDTree(scenario.stakes.xy[may_relay])
+            links = tree.sparse_distance_matrix(tree, scenario.map_range_m, output_type="coo_matrix")
+            part = connected_components(links)[1]
+            is_joined[may_relay] = np.isin(part, part[is_live[may_relay]])
+        return is_joined

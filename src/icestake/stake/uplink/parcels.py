@@ -1,0 +1,165 @@
+"""What a stake tells the office. A parcel is complete in itself. docs/wire.md has the layout."""
+
+import hashlib
+import math
+import struct
+from collections.abc import Iterator, Sequence
+from itertools import groupby
+from typing import NamedTuple
+
+from icestake.stake.ledger import packing
+from icestake.stake.model import Model
+from icestake.stake.ports import ADDRESS_BYTES, Alarm, Ellipse, Estimate, Fix, Reading
+from icestake.stake.radio.wire import Fields
+
+REPORT, BOOT, READINGS, FIX = range(4)  # a boot is the report of a restarted stake's first wake
+ALARM_KINDS = "gps", "ranging", "moved", "clock", "lost", "cut", "opening"
+CODE_BYTES = 8
+_HEAD_BYTES = 1 + ADDRESS_BYTES
+_ALARM_BYTES = _LINK_BYTES = ADDRESS_BYTES + 1
+_STATE = Fields(32, 24, 24, 11, 12, 12, 9, 6, 7, 7)  # time, x, y, reach, vx, vy, growth, slack, age, fill
+_FIX = struct.Struct("<3d")
+REPORT_BYTES = _HEAD_BYTES + _STATE.size
+LEAST_BYTES = REPORT_BYTES + _ALARM_BYTES  # a frame must have room for a parcel of this size
+_LEAST_REACH_M, _REACH_STEPS, _AGE_STEPS = 0.01, 64, 4  # steps in each doubling
+_SPEED_STEPS, _STILL, _GROWTH_STEPS = 1024, 2048, 128  # steps in the speed bound
+_SLACK_UNIT_M = 0.05
+_UNKNOWN_FILL, _NO_ROOM = 126, 127  # other fills are in per cent
+
+
+class Report(NamedTuple):
+    origin: int
+    t_s: float
+    estimate: Estimate  # its region is one circle, round the whole of the stake's own
+    fill: float | None  # as in `Output`
+    alarms: list[Alarm]  # raised or cleared at `t_s`
+    is_boot: bool
+
+
+def code_of(parcel: bytes) -> bytes:
+    """Names a parcel. Coming from the office, it is the parcel's receipt."""
+    return hashlib.blake2b(parcel, digest_size=CODE_BYTES).digest()
+
+
+def needs_receipt(parcel: bytes) -> bool:
+    """A report without alarms needs none, since the next one replaces it."""
+    return parcel[0] in (BOOT, READINGS) or (parcel[0] == REPORT and len(parcel) > REPORT_BYTES)
+
+
+def origin_of(parcel: bytes) -> int:
+    return _address_at(parcel, 1)
+
+
+def reach_m(estimate: Estimate) -> float:
+    return max(math.hypot(lobe.x - estimate.x, lobe.y - estimate.y) + max(lobe.a, lobe.b) for lobe in estimate.region)
+
+
+def pack_report(report: Report, model: Model, most_bytes: int = 255) -> list[bytes]:
+    """As many parcels as its alarms need. Every rounding widens the region."""
+    estimate, fill, bound = report.estimate, report.fill, model.bound_m_per_s
+    place, velocity = complex(estimate.x, estimate.y), complex(estimate.vx, estimate.vy)
+    steps, pace = (place - model.origin) / model.position_unit_m, velocity / bound * _SPEED_STEPS + _STILL * (1 + 1j)
+    head = bytes((BOOT if report.is_boot else REPORT,)) + _on_air(report.origin)
+    age = math.ceil(_AGE_STEPS * math.log2(1 + max(estimate.age_s, 0.0)))
+    percent = _UNKNOWN_FILL if fill is None else _NO_ROOM if math.isinf(fill) else min(int(100 * fill), 125)
+
+    def state(reach: int, growth: int) -> bytes:
+        motion = pace.real, pace.imag, growth, estimate.slack_m // _SLACK_UNIT_M
+        return head + _STATE.pack(math.floor(report.t_s), steps.real, steps.imag, reach, *motion, age, percent)
+
+    rounded = unpack_report(state(0, 0), model).estimate
+    radius_m = max(reach_m(estimate) + abs(complex(rounded.x, rounded.y) - place), _LEAST_REACH_M)
+    growth = (estimate.growth_m_per_s + abs(complex(rounded.vx, rounded.vy) - velocity)) / bound
+    whole = state(math.ceil(_REACH_STEPS * math.log2(radius_m / _LEAST_REACH_M)), math.ceil(_GROWTH_STEPS * growth))
+    last = {(about, kind): raised for about, kind, raised in report.alarms}
+    alarms = [_on_air(about) + bytes((2 * ALARM_KINDS.index(kind) + raised,)) for (about, kind), raised in last.items()]
+    each = (most_bytes - REPORT_BYTES) // _ALARM_BYTES
+    return [whole + b"".join(alarms[at : at + each]) for at in range(0, max(len(alarms), 1), each)]
+
+
+def unpack_report(parcel: bytes, model: Model) -> Report:
+    """Raises ValueError unless it is one."""
+    starts = range(REPORT_BYTES, len(parcel), _ALARM_BYTES)
+    if len(parcel) != REPORT_BYTES + len(starts) * _ALARM_BYTES:
+        raise ValueError("a report is cut short")
+    changes = [(_address_at(parcel, at), *divmod(parcel[at + ADDRESS_BYTES], 2)) for at in starts]
+    if any(kind >= len(ALARM_KINDS) for _, kind, _ in changes):
+        raise ValueError("a report has an unknown kind of alarm")
+    t_s, x, y, reach, vx, vy, growth, slack, age, percent = _STATE.unpack(parcel[_HEAD_BYTES:])
+    place, bound = model.origin + complex(x, y) * model.position_unit_m, model.bound_m_per_s
+    radius_m = _LEAST_REACH_M * 2 ** (reach / _REACH_STEPS)
+    estimate = Estimate(
+        epoch=t_s,
+        age_s=2 ** (age / _AGE_STEPS) - 1,
+        x=place.real,
+        y=place.imag,
+        vx=(vx - _STILL) * bound / _SPEED_STEPS,
+        vy=(vy - _STILL) * bound / _SPEED_STEPS,
+        growth_m_per_s=growth * bound / _GROWTH_STEPS,
+        region=(Ellipse(place.real, place.imag, radius_m, radius_m, 0.0),),
+        slack_m=slack * _SLACK_UNIT_M,
+    )
+    fill = None if percent == _UNKNOWN_FILL else math.inf if percent == _NO_ROOM else percent / 100
+    alarms = [Alarm(about, ALARM_KINDS[kind], bool(raised)) for about, kind, raised in changes]
+    return Report(origin_of(parcel), float(t_s), estimate, fill, alarms, parcel[0] == BOOT)
+
+
+def pack_readings(readings: Sequence[Reading], most_bytes: int) -> Iterator[bytes]:
+    """Each parcel has readings that one stake took, link by link. One whose key fits in no parcel is left out."""
+    for a, taken in groupby(sorted(readings, key=lambda each: (each.a, each.b, -each.t_s)), lambda each: each.a):
+        parcel = head = bytes((READINGS,)) + _on_air(a)
+        for b, of_link in groupby(taken, lambda each: each.b):
+            left = list(of_link)
+            while left:
+                bits, count = _fitting(left, most_bytes - len(parcel) - _LINK_BYTES)
+                if count:
+                    parcel += _on_air(b) + bytes((len(bits),)) + bits
+                    del left[:count]
+                elif parcel == head:
+                    del left[0]
+                else:
+                    yield parcel
+                    parcel = head
+        if parcel != head:
+            yield parcel
+
+
+def unpack_readings(parcel: bytes) -> list[Reading]:
+    """Raises ValueError unless it holds sound ones."""
+    at, readings = _HEAD_BYTES, []
+    while at + _LINK_BYTES <= len(parcel):
+        b, start = _address_at(parcel, at), at + _LINK_BYTES
+        at = start + parcel[start - 1]
+        readings += packing.unpack(packing.Bits(parcel[start:at]), (origin_of(parcel), b))
+    if at != len(parcel):
+        raise ValueError("readings are cut short")
+    return readings
+
+
+def pack_fix(origin: int, fix: Fix) -> bytes:
+    """For a stake's own history. Fixes do not go by radio."""
+    return bytes((FIX,)) + _on_air(origin) + _FIX.pack(*fix)
+
+
+def unpack_fix(parcel: bytes) -> Fix:
+    if len(parcel) != _HEAD_BYTES + _FIX.size:
+        raise ValueError("a fix is cut short")
+    return Fix(*_FIX.unpack_from(parcel, _HEAD_BYTES))
+
+
+def _fitting(readings: Sequence[Reading], room: int) -> tuple[bytes, int]:
+    """As many of one link's readings as fit in `room` bytes, and their count."""
+    bits, count = "", 0
+    for more in packing.pack(readings, readings[0].a):
+        if len(bits) + len(more) > 8 * room:
+            break
+        bits, count = bits + more, count + 1
+    return packing.to_bytes(bits) if count else b"", count
+
+
+def _on_air(address: int) -> bytes:
+    return address.to_bytes(ADDRESS_BYTES, "little")
+
+
+def _address_at(parcel: bytes, at: int) -> int:
+    return int.from_bytes(parcel[at : at + ADDRESS_BYTES], "little")

@@ -1,0 +1,88 @@
+"""The parcels in a stake's custody. Each stays until the next stake has answered for it."""
+
+from collections import deque
+from collections.abc import Iterable
+from dataclasses import dataclass
+from itertools import accumulate
+
+from icestake.stake.uplink.frames import URGENT
+
+MOST_BYTES = 4096  # beyond this the least urgent are dropped, and their origins send them again
+FULL_BYTES = 640  # about three frames: neighbours then hold back all but urgent parcels
+URGENT_FULL_BYTES = 192  # about three rounds of a relay's bytes: neighbours then look for another way
+_LOAD_UNIT_BYTES, _LOAD_BITS = 32, 5
+_MOST_UNITS = (1 << _LOAD_BITS) - 1
+_KEPT_FLIGHTS, _KEPT_PASSED = 32, 64
+
+
+def fullness(load: int, rank: int) -> float:
+    """From 1 up, a stake with this load wants no more parcels of this rank."""
+    size_bytes = (load >> _LOAD_BITS * rank & _MOST_UNITS) * _LOAD_UNIT_BYTES
+    return size_bytes / (URGENT_FULL_BYTES if rank == URGENT else FULL_BYTES)
+
+
+@dataclass(slots=True)
+class _Held:
+    rank: int
+    due: int = 0  # the round from which it may be sent
+
+
+class Queue:
+    def __init__(self) -> None:
+        self._held: dict[bytes, _Held] = {}
+        self._flights: dict[tuple[bytes, bytes], list[bytes]] = {}  # by the addressee, and the answer that is awaited
+        self._passed: deque[tuple[bytes, bytes]] = deque(maxlen=_KEPT_PASSED)  # the taker, and the parcel
+        self._bytes = [0, 0, 0]  # by rank
+
+    def __contains__(self, parcel: bytes) -> bool:
+        return parcel in self._held
+
+    def __len__(self) -> int:
+        return len(self._held)
+
+    def load(self, more: float) -> int:
+        """For each rank, the bytes that a new parcel would wait behind, plus `more` of a full queue."""
+        pairs = zip(accumulate(self._bytes), (URGENT_FULL_BYTES, FULL_BYTES, FULL_BYTES), strict=True)
+        units = (int(ahead + more * full) // _LOAD_UNIT_BYTES for ahead, full in pairs)
+        return sum(min(count, _MOST_UNITS) << _LOAD_BITS * rank for rank, count in enumerate(units))
+
+    @property
+    def is_full(self) -> bool:
+        return sum(self._bytes) >= FULL_BYTES
+
+    def add(self, parcel: bytes, rank: int) -> None:
+        if parcel not in self._held:
+            self._held[parcel] = _Held(rank)
+            self._bytes[rank] += len(parcel)
+        while sum(self._bytes) > MOST_BYTES:
+            self.remove(max(self._held, key=lambda each: self._held[each].rank))
+
+    def remove(self, parcel: bytes) -> None:
+        if held := self._held.pop(parcel, None):
+            self._bytes[held.rank] -= len(parcel)
+
+    def due(self, number: int) -> list[tuple[int, bytes]]:
+        """Ranks and parcels that may go in this round: the most urgent first, and then the oldest."""
+        waiting = [(held.rank, parcel) for parcel, held in self._held.items() if held.due <= number]
+        return sorted(waiting, key=lambda each: each[0])
+
+    def note_sent(self, to: bytes, ack: bytes, sent: Iterable[bytes], again: int) -> None:
+        self._flights[to, ack] = flight = list(sent)
+        for parcel in flight:
+            self._held[parcel].due = again
+        if len(self._flights) > _KEPT_FLIGHTS:
+            del self._flights[next(iter(self._flights))]
+
+    def take_ack(self, sender: bytes, ack: bytes) -> bool:
+        """Whether it answers a frame of this stake's."""
+        flight = self._flights.pop((sender, ack), [])
+        for parcel in flight:
+            self.remove(parcel)
+            self._passed.append((sender, parcel))
+        return bool(flight)
+
+    def takes_back(self, sender: bytes, parcel: bytes) -> bool:
+        """Whether it had passed the parcel to this sender, so that the way down has turned. It says so once."""
+        if has_turned := (sender, parcel) in self._passed:
+            self._passed.remove((sender, parcel))
+        return has_turned

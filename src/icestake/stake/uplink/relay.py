@@ -1,0 +1,206 @@
+"""Passes parcels down the gradient and receipts back up it, with the bytes that the survey and the map leave over."""
+
+from collections.abc import Sequence
+
+from icestake.stake.model import Model
+from icestake.stake.radio.budget import Budget
+from icestake.stake.radio.wire import SECTION_BYTES
+from icestake.stake.uplink import frames
+from icestake.stake.uplink.frames import ACKS, BULK, RANKS, RECEIPTS, RELEASE, URGENT, Header
+from icestake.stake.uplink.gradient import PATIENCE, Gradient
+from icestake.stake.uplink.parcels import CODE_BYTES, code_of, needs_receipt
+from icestake.stake.uplink.queue import Queue, fullness
+from icestake.stake.uplink.trail import Trail
+
+# Shares of the bucket that are left to the survey:
+CALM_SHARE = 0.15  # with the next round's refill, about one whole frame
+BUSY_SHARE = 0.6  # while the mesh steps in every round, or readings are at risk
+AT_RISK_SHARE = 0.3  # even by an alarm, while readings are at risk
+# Alarms and answers may cut into those, within an allowance. Without one a relay falls silent, and is reported `cut`.
+ALLOWANCE_SHARE, ALLOWANCE_RATE = 0.4, 0.25  # of the bucket, and of its refill
+WORTHWHILE_SHARE = 0.25  # of the bucket: a frame that is cut short by the budget is at least this large
+GATHER_ROUNDS = 4  # between frames that are neither urgent nor full: framing would take half of a loaded relay's bytes
+URGENT_RETRY_ROUNDS, RETRY_ROUNDS, MOST_RETRY_ROUNDS = 1, GATHER_ROUNDS + 2, 24
+DEAR_BYTES = 100  # a larger frame is answered twice, which costs less than its repeat
+RELEASES, RELEASE_GAP_ROUNDS = 3, 5
+
+Sections = list[tuple[int, bytes]]
+
+
+class Relay:
+    """In each wake: `hear` and `reserve`; once the survey has spoken, any `post`, then `speak`."""
+
+    def __init__(self, own_address: int, is_gateway: bool, model: Model, budget: Budget, seed: int) -> None:
+        radio = model.sheet.radio
+        self._tag = own_address.to_bytes(8, "little")[: frames.TAG_BYTES]
+        self._is_gateway, self._budget, self._seed = is_gateway, budget, seed
+        self._frame_cost = radio.frame_overhead_bytes + frames.FRAMING_BYTES
+        spare_bytes = max(int(WORTHWHILE_SHARE * budget.depth), radio.frame_overhead_bytes + frames.LEAST_PAYLOAD_BYTES)
+        self._room = min(radio.max_frame_bytes - self._frame_cost, 255)
+        self.parcel_bytes = min(self._room, spare_bytes - self._frame_cost) - SECTION_BYTES  # any relay can pay for it
+        self.gradient, self.queue, self.trail = Gradient(model.round_s, is_gateway), Queue(), Trail()
+        self.arrived: list[bytes] = []  # at this gateway
+        self._acks: dict[bytes, int] = {}  # with the sendings that are left ...
+        self._releases: dict[bytes, int] = {}  # ... likewise
+        self._round = self._serial = self._told_load = self._release_round = self._reserved = 0
+        self._is_ack_urgent = False
+        self._allowance, self._allowed_each = 0.0, ALLOWANCE_RATE * budget.bytes_per_s * model.round_s
+        self._gathered = 0  # the round from which a frame need not be full
+
+    def hear(self, now_s: float, heard: Sequence[bytes]) -> tuple[list[bytes], list[bytes]]:
+        """Returns the receipts that were heard, and the parcels that neighbours say are in the office."""
+        self._round += 1
+        self._allowance = min(self._allowance + self._allowed_each, ALLOWANCE_SHARE * self._budget.depth)
+        self.gradient.wake(self._round, now_s)
+        receipts, released = [], []
+        for frame in heard:
+            if not (opened := frames.unseal(frame, self._seed)):
+                continue
+            header, sections = opened
+            self.gradient.hear(header)
+            for kind, body in sections:
+                if kind in RANKS and header.to == self._tag and 0 < len(body) <= self.parcel_bytes:
+                    self._acks[frames.ack_of(frame)] = 1 + (len(frame) > DEAR_BYTES)
+                    self._is_ack_urgent |= kind == URGENT
+                    is_new = self.trail.note(code_of(body), header.sender, self._round, needs_receipt(body))
+                    if is_new or self.queue.takes_back(header.sender, body):
+                        self.post(body, kind)
+                elif kind == ACKS:
+                    for ack in frames.split(body, frames.ACK_BYTES):
+                        if self.queue.take_ack(header.sender, ack):
+                            self.gradient.note_answer(header.sender)
+                elif kind == RECEIPTS:
+                    for code in frames.split(body, CODE_BYTES):
+                        self.trail.hear_receipt(code, header.sender)
+                        receipts.append(code)
+                elif kind == RELEASE:
+                    released.append(body)
+        return receipts, released
+
+    def post(self, parcel: bytes, rank: int) -> None:
+        if self._is_gateway:
+            self.arrived.append(parcel)
+        else:
+            self.queue.add(parcel, rank)
+
+    def release(self, parcel: bytes) -> None:
+        """Tells the neighbours, who hold the other ends, that these readings are in the office."""
+        self._releases[parcel] = RELEASES
+
+    def reserve(self) -> None:
+        """Keeps the bytes of an urgent frame from the survey until `speak`. A busy mesh would take every one."""
+        budget, urgent = self._budget, [each for each in self.queue.due(self._round) if each[0] == URGENT]
+        if self.gradient.height and (urgent or self._is_ack_urgent) and not budget.is_needed:
+            wanted = min(_size([*urgent, (ACKS, b"".join(self._acks))]), self.parcel_bytes + SECTION_BYTES)
+            self._reserved = max(min(self._frame_cost + wanted, int(self._allowance), budget.available), 0)
+            budget.spend(self._reserved)
+
+    def speak(self) -> list[bytes]:
+        """The frames to send, which are paid for."""
+        self._budget.refund(self._reserved)
+        self._reserved = 0
+        sent: list[bytes] = []
+        is_idle = not (self.queue or self._acks or self.trail.owed or self._releases or self._owes_advert())
+        while self.gradient.height and not is_idle and (frame := self._next_frame(is_first=not sent)):
+            cost = len(frame) + self._frame_cost - frames.FRAMING_BYTES
+            self._allowance -= max(cost - max(self._spare_bytes(), 0), 0)
+            self._budget.spend(cost)
+            sent.append(frame)
+        return sent
+
+    @property
+    def _load(self) -> int:
+        """A stake that has no bytes to spare passes for half full, so that parcels go round it."""
+        is_short = (self._budget.is_busy or self._budget.is_needed) and not self._is_gateway
+        return self.queue.load(0.5 * is_short)
+
+    def _owes_advert(self) -> bool:
+        """For a new height, or for room in a queue that was full."""
+        told = self._told_load
+        has_room = told and any(fullness(told, rank) >= 1 > 2 * fullness(self._load, rank) for rank in RANKS)
+        return bool(self.gradient.adverts or has_room)
+
+    def _rooms(self) -> tuple[int, int]:
+        """The bytes of sections that an urgent frame may have, and any other. Below 0, there is no frame."""
+        budget, spare = self._budget, self._spare_bytes()
+        at_risk_bytes = int(AT_RISK_SHARE * budget.depth) * budget.is_needed
+        urgent = max(min(max(spare, 0) + int(self._allowance), budget.available - at_risk_bytes), spare)
+        return min(urgent - self._frame_cost, self._room), min(spare - self._frame_cost, self._room)
+
+    def _spare_bytes(self) -> int:
+        budget = self._budget
+        share = BUSY_SHARE if budget.is_busy or budget.is_needed else CALM_SHARE
+        most_kept = max(int(budget.depth) - budget.aside - self._frame_cost - SECTION_BYTES - self.parcel_bytes, 0)
+        return budget.available - min(int(share * budget.depth), most_kept)
+
+    def _next_frame(self, is_first: bool) -> bytes | None:
+        urgent_room, room = self._rooms()
+        acks = list(self._acks)[: max(urgent_room - SECTION_BYTES, 0) // frames.ACK_BYTES * is_first]
+        sections: Sections = [(ACKS, b"".join(acks))] if acks else []
+        due = self.queue.due(self._round)
+        if due and due[-1][0] == BULK and self.gradient.is_congested():
+            due = [each for each in due if each[0] != BULK]
+        to = self.gradient.next_hop(due[0][0], self._load) if due else None
+        due = [each for each in due if to and self.gradient.has_room(to, each[0])]
+        _fill(sections, [each for each in due if each[0] == URGENT], urgent_room)
+
+        receipts = self.trail.due(self._round)[: (self.parcel_bytes // 2) // CODE_BYTES]
+        rest: Sections = [(RECEIPTS, b"".join(receipts))] if receipts else []
+        rest += [(RELEASE, parcel) for parcel in self._releases if self._round >= self._release_round]
+        rest += [each for each in due if each[0] != URGENT]
+        is_gathered, full_bytes = self._round >= self._gathered, self.parcel_bytes + SECTION_BYTES
+        is_urgent = len(sections) > bool(acks) or (is_first and urgent_room >= 0 and self.gradient.adverts)
+        is_owed = acks and (is_gathered or self._is_ack_urgent)
+        is_owed = is_owed or (is_first and is_gathered and room >= 0 and self._owes_advert())
+        is_worthwhile = rest and room >= min(_size(rest), full_bytes) and (is_gathered or _size(rest) >= self._room)
+        if not (is_urgent or is_owed or is_worthwhile):
+            return None
+        _fill(sections, rest, room)
+        self._gathered = self._round + (GATHER_ROUNDS // 2 if self._is_gateway else GATHER_ROUNDS)
+        return self._seal(sections, to)
+
+    def _seal(self, sections: Sections, to: bytes | None) -> bytes:
+        """Makes the frame, and notes all that is in it as sent."""
+        gradient, cargo = self.gradient, [each for each in sections if each[0] in RANKS]
+        assert gradient.height
+        self._serial, self._told_load = (self._serial + 1) % 256, self._load
+        gradient.adverts = max(gradient.adverts - 1, 0)
+        way = -gradient.height[0] % 256, gradient.height[1], self._told_load
+        header = Header(self._tag, to if to and cargo else frames.NOBODY, self._serial, *way)
+        frame = frames.seal(header, sections, self._seed)
+        if to and cargo:
+            wait = URGENT_RETRY_ROUNDS + (len(cargo) > 1) if cargo[0][0] == URGENT else RETRY_ROUNDS
+            wait = min(wait << gradient.note_sent(to) // PATIENCE, MOST_RETRY_ROUNDS)
+            self.queue.note_sent(to, frames.ack_of(frame), (parcel for _, parcel in cargo), self._round + wait)
+        for kind, body in sections:
+            if kind == ACKS:
+                self._is_ack_urgent = False
+                for ack in frames.split(body, frames.ACK_BYTES):
+                    _count_down(self._acks, ack)
+            elif kind == RECEIPTS:
+                for code in frames.split(body, CODE_BYTES):
+                    self.trail.note_sent(code, self._round)
+            elif kind == RELEASE:
+                self._release_round = self._round + RELEASE_GAP_ROUNDS
+                _count_down(self._releases, body)
+        return frame
+
+
+def _size(sections: Sections) -> int:
+    return sum(SECTION_BYTES + len(body) for _, body in sections)
+
+
+def _fill(sections: Sections, offered: Sections, room: int) -> None:
+    """Adds from the front, up to the first that does not fit. Small parcels thus never starve a large one."""
+    room -= _size(sections)
+    for each in offered:
+        room -= SECTION_BYTES + len(each[1])
+        if room < 0:
+            return
+        sections.append(each)
+
+
+def _count_down(left: dict[bytes, int], key: bytes) -> None:
+    left[key] -= 1
+    if not left[key]:
+        del left[key]

@@ -1,0 +1,57 @@
+"""Where each parcel came from, so that a repeat is taken once and a receipt can retrace its way."""
+
+from dataclasses import dataclass
+
+MOST_PARCELS = 4096  # over a day's at a gateway of 2,000 stakes, in under 1 MB
+MOST_RECENT = 128
+MOST_OWED = 1024
+REPEAT_ROUNDS = 40  # the same parcel is new after this long: its origin has sent it again
+TRIES = 5  # at a loss of 0.3, a receipt then fails at one hop in 400
+GAP_ROUNDS = 2
+
+
+@dataclass(slots=True)
+class _Owed:
+    to: bytes
+    tries: int
+    due: int = 0
+
+
+class Trail:
+    """Parcels go by their codes. A receipt is repeated until the stake that it is owed to is heard passing it on."""
+
+    def __init__(self) -> None:
+        self._came_from: dict[bytes, bytes] = {}
+        self._recent: dict[bytes, int] = {}  # the round in which each came
+        self.owed: dict[bytes, _Owed] = {}
+
+    def note(self, code: bytes, sender: bytes, number: int, needs_receipt: bool) -> bool:
+        """Takes a parcel's arrival. False if it has come lately, as when a stake has missed an answer."""
+        if number < self._recent.get(code, -REPEAT_ROUNDS) + REPEAT_ROUNDS:
+            return False
+        self._recent[code] = number
+        if needs_receipt:
+            self._came_from[code] = sender
+        for memory, most in (self._recent, MOST_RECENT), (self._came_from, MOST_PARCELS):
+            if len(memory) > most:
+                del memory[next(iter(memory))]
+        return True
+
+    def hear_receipt(self, code: bytes, sender: bytes | None) -> None:
+        if (to := self._came_from.pop(code, None)) and len(self.owed) < MOST_OWED:
+            self.owed[code] = _Owed(to, TRIES)
+        if code in self.owed and self.owed[code].to == sender:
+            del self.owed[code]
+
+    def echo(self, code: bytes) -> None:
+        """The origin says its receipt once, so that the last relay stops."""
+        self.owed.setdefault(code, _Owed(b"", 1))
+
+    def due(self, number: int) -> list[bytes]:
+        return [code for code, owed in self.owed.items() if owed.due <= number]
+
+    def note_sent(self, code: bytes, number: int) -> None:
+        owed = self.owed[code]
+        owed.tries, owed.due = owed.tries - 1, number + GAP_ROUNDS
+        if not owed.tries:
+            del self.owed[code]

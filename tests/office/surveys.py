@@ -1,0 +1,39 @@
+"""Small surveys with gateways."""
+
+import numpy as np
+import pyarrow.parquet as pq
+from click.testing import CliRunner
+
+from icestake.cli import main
+from tests.world import support
+
+X, Y, SPACING_M = 425e3, 5150e3, 44
+
+
+def grid(folder, columns, rows, gps, gateways, **keys):
+    jitter = np.random.default_rng(1).uniform(-8, 8, (columns * rows, 2)).tolist()
+    stakes = [
+        {"x": X + n % columns * SPACING_M + dx, "y": Y + n // columns * SPACING_M + dy, "z": 2900}
+        | {"gps": int(n in gps), "gateway": int(n in gateways)}
+        for n, (dx, dy) in enumerate(jitter)
+    ]
+    return support.write(folder, stakes, {}, crs="EPSG:32632", **keys)
+
+
+def gap(start_s, after_column):
+    """All stakes east of that column move 2 m further."""
+    east = [X + (after_column + 0.5) * SPACING_M, Y - 1e3, X + 1e4, Y + 1e3]
+    return {"kind": "move", "start_s": start_s, "duration_s": 0, "by_m": [2, 0], "select": {"box": east}}
+
+
+def rows_of(run, table):
+    return pq.read_table(run / table).to_pylist() if any((run / table).glob("*.parquet")) else []
+
+
+def icestake(*arguments):
+    return CliRunner().invoke(main, list(map(str, arguments)), catch_exceptions=False)
+
+
+def route(run, from_column, to_column, *more):
+    start, end = (f"{X + column * SPACING_M},{Y + 1.5 * SPACING_M}" for column in (from_column, to_column))
+    return icestake("route", run, "--from", start, "--to", end, *more).exit_code

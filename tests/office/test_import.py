@@ -1,0 +1,129 @@
+import json
+import shutil
+from dataclasses import replace
+from itertools import permutations
+from pathlib import Path
+
+import numpy as np
+import pytest
+
+from icestake.office import folder
+from icestake.office.intake import TABLES
+from icestake.office.spool import Arrival, Label, Spool
+from icestake.record.alarms import standing_alarms
+from icestake.record.reader import Record
+from icestake.stake.ports import Alarm, Ellipse, Estimate, Reading, address
+from icestake.stake.uplink.parcels import Report, code_of, pack_readings, pack_report
+from icestake.storage.csv_file import write_csv
+from icestake.storage.holdings import held_table
+from icestake.world.instruments import stake_configs
+from icestake.world.scenario import load_scenario
+from tests.office.surveys import X, Y, grid, icestake, rows_of
+from tests.world import support
+
+A, B = address("s0"), address("s1")
+READINGS = [Reading(A, B, 600.0 + 50_000 * n, 44.0 + n / 4) for n in range(4)]
+
+
+class Desk:
+    def __init__(self, root):
+        self.root, self.path = root, grid(root, 2, 2, [0], [0, 1], survey="ours")
+        self.told = stake_configs(load_scenario(self.path), np.arange(2))
+
+    def report(self, t_s, *alarms, is_boot=False):
+        estimate = Estimate(0, 0.0, X, Y, 0.0, 0.0, 1e-5, (Ellipse(X, Y, 2.0, 1.0, 0.0),))
+        return pack_report(Report(A, t_s, estimate, 0.1, list(alarms), is_boot), Label.of(self.told[0]).model)[0]
+
+    def gateway(self, name, row, received_s, *parcels, **changes):
+        spool = Spool(self.root / name, Label.of(replace(self.told[row], **changes)), 3600)
+        spool.append(received_s, [Arrival(received_s, parcel) for parcel in parcels])
+        return spool
+
+    def take(self, *sources, out="office"):
+        paths = (self.root / each for each in sources)
+        return icestake("import", *paths, "--scenario", self.path, "--out", self.root / out)
+
+    def rows(self, out="office"):
+        return {name: rows_of(self.root / out, name) for name in (*TABLES, "alarms")}
+
+
+@pytest.fixture
+def desk(tmp_path):
+    return Desk(tmp_path)
+
+
+def parcel(readings):
+    return next(pack_readings(readings, 200))
+
+
+def test_any_order_and_any_repeat_give_the_same_rows(desk):
+    lost, cut = Alarm(B, "lost", True), Alarm(B, "cut", True)
+    desk.gateway("west", 0, 200_000.0, parcel(READINGS[:3]), desk.report(1000, lost, cut))
+    desk.gateway("east", 1, 190_000.0, parcel(READINGS[1:3]), desk.report(2000, cut, is_boot=True))
+    write_csv(held_table([("s1", READINGS)], {A: "s0", B: "s1"}), desk.root / "crew.csv")
+    assert desk.take("west", "east", "crew.csv").exit_code == 0
+    assert [row["received_s"] for row in desk.rows()["acks"]] == [200_000, 190_000, 190_000, None]
+    assert [each.kind for each in standing_alarms(Record(desk.root / "office"))] == ["cut"]
+    for number, order in enumerate(permutations(("west", "east", "crew.csv"))):
+        for source in (*order, order[0]):
+            assert desk.take(source, out=str(number)).exit_code == 0
+        assert desk.rows(str(number)) == desk.rows()
+    assert desk.take("office", out="copy").exit_code == 0 and desk.rows("copy") == desk.rows()
+
+
+@pytest.mark.parametrize("writes", range(8))
+def test_no_receipt_is_left_until_every_row_is_synced(desk, monkeypatch, writes):
+    parcels = parcel(READINGS), desk.report(1000, Alarm(B, "opening", True))
+    spool, write, left = desk.gateway("west", 0, 200_000.0, *parcels), folder._write, iter(range(writes))
+
+    def dying(*arguments):
+        if next(left, None) is None:
+            raise KeyboardInterrupt
+        write(*arguments)
+
+    with monkeypatch.context() as patch:
+        patch.setattr(folder, "_write", dying)
+        assert desk.take("west").exit_code
+    assert spool.new_receipts() == []
+    assert desk.take("west").exit_code == desk.take("west", out="calm").exit_code == 0
+    assert spool.new_receipts() == list(map(code_of, parcels)) and desk.rows() == desk.rows("calm")
+
+
+def test_what_cannot_be_taken_is_named_and_gets_no_receipt(desk):
+    sound, stranger = parcel(READINGS[2:]), parcel([READINGS[0]._replace(b=address("new"))])
+    foreign = desk.gateway("foreign", 0, 2e5, parcel(READINGS[:1]), survey="theirs")
+    damaged, unlisted = desk.gateway("bad", 0, 2e5, parcel(READINGS[1:2]), sound), desk.gateway("new", 0, 2e5, stranger)
+    (file,) = (desk.root / "bad").glob("*.parcels")
+    file.write_bytes(file.read_bytes().replace(b"[200000.0", b"[200001.0", 1) + b'[2000,"02')
+    result = desk.take("foreign", "bad", "new")
+    assert result.exit_code == 1
+    assert all(text in result.output for text in ("survey 'theirs'", f"{file} is damaged in 1 lines", "names 1 stakes"))
+    assert [each.new_receipts() for each in (foreign, damaged, unlisted)] == [[], [code_of(sound)], []]
+    assert [row["range_m"] for row in desk.rows()["acks"]] == [44.5, 44.75]
+
+
+def test_an_office_that_has_lost_a_part_is_refused(desk):
+    desk.gateway("west", 0, 2e5, parcel(READINGS), desk.report(1000, Alarm(B, "opening", True)))
+    desk.take("west")
+    shutil.rmtree(desk.root / "office" / "alarms")
+    assert "is missing" in icestake("status", desk.root / "office").output and "is missing" in desk.take("west").output
+
+
+def test_ids_and_keys_that_a_crews_list_guards_come_back_as_they_were(tmp_path):
+    path = support.write(tmp_path, [{"id": "=a"}, {"id": "NA", "x": 40}], {})
+    ids = {address(name): name for name in ("=a", "NA")}
+    write_csv(held_table([("NA", [Reading(*ids, 60.0, 40.125, "+tape\u00e9")])], ids), tmp_path / "crew.csv")
+    assert icestake("import", tmp_path / "crew.csv", "--scenario", path, "--out", tmp_path / "office").exit_code == 0
+    (row,) = rows_of(tmp_path / "office", "acks")
+    assert (row["reading"], row["a"], row["b"], row["range_m"]) == ("+tape\u00e9", "=a", "NA", 40.125)
+
+
+def test_a_disk_of_the_first_format_is_taken_whole_and_left_as_it_is(tmp_path):
+    old = Path(shutil.copytree(Path(__file__).parents[1] / "storage" / "format-1", tmp_path / "old"))
+    before = {each: each.read_bytes() for each in old.iterdir()}
+    stakes = [{"id": f"{n // 3},{n % 3}", "x": n // 3 * 40, "y": n % 3 * 40} for n in range(9)]
+    path = support.write(tmp_path, [each | {"id": f'"{each["id"]}"'} for each in stakes], {})
+    assert icestake("import", old, "--scenario", path, "--out", tmp_path / "office").exit_code == 0
+    expected = sorted(reading[3] for reading in json.loads(before[old / "contents.json"])["readings"])
+    assert sorted(row["range_m"] for row in rows_of(tmp_path / "office", "acks")) == expected
+    assert {each: each.read_bytes() for each in old.iterdir()} == before

@@ -1,0 +1,64 @@
+from hypothesis import given, settings
+from hypothesis import strategies as st
+
+from icestake.stake.model import model_of
+from icestake.stake.ports import DataSheet, Reading
+from icestake.stake.radio.budget import Budget
+from icestake.stake.uplink import frames, parcels
+from icestake.stake.uplink.relay import Relay
+
+MODEL = model_of(DataSheet(), (0.0, 0.0, 3e3, 3e3), 60.0)
+START_S = 7200.0
+PARCEL = next(parcels.pack_readings([Reading(3, 4, 60.0, 45.0)], 100))
+
+
+class Net:
+    """Stake 1 is the gateway. `links` are pairs of a sender and a hearer."""
+
+    def __init__(self, count, links):
+        self.links, self.now_s = links, START_S
+        self.budgets = {n: Budget(MODEL.sheet.radio, 60.0, 0.0) for n in range(1, count + 1)}
+        self.relays = {n: Relay(n, n == 1, MODEL, budget, 0) for n, budget in self.budgets.items()}
+        self.heard = {n: [] for n in self.relays}
+
+    def run(self, rounds):
+        receipts = []
+        for _ in range(rounds):
+            self.now_s += 60
+            for n, relay in self.relays.items():
+                self.budgets[n].refill(self.now_s)
+                receipts += [(n, code) for code in relay.hear(self.now_s, self.heard[n])[0]]
+                self.heard[n], sent = [], relay.speak()
+                for hearer in (b for a, b in self.links if a == n):
+                    self.heard[hearer] += sent
+        return receipts
+
+
+def test_a_parcel_goes_round_a_one_way_link_and_its_receipt_comes_back():
+    net = Net(4, [(1, 2), (2, 1), (1, 3), (2, 3), (3, 2), (3, 4), (4, 3)])
+    net.relays[4].post(PARCEL, frames.URGENT)
+    net.run(10)
+    assert net.relays[1].arrived == [PARCEL] and not any(relay.queue for relay in net.relays.values())
+    net.relays[1].trail.hear_receipt(parcels.code_of(PARCEL), None)
+    assert (4, parcels.code_of(PARCEL)) in net.run(16)
+
+
+@settings(deadline=None)
+@given(st.lists(st.tuples(st.binary(min_size=4, max_size=4), st.lists(st.tuples(st.integers(0, 7), st.binary())))))
+def test_junk_behind_a_sound_checksum_does_not_stop_a_relay(junk):
+    net = Net(2, [(1, 2), (2, 1)])
+    for numbers, sections in junk:
+        header = frames.Header(b"\x09\0\0", b"\x02\0\0", *numbers)
+        net.heard[2].append(frames.seal(header, [(kind, body[:255]) for kind, body in sections], 0))
+        net.run(1)
+    net.relays[2].post(PARCEL, frames.URGENT)
+    net.run(120)
+    assert PARCEL in net.relays[1].arrived
+
+
+@given(st.sets(st.tuples(st.integers(1, 3), st.integers(4, 9), st.integers(0, 10**8))), st.integers(30, 200))
+def test_readings_come_back_exactly_from_parcels_of_any_size(names, most_bytes):
+    readings = [Reading(a, b, float(t_s), t_s % 9000 / 100) for a, b, t_s in names]
+    packed = list(parcels.pack_readings(readings, most_bytes))
+    assert all(len(each) <= most_bytes for each in packed)
+    assert sorted(reading for each in packed for reading in parcels.unpack_readings(each)) == sorted(readings)
