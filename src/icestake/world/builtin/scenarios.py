@@ -84,7 +84,7 @@ def season(seed: int, small: bool = False) -> Survey:
     calm = survey(layout, days * int(DAY_S) // ROUND_S, terrain={"max_speed_m_per_day": 3.0, "altimeter": "live"})
     stakes, rng = calm.stakes, np.random.default_rng([seed % 2**64, days])
     rows, body = np.arange(len(stakes)), np.flatnonzero(stakes.in_group("body"))
-    gateways = body[sites.spread(stakes.xy[body], max(len(stakes) // STAKES_PER_GATEWAY, 2), rng)]
+    gateways = body[sites.central(stakes.xy[body], max(len(stakes) // STAKES_PER_GATEWAY, 2))]
     stakes = replace(stakes, gateway=np.isin(rows, gateways))
     doomed = rng.choice(np.setdiff1d(rows, gateways), len(stakes) // 10, replace=False)
     faults: list[dict[str, Any]] = [
