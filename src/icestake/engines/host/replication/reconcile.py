@@ -16,6 +16,7 @@ from icestake.stake.ports import Reading
 from icestake.storage.ack_log import Ack
 
 _RETRY_S = 2.0
+_MERGED_AT_ONCE = 5000  # a merge copies the whole set, and a log comes back some twenty readings at a time
 
 Scan = Callable[[], Iterable[Sequence[Ack]]]
 
@@ -35,13 +36,18 @@ class Fingerprints:
     """A set of them, in eight bytes each."""
 
     def __init__(self, first: Iterable[int] = ()) -> None:
-        self._sorted = np.sort(np.fromiter(first, np.int64))
+        self._sorted, self._newest = np.sort(np.fromiter(first, np.int64)), set[int]()
 
     def lacks(self, some: Sequence[int]) -> list[bool]:
-        return (np.searchsorted(self._sorted, some) == np.searchsorted(self._sorted, some, "right")).tolist()
+        are_absent = np.searchsorted(self._sorted, some) == np.searchsorted(self._sorted, some, "right")
+        return [
+            is_absent and each not in self._newest for each, is_absent in zip(some, are_absent.tolist(), strict=True)
+        ]
 
     def add(self, some: Iterable[int]) -> None:
-        if ordered := sorted(some):
+        self._newest.update(some)
+        if len(self._newest) >= _MERGED_AT_ONCE:
+            ordered, self._newest = sorted(self._newest), set()
             self._sorted = np.insert(self._sorted, np.searchsorted(self._sorted, ordered), ordered)
 
 
