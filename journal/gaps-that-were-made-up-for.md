@@ -11,6 +11,6 @@ Comparing the bytes logged again with the gap's size fails too, as the disks als
 
 **Older logs.** An independent tester (a model) saw that a log from 0.8.0, or one taken back after `--data` was cleaned, need not stay in doubt. A host gives its own logs to its stakes at each start, so one that has no gap then gets the file too.
 
-**Limit.** A gap that every copy already had when the disks were replaced may have held readings that are on no disk, and then the doubt is right. One that 0.8.0 left looks the same, since that release did not note where a gap came from.
+**Limit.** A gap that every copy already had when the disks were replaced may have held readings that are on no disk, and then the doubt is right. One that 0.8.0 left looks the same, since that release did not note where a gap came from. [The record can settle both](one-reconciliation.md#gaps-of-unknown-origin).
 
 **Tests.** `test_a_gap_whose_readings_were_logged_again_leaves_no_doubt`, and `test_a_gap_that_came_back_with_the_log_is_not_said_to_be_made_up_for`.

@@ -31,10 +31,10 @@ A host syncs the new set before it gives any winner under it, and from then on v
 
 A dead host that is not retired would stall that for all keys. So the command first calls the roll, and changes nothing unless all others answer and the named ones do not.
 
-**Limits.** Retired hosts that still run, and reach only each other, have the inputs of an ordinary partition, and go on as in one. A key that only retired hosts knew is free again, as if their disks were lost.
+**Limits.** Retired hosts that still run, and reach only each other, have the inputs of an ordinary partition, and went on as in one, until [a lease](ousted-hosts-granted-keys.md) stopped their keys. A key that only retired hosts knew is free again, as if their disks were lost.
 
 **Cost.** After a power cut with one host dead, no new key is granted until it is back or retired; with five or more machines they used to be. New keys also wait during a retirement: by the code 31 s for 1,000 hosts, and under a second in the test's five.
-A replaced host beside two dead ones still abstains on every key whose homes include both, by the argument above, and stays unable to speak for any other until one is retired. That second part is no limit, and has an expected failure.
+A replaced host beside two dead ones still abstains on every key whose homes include both, by the argument above, and stays unable to speak for any other until one is retired. That second part was no limit, and [is gone](keys-in-copysets.md).
 With the two retired, the tester's four replacements each left 10 of 10 new keys granted, where the last had left 1.
 
 **`readings` after two retirements** exited with 1 for good, as the same tester found: two folders were absent, and one host may hold another's only copy. That is right for hosts that were retired together, which may have been cut off together.
