@@ -47,7 +47,7 @@ class Claims:
 
     def rest_on_one(self) -> bool:
         """Whether one claim would decide a side while some peer has yet to take one."""
-        if self._messages.count(1) == len(self._neighbours.peers):
+        if self._messages.count(1) == self._neighbours.in_reach:
             return False
         places, claims = self._neighbours.clouds[:, 0, 0], self._without_gps()
         fixes = self._messages.placed(1) & ~claims

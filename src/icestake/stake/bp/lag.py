@@ -143,7 +143,7 @@ class Lag:
         own_m = max(MARGIN_RANGES * radio_m * left, self._departed_m * (neighbours.round < self._departed_until))
         hops = _hops(anchors, self._now_s, self._model.bound_m_per_s, radio_m)
         shown_m = self._shown_m = _agreed_m(
-            neighbours.table, own_m, 2 if step_m > HASTIER_M or len(neighbours.peers) < THIRD_VOICE else 3
+            neighbours.table, own_m, 2 if step_m > HASTIER_M or neighbours.in_reach < THIRD_VOICE else 3
         )
         behind_m = min(RESURVEY_M + HOP_ROUNDS * hops * step_m, FOLLOW_ROUNDS * step_m)
         self.sheared_m = min(max(own_m, shown_m), 3.0 * behind_m)

@@ -22,6 +22,7 @@ from icestake.stake.model import Model
 from icestake.stake.radio.neighbours import HIDDEN, MODES, NLOS, RANGE, VARIANCE, Neighbours
 
 COLD_ROUNDS = 15  # in the survey's first rounds nothing is still, and no tie point is good enough to check another
+LINKING_ROUNDS = 12  # where frames collide, the flood of a tie to a mesh that is not there yet waits so long
 STILL_M, STILL_ROUNDS = 0.3, 3  # a stake has found its place when it has moved less than this for this long ...
 HELD_BY = 0.6  # ... with this share of its peers holding it
 PATIENCE_ROUNDS = 15  # one that never does may announce it this often
@@ -93,6 +94,8 @@ class Tie:
     def tie_point(self, now_s: float, mode: Mode, links: int, receiver: Receiver) -> TiePoint | None:
         """`links` is how many held the stake in this round's step. Also tells the anchors what doubt is left."""
         cold = now_s < COLD_ROUNDS * self._model.round_s
+        if self._model.sheet.radio.collisions and now_s < LINKING_ROUNDS * self._model.round_s and not links:
+            return None
         if not cold and (self._restless(mode, links) or self._anchors.station.unchecked):
             return None
         checked = None if cold else self._checked(now_s, mode, receiver)
@@ -105,7 +108,7 @@ class Tie:
         Its particles do not show that, and while disks are refilled a better tie point can take tens of rounds.
         The others keep its old one meanwhile.
         """
-        held, self._links = HELD_BY * len(self._neighbours.peers) <= links <= self._links, links
+        held, self._links = HELD_BY * self._neighbours.in_reach <= links <= self._links, links
         self._still_rounds = self._still_rounds + 1 if held and mode.moved_m < STILL_M else 0
         self._restless_rounds = self._restless_rounds + 1 if self._still_rounds < STILL_ROUNDS else 0
         return self._restless_rounds % PATIENCE_ROUNDS > 0

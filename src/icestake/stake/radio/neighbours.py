@@ -35,6 +35,7 @@ REJOIN_ROUNDS = 8  # a stake that heard nobody keeps their beliefs this long aft
 LULL_SHARE = 0.2  # of the time that makes a peer absent: after so long without a frame, the stake itself was cut off
 FRESH_M, AGED = 1.2, 0.4  # of what the ice can do to an unwatched link beyond this, this share is its doubt
 VAIN_TRIES = 5  # nothing watches a logged link, nor one to a peer that is heard but has failed so many rangings
+WATCHED_LINKS = 2  # with fewer, a stake needs even the links that nothing watches
 CARRIED_M = 0.01  # a range that is carried forward moves in steps of this much or more
 
 COLUMNS = 17
@@ -130,10 +131,15 @@ class Neighbours:
         self.range_again_s = max(min(RANGE_AGAIN_M / model.bound_m_per_s, RANGE_AGAIN_S), 0.5 * model.round_s)
 
     @property
+    def in_reach(self) -> int:
+        """How many of the peers can be ranged, for all that is known."""
+        if not self.rangeability.is_doubted:
+            return len(self.peers)
+        return sum(not peer.is_beyond for peer in self.peers.values())
+
+    @property
     def sparse(self) -> bool:
-        if self.rangeability.is_doubted and not self.crowded:
-            return sum(not each.is_beyond for each in self.peers.values()) <= SPARSE_PEERS
-        return len(self.peers) <= SPARSE_PEERS
+        return not self.crowded and self.in_reach <= SPARSE_PEERS
 
     @property
     def unheard(self) -> int:
@@ -435,7 +441,7 @@ class Neighbours:
         return 0.0 < range_m <= 3.0 * self._model.range_m
 
     def take_belief(self, peer: Peer, body: bytes, age_s: float) -> None:
-        modes = _MODES_IN[len(body)]
+        modes = 0 if peer.aged_m and self._is_outworn(peer) else _MODES_IN[len(body)]
         cells, slot = self._cells, peer.slot
         row = slot * COLUMNS
         cells[row + MODES] = cells[row + UNREAD] = modes
@@ -448,6 +454,13 @@ class Neighbours:
             cells[row + JOLT] = particles.SIGMA_OF_CODE[body[end]] if len(body) > end else 0.0
             cells[row + SHEARED] = particles.SIGMA_OF_CODE[body[end + 1]] if len(body) > end + 1 else 0.0
         self.beliefs_heard += 1
+
+    def _is_outworn(self, peer: Peer) -> bool:
+        """A peer that has long stopped answering, as a deaf one does, counts as a silent one while others answer."""
+        if self._model.replayed or peer.tries < VAIN_TRIES or peer.aged_m <= self._model.link_sigma_m:
+            return False
+        others = (each for each in self.peers.values() if each.link and not self.absent(each, self.heard_s))
+        return sum(not each.aged_m and each.tries < VAIN_TRIES for each in others) >= WATCHED_LINKS
 
     def present(self, now_s: float) -> list[Peer]:
         """The peers that have been heard lately. The others' beliefs are dropped."""

@@ -8,10 +8,12 @@ from icestake.stake.ledger.ledger import Ledger
 from icestake.stake.ledger.records import FIRST_NOTICED
 from icestake.stake.ports import ADDRESS_BYTES, DAY_S
 from icestake.stake.radio.budget import Supply
-from icestake.stake.radio.neighbours import MAX_PEERS, Neighbours, Peer
+from icestake.stake.radio.neighbours import CROWD_MARGIN, MAX_PEERS, Neighbours, Peer
 
 LEAST_LINKS = 6
 GROWING = 1.07  # a crowd that seems this much larger than a round ago has not been counted yet
+UNHEARD = 0.5  # of the stakes in earshot, in each round of hellos that collide
+BACKBONE_ROUNDS = 20  # the longest that a listener waits for it
 POINT_BYTES = 2.2  # of a normal point in a log
 SEASON_S = 120 * DAY_S  # intervals lengthen, up to a day, so that the room that is left would last this long ...
 RESERVE_S = 25 * DAY_S  # ... and if daily readings would use it up sooner than this, days are left out
@@ -22,6 +24,7 @@ class Ration:
     def __init__(self, neighbours: Neighbours, ledger: Ledger) -> None:
         self._neighbours, self._load, self._senders = neighbours, ledger.load, ledger.senders
         self._can_be_refused = ledger.means.supply is not Supply.AMPLE
+        self._collides = ledger.means.shared_bps > 0
         self._counted, self._counted_round, self._growing = 0, -1, False
 
     def gap_s(self, peer: Peer) -> float:
@@ -63,6 +66,10 @@ class Ration:
         if neighbours.round != self._counted_round:
             self._growing = load.census > GROWING * self._counted
             self._counted, self._counted_round = load.census, neighbours.round
+        if self._collides and self._growing:
+            heard_share = 1.0 - UNHEARD ** (neighbours.round - 1)
+            if load.census * neighbours.rangeability.chance(0) >= CROWD_MARGIN * MAX_PEERS * heard_share:
+                return True
         return neighbours.crowded and self._growing and (load.share(1) < 1.0 or load.jammed)
 
     def _choose_links(self, new: list[Peer], now_s: float) -> list[Peer]:
@@ -79,6 +86,8 @@ class Ration:
         others = sorted((peer for peer in present if peer not in chosen), key=lambda peer: peer not in roomy)
         most = LEAST_LINKS if self._can_be_refused else int(not any(peer in chosen for peer in new))
         chosen.update(others[: min(max(LEAST_LINKS - len(chosen), 0), most)])
+        if load.jammed:  # the backbone needs the air first, and a patch shows that it has had it
+            new = [peer for peer in new if peer.patch or neighbours.round >= peer.met + BACKBONE_ROUNDS]
         return [peer for peer in new if peer in chosen]
 
     def _rank(self, peer: Peer) -> int:
