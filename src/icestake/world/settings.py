@@ -29,10 +29,8 @@ ALTITUDES_M = (-500.0, 9000.0)
 STEEPEST_ICE_DEG = 30.0  # that a stake may ride onto and stay standing: a little over the 25 that routes keep off
 
 # What hardware does on ice, where a scenario's defaults are kinder. Plans and real stakes start from these.
-# `collisions` keeps a crowd from jamming itself, so turn it on for one. It is off because it closes much of a small
-# survey: see journal/realistic-defaults.md.
 REALISTIC: dict[str, dict[str, Any]] = {
-    "radio": {"clock_drift_ppm": 20.0},  # a watch crystal
+    "radio": {"clock_drift_ppm": 20.0, "collisions": True},  # a watch crystal, and one half-duplex channel
     "gps": {"wander_sigma_m": 0.5, "shared_sigma_m": 0.3},  # as a good glacier station's log: 0.77 m in all
     "terrain": {"max_slope_deg": STEEPEST_ICE_DEG},
 }

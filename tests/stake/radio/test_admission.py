@@ -48,8 +48,8 @@ def test_one_side_of_a_crowd_refills_the_other_within_50_rounds(sheet, wiped):
 @pytest.mark.parametrize("rivals", [0, 14])
 def test_a_listener_with_few_links_is_not_taken_to_hear_only_those(monkeypatch, rivals):
     """Its peer would take their one-way link for a mutual one, and its missing links for long distances."""
-    if not rivals:  # as if others had the places that a crowd spares for stakes that stand clear of it
-        monkeypatch.setattr("icestake.stake.radio.neighbours.CROWD_PEERS", MAX_PEERS)
+    # The places that a crowd spares for stakes that stand clear of it are none, or so few that the rivals take them.
+    monkeypatch.setattr("icestake.stake.radio.neighbours.CROWD_PEERS", MAX_PEERS // 2 if rivals else MAX_PEERS)
     *ring, outside = sorted((f"rim {n}" for n in range(rivals + 1)), key=address) if rivals else ["outside"]
     places = {name: 34 + 24j + cmath.rect(66, cmath.tau * (n + 0.5) / rivals) for n, name in enumerate(ring)}
     net = Net(PLACES | places | {outside: 130 + 24j}, gps=BACKBONE[:3], sheet=SCARCE).run(60)

@@ -16,7 +16,7 @@ from icestake.stake.radio import slope, wire
 from icestake.stake.radio.link import KEPT_READINGS, RANGE_AGAIN_M, RANGE_AGAIN_S, LinkRange, link_range
 from icestake.stake.radio.range_list import MAX_LINKS, RANGE_BITS, RangeList, mark_of
 from icestake.stake.radio.rangeability import Rangeability
-from icestake.stake.radio.spacing import CLEAR, UNTOLD, Near, spacing_of
+from icestake.stake.radio.spacing import CLEAR, ENOUGH_LINKS, UNTOLD, Near, spacing_of
 
 MAX_PEERS = MAX_LINKS
 MAX_STRAYS, CHOOSING_ROUNDS = 32, 60  # after a boot, any stored link may turn out to be a peer's for so long
@@ -25,6 +25,7 @@ CROWD_PEERS = 5  # places that a tight crowd keeps, however many stakes stand cl
 MAX_CANDIDATES, NO_SLOT = 64, -1
 DOUBTING_PEERS = 2  # so many that are heard and never answer show that frames carry further than the data sheet says
 CROWD_MARGIN = 1.5  # a count of stakes that have yet to be ranged shows a crowd at this many times the places
+CLAIMING_ROUNDS = 30  # after its first links. A later claim to stand clear would reshuffle a crowd that has settled
 MAX_MODES = 2
 SPARSE_PEERS = 8
 UNLUCKY_TRIES = 3  # a peer that is heard, but not ranged in so many, shows that links are being lost
@@ -121,6 +122,7 @@ class Neighbours:
         self._clear_below = math.inf  # and so has one that stands clear
         self.spacing = UNTOLD  # its own
         self._spaced = True  # nothing has changed that it follows from
+        self._claims_until = math.inf  # a round
         self.review_round = 0  # when to look for links that want ranging; 0 after any change
         self._deaf_round = 0
         self.heard_s = self._noted_s = 0.0  # when any peer was last heard; the same as of the wake before
@@ -287,7 +289,11 @@ class Neighbours:
         if not self._spaced:
             radio_m, peers = self._model.range_m, self.peers.values()
             links = [Near(p.flat_m / radio_m, p.spacing, p.address < self.address) for p in peers if p.link]
-            self.spacing, self._spaced = max(self.spacing, spacing_of(links, len(peers), self.crowded)), True
+            spacing, self._spaced = spacing_of(links, len(peers), self.crowded), True
+            if len(links) >= ENOUGH_LINKS:
+                self._claims_until = min(self._claims_until, self.round + CLAIMING_ROUNDS)
+            if spacing != CLEAR or self.round <= self._claims_until or not self.crowded:
+                self.spacing = max(self.spacing, spacing)
         return self.spacing
 
     def absent(self, peer: Peer, now_s: float) -> bool:
