@@ -10,7 +10,7 @@ import pytest
 from icestake.stake.core.gaussian import Gaussian
 from icestake.stake.gnss.beacons import MAX_BEACONS
 from icestake.stake.model import model_of
-from icestake.stake.publish.region import CUT_OFF_ROUNDS, TWIN_RADIUS, Publisher
+from icestake.stake.publish.region import CUT_OFF_ROUNDS, HINGE_RADIUS, TWIN_RADIUS, Publisher
 from icestake.stake.publish.slack import BESIDE_BIAS, RISK, bias_m, radius
 from tests.stake.net import MODEL, SHEET
 
@@ -87,11 +87,11 @@ def test_with_its_links_overdue_a_stake_carries_its_region_and_tells_their_age()
     assert each.publish(9120.0, True)[1:3] == (0.0, 1.0)
 
 
-@pytest.mark.parametrize("behind_neck", [True, False])
-def test_twin_lobes_keep_their_slack_along_the_swing_of_a_hinge(behind_neck):
+@pytest.mark.parametrize("behind_neck, along", [(True, HINGE_RADIUS), (False, TWIN_RADIUS)])
+def test_twin_lobes_give_up_slack_only_along_the_swing_of_a_hinge(behind_neck, along):
     modes = [SimpleNamespace(world=Gaussian(place, 13.0, 12 + 0j)) for place in (0j, 200j)]
     region = publisher(modes, mirrored=True, behind_neck=behind_neck)[0].publish(0.0, True).region
-    assert [(each.a, each.b) for each in region] == [pytest.approx((5.0 * TWIN_RADIUS, TWIN_RADIUS), abs=0.01)] * 2
+    assert [(each.a, each.b) for each in region] == [pytest.approx((5.0 * along, TWIN_RADIUS), abs=0.01)] * 2
 
 
 def test_a_long_silence_slows_a_regions_growth_and_each_region_holds_the_last():

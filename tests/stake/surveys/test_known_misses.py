@@ -62,10 +62,11 @@ def test_a_district_whose_few_links_are_all_blocked_is_off_by_no_more_than_they_
         assert any(holds(each, net.truth(name)) for each in lobes)
 
 
-def test_a_spur_does_not_turn_out_of_its_lobes():
+@pytest.mark.parametrize("extra_m", [6.0, 8.0, 10.0])
+def test_a_spur_does_not_turn_out_of_its_lobes(extra_m):
     net, far = spur_net()
     side = {name for name, place in net.places.items() if name.startswith("spur") and place.imag > AXIS_Y}
-    block(net, side, {name for name in net.places if name.startswith("neck")}, 8.0).run(30)
+    block(net, side, {name for name in net.places if name.startswith("neck")}, extra_m).run(30)
     assert all(map(net.covered, far))
 
 

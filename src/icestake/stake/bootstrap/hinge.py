@@ -285,6 +285,8 @@ def _settle(
                 covariance[p, q] += (draw[p] - taken[p]) * (draw[q] - taken[q]) / len(draws)
     chi, spare = chi - taken[-1], max(spare, 0.0)
     misfit = (chi + 4.0) / (spare + 4.0)
+    for row in range(first, len(misses)):  # no path is too short, so more likely than a wild reading, the hinge is off
+        chi += TOO_SHORT**2 * (misses[row] <= TOO_SHORT * sigma_m)
     worse = max(1.0, misfit, 1.0 + (chi - spare - math.sqrt(2.0 * spare)) / HINGE_FREEDOM)
     return mean, covariance * worse, along_m, misfit
 

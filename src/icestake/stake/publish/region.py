@@ -18,6 +18,7 @@ from icestake.stake.publish.velocity import VelocityFit
 
 TWIN_RADIUS = 4.5  # an ambiguous piece is a small survey of its own
 TWIN_BOUND = 0.4  # of what faulty links can do at a risk of 1 in 10,000: about that at 1 in 200
+HINGE_RADIUS = 3.6  # along twin lobes behind a neck: their error is one turn, and the hinge allows for NLOS paths
 FIX_FREEDOM = 15.0  # of a receiver's own track
 BETTER = 0.8  # once the links or the fixes are overdue, the belief is news only if it cuts the reach to this share ...
 ASIDE = 0.5  # ... or, between fixes, if it is wider or lies this share of the reach aside
@@ -41,12 +42,12 @@ def _motion(velocity: complex, growth: float) -> tuple[float, float, float]:
     return vx, vy, math.ceil(growth * _SPEED_GRID) / _SPEED_GRID
 
 
-def _ellipse(lobe: Gaussian, radius: float, bias_m: float = 0.0, least_m: float = 0.0) -> Ellipse:
-    """`radius` is in standard deviations."""
+def _ellipse(lobe: Gaussian, along: float, across: float, bias_m: float = 0.0, least_m: float = 0.0) -> Ellipse:
+    """`along` and `across` are in standard deviations."""
     mean, v, shape = lobe
     skew, angle = cmath.polar(shape)
-    a = max(math.hypot(radius * math.sqrt(v + skew), bias_m), least_m)
-    b = min(max(math.hypot(radius * math.sqrt(max(v - skew, 0.0)), bias_m), least_m), a)
+    a = max(math.hypot(along * math.sqrt(v + skew), bias_m), least_m)
+    b = min(max(math.hypot(across * math.sqrt(max(v - skew, 0.0)), bias_m), least_m), a)
     return _new(Ellipse, (_snap(mean.real), _snap(mean.imag), _snap(a), _snap(b), _snap(angle / 2)))
 
 
@@ -56,7 +57,7 @@ def _widened(lobe: Ellipse, by_m: float) -> Ellipse:
 
 def _twin_ellipse(mode: Mode) -> Ellipse:
     """Two rings meet in two places, and nothing then checks either for an NLOS path."""
-    return _ellipse(mode.world, TWIN_RADIUS, least_m=TWIN_BOUND * mode.bound_m)
+    return _ellipse(mode.world, TWIN_RADIUS, TWIN_RADIUS, least_m=TWIN_BOUND * mode.bound_m)
 
 
 def _reach_m(region: tuple[Ellipse, ...], x: float, y: float) -> float:
@@ -244,7 +245,7 @@ class Publisher:
     def _lobe(self, lobe: Gaussian, freedom: float, least_m: float = 0.0) -> Ellipse:
         radius, bias_m = slack.radius(freedom), self._bias_m
         least_m = max(bias_m + slack.BESIDE_BIAS * lobe.major_m, least_m)
-        return _ellipse(lobe, radius, bias_m, least_m)
+        return _ellipse(lobe, radius, radius, bias_m, least_m)
 
     def _wide_region(self, now_s: float) -> tuple[Ellipse, ...]:
         """The smallest of what the anchors, the neighbours and the road to the nearest GPS stake each allow."""
@@ -268,4 +269,5 @@ class Publisher:
         lobes = [lobe._replace(v=lobe.v + self._slip.m2 + surged_m**2) for lobe in lobes]
         if len(lobes) == 1:
             return (self._lobe(lobes[0], 1.0 + 2.0 * max(self._anchors.count, 2)),)  # only anchors have checked it
-        return tuple(_ellipse(lobe, TWIN_RADIUS) for lobe in lobes)
+        along = HINGE_RADIUS if self._belief.mirrored and self._anchors.behind_neck else TWIN_RADIUS
+        return tuple(_ellipse(lobe, along, TWIN_RADIUS) for lobe in lobes)
