@@ -23,7 +23,7 @@ A retired host's logs now also go to the hosts of its stakes' neighbours. Each t
 | killed, on its own disk | 7.8 | 16.1 | 20 |
 | replaced, empty | 7.3 | 30.9 | 19 |
 
-So the aim of 1.2 times is missed: a start still reads every log and disk once. In that run each packet of a returning log copied the whole set of fingerprints. They are now merged in lots, which I have not timed.
+So the aim of 1.2 times is missed: a start still reads every log and disk once. In that run each packet of a returning log copied the whole set of fingerprints. They are now merged in lots. A second run then gave 19.5 and 29.9 s, on a machine loaded to three times its cores. So an empty replacement may be slower than in 0.8.0, which needs timing on an idle one.
 
 ## Gaps of unknown origin
 
