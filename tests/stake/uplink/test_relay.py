@@ -2,7 +2,7 @@ from hypothesis import given, settings
 from hypothesis import strategies as st
 
 from icestake.stake.model import model_of
-from icestake.stake.ports import DataSheet, Reading
+from icestake.stake.ports import Alarm, DataSheet, Ellipse, Estimate, Reading
 from icestake.stake.radio.budget import Budget
 from icestake.stake.uplink import frames, parcels
 from icestake.stake.uplink.relay import Relay
@@ -62,3 +62,21 @@ def test_readings_come_back_exactly_from_parcels_of_any_size(names, most_bytes):
     packed = list(parcels.pack_readings(readings, most_bytes))
     assert all(len(each) <= most_bytes for each in packed)
     assert sorted(reading for each in packed for reading in parcels.unpack_readings(each)) == sorted(readings)
+
+
+def alarm(origin, kind):
+    estimate = Estimate(0, 0.0, 0.0, 0.0, 0.0, 0.0, 0.0, (Ellipse(0.0, 0.0, 1.0, 1.0, 0.0),))
+    return parcels.pack_report(parcels.Report(origin, 0.0, estimate, None, [Alarm(1, kind, True)], False), MODEL)[0]
+
+
+def test_a_flood_of_alarms_lets_the_survey_save_up_for_a_frame_and_an_opening_goes_first():
+    net = Net(2, [(1, 2), (2, 1)])
+    net.run(10)
+    budget = net.budgets[2]
+    budget.spend(budget.available)
+    budget.is_saving = True
+    for parcel in (*(alarm(origin, "cut") for origin in range(100)), alarm(0, "opening")):
+        net.relays[2].post(parcel, frames.URGENT)
+    net.run(3)
+    assert budget.available >= MODEL.sheet.radio.max_frame_bytes
+    assert net.relays[1].arrived[0] == alarm(0, "opening")

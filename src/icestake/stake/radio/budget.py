@@ -46,6 +46,7 @@ class Budget:
         self._level, self._most = 0.0, math.inf
         self.is_needed = False  # for readings that are at risk, so nothing is set aside or left over
         self.is_busy = False  # with a mesh that steps in every round, so nothing is set aside
+        self.is_saving = False  # for a frame of the survey's, so nothing is left over for the uplink
         self.aside = self.most_aside = 0  # bytes in the bucket that are not available until they are released
         self.least_aside = 0  # so many come before all else, even in a busy mesh
         self._refilled, self._refilled_s = self._refill_by(now_s), max(now_s, 0.0)

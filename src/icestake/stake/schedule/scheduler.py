@@ -54,6 +54,7 @@ class Speaker:
         items, pressing = ([], False) if unheard or ledger.load.saving or ledger.load.keeps_quiet else outbox.waiting()
         pressing |= self._messages < HELLOS or outbox.round >= self.heartbeat_round(unheard)
         payloads: list[bytes] = []
+        self._budget.is_saving = False
         if not pressing and now_s < ledger.idle_until_s:
             return payloads
         if framer.calm and any(item.kind == wire.BASELINES and item.eager > item.sends + 1 for item in items):
@@ -70,6 +71,7 @@ class Speaker:
             rider = self._rider(items) if hurried else 0
             first = outbox.size(items[0]) if items and not hurried else rider
             if room < min(for_ledger + first, self._most_room):
+                self._budget.is_saving = True
                 break  # save up, so that small records cannot starve a large one
             if max(for_ledger, first) <= framer.whole_body >= LEAST_WHOLE_BYTES:
                 room = min(room, framer.whole_body)  # a message in fragments is lost with any of them

@@ -8,7 +8,7 @@ and the next wave from any other takes over its stakes.
 import math
 from dataclasses import dataclass
 
-from icestake.stake.uplink.frames import ROUTINE, URGENT, Header
+from icestake.stake.uplink.frames import ROUTINE, Header
 from icestake.stake.uplink.queue import fullness
 
 WAVE_ROUNDS = 20
@@ -18,8 +18,9 @@ MOST_NEIGHBOURS = 24
 FEW_NEIGHBOURS = 5  # with fewer, one lost frame could stop a wave, so it is told three times
 PATIENCE = 3  # frames without an answer before another neighbour is tried. Each change may double a parcel
 SIDESTEP = 0.7  # of a full queue: about two frames, so that one frame cannot turn the slope round
+IDLE = 0.3  # of a full queue: less than a frame
 CONGESTED = 0.6  # of a full queue: more than a stake shows that is only short of bytes
-FULL_ROUNDS = 15  # a neighbour's word that it is full counts for this long
+FULL_ROUNDS = 3 * WAVE_ROUNDS  # a neighbour's word that it is full counts for this long
 
 
 @dataclass(slots=True)
@@ -62,7 +63,7 @@ class Gradient:
         if not self._is_gateway:
             self._fall_to((height[0], header.hops + 1))
 
-    def next_hop(self, rank: int, own_load: int) -> bytes | None:
+    def next_hop(self, rank: int, own_load: int, insists: bool) -> bytes | None:
         """A lower neighbour that answers and has room. Taking the emptiest spreads the load near a gateway."""
         choices = []
         for tag, each in self._neighbours.items():
@@ -75,9 +76,10 @@ class Gradient:
         failures, _, is_full, _, _, tag = min(choices)
         if failures and (detour := self._detour()):
             return detour
-        if not is_full:
-            return tag
-        return self._sidestep(rank, own_load) or (tag if rank == URGENT else None)
+        return self._sidestep(rank, own_load) if is_full and not insists else tag
+
+    def is_idle(self, tag: bytes) -> bool:
+        return self._fullness(self._neighbours[tag], ROUTINE) < IDLE
 
     def is_congested(self) -> bool:
         """Whether reports pile up at some neighbour. Bulk would take bytes that they are about to need."""
@@ -103,7 +105,7 @@ class Gradient:
         known = self._neighbours
         level = [(self._fullness(each, rank), tag) for tag, each in known.items() if each.height == self.height]
         full, tag = min((each for each in level if known[each[1]].unanswered < PATIENCE), default=(1, None))
-        return tag if full < min(fullness(own_load, rank) - SIDESTEP * (rank != URGENT), 1) else None
+        return tag if full < min(fullness(own_load, rank) - SIDESTEP, CONGESTED) else None
 
     def _detour(self) -> bytes | None:
         """No lower neighbour answers, as over a one-way link. The stake climbs above a level one (link reversal)."""

@@ -14,6 +14,7 @@ from icestake.stake.radio.wire import Fields
 
 REPORT, BOOT, READINGS, FIX = range(4)  # a boot is the report of a restarted stake's first wake
 ALARM_KINDS = "gps", "ranging", "moved", "clock", "lost", "cut", "opening"
+_GRAVE = frozenset(2 * ALARM_KINDS.index(kind) + 1 for kind in ("opening", "lost"))
 CODE_BYTES = 8
 _HEAD_BYTES = 1 + ADDRESS_BYTES
 _ALARM_BYTES = _LINK_BYTES = ADDRESS_BYTES + 1
@@ -44,6 +45,12 @@ def code_of(parcel: bytes) -> bytes:
 def needs_receipt(parcel: bytes) -> bool:
     """A report without alarms needs none, since the next one replaces it."""
     return parcel[0] in (BOOT, READINGS) or (parcel[0] == REPORT and len(parcel) > REPORT_BYTES)
+
+
+def is_grave(parcel: bytes) -> bool:
+    """Whether it raises `opening` or `lost`. Those must not wait behind the hundreds of `cut` alarms of a storm."""
+    kinds = parcel[REPORT_BYTES + ADDRESS_BYTES :: _ALARM_BYTES]
+    return parcel[0] in (REPORT, BOOT) and not _GRAVE.isdisjoint(kinds)
 
 
 def origin_of(parcel: bytes) -> int:

@@ -6,10 +6,11 @@ from dataclasses import dataclass
 from itertools import accumulate
 
 from icestake.stake.uplink.frames import URGENT
+from icestake.stake.uplink.parcels import is_grave
 
 MOST_BYTES = 4096  # beyond this the least urgent are dropped, and their origins send them again
 FULL_BYTES = 640  # about three frames: neighbours then hold back all but urgent parcels
-URGENT_FULL_BYTES = 192  # about three rounds of a relay's bytes: neighbours then look for another way
+URGENT_FULL_BYTES = 384  # of urgent parcels: neighbours then hold back all but grave ones
 _LOAD_UNIT_BYTES, _LOAD_BITS = 32, 5
 _MOST_UNITS = (1 << _LOAD_BITS) - 1
 _KEPT_FLIGHTS, _KEPT_PASSED = 32, 64
@@ -64,7 +65,7 @@ class Queue:
     def due(self, number: int) -> list[tuple[int, bytes]]:
         """Ranks and parcels that may go in this round: the most urgent first, and then the oldest."""
         waiting = [(held.rank, parcel) for parcel, held in self._held.items() if held.due <= number]
-        return sorted(waiting, key=lambda each: each[0])
+        return sorted(waiting, key=lambda each: -1 if each[0] == URGENT and is_grave(each[1]) else each[0])
 
     def note_sent(self, to: bytes, ack: bytes, sent: Iterable[bytes], again: int) -> None:
         self._flights[to, ack] = flight = list(sent)

@@ -8,19 +8,19 @@ from icestake.stake.radio.wire import SECTION_BYTES
 from icestake.stake.uplink import frames
 from icestake.stake.uplink.frames import ACKS, BULK, RANKS, RECEIPTS, RELEASE, URGENT, Header
 from icestake.stake.uplink.gradient import PATIENCE, Gradient
-from icestake.stake.uplink.parcels import CODE_BYTES, code_of, needs_receipt
+from icestake.stake.uplink.parcels import CODE_BYTES, code_of, is_grave, needs_receipt
 from icestake.stake.uplink.queue import Queue, fullness
 from icestake.stake.uplink.trail import Trail
 
 # Shares of the bucket that are left to the survey:
-CALM_SHARE = 0.15  # with the next round's refill, about one whole frame
+CALM_SHARE = 0.25  # with the next round's refill, a whole frame
 BUSY_SHARE = 0.6  # while the mesh steps in every round, or readings are at risk
 AT_RISK_SHARE = 0.3  # even by an alarm, while readings are at risk
 # Alarms and answers may cut into those, within an allowance. Without one a relay falls silent, and is reported `cut`.
-ALLOWANCE_SHARE, ALLOWANCE_RATE = 0.4, 0.25  # of the bucket, and of its refill
+ALLOWANCE_SHARE, ALLOWANCE_RATE = 0.7, 0.08  # of the bucket, and of its refill
 WORTHWHILE_SHARE = 0.25  # of the bucket: a frame that is cut short by the budget is at least this large
 GATHER_ROUNDS = 4  # between frames that are neither urgent nor full: framing would take half of a loaded relay's bytes
-URGENT_RETRY_ROUNDS, RETRY_ROUNDS, MOST_RETRY_ROUNDS = 1, GATHER_ROUNDS + 2, 24
+URGENT_RETRY_ROUNDS, RETRY_ROUNDS, MOST_RETRY_ROUNDS = 2, GATHER_ROUNDS + 2, 24
 DEAR_BYTES = 100  # a larger frame is answered twice, which costs less than its repeat
 RELEASES, RELEASE_GAP_ROUNDS = 3, 5
 
@@ -60,7 +60,7 @@ class Relay:
             self.gradient.hear(header)
             for kind, body in sections:
                 if kind in RANKS and header.to == self._tag and 0 < len(body) <= self.parcel_bytes:
-                    self._acks[frames.ack_of(frame)] = 1 + (len(frame) > DEAR_BYTES)
+                    self._acks[frames.ack_of(frame)] = 1 + (len(frame) > DEAR_BYTES) + self._is_gateway
                     self._is_ack_urgent |= kind == URGENT
                     is_new = self.trail.note(code_of(body), header.sender, self._round, needs_receipt(body))
                     if is_new or self.queue.takes_back(header.sender, body):
@@ -111,7 +111,8 @@ class Relay:
     @property
     def _load(self) -> int:
         """A stake that has no bytes to spare passes for half full, so that parcels go round it."""
-        is_short = (self._budget.is_busy or self._budget.is_needed) and not self._is_gateway
+        budget = self._budget
+        is_short = (budget.is_busy or budget.is_needed or budget.is_saving) and not self._is_gateway
         return self.queue.load(0.5 * is_short)
 
     def _owes_advert(self) -> bool:
@@ -129,6 +130,8 @@ class Relay:
 
     def _spare_bytes(self) -> int:
         budget = self._budget
+        if budget.is_saving:
+            return 0
         share = BUSY_SHARE if budget.is_busy or budget.is_needed else CALM_SHARE
         most_kept = max(int(budget.depth) - budget.aside - self._frame_cost - SECTION_BYTES - self.parcel_bytes, 0)
         return budget.available - min(int(share * budget.depth), most_kept)
@@ -140,17 +143,19 @@ class Relay:
         due = self.queue.due(self._round)
         if due and due[-1][0] == BULK and self.gradient.is_congested():
             due = [each for each in due if each[0] != BULK]
-        to = self.gradient.next_hop(due[0][0], self._load) if due else None
-        due = [each for each in due if to and self.gradient.has_room(to, each[0])]
-        _fill(sections, [each for each in due if each[0] == URGENT], urgent_room)
+        to = self.gradient.next_hop(due[0][0], self._load, is_grave(due[0][1])) if due else None
+        due = [each for each in due if to and (self.gradient.has_room(to, each[0]) or is_grave(each[1]))]
+        urgent, full_bytes = [each for each in due if each[0] == URGENT], self.parcel_bytes + SECTION_BYTES
+        if urgent and (urgent_room >= min(_size(urgent), full_bytes) or is_grave(urgent[0][1])):
+            _fill(sections, urgent, urgent_room)
 
         receipts = self.trail.due(self._round)[: (self.parcel_bytes // 2) // CODE_BYTES]
         rest: Sections = [(RECEIPTS, b"".join(receipts))] if receipts else []
         rest += [(RELEASE, parcel) for parcel in self._releases if self._round >= self._release_round]
         rest += [each for each in due if each[0] != URGENT]
-        is_gathered, full_bytes = self._round >= self._gathered, self.parcel_bytes + SECTION_BYTES
+        is_gathered = self._round >= self._gathered
         is_urgent = len(sections) > bool(acks) or (is_first and urgent_room >= 0 and self.gradient.adverts)
-        is_owed = acks and (is_gathered or self._is_ack_urgent)
+        is_owed = acks and (is_gathered or (self._is_ack_urgent and not due))
         is_owed = is_owed or (is_first and is_gathered and room >= 0 and self._owes_advert())
         is_worthwhile = rest and room >= min(_size(rest), full_bytes) and (is_gathered or _size(rest) >= self._room)
         if not (is_urgent or is_owed or is_worthwhile):
@@ -169,7 +174,8 @@ class Relay:
         header = Header(self._tag, to if to and cargo else frames.NOBODY, self._serial, *way)
         frame = frames.seal(header, sections, self._seed)
         if to and cargo:
-            wait = URGENT_RETRY_ROUNDS + (len(cargo) > 1) if cargo[0][0] == URGENT else RETRY_ROUNDS
+            is_prompt = cargo[0][0] == URGENT and gradient.is_idle(to)  # a loaded relay is slow to answer
+            wait = URGENT_RETRY_ROUNDS if is_prompt else RETRY_ROUNDS
             wait = min(wait << gradient.note_sent(to) // PATIENCE, MOST_RETRY_ROUNDS)
             self.queue.note_sent(to, frames.ack_of(frame), (parcel for _, parcel in cargo), self._round + wait)
         for kind, body in sections:
