@@ -237,7 +237,7 @@ class FaultState:
             self._shown_m = max(math.sqrt(shown_m2), others.implied_m(trusted))
             hidden_m2 = max(protected_m2, self._shown_m**2)
         if len(trusted.slots) >= WITNESSES:
-            self.turn_m = math.sqrt(others.unchecked_turn_m2(receiver, trusted))
+            self.turn_m = math.sqrt(others.unchecked_turn_m2(receiver, trusted, is_among_few))
         return max(hidden_m2, self.turn_m**2)
 
     def _left_by_mesh_m(self, test: _Test) -> float:

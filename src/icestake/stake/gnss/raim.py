@@ -123,7 +123,7 @@ def unchecked_turn_m2(figure: Figure, scale_sigma: float, is_bare: bool) -> floa
     """The doubt about a fix that alone sets the turn.
 
     Its error across the line to the others fits all evidence, up to some deviations of their own word on its place.
-    So it counts for no more than that word. If the survey `is_bare`, with three receivers, each sets part of it.
+    So it counts for no more than that word. If the survey `is_bare`, with three or four, each sets part of it.
     """
     share, own = turn_share(figure.places[0], figure.places[1:]), [0, len(figure.v)]
     share = max(share, BARE_SHARE * is_bare)

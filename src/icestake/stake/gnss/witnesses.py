@@ -62,10 +62,10 @@ class Witnesses(NamedTuple):
         awaited = len(self.beacons.trusted()) - len(fellows.slots)
         return raim.protection_m2(*self._evidence(receiver, fellows), awaited)
 
-    def unchecked_turn_m2(self, receiver: Receiver, fellows: Fellows) -> float:
+    def unchecked_turn_m2(self, receiver: Receiver, fellows: Fellows, is_among_few: bool) -> float:
         """See `raim.unchecked_turn_m2`."""
         figure, _, scale_sigma = self._evidence(receiver, fellows)
-        return raim.unchecked_turn_m2(figure, scale_sigma, len(self.beacons.witnesses()) == WITNESSES)
+        return raim.unchecked_turn_m2(figure, scale_sigma, is_among_few or len(self.beacons.witnesses()) == WITNESSES)
 
     def left_by_mesh_m2(self, receiver: Receiver, patch_m2: float | None) -> float:
         """See `raim.left_by_mesh_m2`. Infinite unless the mesh holds this stake firmly, and two others."""
