@@ -305,7 +305,7 @@ class Beacons:
             speed_sigma,
             path * self._path_unit_m,
         )
-        common_m2, self._common_m2 = self._common_m2, self._common_fault_m2()
+        common_m2, self._common_m2 = self._common_m2, self._common_fault_m2(noises_m)
         for each in (beacon,) if last and common_m2 == self._common_m2 else self.held.values():
             self._add_doubt(each)
         speed_m_per_s = 0.0 if verdict.excluded else abs(velocity)
@@ -335,9 +335,11 @@ class Beacons:
             self.news_s = max(self.news_s, self._arrival_s(stamp * self._model.round_s, path))
             self._mark_overdue()
 
-    def _common_fault_m2(self) -> float:
-        """Where half the GPS stakes allow for a fault in their radios, the rest may have it too, and not know."""
-        return self.track_m2 if len(self.held) >= BARE and self.track_m2 > LOOSEST_M2 + FAULTY_M2 else 0.0
+    @staticmethod
+    def _common_fault_m2(noises_m: list[float]) -> float:
+        """Where two GPS stakes allow for a fault in their radios, the rest may have it too, and not know."""
+        second_m2 = noises_m[-2] ** 2 if len(noises_m) >= BARE else 0.0
+        return second_m2 if second_m2 > LOOSEST_M2 + FAULTY_M2 else 0.0
 
     def _add_doubt(self, beacon: Beacon) -> None:
         """Gives a fix its variance and its error in each world."""

@@ -26,6 +26,7 @@ TIED = 3.0  # of a disputed offset's square: three may share it, and stakes aver
 SURELY = 0.8  # of the doubt about a receiver that has jumped: the jump is at least this long
 SETTLED = 0.01  # a former track that is less probable than this is forgotten
 FREE_M = 0.025  # where ice may move further in a round, the mesh leans on the fixes, and is no witness to them
+RELAX_ROUNDS = 5.0  # for each hop between anchors: a mesh hid a 7 m error until round 46, over 6 hops
 SUSPECT_LINKS = 10.0  # a likely error of so many times a link's convicts no receiver, but keeps an alarm standing
 
 
@@ -215,7 +216,7 @@ class FaultState:
         is_among_few = (test.has_waited or self._is_small) and WITNESSES < len(self._beacons.held) <= FEW
         doubt_m = math.sqrt(max(test.error_m2, self._hidden_m2(test, is_among_few)))
         if doubt_m > NEWS_M:
-            doubt_m = min(doubt_m, self._left_by_mesh_m(test))
+            doubt_m = min(doubt_m, max(self._left_by_mesh_m(test), self._unsettled(test.receiver) * doubt_m))
             self.turn_m = min(self.turn_m, doubt_m)
         is_early = is_first and is_among_few  # the first baselines to arrive are poor, and nobody outvotes this fix
         has_any = test.heard > 0 or test.everyone.fits_pose
@@ -239,6 +240,13 @@ class FaultState:
         if len(trusted.slots) >= WITNESSES:
             self.turn_m = math.sqrt(others.unchecked_turn_m2(receiver, trusted, is_among_few))
         return max(hidden_m2, self.turn_m**2)
+
+    def _unsettled(self, receiver: Receiver) -> float:
+        """The share of a fix's error that the mesh may still have from its start, where the particles miss it."""
+        if self.was_checked and receiver.is_resumed:
+            return 0.0
+        hops = max(self._beacons.span_m / self._model.range_m, 1.0)
+        return math.exp(-max(self.rounds - PATIENCE_ROUNDS, 0) / (RELAX_ROUNDS * hops))
 
     def _left_by_mesh_m(self, test: _Test) -> float:
         """The mesh may end a doubt that comes from weak baselines, but not one that they or a jump speak for."""
