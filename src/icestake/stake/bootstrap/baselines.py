@@ -195,7 +195,8 @@ class Baselines:
             self._review_new()
         frame, neighbours, model = self._frame, self._neighbours, self._model
         me = complex(frame.patch.points[0]) if frame.patch else 0j
-        if self._beacons.changed and self._leaps.look(self._beacons.table, self.own, me) < PATCH_RANGES * model.range_m:
+        leap_road_m = self._leaps.look(self._beacons.table, self.own, me) if self._beacons.changed else math.inf
+        if leap_road_m < PATCH_RANGES * model.range_m and not self._beacons.is_down_to_two:
             frame.doubt_silence(of_a_group=True)
         for slot, until in self._held_until.items():
             self._dirty |= (until <= self._neighbours.round) << slot

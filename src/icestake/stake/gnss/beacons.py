@@ -164,6 +164,12 @@ class Beacons:
         is_growing = self._now_s - self._grown_s < self._grown_s - self.first_s
         return self._is_small and (self._knows_of_more or is_growing)
 
+    @property
+    def is_down_to_two(self) -> bool:
+        """Whether one of three has left itself out, and none has restarted. Two could not find the hand again."""
+        told = [VERDICT_OF_CODE[each.track[-1]] for each in self.held.values()]
+        return len(told) == BARE and all(each.checked for each in told) and sum(each.excluded for each in told) == 1
+
     def live(self) -> list[Beacon]:
         """The GPS stakes that have not fallen silent while others are heard."""
         return [each for each in self.held.values() if not each.overdue]
