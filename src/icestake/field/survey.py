@@ -368,7 +368,7 @@ class Moment:
     @property
     def _torn(self) -> list[Bar]:
         survey, links = self.survey, self.survey.ranging.links
-        cut_s = cut_since_s(links, self._unanswered, self.stakes, is_silent(self.stakes, survey.beat_s))
+        cut_s = cut_since_s(links, self._unanswered, self.stakes.names)
         torn = torn_links(survey.ranging, self.t_s, self._places_of_banks(cut_s), survey.range_m, cut_s)
         return link_bars(torn, links, self._trail, shapely.Polygon()) if len(torn.link) else []
 
@@ -379,7 +379,9 @@ class Moment:
         """
         survey, t_s, links = self.survey, self.t_s, self.survey.ranging.links
         sigma_m = survey.ranging.sigma_m
-        stepped = stepped_links(survey.links, t_s, sigma_m, survey.sheet, lambda *each: self._trail.outran(*each))
+        stepped = stepped_links(
+            survey.links, t_s, sigma_m, survey.sheet, lambda *each: self._trail.outran(*each), self.places
+        )
         bars = bars_over(self._stretched, links, self.places)
         for suspects in (stepped, opened_links(self._unanswered, self._alarms, links, self.stakes.names, t_s)):
             earlier = np.searchsorted([each.t_s for each in inspected], suspects.since_s)

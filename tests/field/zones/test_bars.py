@@ -1,5 +1,7 @@
 """Ground is closed on what the readings show, whether or not a crevasse is listed. Most of these tests list none."""
 
+from dataclasses import replace
+
 import numpy as np
 import pytest
 import shapely
@@ -20,8 +22,8 @@ def grounds(run, *hours):
     return [moment.ground([]) for moment in Survey([run]).moments([hour * HOUR_S for hour in hours])]
 
 
-def stepped(links):
-    return stepped_links(links, np.inf, 0.2, DataSheet(), lambda stakes, _: np.zeros(len(stakes), bool)).link
+def stepped(links, xy=XY):
+    return stepped_links(links, np.inf, 0.2, DataSheet(), lambda stakes, _: np.zeros(len(stakes), bool), xy).link
 
 
 def moving(is_moved, by_m, xy=XY):
@@ -84,9 +86,9 @@ def test_shear_glitches_and_a_winter_make_no_steps(pause_days):
     times_s = np.arange(0, 20, 1 / 12) * DAY_S
     times_s += pause_days * DAY_S * (times_s > 15 * DAY_S)
     links = staged.readings(lambda t_s: xy + np.outer(0.003 * xy[:, 1] * t_s / DAY_S, EAST), times_s, rng, wild=0)
-    assert len(stepped(staged.daily_means(links))) <= len(links) / 1000
+    assert len(stepped(staged.daily_means(links), xy)) <= len(links) / 1000
     glitching = staged.readings(lambda _: xy, times_s[:48], rng, wild=0.01)
-    assert len(stepped(glitching)) <= len(links) / 1000
+    assert len(stepped(glitching, xy)) <= len(links) / 1000
 
 
 def test_a_step_of_two_metres_shows_among_daily_means():
@@ -149,13 +151,25 @@ def test_no_stake_that_was_dead_from_the_start_stands_on_clear_ground(tmp_path, 
     assert not is_clear[dead].any() and is_clear[~dead].mean() > 0.9 and not ground.unplaced
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="shear could have changed its links as much meanwhile")
-def test_a_narrow_gap_that_opens_behind_a_block_while_its_stakes_are_off_is_barred(tmp_path):
+@pytest.mark.parametrize("replanted_m", [0, -9])
+def test_a_narrow_gap_that_opens_behind_a_block_while_its_stakes_are_off_is_barred(tmp_path, replanted_m):
     """By 3 m, in an outage of 30 days. The searches are allowed to list it."""
     block = (XY[:, 0] > 247) & (XY[:, 0] < 337) & (XY[:, 1] > 113) & (XY[:, 1] < 247)
 
     def track(hour):
-        return XY + np.outer(0.3 * hour / 24 + block * 3 * (hour > 400), EAST)
+        return XY + np.outer(0.3 * hour / 24 + (block * 3 + replanted_m) * (hour > 400), EAST)
 
     run = write(tmp_path, track, 1104, 6, runs=lambda hour: not 240 < hour < 960)
     assert not clear_m(Survey([run]).at().ground(), [(260, 135), (260, 225)])
+
+
+def test_the_rim_of_a_silent_district_is_barred_and_its_inside_is_clear(tmp_path):
+    """A gap that silences its far bank leaves the same record."""
+    run = write(tmp_path, lambda _: XY, 10, round_s=60)
+    last = staged.estimates(XY, np.random.default_rng(6), 9.9 * HOUR_S)
+    staged.write_estimates(run, "silent", replace(last, age_s=(XY[:, 0] > 247) * 0.8 * HOUR_S))
+    with RecordWriter(run, "alarms") as writer:
+        for row in range(9):
+            writer.alarm(9.5 * HOUR_S, f"S{45 + row}", f"S{54 + row}", "cut", True)
+    (ground,) = grounds(run, 9.95)
+    assert not clear_m(ground, GAP) and shapely.contains_xy(ground.clear, (150, 400), 180).all()

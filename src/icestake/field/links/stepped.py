@@ -12,6 +12,7 @@ from scipy.sparse import coo_array
 from scipy.sparse.csgraph import connected_components
 
 from icestake.field.links.histories import Histories
+from icestake.field.links.pauses import uneven_steps
 from icestake.field.links.steps import Steps, find_steps
 from icestake.stake.ports import DAY_S, DataSheet
 
@@ -21,6 +22,7 @@ _SHEAR = 0.1  # of the fastest that two stakes can part: how much a link's rate 
 _SURGE = 3.0  # times its own rate: how fast a link may change where the ice surges
 _TREND_READINGS, _TREND_SIGMAS = 8, 3.0
 _LEVEL_READINGS = 3
+_PAUSE_S = 1.5 * DAY_S  # running stakes read a link daily
 _LONGEST = 1.5  # in radio ranges: any longer reading is wild
 
 Outran = Callable[[np.ndarray, np.ndarray], np.ndarray]  # whether each stake went further than ice can, at each time
@@ -41,19 +43,28 @@ class Suspects(NamedTuple):
         return Suspects(*(column[rows] for column in self))
 
 
-def stepped_links(links: Histories, t_s: float, sigma_m: float, sheet: DataSheet, outran: Outran) -> Suspects:
+def stepped_links(
+    links: Histories, t_s: float, sigma_m: float, sheet: DataSheet, outran: Outran, xy: np.ndarray
+) -> Suspects:
     """By the readings known at `t_s`. `links` still hold their wild ones, and `sigma_m` is their measured noise.
 
+    `xy` has a rough place for each stake, or NaN.
     A crew that sets both stakes back to their grid restores the link's length, and leaves the gap open.
     """
     sigma_m, longest_m = max(sigma_m, sheet.ranging.sigma_m), _LONGEST * sheet.radio.range_m
     fastest_m_per_s = 2 * sheet.terrain.max_speed_m_per_day / DAY_S
     leaps = np.flatnonzero(np.abs(np.diff(links.range_m)) > _FAINT_SIGMAS * sigma_m)
-    rows = np.unique(links.link_of(leaps[~np.isin(leaps + 1, links.offsets)]))
+    leaps = leaps[~np.isin(leaps + 1, links.offsets)]
+    paused = links.link_of(leaps[links.t_s[leaps + 1] - links.t_s[leaps] >= _PAUSE_S])
+    rows = np.union1d(links.link_of(leaps), _beside(links, paused))
     links = links.take(rows).until(t_s)
     links = links.without(~((links.range_m > 0) & (links.range_m < longest_m)))
     steps = find_steps(links, _FAINT_SIGMAS * sigma_m, _SHEAR * fastest_m_per_s, longest_m)
     is_clear = _beyond_their_trends(steps, links, sigma_m, fastest_m_per_s)
+    uneven, left_m = uneven_steps(links, xy, _PAUSE_S, _FAINT_SIGMAS * sigma_m)
+    clear = np.append(steps.readings[is_clear, 1], uneven.readings[left_m > _STEP_SIGMAS * sigma_m, 1])
+    steps = Steps.joined(steps, uneven.take(~np.isin(uneven.readings[:, 1], steps.readings[:, 1])))
+    is_clear = np.isin(steps.readings[:, 1], clear)
     is_clear[is_clear] = _are_confirmed(steps.take(is_clear), links, _STEP_SIGMAS * sigma_m)
     suspects, change_m, is_back = _changes(steps.take(_along(steps, links, is_clear)), links, _FAINT_SIGMAS * sigma_m)
     if is_back.any():
@@ -62,6 +73,14 @@ def stepped_links(links: Histories, t_s: float, sigma_m: float, sheet: DataSheet
     suspects, change_m = suspects.take(~is_back), change_m[~is_back]
     suspects = suspects.take(_beside_a_longer_one(links.a[suspects.link], links.b[suspects.link], change_m > 0))
     return suspects._replace(link=rows[suspects.link])
+
+
+def _beside(links: Histories, rows: np.ndarray) -> np.ndarray:
+    """The links that have an end within one hop of these."""
+    for _ in range(2):
+        ends = np.append(links.a[rows], links.b[rows])
+        rows = np.flatnonzero(np.isin(links.a, ends) | np.isin(links.b, ends))
+    return rows
 
 
 def level_m(

@@ -19,7 +19,6 @@ from icestake.field.shapes import polygons_of
 from icestake.field.zones.bars import PARTED
 from icestake.field.zones.unanswered import raised_s
 from icestake.record.alarms import Standing
-from icestake.record.estimates import Estimates
 from icestake.stake.radio.link import RANGE_AGAIN_S
 
 # Lengths, in radio ranges:
@@ -30,11 +29,9 @@ _FEWEST_TORN, _FEWEST_FRESH = 4, 3
 _OVERDUE_HOPS, _BREAK_HOPS = 5, 3
 
 
-def cut_since_s(links: Histories, alarms: Sequence[Standing], stakes: Estimates, silent: np.ndarray) -> np.ndarray:
-    """For each link, when a `cut` alarm about it was raised. In a storm its far end is silent, and raises none."""
-    cuts = [alarm for alarm in alarms if alarm.kind == "cut"]
-    hearing = {*stakes.take(~silent).ids, *(alarm.stake for alarm in cuts)}
-    return raised_s([alarm for alarm in cuts if alarm.about in hearing], links, stakes.names)
+def cut_since_s(links: Histories, alarms: Sequence[Standing], names: Sequence[str]) -> np.ndarray:
+    """For each link, when a `cut` alarm about it was raised. A storm's rim counts: a gap may silence its far bank."""
+    return raised_s([alarm for alarm in alarms if alarm.kind == "cut"], links, names)
 
 
 def torn_links(
