@@ -13,6 +13,7 @@ from icestake.stake.clock.timekeeper import Timekeeper
 from icestake.stake.core.alarms import Alarms
 from icestake.stake.hazard_map.kept_bars import new_disk_until_s
 from icestake.stake.hazard_map.mapper import Mapper
+from icestake.stake.hazard_map.unranged import UnrangedLinks
 from icestake.stake.integrity.displacement import DisplacementMonitor, Move
 from icestake.stake.integrity.failure_detector import FailureDetector
 from icestake.stake.integrity.isolation import IsolationMonitor
@@ -95,6 +96,7 @@ class Incarnation:
         restarted_s = now_s if now_s >= FIRST_BOOT_ROUNDS * model.round_s else None
         new_until_s = new_disk_until_s(disk, restarted_s if ledger.evidence_s is None else None)
         self._mapper = Mapper(neighbours, alarms, budget, disk, model, seed, "map" not in without, new_until_s)
+        self._unranged = UnrangedLinks(neighbours, alarms, model, self._failure_detector.sought)
         self._use(ledger.recall(KEPT_READINGS))
         ledger.copies.hears = anchors.frame.is_listed
         self.belief = belief = Belief(neighbours, anchors, outbox, model, without, memo.saved)
@@ -138,6 +140,11 @@ class Incarnation:
             self._budget.hear((message.sender for message in messages), load.is_hub, load.refillers)
         if self._failure_detector.look(now_s, messages):
             rest.stir(ON_ERRAND)
+        self._mapper.lease.hear_messages(now_s, all_heard)
+        if self._mapper.lease.is_check_asked:
+            self._mapper.lease.is_check_asked = False
+            self._ranger.stir(now_s)
+            rest.stir(ON_ERRAND)
         clock.refill(self._budget)  # asleep too: the map's frames do not wait for a beat
         self._messages, self._to_read = messages, rest.hear(now_s, messages)
         return rest.state != ASLEEP
@@ -173,6 +180,7 @@ class Incarnation:
             return Output(self._mapper.speak(now_s, estimate), self._clock.vouch(estimate), [], [])
         has_readings = self._ranger.take(now_s, ranges_m, self._reception.seat)
         self.displacement.take(now_s, self._ranger.results)
+        self._follow_failed_exchanges(now_s)
         lag, ranger = self.belief.errors.lag, self._ranger
         if ranger.results and lag.is_watchful and lag.heeds(*ranger.departures_m(now_s)):
             ranger.record_departures(now_s)
@@ -188,7 +196,7 @@ class Incarnation:
         news = self._acks, self.notes, self._alarms.take(), self._used, self._new_fill(), self.ledger.take_lone()
         self._budget.is_needed, self._budget.is_busy = self.ledger.load.needs_air, not self._censor.settled
         self.ledger.admission.is_busy = self._budget.is_busy
-        payloads += self._mapper.speak(now_s, estimate)
+        payloads += self._mapper.speak(now_s, estimate, bool(payloads))
         output = Output(payloads, self._clock.vouch(estimate), *news)
         self._acks, self.notes, self._used = [], [], []
         if self._censor.settled and not self._framer.has_gps:
@@ -197,9 +205,17 @@ class Incarnation:
             rest.lie_down(now_s, self._heard, self._speaker.heartbeat_round(self._unheard()))
         if self._reception.missed is not None or self.displacement.is_in_doubt:
             rest.stir(AWAKE)
-        elif self.ledger.awaited or self._ranger.is_pressed(now_s):
+        elif self.ledger.awaited or self._ranger.is_pressed(now_s) or self._unranged.to_probe:
             rest.stir(ON_ERRAND)
         return output
+
+    def _follow_failed_exchanges(self, now_s: float) -> None:
+        unranged, ranger = self._unranged, self._ranger
+        unranged.review(now_s, *ranger.exchanges)
+        ranger.probe(unranged.to_probe, now_s)
+        if unranged.doubts_own_links:
+            ranger.stir(now_s)
+        self._mapper.lease.asks_check |= unranged.doubts_neighbours_links
 
     def _think(self, now_s: float) -> tuple[list[bytes], Estimate]:
         """Updates the belief. Returns the frames to send, and the estimate."""

@@ -21,13 +21,17 @@ BANKS = {"box": [187 - 90, -99, 187 + 90, 999]}  # all that have a link across
 
 
 class Glacier:
-    def __init__(self, folder, hours, faults, speed=0, stretch=1, shear=0, slip=0, on_h=1, **keys):
+    def __init__(self, folder, hours, faults, speed=0, stretch=1, shear=0, slip=0, on_h=1, columns=COLUMNS, **keys):
         rng = np.random.default_rng(1)
         stakes = [
             {"x": 50 * i + 25 * (j % 2) + rng.uniform(-5, 5), "y": 43.3 * j + rng.uniform(-5, 5)}
-            | {"gps": int((i, j) in GPS), "vx_m_per_day": speed + shear * 43.3 * j, "vy_m_per_day": slip * speed}
+            | {
+                "gps": int((i % COLUMNS, j) in GPS),
+                "vx_m_per_day": speed + shear * 43.3 * j,
+                "vy_m_per_day": slip * speed,
+            }
             for j in range(ROWS)
-            for i in range(COLUMNS)
+            for i in range(columns)
         ]
         if stretch != 1:
             stakes = [each | {"x": 187 + stretch * (each["x"] - 187), "y": stretch * each["y"]} for each in stakes]
@@ -200,6 +204,12 @@ def test_a_gap_stays_barred_if_both_sides_lose_their_disks_at_once(tmp_path):
 @pytest.mark.parametrize("others", [[], [crash(2, "keep", {"ids": [f"s{n}" for n in range(48) if n % 8 in (0, 7)]})]])
 def test_a_handheld_that_is_switched_on_after_both_banks_were_wiped_bars_the_gap(tmp_path, others):
     Glacier(tmp_path, 5, [move([3, 0], hour=1), crash(2, "empty", BANKS), *others], on_h=3).assert_barred_from(3)
+
+
+def test_a_gap_stays_barred_for_new_handhelds_if_both_banks_and_all_their_neighbours_were_wiped(tmp_path):
+    """Only stakes over two ranges east of it keep their disks. New disks are marked for a day."""
+    faults = [move([3, 0], hour=8), crash(20, "empty", {"box": [-99, -99, 400, 999]})]
+    Glacier(tmp_path, 54, faults, on_h=51, columns=12, round_s=300).assert_barred_from(51)
 
 
 @pytest.fixture(scope="module")

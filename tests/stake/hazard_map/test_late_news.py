@@ -1,9 +1,10 @@
-"""Real stakes on a strip, where news reaches a handheld later than `check` allows. Editions are drawn in round 114."""
+"""Real stakes on a strip, where no stake can tell a handheld at once. Editions are drawn in round 114."""
 
-import pytest
+import shapely
 
 from icestake.engines.sim import run_sim
 from icestake.record.check import check_runs
+from icestake.record.handhelds import read_handhelds
 from tests.world.support import make
 
 COLUMNS, ROWS, ROUND_S = 12, 4, 60
@@ -20,14 +21,24 @@ BEHIND_A_SHORT_OUTAGE = [
 MOVED = [{"kind": "move", "start_s": 121 * ROUND_S, "duration_s": 0, "by_m": [0, 12], "select": between(390, 460)}]
 
 
-@pytest.mark.xfail(raises=AssertionError, strict=True, reason="heartbeats and ranges come only every ten rounds or so")
-@pytest.mark.parametrize("faults", [BEHIND_A_SHORT_OUTAGE, MOVED], ids=["restarts behind a short outage", "a move"])
-def test_a_handheld_is_safe_when_no_stake_can_tell_it(tmp_path, faults):
+def run(tmp_path, faults, rounds=140):
     stakes = [
         {"x": 50 * i + 25 * (j % 2), "y": 43.3 * j, "gps": int(i % 3 == 0 and j in (0, ROWS - 1))}
         for j in range(ROWS)
         for i in range(COLUMNS)
     ]
     team = [{"id": "team", "at_s": 100 * ROUND_S, "x": 60, "y": 60}]
-    run_sim(make(tmp_path, stakes, {}, duration_s=140 * ROUND_S, fault=faults, handheld=team), tmp_path / "run", 1)
-    assert check_runs(tmp_path / "run", central=False).handhelds["safe"]
+    run_sim(make(tmp_path, stakes, {}, duration_s=rounds * ROUND_S, fault=faults, handheld=team), tmp_path / "run", 1)
+    return tmp_path / "run"
+
+
+def test_a_handheld_is_safe_when_stakes_restart_behind_a_short_outage(tmp_path):
+    judged = check_runs(run(tmp_path, BEHIND_A_SHORT_OUTAGE), central=False).handhelds
+    assert judged["safe"] and judged["stake_rounds"] > 200
+
+
+def test_stakes_that_are_moved_while_running_are_off_the_map_within_30_rounds(tmp_path):
+    """Until one of their links is ranged, every frame is that of a calm run."""
+    rows = read_handhelds([run(tmp_path, MOVED, 160)])["team"]
+    shown = [shapely.from_wkb(row["clear"]).intersects(shapely.box(400, 0, 450, 140)) for row in rows]
+    assert shown[20] and not any(shown[51:])

@@ -1,11 +1,26 @@
 """Radios whose frames carry further than their ranging."""
 
 import pytest
+import shapely
 
-from tests.stake.hazard_map.test_cracks import Glacier, move
+from icestake.field.survey import Survey
+from icestake.record.alarms import standing_alarms
+from icestake.record.reader import Record
+from tests.stake.hazard_map.test_cracks import EAST, HOUR_S, LINE, Glacier, move
+
+RADIOS = {"radio": {"range_m": 120}, "ranging": {"range_m": 90}}
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a link counts as torn only when its frames stop")
 def test_a_gap_that_ends_all_ranging_is_barred_though_frames_still_cross_it(tmp_path):
-    glacier = Glacier(tmp_path, 3.8, [move([65, 0], hour=2.6)], radio={"range_m": 120}, ranging={"range_m": 90})
-    glacier.assert_barred_from(3.6)
+    glacier = Glacier(tmp_path, 3.8, [move([65, 0], hour=2.6)], **RADIOS)
+    glacier.assert_barred_from(3.1)
+    before, after = (each.ground().clear for each in Survey([glacier.run]).moments([2.6 * HOUR_S, 3.1 * HOUR_S]))
+    assert before.intersection(LINE).length > 200 and not after.intersects(shapely.box(189, 0, 200, 220))
+
+
+@pytest.mark.parametrize(("select", "is_cut"), [(EAST, True), ({"all": True}, False)])
+def test_the_rim_of_a_ranging_outage_is_cut_until_it_is_over(tmp_path, select, is_cut):
+    outage = {"kind": "ranging_outage", "start_s": 1.5 * HOUR_S, "duration_s": HOUR_S, "select": select}
+    record = Record(Glacier(tmp_path, 3.3, [outage]).run)
+    cuts = [any(each.kind == "cut" for each in standing_alarms(record, hour * HOUR_S)) for hour in (2.4, 3.3)]
+    assert cuts == [is_cut, False]

@@ -89,6 +89,12 @@ class Alerts:
         body = pack_place(origin) + bytes((count,))
         self.rumour = _Rumour(edition, body, RUMOUR_COPIES[count], now_s + TOGETHER_ROUNDS * self._round_s)
 
+    def lapse(self, edition: int, origin: complex, own: complex, now_s: float) -> None:
+        """Several neighbours have fallen silent, of which the nearest stood at `origin`."""
+        self.suspect(edition, own, ONE, own, now_s)
+        if len(self._suspects) > 1:
+            self.take(edition, origin, own)
+
     def take(self, edition: int, origin: complex, own: complex | None) -> bool:
         """Returns whether the stake now holds this alert or one like it. Without a place, all are alike."""
         held = self.held.get(edition)

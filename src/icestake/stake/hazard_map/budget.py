@@ -5,6 +5,7 @@ from icestake.stake.radio.budget import LONGEST_MESSAGE_BYTES, Budget, Supply
 ASIDE_SHARE = 0.25  # of the bucket
 KEPT_SHARE = 0.3  # of the bucket, left to the survey unless the map has something urgent
 BUSY_SHARE = 0.8  # the same while the mesh is young, and has a use for all that the bucket can keep
+WANTED_SHARE = 0.3  # of a busy refill, until the part that is set aside is full: a frame of tiles in every round
 HOLD_ROUNDS = 4  # a busy mesh gives up one frame in so many rounds, for the news of a hazard
 NEEDY_BYTES = 48  # in all, each time that readings are at risk; none where frames collide or are scarce
 
@@ -15,6 +16,7 @@ class MapBudget:
         self._budget, self._kept = budget, int(KEPT_SHARE * budget.depth)
         self._most = max(int(min(ASIDE_SHARE * budget.depth, budget.depth - LONGEST_MESSAGE_BYTES - word_bytes)), 0)
         self._needy, self._reserved, self._waited = NEEDY_BYTES, 0, 0
+        self.is_wanted = False
         self._word_bytes = min(word_bytes, self._most)
         budget.most_aside = self._word_bytes  # after a boot, finding the place again comes first
 
@@ -27,13 +29,17 @@ class MapBudget:
         is_due, self._waited = self._waited % HOLD_ROUNDS == 0, self._waited + 1 if count else 0
         self._budget.least_aside = self._reserved + min(count, self._most - self._reserved) * is_due
 
+    def want(self, is_wanted: bool) -> None:
+        """While a handheld is near, the map has its share of a busy mesh's bytes too."""
+        self.is_wanted, self._budget.busy_share = is_wanted, WANTED_SHARE * is_wanted
+
     def widen(self) -> None:
         self._budget.most_aside = self._most
 
     @property
     def is_starved(self) -> bool:
         """Whether a young mesh takes all there is. No map could spread then, so none is begun."""
-        return self._budget.is_busy and self._budget.available < self._kept
+        return self._budget.is_busy and not self.is_wanted and self._budget.available < self._kept
 
     @property
     def alarm_bytes(self) -> int:
@@ -52,7 +58,7 @@ class MapBudget:
         self._needy = NEEDY_BYTES
         aside, available = max(self._budget.aside - self._reserved, 0), self._budget.available
         if self._budget.is_busy:
-            return aside + available, max(available - int(BUSY_SHARE * self._budget.depth), 0)
+            return aside + available, aside + max(available - int(BUSY_SHARE * self._budget.depth), 0)
         return aside + available, aside + available - self._kept if available > self._kept else aside
 
     def spend(self, count: int) -> None:

@@ -9,6 +9,8 @@ import zlib
 from icestake.stake.radio import wire
 
 TILES, MEND, WORD, RECANT, ASK, RECRUIT, ALERT, RUMOUR = range(0xF0, 0x100, 2)  # the lowest bit is that of the edition
+PULSE = RECANT + 1  # neither belongs to an edition
+_TIMELESS = RECANT, PULSE
 FIRST = bytes((TILES,))  # frames from this upward are the map's ...
 FIRST_FOR_ALL = bytes((WORD,))  # ... and from this they concern more than its relays
 FRAMING_BYTES, BODY = 6, slice(1, -5)
@@ -20,9 +22,9 @@ def _seed(survey: int, edition: int) -> int:
 
 
 def kind_and_edition(frame: bytes, newest: int) -> tuple[int, int]:
-    """Of a sound frame. A recant counts as of the newest edition."""
+    """Of a sound frame. A recant or a pulse counts as of the newest edition."""
     first = frame[0]
-    return first & ~1, newest if first == RECANT else newest - (newest - first) % 2
+    return (first, newest) if first in _TIMELESS else (first & ~1, newest - (newest - first) % 2)
 
 
 class Editions:
@@ -43,9 +45,9 @@ class Editions:
 
     def seal(self, kind: int, edition: int, body: bytes) -> bytes:
         self._serial += 1
-        first, seed = (kind, self._timeless) if kind == RECANT else (kind | edition % 2, self.seeds[edition % 2])
+        first, seed = (kind, self._timeless) if kind in _TIMELESS else (kind | edition % 2, self.seeds[edition % 2])
         data = _BYTES[first] + body + _BYTES[self._serial % 256]
         return data + zlib.crc32(data, seed).to_bytes(4, "little")
 
     def is_sound(self, frame: bytes) -> bool:
-        return zlib.crc32(frame, self._timeless if frame[0] == RECANT else self.seeds[frame[0] & 1]) == wire.RESIDUE
+        return zlib.crc32(frame, self._timeless if frame[0] in _TIMELESS else self.seeds[frame[0] & 1]) == wire.RESIDUE

@@ -7,10 +7,10 @@ from collections.abc import Sequence
 import numpy as np
 from scipy.ndimage import maximum_filter
 
-from icestake.stake.hazard_map import frames, tiles, vicinity
+from icestake.stake.hazard_map import frames, lease, tiles, vicinity
 from icestake.stake.hazard_map.alert import ONE, SEVERAL, sound_cells
 from icestake.stake.hazard_map.calendar import DRAW, MENDS, Calendar
-from icestake.stake.hazard_map.frames import ALERT, ASK, RECANT, RECRUIT, RUMOUR, TILES, WORD, Editions
+from icestake.stake.hazard_map.frames import ALERT, ASK, PULSE, RECANT, RECRUIT, RUMOUR, TILES, WORD, Editions
 from icestake.stake.hazard_map.grid import NAMES, TILE_CELLS, Chart, Grid, tile_of
 from icestake.stake.hazard_map.kept_bars import OPENING, KeptBars
 from icestake.stake.hazard_map.sheet import Sheet
@@ -27,7 +27,11 @@ FAINT_FRAMES, FAINT_TIMES = 4, 1.75  # or fewer frames than this in so many time
 RESTARTS, RESTARTS_ROUNDS = 2, 12  # after so many in range, none may be left that can raise an alert or pass one on
 MISSED, MISSED_SHARE = 4, 2 / 3  # of its stakes. If more give no word, the rest may be cut off from the alerts
 WARY_ROUNDS = {ONE: 3, SEVERAL: 6}  # after news of restarts it shows nothing, since worse may be on its way
-_REQUESTS = {bytes((kind + odd,)) for kind in (ASK, RECRUIT) for odd in (0, 1)}  # which may be another handheld's
+PULSE_ROUNDS = 4
+STAYED_CELLS = 1.0  # a handheld that has moved less has the same stakes in range
+_PULSE = lease.pulse(0, lease.ASKED_ROUNDS)
+# How another handheld's frames begin.
+_REQUESTS = (*(bytes((kind + odd,)) for kind in (ASK, RECRUIT) for odd in (0, 1)), bytes((PULSE,)) + _PULSE)
 _SPACED = np.array([int(f"{n:b}", 4) for n in range(TILE_CELLS)])
 _Z_ORDER = _SPACED + 2 * _SPACED[:, None]  # of a tile's cells, by row and column
 
@@ -59,7 +63,7 @@ class Handheld:
             heard = [frame for frame in heard if frame.t_s >= awake_s]
             self._join_again()
         was_cut_off = self._is_cut_off
-        self._heard_s.extend(now_s for _, frame in heard if frame[:1] not in _REQUESTS)
+        self._heard_s.extend(now_s for _, frame in heard if not frame.startswith(_REQUESTS))
         self._now_s = now_s
         if was_cut_off and self._heard_s[-1] == now_s:
             self._join_again()
@@ -76,11 +80,30 @@ class Handheld:
         for kind, edition in self._asks(newest):
             sheet, before = self._sheets[edition], self._sheets.get(edition - 1)
             frame = editions.seal(kind, edition, sheet.request(sheet.shrunk(before) if before else False))
-            if (cost := len(frame) + self._overhead_bytes) <= self._budget.available:
-                self._budget.spend(cost)
+            if self._pay(frame):
                 sent.append(frame)
                 self._asked_s = now_s
+        if self._wakes % PULSE_ROUNDS == 1 and self._pay(frame := editions.seal(PULSE, newest, _PULSE)):
+            sent.append(frame)
         return sent
+
+    def _pay(self, frame: bytes) -> bool:
+        if is_affordable := (cost := len(frame) + self._overhead_bytes) <= self._budget.available:
+            self._budget.spend(cost)
+        return is_affordable
+
+    def move_to(self, x: float, y: float) -> None:
+        """Call it before a wake. Ground beyond the map's new edge is dropped, since no news of it would come."""
+        place = self._grid.place(x, y)
+        if (moved := abs(place - self._place)) < STAYED_CELLS:
+            return
+        renamed = _renamed(tile_of(self._place), tile_of(place))
+        self._place, self._stakes, self._joined = place, {}, self._wakes
+        self._sound_cells = {edition: cells - moved for edition, cells in self._sound_cells.items()}
+        self._kept.forget(renamed)
+        for sheet in self._sheets.values():
+            sheet.move_to(self._place, renamed)
+            sheet.marks[tiles.NEARNESS] = tiles.NEAR
 
     def _turn_pages(self, newest: int) -> None:
         calendar, now_s = self._calendar, self._now_s
@@ -191,6 +214,14 @@ class Handheld:
             hazards[1] |= maximum_filter(_rasters(held, column, row)[-1], 1 + 4 * self._drifted_quads)
         corner = self._grid.origin + complex(column, row) * TILE_CELLS * self._grid.cell_m
         return Chart(corner, self._grid.cell_m, until_s, hazards[0], hazards[1])
+
+
+def _renamed(before: tuple[int, int], now: tuple[int, int]) -> np.ndarray:
+    """By name: whether it stands for another tile in a chart round the second tile than round the first."""
+    firsts = np.array([before, now])[..., None] - NAMES // 2
+    old, new = firsts + (np.arange(NAMES) - firsts) % NAMES
+    columns, rows = old != new
+    return np.ravel(columns[:, None] | rows)
 
 
 def _rasters(held: np.ndarray, column: int, row: int) -> list[np.ndarray]:

@@ -1,7 +1,8 @@
-"""The crevasses that a handheld remembers when the stakes may have forgotten them.
+"""The crevasses that handhelds and relays remember when their banks may have forgotten them.
 
 A bar that is missing from a new edition has closed, unless its banks have lost their disks. So stakes with new disks
-mark their ground, and there a handheld keeps its bars until stakes draw them again.
+mark their ground, and there other radios keep its bars until stakes draw them again. If no stake there
+knows of the crevasse any more, those on the bar inherit it.
 """
 
 import contextlib
@@ -17,6 +18,7 @@ from icestake.stake.ports import DAY_S
 
 OPENING, _NEW_DISKS = (slice(first, first + tiles.PLANE_LEAVES) for first in (tiles.OPENING, tiles.NEW_DISKS))
 NEW_DISK_S = DAY_S  # a handheld that hears any edition within this time learns of the loss
+_INHERITED_SLOT = "inherited bar"
 _SLOT, _TIME = "new until", struct.Struct("<d")
 
 
@@ -31,6 +33,21 @@ def new_disk_until_s(disk: Disk, blank_s: float | None) -> float:
     return until_s
 
 
+class InheritedBar:
+    """Nothing says which links crossed its crevasse, or how long they were. So it stands for as long as the disk."""
+
+    def __init__(self, disk: Disk) -> None:
+        self._disk, self.stands = disk, False
+        with contextlib.suppress(DiskError):
+            self.stands = bool(disk.slot(_INHERITED_SLOT))
+
+    def inherit(self) -> None:
+        if not self.stands:
+            self.stands = True
+            with contextlib.suppress(DiskError):  # the ledger reports a failing disk
+                self._disk.commit(Changes(slots=[(_INHERITED_SLOT, b"\1")]))
+
+
 def _clear_quads(held: np.ndarray) -> np.ndarray:
     """Those that have a clear cell, as a plane."""
     cells = np.unpackbits(held[:, : tiles.CLEAR_LEAVES].astype("<u2").view(np.uint8), axis=1, bitorder="little")
@@ -39,6 +56,18 @@ def _clear_quads(held: np.ndarray) -> np.ndarray:
 
 def _guesses(held: np.ndarray) -> np.ndarray:
     return np.bitwise_and.reduce([held[:, first : first + tiles.PLANE_LEAVES] for first in tiles.GUESS])
+
+
+def without_guesses(held: np.ndarray) -> np.ndarray:
+    sure = held.copy()
+    sure[:, OPENING] &= ~_guesses(held)
+    return sure
+
+
+def is_barred(held: np.ndarray, place: complex) -> bool:
+    here, marks = tiles.blank()
+    tiles.bar(here, marks, tiles.OPENING, place.real, place.imag, 0.0, 0)
+    return bool((here & without_guesses(held)).any())
 
 
 class KeptBars:
@@ -50,6 +79,13 @@ class KeptBars:
     def quads(self, editions: list[np.ndarray]) -> np.ndarray:
         """The plane to bar, given the tiles of the live editions."""
         return np.bitwise_or.reduce([self._kept, *(self._lapsed & each[:, _NEW_DISKS] for each in editions)])
+
+    def to_restore(self, held: np.ndarray) -> np.ndarray:
+        """The bars that an edition's tiles lack."""
+        return self._lapsed & held[:, _NEW_DISKS] & ~held[:, OPENING]
+
+    def forget(self, names: np.ndarray) -> None:
+        self._kept[names] = self._lapsed[names] = 0
 
     def turn_page(self, old: np.ndarray, drawn_s: float, new: np.ndarray | None, is_whole: bool = True) -> None:
         """Takes the tiles of an edition that has expired, and those of the next.

@@ -4,14 +4,26 @@ import math
 from collections.abc import Sequence
 
 from icestake.stake.core.alarms import Alarms
-from icestake.stake.hazard_map import drawing, frames, tiles, vicinity
+from icestake.stake.hazard_map import drawing, frames, kept_bars, lease, tiles, vicinity
 from icestake.stake.hazard_map.alert import ONE, Alerts
 from icestake.stake.hazard_map.budget import MapBudget
 from icestake.stake.hazard_map.calendar import DRAW, MENDS, RELEASE, Calendar
 from icestake.stake.hazard_map.cracks import CrackWatch
-from icestake.stake.hazard_map.frames import ALERT, ASK, FIRST, MEND, RECANT, RECRUIT, RUMOUR, TILES, WORD, Editions
+from icestake.stake.hazard_map.frames import (
+    ALERT,
+    ASK,
+    FIRST,
+    MEND,
+    PULSE,
+    RECANT,
+    RECRUIT,
+    RUMOUR,
+    TILES,
+    WORD,
+    Editions,
+)
 from icestake.stake.hazard_map.grid import RANGE_CELLS, Grid
-from icestake.stake.hazard_map.sheet import BASE_BYTES, Sheet
+from icestake.stake.hazard_map.sheet import BASE_BYTES, Sheet, has_new_bars
 from icestake.stake.hazard_map.vicinity import NO_PLACE, PAD_M, TAG, VOUCHES, Vicinity
 from icestake.stake.hazard_map.witness import Witness
 from icestake.stake.ledger.disk import Disk
@@ -25,9 +37,11 @@ RECANTS, RECANT_ROUNDS = 2, 4  # at once, then so often while the word is out, t
 WARNING_ROUNDS = 20  # a recant needs this long to spread. Sent any sooner, it is mostly for a wobble that passes
 RETELLS, RETELL_ROUNDS = 3, 2.5  # of its open links: when one is new, or its far end may have lost its disk
 MOST_REPORTS = 6
+HEIR_EDITIONS = 2  # a bar is inherited so shortly before a new disk's mark ends, when any reminder has long come
 APRON_M = 4.0  # stakes vouch for this much ground beside their links; the central map allows 6
 HAZARD_CELLS = 0.4 * RANGE_CELLS  # round a lost stake, as on the central map
 _HAZARDS = {"lost": tiles.LOST, "cut": tiles.LOST, "opening": tiles.OPENING}
+_ALARMS = RECANT, ALERT, RUMOUR, PULSE
 _NEVER = -math.inf
 _NOTHING: list[bytes] = []
 
@@ -46,6 +60,7 @@ class Mapper:
     __slots__ = (
         "_alerts",
         "_began_s",
+        "_bound_m_per_s",
         "_broken_s",
         "_calendar",
         "_cracks",
@@ -58,11 +73,14 @@ class Mapper:
         "_frame_cost",
         "_frame_room",
         "_grid",
+        "_has_heard_of_gap",
         "_has_vouched",
         "_inbox",
+        "_inherited",
         "_is_mapped",
         "_is_on",
         "_is_relay",
+        "_kept",
         "_lapse_s",
         "_last_place",
         "_least",
@@ -88,6 +106,7 @@ class Mapper:
         "_witness",
         "_word",
         "_word_s",
+        "lease",
     )  # fmt: skip
 
     def __init__(
@@ -107,12 +126,16 @@ class Mapper:
         self._vicinity = Vicinity(neighbours.address, neighbours, self._grid, model)
         self._cracks = CrackWatch(neighbours, self._vicinity, alarms, disk, model)
         self._witness = Witness(self._vicinity, disk)
+        self._kept: kept_bars.KeptBars | None = None
+        self._inherited, self._has_heard_of_gap = kept_bars.InheritedBar(disk), False
         self._alerts = Alerts(model.round_s)
         radio = model.sheet.radio
         self._frame_cost = radio.frame_overhead_bytes + frames.FRAMING_BYTES
         self._frame_room = min(radio.max_frame_bytes, 255) - self._frame_cost
         self._map_budget = MapBudget(budget, is_on * (self._frame_cost + vicinity.WORD.size))
         self._map_budget.reserve(True)
+        self.lease = lease.Lease(neighbours, model, self._frame_cost + lease.PULSE.size)
+        self._bound_m_per_s = model.bound_m_per_s
         self._edition, self._editions = -1, Editions(survey, -1)
         self._sheets: dict[int, Sheet] = {}  # by edition
         self._inbox: list[bytes] = []
@@ -134,12 +157,12 @@ class Mapper:
         self._marked: set[tuple[int, str]] = set()  # the alarms that have been looked at
 
     def sift(self, heard: Sequence[Frame]) -> Sequence[Frame]:
-        """Keeps the map's frames, and returns the rest."""
+        """Keeps the map's frames, and returns the rest. Near a handheld, every stake passes on new bars."""
         rest = []
         for frame in heard:
             if (data := frame[1]) < FIRST:
                 rest.append(frame)
-            elif data >= self._first_wanted:
+            elif data >= self._first_wanted or (self._map_budget.is_wanted and has_new_bars(data)):
                 self._inbox.append(data)
         return rest
 
@@ -148,19 +171,23 @@ class Mapper:
         self._cracks.take(readings, now_s)
         self._due_s = min(self._due_s, self._cracks.due_s)
 
-    def speak(self, now_s: float, estimate: Estimate) -> list[bytes]:
-        """The frames to send, which are paid for."""
+    def speak(self, now_s: float, estimate: Estimate, has_spoken: bool = False) -> list[bytes]:
+        """The frames to send, which are paid for. A stake that `has_spoken` in this wake needs no pulse."""
         ahead_s = min(self._word_s - now_s, WARNING_ROUNDS * self._round_s)
-        if ahead_s > 0 and _reach_m(estimate) + estimate.growth_m_per_s * ahead_s > USABLE_REACH_M:
+        if ahead_s > 0 and _reach_m(estimate) + estimate.grown_m(ahead_s, self._bound_m_per_s) > USABLE_REACH_M:
             self._recant(now_s, self._word_s)
         has_chores = now_s >= self._due_s or self._standing != self._marked
-        if not ((has_chores or self._inbox or self._owes) and self._is_on):
+        is_pulsing = self.lease.is_held(now_s) or self.lease.asks_check or self._map_budget.is_wanted
+        if not ((has_chores or self._inbox or self._owes or is_pulsing) and self._is_on):
             return _NOTHING
         self._out, self._estimate = [], estimate
         if has_chores:
             self._turn_pages(now_s)
         if self._inbox:
             self._hear(now_s)
+        self._map_budget.want(is_leased := self.lease.is_held(now_s))
+        if is_leased and (tags := self.lease.lapsed(now_s)):
+            self._take_back_lapsed_words(now_s, tags)
         if self._standing != self._marked and self._whereabouts() is not None:
             self._take_alarms(now_s)
         if self._alerts.held or self._alerts.rumour:
@@ -169,9 +196,22 @@ class Mapper:
             self._do_chores(now_s)
         if self._alerts.held or self._alerts.rumour:
             self._due_s = min(self._due_s, self._alerts.due_s)
+        if (is_leased or self.lease.asks_check) and (body := self.lease.owed(now_s, has_spoken)):
+            self._pulse(now_s, body)
         if self._owes:
             self._send_tiles(now_s)
         return self._out
+
+    def _pulse(self, now_s: float, body: bytes) -> None:
+        if self._send(PULSE, self._edition, body):
+            self.lease.note_sent(now_s)
+
+    def _take_back_lapsed_words(self, now_s: float, tags: list[int]) -> None:
+        """One stake's word for it is a rumour. With a second stake's, it is an alert."""
+        places = [known.place for tag in tags if (known := self._vicinity.known.get(tag)) and known.place is not None]
+        if self._edition >= 0 and places and (own := self._place) is not None:
+            origin = min(places, key=lambda place: abs(Vicinity.offset(place, own)))
+            self._alerts.lapse(self._edition, origin, own, now_s)
 
     def _recant(self, now_s: float, until_s: float) -> None:
         self._word_s, self._recants, self._due_s = _NEVER, RECANTS, now_s
@@ -192,8 +232,25 @@ class Mapper:
         if now_s >= self._lapse_s:
             self._lapse_s = math.inf
             self._editions.close(self._edition - 1)
-            self._sheets.pop(self._edition - 1, None)
+            self._keep_bars(now_s, self._sheets.pop(self._edition - 1, None))
             self._alerts.forget(self._edition)
+
+    def _keep_bars(self, now_s: float, expired: Sheet | None) -> None:
+        if not expired or not (self._kept or expired.tiles[:, kept_bars.OPENING].any()):
+            return
+        kept, sheet = self._kept or kept_bars.KeptBars(), self._sheets.get(self._edition)
+        kept.turn_page(kept_bars.without_guesses(expired.tiles), now_s, sheet.tiles if sheet else None)
+        self._kept = kept if kept.drawn_s < math.inf else None
+        self._restore_bars()
+        is_due = now_s < self._new_disk_until_s <= self._calendar.expiry_s(self._edition + HEIR_EDITIONS)
+        is_forgotten = is_due and not (self._has_heard_of_gap or self._cracks.has_open_link)
+        if is_forgotten and (place := self._place) is not None and kept_bars.is_barred(expired.tiles, place):
+            self._inherited.inherit()
+
+    def _restore_bars(self) -> None:
+        if self._kept and (sheet := self._sheets.get(self._edition)):
+            sheet.bar_again(self._kept.to_restore(sheet.tiles))
+            self._owes = True
 
     def _do_chores(self, now_s: float) -> None:
         if now_s >= self._recant_s:
@@ -306,6 +363,8 @@ class Mapper:
             if kind == TILES:
                 tiled[edition % 2].append(frame)
                 self._is_mapped = True
+            elif kind == PULSE:
+                self.lease.hear(now_s, frame[frames.BODY])
             elif kind >= ALERT:
                 self._hear_alarm(now_s, kind, edition, frame[frames.BODY])
             elif kind == MEND:
@@ -320,6 +379,7 @@ class Mapper:
         for edition in (self._edition, self._edition - 1):
             if tiled[edition % 2] and (sheet := self._sheets.get(edition) or self._sheet(edition)):
                 sheet.hear(tiled[edition % 2])
+                self._restore_bars()
                 self._owes = True
         self._inbox = []
 
@@ -352,6 +412,7 @@ class Mapper:
             self._witness.hear(body)
             if now_s < self._new_disk_until_s:
                 self._cracks.hear_reminders(now_s, body)
+                self._has_heard_of_gap |= vicinity.names_open_link(body)
             self._due_s = min(self._due_s, self._cracks.due_s)
             self._vicinity.hear_gaps(edition, body)
         tag = vicinity.tag_in(body)
@@ -363,7 +424,8 @@ class Mapper:
             known.is_rumoured = True
             self._suspect(now_s, known.vouched, known.vouched_at)
         is_void = known.doubt == NO_PLACE and known.vouched in self._alerts.held
-        if not is_void and self._first_wanted == FIRST and (sheet := self._sheet(self._edition)):
+        carries_bars = self._first_wanted == FIRST or self._map_budget.is_wanted
+        if not is_void and carries_bars and (sheet := self._sheet(self._edition)):
             sheet.bar(tiles.DOUBT, known.vouched_at, PAD_M / self._grid.cell_m, is_new=True)
 
     def _answer(self, edition: int, request: bytes, is_recruited: bool) -> None:
@@ -384,7 +446,7 @@ class Mapper:
     def _introduce_or_draw(self, now_s: float) -> None:
         edition, place, step, around = self._edition, self._place, self._step, self._vicinity
         reach_m, expiry_s = _reach_m(self._estimate), self._calendar.expiry_s(edition)
-        last_m = reach_m + self._estimate.growth_m_per_s * (expiry_s - now_s)  # if it hears nothing more
+        last_m = reach_m + self._estimate.grown_m(expiry_s - now_s, self._bound_m_per_s)  # if it hears nothing more
         vouches = step <= DRAW and not self._recants and last_m + SPARE_M * (self._word_s < expiry_s) <= USABLE_REACH_M
         radius = (reach_m + 1 if reach_m <= USABLE_REACH_M else 1.5 * reach_m + PAD_M) / self._grid.cell_m
         vouches &= self._word_s >= expiry_s or not self._map_budget.is_starved
@@ -424,6 +486,8 @@ class Mapper:
         self._mark_triangles(place, sheet)
         if now_s < self._new_disk_until_s:
             sheet.bar(tiles.NEW_DISKS, place, RANGE_CELLS, is_new=False)
+        if self._inherited.stands:
+            sheet.bar(tiles.OPENING, place, RANGE_CELLS, is_new=False)
         if not self._vicinity.overflowed:
             apron, copies = APRON_M / self._grid.cell_m, tiles.COPIES - 1 if self._is_relay else 1
             drawing.draw(around, place.real, place.imag, apron, sheet.tiles, sheet.marks, copies)
@@ -464,10 +528,10 @@ class Mapper:
                 sheet.bar(tiles.OPENING, *disc, is_new=False)
 
     def _send_tiles(self, now_s: float) -> None:
-        self._owes = False
+        self._owes, is_relay = False, self._first_wanted == FIRST
         for edition, sheet in self._sheets.items():
             if sheet.may_owe:
-                if edition < self._edition or now_s >= self._stale_s:
+                if edition < self._edition or now_s >= self._stale_s or not (is_relay or self._least > tiles.FAR):
                     sheet.forgive()
                 for body in sheet.compose(
                     self._least, *self._map_budget.spare_bytes(), self._frame_cost, self._frame_room
@@ -477,7 +541,7 @@ class Mapper:
                 self._owes |= sheet.may_owe
         is_late = any(sheet.owes_hazard for sheet in self._sheets.values())
         self._map_budget.hold(is_late * (self._frame_cost + BASE_BYTES + tiles.LONGEST_BYTES))
-        if not self._owes and self._first_wanted != FIRST:
+        if not (self._owes or is_relay or self._map_budget.is_wanted):
             self._sheets.pop(self._edition, None)
 
     def _send(self, kind: int, edition: int, body: bytes) -> bool:
@@ -485,9 +549,7 @@ class Mapper:
         if kind == RECANT and self._has_vouched:
             room = self._map_budget.recant_bytes
         else:
-            room = (
-                self._map_budget.alarm_bytes if kind in (RECANT, ALERT, RUMOUR) else self._map_budget.spare_bytes()[0]
-            )
+            room = self._map_budget.alarm_bytes if kind in _ALARMS else self._map_budget.spare_bytes()[0]
         if cost > room:
             return False
         self._map_budget.spend(cost)

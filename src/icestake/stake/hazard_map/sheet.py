@@ -5,7 +5,7 @@ from functools import cache, lru_cache
 import numpy as np
 
 from icestake.stake.hazard_map import tiles
-from icestake.stake.hazard_map.frames import BODY
+from icestake.stake.hazard_map.frames import BODY, MEND
 from icestake.stake.hazard_map.grid import NAMES, tile_of
 from icestake.stake.hazard_map.tiles import BARS, HELD, LONGEST_BYTES, OWED, UNTOLD, URGENT
 
@@ -13,6 +13,7 @@ ASKED_COPIES = 2
 BASE_BYTES = 2
 _BASE, _TILES = slice(BODY.start, BODY.start + BASE_BYTES), slice(BODY.start + BASE_BYTES, BODY.stop)
 _BYTES = np.dtype(np.uint8)
+_ALL = slice(None)
 _PADDING = bytes(LONGEST_BYTES)
 
 
@@ -29,6 +30,11 @@ def _bases(column: int, row: int) -> tuple[bytes, frozenset[bytes]]:
     return nine[0], frozenset(nine)
 
 
+def has_new_bars(frame: bytes) -> bool:
+    """Such tiles come first in a frame, each with its mark after its name."""
+    return frame[0] < MEND and frame[_TILES][1:2] == bytes((tiles.NEWLY_BARRED,))
+
+
 class Sheet:
     """Its frames begin with `base`, its own tile. Names mean the same only to a radio in that tile or the next."""
 
@@ -37,6 +43,13 @@ class Sheet:
         self.tiles, self.marks = tiles.blank()
         self.may_owe = False
         tiles.centre_on(self.marks, centre.real, centre.imag)
+
+    def move_to(self, centre: complex, renamed: np.ndarray) -> None:
+        """Forgets the `renamed` tiles, and the clear cells of those that are now beyond the map."""
+        self.base, self._bases = _bases(*tile_of(centre))
+        self.tiles[renamed] = self.marks[:, renamed] = 0
+        tiles.centre_on(self.marks, centre.real, centre.imag)
+        self.forget_clear(self.marks[tiles.NEARNESS] == tiles.BEYOND)
 
     def hear(self, frames: list[bytes]) -> None:
         parts = [frame[_TILES] for frame in frames if frame[_BASE] in self._bases]
@@ -48,14 +61,22 @@ class Sheet:
         tiles.bar(self.tiles, self.marks, plane, centre.real, centre.imag, radius, int(is_new))
         self.may_owe = True
 
+    def bar_again(self, quads: np.ndarray) -> None:
+        """Takes a whole plane of openings."""
+        names = quads.any(axis=1)
+        self.tiles[:, tiles.OPENING :] |= quads
+        self.marks[HELD, names] |= BARS
+        self.marks[OWED, names] = tiles.COPIES
+        self.marks[URGENT, names] = self.may_owe = True
+
     @property
     def owes_hazard(self) -> bool:
         return self.may_owe and tiles.owes_hazard(self.tiles, self.marks)
 
-    def forget_clear(self) -> None:
+    def forget_clear(self, names: np.ndarray | slice = _ALL) -> None:
         """What bars ground stays."""
-        self.tiles[:, : tiles.CLEAR_LEAVES] = 0
-        self.marks[HELD] &= BARS
+        self.tiles[names, : tiles.CLEAR_LEAVES] = 0
+        self.marks[HELD, names] &= BARS
 
     def shrunk(self, before: "Sheet") -> np.ndarray:
         """The tiles that hold much less than in the edition before. The ground has closed, or news was lost."""

@@ -29,7 +29,7 @@ _LONGEST_COARSE_BYTES = 47  # with quads for cells. Smaller frames mark new disk
 
 _FULL_LEAF = 0xFFFF
 _FULL, _MIXED = 1, 2  # a leaf's state on the air, unless it is empty
-_FINE, _BARRED, _NEWLY_BARRED = 0xFD, 0xFE, 0xFF  # no byte of four states is one of these
+_FINE, _BARRED, NEWLY_BARRED = 0xFD, 0xFE, 0xFF  # no byte of four states is one of these
 _QUADS = LEAVES  # in a row of scratch: the first leaf of the tile's clear quads
 
 
@@ -189,7 +189,7 @@ def hear(tiles: np.ndarray, marks: np.ndarray, data: np.ndarray) -> None:
             tiles[name, leaf] |= tile[leaf]
         if news:
             marks[UNTOLD, name] = marks[NEARNESS, name] == HOME or marks[HELD, name] | news >= BARS
-            marks[URGENT, name] |= news >= BARS and mark == _NEWLY_BARRED
+            marks[URGENT, name] |= news >= BARS and mark == NEWLY_BARRED
             marks[OWED, name], marks[HELD, name] = COPIES + marks[URGENT, name], marks[HELD, name] | news
         if not lacks:
             _count_copy(marks, name)
@@ -219,7 +219,7 @@ def compose(
             if urgent or marks[NEARNESS, name] >= least:
                 for leaf in range(LEAVES):
                     tile[leaf] = tiles[name, leaf]
-                end = _pack_tile(tile, name, _NEWLY_BARRED if urgent else _BARRED, bars, out, at)
+                end = _pack_tile(tile, name, NEWLY_BARRED if urgent else _BARRED, bars, out, at)
                 if end <= min(room if urgent else usual_room, most):
                     at, marks[SENT, name], marks[UNTOLD, name] = end, 1, 0
                     _count_copy(marks, name)

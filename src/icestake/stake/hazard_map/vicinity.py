@@ -46,6 +46,11 @@ def gaps_in(body: bytes) -> dict[int, int]:
     return {tag: closed for tag, closed, changed in _about_links(body) if not changed}
 
 
+def names_open_link(body: bytes) -> bool:
+    """Whether any record tells of one, or reminds of one."""
+    return any(closed for _, closed, _ in _about_links(body))
+
+
 def reminder(near: int, far: int, closed: int) -> bytes:
     """The same record from a third stake, for `near`, which once told it of that link."""
     return WORD.pack(far << 8, closed % _WRAP, _REMINDS | near % _REMINDS)

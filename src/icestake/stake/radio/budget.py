@@ -45,8 +45,9 @@ class Budget:
         self._peak = (self._rush_bytes_per_s - self.bytes_per_s) * RUSH_S  # of the head start
         self._level, self._most = 0.0, math.inf
         self.is_needed = False  # for readings that are at risk, so nothing is set aside or left over
-        self.is_busy = False  # with a mesh that steps in every round, so nothing is set aside
         self.is_saving = False  # for a frame of the survey's, so nothing is left over for the uplink
+        self.is_busy = False  # with a mesh that steps in every round ...
+        self.busy_share = 0.0  # ... so that only this share of the refill is set aside
         self.aside = self.most_aside = 0  # bytes in the bucket that are not available until they are released
         self.least_aside = 0  # so many come before all else, even in a busy mesh
         self._refilled, self._refilled_s = self._refill_by(now_s), max(now_s, 0.0)
@@ -75,10 +76,11 @@ class Budget:
                 level = self._level + passed_s * self._air.share_bytes_per_s((refilled - self._refilled) / passed_s)
             gain = level - self._level
             self._level, self._refilled, self._refilled_s = min(self._lead(now_s), self._most, level), refilled, now_s
-            if self.is_needed or self.is_busy:
+            share = self.busy_share if self.is_busy else ASIDE_SHARE
+            if self.is_needed or not share:
                 self.aside = 0
             elif self.aside < self.most_aside:
-                self.aside = min(self.aside + math.ceil(ASIDE_SHARE * gain), self.most_aside, int(self._level))
+                self.aside = min(self.aside + math.ceil(share * gain), self.most_aside, int(self._level))
             if self.aside < self.least_aside and not self.is_needed:
                 self.aside = min(self.least_aside, int(self._level))
         return int(self._level) - self.aside

@@ -49,6 +49,7 @@ class Ranger:
         self._model, self._replayed, self._ration = model, replayed, Ration(neighbours, ledger)
         self.results: list[tuple[Peer, float]] = []  # of this wake
         self._asked: list[Peer] = []
+        self._probed: list[Peer] = []
         self._intervals: dict[Peer, Interval] = {}
         ticks = [count for count in range(1, 25) if count * TICK_S <= neighbours.range_again_s and 288 % count == 0]
         self._period_s = ticks[-1] * TICK_S if ticks else neighbours.range_again_s  # a whole number of them in a day
@@ -315,6 +316,17 @@ class Ranger:
                 if peer.asked_s < now_s - PROBE_ROUNDS * self._model.round_s:
                     interval.probe_s, interval.due_s = min(interval.probe_s, now_s), None
 
+    def probe(self, peers: list[Peer], now_s: float) -> None:
+        """Has these links tried in the next wake, however often they have failed."""
+        self._probed = peers
+        for interval in filter(None, map(self._intervals.get, peers)):
+            interval.probe_s, interval.due_s, self._neighbours.review_round = min(interval.probe_s, now_s), None, 0
+
+    @property
+    def exchanges(self) -> tuple[list[Peer], list[Peer]]:
+        """The peers that were asked by radio in this wake, and those that answered."""
+        return [] if self._replayed else self._asked, [peer for peer, _ in self.results]
+
     def _next_slot_s(self, peer: Peer, after_s: float) -> float:
         """Each link has its own fixed times, so that a day's normal point is much like the last."""
         period_s = self._period_s
@@ -334,7 +346,7 @@ class Ranger:
             return rounds >= peer.asked + min(first << max(peer.tries - odds.vain_tries, 0), most) + peer.address % 16
         if odds.is_doubted and not peer.is_proven and peer.tries < odds.vain_tries:
             return True
-        return peer.tries < 3 or rounds >= peer.asked + min(2 ** (peer.tries - 2), most)
+        return peer.tries < 3 or peer in self._probed or rounds >= peer.asked + min(2 ** (peer.tries - 2), most)
 
     def _is_mine(self, peer: Peer) -> bool:
         """Whether this end keeps the link's regular times. Long rounds leave bytes for both ends."""

@@ -1,0 +1,115 @@
+"""Raises `cut` about a neighbour that is still heard, but can no longer be ranged.
+
+Frames may carry further than ranging, so a gap can end every exchange across it and no heartbeat. An exchange that
+fails is therefore repeated. If it keeps failing the stake checks its other links, and if several do, so do its
+neighbours. A ranging outage at the far end looks the same, and closes that ground until it is over.
+"""
+
+from collections.abc import Callable, Sequence
+from dataclasses import dataclass
+
+from icestake.stake.core.alarms import Alarms
+from icestake.stake.model import Model
+from icestake.stake.radio.neighbours import Neighbours, Peer
+
+# journal/frames-beyond-ranging.md has the sums behind these.
+SUSPECT_TRIES, COMPANY_TRIES, MOST_TRIES = 3, 6, 16  # of any link; of one among others that fail; of one that is heard
+BURST_TRIES = 4  # whenever a cut link is tried again, so that one lost exchange does not keep it cut
+PROBING_ROUNDS = 30  # from a link's first failure
+CHANCE = 1e-6  # the most that lost exchanges may explain of an alarm
+FEWEST_SOUND, SOUND_SHARE = 2, 0.6  # links that must have answered meanwhile, and for each that fails
+LOSS_EXCHANGES = 16  # the loss is learnt over about so many
+IN_RANGE = 0.95  # of the ranging's reach: the ice may have carried a longer link beyond it
+
+
+@dataclass(slots=True)
+class _Failure:
+    peer: Peer
+    first_s: float
+    tries: int = 0
+    is_raised: bool = False
+
+    @property
+    def is_heard(self) -> bool:
+        return self.peer.heard_s > self.first_s
+
+
+class UnrangedLinks:
+    """Call `review` after each wake's exchanges, and then act on the three public fields."""
+
+    def __init__(self, neighbours: Neighbours, alarms: Alarms, model: Model, sought: Callable[[], set[int]]) -> None:
+        """`sought` gives the stakes that nobody is known to hear."""
+        self._sought = sought
+        self._neighbours, self._alarms, self._model = neighbours, alarms, model
+        self._failures: dict[int, _Failure] = {}  # this and the next are by address
+        self._answered_s: dict[int, float] = {}  # while any link fails
+        self._loss = self._least_loss = max(model.sheet.radio.loss, model.sheet.radio.edge_loss, 0.1)
+        self._warned_s = -1.0
+        self.to_probe: list[Peer] = []  # in the next wake
+        self.doubts_own_links = self.doubts_neighbours_links = False
+
+    def review(self, now_s: float, asked: Sequence[Peer], answered: Sequence[Peer]) -> None:
+        self.to_probe, self.doubts_own_links, self.doubts_neighbours_links = [], False, False
+        for peer in asked:
+            if peer in answered:
+                self._take_answer(peer.address, now_s)
+            elif peer.link and peer.link.at(now_s) < IN_RANGE * self._model.sheet.link_range_m:
+                failure = self._failures.setdefault(peer.address, _Failure(peer, now_s))
+                failure.peer, failure.tries = peer, failure.tries + 1
+                self.doubts_own_links |= failure.tries == SUSPECT_TRIES
+        if not self._failures:
+            self._answered_s.clear()
+            return
+        self._forget(now_s)
+        since_s = now_s - PROBING_ROUNDS * self._model.round_s
+        fresh = [each for each in self._failures.values() if each.first_s > since_s]
+        suspects = [each for each in fresh if each.tries >= SUSPECT_TRIES]
+        is_local = self._do_others_answer(suspects)
+        has_company = is_local and len(suspects) > 1
+        if has_company and self._warned_s < min(each.first_s for each in suspects):
+            self._warned_s, self.doubts_neighbours_links = now_s, True
+        if is_local:
+            self._judge([each for each in suspects if each.is_heard])
+        for each in fresh:
+            most = MOST_TRIES if is_local and each.is_heard else COMPANY_TRIES if has_company else SUSPECT_TRIES
+            if each.tries < most and not each.is_raised:
+                self.to_probe.append(each.peer)
+        raised = (each for each in self._failures.values() if each.is_raised and each.peer in asked)
+        self.to_probe += [each.peer for each in raised if each.tries % BURST_TRIES]
+
+    def _take_answer(self, address: int, now_s: float) -> None:
+        self._answered_s[address], kept = now_s, 1 - 1 / LOSS_EXCHANGES
+        if failure := self._failures.get(address):
+            self._loss = 1 - (1 - self._loss) * kept ** (failure.tries * (not failure.is_raised))
+            self._end(address)
+        self._loss *= kept
+
+    def _forget(self, now_s: float) -> None:
+        """An alarm stands until its link is ranged, or is only a dead link to a stake that others hear."""
+        neighbours, since_s = self._neighbours, now_s - PROBING_ROUNDS * self._model.round_s
+        for address, each in list(self._failures.items()):
+            each.peer = neighbours.peers.get(address, each.peer)
+            is_gone = now_s - each.peer.heard_s > neighbours.absent_s and address not in self._sought()
+            is_gone &= each.is_raised or address not in neighbours.peers
+            is_undecided = not each.is_raised and each.first_s <= since_s < each.peer.heard_s  # it begins again
+            if is_gone or is_undecided or (each.peer.link and each.peer.link.t_s > each.first_s):
+                self._end(address)
+
+    def _end(self, address: int) -> None:
+        if self._failures.pop(address).is_raised:
+            self._alarms.set(address, "cut", False)
+
+    def _do_others_answer(self, suspects: list[_Failure]) -> bool:
+        """A straight gap leaves about half of the links. A storm, heavy loss or a fault of this radio does not."""
+        since_s = min((each.first_s for each in suspects), default=0.0)
+        sound = sum(t_s >= since_s and each not in self._failures for each, t_s in self._answered_s.items())
+        return sound >= max(FEWEST_SOUND, SOUND_SHARE * len(suspects))
+
+    def _judge(self, heard: list[_Failure]) -> None:
+        """The chance is loss ** tries, times the ways to pick each link after the first."""
+        ways = max(len(self._neighbours.peers), 1) ** max(len(heard) - 1, 0)
+        if ways * max(self._loss, self._least_loss) ** sum(each.tries for each in heard) <= CHANCE:
+            for each in heard:
+                if each.tries >= COMPANY_TRIES:
+                    each.is_raised = True
+                    self._alarms.set(each.peer.address, "cut", True)
