@@ -137,7 +137,8 @@ class Incarnation:
             rest.stir(AWAKE)
         if self._model.sheet.radio.collisions:
             load = self.ledger.load
-            self._budget.hear((message.sender for message in messages), load.is_hub, load.refillers)
+            is_hub = load.is_hub or (neighbours.crowded and not (neighbours.listens or load.hushed))
+            self._budget.hear((message.sender for message in messages), is_hub, load.refillers)
         if self._failure_detector.look(now_s, messages):
             rest.stir(ON_ERRAND)
         self._mapper.lease.hear_messages(now_s, all_heard)
@@ -319,6 +320,8 @@ class Incarnation:
             return True
         if not neighbours.crowded or self.anchors.station.fitted:
             return False
-        if self.ledger.load.hushed and neighbours.listens:
-            return True
+        if self.ledger.load.jammed and neighbours.listens:
+            is_listed = self.anchors.frame.is_listed
+            if self.ledger.load.hushed or not any(is_listed(peer, self._address) for peer in neighbours.peers):
+                return True
         return self._now_s > self._listened_until_s and not neighbours.table[:, MUTUAL].any()
