@@ -23,6 +23,7 @@ MAX_STRAYS, CHOOSING_ROUNDS = 32, 60  # after a boot, any stored link may turn o
 GPS_PEERS = 4  # places that GPS stakes get whatever their address, or in a crowd nobody would hear them
 CROWD_PEERS = 5  # places that a tight crowd keeps, however many stakes stand clear of it
 MAX_CANDIDATES, NO_SLOT = 64, -1
+MAX_DISMISSED, DISMISSED_ROUNDS = 1024, 1440
 DOUBTING_PEERS = 2  # so many that are heard and never answer show that frames carry further than the data sheet says
 CROWD_MARGIN = 1.5  # a count of stakes that have yet to be ranged shows a crowd at this many times the places
 CLAIMING_ROUNDS = 30  # after its first links. A later claim to stand clear would reshuffle a crowd that has settled
@@ -103,6 +104,8 @@ class Neighbours:
         self.address, self._altitude, self._model = address, altitude, model
         self.peers: dict[int, Peer] = {}
         self.candidates: dict[int, Peer] = {}
+        self._dismissed: set[int] = set()
+        self._dismissed_until = 0  # a round
         self.rangeability = Rangeability(model)
         self._cells = array("d", bytes(8 * MAX_PEERS * COLUMNS))  # quicker than NumPy for one cell at a time
         self.table = np.frombuffer(self._cells).reshape(MAX_PEERS, COLUMNS)
@@ -218,11 +221,16 @@ class Neighbours:
         self._keep_candidate(again)
 
     def _keep_candidate(self, peer: Peer) -> None:
-        if self.rangeability.is_doubted:
+        """One that is out of reach gives way first, and only its address is then kept, for a while."""
+        if self.round >= self._dismissed_until:
+            self._dismissed, self._dismissed_until = set(), self.round + DISMISSED_ROUNDS
+        if self.rangeability.is_doubted and (peer.is_proven or peer.address not in self._dismissed):
             self.candidates[peer.address] = peer
             if len(self.candidates) > MAX_CANDIDATES:
-                last = max(self.candidates.values(), key=_precedence)
+                last = max(self.candidates.values(), key=lambda each: (each.is_beyond, _precedence(each)))
                 del self.candidates[last.address]
+                if last.is_beyond and len(self._dismissed) < MAX_DISMISSED:
+                    self._dismissed.add(last.address)
 
     def worth_probing(self, now_s: float) -> list[Peer]:
         """The candidates that would get a place if they answered, best first."""
@@ -259,7 +267,7 @@ class Neighbours:
         heard, chance = (*self.peers.values(), *self.candidates.values()), self.rangeability.chance
         proven = sum(each.is_proven for each in heard)
         likely = sum(chance(each.tries) for each in heard if not each.is_proven)
-        is_full = len(self.candidates) == MAX_CANDIDATES
+        is_full = len(self.candidates) == MAX_CANDIDATES and proven == MAX_PEERS
         self.crowded = is_full or proven > MAX_PEERS or proven + likely > CROWD_MARGIN * MAX_PEERS
 
     def every(self, rounds: int, phase: int = 0) -> bool:
