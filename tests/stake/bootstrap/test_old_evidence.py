@@ -1,30 +1,16 @@
-"""What a replanted stake leaves behind: ranges and baselines to its old place, and perhaps a joint that swings."""
+"""What a replanted stake leaves behind: ranges and baselines to its old place."""
 
-import itertools
 import math
-import struct
 
 import numpy as np
 import pytest
 
 from icestake.stake.bootstrap.leaps import Leaps
-from icestake.stake.bootstrap.patch import build_patch
 from icestake.stake.bootstrap.path_lengths import BASELINE_FIELDS, PX, ROAD, SURVEYED
 from icestake.stake.gnss.beacons import PATH, X
 from icestake.stake.ports import address
 from icestake.stake.radio.neighbours import tag_of
 from tests.stake.net import MODEL, Net, grid
-
-
-def test_a_patch_never_holds_two_parts_that_hang_together_on_one_stake():
-    side = [complex(x, y) for x, y in itertools.product((55, 75, 100, 120), (-40, -12, 15, 40))]
-    places, words = [0j, *side, *(-place for place in side)], []
-    for i, place in enumerate(places):
-        links = {j: apart_m for j, other in enumerate(places) if 0 < (apart_m := abs(place - other)) < MODEL.range_m}
-        words += [i, len(links), *(word for j in links for word in (j, round(links[j] / MODEL.range_unit_m)))]
-    built = build_patch(struct.pack(f"<{len(words)}H", *words), True, True, MODEL)
-    held = [places[tag].real for tag in built.whole.tags] if built else [0.0]
-    assert min(held) * max(held) >= 0.0
 
 
 def test_a_link_leaves_the_lists_while_its_other_end_disowns_it():

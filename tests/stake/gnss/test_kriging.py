@@ -4,7 +4,7 @@ import numpy as np
 import pytest
 
 from icestake.stake.core.particles import new_clouds
-from icestake.stake.gnss.beacons import MAX_BEACONS, PATH, TIE_POINT, TIED, VARIANCE, X, Y
+from icestake.stake.gnss.beacons import MAX_BEACONS, PATH, TIE_POINT, TIED, TIME, VARIANCE, X, Y
 from icestake.stake.gnss.kriging import correct
 from tests.stake.net import MODEL
 
@@ -26,6 +26,15 @@ def corrected(mesh_of, gps: list[complex], place: complex, doubted: complex | No
     table[0, VARIANCE] += fix_m2
     unseen = correct(table, clouds, own, 0.0, MODEL.bound_m_per_s, 0.0, spun, shift)[0]
     return own[0] + shift[0], unseen
+
+
+def test_old_fixes_that_turned_together_are_not_taken_to_cancel():
+    gps, place, age_s = [0j, 100 + 0j, -100 + 0j, 100j, -100j], 60 + 0j, 2 * 86400.0
+    turn = 1j * MODEL.bound_m_per_s * age_s / 100
+    table, clouds, own, shift = anchors_at(lambda z: z, gps, place)
+    table[1:, TIME] = -age_s
+    unseen_m2 = correct(table, clouds, own, 0.0, MODEL.bound_m_per_s, 0.0, abs(turn), shift)[0]
+    assert 3.0 * unseen_m2**0.5 > abs(turn * place)  # the fewest deviations that a region spans
 
 
 def test_a_mesh_that_has_drifted_is_put_back_exactly():

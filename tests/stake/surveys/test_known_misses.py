@@ -32,7 +32,7 @@ def test_the_regions_are_honest(tmp_path, case):
     assert report.to_json()["promises"]["honest"]["holds"], report.text()
 
 
-@pytest.mark.parametrize("seed", [23, 202, 226, 228, 205])
+@pytest.mark.parametrize("seed", [23, 202, 226, 228, 205, 235, 251])
 def test_regions_hold_long_after_a_pair_was_replanted(tmp_path, seed):
     report = judged(load_scenario(CASES / "replanted-pair" / "scenario.toml", seed), tmp_path)
     assert report.scores.covered[30:].mean(axis=1).min() >= 0.9
@@ -62,9 +62,14 @@ def test_a_district_whose_few_links_are_all_blocked_is_off_by_no_more_than_they_
         assert any(holds(each, net.truth(name)) for each in lobes)
 
 
-@pytest.mark.parametrize("extra_m", [6.0, 8.0, 10.0])
-def test_a_spur_does_not_turn_out_of_its_lobes(extra_m):
-    net, far = spur_net()
+TURNED = pytest.mark.xfail(raises=AssertionError, reason="1 spur in 16 with a whole side blocked still turns too far")
+
+
+@pytest.mark.parametrize(
+    ("extra_m", "neck", "seed"), [(6.0, 5, 0), (8.0, 5, 0), (10.0, 5, 0), pytest.param(13.0, 10, 23, marks=TURNED)]
+)
+def test_a_spur_does_not_turn_out_of_its_lobes(extra_m, neck, seed):
+    net, far = spur_net(neck, seed=seed)
     side = {name for name, place in net.places.items() if name.startswith("spur") and place.imag > AXIS_Y}
     block(net, side, {name for name in net.places if name.startswith("neck")}, extra_m).run(30)
     assert all(map(net.covered, far))

@@ -242,7 +242,8 @@ def correct(
             system[a, b] += arm * arms[b].conjugate()
         system[a, a] += nugget[a] + STALE_M2
     weights, lower = _weights(system)
-    gap = age_s = mass = stale_m = stale_m2 = 0.0
+    gap = age_s = mass = stale_m2 = 0.0
+    stale_m = newest_m = carried.min()  # a surge moves all fixes alike, but a turn moves each older one its own way
     lever = 0.0j
     for a in range(n):
         row, weight = table[slots[a]], weights[a]
@@ -251,7 +252,8 @@ def correct(
             shift[k] += weight * (clouds[slots[a], FIX_ERROR, k] - clouds[slots[a], TIE_POINT, k])
         for b in range(n):
             gap += dot(weight, weights[b]) * shape[a, b]
-        stale_m2, stale_m = stale_m2 + norm2(weight) * carried[a] ** 2, stale_m + weight.real * carried[a]
+        stale_m2 += norm2(weight) * carried[a] ** 2
+        stale_m += length(weight) * (carried[a] - newest_m)
         lever, by_slot[slots[a]] = lever + weight * arms[a], weight
         age_s, mass = age_s + length(weight) * max(now_s - row[TIME], 0.0), mass + length(weight)
     gap, spun_m2 = max(gap, 0.0), 0.5 * spun**2 * norm2(lever)
