@@ -35,6 +35,7 @@ REDRAWN = 0.9  # a fix keeps its errors in the worlds until its variance rises, 
 ENOUGH_COPIES = 3
 SHOWN_ROUNDS = 2  # a beacon that is not held is on offer for a sending and its first repeat
 SEVENTH_RANK = -8.0  # and goes ahead of range lists and patches, which fill the air after a wipe
+PROMPT_ROUNDS = 10  # in a survey's common start, each stake has its first beacon by then
 JUMP_M, AHEAD = 0.7, 4.0  # a tie point that has moved this far goes ahead of other records, by this much rank
 STALE_RANK = 6.0  # recalled records go behind all others
 PROMPT_BEACONS = 2  # every stamp of this many is passed on. Of the others, only one that is news or ends a long gap:
@@ -160,8 +161,12 @@ class Beacons:
 
     @property
     def may_be_more(self) -> bool:
-        """Whether a small survey may have GPS stakes besides these. The list must rest for as long as it grew."""
-        is_growing = self._now_s - self._grown_s < self._grown_s - self.first_s
+        """Whether a small survey may have GPS stakes besides these.
+
+        After a late start, beacons queue behind other records. The list must then rest for as long as it grew.
+        """
+        is_late = self.first_s > PROMPT_ROUNDS * self._model.round_s
+        is_growing = is_late and self._now_s - self._grown_s < self._grown_s - self.first_s
         return self._is_small and (self._knows_of_more or is_growing)
 
     @property
