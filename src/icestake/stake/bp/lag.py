@@ -46,7 +46,7 @@ FAINT_POWER = 3.0  # a faint word's lag goes with this power of the hops; a loud
 SECONDED = 2.0  # times its own word, for a stake whose results bear out a larger one
 PASSED_ON = 0.85  # of a peer's word, so that loops let it fade
 STEADY, NEW = 1.5, 1.3  # weights of the move and the strain: by the time that either shows, the ice has gone further
-LAG_DEVIATIONS = 2.0  # a lag is no rare error: a district has all of it, on top of its other errors
+LAG_DEVIATIONS = 1.8  # a lag is no rare error: a district has all of it, on top of its other errors
 NARROW_M2, SPARE = 0.85, 0.5  # a wider belief has slack to spare, which holds up to this share of the unseen shear
 
 
