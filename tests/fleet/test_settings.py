@@ -117,6 +117,11 @@ def test_a_stake_keeps_its_notice_and_stays_on_its_release_if_the_new_one_is_mis
     assert load_scenario(fleet / "scenario.toml").sheet.terrain.max_speed_m_per_day == 6
 
 
+def test_a_new_gateway_has_the_folder_that_notices_are_copied_into(fleet):
+    Updates(partial(load_config, fleet / "S1" / "stake.toml"), Clock(), [inbox := fleet / "uplink" / "receipts"])
+    assert inbox.is_dir()
+
+
 def test_a_pending_change_can_be_called_off(fleet):
     settings(fleet, "radio.loss=0.2")
     assert "the settings that were provisioned" in settings(fleet).output
@@ -132,9 +137,22 @@ def test_a_pending_change_can_be_called_off(fleet):
         ([f"{BOUND}=-1"], "max_speed_m_per_day"),
         ([f"{BOUND}=6,5"], "TABLE.KEY=VALUE"),
         (["--release", "../x"], "not the version"),
+        (["release=0.9"], "--release"),
+        (["radio.budget_bytes_per_hour=900"], "takes it back"),
+        (["radio.collisions=true", "radio.bandwidth_bps=2.4"], "takes it back"),
         ([f"{BOUND}=6", "--at", "2020-01-01"], "must lie ahead"),
     ],
 )
 def test_a_change_that_no_stake_could_take_is_not_signed(fleet, arguments, cause):
     result = settings(fleet, *arguments)
     assert result.exit_code == 2 and cause in result.output and not list(fleet.glob("*.notice"))
+
+
+@pytest.mark.parametrize(
+    ("change", "cause"), [(f"{BOUND}=0.6", "2 m/day"), ("radio.frame_overhead_bytes=207", "gateway")]
+)
+def test_a_change_that_only_some_stakes_could_live_with_is_not_signed(fleet, change, cause):
+    rows = ["id,x,y,z,gps,gateway,vx_m_per_day", "a,425000,5150000,2900,1,0,0", "b,425050,5150000,2900,0,1,2"]
+    (fleet / "stakes.csv").write_text("\n".join(rows))
+    assert cause in settings(fleet, change).output and not list(fleet.glob("*.notice"))
+    assert settings(fleet, f"{BOUND}=2.5", "radio.budget_bytes_per_hour=3000").exit_code == 0

@@ -1,11 +1,13 @@
 """The office's side of a change of settings: checks it, numbers it and signs it."""
 
 import fcntl
+import math
 import re
 import tomllib
 from datetime import UTC, datetime, timedelta
 from pathlib import Path
 
+import numpy as np
 import tomli_w
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 
@@ -15,8 +17,12 @@ from icestake.engines.device.notice import MOST_BYTES, NONE, RELEASE, SUFFIX, Ch
 from icestake.errors import UserError
 from icestake.files import listed, write_whole
 from icestake.fleet.provision import KEY_FILE, STAKE_FILE
+from icestake.stake.ports import StakeConfig
+from icestake.stake.radio import air
+from icestake.stake.radio.budget import POOR_BYTES_PER_ROUND, Budget
+from icestake.stake.uplink.frames import refuse_small_frames
 from icestake.world.document import read_bytes
-from icestake.world.scenario import SCENARIO_FILE
+from icestake.world.scenario import SCENARIO_FILE, load_scenario
 
 _LAST_S = 2**31
 _BOUND = "terrain.max_speed_m_per_day"
@@ -26,8 +32,8 @@ def issue(fleet: Path, changes: Changes, at: datetime | timedelta) -> tuple[Path
     """`at` is a date, or a span from now. A notice that is not yet in force is replaced."""
     if not (sample := next(fleet.glob(f"*/{STAKE_FILE}"), None)) or not (fleet / KEY_FILE).is_file():
         raise UserError(f"{fleet} is not a folder from `icestake provision`, with its {KEY_FILE}")
-    if RELEASE in changes and not re.fullmatch(r"\w[\w.+-]*", str(changes[RELEASE])):
-        raise UserError(f"{changes[RELEASE]!r} is not the version of a release, such as 0.9.1")
+    if not (isinstance(release := changes.get(RELEASE, "0"), str) and re.fullmatch(r"\w[\w.+-]*", release)):
+        raise UserError(f"{release!r} is not the version of a release, as in --release 0.9.1")
     config = load_config(sample)
     now_s = Clock(config.start, config.devices.speedup).now_s()
     wait = at if isinstance(at, timedelta) else (at - datetime.now(UTC)) * config.devices.speedup
@@ -39,7 +45,8 @@ def issue(fleet: Path, changes: Changes, at: datetime | timedelta) -> tuple[Path
         last = max((_read(each, public) for each in listed(fleet, f"*{SUFFIX}")), key=lambda n: n.rank, default=NONE)
         before = last.changes_at(now_s)
         after = before | changes
-        load_config(sample, {name: value for name, value in after.items() if name != RELEASE})
+        changed = load_config(sample, {name: value for name, value in after.items() if name != RELEASE})
+        _refuse_harm(config.told, changed.told, fleet)
         notice = sign(last.number + 1, max(round(at_s), 0), before, after, key)
         if len(notice.signed) > MOST_BYTES:
             raise UserError(f"so many changes take {len(notice.signed)} bytes, and a notice holds {MOST_BYTES}")
@@ -49,6 +56,28 @@ def issue(fleet: Path, changes: Changes, at: datetime | timedelta) -> tuple[Path
         except OSError as error:
             raise UserError(f"cannot write to {fleet}: {error.strerror}") from error
     return path, notice
+
+
+def _refuse_harm(first: StakeConfig, changed: StakeConfig, fleet: Path) -> None:
+    """What one stake's file allows, but this survey cannot live with."""
+    stakes = load_scenario(fleet / SCENARIO_FILE, as_run=True).stakes
+    if stakes.gateway is not None:
+        refuse_small_frames(changed.sheet.radio, fleet)
+    fastest = np.hypot(stakes.vx_m_per_day, stakes.vy_m_per_day).max()
+    if changed.sheet.terrain.max_speed_m_per_day < min(fastest, first.sheet.terrain.max_speed_m_per_day):
+        raise UserError(f"{_BOUND} must cover the fastest stake in {fleet / SCENARIO_FILE}, at {fastest:.3g} m/day")
+    if (left := _round_bytes(changed)) < min(POOR_BYTES_PER_ROUND, _round_bytes(first)):
+        raise UserError(
+            f"that leaves a stake {left:.0f} bytes a round, which is too few to pass on a notice that takes it back. "
+            "Check radio.budget_bytes_per_hour and radio.bandwidth_bps"
+        )
+
+
+def _round_bytes(told: StakeConfig) -> float:
+    """That a stake may send. Where frames collide, it shares the channel with a whole backbone."""
+    radio = told.sheet.radio
+    share_bytes_per_s = air.LOAD * radio.bandwidth_bps / 8 / air.BACKBONE if radio.collisions else math.inf
+    return min(Budget(radio, told.round_s, 0.0).bytes_per_s, share_bytes_per_s) * told.round_s
 
 
 def _key(digits: bytes, public: str | None, fleet: Path) -> Ed25519PrivateKey:

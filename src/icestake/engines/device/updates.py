@@ -34,6 +34,9 @@ class Updates:
         self._key = bytes.fromhex(config.office_key or "")
         self._path = config.disk.with_suffix(SUFFIX)
         self._inboxes = [self._path.parent, *inboxes]
+        for folder in inboxes:
+            with suppress(OSError):  # the stake reports a folder that it cannot write in
+                folder.mkdir(parents=True, exist_ok=True)
         self._trickle = Trickle(address(config.told.id), self._key, NONE, config.told.round_s, random.Random())
         self._release = version("icestake")
         self._changes: Changes = {}
@@ -57,7 +60,7 @@ class Updates:
         self._keep_newest()
         before, agreed_s = self.config, self._trickle.agreed_s(self._clock.timer_s(), self._clock.now_s())
         changes = dict(self._trickle.notice.changes_at(agreed_s))
-        self._hand_over(changes.pop(RELEASE, self._release))
+        self._hand_over(str(changes.pop(RELEASE, self._release)))
         if changes != self._changes:
             self._changes = changes
             try:
