@@ -35,3 +35,15 @@ def test_a_route_is_watched_from_when_its_file_appears(tmp_path):
     for broken in (b"", whole[: whole.index(b"</rte>")], b'<?xml version="1.0"?><gpx version="1.1"></gpx>'):
         path.write_bytes(broken)
         assert watch.problem(OPEN)[0] == "the route is not watched"
+
+
+def test_a_warning_that_stands_hides_no_new_one():
+    rock = Hazard("off_ice", "", shapely.box(X - 900, Y + 30, X + 900, Y + 900))
+    second = Hazard("crevasse", "opening links", shapely.box(X + 190, Y - 200, X + 200, Y + 200))
+    ground = CRACKED.avoiding([rock, second])
+    assert "".join(nearby(ground, X + 400, Y)) == "ground off the ice is within 50 m: 30 m to the north"
+    assert "".join(nearby(ground, X + 460, Y)) == (
+        "ground off the ice and uncertain ground are within 50 m: 30 m to the north and 40 m to the east"
+    )
+    assert nearby(ground, X + 510, Y)[0].startswith("you are on or beside uncertain ground; ground off the ice is")
+    assert nearby(ground, X + 160, Y - 99)[1] == ": 20 m to the west and 30 m to the east"

@@ -1,6 +1,7 @@
 """What a handheld warns of. Each warning is a problem, empty if there is none, and details that may change."""
 
 import math
+from collections.abc import Iterator
 from pathlib import Path
 from warnings import catch_warnings
 
@@ -9,30 +10,45 @@ import shapely
 
 from icestake.field.gis.coordinates import Box
 from icestake.field.ground import KINDS, Ground
+from icestake.field.shapes import polygons_of
 from icestake.world.datum import from_degrees
 
 WARNING_M = 50.0
+_SLIVER_M = 0.001  # wider than what rounding leaves between two shapes that share an edge
 _POINTS = ("east", "north-east", "north", "north-west", "west", "south-west", "south", "south-east")
 
 
 def nearby(ground: Ground, x: float, y: float) -> tuple[str, str]:
-    """The worst kind of barred ground within `WARNING_M`, and where its nearest point is on the map."""
-    here = shapely.Point(x, y)
-    if not (found := _barred(ground, here.buffer(WARNING_M * ground.map_scale))):
-        return "", ""
-    what, part = found
-    dx, dy = shapely.get_coordinates(shapely.shortest_line(here, part))[1] - (x, y)
-    if not (dx or dy):
-        return f"you are on or beside {what}", ""
-    point = _POINTS[round(math.atan2(dy, dx) / math.tau * len(_POINTS)) % len(_POINTS)]
-    return f"{what} is within {WARNING_M:g} m", f": {math.hypot(dx, dy) / ground.map_scale:.0f} m to the {point}"
+    """All barred ground within `WARNING_M`, worst first, and where the nearest point of each is on the map."""
+    here, under, near, places = shapely.Point(x, y), [], [], []
+    for what, part in _barred(ground, here.buffer(WARNING_M * ground.map_scale)):
+        dx, dy = shapely.get_coordinates(shapely.shortest_line(here, part))[1] - (x, y)
+        if dx or dy:
+            point = _POINTS[round(math.atan2(dy, dx) / math.tau * len(_POINTS)) % len(_POINTS)]
+            near.append(what)
+            places.append(f"{math.hypot(dx, dy) / ground.map_scale:.0f} m to the {point}")
+        else:
+            under.append(what)
+    problems = [f"you are on or beside {' and '.join(under)}"] if under else []
+    if near:
+        problems.append(f"{' and '.join(near)} {'are' if near[1:] else 'is'} within {WARNING_M:g} m")
+    return "; ".join(problems), f": {' and '.join(places)}" if near else ""
 
 
-def _barred(ground: Ground, shape: shapely.Geometry) -> tuple[str, shapely.Geometry] | None:
+def _barred(ground: Ground, shape: shapely.Geometry) -> Iterator[tuple[str, shapely.Geometry]]:
+    """Each crevasse and each other kind by itself, so that a warning which stands hides no new one."""
+    touched = [each for each in ground.hazards if each.area.intersects(shape)]
     for kind, what in KINDS.items():
-        if parts := [each.area & shape for each in ground.of_kind(kind) if each.area.intersects(shape)]:
-            return what, shapely.union_all(parts)
-    return None if (part := shape.difference(ground.clear)).is_empty else ("uncertain ground", part)
+        areas = [each.area for each in touched if each.kind == kind]
+        if kind == "crevasse":
+            yield from ((what, part) for piece in polygons_of(shapely.union_all(areas)) if (part := piece & shape))
+        elif areas:
+            yield what, shapely.union_all([area & shape for area in areas])
+    unknown = shape.difference(ground.vouched)
+    for each in touched:
+        unknown = unknown.difference((each.area & shape).buffer(_SLIVER_M))
+    if unknown:
+        yield "uncertain ground", unknown
 
 
 class RouteWatch:
@@ -53,7 +69,7 @@ class RouteWatch:
         way = shapely.transform(shapely.GeometryCollection(lines), self._project, interleaved=False)
         if not way or not math.isfinite(way.length):
             return "the route is not watched", f": {self._path} has no route or track near the survey"
-        if not (found := _barred(ground, way)):
+        if not (found := list(_barred(ground, way))):
             return "", ""
-        x, y = shapely.get_coordinates(found[1])[0]
-        return f"the route is cut by {found[0]}", f", at {x:.0f},{y:.0f}"
+        places = ("{:.0f},{:.0f}".format(*shapely.get_coordinates(part)[0]) for _, part in found)
+        return f"the route is cut by {' and '.join(what for what, _ in found)}", f", at {' and '.join(places)}"
