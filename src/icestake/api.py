@@ -48,6 +48,11 @@ def _folders(given: Location | Iterable[Location]) -> list[Path]:
     return folders
 
 
+def _check_slope(degrees: float) -> None:
+    if not 0 < degrees <= 90:
+        raise UserError(f"max_slope_deg must be above 0 and up to 90, not {degrees}")
+
+
 def _checkers() -> int:
     return int(max(min(cores(), free_memory_bytes() / _CHECKER_BYTES), 1))
 
@@ -70,6 +75,7 @@ def plan(
     """Lays a survey on a glacier, as `icestake plan` does. The plan's `write(folder)` saves its scenario."""
     if velocity_unit not in _VELOCITY_DAYS:
         raise UserError(f"velocity_unit must be 'm/yr' or 'm/day', not {velocity_unit!r}")
+    _check_slope(max_slope_deg)
     glacier = read_outline(Path(outline), crs, [ice] if isinstance(ice, str) else ice)
     heights, days = Path(elevation) if elevation else None, _VELOCITY_DAYS[velocity_unit]
     return plan_survey(glacier, stakes, gps, seed, heights, _paths(velocity), days, range_m, max_slope_deg, gateways)
@@ -82,6 +88,8 @@ def simulate(scenario: Scenario | Location, out: Location, *, workers: int | Non
     """
     from icestake.engines.sim import run_sim  # loads the stakes' kernels, which nothing else here needs
 
+    if workers is not None and workers < 1:
+        raise UserError(f"a sim needs at least one worker, not {workers}")
     if not isinstance(scenario, Scenario):
         scenario = load_scenario(scenario if isinstance(scenario, str) else Path(scenario))
     run_sim(scenario, Path(out), workers, resume=resume)
@@ -102,7 +110,12 @@ def check(folders: Location | Iterable[Location], faults: Location | None = None
 
 def open_run(folders: Location | Iterable[Location], *, max_slope_deg: float | None = None) -> "Run":
     """The folders of one run, as they are now. Nothing that comes of it uses the truth."""
-    return Run(Survey(_folders(folders), max_slope_deg))
+    survey = Survey(_folders(folders), max_slope_deg)
+    if max_slope_deg is not None:
+        _check_slope(max_slope_deg)
+        if survey.terrain.elevation is None:
+            raise UserError("max_slope_deg needs elevations, and the run's scenario has no ground.elevation")
+    return Run(survey)
 
 
 class Run:
@@ -117,8 +130,8 @@ class Run:
                 raise UserError("a date needs its time zone, and a scenario that has a `start`")
             time = time - self.start
         t_s = time.total_seconds() if isinstance(time, timedelta) else time
-        if t_s is not None and not t_s >= 0:
-            raise UserError(f"{t_s} s is no time since the survey's start")
+        if t_s is not None and not (isinstance(t_s, int | float | np.number) and t_s >= 0):
+            raise UserError(f"{t_s!r} is no number of seconds since the survey's start")
         return Snapshot(self.survey.at(t_s))
 
 
@@ -171,7 +184,8 @@ class Snapshot:
         self, start: Point, end: Point, *, margin_m: float = MARGIN_M, avoid: Iterable[shapely.Geometry] = ()
     ) -> shapely.LineString:
         """The shortest way over clear ground. Raises `NoRouteError`, which says why, if there is none."""
-        hazards = [Hazard("avoid", f"area {number}", area) for number, area in enumerate(avoid, 1)]
+        areas = [avoid] if isinstance(avoid, shapely.Geometry) else avoid
+        hazards = [Hazard("avoid", f"area {number}", area) for number, area in enumerate(areas, 1)]
         for _, name, area in hazards:
             if not (isinstance(area, shapely.Polygon | shapely.MultiPolygon) and area.is_valid):
                 raise UserError(f"{name} to avoid is not a valid polygon; buffer a point or a line")

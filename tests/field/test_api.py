@@ -64,6 +64,7 @@ def test_a_route_keeps_off_what_it_is_told_to_avoid(now, ends):
     [
         ({"avoid": [shapely.box(8, 46, 9, 47)]}, "outside the survey"),
         ({"avoid": [shapely.LineString([(0, 0), (1e7, 1e7)])]}, "not a valid polygon"),
+        ({"avoid": shapely.box(8, 46, 9, 47)}, "outside the survey"),
         ({"margin_m": -20}, "margin"),
     ],
 )
@@ -72,7 +73,21 @@ def test_a_route_refuses_what_it_would_pass_over(now, ends, keys, cause):
         now.route(*ends, **keys)
 
 
-@pytest.mark.parametrize("time", [-1, float("nan"), datetime(2027, 7, 1, tzinfo=UTC)])
+@pytest.mark.parametrize("time", [-1, "2h", float("nan"), datetime(2027, 7, 1, tzinfo=UTC)])
 def test_a_time_that_the_run_cannot_place_is_refused(glacier, time):
     with pytest.raises(icestake.UserError):
         icestake.open_run(glacier.run).at(time)
+
+
+@pytest.mark.parametrize(
+    ("degrees", "cause"), [(10, "needs elevations"), (float("nan"), "up to 90"), (250, "up to 90")]
+)
+def test_a_slope_limit_that_routes_would_not_keep_is_refused(glacier, degrees, cause):
+    with pytest.raises(icestake.UserError, match=cause):
+        icestake.open_run(glacier.run, max_slope_deg=degrees)
+
+
+def test_a_sim_without_workers_leaves_no_folder(tmp_path):
+    with pytest.raises(icestake.UserError, match="one worker"):
+        icestake.simulate("demo", tmp_path / "run", workers=-1)
+    assert not any(tmp_path.iterdir())
