@@ -1,5 +1,6 @@
 """A sim that was stopped or killed goes on to the rows of one that was not."""
 
+import errno
 import os
 import shutil
 import signal
@@ -153,3 +154,27 @@ def test_views_still_share_their_arrays_memory(tmp_path):
     column, table, row, turned = pickling.load(tmp_path / "state", [], tmp_path)
     table[1, 2] = 7.0
     assert column[2] == row[1] == turned[2, 1] == 7.0
+
+
+@pytest.mark.parametrize("failing", ["001.pickle.zst", "manifest.json"])
+def test_checkpoints_that_do_not_fit_take_no_room_and_stop_nothing(tmp_path, monkeypatch, unbroken, failing):
+    scenario, out = load_scenario(unbroken[0]), tmp_path / "run"
+    cut_short(monkeypatch, scenario, out, [50], 2)
+    before = set(out.glob("checkpoint/*"))
+
+    def short_of_room(write):
+        def writing(*arguments):
+            if any(str(each).endswith(failing) for each in arguments[:2]):
+                raise OSError(errno.ENOSPC, os.strerror(errno.ENOSPC))
+            write(*arguments)
+
+        return writing
+
+    with monkeypatch.context() as patched:
+        patched.setattr("icestake.engines.sim.run.CHECKPOINT_S", 0)
+        patched.setattr(pickling, "dump", short_of_room(pickling.dump))
+        patched.setattr(checkpoints, "write_whole", short_of_room(checkpoints.write_whole))
+        cut_short(monkeypatch, scenario, out, [54])
+    assert set(out.glob("checkpoint/*")) == before and len(list(out.glob("disks/*.parquet"))) == 2
+    run_sim(scenario, out, resume=True)
+    assert rows(out) == unbroken[1]

@@ -62,6 +62,13 @@ def commit(out: Path, checkpoint: Checkpoint) -> None:
     folder, sizes = out / CHECKPOINT_FOLDER, {name: (out / name).stat().st_size for name in _written(out)}
     make_folder(folder)
     write_whole(folder / _MANIFEST, checkpoint.model_copy(update={"files": sizes}).model_dump_json().encode())
+    tidy(out)
+
+
+def tidy(out: Path) -> None:
+    """Removes the states that the manifest does not name: older ones, and those of a checkpoint that failed."""
+    folder = out / CHECKPOINT_FOLDER
+    checkpoint = Checkpoint.model_validate_json((folder / _MANIFEST).read_bytes())
     kept = {folder / _MANIFEST, *(state_path(out, checkpoint.step, each) for each in range(checkpoint.workers))}
     for path in set(folder.iterdir()) - kept:
         path.unlink()
@@ -95,6 +102,7 @@ def read_checkpoint(out: Path) -> Checkpoint:
 
 def roll_back(out: Path, checkpoint: Checkpoint) -> None:
     """Removes what was written after the checkpoint. Lists go first, so that they never name a part that is gone."""
+    tidy(out)
     names = list(_written(out))
     for name in names:
         if name not in checkpoint.files:

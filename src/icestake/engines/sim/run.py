@@ -135,9 +135,7 @@ def _run(job: Job, start: Checkpoint, stops: list[int]) -> Usage:
             bar.update(step % SLOTS == 0)
             if step < steps and (is_stopped or time.monotonic() >= saved_s + CHECKPOINT_S):
                 states, saved_s = shares.save(), time.monotonic()
-                if all(states):
-                    news = {"step": step, "states": states, "wall_s": saved_s - began_s}
-                    checkpoints.commit(job.out, start.model_copy(update=news))
+                _commit(job.out, start.model_copy(update={"step": step, "states": states, "wall_s": saved_s - began_s}))
         total = Spent(*map(sum, zip(*shares.finish(), strict=True)))
     cpu_s = total.cpu_s + (time.process_time() - began_cpu_s if workers > 1 else 0)
     spent = total.stake_rounds, time.monotonic() - began_s, cpu_s, total.stake_cpu_s, total.peak_memory_bytes
@@ -146,6 +144,16 @@ def _run(job: Job, start: Checkpoint, stops: list[int]) -> Usage:
         write_whole(job.out / USAGE_FILE, json.dumps(usage._asdict(), indent=2).encode() + b"\n")
         checkpoints.discard(job.out)
     return usage
+
+
+def _commit(out: Path, checkpoint: Checkpoint) -> None:
+    """One that does not fit gives its room back, since the record and the disks matter more."""
+    try:
+        if all(checkpoint.states):
+            return checkpoints.commit(out, checkpoint)
+    except OSError as error:
+        log.warning("a checkpoint could not be saved, so --resume would go further back: %s", error)
+    checkpoints.tidy(out)
 
 
 def share_out(scenario: Scenario, workers: int) -> np.ndarray:
