@@ -129,3 +129,10 @@ def test_gateways_are_written_back_only_if_there_are_any(tmp_path):
     path.write_text("id,x,y,gps,gateway\na,0,0,1,0\n")
     write_stakes(path, read_stakes(path))
     assert "gateway" not in path.read_text()
+
+
+def test_an_earlier_runs_column_of_notes_named_gateway_is_still_ignored(tmp_path):
+    (path := tmp_path / "stakes.csv").write_text("id,x,y,gps,gateway\na,0,0,1,north hut\n")
+    assert read_stakes(path, as_run=True).gateway is None
+    with pytest.raises(UserError, match="must be 1 or 0"):
+        read_stakes(path)

@@ -143,7 +143,7 @@ def _load(name: str, path: Path, seed: int | None, as_run: bool) -> Scenario:
     for key, table in tables.items():
         if not table.is_file():
             raise UserError(f"{path}: {key}: there is no file {table}")
-    written = read_stakes(tables["stakes"])
+    written = read_stakes(tables["stakes"], as_run)
     stakes = written if as_run else without_padding(written, tables["stakes"])
     _check_positions(stakes, tables["stakes"], "readings" in tables)
     readings = read_readings(tables["readings"], stakes.ids, settings.start) if "readings" in tables else None

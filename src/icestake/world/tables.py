@@ -79,7 +79,8 @@ class Readings:
         return len(self.a)
 
 
-def read_stakes(path: Path | str) -> Stakes:
+def read_stakes(path: Path | str, as_run: bool = False) -> Stakes:
+    """With `as_run` it is a run's copy, which may be from when a column `gateway` was ignored and held anything."""
     sheet = read_sheet(Path(path), STAKE_COLUMNS, OPTIONAL_STAKE_COLUMNS, exact=[CLIMB, GATEWAY])
     ids = sheet.texts("id")
     _refuse_repeats(sheet.path, sheet.lines, ids)
@@ -92,7 +93,13 @@ def read_stakes(path: Path | str) -> Stakes:
     _refuse_any(sheet, np.isnan(z) & np.nan_to_num(z).any(), "z is empty, but other stakes have an altitude")
     _refuse_any(sheet, planted_s < 0, "planted_s is negative")
     groups = [tuple(dict.fromkeys(filter(None, map(str.strip, cell.split("|"))))) for cell in sheet.cells["group"]]
-    rare = [column if column.any() else None for column in (vz, sheet.flags(GATEWAY))]
+    try:
+        gateway = sheet.flags(GATEWAY)
+    except UserError:
+        if not as_run:
+            raise
+        gateway = np.zeros(len(ids), bool)
+    rare = [column if column.any() else None for column in (vz, gateway)]
     return Stakes(ids, x, y, np.nan_to_num(z), gps, vx, vy, planted_s, groups, sheet.lines, sheet.ignored, *rare)
 
 
