@@ -100,6 +100,7 @@ class Mapper:
         "_sheets",
         "_stale_s",
         "_standing",
+        "_starved",
         "_step",
         "_survey",
         "_vicinity",
@@ -152,6 +153,7 @@ class Mapper:
         self._is_mapped = self._has_vouched = False  # whether this life has seen a sign of any map; given its word
         self._least = tiles.FAR  # how near a tile must be to be sent: until its release, it only gathers its pieces
         self._is_relay, self._recruited = False, -9
+        self._starved = -9  # the last edition in which it gave no word only for want of bytes
         self._first_wanted = FIRST
         self._estimate: Estimate
         self._marked: set[tuple[int, str]] = set()  # the alarms that have been looked at
@@ -186,6 +188,8 @@ class Mapper:
         if self._inbox:
             self._hear(now_s)
         self._map_budget.want(is_leased := self.lease.is_held(now_s))
+        if is_leased and self._starved == self._edition and self._step > DRAW:  # it makes up its part now
+            self._starved, self._step, has_chores = -9, 0, True
         if is_leased and (tags := self.lease.lapsed(now_s)):
             self._take_back_lapsed_words(now_s, tags)
         if self._standing != self._marked and self._whereabouts() is not None:
@@ -449,7 +453,8 @@ class Mapper:
         last_m = reach_m + self._estimate.grown_m(expiry_s - now_s, self._bound_m_per_s)  # if it hears nothing more
         vouches = step <= DRAW and not self._recants and last_m + SPARE_M * (self._word_s < expiry_s) <= USABLE_REACH_M
         radius = (reach_m + 1 if reach_m <= USABLE_REACH_M else 1.5 * reach_m + PAD_M) / self._grid.cell_m
-        vouches &= self._word_s >= expiry_s or not self._map_budget.is_starved
+        if vouches and self._word_s < expiry_s and self._map_budget.is_starved:
+            vouches, self._starved = False, edition
         if vouches:
             self._word_s, self._is_mapped, self._has_vouched = expiry_s, True, True
         if place is not None:
