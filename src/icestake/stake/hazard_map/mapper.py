@@ -514,8 +514,10 @@ class Mapper:
             known, plane = self._vicinity.known.get(about & TAG), _HAZARDS[kind]
             if known is None or known.place is None:
                 if kind == "opening" and near_end is not None:
-                    for each in tiles.GUESS:
-                        sheet.bar(each, near_end, self._cracks.closed_m(about) / cell_m or RANGE_CELLS, is_new)
+                    length = self._cracks.closed_m(about) / cell_m or RANGE_CELLS
+                    sheet.bar(tiles.LOST, near_end, length, is_new)
+                    for each in tiles.GUESS:  # this half is remembered. The far end marks the other
+                        sheet.bar(each, near_end, length / 2, is_new)
                 else:
                     sheet.bar(tiles.LOST, own, RANGE_CELLS, is_new)
             elif kind == "lost":
