@@ -1,11 +1,12 @@
 """What `import icestake` gives. Bad input raises `UserError`, with the message that a command would print."""
 
 from collections.abc import Iterable, Sequence
+from dataclasses import replace
 from datetime import datetime, timedelta
 from functools import cached_property
 from os import PathLike
 from pathlib import Path
-from typing import Literal, TypeAlias
+from typing import Any, Literal, TypeAlias
 
 import numpy as np
 import pyarrow as pa
@@ -23,6 +24,7 @@ from icestake.field.shapes import region_polygons
 from icestake.field.survey import Moment, Survey
 from icestake.record.alarms import standing_alarms
 from icestake.record.check import check_runs
+from icestake.record.clear_ground import clear_shares
 from icestake.record.journal import recover_where_possible
 from icestake.record.report import Report
 from icestake.record.tables import SCHEMAS
@@ -105,7 +107,15 @@ def check(folders: Location | Iterable[Location], faults: Location | None = None
         recover_where_possible(runs)
     if not report.run.rounds:
         raise UserError(f"{runs[0]} holds no whole round, so there is nothing to judge")
-    return report
+    return replace(report, clear_share=_clear_share(report, runs)) if report.run.has_truth else report
+
+
+def _clear_share(report: Report, runs: list[Path]) -> dict[str, Any]:
+    try:
+        moments = Survey(runs).moments
+        return clear_shares(report.run, lambda times_s: (each.ground().clear for each in moments(times_s)))
+    except UserError as error:
+        return {"refused": str(error)}
 
 
 def open_run(folders: Location | Iterable[Location], *, max_slope_deg: float | None = None) -> "Run":

@@ -1,3 +1,5 @@
+import re
+
 import numpy as np
 import pyarrow as pa
 import pytest
@@ -77,3 +79,9 @@ def test_a_stake_that_drifts_off_an_unchanged_map_no_longer_counts(tmp_path):
     with (run / "scenario" / "scenario.toml").open("a") as scenario:
         scenario.write("\n[terrain]\nmax_speed_m_per_day = 400\n")
     assert check_runs(run, central=False).handhelds["stake_rounds"] == 19
+
+
+def test_check_prints_the_clear_share_of_the_central_map_and_of_each_handheld(tmp_path):
+    text = run_check(record(tmp_path, {"one": range(10), "other": range(30)})).output
+    assert re.search(r"clear share +1\.000 on the central map", text)
+    assert "0.250 on handheld 'one', against 1.000" in text and "0.750 on handheld 'other'" in text

@@ -1,5 +1,6 @@
 """Judges the handhelds' maps by the stakes that truly stand on the ground which they show as clear."""
 
+from collections.abc import Callable, Iterable
 from typing import Any, NamedTuple
 
 import numpy as np
@@ -17,6 +18,7 @@ from icestake.world.settings import HandheldTable
 MOST_UNSAFE = 1e-3  # of the stake-rounds on a handheld's clear ground
 NEWS_ROUNDS, HOPS_A_ROUND, MOST_NEWS_ROUNDS = 2, 2, 15  # that the news of an unusable stake may take to a handheld
 NEARBY_M = 2000.0
+CLEAR_SAMPLES = 6  # the central map is dear to draw, so the clear share is a mean over so many rounds, evenly spread
 _COUNTS = (
     "stake_rounds",  # on clear ground, without those that are `awaiting_news`
     "unsafe",  # unusable, or outside their regions
@@ -95,6 +97,34 @@ class ClearGround:
         for index in range(len(usable)):
             self._seeking = seeking[index] = (seeking[index] | self._seeking) & ~usable[index]
         return seeking
+
+
+def clear_shares(run: Run, central: Callable[[list[float]], Iterable[shapely.Geometry]]) -> dict[str, Any]:
+    """The share of planted stakes that truly stand on clear ground: of the `central` map, and of each handheld.
+
+    A handheld's is of the stakes within `NEARBY_M`, in those of the rounds in which it was on.
+    """
+    scenario = run.scenario
+    rounds = np.unique(((np.arange(CLEAR_SAMPLES) + 0.5) * run.rounds / CLEAR_SAMPLES).astype(int)).tolist()
+    rows = handheld_rows(run.record.runs if scenario.handhelds else [])
+    drawn = {(row["handheld"], index): row["clear"] for row in rows if (index := run.rounds_by(row["t_s"])) in rounds}
+    whole, nearby = np.zeros(2), {table.id: np.zeros(3) for table in scenario.handhelds}
+    times_s = run.ends_s[rounds].tolist()
+    for index, t_s, clear in zip(rounds, times_s, central(times_s), strict=True):
+        xy = scenario.ice.positions(t_s)[scenario.stakes.planted_s <= t_s]
+        is_clear = shapely.contains_xy(clear, *xy.T)
+        whole += is_clear.sum(), len(xy)
+        for table in scenario.handhelds:
+            if shown := drawn.get((table.id, index)):
+                near = np.hypot(*(xy - (table.x, table.y)).T) <= NEARBY_M * scenario.map_scale
+                is_shown = shapely.contains_xy(shapely.from_wkb(shown), *xy[near].T)
+                nearby[table.id] += is_shown.sum(), is_clear[near].sum(), near.sum()
+    handhelds = [
+        {"id": name, "share": own / stakes, "central": due / stakes}
+        for name, (own, due, stakes) in nearby.items()
+        if stakes
+    ]
+    return {"central": whole[0] / max(whole[1], 1), "times_s": times_s, "handhelds": handhelds}
 
 
 def _unchecked(run: Run, each: list[dict[str, Any]]) -> list[str]:

@@ -30,6 +30,7 @@ class Report:
     central: Central | None
     handhelds: dict[str, Any] | None
     kept_scores: Scores | None
+    clear_share: dict[str, Any] | None = None  # it takes the field tools, so only `api.check` gives it
 
     @cached_property
     def scores(self) -> Scores:
@@ -172,6 +173,7 @@ class Report:
                 "series": self.series,
             }
             | ({"handhelds": self.handhelds} if self.handhelds else {})
+            | ({"clear_share": self.clear_share} if self.clear_share else {})
         )
 
     def text(self) -> str:

@@ -10,7 +10,8 @@ Data = dict[str, Any]
 
 def describe(report: Data) -> str:
     lines = [f"{report['stakes']:,} stakes, {report['rounds']:,} rounds, seed {report['seed']}", *report["notes"], ""]
-    rows = [*_measures(report), *_handhelds(report.get("handhelds")), *_machines(report["machines"])]
+    rows = [*_measures(report), *_clear_share(report.get("clear_share"))]
+    rows += [*_handhelds(report.get("handhelds")), *_machines(report["machines"])]
     lines += [f"{name:<18}{value}" for name, value in rows]
     lines.append("")
     for name, verdict in report["promises"].items():
@@ -88,6 +89,15 @@ def _central(bound: Data) -> Iterator[tuple[str, str]]:
     yield "central bound", f"{medians}; {bound['mirror_ambiguous']:,} mirror-ambiguous stakes left out"
     error, reach = (_shown(bound[key], ".2f", " times") for key in ("error_ratio", "reach_ratio"))
     yield "over the bound", f"error {error}, reach {reach}, in round {bound['round']}"
+
+
+def _clear_share(shares: Data | None) -> Iterator[tuple[str, str]]:
+    if shares and "refused" in shares:
+        yield "clear share", f"unknown, since the field tools refuse this record: {shares['refused']}"
+    elif shares:
+        yield "clear share", f"{shares['central']:.3f} on the central map, in {len(shares['times_s'])} sampled rounds"
+        for one in shares["handhelds"]:
+            yield "  within 2 km", f"{one['share']:.3f} on handheld {one['id']!r}, against {one['central']:.3f}"
 
 
 def _handhelds(total: Data | None) -> Iterator[tuple[str, str]]:
