@@ -26,8 +26,10 @@ On seven surveys with unstated loss of 60% to 90%, one of them aged, the open sh
 ## What no design can do
 
 Take two histories that are the same until a wipe, with 30% loss. In the second, a `loss` fault begins with the wipe. A stake has acknowledged the same readings in both.
-In 50 rounds it may send 600 + 50 × 140 = 7,600 bytes. At 75% loss about 1,900 arrive, headers included, of a full log's 2,190.
-A smaller log only moves the line: those bytes are at most 633 frames, and at 99.9% loss none arrives in 53% of runs. So a design that acknowledges anything in the first history misses in some second one.
+In 50 rounds this design may send 600 + 50 × 140 = 7,600 bytes. At 75% loss about 1,900 arrive, headers included, of a full log's 2,190.
+A smaller log only moves the line. Any design has at most 9,000 bytes, or 750 frames, and at 99.9% loss none arrives in 47% of runs. So a design that acknowledges anything in the first history misses in some second one.
+
+An independent tester (a model) checked this. It shows that there is a line, not where it must lie: at 60% loss about 3,000 bytes arrive, so the misses there are the price of this log's size.
 
 ## The tail among restarts
 

@@ -11,9 +11,12 @@ from icestake.engines.device.config import load_config
 from icestake.engines.device.notice import NONE, sign
 from icestake.engines.device.trickle import Trickle
 from icestake.engines.device.updates import Updates
+from icestake.engines.sim import run_sim
+from icestake.record.check import check_runs
 from icestake.world.scenario import load_scenario
 from icestake.world.settings import MIN_PAYLOAD_BYTES
 from tests.fleet.test_provision import provision
+from tests.fleet.test_rehearsal import survey
 
 KEY = Ed25519PrivateKey.from_private_bytes(bytes(32))
 PUBLIC = KEY.public_key().public_bytes_raw()
@@ -156,3 +159,12 @@ def test_a_change_that_only_some_stakes_could_live_with_is_not_signed(fleet, cha
     (fleet / "stakes.csv").write_text("\n".join(rows))
     assert cause in settings(fleet, change).output and not list(fleet.glob("*.notice"))
     assert settings(fleet, f"{BOUND}=2.5", "radio.budget_bytes_per_hour=3000").exit_code == 0
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="all restart together, and check their receivers anew")
+def test_the_restart_at_a_change_closes_the_ground_for_20_rounds_at_most(tmp_path):
+    path = survey(tmp_path, fault=[{"kind": "crash", "start_s": 3000, "duration_s": 1, "select": {"all": True}}])
+    path.write_text(path.read_text().replace("30000", "6000"))
+    run_sim(load_scenario(path), tmp_path / "run", 1)
+    is_closed = check_runs(tmp_path / "run", central=False).scores.usable.mean(axis=1) < 0.9
+    assert is_closed[45:].sum() <= 20

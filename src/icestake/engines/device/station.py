@@ -49,11 +49,11 @@ def run(path: Path, speedup: float | None = None, publish: Publish | None = None
     clock = Clock(config.start, speedup or config.devices.speedup)
     inboxes = [Path(config.devices.uplink) / RECEIPTS_FOLDER] if config.devices.uplink else []
     updates = Updates(partial(load_config, path), clock, inboxes)
-    while True:
-        _run_until_changed(updates, clock, publish)
+    for changes in itertools.count():
+        _run_until_changed(updates, clock, publish, is_warm=changes > 0)
 
 
-def _run_until_changed(updates: Updates, clock: Clock, publish: Publish | None) -> None:
+def _run_until_changed(updates: Updates, clock: Clock, publish: Publish | None, is_warm: bool) -> None:
     config, devices = updates.config, updates.config.devices
     secret = read_secret(Path(devices.secret)) if devices.secret else b""
     with ExitStack() as stack:
@@ -61,7 +61,8 @@ def _run_until_changed(updates: Updates, clock: Clock, publish: Publish | None) 
         log.info("stake %r is starting on %s; its first start compiles for a minute or more", config.told.id, disk.path)
         from icestake.engines.firmware import Stake, warm_up  # slow, so every refusal comes first
 
-        warm_up(is_frugal=True)
+        if not is_warm:
+            warm_up(is_frugal=True)
         radio_port = stack.enter_context(closing(Port("radio", devices.radio, devices.radio_baud)))
         receiver = None
         if devices.gps:
