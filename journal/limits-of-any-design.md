@@ -23,5 +23,3 @@ These keep their expected failures.
 - **The head start of the budget** is taken twice if disk and clock are both lost. [Only dropping it would mend that](lost-disk-and-wrong-clock.md), at 0.06 of a short run's open share.
 - **A step back just over the downtime.** A stake that writes its time every L rounds has the same disk wherever in those L it crashed. Every write to its disk is synced, so L = 1 triples the syncs. It would only move the edge of X10 by 20 rounds.
 - **Regions that tighten in a partition with rounds of 5 s** do so on 7 of 12 seeds. A frame with a beacon costs about four such rounds' bytes, so some seven hops in, no design has word of the cut by round 30. A design could refuse such rounds, though they map well.
-- **Ice that sinks where it lies,** with fixed altitudes, gives the ranges, fixes and altitudes of ice that stretches. A region that held both would hold all of a stake's motion away from its anchors, so ground that stretches beyond the receivers
-  would close after about 4 m of that. It was not built. Live altimeters keep `honest` there, which is now tested.

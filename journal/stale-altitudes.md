@@ -58,7 +58,7 @@ Wiping 30% on an even slope kept every promise.
 
 **Not covered.** Ice that is steeper than the bound. Altitudes that differ by melt or subsidence, and not by travel.
 An independent tester (a model) let the far end of a still slope sink by 20 m over 180 m: coverage fell to 85%, and usable stakes were 5.6 m off. Its ranges and fixes are exactly those of ice that
-stretches down the slope, so only a live altimeter, or closing all ice that stretches beyond the receivers, would do. It is an expected failure.
+stretches down the slope, so only a live altimeter, or closing all ice that stretches beyond the receivers, would do. [The second is now done](ice-that-sinks.md).
 
 ## Travel that no speed recorded
 

@@ -74,10 +74,7 @@ def test_regions_hold_the_tilt_of_a_surge_whose_speed_they_have_no_record_of(tmp
     assert report.to_json()["promises"]["honest"]["holds"] and report.scores.error_m[-1].max() > 4
 
 
-UNSEEN = pytest.mark.xfail(strict=True, raises=AssertionError, reason="its ranges are those of ice that stretches")
-
-
-@pytest.mark.parametrize("altimeter", ["live", pytest.param("fixed", marks=UNSEEN)])
+@pytest.mark.parametrize("altimeter", ["live", "fixed"])
 def test_regions_hold_the_tilt_of_ice_that_sinks_where_it_lies(tmp_path, altimeter):
     stakes = []
     for n, (dx, dy) in enumerate(np.random.default_rng(1).uniform(-8, 8, (40, 2)).tolist()):
