@@ -23,3 +23,8 @@ The slack was 0.9 and 1.1 m, which keeps those stakes open for 54 and 64 rounds 
 A stake that knew its heading would need half of that growth. I guessed that its own track is better than the fit claims, since most of its error is fixed. It is not:
 after two hours a line through its own positions is off by 10 to 14 m a day at the median, and by 29 at the worst 1%, on ice that flows at 13.
 The receivers' heading was measured elsewhere ([a borrowed heading](a-borrowed-heading.md)). So two hours into a survey the full bound is needed.
+
+**Two faults,** found by an independent tester (a model).
+With any `clock_drift_ppm`, which plans set to 20, silent stakes broke `widening` in the round in which their slack ran out: 19 times among 24 stakes. The allowance for drift was both added to the region and taken from the slack,
+so the row promised full growth while the stake still had slack to spend. Now half of it is taken from the slack instead of being added, and comes back as growth when the slack ends.
+And the allowance for stale altitudes counted as slack, though it is a bound. The slack is now taken before it.

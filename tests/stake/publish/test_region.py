@@ -68,6 +68,12 @@ def test_the_radius_leaves_its_risk_outside(freedom):
     assert (distances > radius(freedom)).mean() == pytest.approx(RISK, rel=0.06)
 
 
+def test_an_allowance_for_stale_altitudes_is_no_slack_for_motion():
+    level, tilted = publisher([lone(0.5)])[0], publisher([lone(0.5)])[0]
+    tilted.tilted_m = lambda *_: 4.0
+    assert tilted.publish(0.0, True).slack_m == level.publish(0.0, True).slack_m > 0
+
+
 def test_less_evidence_means_more_slack():
     assert 2.45 < reach_m(lone(1.0, 40.0), LARGE) < reach_m(lone(1.0, 40.0)) < reach_m(lone(1.0, 6.0))
 

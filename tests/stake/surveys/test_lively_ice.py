@@ -65,6 +65,13 @@ def test_slack_holds_a_surge_to_the_bound_that_a_storm_hides_and_outlasts_its_st
     assert reach_m[125] - reach_m[100] < 0.1  # the ice has moved by 0.43 m
 
 
+@pytest.mark.parametrize("drift_ppm", [20, 10_000])
+def test_a_silent_region_holds_the_last_as_its_slack_runs_out_on_a_drifting_timer(tmp_path, drift_ppm):
+    plot = Plot(4, 4, lambda z: 14.0 + 0 * z, round_s=60, bound=25.0)
+    silence = plot.fault("silence", 40, None, EVERYONE)
+    assert judged(tmp_path, plot, rounds=160, fault=[silence], radio={"clock_drift_ppm": drift_ppm}).usable[39].any()
+
+
 def test_stakes_that_restart_after_their_ice_slipped_do_not_claim_their_old_place(tmp_path, request):
     plot = Plot(9, 5, lambda z: 1.4j + 0 * z, round_s=1800, bound=14.1, among=lambda z: z.real < -30)
     east = plot.select(plot.places.real > -20)

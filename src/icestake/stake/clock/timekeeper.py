@@ -214,7 +214,10 @@ class Timekeeper:
             kept_m_per_s = self._fastest_m_per_s * (estimate.age_s > self._age_s)
             self._fastest_m_per_s = max(estimate.growth_m_per_s + math.hypot(estimate.vx, estimate.vy), kept_m_per_s)
             more_m, self._age_s = 1.02 * (self._blind_s + drifted_s) * self._fastest_m_per_s, estimate.age_s
-            estimate = estimate.carried(0.0, 0.0, more_m)._replace(age_s=estimate.age_s + self._doubt_s + drifted_s)
+            # A slow timer spends slack too slowly. What is taken from it must come back as growth when it runs out.
+            spent_m, age_s = min(0.5 * more_m, estimate.slack_m), estimate.age_s + self._doubt_s + drifted_s
+            wider = estimate.carried(0.0, 0.0, more_m - spent_m)
+            estimate = wider._replace(age_s=age_s, slack_m=estimate.slack_m - spent_m)
         epoch = math.floor(max(self._least_epoch, self._epoch_from_s + self._timer_s))
         return estimate if epoch == estimate.epoch else estimate._replace(epoch=epoch)
 

@@ -198,6 +198,7 @@ class Publisher:
         else:
             region = self._wide_region(now_s)
         self.speed_m_per_s = abs(velocity)
+        spread_m = region[0].b if len(modes) == len(region) == 1 else 0.0  # the allowances below have no slack
         self._tilt_m = self.tilted_m(now_s, region) if region else 0.0
         if self._tilt_m:
             region = self._tilted(region, self._tilt_m)
@@ -213,7 +214,7 @@ class Publisher:
             or not _reach_m(region, centre.real, centre.imag) < min(self._circle_m(now_s), model.room_m) - 1.0
         ):
             return None
-        slack_m = _snap(slack.MOTION_SHARE * region[0].b) if len(modes) == len(region) == 1 and not offset_m else 0.0
+        slack_m = 0.0 if offset_m else _snap(slack.MOTION_SHARE * min(spread_m, region[0].b))
         return _new(Estimate, (epoch, 0.0, *region[0][:2], *_motion(velocity, growth), region, slack_m))
 
     def _tilted(self, region: tuple[Ellipse, ...], tilted_m: float) -> tuple[Ellipse, ...]:
