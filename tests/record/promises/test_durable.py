@@ -305,6 +305,16 @@ def test_a_restore_that_nobody_declared_is_known_by_readings_from_rounds_that_th
     assert ("counted_twice" in verdict.counts, bool(verdict.unjudged)) == (is_judged, not is_judged)
 
 
+@pytest.mark.parametrize(("t_s", "is_judged"), [(690, False), (1000, True)])
+def test_a_replacement_that_is_restored_in_turn_is_never_passed_in_silence(tmp_path, t_s, is_judged):
+    health = {"first_s": 300.0, "skipped_rounds": 5}
+    run = Planted(tmp_path, stakes=4, rounds=20, declared=[wipe(2, [1], "empty")], health=health)
+    run.reading(1, 2, t_s, [1, 2]).traffic.clear()
+    verdict = durable(run, edit=lambda number, _, estimate: None if 10 <= number < 15 else estimate)
+    is_unjudged = any("counted twice" in each for each in verdict.unjudged)
+    assert ("counted_twice" in verdict.counts, is_unjudged) == (is_judged, not is_judged)
+
+
 @pytest.mark.parametrize("t_s", [90, 600])
 def test_a_restored_stake_is_judged_before_its_backup_and_after_its_return(tmp_path, t_s):
     run = Planted(tmp_path, stakes=4, rounds=15, declared=[wipe(5, [1], "old")], traffic=[(230.0, 1, 40)])
