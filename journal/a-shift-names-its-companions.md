@@ -30,6 +30,7 @@ I had looked at 24 of those surveys while making them. In 20 fresh ones, on a la
 
 **What is left.** The first alarm of a group without a receiver still waits for one stake's new place, so a seventh of the alarms take over 30 rounds. Until then the regions hold both places.
 If no stake of a group gets a region that excludes its old place, or a stake's links to the named ones all lie across the shift, it is not named. In `group-back-in-its-old-place`, whose regions stay about 70 m wide after a move of 50 m, 6 of 14 are.
+[Those are now named too](a-move-without-a-new-place.md).
 
 A moved group also restarts three or four sound stakes for each of its own, in several waves. That closes more ground than the group does, and was left.
 In four traced runs, 79 to 88% of the restarts were for a warning, which goes two hops from every rim stake, outwards too. Late waves began with a rim stake that had one broken link.

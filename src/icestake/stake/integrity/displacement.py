@@ -104,6 +104,7 @@ class DisplacementMonitor:
     def meet(self, peer: Peer, now_s: float) -> None:
         """A peer is new, or has begun a new life. Call it before its old belief is forgotten."""
         self._misplaced.discard(peer)
+        self.alarm.meet(peer.address)
         if peer.link:
             self._frame.await_companions(peer)
         if self._choice.held and peer not in self._strangers:
@@ -127,8 +128,8 @@ class DisplacementMonitor:
     def hear_warning(self, peer: Peer, body: bytes) -> None:
         """Inside a group that was moved whole, no link breaks. Only its rim can tell the stakes there."""
         self._frame.doubt_silence(any(body[1:2]))
-        if (shift := self._news.hear(body)) and peer.link and not peer.link.disputed and peer not in self._withheld:
-            self.alarm.hear_shift(self._neighbours.heard_s, shift, peer.flat_m)
+        if shift := self._news.hear(body):
+            self.alarm.hear_shift(peer.address, shift)
         known_s = self._neighbours.heard_s - OPEN_ROUNDS * self._model.round_s  # a newcomer speaks of another place
         if any(body[:1]) and peer.link and peer.link.since_s < known_s and self._neighbours.round > OPEN_ROUNDS:
             self._open_vote(self._neighbours.heard_s)
@@ -210,14 +211,26 @@ class DisplacementMonitor:
         offs_m = [abs(peer.slant_m - range_m) for peer, range_m in self._former_m.items() if not self._is_silent(peer)]
         return max(offs_m, default=math.inf) < self._noise_m
 
-    def compare_place(self, now_s: float, estimate: Estimate, fix: Gaussian | None) -> None:
-        """Call it with each new estimate. While a vote is open, the mesh may be dragging the stake along."""
+    def compare_place(self, now_s: float, estimate: Estimate, fix: Gaussian | None) -> bytes:
+        """Call it with each new estimate. Returns a record to send at once, if any.
+
+        While a vote is open, the mesh may be dragging the stake along.
+        """
         choice = self._choice
         if self._frame.is_wary:
-            self.alarm.suspect()
+            self.alarm.suspect(now_s)
         is_held = choice.held and choice.confirmed and not (self._broken_m or self._warned or self._withheld)
-        self.alarm.update(now_s, estimate, choice.modes[0].world if is_held else None, fix)
-        self._news.tell(self.alarm.shift)
+        held = choice.modes[0].world if is_held else None
+        self.alarm.weigh_accounts(now_s, held, self._range_to, max(self.radio_jump_m(now_s), abs(self._frame.excess_m)))
+        self.alarm.update(now_s, estimate, held, fix)
+        return self._news.tell(self.alarm.shift)
+
+    def _range_to(self, address: int) -> float:
+        """0 unless the link is live and undisputed."""
+        peer = self._neighbours.peers.get(address)
+        if peer is None or peer.link is None or peer.link.disputed or peer in self._withheld or self._is_silent(peer):
+            return 0.0
+        return peer.flat_m
 
     def _verdict(self, hops: int, is_sure: bool = False, least_m: float = 0.0) -> Move:
         """Unless it is sure, the stake may only be beside others that were moved."""

@@ -1,29 +1,22 @@
 """The `moved` alarm: whether a stake now stands elsewhere than the place that it last held.
 
 Votes of links show only the moves that break most of them. So after a restart, a vote or news of a moved group, each
-region that the stake publishes is also compared with its former place. A stake that finds itself elsewhere tells its
-peers how it was moved, and one range shows each of them whether it was carried along.
+region that the stake publishes is also compared with its former place. A stake that finds itself elsewhere, or where
+it was, tells its peers. Their ranges to it then show whether they were moved, however wide their own regions are.
 """
 
 import math
-from typing import NamedTuple
+from collections.abc import Callable
 
 from icestake.stake.core.gaussian import Gaussian
+from icestake.stake.integrity.shifts import Shift, carried_along, parted, stayed_put
 from icestake.stake.model import Model
 from icestake.stake.ports import DAY_S, Estimate
 
 HOME_DEVIATIONS = 3.0  # the former place is a disc of this radius
 UNHELD_REACH = 2.0  # times its size, for a region that is still settling: beside a move these miss by up to 1.6
+SHARP = 2.0  # times the radius of the former place
 AGREED_ROUNDS = 30  # a moved group can claim its old place for this long, so a place that agrees ends nothing sooner
-LINK_DEVIATIONS = 5.0  # of a link's error: a range this near to the distance of two former places is unchanged
-
-
-class Shift(NamedTuple):
-    """How a stake was moved."""
-
-    home: complex  # its former place
-    by: complex
-    doubt_m: float  # the radius about `home + by` that holds its new place
 
 
 class MoveAlarm:
@@ -36,11 +29,13 @@ class MoveAlarm:
         self._is_comparing, self._agreed_s = True, math.inf  # the second is since when it has held a place again
         self._raised_s = -math.inf
         self._least_m = 0.0  # how far the stake has gone, if the alarm is right; 0 once it holds its new place
+        self._most_m = math.inf  # how far it can have gone, by its last region
         self._stood = self._is_new = False  # in the last wake; and whether another move has been found since
         self._was_placed = stored is not None  # to within the radio's range
         self._has_voted = False  # since it last held a place
-        self._is_held = False  # in the last wake
-        self.shift: Shift | None = None  # the sharpest account of its last move
+        self._suspected_s = math.inf  # its first vote, or news of a moved group, since then
+        self._accounts: dict[int, Shift] = {}  # that peers have given meanwhile, by address
+        self.shift: Shift | None = None  # the sharpest account of its last move, or that there was none
 
     def stands(self, now_s: float) -> bool:
         """Call it once a wake. Between two moves it falls for one wake, since only changes are reported."""
@@ -48,46 +43,76 @@ class MoveAlarm:
         self._is_new = False
         return self._stood
 
-    def suspect(self) -> None:
+    def suspect(self, now_s: float) -> None:
         """The stake may have been moved since it last held a place."""
-        self._is_comparing, self._agreed_s = True, math.inf
+        if not self._is_comparing:
+            self.shift = None
+        self._is_comparing, self._suspected_s, self._agreed_s = True, min(self._suspected_s, now_s), math.inf
 
     def take_vote(self, now_s: float, is_sure: bool, least_m: float) -> None:
         """A vote has ended a life. Its broken links show a move of `least_m`, if several broke.
 
         One that is not sure waits for the new place, unless the stake has held none that could show such a move.
         """
-        self.suspect()
+        self.suspect(now_s)
+        if self.shift and not self.shift.by:
+            self.shift = None
         self._has_voted = True
         is_blind = self._home is None or bool(self._least_m) or self._radius_m(now_s, self._home) > least_m
         is_sure |= is_blind and least_m > 0
         if is_sure or not self._was_placed:
             self._raised_s, self._least_m, self._is_new = now_s, least_m, is_sure
 
-    def hear_shift(self, now_s: float, peers: Shift, range_m: float) -> None:
-        """Raises the alarm if the range to a moved peer is as it was, though the peer's move alone would change it."""
-        if self._home is None or self._is_held or not self._is_comparing:
+    def hear_shift(self, address: int, shift: Shift) -> None:
+        """An account is kept, since the link to its peer may not have been ranged yet."""
+        if self._is_comparing:
+            self._accounts[address] = shift
+
+    def meet(self, address: int) -> None:
+        """A peer has begun a new life, so it may no longer be where it had stayed."""
+        if address in self._accounts and not self._accounts[address].by:
+            del self._accounts[address]
+
+    def weigh_accounts(
+        self, now_s: float, held: Gaussian | None, range_to: Callable[[int], float], radio_m: float = 0.0
+    ) -> None:
+        """Raises the alarm if ranges show a move, while the stake has no sharp place. A range of 0 is none."""
+        if (home := self._home) is None or not self._accounts or (held and self._is_sharp(now_s, held, home)):
             return
-        apart, noise_m = peers.home - self._home.mean, LINK_DEVIATIONS * self._model.link_sigma_m
-        slack_m = noise_m + peers.doubt_m + self._radius_m(now_s, self._home)
-        if abs(range_m - abs(apart)) < noise_m and abs(range_m - abs(apart + peers.by)) > slack_m:
-            self._raise(now_s, Shift(self._home.mean, peers.by, peers.doubt_m + self._model.link_sigma_m))
+        accounts = [(shift, range_m) for address, shift in self._accounts.items() if (range_m := range_to(address))]
+        shift = carried_along(home.mean, accounts, self._model)
+        if shift is None and self._has_voted:
+            shift = parted(home.mean, self._radius_m(now_s, home), accounts, self._model, radio_m)
+        if shift and abs(shift.by) <= self._most_m:
+            if not (self._least_m and self.shift and self.shift.doubt_m <= shift.doubt_m):
+                self._raise(now_s, shift)
+        elif not (self._least_m or self.shift):
+            self.shift = stayed_put(home.mean, accounts, self._model)
 
     def update(self, now_s: float, estimate: Estimate, held: Gaussian | None, fix: Gaussian | None) -> None:
         """`held` is the stake's place, if its anchors and its links agree on one. `fix` is its own receiver's."""
         self._was_placed |= estimate.region[0].a < self._model.range_m
-        self._is_held = held is not None
         if self._is_comparing and self._home is not None:
             discs = [(complex(each.x, each.y), each.a * (1.0 if held else UNHELD_REACH)) for each in estimate.region]
             if fix and self._has_voted and not held:  # without a vote of the links, the receiver may have jumped
                 discs = [(fix.mean, UNHELD_REACH * HOME_DEVIATIONS * fix.major_m)]
             is_elsewhere = self._compare(now_s, discs, self._home)
-            self._agreed_s = min(self._agreed_s, now_s) if held else math.inf
+            is_sharp = held is not None and self._is_sharp(now_s, held, self._home)
+            self._agreed_s = min(self._agreed_s, now_s) if is_sharp else math.inf
+            is_due = now_s >= self._suspected_s + AGREED_ROUNDS * self._model.round_s
+            if held and is_sharp and is_due and not (self._least_m or self.shift):
+                self.shift = Shift(held.mean, 0j, HOME_DEVIATIONS * held.major_m)
             if not (held and is_elsewhere) and now_s < self._agreed_s + AGREED_ROUNDS * self._model.round_s:
                 return
         if held:
             self._home, self._home_s, self._least_m = held, now_s, 0.0
             self._is_comparing = self._has_voted = False
+            self._suspected_s = self._most_m = math.inf
+            self._accounts.clear()
+
+    def _is_sharp(self, now_s: float, held: Gaussian, home: Gaussian) -> bool:
+        """Whether a place is about as tight as the former one. A wider one may hide a move."""
+        return HOME_DEVIATIONS * held.major_m < SHARP * self._radius_m(now_s, home)
 
     def _radius_m(self, now_s: float, home: Gaussian) -> float:
         return HOME_DEVIATIONS * home.major_m + self._model.bound_m_per_s * (now_s - self._home_s)
@@ -96,16 +121,17 @@ class MoveAlarm:
         """Raises the alarm if discs that hold the stake exclude its former place. Clears it if no such move is left."""
         radius_m = self._radius_m(now_s, home)
         lobes = [(abs(centre - home.mean), reach_m + radius_m) for centre, reach_m in discs]
+        self._most_m = max(map(sum, lobes))
         if all(apart_m > slack_m for apart_m, slack_m in lobes):
             nearest, _ = discs[lobes.index(min(lobes))]
             doubt_m = max(abs(centre - nearest) + reach_m for centre, reach_m in discs)
             self._raise(now_s, Shift(home.mean, nearest - home.mean, doubt_m))
             return True
-        if all(apart_m + slack_m < self._least_m for apart_m, slack_m in lobes):
+        if self._most_m < self._least_m:
             self._raised_s, self._least_m, self.shift = -math.inf, 0.0, None
         return False
 
     def _raise(self, now_s: float, shift: Shift) -> None:
         self._raised_s, self._least_m, self._is_new = now_s, abs(shift.by), self._is_new or not self._least_m
-        if self.shift is None or shift.home != self.shift.home or shift.doubt_m < self.shift.doubt_m:
+        if not (self.shift and self.shift.by) or shift.home != self.shift.home or shift.doubt_m < self.shift.doubt_m:
             self.shift = shift

@@ -7,7 +7,7 @@ are now out of earshot, and any one of those gives the group its old place back.
 import math
 import struct
 
-from icestake.stake.integrity.move_alarm import Shift
+from icestake.stake.integrity.shifts import Shift
 from icestake.stake.radio import wire
 from icestake.stake.radio.outbox import Outbox
 
@@ -16,6 +16,10 @@ SAID_ROUNDS, KNOWN_ROUNDS = 6, 15  # for which a record is sent, and news of the
 SHARPER = 0.6  # a shift is told again when its doubt has fallen to this share
 _HOPS_BYTES = 2
 _SHIFT = struct.Struct("<5f")  # the former place from the survey's centre, the move, and its doubt, in metres
+
+
+def _is_news(shift: Shift, told: Shift) -> bool:
+    return shift.home != told.home or bool(shift.by) != bool(told.by) or shift.doubt_m < SHARPER * told.doubt_m
 
 
 class MoveNotice:
@@ -38,12 +42,14 @@ class MoveNotice:
         x, y, dx, dy, doubt_m = fields = _SHIFT.unpack_from(body, _HOPS_BYTES)
         return Shift(self._centre + complex(x, y), complex(dx, dy), doubt_m) if math.isfinite(sum(fields)) else None
 
-    def tell(self, shift: Shift | None) -> None:
-        told = self._told
-        if shift and (told is None or shift.home != told.home or shift.doubt_m < SHARPER * told.doubt_m):
-            home, self._told, self._shift_posted = shift.home - self._centre, shift, self._outbox.round
-            self._shift = _SHIFT.pack(home.real, home.imag, shift.by.real, shift.by.imag, shift.doubt_m)
-            self._post()
+    def tell(self, shift: Shift | None) -> bytes:
+        """Returns the record if it has news of a move, which should go at once and not a wake later at every hop."""
+        if shift is None or (self._told and not _is_news(shift, self._told)):
+            return b""
+        home, self._told, self._shift_posted = shift.home - self._centre, shift, self._outbox.round
+        self._shift = _SHIFT.pack(home.real, home.imag, shift.by.real, shift.by.imag, shift.doubt_m)
+        self._post()
+        return self._record() if shift.by else b""
 
     def review(self) -> None:
         if self._is_posted:
