@@ -4,11 +4,13 @@ import pytest
 
 from icestake.stake.gnss.beacons import Beacons
 from icestake.stake.gnss.disputes import LAPSE_ROUNDS, PASSED_ON, Disputes
+from icestake.stake.gnss.fault_state import FaultState
 from icestake.stake.gnss.verdict import SOUND, Verdict
 from icestake.stake.model import model_of
 from icestake.stake.ports import DataSheet
 from icestake.stake.radio import wire
 from icestake.stake.radio.outbox import Outbox
+from tests.stake.net import Net, grid
 
 MODEL = model_of(DataSheet(), (0.0, 0.0, 9000.0, 9000.0), 60.0)
 NEAR, FAR = (Verdict.of(True, False, offset_m, disputed=True) for offset_m in (16.0, 256.0))
@@ -69,3 +71,14 @@ def test_the_claims_of_lost_stakes_lapse_once_another_is_withdrawn():
     row = Row(6)
     row.run(5, dict.fromkeys(range(3), NEAR))
     assert not any(row.run(LAPSE_ROUNDS + 5, {2: SOUND}))
+
+
+@pytest.mark.parametrize("is_dead", [False, True])
+def test_only_a_live_receiver_starts_a_dispute(monkeypatch, is_dead):
+    net = Net(grid(3), gps=("0,0",)).run(5)
+    stake, listen = net.stakes["0,0"], net.stakes["0,0"].listen
+    if is_dead:
+        monkeypatch.setattr(stake, "listen", lambda now_s, frames, _: listen(now_s, frames, []))
+    net.run(15)
+    monkeypatch.setattr(FaultState, "judge", lambda self, *_: setattr(self, "verdict", NEAR))
+    assert bool(net.run(8).stakes["2,2"].anchors.disputes.offset_m) != is_dead

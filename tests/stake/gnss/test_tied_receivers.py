@@ -103,11 +103,3 @@ def test_word_of_a_dispute_reaches_the_far_end_of_a_district_of_wrong_receivers_
     run_sim(plot.scenario(tmp_path, 35, fault=[fault]), tmp_path / "run", 1)
     scores = check_runs(tmp_path / "run", central=False).scores
     assert scores.covered[25:].mean(axis=1).min() >= 0.9 and not scores.misleading[25:].any()
-
-
-def test_dead_receivers_that_the_ice_has_carried_from_their_tracks_start_no_dispute(tmp_path):
-    plot = Plot(6, 4, lambda z: 0.2 + 0 * z, round_s=7200, receivers=7)
-    outage = plot.fault("gps_outage", 20, None, plot.select(np.flatnonzero(plot.gps)[:3]))
-    faults = [outage, plot.fault("surge", 20, 100, {"all": True}, factor=14)]
-    run_sim(plot.scenario(tmp_path, 130, fault=faults), tmp_path / "run", 1)
-    assert np.median(check_runs(tmp_path / "run", central=False).scores.reach_m[-1]) < 15.0

@@ -24,7 +24,7 @@ FIRM_M2 = 0.5  # the baselines and the particles already allow for a tie as loos
 UNWITNESSED_ROUNDS = 100  # a receiver that was named before a restart waits this long for witnesses
 JUDGE_ROUNDS = 3  # a verdict of no doubt stands for this long
 ALARM_ROUNDS = 8  # baselines that came through a folded patch are mended within this time
-WORD_ROUNDS = 4  # the least that a first map waits for word of a dispute
+WORD_ROUNDS = 6  # the least that a first map waits for word of a dispute
 TESTED_ROUNDS = 24  # from a stake's first beacon, by when the receivers have tested each other, even after a wipe
 DEAD_FIXES = 3  # after a storm, the others' fixes may come this much sooner than its own
 
@@ -108,12 +108,13 @@ class Station:
         If it may have more receivers than a stake holds, the first map also waits for word of a dispute among them.
         Their tests may take as long again as those of its own anchors took, which is longer in crowded air.
         """
-        if self._is_backed(now_s, fellows):
-            return not self._beacons.may_be_more or now_s > self._word_due_s
-        if self._beacons.held and not self._are_most_checked:
-            taken = (now_s - self._beacons.first_s) / self._model.round_s
-            self._word_due_s = now_s + max(min(taken, TESTED_ROUNDS - taken), WORD_ROUNDS) * self._model.round_s
-        return False
+        is_backed, beacons, round_s = self._is_backed(now_s, fellows), self._beacons, self._model.round_s
+        taken = (now_s - beacons.first_s) / round_s
+        is_waiting = not is_backed or (taken < TESTED_ROUNDS and now_s <= self._word_due_s and beacons.may_be_more)
+        if is_waiting and beacons.held and not self._are_most_checked:
+            rounds = WORD_ROUNDS if is_backed else max(min(taken, TESTED_ROUNDS - taken), WORD_ROUNDS)
+            self._word_due_s = max(self._word_due_s, now_s + rounds * round_s)
+        return is_backed and (now_s > self._word_due_s or not beacons.may_be_more)
 
     @property
     def _are_most_checked(self) -> bool:
