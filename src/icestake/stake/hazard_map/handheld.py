@@ -5,7 +5,7 @@ from collections import deque
 from collections.abc import Sequence
 
 import numpy as np
-from scipy.ndimage import maximum_filter
+from scipy.ndimage import distance_transform_edt, find_objects, label, maximum_filter
 
 from icestake.stake.hazard_map import frames, lease, tiles, vicinity
 from icestake.stake.hazard_map.alert import ONE, SEVERAL, sound_cells
@@ -28,6 +28,7 @@ RESTARTS, RESTARTS_ROUNDS = 2, 12  # after so many in range, none may be left th
 MISSED, MISSED_SHARE = 4, 2 / 3  # of its stakes. If more give no word, the rest may be cut off from the alerts
 WARY_ROUNDS = {ONE: 3, SEVERAL: 6}  # after news of restarts it shows nothing, since worse may be on its way
 PULSE_ROUNDS = 4
+BRIDGE_CELLS = 8  # two ranges: over twice the longest hole that was measured in the bar of a slipping crack
 STAYED_CELLS = 1.0  # a handheld that has moved less has the same stakes in range
 _PULSE = lease.pulse(0, lease.ASKED_ROUNDS)
 # How another handheld's frames begin.
@@ -213,7 +214,18 @@ class Handheld:
             held[:, OPENING] = kept
             hazards[1] |= maximum_filter(_rasters(held, column, row)[-1], 1 + 4 * self._drifted_quads)
         corner = self._grid.origin + complex(column, row) * TILE_CELLS * self._grid.cell_m
-        return Chart(corner, self._grid.cell_m, until_s, hazards[0], hazards[1])
+        return Chart(corner, self._grid.cell_m, until_s, hazards[0], _bridged(hazards[1]))
+
+
+def _bridged(opening: np.ndarray) -> np.ndarray:
+    """With the ground between bars that nearly meet. They may be one crack, whose slip hides the stretch between."""
+    bars, bridged = label(opening)[0], opening.copy()
+    for number, box in enumerate(find_objects(bars), 1):
+        window = tuple(slice(max(side.start - BRIDGE_CELLS, 0), side.stop + BRIDGE_CELLS) for side in box)
+        if (later := bars[window] > number).any():
+            way = distance_transform_edt(bars[window] != number) + distance_transform_edt(~later)
+            bridged[window] |= way <= BRIDGE_CELLS + 1
+    return bridged
 
 
 def _renamed(before: tuple[int, int], now: tuple[int, int]) -> np.ndarray:

@@ -1,0 +1,56 @@
+"""One handheld, which is handed its frames."""
+
+import pytest
+import shapely
+
+from icestake.record.handhelds import shape_of
+from icestake.stake.hazard_map import tiles
+from icestake.stake.hazard_map.frames import ALERT, TILES
+from icestake.stake.hazard_map.grid import Grid
+from icestake.stake.hazard_map.sheet import Sheet
+from icestake.stake.hazard_map.vicinity import pack_place
+from icestake.stake.model import model_of
+from tests.stake.hazard_map.test_alerts import CONFIG, ROUND_S, handheld_and_map, shows
+
+GRID = Grid(model_of(CONFIG.sheet, CONFIG.box, ROUND_S))
+
+
+def bars(*places):
+    sheet = Sheet(GRID.place(0.0, 0.0))
+    for place in places:
+        sheet.bar(tiles.OPENING, GRID.place(*place), 1.0, is_new=True)
+    return TILES, sheet.compose(tiles.FAR, 600, 600, 17, 238)[0]
+
+
+def clear_and_barred(handheld):
+    chart = handheld.chart()
+    return shape_of(chart, chart.until_s > 0), shape_of(chart, chart.opening)
+
+
+@pytest.mark.parametrize(("far_end", "is_bridged"), [((0, 200), True), ((130, 150), True), ((0, 400), False)])
+def test_a_hole_between_two_bars_of_a_crack_is_barred(far_end, is_bridged):
+    handheld, _ = handheld_and_map()
+    shows(handheld, 61, bars((0, 0), far_end))
+    assert clear_and_barred(handheld)[1].covers(shapely.LineString([(0, 0), far_end])) == is_bridged
+
+
+def test_a_handheld_that_moves_keeps_its_map_where_it_was_and_drops_what_it_leaves_behind():
+    """Tiles' names repeat after 5,760 m."""
+    handheld, _ = handheld_and_map()
+    shows(handheld, 61, bars((50, 50)))
+    clear, barred = clear_and_barred(handheld)
+    handheld.move_to(600.0, -400.0)
+    assert all(map(shapely.equals, clear_and_barred(handheld), (clear, barred)))
+    handheld.move_to(2500.0, 0.0)
+    assert clear_and_barred(handheld)[0].is_empty and clear_and_barred(handheld)[1].equals(barred)
+    handheld.move_to(5760.0, 0.0)
+    assert all(each.is_empty for each in clear_and_barred(handheld))
+
+
+def test_ground_that_an_alert_took_back_does_not_return_as_the_handheld_nears_it():
+    handheld, _ = handheld_and_map()
+    shows(handheld, 61, (ALERT, pack_place(GRID.place(200.0, 0.0))))
+    assert [shows(handheld, number) for number in range(62, 66)][-1]
+    sound = clear_and_barred(handheld)[0]
+    handheld.move_to(60.0, 0.0)
+    assert sound.covers(clear_and_barred(handheld)[0])
