@@ -321,8 +321,7 @@ class Incarnation:
             return True
         if not neighbours.crowded or self.anchors.station.fitted:
             return False
-        if self.ledger.load.jammed and neighbours.listens:
-            is_listed = self.anchors.frame.is_listed
-            if self.ledger.load.hushed or not any(is_listed(peer, self._address) for peer in neighbours.peers):
-                return True
+        if self.ledger.load.jammed and neighbours.listens:  # it may never hear all the lists that would deny it
+            is_listed = any(self.anchors.frame.is_listed(peer, self._address) for peer in neighbours.peers)
+            return self.ledger.load.hushed or (self._now_s > self._listened_until_s and not is_listed)
         return self._now_s > self._listened_until_s and not neighbours.table[:, MUTUAL].any()
