@@ -4,7 +4,7 @@ import logging
 import math
 import select
 from collections.abc import Callable
-from contextlib import ExitStack, closing
+from contextlib import ExitStack, closing, suppress
 from dataclasses import replace
 from functools import partial
 from pathlib import Path
@@ -27,12 +27,13 @@ from icestake.field.map.page import write_ground_page
 from icestake.field.survey import time_text
 from icestake.fleet.proximity import RouteWatch, nearby
 from icestake.stake.hazard_map.handheld import Handheld
-from icestake.stake.ports import Fix
+from icestake.stake.ports import DAY_S, DataSheet, Fix
 from icestake.world.document import Table, read_document
 from icestake.world.run_folder import refuse_own_file
 
 FIX_EVERY_S = 1.0  # a snowmobile covers the 50 m of a warning in about five seconds
 NO_FIX_S = 30.0
+INHERITED_ROUNDS = 120  # stakes that all started again with it have drawn a whole map by then
 
 log = logging.getLogger(__name__)
 
@@ -83,6 +84,17 @@ def run(path: Path, say: Callable[[str], None]) -> None:
             Console(updates, clock, radio, receiver, blank, paths, say).live()
 
 
+def with_saved_bars(blank: HandheldMap, path: Path, now_s: float, sheet: DataSheet) -> HandheldMap:
+    """Adds the hazards of a map that was saved within a day, widened by what the ice may have done since."""
+    with suppress(UserError):
+        if (saved := read_handheld_map(path)).box == blank.box and (days := abs(now_s - saved.t_s) / DAY_S) < 1:
+            drift_m = days * sheet.terrain.max_speed_m_per_day
+            heard = (each for each in saved.hazards if each.kind in ("crevasse", "vanished"))
+            bars = [each.model_copy(update={"area": each.area.buffer(drift_m, join_style="mitre")}) for each in heard]
+            return blank.model_copy(update={"hazards": [*bars, *blank.hazards]})
+    return blank
+
+
 class Console:
     def __init__(
         self,
@@ -99,7 +111,7 @@ class Console:
         self._blank, self._paths, self._say = blank, paths, say
         self._route = RouteWatch(paths["route"], config.crs, config.told.box)
         self._handheld: Handheld | None = None
-        self._joined_at = (0.0, 0.0)
+        self._inherited, self._inherited_until_s = blank, 0.0
         self._fix: Fix | None = None
         self._ground, self._woke_s = blank.ground(), -math.inf
         self._said: dict[str, str] = {}  # by topic
@@ -142,13 +154,16 @@ class Console:
             self._tell("map", "this computer's clock is before the survey's start")
         if now_s < 0 or not (fix := self._fix):
             return
-        has_left = math.dist(fix[1:], self._joined_at) > self._told.sheet.radio.range_m / 2
-        if not self._handheld or has_left or now_s < self._woke_s:  # to a clock that was set back, old news seems fresh
-            self._handheld, self._joined_at = Handheld(self._told, fix.x, fix.y, now_s), (fix.x, fix.y)
+        if not self._handheld or now_s < self._woke_s:  # to a clock that was set back, old news seems fresh
+            self._handheld = Handheld(self._told, fix.x, fix.y, now_s)
+            self._inherited = with_saved_bars(self._blank, self._paths["file"], now_s, self._told.sheet)
+            self._inherited_until_s = now_s + INHERITED_ROUNDS * self._told.round_s
+        self._handheld.move_to(fix.x, fix.y)
         for payload in self._handheld.wake(now_s, [each._replace(t_s=each.t_s + now_s - timer_s) for each in heard]):
             radio.send(payload)
         self._woke_s = now_s
-        self._show(self._blank.with_chart(self._handheld.chart(), now_s, (fix.x, fix.y)))
+        carried = self._inherited if now_s < self._inherited_until_s else self._blank
+        self._show(carried.with_chart(self._handheld.chart(), now_s, (fix.x, fix.y)))
 
     def _show(self, saved: HandheldMap) -> None:
         self._ground = ground = saved.ground()
