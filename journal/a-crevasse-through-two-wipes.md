@@ -57,3 +57,16 @@ Its disk was new, so the handheld kept those 4.5 hectares barred. Waiting for a 
 A bar that only stakes without places ever drew is still not kept.
 
 **Tests.** `test_a_handheld_that_is_switched_on_after_both_banks_were_wiped_bars_the_gap`, `test_wiped_banks_keep_no_alarm_about_a_gap_that_has_closed_meanwhile` and `test_a_guess_does_not_give_way_to_an_edition_that_was_cut_short`.
+
+## When the neighbours are wiped too
+
+Entry: W24
+
+Relays up to 2 km away still hold the crevasse's tile. They now keep bars as a handheld does, and put them back wherever an edition marks new disks and lacks them. That mark ends after a day.
+Shortly before, a wiped stake that stands on such a bar, and has heard of no open link in its life, stores one bit, and bars its whole range in every edition from then on.
+It knows neither the links nor their old lengths, so nothing can end that bar but a new disk.
+
+If every stake that held the tile restarts as well, it is gone, since tiles are kept in memory. If all their disks are lost too, no design could keep it: take one survey with a gap and a wipe of all,
+and another that was planted in the final places and wiped alike. Every disk and frame is then the same. The central map keeps the bar in both cases, from the record.
+
+**Test.** `test_a_gap_stays_barred_for_new_handhelds_if_both_banks_and_all_their_neighbours_were_wiped`, whose handheld is switched on 31 hours after the wipe.

@@ -1,8 +1,8 @@
 # A gap that frames still cross
 
-**Found by** an independent tester (a model). Open.
+**Found by** an independent tester (a model).
 
-The stakes take a link for torn when its frames stop. Where frames carry further than ranging, a gap can end every exchange and no frame.
+The stakes took a link for torn when its frames stop. Where frames carry further than ranging, a gap can end every exchange and no frame.
 Then nothing is raised but `gps`, about the receivers on both banks, and the old ranges stay in use.
 
 48 stakes, ranging to 90 m, and the east bank carried off at once. The figures are the gap's square metres that stay clear, of about 14,000.
@@ -13,5 +13,27 @@ Then nothing is raised but `gps`, about the receivers on both banks, and the old
 | 120 m | 65 m | 13,835 | 0 | 12,251 |
 | 135 m | 70 m | 1,532 | 4,454 | none was clear before |
 
-The cure is to let the lookout count failed exchanges as it counts missed heartbeats. That is not built. A calm link is ranged far less often than it is heard,
-so a bar within 30 rounds needs more ranging, and a `ranging_outage` looks the same. `tests/stake/hazard_map/test_short_ranging.py` is the expected failure.
+## The fix
+
+I expected to need more ranging, since a calm link is ranged only every hour or two. But every stake ranges some link every 12 rounds, and about a quarter of a bank's links cross the gap.
+So among a dozen stakes on the banks, one exchange fails within about four rounds. That failure was thrown away: the stake tried another link.
+
+`hazard_map/unranged.py` now follows it up. A failed exchange is repeated twice. After three failures the stake ranges all its links. If two or more then fail while the others answer, a bit in a pulse has
+its neighbours range theirs, which carries the search along the gap. A link is `cut` once it has failed six times, its far end has been heard since, and loss explains the lot less than once in a million.
+
+**The sums.** 20,000 stakes make 1,700 such exchanges a round. At the edge's loss of 0.3, two links that fail four times each would come by chance about every seventh round, so a fixed count will not do.
+The chance is taken as loss^tries, times the number of peers for each link after the first. That asks 12 tries of one link, 7 each of two, and 6 each of three. The loss is the larger of the data sheet's worst and the measured.
+A dead link is excluded by its silence, and one over 95% of the ranging's reach because ice may have carried it out.
+
+| eight fresh seeds; frames 120 m, gap 65 m | |
+| --- | --- |
+| central map with any of the line clear, after 20 rounds | 1 of 8 (11 m) |
+| the same after 30 rounds | 0 of 8 |
+| rounds for which a handheld showed any of it | 3 or 4 |
+
+The handheld's figure is [the lease's](clear-ground-is-a-lease.md) doing, since this gap also ends the frames of the longer links. I did not measure a handheld beside a gap that ends no frame at all.
+
+**Cost.** The rim of a ranging outage is barred until it ends, and up to 30 rounds more. A first version tried a cut link once in 30 rounds, and some alarms outlasted the outage by over 48. It now tries four times running.
+By arithmetic the repeats add about 40 bytes an hour to a calm stake. I did not measure that apart.
+
+**Tests.** `tests/stake/hazard_map/test_short_ranging.py`.
