@@ -1,6 +1,6 @@
 # A restart waits for the next fix
 
-Entry: new
+Entry: B4
 
 **Found by** an independent tester (a model), on real processes. With hourly fixes, or rounds of 10 s, all stakes published the survey's circle for over 50 rounds after a restart of two minutes. That breaks `recovery`. No answer was wrong.
 
@@ -8,4 +8,7 @@ Entry: new
 
 **Not tried.** Announcing the stored track would trade this delay for wrong answers after a move.
 
-**Still open.** `test_the_map_is_back_within_50_rounds_of_a_restart_between_hourly_fixes` is an expected failure.
+**Fix.** The wait was the emulator's. A real stake takes its receiver's first sentence after a boot, while an emulated receiver kept to the times set at planting. It now also tries a round after each restart.
+A track that continues one that an earlier life had checked needs only two witnesses, and not a baseline to every anchor.
+
+**Test.** `test_the_map_is_back_within_50_rounds_of_a_restart_between_hourly_fixes`.

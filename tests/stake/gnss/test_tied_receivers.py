@@ -96,10 +96,21 @@ def test_a_dispute_among_twelve_misleads_nobody_after_every_disk_is_wiped(tmp_pa
     assert not check_runs(tmp_path / "run", central=False).scores.misleading.any()
 
 
-def test_word_of_a_dispute_reaches_the_far_end_of_a_district_of_wrong_receivers_in_a_large_survey(tmp_path):
+@pytest.fixture(scope="module")
+def district(tmp_path_factory):
+    """Twelve receivers along a strip are off, and the last four are not. A far group makes the survey a large one."""
+    folder = tmp_path_factory.mktemp("district")
     plot = Plot(32, 4, lambda z: 0.5 + 0 * z, receivers=16, among=lambda z: z.real < z.real.max() - 30)
     plot.places[-4:] += 5000
     fault = plot.fault("gps_error", 0, None, plot.select(np.flatnonzero(plot.gps)[:12]), offset_m=[15, 5])
-    run_sim(plot.scenario(tmp_path, 35, fault=[fault]), tmp_path / "run", 1)
-    scores = check_runs(tmp_path / "run", central=False).scores
-    assert scores.covered[25:].mean(axis=1).min() >= 0.9 and not scores.misleading[25:].any()
+    run_sim(plot.scenario(folder, 35, fault=[fault]), folder / "run", 1)
+    return check_runs(folder / "run", central=False).scores
+
+
+def test_word_of_a_dispute_reaches_the_far_end_of_a_district_of_wrong_receivers_in_a_large_survey(district):
+    assert district.covered[25:].mean(axis=1).min() >= 0.9 and not district.misleading[25:].any()
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="until the word comes, its inputs are a sound survey's")
+def test_such_a_district_misleads_nobody_before_that(district):
+    assert not district.misleading.any()
