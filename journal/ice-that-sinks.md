@@ -24,6 +24,7 @@ Jumps that no ice could make are left out, and so is the settling of a vague fir
 | it rises (2 seeds); or sinks while it flows, before a wipe, or in an outage of GPS | not run | 1.0 | | 4.2 m |
 
 The run with the outage misses `recovery`, since its error goes on growing. On five sound surveys (still, stretching, shearing, with a wrong receiver, and with wrong radios) the open share moved by 0.002 at most.
+On `frostmark-small`, run for 480 rounds, it adds 0.01 m to the mean region and closes under 0.0001.
 Ground that really moves 3 or 4 m outside its anchors' range of motion does close. A receiver on it, or live altimeters, keep it open.
 
 **Limits of any design that opens still ice.** Ice that sinks while it contracts by just as much, so that no slant range changes, gives the inputs of still ice.
