@@ -15,8 +15,11 @@ Each other key was tried at 0, 1 and up to a thousand times its default, on four
 
 ## A change closes the ground for longer than 20 rounds
 
-Under 90% of the stakes were usable for 26 rounds in the sim (42 stakes, three seeds), and for 30 to 38 among real processes. A power cut with unchanged settings also takes 26, so keeping the checkpoint would gain nothing.
+Under 90% of the stakes were usable for 26 rounds in the sim (42 stakes, three seeds), and for 30 to 38 among 20 real processes. Among 36 with collisions and a secret, it was over 44. Handhelds were blank for 73 to 109 rounds.
+A power cut with unchanged settings also takes 26, so keeping the checkpoint would gain nothing.
 About four of the real rounds went on loading the kernels again, which is now left out. The rest needs stakes that take new settings without restarting. It is an expected failure.
+
+`--status` also named neighbours as differing for what they had said before the change. It now goes only by what they have said since.
 
 ## One warning hid the next
 
@@ -32,4 +35,4 @@ A handheld named only the worst kind of ground within 50 m, and speaks when that
 
 - A gap of 2.5 m was barred on the real handheld 12 rounds after it opened, with both warnings. The alarms outlasted a change of settings and two wiped disks.
 - A sim of 3,000 rounds with ten faults, a gateway and a handheld was stopped or killed again and again, also while it saved. It ended with every row of one that was not.
-- Records were spoiled at random across the edges of spans of 1 to 104 rounds. The streaming `check`, on one worker and on three, gave the counts and figures of the one before it.
+- 80 records were spoiled at random across the edges of spans of 1 to 104 rounds. The streaming `check`, on one worker and on three, gave the counts and figures of the one before it.

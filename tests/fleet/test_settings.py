@@ -13,6 +13,7 @@ from icestake.engines.device.trickle import Trickle
 from icestake.engines.device.updates import Updates
 from icestake.engines.sim import run_sim
 from icestake.record.check import check_runs
+from icestake.stake.ports import Frame
 from icestake.world.scenario import load_scenario
 from icestake.world.settings import MIN_PAYLOAD_BYTES
 from tests.fleet.test_provision import provision
@@ -168,3 +169,16 @@ def test_the_restart_at_a_change_closes_the_ground_for_20_rounds_at_most(tmp_pat
     run_sim(load_scenario(path), tmp_path / "run", 1)
     is_closed = check_runs(tmp_path / "run", central=False).scores.usable.mean(axis=1) < 0.9
     assert is_closed[45:].sum() <= 20
+
+
+def test_a_neighbour_differs_only_if_it_has_said_so_since_the_change(fleet):
+    settings(fleet, f"{BOUND}=6")
+    clock, paths = Clock(), [fleet / name / "stake.toml" for name in ("S1", "=1+1")]
+    for path in paths:
+        path.write_text(path.read_text().replace("/var/lib/icestake", "."))
+    own, other = Updates(partial(load_config, paths[0]), clock, [fleet]), Updates(partial(load_config, paths[1]), clock)
+    for differing in ([], ["settings"]):
+        own.sift([Frame(clock.t_s, payload) for payload in other.speak(lambda _: True)])
+        clock.t_s = 3 * 86400.0
+        own.apply()
+        assert list(own.report()["settings"]["differing"].values()) == differing

@@ -76,11 +76,13 @@ class Updates:
 
     def report(self) -> dict[str, Any]:
         notice, (release, settings) = self._trickle.notice, self._trickle.running
+        # A neighbour changes after its next wake, and what it said before then is no longer so.
+        changed_s = notice.at_s + 2 * self.config.told.round_s
+        has_changed = notice.number and notice.at_s <= self._clock.now_s()
         differing = {
             f"{sender:012x}": "release" if each.release != release else "settings"
             for sender, each in sorted(self._trickle.neighbours.items())
-            if (each.release, each.settings) != (release, settings)
-            and not (each.number == notice.number and each.clock_s < notice.at_s <= self._clock.now_s())
+            if (each.release, each.settings) != (release, settings) and not (has_changed and each.clock_s < changed_s)
         }
         is_pending = self._trickle.agreed_s(self._clock.timer_s(), self._clock.now_s()) < notice.at_s
         pending = {"at_s": notice.at_s, "changes": notice.after} if notice.number and is_pending else None
