@@ -16,5 +16,10 @@
 
 **Cost.** The smaller side of a partition grants no new key, where it used to grant those that had three homes there. `retire` takes one lease longer.
 
-**Limit.** A key that they granted in the seconds between the cut and the end of their lease is known only to them. The others hear the same in that history as in one where the three were destroyed and granted nothing, and must then grant it.
-Only writing each key to most of all machines would close that. The retired also go on acknowledging, as the contract asks of any partition.
+**A limit that was none.** We held that nothing could stop grants in the 4 to 12 s between a cut and the end of the lease. An independent tester (a model) saw that such a grant is made without two of its homes, and so already waits a second for them.
+It now also waits for word of most machines from after the vote, which the smaller side of a cut never gets. `test_hosts_that_were_cut_off_a_moment_ago_grant_no_key_that_the_others_would_grant_again` fails without that.
+A key whose homes all answer waits for nothing. For one with a dead home, the simulation's median went from 2.0 to 2.2 s among 8 hosts, and from 2.2 to 2.6 s among 200, with hops of 0.2 s.
+
+**Limit.** A key is free again if all who recorded it are retired together. The others hear the same in that history as in one where those were destroyed and granted nothing, and must then grant it.
+That takes five homes, or three while the other two were down. Five that are cut off together can still grant until their lease ends. Asking for later word on every key would stop that, but would add the gossip's time to each `submit`, and leave the keys that they granted just before the cut.
+The retired also go on acknowledging, as the contract asks of any partition.

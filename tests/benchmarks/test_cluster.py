@@ -70,6 +70,21 @@ def test_retired_hosts_that_reach_only_each_other_grant_no_key(is_frozen):
         assert len(world.claims) == 30
 
 
+def test_hosts_that_were_cut_off_a_moment_ago_grant_no_key_that_the_others_would_grant_again():
+    with simulation(1, 7) as world:
+        world.run(3)
+        gone, world.has_clients, world.claims = world.members[4:], False, []
+        world.wire.cuts.append(Cut({each.address[:2] for each in gone}, math.inf))
+        keys = [world.new_key() for _ in range(30)]
+        for machine, key in zip(gone * 10, keys, strict=True):
+            world.claim(machine, key)
+        finish(world, "retire", [4, 5, 6])
+        for key in keys:
+            world.claim(world.members[0], key)
+        world.run(6)  # the checker raises at a second grant
+        assert world.checker.granted.keys() >= set(keys)
+
+
 def test_most_of_the_machines_are_retired_only_on_the_operators_word_that_they_are_off():
     with simulation(1, 7) as world:
         world.has_clients = False

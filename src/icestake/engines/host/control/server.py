@@ -90,7 +90,7 @@ class ControlServer:
         self._unmirrored: dict[int, Reading] = {}  # by ticket
         acks.on_submitted = self._acknowledged
         self._majority = network and Majority(network)
-        is_in_touch = self._majority.is_held if self._majority else lambda: True
+        is_in_touch = self._majority.is_held if self._majority else lambda _: True
         self._keys = Keys(network, _places(share, network, disks), not share.is_rejoining, is_in_touch=is_in_touch)
         self.had_own_disk = self._keys.had_own_disk
         if not self.had_own_disk:

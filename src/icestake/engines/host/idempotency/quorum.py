@@ -13,6 +13,7 @@ client's repeated requests drive the retries.
 """
 
 import hashlib
+import math
 import struct
 import time
 from collections import Counter
@@ -62,9 +63,9 @@ class Keys:
         places: Places,
         is_new: bool = True,
         clock: Callable[[], float] = time.monotonic,
-        is_in_touch: Callable[[], bool] = lambda: True,
+        is_in_touch: Callable[[float], bool] = lambda _: True,
     ) -> None:
-        """`is_in_touch` says whether it still hears most machines. If not, it may have been ousted unawares."""
+        """`is_in_touch` says whether it hears most machines, and has since that time. If not, it may be ousted."""
         self._network, self._clock, self._is_in_touch = network, clock, is_in_touch
         self._is_new = is_new and not (network and network.retired)
         self._index, self._machines = (network.index, group(network.hosts, network.retired)) if network else (0, [[0]])
@@ -88,7 +89,7 @@ class Keys:
 
         The waiter is called if a vote then settles it.
         """
-        if not self._is_in_touch():
+        if not self._is_in_touch(-math.inf):
             return None
         name = _digest(key), _digest(meaning)
         if name not in self._claims:
@@ -176,10 +177,15 @@ class Keys:
         return _leader(claim) == reading and self._has_waited(claim)
 
     def _has_waited(self, claim: _Claim) -> bool:
-        """Call it once the votes so far would settle the claim. Whether the other homes have had their time."""
+        """Call it once the votes so far would settle the claim. Whether the other homes have had their time.
+
+        Silent homes may be across a cut that the lease has outlived. So it then needs later word of most machines.
+        """
         if claim.majority_s is None:
             claim.majority_s = self._clock()
-        return len(claim.votes) == len(claim.homes) or claim.asked_s - claim.majority_s >= GRACE_S
+        if len(claim.votes) == len(claim.homes):
+            return True
+        return claim.asked_s - claim.majority_s >= GRACE_S and self._is_in_touch(claim.majority_s)
 
     def _canvass(self, claim: _Claim, key: bytes, reading: bytes, has_won: bool) -> None:
         claim.is_announced |= has_won

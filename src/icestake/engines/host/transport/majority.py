@@ -8,6 +8,7 @@ same roster. A host is in touch while its word of most machines is younger than 
 import math
 import random
 import struct
+from bisect import bisect_left
 from collections.abc import Collection, Sequence
 
 import numpy as np
@@ -34,18 +35,19 @@ class Majority:
     def __init__(self, network: Network) -> None:
         self._network, self._random = network, random.Random(network.life + network.index)
         self._lease_s = _SPARE_LEASE_S + math.log2(len(network.hosts))
-        self._due_s = self._held_until_s = self._counted_s = -math.inf
+        self._due_s = self._word_s = self._counted_s = -math.inf
         self._begin()
         network.handlers[Kind.GOSSIP] = self._heard
 
-    def is_held(self) -> bool:
+    def is_held(self, since_s: float = -math.inf) -> bool:
+        """Whether it has word of most machines from within the lease, and from after that time."""
         self._follow_roster()
-        if (now_s := self._network.clock()) >= max(self._held_until_s, self._counted_s + _AGE_UNIT_S):
+        now_s = self._network.clock()
+        since_s = max(since_s, now_s - self._lease_s)
+        if self._word_s <= since_s and now_s >= self._counted_s + _AGE_UNIT_S:
             self._counted_s = self._seen_s[self._network.index] = now_s
-            is_recent = self._seen_s > now_s - self._lease_s
-            if is_majority(self._machines, set(np.flatnonzero(is_recent).tolist())):
-                self._held_until_s = float(self._seen_s[is_recent].min()) + self._lease_s
-        return now_s < self._held_until_s and not self._network.is_fenced
+            self._word_s = self._newest_word_of_most()
+        return self._word_s > since_s and not self._network.is_fenced
 
     @property
     def has_outwaited(self) -> bool:
@@ -63,6 +65,11 @@ class Majority:
             ).all():
                 roster.note_agreed()
 
+    def _newest_word_of_most(self) -> float:
+        hosts = np.argsort(-self._seen_s).tolist()
+        last = bisect_left(range(len(hosts) - 1), True, key=lambda n: is_majority(self._machines, set(hosts[: n + 1])))
+        return float(self._seen_s[hosts[last]])
+
     def _follow_roster(self) -> None:
         if self._members is not self._network.members:
             self._begin()
@@ -73,7 +80,7 @@ class Majority:
         self._others = [host for machine in self._machines for host in machine if host != network.index]
         self._seen_s = np.full(len(network.hosts), -np.inf)
         self._begun_s = network.clock()
-        self._held_until_s = self._counted_s = -math.inf
+        self._word_s = self._counted_s = -math.inf
 
     def _tell(self, host: int, wants_answer: bool) -> None:
         now_s = self._seen_s[self._network.index] = self._network.clock()
