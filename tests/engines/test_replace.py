@@ -1,6 +1,7 @@
 """`icestake replace`, on hosts that really run."""
 
 import shutil
+import signal
 import socket
 import time
 
@@ -12,6 +13,7 @@ from icestake.engines.host import client
 from icestake.errors import UserError
 from icestake.field.status import describe, read_status
 from icestake.record.gathering import gather
+from icestake.record.reader import Record
 from tests.engines.host.support import LOOPBACK, PATIENCE_S, answer, eventually, fleet, held, line
 from tests.engines.test_retire import FOREVER_S, SPEEDUP, retire
 from tests.world.support import write
@@ -22,15 +24,17 @@ def replace(run, *arguments):
     return result.exit_code, result.output
 
 
-def test_new_machines_take_the_places_of_a_dead_host_and_a_retired_one_and_the_old_one_is_fenced(tmp_path):
-    def start_elsewhere(index):
-        with socket.socket(socket.AF_INET, socket.SOCK_DGRAM) as end:
-            end.bind((LOOPBACK, 0))
-            address = f"{LOOPBACK}:{end.getsockname()[1]}"
-        hosts.runs[index], hosts.data[index] = tmp_path / f"new run{index}", tmp_path / f"new data{index}"
-        hosts.start(index, "--address", address)
-        return address
+def start_elsewhere(hosts, index):
+    with socket.socket(socket.AF_INET, socket.SOCK_DGRAM) as end:
+        end.bind((LOOPBACK, 0))
+        address = f"{LOOPBACK}:{end.getsockname()[1]}"
+    for folders in (hosts.runs, hosts.data):
+        folders[index] = folders[index].with_name(f"new {folders[index].name}")
+    hosts.start(index, "--address", address)
+    return address
 
+
+def test_new_machines_take_the_places_of_a_dead_host_and_a_retired_one_and_the_old_one_is_fenced(tmp_path):
     with fleet(tmp_path, write(tmp_path / "scenario", line(8), duration_s=FOREVER_S), 4, SPEEDUP) as hosts:
         run, old = hosts.runs[0], (hosts.runs[2], hosts.data[2])
         for index in range(4):
@@ -49,7 +53,7 @@ def test_new_machines_take_the_places_of_a_dead_host_and_a_retired_one_and_the_o
         hosts.hosts[3].kill()
         assert retire(run, 3)[0] == 0
         hosts.hosts[2].kill()
-        addresses = {index: start_elsewhere(index) for index in (2, 3)}
+        addresses = {index: start_elsewhere(hosts, index) for index in (2, 3)}
         eventually(lambda: "waiting for word" in hosts.hosts[3].output)
         assert replace(run, *(f"{index}={address}" for index, address in addresses.items()))[0] == 0
         for index, stake in ((2, "s4"), (3, "s6")):
@@ -68,6 +72,27 @@ def test_new_machines_take_the_places_of_a_dead_host_and_a_retired_one_and_the_o
         hosts.stop()
     shutil.rmtree(hosts.data[3])
     assert gather(hosts.runs[:2]).doubts == ["the disks of hosts 2, 3 are in none of these folders"]
+
+
+def test_a_spare_runs_no_round_from_before_it_has_the_place_and_the_old_machine_none_once_it_is_told(tmp_path):
+    with fleet(tmp_path, write(tmp_path / "scenario", line(6), duration_s=FOREVER_S), 3, SPEEDUP) as hosts:
+        for index in range(3):
+            answer(hosts.runs[index], f"s{2 * index}")
+        old, old_run = hosts.hosts[2], hosts.runs[2]
+        address = start_elsewhere(hosts, 2)
+        eventually(lambda: "waiting for word" in hosts.hosts[2].output)
+        answer(old_run, "s4", hosts.now_s() + 120)
+        old.process.send_signal(signal.SIGSTOP)
+        frozen_s = hosts.now_s()
+        assert replace(hosts.runs[0], f"2={address}")[0] == 0
+        answer(hosts.runs[0], "s4", hosts.now_s())
+        old.process.send_signal(signal.SIGCONT)
+        eventually(lambda: "host 2 now runs at" in (old_run / "host.log").read_text())
+        told_s = hosts.now_s()
+        assert old.process.wait(PATIENCE_S) == 2
+        hosts.stop()
+    assert min(Record(hosts.runs[2]).table("estimates")["t_s"].to_pylist()) > frozen_s
+    assert Record(old_run).last_t_s < told_s + 60
 
 
 def test_status_names_hosts_whose_copies_are_on_too_few_machines_until_the_lost_one_is_back(tmp_path):

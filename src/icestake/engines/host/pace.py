@@ -39,6 +39,10 @@ class Pace:
         self.next_step = 0
         self.worst_lag_s = 0.0
 
+    def postpone(self, now_s: float) -> None:
+        """The host has no place in the run yet, so another machine may run its steps until now."""
+        self._launched_at = now_s
+
     def join(self, earliest_step: int) -> int:
         """Chooses the first step: one that no earlier life of this host can have run, by the clock or by its record.
 

@@ -151,6 +151,7 @@ class Supervisor:
             self._check_signals()
             network.beat()
             self.loop.poll(_POLL_S)
+            self._pace.postpone(time.time())
             if self._share.address and self._share.age_s(self._share.scenario.duration_s) > 0:
                 raise UserError(f"the run is over, and {network.address} was not given host {network.index}'s place")
 
@@ -223,6 +224,9 @@ class Supervisor:
             dynamic_ncols=True,
         ) as progress:
             while not pace.is_over:
+                if self._network and self._network.is_fenced:  # its stakes may be running elsewhere
+                    self._serve(_POLL_S)
+                    continue
                 if not (due := pace.take(time.time())):
                     self._serve(pace.wait_s(time.time()))
                     continue
