@@ -5,6 +5,7 @@ from pathlib import Path
 import click
 
 from icestake.engines.host import client
+from icestake.errors import UserError
 
 DAY_S = 86400
 SHOWN_M = 0.05  # a smaller term of the error budget is left out of the text
@@ -26,6 +27,8 @@ def command(run: Path, stake: str, as_json: bool, timeout: float | None) -> None
     With several machines, RUN may be the folder of any host that runs on this one.
     """
     answer = client.ask(run, stake, timeout)
+    if not (as_json or "error_budget_m" in answer):
+        raise UserError(f"{run} is run by an older release of icestake; use that one, or --json")
     click.echo(json.dumps(answer) if as_json else _as_text(answer))
 
 
