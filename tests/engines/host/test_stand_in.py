@@ -1,24 +1,24 @@
-"""What a host saves for a machine that never came back."""
-
-from functools import partial
-from types import SimpleNamespace
-
-import numpy as np
-
-from icestake.engines.host.replication import commit
 from icestake.stake.ports import Reading, address
-from icestake.storage.ack_log import Ack
+from icestake.storage.ack_log import SUFFIX, Ack, encode
+from icestake.storage.copies import LOGS, disk_folder
+from icestake.storage.holdings import dump_disks, read_holdings
+from icestake.world.run_folder import start_run
+from tests.engines.host.support import line
+from tests.record.planted import Disk
+from tests.world.support import make
 
 
-def test_a_lost_stakes_stand_in_has_the_readings_that_a_surviving_neighbour_acknowledged(monkeypatch, tmp_path):
-    ids = ["here", "lost", "lost too"]
-    here, lost, lost_too = addresses = [address(name) for name in ids]
+def test_a_lost_stakes_stand_in_has_the_readings_that_a_surviving_neighbour_acknowledged(tmp_path):
+    ids = ["s0", "s1", "s2"]
+    here, lost, lost_too = map(address, ids)
     across, inside = Ack(1.0, here, Reading(lost, here, 1.0, 40.0)), Ack(2.0, lost, Reading(lost_too, lost, 2.0, 41.0))
-    rows = {each: row for row, each in enumerate(addresses)}
-    share = SimpleNamespace(host_of=np.array([0, 1, 1]), row_of=rows, out=tmp_path, index=0)
-    mirror = SimpleNamespace(lost_hosts=lambda: {1}, logged=lambda: [across, inside])
-    host, saved = SimpleNamespace(_share=share, _mirror=mirror, _ids=ids), {}
-    host._host_of = partial(commit.Acknowledgements._host_of, host)
-    monkeypatch.setattr(commit, "dump_disks", lambda run, name, disks: saved.update({d.owner: set(d) for d in disks}))
-    commit.Acknowledgements.dump_orphans(host)
-    assert saved == {lost: {across.reading, inside.reading}, lost_too: {inside.reading}}
+    start_run(make(tmp_path, line(4)), run := tmp_path / "run", {"hosts": 2, "index": 0})
+    (run / "hosts").mkdir()
+    (run / "hosts" / "0.stakes.json").write_text('["s0"]')
+    dump_disks(run, "host0", [Disk("s0")])
+    (logs := disk_folder(run) / LOGS).mkdir()
+    for host, ack in enumerate((across, inside)):
+        (logs / f"{host}-1{SUFFIX}").write_bytes(encode(ack))
+    found = read_holdings([run], ids)
+    assert [(row["stake"], row["range_m"]) for row in found.table.to_pylist()] == [("s1", 40), ("s1", 41), ("s2", 41)]
+    assert found.from_backup == ["s1", "s2"]

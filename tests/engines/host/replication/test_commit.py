@@ -1,5 +1,6 @@
 """One host's acknowledgements across its lives, beside a buddy that takes every copy."""
 
+import os
 import shutil
 import tracemalloc
 from contextlib import closing, contextmanager
@@ -9,6 +10,7 @@ from types import SimpleNamespace
 import pytest
 
 from icestake.engines.host.addresses import Address
+from icestake.engines.host.health import Health
 from icestake.engines.host.replication import catch_up, replica
 from icestake.engines.host.replication.commit import RELEASED_FILE, Acknowledgements
 from icestake.engines.host.replication.restore_queue import RestoreQueue
@@ -290,6 +292,31 @@ def test_a_gap_of_unknown_origin_leaves_no_doubt_if_the_record_shows_what_it_hel
     entries = b"".join(map(ack_log.encode, earlier[:90]))
     (run / "disks" / "mirror" / f"0-1{ack_log.SUFFIX}").write_bytes(bytes(1000) + entries[1000:])
     assert bool(gather([run]).doubts) == bool(lacks)
+
+
+NO_ROW = pytest.mark.xfail(raises=AssertionError, strict=True, reason="only rows of acks/ account for a gap's bytes")
+
+
+@pytest.mark.parametrize("copies", [0, pytest.param(1, marks=NO_ROW)])
+def test_a_gap_leaves_no_doubt_if_the_folder_in_which_it_was_all_recorded_is_whole(share, tmp_path, copies):
+    """A copy that is kept for a lost neighbour is an entry with no row."""
+    earlier, share = history(100), replace(share, out=tmp_path / "whole")
+    start_run(share.scenario, share.out, {})
+    health = Health(share)
+    with life(share, 1) as (acks, confirm):
+        acks.add(earlier[:5])
+        acks.guard(earlier[5].t_s, [ack.reading for ack in earlier[:copies]])
+        acks.add(earlier[5:])
+        confirm()
+    health.pids = [os.getpid()]
+    health.write(0.0, earlier[-1].t_s, 0.0)
+    health.finish()
+    put_on_disks(disk_folder(share.out), earlier)
+    (logs := disk_folder(share.out) / "mirror").mkdir()
+    (log,) = ack_log.log_files(share.out / "mirror")
+    (logs / log.name).write_bytes(bytes(1000) + log.read_bytes()[1000:])
+    shutil.rmtree(log.parent)
+    assert not gather([share.out]).doubts
 
 
 def test_a_host_takes_over_the_readings_that_its_stakes_share_with_a_retired_one(share):
