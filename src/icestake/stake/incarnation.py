@@ -223,6 +223,8 @@ class Incarnation:
         neighbours = self.neighbours
         if self.displacement.review():
             self._ranger.stir(now_s)
+        if self.anchors.frame.is_wary:
+            self.anchors.beacons.doubt_silent()
         self._framer.spacing = neighbours.review_spacing()
         self.belief.errors.radio_jump_m = self.displacement.radio_jump_m(now_s)
         self.belief.errors.radio_came_right = self.displacement.has_come_right(now_s)

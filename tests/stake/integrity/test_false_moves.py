@@ -66,7 +66,6 @@ def test_a_stake_that_is_put_back_from_where_it_had_two_links_raises_the_alarm_a
     assert last_moved_round("put-back-from-two-links", tmp_path) >= 88
 
 
-@pytest.mark.xfail(strict=False, raises=AssertionError, reason="their old tracks anchor the group where it was")
 def test_receivers_that_were_moved_without_fixes_do_not_give_their_group_its_old_place(tmp_path):
     scores = judged(load_scenario(CASES / "moved-with-silent-receivers" / "scenario.toml"), tmp_path).scores
     assert not scores.misleading[70:].any() and scores.covered[70:].mean(axis=1).min() >= 0.9

@@ -32,6 +32,7 @@ UNCHECKED_RAD = 0.03  # until then a fix that alone sets the turn has this doubt
 LOOSEST_M2 = 25.0  # no patch holds a looser stake: it is an outpost, and its baselines carry that doubt
 FAULTY_M2 = 4.0  # more than a sound track's noise: a fix that is this much vaguer still allows for a faulty radio
 REDRAWN = 0.9  # a fix keeps its errors in the worlds until its variance rises, or falls to this share
+SILENT_FIXES, SILENT_ROUNDS = 2, 20  # beside a move, a stamp may lag by so many fixes or rounds: one may have been lost
 ENOUGH_COPIES = 3
 SHOWN_ROUNDS = 2  # a beacon that is not held is on offer for a sending and its first repeat
 SEVENTH_RANK = -8.0  # and goes ahead of range lists and patches, which fill the air after a wipe
@@ -65,6 +66,7 @@ def beacon_tag(address: int) -> bytes:
 class Beacon:
     __slots__ = (
         "copies",
+        "doubted_stamp",
         "fixed_s",
         "last",
         "overdue",
@@ -87,6 +89,7 @@ class Beacon:
         self.tag, self.slot = tag, slot
         self.track = self.tie_point = b""
         self.stamp = self.tie_point_stamp = self.passed_stamp = -(2**40)
+        self.doubted_stamp: int | None = None  # see `Beacons.doubt_silent`
         self.path = self.told = 0xFFFF
         self.copies = self.tie_point_copies = 0
         self.variance = 0.0  # that its error in each world was drawn for
@@ -355,7 +358,7 @@ class Beacons:
     def _add_doubt(self, beacon: Beacon) -> None:
         """Gives a fix its variance and its error in each world."""
         checked, excluded, doubt_m, _ = beacon.verdict
-        if excluded:
+        if excluded or beacon.doubted_stamp == beacon.stamp:
             doubt_m = EXCLUDED_RADII * self._model.box_radius_m
         if not checked and len(self.held) in self._bare:
             doubt_m = max(doubt_m, UNCHECKED_M)
@@ -406,6 +409,19 @@ class Beacons:
         for beacon in self.held.values():
             if self._is_overdue(beacon.stamp, beacon.path):
                 beacon.overdue, self.table[beacon.slot, SPEED_SIGMA] = True, OVERDUE_SPEED * self._model.bound_m_per_s
+
+    def doubt_silent(self) -> None:
+        """A group near by has been moved. A receiver without fixes may have gone with it, and so anchors nothing.
+
+        That cannot wait until it is overdue. It is enough that a further one has a much newer stamp.
+        """
+        model, newest = self._model, -math.inf
+        silent_rounds = max(SILENT_FIXES * model.sheet.gps.interval_s / model.round_s, SILENT_ROUNDS)
+        for beacon in sorted(self.held.values(), key=lambda each: -each.path):
+            if (beacon.overdue or beacon.stamp < newest - silent_rounds) and beacon.doubted_stamp != beacon.stamp:
+                beacon.doubted_stamp, self.changed = beacon.stamp, True
+                self._add_doubt(beacon)
+            newest = max(newest, beacon.stamp)
 
     def _worth_passing(self, beacon: Beacon, track: Track) -> bool:
         passed = beacon.passed
