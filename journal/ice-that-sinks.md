@@ -27,8 +27,13 @@ The run with the outage misses `recovery`, since its error goes on growing. On f
 On `frostmark-small`, run for 480 rounds, it adds 0.01 m to the mean region and closes under 0.0001.
 Ground that really moves 3 or 4 m outside its anchors' range of motion does close. A receiver on it, or live altimeters, keep it open.
 
+**That is a loss.** A block that really slips by 10 m against every receiver used to reopen, and now stays closed. Its test keeps every assertion of safety, and its reopening is a strict expected failure.
+With live altimeters the same survey reopens and recovers, which is now tested too. That block comes 8 or 9 m nearer to some anchors, which sinking could feign only on a steep slope.
+But a beacon has no altitude, so a stake does not know that slope. And a real approach does not show that the rest of the motion is real. So nothing was built on it.
+
 **Limits of any design that opens still ice.** Ice that sinks while it contracts by just as much, so that no slant range changes, gives the inputs of still ice.
 So does ice that sank before every disk of a district was lost: its inputs are those of stakes that were planted further apart.
-Receivers on both the sunk and the sound part disagree with the ranges, so they are named and the survey closes, as before.
+
+**Left.** Receivers on both the sunk and the sound part disagree with the ranges, so they are named and the survey closes, as before.
 
 **Tests.** `test_subsidence.py`, and `test_regions_hold_the_tilt_of_ice_that_sinks_where_it_lies`.

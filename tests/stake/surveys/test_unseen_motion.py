@@ -130,8 +130,9 @@ def test_radios_with_long_ranges_mislead_nobody_and_are_named_where_peers_outvot
     assert {"s5_6", "s0_5"} <= {about for *_, about, kind in alarms if kind == "ranging"} <= {"s5_6", "s0_5", "s11_11"}
 
 
-def test_ground_that_only_stakes_without_ranges_join_to_the_receivers_widens_too_and_reopens(tmp_path):
-    made = survey(Layout(100, 5, 3, speed_m_per_day=4.0), 240, round_s=300, terrain=FAST_BOUND)
+def slipped_without_ranges(tmp_path, **terrain):
+    """A block slips by 10 m while no range joins it to a receiver. Returns the report, and its last usable share."""
+    made = survey(Layout(100, 5, 3, speed_m_per_day=4.0), 240, round_s=300, terrain=FAST_BOUND | terrain)
     stakes = made.stakes
     apart_m = np.linalg.norm(stakes.xy[:, None] - stakes.xy[stakes.gps], axis=2).min(axis=1)
     ids = np.array(stakes.ids)
@@ -144,7 +145,20 @@ def test_ground_that_only_stakes_without_ranges_join_to_the_receivers_widens_too
     path = Survey(stakes, made.settings | {"fault": faults}).write(tmp_path)
     report = judged(tmp_path, path, ("honest", "budget", "durable", "widening"))
     scores = report.scores
-    assert beyond.sum() > 20 and not scores.usable[165, beyond].any() and scores.usable[-1, beyond].mean() > 0.5
+    assert beyond.sum() > 20 and not scores.usable[165, beyond].any()
+    return report, scores.usable[-1, beyond].mean()
+
+
+def test_ground_that_only_stakes_without_ranges_join_to_the_receivers_widens_too_and_reopens(tmp_path, request):
+    _, usable = slipped_without_ranges(tmp_path)
+    reason = "with fixed altitudes, a slip that no receiver shares is taken for ice that may have sunk"
+    request.applymarker(pytest.mark.xfail(strict=True, raises=AssertionError, reason=reason))
+    assert usable > 0.5
+
+
+def test_with_live_altimeters_such_ground_reopens(tmp_path):
+    report, usable = slipped_without_ranges(tmp_path, altimeter="live")
+    assert usable > 0.5
     if not report.promises["recovery"].holds:
         pytest.xfail("a block that slipped 10 m unseen takes over 50 rounds to regain its accuracy")
 
