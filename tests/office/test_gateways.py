@@ -1,5 +1,6 @@
 """From the stakes to RUN/office/ and back, in emulated runs."""
 
+import csv
 import math
 import subprocess
 import sys
@@ -15,11 +16,13 @@ from icestake.record.alarms import standing_alarms
 from icestake.record.check import check_runs
 from icestake.record.reader import Record
 from icestake.stake.ledger.disk import reading_id
+from icestake.stake.ports import address
 from icestake.stake.uplink.frames import MARK
+from icestake.stake.uplink.parcels import READINGS, unpack_readings
 from icestake.storage.salvage import entries_in
 from icestake.world.run_folder import load_run_scenario
 from icestake.world.scenario import load_scenario
-from tests.office.surveys import gap, grid, icestake, route, rows_of
+from tests.office.surveys import X, Y, gap, grid, icestake, route, rows_of
 
 HOUR_S = 3600
 GPS = 0, 5, 11, 36, 42, 47
@@ -129,3 +132,47 @@ def test_stakes_as_processes_reach_the_office_and_get_their_receipts(tmp_path):
     assert np.mean(Survey([run / "office"]).at().usable) > 0.9
     told = {reading_id(each.reading) for _, log in entries_in(run / "disks") for each in log if each.collected}
     assert told and told <= {row["reading"] for row in rows_of(run / "office", "acks")}
+
+
+def losing(is_lost):
+    """Stakes whose gateway's files lose some parcels before any import."""
+
+    class Lossy(Stake):
+        def speak(self, ranges_m):
+            output = super().speak(ranges_m)
+            return output._replace(parcels=[each for each in output.parcels if not is_lost(self.now_s, each)])
+
+    return Lossy
+
+
+def test_a_later_report_does_not_reopen_a_gap_whose_alarms_were_lost(tmp_path):
+    path = grid(tmp_path, 5, 4, (0, 4, 7, 15, 19), [5], duration_s=17 * HOUR_S, fault=[gap(2 * HOUR_S, 2)])
+    run_sim(load_scenario(path), tmp_path / "run", 1, make_stake=losing(lambda t_s, _: 2 < t_s / HOUR_S < 12.2))
+    office = tmp_path / "run" / "office"
+    assert not Survey([office]).at().vanished.any() and route(office, 0.5, 3.5) == 1
+    raised = Counter((row["stake"], row["about"], row["kind"], row["raised"]) for row in rows_of(office, "alarms"))
+    assert max(raised.values()) == 1
+
+
+def test_ground_whose_readings_do_not_arrive_is_first_said_to_have_none_and_then_closes(tmp_path):
+    east = {address(f"s{row}") for row in range(48) if row % 12 > 5}
+
+    def is_lost(_, parcel):
+        return parcel[0] == READINGS and any(east & {each.a, each.b} for each in unpack_readings(parcel))
+
+    path = grid(tmp_path, 12, 4, GPS, [12], duration_s=54 * HOUR_S, round_s=600, terrain={"max_speed_m_per_day": 1})
+    run_sim(load_scenario(path), tmp_path / "run", 1, make_stake=losing(is_lost))
+    office, ends = tmp_path / "run" / "office", ("--from", f"{X + 44},{Y + 66}", "--to", f"{X + 440},{Y + 66}")
+    assert "No range has been read along part of the way" in icestake("route", office, *ends, "--at", "20h").output
+    assert (route(office, 1, 2), route(office, 1, 10)) == (0, 1)
+
+
+def test_readings_that_only_the_office_still_has_are_listed_and_count_as_collected(tmp_path):
+    wipe = fault("crash", 3.5, 0.1, range(12), disk="empty")
+    path = grid(tmp_path, 4, 3, (0, 3, 5, 8, 11), [4], duration_s=4 * HOUR_S, fault=[wipe])
+    run_sim(load_scenario(path), run := tmp_path / "run", 1)
+    sent = {row["reading"] for row in rows_of(run / "office", "acks")}
+    assert icestake("readings", run, "--out", tmp_path / "all.csv").exit_code == 0
+    assert sent and sent <= {row["reading"] for row in csv.DictReader((tmp_path / "all.csv").read_text().splitlines())}
+    durable = check_runs(run, central=False).to_json()["promises"]["durable"]
+    assert durable["holds"] and durable["collected"] == len(sent)

@@ -1,18 +1,24 @@
 import json
 import shutil
+import time
 from dataclasses import replace
+from datetime import UTC, datetime, timedelta
 from itertools import permutations
 from pathlib import Path
+from types import SimpleNamespace
 
 import numpy as np
 import pytest
 
+from icestake.engines.device import collection
+from icestake.engines.device.outlets import Outlets
+from icestake.field.survey import Survey
 from icestake.office import folder
 from icestake.office.intake import TABLES
 from icestake.office.spool import Arrival, Label, Spool
 from icestake.record.alarms import standing_alarms
 from icestake.record.reader import Record
-from icestake.stake.ports import Alarm, Ellipse, Estimate, Reading, address
+from icestake.stake.ports import DAY_S, Alarm, Ellipse, Estimate, Reading, address
 from icestake.stake.uplink.parcels import Report, code_of, pack_readings, pack_report
 from icestake.storage.csv_file import write_csv
 from icestake.storage.holdings import held_table
@@ -23,16 +29,16 @@ from tests.world import support
 
 A, B = address("s0"), address("s1")
 READINGS = [Reading(A, B, 600.0 + 50_000 * n, 44.0 + n / 4) for n in range(4)]
+ESTIMATE = Estimate(0, 0.0, X, Y, 0.0, 0.0, 1e-5, (Ellipse(X, Y, 2.0, 1.0, 0.0),))
 
 
 class Desk:
-    def __init__(self, root):
-        self.root, self.path = root, grid(root, 2, 2, [0], [0, 1], survey="ours")
+    def __init__(self, root, **keys):
+        self.root, self.path = root, grid(root, 2, 2, [0], [0, 1], survey="ours", **keys)
         self.told = stake_configs(load_scenario(self.path), np.arange(2))
 
     def report(self, t_s, *alarms, is_boot=False):
-        estimate = Estimate(0, 0.0, X, Y, 0.0, 0.0, 1e-5, (Ellipse(X, Y, 2.0, 1.0, 0.0),))
-        return pack_report(Report(A, t_s, estimate, 0.1, list(alarms), is_boot), Label.of(self.told[0]).model)[0]
+        return pack_report(Report(A, t_s, ESTIMATE, 0.1, list(alarms), is_boot), Label.of(self.told[0]).model)[0]
 
     def gateway(self, name, row, received_s, *parcels, **changes):
         spool = Spool(self.root / name, Label.of(replace(self.told[row], **changes)), 3600)
@@ -127,3 +133,54 @@ def test_a_disk_of_the_first_format_is_taken_whole_and_left_as_it_is(tmp_path):
     expected = sorted(reading[3] for reading in json.loads(before[old / "contents.json"])["readings"])
     assert sorted(row["range_m"] for row in rows_of(tmp_path / "office", "acks")) == expected
     assert {each: each.read_bytes() for each in old.iterdir()} == before
+
+
+def collected_by_a_crew(desk, monkeypatch, readings, **changes):
+    """As `stake --collect` writes it on a stake, which has no scenario to name its neighbours by."""
+    monkeypatch.setattr(collection.control_socket, "request", lambda *_, **__: {"readings": readings, "mark": ""})
+    config = SimpleNamespace(told=replace(desk.told[0], **changes), disk=Path("s0.sqlite"))
+    return collection.collect(config, desk.root, {A: "s0"})[1]
+
+
+def test_a_list_that_gives_neighbours_by_their_addresses_is_taken_whole(desk, monkeypatch):
+    readings = [*READINGS, Reading(B, A, 700.0, 44.1), Reading(A, B, 800.0, 44.125, "tape")]
+    assert desk.take(collected_by_a_crew(desk, monkeypatch, readings)).exit_code == 0
+    assert [{row["a"], row["b"]} for row in desk.rows()["acks"]] == [{"s0", "s1"}] * len(readings)
+
+
+def test_another_surveys_list_is_refused_though_its_stakes_have_the_same_ids(desk, monkeypatch):
+    result = desk.take(collected_by_a_crew(desk, monkeypatch, READINGS, survey="theirs"))
+    assert result.exit_code == 1 and "survey 'theirs'" in result.output and not desk.rows()["acks"]
+
+
+def test_a_part_that_is_put_back_from_an_old_backup_is_made_whole_again(desk):
+    desk.gateway("west", 0, 2e5, parcel(READINGS[:1]))
+    desk.take("west")
+    old = (part := desk.root / "office" / "collected" / "day00000.parquet").read_bytes()
+    desk.gateway("west", 0, 2e5, parcel(READINGS[1:]))
+    desk.take("west")
+    whole = desk.rows()
+    part.write_bytes(old)
+    assert desk.take("west").exit_code == 0 and desk.rows() == whole
+    assert "Took 0 " in desk.take("west").output
+
+
+@pytest.mark.parametrize("received_s", [None, 40 * DAY_S], ids=["in its own history", "at a gateway"])
+def test_a_report_from_the_future_is_never_taken(tmp_path, monkeypatch, received_s):
+    desk = Desk(tmp_path, start=datetime.now(UTC) - timedelta(hours=1))
+    for t_s, at_s in (3500, received_s and 3500), (40 * DAY_S, received_s):
+        Spool(tmp_path / "files", Label.of(desk.told[0]), DAY_S).append(t_s, [Arrival(at_s, desk.report(t_s))])
+    assert "wrong clock" in desk.take("files").output
+    assert Survey([tmp_path / "office"]).at().usable.all()
+    later_s = time.time() + 40 * DAY_S
+    monkeypatch.setattr(time, "time", lambda: later_s)
+    (tmp_path / "office" / "imported.json").unlink()
+    assert desk.take("files").exit_code == 0 and [row["t_s"] for row in desk.rows()["estimates"]] == [3500]
+
+
+def test_a_stake_whose_time_is_put_back_sets_aside_what_it_had_dated_ahead(desk):
+    """A crew may fetch it only after that date, when nothing else would show it to be wrong."""
+    outlets = Outlets(SimpleNamespace(told=desk.told[0], devices=SimpleNamespace(data=desk.root / "data", uplink=None)))
+    for t_s in 3 * DAY_S, 5000, 9000, 8900:
+        outlets.take(t_s, SimpleNamespace(estimate=ESTIMATE, fill=None, alarms=[]), [])
+    assert desk.take("data").exit_code == 0 and [row["t_s"] for row in desk.rows()["estimates"]] == [5000, 9000]

@@ -77,7 +77,8 @@ def describe(moment: "Moment", ground: "Ground | None" = None) -> None:
     line = f"At {time_text(moment.t_s)}: {moment.usable.sum():,} of {moment.planted:,} stakes usable"
     click.echo(line + (f", {ground.clear_km2:,.2f} km² of ground clear." if ground else "."))
     if survey.behind_s:
-        click.echo(f"STOPPED {time_text(survey.behind_s)} ago: no host has published to these folders since.")
+        why = "nothing newer has been imported" if survey.news else "no host has published to these folders since"
+        click.echo(f"STOPPED {time_text(survey.behind_s)} ago: {why}.")
     if moment.t_s > survey.latest_s:
         click.echo(f"The record ends at {time_text(survey.latest_s)}; every stake is carried forward and widened.")
     if gone := moment.stakes.take(moment.vanished).ids:

@@ -134,7 +134,7 @@ def _of_run(survey: "Survey", at_s: float | None, avoided: "list[Hazard]") -> "t
         if math.isfinite(age_s := moment.readings_age_s(way)):
             yield f"Readings along the way are up to {_age_text(age_s)} old. A gap that has opened since may not show."
         else:
-            yield "No range has been read along the way, so no gap would show."
+            yield "No range has been read along part of the way, so no gap would show there."
         if silent := moment.silent_near(way):
             yield (
                 f"The way passes {len(silent):,} silent stakes, unheard for up to {_age_text(silent.age_s.max())}, "

@@ -7,9 +7,9 @@ from icestake.office.folder import add_rows, open_office
 from icestake.office.intake import Intake
 from icestake.office.spool import Arrival, Label
 from icestake.stake.ports import StakeConfig
+from icestake.storage.collected import OFFICE
 from icestake.world.scenario import Scenario
 
-FOLDER = "office"
 IMPORT_ROUNDS = 30
 
 
@@ -17,7 +17,7 @@ class Backhaul:
     """For the gateways of one worker or emulator. Any number of these may share a run folder."""
 
     def __init__(self, scenario: Scenario, run: Path, ids: Mapping[int, str]) -> None:
-        self._office, self._ids, self._every_s = run / FOLDER, ids, IMPORT_ROUNDS * scenario.round_s
+        self._office, self._ids, self._every_s = run / OFFICE, ids, IMPORT_ROUNDS * scenario.round_s
         self._waiting: dict[Label, list[Arrival]] = {}
         self._due_s = 0.0
         if scenario.stakes.gateway is not None:

@@ -34,7 +34,7 @@ from icestake.field.zones.unanswered import LinkAlarms, opened_links, unread_lin
 from icestake.field.zones.vanished import GRACE_ROUNDS, find_vanished, reported_lost, vanished_hazards, vanished_since_s
 from icestake.field.zones.vouched import SILENT_ROUNDS, find_zones, is_silent
 from icestake.field.zones.waypoints import unheard_places
-from icestake.office.news import News, overdue_s
+from icestake.office.news import News, overdue_s, unread_s
 from icestake.record.alarms import Standing, standing_alarms
 from icestake.record.estimates import Estimates
 from icestake.record.office_parts import is_office
@@ -167,6 +167,14 @@ class Survey:
         places = places_of(stakes, self.range_m), places_of(stakes, self.range_m, SEARCH_EVERY_S)
         return self._past.setdefault(t_s, Published(*places, ages_s))
 
+    def unread(self, t_s: float) -> np.ndarray:
+        """For each stake, whether its readings have stopped reaching the office. Some gaps show only in those."""
+        links, read_s = self.links, self.planted_s.astype(float)
+        is_read = (counts := links.counts_until(t_s)) > 0
+        for ends in links.a, links.b:
+            np.maximum.at(read_s, ends[is_read], links.known_s[(links.offsets[:-1] + counts - 1)[is_read]])
+        return (t_s - read_s > unread_s(self.round_s)) & (self.log is None)
+
     def date(self, t_s: float) -> str | None:
         """In ISO 8601, if the scenario has a `start`."""
         return (self.start + timedelta(seconds=round(t_s))).isoformat() if self.start else None
@@ -235,7 +243,8 @@ class Moment:
         survey = self.survey
         reported = reported_lost(self.stakes, self._alarms, survey.round_s, survey.range_m)
         if survey.news:
-            return reported | survey.news.overdue(min(self.t_s, survey.present_s))[self.stakes.stake]
+            then_s = min(self.t_s, survey.present_s)
+            return reported | (survey.news.overdue(then_s) | survey.unread(then_s))[self.stakes.stake]
         links, is_full = survey.links, survey.log_fills.at(self.t_s) >= FIRST_NOTICED
         return reported | find_vanished(self.stakes, self.before, links, self.t_s, survey.round_s, survey.log, is_full)
 
@@ -410,7 +419,11 @@ class Moment:
 
     def caution(self, crevasses: Sequence[Crevasse]) -> str:
         """What goes with every route."""
-        return f"Open crevasses: {self.crevasse_count(crevasses)}. {sensitivity_text(self.slowest_shown)}"
+        text = f"Open crevasses: {self.crevasse_count(crevasses)}. {sensitivity_text(self.slowest_shown)}"
+        if self.survey.news and self.usable.any():
+            age = time_text(60 * math.ceil((self.t_s - self.stakes.t_s[self.usable].min()) / 60))
+            text += f" Usable stakes' reports are up to {age} old. An alarm raised since may not have arrived."
+        return text
 
     def crevasse_count(self, crevasses: Sequence[Crevasse]) -> str:
         """Of those that are open. Finding none counts only if the readings could have shown one."""

@@ -3,6 +3,7 @@
 import json
 import math
 import re
+from collections.abc import Container
 from datetime import datetime
 from pathlib import Path
 from typing import Any
@@ -20,6 +21,13 @@ from icestake.world.scenario import Scenario
 from icestake.world.settings import designation_of
 
 _GUARD = re.compile(r"^'(?='*\s*[=@+-])")  # see `write_csv`
+_ADDRESS = re.compile(r"[0-9a-f]{12}")
+_LISTED = HELD.append(pa.field("survey", pa.string()))
+
+
+def refuse_other_survey(path: Path, theirs: str, scenario: Scenario) -> None:
+    if theirs != scenario.designation:
+        raise UserError(f"{path} is of the survey {theirs!r}, not {scenario.designation!r} (survey, start and crs)")
 
 
 def read_stake_disk(path: Path, scenario: Scenario, problems: list[str]) -> list[Reading]:
@@ -27,16 +35,15 @@ def read_stake_disk(path: Path, scenario: Scenario, problems: list[str]) -> list
     if mark := read_slot(path, SURVEY_SLOT):
         start, crs, *name = json.loads(mark)
         theirs = designation_of(name[0] if name else scenario.survey, datetime.fromisoformat(start), crs)
-        if theirs != scenario.designation:
-            raise UserError(f"{path} is of the survey {theirs!r}, not {scenario.designation!r} (survey, start and crs)")
+        refuse_other_survey(path, theirs, scenario)
     readings, problem = salvage(path)
     if problem:
         problems.append(f"{path} cannot be read whole ({problem}); its {len(readings):,} sound readings were taken")
     return readings
 
 
-def read_crew_list(path: Path, _: Scenario, problems: list[str]) -> list[Reading]:
-    """A list does not say which survey it is of. A measured reading's id must agree with its ends and its time."""
+def read_crew_list(path: Path, scenario: Scenario, problems: list[str]) -> list[Reading]:
+    """Only a collection says which survey it is of. A measured reading's id must agree with its ends and its time."""
     unsound: list[object] = []
     content = path.read_bytes()
 
@@ -45,23 +52,37 @@ def read_crew_list(path: Path, _: Scenario, problems: list[str]) -> list[Reading
         return "skip"
 
     parsing = csv.ParseOptions(newlines_in_values=True, invalid_row_handler=pass_over)
-    columns = csv.ConvertOptions(include_columns=HELD.names, column_types=HELD)
+    columns = csv.ConvertOptions(column_types=_LISTED)
     whole = content[: content.rfind(b"\n") + 1]
     try:
-        rows = csv.read_csv(pa.BufferReader(whole), parse_options=parsing, convert_options=columns).to_pylist()
-    except (pa.ArrowInvalid, pa.ArrowKeyError) as error:
-        raise UserError(f"{path} is no list of readings as icestake writes them: {error}") from error
-    readings = [reading for row in rows if (reading := _reading(row))]
+        table = csv.read_csv(pa.BufferReader(whole), parse_options=parsing, convert_options=columns)
+        rows = table.select(HELD.names).to_pylist()
+    except (pa.ArrowInvalid, KeyError, UnicodeDecodeError) as error:
+        raise UserError(
+            f"{path} is no list of readings as icestake writes them ({error}). Give the file that the stake wrote, "
+            f"which has commas, plain numbers and the header {','.join(HELD.names)}"
+        ) from error
+    ours = rows
+    if rows and "survey" in table.column_names:
+        surveys = [_GUARD.sub("", each) for each in table["survey"].to_pylist()]
+        if not (ours := [row for row, survey in zip(rows, surveys, strict=True) if survey == scenario.designation]):
+            refuse_other_survey(path, surveys[0], scenario)
+    readings = [reading for row in ours if (reading := _reading(row, scenario.stakes.index))]
     if count := len(unsound) + len(rows) - len(readings) + (whole != content):
         problems.append(f"{path} has {count:,} rows that are cut short, damaged or edited; the others were taken")
     return readings
 
 
-def _reading(row: dict[str, Any]) -> Reading | None:
+def _reading(row: dict[str, Any], ids: Container[str]) -> Reading | None:
     if not all(isinstance(value, str) or (value is not None and math.isfinite(value)) for value in row.values()):
         return None
     name, a, b = (_GUARD.sub("", row[column]) for column in ("reading", "a", "b"))
     t_s, key = row["t_s"], "" if DERIVED_ID.fullmatch(name) else name
     span_s = t_s - row["first_s"], row["last_s"] - t_s
-    reading = Reading(address(a), address(b), t_s, row["range_m"], key, row["count"], *span_s)
+    reading = Reading(_address_of(a, ids), _address_of(b, ids), t_s, row["range_m"], key, row["count"], *span_s)
     return reading if reading_id(reading) == name and min(span_s) >= 0 else None
+
+
+def _address_of(end: str, ids: Container[str]) -> int:
+    """A stake that is given no scenario lists its neighbours by their addresses."""
+    return int(end, 16) if end not in ids and _ADDRESS.fullmatch(end) else address(end)

@@ -67,6 +67,16 @@ def read_parts(office: Path, name: str) -> Iterator[pa.Table]:
     return (read_part(path, name) for path in listed(office / name, "day*.parquet"))
 
 
+def count_rows(office: Path) -> dict[str, int]:
+    """Of each part."""
+    counts = {}
+    for name in (*TABLES, "alarms"):
+        for path in listed(office / name, "*.parquet"):
+            with parquet.reading(path) as file:
+                counts[f"{name}/{path.name}"] = file.metadata.num_rows
+    return counts
+
+
 def read_part(path: Path, name: str) -> pa.Table:
     with parquet.reading(path) as file:
         return parquet.read_all(file, TABLES[name], {})
@@ -126,9 +136,10 @@ def _alarms(reported: pa.Table) -> pa.Table:
         restart, held = news.pop((stake, RESTART), None), standing.setdefault(stake, set())
         if restart:
             news |= {(about, kind): restart | {"about": about, "kind": kind} for about, kind in held - news.keys()}
-        for alarm in sorted(news):
-            (held.add if news[alarm]["raised"] else held.discard)(alarm)
-            rows.append(news[alarm])
+        for alarm, row in sorted(news.items()):
+            if restart or not (row["raised"] and alarm in held):  # or it is a repeat, for want of a receipt
+                rows.append(row)
+            (held.add if row["raised"] else held.discard)(alarm)
     return pa.Table.from_pylist(rows, reported.schema)
 
 

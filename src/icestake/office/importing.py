@@ -2,7 +2,9 @@
 
 import hashlib
 import json
+import math
 import os
+import time
 from collections.abc import Iterator, Sequence
 from contextlib import suppress
 from pathlib import Path
@@ -13,15 +15,16 @@ from tqdm import tqdm
 from icestake.errors import UserError, noted_in
 from icestake.files import write_whole
 from icestake.office import spool
-from icestake.office.fetched import read_crew_list, read_stake_disk
-from icestake.office.folder import add_rows, locked, open_office, read_parts
+from icestake.office.fetched import read_crew_list, read_stake_disk, refuse_other_survey
+from icestake.office.folder import add_rows, count_rows, locked, open_office, read_parts
 from icestake.office.intake import TABLES, Intake
 from icestake.record.office_parts import is_office, refuse_lost_parts
 from icestake.storage.salvage import named_owner
 from icestake.world.run_folder import RUN_FILE, load_run_scenario, read_run
 from icestake.world.scenario import Scenario
 
-_DONE_FILE = "imported.json"  # the digests of the files of parcels that are wholly in the folder
+_DONE_FILE = "imported.json"  # the digests of the files of parcels that are in the folder, and its parts' sizes then
+_MISDATED_FILE = "misdated.txt"
 _BATCH_ROWS = 200_000
 
 
@@ -76,17 +79,15 @@ class _Import:
     def __init__(self, scenario: Scenario, out: Path, problems: list[str]) -> None:
         self._scenario, self._out, self._problems = scenario, out, problems
         self._ids = dict(zip(scenario.addresses.tolist(), scenario.stakes.ids, strict=True))
-        self.intake, self.files, self.receipts = Intake(self._ids), 0, 0
-        self._done: set[str] = set()
-        with suppress(OSError, ValueError, TypeError):  # without it, every file is read again
-            self._done = set(json.loads((out / _DONE_FILE).read_bytes()))
+        self.intake, self.files, self.receipts = Intake(self._ids, _misdated(out)), 0, 0
+        self._done = _done(out)
         self._is_real = False
         self._due: dict[Path, list[bytes]] = {}  # receipts
 
     def read(self, path: Path) -> None:
         """Takes all that is sound of it, and then raises `UserError` if there was more."""
         intake = self.intake
-        intake.strangers, intake.unreadable = set(), 0
+        intake.strangers, intake.unreadable, misdated = set(), 0, len(intake.misdated)
         try:
             if path.is_dir():
                 self._read_office(path)
@@ -100,6 +101,11 @@ class _Import:
             raise UserError(f"{path} cannot be read: {error.strerror}") from error
         if intake.unreadable:
             self._problems.append(f"{path} is damaged in {intake.unreadable:,} lines; the others were taken")
+        if count := len(intake.misdated) - misdated:
+            self._problems.append(
+                f"{path} has {count:,} reports that a wrong clock dated in the future; the rest was taken. "
+                f"If it is this computer's, set it, delete {self._out / _MISDATED_FILE}, and import again"
+            )
         if intake.strangers:
             raise UserError(
                 f"{path} names {len(intake.strangers):,} stakes that {self._scenario.name} lacks, such as the one with "
@@ -112,14 +118,17 @@ class _Import:
             open_office(self._out, self._scenario, is_real=True)
         add_rows(self._out, self.intake)
         with locked(self._out):
-            write_whole(self._out / _DONE_FILE, json.dumps(sorted(self._done)).encode())
+            if not self.intake.misdated <= (known := _misdated(self._out)):
+                write_whole(self._out / _MISDATED_FILE, "\n".join(sorted(known | self.intake.misdated)).encode())
+            done = {"files": sorted(self._done), "sizes": _sizes(self._out)}
+            write_whole(self._out / _DONE_FILE, json.dumps(done).encode())
         for path, codes in self._due.items():
             try:
                 spool.write_receipts(path, codes)
                 self.receipts += len(codes)
             except OSError as error:
                 self._problems.append(f"{path} was taken, but its receipts cannot be written: {error.strerror}")
-        self.intake, self._due = Intake(self._ids), {}
+        self.intake, self._due = Intake(self._ids, self.intake.misdated), {}
 
     def _read_parcels(self, path: Path) -> None:
         content, receipts = path.read_bytes(), spool.receipts_of(path)
@@ -128,8 +137,10 @@ class _Import:
         label, arrivals, self.intake.unreadable = spool.read_spool(path, content)
         if label is None:
             return
-        self._refuse_other_survey(path, label.survey)
-        codes, self._is_real = self.intake.add_parcels(label, arrivals), True
+        refuse_other_survey(path, label.survey, self._scenario)
+        start = self._scenario.start
+        latest_s = (time.time() - start.timestamp() + spool.MOST_AHEAD_S) * label.speedup if start else math.inf
+        codes, self._is_real = self.intake.add_parcels(label, arrivals, latest_s), True
         if is_gateway := any(each.received_s is not None for each in arrivals):
             self._due[path] = codes
         if not (self.intake.strangers or self.intake.unreadable):
@@ -139,7 +150,7 @@ class _Import:
     def _read_office(self, path: Path) -> None:
         if not is_office(path):
             raise UserError(f"{path} is a simulated run. What its gateways sent up is in {path / 'office'}")
-        self._refuse_other_survey(path, load_run_scenario(path).designation)
+        refuse_other_survey(path, load_run_scenario(path).designation, self._scenario)
         self._is_real |= read_run(path)["is_real"]
         for name in TABLES:
             for rows in read_parts(path, name):
@@ -152,9 +163,23 @@ class _Import:
                 self.files += 1
         refuse_lost_parts(path)
 
-    def _refuse_other_survey(self, path: Path, designation: str) -> None:
-        if designation != (own := self._scenario.designation):
-            raise UserError(f"{path} is of the survey {designation!r}, not {own!r} (survey, start and crs)")
+
+def _done(out: Path) -> set[str]:
+    """None count if a part has shrunk since, as when it is put back from a backup. Every file is then read again."""
+    with suppress(OSError, ValueError, TypeError, KeyError):
+        done, sizes = json.loads((out / _DONE_FILE).read_bytes()), _sizes(out)
+        if all(sizes.get(name, 0) >= size for name, size in done["sizes"].items()):
+            return set(done["files"])
+    return set()
+
+
+def _sizes(out: Path) -> dict[str, int]:
+    return count_rows(out) | {_MISDATED_FILE: len(_misdated(out))}
+
+
+def _misdated(out: Path) -> set[str]:
+    path = out / _MISDATED_FILE
+    return set(path.read_text("ascii", "replace").split()) if path.exists() else set()
 
 
 def _digest(content: bytes, receipts: bytes) -> str:

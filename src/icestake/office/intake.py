@@ -1,5 +1,6 @@
 """Turns parcels and lists of readings into rows of the office's tables."""
 
+import math
 from collections import defaultdict
 from collections.abc import Iterable, Mapping
 from typing import Any
@@ -30,8 +31,9 @@ TABLES = {
 class Intake:
     """Rows on their way into an office's folder. `ids` is by address."""
 
-    def __init__(self, ids: Mapping[int, str]) -> None:
+    def __init__(self, ids: Mapping[int, str], misdated: Iterable[str] = ()) -> None:
         self._ids = ids
+        self.misdated = set(misdated)  # codes of reports that came before their date. They would pass for news after it
         self._rows: dict[str, list[dict[str, Any]]] = defaultdict(list)
         self._readings: list[Reading] = []
         self._readings_s: list[float | None] = []
@@ -41,12 +43,12 @@ class Intake:
     def __len__(self) -> int:
         return len(self._readings) + sum(map(len, self._rows.values()))
 
-    def add_parcels(self, label: Label, arrivals: Iterable[Arrival]) -> list[bytes]:
-        """Returns the receipts that are due once these rows are synced."""
+    def add_parcels(self, label: Label, arrivals: Iterable[Arrival], latest_s: float = math.inf) -> list[bytes]:
+        """Returns the receipts that are due once these rows are synced. No sound clock has passed `latest_s`."""
         receipts = []
         for received_s, parcel in arrivals:
             try:
-                if self._add(label, received_s, parcel) and parcels.needs_receipt(parcel):
+                if self._add(label, received_s, parcel, latest_s) and parcels.needs_receipt(parcel):
                     receipts.append(parcels.code_of(parcel))
             except (ValueError, IndexError):
                 self.unreadable += 1
@@ -75,7 +77,7 @@ class Intake:
         self.strangers.update(strangers)
         return not strangers
 
-    def _add(self, label: Label, received_s: float | None, parcel: bytes) -> bool:
+    def _add(self, label: Label, received_s: float | None, parcel: bytes, latest_s: float) -> bool:
         if parcel[0] == parcels.READINGS:
             return self.add_readings(parcels.unpack_readings(parcel), received_s)
         if parcel[0] not in (parcels.FIX, parcels.REPORT, parcels.BOOT):
@@ -88,7 +90,10 @@ class Intake:
             rows["fixes"].append(common | parcels.unpack_fix(parcel)._asdict())
             return True
         report = parcels.unpack_report(parcel, label.model)
-        if received_s is not None and report.t_s > received_s + _MOST_AHEAD_S:
+        code = parcels.code_of(parcel).hex()
+        if report.t_s > latest_s:
+            self.misdated.add(code)
+        if code in self.misdated or (received_s is not None and report.t_s > received_s + _MOST_AHEAD_S):
             return False
         common["t_s"], gateway = report.t_s, None if received_s is None else label.stake
         rows["estimates"].append(common | report.estimate.as_row() | {"gateway": gateway})

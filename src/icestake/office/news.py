@@ -12,15 +12,20 @@ from icestake.office.folder import read_parts
 from icestake.office.intake import TABLES
 from icestake.record.alarms import standing_alarms
 from icestake.record.run import Run
-from icestake.stake.uplink.reporter import report_period_s
+from icestake.stake.ports import DAY_S
+from icestake.stake.uplink.reporter import SHIP_S, TRIP_ROUNDS, report_period_s
 
-TRIP_ROUNDS = 60  # in which a report reaches a gateway, and a gateway's files should reach the office
 _COLUMNS = ["t_s", "stake", "gateway"]
 
 
 def overdue_s(round_s: float) -> float:
     """A stake's newest report is this old only if the next was lost, or never made."""
     return 1.25 * report_period_s(round_s) + TRIP_ROUNDS * round_s
+
+
+def unread_s(round_s: float) -> float:
+    """Likewise for its newest reading: a normal point spans a day at most, and then waits for the next shipment."""
+    return DAY_S + SHIP_S + TRIP_ROUNDS * round_s
 
 
 class News:

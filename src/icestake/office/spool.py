@@ -20,6 +20,7 @@ from icestake.stake.ports import DataSheet, StakeConfig, TerrainSheet, address
 
 VERSION = 1
 SUFFIX, RECEIPTS_FOLDER = ".parcels", "receipts"
+MOST_AHEAD_S = 600.0  # no sound clock is this far ahead of another
 _WATCHED_FILES = 48  # relays have forgotten the way back for older parcels
 
 
@@ -30,6 +31,7 @@ class Label(NamedTuple):
     survey: str  # as in `StakeConfig`
     box: tuple[float, float, float, float]
     max_speed_m_per_day: float
+    speedup: float = 1.0  # of a rehearsal, whose time runs ahead of the wall clock
     version: int = VERSION
 
     @classmethod
@@ -72,6 +74,13 @@ class Spool:
         if len(lines) > len(arrivals):
             sync_folder(self._folder)
         self._path, self._span = path, span
+
+    def set_aside_after(self, t_s: float) -> None:
+        """Renames the files that this life began after that time, so that no import takes them."""
+        for name in self._read:
+            if int(name.split("-")[1]) > t_s:
+                with suppress(OSError):
+                    (self._folder / name).rename(self._folder / f"{name}.misdated")
 
     def new_receipts(self) -> list[bytes]:
         codes: list[bytes] = []

@@ -1,4 +1,7 @@
-"""RUN/collected/: the readings that crews have taken from stakes, as Parquet parts that are only ever added."""
+"""RUN/collected/: the readings that crews have taken from stakes, as Parquet parts that are only ever added.
+
+Those that went by a gateway are in RUN/office/collected/, and are read with them.
+"""
 
 import secrets
 from collections.abc import Iterator, Sequence
@@ -12,7 +15,7 @@ from icestake.files import listed, sync_folder
 from icestake.storage import parquet
 from icestake.storage.holdings import HELD
 
-FOLDER = "collected"
+FOLDER, OFFICE = "collected", "office"
 PART_ROWS = 200_000  # whoever collects writes a part once it has this many
 _PART = HELD.append(pa.field("collected_s", pa.float64()))  # true time
 _SAME = ["stake", "reading", "a", "b", "range_m"]
@@ -32,9 +35,8 @@ def save_collected(run: Path, writer: str, t_s: float, held: pa.Table) -> Path |
 
 def collected_parts(runs: Sequence[Path], problems: list[str] | None = None) -> Iterator[pa.Table]:
     """As `HELD`, oldest first, with any repeats."""
-    for path in sorted(
-        (path for run in runs for path in listed(run / FOLDER, "*.parquet")), key=lambda path: path.name
-    ):
+    folders = (folder for run in runs for folder in (run / FOLDER, run / OFFICE / FOLDER))
+    for path in sorted((path for each in folders for path in listed(each, "*.parquet")), key=lambda path: path.name):
         rows = HELD.empty_table()
         with noted_in(problems), parquet.reading(path) as file:
             rows = parquet.read_all(file, HELD, {})

@@ -6,6 +6,8 @@ from collections.abc import Callable, Mapping
 from datetime import UTC, datetime
 from pathlib import Path
 
+import pyarrow as pa
+
 from icestake.engines.device import control_socket
 from icestake.engines.device.config import Config
 from icestake.errors import UserError
@@ -45,6 +47,7 @@ def collect(config: Config, folder: Path, ids: Mapping[int, str]) -> tuple[int, 
         raise UserError(f"there is no folder {folder}")
     handed = control_socket.request(config.disk, do="hand_over")
     path = folder / f"{config.disk.stem}-{datetime.now(UTC):%Y%m%dT%H%M%SZ}-{secrets.token_hex(3)}.csv"
-    write_csv(held_table([(config.told.id, list(map(tuple, handed["readings"])))], ids), path)
+    table = held_table([(config.told.id, list(map(tuple, handed["readings"])))], ids)
+    write_csv(table.append_column("survey", pa.repeat(config.told.survey, len(table))), path)
     control_socket.request(config.disk, do="collected", mark=handed["mark"])
     return len(handed["readings"]), path

@@ -6,7 +6,7 @@ from collections.abc import Sequence
 from pathlib import Path
 
 from icestake.engines.device.config import Config
-from icestake.office.spool import Arrival, Label, Spool
+from icestake.office.spool import MOST_AHEAD_S, Arrival, Label, Spool
 from icestake.stake.ports import DAY_S, Fix, Output, address
 from icestake.stake.uplink.parcels import Report, pack_fix, pack_report, reach_m
 
@@ -18,20 +18,25 @@ log = logging.getLogger(__name__)
 
 
 class Outlets:
-    def __init__(self, config: Config) -> None:
-        self._label, devices = Label.of(config.told), config.devices
+    def __init__(self, config: Config, speedup: float = 1.0) -> None:
+        self._label, devices = Label.of(config.told)._replace(speedup=speedup), config.devices
         self._history = _Outlet(Path(devices.data) / HISTORY_FOLDER, self._label, DAY_S)
         self._uplink = _Outlet(Path(devices.uplink), self._label, HOUR_S) if devices.uplink else None
         self._own = address(config.told.id)
         self._hour: float | None = None  # of the last estimate that was kept ...
         self._reach_m = math.inf  # ... and its reach
         self._fill: float | None = None
+        self._now_s = -math.inf
 
     def receipts(self) -> list[bytes]:
         return self._uplink.spool.new_receipts() if self._uplink else []
 
     def take(self, now_s: float, output: Output, fixes: Sequence[Fix]) -> None:
         """In survey time. An estimate is kept hourly, with each alarm, and if its reach halves or doubles."""
+        if now_s < self._now_s - MOST_AHEAD_S:  # the stake has taken its neighbours' time
+            self._history.spool.set_aside_after(now_s + MOST_AHEAD_S)
+            self._hour = None
+        self._now_s = now_s
         self._fill = self._fill if output.fill is None else output.fill
         kept, now_m = [pack_fix(self._own, fix) for fix in fixes], reach_m(output.estimate)
         if output.alarms or now_s // HOUR_S != self._hour or not self._reach_m / 2 < now_m < 2 * self._reach_m:

@@ -76,7 +76,7 @@ def _run_until_changed(updates: Updates, clock: Clock, publish: Publish | None, 
         signer = Signer(secret, disk.path.with_suffix(".heard"))
         station = Station(config, clock, Radio(radio_port, config.told, clock, signer), receiver, listener, altimeter)
         station.upkeep = partial(put_back, stack, config, disk)
-        station.outlets = Outlets(config)
+        station.outlets = Outlets(config, clock.speedup)
         _tell_systemd(b"READY=1")
         station.await_start(logbook.has_entry(disk))
 

@@ -61,13 +61,14 @@ function readingsAge(survey, way) {
   const endOf = (stake) => [survey.x[first + stake], survey.y[first + stake]];
   const links = Array.from(survey.linkAge, (age, i) => ({ age, a: endOf(survey.linkA[i]), b: endOf(survey.linkB[i]) }));
   const beside = links.filter(({ a }) => distanceTo(way, ...a) <= 8 * near);
-  if (!beside.length) return "No range has been read along the way, so no gap would show.";
   const ages = pointsAlong(way, near).map(([x, y]) => {
     const gaps = beside.map(({ a, b }) => gapToSegment(x, y, a, b));
-    const within = Math.max(near, gaps.reduce((least, gap) => Math.min(least, gap)));
+    const within = Math.max(near, gaps.reduce((least, gap) => Math.min(least, gap), Infinity));
+    if (within > 2 * near) return Infinity;
     const own = beside.filter((_, i) => gaps[i] <= within).map(({ age }) => age).sort((a, b) => a - b);
     return (own[(own.length - 1) >> 1] + own[own.length >> 1]) / 2;
   });
+  if (ages.includes(Infinity)) return "No range has been read along part of the way, so no gap would show there.";
   return `Readings along the way are up to ${ageText(Math.max(...ages))} old. A gap that has opened since may not show.`;
 }
 

@@ -58,6 +58,7 @@ class Relay:
                 continue
             header, sections = opened
             self.gradient.hear(header)
+            self.trail.hear(header.sender)
             for kind, body in sections:
                 if kind in RANKS and header.to == self._tag and 0 < len(body) <= self.parcel_bytes:
                     self._acks[frames.ack_of(frame)] = 1 + (len(frame) > DEAR_BYTES) + self._is_gateway

@@ -8,7 +8,7 @@ from dataclasses import dataclass
 from icestake.stake.ledger.disk import DiskError
 from icestake.stake.ledger.ledger import Ledger, mark_of
 from icestake.stake.model import Model
-from icestake.stake.ports import DAY_S, USABLE_REACH_M, Estimate, Frame, Output, Reading, StakeConfig, address
+from icestake.stake.ports import DAY_S, USABLE_REACH_M, Alarm, Estimate, Frame, Output, Reading, StakeConfig, address
 from icestake.stake.radio import wire
 from icestake.stake.radio.budget import Budget
 from icestake.stake.uplink import parcels
@@ -23,6 +23,7 @@ NEWS_ROUNDS = 10  # between reports that only a change of the estimate calls for
 SHIP_S = DAY_S / 2  # between shipments of readings
 OTHERS_S = 3 * DAY_S  # a reading that its taker has not got collected by then is sent by whoever holds it
 RESEND_ROUNDS = 150  # an alarm's first wait for its receipt, which then doubles up to a day
+TRIP_ROUNDS = 60  # in which a parcel should reach the office. Later reports repeat an alarm that has no receipt
 FIRST_REPORT_ROUNDS = 60  # at the latest. A cold start has a use for every byte of its first hour
 FIRST_SHIP_ROUNDS = 30  # after a boot: most links have a reading by then
 GAP_ROUNDS = 3, 12, 30  # after an `opening` alarm, the readings that measure the gap are sent at these times
@@ -59,7 +60,8 @@ class Reporter:
         self._safe: list[Reading] = []  # in the office, which the ledger has yet to learn
         self._fill: float | None = None
         self._last: Report | None = None  # as the office reads it
-        self._plain = b""  # the newest report without alarms
+        self._plain: list[bytes] = []  # the newest report that no alarm called for
+        self._untold: dict[tuple[int, str], int] = {}  # standing alarms without a receipt, and when each was raised
         self._wakes = 0
         self._ship_s = self._now_s = self._routine_s = -math.inf
         self._gap_wakes: list[int] = []
@@ -92,6 +94,7 @@ class Reporter:
             self._ship_s = self._routine_s = -math.inf
             self._alarms.clear()
             self._shipped.clear()
+            self._untold.clear()
         self._now_s = now_s
         if output.alarms or self._is_boot:
             self._note_alarms(output)
@@ -108,13 +111,20 @@ class Reporter:
         return output._replace(payloads=[*output.payloads, *sent], parcels=arrived) if sent or arrived else output
 
     def _report(self, output: Output) -> list[bytes]:
-        report = Report(self._own, self._now_s, output.estimate, self._fill, list(output.alarms), self._is_boot)
+        """The office takes a fresh report for a sign that it has heard all, so it brings the alarms that are late."""
+        late_s = self._now_s - TRIP_ROUNDS * self._model.round_s
+        late = [Alarm(*alarm, True) for alarm, raised_s in self._untold.items() if raised_s <= late_s]
+        report = Report(self._own, self._now_s, output.estimate, self._fill, [*late, *output.alarms], self._is_boot)
         packed = parcels.pack_report(report, self._model, self._relay.parcel_bytes)
         self._last, self._is_boot = parcels.unpack_report(packed[0], self._model), False
         return packed
 
     def _note_alarms(self, output: Output) -> None:
         raised = {alarm.kind for alarm in output.alarms if alarm.raised}
+        for about, kind, is_raised in output.alarms:
+            self._untold[about, kind] = math.floor(self._now_s)
+            if not is_raised:
+                del self._untold[about, kind]
         for parcel in self._report(output):
             awaited = _Awaited(parcel, URGENT if raised else ROUTINE, RESEND_ROUNDS * self._model.round_s)
             _keep(self._alarms, awaited)
@@ -130,10 +140,11 @@ class Reporter:
 
     def _send_estimate(self, output: Output) -> None:
         if (rank := self._rank_of(output.estimate)) is not None:
-            if rank != BULK:
-                self._relay.queue.remove(self._plain)
-            (self._plain,) = self._report(output)
-            self._relay.post(self._plain, rank)
+            for parcel in self._plain if rank != BULK else ():
+                self._relay.queue.remove(parcel)
+            self._plain = self._report(output)
+            for parcel in self._plain:
+                self._relay.post(parcel, rank)
             self._routine_s = self._routine_s if rank == BULK else self._now_s
 
     def _rank_of(self, estimate: Estimate) -> int | None:
@@ -190,8 +201,14 @@ class Reporter:
 
     def _settle(self, receipts: Sequence[bytes], released: Sequence[bytes], ledger: Ledger) -> None:
         for code in receipts:
-            if self._alarms.pop(code, None):
+            awaited = self._alarms.pop(code, None)
+            if (
+                told := awaited.parcel
+                if awaited
+                else next((each for each in self._plain if code_of(each) == code), b"")
+            ):
                 self._relay.trail.echo(code)
+                self._note_told(parcels.unpack_report(told, self._model))
             elif shipped := self._shipped.pop(code, None):
                 self._relay.trail.echo(code)
                 self._relay.release(shipped.parcel)
@@ -202,6 +219,11 @@ class Reporter:
         if self._safe and self._wakes % MARK_ROUNDS == 0:
             ledger.collected(b"".join(map(mark_of, self._safe)))  # if the disk fails, they are sent again
             self._safe = []
+
+    def _note_told(self, report: Report) -> None:
+        for about, kind, _ in report.alarms:
+            if self._untold.get((about, kind), math.inf) <= report.t_s:
+                del self._untold[about, kind]
 
 
 def _will_last(estimate: Estimate, model: Model) -> bool:

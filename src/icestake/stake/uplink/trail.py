@@ -15,15 +15,20 @@ class _Owed:
     to: bytes
     tries: int
     due: int = 0
+    is_in_reach: bool = False  # that stake has been heard since
 
 
 class Trail:
-    """Parcels go by their codes. A receipt is repeated until the stake that it is owed to is heard passing it on."""
+    """Parcels go by their codes. A receipt is repeated until the stake that it is owed to is heard passing it on.
+
+    If that stake is out of reach for all the tries, as in a storm, they begin again when it is next heard.
+    """
 
     def __init__(self) -> None:
         self._came_from: dict[bytes, bytes] = {}
         self._recent: dict[bytes, int] = {}  # the round in which each came
         self.owed: dict[bytes, _Owed] = {}
+        self._stranded: dict[bytes, bytes] = {}  # receipts that wait for a stake to be heard again
 
     def note(self, code: bytes, sender: bytes, number: int, needs_receipt: bool) -> bool:
         """Takes a parcel's arrival. False if it has come lately, as when a stake has missed an answer."""
@@ -37,6 +42,12 @@ class Trail:
                 del memory[next(iter(memory))]
         return True
 
+    def hear(self, sender: bytes) -> None:
+        for code in [code for code, to in self._stranded.items() if to == sender]:
+            self.owed[code] = _Owed(self._stranded.pop(code), TRIES)
+        for owed in self.owed.values():
+            owed.is_in_reach |= owed.to == sender
+
     def hear_receipt(self, code: bytes, sender: bytes | None) -> None:
         if (to := self._came_from.pop(code, None)) and len(self.owed) < MOST_OWED:
             self.owed[code] = _Owed(to, TRIES)
@@ -45,7 +56,7 @@ class Trail:
 
     def echo(self, code: bytes) -> None:
         """The origin says its receipt once, so that the last relay stops."""
-        self.owed.setdefault(code, _Owed(b"", 1))
+        self.owed.setdefault(code, _Owed(b"", 1, is_in_reach=True))
 
     def due(self, number: int) -> list[bytes]:
         return [code for code, owed in self.owed.items() if owed.due <= number]
@@ -55,3 +66,7 @@ class Trail:
         owed.tries, owed.due = owed.tries - 1, number + GAP_ROUNDS
         if not owed.tries:
             del self.owed[code]
+            if not owed.is_in_reach:
+                self._stranded[code] = owed.to
+            if len(self._stranded) > MOST_OWED:
+                del self._stranded[next(iter(self._stranded))]
