@@ -29,7 +29,7 @@ from icestake.stake.model import Model
 from icestake.stake.ports import Estimate, Explanation, Fix, Frame, Output, Reading, StakeConfig, address
 from icestake.stake.publish.region import Publisher
 from icestake.stake.radio import wire
-from icestake.stake.radio.budget import Budget
+from icestake.stake.radio.budget import Budget, Supply
 from icestake.stake.radio.duplicates import longest_trip_s
 from icestake.stake.radio.link import KEPT_READINGS
 from icestake.stake.radio.neighbours import MUTUAL, Neighbours
@@ -74,7 +74,7 @@ class Incarnation:
         payload = radio.max_frame_bytes - radio.frame_overhead_bytes
         self._framer = framer = wire.Framer(own, boot, altitude, seed, payload, radio.frame_overhead_bytes)
         self.deframer = wire.Deframer(own, seed, memory_s=4 * trip_s)
-        self._outbox = outbox = Outbox()
+        self._outbox = outbox = Outbox(budget.supply is not Supply.AMPLE)
         self.ledger = ledger = Ledger(
             own, disk, model.round_s, now_s, means_of(radio, budget, framer, model.round_s, trip_s, config.replayed)
         )

@@ -104,3 +104,13 @@ def test_a_renewed_record_goes_at_once_and_is_repeated_only_once_in_the_next_hou
     outbox.renew(wire.PATCH, None, b"patch")
     assert outbox.waiting()[1] and send(outbox) == [(wire.PATCH, b"patch")]
     assert sum(bool(send(outbox)) for _ in range(200)) == 1
+
+
+def test_on_a_strained_radio_a_new_beacon_waits_one_round_at_most_behind_older_records():
+    outbox = Outbox(is_strained=True)
+    outbox.round = 40
+    outbox.post(wire.PATCH, None, b"patch", eager=2)
+    outbox.round = 48
+    outbox.post(wire.BEACONS, b"tag", b"beacon", eager=1)
+    outbox.round = 49
+    assert [item.kind for item in outbox.waiting()[0]] == [wire.BEACONS, wire.PATCH]

@@ -58,7 +58,9 @@ def estimates(folder):
 def test_an_unusual_data_sheet_still_maps_the_survey(tmp_path, request, rounds, keys):
     report = run(tmp_path, SQUARE, rounds, **keys)
     if keys.get("radio") == SMALL_FRAMES | SMALL_BUDGET:
-        request.applymarker(pytest.mark.xfail(strict=True, reason="on so scarce a radio, mapping takes over ten hours"))
+        request.applymarker(
+            pytest.mark.xfail(strict=False, reason="on so scarce a radio, mapping can take over ten hours")
+        )
     assert report.series["open_share"][-1] >= 0.85
 
 

@@ -38,13 +38,13 @@ def test_a_survey_is_placed_as_if_the_other_were_not_there(tmp_path, alone, othe
 
     class Overheard(Stake):
         def listen(self, now_s, *news):
-            self.now_s = now_s
+            self.woke_s = now_s
             return super().listen(now_s, *news)
 
         def speak(self, ranges_m):
             output = super().speak(ranges_m)
             with log.open("a") as file:
-                file.writelines(f"{self.now_s} {payload.hex()}\n" for payload in output.payloads)
+                file.writelines(f"{self.woke_s} {payload.hex()}\n" for payload in output.payloads)
             return output
 
     run(tmp_path / "old", Overheard, stakes(2, 200), **other)

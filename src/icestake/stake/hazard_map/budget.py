@@ -39,7 +39,8 @@ class MapBudget:
     @property
     def is_starved(self) -> bool:
         """Whether a young mesh takes all there is. No map could spread then, so none is begun."""
-        return self._budget.is_busy and not self.is_wanted and self._budget.available < self._kept
+        budget = self._budget
+        return budget.is_behind or (budget.is_busy and not self.is_wanted and budget.available < self._kept)
 
     @property
     def alarm_bytes(self) -> int:

@@ -48,6 +48,7 @@ class Budget:
         self.is_saving = False  # for a frame of the survey's, so nothing is left over for the uplink
         self.is_busy = False  # with a mesh that steps in every round ...
         self.busy_share = 0.0  # ... so that only this share of the refill is set aside
+        self.is_behind = False  # news for the mesh has waited long, so the map gets only what its alarms need
         self.aside = self.most_aside = 0  # bytes in the bucket that are not available until they are released
         self.least_aside = 0  # so many come before all else, even in a busy mesh
         self._refilled, self._refilled_s = self._refill_by(now_s), max(now_s, 0.0)
@@ -77,7 +78,7 @@ class Budget:
             gain = level - self._level
             self._level, self._refilled, self._refilled_s = min(self._lead(now_s), self._most, level), refilled, now_s
             share = self.busy_share if self.is_busy else ASIDE_SHARE
-            if self.is_needed or not share:
+            if self.is_needed or self.is_behind or not share:
                 self.aside = 0
             elif self.aside < self.most_aside:
                 self.aside = min(self.aside + math.ceil(share * gain), self.most_aside, int(self._level))

@@ -26,6 +26,8 @@ _RANK = {
 _RANK_PER_REPEAT = 2.5
 _RANK_PER_ROUND_WAITED = 0.5
 _RANK_OF_RIDERS, _RIDERS_PER_ROUND_WAITED = 10.0, 0.1  # when bytes are short, late repeats must not hold up news
+_BEACONS_AHEAD = 20.0  # a beacon that queued at each hop would come so late that stakes took themselves to be adrift
+_START_ROUNDS = 15  # until then, range lists and patches matter more
 
 
 class Item:
@@ -39,7 +41,9 @@ class Item:
 class Outbox:
     """Spends each round's bytes on the most useful records. Rounds are counted by the caller."""
 
-    def __init__(self) -> None:
+    def __init__(self, is_strained: bool = False) -> None:
+        """On a radio that `is_strained` by loss or a poor budget, records queue for many rounds."""
+        self._is_strained = is_strained
         self._items: dict[tuple[int, Hashable], Item] = {}
         self.round = 0
         self.era = b""  # names the stake's mesh in every message that has coordinates in it, unless it is the first
@@ -99,6 +103,8 @@ class Outbox:
         rank, waited = item.rank + _RANK_PER_REPEAT * item.sends, self.round - item.due
         if item.sends >= max(item.eager, 1):
             return rank + _RANK_OF_RIDERS - _RIDERS_PER_ROUND_WAITED * waited
+        if self._is_strained and item.kind == wire.BEACONS and waited and not item.sends and self.round > _START_ROUNDS:
+            rank -= _BEACONS_AHEAD
         return rank - _RANK_PER_ROUND_WAITED * waited
 
     def size(self, item: Item, taken: Container[int] = ()) -> int:

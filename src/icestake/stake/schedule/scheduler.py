@@ -13,6 +13,7 @@ UNHEARD_HEARTBEAT_ROUNDS = 60
 RESUMING_ROUNDS = 15  # after a boot, what lets the stakes around resume comes first for this long
 MAX_MESSAGES = 8  # in one wake, unless the ledger is hurried
 LEAST_WHOLE_BYTES = 64  # in smaller frames, whole records would leave too much unused
+BEHIND_ROUNDS = 2  # a flood that waits so long at each of ten hops looks like a lost anchor
 LEDGER_SHARE = 0.6  # of a frame that has other things waiting, at most, for new readings and answers
 
 
@@ -22,6 +23,7 @@ class Speaker:
         self._spoke = self._messages = 0
         self._most_room = max(framer.room(int(budget.depth)), 0)
         means = ledger.means
+        self._collides = means.shared_bps > 0
         self._hurried_messages = max(int(means.round_bytes / (means.batch_room + means.frame_bytes)), MAX_MESSAGES)
 
     def heartbeat_round(self, unheard: bool) -> int:
@@ -52,6 +54,8 @@ class Speaker:
         """An `unheard` stake sends nothing but its readings and a rare heartbeat. Nor does one that is refilling."""
         framer, outbox, ledger = self._framer, self._outbox, self._ledger
         items, pressing = ([], False) if unheard or ledger.load.saving or ledger.load.keeps_quiet else outbox.waiting()
+        news = (item for item in items if not item.sends and item.eager)
+        self._budget.is_behind = self._collides and any(outbox.round - item.due >= BEHIND_ROUNDS for item in news)
         pressing |= self._messages < HELLOS or outbox.round >= self.heartbeat_round(unheard)
         payloads: list[bytes] = []
         self._budget.is_saving = False
