@@ -2,7 +2,7 @@
 
 Entry: new
 
-**Found by** an independent tester (a model), on real processes. **Still open.**
+**Found by** an independent tester (a model), on real processes. Since [traced and mended](what-a-replanted-pair-left-behind.md).
 
 **How it showed.** Two of 12 stakes are replanted by 120 m. From 40 rounds later, coverage is 75 to 83% for good. None of the stakes that miss is usable.
 
@@ -12,4 +12,4 @@ Of three other draws, one leaves a stake outside and two leave none. It seems to
 
 The same tester saw two restarts leave one sparse survey's median reach at 4.1 m, against 3.0 before, as one stake slid 5.7 m off. I did not trace that. In the sim, that draw and three others now hold `recovery`.
 
-**Test.** `test_known_misses.py::test_regions_hold_long_after_a_pair_was_replanted`, expected to fail.
+**Test.** `test_known_misses.py::test_regions_hold_long_after_a_pair_was_replanted`.
