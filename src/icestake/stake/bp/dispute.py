@@ -5,6 +5,8 @@ with too few links to resist, go with it. All their links fit, so nothing of the
 """
 
 from icestake.stake.bootstrap.local_frame import LocalFrame
+from icestake.stake.bootstrap.patch_solve import LONGEST_PATH
+from icestake.stake.bp.flip import DEVIATIONS, blames_unplaced
 from icestake.stake.radio.neighbours import FLAGS, LINKS, MODES, NLOS, Neighbours
 
 BLAMED, MOST_LEFT = 2, 4  # of a peer's links
@@ -12,7 +14,10 @@ NOTICED = 1.5  # a path that is long enough to be blamed, in mean lengths
 
 
 def inherited_m2(neighbours: Neighbours, frame: LocalFrame, links: int, nlos_mean_m: float) -> float:
-    """A stake follows one peer by two parts in as many as it has `links`."""
+    """A stake follows one peer by two parts in as many as it has `links`.
+
+    It is in dispute itself if it has as few links left, and no place shows how far the one that it blames is out.
+    """
     if not neighbours.sparse:
         return 0.0
     disputed = 0
@@ -20,4 +25,7 @@ def inherited_m2(neighbours: Neighbours, frame: LocalFrame, links: int, nlos_mea
         row = neighbours.table[peer.slot]
         left = int(row[FLAGS]) // LINKS
         disputed += bool(row[MODES] == 1 and not row[NLOS] and left <= min(MOST_LEFT, frame.links_of(peer) - BLAMED))
-    return disputed * (NOTICED * nlos_mean_m * 2 / max(links, 2)) ** 2
+    inherited = disputed * (NOTICED * nlos_mean_m * 2 / max(links, 2)) ** 2
+    if len(neighbours.peers) <= MOST_LEFT + 1 and blames_unplaced(neighbours.table):
+        return max(inherited, (LONGEST_PATH * nlos_mean_m / DEVIATIONS) ** 2)
+    return inherited
