@@ -37,7 +37,7 @@ Each got a term at its cause.
   The hops take a patch's points to err apart, but at a cut they err as one hinge. No anchor beyond can show it, and the mesh takes hours to undo it.
   The lever now adds 2.5 times the particles' variance for each unit of leverage. The two worst seeds went from 1.20 and 1.50 to 0.69 and 0.88. Offline, it costs `one-end` about 0.02.
 - **Two long paths of five.** A stake of `two-long-paths` was usable and 16 m off for 75 rounds. Its one sound link that disagreed was blamed, and led to a peer with no place, so the present side seemed to need no fault.
-  That blame is now charged to the present side.
+  That blame is now charged to the present side. After a redraw that was not enough, so a stake with four other peers or fewer now also holds a move of 12 m while such a blame stands.
 - **Old fixes err together.** The miss at ties had covered for dead receivers on turning ice. Without it, 2 of 9 seeds of `turning-ice` broke.
   Older fixes now add up by the sizes of their weights. The need on ten seeds is 0.46 to 0.68, and that ground's open share fell from about 0.85 to 0.60.
 - **Lag.** One test of fast shear fell to its limit of 95% coverage. A lag now counts as 1.8 deviations, not 2.
@@ -52,7 +52,9 @@ Seeds 51 to 53 were not used in choosing. The figures include the same day's cha
 | --- | --- | --- | --- |
 | `six-neighbours`, open share | 0.02, 0.15, 0.11 | 0.14, 0.53, 0.46 | 0.55, missed |
 | `cross-profiles`, open share | 0.85, 0.95, 0.54 | 0.91, 0.95, 0.91 | 0.85 |
-@ROWS@
+| `thin-valleys`, usable in round 120 | 0.12, 0.40, 0.12 | 0.73, 0.68, 0.59 | 0.70, missed |
+| `strong-surge`, open share | 0.58, 0.63, 0.65 | 0.58, 0.56, 0.60 | |
+| `turning-ice`, open share | 0.79, 0.85, 0.61 | 0.61, 0.66, 0.52 | |
 
 On seeds 21 to 26, `six-neighbours` gave 0.02, 0.41, 0.17, 0.15, 0.43 and 0.49. The three low ones have median errors of 1.8 to 3.5 m, so most of their ground is rightly closed.
 In one of them the mesh ends further off than its images. The next gain must come from accuracy.

@@ -1,6 +1,6 @@
 # What a replanted pair left behind, and why a spur turned
 
-Entry: W7
+This mends most of W7, and does not settle it: see what is still open.
 
 These misses were put down to blocked paths that nothing can check ([earlier entry](four-stakes-left-on-a-neck.md)). That guess was wrong for the pair, and half wrong for the spur.
 
@@ -22,7 +22,7 @@ The stakes that missed were 17 to 170 m off, which no blocked path explains. I c
 | 3 | 4 |
 | 4 | 0 |
 
-Each step redraws the runs, so only the last is clear by itself. The others each removed a cause that I had traced. One of the 60 still misses in round 16 alone. @FRESH@
+Each step redraws the runs, so only the last is clear by itself. The others each removed a cause that I had traced. One of the 60 still misses in round 16 alone. On 60 fresh seeds none misses after round 30, and one does in rounds 16 to 18. I did not trace that one, which is an expected failure.
 
 I also let a receiver's term lapse when its baselines no longer bore it out. That added nothing to the fourth step, so I took it out.
 

@@ -24,7 +24,7 @@ def missed(case: str, reason: str, *marks: pytest.MarkDecorator):
         "unchecked-receiver",
         "wide-strip",
         "group-back-in-its-old-place",
-        missed("traverses-five-days", "about 1 draw in 150 bends a traverse just out of its regions", LONG),
+        pytest.param("traverses-five-days", marks=LONG),
     ],
 )
 def test_the_regions_are_honest(tmp_path, case):
@@ -36,6 +36,12 @@ def test_the_regions_are_honest(tmp_path, case):
 def test_regions_hold_long_after_a_pair_was_replanted(tmp_path, seed):
     report = judged(load_scenario(CASES / "replanted-pair" / "scenario.toml", seed), tmp_path)
     assert report.scores.covered[30:].mean(axis=1).min() >= 0.9
+
+
+@pytest.mark.xfail(raises=AssertionError, reason="1 run in 60 misses for some rounds soon after the move")
+def test_regions_hold_soon_after_a_pair_was_replanted(tmp_path):
+    report = judged(load_scenario(CASES / "replanted-pair" / "scenario.toml", 756), tmp_path)
+    assert report.scores.covered[12:30].mean(axis=1).min() >= 0.9
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="on so few bytes, news from before the cut still arrives")
@@ -62,7 +68,7 @@ def test_a_district_whose_few_links_are_all_blocked_is_off_by_no_more_than_they_
         assert any(holds(each, net.truth(name)) for each in lobes)
 
 
-TURNED = pytest.mark.xfail(raises=AssertionError, reason="1 spur in 16 with a whole side blocked still turns too far")
+TURNED = pytest.mark.xfail(raises=AssertionError, reason="1 spur in 8 with a whole side blocked still turns too far")
 
 
 @pytest.mark.parametrize(
