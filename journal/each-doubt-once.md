@@ -61,6 +61,14 @@ In one of them the mesh ends further off than its images. The next gain must com
 
 The eight thin or weakly joined hostile cases had 46 fresh runs, with a need of 0.80 at most and nobody misled.
 
+## Two misses that stay open
+
+- **Radios that turn 3 m short break `recovery`** in `test_unseen_motion.py`. The median error ends at 0.62 m, against 0.39 in the twin. It ended at 0.63 before these changes too, and passed on its first rounds after the fault.
+  The GPS stake's radio alone gives about 0.5 m, and so do the seven others alone. Two of those take the fault for a move. I tried no fix.
+- **A receiver on one link, among four,** now closes the ground near it. Nothing checks its fix across that link, and since 9991301 that doubt is held. All stakes stay covered.
+
+Each test keeps its other assertions, and the one that fails is marked.
+
 ## What failed
 
 - **Carrying the worst fault of the weakest cut.** I sent the largest single fault on the best road, with its lever, and held it once in the region. It cost `six-neighbours` 0.09 to 0.28 and mended nothing:
