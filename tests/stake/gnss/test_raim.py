@@ -125,7 +125,7 @@ def left_by_mesh_m(bent_m, error=0j):
 
 
 def test_a_settled_mesh_that_fits_three_fixes_leaves_little_doubt():
-    assert left_by_mesh_m(0.5) <= 1.0
+    assert left_by_mesh_m(0.5) < 1.5
 
 
 @pytest.mark.parametrize("angle", np.arange(0.0, np.pi, np.pi / 6))

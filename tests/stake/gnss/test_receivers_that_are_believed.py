@@ -143,8 +143,11 @@ def test_the_mesh_opens_the_ground_between_three_receivers_that_baselines_cannot
     assert report.holds and report.scores.usable[-1].mean() >= 0.5
 
 
-def test_regions_hold_an_error_of_one_of_four_in_the_direction_that_the_others_check_least(tmp_path):
-    fault = {"kind": "gps_error", "start_s": 0, "offset_m": [-1.0, 7.6], "select": {"ids": ["S119"]}}
-    made = builtin.survey(builtin.Layout(130, 4, 110), 70, fault=[fault])
+@pytest.mark.parametrize(
+    ("gps", "seed", "stake", "by_m"), [(4, 110, "S119", [-1.0, 7.6]), (3, 405, "S004", [-3.0, 4.2])]
+)
+def test_regions_hold_an_error_in_the_direction_that_few_others_check_least(tmp_path, gps, seed, stake, by_m):
+    fault = {"kind": "gps_error", "start_s": 0, "offset_m": by_m, "select": {"ids": [stake]}}
+    made = builtin.survey(builtin.Layout(130, gps, seed), 80, fault=[fault])
     run_sim(load_scenario(made.write(tmp_path)), tmp_path / "run", 1)
     assert check_runs(tmp_path / "run", central=False).promises["honest"].holds

@@ -7,7 +7,7 @@ with too few links to resist, go with it. All their links fit, so nothing of the
 from icestake.stake.bootstrap.local_frame import LocalFrame
 from icestake.stake.bootstrap.patch_solve import LONGEST_PATH
 from icestake.stake.bp.flip import DEVIATIONS, blames_unplaced
-from icestake.stake.radio.neighbours import FLAGS, LINKS, MODES, NLOS, Neighbours
+from icestake.stake.radio.neighbours import FLAGS, LINKS, MODES, NLOS, Neighbours, tag_of
 
 BLAMED, MOST_LEFT = 2, 4  # of a peer's links
 NOTICED = 1.5  # a path that is long enough to be blamed, in mean lengths
@@ -24,7 +24,9 @@ def inherited_m2(neighbours: Neighbours, frame: LocalFrame, links: int, nlos_mea
     for peer in neighbours.peers.values():
         row = neighbours.table[peer.slot]
         left = int(row[FLAGS]) // LINKS
-        disputed += bool(row[MODES] == 1 and not row[NLOS] and left <= min(MOST_LEFT, frame.links_of(peer) - BLAMED))
+        if row[MODES] == 1 and not row[NLOS] and left <= min(MOST_LEFT, frame.links_of(peer) - BLAMED):
+            # Where two peers share a tag, the list under it may be the other's.
+            disputed += [tag_of(each) for each in neighbours.peers].count(tag_of(peer.address)) == 1
     inherited = disputed * (NOTICED * nlos_mean_m * 2 / max(links, 2)) ** 2
     if len(neighbours.peers) <= MOST_LEFT + 1 and blames_unplaced(neighbours.table):
         return max(inherited, (LONGEST_PATH * nlos_mean_m / DEVIATIONS) ** 2)

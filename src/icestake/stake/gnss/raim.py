@@ -35,7 +35,7 @@ CLEAR_OFFSET = 30.0  # the chi-square from which such an offset is told from a b
 DILUTED = 2.5, 3.5  # the dilution over which a turn comes to rest on one fix. At the end of three in a row it is 2.1
 BARE_SHARE = 0.45  # (2 / 3)²: an error passes unseen up to two deviations, and a region spans three of a doubt
 MESH_SLACK = 1.6  # of the doubt that the mesh leaves: 16 particles understate a variance so far one time in seven
-BARE_M2 = 1.0  # the least that it leaves among three, where an error of 4 m can fit every link
+BARE_M2 = 2.0  # the least that it leaves among three, where an error of 5 m can fit every link
 _UNHEEDED = 1e-8  # the weight of a wrong receiver, which settles only what the sound ones leave free
 
 
