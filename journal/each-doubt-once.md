@@ -61,11 +61,12 @@ In one of them the mesh ends further off than its images. The next gain must com
 
 The eight thin or weakly joined hostile cases had 46 fresh runs, with a need of 0.80 at most and nobody misled.
 
-## Two misses that stay open
+## Three misses that stay open
 
 - **Radios that turn 3 m short break `recovery`** in `test_unseen_motion.py`. The median error ends at 0.62 m, against 0.39 in the twin. It ended at 0.63 before these changes too, and passed on its first rounds after the fault.
   The GPS stake's radio alone gives about 0.5 m, and so do the seven others alone. Two of those take the fault for a move. I tried no fix.
 - **A receiver on one link, among four,** now closes the ground near it. Nothing checks its fix across that link, and since 9991301 that doubt is held. All stakes stay covered.
+- **A pile on fast ice reopens late after a wipe.** All 13 stakes are open in 17 rounds. Then rival accounts of two blocked links close 5 to 8 of them for ten more, with errors under 1.5 m.
 
 Each test keeps its other assertions, and the one that fails is marked.
 
