@@ -28,3 +28,8 @@ Claims also came as late as round 50, and each reshuffled 80 stakes. In a crowd 
 **Cost.** 8 to 10% more bytes on the large net. A crowd's list now has a flag where it had filler links, which saves up to 60 bytes a list.
 
 **Test.** `test_the_stakes_around_a_wide_net...` in `tests/stake/radio/test_peers.py`.
+
+## Open: the last stake after a restart of all
+
+On one seed in four, one of 36 stakes beside a tight net reopens in round 32, where its test allows 30. It waits for any tie point. The receivers are checked in round 23, have missed their turn to announce a restless one, and are short of bytes.
+Making up that turn gave round 31. Sending the first tie point ahead as well passed, but a survey that is planted late then mapped too slowly for its own test. Neither is kept, and the test is an expected failure.

@@ -19,7 +19,8 @@ A design. **None of it is built.** Three needs want to say when a stake sends an
 - Fixed turns kill the links of hidden senders for good, and acknowledgements need every link.
 - A stake cannot yet choose when it wakes. Holding its frames for a turn adds half a round to every hop, which doubles the time of a flood.
 
-TRIAL
+I tried that with real stakes in the sim: the emulator held each wake's frames for such a turn, and knew for free who was in earshot. Exchanges still collided as they do today.
+On 250 stakes with `frostmark-field`'s radio, the open share of 40 rounds **fell** from 0.47, 0.54 and 0.48 to 0.26, 0.31 and 0.19. In two tight crowds it fell from 0.12 and 0.16 to 0.02 and 0.07. No timer was retuned for the delay.
 
 So a turn must be the wake itself. That needs engines that wake a stake when it asks, which the low gear needs too.
 

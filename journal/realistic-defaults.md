@@ -13,7 +13,7 @@ On a plan of 150 stakes for two hours, seeds 1 and 2, with the GPS errors of `fr
 | all | 0.909 | 13.5 | 2.9 m |
 
 **Collisions were a default too, and are withdrawn.** That plan hid their cost. The test of a dozen real stakes then failed, with reaches of 8 to 26 m. On its layout in the sim, all twelve became usable in 7 of 8 runs without
-collisions and in 3 of 8 with them; 0.8.0 has 7 and 4. Merely telling the stakes of collisions does the same. The likely cause is that a stake which expects them never takes a missing link for evidence (`LocalFrame._complete`). That needs mending first.
+collisions and in 3 of 8 with them; 0.8.0 has 7 and 4. Merely telling the stakes of collisions does the same. The likely cause is that a stake which expects them never takes a missing link for evidence (`LocalFrame._complete`). That [is now mended](stakes-that-expect-collisions.md), and they are a default again.
 
 The GPS errors of `frostmark-field` (0.7 m fresh, 0.7 wandering, 0.3 shared) were my first default. But in a survey of twelve that was also told of collisions, the corners then hover at a reach of 5 m: in 5 of 40 runs, all twelve were never usable together.
 With 0.5, 0.5 and 0.3 that is 1 of 40, and with the kind defaults none. Five glacier stations' logs deviate by 0.7 to 4.0 m, and one correlates by 0.38 after an hour and 0.21 after three.

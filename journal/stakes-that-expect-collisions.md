@@ -31,6 +31,22 @@ On 40 surveys like that one (49 stakes, 2,000 bytes an hour, five waves of resta
 On the layout of the dozen real stakes, all twelve were usable together in 6 of 8 runs with collisions, and 7 of 8 without. So plans and real stakes now assume collisions.
 **That has a cost:** a stake that expects them can promise to refill only about 30% as many readings, so it needs collecting that much sooner.
 
+## Beside a handheld
+
+With a handheld near, the map sent a frame a round, which is half of those 88 bytes. Beacons then queued at every hop. After 20 rounds without one, stakes took themselves to be adrift, and their recants took more bytes still.
+
+| `frostmark-field-small`, seed 1 | usable in round 58 | in round 90 | open share |
+| --- | --- | --- | --- |
+| as it was | 0.10 | 0.22 | |
+| nothing is set aside for the map, but its alarms, while news has waited two rounds | 0.22 | 0.36 | |
+| a new beacon waits one round at most | | | 0.46 |
+| **both** | 0.46 | 0.67 | 0.535 |
+| and tie points wait three at most | | | 0.526 |
+
+It opened 0.03 before any of this. The target of 0.93 is missed: with the default radio the same ground opens about 0.86.
+Earlier that day, before failed exchanges were repeated and handhelds asked for pulses, the same run had 0.92 usable in round 90. Several changes to regions lie between too, and I did not separate them.
+In one run on the way, about a tenth of the stakes took themselves to be moved when the storm ended. That was not traced.
+
 ## In a crowd
 
 By round 10, a listener amid 90 had readings with 9.3 stakes, of which 1.3 were still its peers. It had ranged whoever it heard first. Those readings took the air for 30 rounds, and filled the backbone's logs.
