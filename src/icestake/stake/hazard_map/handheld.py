@@ -8,7 +8,7 @@ import numpy as np
 from scipy.ndimage import distance_transform_edt, find_objects, label, maximum_filter
 
 from icestake.stake.hazard_map import frames, lease, tiles, vicinity
-from icestake.stake.hazard_map.alert import ONE, SEVERAL, sound_cells
+from icestake.stake.hazard_map.alert import LAPSED, ONE, SEVERAL, sound_cells
 from icestake.stake.hazard_map.calendar import DRAW, MENDS, Calendar
 from icestake.stake.hazard_map.frames import ALERT, ASK, PULSE, RECANT, RECRUIT, RUMOUR, TILES, WORD, Editions
 from icestake.stake.hazard_map.grid import NAMES, TILE_CELLS, Chart, Grid, tile_of
@@ -127,7 +127,7 @@ class Handheld:
             if edition not in self._sound_cells and self._wakes > self._joined + FIRST_ASKS:
                 self._beware(ONE)
             self._sound_cells[edition] = min(self._sound_cells.get(edition, cells), cells)
-        elif kind == RUMOUR:
+        elif kind == RUMOUR and body[-1:] != bytes((LAPSED,)):
             self._doubt(SEVERAL if body[-1:] == bytes((SEVERAL,)) else ONE)
         elif kind in (WORD, RECANT) and len(body) >= vicinity.WORD.size:
             tag, doubt = divmod(vicinity.WORD.unpack_from(body)[0], 256)

@@ -48,6 +48,7 @@ class Lease:
         paid_s = 3600 * pulse_bytes / (PULSE_SHARE * max(radio.budget_bytes_per_hour, 1))
         self._period_s = math.ceil(paid_s / model.round_s) * model.round_s
         self._loss = self._least_loss = min(max((radio.loss + radio.edge_loss) / 2, 0.1), 0.9)
+        self._collides = radio.collisions  # a crowd then gets too little air to keep any promise, so it makes none
         self._promises: dict[int, _Promise] = {}  # by tag
         self._until_s = self._spoke_s = self._pulsed_s = -math.inf
         self.asks_check = self.is_check_asked = False  # of links: by this stake, and by a neighbour
@@ -88,7 +89,7 @@ class Lease:
         if has_spoken:
             self._spoke_s = now_s
         due_s = min(self._spoke_s + self._period_s, self._pulsed_s + RENEW_ROUNDS * self._period_s)
-        is_watched = not neighbours.crowded or neighbours.table[:, MUTUAL].any()
+        is_watched = not neighbours.crowded or (not self._collides and neighbours.table[:, MUTUAL].any())
         if not (self.asks_check or (is_watched and now_s >= due_s - self._round_s / 2)):
             return b""
         rounds = int(min(max((self._until_s - now_s) / self._round_s + 0.25, 0), ASKED_ROUNDS))

@@ -5,6 +5,7 @@ fails is therefore repeated. If it keeps failing the stake checks its other link
 neighbours. A ranging outage at the far end looks the same, and closes that ground until it is over.
 """
 
+import math
 from collections.abc import Callable, Sequence
 from dataclasses import dataclass
 
@@ -19,6 +20,7 @@ PROBING_ROUNDS = 30  # from a link's first failure
 CHANCE = 1e-6  # the most that lost exchanges may explain of an alarm
 FEWEST_SOUND, SOUND_SHARE = 2, 0.6  # links that must have answered meanwhile, and for each that fails
 LOSS_EXCHANGES = 16  # the loss is learnt over about so many
+LOSS_SIGMAS = 2.0  # loss may have just set in, so that of the sound links is taken so far above its mean
 IN_RANGE = 0.95  # of the ranging's reach: the ice may have carried a longer link beyond it
 
 
@@ -42,7 +44,7 @@ class UnrangedLinks:
         self._sought = sought
         self._neighbours, self._alarms, self._model = neighbours, alarms, model
         self._failures: dict[int, _Failure] = {}  # this and the next are by address
-        self._answered_s: dict[int, float] = {}  # while any link fails
+        self._answers: dict[int, tuple[float, int]] = {}  # while any link fails: when, and after how many failures
         self._loss = self._least_loss = max(model.sheet.radio.loss, model.sheet.radio.edge_loss, 0.1)
         self._warned_s = -1.0
         self.to_probe: list[Peer] = []  # in the next wake
@@ -58,18 +60,19 @@ class UnrangedLinks:
                 failure.peer, failure.tries = peer, failure.tries + 1
                 self.doubts_own_links |= failure.tries == SUSPECT_TRIES
         if not self._failures:
-            self._answered_s.clear()
+            self._answers.clear()
             return
         self._forget(now_s)
         since_s = now_s - PROBING_ROUNDS * self._model.round_s
         fresh = [each for each in self._failures.values() if each.first_s > since_s]
         suspects = [each for each in fresh if each.tries >= SUSPECT_TRIES]
-        is_local = self._do_others_answer(suspects)
+        sound = self._sound_links(suspects)
+        is_local = len(sound) >= max(FEWEST_SOUND, SOUND_SHARE * len(suspects))
         has_company = is_local and len(suspects) > 1
         if has_company and self._warned_s < min(each.first_s for each in suspects):
             self._warned_s, self.doubts_neighbours_links = now_s, True
         if is_local:
-            self._judge([each for each in suspects if each.is_heard])
+            self._judge([each for each in suspects if each.is_heard], sound)
         for each in fresh:
             most = MOST_TRIES if is_local and each.is_heard else COMPANY_TRIES if has_company else SUSPECT_TRIES
             if each.tries < most and not each.is_raised:
@@ -78,11 +81,11 @@ class UnrangedLinks:
         self.to_probe += [each.peer for each in raised if each.tries % BURST_TRIES]
 
     def _take_answer(self, address: int, now_s: float) -> None:
-        self._answered_s[address], kept = now_s, 1 - 1 / LOSS_EXCHANGES
+        lost, kept = 0, 1 - 1 / LOSS_EXCHANGES
         if failure := self._failures.get(address):
-            self._loss = 1 - (1 - self._loss) * kept ** (failure.tries * (not failure.is_raised))
+            lost = failure.tries * (not failure.is_raised)
             self._end(address)
-        self._loss *= kept
+        self._answers[address], self._loss = (now_s, lost), kept * (1 - (1 - self._loss) * kept**lost)
 
     def _forget(self, now_s: float) -> None:
         """An alarm stands until its link is ranged, or is only a dead link to a stake that others hear."""
@@ -99,16 +102,17 @@ class UnrangedLinks:
         if self._failures.pop(address).is_raised:
             self._alarms.set(address, "cut", False)
 
-    def _do_others_answer(self, suspects: list[_Failure]) -> bool:
-        """A straight gap leaves about half of the links. A storm, heavy loss or a fault of this radio does not."""
+    def _sound_links(self, suspects: list[_Failure]) -> list[int]:
+        """The exchanges lost on each that has answered meanwhile. A straight gap leaves about half, a storm none."""
         since_s = min((each.first_s for each in suspects), default=0.0)
-        sound = sum(t_s >= since_s and each not in self._failures for each, t_s in self._answered_s.items())
-        return sound >= max(FEWEST_SOUND, SOUND_SHARE * len(suspects))
+        return [lost for each, (t_s, lost) in self._answers.items() if t_s >= since_s and each not in self._failures]
 
-    def _judge(self, heard: list[_Failure]) -> None:
+    def _judge(self, heard: list[_Failure], sound: list[int]) -> None:
         """The chance is loss ** tries, times the ways to pick each link after the first."""
         ways = max(len(self._neighbours.peers), 1) ** max(len(heard) - 1, 0)
-        if ways * max(self._loss, self._least_loss) ** sum(each.tries for each in heard) <= CHANCE:
+        share = sum(sound) / (count := sum(sound) + len(sound))
+        present = share + LOSS_SIGMAS * math.sqrt(share * (1 - share) / count)
+        if ways * max(self._loss, self._least_loss, present) ** sum(each.tries for each in heard) <= CHANCE:
             for each in heard:
                 if each.tries >= COMPANY_TRIES:
                     each.is_raised = True
