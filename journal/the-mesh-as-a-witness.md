@@ -11,7 +11,7 @@ The anchors' tie points are a figure of the receivers that rests on every link. 
 - against a jump, or baselines that make the fix 10% likely to be wrong;
 - where the ice may move 2.5 cm in a round, since the mesh then leans on the fixes;
 - faster than it can relax, at a time constant of 5 rounds for each hop between anchors;
-- below 1 m among three.
+- below 1.4 m among three.
 
 "Worst" surveys have 130 stakes, and one receiver 4 to 8 m off in the direction that a central solve checks least.
 
@@ -21,11 +21,11 @@ The anchors' tie points are a figure of the receivers that rests on every link. 
 | no allowance at all | 0.88 | seed 3036 of the subtle errors: 62% coverage |
 | the mesh's test | 0.72 | 1 of 24 worst: 85% |
 | and at least 1 m | 0.66 | 1 of 15: 78% in rounds 26 to 46, until the mesh showed the error |
-| and time to relax (kept) | 0.52 | 1 of 20 fresh: 75%, for good |
+| and time to relax | 0.52 | 1 of 20 fresh: 75%, for good |
 
-On six fresh seeds `three-receivers` now opens 0.37, and 0.74 of its stakes are usable after two hours.
+That last error is 5.2 m, and misleads no stake. A central solve of every range finds that receiver sound by 15 to 1. I raised the floor to 1.4 m, which holds it. Some error will pass any floor that leaves ground open.
 
-**That last miss is new.** Its error is 5.2 m, and it misleads no stake. A central solve of every range finds that receiver sound by 15 to 1, so it is a wrong fix that fits all other evidence. A floor of 1.4 m holds it, for 0.06 of open share. Some error will pass any floor that leaves ground open.
+With that, none of 20 further fresh worst surveys missed. On six fresh seeds `three-receivers` opens 0.34, and 0.65 of its stakes are usable after two hours.
 
 **The target of 0.70 is at the limit.** Let a central solve hold three deviations of each receiver's unseen error beside 1.5 of its own. Over twelve layouts it leaves a median of 0.67 usable, before any cold start; at two deviations, 0.95. Two of the twelve have their receivers in line, and open nothing.
 
@@ -53,13 +53,16 @@ Without any allowance and without a strip's bend it opens 0.79. A survey of that
 | Drop doubts under about 1.5 m | `four-corners` +0.1. With the cap, a 5 m error was at 85%. |
 | Let the mesh raise a doubt too | It mended one of the two misses among four, and came too late for the other. |
 | Leave a stake's own weak tie out of the doubt | `four-corners` +0.03. |
-| On `random-receivers` seed 1 (0.46), hold tie points back until the fix that sets the turn is checked | 0.34. With `UNCHECKED_RAD` at 0.012 it is 0.51, at 0 it is 0.54, and without any doubt about unchecked fixes 0.63. Seed 3 gains 0.015 from that. So those doubts are not what keeps this ground from 0.75. |
+| On `random-receivers` seed 1 (0.46), hold tie points back until the fix that sets the turn is checked | 0.34. With `UNCHECKED_RAD` at 0.012 it is 0.51, at 0 it is 0.54, and without any doubt about unchecked fixes 0.63. Seed 3 gains 0.015 from that. So those doubts alone do not keep this ground from 0.75. Six fresh seeds open 0.60, and end only 0.72 usable. |
+| In the test of a receiver that dies before a surge, leave the dead one out of the unseen turn | Its least open share went from 0.83 to 0.78. The allowance for lag is the largest term. When that was smaller, the run had 0.896, and one that never had that receiver had as little. |
 
 So a receiver's fault is still carried as a variance, and no rule was deleted. `a-receivers-doubt-as-a-bound.md` has the attempts to carry it apart.
 
-## Two more misses that redraws showed
+## More misses that redraws showed
 
 - Of four GPS stakes with faulty radios, only two had seen their jump, and the rule for a common fault wanted half: 73% coverage after a restart. Two now suffice, and none of 30 runs missed.
 - A receiver that jumped passed for a moved group, so stakes gave up their hand, and the two receivers that were left could not find it again. Among three, a leap with no restart now keeps the hand.
+- A restarted stake kept a side that few links had left open for 40 rounds, at a reach of 30 m on eight links. It now forgets it once it has over six, and two more than it had then.
+- A peer seemed to have lost links, when the list under its tag was that of its twin.
 
 **Tests.** `test_raim.py` and `test_receivers_that_are_believed.py`, in `tests/stake/gnss`.

@@ -1,6 +1,8 @@
 # Word of a dispute reaches the whole survey
 
-Entry: W4, W8, W19
+Entry: W19
+
+This settles W4 and W8 in small surveys. In large ones, their first rounds stay open.
 
 **The problem.** Receivers that share an offset from their first fix are seen only by the GPS stakes between the two groups. `a-dispute-lapsed.md` let that word ride in beacons, in small surveys only. After a wipe it queued behind range lists and patches. In a large survey, a district of wrong receivers was believed for good.
 
