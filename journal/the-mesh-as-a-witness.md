@@ -34,6 +34,9 @@ With that, none of 20 further fresh worst surveys missed. On six fresh seeds `th
 The same worst errors among four broke `honest` in 6 of 48 surveys, down to 63% coverage. `BARE_SHARE` now applies to four as well, which the mesh makes affordable: 1 of 36 then missed, and with time to relax, none of 20 fresh ones.
 Sound surveys of four open 0.68 of their first 70 rounds for 0.77, and end as usable. `cross-profiles` opens 0.885 of 200 rounds for 0.891.
 
+On fast ice the mesh has no say, so the cost stays. In round 15 of `ranges-end`, 0.30 of the stakes are usable, where 0.88 were, and 0.98 are without `BARE_SHARE`.
+An independent tester (a model) traced that. That one assertion of its test is a strict expected failure.
+
 **`four-corners` fell from 0.30 to 0.14, and its target of 0.90 is not safe this way.** Three of its receivers hang on two or three links, and the patches mirror one of them by 9.6 m. With one corner 4 to 8 m off across the survey:
 
 | allowance | open share when sound | runs under 90%, of 16 |
