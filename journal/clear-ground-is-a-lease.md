@@ -50,3 +50,17 @@ Editions that a request starts, and that may overlap, would mend the first two. 
 
 **A move while running.** Until one of its links is ranged, every frame is that of a calm run, and `check` never leaves out a stake that is outside its region. Its test now asks that the ground be off the map within 30 rounds.
 Ranging in every round of a lease would shorten that wait. It was not tried.
+
+## A storm where frames collide
+
+Entry: W50
+
+Earlier tries never reproduced this. It shows on 300 stakes on fast ice, 60 of them in a net, with `collisions`, a storm of 90 rounds and 20 handhelds. On seeds 11 to 16, 0.8.0 showed 773 unusable stake-rounds,
+and four runs were unsafe by its rule, at up to 0.78%. With the lease, seeds 11 to 14 showed none, even among those that `check` now leaves out. I did not trace 0.8.0's, so an earlier fix may share the credit.
+
+But they showed only 3 to 6% of the usable stakes, against 9 to 24% on 0.8.0. I suspected that the crowd had no air for its pulses, and lapsed. Such a crowd now promises none. Seeds 14 and 15 then showed 8 and 12%, with none unsafe.
+That is still less than 0.8.0's 15 and 14%.
+
+## False alarms
+
+With rounds of ten minutes, links die ten times as often in a round, and a sparse survey's handheld went blank for a few rounds. It now ignores one stake's word of a lapse, and stayed lit.

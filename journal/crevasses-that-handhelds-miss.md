@@ -105,3 +105,17 @@ Both are now refused, which left 1 of 12: a stake between two replaced ones, 104
 An independent tester (a model) ran twenty fresh surveys with a slip of six times the opening, 53 to 59 m apart. None showed any of the crack as clear, but neither did 0.8.0 on the same seeds, so they show no gain.
 With a slip of fifteen times, one of twelve showed 45 m of it as clear. Which links went unnamed there was not traced.
 `test_a_crack_that_slips_fifteen_times_as_fast_as_it_opens_among_few_stakes_is_barred` is that survey, and is expected to fail. The test with six times passes, though it asks for no clear ground.
+
+## The handheld closes the holes
+
+Entry: W10
+
+The holes that I traced were late, not missing: every link was named in the end, and a stretch of 22 to 37 m lagged the rest by over an hour. So no detector was changed. A handheld bars the ground between two bars that come within two ranges,
+and between a bar and the map's edge within two cells.
+
+With a slip of fifteen times, 1 of 12 fresh surveys had a hole before, at the edge. With the first rule alone, none of 60 more had. But the old seed then showed 3 m at the edge, so I added the second rule, which mends both.
+Applied to guesses and kept bars too, it halved the clear ground of two small surveys. They are wide already, and are left out. The 60 were not run again.
+
+A crack can still reach beyond a bar's end in open ground until those links have changed enough to be named.
+
+The small gap that slips was barred whole in 16 more fresh surveys.

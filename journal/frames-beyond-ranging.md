@@ -33,6 +33,9 @@ A dead link is excluded by its silence, and one over 95% of the ranging's reach 
 
 The handheld's figure is [the lease's](clear-ground-is-a-lease.md) doing, since this gap also ends the frames of the longer links. I did not measure a handheld beside a gap that ends no frame at all.
 
+A loss of 85% that set in at once gave 48 `cut` alarms, where the test allows 20: the mean loss lagged. The links that have just answered now give a second estimate, which is taken two deviations high.
+The table is from before that change.
+
 **Cost.** The rim of a ranging outage is barred until it ends, and up to 30 rounds more. A first version tried a cut link once in 30 rounds, and some alarms outlasted the outage by over 48. It now tries four times running.
 By arithmetic the repeats add about 40 bytes an hour to a calm stake. I did not measure that apart.
 

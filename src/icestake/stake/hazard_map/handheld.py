@@ -29,6 +29,7 @@ MISSED, MISSED_SHARE = 4, 2 / 3  # of its stakes. If more give no word, the rest
 WARY_ROUNDS = {ONE: 3, SEVERAL: 6}  # after news of restarts it shows nothing, since worse may be on its way
 PULSE_ROUNDS = 4
 BRIDGE_CELLS = 8  # two ranges: over twice the longest hole that was measured in the bar of a slipping crack
+EDGE_CELLS = 2  # the outermost link has the fewest others beside it, so it is found last
 STAYED_CELLS = 1.0  # a handheld that has moved less has the same stakes in range
 _PULSE = lease.pulse(0, lease.ASKED_ROUNDS)
 # How another handheld's frames begin.
@@ -201,6 +202,7 @@ class Handheld:
         until_s, hazards = np.zeros((NAMES * TILE_CELLS,) * 2), np.zeros((2, *(NAMES * TILE_CELLS,) * 2), bool)
         column, row = (part - NAMES // 2 for part in tile_of(self._place))
         here = self._place - complex(column, row) * TILE_CELLS
+        drawn = np.zeros(until_s.shape, bool)
         middles = np.arange(NAMES * TILE_CELLS) + 0.5
         for edition, sheet in sorted(self._sheets.items()):
             clear, doubt, *barred = _rasters(sheet.tiles, column, row)
@@ -209,22 +211,25 @@ class Handheld:
             if edition in self._sound_cells:
                 until_s[np.hypot(middles - here.real, middles[:, None] - here.imag) >= self._sound_cells[edition]] = 0.0
             hazards |= barred
+            drawn |= clear
+        hazards[1] |= _bridged(hazards[1] & ~hazards[0], drawn)  # guesses and kept bars are wide already
         if (kept := self._kept.quads([sheet.tiles for sheet in self._sheets.values()])).any():
             held = tiles.blank()[0]
             held[:, OPENING] = kept
             hazards[1] |= maximum_filter(_rasters(held, column, row)[-1], 1 + 4 * self._drifted_quads)
         corner = self._grid.origin + complex(column, row) * TILE_CELLS * self._grid.cell_m
-        return Chart(corner, self._grid.cell_m, until_s, hazards[0], _bridged(hazards[1]))
+        return Chart(corner, self._grid.cell_m, until_s, hazards[0], hazards[1])
 
 
-def _bridged(opening: np.ndarray) -> np.ndarray:
-    """With the ground between bars that nearly meet. They may be one crack, whose slip hides the stretch between."""
+def _bridged(opening: np.ndarray, drawn: np.ndarray) -> np.ndarray:
+    """With the ground between a bar and another, or the edge of the `drawn` cells, where slip may hide its crack."""
     bars, bridged = label(opening)[0], opening.copy()
     for number, box in enumerate(find_objects(bars), 1):
         window = tuple(slice(max(side.start - BRIDGE_CELLS, 0), side.stop + BRIDGE_CELLS) for side in box)
-        if (later := bars[window] > number).any():
-            way = distance_transform_edt(bars[window] != number) + distance_transform_edt(~later)
-            bridged[window] |= way <= BRIDGE_CELLS + 1
+        from_bar = distance_transform_edt(bars[window] != number)
+        for other, most in ((bars[window] > number, BRIDGE_CELLS), (~(drawn[window] | opening[window]), EDGE_CELLS)):
+            if other.any():
+                bridged[window] |= ~other & (from_bar + distance_transform_edt(~other) <= most + 1)
     return bridged
 
 
