@@ -24,13 +24,13 @@ def replace(run, *arguments):
     return result.exit_code, result.output
 
 
-def start_elsewhere(hosts, index):
+def start_elsewhere(hosts, index, **options):
     with socket.socket(socket.AF_INET, socket.SOCK_DGRAM) as end:
         end.bind((LOOPBACK, 0))
         address = f"{LOOPBACK}:{end.getsockname()[1]}"
     for folders in (hosts.runs, hosts.data):
         folders[index] = folders[index].with_name(f"new {folders[index].name}")
-    hosts.start(index, "--address", address)
+    hosts.start(index, "--address", address, **options)
     return address
 
 

@@ -1,0 +1,47 @@
+"""A host of a rack that is cut off, both ways, once the file named by `CUT` exists. Its hosts still reach each other.
+
+Its stakes range by the clock, so that two lives of one stake do so in the same wake, as real ones do by chance.
+Noise is drawn by a range's place in its wake, so that rack asks in the opposite order to other hosts.
+"""
+
+import os
+from functools import partial
+
+from icestake.cli import main
+from icestake.engines import processes
+from icestake.engines.host.transport import packets
+from icestake.engines.host.transport.network import Network
+from tests.engines.host import double
+
+RACK, CUT = (3, 4), "ICESTAKE_TEST_CUT"
+MODULE = "tests.engines.host.cut_off"
+
+post, unseal, warm_up = Network._post, packets.unseal, double.warm_up
+
+
+class Stake(double.Stake):
+    def listen(self, now_s, *heard):
+        super().listen(now_s, *heard)
+        peers = sorted(self._peers, reverse=CUT in os.environ)
+        self._asked = peers if now_s // self._config.round_s % 4 == 0 else []
+        return self._asked
+
+
+def reaches(host):
+    return host in RACK or not os.path.exists(os.environ.get(CUT, ""))
+
+
+def post_if_reached(network, host, *more):
+    if reaches(host):
+        post(network, host, *more)
+
+
+def unseal_if_reached(*sealed):
+    packet = unseal(*sealed)
+    return packet if packet and reaches(packet.sender) else None
+
+
+if __name__ == "__main__":
+    Network._post, packets.unseal = post_if_reached, unseal_if_reached
+    processes.run_host = partial(processes.run_host, stake_module=MODULE)
+    main()

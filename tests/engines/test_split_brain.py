@@ -1,0 +1,86 @@
+"""A rack that was only cut off is replaced, and runs on beside its replacement."""
+
+import csv
+from collections import defaultdict
+from contextlib import ExitStack
+
+import pytest
+from click.testing import CliRunner
+
+from icestake.cli import main
+from tests.engines.host.cut_off import CUT, MODULE, RACK
+from tests.engines.host.support import Fleet, acks, answer, eventually, line
+from tests.engines.test_replace import replace, start_elsewhere
+from tests.engines.test_retire import FOREVER_S, SPEEDUP
+from tests.world.support import write
+
+
+class BrokenPromiseError(Exception):
+    """Unlike a failed assertion, it cannot come from the set-up."""
+
+
+def known(reason):
+    return pytest.mark.xfail(raises=BrokenPromiseError, strict=True, reason=reason)
+
+
+@pytest.fixture(scope="module")
+def folders(tmp_path_factory):
+    """Those of the present hosts, and those of the ousted ones."""
+    folder = tmp_path_factory.mktemp("split")
+    scenario = write(folder / "scenario", line(10), duration_s=FOREVER_S, ranging={"sigma_m": 0.2})
+    with ExitStack() as stack:
+        hosts = Fleet(stack, folder, scenario, 5, SPEEDUP)
+        for index in range(5):
+            with pytest.MonkeyPatch.context() as patch:
+                if index in RACK:
+                    patch.setenv(CUT, str(folder / "cut"))
+                hosts.start(index, module=MODULE)
+        eventually(lambda: all(answer(run, f"s{2 * index}") and acks(run) for index, run in enumerate(hosts.runs)))
+        ousted = [hosts.runs[index] for index in RACK]
+        hosts.hosts |= {f"old {index}": hosts.hosts[index] for index in RACK}
+        (folder / "cut").touch()
+        places = [f"{index}={start_elsewhere(hosts, index, module=MODULE)}" for index in RACK]
+        code, said = replace(hosts.runs[0], *places)
+        assert code == 0, said
+        new, replaced_s = [hosts.runs[index] for index in RACK], hosts.now_s()
+
+        def ranged(runs):
+            return {(row["a"], row["b"], row["last_s"] // 60) for row in acks(*runs) if row["last_s"] > replaced_s}
+
+        eventually(lambda: len(ranged(ousted) & ranged(new)) >= 8)
+        hosts.stop()
+    return hosts.runs, ousted
+
+
+def readings(runs, out):
+    """The exit code, and each reading's id and range."""
+    result = CliRunner().invoke(main, ["readings", *map(str, runs), "--out", str(out)])
+    with out.open(encoding="utf-8-sig") as file:
+        return result.exit_code, {(row["reading"], float(row["range_m"])) for row in csv.DictReader(file)}
+
+
+def acknowledged(runs):
+    return {(row["reading"], row["range_m"]) for row in acks(*runs)}
+
+
+def test_no_reading_is_missing_with_the_ousted_hosts_folders(folders, tmp_path):
+    present, ousted = folders
+    assert acknowledged(present + ousted) <= readings(present + ousted, tmp_path / "all.csv")[1]
+
+
+@known("a replacement's folder is taken to hold all that its place acknowledged")
+def test_readings_lists_all_or_exits_1_without_the_ousted_hosts_folders(folders, tmp_path):
+    present, ousted = folders
+    code, listed = readings(present, tmp_path / "present.csv")
+    if (missing := acknowledged(ousted) - listed) and code != 1:
+        raise BrokenPromiseError(f"exit {code} without {len(missing)} acknowledged readings, such as {min(missing)}")
+
+
+@known("an id is made of the two ends and the second, and both machines wake a stake in the same second")
+def test_an_id_names_one_measured_reading(folders, tmp_path):
+    present, ousted = folders
+    ranges_m = defaultdict(set)
+    for name, range_m in readings(present + ousted, tmp_path / "all.csv")[1]:
+        ranges_m[name].add(range_m)
+    if reused := [(name, values) for name, values in ranges_m.items() if len(values) > 1]:
+        raise BrokenPromiseError(f"{len(reused)} ids name two readings each, such as {reused[0]}")
