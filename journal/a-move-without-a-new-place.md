@@ -17,7 +17,8 @@ The other 8 were one group, with regions of 180 to 320 m for good. Each of its s
 Now a change beyond five mean blocked paths counts alone, unless the radio is suspected, and all 8 are named.
 
 **Limits of any design.** A group that keeps no link has the inputs of a partition. One that keeps every range, as when it is turned about its only joint, has those of a calm survey.
-One whose few links to the rest all grow by what a blocked path can add has the inputs of blocked paths.
+
+**A choice, and no limit.** A group whose few links to the rest all grow by what a blocked path can add goes unnamed. On real ice an obstacle can appear, but the emulator's blocked paths are fixed, so there a design could name it.
 
 **Left.** Beside a move, a receiver that jumps at the same time names itself and up to 18 sound stakes until they find their places. It has the evidence of a GPS stake inside a group.
 
