@@ -22,3 +22,7 @@ def test_a_lost_stakes_stand_in_has_the_readings_that_a_surviving_neighbour_ackn
     found = read_holdings([run], ids)
     assert [(row["stake"], row["range_m"]) for row in found.table.to_pylist()] == [("s1", 40), ("s1", 41), ("s2", 41)]
     assert found.from_backup == ["s1", "s2"]
+    whole = [
+        Reading(address(row["a"]), address(row["b"]), row["t_s"], row["range_m"]) for row in found.table.to_pylist()
+    ]
+    assert whole == [across.reading, inside.reading, inside.reading]
