@@ -27,7 +27,6 @@ So the aim of 1.2 times is missed: a start still reads every log and disk once. 
 
 ## Gaps of unknown origin
 
-Entry: W37
 
 A gap that every copy had at an upgrade, or when the disks were replaced, [kept `readings` in doubt](gaps-that-were-made-up-for.md). The record can settle it. If the host's rows of `acks/` that are in no sound entry, up to the log's end, would fill its holes to the byte, they are what the holes held.
 `readings` then seeks them on the disks, as it does every row, and the reconciliation has put them there. Rows after the log's end are left out, or a short copy of a later log could make the sum by chance.
