@@ -151,3 +151,10 @@ def test_the_point_stays_where_it_was_when_a_second_lobe_appears(other):
     modes[0].world = Gaussian(other, 1.0, 0j)
     estimate = stake.publish(60.0, True)
     assert len(estimate.region) == 2 and estimate.x == estimate.y == 0
+
+
+def test_a_dense_net_in_a_large_survey_holds_the_bias_of_a_small_one():
+    def reach_m(model, is_crowded):
+        return publisher([lone(0.6)], model)[0].publish(0.0, True, is_crowded).region[0].a
+
+    assert reach_m(LARGE, False) + 0.25 < reach_m(LARGE, True) == reach_m(MODEL, True) == reach_m(MODEL, False)

@@ -85,9 +85,10 @@ class Publisher:
         self._reseated, self._tilt_m = -1, 0.0
         self.speed_m_per_s = 0.0  # as last estimated
         self.tilted_m: Callable[[float, tuple[Ellipse, ...]], float] = lambda *_: 0.0  # see `StaleAltitude`
-        self._has_bias = "alignment" not in without
+        self._has_bias, self._is_crowded = "alignment" not in without, False
 
-    def publish(self, now_s: float, heard: bool) -> Estimate:
+    def publish(self, now_s: float, heard: bool, is_crowded: bool = False) -> Estimate:
+        self._is_crowded = is_crowded
         model, modes, epoch = self._model, self._belief.modes, max(math.floor(now_s), 0)
         if self._widen and self._last and modes and modes[0].assessed_s <= self.evidence_s:  # published already
             return self.carry(now_s)
@@ -241,7 +242,7 @@ class Publisher:
 
     @property
     def _bias_m(self) -> float:
-        return slack.bias_m(self._model, self._anchors.beacons.track_m2) * self._has_bias
+        return slack.bias_m(self._model, self._anchors.beacons.track_m2, self._is_crowded) * self._has_bias
 
     def _lobe(self, lobe: Gaussian, freedom: float, least_m: float = 0.0) -> Ellipse:
         radius, bias_m = slack.radius(freedom), self._bias_m

@@ -18,12 +18,13 @@ BESIDE_BIAS = 1.5  # standard deviations: so large a bias is rare, and seldom me
 MOTION_SHARE = 0.4  # of a semi-axis of 3 deviations. The ice moves one way, and 1.8 hold 95% of the error on that side
 
 
-def bias_m(model: Model, track_m2: float = math.inf) -> float:
+def bias_m(model: Model, track_m2: float = math.inf, is_crowded: bool = False) -> float:
     """What one bad fix or tie can do to a district: the few that it rests on do not average out.
 
     `track_m2` is the variance of the anchors' tracks, which falls as their fixes are averaged.
+    A dense net errs as one body, wherever it lies, so it counts as a small survey of its own.
     """
-    small, gps = min(SMALL_SURVEY_M / model.box_radius_m, 1.0) ** 2, model.sheet.gps
+    small, gps = 1.0 if is_crowded else min(SMALL_SURVEY_M / model.box_radius_m, 1.0) ** 2, model.sheet.gps
     own_m = math.sqrt(district_m2(model, track_m2) + model.link_sigma_m**2)
     return math.hypot(own_m * (BIAS[0] + (BIAS[1] - BIAS[0]) * small), SHARED * gps.shared_sigma_m)
 
