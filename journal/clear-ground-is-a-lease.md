@@ -1,6 +1,6 @@
 # Clear ground is a lease
 
-Entry: W9
+It settles W9 but for an outage's first two rounds. A second reader holds those to be a trade against false alarms, and no limit.
 
 **The problem.** A handheld showed ground until bad news came, and an outage held that news up for 20 rounds before any stake noticed ([the history](handhelds-after-restarts.md)).
 `check` allows two spare rounds. Handhelds also showed little, since a mesh that is still settling left the map no bytes.

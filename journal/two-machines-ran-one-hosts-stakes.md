@@ -6,7 +6,7 @@
 |---|---|
 | A host that is told that it was ousted asks around for 2 s before it exits, and ran its stakes meanwhile: two rounds at speed-up 60. | It takes no step while it is fenced. |
 | A host's first round is that of its launch. A spare that had waited for `replace` thus ran a round of the past, which the old machine may have run too. | Its first round is that in which it gets the place. |
-| An old machine that is cut off cannot know, and runs on. `check` added its traffic to its replacement's. | A folder's estimates and traffic are left out for the times at which its host ran in a later one. Its acknowledgements still count. |
+| An old machine that is cut off cannot know, and runs on. `check` added its traffic to its replacement's. | None. Leaving out the old folder's rows for those times was tried, and taken back: a second reader planted 50,000 bytes and errors of 50 m there, and every promise held. |
 
 Refusing the old folder would have been simpler than the third fix, but it alone has the host's earlier rounds.
 

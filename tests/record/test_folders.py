@@ -6,7 +6,6 @@ import shutil
 import pytest
 
 from icestake.errors import UserError
-from icestake.record.check import check_runs
 from icestake.record.folders import refuse_other_runs
 from icestake.record.reader import Record
 from icestake.record.writer import RecordWriter
@@ -107,15 +106,3 @@ def test_one_bad_bit_costs_one_entry_and_check_names_the_journal(tmp_path, entry
         result = run_check(run)
         assert (result.exit_code, live.name in result.output) == (2, True)
     assert len(Record(run).table("traffic")) == 4 and (run / "journal" / f"{live.name}.damaged").exists()
-
-
-@pytest.mark.parametrize("order", [1, -1])
-@pytest.mark.parametrize(("sent_s", "holds"), [(290.0, False), (310.0, True)])
-def test_an_old_machine_is_judged_only_until_its_replacement_began(tmp_path, order, sent_s, holds):
-    (old,) = Planted(tmp_path / "old", stakes=4, traffic=[(sent_s, 1, 5000)]).write()
-    later = Planted(tmp_path / "new", stakes=4, traffic=[(400.0, 1, 5000)], health={"first_s": 300, "last_s": 480})
-    (new,) = later.write(lambda number, _, estimate: estimate if number > 5 else None)
-    (new / "hosts" / "0-0.json").rename(new / "hosts" / "0-1.json")
-    report = check_runs([old, new][::order], central=False)
-    assert report.promises["budget"].holds == holds
-    assert len(report.run.record.table("estimates")) == 4 * 8

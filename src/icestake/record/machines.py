@@ -5,7 +5,6 @@ import math
 from collections.abc import Iterator, Sequence
 from contextlib import contextmanager
 from dataclasses import dataclass, field
-from itertools import permutations
 from pathlib import Path
 from typing import Any, NamedTuple
 
@@ -30,8 +29,6 @@ REAL_FAULTS = {  # counters, and how a report words them
 }
 COUNTS = ("packets_sent", "packets_received", "bytes_sent", "bytes_received", *REAL_FAULTS, "simulated_losses")
 _SUMMED = (*COUNTS, "cpu_s")
-
-Span = tuple[float, float]
 
 
 class Life(NamedTuple):
@@ -108,23 +105,6 @@ def current_folders(runs: Sequence[Path], t_s: float) -> list[Path]:
             newest[run] = max(begun)
     latest = dict(sorted(newest.values()))
     return [run for run in runs if run not in newest or newest[run][1] == latest[newest[run][0]]]
-
-
-def replaced_spans(runs: Sequence[Path]) -> dict[Path, list[Span]]:
-    """For each folder, the times at which its host ran in another, which was begun or restored later."""
-    folders: dict[int, dict[Path, dict[str, Span]]] = {}
-    for run in runs:
-        for path in (run / FOLDER).glob("[0-9]*-*.json"):
-            report = _read(path)
-            lives = folders.setdefault(report["host"], {}).setdefault(run, {})
-            lives[path.name] = report.get("first_s") or 0.0, report.get("last_s") or 0.0
-    spans: dict[Path, list[Span]] = {run: [] for run in runs}
-    for of_host in folders.values():
-        for (run, own), (_, others) in permutations(of_host.items(), 2):
-            theirs = sorted(others[name] for name in others.keys() - own)
-            if theirs > sorted(own[name] for name in own.keys() - others):
-                spans[run] += theirs
-    return spans
 
 
 def _reported_s(path: Path) -> float:

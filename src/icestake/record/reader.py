@@ -2,10 +2,10 @@
 
 import math
 from collections import defaultdict
-from collections.abc import Iterable, Iterator, Mapping, Sequence
+from collections.abc import Iterable, Iterator, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
-from dataclasses import dataclass, replace
+from dataclasses import dataclass
 from functools import partial
 from pathlib import Path
 
@@ -16,7 +16,6 @@ import pyarrow.compute as pc
 from icestake.errors import UserError
 from icestake.record.estimates import Estimates
 from icestake.record.journal import journals, replay
-from icestake.record.machines import Span
 from icestake.record.tables import DEFAULTS, ELLIPSE, SCHEMAS
 from icestake.record.writer import PART_NAME
 from icestake.stake.ports import DAY_S, DataSheet
@@ -25,7 +24,6 @@ from icestake.world.run_folder import RUN_FILE, load_run_scenario
 
 BATCH_ROWS = 400_000
 THREADS = 4
-_OF_ONE_MACHINE = "estimates", "traffic"
 
 
 @dataclass(frozen=True)
@@ -37,7 +35,6 @@ class _Chunk:
     rows: int
     source: Path | pa.Table
     group: int = 0
-    void: Sequence[Span] = ()  # rows at these times do not count
 
 
 class Record:
@@ -45,15 +42,10 @@ class Record:
 
     Stakes are numbered by their place in `names`, which starts as `ids` and grows as others are met.
     Slack needs the speed bound of the stakes' `sheet`, which is by default that of the run's own scenario.
-    `replaced` has the times at which a folder's stakes ran elsewhere. Its estimates and traffic of then are left out.
     """
 
     def __init__(
-        self,
-        runs: Path | str | Iterable[Path | str],
-        ids: Iterable[str] = (),
-        sheet: DataSheet | None = None,
-        replaced: Mapping[Path, Sequence[Span]] | None = None,
+        self, runs: Path | str | Iterable[Path | str], ids: Iterable[str] = (), sheet: DataSheet | None = None
     ) -> None:
         self._sheet = sheet
         self.runs = [Path(runs)] if isinstance(runs, Path | str) else [Path(run) for run in runs]
@@ -61,21 +53,17 @@ class Record:
         self._known = pa.array(self.names, pa.string())
         self._sources: dict[str, dict[object, Path | pa.Table]] = {table: {} for table in SCHEMAS}
         self._chunks: dict[str, list[_Chunk]] = {}
-        self._void: dict[object, Sequence[Span]] = {}  # by part
-        replaced = replaced or {}
         for run in self.runs:
             if not any((run / name).exists() for name in (*SCHEMAS, "run.json")):
                 raise UserError(f"{run} is not a run folder: it has no run.json and no estimates/")
             # Journals come first: one that vanishes meanwhile has become parts by the time those are listed.
             for path in journals(run):
-                self._void[path.stem] = replaced.get(run, ())
                 with suppress(FileNotFoundError):
                     for table, rows in replay(path).items():
                         _keep_fullest(self._sources[table], path.stem, rows.to_table(table))
         for table, sources in self._sources.items():
             for run in self.runs:
                 for path in sorted((run / table).glob("[!.]*.parquet")):
-                    self._void[path.stem] = replaced.get(run, ())
                     is_unique = PART_NAME.fullmatch(path.stem)  # other programs may use one name in every folder
                     _keep_fullest(sources, path.stem if is_unique else (path.stem, path.stat().st_size), path)
 
@@ -201,11 +189,7 @@ class Record:
 
     def _chunks_of(self, table: str) -> list[_Chunk]:
         if table not in self._chunks:
-            chunks = [
-                replace(chunk, void=self._void.get(name, ())) if table in _OF_ONE_MACHINE else chunk
-                for name, source in self._sources[table].items()
-                for chunk in _list_chunks(source)
-            ]
+            chunks = [chunk for source in self._sources[table].values() for chunk in _list_chunks(source)]
             self._chunks[table] = sorted((chunk for chunk in chunks if chunk.rows), key=lambda chunk: chunk.first_s)
         return self._chunks[table]
 
@@ -253,13 +237,6 @@ def _list_chunks(source: Path | pa.Table) -> Iterator[_Chunk]:
 
 
 def _load(table: str, chunk: _Chunk, columns: list[str] | None = None) -> pa.Table:
-    rows = _load_whole(table, chunk, columns)
-    for first_s, last_s in chunk.void:
-        rows = rows.filter(pc.or_(pc.less(rows["t_s"], first_s), pc.greater(rows["t_s"], last_s)))
-    return rows
-
-
-def _load_whole(table: str, chunk: _Chunk, columns: list[str] | None) -> pa.Table:
     if not isinstance(chunk.source, Path):
         return chunk.source
     with parquet.reading(chunk.source) as file:

@@ -13,7 +13,7 @@ import pyarrow as pa
 from icestake.errors import UserError
 from icestake.record.folders import refuse_other_runs
 from icestake.record.journal import refuse_damaged_journals
-from icestake.record.machines import UNKNOWN, Machines, read_machines, replaced_spans
+from icestake.record.machines import UNKNOWN, Machines, read_machines
 from icestake.record.office_parts import is_office, refuse_lost_parts
 from icestake.record.parts import missing_parts, written_by_all_s
 from icestake.record.reader import Record
@@ -196,7 +196,7 @@ def open_run(runs: Sequence[Path], faults: Path | None = None, tables: Container
     # What the machines and writers say is read first, so that the record is at least as new.
     machines = read_machines(runs, scenario.stakes, end_s)
     written_s = written_by_all_s(runs) if read_run(runs[0]).get("engine") == "sim" else math.inf
-    record = Record(runs, scenario.stakes.ids, scenario.sheet, replaced_spans(runs))
+    record = Record(runs, scenario.stakes.ids, scenario.sheet)
     if is_office(runs[0]):  # which lasts for as long as news comes
         for office in runs:
             refuse_lost_parts(office)
