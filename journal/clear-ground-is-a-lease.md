@@ -64,3 +64,10 @@ That is still less than 0.8.0's 15 and 14%.
 ## False alarms
 
 With rounds of ten minutes, links die ten times as often in a round, and a sparse survey's handheld went blank for a few rounds. It now ignores one stake's word of a lapse, and stayed lit.
+
+## Fresh seeds, and a cost in recovery
+
+Seeds 801 to 807 of the random faults, with 200 or 300 stakes and 20 handhelds, had no unsafe stake-round in 485,000. At the old rate of one run in eight, seven runs prove little; the forced case is the evidence.
+
+Three of them missed `recovery`. Without handhelds only seed 804 did, and the open share of seeds 804 to 807 was higher by 0.029, 0.017, 0.001 and 0.017. Seeds 805 and 807 may be a redraw, or the map's share may slow a mesh that is recovering.
+I did not trace them. `WANTED_SHARE` is the first thing to vary.
