@@ -54,3 +54,6 @@ The scattered case is a price and no limit: waiting as small surveys do would en
 - Dead receivers counted among those that a first map waits for. With three of six dead, a power cut left 27 of 33 stakes without a place for good (found by an independent tester, a model). Now none is.
 
 **Tests.** `test_disputes.py`, `test_tied_receivers.py` and `test_receivers_that_are_believed.py`, in `tests/stake/gnss`.
+
+**Open, and not traced.** With five of six receivers 12 m off for their first three fixes, 79% of the stakes were usable in the last 30 rounds at bf054f4, where the test asks for 90%.
+All were covered. It passed at df3899c. That assertion of `test_receivers_that_all_left_each_other_out_come_back_once_they_agree[5-3]` is expected to fail.
