@@ -1,9 +1,11 @@
 """Everything that crosses a stake's boundary. All times here are by the stake's own clock.
 
-Once a round an engine calls `listen`, carries out the ranging that it asks for, and calls `speak`.
+At each wake an engine calls `listen`, carries out the ranging that it asks for, and calls `speak`. The exchanges go on
+the air at once, and then the frames, back to back. A stake wakes once a round, unless it gives a `Sleep`.
 """
 
 import hashlib
+import math
 from collections.abc import Iterable, Sequence
 from dataclasses import dataclass, field
 from itertools import repeat
@@ -13,6 +15,9 @@ DAY_S = 86400.0
 ADDRESS_BYTES = 6
 LEAST_GROWTH = 0.1  # of the speed bound: a region without evidence grows so fast, whatever its slack
 USABLE_REACH_M = 5.0  # for maps and checks. No rule that shapes an estimate may know it
+LONGEST_SLEEP_S = 3600.0  # or a round, if that is longer
+NOTICE_ROUNDS = 1 / 8  # what an engine may need to act on a `Sleep`
+MOST_WINDOWS, MOST_PATTERNS, PATTERN_BYTES = 8, 8, 16  # what a radio can hold
 
 
 def address(stake_id: str) -> int:
@@ -87,6 +92,21 @@ class TerrainSheet:
 
 
 @dataclass(frozen=True)
+class PowerSheet:
+    battery_wh: float = 80.0
+    awake_mw: float = 400.0  # the computer, for the next three
+    wake_s: float = 1.0
+    boot_s: float = 30.0
+    sync_s: float = 0.05
+    suspended_mw: float = 15.0  # the computer otherwise, with a sleeping radio
+    listen_mw: float = 16.0
+    send_mw: float = 400.0
+    answer_mw: float = 210.0  # while the radio is ready to answer ranging
+    gps_mw: float = 25.0  # for `fix_s` before each fix
+    fix_s: float = 30.0
+
+
+@dataclass(frozen=True)
 class DataSheet:
     """What stakes are told about their hardware and the ice."""
 
@@ -94,6 +114,7 @@ class DataSheet:
     ranging: RangingSheet = field(default_factory=RangingSheet)
     gps: GpsSheet = field(default_factory=GpsSheet)
     terrain: TerrainSheet = field(default_factory=TerrainSheet)
+    power: PowerSheet | None = None  # None: it has mains, and its radio is always on
 
     @property
     def link_range_m(self) -> float:
@@ -223,6 +244,43 @@ class Alarm(NamedTuple):
     raised: bool  # or cleared
 
 
+class Window(NamedTuple):
+    """A time in which a part of the radio is on, by the timer. Windows may overlap."""
+
+    start_s: float
+    length_s: float
+    period_s: float = math.inf  # it opens again so much after each start
+
+
+class Pattern(NamedTuple):
+    """Fits a frame whose bytes from `offset` on, under `mask`, are `value`. It ends within `PATTERN_BYTES`."""
+
+    offset: int
+    mask: bytes
+    value: bytes
+
+    def fits(self, payload: bytes) -> bool:
+        """A short frame counts as filled up with zeros."""
+        there = int.from_bytes(payload[self.offset : self.offset + len(self.mask)], "little")
+        return there & int.from_bytes(self.mask, "little") == int.from_bytes(self.value, "little")
+
+
+class Sleep(NamedTuple):
+    """What a stake asks of its hardware until its next wake. Times are by the timer that `listen` is given.
+
+    The radio holds frames, and the receiver fixes, until then. Nothing is sent but at a wake.
+    A frame that fits `wake_on`, a submission, a collection or a receipt brings the wake forward, to the first of
+    `rouse_s`, `rouse_s + round_s` and so on that is `NOTICE_ROUNDS` later. A wake may come late, as after a pause.
+    Windows count only if the data sheet has `power`. From a boot to the first wake the radio is on.
+    """
+
+    wake_s: float  # kept exactly, if it is from `NOTICE_ROUNDS` to `LONGEST_SLEEP_S` away
+    listen: tuple[Window, ...] | None = None  # must cover a frame's air time. None: always. They hold from this wake on
+    answer: tuple[Window, ...] | None = None  # likewise for an exchange, from `NOTICE_ROUNDS` after this wake
+    wake_on: tuple[Pattern, ...] = ()
+    rouse_s: float | None = None  # None: as soon as the notice allows
+
+
 class Output(NamedTuple):
     payloads: list[bytes]  # frames to broadcast, in order
     estimate: Estimate
@@ -234,6 +292,7 @@ class Output(NamedTuple):
     lone: Sequence[Reading] = ()  # acknowledged readings whose other end has just been found out of reach
     answers: int = 0  # how many exchanges the radio may answer until the next wake, where answers have a cost
     parcels: Sequence[bytes] = ()  # that have reached this gateway, for the office
+    sleep: Sleep | None = None  # None: the engine picks an instant in the next round, and the radio is always on
 
 
 class StakeLike(Protocol):

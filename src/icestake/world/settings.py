@@ -15,7 +15,7 @@ from pydantic import (
     model_validator,
 )
 
-from icestake.stake.ports import DataSheet, GpsSheet, RadioSheet, RangingSheet, TerrainSheet
+from icestake.stake.ports import DataSheet, GpsSheet, PowerSheet, RadioSheet, RangingSheet, TerrainSheet
 from icestake.world.document import Table
 from icestake.world.faults import Fault
 from icestake.world.visits import Collection
@@ -38,7 +38,7 @@ REALISTIC: dict[str, dict[str, Any]] = {
 _LARGEST = 10**15
 _MOST = {"exchange_bytes": MAX_FRAME_BYTES, "clock_drift_ppm": 10_000, "map_scale": 1.1, "max_slope_deg": 60}
 _LEAST = {"map_scale": 0.9, "correlation_s": 1}
-_POSITIVE = {"range_m", "bandwidth_bps", "outage_mean_s", "interval_s"}
+_POSITIVE = {"range_m", "bandwidth_bps", "outage_mean_s", "interval_s", "battery_wh"}
 _SHARES = {"loss", "edge_loss", "duplicate", "outage_share", "one_way_share", "glitch_share", "nlos_share"}
 
 
@@ -59,8 +59,10 @@ if TYPE_CHECKING:
     _Ranging = Any
     GpsTable = Any
     TerrainTable = Any
+    PowerTable = Any
 else:
     _Radio, _Ranging, GpsTable, TerrainTable = map(_table_of, (RadioSheet, RangingSheet, GpsSheet, TerrainSheet))
+    PowerTable = _table_of(PowerSheet)
 
 
 class RadioTable(_Radio):
@@ -87,12 +89,13 @@ class _TrueRanging(RangingTable):
     errors: str | None = None
 
 
-def sheet_of(radio: Table, ranging: Table, gps: Table, terrain: Table) -> DataSheet:
+def sheet_of(radio: Table, ranging: Table, gps: Table, terrain: Table, power: Table | None = None) -> DataSheet:
     return DataSheet(
         RadioSheet(**radio.model_dump()),
         RangingSheet(**ranging.model_dump(exclude={"errors"})),
         GpsSheet(**gps.model_dump()),
         TerrainSheet(**terrain.model_dump()),
+        PowerSheet(**power.model_dump()) if power else None,
     )
 
 
@@ -167,6 +170,7 @@ class Settings(Table):
     ranging: _TrueRanging = _TrueRanging()
     gps: GpsTable = GpsTable()
     terrain: TerrainTable = TerrainTable()
+    power: PowerTable | None = None
     datasheet: _Overrides = _Overrides()
     ground: GroundFiles = GroundFiles()
     collection: list[Collection] = Field(default_factory=list)
@@ -216,7 +220,7 @@ class Settings(Table):
         terrain = self.terrain
         if has_relief and "max_slope_deg" not in terrain.model_fields_set:
             terrain = terrain.model_copy(update={"max_slope_deg": STEEPEST_ICE_DEG})
-        return sheet_of(self.radio, self.ranging, self.gps, terrain)
+        return sheet_of(self.radio, self.ranging, self.gps, terrain, self.power)
 
     def sheet(self, has_relief: bool = False) -> DataSheet:
         """What stakes are told."""

@@ -25,6 +25,7 @@ from icestake.world.settings import (
     MIN_PAYLOAD_BYTES,
     REALISTIC,
     GpsTable,
+    PowerTable,
     ProjectedCrs,
     RadioTable,
     RangingTable,
@@ -94,6 +95,7 @@ class StakeFile(Table):
     ranging: RangingTable = Field(default=RangingTable(), validate_default=True)
     gps: GpsTable = GpsTable()
     terrain: TerrainTable = TerrainTable()
+    power: PowerTable | None = None
 
     @model_validator(mode="before")
     @classmethod
@@ -166,7 +168,7 @@ def config_of(file: StakeFile, path: Path) -> Config:
         scale = survey_scale(file.crs, np.array([[x0, y0], [x0, y1], [x1, y0], [x1, y1]]), file.altitude_m)
     except UserError as error:
         raise UserError(f"{path}: crs and box: {error}") from error
-    sheet = sheet_of(file.radio, file.ranging, file.gps, file.terrain)
+    sheet = sheet_of(file.radio, file.ranging, file.gps, file.terrain, file.power)
     if "map_scale" not in file.terrain.model_fields_set:
         sheet = dataclasses.replace(sheet, terrain=dataclasses.replace(sheet.terrain, map_scale=scale))
     if file.devices.secret:  # the stake pays for each frame's signature as it does for the radio's own overhead
@@ -206,7 +208,7 @@ def shared_settings(scenario: "Scenario") -> dict[str, Any]:
         sheet["terrain"]["map_scale"] = survey_scale(scenario.crs, places, float(np.median(scenario.stakes.z)))
     named = {"survey": scenario.survey} if scenario.survey else {}
     frame = {"box": scenario.box, **named, "round_s": scenario.round_s, "crs": scenario.crs, "start": scenario.start}
-    return frame | sheet
+    return frame | {name: table for name, table in sheet.items() if table}
 
 
 def config_text(
