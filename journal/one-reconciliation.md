@@ -34,4 +34,4 @@ A gap that every copy had at an upgrade, or when the disks were replaced, [kept 
 **Still in doubt.** If the record lacks the rows too, nothing that is left tells a gap of readings that are on the disks from one of readings that are nowhere. A gap that held a repeated acknowledgement, or a copy kept for a lost neighbour, has bytes with no row. It stays in doubt if its origin is unknown.
 
 If the host's folder was lost too, that doubt is right. Take two histories in which one entry rots in every copy, and the machine is then replaced. In one it was a kept copy. In the other it was as long, and acknowledged a reading between two of that host's stakes. The replacement's record has no row in either, and only the second has lost a reading.
-If the folder is whole, its report of that life could show that all was recorded, so that part is no limit. It is an expected failure, `test_a_gap_leaves_no_doubt_if_the_folder_in_which_it_was_all_recorded_is_whole`. We did not trust the report, since an entry that rots before its release is passed over, and a wrong exit 0 is worse than a wrong exit 1.
+If the folder is whole, [it now says what it recorded](what-a-folder-recorded-of-its-log.md).

@@ -1,6 +1,7 @@
 """Hosts in the seeded simulation. `python -m benchmarks.cluster --hosts N --seeds SEED --history` replays a failure."""
 
 import math
+from contextlib import nullcontext
 
 import pytest
 
@@ -12,6 +13,7 @@ from icestake.engines.host.replication.replica import Mirror
 from icestake.engines.host.transport.network import Network
 from icestake.errors import UserError
 from icestake.storage.ack_log import AckLog
+from icestake.storage.retirements import replaced_in_company
 
 
 @pytest.mark.parametrize(("hosts", "storms"), [(3, 4), (4, 4), (5, 4), (7, 4), (12, 4), (50, 1)])
@@ -106,12 +108,30 @@ def test_a_host_is_replaced_while_another_is_dead_and_keys_go_on():
         for index in (3, 4):
             world.members[index].kill(math.inf)
         world.members[3] = new = world.add_spare(3)
-        finish(world, "replace", {3: new.address})
+        with pytest.raises(UserError, match="host 3, 4 may only be cut off"):
+            finish(world, "replace", {3: new.address})
+        finish(world, "replace", {3: new.address}, are_off=True)
         world.members[2].kill(math.inf)
         for _ in range(20):
             world.claim(new, world.new_key(), math.inf)
         world.run(10)
         assert not world.claims
+
+
+@pytest.mark.parametrize("waves", [[[5], [6]], [[5, 6]]])
+def test_the_place_of_a_host_that_was_retired_with_another_is_given_only_on_the_operators_word(waves):
+    with simulation(1, 7) as world:
+        world.has_clients = False
+        world.run(3)
+        for wave in waves:
+            for index in wave:
+                world.machines[index].kill(math.inf)
+            finish(world, "retire", wave)
+        world.members[5:] = [new := world.add_spare(5)]
+        with pytest.raises(UserError, match="--switched-off") if len(waves) == 1 else nullcontext():
+            finish(world, "replace", {5: new.address})
+        finish(world, "replace", {5: new.address}, are_off=True)
+        assert replaced_in_company([world.members[0].disk.folder]) == ({(5, 0)} if len(waves) == 1 else set())
 
 
 def test_a_replacement_is_remembered_though_all_the_other_hosts_lose_their_disks():

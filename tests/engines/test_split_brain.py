@@ -1,7 +1,6 @@
-"""A rack that was only cut off is replaced, and runs on beside its replacement."""
+"""A rack that was only cut off is replaced on the false word that it is off, and runs on beside its replacement."""
 
 import csv
-from collections import defaultdict
 from contextlib import ExitStack
 
 import pytest
@@ -13,14 +12,6 @@ from tests.engines.host.support import Fleet, acks, answer, eventually, line
 from tests.engines.test_replace import replace, start_elsewhere
 from tests.engines.test_retire import FOREVER_S, SPEEDUP
 from tests.world.support import write
-
-
-class BrokenPromiseError(Exception):
-    """Unlike a failed assertion, it cannot come from the set-up."""
-
-
-def known(reason):
-    return pytest.mark.xfail(raises=BrokenPromiseError, strict=True, reason=reason)
 
 
 @pytest.fixture(scope="module")
@@ -41,6 +32,8 @@ def folders(tmp_path_factory):
         (folder / "cut").touch()
         places = [f"{index}={start_elsewhere(hosts, index, module=MODULE)}" for index in RACK]
         code, said = replace(hosts.runs[0], *places)
+        assert code == 2 and "host 3, 4 may only be cut off" in said
+        code, said = replace(hosts.runs[0], *places, "--switched-off")
         assert code == 0, said
         new, replaced_s = [hosts.runs[index] for index in RACK], hosts.now_s()
 
@@ -53,10 +46,10 @@ def folders(tmp_path_factory):
 
 
 def readings(runs, out):
-    """The exit code, and each reading's id and range."""
+    """The result, and each reading's id and range."""
     result = CliRunner().invoke(main, ["readings", *map(str, runs), "--out", str(out)])
     with out.open(encoding="utf-8-sig") as file:
-        return result.exit_code, {(row["reading"], float(row["range_m"])) for row in csv.DictReader(file)}
+        return result, {(row["reading"], float(row["range_m"])) for row in csv.DictReader(file)}
 
 
 def acknowledged(runs):
@@ -65,22 +58,22 @@ def acknowledged(runs):
 
 def test_no_reading_is_missing_with_the_ousted_hosts_folders(folders, tmp_path):
     present, ousted = folders
-    assert acknowledged(present + ousted) <= readings(present + ousted, tmp_path / "all.csv")[1]
+    for given in (ousted, ousted[:1]):  # each kept the other's copies
+        result, listed = readings(present + given, tmp_path / "all.csv")
+        assert result.exit_code == 0, result.output
+        assert acknowledged(present) <= listed
+        assert acknowledged(ousted) <= {(name.removesuffix(f"@{range_m}"), range_m) for name, range_m in listed}
 
 
-@known("a replacement's folder is taken to hold all that its place acknowledged")
-def test_readings_lists_all_or_exits_1_without_the_ousted_hosts_folders(folders, tmp_path):
+def test_readings_exits_1_without_the_ousted_hosts_folders(folders, tmp_path):
     present, ousted = folders
-    code, listed = readings(present, tmp_path / "present.csv")
-    if (missing := acknowledged(ousted) - listed) and code != 1:
-        raise BrokenPromiseError(f"exit {code} without {len(missing)} acknowledged readings, such as {min(missing)}")
+    result, listed = readings(present, tmp_path / "present.csv")
+    assert acknowledged(ousted) - listed
+    assert result.exit_code == 1 and "the replaced machines of hosts 3, 4" in result.output
 
 
-@known("an id is made of the two ends and the second, and both machines wake a stake in the same second")
 def test_an_id_names_one_measured_reading(folders, tmp_path):
     present, ousted = folders
-    ranges_m = defaultdict(set)
-    for name, range_m in readings(present + ousted, tmp_path / "all.csv")[1]:
-        ranges_m[name].add(range_m)
-    if reused := [(name, values) for name, values in ranges_m.items() if len(values) > 1]:
-        raise BrokenPromiseError(f"{len(reused)} ids name two readings each, such as {reused[0]}")
+    result, listed = readings(present + ousted, tmp_path / "all.csv")
+    assert len(dict(listed)) == len(listed)
+    assert "had the id of another" in result.output

@@ -2,6 +2,7 @@
 
 import math
 from collections.abc import Container, Sequence
+from functools import cache, partial
 from pathlib import Path
 from typing import NamedTuple
 
@@ -12,12 +13,15 @@ import pyarrow.compute as pc
 from icestake.errors import noted_in
 from icestake.record.folders import refuse_other_runs
 from icestake.record.journal import recover_where_possible, refuse_damaged_journals
-from icestake.record.machines import read_machines
+from icestake.record.machines import current_folders, read_machines, tenures
+from icestake.record.namesakes import name_apart
 from icestake.record.reader import Record
 from icestake.record.tables import SCHEMAS
 from icestake.storage.collected import read_collected
+from icestake.storage.copies import find_copies
 from icestake.storage.holdings import Holdings, not_in, read_holdings
-from icestake.storage.retirements import retired_alone
+from icestake.storage.releases import Name, Span, load_releases
+from icestake.storage.retirements import replaced_in_company, retired_alone
 from icestake.world.run_folder import load_run_scenario
 from icestake.world.scenario import Scenario
 
@@ -44,7 +48,8 @@ def gather(runs: Sequence[Path]) -> Gathered:
         acks = (record := Record(runs)).table("acks")  # first, so that running stakes' disks are newer
         ran_s = max(record.last_t_s or 0.0, read_machines(runs, scenario.stakes, scenario.duration_s).ran_s)
         refuse_damaged_journals(runs)
-    holdings = read_holdings(runs, scenario.stakes.ids, damage, acks)
+    spans = cache(partial(_recorded_spans, [] if in_record else runs))
+    holdings = read_holdings(runs, scenario.stakes.ids, damage, acks, spans)
     collected = read_collected(runs, damage)
     logged = not_in(holdings.only_logged, collected)
     on_disks = pa.concat_tables([holdings.table, holdings.strangers])
@@ -57,7 +62,7 @@ def gather(runs: Sequence[Path]) -> Gathered:
         notes.append(f"{len(logged):,} more rows, of source log, are readings that are now in the hosts' logs alone.")
     if strangers := pc.count_distinct(holdings.strangers["stake"]).as_py():
         notes.append(f"{strangers:,} disks are of stakes that {runs[0]}/scenario lacks; they go by their addresses.")
-    doubts = _absences(holdings, retired_alone(runs))
+    doubts = _absences(holdings, retired_alone(runs), _former_machines(runs))
     if damage or holdings.problems:
         doubts.append("the files named above cannot be read whole")
     if in_record and len(holdings.stakes) < len(scenario.stakes):
@@ -70,16 +75,54 @@ def gather(runs: Sequence[Path]) -> Gathered:
         notes.append(f"{wiped:,} acknowledged readings are in no row, since the scenario's faults wiped both ends.")
     if lost := _count(unheld.filter(~is_wiped)):
         doubts.append(f"{lost:,} acknowledged readings are on no disk that was read")
+    (on_disks, collected, logged), renamed = name_apart(
+        [on_disks, collected, logged],
+        lambda: acks if in_record else Record(current_folders(runs, math.inf)).table("acks"),
+    )
+    if renamed:
+        notes.append(
+            f"{renamed:,} readings had the id of another, as when a replaced machine runs on. "
+            "Their ids now end with @ and their range."
+        )
     return Gathered(on_disks, collected, logged, len(holdings.stakes), len(scenario.stakes), notes, doubts)
 
 
-def _absences(holdings: Holdings, handed_over: Container[int]) -> list[str]:
+def _recorded_spans(runs: Sequence[Path]) -> dict[Name, list[Span]]:
+    spans: dict[Name, list[Span]] = {}
+    for run in runs:
+        if (releases := load_releases(run)).rows <= Record(run).count("acks"):
+            for name, recorded in releases.recorded.items():
+                spans.setdefault(name, []).extend(recorded)
+    return spans
+
+
+def _former_machines(runs: Sequence[Path]) -> list[int]:
+    """The host of each replaced machine that may hold readings of its own, and whose folder is not among these."""
+    former = replaced_in_company(runs)
+    for run in runs if former else ():
+        with noted_in([]):
+            if (own := former & tenures(run)) and find_copies(run, []).has_disks:
+                former -= own
+    return [host for host, _ in sorted(former)]
+
+
+def _absences(holdings: Holdings, handed_over: Container[int], former: list[int]) -> list[str]:
     """What one host acknowledged is on some other. That other may be a second that is absent."""
     absent = [host for host in holdings.absent_hosts if not (host in handed_over and host in holdings.logged_hosts)]
-    if len(absent) <= 1 and set(absent) <= set(holdings.logged_hosts):
+    if len(absent + former) <= 1 and set(absent) <= set(holdings.logged_hosts):
         return []
-    names = ", ".join(map(str, absent[:_HOSTS_NAMED])) + ", ..." * (len(absent) > _HOSTS_NAMED)
-    return [f"the disks of host{'s' * (len(absent) > 1)} {names} are in none of these folders"]
+    doubts = [f"the disks of {_named(absent)} are in none of these folders"] if absent else []
+    if former:
+        doubts.append(
+            f"the replaced machines of {_named(sorted(set(former)))} may have acknowledged readings while they were "
+            "cut off with another, and their folders are not among these"
+        )
+    return doubts
+
+
+def _named(hosts: Sequence[int]) -> str:
+    names = ", ".join(map(str, hosts[:_HOSTS_NAMED])) + ", ..." * (len(hosts) > _HOSTS_NAMED)
+    return f"host{'s' * (len(hosts) > 1)} {names}"
 
 
 def _wiped(scenario: Scenario, acks: pa.Table, ran_s: float, read: Container[str]) -> np.ndarray:

@@ -107,6 +107,18 @@ def current_folders(runs: Sequence[Path], t_s: float) -> list[Path]:
     return [run for run in runs if run not in newest or newest[run][1] == latest[newest[run][0]]]
 
 
+def tenures(run: Path) -> set[tuple[int, int]]:
+    """The host and generations under which a folder's last machine ran. Of an earlier machine it may be an old copy."""
+    reports = [_read(path) for path in (run / FOLDER).glob("[0-9]*-*.json")]
+    reports.sort(key=lambda report: report.get("first_s") or 0.0)
+    places = [(report.get("machine"), report.get("port")) for report in reports]
+    return {
+        (report["host"], report.get("generation", 0))
+        for report, place in zip(reports, places, strict=True)
+        if place == places[-1]
+    }
+
+
 def _reported_s(path: Path) -> float:
     return 0.0 if path.name.endswith(".stakes.json") else _read(path).get("last_s", 0.0)
 

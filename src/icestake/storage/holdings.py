@@ -22,7 +22,7 @@ from icestake.stake.ports import Reading, address
 from icestake.storage import parquet
 from icestake.storage.ack_log import entry_bytes
 from icestake.storage.copies import MIRRORED, Copies, disk_folder, find_copies
-from icestake.storage.logs import Recorded, read_logs
+from icestake.storage.logs import Recorded, RecordedSpans, read_logs
 from icestake.storage.salvage import named_owner, salvage
 
 __all__ = ["HELD", "MIRRORED", "Holdings", "disk_folder", "dump_disks", "held_table", "not_in", "read_holdings"]
@@ -100,15 +100,19 @@ def dump_disks(run: Path, name: str, disks: Iterable[Contents | Path]) -> None:
 
 
 def read_holdings(
-    runs: Sequence[Path], ids: Sequence[str], damage: list[str] | None = None, acks: pa.Table | None = None
+    runs: Sequence[Path],
+    ids: Sequence[str],
+    damage: list[str] | None = None,
+    acks: pa.Table | None = None,
+    spans: RecordedSpans = dict,
 ) -> Holdings:
     """Unites every copy of the disks of the stakes `ids`. A damaged dump is refused, or else named in `damage`.
 
-    Damage to a log is no problem if the record's `acks` show what it held.
+    Damage to a log is no problem if the record's `acks` show what it held, or were made from those `spans` of it.
     """
     names, problems = {address(stake_id): stake_id for stake_id in ids}, list[str]()
     found = [find_copies(run, damage) for run in dict.fromkeys(runs)]
-    backups, logged, logged_hosts = _from_logs(found, names, problems, acks)  # first, so that live disks are newer
+    backups, logged, logged_hosts = _from_logs(found, names, problems, acks, spans)  # first: live disks must be newer
     own = _own_disks(found, problems, damage)
     backups = pa.concat_tables([_read_dumps([path for each in found for path in each.backups], damage), backups])
     is_whole = set(own.filter(own["problem"].is_null())["owner"].to_pylist())
@@ -187,7 +191,7 @@ def _own_disks(found: Sequence[Copies], problems: list[str], damage: list[str] |
 
 
 def _from_logs(
-    found: Sequence[Copies], names: Mapping[int, str], problems: list[str], acks: pa.Table | None
+    found: Sequence[Copies], names: Mapping[int, str], problems: list[str], acks: pa.Table | None, spans: RecordedSpans
 ) -> tuple[pa.Table, pa.Table, list[int]]:
     """As dumps: the entries that stand in for disks, and the others, by who acknowledged them. Also the logs' hosts."""
     homes: dict[int, set[Path]] = {}
@@ -204,7 +208,7 @@ def _from_logs(
         return (row for row in _recorded(acks) if host_of.get(row.stake) == host)
 
     files = (log for each in found for log in each.logs)
-    for host, is_home, (_, stake, reading) in read_logs(files, homes, problems, recorded):
+    for host, is_home, (_, stake, reading) in read_logs(files, homes, problems, recorded, spans):
         hosts.add(host)
         for end in (reading.a, reading.b):
             if end not in host_of or (host_of[end] == host and not is_home):

@@ -10,6 +10,9 @@ from typing import NamedTuple
 
 from icestake.storage import ack_log
 from icestake.storage.ack_log import Ack
+from icestake.storage.releases import Name, Span, joined
+
+RecordedSpans = Callable[[], Mapping[Name, list[Span]]]  # of each log: all their acknowledgements have rows in acks/
 
 
 class Logged(NamedTuple):
@@ -30,6 +33,7 @@ def read_logs(
     homes: Mapping[int, set[Path]],
     problems: list[str],
     recorded: Callable[[int], Iterable[Recorded]],
+    spans: RecordedSpans,
 ) -> Iterator[Logged]:
     """Each entry once. `homes` has, for each host, the files that lie with its own disks.
 
@@ -39,7 +43,7 @@ def read_logs(
     for path in files:
         copies[ack_log.name_of(path)].append(path)
     holed: list[tuple[tuple[int, int], list[range], list[str]]] = []
-    made_up: dict[tuple[int, int], list[range]] = defaultdict(list)
+    made_up: dict[Name, list[tuple[int, Span]]] = defaultdict(list)  # gaps, by the life that logged them again
     for (host, life), paths in copies.items():
         at_home = [path for path in paths if path in homes.get(host, ())]
         entries: dict[int, Ack] = {}
@@ -51,14 +55,23 @@ def read_logs(
             holed.append(((host, life), _holes(entries), flaws))
         for place, ack in enumerate(entries.values()):
             if gap := ack_log.gap_made_up(ack):
-                made_up[host, gap[0]].append(range(*gap[1:]))
+                made_up[host, gap[0]].append((life, gap[1:]))
             else:
                 yield Logged(host, place < home_count, ack)
-    for name, holes, flaws in holed:
-        if not all(any(hole[0] in gap and hole[-1] in gap for gap in made_up[name]) for hole in holes):
+    lacking = set[Name]()  # these may have lost what they logged again, which has no rows
+    for name, holes, flaws in sorted(holed, key=lambda each: each[0], reverse=True):
+        covered = [gap for life, gap in made_up[name] if (name[0], life) not in lacking]
+        if not _covers(covered, holes):
+            lacking.add(name)
             lives = {life: paths for (host, life), paths in copies.items() if host == name[0]}
-            if not _is_accounted_for(lives, name[1], recorded(name[0])):
+            is_recorded = _covers(covered + spans().get(name, []), holes)
+            if not (is_recorded or _is_accounted_for(lives, name[1], recorded(name[0]))):
                 problems += flaws  # no other copy, later entry or row makes up for them
+
+
+def _covers(spans: list[Span], holes: Iterable[range]) -> bool:
+    whole = joined(spans)
+    return all(any(start <= hole.start and hole.stop <= stop for start, stop in whole) for hole in holes)
 
 
 def _is_accounted_for(lives: Mapping[int, Sequence[Path]], life: int, rows: Iterable[Recorded]) -> bool:

@@ -1,4 +1,4 @@
-"""The retirements that a host has seen through to their end, when all living hosts had made up their copies."""
+"""What a run's folders say of the machines that were retired or replaced, and of what those may have left behind."""
 
 import json
 from collections.abc import Iterable, Sequence
@@ -7,7 +7,7 @@ from pathlib import Path
 
 from icestake.files import write_whole
 
-FILE = "retirements.json"  # for each, all the retirements that had begun by then
+FILE = "retirements.json"  # for each that all living hosts have made up for, the retirements begun by then
 ROSTER_FILE = "roster.json"
 
 Retirement = tuple[int, int]  # a host, and the generation of that change among its others
@@ -28,8 +28,22 @@ def retired_alone(runs: Sequence[Path]) -> set[int]:
     """
     complete = {frozenset[Retirement]()}.union(*map(_complete, runs))
     alone = {each for done in complete for each in done if done - {each} in complete}
-    changes = set().union(*map(_changes, runs))
+    changes = _changes(runs, "changes")
     return {host for host, generation in alone if (host, generation + 1) not in changes}
+
+
+def replaced_in_company(runs: Sequence[Path]) -> set[tuple[int, int]]:
+    """The former machines that may have acknowledged readings with other silent ones, unknown to their replacements.
+
+    Each is given as its host, and the generation of the change that gave it that place; 0 for the hosts file.
+    """
+    is_retirement, alone = _changes(runs, "changes"), _changes(runs, "alone")
+    return {
+        (host, generation - 1)
+        for host, generation in is_retirement.keys() - alone.keys()
+        if not is_retirement.get((host, generation - 1))
+        and (not is_retirement[host, generation] or (host, generation + 1) in is_retirement)
+    }
 
 
 def _complete(run: Path) -> set[frozenset[Retirement]]:
@@ -40,7 +54,11 @@ def _complete(run: Path) -> set[frozenset[Retirement]]:
     return set()
 
 
-def _changes(run: Path) -> set[tuple[int, int]]:
-    with suppress(OSError, ValueError, TypeError, KeyError):
-        return {(host, generation) for host, generation, *_ in json.loads((run / ROSTER_FILE).read_bytes())["changes"]}
-    return set()
+def _changes(runs: Sequence[Path], part: str) -> dict[tuple[int, int], bool]:
+    """By host and generation, whether each change in this part of the rosters is a retirement."""
+    changes = set()
+    for run in runs:
+        with suppress(OSError, ValueError, TypeError, KeyError):
+            rows = json.loads((run / ROSTER_FILE).read_bytes())[part]
+            changes |= {((int(host), int(generation)), bool(is_retired)) for host, generation, is_retired, *_ in rows}
+    return dict(sorted(changes))

@@ -69,7 +69,10 @@ def retire(run: Path | str, hosts: Iterable[int], timeout_s: float | None = None
 def replace(
     run: Path | str, addresses: Mapping[int, str], rack: str = "", timeout_s: float | None = None, are_off: bool = False
 ) -> None:
-    """Returns once the machines at these addresses, each `host[:port]`, have taken the places of those hosts."""
+    """Returns once the machines at these addresses, each `host[:port]`, have taken the places of those hosts.
+
+    Old machines that may be cut off with another are refused, unless the caller vouches that they `are_off` for good.
+    """
     request = {"verb": "replace", "hosts": sorted(addresses.items()), "rack": rack, "are_off": are_off}
     _call(Path(run), request, timeout_s, COLLECT_PATIENCE, "the replacement is not complete")
 

@@ -43,6 +43,7 @@ class Health:
         self.zygote = 0
         self.is_short_of_keepers = False
         self.address = share.hosts[share.index] if share.hosts else None
+        self.generation = 0  # of the roster's change that gave this machine its place
 
     def start(self, wait_s: float) -> None:
         """Times count from the first step, which is due after `wait_s`."""
@@ -73,7 +74,9 @@ class Health:
         if self.address:
             report |= {
                 "machine": self.address.name,
+                "port": self.address.port,
                 "rack": self.address.rack,
+                "generation": self.generation,
                 "short_of_copies": self.is_short_of_keepers,
             }
         self._background.begin(partial(self._write, report, [pid for usage in usages for pid in usage.pids]))

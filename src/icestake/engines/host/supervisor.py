@@ -294,6 +294,7 @@ class Supervisor:
         self.health.is_short_of_keepers = self.acks.is_short_of_keepers and not self._pace.is_over
         if self._network and not self._network.is_fenced:
             self.health.address = self._network.hosts[self._share.index]
+            self.health.generation = self._network.roster.next_generation(self._share.index) - 1
         first_s, last_s = (
             step_start_s(s, self._share.scenario.round_s) for s in (self._first_step, self._pace.next_step)
         )

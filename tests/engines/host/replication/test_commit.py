@@ -294,10 +294,7 @@ def test_a_gap_of_unknown_origin_leaves_no_doubt_if_the_record_shows_what_it_hel
     assert bool(gather([run]).doubts) == bool(lacks)
 
 
-NO_ROW = pytest.mark.xfail(raises=AssertionError, strict=True, reason="only rows of acks/ account for a gap's bytes")
-
-
-@pytest.mark.parametrize("copies", [0, pytest.param(1, marks=NO_ROW)])
+@pytest.mark.parametrize("copies", [0, 1])
 def test_a_gap_leaves_no_doubt_if_the_folder_in_which_it_was_all_recorded_is_whole(share, tmp_path, copies):
     """A copy that is kept for a lost neighbour is an entry with no row."""
     earlier, share = history(100), replace(share, out=tmp_path / "whole")
@@ -317,6 +314,25 @@ def test_a_gap_leaves_no_doubt_if_the_folder_in_which_it_was_all_recorded_is_who
     (logs / log.name).write_bytes(bytes(1000) + log.read_bytes()[1000:])
     shutil.rmtree(log.parent)
     assert not gather([share.out]).doubts
+
+
+@pytest.mark.parametrize("flaw", [None, "rotted before it was recorded", "record is older"])
+def test_a_gap_stays_in_doubt_unless_the_record_has_all_that_it_held(share, flaw):
+    """The disks have only what the record shows, so that nothing but the gap can tell of a loss."""
+    earlier, share = history(100), replace(share, out=share.out.with_name("replacement"))
+    start_run(share.scenario, share.out, {})
+    entries = b"".join(map(ack_log.encode, [earlier[50]._replace(stake=0), *earlier]))
+    (share.out / "mirror").mkdir()
+    log, rotten = share.out / "mirror" / f"0-1{ack_log.SUFFIX}", bytes(1000) + entries[1000:]
+    log.write_bytes(rotten if flaw == "rotted before it was recorded" else entries)
+    with life(share, 2) as (_, confirm):
+        confirm()
+    log.write_bytes(rotten)
+    log.parent.rename(disk_folder(share.out) / "mirror")
+    for name in ("acks", "parts") * (flaw == "record is older"):
+        shutil.rmtree(share.out / name)
+    put_on_disks(disk_folder(share.out), earlier[bool(flaw) :])
+    assert gather([share.out]).doubts == ["the files named above cannot be read whole"] * bool(flaw)
 
 
 def test_a_host_takes_over_the_readings_that_its_stakes_share_with_a_retired_one(share):

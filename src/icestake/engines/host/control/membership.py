@@ -2,6 +2,8 @@
 
 A change ousts machines for good, so it begins with a roll call, and goes ahead only if they are silent. One that gives
 keys new homes also needs an answer from all the other hosts, since new keys wait until each has taken part.
+Silent hosts may be cut off together, and still acknowledge. So their stakes are started elsewhere only on the
+operator's word that they are off.
 """
 
 import struct
@@ -96,16 +98,17 @@ class Membership:
         self._refuse_slips(named, after)
         if running := [host for host in named if network.silent_s(host) < min(age_s - _IN_FLIGHT_S, ROLL_CALL_S)]:
             raise UserError(f"host {_named(running)} still answers; stop it first")
-        needed = set(range(len(after.hosts) * (after.view != network.view))) - after.retired - named - {network.index}
-        silent = [host for host in needed if network.silent_s(host) > min(age_s, ROLL_CALL_S)]
-        for host in named | needed:
+        others = set(range(len(after.hosts))) - after.retired - named - {network.index}
+        silent = [host for host in others if network.silent_s(host) > min(age_s, ROLL_CALL_S)]
+        for host in named | others:
             network.send(host, Kind.PING)
         if age_s < ROLL_CALL_S:
             return "the hosts are being called"
-        if silent:
+        if silent and after.view != network.view:
             return f"host {_named(silent)} does not answer either: start it, or name it too"
         if not are_off:
             self._refuse_split(named)
+            self._refuse_doubles({change for change in changes if not change.is_retired}, silent)
         return ""
 
     def _refuse_slips(self, named: set[int], after: Members) -> None:
@@ -132,6 +135,21 @@ class Membership:
             raise UserError(
                 f"hosts {_named(ousted)} are half of the machines or more. If they are only cut off, they would go on "
                 "granting keys. Make sure that they are off for good, and then add --switched-off"
+            )
+
+    def _refuse_doubles(self, moves: set[Change], silent: list[int]) -> None:
+        """A stake that ran on two machines would take different readings under the same ids."""
+        roster, members = self._network.roster, self._network.members
+        unheard = members.ousted_by(moves | (roster.changes - roster.agreed))
+        unheard |= {(host, members.hosts[host].name) for host in silent}
+        suspects = roster.retired_in_company() & {change.host for change in moves}
+        if members.ousted_by(moves) and members.could_acknowledge(unheard):
+            suspects |= {host for host, _ in unheard}
+        if suspects:
+            raise UserError(
+                f"host {_named(suspects)} may only be cut off, with a second machine, and still be acknowledging "
+                f"readings. Make sure that the old machine of host {_named({change.host for change in moves})} is off "
+                "for good, and then add --switched-off"
             )
 
     def _is_settled(self) -> bool:

@@ -1,11 +1,9 @@
 """The way from a stake's acknowledgement to the record and to clients: straight on one machine, else by the mirror."""
 
-import json
 import math
 import sys
 import time
 from collections.abc import Callable, Iterator, Sequence
-from contextlib import suppress
 from functools import cache, partial
 from itertools import chain
 from pathlib import Path
@@ -18,7 +16,7 @@ from icestake.engines.host.quarantine import set_aside_damaged
 from icestake.engines.host.recorder import Recorder
 from icestake.engines.host.replication.catch_up import CatchUp
 from icestake.engines.host.replication.reconcile import Reconciliation, Store
-from icestake.engines.host.replication.replica import Mirror, Name
+from icestake.engines.host.replication.replica import Mirror
 from icestake.engines.host.replication.stores import StakeDisks, scan_record
 from icestake.engines.host.share import Share
 from icestake.engines.host.transport.network import Network
@@ -30,10 +28,11 @@ from icestake.stake.ledger.disk import DERIVED_ID, reading_id
 from icestake.stake.ports import Reading
 from icestake.storage.ack_log import Ack
 from icestake.storage.copies import LOGS
+from icestake.storage.releases import FILE as RELEASED_FILE
+from icestake.storage.releases import Releases, load_releases, save_releases
 from icestake.storage.salvage import named_owner, salvage
 from icestake.storage.sqlite import SUFFIX
 
-RELEASED_FILE = "released.json"  # how much of the mirror's logs this folder's record holds, at least
 _NOBODY = 0  # the stake of a log's entry that is no acknowledgement
 _SAVE_EVERY_S = 1.0
 _RECENT_ROUNDS = 60  # a restart may acknowledge again what its last life did in this time, or in three saves
@@ -60,17 +59,17 @@ class Acknowledgements:
         self.last_published_s = earlier.last_t_s
         self._rows = sum(map(len, earlier.batches("acks")))
         torn = torn_lists(share.out)  # it was restored from a copy made while it ran
-        self._saved, rows = self._load_released()
-        if was_damaged or torn or self._rows < rows:
-            self._saved = {}
+        self._saved = load_releases(share.out)
+        if was_damaged or torn or self._rows < self._saved.rows:
+            self._saved = Releases({}, {}, 0)
             (share.out / RELEASED_FILE).unlink(missing_ok=True)
-        self._recall(earlier, whole=bool(network) and not self._saved)
-        self._mirror = network and Mirror(network, disks / LOGS, self._release, self._restore, dict(self._saved))
+        self._recall(earlier, whole=bool(network) and not self._saved.ends)
+        self._mirror = network and Mirror(network, disks / LOGS, self._release, self._restore, dict(self._saved.ends))
         self._network, self._neighbours_of = network, cache(share.neighbours_of)
         self._inherited_bytes = 0  # of retired hosts' logs, as the last reconciliation began
         self._reconciliation = self._reconcile()
         if network and self._mirror:
-            self._mirror.heirs_of = self._heirs_of
+            self._mirror.heirs_of, self._mirror.recorded = self._heirs_of, dict(self._saved.recorded)
             self._mirror.on_copy, self._mirror.on_loss = self._copied, self._make_up_for_gaps
             self._catch_up = CatchUp(network, self._mirror.keepers() if share.is_rejoining else (), self._mirror.owes)
         while not network and self.is_busy:
@@ -208,23 +207,11 @@ class Acknowledgements:
             recent = rows.filter(pc.and_(is_measured, pc.greater_equal(rows["t_s"], since_s)))
             self._recent.update(hash((name, meant)) for _, name, meant in _meanings(recent))
 
-    def _load_released(self) -> tuple[dict[Name, int], int]:
-        """Also how many rows the record had then. A copy's journal may be older than this file, or damaged."""
-        try:
-            places = json.loads((self._share.out / RELEASED_FILE).read_bytes())
-            rows = max((int(count) for place in places for count in place[3:]), default=0)
-            return {(host, life): size for host, life, size, *_ in places}, rows
-        except (OSError, ValueError, TypeError):
-            return {}, 0
-
     def _save_released(self) -> None:
-        """It is not synced: without it, acknowledgements are only recorded a second time."""
         self._saved_s = time.monotonic()
-        if self._mirror and self._mirror.released != self._saved:
-            self._saved, unfinished = dict(self._mirror.released), self._share.out / f".{RELEASED_FILE}"
-            with suppress(OSError):
-                unfinished.write_text(json.dumps([(*name, size, self._rows) for name, size in self._saved.items()]))
-                unfinished.replace(self._share.out / RELEASED_FILE)
+        if self._mirror and (self._mirror.released, self._mirror.recorded) != self._saved[:2]:
+            self._saved = Releases(dict(self._mirror.released), dict(self._mirror.recorded), self._rows)
+            save_releases(self._share.out, self._saved)
 
     def _record_faults(self) -> None:
         """A replacement must write these again. Under the same name, they are one part and not two."""

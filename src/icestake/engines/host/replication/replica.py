@@ -23,6 +23,7 @@ from icestake.engines.host.transport.network import Network
 from icestake.engines.host.transport.packets import BODY_BYTES, Kind
 from icestake.storage import ack_log
 from icestake.storage.ack_log import Ack, AckLog, OwnLog
+from icestake.storage.releases import Name, Span, joined
 
 log = logging.getLogger(__name__)
 
@@ -38,8 +39,6 @@ _LOOK_EVERY_S, _LOOK_BYTES = 1.0, 1 << 16
 _SILENT_BEATS = 5
 _WANT_AGAIN_S, _WANTS_AT_ONCE = 0.25, 16
 _MENDING_S = 2.0  # after this long a gap may be in every copy, and is asked for less often
-
-Name = tuple[int, int]  # of a log: host and life
 
 
 @dataclass
@@ -89,6 +88,7 @@ class Mirror:
     ) -> None:
         """`release` gets acknowledgements that the buddies now have, from the offsets in `released` on."""
         self.released = released or {}
+        self.recorded: dict[Name, list[Span]] = {}  # what it has got, which leaves out the gaps that were passed over
         self._clock, self._random = clock or time.monotonic, random.Random(network.life)
         self.on_copy: Callable[[Sequence[Ack]], None] = lambda _: None  # gets all that other machines give it
         self.on_loss: Callable[[], None] = lambda: None  # when no other machine has filled a gap in this host's logs
@@ -317,6 +317,8 @@ class Mirror:
             if held.gap_end(start):
                 return start
             self._release(acks)
+            if end > start:
+                self.recorded[name] = joined([*self.recorded.get(name, ()), (start, end)])
             return end
 
         rests = ((name, range(release(name, span.start, span.stop), span.stop)) for name, span in self._passed_over)

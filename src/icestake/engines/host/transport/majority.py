@@ -63,7 +63,7 @@ class Majority:
             if (roster := self._network.roster).agreed != roster.changes and np.isfinite(
                 self._seen_s[self._others]
             ).all():
-                roster.note_agreed()
+                roster.note_agreed(self._members)
 
     def _newest_word_of_most(self) -> float:
         hosts = np.argsort(-self._seen_s).tolist()

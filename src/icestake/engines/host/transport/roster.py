@@ -8,7 +8,7 @@ import hashlib
 import json
 import logging
 from collections import Counter
-from collections.abc import Iterable, Sequence
+from collections.abc import Collection, Iterable, Sequence
 from contextlib import suppress
 from pathlib import Path
 from typing import Any, NamedTuple
@@ -70,11 +70,23 @@ class Members:
         rehoming = sharing | {change.host for change in changes if change.is_retired}
         self.view = view_of(change for change in changes if change.host in rehoming)
 
+    def ousted_by(self, changes: Iterable[Change]) -> set[tuple[int, str]]:
+        """The hosts whose places these changes take from a machine, each with that machine's name."""
+        by_turn = {change[:2]: change for change in sorted(self.changes)}
+        earlier = ((change.host, by_turn.get((change.host, change.generation - 1))) for change in changes)
+        return {(host, (last or self.listed[host]).name) for host, last in earlier if not (last and last.is_retired)}
+
+    def could_acknowledge(self, some: Collection[tuple[int, str]]) -> bool:
+        """Whether these hosts, on machines of these names, could keep copies for each other if they were cut off."""
+        least_machines = min(len({each.name for each in self.listed}), 2)
+        return len({host for host, _ in some}) > 1 and len({name for _, name in some}) >= least_machines
+
 
 class Roster:
     def __init__(self, folders: Sequence[Path], index: int) -> None:
         """A damaged file is passed over, since the other hosts know."""
         self.changes = self.agreed = frozenset[Change]()  # every member is known to have taken those that are agreed
+        self.alone = frozenset[Change]()  # agreed changes that left their old machines nobody to keep a copy
         self._paths, self._index = [folder / FILE for folder in folders], index
         self._is_failing = False
         for path in self._paths:
@@ -83,10 +95,15 @@ class Roster:
                 if saved.pop("checksum") == view_of(saved.items()):
                     self.changes |= changes_from(saved["changes"])
                     self.agreed = max(self.agreed, changes_from(saved["agreed"]), key=len)
+                    self.alone |= changes_from(saved["alone"])
 
     @property
     def retired(self) -> frozenset[int]:
         return _retired(self.changes)
+
+    def retired_in_company(self) -> set[int]:
+        """The retired hosts that may still be acknowledging, with others that were cut off."""
+        return {host for host, each in _latest(self.changes).items() if each.is_retired and each not in self.alone}
 
     def next_generation(self, host: int) -> int:
         return 1 + max((change.generation for change in self.changes if change.host == host), default=0)
@@ -107,13 +124,16 @@ class Roster:
             log.warning("host %d %s", change.host, fate)
         return True
 
-    def note_agreed(self) -> None:
-        if self.agreed != self.changes:
+    def note_agreed(self, members: Members) -> None:
+        if news := self.changes - self.agreed:
+            if not members.could_acknowledge(members.ousted_by(news)):
+                self.alone |= news
             self.agreed = self.changes
             self._save(self.changes)
 
     def _save(self, changes: frozenset[Change]) -> bool:
         state = {"retired": sorted(_retired(changes)), "changes": sorted(changes), "agreed": sorted(self.agreed)}
+        state["alone"] = sorted(self.alone)
         content, errors = json.dumps(state | {"checksum": view_of(state.items())}).encode(), []
         for path in self._paths:
             try:
