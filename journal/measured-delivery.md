@@ -17,7 +17,7 @@ The limit is cut to (measured / (t × stated delivery))^k. Keys taken, and refil
 In the last two rows both stakes also speak in every round after the wipe, as restarted ones mostly do, and not in three of ten. That was not measured apart.
 
 **A first version was unsafe in another way.** It made an aged log full under heavy loss, and a full log stores no departure from a trend. One fault would have hidden a crack, to guard against two lost disks.
-So poor links now stop submissions and thin routine readings, but departures are stored up to the data sheet's limit. On lively ice with such links, a log can therefore still outgrow its refill.
+A second version stored departures up to the data sheet's limit, so on lively ice a log still outgrew its refill. [A full log now reports a gap](a-full-log-hid-gaps.md), and the limit holds for every reading.
 The cut also stops at 15%, which holds the first readings that a map needs.
 
 **Cost.** The scoreboard's `demo`, `heavy-loss`, `colliding-crowd` and `frostmark-field-small` keep their open shares on seed 1. Their CPU moved by -3% to +13% on a busy machine, which was not resolved.

@@ -4,7 +4,6 @@ import random
 
 import pytest
 
-from icestake.errors import CollectFirstError
 from icestake.stake.ledger.delivery import LEAST_SHARE, Delivery
 from icestake.stake.radio.wire import SERIALS
 from tests.stake.ledger.net import Net
@@ -49,17 +48,16 @@ def test_a_restart_does_not_lift_the_limit():
     assert asker.ledger.load.limit_bytes < 0.5 * asker.ledger.load.rated_limit_bytes
 
 
-def test_poor_links_that_stop_submissions_still_let_a_measured_reading_through():
-    net = Net([(0, 1)], loss=0.0, chatter=1.0)
-    asker, peer = net.nodes
-    for number in range(60):
-        outcome(net, asker, peer, f"{number:036}")
-    net.loss = 0.6
-    net.run(300)
-    assert outcome(net, asker, peer) == CollectFirstError.exit_code
-    asker.ledger.measured(peer.address, net.t_s, 47.0)
-    net.run(40)
-    assert net.acks[-1][2].range_m == 47.0 and asker.ledger.load.fill < 1.0
+@pytest.mark.parametrize("loss", [0.6, 0.7])
+def test_lively_ice_cannot_fill_a_log_beyond_what_its_poor_link_gives_back(loss):
+    net = Net([(0, 1)], loss=loss, chatter=1.0)
+    while net.round < 3000 and max(node.ledger.load.fill for node in net.nodes) < 1.0:
+        net.run(5, ranging=1.0)
+    net.run(30)
+    assert net.round < 3000 and len(net.acks) > 50
+    net.wipe(net.nodes[1])
+    net.run(50)
+    assert net.missing() == 0
 
 
 @pytest.mark.parametrize(("loss", "least", "most"), [(0.25, 0.95, 1.0), (0.6, LEAST_SHARE, 0.5)])

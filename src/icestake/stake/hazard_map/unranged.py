@@ -2,7 +2,8 @@
 
 Frames may carry further than ranging, so a gap can end every exchange across it and no heartbeat. An exchange that
 fails is therefore repeated. If it keeps failing the stake checks its other links, and if several do, so do its
-neighbours. A ranging outage at the far end looks the same, and closes that ground until it is over.
+neighbours. A ranging outage at the far end looks the same, and closes that ground until it is over. So does a link
+that has grown while a full log can take no reading of it.
 """
 
 import math

@@ -173,7 +173,7 @@ class Admission:
             return Reply.FULL
         after = book.debt_bytes + book.waiting_bytes + size
         if not reading.key:
-            has_room = after - size < self._load.most_bytes and self._load.fill < 1.0
+            has_room = after - size < limit and self._load.fill < 1.0
             return Reply.HELD if has_room else Reply.FULL  # it then says so
         if after > CLOSED * limit:
             return Reply.FULL if after > CLOSED * self._load.lasting_limit_bytes else Reply.LATER

@@ -31,7 +31,6 @@ JAMMED_BYTES = 25  # ... and so do any more than this that are younger
 REFILLER_ROUNDS = 8  # a stake that was refilling counts as such for this long after it was heard
 QUEUE_TURN, GIVER_TURN, TAKER_TURN = 2, 4, 6  # on a slow channel a stake speaks in one of so many rounds
 SINGLE_BYTES = 3.7  # of one result in a log
-MOST_LOSSY_FILL = 0.9  # poor links stop submissions and thin routine readings, but must not hide a crack that opens
 FILLING = "holds three quarters of the uncollected readings that it can protect, and now takes fewer: collect them"
 FULL = "holds all the uncollected readings that it can protect, and takes no more until they are collected"
 TOO_SCARCE = "has too few bytes in a round to protect any reading, and takes none: lengthen the rounds"
@@ -69,7 +68,7 @@ class Load:
         self._warned = self._own_bytes = self._hub_bytes = 0.0
         self._take_census()
         self.limit_bytes = self.lasting_limit_bytes = self._own_bytes  # now, and after the first hour
-        self.most_bytes = self.rated_limit_bytes = self._own_bytes  # the same, on links as good as the data sheet
+        self.rated_limit_bytes = self._own_bytes  # the lasting one, on links as good as the data sheet
 
     def note_boot(self, now_s: float, empty: bool) -> None:
         self._booted_s, self._began_empty = now_s, empty
@@ -93,9 +92,7 @@ class Load:
             self.rises_s = min(self.rises_s, self._counted_s)
         self.keeps_quiet = self.obstacle == TOO_CROWDED and not self.is_counting
         self.limit_bytes = self.lasting_limit_bytes * share
-        self.most_bytes = self.rated_limit_bytes * share
-        fill = min(book.debt_bytes / max(self.limit_bytes, 1.0), MOST_LOSSY_FILL)
-        self.fill = max(fill, book.debt_bytes / max(self.most_bytes, 1.0), bool(self.obstacle))
+        self.fill = max(book.debt_bytes / max(self.limit_bytes, 1.0), bool(self.obstacle))
         is_stretched = self.jammed or len(book.tallies) > CROWD or self._means.last_tries_rounds > STRETCHED_ROUNDS / 2
         self.pressed = bool(outbox.links) and self._is_pressed(outbox, now_s, is_stretched)
         waits = (link.is_behind(now_s, self._round_s) for link in outbox.links.values())

@@ -31,6 +31,7 @@ CARRY_ROUNDS = 10  # ranges are carried forward this often
 STIR_SHARE = 0.25  # of the time that makes a peer absent, between checks of all links: they must leave bytes for frames
 TOLERANCE_M, MOST_TOLERANCE_M = 0.1, 0.4  # by which a link may leave its trend; more as the logs fill
 TREND_SIGMAS = 1.5  # ... or by so many of the trend's own deviations, or each false departure would breed the next
+GROWN_SIGMAS = 2.0  # of one result, on top of the most tolerance. See journal/a-full-log-hid-gaps.md
 BLURRED = 0.4  # of a link's whole error, bias included: a trend that is this sure needs no early reading
 SUSPECT, MAX_PROBES, PROBE_ROUNDS = 0.55, 4, 2  # results this near to being off the trend are soon followed by more
 NOISE_RESULTS = 30  # the radio's own noise is learnt over about so many
@@ -324,8 +325,15 @@ class Ranger:
 
     @property
     def exchanges(self) -> tuple[list[Peer], list[Peer]]:
-        """The peers that were asked by radio in this wake, and those that answered."""
-        return [] if self._replayed else self._asked, [peer for peer, _ in self.results]
+        """The peers that were asked by radio in this wake, and those whose links could be read."""
+        read = [peer for peer, range_m in self.results if not self._has_grown_unread(peer, range_m)]
+        return [] if self._replayed else self._asked, read
+
+    def _has_grown_unread(self, peer: Peer, range_m: float) -> bool:
+        """A full log has no room for the reading that would show a gap. Such a link is as good as cut."""
+        if not (peer.is_full and peer.link):
+            return False
+        return range_m - peer.link.at(peer.asked_s) > MOST_TOLERANCE_M + GROWN_SIGMAS * math.sqrt(self._noise_m2)
 
     def _next_slot_s(self, peer: Peer, after_s: float) -> float:
         """Each link has its own fixed times, so that a day's normal point is much like the last."""
