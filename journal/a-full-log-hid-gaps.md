@@ -27,5 +27,6 @@ The exception for departures is deleted, with the second limit that it needed.
 **Gaps.** With full logs, gaps of 2 and 6 m are barred within 30 rounds, on the central map and on a handheld. Six hours of full logs on calm ice raise nothing.
 
 **Cost.** A full log's trend is carried further each day, so on straining ice its links will be cut, until a crew collects. That ground cannot be told from a crack.
+After the 6 m gap, the handheld shows almost nothing of that small survey. The scoreboard's `heavy-loss` is unchanged on seed 1.
 
 **Tests.** `tests/stake/hazard_map/test_full_logs.py`, and `test_lively_ice_cannot_fill_a_log_beyond_what_its_poor_link_gives_back`. That replaces a test which asked for the exception.

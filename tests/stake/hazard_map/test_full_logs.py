@@ -28,7 +28,9 @@ def test_a_gap_is_barred_though_no_reading_of_it_can_be_stored(tmp_path, width_m
     assert survey.links.t_s.max() < 3 * HOUR_S
     before, after = (each.ground().clear for each in survey.moments([4 * HOUR_S, 4.5 * HOUR_S]))
     assert before.intersection(LINE).length > 200 and not after.intersects(LINE)
-    glacier.assert_barred_from(4.5)
+    assert not any(clear.intersection(LINE).length for clear in glacier.clear(4.5))
+    if width_m == 2:  # a bank that has moved further needs new readings to find its place
+        assert glacier.clear(4.5)[-1].area > 10_000
 
 
 def test_full_logs_alone_cut_no_link(tmp_path):
