@@ -1,7 +1,7 @@
 """The grounds. Each is a function from a seed, the size of the large ones and the folder of real data to a survey."""
 
 from collections.abc import Callable
-from dataclasses import replace
+from dataclasses import fields, replace
 from functools import partial
 from pathlib import Path
 
@@ -17,6 +17,7 @@ from icestake.world.builtin.scenarios import (
     BUILT_IN,
     FAST_BOUND,
     FAST_ICE_M_PER_DAY,
+    FROSTMARK,
     ROUND_S,
     demo,
     frostmark,
@@ -27,6 +28,7 @@ from icestake.world.tables import Stakes
 
 SPACING_M = 45.0
 STRIP_PLANTED_ROUND = 60
+DISTRICT_RECEIVERS = 8  # the six that a strain net keeps, and two more for the stakes round it
 Ground = Callable[[int, int, Path], Survey]
 
 
@@ -152,6 +154,34 @@ def frostmark_storm(seed: int, *_: object) -> Survey:
     return _with_handheld(survey(layout, 480, terrain=FAST_BOUND, fault=[storm_fault("silence", 120, 240)]))
 
 
+def frostmark_district(seed: int, *_: object) -> Survey:
+    """An eighth of the full `frostmark`: the ground round the strain net that is most nearly half in the storm.
+
+    The outermost stakes stay in the file and are never planted, so the others are told the whole survey's box.
+    """
+    whole = frostmark(seed)
+    stakes, xy = whole.stakes, whole.stakes.xy
+    districts = [_district(stakes, f"cluster{n + 1}") for n in range(len(FROSTMARK.clusters))]
+    is_planted = min(districts, key=lambda members: abs(stakes.in_group("storm")[members].mean() - 0.5))
+    rows = np.union1d(np.flatnonzero(is_planted), [*xy.argmin(axis=0), *xy.argmax(axis=0)])
+    planted_s = np.where(is_planted, 0.0, 2.0 * whole.settings["duration_s"])
+    stakes = replace(with_group(stakes, "lone", ~is_planted), planted_s=planted_s)
+    return replace(whole, stakes=_subset(stakes, rows))
+
+
+def _district(stakes: Stakes, group: str) -> np.ndarray:
+    """A mask of the stakes among the receivers that are nearest to a group."""
+    middle, receivers = stakes.xy[stakes.in_group(group)].mean(axis=0), stakes.xy[stakes.gps & stakes.in_group("body")]
+    nearest = receivers[np.argsort(np.hypot(*(receivers - middle).T))[:DISTRICT_RECEIVERS]]
+    return shapely.contains_xy(shapely.MultiPoint([middle, *nearest]).convex_hull.buffer(3 * SPACING_M), *stakes.xy.T)
+
+
+def _subset(stakes: Stakes, rows: np.ndarray) -> Stakes:
+    columns = {each.name: getattr(stakes, each.name) for each in fields(stakes)}
+    arrays = {name: column[rows] for name, column in columns.items() if isinstance(column, np.ndarray)}
+    return replace(stakes, ids=[stakes.ids[row] for row in rows], groups=[stakes.groups[row] for row in rows], **arrays)
+
+
 def strain_nets(seed: int, *_: object) -> Survey:
     """Two dense nets, far from GPS, in a survey of the usual spacing."""
     return survey(Layout(1100, 6, seed, clusters=(250, 80), cluster_neighbours=200), 90)
@@ -188,6 +218,7 @@ def heavy_loss(seed: int, *_: object) -> Survey:
 GROUNDS: dict[str, Ground] = {
     "frostmark": built_in,
     "frostmark-storm": frostmark_storm,
+    "frostmark-district": frostmark_district,
     "frostmark-field-small": lambda seed, *_: _with_handheld(BUILT_IN["frostmark-field-small"](seed)),
     "demo": lambda seed, *_: _with_handheld(demo(seed)),
     "storm-and-surge": lambda seed, *_: _with_handheld(storm(seed, small=True)),

@@ -13,6 +13,7 @@ CASES = Path(__file__).resolve().parents[2] / "tests" / "cases"
 BOARDS = {
     "open": (
         "frostmark-storm",
+        "frostmark-district",
         "frostmark-field-small",
         "large-strain-net",
         "strain-nets",
