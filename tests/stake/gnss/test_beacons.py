@@ -218,3 +218,13 @@ def test_a_tie_point_that_has_jumped_goes_ahead_of_a_young_belief(moved_m, first
     radio.outbox.withdraw(wire.BEACONS, beacon_tag(1))
     radio.outbox.post(wire.BELIEF, None, b"", eager=1)
     assert radio.outbox.waiting()[0][0].kind == first
+
+
+def test_only_a_track_from_before_its_first_announcement_is_a_stakes_earlier_life():
+    """On air a track's time is rounded down, so its echo would seem older than the fix that it came from."""
+    gps = Radio(1, 6010.0)
+    gps.beacons.announce(Track(6010.0, 0j, 0j, 0.5, 0.45 * BOUND))
+    gps.beacons.hear(gps.said(), 40.0)
+    assert gps.beacons.own_echo is None
+    gps.beacons.hear(announced(1, 5400.0), 40.0)
+    assert gps.beacons.own_echo.t_s == 5400.0

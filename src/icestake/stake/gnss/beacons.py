@@ -119,7 +119,8 @@ class Beacons:
         self.replaced: list[int] = []  # slots that now hold another GPS stake
         self._lined: tuple[bytes, bool] | None = None  # the furthest beacon, and whether the others are in a line
         self.remembered = b""  # from before a restart
-        self.own_echo: Track | None = None
+        self.own_echo: Track | None = None  # this stake's newest track of an earlier life
+        self._first_own_stamp = math.inf  # of this life
         self.thorough = False  # few neighbours: nobody else can be counted on to pass things along
         self.speed_m_per_s = 0.0  # of the fastest GPS stake; noise overrates it, which is the safe side for a region
         self.sure_m_per_s = 0.0  # the same, less a standard deviation: noise should cost no traffic
@@ -244,7 +245,7 @@ class Beacons:
             return
         if tag == self.own_tag:
             echo = self._unpack(track, stamp)
-            if self.own_echo is None or self.own_echo.t_s < echo.t_s:
+            if stamp < self._first_own_stamp and (self.own_echo is None or self.own_echo.t_s < echo.t_s):
                 self.own_echo = echo
         elif beacon is not None and stamp <= beacon.stamp:
             if path < beacon.path:
@@ -478,6 +479,7 @@ class Beacons:
     def announce(self, track: Track, verdict: Verdict = SOUND) -> None:
         """Takes this stake's own track, as of its newest fix. On air that time is rounded to an earlier one."""
         model, stamp = self._model, self._tick
+        self._first_own_stamp = min(self._first_own_stamp, stamp)
         age = min(math.ceil(_AGE_STEPS * math.log2(max(stamp + 2 - track.t_s / model.round_s, 1.0))), 255)
         position = track.position + track.velocity * (self._dated_s(stamp, age) - track.t_s)
         place = (position - model.origin) / model.position_unit_m
