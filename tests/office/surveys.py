@@ -5,6 +5,7 @@ import pyarrow.parquet as pq
 from click.testing import CliRunner
 
 from icestake.cli import main
+from icestake.engines.firmware import Stake
 from tests.world import support
 
 X, Y, SPACING_M = 425e3, 5150e3, 44
@@ -24,6 +25,17 @@ def gap(start_s, after_column):
     """All stakes east of that column move 2 m further."""
     east = [X + (after_column + 0.5) * SPACING_M, Y - 1e3, X + 1e4, Y + 1e3]
     return {"kind": "move", "start_s": start_s, "duration_s": 0, "by_m": [2, 0], "select": {"box": east}}
+
+
+def losing(is_lost):
+    """Stakes whose gateway's files lose some parcels before any import."""
+
+    class Lossy(Stake):
+        def speak(self, ranges_m):
+            output = super().speak(ranges_m)
+            return output._replace(parcels=[each for each in output.parcels if not is_lost(self.now_s, each)])
+
+    return Lossy
 
 
 def rows_of(run, table):

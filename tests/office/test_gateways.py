@@ -7,6 +7,7 @@ import sys
 from collections import Counter
 
 import numpy as np
+import pyarrow.parquet as pq
 import pytest
 
 from icestake.engines.firmware import Stake
@@ -22,7 +23,7 @@ from icestake.stake.uplink.parcels import READINGS, unpack_readings
 from icestake.storage.salvage import entries_in
 from icestake.world.run_folder import load_run_scenario
 from icestake.world.scenario import load_scenario
-from tests.office.surveys import X, Y, gap, grid, icestake, route, rows_of
+from tests.office.surveys import X, Y, gap, grid, icestake, losing, route, rows_of
 
 HOUR_S = 3600
 GPS = 0, 5, 11, 36, 42, 47
@@ -62,11 +63,13 @@ def test_every_field_tool_takes_the_office_and_check_refuses_it(gapped, tmp_path
 
 def test_a_report_holds_the_whole_region_that_its_stake_published(gapped):
     published = rows_of(gapped, "estimates")
-    for report in rows_of(gapped / "office", "estimates"):
-        own = (row for row in published if row["stake"] == report["stake"])
-        (circle,), row = report["region"], min(own, key=lambda row: abs(row["t_s"] - report["t_s"]))
-        for lobe in row["region"]:
-            assert math.hypot(lobe["x"] - circle["x"], lobe["y"] - circle["y"]) + lobe["a"] <= circle["a"]
+    for part in (gapped / "office" / "estimates").glob("*.parquet"):
+        lag_s = 27 * part.name.startswith("renewed")  # a renewal is made in the round after its time
+        for report in pq.read_table(part).to_pylist():
+            own = (row for row in published if row["stake"] == report["stake"])
+            (circle,), row = report["region"], min(own, key=lambda row: abs(row["t_s"] - lag_s - report["t_s"]))
+            for lobe in row["region"]:
+                assert math.hypot(lobe["x"] - circle["x"], lobe["y"] - circle["y"]) + lobe["a"] <= circle["a"]
 
 
 def test_ground_closes_when_its_only_gateway_falls_quiet(tmp_path):
@@ -132,17 +135,6 @@ def test_stakes_as_processes_reach_the_office_and_get_their_receipts(tmp_path):
     assert np.mean(Survey([run / "office"]).at().usable) > 0.9
     told = {reading_id(each.reading) for _, log in entries_in(run / "disks") for each in log if each.collected}
     assert told and told <= {row["reading"] for row in rows_of(run / "office", "acks")}
-
-
-def losing(is_lost):
-    """Stakes whose gateway's files lose some parcels before any import."""
-
-    class Lossy(Stake):
-        def speak(self, ranges_m):
-            output = super().speak(ranges_m)
-            return output._replace(parcels=[each for each in output.parcels if not is_lost(self.now_s, each)])
-
-    return Lossy
 
 
 def test_a_later_report_does_not_reopen_a_gap_whose_alarms_were_lost(tmp_path):

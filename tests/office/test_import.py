@@ -138,7 +138,7 @@ def test_a_disk_of_the_first_format_is_taken_whole_and_left_as_it_is(tmp_path):
 def collected_by_a_crew(desk, monkeypatch, readings, **changes):
     """As `stake --collect` writes it on a stake, which has no scenario to name its neighbours by."""
     monkeypatch.setattr(collection.control_socket, "request", lambda *_, **__: {"readings": readings, "mark": ""})
-    config = SimpleNamespace(told=replace(desk.told[0], **changes), disk=Path("s0.sqlite"))
+    config = SimpleNamespace(told=replace(desk.told[0], **changes), disk=Path("s0.sqlite"), survey="ours")
     return collection.collect(config, desk.root, {A: "s0"})[1]
 
 
@@ -151,6 +151,16 @@ def test_a_list_that_gives_neighbours_by_their_addresses_is_taken_whole(desk, mo
 def test_another_surveys_list_is_refused_though_its_stakes_have_the_same_ids(desk, monkeypatch):
     result = desk.take(collected_by_a_crew(desk, monkeypatch, READINGS, survey="theirs"))
     assert result.exit_code == 1 and "survey 'theirs'" in result.output and not desk.rows()["acks"]
+
+
+@pytest.mark.parametrize(("survey", "taken"), [(None, len(READINGS)), ("last season's", 0)])
+def test_a_copy_of_a_stakes_readings_is_taken_only_by_its_own_survey(desk, monkeypatch, survey, taken):
+    monkeypatch.setattr(collection, "salvage", lambda _: (READINGS, None))
+    config = SimpleNamespace(
+        told=replace(desk.told[0], survey=survey or desk.told[0].survey), disk=desk.path, survey="ours"
+    )
+    collection.copy_readings(config, desk.root / "copy.csv", {A: "s0"}, print)
+    assert desk.take("copy.csv").exit_code == (not taken) and len(desk.rows()["acks"]) == taken
 
 
 def test_a_part_that_is_put_back_from_an_old_backup_is_made_whole_again(desk):

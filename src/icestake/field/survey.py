@@ -34,7 +34,7 @@ from icestake.field.zones.unanswered import LinkAlarms, opened_links, unread_lin
 from icestake.field.zones.vanished import GRACE_ROUNDS, find_vanished, reported_lost, vanished_hazards, vanished_since_s
 from icestake.field.zones.vouched import SILENT_ROUNDS, find_zones, is_silent
 from icestake.field.zones.waypoints import unheard_places
-from icestake.office.news import News, overdue_s, unread_s
+from icestake.office.news import News, unread_s
 from icestake.record.alarms import Standing, standing_alarms
 from icestake.record.estimates import Estimates
 from icestake.record.office_parts import is_office
@@ -43,6 +43,7 @@ from icestake.record.torn import refuse_torn
 from icestake.record.uncollected import LogFills
 from icestake.stake.ledger.records import FIRST_NOTICED
 from icestake.stake.ports import DAY_S
+from icestake.stake.uplink.renewals import lease_s
 from icestake.world.run_folder import SCENARIO_FOLDER, read_run
 
 STATES = ("usable", "silent", "ambiguous", "wide", "lost", "vanished")
@@ -82,7 +83,7 @@ class Survey:
             raise UserError(f"{runs[0]} holds no estimates yet; try again after its first round")
         self.latest_s = max(math.ceil(self.record.last_t_s / self.round_s), 1) * self.round_s
         self.news = News(runs, run) if is_office(runs[0]) else None
-        self.beat_s = overdue_s(self.round_s) / SILENT_ROUNDS if self.news else self.round_s  # silence counts in these
+        self.beat_s = lease_s(self.round_s) / SILENT_ROUNDS if self.news else self.round_s  # silence counts in these
         self.behind_s = behind_s(run, runs[0], now_s)
         self.present_s = present_s(run, runs[0], now_s, self.latest_s)
 

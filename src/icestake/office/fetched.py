@@ -30,11 +30,17 @@ def refuse_other_survey(path: Path, theirs: str, scenario: Scenario) -> None:
         raise UserError(f"{path} is of the survey {theirs!r}, not {scenario.designation!r} (survey, start and crs)")
 
 
+def survey_of_disk(path: Path, name_now: str) -> str | None:
+    """None if it does not say. A disk from before surveys had names may be of a survey that has one now."""
+    if not (mark := read_slot(path, SURVEY_SLOT)):
+        return None
+    start, crs, *name = json.loads(mark)
+    return designation_of(name[0] if name else name_now, datetime.fromisoformat(start), crs)
+
+
 def read_stake_disk(path: Path, scenario: Scenario, problems: list[str]) -> list[Reading]:
-    """Of any format. A disk from before surveys had names may be of a survey that has one now."""
-    if mark := read_slot(path, SURVEY_SLOT):
-        start, crs, *name = json.loads(mark)
-        theirs = designation_of(name[0] if name else scenario.survey, datetime.fromisoformat(start), crs)
+    """Of any format."""
+    if theirs := survey_of_disk(path, scenario.survey):
         refuse_other_survey(path, theirs, scenario)
     readings, problem = salvage(path)
     if problem:
@@ -43,7 +49,7 @@ def read_stake_disk(path: Path, scenario: Scenario, problems: list[str]) -> list
 
 
 def read_crew_list(path: Path, scenario: Scenario, problems: list[str]) -> list[Reading]:
-    """Only a collection says which survey it is of. A measured reading's id must agree with its ends and its time."""
+    """A list of release 0.8.0 names no survey. A measured reading's id must agree with its ends and its time."""
     unsound: list[object] = []
     content = path.read_bytes()
 

@@ -16,6 +16,7 @@ import tomli_w
 from icestake.errors import UserError
 from icestake.files import listed, make_folder, write_whole
 from icestake.office.intake import RESTART, TABLES, Intake
+from icestake.office.renewed import renewed_estimates
 from icestake.record.office_parts import ENGINE, is_office, list_parts, refuse_lost_parts
 from icestake.stake.ports import DAY_S
 from icestake.storage import parquet
@@ -26,6 +27,7 @@ from icestake.world.tables import stakes_csv
 _TRUTH = "seed", "fault", "collection", "handheld"  # keys of a scenario that an office cannot know
 _READING, _MOMENT = ["reading", "range_m"], ["t_s", "stake"]
 _KEYS = {"reported": [*_MOMENT, "about", "kind", "raised"], "acks": _READING, "collected": _READING}
+_KEYS["renewals"] = ["t_s", "entry"]
 
 
 def open_office(out: Path, scenario: Scenario, is_real: bool = False) -> None:
@@ -53,18 +55,38 @@ def add_rows(out: Path, rows: Intake | dict[str, pa.Table]) -> None:
     with locked(out):
         for name, table in (rows.tables() if isinstance(rows, Intake) else rows).items():
             days = np.floor(table["t_s"].to_numpy() / DAY_S).clip(0).astype(int)
-            parts = [out / name / f"day{day:05d}.parquet" for day in np.unique(days)]
+            parts = [_part(out, name, day) for day in np.unique(days)]
             for day, path in zip(np.unique(days), parts, strict=True):
-                held = read_part(path, name) if path.exists() else TABLES[name].empty_table()
+                held = _held(out, name, day)
                 _write(path, _distinct(pa.concat_tables([held, table.filter(days == day)]), _KEYS.get(name, _MOMENT)))
             if name == "reported" and parts:
                 parts.append(out / "alarms" / "all.parquet")
                 _write(parts[-1], _alarms(pa.concat_tables(read_parts(out, name))))
+            if name in ("estimates", "renewals"):
+                parts += [
+                    _renew(out, day) for day in np.union1d(days, days + 1) if _part(out, "renewals", day).exists()
+                ]
             list_parts(out, parts)
 
 
-def read_parts(office: Path, name: str) -> Iterator[pa.Table]:
-    return (read_part(path, name) for path in listed(office / name, "day*.parquet"))
+def _part(office: Path, name: str, day: int) -> Path:
+    return office / name / f"day{day:05d}.parquet"
+
+
+def _held(office: Path, name: str, day: int) -> pa.Table:
+    return read_part(path, name) if (path := _part(office, name, day)).exists() else TABLES[name].empty_table()
+
+
+def _renew(out: Path, day: int) -> Path:
+    """Makes the estimates of a day's renewals anew, since one may have come ahead of the report that it rests on."""
+    reports = pa.concat_tables([_held(out, "estimates", each) for each in (day - 1, day)])
+    path, sent = out / "estimates" / f"renewed{day:05d}.parquet", reports.filter(reports["gateway"].is_valid())
+    _write(path, renewed_estimates(_held(out, "renewals", day), sent))
+    return path
+
+
+def read_parts(office: Path, name: str, stem: str = "day") -> Iterator[pa.Table]:
+    return (read_part(path, name) for path in listed(office / name, f"{stem}*.parquet"))
 
 
 def count_rows(office: Path) -> dict[str, int]:

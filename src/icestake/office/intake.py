@@ -10,12 +10,13 @@ import pyarrow as pa
 from icestake.office.spool import Arrival, Label
 from icestake.record.tables import SCHEMAS
 from icestake.stake.ports import Reading
-from icestake.stake.uplink import parcels
+from icestake.stake.uplink import parcels, renewals
 from icestake.storage.holdings import HELD, held_table
 
 RESTART = "restart"  # a kind of row in `reported/`
 _MOST_AHEAD_S = 3600.0  # a report that is dated so long after it arrived was made by a wrong clock
 _RECEIVED = pa.field("received_s", pa.float64())  # null unless it came by a gateway
+_GATEWAY = pa.field("gateway", pa.string())
 TABLES = {
     "reported": SCHEMAS["alarms"].append(_RECEIVED),
     "acks": SCHEMAS["acks"].append(_RECEIVED),
@@ -24,7 +25,8 @@ TABLES = {
         [("t_s", pa.float64()), ("stake", pa.string()), ("x", pa.float64()), ("y", pa.float64()), _RECEIVED]
     ),
     "uncollected": SCHEMAS["uncollected"].append(_RECEIVED),
-    "estimates": SCHEMAS["estimates"].append(pa.field("gateway", pa.string())).append(_RECEIVED),
+    "estimates": pa.schema([*SCHEMAS["estimates"], ("complete", pa.bool_()), _GATEWAY, _RECEIVED]),
+    "renewals": pa.schema([("t_s", pa.float64()), ("entry", pa.int64()), _GATEWAY, _RECEIVED]),
 }
 
 
@@ -77,9 +79,20 @@ class Intake:
         self.strangers.update(strangers)
         return not strangers
 
+    def _is_misdated(self, parcel: bytes, t_s: float, received_s: float | None, latest_s: float) -> bool:
+        code = parcels.code_of(parcel).hex()
+        if t_s > latest_s:
+            self.misdated.add(code)
+        return code in self.misdated or (received_s is not None and t_s > received_s + _MOST_AHEAD_S)
+
     def _add(self, label: Label, received_s: float | None, parcel: bytes, latest_s: float) -> bool:
         if parcel[0] == parcels.READINGS:
             return self.add_readings(parcels.unpack_readings(parcel), received_s)
+        if parcel[0] == parcels.RENEWALS:
+            t_s, entry = renewals.unpack(parcel)
+            row = {"t_s": t_s, "entry": entry, "gateway": label.stake, "received_s": received_s}
+            self._rows["renewals"] += [] if self._is_misdated(parcel, t_s, received_s, latest_s) else [row]
+            return True
         if parcel[0] not in (parcels.FIX, parcels.REPORT, parcels.BOOT):
             raise ValueError("an unknown kind of parcel")
         if not self._knows(origin := parcels.origin_of(parcel)):
@@ -90,13 +103,12 @@ class Intake:
             rows["fixes"].append(common | parcels.unpack_fix(parcel)._asdict())
             return True
         report = parcels.unpack_report(parcel, label.model)
-        code = parcels.code_of(parcel).hex()
-        if report.t_s > latest_s:
-            self.misdated.add(code)
-        if code in self.misdated or (received_s is not None and report.t_s > received_s + _MOST_AHEAD_S):
+        if self._is_misdated(parcel, report.t_s, received_s, latest_s):
             return False
         common["t_s"], gateway = report.t_s, None if received_s is None else label.stake
-        rows["estimates"].append(common | report.estimate.as_row() | {"gateway": gateway})
+        rows["estimates"].append(
+            common | report.estimate.as_row() | {"complete": report.is_complete, "gateway": gateway}
+        )
         if report.fill is not None:
             rows["uncollected"].append(common | {"share": report.fill})
         if report.is_boot:

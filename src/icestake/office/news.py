@@ -13,48 +13,50 @@ from icestake.office.intake import TABLES
 from icestake.record.alarms import standing_alarms
 from icestake.record.run import Run
 from icestake.stake.ports import DAY_S
-from icestake.stake.uplink.reporter import SHIP_S, TRIP_ROUNDS, report_period_s
+from icestake.stake.uplink.renewals import TRIP_ROUNDS, lease_s
+from icestake.stake.uplink.reporter import SHIP_S
 
-_COLUMNS = ["t_s", "stake", "gateway"]
-
-
-def overdue_s(round_s: float) -> float:
-    """A stake's newest report is this old only if the next was lost, or never made."""
-    return 1.25 * report_period_s(round_s) + TRIP_ROUNDS * round_s
+_COLUMNS = ["t_s", "stake", "complete", "gateway"]
 
 
 def unread_s(round_s: float) -> float:
-    """Likewise for its newest reading: a normal point spans a day at most, and then waits for the next shipment."""
+    """The greatest age of a stake's newest reading: a normal point spans a day, and then waits for a shipment."""
     return DAY_S + SHIP_S + TRIP_ROUNDS * round_s
 
 
 class News:
     def __init__(self, offices: Sequence[Path], run: Run) -> None:
         record, self._run = run.record, run
-        parts = (rows.select(_COLUMNS) for office in offices for rows in read_parts(office, "estimates"))
+        kinds = (read_parts(office, "estimates", stem) for office in offices for stem in ("day", "renewed"))
+        parts = (rows.select(_COLUMNS) for kind in kinds for rows in kind)
         rows = pa.concat_tables([TABLES["estimates"].empty_table().select(_COLUMNS), *parts]).sort_by("t_s")
         self._t_s, self._stake = rows["t_s"].to_numpy(), record.places(rows["stake"])
+        self._is_complete = rows["complete"].to_numpy()
         self._is_sent = rows["gateway"].is_valid().to_numpy()  # or else it was fetched
         self._gateway = np.full(len(rows), -1)
         self._gateway[self._is_sent] = record.places(rows["gateway"].drop_null())
         self._count, self._round_s = len(record.names), run.round_s
 
     def overdue(self, t_s: float) -> np.ndarray:
-        """For each stake, whether an alarm of its might not have come.
+        """For each stake, whether it may have long held news that would bar ground.
 
-        That is if its report is late, its gateway is quiet, it has since been reported cut off, or it lies behind such.
+        That is if its lease is over, its gateway is quiet, it has since been reported cut off, or it lies behind such.
         """
         rows = np.arange(np.searchsorted(self._t_s, t_s, side="right"))
         newest, heard_s = np.full(self._count, -1), np.full(self._count, -np.inf)
         np.maximum.at(newest, self._stake[rows], rows)
         sent = rows[self._is_sent[rows]]
         np.maximum.at(heard_s, self._gateway[sent], self._t_s[sent])
-        is_overdue, newest = newest < 0, newest[newest >= 0]
+        complete, complete_s = rows[self._is_complete[rows]], np.full(self._count, -np.inf)
+        np.maximum.at(complete_s, self._stake[complete], self._t_s[complete])
+        is_overdue, newest = t_s - complete_s > lease_s(self._round_s), newest[newest >= 0]
         is_cut_off = self._is_sent[newest] & (t_s - heard_s[self._gateway[newest]] > TRIP_ROUNDS * self._round_s)
-        is_overdue[~is_overdue] = is_cut_off | (t_s - self._t_s[newest] > overdue_s(self._round_s))
+        is_wall = np.zeros(self._count, bool)
+        is_wall[self._stake[newest]] = is_cut_off | (t_s - self._t_s[newest] > lease_s(self._round_s))
+        is_overdue |= is_wall
         reported_s = np.full(self._count, -np.inf)
         reported_s[self._stake[newest]] = self._t_s[newest]
-        index, is_wall = self._run.scenario.stakes.index, is_overdue & np.isfinite(reported_s)
+        index = self._run.scenario.stakes.index
         for alarm in standing_alarms(self._run.record, t_s):
             is_wall[index[alarm.about]] |= alarm.kind == "cut" and reported_s[index[alarm.about]] < alarm.t_s
         return is_overdue | self._behind(is_wall, t_s - heard_s <= TRIP_ROUNDS * self._round_s)

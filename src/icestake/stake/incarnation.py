@@ -67,6 +67,7 @@ class Incarnation:
         self._used: list[Reading] = []
         self._fill = -1.0  # as last reported
         self.notes: list[str] = []
+        self.read: list[Reading] = []  # that the uplink has yet to see
         radio, altitude = config.sheet.radio, wire.altitude_code(config.altitude_m)
         seed = wire.survey_seed(model, config.survey)
         boot, without, trip_s = (own + int(now_s) * 167) % 251, config.without, longest_trip_s(radio)
@@ -296,6 +297,7 @@ class Incarnation:
         newest_s = self._clock.now_s + self._clock.tolerance_s  # any later was dated by a wrong clock
         dated = [each for each in readings if each.last_s <= newest_s]
         self._mapper.take(dated, self._clock.now_s)
+        self.read += dated
         dated = [each for each in dated if each.first_s >= self._moved_s - 0.5 * self._model.round_s]
         self._failure_detector.take(dated)
         return dated

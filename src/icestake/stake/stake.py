@@ -97,6 +97,9 @@ class Stake:
 
     def speak(self, ranges_m: Sequence[float | None]) -> Output:
         output, allowed = self.life.speak(ranges_m), self._answers.allowed
+        if self.life.read:
+            self._reporter.take_readings(self.life.read)
+            self.life.read = []
         output = self._reporter.speak(self._clock.now_s, output, self.life.ledger)
         return output._replace(answers=allowed) if allowed else output
 

@@ -24,7 +24,7 @@ INSPECTIONS_FOLDER = "inspections"
 CHECKPOINT_FOLDER = "checkpoint"
 _PARTS = (RUN_FILE, SCENARIO_FOLDER, "estimates", "traffic", "acks", "faults", "disks", "collected", "journal")
 _LATER = ("mirrored", "hosts", "parts", "alarms", "used", "uncollected", "handhelds", "control.json", "host.log")
-_OWN = (*_PARTS, *_LATER, "office", "reported", "fixes", INSPECTIONS_FOLDER, CHECKPOINT_FOLDER)
+_OWN = (*_PARTS, *_LATER, "office", "reported", "renewals", "fixes", INSPECTIONS_FOLDER, CHECKPOINT_FOLDER)
 
 
 def start_run(scenario: Scenario, out: Path, details: dict[str, Any], rejoin: bool = False) -> Scenario:

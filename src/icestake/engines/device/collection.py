@@ -2,7 +2,7 @@
 
 import glob
 import secrets
-from collections.abc import Callable, Mapping
+from collections.abc import Callable, Mapping, Sequence
 from datetime import UTC, datetime
 from pathlib import Path
 
@@ -12,6 +12,7 @@ from icestake.engines.device import control_socket
 from icestake.engines.device.config import Config
 from icestake.errors import UserError
 from icestake.files import listed
+from icestake.office.fetched import survey_of_disk
 from icestake.storage.csv_file import count_lacking, keep_earlier, refuse_other_table, write_csv
 from icestake.storage.holdings import held_table
 from icestake.storage.salvage import named_owner, salvage
@@ -25,7 +26,7 @@ def copy_readings(config: Config, out: Path, ids: Mapping[int, str], say: Callab
         raise UserError(f"cannot read the stake's disk {config.disk}: {error.strerror}") from error
     refuse_other_table(out)
     readings, problem = salvage(config.disk)
-    table = held_table([(config.told.id, readings)], ids)
+    table = _listed(config, readings, ids)
     lacking = count_lacking(out, table)
     earlier = keep_earlier(out) if problem or lacking else None
     write_csv(table, out)
@@ -47,7 +48,13 @@ def collect(config: Config, folder: Path, ids: Mapping[int, str]) -> tuple[int, 
         raise UserError(f"there is no folder {folder}")
     handed = control_socket.request(config.disk, do="hand_over")
     path = folder / f"{config.disk.stem}-{datetime.now(UTC):%Y%m%dT%H%M%SZ}-{secrets.token_hex(3)}.csv"
-    table = held_table([(config.told.id, list(map(tuple, handed["readings"])))], ids)
-    write_csv(table.append_column("survey", pa.repeat(config.told.survey, len(table))), path)
+    write_csv(_listed(config, list(map(tuple, handed["readings"])), ids), path)
     control_socket.request(config.disk, do="collected", mark=handed["mark"])
     return len(handed["readings"]), path
+
+
+def _listed(config: Config, readings: Sequence[tuple], ids: Mapping[int, str]) -> pa.Table:
+    """Each row names the disk's survey, since another season's stakes may have the same ids."""
+    table = held_table([(config.told.id, readings)], ids)
+    survey = survey_of_disk(config.disk, config.survey) or config.told.survey
+    return table.append_column("survey", pa.repeat(survey, len(table)))

@@ -15,14 +15,11 @@ from icestake.field.links.histories import Histories
 from icestake.field.links.pauses import uneven_steps
 from icestake.field.links.steps import Steps, find_steps
 from icestake.stake.ports import DAY_S, DataSheet
+from icestake.stake.uplink.departures import FAINT_SIGMAS, PAUSE_S, SHEAR, STEP_SIGMAS
 
-_STEP_SIGMAS = 5.0  # of one ranging result: 3.5 of the difference of two, and a second such difference must agree
-_FAINT_SIGMAS = 3.5  # likewise: a smaller change is none, and one this small counts only beside a clear step
-_SHEAR = 0.1  # of the fastest that two stakes can part: how much a link's rate may change in sound ice
 _SURGE = 3.0  # times its own rate: how fast a link may change where the ice surges
 _TREND_READINGS, _TREND_SIGMAS = 8, 3.0
 _LEVEL_READINGS = 3
-_PAUSE_S = 1.5 * DAY_S  # running stakes read a link daily
 _LONGEST = 1.5  # in radio ranges: any longer reading is wild
 
 Outran = Callable[[np.ndarray, np.ndarray], np.ndarray]  # whether each stake went further than ice can, at each time
@@ -53,20 +50,20 @@ def stepped_links(
     """
     sigma_m, longest_m = max(sigma_m, sheet.ranging.sigma_m), _LONGEST * sheet.radio.range_m
     fastest_m_per_s = 2 * sheet.terrain.max_speed_m_per_day / DAY_S
-    leaps = np.flatnonzero(np.abs(np.diff(links.range_m)) > _FAINT_SIGMAS * sigma_m)
+    leaps = np.flatnonzero(np.abs(np.diff(links.range_m)) > FAINT_SIGMAS * sigma_m)
     leaps = leaps[~np.isin(leaps + 1, links.offsets)]
-    paused = links.link_of(leaps[links.t_s[leaps + 1] - links.t_s[leaps] >= _PAUSE_S])
+    paused = links.link_of(leaps[links.t_s[leaps + 1] - links.t_s[leaps] >= PAUSE_S])
     rows = np.union1d(links.link_of(leaps), _beside(links, paused))
     links = links.take(rows).until(t_s)
     links = links.without(~((links.range_m > 0) & (links.range_m < longest_m)))
-    steps = find_steps(links, _FAINT_SIGMAS * sigma_m, _SHEAR * fastest_m_per_s, longest_m)
+    steps = find_steps(links, FAINT_SIGMAS * sigma_m, SHEAR * fastest_m_per_s, longest_m)
     is_clear = _beyond_their_trends(steps, links, sigma_m, fastest_m_per_s)
-    uneven, left_m = uneven_steps(links, xy, _PAUSE_S, _FAINT_SIGMAS * sigma_m)
-    clear = np.append(steps.readings[is_clear, 1], uneven.readings[left_m > _STEP_SIGMAS * sigma_m, 1])
+    uneven, left_m = uneven_steps(links, xy, PAUSE_S, FAINT_SIGMAS * sigma_m)
+    clear = np.append(steps.readings[is_clear, 1], uneven.readings[left_m > STEP_SIGMAS * sigma_m, 1])
     steps = Steps.joined(steps, uneven.take(~np.isin(uneven.readings[:, 1], steps.readings[:, 1])))
     is_clear = np.isin(steps.readings[:, 1], clear)
-    is_clear[is_clear] = _are_confirmed(steps.take(is_clear), links, _STEP_SIGMAS * sigma_m)
-    suspects, change_m, is_back = _changes(steps.take(_along(steps, links, is_clear)), links, _FAINT_SIGMAS * sigma_m)
+    is_clear[is_clear] = _are_confirmed(steps.take(is_clear), links, STEP_SIGMAS * sigma_m)
+    suspects, change_m, is_back = _changes(steps.take(_along(steps, links, is_clear)), links, FAINT_SIGMAS * sigma_m)
     if is_back.any():
         back = suspects.take(is_back)
         is_back[is_back] = ~(outran(links.a[back.link], back.since_s) & outran(links.b[back.link], back.since_s))
@@ -93,7 +90,7 @@ def level_m(
     rows = stop[:, None] - np.arange(1, _LEVEL_READINGS + 1)
     rows = np.where(rows >= start[:, None], rows, -1)
     weights, ranges_m = np.append(links.results, 0)[rows], np.append(links.range_m, 0)[rows]
-    weights *= np.abs(ranges_m - ranges_m[:, :1]) < _STEP_SIGMAS * sigma_m
+    weights *= np.abs(ranges_m - ranges_m[:, :1]) < STEP_SIGMAS * sigma_m
     results = np.where(weights.any(axis=1), weights.sum(axis=1), np.nan)
     return (weights * ranges_m).sum(axis=1) / results, results
 
@@ -105,7 +102,7 @@ def _beyond_their_trends(steps: Steps, links: Histories, sigma_m: float, fastest
     span_s = np.maximum(links.t_s[last] - links.t_s[first], 1.0)
     trend_m = _SURGE * np.abs(links.range_m[last] - links.range_m[first]) + _TREND_SIGMAS * 2**0.5 * sigma_m
     flow_m = np.minimum(trend_m / span_s, fastest_m_per_s) * (steps.to_s - steps.from_s)
-    return np.abs(steps.after_m - steps.before_m) > _STEP_SIGMAS * sigma_m + flow_m
+    return np.abs(steps.after_m - steps.before_m) > STEP_SIGMAS * sigma_m + flow_m
 
 
 def _are_confirmed(steps: Steps, links: Histories, least_m: float) -> np.ndarray:

@@ -12,17 +12,18 @@ from icestake.stake.model import Model
 from icestake.stake.ports import ADDRESS_BYTES, Alarm, Ellipse, Estimate, Fix, Reading
 from icestake.stake.radio.wire import Fields
 
-REPORT, BOOT, READINGS, FIX = range(4)  # a boot is the report of a restarted stake's first wake
+REPORT, BOOT, READINGS, FIX, RENEWALS = range(5)  # a boot is the report of a restarted stake's first wake
 ALARM_KINDS = "gps", "ranging", "moved", "clock", "lost", "cut", "opening"
 _GRAVE = frozenset(2 * ALARM_KINDS.index(kind) + 1 for kind in ("opening", "lost"))
 CODE_BYTES = 8
 _HEAD_BYTES = 1 + ADDRESS_BYTES
 _ALARM_BYTES = _LINK_BYTES = ADDRESS_BYTES + 1
-_STATE = Fields(32, 24, 24, 11, 12, 12, 9, 6, 7, 7)  # time, x, y, reach, vx, vy, growth, slack, age, fill
+# Time, x, y, reach, vx, vy, growth, slack, age, fill, and whether it is complete:
+_STATE = Fields(32, 24, 24, 11, 12, 12, 9, 6, 6, 7, 1)
 _FIX = struct.Struct("<3d")
 REPORT_BYTES = _HEAD_BYTES + _STATE.size
 LEAST_BYTES = REPORT_BYTES + _ALARM_BYTES  # a frame must have room for a parcel of this size
-_LEAST_REACH_M, _REACH_STEPS, _AGE_STEPS = 0.01, 64, 4  # steps in each doubling
+_LEAST_REACH_M, _REACH_STEPS, _AGE_STEPS = 0.01, 64, 2  # steps in each doubling
 _SPEED_STEPS, _STILL, _GROWTH_STEPS = 1024, 2048, 128  # steps in the speed bound
 _SLACK_UNIT_M = 0.05
 _UNKNOWN_FILL, _NO_ROOM = 126, 127  # other fills are in per cent
@@ -35,6 +36,7 @@ class Report(NamedTuple):
     fill: float | None  # as in `Output`
     alarms: list[Alarm]  # raised or cleared at `t_s`
     is_boot: bool
+    is_complete: bool = True  # with it, the office has all the stake's news that could bar ground
 
 
 def code_of(parcel: bytes) -> bytes:
@@ -69,18 +71,19 @@ def pack_report(report: Report, model: Model, most_bytes: int = 255) -> list[byt
     head = bytes((BOOT if report.is_boot else REPORT,)) + _on_air(report.origin)
     age = math.ceil(_AGE_STEPS * math.log2(1 + max(estimate.age_s, 0.0)))
     percent = _UNKNOWN_FILL if fill is None else _NO_ROOM if math.isinf(fill) else min(int(100 * fill), 125)
+    last = {(about, kind): raised for about, kind, raised in report.alarms}
+    alarms = [_on_air(about) + bytes((2 * ALARM_KINDS.index(kind) + raised,)) for (about, kind), raised in last.items()]
+    each = (most_bytes - REPORT_BYTES) // _ALARM_BYTES
+    health = age, percent, report.is_complete and len(alarms) <= each
 
     def state(reach: int, growth: int) -> bytes:
         motion = pace.real, pace.imag, growth, estimate.slack_m // _SLACK_UNIT_M
-        return head + _STATE.pack(math.floor(report.t_s), steps.real, steps.imag, reach, *motion, age, percent)
+        return head + _STATE.pack(math.floor(report.t_s), steps.real, steps.imag, reach, *motion, *health)
 
     rounded = unpack_report(state(0, 0), model).estimate
     radius_m = max(reach_m(estimate) + abs(complex(rounded.x, rounded.y) - place), _LEAST_REACH_M)
     growth = (estimate.growth_m_per_s + abs(complex(rounded.vx, rounded.vy) - velocity)) / bound
     whole = state(math.ceil(_REACH_STEPS * math.log2(radius_m / _LEAST_REACH_M)), math.ceil(_GROWTH_STEPS * growth))
-    last = {(about, kind): raised for about, kind, raised in report.alarms}
-    alarms = [_on_air(about) + bytes((2 * ALARM_KINDS.index(kind) + raised,)) for (about, kind), raised in last.items()]
-    each = (most_bytes - REPORT_BYTES) // _ALARM_BYTES
     return [whole + b"".join(alarms[at : at + each]) for at in range(0, max(len(alarms), 1), each)]
 
 
@@ -92,7 +95,7 @@ def unpack_report(parcel: bytes, model: Model) -> Report:
     changes = [(_address_at(parcel, at), *divmod(parcel[at + ADDRESS_BYTES], 2)) for at in starts]
     if any(kind >= len(ALARM_KINDS) for _, kind, _ in changes):
         raise ValueError("a report has an unknown kind of alarm")
-    t_s, x, y, reach, vx, vy, growth, slack, age, percent = _STATE.unpack(parcel[_HEAD_BYTES:])
+    t_s, x, y, reach, vx, vy, growth, slack, age, percent, is_complete = _STATE.unpack(parcel[_HEAD_BYTES:])
     place, bound = model.origin + complex(x, y) * model.position_unit_m, model.bound_m_per_s
     radius_m = _LEAST_REACH_M * 2 ** (reach / _REACH_STEPS)
     estimate = Estimate(
@@ -108,7 +111,7 @@ def unpack_report(parcel: bytes, model: Model) -> Report:
     )
     fill = None if percent == _UNKNOWN_FILL else math.inf if percent == _NO_ROOM else percent / 100
     alarms = [Alarm(about, ALARM_KINDS[kind], bool(raised)) for about, kind, raised in changes]
-    return Report(origin_of(parcel), float(t_s), estimate, fill, alarms, parcel[0] == BOOT)
+    return Report(origin_of(parcel), float(t_s), estimate, fill, alarms, parcel[0] == BOOT, bool(is_complete))
 
 
 def pack_readings(readings: Sequence[Reading], most_bytes: int) -> Iterator[bytes]:

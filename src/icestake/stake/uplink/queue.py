@@ -7,6 +7,7 @@ from itertools import accumulate
 
 from icestake.stake.uplink.frames import URGENT
 from icestake.stake.uplink.parcels import is_grave
+from icestake.stake.uplink.renewals import weight
 
 MOST_BYTES = 4096  # beyond this the least urgent are dropped, and their origins send them again
 FULL_BYTES = 640  # about three frames: neighbours then hold back all but urgent parcels
@@ -51,16 +52,16 @@ class Queue:
     def is_full(self) -> bool:
         return sum(self._bytes) >= FULL_BYTES
 
-    def add(self, parcel: bytes, rank: int) -> None:
+    def add(self, parcel: bytes, rank: int, due: int = 0) -> None:
         if parcel not in self._held:
-            self._held[parcel] = _Held(rank)
-            self._bytes[rank] += len(parcel)
+            self._held[parcel] = _Held(rank, due)
+            self._bytes[rank] += weight(parcel)
         while sum(self._bytes) > MOST_BYTES:
             self.remove(max(self._held, key=lambda each: self._held[each].rank))
 
     def remove(self, parcel: bytes) -> None:
         if held := self._held.pop(parcel, None):
-            self._bytes[held.rank] -= len(parcel)
+            self._bytes[held.rank] -= weight(parcel)
 
     def due(self, number: int) -> list[tuple[int, bytes]]:
         """Ranks and parcels that may go in this round: the most urgent first, and then the oldest."""

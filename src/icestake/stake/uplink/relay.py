@@ -5,10 +5,10 @@ from collections.abc import Sequence
 from icestake.stake.model import Model
 from icestake.stake.radio.budget import Budget
 from icestake.stake.radio.wire import SECTION_BYTES
-from icestake.stake.uplink import frames
+from icestake.stake.uplink import frames, renewals
 from icestake.stake.uplink.frames import ACKS, BULK, RANKS, RECEIPTS, RELEASE, URGENT, Header
 from icestake.stake.uplink.gradient import PATIENCE, Gradient
-from icestake.stake.uplink.parcels import CODE_BYTES, code_of, is_grave, needs_receipt
+from icestake.stake.uplink.parcels import CODE_BYTES, RENEWALS, code_of, is_grave, needs_receipt
 from icestake.stake.uplink.queue import Queue, fullness
 from icestake.stake.uplink.trail import Trail
 
@@ -23,6 +23,7 @@ GATHER_ROUNDS = 4  # between frames that are neither urgent nor full: framing wo
 URGENT_RETRY_ROUNDS, RETRY_ROUNDS, MOST_RETRY_ROUNDS = 2, GATHER_ROUNDS + 2, 24
 DEAR_BYTES = 100  # a larger frame is answered twice, which costs less than its repeat
 RELEASES, RELEASE_GAP_ROUNDS = 3, 5
+_AMPLE_BYTES = 2 * 257  # two of the longest sections
 
 Sections = list[tuple[int, bytes]]
 
@@ -60,12 +61,11 @@ class Relay:
             self.gradient.hear(header)
             self.trail.hear(header.sender)
             for kind, body in sections:
-                if kind in RANKS and header.to == self._tag and 0 < len(body) <= self.parcel_bytes:
+                if kind in RANKS and header.to == self._tag and body:
                     self._acks[frames.ack_of(frame)] = 1 + (len(frame) > DEAR_BYTES) + self._is_gateway
                     self._is_ack_urgent |= kind == URGENT
-                    is_new = self.trail.note(code_of(body), header.sender, self._round, needs_receipt(body))
-                    if is_new or self.queue.takes_back(header.sender, body):
-                        self.post(body, kind)
+                    for parcel in renewals.split(body):
+                        self._take(parcel, kind, header.sender)
                 elif kind == ACKS:
                     for ack in frames.split(body, frames.ACK_BYTES):
                         if self.queue.take_ack(header.sender, ack):
@@ -78,11 +78,16 @@ class Relay:
                     released.append(body)
         return receipts, released
 
-    def post(self, parcel: bytes, rank: int) -> None:
+    def _take(self, parcel: bytes, rank: int, sender: bytes) -> None:
+        is_new = self.trail.note(code_of(parcel), sender, self._round, needs_receipt(parcel))
+        if len(parcel) <= self.parcel_bytes and (is_new or self.queue.takes_back(sender, parcel)):
+            self.post(parcel, rank)
+
+    def post(self, parcel: bytes, rank: int, wait_rounds: int = 0) -> None:
         if self._is_gateway:
             self.arrived.append(parcel)
         else:
-            self.queue.add(parcel, rank)
+            self.queue.add(parcel, rank, self._round + wait_rounds)
 
     def release(self, parcel: bytes) -> None:
         """Tells the neighbours, who hold the other ends, that these readings are in the office."""
@@ -178,7 +183,8 @@ class Relay:
             is_prompt = cargo[0][0] == URGENT and gradient.is_idle(to)  # a loaded relay is slow to answer
             wait = URGENT_RETRY_ROUNDS if is_prompt else RETRY_ROUNDS
             wait = min(wait << gradient.note_sent(to) // PATIENCE, MOST_RETRY_ROUNDS)
-            self.queue.note_sent(to, frames.ack_of(frame), (parcel for _, parcel in cargo), self._round + wait)
+            sent = (parcel for _, body in cargo for parcel in renewals.split(body))
+            self.queue.note_sent(to, frames.ack_of(frame), sent, self._round + wait)
         for kind, body in sections:
             if kind == ACKS:
                 self._is_ack_urgent = False
@@ -193,18 +199,30 @@ class Relay:
         return frame
 
 
-def _size(sections: Sections) -> int:
-    return sum(SECTION_BYTES + len(body) for _, body in sections)
+def _size(offered: Sections) -> int:
+    """In a frame, or somewhat over a frame's if they would not fit."""
+    return _AMPLE_BYTES - _fill([], offered, _AMPLE_BYTES)
 
 
-def _fill(sections: Sections, offered: Sections, room: int) -> None:
-    """Adds from the front, up to the first that does not fit. Small parcels thus never starve a large one."""
-    room -= _size(sections)
-    for each in offered:
-        room -= SECTION_BYTES + len(each[1])
-        if room < 0:
-            return
-        sections.append(each)
+def _fill(sections: Sections, offered: Sections, room: int) -> int:
+    """Adds from the front, up to the first that does not fit. Small parcels thus never starve a large one.
+
+    Renewals of one time share a section. Returns the room that is left.
+    """
+    room -= sum(SECTION_BYTES + len(body) for _, body in sections)
+    places: dict[bytes, int] = {}  # of the sections of renewals, by their heads
+    for kind, body in offered:
+        head = body[: renewals.HEAD_BYTES] if kind in RANKS and body[0] == RENEWALS else b""
+        size = renewals.ENTRY_BYTES if head in places else SECTION_BYTES + len(body)
+        if size > room:
+            break
+        room -= size
+        if head in places:
+            sections[places[head]] = kind, sections[places[head]][1] + body[len(head) :]
+        else:
+            places |= {head: len(sections)} if head else {}
+            sections.append((kind, body))
+    return room
 
 
 def _count_down(left: dict[bytes, int], key: bytes) -> None:

@@ -3,7 +3,7 @@
 from dataclasses import dataclass
 
 MOST_PARCELS = 4096  # over a day's at a gateway of 2,000 stakes, in under 1 MB
-MOST_RECENT = 128
+MOST_RECENT = 512
 MOST_OWED = 1024
 REPEAT_ROUNDS = 40  # the same parcel is new after this long: its origin has sent it again
 TRIES = 5  # at a loss of 0.3, a receipt then fails at one hop in 400

@@ -1,0 +1,48 @@
+"""The office's clear ground rests on word of a bounded age, and what would bar it travels at once."""
+
+import numpy as np
+import pytest
+import shapely
+
+from icestake.engines.firmware import Stake
+from icestake.engines.sim import run_sim
+from icestake.field.survey import Survey
+from icestake.stake.core.alarms import Alarms
+from icestake.stake.uplink.parcels import needs_receipt
+from icestake.world.scenario import load_scenario
+from tests.office.surveys import gap, grid, losing, route, rows_of
+
+HOUR_S = 3600
+LEASE_H = 2.5
+
+
+def gapped(folder, hours, make_stake=Stake):
+    """A gap opens after three hours, beyond the sixth of eight columns."""
+    path = grid(folder, 8, 4, (0, 4, 7, 24, 28, 31), [8], duration_s=hours * HOUR_S, fault=[gap(3 * HOUR_S, 5)])
+    run_sim(load_scenario(path), folder / "run", 1, make_stake=make_stake)
+    return folder / "run"
+
+
+def clear_only_in_the_office(run):
+    full, office = (Survey([each]).at() for each in (run, run / "office"))
+    middles = (full.places[full.survey.links.a] + full.places[full.survey.links.b]) / 2
+    is_clear = [
+        shapely.contains_xy(each.ground().clear.buffer(by), *middles.T) for each, by in ((office, 0), (full, 3))
+    ]
+    return int(np.sum(is_clear[0] & ~is_clear[1]))
+
+
+def test_a_gap_that_raises_no_alarm_is_barred_within_the_hour(tmp_path, monkeypatch):
+    monkeypatch.setattr(Alarms, "take", lambda _: [])
+    run = gapped(tmp_path, 4)
+    assert not rows_of(run, "alarms") and route(run, 1, 6.5) == 1
+    assert (route(run / "office", 1, 2), route(run / "office", 1, 6.5), clear_only_in_the_office(run)) == (0, 1, 0)
+
+
+@pytest.mark.parametrize("has_alarms", [True, False], ids=["alarms", "readings alone"])
+def test_ground_closes_within_the_lease_while_its_news_is_held_up(tmp_path, monkeypatch, has_alarms):
+    if not has_alarms:
+        monkeypatch.setattr(Alarms, "take", lambda _: [])
+    run = gapped(tmp_path, 3.4 + LEASE_H, losing(lambda t_s, parcel: t_s > 3 * HOUR_S and needs_receipt(parcel)))
+    assert not any(row["t_s"] > 3 * HOUR_S for table in ("alarms", "acks") for row in rows_of(run / "office", table))
+    assert (route(run / "office", 1, 2), route(run / "office", 1, 6.5)) == (0, 1)
