@@ -16,6 +16,8 @@ It does the same for two links that leave their trends by 3 deviations and 0.35 
 
 The second rule was kept. It can miss a faint step that the full record joins to a clear one at a neighbouring stake, until more results put it off its trend.
 
+Nine gaps of 0.8 to 6 m were then forced among 40 stakes, with all alarms suppressed (seeds 11 to 19). After 90 minutes the office refused a route over each. In seven it left open no link's middle that the full record closed, and in the others one and two.
+
 ## No news is not clear ground
 
 A stake says hourly that the office has all its news, and withholds that word while any lacks a receipt. Ground closes 2.5 hours after the last word. The argument is end to end: it does not matter where news is lost or queued.

@@ -30,7 +30,7 @@ def refuse_other_survey(path: Path, theirs: str, scenario: Scenario) -> None:
         raise UserError(f"{path} is of the survey {theirs!r}, not {scenario.designation!r} (survey, start and crs)")
 
 
-def survey_of_disk(path: Path, name_now: str) -> str | None:
+def survey_of_disk(path: Path, name_now: str | None) -> str | None:
     """None if it does not say. A disk from before surveys had names may be of a survey that has one now."""
     if not (mark := read_slot(path, SURVEY_SLOT)):
         return None
