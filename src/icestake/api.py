@@ -2,11 +2,10 @@
 
 from collections.abc import Iterable, Sequence
 from dataclasses import replace
-from datetime import datetime, timedelta
 from functools import cached_property
 from os import PathLike
 from pathlib import Path
-from typing import Any, Literal, TypeAlias
+from typing import TYPE_CHECKING, Any, Literal, TypeAlias
 
 import numpy as np
 import pyarrow as pa
@@ -16,26 +15,29 @@ from icestake.cores import cores
 from icestake.engines.machine import free_memory_bytes
 from icestake.errors import UserError
 from icestake.field import export
+from icestake.field.briefing import changes
 from icestake.field.crevasses.inventory import Crevasse
 from icestake.field.ground import KINDS, Ground, Hazard
-from icestake.field.plan import Plan, plan_survey, read_outline
-from icestake.field.routing.route import MARGIN_M, NoRouteError, find_route
+from icestake.field.routing.lasting import lasting_route
+from icestake.field.routing.route import MARGIN_M, NoRouteError, route_through
 from icestake.field.shapes import region_polygons
-from icestake.field.survey import Moment, Survey
-from icestake.record.alarms import standing_alarms
+from icestake.field.survey import STATES, Moment, Survey
 from icestake.record.check import check_runs
 from icestake.record.clear_ground import clear_shares
 from icestake.record.journal import recover_where_possible
 from icestake.record.report import Report
-from icestake.record.tables import SCHEMAS
 from icestake.stake.ports import RadioSheet
+from icestake.times import Span, Time, span_s, survey_s
 from icestake.world.scenario import Scenario, load_scenario
 from icestake.world.settings import GroundFiles
+
+if TYPE_CHECKING:
+    from icestake.field.plan import Plan
 
 __all__ = ["NoRouteError", "Run", "Snapshot", "UserError", "check", "load_scenario", "open_run", "plan", "simulate"]
 
 Location = str | PathLike[str]
-Point: TypeAlias = tuple[float, float] | shapely.Point
+Point: TypeAlias = tuple[float, float] | shapely.Point | str  # text is a stake's id
 _CHECKER_BYTES = 1.4e9  # of memory, for each process that reads a long record
 _VELOCITY_DAYS = {"m/yr": 365.25, "m/day": 1.0, None: None}
 
@@ -73,8 +75,10 @@ def plan(
     crs: str | None = None,
     ice: str | Sequence[str] = (),
     seed: int = 1,
-) -> Plan:
+) -> "Plan":
     """Lays a survey on a glacier, as `icestake plan` does. The plan's `write(folder)` saves its scenario."""
+    from icestake.field.plan import plan_survey, read_outline  # loads the readers of rasters
+
     if velocity_unit not in _VELOCITY_DAYS:
         raise UserError(f"velocity_unit must be 'm/yr' or 'm/day', not {velocity_unit!r}")
     _check_slope(max_slope_deg)
@@ -124,7 +128,9 @@ def open_run(folders: Location | Iterable[Location], *, max_slope_deg: float | N
     if max_slope_deg is not None:
         _check_slope(max_slope_deg)
         if survey.terrain.elevation is None:
-            raise UserError("max_slope_deg needs elevations, and the run's scenario has no ground.elevation")
+            raise UserError(
+                "a slope limit (--max-slope, max_slope_deg) needs elevations, and the scenario has no ground.elevation"
+            )
     return Run(survey)
 
 
@@ -133,16 +139,13 @@ class Run:
         self.survey = survey
         self.crs, self.start, self.end_s = survey.crs, survey.start, survey.latest_s
 
-    def at(self, time: float | timedelta | datetime | None = None) -> "Snapshot":
+    def at(self, time: Time | None = None) -> "Snapshot":
         """At a time since the start, in seconds if it is a number, or at a date. By default, at the present."""
-        if isinstance(time, datetime):
-            if self.start is None or time.tzinfo is None:
-                raise UserError("a date needs its time zone, and a scenario that has a `start`")
-            time = time - self.start
-        t_s = time.total_seconds() if isinstance(time, timedelta) else time
-        if t_s is not None and not (isinstance(t_s, int | float | np.number) and t_s >= 0):
-            raise UserError(f"{t_s!r} is no number of seconds since the survey's start")
-        return Snapshot(self.survey.at(t_s))
+        return Snapshot(self.survey.at(self.seconds(time)))
+
+    def seconds(self, time: Time | None = None) -> float:
+        """Since the start. Text is read as `--at` reads it."""
+        return survey_s(time, self.start, self.survey.present_s)
 
 
 class Snapshot:
@@ -163,8 +166,7 @@ class Snapshot:
     @cached_property
     def alarms(self) -> pa.Table:
         """Those that stand, with the time at which each was raised."""
-        rows = [each._asdict() for each in standing_alarms(self.moment.survey.record, self.t_s)]
-        return pa.Table.from_pylist(rows, SCHEMAS["alarms"]).drop_columns("raised")
+        return export.alarm_table(self.moment)
 
     @cached_property
     def readings(self) -> pa.Table:
@@ -190,16 +192,55 @@ class Snapshot:
         barred = {kind: shapely.union_all([each.area for each in ground.of_kind(kind)]) for kind in KINDS}
         return {"clear": ground.clear, "uncertain": shapely.MultiPolygon(ground.uncertain.tolist()), **barred}
 
+    def changes(self, since: Span) -> dict[str, Any]:
+        """What has changed in the span before this time, and the stakes to visit."""
+        return changes(self.moment.survey.at(max(self.t_s - span_s(since), 0.0)), self.moment)
+
+    def place(self, point: Point) -> tuple[float, float]:
+        """Raises `NoRouteError` for a stake that is not usable, since its point may be far from it."""
+        if not isinstance(point, str):
+            x, y = shapely.Point(point).coords[0][:2]
+            return x, y
+        moment, stakes = self.moment, self.moment.stakes
+        if point not in stakes.names:
+            raise UserError(f"{point!r} is neither a stake's id, nor X,Y in metres, nor LAT,LON such as 46.51N,8.03E")
+        if point not in stakes.ids:
+            raise NoRouteError(f"stake {point!r} has no estimate at this time")
+        if not moment.usable[row := stakes.ids.index(point)]:
+            raise NoRouteError(f"stake {point!r} is not usable, but {STATES[moment.states[row]]}")
+        return float(stakes.x[row]), float(stakes.y[row])
+
     def route(
-        self, start: Point, end: Point, *, margin_m: float = MARGIN_M, avoid: Iterable[shapely.Geometry] = ()
+        self,
+        start: Point,
+        end: Point,
+        *,
+        via: Iterable[Point] = (),
+        lasting: Span = 0,
+        margin_m: float = MARGIN_M,
+        avoid: Iterable[shapely.Geometry | Hazard] = (),
     ) -> shapely.LineString:
-        """The shortest way over clear ground. Raises `NoRouteError`, which says why, if there is none."""
-        areas = [avoid] if isinstance(avoid, shapely.Geometry) else avoid
-        hazards = [Hazard("avoid", f"area {number}", area) for number, area in enumerate(areas, 1)]
-        for _, name, area in hazards:
+        """The shortest way over ground that is clear now, and for as long as `lasting` says.
+
+        Raises `NoRouteError`, which says why, if there is none.
+        """
+        hazards, until_s = _hazards(avoid, self.ground), self.t_s + span_s(lasting)
+        stops = list(map(self.place, [start, *([via] if isinstance(via, str | shapely.Point) else via), end]))
+
+        def router(ground: Ground) -> shapely.LineString:
+            return route_through(ground.avoiding(hazards), stops, margin_m)
+
+        return lasting_route(self.moment, self.ground, until_s, router) if until_s > self.t_s else router(self.ground)
+
+
+def _hazards(avoid: Iterable[shapely.Geometry | Hazard], ground: Ground) -> list[Hazard]:
+    hazards = []
+    for number, area in enumerate([avoid] if isinstance(avoid, shapely.Geometry) else avoid, 1):
+        if not isinstance(area, Hazard):
             if not (isinstance(area, shapely.Polygon | shapely.MultiPolygon) and area.is_valid):
-                raise UserError(f"{name} to avoid is not a valid polygon; buffer a point or a line")
-            if not area.intersects(shapely.box(*self.ground.box)):
-                raise UserError(f"{name} to avoid lies outside the survey; give it in the survey's x and y")
-        first, last = (shapely.Point(each).coords[0][:2] for each in (start, end))
-        return find_route(self.ground.avoiding(hazards), first, last, margin_m)
+                raise UserError(f"area {number} to avoid is not a valid polygon; buffer a point or a line")
+            if not area.intersects(shapely.box(*ground.box)):
+                raise UserError(f"area {number} to avoid lies outside the survey; give it in the survey's x and y")
+            area = Hazard("avoid", f"area {number}", area)
+        hazards.append(area)
+    return hazards

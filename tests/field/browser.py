@@ -52,6 +52,9 @@ class Browser:
 
     def open(self, page: Path) -> None:
         self.call("Page.navigate", url=page.absolute().as_uri())
+        self.wait()
+
+    def wait(self) -> None:
         deadline = time.monotonic() + 120
         while not self.run("document.getElementById('time')?.textContent"):
             assert not self.errors and time.monotonic() < deadline, self.errors

@@ -73,7 +73,7 @@ def test_a_route_refuses_what_it_would_pass_over(now, ends, keys, cause):
         now.route(*ends, **keys)
 
 
-@pytest.mark.parametrize("time", [-1, "2h", float("nan"), datetime(2027, 7, 1, tzinfo=UTC)])
+@pytest.mark.parametrize("time", [-1, "two hours", float("nan"), datetime(2027, 7, 1, tzinfo=UTC)])
 def test_a_time_that_the_run_cannot_place_is_refused(glacier, time):
     with pytest.raises(icestake.UserError):
         icestake.open_run(glacier.run).at(time)

@@ -41,14 +41,14 @@ def across(glacier):
     return ["--from", f"{x - 150},{y}", "--to", f"{x + 150},{y}"]
 
 
-def test_geopackage_has_four_layers_in_the_surveys_crs(glacier, tmp_path):
+def test_geopackage_has_its_layers_in_the_surveys_crs(glacier, tmp_path):
     out = tmp_path / "all.gpkg"
     out.write_text("an older file")
     icestake("export", glacier.run, "--out", out)
     layers = pyogrio.list_layers(out)[:, 0].tolist()
-    assert layers == ["stakes", "regions", "zones", "crevasses"]
+    assert layers == ["stakes", "regions", "zones", "crevasses", "links", "alarms"]
     assert {pyogrio.read_info(out, layer)["crs"] for layer in layers} == {"EPSG:32632"}
-    (stakes, _), (_, regions), (kinds, zones), (crevasses, lines) = (read(out, layer) for layer in layers)
+    (stakes, _), (_, regions), (kinds, zones), (crevasses, lines) = (read(out, layer) for layer in layers[:4])
     truth = shapely.points(glacier.flow(glacier.end_s))
     assert [stake["id"] for stake in stakes] == glacier.ids
     assert [stakes[row]["state"] for row in (0, glacier.lost, glacier.mirrored, -1)] == [

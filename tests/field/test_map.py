@@ -13,8 +13,8 @@ from matplotlib.image import imread
 from icestake.field.export import crevasse_facts
 from icestake.field.ground import Ground
 from icestake.field.handheld_map import Word
-from icestake.field.map.frames import COLOURS
-from icestake.field.map.page import _globe, write_ground_page
+from icestake.field.map.frames import COLOURS, draw_frames
+from icestake.field.map.page import _globe, write_ground_page, write_page
 from icestake.field.routing.route import MARGIN_M, NoRouteError, find_route
 from icestake.field.routing.shortest import shortest_way
 from icestake.field.survey import Survey
@@ -94,6 +94,8 @@ def test_a_crevasse_appears_when_it_becomes_known(page, glacier):
     page.click(*page.run("[view.px((x0 + x1) / 2), view.py((y0 + y1) / 2)]"))
     assert page.text("count-crevasses") == "1"
     assert all(fact in page.text("info-facts") for fact in ("State\nopening", "Opened\n", "cm/day", "First seen\n"))
+    high_m = page.run("Math.max(...view.survey.crevasses.flat().map((each) => each.opening_high_m))")
+    assert page.text("chart-title") == f"Opening over time with its 95% interval, up to {high_m:.2f} m"
     slide_to(page, 0)
     assert page.text("count-crevasses") == "too few readings to tell"
 
@@ -180,6 +182,30 @@ def test_a_tap_on_a_hazard_or_off_the_survey_says_why_there_is_no_route(page, gl
     assert page.text("info-title") == "No route" and "destination is on or beside a crevasse" in page.text("info-facts")
     page.tap(*pixel(page, stakes[5 * 14] - (0, 45)))
     assert "the start is on uncertain ground" in page.text("info-facts") and page.run("$('gpx').hidden")
+
+
+def test_a_watched_page_keeps_its_view_finds_its_route_anew_and_says_when_it_is_stale(
+    page, glacier, tmp_path, monkeypatch
+):
+    def draw(t_s):
+        write_page(tmp_path / "map.html", draw_frames(Survey([glacier.run]), [t_s], str), None, False, 600)
+
+    draw(glacier.end_s / 20)
+    page.open(tmp_path / "map.html")
+    crack = glacier.flow.line_at(glacier.end_s).centroid.coords[0]
+    route(page, glacier.flow(0)[100], crack)
+    assert page.text("info-title").startswith("Route: ") and page.run("$('stale').hidden")
+    before = page.run("view.zoom(2), [view.x, view.y, view.scale]")
+    with monkeypatch.context() as earlier:
+        earlier.setattr(time, "time", lambda now_s=time.time(): now_s - 7200)  # noqa: B008
+        draw(glacier.end_s)
+    page.events.clear()
+    page.run("reloadUnlessBusy()")
+    while not any(event["method"] == "Page.loadEventFired" for event in page.events):
+        page.call("Log.enable")
+    page.wait()
+    assert "beside a crevasse" in page.text("info-facts") and page.run("[view.x, view.y, view.scale]") == before
+    assert "no longer kept current" in page.text("stale") and not page.run("$('stale').hidden")
 
 
 @pytest.mark.parametrize("seed", range(3))

@@ -1,7 +1,6 @@
 """What the field teams' commands share: their run folders, the time asked for, and progress."""
 
 import os
-import re
 import sys
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager
@@ -10,6 +9,9 @@ from typing import TYPE_CHECKING, Any
 
 import click
 
+from icestake.errors import UserError
+from icestake.times import span_s
+
 if TYPE_CHECKING:
     from icestake.field.ground import Ground
     from icestake.field.handheld_map import HandheldMap
@@ -17,7 +19,6 @@ if TYPE_CHECKING:
 
 os.environ.setdefault("OPENBLAS_NUM_THREADS", "1")  # thousands of small fits, which threads only slow down
 
-_UNITS_S = {"": 1, "s": 1, "m": 60, "min": 60, "h": 3600, "d": 86400}
 _LONG_WORK_STAKES = 2000
 _NAMES_SHOWN = 5
 
@@ -26,10 +27,10 @@ class _Time(click.ParamType):
     name = "time"
 
     def convert(self, value: Any, param: click.Parameter | None, ctx: click.Context | None) -> float:
-        match = re.fullmatch(r"\s*(\d{1,10}\.?\d*|\.\d+)\s*(s|m|min|h|d|)\s*", str(value).lower())
-        if match is None:
-            self.fail(f"{value!r} is not a time such as 5400, 90m, 1.5h or 10d", param, ctx)
-        return float(match[1]) * _UNITS_S[match[2]]
+        try:
+            return span_s(value)
+        except UserError as error:
+            self.fail(str(error), param, ctx)
 
 
 class _Slope(click.ParamType):
@@ -45,10 +46,9 @@ SLOPE, TIME = _Slope(), _Time()
 runs_argument = click.argument("runs", metavar="RUN...", nargs=-1, required=True, type=click.Path(path_type=Path))
 at_option = click.option(
     "--at",
-    "at_s",
-    type=TIME,
-    help="Time since the start: seconds, or as 90m, 1.5h, 10d. It may be later than the record. "
-    "Default: the end of the newest round, or the present if the hosts have stopped.",
+    metavar="TIME",
+    help="Since the start (seconds, 90m, 1.5h, 10d), from the present (+8h, -1d), or a date (2027-07-03T06:00+02:00). "
+    "It may be later than the record. Default: the end of the newest round, or the present if the hosts have stopped.",
 )
 OUT_FILE = click.Path(dir_okay=False, path_type=Path)
 

@@ -16,24 +16,25 @@ _LINKS_SHOWN = 15
 @click.option("--out", type=OUT_FILE, help="A .csv file for every link's rate and interval.")
 @click.option("--json", "as_json", is_flag=True, help="Print every link and crevasse as JSON.")
 @at_option
-def command(runs: tuple[Path, ...], out: Path | None, as_json: bool, at_s: float | None) -> None:
+def command(runs: tuple[Path, ...], out: Path | None, as_json: bool, at: str | None) -> None:
     """List every crevasse seen so far, with its opening and rate, and give each link's rate. Intervals are 95%."""
     import shapely
 
+    from icestake.api import open_run
     from icestake.field.crevasses.detect import expected_false
     from icestake.field.export import crevasse_facts, link_table
     from icestake.field.gis.formats import check_destination
-    from icestake.field.survey import Survey, sensitivity_text
+    from icestake.field.survey import sensitivity_text
     from icestake.storage.csv_file import write_csv
     from icestake.world.run_folder import refuse_own_file
 
-    survey = Survey(runs)
+    survey = (run := open_run(runs)).survey
     if out:
         refuse_own_file(out, runs)
         check_destination(out, [".csv"])
     with progress(survey, 3) as step:
         step("reading estimates")
-        moment = survey.at(at_s)
+        moment = run.at(at).moment
         step("fitting links")
         rates = moment.rates
         step("looking for crevasses")

@@ -16,30 +16,30 @@ if TYPE_CHECKING:
 @click.option("--out", required=True, type=OUT_FILE, help="A .gpkg, .geojson, .gpx or .csv file.")
 @click.option("--tracks", is_flag=True, help="Export each stake's track and velocity, with 95% intervals, instead.")
 @at_option
-def command(runs: tuple[Path, ...], out: Path, tracks: bool, at_s: float | None) -> None:
+def command(runs: tuple[Path, ...], out: Path, tracks: bool, at: str | None) -> None:
     """Export stakes, regions, uncertain zones and crevasses.
 
     \b
-    .gpkg     the layers stakes, regions, zones, crevasses and any inspections, in the survey's CRS
-    .geojson  the same features in WGS84, each with its layer's name
+    .gpkg     the layers stakes, regions, zones, crevasses, links, alarms and any inspections, in the survey's CRS
+    .geojson  the same but for links and alarms, in WGS84, each feature with its layer's name
     .gpx      stakes as waypoints; zone borders, crevasses and inspections as tracks
     .csv      one row a stake
     """
+    from icestake.api import open_run
     from icestake.field import export
     from icestake.field.gis.formats import SUFFIXES, check_destination, write_layers
-    from icestake.field.survey import Survey
     from icestake.world.run_folder import refuse_own_file
 
-    survey = Survey(runs)
+    survey = (run := open_run(runs)).survey
     refuse_own_file(out, runs)
     suffix = check_destination(out, SUFFIXES, survey.crs)
     if tracks:
-        _export_tracks(survey, out, suffix, survey.latest_s if at_s is None else at_s)
+        _export_tracks(survey, out, suffix, run.seconds(at))
         return
     ground = None
     with progress(survey, 2 if suffix == ".csv" else 4) as step:
         step("reading estimates")
-        moment = survey.at(at_s)
+        moment = run.at(at).moment
         layers = [export.waypoint_layer(moment) if suffix == ".gpx" else export.stake_layer(moment)]
         if suffix in (".gpkg", ".geojson"):
             layers.append(export.region_layer(moment))
@@ -50,6 +50,8 @@ def command(runs: tuple[Path, ...], out: Path, tracks: bool, at_s: float | None)
             ground = moment.ground()
             layers += [export.zone_layer(ground), export.crevasse_layer(crevasses, survey)]
             layers += [export.inspection_layer(ground, survey)] * bool(ground.inspected)
+        if suffix == ".gpkg":
+            layers += [export.link_layer(moment), export.alarm_layer(moment)]
         step("writing")
         write_layers(out, layers, survey.crs, survey.box)
     describe(moment, ground)

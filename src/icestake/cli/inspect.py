@@ -18,8 +18,8 @@ from icestake.errors import UserError
 )
 @click.option("--note", required=True, help="Who looked, and what they found.")
 @click.option("--for", "span_s", required=True, type=TIME, metavar="SPAN", help="How long it holds, as 12h or 30d.")
-@click.option("--at", "at_s", type=TIME, help="When the crew was there, since the start. Default: the present.")
-def command(runs: tuple[Path, ...], area: Path, note: str, span_s: float, at_s: float | None) -> None:
+@click.option("--at", metavar="TIME", help="When the crew was there, as 10d, -3h or a date. Default: the present.")
+def command(runs: tuple[Path, ...], area: Path, note: str, span_s: float, at: str | None) -> None:
     """Record that a crew found some ground sound.
 
     That lifts its bars until the span ends, or there is newer evidence of opening. Rock, steep ice and ground that
@@ -27,8 +27,9 @@ def command(runs: tuple[Path, ...], area: Path, note: str, span_s: float, at_s: 
     """
     import shapely
 
+    from icestake.api import open_run
     from icestake.field.gis.avoid import read_polygons
-    from icestake.field.survey import Survey, time_text
+    from icestake.field.survey import time_text
     from icestake.field.zones.inspections import file_of, record_inspection
 
     if not note.strip():
@@ -37,17 +38,17 @@ def command(runs: tuple[Path, ...], area: Path, note: str, span_s: float, at_s: 
         raise UserError("--note has characters that cannot be printed")
     if not span_s:
         raise UserError("--for must be longer than no time")
-    survey = Survey(runs)
+    survey = (run := open_run(runs)).survey
     sound = read_polygons(area, survey.crs, survey.box)
-    t_s = survey.present_s if at_s is None else at_s
+    t_s = run.seconds(at)
     if t_s > survey.present_s:
         raise UserError(f"--at is in the future: the run has reached {time_text(survey.present_s)}")
     with progress(survey, 2) as step:
         step("drawing zones")
-        before = survey.at().ground()
+        before = run.at().ground
         name = record_inspection(runs, t_s, t_s + span_s, note, sound)
         step("drawing them again")
-        after = (moment := Survey(runs).at(before.t_s)).ground()
+        after = (moment := open_run(runs).at(before.t_s).moment).ground()
     hectares = 1e-4 / survey.map_scale**2
     click.echo(
         f"Recorded inspection {name}: {sound.area * hectares:,.2f} hectares, "
@@ -62,4 +63,4 @@ def command(runs: tuple[Path, ...], area: Path, note: str, span_s: float, at_s: 
             f"It opens {after.clear.difference(before.clear).area * hectares:,.2f} hectares; "
             f"{closed.area * hectares:,.2f} of it stay closed."
         )
-    click.echo(f"To withdraw it, remove {', '.join(str(file_of(run, name)) for run in runs)}.")
+    click.echo(f"To withdraw it, remove {', '.join(str(file_of(each, name)) for each in runs)}.")

@@ -1,7 +1,9 @@
 """`icestake route`"""
 
 import math
-from collections.abc import Callable, Iterator
+from collections.abc import Iterator
+from functools import partial
+from itertools import pairwise
 from pathlib import Path
 from typing import TYPE_CHECKING
 
@@ -10,6 +12,7 @@ import click
 from icestake.cli._field import (
     OUT_FILE,
     SLOPE,
+    TIME,
     at_option,
     describe,
     describe_saved,
@@ -19,22 +22,24 @@ from icestake.cli._field import (
     saved_map,
 )
 from icestake.errors import UserError
+from icestake.times import survey_s
 
 if TYPE_CHECKING:
     from shapely import LineString
 
-    from icestake.field.ground import Ground, Hazard
+    from icestake.api import Snapshot
     from icestake.field.handheld_map import HandheldMap
-    from icestake.field.survey import Survey
-
-    Remarks = Callable[[LineString], Iterator[str]]  # on a way that was found
 
 
 @click.command()
 @runs_argument
-@click.option("--from", "start", required=True, metavar="X,Y", help="In the survey's metres, or LAT,LON in degrees.")
-@click.option("--to", "end", required=True, metavar="X,Y", help="Likewise.")
-@click.option("--latlon", is_flag=True, help="Read both points as LAT,LON even if they could be X,Y.")
+@click.option(
+    "--from", "start", required=True, metavar="PLACE", help="X,Y in the survey's metres, LAT,LON, or a stake."
+)
+@click.option("--to", "end", required=True, metavar="PLACE", help="Likewise.")
+@click.option("--via", multiple=True, metavar="PLACE", help="A stop on the way. May be given several times, in order.")
+@click.option("--for", "for_s", type=TIME, default=0, metavar="SPAN", help="The way must stay clear so long, as 8h.")
+@click.option("--latlon", is_flag=True, help="Read all points as LAT,LON even if they could be X,Y.")
 @click.option("--out", type=OUT_FILE, help="A .gpx, .geojson, .gpkg or .csv file. Default: print the corners.")
 @click.option(
     "--margin",
@@ -55,59 +60,81 @@ def command(
     runs: tuple[Path, ...],
     start: str,
     end: str,
+    via: tuple[str, ...],
+    for_s: float,
     latlon: bool,
     out: Path | None,
     margin_m: float,
     avoid: tuple[Path, ...],
     max_slope_deg: float | None,
-    at_s: float | None,
+    at: str | None,
 ) -> None:
     """Find the shortest way over clear ground, around crevasses, vanished stakes, rock and steep ice.
 
     If there is none, it says why and exits with 1. RUN may be a file from `icestake handheld`.
     """
+    from icestake.api import open_run
     from icestake.field.export import corner_table, route_layer
     from icestake.field.gis.avoid import read_avoided
-    from icestake.field.gis.coordinates import parse_point
+    from icestake.field.gis.coordinates import parse_point, parse_stop
     from icestake.field.gis.formats import SUFFIXES, check_destination, write_layers
-    from icestake.field.routing.route import NoRouteError, check_margin, find_route
-    from icestake.field.survey import Survey
+    from icestake.field.routing.lasting import route_over
+    from icestake.field.routing.route import NoRouteError, check_margin, route_through
+    from icestake.field.survey import time_text
     from icestake.storage.csv_file import write_csv
     from icestake.world.run_folder import refuse_own_file
 
     check_margin(margin_m, "--margin")
-    survey = saved_map(runs) or Survey(runs, max_slope_deg)
-    if max_slope_deg is not None and not isinstance(survey, Survey):
+    saved = saved_map(runs)
+    if saved and max_slope_deg is not None:
         raise UserError(
             "--max-slope needs the run: a handheld's map holds the steep ground of the scenario's own limit"
         )
-    if max_slope_deg is not None and isinstance(survey, Survey) and survey.terrain.elevation is None:
-        raise UserError("--max-slope needs elevations, and the run's scenario has no ground.elevation")
+    survey = saved or (run := open_run(runs, max_slope_deg=max_slope_deg)).survey
     files = [read_avoided(path, survey.crs, survey.box) for path in avoid]
     avoided = [file.hazard for file in files]
     if out:
         refuse_own_file(out, runs, avoid)
     suffix = check_destination(out, SUFFIXES, survey.crs) if out else None
-    first = parse_point(start, "--from", survey.crs, survey.box, latlon)
-    last = parse_point(end, "--to", survey.crs, survey.box, latlon)
-    ground, remarks = _of_run(survey, at_s, avoided) if isinstance(survey, Survey) else _of_saved(survey, at_s, avoided)
+    given = [(start, "--from"), *((each, "--via") for each in via), (end, "--to")]
+    if saved:
+        points = [parse_point(*each, survey.crs, survey.box, latlon) for each in given]
+        describe_saved(saved, ground := saved.ground(survey_s(at, None, saved.t_s)).avoiding(avoided))
+    else:
+        stops = [parse_stop(*each, run.survey.record.names, survey.crs, survey.box, latlon) for each in given]
+        with progress(run.survey, 3) as step:
+            step("reading estimates")
+            now = run.at(at)
+            step("looking for crevasses")
+            caution = now.moment.caution(now.crevasses)
+            step("drawing zones")
+            ground = now.ground.avoiding(avoided)
+        describe(now.moment, ground)
     for path, file in zip(avoid, files, strict=True):
         outside = f"; {file.outside:,} more lie wholly outside the survey" * bool(file.outside)
         click.echo(f"Avoiding {file.features - file.outside:,} features of {path}{outside}.")
+    until_s = ground.t_s + for_s
     try:
-        way = find_route(ground, first, last, margin_m)
+        if saved:
+            way = route_over([ground, saved.ground(until_s)], partial(route_through, stops=points, margin_m=margin_m))
+        else:
+            points = list(map(now.place, stops))
+            way = now.route(points[0], points[-1], via=points[1:-1], lasting=for_s, margin_m=margin_m, avoid=avoided)
     except NoRouteError as reason:
         click.echo(f"No route: {reason}.")
         if out and out.exists():
             click.echo(f"{out} is left as it was, and is not a route for this time.")
         raise SystemExit(1) from None
 
-    corners = corner_table(way, ground)
+    corners, straight_m = corner_table(way, ground), sum(math.dist(*each) for each in pairwise(points))
     click.echo(
         f"Route: {way.length / ground.map_scale:,.0f} m in {len(corners) - 1} legs with a {margin_m:g} m margin "
-        f"({math.dist(first, last) / ground.map_scale:,.0f} m in a straight line)."
+        f"({straight_m / ground.map_scale:,.0f} m in a straight line)."
     )
-    click.echo("\n".join(remarks(way)))
+    expiry = {"until_s": until_s, "until": None if saved else run.survey.date(until_s)} if for_s else {}
+    if expiry:
+        click.echo(f"By all that is known now, it stays clear until {expiry['until'] or time_text(until_s)}.")
+    click.echo("\n".join(_saved_remarks(saved, way, ground.t_s) if saved else [caution, *_remarks(now, way)]))
     if out is None:
         for row in [corners.column_names, *(corner.values() for corner in corners.to_pylist())]:
             click.echo(" ".join(f"{cell:>14}" for cell in row))
@@ -115,37 +142,25 @@ def command(
     if suffix == ".csv":
         write_csv(corners, out)
     else:
-        write_layers(out, [route_layer(way, ground, margin_m)], survey.crs, survey.box)
+        write_layers(out, [route_layer(way, ground, margin_m, **expiry)], survey.crs, survey.box)
     click.echo(f"Wrote {out}.")
 
 
-def _of_run(survey: "Survey", at_s: float | None, avoided: "list[Hazard]") -> "tuple[Ground, Remarks]":
-    with progress(survey, 3) as step:
-        step("reading estimates")
-        moment = survey.at(at_s)
-        step("looking for crevasses")
-        caution = moment.caution(moment.crevasses)
-        step("drawing zones")
-        ground = moment.ground().avoiding(avoided)
-    describe(moment, ground)
-
-    def remarks(way: "LineString") -> Iterator[str]:
-        yield caution
-        if math.isfinite(age_s := moment.readings_age_s(way)):
-            yield f"Readings along the way are up to {_age_text(age_s)} old. A gap that has opened since may not show."
-        else:
-            yield "No range has been read along part of the way, so no gap would show there."
-        if silent := moment.silent_near(way):
-            yield (
-                f"The way passes {len(silent):,} silent stakes, unheard for up to {_age_text(silent.age_s.max())}, "
-                "which would not report a new crevasse."
-            )
-        for each in ground.inspected:
-            if each.area.intersects(way):
-                ago, note = _age_text(ground.t_s - each.t_s), printable(each.note)
-                yield f"The way crosses ground that a crew found sound {ago} ago: {note}"
-
-    return ground, remarks
+def _remarks(now: "Snapshot", way: "LineString") -> Iterator[str]:
+    moment, ground = now.moment, now.ground
+    if math.isfinite(age_s := moment.readings_age_s(way)):
+        yield f"Readings along the way are up to {_age_text(age_s)} old. A gap that has opened since may not show."
+    else:
+        yield "No range has been read along part of the way, so no gap would show there."
+    if silent := moment.silent_near(way):
+        yield (
+            f"The way passes {len(silent):,} silent stakes, unheard for up to {_age_text(silent.age_s.max())}, "
+            "which would not report a new crevasse."
+        )
+    for each in ground.inspected:
+        if each.area.intersects(way):
+            ago, note = _age_text(ground.t_s - each.t_s), printable(each.note)
+            yield f"The way crosses ground that a crew found sound {ago} ago: {note}"
 
 
 def _age_text(age_s: float) -> str:
@@ -154,14 +169,8 @@ def _age_text(age_s: float) -> str:
     return time_text(math.ceil(age_s / 60) * 60)
 
 
-def _of_saved(saved: "HandheldMap", at_s: float | None, avoided: "list[Hazard]") -> "tuple[Ground, Remarks]":
+def _saved_remarks(saved: "HandheldMap", way: "LineString", t_s: float) -> list[str]:
     from icestake.field.handheld_map import CAUTION
     from icestake.field.survey import time_text
 
-    describe_saved(saved, ground := saved.ground(at_s).avoiding(avoided))
-
-    def remarks(way: "LineString") -> Iterator[str]:
-        yield f"Stakes vouch for this way until {time_text(saved.lasts_until_s(way, ground.t_s))}."
-        yield CAUTION
-
-    return ground, remarks
+    return [f"Stakes vouch for this way until {time_text(saved.lasts_until_s(way, t_s))}.", CAUTION]

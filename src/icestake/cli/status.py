@@ -3,17 +3,33 @@ from pathlib import Path
 
 import click
 
+from icestake.cli._field import TIME, progress
+
 
 @click.command()
 @click.argument("runs", metavar="RUN...", nargs=-1, required=True, type=click.Path(path_type=Path))
 @click.option("--json", "as_json", is_flag=True, help="Print everything as JSON, with an entry for each stake.")
-def command(runs: tuple[Path, ...], as_json: bool) -> None:
+@click.option("--since", "since_s", type=TIME, metavar="SPAN", help="Add what has changed in so long, such as 24h.")
+def command(runs: tuple[Path, ...], as_json: bool, since_s: float | None) -> None:
     """Show the health of a running or finished network, from what its stakes publish.
 
     It gives the open share, the silent stakes, the alarms that stand, the budget in use, and how near the stakes are
     to needing a collection. Give the folders of several machines together.
+
+    --since adds new and growing crevasses, the ground that was lost, and the stakes to visit.
     """
     from icestake.field.status import describe, read_status
 
-    status = read_status(runs)
-    click.echo(json.dumps(status, allow_nan=False) if as_json else describe(status))
+    status, briefing = read_status(runs), ""
+    if since_s is not None:
+        from icestake.api import open_run
+        from icestake.field.briefing import describe_changes
+
+        run = open_run(runs)
+        with progress(run.survey, 2) as step:
+            step("reading estimates")
+            now = run.at()
+            step("comparing")
+            status["changes"] = now.changes(since_s)
+        briefing = "\n\n" + describe_changes(status["changes"])
+    click.echo(json.dumps(status, allow_nan=False) if as_json else describe(status) + briefing)

@@ -16,6 +16,8 @@ from icestake.field.links.rates import Rates
 from icestake.field.shapes import polygons_of, region_polygons
 from icestake.field.survey import STATES, Moment, Survey
 from icestake.field.tracks import Tracks
+from icestake.record.alarms import standing_alarms
+from icestake.record.tables import SCHEMAS
 from icestake.stake.ports import DAY_S
 
 _CREVASSE_COLUMNS = pa.schema(
@@ -38,7 +40,7 @@ def stake_layer(moment: Moment) -> Layer:
         "t_s": np.full(len(stakes), float(moment.t_s)),
         "x": stakes.x.round(3),
         "y": stakes.y.round(3),
-        **_degree_columns(points, moment.survey.crs, moment.survey.box),
+        **degree_columns(points, moment.survey.crs, moment.survey.box),
         "state": _texts([STATES[state] for state in moment.states]),
         "usable": moment.usable,
         "reach_m": np.ceil(stakes.reach_m * 1000) / 1000,
@@ -115,7 +117,7 @@ def track_layers(tracks: Tracks, survey: Survey) -> list[Layer]:
     stake, at = np.nonzero(np.isfinite(tracks.t_s).T)
     t_s, xy, reach_m, from_s, m_per_day, error = (column[at, stake] for column in tracks)
     points = shapely.points(xy)
-    place = {"x": xy[:, 0].round(3), "y": xy[:, 1].round(3), **_degree_columns(points, survey.crs, survey.box)}
+    place = {"x": xy[:, 0].round(3), "y": xy[:, 1].round(3), **degree_columns(points, survey.crs, survey.box)}
     place["reach_m"] = np.ceil(reach_m * 1000) / 1000
     velocity = {"from_s": from_s}
     for name, mean in {"vx": m_per_day[:, 0], "vy": m_per_day[:, 1], "speed": np.hypot(*m_per_day.T)}.items():
@@ -151,8 +153,35 @@ def link_table(names: Sequence[str], rates: Rates, crevasses: Sequence[Crevasse]
     return pa.table(columns).filter(np.isfinite(rates.m_per_day))
 
 
-def route_layer(way: shapely.LineString, ground: Ground, margin_m: float) -> Layer:
+def link_layer(moment: Moment) -> Layer:
+    """Every link that has a rate, between the places where its ends were last known to be."""
+    rates, xy = moment.rates, moment.last_places
+    table = link_table(moment.survey.record.names, rates, moment.crevasses)
+    ends = np.stack([xy[rates.a], xy[rates.b]], axis=1)[np.isfinite(rates.m_per_day)]
+    lines, is_placed = np.full(len(ends), None), np.isfinite(ends).all(axis=(1, 2))
+    lines[is_placed] = shapely.linestrings(ends[is_placed])
+    return Layer("links", "LineString", lines, table)
+
+
+def alarm_table(moment: Moment) -> pa.Table:
+    """Those that stand, with the time at which each was raised."""
+    rows = [each._asdict() for each in standing_alarms(moment.survey.record, moment.t_s)]
+    return pa.Table.from_pylist(rows, SCHEMAS["alarms"]).drop_columns("raised")
+
+
+def alarm_layer(moment: Moment) -> Layer:
+    """Each is where the stake that it is about was last known to be, or else the stake that raised it."""
+    table = alarm_table(moment).select(["kind", "about", "stake", "t_s"])
+    places = zip(moment.stakes.names, moment.last_places, strict=True)
+    point = {name: shapely.Point(xy) for name, xy in places if np.isfinite(xy[0])}
+    points = [point.get(row["about"], point.get(row["stake"])) for row in table.to_pylist()]
+    dates = pa.array(map(moment.survey.date, table["t_s"].to_pylist()), pa.string())
+    return Layer("alarms", "Point", np.array(points, object), table.append_column("raised", dates))
+
+
+def route_layer(way: shapely.LineString, ground: Ground, margin_m: float, **expiry: float | str | None) -> Layer:
     row = {"id": "route", "length_m": round(way.length / ground.map_scale, 1), "margin_m": margin_m, "t_s": ground.t_s}
+    row |= {name: value for name, value in expiry.items() if value is not None}
     return Layer("route", "LineString", np.array([way], object), pa.Table.from_pylist([row]))
 
 
@@ -162,12 +191,12 @@ def corner_table(way: shapely.LineString, ground: Ground) -> pa.Table:
     columns = {
         "x": xy[:, 0].round(3),
         "y": xy[:, 1].round(3),
-        **_degree_columns(shapely.points(xy), ground.crs, ground.box),
+        **degree_columns(shapely.points(xy), ground.crs, ground.box),
     }
     return pa.table({**columns, "walked_m": walked_m.round(1)})
 
 
-def _degree_columns(points: np.ndarray, crs: str | None, box: Box) -> dict[str, np.ndarray]:
+def degree_columns(points: np.ndarray, crs: str | None, box: Box) -> dict[str, np.ndarray]:
     if crs is None:
         return {}
     longitude, latitude = shapely.get_coordinates(to_degrees(points, crs, box)).round(8).T

@@ -284,6 +284,15 @@ class Moment:
         return places_of(self.stakes, self.survey.range_m)
 
     @cached_property
+    def last_places(self) -> np.ndarray:
+        """Where each stake is, or last had a place, or else was to be planted. NaN if none of those is known."""
+        xy, planned = self.places.copy(), self.survey.waypoints
+        for known in (self._trail.last_places(), planned):
+            rows = np.flatnonzero(np.isnan(xy[: len(known), 0]))
+            xy[rows] = known[rows]
+        return xy
+
+    @cached_property
     def rates(self) -> Rates:
         return link_rates(self.survey.ranging, self.t_s, self.stakes)
 

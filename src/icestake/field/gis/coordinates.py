@@ -1,6 +1,7 @@
 """Between the survey's metres and latitude and longitude."""
 
 import re
+from collections.abc import Collection
 from functools import partial
 
 import numpy as np
@@ -32,6 +33,21 @@ def to_degrees(geometry: np.ndarray, crs: str, box: Box) -> np.ndarray:
     if not np.isfinite(shapely.get_coordinates(moved)).all():
         raise UserError(f"the survey lies outside what its crs, {crs}, can turn into latitude and longitude")
     return moved
+
+
+def parse_stop(
+    text: str, option: str, ids: Collection[str], crs: str | None, box: Box, degrees: bool = False
+) -> tuple[float, float] | str:
+    """A point, or else a stake's id. One that looks like a point is written `stake:ID`."""
+    if not (ids and text.strip()) or _POINT.fullmatch(text):
+        if text in ids:
+            raise UserError(f"{option} {text} is both a stake and a place; write stake:{text}, or add .0 to a number")
+        return parse_point(text, option, crs, box, degrees)
+    if (name := text if text in ids else text.removeprefix("stake:")) not in ids:
+        raise UserError(
+            f"{option} takes X,Y in metres or LAT,LON in degrees, such as 46.51N,8.03E, or a stake's id, not {text!r}"
+        )
+    return name
 
 
 def parse_point(text: str, option: str, crs: str | None, box: Box, degrees: bool = False) -> tuple[float, float]:

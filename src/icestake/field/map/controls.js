@@ -147,6 +147,7 @@ function start(survey) {
   $("legend").querySelector("summary").onclick = () => void (innerWidth <= 700 && change({ selected: null }));
   showFrame(view);
   view.fit();
+  if (survey.watch) keepCurrent(survey);
   redraw(true);
 }
 

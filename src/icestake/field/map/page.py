@@ -3,6 +3,7 @@
 import base64
 import html
 import json
+import time
 import zlib
 from collections.abc import Sequence
 from importlib import resources
@@ -28,19 +29,23 @@ from icestake.field.survey import STATES, Moment, time_text
 _STEP_M = 0.05  # of positions and axes
 _ZONE_STEP_M = 0.25
 _LIMIT = 2**50  # sums of the packed numbers stay exact in JavaScript
-_SCRIPTS = ("data.js", "way.js", "draw.js", "panels.js", "route.js", "controls.js")
+_SCRIPTS = ("data.js", "way.js", "draw.js", "panels.js", "route.js", "watch.js", "controls.js")
 _FINE_STEP_M = 0.01  # of the shapes that routes follow
 _SHARED_LINKS = 1 / 3  # of those across a crevasse, for one of another id in the next frame to be the same
 _GLOBE_TERMS = 6  # on each axis
 
 
-def write_page(path: Path, frames: list[Frame], truth: np.ndarray | None, show_truth: bool) -> None:
+def write_page(
+    path: Path, frames: list[Frame], truth: np.ndarray | None, show_truth: bool, every_s: float | None = None
+) -> None:
+    """With `every_s` the file is to be written again so often, and the page reloads itself."""
     survey = frames[0].moment.survey
     origin = np.array(survey.box[:2])
     about = {
         "ids": survey.record.names,
         "gps": np.flatnonzero(survey.gps).tolist(),
         "showTruth": show_truth,
+        "watch": _watch(every_s),
         "caution": frames[-1].moment.caution(frames[-1].crevasses),
         "silentWithin": survey.range_m / 2,
         "linksWithin": NEAR * survey.range_m,
@@ -53,16 +58,26 @@ def write_page(path: Path, frames: list[Frame], truth: np.ndarray | None, show_t
 
 
 def write_ground_page(
-    path: Path, ground: Ground, name: str, summary: str, at: tuple[float, float], words: Sequence[Word] = ()
+    path: Path,
+    ground: Ground,
+    name: str,
+    summary: str,
+    at: tuple[float, float],
+    words: Sequence[Word] = (),
+    every_s: float | None = None,
 ) -> None:
     """A handheld's map, which has zones and hazards but no stakes. `words` say how long its clear ground lasts."""
     frame = {"t": ground.t_s, "time": time_text(ground.t_s), "summary": summary}
     origin = np.array(ground.box[:2])
     words = sorted((word for word in words if word.until_s > ground.t_s), key=lambda word: word.until_s)
     about = {"ids": [], "gps": [], "frames": [frame], "crevasses": [[]], "handheld": (at - origin).tolist()}
-    about |= {"caution": CAUTION, "wordsUntil": [time_text(word.until_s) for word in words]}
+    about |= {"caution": CAUTION, "watch": _watch(every_s), "wordsUntil": [time_text(word.until_s) for word in words]}
     columns = _ring_columns("word", [word.area for word in words], origin, _FINE_STEP_M)
     _write(path, name, [ground], ground_bounds(ground, at), about, columns | {"lobes": (np.empty(0), 1, 0)})
+
+
+def _watch(every_s: float | None) -> dict[str, float] | None:
+    return {"written": time.time(), "every": every_s} if every_s else None
 
 
 def _write(

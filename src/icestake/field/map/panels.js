@@ -52,7 +52,7 @@ function showSelected({ survey, frame, selected }) {
   if (!selected) return raiseControls();
   const [[kind, what]] = Object.entries(selected);
   const describe = { stake: describeStake, crevasse: describeCrevasse, inspection: describeInspection, route: describeRoute };
-  const { title, facts, chart, values, colour, gpx } = describe[kind](survey, frame, what);
+  const { title, facts, chart, values, band, colour, gpx } = describe[kind](survey, frame, what);
   const cell = (tag, text) => Object.assign(document.createElement(tag), { textContent: text });
   $("info-title").textContent = title;
   $("info-facts").replaceChildren(...facts.flatMap(([name, text]) => [cell("dt", name), cell("dd", text)]));
@@ -60,7 +60,7 @@ function showSelected({ survey, frame, selected }) {
   if (gpx) $("gpx").href = `data:application/gpx+xml,${encodeURIComponent(gpx)}`;
   $("chart-title").textContent = chart ?? "";
   $("chart").hidden = !chart;
-  if (chart) drawChart($("chart"), values, Math.max(...values) || 1, frame, colour);
+  if (chart) drawChart($("chart"), values, Math.max(...(band?.high ?? values)) || 1, frame, colour, band);
   raiseControls();
 }
 
@@ -108,8 +108,9 @@ function describeStake(survey, frame, stake) {
 function describeCrevasse(survey, frame, key) {
   const inFrames = survey.crevasses.map((crevasses) => crevasses.find((each) => each.key === key));
   const [known, values] = [inFrames[frame], inFrames.map((each) => each?.opening_m ?? 0)];
-  const chart = `Opening over time, up to ${metres(Math.max(...values))}`;
-  const about = { title: known?.id ?? key, chart, values, colour: survey.colours.crevasse };
+  const [low, high] = ["low", "high"].map((end) => inFrames.map((each) => each?.[`opening_${end}_m`] ?? 0));
+  const chart = `Opening over time with its 95% interval, up to ${metres(Math.max(...high))}`;
+  const about = { title: known?.id ?? key, chart, values, band: { low, high }, colour: survey.colours.crevasse };
   if (!known) return { ...about, facts: [["State", "not listed at this time"]] };
   const cm = (rate) => (100 * rate).toFixed(1);
   const facts = [
@@ -122,14 +123,15 @@ function describeCrevasse(survey, frame, key) {
   return { ...about, facts };
 }
 
-function drawChart(canvas, values, top, frame, colour) {
+// The shade lies between the ends of `band`, or else under the line.
+function drawChart(canvas, values, top, frame, colour, band = { low: values.map(() => 0), high: values }) {
   const { pen, width, height } = fitCanvas(canvas);
   const px = (at) => (width * at) / Math.max(values.length - 1, 1);
-  const line = values.map((value, at) => `${px(at)} ${height - 1 - ((height - 3) * value) / top}`).join("L");
+  const points = (each) => each.map((value, at) => `${px(at)} ${height - 1 - ((height - 3) * value) / top}`);
   [pen.fillStyle, pen.strokeStyle, pen.lineWidth] = [colour, colour, 1.5];
-  pen.stroke(new Path2D(`M${line}`));
+  pen.stroke(new Path2D(`M${points(values).join("L")}`));
   pen.fillRect(Math.min(px(frame), width - 1), 0, 1, height);
   pen.globalAlpha = 0.12;
-  pen.fill(new Path2D(`M0 ${height}L${line}V${height}z`));
+  pen.fill(new Path2D(`M${[...points(band.high), ...points(band.low).reverse()].join("L")}z`));
   pen.globalAlpha = 1;
 }

@@ -1,5 +1,8 @@
 """A route over clear ground, with a margin, or the reason why there is none."""
 
+from collections.abc import Sequence
+from itertools import pairwise
+
 import numpy as np
 import shapely
 
@@ -49,6 +52,19 @@ def find_route(
         if hazard.area.intersects(way):
             raise NoRouteError(f"the only way that was found touches {KINDS[hazard.kind]} ({hazard.name!r})")
     return way
+
+
+def route_through(ground: Ground, stops: Sequence[tuple[float, float]], margin_m: float) -> shapely.LineString:
+    """From the first of the stops to the last, by way of the others in their order."""
+    corners = [stops[0]]
+    for number, (start, end) in enumerate(pairwise(stops), 1):
+        try:
+            corners += find_route(ground, start, end, margin_m).coords[1:]
+        except NoRouteError as reason:
+            if len(stops) == 2:
+                raise
+            raise NoRouteError(f"on stage {number} of {len(stops) - 1}, {reason}") from None
+    return shapely.LineString(corners)
 
 
 def _what_separates(ground: Ground, ends: shapely.MultiPoint, margin_m: float) -> str:

@@ -1,0 +1,207 @@
+"""What has changed between two times: crevasses, clear ground, and the stakes that a crew should visit."""
+
+from collections.abc import Iterator
+from typing import Any
+
+import numpy as np
+import shapely
+from scipy.sparse.csgraph import connected_components
+from scipy.spatial import cKDTree
+
+from icestake.field.crevasses.inventory import Crevasse
+from icestake.field.export import crevasse_facts, degree_columns
+from icestake.field.ground import KINDS, Ground
+from icestake.field.routing.route import walkable_ground
+from icestake.field.shapes import polygons_of
+from icestake.field.status import NEARLY_FULL
+from icestake.field.survey import STATES, Moment, Survey, time_text
+from icestake.record.alarms import standing_alarms
+
+# Most urgent first: what may be a hazard, what loses readings, and then what only closes ground.
+CAUSES = {
+    "vanished": "vanished, and may have fallen in",
+    "full": "log full, and taking no readings",
+    "moved": "moved",
+    "gps": "GPS fixes disagree",
+    "ranging": "ranges disagree",
+    "nearly_full": "log nearly full",
+    "silent": "hearing nothing",
+    "lost": "without a place",
+    "clock": "clock is wrong",
+}
+_SLIVER_M = 5.0  # half the width of what the drift of the ice and the wander of estimates add to every border
+_SAME_LINKS = 1 / 3  # of those across a crevasse, for one of another id to be the same
+_VISIT_RANGES = 2.0  # stakes within so many radio ranges of each other are one visit
+_SHOWN, _NAMED = 8, 3
+
+Data = dict[str, Any]
+
+
+def changes(then: Moment, now: Moment) -> Data:
+    """As `icestake status --since --json` prints them. Each list is ranked."""
+    before, after = then.ground(), now.ground()
+    return {
+        "from_s": then.t_s,
+        "t_s": now.t_s,
+        "crevasses": _crevasses(then, now),
+        "clear_km2": {"then": before.clear_km2, "now": after.clear_km2},
+        "ground_lost": _ground_lost(then, now, before, after),
+        "visits": _visits(then, now, after),
+    }
+
+
+def _place(point: shapely.Point, survey: Survey) -> Data:
+    degrees = degree_columns(np.array([point]), survey.crs, survey.box)
+    return {"x": round(point.x, 1), "y": round(point.y, 1)} | {name: each.item() for name, each in degrees.items()}
+
+
+def _crevasses(then: Moment, now: Moment) -> list[Data]:
+    """Those that are new, opening, or in another state than they were."""
+    rows = []
+    for crevasse in now.crevasses:
+        old = _earlier(crevasse, then.crevasses)
+        is_wider = old is not None and crevasse.opening_m.low > old.opening_m.high
+        if old is None or is_wider or crevasse.state == "opening" or crevasse.state != old.state:
+            change = "new" if old is None else "growing" if is_wider or crevasse.state == "opening" else crevasse.state
+            facts = crevasse_facts(crevasse, now.survey)
+            facts |= {"change": change, "earlier_opening_m": round(old.opening_m.value, 3) if old else None}
+            rows.append(facts | {"at": _place(crevasse.line.interpolate(0.5, normalized=True), now.survey)})
+    return sorted(rows, key=lambda row: (row["change"] != "new", -row["rate_m_per_day"]))
+
+
+def _earlier(crevasse: Crevasse, known: list[Crevasse]) -> Crevasse | None:
+    """A new crevasse's id is provisional, so it may have had another."""
+    same = [old for old in known if old.id == crevasse.id]
+    same += [old for old in known if np.isin(old.links, crevasse.links).sum() >= max(_SAME_LINKS * len(old.links), 1)]
+    return same[0] if same else None
+
+
+def _ground_lost(then: Moment, now: Moment, before: Ground, after: Ground) -> list[Data]:
+    """Ice that was clear and is not. It has moved meanwhile, each corner of it as the nearest stake did."""
+    survey, clear = now.survey, before.clear
+    shift = now.places - then.places
+    if (is_placed := np.isfinite(shift[:, 0])).any() and not clear.is_empty:
+        tree, dense = cKDTree(then.places[is_placed]), clear.segmentize(survey.range_m)
+        moved = shapely.transform(dense, lambda xy: xy + shift[is_placed][tree.query(xy)[1]])
+        clear = shapely.make_valid(moved, method="structure")
+    fixed = shapely.union_all([hazard.area for hazard in survey.fixed_hazards])
+    lost = clear.difference(after.clear).difference(fixed).buffer(-_SLIVER_M).buffer(_SLIVER_M)
+    named = [hazard for hazard in after.hazards if hazard.kind in ("crevasse", "vanished")]
+    areas = shapely.STRtree([hazard.area for hazard in named])
+    return [
+        {
+            "hectares": round(piece.area / survey.map_scale**2 / 1e4, 2),
+            "causes": sorted({named[row].kind for row in areas.query(piece, "intersects")}) or ["uncertain"],
+            "at": _place(piece.representative_point(), survey),
+        }
+        for piece in sorted(polygons_of(lost), key=lambda piece: -piece.area)
+    ]
+
+
+def _causes(moment: Moment) -> dict[str, np.ndarray]:
+    """The rows of the stakes that have each cause."""
+    stakes, survey = moment.stakes, moment.survey
+    rows = {state: stakes.stake[moment.states == STATES.index(state)] for state in ("vanished", "silent", "lost")}
+    rows["lost"] = np.union1d(rows["lost"], moment.unpublished)
+    fill = survey.log_fills.at(moment.t_s)
+    rows["full"] = np.flatnonzero(np.isfinite(fill) & (fill >= 1))
+    rows["nearly_full"] = np.flatnonzero((fill >= NEARLY_FULL) & (fill < 1))
+    row_of, alarms = {name: row for row, name in enumerate(stakes.names)}, standing_alarms(survey.record, moment.t_s)
+    for kind in ("moved", "gps", "ranging", "clock"):
+        about = {row_of[alarm.about] for alarm in alarms if alarm.kind == kind and alarm.about in row_of}
+        rows[kind] = np.array(sorted(about), int)
+    return rows
+
+
+def _visits(then: Moment, now: Moment, ground: Ground) -> list[Data]:
+    """By cause; then those with more new stakes first, and then the larger."""
+    survey, before, after, xy = now.survey, _causes(then), _causes(now), now.last_places
+    walkable = shapely.MultiPolygon(walkable_ground(ground).tolist())
+    visits = []
+    for cause in CAUSES:
+        own = []
+        for rows in _groups(after[cause], xy, _VISIT_RANGES * survey.range_m):
+            visit: Data = {"cause": cause, "stakes": [now.stakes.names[row] for row in rows]}
+            visit |= {"new": len(np.setdiff1d(rows, before[cause])), "at": None, "nearest_clear": None}
+            if np.isfinite(middle := xy[rows].mean(axis=0)).all():
+                point = shapely.Point(xy[rows[np.hypot(*(xy[rows] - middle).T).argmin()]])
+                visit["at"] = _place(point, survey)
+                if not walkable.is_empty:
+                    visit["nearest_clear"] = _place(
+                        shapely.get_point(shapely.shortest_line(point, walkable), 1), survey
+                    )
+            own.append(visit)
+        visits += sorted(own, key=lambda visit: (-visit["new"], -len(visit["stakes"])))
+    return visits
+
+
+def _groups(rows: np.ndarray, xy: np.ndarray, within_m: float) -> list[np.ndarray]:
+    """Stakes that were never placed are one group."""
+    is_placed = np.isfinite(xy[rows, 0])
+    groups = [rows[~is_placed]]
+    if is_placed.any():
+        tree = cKDTree(xy[rows[is_placed]])
+        count, group = connected_components(tree.sparse_distance_matrix(tree, within_m, output_type="coo_matrix"))
+        groups += [rows[is_placed][group == number] for number in range(count)]
+    return [each for each in groups if len(each)]
+
+
+def describe_changes(found: Data) -> str:
+    """Worded for a terminal."""
+    clear = f"{found['clear_km2']['now']:,.2f} km² clear, from {found['clear_km2']['then']:,.2f}"
+    sections = {
+        "crevasses": list(_first(list(map(_crevasse_text, found["crevasses"])))) or ["none is new or growing"],
+        "ground": [clear, *_first(list(map(_loss_text, found["ground_lost"])))],
+        "to visit": list(_visit_lines(found["visits"])) or ["none"],
+    }
+    lines = [f"From {time_text(found['from_s'])} to {time_text(found['t_s'])}:", ""]
+    for name, texts in sections.items():
+        lines += [f"{name * (not number):<12}{text}" for number, text in enumerate(texts)]
+    return "\n".join(lines)
+
+
+def _first(lines: list[str], count: int = _SHOWN, indent: str = "") -> Iterator[str]:
+    yield from (indent + line for line in lines[:count])
+    if len(lines) > count:
+        yield f"{indent}and {len(lines) - count:,} more, which --json lists"
+
+
+def _place_text(place: Data) -> str:
+    """In a form that `route` takes."""
+    if "lat" not in place:
+        return f"{place['x']:.0f},{place['y']:.0f}"
+    lat, lon = place["lat"], place["lon"]
+    return f"{abs(lat):.5f}{'NS'[lat < 0]},{abs(lon):.5f}{'EW'[lon < 0]}"
+
+
+def _crevasse_text(row: Data) -> str:
+    was = "" if row["earlier_opening_m"] is None else f", from {row['earlier_opening_m']:.2f}"
+    change = row["change"] + ", suspected" * (row["state"] == "suspected" != row["change"])
+    return (
+        f"{row['id']} ({change}) at {_place_text(row['at'])}: opened {row['opening_m']:.2f} m "
+        f"({row['opening_low_m']:.2f} to {row['opening_high_m']:.2f}){was}; {100 * row['rate_m_per_day']:.1f} cm/day"
+    )
+
+
+def _loss_text(row: Data) -> str:
+    causes = " and ".join(KINDS.get(cause, "uncertain ground") for cause in row["causes"])
+    return f"{row['hectares']:,.2f} ha lost at {_place_text(row['at'])}, to {causes}"
+
+
+def _visit_lines(visits: list[Data]) -> Iterator[str]:
+    for cause, words in CAUSES.items():
+        if own := [visit for visit in visits if visit["cause"] == cause]:
+            stakes, new = sum(len(visit["stakes"]) for visit in own), sum(visit["new"] for visit in own)
+            yield f"{words}: {stakes:,} ({new:,} new)"
+            yield from _first(list(map(_visit_text, own)), _NAMED, "  ")
+
+
+def _visit_text(visit: Data) -> str:
+    names = visit["stakes"]
+    text = ", ".join(map(repr, names[:_NAMED])) + f" and {len(names) - _NAMED:,} more" * (len(names) > _NAMED)
+    if not (at := visit["at"]):
+        return f"{text}: never placed"
+    text += f" at {_place_text(at)}"
+    if (clear := visit["nearest_clear"]) and (away_m := np.hypot(clear["x"] - at["x"], clear["y"] - at["y"])) >= 1:
+        text += f"; routes end {away_m:,.0f} m short, at {_place_text(clear)}"
+    return text

@@ -1,0 +1,56 @@
+"""Times and spans as users give them."""
+
+import re
+from datetime import UTC, datetime, timedelta
+from numbers import Real
+from typing import TypeAlias
+
+from icestake.errors import UserError
+
+Span: TypeAlias = float | timedelta | str
+Time: TypeAlias = Span | datetime
+
+_UNITS_S = {"": 1, "s": 1, "m": 60, "min": 60, "h": 3600, "d": 86400}
+_SPAN = re.compile(r"\s*(\d{1,10}\.?\d*|\.\d+)\s*(s|m|min|h|d|)\s*", re.IGNORECASE)
+_DAY = re.compile(r"\d{4}-\d\d-\d\d")
+
+
+def span_s(span: Span) -> float:
+    """Text is seconds, or has a unit: `90m`, `1.5h` or `10d`."""
+    if isinstance(span, str):
+        if not (match := _SPAN.fullmatch(span)):
+            raise UserError(f"{span!r} is not a time such as 5400, 90m, 1.5h or 10d")
+        return float(match[1]) * _UNITS_S[match[2].lower()]
+    seconds: object = span.total_seconds() if isinstance(span, timedelta) else span
+    if not (isinstance(seconds, Real) and float(seconds) >= 0):
+        raise UserError(f"{span!r} is no number of seconds, from 0 up")
+    return float(seconds)
+
+
+def survey_s(time: Time | None, start: datetime | None, present_s: float) -> float:
+    """Seconds since the survey's start, of a span since then, a date, or `+8h` or `-1d` from the present."""
+    if time is None:
+        return present_s
+    if isinstance(time, str) and (time := time.strip()).startswith(("+", "-")):
+        t_s = present_s + span_s(time[1:]) * (-1 if time[0] == "-" else 1)
+    elif isinstance(time, datetime) or (isinstance(time, str) and _DAY.match(time)):
+        date = _date(time) if isinstance(time, str) else time
+        if date.tzinfo is None:
+            raise UserError(f"{date} needs its time zone, as in {date:%Y-%m-%dT%H:%M}Z or {date:%Y-%m-%dT%H:%M}+02:00")
+        if start is None:
+            raise UserError("a date needs a run whose scenario has a `start`; give a time such as 10d or +8h")
+        t_s = (date - start).total_seconds()
+    else:
+        return span_s(time)
+    if t_s < 0:
+        raise UserError(f"{time} is before the survey's start")
+    return t_s
+
+
+def _date(text: str) -> datetime:
+    """A day alone begins at midnight UTC, as a scenario's `start` does."""
+    try:
+        date = datetime.fromisoformat(text)
+    except ValueError:
+        raise UserError(f"{text!r} is not a date such as 2027-07-03 or 2027-07-03T06:00+02:00") from None
+    return date.replace(tzinfo=UTC) if _DAY.fullmatch(text) else date

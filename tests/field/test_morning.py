@@ -1,0 +1,130 @@
+"""`status --since`, routes between stakes that last, dates, and a page that is kept current."""
+
+import json
+import math
+from datetime import UTC, datetime
+
+import numpy as np
+import pytest
+import shapely
+
+from benchmarks import staged
+from icestake import NoRouteError, UserError, open_run
+from icestake.times import survey_s
+from tests.field.conftest import stage
+from tests.field.support import HOUR_S, write
+from tests.field.test_commands import icestake, read
+
+START = datetime(2027, 6, 1, tzinfo=UTC)
+
+
+@pytest.fixture(scope="module")
+def dated(tmp_path_factory):
+    return stage(tmp_path_factory.mktemp("dated"), crs="EPSG:32632", start="2027-06-01")
+
+
+@pytest.mark.parametrize(
+    ("text", "hours"),
+    [("90m", 1.5), ("+8h", 56), ("-1d", 24), ("2027-06-02", 24), ("2027-06-02 08:00+02:00", 30), (None, 48)],
+)
+def test_a_time_counts_from_the_start_or_the_present_or_is_a_date(text, hours):
+    assert survey_s(text, START, 48 * HOUR_S) == hours * HOUR_S
+
+
+@pytest.mark.parametrize(
+    ("text", "start", "cause"),
+    [
+        ("2027-06-02 08:00", START, "time zone"),
+        ("2027-06-02", None, "`start`"),
+        ("2027-05-31", START, "before the survey's start"),
+        ("-3d", START, "before the survey's start"),
+        ("2027-13-01", START, "not a date"),
+        ("02.06.2027", START, "not a time"),
+    ],
+)
+def test_a_time_that_would_be_a_guess_is_refused(text, start, cause):
+    with pytest.raises(UserError, match=cause):
+        survey_s(text, start, 48 * HOUR_S)
+
+
+def test_a_briefing_places_the_new_crevasse_the_ground_that_it_took_and_the_stakes_to_visit(glacier):
+    found = json.loads(icestake("status", glacier.run, "--since", "9d", "--json"))["changes"]
+    line, xy = glacier.flow.line_at(glacier.end_s), glacier.flow(glacier.end_s)
+    [crevasse] = found["crevasses"]
+    assert crevasse["change"] == "new" and line.distance(shapely.Point(crevasse["at"]["x"], crevasse["at"]["y"])) < 30
+    assert sorted(piece["causes"] for piece in found["ground_lost"][:2]) == [["crevasse"], ["vanished"]]
+    gone, lost = found["visits"]
+    assert (gone["cause"], gone["stakes"], gone["new"]) == ("vanished", glacier.ids[glacier.quiet], 14)
+    assert (lost["cause"], lost["stakes"], lost["new"]) == ("lost", [glacier.ids[glacier.lost]], 0)
+    assert math.dist((lost["at"]["x"], lost["at"]["y"]), xy[glacier.lost]) < 10
+
+
+def test_a_route_can_end_where_a_briefing_says(glacier):
+    said = icestake("status", glacier.run, "--since", "24h")
+    assert "(growing)" in said and "14 (0 new)" in said
+    end = said.split("short, at ")[1].split()[0]
+    assert "Route: " in icestake("route", glacier.run, "--from", "S100", "--to", end)
+
+
+def test_ice_that_only_flows_on_loses_no_ground(tmp_path):
+    xy = staged.grid(8, 6, np.random.default_rng(1))
+    found = open_run(write(tmp_path, lambda hour: xy + np.array([hour / 8.5, 0]), 240, 6)).at().changes("9d")
+    assert found["clear_km2"]["then"] > 0.03 and found["ground_lost"] == found["visits"] == []
+
+
+def test_a_route_between_stakes_passes_its_stops_and_its_gpx_says_when_it_expires(dated, tmp_path):
+    words = ["--from", "S100", "--via", "S107", "--via", "S190", "--to", "S200", "--for", "8h"]
+    assert "until 2027-06-11T08:00" in icestake("route", dated.run, *words, "--out", tmp_path / "way.gpx")
+    [row], [way] = read(tmp_path / "way.gpx", "routes", degrees=True)
+    stops = shapely.points(dated.flow(dated.end_s)[[100, 107, 190, 200]])
+    assert way.distance(stops).max() < 3 and (np.diff(shapely.line_locate_point(way, stops)) > 0).all()
+    assert "until 2027-06-11T08:00:00+00:00" in row["desc"]
+    assert all(open_run(dated.run).at(f"+{hour}h").zones["clear"].covers(way) for hour in (0, 3, 8))
+
+
+@pytest.mark.parametrize(
+    ("words", "status", "cause"),
+    [
+        (["--to", "S46"], 1, "stake 'S46' is not usable, but lost"),
+        (["--to", "S1000"], 2, "or a stake's id, not 'S1000'"),
+        (["--to", "S200", "--for", "30d"], 1, "none stays clear until 40 d"),
+        (["--to", "S200", "--via", "424500,5149500"], 1, "on stage 1 of 2, the destination is on uncertain"),
+    ],
+)
+def test_a_route_says_why_a_stop_or_a_span_cannot_be_had(glacier, words, status, cause):
+    assert cause in icestake("route", glacier.run, "--from", "S100", *words, status=status)
+
+
+def test_a_lasting_route_keeps_off_ground_that_closes_for_one_round(tmp_path, monkeypatch):
+    xy, estimates = staged.grid(9, 7, np.random.default_rng(1)), staged.estimates
+
+    def flicker(places, rng, t_s):
+        return estimates(places, rng, t_s, np.where((np.arange(len(xy)) == 31) & (t_s == 2.5 * HOUR_S), 30, 2))
+
+    monkeypatch.setattr(staged, "estimates", flicker)
+    run = open_run(write(tmp_path, lambda hour: xy, 8, 1))
+    now, closed = run.at("2h"), run.at("3h").zones["clear"]
+    assert not closed.covers(now.route("S10", "S52")) and closed.covers(now.route("S10", "S52", lasting="5h"))
+    with pytest.raises(NoRouteError, match="none stays clear"):
+        now.route("S10", "S31", lasting="5h")
+
+
+def test_a_geopackage_has_each_links_rate_on_its_line(glacier, tmp_path):
+    icestake("export", glacier.run, "--out", tmp_path / "all.gpkg")
+    rows, lines = read(tmp_path / "all.gpkg", "links")
+    crosses = lines[[bool(row["crevasse"]) for row in rows]]
+    assert len(crosses) > 10 and shapely.distance(crosses, glacier.flow.line_at(glacier.end_s)).max() < 60
+
+
+def test_a_watched_map_is_rewritten_and_outlasts_a_record_that_cannot_be_read(tmp_path, monkeypatch):
+    xy = staged.grid(4, 4, np.random.default_rng(1))
+    run, page = write(tmp_path, lambda hour: xy, 4), tmp_path / "map.html"
+    steps = [lambda: run.rename(tmp_path / "away"), lambda: (page.unlink(), (tmp_path / "away").rename(run))]
+
+    def sleep(_):
+        if not steps:
+            raise SystemExit(0)
+        steps.pop(0)()
+
+    monkeypatch.setattr("icestake.cli.map.time.sleep", sleep)
+    assert icestake("map", run, "--out", page, "--watch").count("Wrote") == 2 and page.exists()
