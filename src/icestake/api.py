@@ -17,8 +17,9 @@ from icestake.errors import UserError
 from icestake.field import export
 from icestake.field.briefing import changes
 from icestake.field.crevasses.inventory import Crevasse
+from icestake.field.gis.avoid import read_avoided
 from icestake.field.ground import KINDS, Ground, Hazard
-from icestake.field.routing.lasting import lasting_route
+from icestake.field.lasting_route import lasting_route
 from icestake.field.routing.route import MARGIN_M, NoRouteError, route_through
 from icestake.field.shapes import region_polygons
 from icestake.field.survey import STATES, Moment, Survey
@@ -74,6 +75,7 @@ def plan(
     max_slope_deg: float = GroundFiles().max_slope_deg,
     crs: str | None = None,
     ice: str | Sequence[str] = (),
+    avoid: Location | Sequence[Location] = (),
     seed: int = 1,
 ) -> "Plan":
     """Lays a survey on a glacier, as `icestake plan` does. The plan's `write(folder)` saves its scenario."""
@@ -83,6 +85,11 @@ def plan(
         raise UserError(f"velocity_unit must be 'm/yr' or 'm/day', not {velocity_unit!r}")
     _check_slope(max_slope_deg)
     glacier = read_outline(Path(outline), crs, [ice] if isinstance(ice, str) else ice)
+    for path in _paths(avoid):
+        area = read_avoided(path, glacier.crs.to_string(), glacier.ice.bounds).hazard.area
+        glacier = replace(glacier, ice=glacier.ice.difference(area.buffer(MARGIN_M)))
+        if glacier.ice.is_empty:
+            raise UserError(f"{path} leaves none of the ice to plant")
     heights, days = Path(elevation) if elevation else None, _VELOCITY_DAYS[velocity_unit]
     return plan_survey(glacier, stakes, gps, seed, heights, _paths(velocity), days, range_m, max_slope_deg, gateways)
 

@@ -67,7 +67,8 @@ def test_the_wrong_velocity_unit_is_refused(small, tmp_path):
 def test_real_glaciers(glacier, tmp_path):
     folder = DATA / f"glacier-{glacier}"
     field = ["--elevation", folder / "field.csv", "--velocity", folder / "field.csv"] if glacier == "aletsch" else []
-    result = plan(folder / "outline.geojson", "--stakes", 1500, "--gps", 12, "--out", tmp_path, *field)
+    sizes = "--stakes", 1500, "--gps", 12, "--max-slope", 90  # the median below is of all the ice
+    result = plan(folder / "outline.geojson", *sizes, "--out", tmp_path, *field)
     assert result.exit_code == 0 and "The spacing is too wide" in result.output
     stakes = load_scenario(tmp_path / "scenario.toml").stakes
     assert len(stakes) == 1500

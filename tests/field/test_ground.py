@@ -46,11 +46,12 @@ def run(tmp_path_factory):
     z = 2500 + 30 * np.exp(-((x - 430) ** 2 + (y - 160) ** 2) / 2 / 25**2)
     table = np.column_stack([*TO_DEGREES(x + EAST, y + NORTH), z])
     np.savetxt(folder / "z.csv", table, "%.8f", ",", header="x,y,z", comments="")
-    sizes = "--stakes", 110, "--gps", 5
+    sizes = "--stakes", 110, "--gps", 5, "--max-slope", 45  # so that stakes stand on the knoll too
     icestake("plan", save(folder / "ice.geojson", ICE), *sizes, "--elevation", folder / "z.csv", "--out", folder / "p")
     scenario = folder / "p" / "scenario.toml"
     crash = f'[[fault]]\nkind = "crash"\nstart_s = 1800\nselect = {{ circle = [{EAST + 280}, {NORTH + 60}, 24] }}\n'
-    scenario.write_text(scenario.read_text().replace("7200", "3000") + crash)
+    text = scenario.read_text().replace("7200", "3000").replace("max_slope_deg = 45", "max_slope_deg = 25")
+    scenario.write_text(text + crash)
     icestake("run", scenario, "--out", folder / "run", "--engine", "sim", "--workers", 1)
     for path in [*(folder / "p").iterdir(), folder / "z.csv", folder / "ice.geojson"]:
         path.unlink()

@@ -38,7 +38,13 @@ _OUTPUTS = ("scenario.toml", "stakes.csv", "plan.png", "outline.gpkg", "elevatio
     type=SLOPE,
     default=25.0,
     show_default=True,
-    help="Degrees. Routes avoid steeper ice.",
+    help="Degrees. Stakes and routes keep off steeper ice.",
+)
+@click.option(
+    "--avoid",
+    multiple=True,
+    type=click.Path(exists=True, path_type=Path),
+    help="No-go areas, in a file as for `route`. Stakes and routes keep off them. May be repeated.",
 )
 @click.option("--crs", help="The CRS of the outline and of CSV tables.  [default: the one that the outline states]")
 @click.option(

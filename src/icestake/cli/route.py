@@ -78,7 +78,7 @@ def command(
     from icestake.field.gis.avoid import read_avoided
     from icestake.field.gis.coordinates import parse_point, parse_stop
     from icestake.field.gis.formats import SUFFIXES, check_destination, write_layers
-    from icestake.field.routing.lasting import route_over
+    from icestake.field.lasting_route import route_over
     from icestake.field.routing.route import NoRouteError, check_margin, route_through
     from icestake.field.survey import time_text
     from icestake.storage.csv_file import write_csv

@@ -36,6 +36,7 @@ MAX_LATTICE_POINTS = 20_000_000
 JITTER = 0.1  # of the spacing: no stake is planted exactly on its mark
 AHEAD_M = 20.0  # a stake's slope is the mean over this much of its way: some weeks, and a cell or two of most maps
 STEEPEST = 1.0  # a steeper gradient is a cliff or an error of the map, which no stake rides
+LEAST_GENTLE_SHARE = 0.1  # of the ice: stakes that were meant for all of it would be a pile on less
 SPEED_MARGIN = 2.0  # maps give yearly means, and ice is faster in summer
 
 
@@ -109,13 +110,21 @@ def plan_survey(
     max_slope_deg: float = GroundFiles().max_slope_deg,
     gateways: int = 0,
 ) -> Plan:
-    """Lay `count` stakes on a triangular grid. Velocities with no stated unit are in metres per `velocity_days`."""
+    """Lay `count` stakes on a triangular grid, off steep ice.
+
+    Velocities with no stated unit are in metres per `velocity_days`.
+    """
     _check_size(outline, count, gps, range_m)
     if not 0 <= gateways <= min(count, MAX_GATEWAYS):
         raise UserError(f"a plan of {count:,} stakes can have 0 to {min(count, MAX_GATEWAYS):,} gateways")
     rng = np.random.default_rng(seed % 2**64)
     xy = sites.fill(outline.ice, count, rng, JITTER, triangular=True).round(3)
     z, flow, warnings = _ground(outline, xy, elevation, velocity, velocity_days)
+    terrain = terrain_of(outline, elevation, xy.copy)
+    if shapely.intersects_xy(steep := terrain.surely_steep(max_slope_deg), *xy.T).any():
+        xy = sites.fill(_gentle_ice(outline, steep, count, gps, range_m), count, rng, JITTER, triangular=True).round(3)
+        z, flow, warnings = _ground(outline, xy, elevation, velocity, velocity_days)
+        terrain = terrain_of(outline, elevation, xy.copy)
     links = cKDTree(np.column_stack([xy, z])).query_pairs(range_m, output_type="ndarray")
     has_gps = np.isin(np.arange(count), least_variance(xy, links, gps, rng))
     stakes = Stakes(
@@ -144,7 +153,6 @@ def plan_survey(
     for name, members in risks.items():
         stakes = with_group(stakes, name, members)
     warnings += advice.warnings(stakes, central, risks)
-    terrain = terrain_of(outline, elevation, lambda: xy)
     warnings += terrain.warnings()
     return Plan(outline, Survey(stakes, settings), central, warnings, terrain, max_slope_deg, margins(central, rng))
 
@@ -170,6 +178,17 @@ def _check_size(outline: Outline, count: int, gps: int, range_m: float) -> None:
         )
     if count * outline.ice.envelope.area / area_m2 > MAX_LATTICE_POINTS:
         raise UserError("the outline's pieces lie too far apart to be one survey; plan each glacier by itself")
+
+
+def _gentle_ice(outline: Outline, steep: shapely.Geometry, count: int, gps: int, range_m: float) -> shapely.Geometry:
+    gentle = outline.ice.difference(steep)
+    if gentle.area < LEAST_GENTLE_SHARE * outline.ice.area:
+        raise UserError(
+            f"{steep.area / outline.ice.area:.0%} of the ice is over the slope limit, and no stake is put there; "
+            "check the elevations' unit, or raise --max-slope"
+        )
+    _check_size(replace(outline, ice=gentle), count, gps, range_m)
+    return gentle
 
 
 def _climbs_m_per_day(elevation: Path, outline: Outline, xy: np.ndarray, flow: np.ndarray) -> np.ndarray:

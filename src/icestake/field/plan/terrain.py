@@ -32,6 +32,9 @@ class Terrain(NamedTuple):
         on_map_deg = np.degrees(np.arctan(np.tan(np.radians(max_slope_deg)) / self.map_scale))
         return self.ice.difference(gentle_ground(self.elevation, on_map_deg))
 
+    def surely_steep(self, max_slope_deg: float) -> shapely.Geometry:
+        return self.steep(max_slope_deg).difference(self.steep(_SHEER_DEG))
+
     def warnings(self) -> list[str]:
         if self.ice is None or (share := self.steep(_SHEER_DEG).area / self.ice.area) < NOTED_VOID_SHARE:
             return []
