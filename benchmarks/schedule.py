@@ -12,7 +12,7 @@ import numpy as np
 from benchmarks.emulator import ESTIMATE
 from icestake.engines.sim import run as sim
 from icestake.stake.ports import Fix, Frame, Output
-from icestake.world import emulator, schedule
+from icestake.world import schedule, wakeups
 from icestake.world.draws import stake_keys
 from icestake.world.links import neighbour_counts
 from icestake.world.placement import place
@@ -40,7 +40,7 @@ def flood_rounds(scenario: Scenario, slots: int) -> np.ndarray:
 
     with (
         patch.object(schedule, "SLOTS", slots),
-        patch.object(emulator, "SLOTS", slots),
+        patch.object(wakeups, "SLOTS", slots),
         patch.object(sim, "SLOTS", slots),
         tempfile.TemporaryDirectory() as folder,
     ):

@@ -9,6 +9,7 @@ import numpy as np
 
 from icestake.record.alarms import standing_alarms
 from icestake.record.central import Central
+from icestake.record.energy import power_figures
 from icestake.record.machines import UNKNOWN
 from icestake.record.promises.budget import WINDOW_S
 from icestake.record.run import Run
@@ -104,6 +105,8 @@ class Report:
                 "worst_coverage_round": np.nanargmin(series["coverage"]) + 1,
                 "most_misleading": series["misleading"].max(),
             }
+        if run.drawn:
+            measures["power"] = power_figures(run.drawn, run.ids, run.struck(("crash",), run.ran_s))
         if self.central is not None:
             measures["central_bound"] = self._against(self.central)
         return _plain(measures)

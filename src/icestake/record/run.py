@@ -1,7 +1,7 @@
 """A run as the checkers see it: the record, its scenario, every fault, and which rounds and stakes can be judged."""
 
 import math
-from collections.abc import Container, Sequence
+from collections.abc import Container, Iterator, Sequence
 from dataclasses import dataclass, replace
 from functools import cached_property
 from pathlib import Path
@@ -11,6 +11,7 @@ import numpy as np
 import pyarrow as pa
 
 from icestake.errors import UserError
+from icestake.record.energy import Drawn, read_drawn
 from icestake.record.folders import refuse_other_runs
 from icestake.record.journal import refuse_damaged_journals
 from icestake.record.machines import UNKNOWN, Machines, read_machines
@@ -58,6 +59,7 @@ class Run:
     incidents: list[Incident]  # by start
     written_s: float = math.inf  # rows after this are on record for some stakes only
     missing: Sequence[tuple[str, str]] = ()  # the newest parts of a table, which a kill or a copy came just after
+    drawn: Drawn | None = None  # from their batteries
 
     @property
     def ids(self) -> list[str]:
@@ -191,14 +193,31 @@ def open_run(runs: Sequence[Path], faults: Path | None = None, tables: Container
         incidents += [Incident(f"declared fault {n}", *selected, True) for n, selected in enumerate(declared)]
         scenario = replace(scenario, ice=make_ice(scenario.stakes, [*scenario.faults, *declared]))
     end_s = scenario.rounds * scenario.round_s
-    incidents = [incident for incident in incidents if incident.fault.start_s < end_s]
-    incidents.sort(key=lambda incident: incident.fault.start_s)
     # What the machines and writers say is read first, so that the record is at least as new.
     machines = read_machines(runs, scenario.stakes, end_s)
     written_s = written_by_all_s(runs) if read_run(runs[0]).get("engine") == "sim" else math.inf
     record = Record(runs, scenario.stakes.ids, scenario.sheet)
+    try:
+        drawn = read_drawn(record, scenario)
+    except UserError:
+        if "energy" in tables:
+            raise
+        drawn = None
+    if drawn:
+        incidents += _flat_batteries(drawn.flat_s, scenario.round_s)
+    incidents = [incident for incident in incidents if incident.fault.start_s < end_s]
+    incidents.sort(key=lambda incident: incident.fault.start_s)
     if is_office(runs[0]):  # which lasts for as long as news comes
         for office in runs:
             refuse_lost_parts(office)
         scenario = replace(scenario, duration_s=math.ceil((record.last_t_s or 0) / scenario.round_s) * scenario.round_s)
-    return Run(scenario, record, machines, incidents, written_s, missing)
+    return Run(scenario, record, machines, incidents, written_s, missing, drawn)
+
+
+def _flat_batteries(flat_s: np.ndarray, round_s: float) -> Iterator[Incident]:
+    """Each is a crash for good. Those of one round count as one fault."""
+    flat = np.flatnonzero(np.isfinite(flat_s))
+    for index in np.unique(flat_s[flat] // round_s):
+        stakes = flat[flat_s[flat] // round_s == index]
+        fault = Fault.model_validate({"kind": "crash", "start_s": float(flat_s[stakes].min()), "select": {"all": True}})
+        yield Incident(f"the flat batteries of round {index + 1:.0f}", fault, stakes, False)

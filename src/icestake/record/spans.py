@@ -12,7 +12,7 @@ import numpy as np
 
 from icestake.cores import forked_map
 from icestake.record.estimates import Estimates
-from icestake.record.promises.budget import Sent, sent_in
+from icestake.record.promises.budget import Sent, sent_in, wakes_of
 from icestake.record.promises.honest import check_form
 from icestake.record.promises.widening import Widening, WideningState
 from icestake.record.run import Run
@@ -87,9 +87,11 @@ def _read(run: Run, rounds: range, newest: Estimates, flags: np.ndarray) -> Span
     scores, published = Scores.blank(len(rounds), stakes), np.zeros((len(rounds) + 1, stakes), bool)
     form, widening, has_rows = Verdict(), Widening(run), np.zeros(stakes, bool)
     widening.resume(newest, flags)
+    wakes = [wakes_of(newest)]
     for index, rows, done in run.record.windows(ends_s, _since_s(run, rounds)):
         run.refuse_strangers()
         check_form(run, rows, form)
+        wakes.append(wakes_of(rows))
         place = np.floor(rows.t_s / run.round_s) - rounds.start
         within = (place >= 0) & (place <= len(rounds))
         published[place[within].astype(np.int64), rows.stake[within]] = has_rows[rows.stake] = True
@@ -98,7 +100,7 @@ def _read(run: Run, rounds: range, newest: Estimates, flags: np.ndarray) -> Span
             newest = Estimates.concatenate([newest, turn]).newest()
         if done and index < len(rounds):
             scores.score_round(run, index, float(ends_s[index]), newest)
-    found = sent_in(run, rounds), form, widening.state, has_rows, newest
+    found = sent_in(run, rounds, np.concatenate(wakes)), form, widening.state, has_rows, newest
     return Span(rounds.start, scores, round_totals(run, scores), published, *found)
 
 

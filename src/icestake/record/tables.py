@@ -10,11 +10,13 @@ import pyarrow as pa
 
 from icestake.stake.ports import Ellipse
 from icestake.storage import parquet
+from icestake.world.energy import PARTS
 
 ROW_GROUP_ROWS = 32_768  # a reader holds about one row group of every writer at a time
 
 ELLIPSE = pa.struct([(name, pa.float64()) for name in Ellipse._fields])
 _TIME, _STAKE = ("t_s", pa.float64()), ("stake", pa.string())
+PARTS_WH = [f"{part}_wh" for part in PARTS]
 SCHEMAS = {
     "estimates": pa.schema(
         [
@@ -40,6 +42,7 @@ SCHEMAS = {
     "alarms": pa.schema([_TIME, _STAKE, ("about", pa.string()), ("kind", pa.string()), ("raised", pa.bool_())]),
     "used": pa.schema([_TIME, _STAKE, *((name, pa.string()) for name in ("reading", "b"))]),
     "uncollected": pa.schema([_TIME, _STAKE, ("share", pa.float64())]),
+    "energy": pa.schema([_TIME, _STAKE, *((name, pa.float64()) for name in ("wh", "listened_s", *PARTS_WH))]),
     "faults": pa.schema([("fault", pa.int64()), _STAKE]),
 }
 DEFAULTS = {"count": 1, "first_s": math.nan, "last_s": math.nan, "slack_m": 0.0}  # for a record without these columns

@@ -71,6 +71,8 @@ def _measures(report: Data) -> Iterator[tuple[str, str]]:
         f"{measures['bytes_sent']:,}; a stake's hour: mean {measures['bytes_per_stake_hour']:,.0f}, "
         f"peak {budget['peak_bytes_per_hour']:,}, budget {budget['budget_bytes_per_hour']:,}",
     )
+    if power := measures.get("power"):
+        yield from describe_power(power)
     durable = report["promises"]["durable"]
     collected = f"{durable['collected']:,} collected; " if durable["collected"] else ""
     gone = f", of which {durable['exempt_and_gone']:,} are gone" if durable["exempt"] else ""
@@ -79,6 +81,17 @@ def _measures(report: Data) -> Iterator[tuple[str, str]]:
         yield "reused ids", f"{durable['reused_ids']:,} acknowledged readings share an id with a different one"
     for problem in durable["unreadable_disks"][:5]:
         yield "unreadable disk", problem
+
+
+def describe_power(power: Data) -> Iterator[tuple[str, str]]:
+    for label, name in ("power", "median"), ("", "worst"):
+        parts = ", ".join(f"{part} {mw:.1f}" for part, mw in power[name]["parts_mw"].items())
+        yield label, f"{name} {power[name]['mw']:.1f} mW, by {power[name]['stake']!r}: {parts}"
+    first, day = power["first_flat"]["stake"], power["first_flat"]["day"]
+    if power["flat"]:
+        yield "batteries", f"{power['flat']:,} are FLAT; the first was {first!r}, after {day:.1f} days"
+    elif day is not None:
+        yield "batteries", f"none is flat; at its mean power so far, {first!r} would be first, after {day:.1f} days"
 
 
 def _central(bound: Data) -> Iterator[tuple[str, str]]:

@@ -14,6 +14,7 @@ from icestake.record.tables import SCHEMAS, Rows, part_path, write_part
 from icestake.record.tallies import TALLIED, Tally, footer, save_tally
 from icestake.stake.ledger.disk import reading_id
 from icestake.stake.ports import Estimate, Reading
+from icestake.world.energy import Accounts
 
 PART_NAME = re.compile(r".*-[0-9a-f]{10}-\d{6,}")
 FLUSH_ROWS = 65_536
@@ -106,6 +107,15 @@ class RecordWriter:
             rows = self._rows["uncollected"]
             rows.floats.extend((t_s, fill))
             rows.texts.append(stake)
+            self._count_row()
+
+    def energy(self, accounts: Accounts, ids: Sequence[str]) -> None:
+        """`ids` is by row."""
+        columns = accounts.rows, accounts.parts_wh, accounts.t_s, accounts.wh, accounts.listened_s
+        for row, parts_wh, *numbers in zip(*(column.tolist() for column in columns), strict=True):
+            rows = self._rows["energy"]
+            rows.floats.extend(numbers + parts_wh)
+            rows.texts.append(ids[row])
             self._count_row()
 
     def fault(self, fault: int, stake: str) -> None:

@@ -18,10 +18,10 @@ class MemoryDisk:
     To crash a stake, build a new one on the same disk; to wipe it, on a new disk; to roll it back, on a `copy`.
     """
 
-    __slots__ = ("_evidence_s", "_links", "_memo", "_others", "_slots", "_submitted", "owner")
+    __slots__ = ("_evidence_s", "_links", "_memo", "_others", "_slots", "_submitted", "owner", "syncs")
 
     def __init__(self, stake_id: str) -> None:
-        self.owner = address(stake_id)
+        self.owner, self.syncs = address(stake_id), 0
         self.set_aside()
 
     def set_aside(self) -> None:
@@ -39,10 +39,11 @@ class MemoryDisk:
         twin.owner, twin._evidence_s, twin._memo = self.owner, self._evidence_s, self._memo
         twin._links = {peer: {ends: rows[:] for ends, rows in log.items()} for peer, log in self._links.items()}
         twin._others = {peer: dict(entries) for peer, entries in self._others.items()}
-        twin._submitted, twin._slots = dict(self._submitted), dict(self._slots)
+        twin._submitted, twin._slots, twin.syncs = dict(self._submitted), dict(self._slots), 0
         return twin
 
     def commit(self, changes: Changes) -> None:
+        self.syncs += 1
         for entry in changes.drop:
             self._drop(entry)
         for entry in changes.new_entries(self.owner) if changes.add or changes.enter else ():

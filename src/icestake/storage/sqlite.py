@@ -85,7 +85,7 @@ class SqliteDisk:
 
     def __init__(self, path: Path | str) -> None:
         self._file = str(path)  # the use of `pathlib` would cost each stake's process twenty pages
-        self.owner = owner_of(path)
+        self.owner, self.syncs = owner_of(path), 0
         self._connection: sqlite3.Connection | None = None
         self._cursor: sqlite3.Cursor | None = None  # one for all, since a connection lists up to 200 that are dead
         self._is_read_only = self._has_failed_write = False
@@ -119,6 +119,7 @@ class SqliteDisk:
             checksums = [(name + _SLOT_CRC, _slot_crc(state)) for name, state in changes.slots]
             cursor.executemany("REPLACE INTO slots VALUES (?, ?)", [*changes.slots, *checksums])
             cursor.execute("COMMIT")
+            self.syncs += 1
             if changes.drop or changes.add or changes.enter or changes.confirmed:
                 cursor.execute(_WITNESS)
         self.keep_in_place()

@@ -25,7 +25,7 @@ class Answers:
 
     def hear(self, headers: np.ndarray) -> None:
         senders, is_known = find(self._known, headers["sender"].astype(np.int64))
-        words = is_known & (headers["answerer"] <= CLOSED)
+        words = is_known & ((headers["answerer"] == CLOSED) | (headers["answerer"] == OPENED))
         self.is_open[senders[words]] = headers["answerer"][words] == OPENED
         stakes, is_known = find(self._known, headers["answerer"].astype(np.int64))
         ours = is_known & self._is_own[stakes]

@@ -31,7 +31,7 @@ class Clocks:
     def __init__(self, scenario: Scenario, rows: np.ndarray) -> None:
         keys = stake_keys(scenario.seed, scenario.addresses[rows])
         self._errors_s = scenario.hardware.radio.clock_error_s * (2 * uniform(keys, Of.CLOCK) - 1)
-        self._rates = 1 + 1e-6 * scenario.hardware.radio.clock_drift_ppm * (2 * uniform(keys, Of.DRIFT) - 1)
+        self.rates = 1 + 1e-6 * scenario.hardware.radio.clock_drift_ppm * (2 * uniform(keys, Of.DRIFT) - 1)
         self._faults: dict[int, tuple[Fault, ...]] = {}
         for fault, selected in sorted(scenario.faults, key=lambda selected: selected.fault.start_s):
             if fault.kind == "clock":
@@ -40,13 +40,13 @@ class Clocks:
         self._is_faulty = np.isin(np.arange(len(rows)), list(self._faults))
 
     def each(self) -> list[Clock]:
-        return list(map(self._clock, range(len(self._rates))))
+        return list(map(self._clock, range(len(self.rates))))
 
     def _clock(self, stake: int) -> Clock:
-        return Clock(float(self._errors_s[stake]), float(self._rates[stake]), self._faults.get(stake, ()))
+        return Clock(float(self._errors_s[stake]), float(self.rates[stake]), self._faults.get(stake, ()))
 
     def read(self, stakes: np.ndarray, t_s: np.ndarray) -> np.ndarray:
-        now_s = t_s * self._rates[stakes] + self._errors_s[stakes]
+        now_s = t_s * self.rates[stakes] + self._errors_s[stakes]
         if self._faults:
             for place in np.flatnonzero(self._is_faulty[stakes]).tolist():
                 now_s[place] = self._clock(stakes[place]).read(t_s[place])

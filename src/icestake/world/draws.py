@@ -46,6 +46,7 @@ class Of(IntEnum):
     GPS_SLOW_X = 27
     GPS_SLOW_Y = 28
     ONE_WAY = 29
+    TURN = 30
 
 
 def _mix(z: np.ndarray) -> np.ndarray:

@@ -1,9 +1,11 @@
 """The link emulator: all that lies between the stakes of one share and the rest of the world. It does no I/O.
 
-For each step an engine calls `wake`, `measure` and `send`, and gives what was sent to `hear`, here and in the
+For each step an engine calls `wake`, `measure`, `rest` and `send`, and gives what was sent to `hear`, here and in the
 shares that `route` names. Nothing that a stake experiences depends on how the stakes are shared out.
 """
 
+import math
+from collections import deque
 from collections.abc import Iterator, Sequence
 from itertools import chain
 from typing import NamedTuple
@@ -11,22 +13,26 @@ from typing import NamedTuple
 import numpy as np
 
 from icestake.stake.ledger.ledger import FIRST_BOOT_ROUNDS
-from icestake.stake.ports import ADDRESS_BYTES, Fix, Frame, Gauges, Logged, frames_of
-from icestake.world import schedule
+from icestake.stake.ports import ADDRESS_BYTES, Fix, Frame, Gauges, Logged, Sleep, frames_of
+from icestake.world import lifecycle, schedule
 from icestake.world.answers import Answers
 from icestake.world.channel import Channel
 from icestake.world.clocks import Clocks
 from icestake.world.conditions import NO_RADIO, STOPPED, Conditions
-from icestake.world.draws import Of, derive, stake_keys, uniform
+from icestake.world.dozing import check_sleep
+from icestake.world.draws import Of, derive, link_keys, stake_keys, uniform
+from icestake.world.energy import Batteries
 from icestake.world.inbox import Inbox, Signals
 from icestake.world.instruments import RangeFinder, Receivers, altitudes_m
 from icestake.world.links import FieldLinks, IceLinks, ever_linked
+from icestake.world.radio_windows import RadioWindows
 from icestake.world.ragged import find, split, spread
 from icestake.world.scenario import Scenario
-from icestake.world.schedule import SLOTS
-from icestake.world.transmissions import CLOSED, NO_ANSWER, NO_READING, Transmissions, blank_headers, objects
+from icestake.world.transmissions import NO_ANSWER, NO_READING, Transmissions, blank_headers, objects
+from icestake.world.wakeups import Wakeups
 
 _NOBODY = 1 << 8 * ADDRESS_BYTES
+_RECENT_EXCHANGES = 8  # the memory of a stake's share of overlapped exchanges: those of a wake or two
 
 
 class Wakes(NamedTuple):
@@ -91,12 +97,16 @@ class Emulator:
         else:
             self._links = FieldLinks(scenario.readings, known, own)
 
-        self._slots = schedule.slots(self._keys).astype(np.int8)
-        self._members = [own[self._slots[own] == slot] for slot in range(SLOTS)]
-        self._place_in_slot = np.zeros(len(known), np.int64)
-        for members in self._members:
-            self._place_in_slot[members] = np.arange(len(members))
-        self._inboxes = [Inbox(radio.collisions) for _ in range(SLOTS)]
+        self._places = dict(zip(self.rows.tolist(), own.tolist(), strict=True))
+        self._wakeups = Wakeups(self._keys, own, self._clocks.rates, scenario.round_s)
+        self._inbox = Inbox(len(known), radio.collisions)
+        self._power = scenario.hardware.power
+        self._windows: RadioWindows | None = None  # on mains there are none ...
+        self.batteries: Batteries | None = None  # ... of either
+        self._switch_on(0.0)
+        events = lifecycle.events(scenario, known if self._power else self.rows)
+        self._switches = deque(event for event in events if event.action in ("boot", "kill"))
+        self._switched_s = [0.0] * len(known)
         self._free_s = np.zeros(len(known))  # when each radio has sent all that it was handed
         self._exchanges = np.zeros(len(known), np.int64)  # asked for in this wake, and not yet sent
         self._readings_taken: dict[tuple[int, int], int] = {}  # by stake and its exchange
@@ -107,30 +117,79 @@ class Emulator:
         """Takes up a run in progress. An earlier life may have handed out a field log's rows so far, so they wait."""
         if isinstance(self._links, FieldLinks) and t_s >= FIRST_BOOT_ROUNDS * self._round_s:
             self._links.doubted_s = t_s
+        self._switch_on(t_s)
+        self._switches = deque(event._replace(t_s=max(event.t_s, t_s)) for event in self._switches)
+        self._follow_switches(math.nextafter(t_s, math.inf))
+        if self._windows and t_s:  # until their next word
+            for stake in np.flatnonzero(~self._own).tolist():
+                self._windows.answering.replace(stake, t_s, [])
 
     def release_rows(self, t_s: float) -> None:
         """By this time the stakes have that life's readings back, and so can tell a row that they hold."""
         if isinstance(self._links, FieldLinks):
             self._links.released_s = t_s
 
+    def run_flat(self, step: int) -> list[int]:
+        """Call it before `wake`. Returns the rows whose batteries ran out in the step before. They never wake again."""
+        if not self.batteries:
+            return []
+        start_s, end_s = (schedule.step_start_s(each, self._round_s) for each in (step, step + 1))
+        self._follow_switches(end_s)
+        return self._known[self.batteries.review(start_s, end_s)].tolist()
+
     def wake(self, step: int) -> Wakes:
-        stakes, conditions = self._members[step % SLOTS], self._conditions
-        t_s = schedule.wake_times_s(self._keys[stakes], step, self._round_s)
-        last_s = schedule.wake_times_s(self._keys[stakes], step - SLOTS, self._round_s)
-        deaf = conditions.out(NO_RADIO, stakes, t_s, t_s) | conditions.hit(STOPPED, stakes, last_s, t_s)
-        signals, passed = self._inboxes[step % SLOTS].collect(schedule.step_start_s(step, self._round_s), t_s, deaf)
+        conditions, wakeups, start_s = self._conditions, self._wakeups, schedule.step_start_s(step, self._round_s)
+        self._follow_switches(schedule.step_start_s(step + 1, self._round_s))
+        if wakeups.has_patterns.any():
+            calls = self._inbox.calls(start_s, wakeups.has_patterns, wakeups.fit)
+            for stake, arrival_s in zip(calls.listener.tolist(), calls.arrival_s.tolist(), strict=True):
+                wakeups.rouse(stake, arrival_s)
+        stakes, t_s, last_s = wakeups.take(step)
+        if not len(stakes):
+            return Wakes(stakes, t_s, t_s, [], [], [])
+        running = ~conditions.out(STOPPED, stakes, t_s, t_s)
+        if self.batteries and self._power:
+            running &= t_s < self.batteries.flat_s[stakes]
+            self.batteries.awake_s[stakes] += running * self._power.wake_s
+            self.batteries.gps_s[stakes] += running * self._receivers.tracked_s(stakes, last_s, t_s, self._power.fix_s)
+        deaf = ~running | conditions.out(NO_RADIO, stakes, t_s, t_s) | conditions.hit(STOPPED, stakes, last_s, t_s)
+        signals, passed = self._inbox.collect(start_s, stakes, t_s, deaf)
         if self._radio.collisions:
-            busy_us = np.rint((passed.end_s - passed.start_s + self._exchange_bytes * self._byte_s) * 1e6)
-            busy_s = np.bincount(passed.listener, busy_us * (passed.end_s > passed.start_s), len(stakes)) / 1e6
-            self._clear_air[stakes] = np.exp(-busy_s / self._round_s)
+            self._review_air(stakes, passed)
 
         arrivals_s = self._clocks.read(stakes[signals.listener], signals.arrival_s)
-        running = ~conditions.out(STOPPED, stakes, t_s, t_s)
         counts = np.bincount(signals.listener, minlength=len(stakes))[running]
         stakes, t_s, last_s = stakes[running], t_s[running], np.where(deaf, t_s, last_s)[running]
         fixes = self._receivers.fixes(stakes, last_s, t_s)
         heard = split(arrivals_s.tolist(), counts), split(signals.payload.tolist(), counts)
         return Wakes(self._known[stakes], t_s, self._clocks.read(stakes, t_s), *heard, fixes)
+
+    def rest(self, row: int, t_s: float, timer_s: float, sleep: Sleep | None, syncs: int = 0) -> float:
+        """Ends a stake's wake at `t_s`, before `send`. `syncs` are its disk's since the last call.
+
+        Returns the true time by which it will wake again, or NaN if it has left that to the engine.
+        """
+        stake, next_s = self._places[row], math.nan
+        if sleep and t_s >= self._switched_s[stake]:
+            check_sleep(sleep)
+            next_s = self._wakeups.ask(stake, t_s, timer_s, sleep)
+        if self._windows and self.batteries and self._power:
+            self._windows.follow(stake, t_s, timer_s, sleep, next_s)
+            self.batteries.awake_s[stake] += syncs * self._power.sync_s
+        return next_s
+
+    def rouse(self, row: int, t_s: float) -> None:
+        """Brings a sleeping stake's wake forward, since it has been handed something."""
+        self._wakeups.rouse(self._places[row], t_s)
+
+    def switch(self, row: int, t_s: float, is_on: bool) -> None:
+        """Takes a boot or a crash. The scenario's own need no call."""
+        stake = int(np.searchsorted(self._known, row))
+        self._switched_s[stake] = t_s
+        self._wakeups.forget(stake)
+        if self._windows and self.batteries and self._power:
+            self._windows.switch(stake, t_s, is_on)
+            self.batteries.awake_s[stake] += self._power.boot_s * (is_on and t_s < self.batteries.flat_s[stake])
 
     def gauges(self, rows: np.ndarray, t_s: np.ndarray) -> dict[int, Gauges]:
         """What these stakes read as they wake, by row. It is empty unless the hardware has something to read."""
@@ -163,6 +222,10 @@ class Emulator:
             asks &= distance_m <= self._ranging.range_m
         for end in (a, b):
             asks &= ~self._conditions.hit(("ranging_outage",), end, t_s, t_s)
+        if self._windows:
+            air_s = self._exchange_bytes * self._byte_s
+            begin_s = np.maximum(t_s, self._free_s[a]) + nth * air_s
+            asks &= self._windows.answering.covers(b, begin_s, begin_s + air_s)
         lot = uniform(keys, Of.EXCHANGE)
         answered = asks & (lot < chance) & self._channel.open(b, a, t_s, t_s)
         if self._ranging.answer_bytes:  # the question and the answer are lost equally often
@@ -173,9 +236,7 @@ class Emulator:
             ranges_m = self._range_finder.read(self._keys[a], self._keys[b], keys, distance_m) + extra_m
             results[answered] = ranges_m[answered]
         else:
-            # Ends that wake in the same step cannot learn in time what the other used up, so they take turns.
-            turn = (self._slots[a] != self._slots[b]) | ((a < b) == (t_s // self._round_s % 2 == 0))
-            for n in np.flatnonzero(answered & turn):
+            for n in np.flatnonzero(answered & self._has_turn(a, b, t_s)):
                 if taken := self._links.take(a[n], b[n], t_s[n]):
                     self._readings_taken[a[n], nth[n]], logged = taken
                     results[n] = Logged(logged + extra_m[n], logged.age_s)
@@ -219,6 +280,9 @@ class Emulator:
             answers = answered_s, answerers, np.full(len(answerers), self._ranging.answer_bytes)
             traffic = Traffic(*map(np.concatenate, zip(traffic, answers, strict=True)))
             on_air = Transmissions.join([on_air, self._answers.take_words()])
+        if self._windows and self.batteries:
+            on_air = Transmissions.join([on_air, self._windows.take_words()])
+            np.add.at(self.batteries.sent_bytes, np.searchsorted(self._known, traffic.rows), traffic.size_bytes)
         return traffic, on_air
 
     def route(self, sent: Transmissions) -> dict[int, Transmissions]:
@@ -236,8 +300,12 @@ class Emulator:
             self._links.mark_used(headers["reading"])
         if self._ranging.answer_bytes:
             self._answers.hear(headers)
+        if self._windows:
+            self._windows.hear(sent)
         senders, known = find(self._known, headers["sender"].astype(np.int64))
-        audible = np.flatnonzero(known & (headers["start_s"] < self._duration_s) & (headers["answerer"] > CLOSED))
+        audible = np.flatnonzero(known & (headers["start_s"] < self._duration_s) & sent.take_air)
+        if not len(audible):
+            return
         senders, starts_s = senders[audible], headers["start_s"][audible]
         ends_s = starts_s + headers["air_bytes"][audible] * self._byte_s
 
@@ -249,27 +317,54 @@ class Emulator:
         signals, reaches = self._channel.carry(a, b, start_s, end_s, distance_m, payloads, lengths)
         read = np.isfinite(signals.arrival_s)
         self.frames_lost += int(np.count_nonzero((lengths > 0) & ~read))
-        self._post(signals, np.flatnonzero(reaches if radio.collisions else read))
+        self._inbox.add(signals.take(np.flatnonzero(reaches if radio.collisions else read)))
         if radio.collisions:
-            never = np.full(len(senders), np.inf)
+            is_exchange = headers["length"][audible] == 0
+            arrivals_s = np.where(is_exchange, ends_s, np.inf), np.where(is_exchange, np.nan, np.inf)
             sending = self._own[senders] & ~self._conditions.hit(NO_RADIO, senders, starts_s, ends_s)
-            self._post(
-                Signals(senders, starts_s, ends_s, never, never, sent.payloads[audible]), np.flatnonzero(sending)
-            )
+            self._inbox.add(Signals(senders, starts_s, ends_s, *arrivals_s, sent.payloads[audible]).take(sending))
 
     def deliver(self, signals: Signals) -> None:
         """Takes signals from a radio that is no stake. Their listeners are rows of this share."""
-        listeners = np.searchsorted(self._known, signals.listener)
-        self._post(signals._replace(listener=listeners), np.arange(len(listeners)))
+        self._inbox.add(signals._replace(listener=np.searchsorted(self._known, signals.listener)))
 
     def route_also(self, peer: int, senders: np.ndarray) -> None:
         self._routes[peer] = np.union1d(self._routes.get(peer, senders), senders)
 
-    def _post(self, signals: Signals, which: np.ndarray) -> None:
-        slots = self._slots[signals.listener[which]]
-        signals = signals.take(which[np.argsort(slots, kind="stable")])
-        signals = signals._replace(listener=self._place_in_slot[signals.listener])
-        ends = np.cumsum(np.bincount(slots, minlength=SLOTS)).tolist()
-        for inbox, start, end in zip(self._inboxes, [0, *ends], ends, strict=False):
-            if start < end:
-                inbox.add(signals.take(slice(start, end)))
+    def _switch_on(self, t_s: float) -> None:
+        """Begins the accounts of stakes on batteries, with every planted one's radio on."""
+        if self._power:
+            planted_s, trip_s = self._conditions.planted_s, self._radio.delay_s + self._radio.jitter_s
+            windows = RadioWindows(self._known, np.maximum(planted_s, t_s), self._clocks.rates, self._round_s, trip_s)
+            self._windows, self._inbox.listens, own = windows, windows.listening.covers, np.flatnonzero(self._own)
+            self.batteries = Batteries(self._power, self._byte_s, self._known, own, planted_s, windows)
+
+    def _follow_switches(self, until_s: float) -> None:
+        while self._switches and self._switches[0].t_s < until_s:
+            event = self._switches.popleft()
+            self.switch(event.row, event.t_s, event.action == "boot")
+
+    def _review_air(self, stakes: np.ndarray, passed: Signals) -> None:
+        """An exchange is answered at once, before its step's other senders are known. So it collides by chance.
+
+        At a random instant, the chance follows from how busy the last round was. A stake that picks its instants does
+        better or worse than that, so its chance is the share of its recent exchanges that really were overlapped.
+        """
+        count, is_timed = len(stakes), self._wakeups.was_asked[stakes]
+        busy_us = np.rint((passed.end_s - passed.start_s + self._exchange_bytes * self._byte_s) * 1e6)
+        busy_s = np.bincount(passed.listener, busy_us * (passed.end_s > passed.start_s), count) / 1e6
+        clear = np.exp(-busy_s / self._round_s)
+        if is_timed.any():
+            own = np.flatnonzero(np.isnan(passed.echo_s))
+            made = _RECENT_EXCHANGES + np.bincount(passed.listener[own], minlength=count)
+            sound = np.bincount(passed.listener[own], np.isfinite(passed.arrival_s[own]), count)
+            clear = np.where(is_timed, (_RECENT_EXCHANGES * self._clear_air[stakes] + sound) / made, clear)
+        self._clear_air[stakes] = clear
+
+    def _has_turn(self, a: np.ndarray, b: np.ndarray, t_s: np.ndarray) -> np.ndarray:
+        """Ends that may wake in the same step cannot learn in time which row of a field log the other used up."""
+        slots, steps = self._wakeups.slots, (t_s * schedule.SLOTS // self._round_s).astype(np.int64)
+        in_slot = (slots[a] != slots[b]) | ((a < b) == (t_s // self._round_s % 2 == 0))
+        lot = uniform(derive(link_keys(self._keys[a], self._keys[b]), steps), Of.TURN)
+        timed = (steps % schedule.SLOTS != slots[b]) & ((a < b) == (lot < 0.5))
+        return np.where(self._wakeups.was_asked[a], timed, in_slot)

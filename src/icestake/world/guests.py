@@ -64,16 +64,17 @@ class Guest:
     def __init__(self, scenario: Scenario, x: float, y: float, address: int, host_row: int) -> None:
         self._radio, self._spot = scenario.hardware.radio, _Spot(scenario, x, y, address)
         self._card = _CARD.pack(x, y, address, host_row)
-        self._inbox = Inbox(self._radio.collisions)
+        self._inbox = Inbox(1, self._radio.collisions)
         self.rows = self._spot.rows
 
     def overhear(self, sent: Transmissions) -> None:
         stakes, near = find(self.rows, sent.headers["sender"].astype(np.int64))
+        near &= sent.take_air
         if near.any():
             self._inbox.add(self._spot.carry(stakes[near], sent.take(near), to_guest=True))
 
     def read(self, known_s: float, t_s: float) -> list[Frame]:
-        signals, _ = self._inbox.collect(known_s, np.array([t_s]), np.zeros(1, bool))
+        signals, _ = self._inbox.collect(known_s, np.zeros(1, int), np.array([t_s]), np.zeros(1, bool))
         return list(map(Frame, signals.arrival_s.tolist(), signals.payload))
 
     def send(self, t_s: float, payloads: Sequence[bytes]) -> Transmissions:

@@ -90,8 +90,15 @@ class Receivers:
                 fixes[place].append(Fix(*row))
         return fixes
 
+    def tracked_s(self, stakes: np.ndarray, after_s: np.ndarray, until_s: np.ndarray, fix_s: float) -> np.ndarray:
+        """How long each receiver was on for the tries in its span, if one takes `fix_s`."""
+        tries = np.bincount(self._tries(stakes, after_s, until_s)[0], minlength=len(stakes))
+        return tries * min(fix_s, self._gps.interval_s)
+
     def _tries(self, stakes: np.ndarray, after_s: np.ndarray, until_s: np.ndarray) -> tuple[np.ndarray, np.ndarray]:
         """Each try for a fix in the stakes' spans, earliest first: its place in `stakes`, and its time."""
+        if not self.fitted[stakes].any():
+            return stakes[:0], until_s[:0]
         planted_s = self._conditions.planted_s[stakes]
         first = np.maximum(np.floor((after_s - planted_s) / self._gps.interval_s) + 1, 0)
         counts = (np.floor((until_s - planted_s) / self._gps.interval_s) + 1 - first) * self.fitted[stakes]

@@ -16,7 +16,8 @@ HEADER = np.dtype(
     ]
 )
 NO_READING = -1
-NO_ANSWER, CLOSED, OPENED = -1, -2, -3  # in place of an answerer. The last two are the sender's word: see `answers`
+NO_ANSWER = -1
+CLOSED, OPENED, WINDOWS, FLAT = -2, -3, -4, -5  # in place of an answerer: see `answers` and `radio_windows`
 _COUNT_BYTES = 4
 
 
@@ -43,6 +44,11 @@ class Transmissions:
 
     def __len__(self) -> int:
         return len(self.headers)
+
+    @property
+    def take_air(self) -> np.ndarray:
+        """The others are only a share's word of its radios."""
+        return self.headers["answerer"] >= NO_ANSWER
 
     def take(self, which: np.ndarray | slice) -> "Transmissions":
         return Transmissions(self.headers[which], self.payloads[which])

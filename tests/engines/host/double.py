@@ -1,7 +1,8 @@
 """A stake with the real ledger and budget, which publishes what it was given instead of a position.
 
 x is its process id, y the number of frames in this wake, vx the age of the oldest of them, vy its boot time.
-In the second wake of each life it raises an alarm about itself.
+In the second wake of each life it raises an alarm about itself. On a battery, it wakes 45 s into each round
+of its timer, and answers ranging for the 10 s around that.
 """
 
 import os
@@ -17,7 +18,9 @@ from icestake.stake.ports import (
     Estimate,
     Explanation,
     Output,
+    Sleep,
     StakeConfig,
+    Window,
     address,
 )
 from icestake.stake.radio.budget import Budget
@@ -40,6 +43,7 @@ class Stake:
 
     def listen(self, now_s, frames, fixes, timer_s):
         self._now_s, self._wakes, self._frames = now_s, self._wakes + 1, frames
+        self._timer_s = timer_s
         if self._config.id == "faulty" and self._wakes == 3:
             raise RuntimeError("a bug in the stake")
         if self._config.id == "sleepy" and self._wakes == 3:
@@ -76,4 +80,6 @@ class Stake:
         estimate = Estimate(int(now_s), 0.0, os.getpid(), len(self._frames), oldest_s, self._boot_s, 1.0, (lobe,))
         alarms = [Alarm(self._address, "gps", True)] if self._wakes == 2 else []
         acks, notes = self._synced.acks + synced.acks, self._synced.notes + synced.notes
-        return Output(payloads, estimate, acks, notes, alarms, fill=ledger.load.fill, lone=ledger.take_lone())
+        sleep = self._config.sheet.power and Sleep(self._timer_s // 60 * 60 + 105, answer=(Window(40, 10, 60),))
+        news = {"fill": ledger.load.fill, "lone": ledger.take_lone(), "sleep": sleep}
+        return Output(payloads, estimate, acks, notes, alarms, **news)

@@ -97,6 +97,10 @@ class _Device:
                 self.disk = MemoryDisk(self.config.id)
         return boot_s
 
+    def run_flat(self, t_s: float) -> None:
+        self.catch_up(math.nextafter(t_s, -math.inf))
+        self.stake, self.events = None, [event for event in self.events if event.action != "boot"]
+
     def read_gauges(self, gauges: Gauges) -> None:
         assert self.stake
         self._call(self.stake.read_gauges, gauges)
@@ -171,15 +175,20 @@ class Share:
     def step(self, step: int, mail: Iterable[bytes]) -> dict[int, bytes]:
         """Takes what other shares sent in the last step, runs one slot, and returns what to send to each."""
         emulator, ids = self._emulator, self._job.scenario.stakes.ids
+        step_s = step_start_s(step, self._job.scenario.round_s)
         if step % _GATHER_STEPS == SLOTS:
             self._pages.gather()
         if step == SLOTS * self._flush_round:
             self._flush_round += max(self._flush_rounds, int(_FLUSH_SHARE * self._flush_round))
-            self._record.reach(step_start_s(step, self._job.scenario.round_s))
+            self._record.reach(step_s)
+        for row in emulator.run_flat(step):
+            self._devices[row].run_flat(step_s)
+        self._log_energy()
         self._collect(step)
-        for gateway, codes in self._backhaul.receipts(step_start_s(step, self._job.scenario.round_s)).items():
-            if stake := self._devices[self._job.scenario.stakes.index[gateway]].stake:
+        for gateway, codes in self._backhaul.receipts(step_s).items():
+            if stake := self._devices[row := self._job.scenario.stakes.index[gateway]].stake:
                 stake.take_receipts(codes)
+                emulator.rouse(row, step_s)
         heard = Transmissions.join([self._sent, Transmissions.from_bytes(mail)])
         emulator.hear(heard)
         wakes = emulator.wake(step)
@@ -198,6 +207,10 @@ class Share:
         self._stake_rounds += len(rows)
         self._steps = step + 1
 
+        for row, t_s, device, output in zip(rows, times_s, devices, outputs, strict=True):
+            if output.sleep or emulator.batteries:
+                emulator.rest(row, t_s, device.clock.timer_s(device.booted_s, t_s), output.sleep, device.disk.syncs)
+                device.disk.syncs = 0
         emulator.allow(wakes.rows, [output.answers for output in outputs])
         traffic, self._sent = emulator.send(wakes.rows, wakes.t_s, [output.payloads for output in outputs])
         for t_s, row, size_bytes in zip(*(column.tolist() for column in traffic), strict=True):
@@ -209,16 +222,23 @@ class Share:
 
     def finish(self) -> Spent:
         """Completes the record, with the disks as they are after the last step."""
-        last_s = math.nextafter(step_start_s(self._steps, self._job.scenario.round_s), -math.inf)
+        end_s = step_start_s(self._steps, self._job.scenario.round_s)
         self._collect(self._steps)
         for device in self._devices.values():
-            device.catch_up(last_s)
+            device.catch_up(math.nextafter(end_s, -math.inf))
+        if self._emulator.batteries:
+            self._emulator.batteries.close(end_s)
+        self._log_energy()
         self._backhaul.flush()
         self._record.close()
         self._handhelds.close()
         dump_disks(self._job.out, self._name, [device.disk for device in self._devices.values()])
         peak_kib = resource.getrusage(resource.RUSAGE_SELF).ru_maxrss
         return Spent(self._stake_rounds, time.process_time() - self._began_s, self._stake_cpu_s, peak_kib * 1024)
+
+    def _log_energy(self) -> None:
+        for accounts in self._emulator.batteries.take_accounts() if self._emulator.batteries else ():
+            self._record.energy(accounts, self._job.scenario.stakes.ids)
 
     def _caught_up(self, row: int, t_s: float) -> _Device:
         device = self._devices[row]
@@ -231,9 +251,10 @@ class Share:
         """Carries out the collections that are due as this step begins."""
         while self._visits and self._visits[0].step <= step:
             t_s = step_start_s(step, self._job.scenario.round_s)
-            devices = [
-                self._caught_up(row, t_s) for row in self._visits.popleft().stakes.tolist() if row in self._devices
-            ]
+            visited = [row for row in self._visits.popleft().stakes.tolist() if row in self._devices]
+            devices = [self._caught_up(row, t_s) for row in visited]
+            for row in visited:
+                self._emulator.rouse(row, t_s)
             running = deque((each.config.id, each.stake) for each in devices if each.stake and not each.is_paused)
             while running:
                 held: list[tuple[str, list[Reading]]] = []

@@ -6,6 +6,7 @@ from typing import NamedTuple
 import numpy as np
 
 from icestake.record.attendance import Attendance
+from icestake.record.estimates import Estimates
 from icestake.record.run import Run
 from icestake.record.verdict import Verdict
 from icestake.world.draws import stake_keys
@@ -50,7 +51,7 @@ def read_traffic(run: Run, since_s: float = -math.inf, until_s: float = math.inf
     return Traffic(*map(np.concatenate, zip(*parts, strict=True)))
 
 
-def sent_in(run: Run, rounds: range) -> Sent:
+def sent_in(run: Run, rounds: range, wakes: np.ndarray) -> Sent:
     """The first rounds have whatever is earlier too, and the last whatever is later."""
     first, stop = rounds.start or -math.inf, rounds.stop if rounds.stop < run.rounds else math.inf
     traffic = read_traffic(run, first * run.round_s - WINDOW_S - 1, stop * run.round_s + 1)
@@ -58,16 +59,25 @@ def sent_in(run: Run, rounds: range) -> Sent:
     is_own = (first <= index) & (index < stop)
     own = Traffic(*(column[is_own] for column in traffic))
     by_round = np.bincount(index[is_own] - rounds.start, own.size_bytes, len(rounds))[: len(rounds)]
-    counts = by_round.astype(np.int64), np.bincount(own.stake, minlength=len(run.ids)), exchanges_begun(run, own)
+    counts = by_round.astype(np.int64), np.bincount(own.stake, minlength=len(run.ids)), exchanges_begun(run, own, wakes)
     return Sent(*counts, *_worst_hours(run, traffic, is_own))
 
 
-def exchanges_begun(run: Run, traffic: Traffic) -> np.ndarray:
-    """By stake. An answer may have a question's size, but only a question bears the time of its stake's own wake."""
+def wakes_of(rows: Estimates) -> np.ndarray:
+    """Each row's stake and time, as one number."""
+    return rows.stake + 1j * rows.t_s
+
+
+def exchanges_begun(run: Run, traffic: Traffic, wakes: np.ndarray | tuple[()] = ()) -> np.ndarray:
+    """By stake. An answer may have a question's size, but only a question bears the time of its stake's own wake.
+
+    That is the instant in its slot, or one of its own choosing, and then among `wakes`.
+    """
     ranging = run.scenario.hardware.ranging
     t_s, stakes, _ = (column[traffic.size_bytes == ranging.question_bytes] for column in traffic)
     if ranging.answer_bytes == ranging.question_bytes > 0:
-        stakes = stakes[is_wake(stake_keys(run.scenario.seed, run.scenario.addresses)[stakes], t_s, run.round_s)]
+        in_slot = is_wake(stake_keys(run.scenario.seed, run.scenario.addresses)[stakes], t_s, run.round_s)
+        stakes = stakes[in_slot | np.isin(stakes + 1j * t_s, wakes)]
     return np.bincount(stakes, minlength=len(run.ids))
 
 

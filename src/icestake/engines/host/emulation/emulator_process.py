@@ -30,16 +30,19 @@ from icestake.engines.host.recorder import Recorder
 from icestake.engines.host.share import Share
 from icestake.errors import UserError
 from icestake.record.alarms import AlarmLog, standing_alarms
+from icestake.record.energy import read_drawn
 from icestake.record.reader import Record
 from icestake.stake.ports import Estimate, Reading
 from icestake.storage.holdings import dump_disks
 from icestake.world import lifecycle
 from icestake.world.clocks import Clocks
+from icestake.world.energy import Accounts
 from icestake.world.instruments import stake_configs
 from icestake.world.schedule import SLOTS, step_start_s
 
 _LEAST_PATIENCE_S = 0.25
 _LONG_PATIENCE_S = 5.0  # when no clock is waiting
+_ACCOUNT_ROUNDS = 10  # between rows of energy/, which are all that a restarted host knows of its batteries
 
 
 class EmulatorProcess:
@@ -54,7 +57,8 @@ class EmulatorProcess:
         self._record = Recorder(share.out, self._name, share.emulators)
         self.alarms = AlarmLog(self._record, share.ids)
         self._air = Air(share, number, self._record, self._name)
-        rows = self._air.world.rows
+        self.world = self._air.world
+        rows = self.world.rows
         configs, clocks = stake_configs(scenario, rows, share.without), Clocks(scenario, rows).each()
         self._members = {
             row: StakeHandle(self, row, config, clock, disks)
@@ -95,15 +99,16 @@ class EmulatorProcess:
     def prepare(self, step: int) -> None:
         """Boots the stakes that run at the start of this step, the first of this life."""
         self._step_s = step_start_s(step, self._round_s)
-        self._air.world.join(self._step_s)
+        self.world.join(self._step_s)
         if step:
             self._recall_alarms()
+        self._recall_batteries()
         self._visits = deque(visit for visit in self._visits if visit.step >= step)
         while self._events and self._events[0].t_s < self._step_s:
             event = self._events.popleft()
             self._members[event.row].note(event)
         for member in self._members.values():
-            if member.is_on and not member.is_paused and step < self._share.steps:
+            if member.is_on and not (member.is_paused or member.is_flat) and step < self._share.steps:
                 member.boot(self._step_s)
                 member.go_away()
         self._apply_events(self._step_s, {})
@@ -112,7 +117,7 @@ class EmulatorProcess:
 
     def caught_up(self) -> None:
         """All the readings of earlier lives have been sent to the stakes, which take them by their next wakes."""
-        self._air.world.release_rows(self._step_s + 2 * self._round_s)
+        self.world.release_rows(self._step_s + 2 * self._round_s)
 
     def practise(self, until_s: float) -> None:
         for member in self._members.values():
@@ -126,10 +131,13 @@ class EmulatorProcess:
         if was_away:
             for member in self._members.values():
                 member.go_away()
+        for row in self.world.run_flat(step):
+            self._members[row].run_flat()
+        self._log_energy()
         self._serve_gateways(self._step_s)
         wakes = self._air.wake(step, heard, silent_hosts)
         rows, times_s = wakes.rows.tolist(), wakes.t_s.tolist()
-        gauges = self._air.world.gauges(wakes.rows, wakes.t_s)
+        gauges = self.world.gauges(wakes.rows, wakes.t_s)
         self._apply_events(step_start_s(step + 1, self._round_s), dict(zip(rows, times_s, strict=True)))
         for row, t_s, now_s, *news in zip(rows, times_s, wakes.now_s.tolist(), *wakes[3:], strict=True):
             member = self._members[row]
@@ -138,9 +146,10 @@ class EmulatorProcess:
                 member.miss_wake()
                 continue
             if not member.pid:
+                self.world.switch(row, self._step_s, True)
                 member.boot(self._step_s)
             arrivals_s, payloads, fixes = ([], [], []) if member.was_away else news
-            self._drop_stale(arrivals_s, payloads, now_s)
+            self._drop_stale(arrivals_s, payloads, now_s - (0.0 if math.isnan(member.next_s) else t_s - member.wake_s))
             sensed = list(map(tuple, fixes)), gauges.get(row, ())
             self._turns.add(member, partial(member.wake, t_s, arrivals_s, payloads, *sensed))
         self._turns.is_late = self._share.age_s(self._step_s) > self._share.round_wall_s
@@ -155,11 +164,12 @@ class EmulatorProcess:
             self._supervisor.send("absent", ticket, absence)
         elif reading:
             member.submit(ticket, self._step_s, *reading)
+            self.world.rouse(row, self._step_s)
         else:
             member.send("ask", ticket)
 
     def collect(self, call: int) -> None:
-        self.crew.visit(self._step_s, self._members.values(), partial(self._supervisor.send, "collected", call))
+        self._visit(self._step_s, list(self._members.values()), partial(self._supervisor.send, "collected", call))
 
     def handheld(self, call: int, x: float, y: float, rounds: int) -> None:
         self._supervisor.send("charted", call, self._air.handhelds.visit(f"visitor {call}", x, y, rounds))
@@ -167,11 +177,12 @@ class EmulatorProcess:
     def restore(self, rows: list[int]) -> None:
         for row in rows:
             self._members[row].owed.is_due = True
+            self.world.rouse(row, self._step_s)
 
     def report(self) -> None:
         pids = [member.pid for member in self._members.values() if member.pid]
         usage = Usage(self.ended_cpu_s + sum(map(system.cpu_s, pids)), pids)
-        self.counts["simulated_losses"] = self._air.world.frames_lost
+        self.counts["simulated_losses"] = self.world.frames_lost
         self._supervisor.send("reported", dict(self.counts), usage)
 
     def finish(self) -> None:
@@ -181,6 +192,9 @@ class EmulatorProcess:
             return
         self._apply_events(step_start_s(self._share.steps, self._round_s), {})
         self._serve_gateways(math.inf)
+        if self.world.batteries:
+            self.world.batteries.close(step_start_s(self._share.steps, self._round_s))
+        self._log_energy()
         self.report()
         running = [member for member in self._members.values() if member.pid]
         for member in running:
@@ -203,6 +217,8 @@ class EmulatorProcess:
     ) -> None:
         self.heard_from(member)
         self._record.estimate(member.wake_s, member.id, Estimate._make(estimate))
+        if member.owed.is_due:
+            self.world.rouse(member.row, member.wake_s)
         self._spoken.append((member.row, member.wake_s, payloads))
         self._acks += [(member.wake_s, member.row, reading) for reading in acks]
         for note in notes:
@@ -237,7 +253,7 @@ class EmulatorProcess:
         while self._visits and self._visits[0].step <= step:
             self._apply_events(t_s, {})
             members = [self._members[row] for row in self._visits.popleft().stakes.tolist() if row in self._members]
-            self.crew.visit(t_s, members, partial(self._log_visit, t_s))
+            self._visit(t_s, members, partial(self._log_visit, t_s))
             is_due = True
         return is_due
 
@@ -250,6 +266,32 @@ class EmulatorProcess:
         for gateway, codes in receipts.items():
             if (member := self._members[self._share.scenario.stakes.index[gateway]]).pid:
                 member.send("take_receipts", codes)
+                self.world.rouse(member.row, self._step_s)
+
+    def _visit(self, t_s: float, members: list[StakeHandle], then: Callable[[dict[str, int]], None]) -> None:
+        self.crew.visit(t_s, members, then)
+        for member in members:
+            self.world.rouse(member.row, t_s)
+
+    def _log_energy(self) -> None:
+        for accounts in self.world.batteries.take_accounts() if self.world.batteries else ():
+            self._record.energy(accounts, self._share.scenario.stakes.ids)
+            self._record.commit()
+
+    def _recall_batteries(self) -> None:
+        if not (batteries := self.world.batteries):
+            return
+        batteries.log_every_s = min(batteries.log_every_s, _ACCOUNT_ROUNDS * self._round_s)
+        scenario, drawn = self._share.scenario, None
+        try:
+            drawn = read_drawn(Record(self._share.out, scenario.stakes.ids), scenario) if self._step_s else None
+        except UserError as error:
+            self.warn(f"energy/ will leave out what the radios drew before this host's restart: {error}")
+        if drawn:
+            rows = self.world.rows[np.isfinite(drawn.last.t_s[self.world.rows])]
+            batteries.resume(Accounts(*(column[rows] for column in drawn.last)), self._step_s)
+            for row in rows[np.isfinite(drawn.flat_s[rows])].tolist():
+                self._members[row].run_flat()
 
     def _log_visit(self, t_s: float, counts: dict[str, int]) -> None:
         level = logging.WARNING if counts.get("failed") else logging.INFO
@@ -273,8 +315,9 @@ class EmulatorProcess:
                 self._members[event.row].apply(event)
         self._events.extendleft(reversed(later))
 
-    def _drop_stale(self, arrivals_s: list[float], payloads: list[bytes], now_s: float) -> None:
-        oldest_s = now_s - STALE_ROUNDS * self._round_s
+    def _drop_stale(self, arrivals_s: list[float], payloads: list[bytes], held_from_s: float) -> None:
+        """A frame does not go stale while a radio holds it for a sleeping stake."""
+        oldest_s = held_from_s - STALE_ROUNDS * self._round_s
         if arrivals_s and min(arrivals_s) < oldest_s:
             for place in reversed([place for place, t_s in enumerate(arrivals_s) if t_s < oldest_s]):
                 del arrivals_s[place], payloads[place]
@@ -293,9 +336,9 @@ class EmulatorProcess:
             self._turns.add(member, partial(member.send, "ranged", ranges_m))
 
     def _conclude(self) -> None:
-        if self._spoken:
-            rows, times_s, payloads = zip(*self._spoken, strict=True)
-            self._air.world.allow(np.array(rows), [self._members[row].answers for row in rows])
+        if self._spoken or self._is_in_step:  # handhelds and radios may have something to say while all stakes sleep
+            rows, times_s, payloads = zip(*self._spoken, strict=True) if self._spoken else ((), (), ())
+            self.world.allow(np.array(rows, int), [self._members[row].answers for row in rows])
             messages = self._air.send(rows, times_s, payloads)
             self._supervisor.send("sent", self._acks, messages)
             for answer in self._answers:

@@ -1,5 +1,6 @@
 """One stake as its link emulator sees it: a process, a disk, and the faults that really strike them."""
 
+import math
 import os
 import signal
 import time
@@ -17,9 +18,10 @@ from icestake.errors import CollectFirstError, LaterError, UserError
 from icestake.record.alarms import AlarmLog
 from icestake.stake.ledger.disk import DiskError
 from icestake.stake.ledger.ledger import Ledger
-from icestake.stake.ports import Alarm, StakeConfig
+from icestake.stake.ports import Alarm, Sleep, StakeConfig
 from icestake.storage.sqlite import SqliteDisk, disk_path, replace_disk, snapshot_disk
 from icestake.world.clocks import Clock
+from icestake.world.emulator import Emulator
 from icestake.world.lifecycle import Event
 
 Row = tuple[Any, ...]
@@ -38,6 +40,7 @@ class Home(Protocol):
 
     loop: Loop
     nursery: Nursery
+    world: Emulator
     alarms: AlarmLog
     backhaul: Backhaul
     counts: Counter[str]
@@ -65,16 +68,17 @@ class StakeHandle:
         self.path = disk_path(disks, config.id)
         self.pid = 0
         self.is_on = False  # by the scenario: planted, and not crashed
-        self.is_paused = False
+        self.is_paused = self.is_flat = False
         self.is_awake = False  # woken, and has not spoken yet
         self.was_away = False  # its next wake finds nothing waiting
         self.wake_s = 0.0
+        self.next_s = math.nan  # by when it will wake again, if its last wake said so
         self.answers = 0  # that its last wake allowed its radio
         self.published_s: float | None = None  # unless it has been away since
         self.owed = RestoreQueue(disks, row)  # readings from the mirror that its disk may lack
         self._home, self._config, self._clock = home, config, clock
         self._channel: Channel | None = None
-        self._told_s = self._booted_s = 0.0
+        self._told_s = self._booted_s = self._timer_s = 0.0
         self._is_restoring = False
         self._has_regained, self._fill = False, 0.0
         self._is_stopping = False
@@ -90,6 +94,8 @@ class StakeHandle:
             self.is_paused = event.action == "pause"
 
     def apply(self, event: Event) -> None:
+        if self.is_flat and event.action in ("boot", "pause", "resume"):
+            return
         self.note(event)
         if event.action == "kill":
             self.kill()
@@ -119,6 +125,10 @@ class StakeHandle:
         self.pid, self._channel, self.is_awake, self.published_s, self._is_restoring = 0, None, False, None, False
         self._home.heard_from(self)
         return status
+
+    def run_flat(self) -> None:
+        self.is_flat, self.is_on, self.is_paused = True, False, False
+        self.kill()
 
     def stop(self) -> None:
         """Asks the stake to close its disk and exit."""
@@ -162,10 +172,11 @@ class StakeHandle:
             if self._fill >= _HALF_FULL:
                 self._home.collect_again(self)
         self.is_awake, self.was_away, self.wake_s, self._asleep = True, False, t_s, []
-        now_s, self.answers = self._tell(t_s), 0
+        now_s, self.answers, self.next_s = self._tell(t_s), 0, math.nan
+        self._timer_s = self._clock.timer_s(self._booted_s, self._told_s)
         if gauges:
             self.send("read_gauges", *gauges)
-        self.send("wake", now_s, arrivals_s, payloads, fixes, self._clock.timer_s(self._booted_s, self._told_s))
+        self.send("wake", now_s, arrivals_s, payloads, fixes, self._timer_s)
 
     def submit(self, ticket: int, t_s: float, key: str, peer: int, range_m: float) -> None:
         self._first_asked.setdefault(ticket, self.pid)
@@ -175,6 +186,8 @@ class StakeHandle:
 
     def absence(self) -> str:
         """Why the stake cannot take a client's request now, if it cannot."""
+        if self.is_flat:
+            return "is not running: its battery is flat"
         if not self._channel:
             return "is paused" if self.is_paused else "is not running: it has crashed, or is not planted yet"
         if self.is_paused or system.is_stopped(self.pid):
@@ -237,6 +250,9 @@ class StakeHandle:
     def allows(self, answers: int) -> None:
         self.answers = answers
 
+    def rests(self, sleep: Sleep | None, syncs: int) -> None:
+        self.next_s = self._home.world.rest(self.row, self.wake_s, self._timer_s, sleep, syncs)
+
     def sent_up(self, parcels: list[bytes]) -> None:
         self._home.backhaul.take(self._config, self.wake_s, parcels)
 
@@ -256,6 +272,7 @@ class StakeHandle:
         status = self.kill()
         if not self._is_stopping:
             self.go_away()
+            self._home.world.switch(self.row, self._told_s, False)
             self._home.counts["unexpected_deaths"] += 1
             cause = self._last_words or (f" by signal {-status}" if status < 0 else f" with exit code {status}")
             self._home.warn(f"stake {self.id!r} will be restarted at its next wake; it ended unexpectedly{cause}")

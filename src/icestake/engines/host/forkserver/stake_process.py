@@ -58,7 +58,7 @@ class StakeProcess:
 
     def boot(self, config: StakeConfig, path: str, now_s: float) -> None:
         system.set_name(f"stake {config.id}")
-        self._disk = self._open_disk(path)
+        self._disk, self._has_battery = self._open_disk(path), bool(config.sheet.power)
         self._stake = self._make_stake(config, self._disk, now_s)
         self._send("booted")
 
@@ -96,6 +96,9 @@ class StakeProcess:
             self._send("kept", list(map(tuple, output.used)), output.fill)
         if output.answers:
             self._send("allows", output.answers)
+        if output.sleep or self._has_battery:
+            self._send("rests", output.sleep, self._disk.syncs)
+            self._disk.syncs = 0
         if output.parcels:
             self._send("sent_up", list(output.parcels))
         if output.lone:

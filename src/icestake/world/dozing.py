@@ -1,0 +1,77 @@
+"""What a stake's `Sleep` means, for emulated hardware and real. All times are by the stake's timer."""
+
+import math
+from collections.abc import Iterable
+
+from icestake.stake.ports import (
+    LONGEST_SLEEP_S,
+    MOST_PATTERNS,
+    MOST_WINDOWS,
+    NOTICE_ROUNDS,
+    PATTERN_BYTES,
+    Sleep,
+    Window,
+)
+
+Span = tuple[float, float]  # from and until
+
+
+def check_sleep(sleep: Sleep) -> None:
+    """Raises ValueError if no radio could do what it asks."""
+    if math.isnan(sleep.wake_s) or not math.isfinite(sleep.rouse_s or 0.0):
+        raise ValueError(f"a stake asked to wake at {sleep.wake_s}, or else at {sleep.rouse_s}")
+    for windows in (sleep.listen or (), sleep.answer or ()):
+        if len(windows) > MOST_WINDOWS:
+            raise ValueError(f"a stake gave its radio {len(windows)} windows; the limit is {MOST_WINDOWS}")
+        for start_s, length_s, period_s in windows:
+            if not (math.isfinite(start_s) and length_s >= 0 and period_s > 0):
+                raise ValueError(f"a stake gave its radio a window at {start_s} for {length_s} s in each {period_s}")
+    if len(sleep.wake_on) > MOST_PATTERNS:
+        raise ValueError(f"a stake gave its radio {len(sleep.wake_on)} patterns; the limit is {MOST_PATTERNS}")
+    for offset, mask, value in sleep.wake_on:
+        if len(mask) != len(value) or not 0 <= offset <= PATTERN_BYTES - len(mask):
+            raise ValueError(f"a pattern needs a mask as long as its value, within the first {PATTERN_BYTES} bytes")
+
+
+def due_s(sleep: Sleep, woke_s: float, round_s: float) -> float:
+    """When a stake that said this at `woke_s` wakes next, unless it is roused."""
+    return min(max(sleep.wake_s, woke_s + NOTICE_ROUNDS * round_s), woke_s + longest_sleep_s(round_s))
+
+
+def longest_sleep_s(round_s: float) -> float:
+    return max(LONGEST_SLEEP_S, round_s)
+
+
+def roused_s(sleep: Sleep, at_s: float, round_s: float) -> float:
+    """When it wakes for something that happened at `at_s`, unless it is due before."""
+    first_s = at_s + NOTICE_ROUNDS * round_s
+    if sleep.rouse_s is None:
+        return first_s
+    return sleep.rouse_s + round_s * max(math.ceil((first_s - sleep.rouse_s) / round_s), 0)
+
+
+def open_spans(windows: Iterable[Window] | None, from_s: float, until_s: float) -> list[Span]:
+    """When any of these is open, from `from_s` on. Repeats that begin after `until_s` are left out."""
+    if windows is None:
+        return [(from_s, math.inf)]
+    spans = []
+    for start_s, length_s, period_s in windows:
+        if length_s >= period_s:
+            spans.append((start_s, math.inf))
+        elif period_s == math.inf:
+            spans.append((start_s, start_s + length_s))
+        else:
+            first, last = max(math.floor((from_s - start_s) / period_s), 0), math.floor((until_s - start_s) / period_s)
+            spans += [(start_s + n * period_s, start_s + n * period_s + length_s) for n in range(first, last + 1)]
+    return merged([(max(start_s, from_s), end_s) for start_s, end_s in spans])
+
+
+def merged(spans: Iterable[Span]) -> list[Span]:
+    """In order, with none empty and none touching another."""
+    found: list[Span] = []
+    for start_s, end_s in sorted(spans):
+        if found and start_s <= found[-1][1]:
+            found[-1] = found[-1][0], max(found[-1][1], end_s)
+        elif start_s < end_s:
+            found.append((start_s, end_s))
+    return found

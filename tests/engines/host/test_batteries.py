@@ -1,0 +1,44 @@
+"""The double as real processes on batteries, where it chooses when it wakes and answers."""
+
+import numpy as np
+import pytest
+
+from icestake.engines.sim import run_sim
+from icestake.record.reader import Record
+from icestake.world.scenario import load_scenario
+from tests.engines.host.double import Stake
+from tests.engines.host.support import Launched, acks, answer, estimates, eventually, fleet, line
+from tests.world.support import write
+
+
+def energy(run, stake):
+    return [row for row in Record(run).table("energy").sort_by("t_s").to_pylist() if row["stake"] == stake]
+
+
+def test_processes_wake_and_draw_as_the_sim_does(tmp_path):
+    path = write(tmp_path, line(4), duration_s=1500, power={"battery_wh": 0.05, "gps_mw": 2000})
+    run_sim(load_scenario(path), sim := tmp_path / "sim", 1, make_stake=Stake)
+    with Launched(tmp_path / "log.txt", "run", path, "--out", run := tmp_path / "run") as launched:
+        launched.process.wait()
+    for stake, rows in estimates(sim).items():
+        assert [row["t_s"] for row in estimates(run)[stake]] == [row["t_s"] for row in rows]
+        assert np.array([row["t_s"] for row in rows[1:]]) % 60 == pytest.approx(45, abs=1e-3)
+        assert energy(run, stake)[-1]["wh"] == pytest.approx(energy(sim, stake)[-1]["wh"], rel=0.01)
+    assert len(estimates(run)["s0"]) < 22 and len(estimates(run)["s1"]) == 25 and acks(run)
+
+
+def test_a_restarted_host_goes_on_counting_and_leaves_a_flat_stake_off(tmp_path):
+    path = write(tmp_path, line(4), duration_s=86_400, power={"gps_mw": 1e7})
+    with fleet(tmp_path, path, 1, 300) as hosts:
+        run = hosts.runs[0]
+        answer(run, "s1")
+        eventually(lambda: len(energy(run, "s1")) >= 2 and energy(run, "s0")[-1]["wh"] >= 80)
+        hosts.hosts[0].kill()
+        before, flat = energy(run, "s1"), estimates(run)["s0"]
+        hosts.start(0)
+        eventually(lambda: len(energy(run, "s1")) >= len(before) + 2)
+        hosts.stop()
+    assert estimates(run)["s0"] == flat
+    for part in ("wh", "listened_s", "awake_wh", "answer_wh", "send_wh"):
+        drawn = [row[part] for row in energy(run, "s1")]
+        assert drawn == sorted(drawn) and drawn[-1] > before[-1][part]
