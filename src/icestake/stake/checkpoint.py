@@ -4,6 +4,7 @@ A checkpoint is only a starting value. Nothing is published from it until live e
 """
 
 import contextlib
+import math
 import struct
 import zlib
 from typing import NamedTuple
@@ -14,6 +15,7 @@ from icestake.stake.bp.meshes import Saved
 from icestake.stake.core.gaussian import Gaussian
 from icestake.stake.core.particles import PARTICLES
 from icestake.stake.gnss.charge import Charge
+from icestake.stake.gnss.disputes import Disputes
 from icestake.stake.gnss.kriging import BOUND_DEVIATIONS
 from icestake.stake.gnss.receiver import Track
 from icestake.stake.gnss.station import Station
@@ -22,11 +24,12 @@ from icestake.stake.model import Model
 
 VERSION = 3
 SAVE_ROUNDS = 15
+DISPUTE_ROUNDS = 1000  # stored claims are renewed this often, long before their stamps expire
 TRACK_VALID_M = 30.0  # a track expires when the fastest ice could have moved this far ...
 CLOUD_VALID_M = 1.2  # ... and a cloud much sooner, because the ice shears the mesh out of its saved shape
 _HEAD = struct.Struct("<BH?11d")  # version, the mesh's era, whether there is a track, time, the track and the place
 _CLOUD_BYTES = 16 * (PARTICLES + 1)
-_ALARM_SLOT, _CHARGE_SLOT, _FROZEN_SLOT = "gps alarm", "gps charge", "gps frozen"
+_ALARM_SLOT, _CHARGE_SLOT, _FROZEN_SLOT, _DISPUTE_SLOT = "gps alarm", "gps charge", "gps frozen", "gps dispute"
 _PLACE = struct.Struct("<2d")
 
 
@@ -78,6 +81,26 @@ def load_checkpoint(disk: Disk, now_s: float, model: Model) -> Checkpoint:
     track = Track(t_s, complex(x, y), complex(vx, vy), noise_m, speed_sigma) if has_track else None
     place = Gaussian(complex(*at), (width_m + moved_m / BOUND_DEVIATIONS) ** 2, 0j) if width_m else None
     return Checkpoint(saved, track, body[_HEAD.size + _CLOUD_BYTES :], place)
+
+
+class KeptDispute:
+    """Word of a dispute outlives a restart, since it may take many rounds to come again."""
+
+    def __init__(self, disputes: Disputes, disk: Disk, model: Model) -> None:
+        self._disputes, self._disk, self._period_s = disputes, disk, DISPUTE_ROUNDS * model.round_s
+        self._stored: tuple[float, float] | None = None  # the offset, and the period in which it was stored
+
+    def update(self, now_s: float) -> None:
+        with contextlib.suppress(DiskError):  # the ledger reports a failing disk
+            if self._stored is None:
+                self._stored = 0.0, 0.0
+                if claims := self._disk.slot(_DISPUTE_SLOT):
+                    self._disputes.hear(claims)
+                    self._stored = math.inf, 0.0
+            offset_m = self._disputes.flooded_m
+            if (state := (offset_m, now_s // self._period_s if offset_m else 0.0)) != self._stored:
+                self._disk.commit(Changes(slots=[(_DISPUTE_SLOT, self._disputes.remember() if offset_m else b"")]))
+                self._stored = state
 
 
 class ReceiverAlarm:

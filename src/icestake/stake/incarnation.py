@@ -8,7 +8,14 @@ from icestake.stake.bp.belief import Belief
 from icestake.stake.bp.censor import Censor
 from icestake.stake.bp.meshes import Saved
 from icestake.stake.bp.mode import NOW
-from icestake.stake.checkpoint import SAVE_ROUNDS, Checkpoint, ReceiverAlarm, load_checkpoint, save_checkpoint
+from icestake.stake.checkpoint import (
+    SAVE_ROUNDS,
+    Checkpoint,
+    KeptDispute,
+    ReceiverAlarm,
+    load_checkpoint,
+    save_checkpoint,
+)
 from icestake.stake.clock.timekeeper import Timekeeper
 from icestake.stake.core.alarms import Alarms
 from icestake.stake.hazard_map.kept_bars import new_disk_until_s
@@ -87,6 +94,7 @@ class Incarnation:
         self._failure_detector = FailureDetector(
             neighbours, anchors.beacons, outbox, alarms, disk, model, None if move else now_s
         )
+        self._kept_dispute = KeptDispute(anchors.disputes, disk, model)
         self._receiver_alarm = ReceiverAlarm(anchors.station, disk, now_s, move is not None)
         alarms.set(own, "gps", self._receiver_alarm.raised)
         memo = load_checkpoint(disk, now_s, model)
@@ -158,6 +166,7 @@ class Incarnation:
         self._outbox.round = neighbours.round
         anchors.beacons.begin_round(now_s)
         anchors.disputes.begin_round(now_s)
+        self._kept_dispute.update(now_s)
         self._framer.tick = clock.tick
         self._alarms.set(self._address, "clock", clock.is_clock_wrong)
         self._reception.meet(now_s, messages)

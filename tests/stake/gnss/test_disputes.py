@@ -2,18 +2,21 @@
 
 import pytest
 
+from icestake.stake.checkpoint import KeptDispute
 from icestake.stake.gnss.beacons import Beacons
-from icestake.stake.gnss.disputes import LAPSE_ROUNDS, PASSED_ON, Disputes
+from icestake.stake.gnss.disputes import LAPSE_ROUNDS, PASSED_ON, RECORD, Disputes
 from icestake.stake.gnss.fault_state import FaultState
 from icestake.stake.gnss.verdict import SOUND, Verdict
 from icestake.stake.model import model_of
 from icestake.stake.ports import DataSheet
 from icestake.stake.radio import wire
 from icestake.stake.radio.outbox import Outbox
+from icestake.storage.memory import MemoryDisk
 from tests.stake.net import Net, grid
 
 MODEL = model_of(DataSheet(), (0.0, 0.0, 9000.0, 9000.0), 60.0)
 NEAR, FAR = (Verdict.of(True, False, offset_m, disputed=True) for offset_m in (16.0, 256.0))
+OUT = Verdict.of(True, True, 40.0)
 
 
 class Row:
@@ -32,18 +35,46 @@ class Row:
                 for part in parts:
                     part.begin_round(self.round * MODEL.round_s)
             for number, verdict in verdicts.items():
-                self.stakes[number].announce(verdict)
+                self.stakes[number].announce(*[verdict] if isinstance(verdict, Verdict) else verdict)
             for number, outbox in enumerate(self.outboxes):
                 body = dict(wire.sections(outbox.take(outbox.waiting()[0], 200)[0])).get(wire.DISPUTE, b"")
                 for other in {number - 1, number + 1}.intersection(range(len(self.stakes))):
                     self.stakes[other].hear(body)
-            self.sent_by_last.update(body[::6])
+            self.sent_by_last.update(body[:: RECORD.size])
         return [each.offset_m for each in self.stakes]
 
 
 @pytest.mark.parametrize(("verdicts", "offset_m"), [({0: FAR}, 0.0), ({0: NEAR, 2: FAR}, 256.0)])
 def test_it_takes_two_claims_to_close_a_large_survey_and_the_larger_counts(verdicts, offset_m):
     assert Row(8).run(10, verdicts) == pytest.approx([offset_m] * 8)
+
+
+@pytest.mark.parametrize(("other", "is_shared"), [(36 + 8j, True), (-40, False), (40j, False), (400, False)])
+def test_two_receivers_that_are_left_out_are_a_dispute_if_they_are_off_alike(other, is_shared):
+    row = Row(8)
+    assert all((each > 40) == is_shared for each in row.run(10, {0: (OUT, 40), 7: (OUT, other)}))
+    assert not any(row.run(10, {0: SOUND, 7: (OUT, other)}))
+
+
+def test_a_misfit_is_known_to_all_until_it_is_withdrawn_and_widens_no_region():
+    row = Row(8)
+    assert not any(row.run(10, {3: (Verdict(checked=False), 0j, True), 5: (SOUND, 0j, True)}))
+    assert all(each.is_claimed for each in row.stakes)
+    row.run(10, {3: Verdict(checked=False), 5: SOUND})
+    assert not any(each.is_claimed for each in row.stakes)
+
+
+@pytest.mark.parametrize("is_withdrawn", [False, True])
+def test_a_stake_that_restarts_knows_of_a_dispute_before_it_hears_anyone(is_withdrawn):
+    row, disk = Row(4), MemoryDisk("last")
+    kept = KeptDispute(row.stakes[3], disk, MODEL)
+    for verdict in [NEAR, SOUND][: 1 + is_withdrawn]:
+        row.run(5, dict.fromkeys([0, 1], verdict))
+        kept.update(row.round * MODEL.round_s)
+    alone = Row(1)
+    alone.run(20, {})
+    KeptDispute(alone.stakes[0], disk, MODEL).update(alone.round * MODEL.round_s)
+    assert alone.stakes[0].offset_m == pytest.approx(0.0 if is_withdrawn else 16.0)
 
 
 def test_many_claims_cost_no_more_traffic_than_a_few():

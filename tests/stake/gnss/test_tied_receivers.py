@@ -1,6 +1,7 @@
 """Some receivers share an offset from their first fix, so nothing says which group is right."""
 
 import numpy as np
+import pyarrow.parquet as pq
 import pytest
 
 from benchmarks.receivers import named
@@ -34,6 +35,13 @@ def test_an_offset_that_two_or_more_share_is_a_tie(count, wrong, is_tied, is_mir
     fixes = places * np.exp(0.7j) + 5e5 + noise + (15 + 5j) * np.isin(np.arange(count), wrong)
     figure = Figure(places.conj() if is_mirrored else places, np.full(count, 0.5), np.zeros(count, complex))
     assert tied_m(figure, fixes, 1e-3) == pytest.approx(15.8 * is_tied, abs=2.5)
+
+
+def test_an_offset_shows_in_the_lengths_of_long_baselines_that_are_vague_across():
+    places = np.r_[0, 900 * np.exp(1j * np.array([0.1, 1.3, 2.6, 3.7, 5.0]))]
+    v, b = np.r_[0.5, np.full(5, 51.0)], np.r_[0, -49 * (places[1:] / 900) ** 2]  # 1.4 m along, and 10 m across
+    assert tied_m(Figure(places, v, b), places + 10 * np.isin(np.arange(6), [1, 3, 4]), 5e-4) == pytest.approx(10, 0.1)
+    assert not tied_m(Figure(places, v, b), places * np.exp(0.01j * np.array([0, 1, 1, -1, -1, 0])), 5e-4)
 
 
 @pytest.fixture(scope="module")
@@ -96,6 +104,32 @@ def test_a_dispute_among_twelve_misleads_nobody_after_every_disk_is_wiped(tmp_pa
     assert not check_runs(tmp_path / "run", central=False).scores.misleading.any()
 
 
+def test_two_sound_receivers_at_opposite_ends_are_not_outvoted_by_ten(tmp_path):
+    plot = Plot(14, 4, lambda z: 0.5 + 0 * z, receivers=12)
+    fault = plot.fault("gps_error", 0, None, plot.select(np.flatnonzero(plot.gps)[1:-1]), offset_m=[18, 6])
+    run_sim(plot.scenario(tmp_path, 45, fault=[fault]), tmp_path / "run", 1)
+    scores = check_runs(tmp_path / "run", central=False).scores
+    assert scores.covered.mean(axis=1).min() >= 0.9 and not scores.misleading.any()
+
+
+def test_until_sound_receivers_are_heard_a_wrong_district_is_a_sound_survey_somewhere_else(tmp_path):
+    """However long a first map waits, the others may come later. Once they have come, nobody misleads."""
+    estimates = []
+    for shift_m in (0, 16):
+        plot, folder = Plot(8, 4, lambda z: 0 * z, receivers=8), tmp_path / str(shift_m)
+        plot.places -= shift_m
+        early, late = np.split(np.flatnonzero(plot.gps), [5])
+        faults = [plot.fault("gps_outage", 0, 40, plot.select(late))]
+        faults += [plot.fault("gps_error", 0, None, plot.select(early), offset_m=[shift_m, 0])] * bool(shift_m)
+        folder.mkdir()
+        run_sim(plot.scenario(folder, 65, fault=faults), folder / "run", 1)
+        rows = pq.read_table(folder / "run" / "estimates", filters=[("t_s", "<", 2400)])
+        estimates.append(np.array(rows.sort_by([("stake", "ascending"), ("t_s", "ascending")]).select(["x", "y"])))
+    scores = check_runs(folder / "run", central=False).scores
+    assert estimates[0] == pytest.approx(estimates[1], abs=0.01)
+    assert scores.usable[39].mean() > 0.5 and not scores.misleading[58:].any()
+
+
 @pytest.fixture(scope="module")
 def district(tmp_path_factory):
     """Twelve receivers along a strip are off, and the last four are not. A far group makes the survey a large one."""
@@ -111,6 +145,5 @@ def test_word_of_a_dispute_reaches_the_far_end_of_a_district_of_wrong_receivers_
     assert district.covered[25:].mean(axis=1).min() >= 0.9 and not district.misleading[25:].any()
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="until the word comes, its inputs are a sound survey's")
 def test_such_a_district_misleads_nobody_before_that(district):
     assert not district.misleading.any()

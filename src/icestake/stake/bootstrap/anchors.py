@@ -99,12 +99,12 @@ class Anchors:
 
     def is_vouched(self, now_s: float) -> bool:
         """See `Station.is_vouched`."""
-        return self.station.is_vouched(now_s, self.baselines.to_fellows)
+        return self.station.is_vouched(now_s, self.baselines.to_fellows, self.disputes.is_claimed)
 
     def take_fixes(self, fixes: Sequence[Fix], now_s: float) -> None:
         fellows = self.baselines.to_fellows(now_s)._replace(fits_pose=self._fits_pose)
         self.station.take_fixes(fixes, now_s, fellows)
-        self.disputes.announce(self.station.claim)
+        self.disputes.announce(*self.station.claim)
         self.receiver = self.station.receiver
 
     def update(self, now_s: float) -> bool:

@@ -147,6 +147,11 @@ class Beacons:
         return float(self.table[:, PATH].min())
 
     @property
+    def furthest_m(self) -> float:
+        """The road to the furthest of the GPS stakes held; 0 if there is none."""
+        return max((each.path for each in self.held.values()), default=0) * self._path_unit_m
+
+    @property
     def span_m(self) -> float:
         """The road to the middle one of the GPS stakes held; infinite if there is none."""
         paths = sorted([each.path for each in self.held.values()])
@@ -165,13 +170,18 @@ class Beacons:
 
     @property
     def may_be_more(self) -> bool:
-        """Whether a small survey may have GPS stakes besides these.
+        """Whether the survey may have GPS stakes besides these. In a large one, word of them may be far off yet.
 
         After a late start, beacons queue behind other records. The list must then rest for as long as it grew.
         """
         is_late = self.first_s > PROMPT_ROUNDS * self._model.round_s
         is_growing = is_late and self._now_s - self._grown_s < self._grown_s - self.first_s
-        return self._is_small and (self._knows_of_more or is_growing)
+        return not self._is_small or self._knows_of_more or is_growing
+
+    @property
+    def are_most_checked(self) -> bool:
+        live = self.live()
+        return 2 * sum(each.verdict.checked for each in live) > len(live)
 
     @property
     def is_down_to_two(self) -> bool:
@@ -380,8 +390,7 @@ class Beacons:
 
     def revises(self, verdict: Verdict, told: Verdict) -> bool:
         """Whether a verdict is news that should not wait."""
-        awaited = (self._is_small or len(self.held) == BARE) and verdict.checked > told.checked
-        return awaited or verdict.worse_than(told) or told.worse_than(verdict)
+        return verdict.checked > told.checked or verdict.worse_than(told) or told.worse_than(verdict)
 
     def _sequel(self, beacon: Beacon, verdict: Verdict, jump_m: float, noise_m: float) -> Verdict:
         """The verdict on a track that is about to replace the table's, whose tie point may no longer go with it.

@@ -44,6 +44,7 @@ class _Test:
     wrong: float = 0.0  # as in `Finding`
     error_m2: float = 0.0
     log_fit: float = 0.0
+    error: complex = 0j
     is_cleared: bool = False  # by everyone
     offset_m: float = 0.0  # between two groups of the receivers
     may_be_tied: bool = False  # with those that are out, which may yet take a side
@@ -86,6 +87,9 @@ class FaultState:
         self.was_checked = False  # the track on the disk, by an earlier life
         self.suspected_m = 0.0  # the part of the verdict's doubt that has evidence behind it
         self.turn_m = 0.0  # see `raim.unchecked_turn_m2`
+        self.has_misfit = False  # some fix that is not left out, its own or another's, does not fit the baselines
+        self.first_error = 0j  # while it is left out, if it may have been off from its first fix
+        self._was_sound = False  # by the word of several witnesses, once their baselines had settled
         self._shown_m = 0.0  # among few receivers, the error that their misfit makes credible
         self._jump = 0j  # by which it was seen to go wrong, while it is out for that. This settles a dispute
         self._followed: Receiver | None = None  # the track of the last wake
@@ -100,6 +104,11 @@ class FaultState:
     def evident_m(self) -> float:
         """The doubt that has evidence."""
         return min(self.verdict.doubt_m, max(self.suspected_m, self._shown_m))
+
+    @property
+    def is_adjourned(self) -> bool:
+        """Whether it is left out on the word of witnesses that are not back yet."""
+        return self.verdict.excluded and self._awaits_retrial
 
     def inherit(self, charge: Charge | None) -> None:
         self.charge = charge
@@ -158,7 +167,8 @@ class FaultState:
     def _weigh_fixes(self, test: _Test) -> None:
         """Receivers that are left out cannot convict this one, but they can help to clear it."""
         receiver, others, everyone, trusted = test.receiver, test.others, test.everyone, test.trusted
-        test.wrong, test.error_m2, test.log_fit, _ = by_all = others.examine(receiver, trusted)
+        test.wrong, test.error_m2, test.log_fit, _, test.error = by_all = others.examine(receiver, trusted)
+        self.has_misfit = bool(by_all.each_wrong.sum() > OUT)
         if test.has_waited and not trusted.slots:
             test.wrong, test.error_m2 = others.outrun(receiver.track(others.now_s).position)
         if len(everyone.slots) > len(trusted.slots):
@@ -174,9 +184,9 @@ class FaultState:
     def _weigh_dispute(self, test: _Test) -> None:
         """An offset between two groups leaves both in, unless this receiver was seen to go wrong."""
         receiver, others, everyone, trusted = test.receiver, test.others, test.everyone, test.trusted
-        test.offset_m = others.tied_m(receiver, everyone if test.wrong > IN else trusted)
+        test.offset_m = others.tied_m(receiver, everyone if test.wrong > IN else trusted, self.verdict.disputed)
         if (test.may_grow or self.verdict.disputed) and len(everyone.slots) > len(trusted.slots):
-            test.may_be_tied = others.tied_m(receiver, everyone) > 0
+            test.may_be_tied = others.tied_m(receiver, everyone, self.verdict.disputed) > 0
         if test.may_be_tied and self.verdict.disputed and not test.offset_m:
             test.offset_m = self.verdict.doubt_m / math.sqrt(TIED)
         if test.offset_m:
@@ -226,6 +236,8 @@ class FaultState:
             self.is_witnessed |= (witnesses >= WITNESSES and not is_early) or (test.has_waited and has_any)
         excluded = test.wrong > (IN if self.verdict.excluded else OUT)
         self._jump *= excluded
+        self._was_sound |= test.has_waited and witnesses > WITNESSES and test.wrong < CLEARED
+        self.first_error = test.error if excluded and not (self._jump or self._was_sound) else 0j
         self.verdict = Verdict.of(self.is_witnessed, excluded, doubt_m, test.is_disputed)
 
     def _hidden_m2(self, test: _Test, is_among_few: bool) -> float:

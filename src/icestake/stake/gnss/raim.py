@@ -32,6 +32,7 @@ OPEN_HAND = 0.003  # a hand that fits this well, beside the other, is one that r
 COMMON_M, SHARPER = 2.0, 1.05  # sound receivers often have this doubt. Sides nearer in length may rank either way
 BATCH = 0.03  # the odds that several given receivers share an offset, as when they are set to another datum
 CLEAR_OFFSET = 30.0  # the chi-square from which such an offset is told from a bend of the baselines
+STANDING_OFFSET, STANDING_ODDS = 15.0, 8.0  # one that was found stands down to this chi-square, and these odds against
 DILUTED = 2.5, 3.5  # the dilution over which a turn comes to rest on one fix. At the end of three in a row it is 2.1
 BARE_SHARE = 0.45  # (2 / 3)²: an error passes unseen up to two deviations, and a region spans three of a doubt
 MESH_SLACK = 1.6  # of the doubt that the mesh leaves: 16 particles understate a variance so far one time in seven
@@ -52,6 +53,16 @@ class Finding(NamedTuple):
     error_m2: float  # the square of its error, averaged over the hypotheses
     log_fit: float  # of all the fixes, if this one is sound
     each_wrong: Floats  # `wrong` for every fix, this one first
+    error: complex = 0j  # the likeliest error of this stake's fix, if it is wrong
+
+
+class _Fits(NamedTuple):
+    """Of a figure on the fixes, with a row for each hypothesis."""
+
+    misses: Points  # of each fix, in the world
+    chi2: Floats  # of each miss
+    misfit: Floats  # the chi-square of the sound fixes and the scale error
+    offset: Points  # of the fixes that share one
 
 
 def with_shared_road(figure: Figure, roads_m: Floats) -> Figure:
@@ -70,27 +81,28 @@ def _subsets(count: int) -> Floats:
     return np.vstack([sound, sound]).astype(float)
 
 
-def _misses(figure: Figure, fixes: Points, sound: Floats, scale_sigma: float) -> tuple[Floats, Floats, Floats]:
-    """Fits a shift, a turn and a scale error for each hypothesis. Returns each receiver's miss, squared in metres and
-    as a chi-square, and the chi-square of the scale error."""
+def _fits(figure: Figure, fixes: Points, sound: Floats, scale_sigma: float, sharing: Floats | None = None) -> _Fits:
+    """Fits a shift, a turn and a scale error for each hypothesis, and an offset of the fixes that are `sharing` one."""
     left = np.arange(len(sound))[:, None] >= len(sound) // 2
     places, b = np.where(left, figure.places.conj(), figure.places), np.where(left, figure.b.conj(), figure.b)
     heed = sound + _UNHEEDED
     share = heed / figure.v / (heed / figure.v).sum(axis=1, keepdims=True)
     places, fixes = (each - (share * each).sum(axis=1, keepdims=True) for each in (places, fixes))
-    seen = fixes * np.exp(-1j * np.angle((share * fixes * places.conj()).sum(axis=1, keepdims=True)))
+    back = np.exp(-1j * np.angle((share * fixes * places.conj()).sum(axis=1, keepdims=True)))
+    seen, offsets = fixes * back, [] if sharing is None else [sharing * back, 1j * sharing * back]
 
     def whitened(z: Points) -> Points:
         major, minor = (figure.v + np.abs(b)) ** -0.5, (figure.v - np.abs(b)) ** -0.5
         return 0.5 * (major + minor) * z + 0.5 * (major - minor) * np.exp(1j * np.angle(b)) * z.conj()
 
-    columns = np.stack([np.ones_like(places), np.full_like(places, 1j), 1j * places, scale_sigma * places])
-    white = whitened(columns)
-    normal = np.einsum("phn,qhn->hpq", heed * white.conj(), white).real + np.diag([1e-12, 1e-12, 1e-9, 1.0])
+    columns = np.stack([np.ones_like(places), np.full_like(places, 1j), 1j * places, scale_sigma * places, *offsets])
+    white, priors = whitened(columns), [1e-12, 1e-12, 1e-9, 1.0, 1e-12, 1e-12]
+    normal = np.einsum("phn,qhn->hpq", heed * white.conj(), white).real + np.diag(priors[: len(columns)])
     pull = np.einsum("phn,hn->hp", heed * white.conj(), whitened(seen - places)).real
     step = np.linalg.solve(normal, pull[..., None])[..., 0]
     miss = seen - places - np.einsum("phn,hp->hn", columns, step)
-    return np.abs(miss) ** 2, np.abs(whitened(miss)) ** 2, step[:, 3] ** 2
+    chi2, offset = np.abs(whitened(miss)) ** 2, step[:, 4:] @ np.array([1, 1j])[: len(offsets)]
+    return _Fits(miss * back.conj(), chi2, (sound * chi2).sum(axis=1) + step[:, 3] ** 2, offset)
 
 
 def _gravity(size_m2: Floats | float) -> Floats:
@@ -203,10 +215,11 @@ def implied_m(places: Points, doubts_m: Floats) -> float:
     return min(float((ratios * beyond_m * (ratios > SHARPER)).max()), SUBTLE_M)
 
 
-def tied_m(figure: Figure, fixes: Points, scale_sigma: float) -> float:
+def tied_m(figure: Figure, fixes: Points, scale_sigma: float, is_standing: bool = False) -> float:
     """The offset between two groups of two or more receivers, if that explains the fixes best; else 0.
 
     One mistake, such as a wrong datum, is as easily made on four receivers as on two. So no vote can settle it.
+    A long baseline is five times as sharp along itself as across, so the offset is weighed by the whole covariances.
     """
     count, subsets = len(fixes), _subsets(len(fixes))
     if count < FEW:
@@ -222,13 +235,14 @@ def tied_m(figure: Figure, fixes: Points, scale_sigma: float) -> float:
     inner = (fixes - np.where(half, *means(fixes))) * (places - np.where(half, *means(places))).conj()
     turn = np.exp(1j * np.angle((inner / figure.v).sum(axis=1, keepdims=True)))
     offsets = np.subtract(*means(fixes - turn * places))
-    _, chi2, scale_chi2 = _misses(figure, fixes - half * offsets, np.ones_like(half), scale_sigma)
-    offset_chi2 = np.abs(offsets[:, 0]) ** 2 / sum(1.0 / each.sum(axis=1) for each in weights)
-    logs = np.log(BATCH / DECADES / (1.0 + offset_chi2))
-    logs -= 0.5 * (FREEDOM + 2 * count - 5) * np.log1p((chi2.sum(axis=1) + scale_chi2) / FREEDOM)
+    fits = _fits(figure, fixes - half * offsets, np.ones_like(half), scale_sigma, half)
+    offset_chi2 = np.maximum(_fits(figure, fixes, np.ones((2, count)), scale_sigma).misfit.min() - fits.misfit, 0.0)
+    least_chi2, odds = (STANDING_OFFSET, STANDING_ODDS * BATCH) if is_standing else (CLEAR_OFFSET, BATCH)
+    logs = np.log(odds / DECADES / (1.0 + offset_chi2))
+    logs -= 0.5 * (FREEDOM + 2 * count - 5) * np.log1p(fits.misfit / FREEDOM)
     best = logs.argmax()
-    if offset_chi2[best] > CLEAR_OFFSET and logs[best] > _weigh(figure, fixes, scale_sigma)[1]:
-        return float(abs(offsets[best, 0]))
+    if offset_chi2[best] > least_chi2 and logs[best] > _weigh(figure, fixes, scale_sigma)[1]:
+        return float(abs(offsets[best, 0] + fits.offset[best]))
     return 0.0
 
 
@@ -240,9 +254,8 @@ def examine(figure: Figure, fixes: Points, scale_sigma: float) -> Finding:
 def _weigh(figure: Figure, fixes: Points, scale_sigma: float) -> tuple[Finding, float]:
     """Also returns the log fit of the fixes under all the hypotheses together."""
     sound = _subsets(len(fixes))
-    miss_m2, chi2, scale_chi2 = _misses(figure, fixes - fixes[0], sound, scale_sigma)
-    redundancy = np.maximum(2.0 * sound.sum(axis=1) - 3.0, 0.0)
-    misfit = (sound * chi2).sum(axis=1) + scale_chi2
+    misses, chi2, misfit, _ = _fits(figure, fixes - fixes[0], sound, scale_sigma)
+    redundancy, own_m2 = np.maximum(2.0 * sound.sum(axis=1) - 3.0, 0.0), np.abs(misses[:, 0]) ** 2
     charges = ((1.0 - sound) * np.log(PRIOR / DECADES / (1.0 + chi2))).sum(axis=1)
 
     def weighed(keenness: float) -> tuple[Floats, Floats]:
@@ -250,8 +263,9 @@ def _weigh(figure: Figure, fixes: Points, scale_sigma: float) -> tuple[Finding, 
         return logs, (1.0 - sound[:, 0]) * np.exp(logs - np.logaddexp.reduce(logs))
 
     logs, own_wrong = weighed(1.0)
-    doubted = own_wrong + _gravity(miss_m2[:, 0]) * (weighed(KEENNESS.get(len(fixes), 1.0))[1] - own_wrong)
+    doubted = own_wrong + _gravity(own_m2) * (weighed(KEENNESS.get(len(fixes), 1.0))[1] - own_wrong)
     log_fit = np.logaddexp.reduce(logs[sound[:, 0] > 0])
     log_total = float(np.logaddexp.reduce(logs))
     each_wrong = np.exp(logs - log_total) @ (1.0 - sound)
-    return Finding(float(own_wrong.sum()), float(doubted @ miss_m2[:, 0]), float(log_fit), each_wrong), log_total
+    error = complex(misses[own_wrong.argmax(), 0])
+    return Finding(float(own_wrong.sum()), float(doubted @ own_m2), float(log_fit), each_wrong, error), log_total

@@ -10,8 +10,8 @@ from collections.abc import Callable, Sequence
 from icestake.stake.gnss.beacons import LOOSEST_M2, Beacons
 from icestake.stake.gnss.charge import Charge
 from icestake.stake.gnss.fault_state import FIRMING_ROUNDS, SUSPECT_LINKS, FaultState
+from icestake.stake.gnss.first_map import FirstMap
 from icestake.stake.gnss.fix_gate import CONFIRMED, FixGate
-from icestake.stake.gnss.raim import SMALL_SURVEY_M
 from icestake.stake.gnss.receiver import Receiver, Track
 from icestake.stake.gnss.verdict import SOUND, Verdict
 from icestake.stake.gnss.witnesses import WITNESSES, Fellows, Witnesses
@@ -24,8 +24,6 @@ FIRM_M2 = 0.5  # the baselines and the particles already allow for a tie as loos
 UNWITNESSED_ROUNDS = 100  # a receiver that was named before a restart waits this long for witnesses
 JUDGE_ROUNDS = 3  # a verdict of no doubt stands for this long
 ALARM_ROUNDS = 8  # baselines that came through a folded patch are mended within this time
-WORD_ROUNDS = 6  # the least that a first map waits for word of a dispute
-TESTED_ROUNDS = 24  # from a stake's first beacon, by when the receivers have tested each other, even after a wipe
 DEAD_FIXES = 3  # after a storm, the others' fixes may come this much sooner than its own
 
 
@@ -43,9 +41,9 @@ class Station:
         self._told = Verdict(checked=False)
         self._named = False
         self._woke_s = -math.inf
-        self._is_vouched = model.box_radius_m >= SMALL_SURVEY_M
+        self._is_vouched = False
         self._agreed_rounds = 0  # running, in which its own baselines have fitted the fixes
-        self._word_due_s = -math.inf
+        self._first_map = FirstMap(beacons, model)
         self._stamped = self._judged = -(2**40)
         self._out_s = self._dead_s = math.inf  # since when it has been left out or in dispute, and dead
         self._stamped_tie_m, self._told_s = 0.0, -math.inf  # the time is that of the fix last announced
@@ -55,9 +53,17 @@ class Station:
         return self._state.verdict
 
     @property
-    def claim(self) -> Verdict:
-        """For the whole survey. A dead receiver announces no track, and its old one can start no dispute."""
-        return self._told if self.verdict.disputed else self.verdict
+    def claim(self) -> tuple[Verdict, complex, bool]:
+        """See `Disputes.announce`. A dead receiver announces no track, and its old one can start no dispute.
+
+        Where every stake holds all the receivers, it sees a misfit for itself, and no two are too far apart to compare.
+        """
+        state, is_needed = self._state, self._beacons.may_be_more
+        verdict = self._told if self.verdict.disputed else self.verdict
+        error = state.first_error if is_needed and self._dead_s == math.inf else 0j
+        is_heard = verdict.checked and not state.is_adjourned and not (is_needed and state.first_error)
+        has_misfit = is_needed and state.has_misfit and not self._first_map.has_waited
+        return verdict._replace(checked=is_heard), error, has_misfit
 
     @property
     def charge(self) -> Charge | None:
@@ -101,25 +107,9 @@ class Station:
     def frozen_at(self) -> complex | None:
         return self._screen.frozen_at
 
-    def is_vouched(self, now_s: float, fellows: Callable[[float], Fellows]) -> bool:
-        """Whether the fixes around any stake may place it.
-
-        A small survey is one district, so a first map that rested on the wrong fixes would be wrong everywhere.
-        If it may have more receivers than a stake holds, the first map also waits for word of a dispute among them.
-        Their tests may take as long again as those of its own anchors took, which is longer in crowded air.
-        """
-        is_backed, beacons, round_s = self._is_backed(now_s, fellows), self._beacons, self._model.round_s
-        taken = (now_s - beacons.first_s) / round_s
-        is_waiting = not is_backed or (taken < TESTED_ROUNDS and now_s <= self._word_due_s and beacons.may_be_more)
-        if is_waiting and beacons.held and not self._are_most_checked:
-            rounds = WORD_ROUNDS if is_backed else max(min(taken, TESTED_ROUNDS - taken), WORD_ROUNDS)
-            self._word_due_s = max(self._word_due_s, now_s + rounds * round_s)
-        return is_backed and (now_s > self._word_due_s or not beacons.may_be_more)
-
-    @property
-    def _are_most_checked(self) -> bool:
-        live = self._beacons.live()
-        return 2 * sum(each.verdict.checked for each in live) > len(live)
+    def is_vouched(self, now_s: float, fellows: Callable[[float], Fellows], is_claimed: bool) -> bool:
+        """Whether the fixes around any stake may place it. See `FirstMap`."""
+        return self._first_map.may_open(now_s, self._is_backed(now_s, fellows), is_claimed)
 
     def _is_backed(self, now_s: float, fellows: Callable[[float], Fellows]) -> bool:
         """Whether most of the stake's anchors have been checked, or its own baselines fit them."""
@@ -128,7 +118,7 @@ class Station:
             return self.verdict.checked
         if not self._is_vouched and self._beacons.held:
             self._agreed_rounds = self._agreed_rounds + 1 if self._others(now_s).agree(fellows(now_s)) else 0
-            self._is_vouched = self._are_most_checked or self._agreed_rounds > FIRMING_ROUNDS
+            self._is_vouched = self._beacons.are_most_checked or self._agreed_rounds > FIRMING_ROUNDS
         return self._is_vouched
 
     def _others(self, now_s: float) -> Witnesses:

@@ -53,9 +53,9 @@ class Witnesses(NamedTuple):
         fixes[0] += shift
         return raim.examine(figure, fixes, scale_sigma)
 
-    def tied_m(self, receiver: Receiver, fellows: Fellows) -> float:
+    def tied_m(self, receiver: Receiver, fellows: Fellows, is_standing: bool) -> float:
         """See `raim.tied_m`."""
-        return raim.tied_m(*self._evidence(receiver, fellows)) if fellows.slots else 0.0
+        return raim.tied_m(*self._evidence(receiver, fellows), is_standing) if fellows.slots else 0.0
 
     def protection_m2(self, receiver: Receiver, fellows: Fellows) -> tuple[float, float]:
         """See `raim.protection_m2`."""

@@ -1,0 +1,46 @@
+"""How long a stake's first place waits for word that receivers disagree.
+
+A stake's own anchors may all share an offset, and agree. So once they do, it waits until word could have come from
+twice as far as the furthest of them, and from about 2 km at least. If a claim comes, it waits on for a second one.
+"""
+
+import math
+
+from icestake.stake.gnss.beacons import Beacons
+from icestake.stake.model import Model
+
+WORD_ROUNDS = 6  # the least wait
+WORD_RANGES = 2.2  # radio ranges that a flood crosses in a round, measured in the cold start of 8,000 stakes
+TESTED_ROUNDS = 24  # from a start, by when the receivers have tested each other, even after a wipe
+HORIZON_ROUNDS = 18  # from the first beacons: 8 for baselines to show a misfit, and 10 for word of it to come 2 km
+CLAIMED_ROUNDS = 18  # more, while a claim stands. With four receivers in five wrong, a second one took up to 12
+
+
+class FirstMap:
+    def __init__(self, beacons: Beacons, model: Model) -> None:
+        self._beacons, self._model = beacons, model
+        self.has_waited = False
+        self._unbacked_s = -math.inf  # when its anchors were last both new and untested
+
+    def may_open(self, now_s: float, is_backed: bool, is_claimed: bool) -> bool:
+        """`is_backed` says that the stake's anchors have passed their test, and `is_claimed` that a claim stands."""
+        beacons = self._beacons
+        if not is_backed:
+            if beacons.held and not beacons.are_most_checked:
+                self._unbacked_s, self.has_waited = now_s, False
+            return False
+        self.has_waited = self.has_waited or now_s > self._due_s(is_claimed)
+        return self.has_waited or not beacons.may_be_more
+
+    def _due_s(self, is_claimed: bool) -> float:
+        """Others' tests may take as long again as those of its own anchors took, which is longer in crowded air.
+
+        A stake that comes to checked anchors has missed that, and needs no wait once the survey's start is over.
+        """
+        beacons, round_s, word_m = self._beacons, self._model.round_s, WORD_RANGES * self._model.range_m
+        if self._unbacked_s == -math.inf:
+            return HORIZON_ROUNDS * round_s
+        taken = (self._unbacked_s - beacons.first_s) / round_s
+        to_horizon = HORIZON_ROUNDS - beacons.nearest_m / word_m - taken
+        rounds = max(to_horizon, beacons.furthest_m / word_m, min(taken, TESTED_ROUNDS - taken), WORD_ROUNDS)
+        return self._unbacked_s + (rounds + CLAIMED_ROUNDS * is_claimed) * round_s
