@@ -2,7 +2,7 @@
 
 Entry: W19
 
-This settles W4 and W8 in small surveys. In large ones, their first rounds stay open.
+This settles W4 and W8 in small surveys. [a-first-map-waits-for-word.md](a-first-map-waits-for-word.md) goes on to large ones.
 
 **The problem.** Receivers that share an offset from their first fix are seen only by the GPS stakes between the two groups. `a-dispute-lapsed.md` let that word ride in beacons, in small surveys only. After a wipe it queued behind range lists and patches. In a large survey, a district of wrong receivers was believed for good.
 
