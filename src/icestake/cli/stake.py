@@ -131,6 +131,8 @@ def _as_text(report: Mapping[str, Any], ids: Mapping[int, str]) -> str:
     lines.append(f"alarms    {'; '.join(alarms) or 'none'}")
     lines += [f"{role:<10}{state}" for role, state in report["devices"].items()]
     lines.append(f"sent      {report['bytes_last_hour']:,} bytes in the last hour")
+    if battery := report.get("battery"):
+        lines.append(f"battery   {_battery_text(battery)}")
     if report.get("is_unable"):
         lines.append("takes     NO READINGS: its radio could not refill a lost disk in time; its log has the remedy")
     else:
@@ -145,6 +147,14 @@ def _as_text(report: Mapping[str, Any], ids: Mapping[int, str]) -> str:
             lines.append(f"DIFFERS   from {ids.get(int(sender, 16), sender)} in its {what}")
         lines += [f"PROBLEM   {problem}" for problem in settings["problems"]]
     return "\n".join(lines)
+
+
+def _battery_text(battery: Mapping[str, Any]) -> str:
+    volts = "the radio gives no voltage" if battery["volts"] is None else f"{battery['volts']:.2f} V"
+    if battery["problem"] or battery["days_left"] is None:
+        return f"{volts}; {battery['problem'] or 'its use is not known yet'}"
+    days = f"{battery['days_left']:.0f} days left, if it was full at the survey's start"
+    return f"{volts}; {battery['mw']:.1f} mW at the data sheet's prices, so {days}"
 
 
 def _changes_text(changes: Mapping[str, object]) -> str:

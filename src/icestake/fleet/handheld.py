@@ -17,7 +17,7 @@ from icestake.engines.device.config import StakeFile, config_of, load_config
 from icestake.engines.device.gps import Receiver
 from icestake.engines.device.port import RETRY_S, Port
 from icestake.engines.device.radio import Radio
-from icestake.engines.device.station import STALE_ROUNDS
+from icestake.engines.device.rest import STALE_ROUNDS
 from icestake.engines.device.updates import Updates
 from icestake.engines.secret import Signer, read_secret
 from icestake.errors import UserError

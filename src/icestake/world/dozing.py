@@ -44,10 +44,23 @@ def longest_sleep_s(round_s: float) -> float:
 
 def roused_s(sleep: Sleep, at_s: float, round_s: float) -> float:
     """When it wakes for something that happened at `at_s`, unless it is due before."""
-    first_s = at_s + NOTICE_ROUNDS * round_s
+    return turn_s(sleep, at_s + NOTICE_ROUNDS * round_s, round_s)
+
+
+def turn_s(sleep: Sleep, first_s: float, round_s: float) -> float:
+    """The first instant from this one on at which it may be roused."""
     if sleep.rouse_s is None:
         return first_s
     return sleep.rouse_s + round_s * max(math.ceil((first_s - sleep.rouse_s) / round_s), 0)
+
+
+def shifted(sleep: Sleep, by_s: float) -> Sleep:
+    """The same, by a timer that is so far ahead."""
+    listen, answer = (
+        windows and tuple(each._replace(start_s=each.start_s + by_s) for each in windows) for windows in sleep[1:3]
+    )
+    rouse_s = None if sleep.rouse_s is None else sleep.rouse_s + by_s
+    return Sleep(sleep.wake_s + by_s, listen, answer, sleep.wake_on, rouse_s)
 
 
 def open_spans(windows: Iterable[Window] | None, from_s: float, until_s: float) -> list[Span]:

@@ -101,7 +101,7 @@ class Emulator:
         self._wakeups = Wakeups(self._keys, own, self._clocks.rates, scenario.round_s)
         self._inbox = Inbox(len(known), radio.collisions)
         self._power = scenario.hardware.power
-        self._windows: RadioWindows | None = None  # on mains there are none ...
+        self.windows: RadioWindows | None = None  # on mains there are none ...
         self.batteries: Batteries | None = None  # ... of either
         self._switch_on(0.0)
         events = lifecycle.events(scenario, known if self._power else self.rows)
@@ -120,9 +120,9 @@ class Emulator:
         self._switch_on(t_s)
         self._switches = deque(event._replace(t_s=max(event.t_s, t_s)) for event in self._switches)
         self._follow_switches(math.nextafter(t_s, math.inf))
-        if self._windows and t_s:  # until their next word
+        if self.windows and t_s:  # until their next word
             for stake in np.flatnonzero(~self._own).tolist():
-                self._windows.answering.replace(stake, t_s, [])
+                self.windows.answering.replace(stake, t_s, [])
 
     def release_rows(self, t_s: float) -> None:
         """By this time the stakes have that life's readings back, and so can tell a row that they hold."""
@@ -173,8 +173,8 @@ class Emulator:
         if sleep and t_s >= self._switched_s[stake]:
             check_sleep(sleep)
             next_s = self._wakeups.ask(stake, t_s, timer_s, sleep)
-        if self._windows and self.batteries and self._power:
-            self._windows.follow(stake, t_s, timer_s, sleep, next_s)
+        if self.windows and self.batteries and self._power:
+            self.windows.follow(stake, t_s, timer_s, sleep, next_s)
             self.batteries.awake_s[stake] += syncs * self._power.sync_s
         return next_s
 
@@ -187,8 +187,8 @@ class Emulator:
         stake = int(np.searchsorted(self._known, row))
         self._switched_s[stake] = t_s
         self._wakeups.forget(stake)
-        if self._windows and self.batteries and self._power:
-            self._windows.switch(stake, t_s, is_on)
+        if self.windows and self.batteries and self._power:
+            self.windows.switch(stake, t_s, is_on)
             self.batteries.awake_s[stake] += self._power.boot_s * (is_on and t_s < self.batteries.flat_s[stake])
 
     def gauges(self, rows: np.ndarray, t_s: np.ndarray) -> dict[int, Gauges]:
@@ -222,10 +222,10 @@ class Emulator:
             asks &= distance_m <= self._ranging.range_m
         for end in (a, b):
             asks &= ~self._conditions.hit(("ranging_outage",), end, t_s, t_s)
-        if self._windows:
+        if self.windows:
             air_s = self._exchange_bytes * self._byte_s
             begin_s = np.maximum(t_s, self._free_s[a]) + nth * air_s
-            asks &= self._windows.answering.covers(b, begin_s, begin_s + air_s)
+            asks &= self.windows.answering.covers(b, begin_s, begin_s + air_s)
         lot = uniform(keys, Of.EXCHANGE)
         answered = asks & (lot < chance) & self._channel.open(b, a, t_s, t_s)
         if self._ranging.answer_bytes:  # the question and the answer are lost equally often
@@ -280,8 +280,8 @@ class Emulator:
             answers = answered_s, answerers, np.full(len(answerers), self._ranging.answer_bytes)
             traffic = Traffic(*map(np.concatenate, zip(traffic, answers, strict=True)))
             on_air = Transmissions.join([on_air, self._answers.take_words()])
-        if self._windows and self.batteries:
-            on_air = Transmissions.join([on_air, self._windows.take_words()])
+        if self.windows and self.batteries:
+            on_air = Transmissions.join([on_air, self.windows.take_words()])
             np.add.at(self.batteries.sent_bytes, np.searchsorted(self._known, traffic.rows), traffic.size_bytes)
         return traffic, on_air
 
@@ -300,8 +300,8 @@ class Emulator:
             self._links.mark_used(headers["reading"])
         if self._ranging.answer_bytes:
             self._answers.hear(headers)
-        if self._windows:
-            self._windows.hear(sent)
+        if self.windows:
+            self.windows.hear(sent)
         senders, known = find(self._known, headers["sender"].astype(np.int64))
         audible = np.flatnonzero(known & (headers["start_s"] < self._duration_s) & sent.take_air)
         if not len(audible):
@@ -336,7 +336,7 @@ class Emulator:
         if self._power:
             planted_s, trip_s = self._conditions.planted_s, self._radio.delay_s + self._radio.jitter_s
             windows = RadioWindows(self._known, np.maximum(planted_s, t_s), self._clocks.rates, self._round_s, trip_s)
-            self._windows, self._inbox.listens, own = windows, windows.listening.covers, np.flatnonzero(self._own)
+            self.windows, self._inbox.listens, own = windows, windows.listening.covers, np.flatnonzero(self._own)
             self.batteries = Batteries(self._power, self._byte_s, self._known, own, planted_s, windows)
 
     def _follow_switches(self, until_s: float) -> None:

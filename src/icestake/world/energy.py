@@ -52,7 +52,7 @@ class Batteries:
     def review(self, start_s: float, end_s: float) -> np.ndarray:
         """Call it as a step begins. Returns the stakes that have just gone flat."""
         dead, living = self._dying, self._own[np.isinf(self.flat_s[self._own])]
-        self._dying = living[self._accounts(living, end_s).wh >= self._power.battery_wh]
+        self._dying = living[self.accounts(living, end_s).wh >= self._power.battery_wh]
         self.flat_s[self._dying] = end_s
         for stake in self._dying.tolist():
             self._windows.run_flat(stake, end_s)
@@ -86,9 +86,9 @@ class Batteries:
             self._windows.run_flat(stake, t_s)
 
     def _log(self, stakes: np.ndarray, t_s: float) -> None:
-        self._unlogged.append(self._accounts(stakes[self._planted_s[stakes] < t_s], t_s))
+        self._unlogged.append(self.accounts(stakes[self._planted_s[stakes] < t_s], t_s))
 
-    def _accounts(self, stakes: np.ndarray, t_s: float) -> Accounts:
+    def accounts(self, stakes: np.ndarray, t_s: float) -> Accounts:
         windows, awake_s = self._windows, self.awake_s[stakes]
         until_s = np.minimum(self.flat_s[stakes], t_s)
         suspended_s = np.maximum(until_s - self._planted_s[stakes] - awake_s, 0)

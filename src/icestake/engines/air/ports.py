@@ -41,7 +41,6 @@ class RadioPort:
                         lines.append(fields := unpack(line))
                         if fields[0] == "ADDR":
                             self._owner = sender
-                            self.write("READY", fields[-1])
         return lines
 
     def write(self, *fields: object) -> None:

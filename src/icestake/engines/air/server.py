@@ -3,7 +3,7 @@
 import selectors
 from collections.abc import Sequence
 from contextlib import suppress
-from dataclasses import dataclass, replace
+from dataclasses import dataclass, field, replace
 from datetime import UTC, timedelta
 from pathlib import Path
 
@@ -12,7 +12,9 @@ import numpy as np
 from icestake.engines.air.ports import RadioPort, SensorPort, gga
 from icestake.engines.device.clock import Clock
 from icestake.engines.device.radio import pack
-from icestake.stake.ports import Frame, address, ranging_address
+from icestake.engines.device.sleep_lines import unpack_sleep, unpack_windows
+from icestake.stake.ports import Frame, Sleep, address, ranging_address
+from icestake.world import dozing
 from icestake.world.datum import from_degrees
 from icestake.world.emulator import Emulator, Wakes
 from icestake.world.guests import Guest, Guests
@@ -22,6 +24,9 @@ from icestake.world.transmissions import Transmissions
 
 POLLS = 6  # in a round: so often each radio hands over what it has heard, and each sensor speaks
 OFF_ROUNDS = 2  # a radio that gets no line for so long has lost its power with its stake
+VOLTS = 3.0, 3.6  # of an empty battery and a full one. It falls evenly, as no real cell's does
+MOST_HELD = 256  # frames, for a sleeping stake
+_LEAST_PERIOD_S = 1.0  # of a window that closes
 
 
 @dataclass
@@ -32,6 +37,10 @@ class Kit:
     gps: SensorPort | None = None
     altimeter: SensorPort | None = None
     used_s: float = -np.inf
+    sleep: tuple[Sleep, float] | None = None  # with the time between its turns
+    held: list[Frame] = field(default_factory=list)
+    call_s: float = np.inf  # when it will say `WAKE`
+    is_flat: bool = False
 
 
 @dataclass
@@ -49,6 +58,9 @@ class AirServer:
         self._scenario, self._start, self._stakes, self._teams = scenario, scenario.start.astimezone(UTC), stakes, teams
         self.clock, self._poll_s = Clock(scenario.start, speedup), scenario.round_s / POLLS
         hardware = replace(scenario.hardware, gps=replace(scenario.hardware.gps, interval_s=self._poll_s))
+        if power := hardware.power:  # a poll is neither a wake nor a whole fix
+            fix_s = self._poll_s * power.fix_s / scenario.hardware.gps.interval_s
+            hardware = replace(hardware, power=replace(power, wake_s=0.0, fix_s=fix_s))
         polled = replace(scenario, round_s=self._poll_s, hardware=hardware)
         self._world = Emulator(polled)
         self._guests = Guests(polled, np.zeros(len(stakes), int), 0, self._world)
@@ -63,7 +75,8 @@ class AirServer:
             self._ready.register(team.kit.radio, selectors.EVENT_READ, team)
 
     def is_on(self, kit: Kit) -> bool:
-        return self.clock.now_s() - kit.used_s < OFF_ROUNDS * self._scenario.round_s
+        due_s = max(kit.used_s, kit.sleep[0].wake_s) if kit.sleep else kit.used_s
+        return not kit.is_flat and self.clock.now_s() - due_s < OFF_ROUNDS * self._scenario.round_s
 
     def serve(self, until_s: float) -> None:
         while (now_s := self.clock.now_s()) < until_s:
@@ -74,7 +87,10 @@ class AirServer:
                 else:
                     self._obey_stake(key.data)
             if next_s <= self.clock.now_s():
+                for row in self._world.run_flat(self._step):
+                    self._stakes[row].is_flat = True
                 self._deliver(self._world.wake(self._step))
+                self._call(step_start_s(self._step + 2, self._poll_s))
                 for team in self._teams if self._step % SLOTS == 0 else ():
                     self._deliver_to_team(team, next_s)
                 self._step += 1
@@ -83,7 +99,7 @@ class AirServer:
     def lag_s(self) -> float:
         return max(self.clock.now_s() - step_start_s(self._step + 1, self._poll_s), 0.0)
 
-    def _orders(self, kit: Kit) -> tuple[list[bytes], list[tuple[str, int]], int | None]:
+    def _orders(self, kit: Kit, row: int | None = None) -> tuple[list[bytes], list[tuple[str, int]], int | None]:
         """The frames to send, the exchanges to make, and how many to answer. As on a radio, bad lines are dropped."""
         radio, kit.used_s = self._scenario.hardware.radio, self.clock.now_s()
         payloads, exchanges, allowed = [], [], None
@@ -96,11 +112,42 @@ class AirServer:
                         exchanges.append((number, int(peer, 16)))
                     case ["ALLOW", count]:
                         allowed = min(max(int(count), 0), radio.budget_bytes_per_hour)
-        return (payloads, exchanges, allowed) if kit.used_s >= 0 else ([], [], None)
+                    case ["ADDR", own] if not kit.is_flat:
+                        self._greet(kit, row, own)
+                    case ["WINDOWS", "listen" | "answer" as part, after_ms, *windows] if row is not None:
+                        self._set_windows(row, part, kit.used_s + min(max(int(after_ms), 0), 1 << 31) / 1000, windows)
+                    case ["SLEEP", *rest]:
+                        kit.sleep, kit.call_s = unpack_sleep(rest, kit.used_s), np.inf
+                        kit.radio.write("ASLEEP")
+        return (payloads, exchanges, allowed) if kit.used_s >= 0 and not kit.is_flat else ([], [], None)
+
+    def _greet(self, kit: Kit, row: int | None, own: str) -> None:
+        held, kit.held, kit.sleep, kit.call_s = kit.held, [], None, np.inf
+        self._hand_over(kit, held)
+        if (batteries := self._world.batteries) and (power := self._scenario.hardware.power) and row is not None:
+            used = batteries.accounts(np.array([row]), max(kit.used_s, 0.0)).wh[0] / power.battery_wh
+            kit.radio.write("BATTERY", f"{np.interp(1 - used, (0, 1), VOLTS):.3f}")
+        kit.radio.write("READY", own)
+
+    def _set_windows(self, row: int, part: str, from_s: float, fields: Sequence[str]) -> None:
+        dozing.check_sleep(Sleep(from_s, windows := unpack_windows(fields, self._stakes[row].used_s)))
+        if any(each.length_s < each.period_s < _LEAST_PERIOD_S for each in windows):
+            raise ValueError("this radio cannot switch so often")
+        if (radios := self._world.windows) and (batteries := self._world.batteries):
+            spans = dozing.open_spans(windows, from_s, from_s + 2 * dozing.longest_sleep_s(self._scenario.round_s))
+            (radios.listening if part == "listen" else radios.answering).replace(row, from_s, spans)
+            if part == "listen" and (power := self._scenario.hardware.power):  # which comes once in each wake
+                batteries.awake_s[row] += power.wake_s
+
+    def _call(self, until_s: float) -> None:
+        for kit in self._stakes:
+            if kit.call_s < until_s:
+                kit.call_s = np.inf
+                kit.radio.write("WAKE")
 
     def _obey_stake(self, row: int) -> None:
         kit = self._stakes[row]
-        payloads, exchanges, allowed = self._orders(kit)
+        payloads, exchanges, allowed = self._orders(kit, row)
         rows, t_s = np.array([row]), np.array([max(kit.used_s, 0.0)])
         peers = [ranging_address(peer, self._scenario.designation) for _, peer in exchanges]
         peers = [peer if peer in self._rows and self.is_on(self._stakes[self._rows[peer]]) else -1 for peer in peers]
@@ -148,9 +195,14 @@ class AirServer:
 
     def _hand_over(self, kit: Kit, frames: Sequence[Frame], ahead_s: float = 0.0) -> None:
         """The frames are stamped by a clock that is `ahead_s` ahead."""
-        for frame in frames:
-            held_s = self.clock.now_s() + ahead_s - frame.t_s
-            kit.radio.write("HEARD", max(round(1000 * held_s), 0), frame.payload.hex())
+        for t_s, payload in frames:
+            if not kit.sleep:
+                kit.radio.write("HEARD", max(round(1000 * (self.clock.now_s() + ahead_s - t_s)), 0), payload.hex())
+                continue
+            kit.held = [*kit.held[1 - MOST_HELD :], Frame(t_s - ahead_s, payload)]
+            sleep, period_s = kit.sleep
+            if any(each.fits(payload) for each in sleep.wake_on):
+                kit.call_s = min(kit.call_s, dozing.turn_s(sleep, self.clock.now_s(), period_s))
 
     def _tell_place(self, kit: Kit, x: float, y: float, t_s: float) -> None:
         if kit.gps:

@@ -57,6 +57,7 @@ class Devices(Table):
     secret: str | None = Field(default=None, min_length=1)
     uplink: str | None = Field(default=None, min_length=1)
     releases: str = Field(default="/opt/icestake/releases", min_length=1)
+    suspend: list[str] | None = Field(default=None, min_length=1)  # a command, to which the seconds are added
     speedup: float = Field(default=1.0, ge=1, le=1000)  # only for emulated devices
 
     @field_validator("radio")
@@ -125,6 +126,12 @@ class StakeFile(Table):
     def _check_altimeter(self) -> Self:
         if (self.terrain.altimeter == "live") != bool(self.devices.altimeter):
             raise ValueError('terrain.altimeter = "live" and a port in devices.altimeter go together')
+        return self
+
+    @model_validator(mode="after")
+    def _check_suspend(self) -> Self:
+        if self.devices.suspend and not self.power:
+            raise ValueError("devices.suspend needs a [power] table: without one, the radio holds no frames")
         return self
 
     @model_validator(mode="after")

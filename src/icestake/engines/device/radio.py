@@ -9,12 +9,14 @@ from collections.abc import Sequence
 
 from icestake.engines.device.clock import Clock
 from icestake.engines.device.port import Port
+from icestake.engines.device.sleep_lines import pack_sleep, pack_windows
 from icestake.engines.secret import Signer
 from icestake.stake.clock.slew import QUEUE_S
-from icestake.stake.ports import Frame, StakeConfig, address, ranging_address
+from icestake.stake.ports import Frame, Pattern, Sleep, StakeConfig, Window, address, ranging_address
 
 HOUR_S = 3600.0
 MOST_FRAMES = 4096  # kept for one wake
+MOST_VOLTS = 1000.0
 
 log = logging.getLogger(__name__)
 
@@ -41,6 +43,7 @@ class Meter:
 
     def __init__(self, budget_bytes: int) -> None:
         self._budget_bytes, self._used_bytes = budget_bytes, 0
+        self.total_bytes = 0
         self._spent: deque[tuple[float, int]] = deque()
 
     def used_bytes(self, timer_s: float) -> int:
@@ -60,6 +63,7 @@ class Meter:
     def add(self, timer_s: float, size_bytes: int) -> None:
         self._spent.append((timer_s, size_bytes))
         self._used_bytes += size_bytes
+        self.total_bytes += size_bytes
 
 
 class Radio:
@@ -74,7 +78,10 @@ class Radio:
         self._number = secrets.randbits(32)  # so that an answer to an earlier life is not taken for one to this
         self._awaited: dict[tuple[int, int], int] = {}  # the place in `_results` of each number and address
         self._results: list[float | None] = []
-        self.answered_s = self._ranging_until_s = -math.inf
+        self.answered_s = self.greeted_s = self._ranging_until_s = -math.inf
+        self.is_holding = self._is_greeted = False  # it was sent `SLEEP`; it was sent `ADDR`, and has not answered
+        self.is_asleep = self.has_called = False  # since that `SLEEP` it has said `ASLEEP`; and `WAKE`
+        self.volts: float | None = None
         self.bad_lines = 0
         self.answers = 0  # to others' ranging, that the stake must pay for
         self._radios_count: int | None = None
@@ -82,6 +89,11 @@ class Radio:
     @property
     def is_ranging(self) -> bool:
         return bool(self._awaited) and self.port.is_open
+
+    @property
+    def is_awaited(self) -> bool:
+        """It has been greeted, and may still be handing over what it held."""
+        return self._is_greeted and self.port.is_open
 
     @property
     def hides_answers(self) -> bool:
@@ -98,6 +110,20 @@ class Radio:
         """Tells a radio that may have been reset who it is. One that stalled must not get a backlog to send."""
         self.port.discard_unsent()
         self.port.write(pack("ADDR", self._address))
+        self.is_holding = self.is_asleep = self.has_called = False
+        self._is_greeted, self.greeted_s = True, self._clock.timer_s()
+
+    def set_windows(self, part: str, after_s: float, windows: Sequence[Window] | None) -> None:
+        self.port.write(pack("WINDOWS", part, round(1000 * after_s), *pack_windows(windows, self._clock.timer_s())))
+
+    def hold(self, sleep: Sleep, round_s: float) -> None:
+        """Until the next greeting."""
+        self.port.write(pack("SLEEP", *pack_sleep(sleep, self._clock.timer_s(), round_s)))
+        self.is_holding = True
+
+    def called_s(self, patterns: Sequence[Pattern]) -> float | None:
+        """When the first waiting frame that fits one of these arrived."""
+        return min((t_s for t_s, payload in self._frames if any(each.fits(payload) for each in patterns)), default=None)
 
     def read(self) -> None:
         for line in self.port.read():
@@ -170,6 +196,12 @@ class Radio:
                     most = self._sheet.radio.budget_bytes_per_hour // max(self._sheet.ranging.answer_bytes, 1)
                     self._pay_for_answers(min(count - last if count >= last else count, most))
             case ["READY", own] if own.lower() == self._address:
-                pass
+                self._is_greeted = False
+            case ["ASLEEP"]:
+                self.is_asleep = self.is_holding
+            case ["WAKE"]:
+                self.has_called = self.is_holding
+            case ["BATTERY", volts] if 0 <= float(volts) <= MOST_VOLTS:
+                self.volts = float(volts)
             case _:
                 raise ValueError("it is not in the protocol, or is meant for another stake")

@@ -4,7 +4,6 @@ import itertools
 import logging
 import math
 import os
-import random
 import select
 import socket
 from collections.abc import Callable
@@ -15,6 +14,7 @@ from typing import Any
 
 from icestake.engines.device import control_socket
 from icestake.engines.device.altimeter import Altimeter
+from icestake.engines.device.battery import Battery
 from icestake.engines.device.clock import Clock
 from icestake.engines.device.config import Config, load_config
 from icestake.engines.device.disk import own_disk
@@ -22,8 +22,10 @@ from icestake.engines.device.gps import Receiver
 from icestake.engines.device.outlets import Outlets
 from icestake.engines.device.port import RETRY_S, Port
 from icestake.engines.device.radio import Radio
+from icestake.engines.device.rest import Rest
 from icestake.engines.device.start import Start
 from icestake.engines.device.status import Status
+from icestake.engines.device.trickle import PIECES
 from icestake.engines.device.updates import Updates
 from icestake.engines.device.upkeep import put_back
 from icestake.engines.secret import Signer, read_secret
@@ -31,12 +33,11 @@ from icestake.office.spool import RECEIPTS_FOLDER
 from icestake.stake.clock import logbook
 from icestake.stake.clock.slew import QUEUE_S
 from icestake.stake.ledger.disk import DiskError
-from icestake.stake.ports import DAY_S, Gauges, StakeLike
-from icestake.world.schedule import SLOTS
+from icestake.stake.ports import DAY_S, Gauges, Sleep, StakeLike
+from icestake.world.dozing import check_sleep
 
 RANGING_SHARE = 0.5  # of a round: the longest wait for the radio's answers ...
 MOST_RANGING_S = 30.0  # ... and never more than this
-STALE_ROUNDS = 2  # an older frame or fix is no news
 _IDLE_S = 10.0
 
 Publish = Callable[[control_socket.Message], None]
@@ -76,6 +77,7 @@ def _run_until_changed(updates: Updates, clock: Clock, publish: Publish | None, 
         signer = Signer(secret, disk.path.with_suffix(".heard"))
         station = Station(config, clock, Radio(radio_port, config.told, clock, signer), receiver, listener, altimeter)
         station.upkeep = partial(put_back, stack, config, disk)
+        station.count_syncs = lambda: disk.syncs
         station.outlets = Outlets(config, clock.speedup)
         _tell_systemd(b"READY=1")
         station.await_start(logbook.has_entry(disk))
@@ -111,7 +113,11 @@ class Station:
         self._stake: StakeLike | None = None
         self._updates: tuple[Updates, Callable[[int], bool]] | None = None
         self._booted_s, self._polled_s = 0.0, clock.timer_s()
-        self._resumed_s = -math.inf  # after the last stall
+        self._rest = Rest(config, clock, radio, partial(self._poll, takes_requests=True), self._resume)
+        self.count_syncs: Callable[[], int] = int  # of the stake's disk, so far
+        self._syncs, power = 0, config.told.sheet.power
+        self._battery = Battery(power, config.told, receiver is not None) if power else None
+        self._status.battery = self._report_battery
 
     def follow(self, updates: Updates, pay: Callable[[int], bool]) -> None:
         """`live` then returns when the fleet's settings change. `pay` takes bytes out of the stake's budget."""
@@ -133,19 +139,12 @@ class Station:
     def live(
         self, make_stake: Callable[[float], StakeLike], publish: Callable[[control_socket.Message], None] | None
     ) -> None:
-        """Wakes once a round, at a fresh moment of a fixed slot, so that two stakes' frames do not always collide."""
-        clock, round_s = self._clock, self._config.told.round_s
-        now_s, self._booted_s = clock.now_s(), clock.timer_s()
+        now_s, self._booted_s = self._clock.now_s(), self._clock.timer_s()
         self._stake = stake = make_stake(now_s)
-        first_s = self._booted_s + round_s * random.random()
-        for number in itertools.count():
-            due_s = first_s + round_s * (number + random.random() / SLOTS)
-            if clock.timer_s() > due_s + round_s / 2:
-                self._resumed_s = clock.timer_s()  # the computer was suspended or stalled
-                continue
-            self._poll(0.0, takes_requests=True)
-            while (left_s := due_s - clock.timer_s()) > 0:
-                self._poll(left_s, takes_requests=True)
+        self._poll(0.0, takes_requests=True)  # opens the ports
+        self._rest.begin()
+        while True:
+            self._rest.until_due()
             self._listener = self.upkeep() or self._listener
             acks = self._wake(stake)
             if publish:
@@ -158,7 +157,7 @@ class Station:
         self._status.review_devices()
         radio.greet()
         now_s, timer_s = clock.now_s(), clock.timer_s()
-        since_s = max(timer_s - STALE_ROUNDS * round_s, self._resumed_s)
+        since_s = self._rest.news_from_s(timer_s)
         frames = self._updates[0].sift(radio.take_frames(since_s)) if self._updates else radio.take_frames(since_s)
         frames = [each._replace(t_s=each.t_s + now_s - timer_s) for each in frames]
         fixes = self._receiver.take_fixes(since_s) if self._receiver else []
@@ -180,12 +179,37 @@ class Station:
             if clock.timer_s() <= stalled_s:
                 radio.send(payload)
         radio.allow(output.answers)
+        self._lie_down(timer_s, output.sleep)
         self._status.take(timer_s, output)
         if self.outlets:
             dated = [each._replace(t_s=each.t_s + stake.now_s - now_s) for each in fixes]
             self.outlets.take(stake.now_s, output, dated)
-            stake.take_receipts(self.outlets.receipts())
+            stake.take_receipts(receipts := self.outlets.receipts())
+            if receipts:
+                self._rest.rouse(timer_s)
         return [each._asdict() | {"a": f"{each.a:012x}", "b": f"{each.b:012x}"} for each in output.acks]
+
+    def _lie_down(self, timer_s: float, sleep: Sleep | None) -> None:
+        if sleep:
+            check_sleep(sleep)
+            sleep = sleep._replace(wake_on=sleep.wake_on + PIECES * bool(self._config.office_key))
+        self._rest.take(sleep, timer_s, self._booted_s)
+        if self._battery:
+            before, self._syncs = self._syncs, self.count_syncs()
+            self._battery.take(timer_s - self._booted_s, sleep, self._radio.meter.total_bytes, self._syncs - before)
+
+    def _resume(self) -> None:
+        """After a suspension that it asked for. What waits in a sensor's port is of unknown age."""
+        self._polled_s = self._clock.timer_s()
+        for sensor in self._receiver, self._altimeter:
+            if sensor:
+                sensor.port.close()
+
+    def _report_battery(self) -> control_socket.Message:
+        if not self._battery:
+            return {}
+        survey_s = self._clock.now_s()
+        return {"battery": self._battery.report(survey_s, self._radio.volts) | {"problem": self._rest.hook_problem}}
 
     def _poll(self, most_s: float, takes_requests: bool) -> None:
         """Serves whatever is ready, or becomes so within `most_s` of the survey's time."""
@@ -205,7 +229,7 @@ class Station:
         before_s, self._polled_s = self._polled_s, self._clock.timer_s()
         has_stalled = self._polled_s - before_s > wait_s * self._clock.speedup + self._config.told.round_s
         if has_stalled:
-            self._resumed_s = self._polled_s
+            self._rest.stalled_s = self._polled_s
         for each in ready:
             if has_stalled and isinstance(each, Port):
                 each.close()  # what waits in it is of unknown age, and would pass for news
@@ -215,6 +239,7 @@ class Station:
     def _answer(self, request: control_socket.Message) -> control_socket.Message:
         if self._stake is None:
             return {"problem": f"the stake waits for the survey's start, {math.ceil(-self._clock.now_s())} s from now"}
+        self._rest.stay_up()
         match request:
             case {"do": "status"}:
                 return self._status.report()
@@ -224,6 +249,7 @@ class Station:
                     return {"readings": readings, "mark": mark.hex()}
             case {"do": "collected", "mark": str(digits)}:
                 if self._stake.collected(bytes.fromhex(digits)):
+                    self._rest.rouse(self._clock.timer_s())
                     return {}
             case _:
                 return {"problem": "the stake does not know this request; restart it if icestake was upgraded"}

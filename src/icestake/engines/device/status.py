@@ -32,6 +32,7 @@ class Status:
         self._altimeter = altimeter
         self._ports |= {"altimeter": altimeter.port} if altimeter else {}
         self._problems: dict[str, str | None] = {}
+        self.battery: Callable[[], dict[str, Any]] = dict
         self.updates: Callable[[], dict[str, Any]] = dict  # its release and settings
 
     def take(self, timer_s: float, output: Output) -> None:
@@ -69,11 +70,14 @@ class Status:
             "bytes_last_hour": self._radio.meter.used_bytes(self._clock.timer_s()),
             "uncollected_share": 1.0 if math.isinf(self._fill) else self._fill,
             "is_unable": math.isinf(self._fill),
+            **self.battery(),
             **self.updates(),
         }
 
     def _device_problems(self) -> dict[str, str | None]:
         timer_s, radio, receiver = self._clock.timer_s(), self._radio, self._receiver
+        if radio.is_holding:  # nothing is expected of the devices while the stake sleeps
+            timer_s = self._woke_s
         is_mute = timer_s - radio.answered_s > _MUTE_ROUNDS * self._told.round_s
         problems = {"radio": radio.port.problem or ("it does not answer; check its baud rate" if is_mute else None)}
         if radio.hides_answers and not problems["radio"] and self._wakes > 1:

@@ -14,6 +14,7 @@ from contextlib import suppress
 from typing import NamedTuple
 
 from icestake.engines.device.notice import Notice, verify
+from icestake.stake.ports import Pattern
 
 PIECE_BYTES = 38  # with its head and checksum, a piece fills the least payload that a data sheet may state
 LONGEST_INTERVAL_S = 3600.0
@@ -23,6 +24,8 @@ MOST_NEIGHBOURS, MOST_ASSEMBLIES = 1024, 4
 _HEAD = struct.Struct("<BHHB")  # a mark, the rank, and 16 times the pieces plus this one's place (0: an advert)
 _ADVERT = struct.Struct("<6sHHi")  # the sender, digests of its release and its settings, and its clock
 _MARK, _CHECK_BYTES = 0, 4
+# These wake a sleeping stake for a notice, which has two pieces or more, and not for an advert.
+PIECES = tuple(Pattern(0, _HEAD.pack(0xFF, 0, 0, bit), _HEAD.pack(_MARK, 0, 0, bit)) for bit in (0x20, 0x40, 0x80))
 
 
 class Neighbour(NamedTuple):

@@ -44,7 +44,7 @@ def test_a_stake_that_commits_nothing_puts_its_removed_disk_back_in_its_next_wak
     with ours, theirs, closing(SqliteDisk(disk_path(folder, "own"))) as disk:
         disk.commit(Changes(add=[reading := Reading(disk.owner, 7, 60.0, 40.0)]))
         process = StakeProcess(theirs.fileno(), lambda *_: SimpleNamespace(listen=lambda *_: [7]), None, lambda _: disk)
-        process.boot(SimpleNamespace(id="own"), "", 0.0)
+        process.boot(SimpleNamespace(id="own", sheet=SimpleNamespace(power=None)), "", 0.0)
         shutil.rmtree(folder)
         process.wake(60.0, [], [], [], 60.0)
         assert read_disk(disk.path) == [reading]
