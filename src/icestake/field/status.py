@@ -21,6 +21,7 @@ from icestake.record.promises.budget import WINDOW_S
 from icestake.record.run import Run, open_run
 from icestake.record.torn import refuse_torn
 from icestake.record.uncollected import LogFills
+from icestake.stake.ports import DAY_S
 
 MOST_STAKE_ROUNDS = 1_500_000  # that the mean share is taken over, though it always has `_LEAST_ROUNDS`
 _LEAST_ROUNDS, _MOST_ROUNDS = 2 * SILENT_ROUNDS, 1440
@@ -37,7 +38,7 @@ Data = dict[str, Any]
 def read_status(runs: Sequence[Path]) -> Data:
     """As `icestake status --json` prints it. It covers the stakes that are planted and in these folders."""
     now_s, abandoned = time.time(), all(map(is_abandoned, runs))
-    run = open_run(runs, tables=("estimates", "alarms", "traffic", "uncollected"))
+    run = open_run(runs, tables=("estimates", "alarms", "traffic", "uncollected", "energy"))
     refuse_torn(runs, ("alarms",))
     if not run.rounds:
         raise UserError(f"{runs[0]} holds no whole round yet; try again after its first")
@@ -58,6 +59,8 @@ def read_status(runs: Sequence[Path]) -> Data:
     fill[is_unable] = np.nan
     columns = {"usable": usable, "silent": silent, "published_s": published_s, "age_s": age_s, "reach_m": reach_m}
     columns |= {"bytes_last_hour": sent_bytes * np.nan if news else sent_bytes, "uncollected": fill}
+    if run.drawn:
+        columns |= {"mw": run.drawn.mw, "battery_days": np.maximum(run.drawn.empty_s - t_s, 0) / DAY_S}
     cells = zip(*(map(_finite, column[rows].tolist()) for column in columns.values()), strict=True)
     names, budget = np.array(run.ids, object), run.scenario.hardware.radio.budget_bytes_per_hour
     return {
@@ -86,6 +89,7 @@ def read_status(runs: Sequence[Path]) -> Data:
             "mean_share": _mean(sent_bytes[rows] / budget),
             "most_share": float(sent_bytes.max() / budget),
         },
+        "batteries": run.drawn and {"flat": names[np.isfinite(run.drawn.flat_s)].tolist()},
         "collection": {
             "most_uncollected": _finite(float(np.fmax.reduce(fill))),
             "nearly_full": names[(fill >= NEARLY_FULL) & (fill < 1)].tolist(),
@@ -204,6 +208,8 @@ def _rows(status: Data) -> Iterator[tuple[str, str]]:
         busiest = max(stakes, key=lambda each: each["bytes_last_hour"])["id"]
         used = f"{budget['mean_share']:.0%} of {budget['bytes_per_hour']:,} bytes in the last hour"
         yield "budget", f"{used}; at most {budget['most_share']:.0%}, by {busiest!r}"
+    if status["batteries"]:
+        yield from _batteries(status["batteries"]["flat"], stakes)
     if len(status["unable"]) < len(stakes):
         yield from _collection(status["collection"], stakes)
 
@@ -214,6 +220,16 @@ def _silence(stake: Data, status: Data) -> str:
     if stake["published_s"] < status["t_s"] * (1 - 2 / status["round"]):  # two rounds ago
         return f"last published at {stake['published_s']:,.0f} s"
     return f"runs, but has heard nothing for {stake['age_s']:,.0f} s"
+
+
+def _batteries(flat: list[str], stakes: list[Data]) -> Iterator[tuple[str, str]]:
+    left = sorted((each["battery_days"], each["id"]) for each in stakes if each["battery_days"])
+    said = [f"{len(flat):,} are FLAT"] * bool(flat)
+    if left:
+        median, (least, stake) = left[len(left) // 2][0], left[0]
+        said.append(f"at their mean power so far, half have {median:.1f} days left, and {stake!r} has {least:.1f}")
+    yield "batteries", "; ".join(said) or "energy/ has no rows yet"
+    yield from _some([f"{each!r} is flat" for each in flat])
 
 
 def _collection(collection: Data, stakes: list[Data]) -> Iterator[tuple[str, str]]:

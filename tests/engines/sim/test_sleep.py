@@ -11,6 +11,7 @@ import pytest
 
 from icestake.engines.sim import run_sim
 from icestake.engines.sim.share import Share
+from icestake.field.status import describe, read_status
 from icestake.record.check import check_runs
 from icestake.stake.ledger.disk import Changes
 from icestake.stake.ports import Ellipse, Estimate, Output, Pattern, Sleep, Window, address
@@ -182,6 +183,10 @@ def test_a_flat_stake_is_lost_for_good_and_leaves_no_gap_in_the_record(tmp_path)
     assert all((wake.ranges_m == [None]) == (wake.timer_s > flat_s) for wake in wakes[1])
     report = check_runs(tmp_path / "run", central=False)
     assert report.promises["honest"].holds and "1 are FLAT; the first was 's0'" in report.text()
+    status = read_status([tmp_path / "run"])
+    days = [0, pytest.approx((3.6e5 / status["stakes"][1]["mw"] - 3600) / 86400)]
+    assert [each["battery_days"] for each in status["stakes"]] == days and 22 < status["stakes"][1]["mw"] < 45
+    assert "1 are FLAT; at their mean power so far, half have 0.1 days left" in describe(status)
 
 
 @pytest.mark.parametrize(
