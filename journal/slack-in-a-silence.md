@@ -28,3 +28,18 @@ The receivers' heading was measured elsewhere ([a borrowed heading](a-borrowed-h
 With any `clock_drift_ppm`, which plans set to 20, silent stakes broke `widening` in the round in which their slack ran out: 19 times among 24 stakes. The allowance for drift was both added to the region and taken from the slack,
 so the row promised full growth while the stake still had slack to spend. Now half of it is taken from the slack instead of being added, and comes back as growth when the slack ends.
 And the allowance for stale altitudes counted as slack, though it is a bound. The slack is now taken before it.
+
+## In a large survey
+
+I stopped a full `frostmark` (seed 93001, with a bias of 1.4) in rounds 30, 60, 120 and 480, and moved every stake 4.17 m along its flow, as a surge to the bound would. Cells are the share of compact groups under 90% coverage, in the worst of the four.
+
+| what motion leaves of the median region | 1.33 m | 1.23 m | 1.13 m | 1.03 m | 0.92 m |
+| --- | --- | --- | --- | --- | --- |
+| groups of 30 | 1.0% | 2.1% | 3.7% | 7.2% | 11% |
+| groups of 300 | 0 | 0.5% | 2.6% | 7.9% | 16% |
+| groups of 2,000 | 0 | 0 | 0 | 7.1% | 20% |
+
+Each 0.1 m is worth 0.0024 of the open share. I kept 1.33 m: with the bias at 2.4, that is a further slack of 0.17 of the bias. A small survey does not get it, since there one district is judged in every single round.
+
+**The first rounds.** A fresh row moves at the receivers' velocity, and so grows at the bound plus that speed: 34.6 m a day at the median. It kept that for 17 rounds of a silence, which added 0.11 m.
+It now does so only for as long as a sleep can last, and adds 0.04 m.

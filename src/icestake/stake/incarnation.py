@@ -259,7 +259,7 @@ class Incarnation:
         # A later life starts from the survey's circle, even if frames were waiting for its first wake.
         reborn = neighbours.round == 1 and now_s >= FIRST_BOOT_ROUNDS * self._model.round_s
         self._stale_altitude.update(now_s, self._publisher.speed_m_per_s, self.anchors.beacons)
-        estimate = self._publisher.publish(now_s, self._heard and not reborn, self.neighbours.crowded)
+        estimate = self._publisher.publish(now_s, self._heard and not reborn)
         self.anchors.station.tilted_m = self._stale_altitude.error_m
         if (notice := self.displacement.compare_place(now_s, estimate, self.anchors.own_fix)) and not unheard:
             payloads += self._speaker.aside(wire.MOVED, notice)

@@ -3,6 +3,7 @@
 import pytest
 
 from icestake.stake.ports import address
+from icestake.stake.radio.neighbours import CHECKED
 from tests.stake.integrity.test_displacement import GPS, settled
 from tests.stake.net import ROUND_S, Net, grid, opened, reach_m
 
@@ -85,3 +86,13 @@ def test_a_lone_stake_that_is_carried_off_ages_as_in_a_storm_and_its_neighbours_
     assert carried.run(70).outputs == silenced.run(70).outputs
     assert carried.estimate("2,2").age_s >= 69 * ROUND_S
     assert any((address("2,2"), "lost") in stake.alarms.standing for stake in carried.stakes.values())
+
+
+def test_a_link_that_failed_just_before_a_storm_does_not_pass_for_a_cut():
+    net = settled()
+    net.only["3,3"] = net.places.keys() - {"3,4"}
+    neighbours = net.run(14).stakes["3,3"].neighbours
+    others = [peer.slot for peer in neighbours.peers.values() if peer.address != address("3,4")]
+    neighbours.table[others, CHECKED] = net.rounds * ROUND_S  # as is usual on fast ice
+    net.silenced = set(net.places)
+    assert all(map(net.run(40).is_open, net.places))

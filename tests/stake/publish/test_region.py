@@ -75,7 +75,7 @@ def test_an_allowance_for_stale_altitudes_is_no_slack_for_motion():
 
 
 def test_less_evidence_means_more_slack():
-    assert 2.45 < reach_m(lone(1.0, 40.0), LARGE) < reach_m(lone(1.0, 40.0)) < reach_m(lone(1.0, 6.0))
+    assert 2.45 < reach_m(lone(1.0, 40.0), LARGE) == reach_m(lone(1.0, 40.0)) < reach_m(lone(1.0, 6.0))
 
 
 def test_twice_the_region_holds_what_faulty_links_could_do():
@@ -153,8 +153,12 @@ def test_the_point_stays_where_it_was_when_a_second_lobe_appears(other):
     assert len(estimate.region) == 2 and estimate.x == estimate.y == 0
 
 
-def test_a_dense_net_in_a_large_survey_holds_the_bias_of_a_small_one():
-    def reach_m(model, is_crowded):
-        return publisher([lone(0.6)], model)[0].publish(0.0, True, is_crowded).region[0].a
+def test_a_district_of_a_large_survey_holds_the_bias_of_a_small_one():
+    assert reach_m(lone(0.6), LARGE) == reach_m(lone(0.6), MODEL) > 2.6
 
-    assert reach_m(LARGE, False) + 0.25 < reach_m(LARGE, True) == reach_m(MODEL, True) == reach_m(MODEL, False)
+
+@pytest.mark.parametrize("model", [MODEL, LARGE])
+@pytest.mark.parametrize("width_m", [0.3, 0.6, 1.0, 3.0])
+def test_the_worst_motion_leaves_a_region_a_one_sided_95_percent(model, width_m):
+    estimate = publisher([lone(width_m, 40.0)], model)[0].publish(0.0, True)
+    assert estimate.region[0].b - estimate.slack_m > 1.75 * width_m

@@ -90,9 +90,12 @@ class IsolationMonitor:
         return self._is_cut_off and wordless_s >= NO_NEWS * absent_s
 
     def _parted(self, since_s: float, absent_s: float) -> tuple[list[Peer], list[Peer]]:
-        """The peers whose frames and ranges ended at about that time, and those that are left."""
+        """The peers whose frames and ranges ended at about that time, and those that are left.
+
+        A stake that has heard nobody since can tell nothing: its own radio may be silent.
+        """
         neighbours, span_s = self._neighbours, TOGETHER * absent_s
-        if neighbours.heard_s - self._company_s < NO_NEWS * absent_s:
+        if neighbours.heard_s < max(self._company_s + NO_NEWS * absent_s, since_s + SILENT * absent_s):
             return [], []
         peers = [peer for peer in neighbours.peers.values() if peer.link and peer.heard_s > since_s - span_s]
         last_s = min(neighbours.heard_s - SILENT * absent_s, since_s + span_s)

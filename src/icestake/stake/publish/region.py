@@ -24,9 +24,7 @@ BETTER = 0.8  # once the links or the fixes are overdue, the belief is news only
 ASIDE = 0.5  # ... or, between fixes, if it is wider or lies this share of the reach aside
 OWN_FIX = 0.8  # a GPS stake publishes its own track if that is this much sharper than its place in the mesh
 CUT_OFF_ROUNDS = 18  # without news of any GPS stake for this long, the neighbours' word is only an echo
-SILENT_M = (
-    0.3  # a region is carried as for a silence after that long, or once the fastest ice could have moved this far
-)
+SILENT_M = 0.11  # a region is carried as for a silence after that long, or if ice could move further than in a sleep
 BOX_GROWTH = 3.0  # speed bounds: faster than any region can move and grow
 _GRID = 1024  # published lengths are multiples of 1/1024 m, which keeps the record small
 _SPEED_GRID = 2**30
@@ -85,10 +83,9 @@ class Publisher:
         self._reseated, self._tilt_m = -1, 0.0
         self.speed_m_per_s = 0.0  # as last estimated
         self.tilted_m: Callable[[float, tuple[Ellipse, ...]], float] = lambda *_: 0.0  # see `StaleAltitude`
-        self._has_bias, self._is_crowded = "alignment" not in without, False
+        self._has_bias = "alignment" not in without
 
-    def publish(self, now_s: float, heard: bool, is_crowded: bool = False) -> Estimate:
-        self._is_crowded = is_crowded
+    def publish(self, now_s: float, heard: bool) -> Estimate:
         model, modes, epoch = self._model, self._belief.modes, max(math.floor(now_s), 0)
         if self._widen and self._last and modes and modes[0].assessed_s <= self.evidence_s:  # published already
             return self.carry(now_s)
@@ -215,7 +212,7 @@ class Publisher:
             or not _reach_m(region, centre.real, centre.imag) < min(self._circle_m(now_s), model.room_m) - 1.0
         ):
             return None
-        slack_m = 0.0 if offset_m else _snap(slack.MOTION_SHARE * min(spread_m, region[0].b))
+        slack_m = 0.0 if offset_m else _snap(slack.for_motion_m(model, min(spread_m, region[0].b), self._bias_m))
         return _new(Estimate, (epoch, 0.0, *region[0][:2], *_motion(velocity, growth), region, slack_m))
 
     def _tilted(self, region: tuple[Ellipse, ...], tilted_m: float) -> tuple[Ellipse, ...]:
@@ -242,7 +239,7 @@ class Publisher:
 
     @property
     def _bias_m(self) -> float:
-        return slack.bias_m(self._model, self._anchors.beacons.track_m2, self._is_crowded) * self._has_bias
+        return slack.bias_m(self._model, self._anchors.beacons.track_m2) * self._has_bias
 
     def _lobe(self, lobe: Gaussian, freedom: float, least_m: float = 0.0) -> Ellipse:
         radius, bias_m = slack.radius(freedom), self._bias_m

@@ -1,8 +1,8 @@
 """From a covariance to a region. The slack depends on the evidence, and never on what teams can use.
 
 An exact 95% ellipse spans 2.45 standard deviations. But neighbours share their error, and would leave such ellipses
-together. The smaller the survey, the larger the share of it that one such district is. So a region holds a rare
-error and such a bias in quadrature, and at least a common error beside the whole bias.
+together, and any district may be all that a team cares about. So a region holds a rare error and a district's bias in
+quadrature, and at least a common error beside the whole bias.
 """
 
 import math
@@ -12,21 +12,27 @@ from icestake.stake.gnss.receiver import district_m2
 from icestake.stake.model import Model
 
 RISK = 0.015  # that the error is beyond the radius
-BIAS = 1.4, 2.4  # in a very large survey and in a small one, in standard deviations of one fix and one range
+BIAS = 2.4  # standard deviations of one fix and one range (journal/a-dense-net-errs-as-one.md)
 SHARED = 3.0  # deviations of the error that all receivers share, which would take every stake out of its region at once
 BESIDE_BIAS = 1.5  # standard deviations: so large a bias is rare, and seldom meets an error that is rare too
 MOTION_SHARE = 0.4  # of a semi-axis of 3 deviations. The ice moves one way, and 1.8 hold 95% of the error on that side
+MOTION_BIAS_SHARE = 0.17  # of the bias too, in a survey of many districts (journal/slack-in-a-silence.md)
 
 
-def bias_m(model: Model, track_m2: float = math.inf, is_crowded: bool = False) -> float:
+def bias_m(model: Model, track_m2: float = math.inf) -> float:
     """What one bad fix or tie can do to a district: the few that it rests on do not average out.
 
     `track_m2` is the variance of the anchors' tracks, which falls as their fixes are averaged.
-    A dense net errs as one body, wherever it lies, so it counts as a small survey of its own.
     """
-    small, gps = 1.0 if is_crowded else min(SMALL_SURVEY_M / model.box_radius_m, 1.0) ** 2, model.sheet.gps
     own_m = math.sqrt(district_m2(model, track_m2) + model.link_sigma_m**2)
-    return math.hypot(own_m * (BIAS[0] + (BIAS[1] - BIAS[0]) * small), SHARED * gps.shared_sigma_m)
+    return math.hypot(BIAS * own_m, SHARED * model.sheet.gps.shared_sigma_m)
+
+
+def for_motion_m(model: Model, semi_axis_m: float, bias_m: float) -> float:
+    """How much of a region's shorter semi-axis the worst motion may use up before the region must grow."""
+    districts = 1.0 - min(SMALL_SURVEY_M / model.box_radius_m, 1.0) ** 2
+    own_m = math.sqrt(max(bias_m**2 - (SHARED * model.sheet.gps.shared_sigma_m) ** 2, 0.0))
+    return MOTION_SHARE * semi_axis_m + MOTION_BIAS_SHARE * districts * min(own_m, semi_axis_m)
 
 
 def radius(freedom: float) -> float:
