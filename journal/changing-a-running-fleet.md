@@ -19,4 +19,21 @@ A release is started only if it answers `--version`, since a stake that crashes 
 **Measured.** On 12 real processes under `air`, with a new bound and a new release at once, the eleven that were running were closed for 10 to 17 of their wakes, and the handover took about two rounds more. One that had been off was usable 18 rounds after its boot.
 On a strip of 200 radios at 30% loss, ten seeds all crossed 100 hops within 300 rounds, and adverts then cost under 1% of the budget.
 
-**Left.** The checkpoint is sealed with the settings, so a change costs the mesh's averaging. Its stored readings stay.
+## Coasting through the restart
+
+A change left under 90% of stakes usable for 26 to 44 rounds and more, against a target of 20.
+
+| option | verdict |
+| --- | --- |
+| Keep the checkpoint, which is sealed with the settings | Not enough: a restart of all with the same settings missed the target too, since receivers are checked anew |
+| Restart a few stakes at a time | The speed bound is a unit on air, so the two halves could not hear each other |
+| Change the settings in a running stake | Dozens of parts derive numbers from them, and a new release needs a restart anyway |
+| Go on publishing the last estimate, carried forward | Chosen |
+
+A crashed stake starts from the survey's circle because it may have been carried off meanwhile. One that restarts on purpose never stopped, and its boot timer says how old its estimate is.
+That estimate grows at the new bound on any heading, with no slack. It is given up when the new life's own is as narrow or lies elsewhere, when the stake finds that it was moved, or after 60 rounds.
+
+On twelve emulated stakes whose bound was doubled, seeds 21 to 26 had under 90% usable for 25, 39, 21, 24, 26 and 23 rounds. They now have 5, 30, 0, 0, 0 and 0. Seed 22 had two of its twelve closed before the change too.
+One to three stakes were then moved by 18 m within five rounds of the change. In the three runs that I traced, coverage was back in one to seven rounds; a stake that is moved while running is allowed 30. Without coasting they had no place to be wrong about.
+
+**Left.** A change still costs the mesh's averaging, and handhelds draw only on the new life's estimates.

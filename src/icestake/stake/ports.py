@@ -231,6 +231,10 @@ class Estimate(NamedTuple):
         return {**numbers, "epoch": int(self.epoch), "region": region}
 
 
+def reach_m(estimate: Estimate) -> float:
+    return max(math.hypot(lobe.x - estimate.x, lobe.y - estimate.y) + max(lobe.a, lobe.b) for lobe in estimate.region)
+
+
 class Explanation(NamedTuple):
     """Why a region has its size. docs/algorithm.md says how the terms combine."""
 

@@ -11,7 +11,8 @@ from icestake.stake.integrity.displacement import Move
 from icestake.stake.ledger.disk import Disk
 from icestake.stake.ledger.ledger import FIRST_BOOT_ROUNDS
 from icestake.stake.model import model_of
-from icestake.stake.ports import Explanation, Fix, Frame, Gauges, Output, Reading, StakeConfig, address
+from icestake.stake.ports import Estimate, Explanation, Fix, Frame, Gauges, Output, Reading, StakeConfig, address
+from icestake.stake.publish.coasting import Coasting
 from icestake.stake.radio.answers import Answers
 from icestake.stake.radio.budget import Budget
 from icestake.stake.radio.duplicates import Duplicates
@@ -40,6 +41,7 @@ class Stake:
         self._stride, self._wakes = Stride(config.round_s), 0
         is_restart = self._clock.now_s >= FIRST_BOOT_ROUNDS * config.round_s
         self._reporter = Reporter(config, model, self._budget, is_restart)
+        self._coasting: Coasting | None = None
         self._lasting = config, model, disk, self._clock, self._budget, self.alarms
         self.life = Incarnation(*self._lasting)
 
@@ -58,6 +60,10 @@ class Stake:
     @property
     def belief(self) -> Belief:
         return self.life.belief
+
+    def coast(self, estimate: Estimate, age_s: float) -> None:
+        """At the boot after a planned restart: takes the estimate that was published so long before it."""
+        self._coasting = Coasting(estimate, self.now_s - age_s, self._lasting[1])
 
     def read_gauges(self, gauges: Gauges) -> None:
         self._answers.count(gauges.answered)
@@ -97,6 +103,10 @@ class Stake:
 
     def speak(self, ranges_m: Sequence[float | None]) -> Output:
         output, allowed = self.life.speak(ranges_m), self._answers.allowed
+        if self._coasting and (carried := self._coasting.in_place_of(output.estimate, self.now_s)):
+            output = output._replace(estimate=carried)
+        else:
+            self._coasting = None
         if self.life.read:
             self._reporter.take_readings(self.life.read)
             self.life.read = []
@@ -125,6 +135,7 @@ class Stake:
     def _begin_again(self, move: Move | None, why: str) -> None:
         for about, kind in sorted(self.alarms.standing):
             self.alarms.set(about, kind, False)
+        self._coasting = None
         self.life = Incarnation(*self._lasting, move)
         self.life.notes.append(why)
         if self._altitude_m is not None:

@@ -7,8 +7,8 @@ from pathlib import Path
 
 from icestake.engines.device.config import Config
 from icestake.office.spool import MOST_AHEAD_S, Arrival, Label, Spool
-from icestake.stake.ports import DAY_S, Fix, Output, address
-from icestake.stake.uplink.parcels import Report, pack_fix, pack_report, reach_m
+from icestake.stake.ports import DAY_S, Fix, Output, address, reach_m
+from icestake.stake.uplink.parcels import Report, pack_fix, pack_report
 
 HISTORY_FOLDER = "history"
 HOUR_S = 3600.0

@@ -9,7 +9,7 @@ from typing import NamedTuple
 
 from icestake.stake.ledger import packing
 from icestake.stake.model import Model
-from icestake.stake.ports import ADDRESS_BYTES, Alarm, Ellipse, Estimate, Fix, Reading
+from icestake.stake.ports import ADDRESS_BYTES, Alarm, Ellipse, Estimate, Fix, Reading, reach_m
 from icestake.stake.radio.wire import Fields
 
 REPORT, BOOT, READINGS, FIX, RENEWALS = range(5)  # a boot is the report of a restarted stake's first wake
@@ -57,10 +57,6 @@ def is_grave(parcel: bytes) -> bool:
 
 def origin_of(parcel: bytes) -> int:
     return _address_at(parcel, 1)
-
-
-def reach_m(estimate: Estimate) -> float:
-    return max(math.hypot(lobe.x - estimate.x, lobe.y - estimate.y) + max(lobe.a, lobe.b) for lobe in estimate.region)
 
 
 def pack_report(report: Report, model: Model, most_bytes: int = 255) -> list[bytes]:

@@ -10,9 +10,9 @@ from typing import Any, NamedTuple
 
 import numpy as np
 
-from icestake.stake.ports import Ellipse
+from icestake.stake.ports import Ellipse, reach_m
 from icestake.stake.radio.wire import Fields
-from icestake.stake.uplink.parcels import RENEWALS, Report, reach_m
+from icestake.stake.uplink.parcels import RENEWALS, Report
 
 # journal/the-offices-lease.md has the arithmetic behind these.
 TRIP_ROUNDS = 60  # in which a parcel should reach the office

@@ -8,13 +8,13 @@ from dataclasses import dataclass
 from icestake.stake.ledger.disk import DiskError, peer_of
 from icestake.stake.ledger.ledger import Ledger, mark_of
 from icestake.stake.model import Model
-from icestake.stake.ports import DAY_S, USABLE_REACH_M, Estimate, Frame, Output, Reading, StakeConfig, address
+from icestake.stake.ports import DAY_S, USABLE_REACH_M, Estimate, Frame, Output, Reading, StakeConfig, address, reach_m
 from icestake.stake.radio import wire
 from icestake.stake.radio.budget import Budget
 from icestake.stake.uplink import parcels, renewals
 from icestake.stake.uplink.departures import Departures
 from icestake.stake.uplink.frames import BULK, MARK, ROUTINE, URGENT, has_room
-from icestake.stake.uplink.parcels import READINGS, Report, code_of, reach_m
+from icestake.stake.uplink.parcels import READINGS, Report, code_of
 from icestake.stake.uplink.queue import FULL_BYTES
 from icestake.stake.uplink.relay import Relay
 
