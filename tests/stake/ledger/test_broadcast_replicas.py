@@ -2,6 +2,7 @@
 
 import math
 import tracemalloc
+from unittest.mock import Mock
 
 import pytest
 
@@ -135,6 +136,16 @@ def test_a_spare_that_no_frame_holds_does_not_block_the_rest():
     sections = [ledger.compose(ROUND_S * number, ledger.least_room(ROUND_S * number)) for number in range(1, 30)]
     assert {each for section in sections for spare in wire.unpack(section, OWN, TELLER) for each in spare[1]} == {short}
     assert ledger.urgency(30 * ROUND_S) == 0
+
+
+def test_stakes_in_one_process_unpack_a_broadcast_once(monkeypatch):
+    unpack, readings = Mock(wraps=wire.packing.unpack), [Reading(A, B, 21.0, 40.0)]
+    monkeypatch.setattr(wire.packing, "unpack", unpack)
+    disks = [MemoryDisk(name) for name in "xyz"]
+    ledgers = [Ledger(disk.owner, disk, ROUND_S, 0.0) for disk in disks]
+    for ledger in ledgers:
+        told(ledger, readings)
+    assert unpack.call_count == 1 and [list(disk) for disk in disks] == [readings] * 3
 
 
 def test_a_spare_takes_little_memory():

@@ -8,9 +8,11 @@ earshot. Whenever a neighbour restarts, they are said again. They count against 
 import math
 import zlib
 from array import array
-from bisect import bisect_left, insort
-from collections.abc import Iterable
+from bisect import bisect_right, insort
+from collections.abc import Iterable, Iterator, Sequence
 from dataclasses import dataclass
+from itertools import groupby
+from operator import attrgetter
 
 from icestake.stake.ledger import records as wire
 from icestake.stake.ledger.capacity import BULK_ROUNDS, Means
@@ -28,6 +30,7 @@ FAR_HOPS = 9  # any further count as so many
 WORTHWHILE_ROOM = 64
 
 _Ends = tuple[int, int]
+_series = attrgetter("a", "b", "key")
 
 
 @dataclass(slots=True)
@@ -45,6 +48,7 @@ class Spares:
         self._times_s: dict[tuple[int, int, str], array[float]] = {}  # of those held, in order, by ends and key
         self._held_bytes = 0.0
         self._unsaid: dict[_Ends, _Unsaid] = {}  # in the order of saying
+        self._last_heard: Sequence[wire.Spare] = ()  # held so that `wire` need not unpack them for the next hearer
         self._note(entry.reading for entry in disk.log(own_address))
 
     @property
@@ -60,7 +64,8 @@ class Spares:
         """Takes copies for which the stake's own limit has no room."""
         self._store(readings)
 
-    def hear(self, batches: Iterable[wire.Spare], now_s: float) -> None:
+    def hear(self, batches: Sequence[wire.Spare], now_s: float) -> None:
+        self._last_heard = batches or self._last_heard
         new: dict[Reading, int] = {}
         for relays, readings in batches:
             ends = _ends(readings[0])
@@ -68,9 +73,9 @@ class Spares:
                 self._count(ends, readings)
             hops = 1 if self._is_near(ends) else min(max(RELAYS - relays, 1) + 1, FAR_HOPS)
             if self._held_bytes < MOST_LIMITS / math.sqrt(hops) * BULK_ROUNDS * self._means.delivered_bytes:
-                new |= dict.fromkeys(readings, min(relays, RELAYS))
+                new |= dict.fromkeys(self._lacking(readings), min(relays, RELAYS))
         stored = self._store(new)
-        for relays in range(RELAYS):
+        for relays in sorted({new[each] - 1 for each in stored} - {-1}):
             self._plan([each for each in stored if new[each] == relays + 1], relays, SAYINGS - 1, now_s)
 
     def say_again(self, now_s: float) -> None:
@@ -114,15 +119,16 @@ class Spares:
         return section
 
     def _store(self, readings: Iterable[Reading]) -> list[Reading]:
-        new = list({log_order(each): each for each in readings if not self._holds(each)}.values())
+        new = list({log_order(each): each for each in self._lacking(readings)}.values())
         if new:
             self._disk.commit(Changes(enter=[Entry(self._own, reading) for reading in new]))
             self._note(new)
         return new
 
-    def _holds(self, reading: Reading) -> bool:
-        times_s = self._times_s.get(_series(reading), ())
-        return (at := bisect_left(times_s, reading.t_s)) < len(times_s) and times_s[at] == reading.t_s
+    def _lacking(self, readings: Iterable[Reading]) -> Iterator[Reading]:
+        for series, run in groupby(readings, _series):
+            times_s = self._times_s.get(series) or (math.inf,)
+            yield from [each for each in run if times_s[bisect_right(times_s, each.t_s) - 1] != each.t_s]
 
     def _note(self, readings: Iterable[Reading]) -> None:
         for reading in readings:
@@ -161,10 +167,6 @@ class Spares:
 
     def _is_near(self, ends: _Ends) -> bool:
         return any(end == self._own or end in self._senders.lives for end in ends)
-
-
-def _series(reading: Reading) -> tuple[int, int, str]:
-    return reading.a, reading.b, reading.key
 
 
 def _ends(reading: Reading) -> _Ends:

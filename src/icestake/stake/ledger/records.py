@@ -9,6 +9,7 @@ import math
 from collections.abc import Iterable, Sequence
 from enum import IntEnum
 from typing import NamedTuple
+from weakref import WeakValueDictionary
 
 from icestake.stake.ledger import packing
 from icestake.stake.ports import ADDRESS_BYTES, Reading
@@ -79,7 +80,12 @@ class Notice(NamedTuple):
     refilling: bool = False  # all its bytes go to lost disks
 
 
+class _Readings(list[Reading]):
+    """A plain list takes no weak reference."""
+
+
 Record = Answers | Cursor | Batch | Spare
+_spares: WeakValueDictionary[bytes, _Readings] = WeakValueDictionary()
 
 
 def tag(address: int) -> bytes:
@@ -202,7 +208,7 @@ def unpack(section: bytes, sender: int, receiver: int) -> list[Record]:
             if named == own_tag and at <= len(section):
                 records.append(_unpack_addressed(section[start:at], body, (sender, receiver)))
             elif named[1:] == EVERYONE and header >= _BATCH:
-                records.append(Spare(named[0], _unpack_batch(body, None)[1]))
+                records.append(Spare(named[0], _unpack_spare(body)))
     if at > len(section):
         raise ValueError("the section ends early")
     return records
@@ -214,6 +220,13 @@ def _unpack_addressed(record: bytes, body: bytes, ends: tuple[int, int]) -> Curs
         length, total = int.from_bytes(body[:COUNT_BYTES]), int.from_bytes(body[COUNT_BYTES:])
         return Cursor(quoted, length, total, is_reply(record))
     return Batch(quoted, *_unpack_batch(body, ends))
+
+
+def _unpack_spare(body: bytes) -> list[Reading]:
+    """Ten stakes hear each one. Those in one process, as in the sim, share its readings while any holds on to them."""
+    if (readings := _spares.get(body)) is None:
+        readings = _spares[body] = _Readings(_unpack_batch(body, None)[1])
+    return readings
 
 
 def _unpack_batch(body: bytes, ends: tuple[int, int] | None) -> tuple[Cargo, list[Reading]]:
