@@ -1,7 +1,7 @@
 """The CPU that a stake-round takes: python benchmarks/cpu.py slow|fast|frostmark [--engine processes]
 
 It needs only the `icestake` command beside its Python, so one copy of it can time two releases. `slow` and `fast` are
-settled surveys: the difference between a run that ends as they have settled and a longer one, less that of their checks.
+settled surveys: the difference between a run that ends as they have settled and a longer one, without their checks.
 """
 
 import csv

@@ -297,6 +297,7 @@ class Output(NamedTuple):
     answers: int = 0  # how many exchanges the radio may answer until the next wake, where answers have a cost
     parcels: Sequence[bytes] = ()  # that have reached this gateway, for the office
     sleep: Sleep | None = None  # None: the engine picks an instant in the next round, and the radio is always on
+    relay_on: tuple[Pattern, ...] = ()  # until the next wake, frames that fit one of these go to `relay` as well
 
 
 class StakeLike(Protocol):
@@ -336,3 +337,13 @@ class StakeLike(Protocol):
 
     def collected(self, mark: bytes) -> bool:
         """Takes word that the readings of this life's `mark` are safe elsewhere. True once that is synced."""
+
+
+class Relaying(Protocol):
+    """A stake that gives `relay_on`."""
+
+    def relay(self, now_s: float, frames: Sequence[Frame], timer_s: float) -> list[bytes]:
+        """Takes the frames that fit `relay_on`, between wakes, `NOTICE_ROUNDS` after the first. Returns frames to send.
+
+        It draws on the battery as a wake does. It is left out if a wake comes about as soon.
+        """

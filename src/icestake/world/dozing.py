@@ -1,7 +1,7 @@
 """What a stake's `Sleep` means, for emulated hardware and real. All times are by the stake's timer."""
 
 import math
-from collections.abc import Iterable
+from collections.abc import Iterable, Sequence
 
 from icestake.stake.ports import (
     LONGEST_SLEEP_S,
@@ -9,6 +9,7 @@ from icestake.stake.ports import (
     MOST_WINDOWS,
     NOTICE_ROUNDS,
     PATTERN_BYTES,
+    Pattern,
     Sleep,
     Window,
 )
@@ -17,7 +18,7 @@ Span = tuple[float, float]  # from and until
 
 
 def check_sleep(sleep: Sleep) -> None:
-    """Raises ValueError if no radio could do what it asks."""
+    """Raises ValueError if no radio could keep its times."""
     if math.isnan(sleep.wake_s) or not math.isfinite(sleep.rouse_s or 0.0):
         raise ValueError(f"a stake asked to wake at {sleep.wake_s}, or else at {sleep.rouse_s}")
     for windows in (sleep.listen or (), sleep.answer or ()):
@@ -26,9 +27,12 @@ def check_sleep(sleep: Sleep) -> None:
         for start_s, length_s, period_s in windows:
             if not (math.isfinite(start_s) and length_s >= 0 and period_s > 0):
                 raise ValueError(f"a stake gave its radio a window at {start_s} for {length_s} s in each {period_s}")
-    if len(sleep.wake_on) > MOST_PATTERNS:
-        raise ValueError(f"a stake gave its radio {len(sleep.wake_on)} patterns; the limit is {MOST_PATTERNS}")
-    for offset, mask, value in sleep.wake_on:
+
+
+def check_patterns(patterns: Sequence[Pattern]) -> None:
+    if len(patterns) > MOST_PATTERNS:
+        raise ValueError(f"a stake gave its radio {len(patterns)} patterns; the limit is {MOST_PATTERNS}")
+    for offset, mask, value in patterns:
         if len(mask) != len(value) or not 0 <= offset <= PATTERN_BYTES - len(mask):
             raise ValueError(f"a pattern needs a mask as long as its value, within the first {PATTERN_BYTES} bytes")
 

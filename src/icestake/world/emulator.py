@@ -1,19 +1,19 @@
 """The link emulator: all that lies between the stakes of one share and the rest of the world. It does no I/O.
 
-For each step an engine calls `wake`, `measure`, `rest` and `send`, and gives what was sent to `hear`, here and in the
-shares that `route` names. Nothing that a stake experiences depends on how the stakes are shared out.
+For each step an engine calls `wake`, `relays`, `measure`, `rest` and `send`, and gives what was sent to `hear`, here
+and in the shares that `route` names. Nothing that a stake experiences depends on how the stakes are shared out.
 """
 
 import math
 from collections import deque
 from collections.abc import Iterator, Sequence
-from itertools import chain
+from itertools import chain, compress
 from typing import NamedTuple
 
 import numpy as np
 
 from icestake.stake.ledger.ledger import FIRST_BOOT_ROUNDS
-from icestake.stake.ports import ADDRESS_BYTES, Fix, Frame, Gauges, Logged, Sleep, frames_of
+from icestake.stake.ports import ADDRESS_BYTES, Fix, Frame, Gauges, Logged, Pattern, Sleep, frames_of
 from icestake.world import lifecycle, schedule
 from icestake.world.answers import Answers
 from icestake.world.channel import Channel
@@ -25,6 +25,7 @@ from icestake.world.energy import Batteries
 from icestake.world.inbox import Inbox, Signals
 from icestake.world.instruments import RangeFinder, Receivers, altitudes_m
 from icestake.world.links import FieldLinks, IceLinks, ever_linked
+from icestake.world.patterns import Patterns
 from icestake.world.radio_windows import RadioWindows
 from icestake.world.ragged import find, split, spread
 from icestake.world.scenario import Scenario
@@ -99,6 +100,8 @@ class Emulator:
 
         self._places = dict(zip(self.rows.tolist(), own.tolist(), strict=True))
         self._wakeups = Wakeups(self._keys, own, self._clocks.rates, scenario.round_s)
+        self._relay_on = Patterns(len(known))
+        self._to_relay: Signals | None = None
         self._inbox = Inbox(len(known), radio.collisions)
         self._power = scenario.hardware.power
         self.windows: RadioWindows | None = None  # on mains there are none ...
@@ -140,11 +143,14 @@ class Emulator:
     def wake(self, step: int) -> Wakes:
         conditions, wakeups, start_s = self._conditions, self._wakeups, schedule.step_start_s(step, self._round_s)
         self._follow_switches(schedule.step_start_s(step + 1, self._round_s))
-        if wakeups.has_patterns.any():
-            calls = self._inbox.calls(start_s, wakeups.has_patterns, wakeups.fit)
-            for stake, arrival_s in zip(calls.listener.tolist(), calls.arrival_s.tolist(), strict=True):
-                wakeups.rouse(stake, arrival_s)
+        if (heeds := wakeups.patterns.are_set | self._relay_on.are_set).any():
+            self._to_relay = calls = self._inbox.calls(start_s, heeds, self._fit)
+            if len(calls.listener):
+                calls = calls.take(wakeups.patterns.fit(calls.listener, calls.payload))
+                for stake, arrival_s in zip(calls.listener.tolist(), calls.arrival_s.tolist(), strict=True):
+                    wakeups.rouse(stake, arrival_s)
         stakes, t_s, last_s = wakeups.take(step)
+        self._relay_on.are_set[stakes] = False
         if not len(stakes):
             return Wakes(stakes, t_s, t_s, [], [], [])
         running = ~conditions.out(STOPPED, stakes, t_s, t_s)
@@ -163,6 +169,28 @@ class Emulator:
         fixes = self._receivers.fixes(stakes, last_s, t_s)
         heard = split(arrivals_s.tolist(), counts), split(signals.payload.tolist(), counts)
         return Wakes(self._known[stakes], t_s, self._clocks.read(stakes, t_s), *heard, fixes)
+
+    def relays(self, step: int) -> Iterator[tuple[int, float, list[float], list[bytes]]]:
+        """After `wake`: the other stakes that have frames to relay. For each, its row, the time, and those frames."""
+        calls, self._to_relay = self._to_relay, None
+        if calls is None or not len(calls.listener):
+            return
+        calls = calls.take(self._relay_on.fit(calls.listener, calls.payload))
+        calls, slot_s = calls.take(np.lexsort([calls.arrival_s, calls.listener])), self._round_s / schedule.SLOTS
+        stakes, firsts, counts = np.unique(calls.listener, return_index=True, return_counts=True)
+        t_s = schedule.step_start_s(step, self._round_s) + calls.arrival_s[firsts] % slot_s
+        is_able = ~self._conditions.hit(NO_RADIO, stakes, calls.arrival_s[firsts], t_s)
+        if self.batteries and self._power:
+            is_able &= t_s < self.batteries.flat_s[stakes]
+            self.batteries.awake_s[stakes] += is_able * self._power.wake_s
+        arrivals_s = self._clocks.read(calls.listener, calls.arrival_s)
+        heard = split(arrivals_s.tolist(), counts), split(calls.payload.tolist(), counts)
+        yield from compress(zip(self._known[stakes].tolist(), t_s.tolist(), *heard, strict=True), is_able)
+
+    def relay_on(self, row: int, t_s: float, patterns: tuple[Pattern, ...]) -> None:
+        """Takes those that a stake gave at its wake."""
+        if t_s >= self._switched_s[stake := self._places[row]]:
+            self._relay_on.set(stake, patterns)
 
     def rest(self, row: int, t_s: float, timer_s: float, sleep: Sleep | None, syncs: int = 0) -> float:
         """Ends a stake's wake at `t_s`, before `send`. `syncs` are its disk's since the last call.
@@ -187,6 +215,7 @@ class Emulator:
         stake = int(np.searchsorted(self._known, row))
         self._switched_s[stake] = t_s
         self._wakeups.forget(stake)
+        self._relay_on.set(stake, ())
         if self.windows and self.batteries and self._power:
             self.windows.switch(stake, t_s, is_on)
             self.batteries.awake_s[stake] += self._power.boot_s * (is_on and t_s < self.batteries.flat_s[stake])
@@ -338,6 +367,9 @@ class Emulator:
             windows = RadioWindows(self._known, np.maximum(planted_s, t_s), self._clocks.rates, self._round_s, trip_s)
             self.windows, self._inbox.listens, own = windows, windows.listening.covers, np.flatnonzero(self._own)
             self.batteries = Batteries(self._power, self._byte_s, self._known, own, planted_s, windows)
+
+    def _fit(self, stakes: np.ndarray, payloads: np.ndarray) -> np.ndarray:
+        return self._wakeups.patterns.fit(stakes, payloads) | self._relay_on.fit(stakes, payloads)
 
     def _follow_switches(self, until_s: float) -> None:
         while self._switches and self._switches[0].t_s < until_s:

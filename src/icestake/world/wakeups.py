@@ -5,16 +5,15 @@ begins, whichever shares the stakes are in.
 """
 
 import math
-from functools import lru_cache
 
 import numpy as np
 
-from icestake.stake.ports import MOST_PATTERNS, PATTERN_BYTES, Pattern, Sleep
+from icestake.stake.ports import Sleep
 from icestake.world import dozing, schedule
+from icestake.world.patterns import Patterns
 from icestake.world.schedule import SLOTS
 
 _ROUNDING_S = 1e-6  # keeps a wake from coming before its time, by the stake's timer
-_WORDS = PATTERN_BYTES // 8
 
 
 class Wakeups:
@@ -23,12 +22,10 @@ class Wakeups:
         self.slots = schedule.slots(keys).astype(np.int8)
         self._members = [own[self.slots[own] == slot] for slot in range(SLOTS)]
         self.was_asked = np.zeros(len(keys), bool)  # whether its last wake was at an instant of its own
-        self.has_patterns = np.zeros(len(keys), bool)
+        self.patterns = Patterns(len(keys))
         self._asked_s = np.full(len(keys), np.inf)
         self._last_s = np.full(len(keys), np.nan)  # unless that was in its slot, and it gave no `Sleep`
         self._sleeps: dict[int, tuple[float, float, Sleep]] = {}  # with the true time and the timer of its wake
-        self._patterns = np.tile(_compiled(()), (len(keys), 1, 1, 1))
-        self._most_patterns = 0
 
     def take(self, step: int) -> tuple[np.ndarray, np.ndarray, np.ndarray]:
         """The stakes that are due in this step, running or not, with the times of this wake and the one before."""
@@ -47,16 +44,13 @@ class Wakeups:
         asked_s = np.where(asked_s < start_s, start_s + asked_s % (end_s - start_s), asked_s)  # a host skips steps
         found = np.append(stakes, timed), np.append(t_s, asked_s), np.append(last_s, self._last_s[timed])
         self._last_s[stakes], self._last_s[timed], self._asked_s[timed] = np.nan, asked_s, np.inf
-        self.was_asked[stakes], self.was_asked[timed], self.has_patterns[timed] = False, True, False
+        self.was_asked[stakes], self.was_asked[timed], self.patterns.are_set[timed] = False, True, False
         return found
 
     def ask(self, stake: int, t_s: float, timer_s: float, sleep: Sleep) -> float:
         """Takes what a stake said at a wake. Returns the true time by which it will wake again."""
-        if stake not in self._sleeps or sleep.wake_on != self._sleeps[stake][2].wake_on:
-            self._patterns[stake] = _compiled(sleep.wake_on)
-            self._most_patterns = max(self._most_patterns, len(sleep.wake_on))
         self._sleeps[stake], self._last_s[stake] = (t_s, timer_s, sleep), t_s
-        self.has_patterns[stake] = bool(sleep.wake_on)
+        self.patterns.set(stake, sleep.wake_on)
         latest_s = (t_s // self._round_s + 2) * self._round_s - _ROUNDING_S  # the record has a row for each round
         due_s = min(self._true_s(stake, dozing.due_s(sleep, timer_s, self._round_s), t_s), latest_s)
         self._asked_s[stake] = due_s
@@ -72,22 +66,8 @@ class Wakeups:
     def forget(self, stake: int) -> None:
         """Its computer has stopped or restarted."""
         if self._asked_s[stake] < math.inf:
-            self._asked_s[stake], self._last_s[stake], self.has_patterns[stake] = np.inf, np.nan, False
-
-    def fit(self, stakes: np.ndarray, payloads: np.ndarray) -> np.ndarray:
-        """Whether each frame fits a pattern of the stake beside it."""
-        heads = payloads.astype(f"S{PATTERN_BYTES}").view(np.uint64).reshape(-1, 1, _WORDS)
-        patterns = self._patterns[stakes, : self._most_patterns]
-        return ((heads & patterns[:, :, 0]) == patterns[:, :, 1]).all(axis=2).any(axis=1)
+            self._asked_s[stake], self._last_s[stake], self.patterns.are_set[stake] = np.inf, np.nan, False
 
     def _true_s(self, stake: int, by_timer_s: float, cause_s: float) -> float:
         t_s, timer_s, _ = self._sleeps[stake]
         return max(t_s + (by_timer_s - timer_s) / self._rates[stake], cause_s + self._round_s / SLOTS) + _ROUNDING_S
-
-
-@lru_cache(maxsize=4096)
-def _compiled(patterns: tuple[Pattern, ...]) -> np.ndarray:
-    """A mask and a value for each pattern, as words. The rest fit nothing."""
-    padded = [*patterns, *[Pattern(0, b"\0", b"\1")] * (MOST_PATTERNS - len(patterns))]
-    parts = ((bytes(offset) + part).ljust(PATTERN_BYTES, b"\0") for offset, *both in padded for part in both)
-    return np.frombuffer(b"".join(parts), np.uint64).reshape(MOST_PATTERNS, 2, _WORDS)

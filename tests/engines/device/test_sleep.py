@@ -23,6 +23,7 @@ from tests.world.support import make
 
 STAKES = [{"x": 500_000, "y": 5_150_000}, {"x": 500_040, "y": 5_150_000}]
 TICK_S = 0.25
+RELAY_ON = (Pattern(0, b"\xff", b">"),)
 
 
 class Bench:
@@ -82,7 +83,12 @@ class Bench:
     def speak(self, ranges_m):
         windows, next_s = (Window(0, 10, 60),), self.wakes[-1][0] // 600 * 600 + 605
         sleep = Sleep(next_s, windows, windows, (Pattern(0, b"\xff", b"!"),), rouse_s=30)
-        return Output([], Estimate(1, 0, 0, 0, 0, 0, 1, (Ellipse(0, 0, 1, 1, 0),)), [], [], sleep=sleep)
+        return Output(
+            [], Estimate(1, 0, 0, 0, 0, 0, 1, (Ellipse(0, 0, 1, 1, 0),)), [], [], sleep=sleep, relay_on=RELAY_ON
+        )
+
+    def relay(self, now_s, frames, timer_s):
+        return [payload[1:] for _, payload in frames]
 
     def run(self, wakes, deeds):
         def publish(report):
@@ -123,6 +129,14 @@ def test_a_stake_sleeps_until_it_is_due_or_called_and_gets_what_its_radio_held(t
     assert ("devices.suspend failed" in _as_text(bench.reports[-1], {})) == (hook is fail)
 
 
+@pytest.mark.parametrize("keys", [{}, {"power": {}, "suspend": suspend}])
+def test_a_frame_is_relayed_between_wakes_and_kept_for_the_next(tmp_path, monkeypatch, keys):
+    bench = Bench(tmp_path, monkeypatch, **keys)
+    assert bench.run(2, {122: says(b">word")}) == [(605, [(122, b">word")])]
+    ((t_s, payload),) = bench.other.take_frames()
+    assert payload == b"word" and 125 < t_s < 136
+
+
 def test_on_mains_the_radio_always_listens_and_the_stake_still_sleeps(tmp_path, monkeypatch):
     bench = Bench(tmp_path, monkeypatch)
     assert bench.run(3, {140: says(b"held"), 440: says(b"!")}) == [(450, [(140, b"held"), (440, b"!")]), (605, [])]
@@ -158,7 +172,7 @@ def test_air_drops_sleep_lines_that_make_no_sense(tmp_path, monkeypatch):
         ("SLEEP",),
         ("SLEEP", 1, 1, 0),
         ("SLEEP", 9**99, "", 1),
-        ("SLEEP", 1, "", 1, "0:zz:00"),
+        ("SLEEP", 1, "", 1, "now:0:zz:00"),
         ("WINDOWS", "x", 0),
     ]
     lines += [("WINDOWS", "answer", 0, window) for window in ("0:1:0", "0:1:2", "1", "0:-1:", "a:1:")]

@@ -2,7 +2,7 @@
 
 x is its process id, y the number of frames in this wake, vx the age of the oldest of them, vy its boot time.
 In the second wake of each life it raises an alarm about itself. On a battery, it wakes 45 s into each round
-of its timer, and answers ranging for the 10 s around that.
+of its timer, and answers ranging for the 10 s around that. One named "echo" relays every frame as one byte.
 """
 
 import os
@@ -18,6 +18,7 @@ from icestake.stake.ports import (
     Estimate,
     Explanation,
     Output,
+    Pattern,
     Sleep,
     StakeConfig,
     Window,
@@ -61,6 +62,9 @@ class Stake:
         self._budget.spend(len(self._asked) * self._config.sheet.ranging.exchange_bytes)
         return self._asked
 
+    def relay(self, now_s, frames, timer_s):
+        return [b"e" for _ in frames]
+
     def explain(self):
         return Explanation("mesh", {"particles": 0.5})
 
@@ -82,4 +86,5 @@ class Stake:
         acks, notes = self._synced.acks + synced.acks, self._synced.notes + synced.notes
         sleep = self._config.sheet.power and Sleep(self._timer_s // 60 * 60 + 105, answer=(Window(40, 10, 60),))
         news = {"fill": ledger.load.fill, "lone": ledger.take_lone(), "sleep": sleep}
+        news["relay_on"] = (Pattern(0, b"", b""),) * (self._config.id == "echo")
         return Output(payloads, estimate, acks, notes, alarms, **news)

@@ -27,6 +27,20 @@ def test_processes_wake_and_draw_as_the_sim_does(tmp_path):
     assert len(estimates(run)["s0"]) < 22 and len(estimates(run)["s1"]) == 25 and acks(run)
 
 
+def test_a_relay_comes_an_eighth_of_a_round_later_and_moves_no_wake_in_either_engine(tmp_path):
+    path = write(tmp_path, [{"x": 0}, {"id": "echo", "x": 40}], duration_s=900)
+    run_sim(load_scenario(path), sim := tmp_path / "sim", 1, make_stake=Stake)
+    with Launched(tmp_path / "log.txt", "run", path, "--out", run := tmp_path / "run") as launched:
+        launched.process.wait()
+    traffic = [Record(each).table("traffic").sort_by("t_s").to_pylist() for each in (sim, run)]
+    said_s = np.array([row["t_s"] for row in traffic[0] if row["stake"] == "s0" and row["bytes"] > 16])
+    for rows in traffic:
+        relayed_s = np.array([row["t_s"] for row in rows if row["bytes"] == 13])
+        assert len(relayed_s) >= len(said_s) - 1 > 5
+        assert relayed_s - said_s[np.searchsorted(said_s, relayed_s) - 1] == pytest.approx(8, abs=0.3)
+    assert [row["t_s"] // 60 for row in estimates(run)["echo"]] == list(range(15))
+
+
 def test_a_restarted_host_goes_on_counting_and_leaves_a_flat_stake_off(tmp_path):
     path = write(tmp_path, line(4), duration_s=86_400, power={"gps_mw": 1e7})
     with fleet(tmp_path, path, 1, 300) as hosts:

@@ -216,7 +216,12 @@ class Fitful(Diarist):
         self.met = lots = self.met.digest()
         windows = [(Window(lots[n], 10 + lots[n + 1] / 8, 45), Window(self.timer_s, 3)) for n in (0, 2)]
         sleep = Sleep(self.timer_s + lots[4], *windows, (Pattern(6, b"\x03", b"\x01"),), lots[5] % 2 * lots[6] or None)
-        return output._replace(answers=2, sleep=sleep if lots[7] % 8 else None)
+        relay_on = (Pattern(7, b"\x03", b"\x01"),) * (lots[8] % 2)
+        return output._replace(answers=2, sleep=sleep if lots[7] % 8 else None, relay_on=relay_on)
+
+    def relay(self, *told):
+        self.met = hashlib.blake2b(self.met + repr(told).encode()).digest()
+        return [self.met[:9]]
 
 
 @pytest.mark.parametrize("collisions", [False, True])

@@ -12,7 +12,7 @@ import numpy as np
 from icestake.engines.air.ports import RadioPort, SensorPort, gga
 from icestake.engines.device.clock import Clock
 from icestake.engines.device.radio import pack
-from icestake.engines.device.sleep_lines import unpack_sleep, unpack_windows
+from icestake.engines.device.sleep_lines import Hold, unpack_sleep, unpack_windows
 from icestake.stake.ports import Frame, Sleep, address, ranging_address
 from icestake.world import dozing
 from icestake.world.datum import from_degrees
@@ -37,7 +37,7 @@ class Kit:
     gps: SensorPort | None = None
     altimeter: SensorPort | None = None
     used_s: float = -np.inf
-    sleep: tuple[Sleep, float] | None = None  # with the time between its turns
+    hold: Hold | None = None
     held: list[Frame] = field(default_factory=list)
     call_s: float = np.inf  # when it will say `WAKE`
     is_flat: bool = False
@@ -75,7 +75,7 @@ class AirServer:
             self._ready.register(team.kit.radio, selectors.EVENT_READ, team)
 
     def is_on(self, kit: Kit) -> bool:
-        due_s = max(kit.used_s, kit.sleep[0].wake_s) if kit.sleep else kit.used_s
+        due_s = max(kit.used_s, kit.hold.sleep.wake_s) if kit.hold else kit.used_s
         return not kit.is_flat and self.clock.now_s() - due_s < OFF_ROUNDS * self._scenario.round_s
 
     def serve(self, until_s: float) -> None:
@@ -117,12 +117,12 @@ class AirServer:
                     case ["WINDOWS", "listen" | "answer" as part, after_ms, *windows] if row is not None:
                         self._set_windows(row, part, kit.used_s + min(max(int(after_ms), 0), 1 << 31) / 1000, windows)
                     case ["SLEEP", *rest]:
-                        kit.sleep, kit.call_s = unpack_sleep(rest, kit.used_s), np.inf
+                        kit.hold, kit.call_s = unpack_sleep(rest, kit.used_s), np.inf
                         kit.radio.write("ASLEEP")
         return (payloads, exchanges, allowed) if kit.used_s >= 0 and not kit.is_flat else ([], [], None)
 
     def _greet(self, kit: Kit, row: int | None, own: str) -> None:
-        held, kit.held, kit.sleep, kit.call_s = kit.held, [], None, np.inf
+        held, kit.held, kit.hold, kit.call_s = kit.held, [], None, np.inf
         self._hand_over(kit, held)
         if (batteries := self._world.batteries) and (power := self._scenario.hardware.power) and row is not None:
             used = batteries.accounts(np.array([row]), max(kit.used_s, 0.0)).wh[0] / power.battery_wh
@@ -196,12 +196,14 @@ class AirServer:
     def _hand_over(self, kit: Kit, frames: Sequence[Frame], ahead_s: float = 0.0) -> None:
         """The frames are stamped by a clock that is `ahead_s` ahead."""
         for t_s, payload in frames:
-            if not kit.sleep:
+            if not kit.hold:
                 kit.radio.write("HEARD", max(round(1000 * (self.clock.now_s() + ahead_s - t_s)), 0), payload.hex())
                 continue
             kit.held = [*kit.held[1 - MOST_HELD :], Frame(t_s - ahead_s, payload)]
-            sleep, period_s = kit.sleep
-            if any(each.fits(payload) for each in sleep.wake_on):
+            sleep, period_s, relay_on = kit.hold
+            if any(each.fits(payload) for each in relay_on):
+                kit.call_s = -np.inf
+            elif any(each.fits(payload) for each in sleep.wake_on):
                 kit.call_s = min(kit.call_s, dozing.turn_s(sleep, self.clock.now_s(), period_s))
 
     def _tell_place(self, kit: Kit, x: float, y: float, t_s: float) -> None:

@@ -28,11 +28,15 @@ class Battery:
         meter, windows = self._meter, self._windows
         windows.follow(0, timer_s, timer_s, sleep, due_s(sleep, timer_s, self._round_s) if sleep else timer_s)
         windows.hear(windows.take_words())
-        meter.awake_s += self._power.wake_s + syncs * self._power.sync_s
+        self.note_wake()
+        meter.awake_s += syncs * self._power.sync_s
         meter.sent_bytes[0], meter.gps_s[0] = sent_bytes, self._gps_share * timer_s
         self._last = meter.accounts(self._own, timer_s)
         if timer_s >= self._mark.t_s[0] + _RECENT_S:
             self._since, self._mark = self._mark, self._last
+
+    def note_wake(self) -> None:
+        self._meter.awake_s += self._power.wake_s
 
     def report(self, survey_s: float, volts: float | None) -> dict[str, Any]:
         """The days left are for a battery that was full at the survey's start, and has been drawn on as it is now."""

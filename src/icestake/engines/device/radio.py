@@ -9,10 +9,10 @@ from collections.abc import Sequence
 
 from icestake.engines.device.clock import Clock
 from icestake.engines.device.port import Port
-from icestake.engines.device.sleep_lines import pack_sleep, pack_windows
+from icestake.engines.device.sleep_lines import Hold, pack_sleep, pack_windows
 from icestake.engines.secret import Signer
 from icestake.stake.clock.slew import QUEUE_S
-from icestake.stake.ports import Frame, Pattern, Sleep, StakeConfig, Window, address, ranging_address
+from icestake.stake.ports import Frame, Pattern, StakeConfig, Window, address, ranging_address
 
 HOUR_S = 3600.0
 MOST_FRAMES = 4096  # kept for one wake
@@ -116,14 +116,14 @@ class Radio:
     def set_windows(self, part: str, after_s: float, windows: Sequence[Window] | None) -> None:
         self.port.write(pack("WINDOWS", part, round(1000 * after_s), *pack_windows(windows, self._clock.timer_s())))
 
-    def hold(self, sleep: Sleep, round_s: float) -> None:
+    def hold(self, hold: Hold) -> None:
         """Until the next greeting."""
-        self.port.write(pack("SLEEP", *pack_sleep(sleep, self._clock.timer_s(), round_s)))
+        self.port.write(pack("SLEEP", *pack_sleep(hold, self._clock.timer_s())))
         self.is_holding = True
 
-    def called_s(self, patterns: Sequence[Pattern]) -> float | None:
-        """When the first waiting frame that fits one of these arrived."""
-        return min((t_s for t_s, payload in self._frames if any(each.fits(payload) for each in patterns)), default=None)
+    def calls(self, patterns: Sequence[Pattern]) -> list[Frame]:
+        """The waiting frames that fit one of these, oldest first."""
+        return sorted(frame for frame in self._frames if any(each.fits(frame.payload) for each in patterns))
 
     def read(self) -> None:
         for line in self.port.read():

@@ -9,7 +9,8 @@ from collections.abc import Callable
 from icestake.engines.device.clock import Clock
 from icestake.engines.device.config import Config
 from icestake.engines.device.radio import Radio
-from icestake.stake.ports import NOTICE_ROUNDS, Sleep, Window
+from icestake.engines.device.sleep_lines import Hold
+from icestake.stake.ports import NOTICE_ROUNDS, Frame, Pattern, Sleep, Window
 from icestake.world import dozing
 from icestake.world.schedule import SLOTS
 
@@ -33,12 +34,16 @@ class Rest:
     def __init__(
         self, config: Config, clock: Clock, radio: Radio, poll: Callable[[float], None], resumed: Callable[[], None]
     ) -> None:
-        self._clock, self._radio, self._poll, self._resumed = clock, radio, poll, resumed
+        self._clock, self._radio, self._serve, self._resumed = clock, radio, poll, resumed
         self._round_s, self._has_battery = config.told.round_s, config.told.sheet.power is not None
         self._hook = config.devices.suspend
         self._lead_s = SENSOR_LEAD_S if config.devices.gps or config.devices.altimeter else LEAD_S
         self.stalled_s = -math.inf  # when the computer last ran again after a stop that it had not asked for
         self.hook_problem: str | None = None
+        self.relay: Callable[[list[Frame]], None] = lambda frames: None
+        self._relay_on: tuple[Pattern, ...] = ()
+        self._relayed: set[Frame] = set()
+        self._relay_s = math.inf
         self._sleep: Sleep | None = None
         self._woke_s = self._due_s = self._slot_s = self._up_until_s = -math.inf
 
@@ -51,8 +56,9 @@ class Rest:
         oldest_s = timer_s - STALE_ROUNDS * self._round_s
         return max(min(oldest_s, self._woke_s - self._round_s) if self._sleep else oldest_s, self.stalled_s)
 
-    def take(self, sleep: Sleep | None, woke_s: float, booted_s: float) -> None:
+    def take(self, sleep: Sleep | None, relay_on: tuple[Pattern, ...], woke_s: float, booted_s: float) -> None:
         """What the stake said at a wake, by its own timer, which counts from `booted_s`."""
+        self._relay_on, self._relayed, self._relay_s = relay_on, set(), math.inf
         if self._sleep:  # the slots have gone by unused
             self._slot_s += (woke_s - self._slot_s) // self._round_s * self._round_s
         self._sleep, self._woke_s = sleep and dozing.shifted(sleep, booted_s), woke_s
@@ -75,8 +81,8 @@ class Rest:
         self._poll(0.0)
         while True:
             now_s = clock.timer_s()
-            if (called_s := radio.called_s(sleep.wake_on)) is not None:
-                self.rouse(max(called_s, now_s - notice_s - _LATE_TURN_S))
+            if calls := radio.calls(sleep.wake_on):
+                self.rouse(max(calls[0].t_s, now_s - notice_s - _LATE_TURN_S))
             up_s = self._due_s - self._lead_s
             if radio.is_holding and (radio.has_called or now_s >= up_s):
                 self._fetch_frames()
@@ -86,13 +92,29 @@ class Rest:
                 self._doze(up_s)
             elif self._has_battery and up_s - now_s > LEAST_SLEEP_S and radio.port.is_open:
                 early = sleep._replace(wake_s=self._due_s)
-                radio.hold(dozing.shifted(early, -self._lead_s), self._round_s)
+                radio.hold(Hold(dozing.shifted(early, -self._lead_s), self._round_s, self._relay_on))
             else:
                 if now_s >= radio.greeted_s + self._round_s:
                     radio.greet()
                 self._poll(min(self._due_s, radio.greeted_s + self._round_s) - now_s)
         if clock.timer_s() > self._due_s + self._round_s / 2:
             self.stalled_s = clock.timer_s()
+
+    def _poll(self, most_s: float) -> None:
+        """All who hear a frame hear it at once, so each relays it at a moment of its own."""
+        self._serve(max(min(most_s, self._relay_s - self._clock.timer_s()), 0.0))
+        if not self._relay_on:
+            return
+        now_s = self._clock.timer_s()
+        calls = [each for each in self._radio.calls(self._relay_on) if each.t_s >= self.news_from_s(now_s)]
+        if not (calls := [each for each in calls if each not in self._relayed]):
+            self._relay_s = math.inf
+        elif self._relay_s == math.inf:
+            self._relay_s = calls[0].t_s + NOTICE_ROUNDS * self._round_s * random.uniform(0.5, 1)
+        elif now_s >= self._relay_s:
+            self._relay_s = math.inf
+            self._relayed.update(calls)
+            self.relay(calls)
 
     def _await_slot(self) -> None:
         """A fresh moment of a fixed slot, so that two stakes' frames do not always collide."""
@@ -122,12 +144,12 @@ class Rest:
 
     def _doze(self, until_s: float) -> None:
         clock, now_s = self._clock, self._clock.timer_s()
-        if not (self._hook and self._radio.is_asleep) or until_s - now_s < LEAST_SLEEP_S:
+        if not (self._hook and self._radio.is_asleep) or until_s - now_s < LEAST_SLEEP_S or self._relay_s < math.inf:
             return self._poll(max(until_s - now_s, 0.0))
         if now_s < self._up_until_s:
             return self._poll(min(until_s, self._up_until_s) - now_s)
         assert self._sleep
-        called_s = self._radio.called_s(self._sleep.wake_on)
+        calls = self._radio.calls(patterns := self._sleep.wake_on + self._relay_on)
         seconds, problem = (until_s - now_s) / clock.speedup, None
         try:
             command = [*self._hook, f"{seconds:.3f}"]
@@ -139,6 +161,6 @@ class Rest:
         self.hook_problem = problem
         self._resumed()
         self._fetch_frames()
-        is_early = clock.timer_s() < until_s - LEAST_SLEEP_S and self._radio.called_s(self._sleep.wake_on) == called_s
+        is_early = clock.timer_s() < until_s - LEAST_SLEEP_S and self._radio.calls(patterns) == calls
         if problem or is_early:
             self.stay_up()

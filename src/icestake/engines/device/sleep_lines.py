@@ -2,6 +2,7 @@
 
 import math
 from collections.abc import Sequence
+from typing import NamedTuple
 
 from icestake.stake.ports import Pattern, Sleep, Window
 
@@ -32,20 +33,31 @@ def unpack_windows(fields: Sequence[str], now_s: float) -> tuple[Window, ...]:
     )
 
 
-def pack_sleep(sleep: Sleep, now_s: float, round_s: float) -> list[object]:
-    turns = "" if sleep.rouse_s is None else f"{_ms(max(sleep.rouse_s - now_s, (sleep.rouse_s - now_s) % round_s))}"
-    patterns = [f"{offset}:{mask.hex()}:{value.hex()}" for offset, mask, value in sleep.wake_on]
-    return [_ms(sleep.wake_s - now_s), turns, _ms(round_s), *patterns]
+class Hold(NamedTuple):
+    """What a `SLEEP` line asks."""
+
+    sleep: Sleep
+    period_s: float  # between its turns
+    relay_on: tuple[Pattern, ...]  # these wait for no turn
 
 
-def unpack_sleep(fields: Sequence[str], now_s: float) -> tuple[Sleep, float]:
-    """With the time between two turns."""
+def pack_sleep(hold: Hold, now_s: float) -> list[object]:
+    sleep, period_s, relay_on = hold
+    turn = "" if sleep.rouse_s is None else _ms(max(sleep.rouse_s - now_s, (sleep.rouse_s - now_s) % period_s))
+    kinds = ("turn", sleep.wake_on), ("now", relay_on)
+    patterns = [f"{when}:{offset}:{mask.hex()}:{value.hex()}" for when, some in kinds for offset, mask, value in some]
+    return [_ms(sleep.wake_s - now_s), turn, _ms(period_s), *patterns]
+
+
+def unpack_sleep(fields: Sequence[str], now_s: float) -> Hold:
     until, turn, period, *rest = fields
-    parts = (field.split(":") for field in rest)
-    patterns = tuple(Pattern(int(offset), bytes.fromhex(mask), bytes.fromhex(value)) for offset, mask, value in parts)
-    if _s(period) <= 0:
-        raise ValueError("turns need a period")
-    return Sleep(now_s + _s(until), wake_on=patterns, rouse_s=now_s + _s(turn) if turn else None), _s(period)
+    patterns: dict[str, tuple[Pattern, ...]] = {"turn": (), "now": ()}
+    for when, offset, mask, value in (field.split(":") for field in rest):
+        patterns[when] = (*patterns.get(when, ()), Pattern(int(offset), bytes.fromhex(mask), bytes.fromhex(value)))
+    if _s(period) <= 0 or len(patterns) > 2:
+        raise ValueError("turns need a period, and a pattern its time")
+    sleep = Sleep(now_s + _s(until), wake_on=patterns["turn"], rouse_s=now_s + _s(turn) if turn else None)
+    return Hold(sleep, _s(period), patterns["now"])
 
 
 def _ms(seconds: float) -> int:

@@ -10,7 +10,7 @@ from collections.abc import Callable
 from contextlib import ExitStack, closing, suppress
 from functools import partial
 from pathlib import Path
-from typing import Any
+from typing import Any, cast
 
 from icestake.engines.device import control_socket
 from icestake.engines.device.altimeter import Altimeter
@@ -33,7 +33,7 @@ from icestake.office.spool import RECEIPTS_FOLDER
 from icestake.stake.clock import logbook
 from icestake.stake.clock.slew import QUEUE_S
 from icestake.stake.ledger.disk import DiskError
-from icestake.stake.ports import DAY_S, Gauges, Sleep, StakeLike
+from icestake.stake.ports import DAY_S, Frame, Gauges, Pattern, Relaying, Sleep, StakeLike
 from icestake.world.dozing import check_sleep
 
 RANGING_SHARE = 0.5  # of a round: the longest wait for the radio's answers ...
@@ -145,6 +145,7 @@ class Station:
         self._stake = stake = make_stake(now_s)
         self._poll(0.0, takes_requests=True)  # opens the ports
         self._rest.begin()
+        self._rest.relay = partial(self._relay, cast(Relaying, stake))
         while True:
             self._rest.until_due()
             self._listener = self.upkeep() or self._listener
@@ -181,7 +182,7 @@ class Station:
             if clock.timer_s() <= stalled_s:
                 radio.send(payload)
         radio.allow(output.answers)
-        self._lie_down(timer_s, output.sleep)
+        self._lie_down(timer_s, output.sleep, output.relay_on)
         self._status.take(timer_s, output)
         if self._updates:
             self._updates[0].published = timer_s, output.estimate
@@ -193,14 +194,23 @@ class Station:
                 self._rest.rouse(timer_s)
         return [each._asdict() | {"a": f"{each.a:012x}", "b": f"{each.b:012x}"} for each in output.acks]
 
-    def _lie_down(self, timer_s: float, sleep: Sleep | None) -> None:
+    def _lie_down(self, timer_s: float, sleep: Sleep | None, relay_on: tuple[Pattern, ...]) -> None:
         if sleep:
             check_sleep(sleep)
             sleep = sleep._replace(wake_on=sleep.wake_on + PIECES * bool(self._config.office_key))
-        self._rest.take(sleep, timer_s, self._booted_s)
+        self._rest.take(sleep, relay_on, timer_s, self._booted_s)
         if self._battery:
             before, self._syncs = self._syncs, self.count_syncs()
             self._battery.take(timer_s - self._booted_s, sleep, self._radio.meter.total_bytes, self._syncs - before)
+
+    def _relay(self, stake: Relaying, frames: list[Frame]) -> None:
+        now_s, timer_s = self._clock.now_s(), self._clock.timer_s()
+        dated = [each._replace(t_s=each.t_s + now_s - timer_s) for each in frames]
+        for payload in stake.relay(now_s, dated, timer_s - self._booted_s):
+            if self._clock.timer_s() <= timer_s + QUEUE_S:
+                self._radio.send(payload)
+        if self._battery:
+            self._battery.note_wake()
 
     def _resume(self) -> None:
         """After a suspension that it asked for. What waits in a sensor's port is of unknown age."""

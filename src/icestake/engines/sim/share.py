@@ -7,7 +7,7 @@ import time
 from collections import deque
 from collections.abc import Callable, Iterable
 from pathlib import Path
-from typing import NamedTuple, TypeVar
+from typing import NamedTuple, TypeVar, cast
 
 import numpy as np
 
@@ -19,7 +19,7 @@ from icestake.engines.sim.huge_pages import HugePages
 from icestake.record.alarms import AlarmLog
 from icestake.record.handhelds import HandheldLog
 from icestake.record.writer import RecordWriter
-from icestake.stake.ports import Fix, Frame, Gauges, Output, Reading, StakeConfig, StakeLike
+from icestake.stake.ports import Fix, Frame, Gauges, Output, Reading, Relaying, StakeConfig, StakeLike, frames_of
 from icestake.storage.collected import PART_ROWS, save_collected
 from icestake.storage.holdings import dump_disks, held_table
 from icestake.storage.memory import MemoryDisk
@@ -118,6 +118,10 @@ class _Device:
         output, self._output = self._output or self._call(self.stake.speak, ranges_m), None
         return output
 
+    def relay(self, t_s: float, frames: list[Frame]) -> list[bytes]:
+        relay = cast(Relaying, self.stake).relay
+        return self._call(relay, self.clock.read(t_s), frames, self.clock.timer_s(self.booted_s, t_s))
+
     def _call(self, method: Callable[..., _T], *arguments: object) -> _T:
         try:
             return method(*arguments)
@@ -211,8 +215,15 @@ class Share:
             if output.sleep or emulator.batteries:
                 emulator.rest(row, t_s, device.clock.timer_s(device.booted_s, t_s), output.sleep, device.disk.syncs)
                 device.disk.syncs = 0
+            if output.relay_on:
+                emulator.relay_on(row, t_s, output.relay_on)
         emulator.allow(wakes.rows, [output.answers for output in outputs])
-        traffic, self._sent = emulator.send(wakes.rows, wakes.t_s, [output.payloads for output in outputs])
+        senders, sent_s, payloads = list(rows), list(times_s), [output.payloads for output in outputs]
+        for row, t_s, arrivals_s, frames in emulator.relays(step):
+            senders.append(row)
+            sent_s.append(t_s)
+            payloads.append(self._devices[row].relay(t_s, frames_of(arrivals_s, frames)))
+        traffic, self._sent = emulator.send(np.array(senders), np.array(sent_s), payloads)
         for t_s, row, size_bytes in zip(*(column.tolist() for column in traffic), strict=True):
             self._record.traffic(t_s, ids[row], size_bytes)
         self._publish(times_s, [ids[row] for row in rows], outputs)

@@ -73,6 +73,7 @@ class EmulatorProcess:
         self._turns = Turns()
         self._ranging: list[tuple[StakeHandle, int, list[int]]] = []
         self._spoken: list[tuple[int, float, list[bytes]]] = []
+        self._allowed: dict[int, int] = {}  # answers, by the row of a stake that has spoken
         self._acks: list[Row] = []
         self._answers: list[Row] = []
         self._is_in_step = self._is_finishing = False
@@ -152,6 +153,9 @@ class EmulatorProcess:
             self._drop_stale(arrivals_s, payloads, now_s - (0.0 if math.isnan(member.next_s) else t_s - member.wake_s))
             sensed = list(map(tuple, fixes)), gauges.get(row, ())
             self._turns.add(member, partial(member.wake, t_s, arrivals_s, payloads, *sensed))
+        for row, t_s, arrivals_s, payloads in self.world.relays(step):
+            if (member := self._members[row]).pid and not (member.is_awake or member.was_away):
+                self._turns.add(member, partial(member.relay, t_s, arrivals_s, payloads))
         self._turns.is_late = self._share.age_s(self._step_s) > self._share.round_wall_s
         slot_s = self._share.round_wall_s / SLOTS
         self._await((), max(slot_s, _LEAST_PATIENCE_S if self._share.start_at else _LONG_PATIENCE_S))
@@ -220,9 +224,15 @@ class EmulatorProcess:
         if member.owed.is_due:
             self.world.rouse(member.row, member.wake_s)
         self._spoken.append((member.row, member.wake_s, payloads))
+        self._allowed[member.row] = member.answers
         self._acks += [(member.wake_s, member.row, reading) for reading in acks]
         for note in notes:
             self._supervisor.send("log", logging.INFO, f"stake {member.id!r} at {member.wake_s:.0f} s: {note}")
+
+    def relayed(self, member: StakeHandle, t_s: float, payloads: list[bytes]) -> None:
+        if not member.is_awake:
+            self.heard_from(member)
+        self._spoken.append((member.row, t_s, payloads))
 
     def kept(self, member: StakeHandle, used: list[Row], fill: float | None) -> None:
         self._record.kept(member.wake_s, member.id, list(map(Reading._make, used)), fill, self._share.ids)
@@ -338,7 +348,8 @@ class EmulatorProcess:
     def _conclude(self) -> None:
         if self._spoken or self._is_in_step:  # handhelds and radios may have something to say while all stakes sleep
             rows, times_s, payloads = zip(*self._spoken, strict=True) if self._spoken else ((), (), ())
-            self.world.allow(np.array(rows, int), [self._members[row].answers for row in rows])
+            self.world.allow(np.array([*self._allowed], int), [*self._allowed.values()])
+            self._allowed.clear()
             messages = self._air.send(rows, times_s, payloads)
             self._supervisor.send("sent", self._acks, messages)
             for answer in self._answers:

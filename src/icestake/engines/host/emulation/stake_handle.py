@@ -18,7 +18,7 @@ from icestake.errors import CollectFirstError, LaterError, UserError
 from icestake.record.alarms import AlarmLog
 from icestake.stake.ledger.disk import DiskError
 from icestake.stake.ledger.ledger import Ledger
-from icestake.stake.ports import Alarm, Sleep, StakeConfig
+from icestake.stake.ports import Alarm, Pattern, Sleep, StakeConfig
 from icestake.storage.sqlite import SqliteDisk, disk_path, replace_disk, snapshot_disk
 from icestake.world.clocks import Clock
 from icestake.world.emulator import Emulator
@@ -53,6 +53,7 @@ class Home(Protocol):
     def spoke(
         self, member: "StakeHandle", payloads: list[bytes], estimate: Row, acks: list[Row], notes: list[str]
     ) -> None: ...
+    def relayed(self, member: "StakeHandle", t_s: float, payloads: list[bytes]) -> None: ...
     def kept(self, member: "StakeHandle", used: list[Row], fill: float | None) -> None: ...
     def collect_again(self, member: "StakeHandle") -> None: ...
     def answered(self, member: "StakeHandle", *answer: object) -> None: ...
@@ -78,7 +79,7 @@ class StakeHandle:
         self.owed = RestoreQueue(disks, row)  # readings from the mirror that its disk may lack
         self._home, self._config, self._clock = home, config, clock
         self._channel: Channel | None = None
-        self._told_s = self._booted_s = self._timer_s = 0.0
+        self._told_s = self._booted_s = self._timer_s = self._relay_s = 0.0
         self._is_restoring = False
         self._has_regained, self._fill = False, 0.0
         self._is_stopping = False
@@ -178,6 +179,10 @@ class StakeHandle:
             self.send("read_gauges", *gauges)
         self.send("wake", now_s, arrivals_s, payloads, fixes, self._timer_s)
 
+    def relay(self, t_s: float, arrivals_s: list[float], payloads: list[bytes]) -> None:
+        now_s, self._relay_s = self._tell(t_s), t_s
+        self.send("relay", now_s, arrivals_s, payloads, self._clock.timer_s(self._booted_s, self._told_s))
+
     def submit(self, ticket: int, t_s: float, key: str, peer: int, range_m: float) -> None:
         self._first_asked.setdefault(ticket, self.pid)
         if len(self._first_asked) > _MOST_CALLS:
@@ -252,6 +257,12 @@ class StakeHandle:
 
     def rests(self, sleep: Sleep | None, syncs: int) -> None:
         self.next_s = self._home.world.rest(self.row, self.wake_s, self._timer_s, sleep, syncs)
+
+    def relays_on(self, patterns: tuple[Pattern, ...]) -> None:
+        self._home.world.relay_on(self.row, self.wake_s, patterns)
+
+    def relayed(self, payloads: list[bytes]) -> None:
+        self._home.relayed(self, self._relay_s, payloads)
 
     def sent_up(self, parcels: list[bytes]) -> None:
         self._home.backhaul.take(self._config, self.wake_s, parcels)

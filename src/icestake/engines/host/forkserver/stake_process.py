@@ -99,6 +99,8 @@ class StakeProcess:
         if output.sleep or self._has_battery:
             self._send("rests", output.sleep, self._disk.syncs)
             self._disk.syncs = 0
+        if output.relay_on:
+            self._send("relays_on", output.relay_on)
         if output.parcels:
             self._send("sent_up", list(output.parcels))
         if output.lone:
@@ -111,6 +113,9 @@ class StakeProcess:
         if self._wakes % _SHED_WAKES == 0:
             heap.give_back()
             self._shed()
+
+    def relay(self, now_s: float, arrivals_s: list[float], payloads: list[bytes], timer_s: float) -> None:
+        self._send("relayed", self._stake.relay(now_s, frames_of(arrivals_s, payloads), timer_s))
 
     def ask(self, ticket: int) -> None:
         why = self._stake.explain()._asdict() if self._estimate else {}
