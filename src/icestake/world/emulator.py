@@ -170,11 +170,11 @@ class Emulator:
         heard = split(arrivals_s.tolist(), counts), split(signals.payload.tolist(), counts)
         return Wakes(self._known[stakes], t_s, self._clocks.read(stakes, t_s), *heard, fixes)
 
-    def relays(self, step: int) -> Iterator[tuple[int, float, list[float], list[bytes]]]:
-        """After `wake`: the other stakes that have frames to relay. For each, its row, the time, and those frames."""
+    def relays(self, step: int) -> list[tuple[int, float, list[float], list[bytes]]]:
+        """Straight after `wake`: the other stakes that have frames to relay, each with the time and those frames."""
         calls, self._to_relay = self._to_relay, None
         if calls is None or not len(calls.listener):
-            return
+            return []
         calls = calls.take(self._relay_on.fit(calls.listener, calls.payload))
         calls, slot_s = calls.take(np.lexsort([calls.arrival_s, calls.listener])), self._round_s / schedule.SLOTS
         stakes, firsts, counts = np.unique(calls.listener, return_index=True, return_counts=True)
@@ -185,7 +185,7 @@ class Emulator:
             self.batteries.awake_s[stakes] += is_able * self._power.wake_s
         arrivals_s = self._clocks.read(calls.listener, calls.arrival_s)
         heard = split(arrivals_s.tolist(), counts), split(calls.payload.tolist(), counts)
-        yield from compress(zip(self._known[stakes].tolist(), t_s.tolist(), *heard, strict=True), is_able)
+        return list(compress(zip(self._known[stakes].tolist(), t_s.tolist(), *heard, strict=True), is_able))
 
     def relay_on(self, row: int, t_s: float, patterns: tuple[Pattern, ...]) -> None:
         """Takes those that a stake gave at its wake."""

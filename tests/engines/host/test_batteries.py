@@ -34,11 +34,12 @@ def test_a_relay_comes_an_eighth_of_a_round_later_and_moves_no_wake_in_either_en
         launched.process.wait()
     traffic = [Record(each).table("traffic").sort_by("t_s").to_pylist() for each in (sim, run)]
     said_s = np.array([row["t_s"] for row in traffic[0] if row["stake"] == "s0" and row["bytes"] > 16])
+    woken_s = np.array([row["t_s"] for row in estimates(run)["echo"]])
+    due_s = said_s[said_s > woken_s[0]] + 7.8
+    due_s = due_s[~np.isin(due_s // 7.5, woken_s // 7.5)]  # a wake in the same eighth takes the relay's place
     for rows in traffic:
-        relayed_s = np.array([row["t_s"] for row in rows if row["bytes"] == 13])
-        assert len(relayed_s) >= len(said_s) - 1 > 5
-        assert relayed_s - said_s[np.searchsorted(said_s, relayed_s) - 1] == pytest.approx(8, abs=0.3)
-    assert [row["t_s"] // 60 for row in estimates(run)["echo"]] == list(range(15))
+        assert [row["t_s"] for row in rows if row["bytes"] == 13] == pytest.approx(due_s, abs=0.2) and len(due_s) > 5
+    assert (woken_s // 60).tolist() == list(range(15))
 
 
 def test_a_restarted_host_goes_on_counting_and_leaves_a_flat_stake_off(tmp_path):

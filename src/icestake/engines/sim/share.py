@@ -195,7 +195,7 @@ class Share:
                 emulator.rouse(row, step_s)
         heard = Transmissions.join([self._sent, Transmissions.from_bytes(mail)])
         emulator.hear(heard)
-        wakes = emulator.wake(step)
+        wakes, relays = emulator.wake(step), emulator.relays(step)
         rows, times_s = wakes.rows.tolist(), wakes.t_s.tolist()
 
         began_s = time.process_time()
@@ -219,7 +219,7 @@ class Share:
                 emulator.relay_on(row, t_s, output.relay_on)
         emulator.allow(wakes.rows, [output.answers for output in outputs])
         senders, sent_s, payloads = list(rows), list(times_s), [output.payloads for output in outputs]
-        for row, t_s, arrivals_s, frames in emulator.relays(step):
+        for row, t_s, arrivals_s, frames in relays:
             senders.append(row)
             sent_s.append(t_s)
             payloads.append(self._devices[row].relay(t_s, frames_of(arrivals_s, frames)))
