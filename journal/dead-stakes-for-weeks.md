@@ -13,8 +13,27 @@ The disk now keeps them as rows of 24 bytes, the index as 8, and the dump takes 
 | after | 511 | 372 |
 
 **CPU and bytes are not flat, but return.** While three stakes' spares spread, a day costs 22 to 43 CPU seconds, against 12, and 360 to 750 bytes an hour, against 270. Three days after the last deaths both are about as without.
-Three quarters of the ledger's time then goes in decoding spares, mostly ones that the stake already holds. A cache of decoded batches would help the sim, where neighbours share it, and was not built.
+Three quarters of the ledger's time then went in decoding spares, mostly ones that the stake already held.
 The cost of a death grows with the dead stake's uncollected log, until each stake's room for spares is full.
+
+## What a death costs, counted
+
+Three deaths on day 6 left 2,500 readings, which pack into about 8 KB. In the next two days each stake sent 8.8 KB of spares, heard each reading seven times, and stored it once.
+
+| CPU of a day, over that of the calm days before | first day after the deaths | second |
+|---|---|---|
+| before | 1.35 | 2.1 |
+| a broadcast is unpacked once for all the stakes of a process, and held readings are sifted out a link at a time | 1.1 and 1.25 | 1.45 and 1.55 |
+
+The traffic is the same to the byte. The two figures after the change are two runs on a busy machine. The unpacked readings are held weakly, by the stakes that heard them last.
+A cache of a fixed size would need 11 MB to serve a worker of the sim, and would then grow to that in each stake's own process, where it gains nothing.
+
+**The bytes stay, by choice.** They are 180 an hour for two days: twice a calm day's at half-hour rounds, but 2% of the budget, and 0.08 mW.
+Every stake within 25 hops must hear each reading, so about one stake in three must say it. Coming near that would save two thirds of these bytes, and give up the repeats that carry spares
+along a thin line at 30% loss. Relaying fixed chunks, which a stake could know again without unpacking, would cost about 30% more bytes in heads. Neither was built.
+
+**The emulator grew too.** It tested each crash in force by itself, a dozen times a step, and a stake that is lost for good stays in force. With 60 such faults, the engine took 61 µs a stake-round against 20
+(`benchmarks.emulator`'s stand-in, 625 stakes). It now joins the faults that outlast a span, and takes 22.
 
 ## Vanished
 

@@ -1,6 +1,8 @@
 """Which faults are in force, for whom, and when. Stakes are numbered by their place in `known`."""
 
-from collections.abc import Collection, Iterator
+from bisect import bisect_right
+from collections.abc import Iterator
+from typing import NamedTuple
 
 import numpy as np
 
@@ -10,6 +12,17 @@ from icestake.world.scenario import Scenario
 STOPPED = ("crash", "pause")
 NO_RADIO = (*STOPPED, "silence")
 NO_GPS = (*NO_RADIO, "gps_outage")
+_MOST_FOUND = 256
+
+Kinds = tuple[str, ...]
+
+
+class _InForce(NamedTuple):
+    """The faults of some span. Stakes that are lost for good pile up, so those of faults that outlast it are joined."""
+
+    faults: list[tuple[Fault, np.ndarray]]
+    throughout: np.ndarray
+    partly: list[tuple[Fault, np.ndarray]]  # the other faults
 
 
 class Conditions:
@@ -17,15 +30,20 @@ class Conditions:
         self.planted_s = scenario.stakes.planted_s[known]
         masks = ((fault, np.isin(known, rows)) for fault, rows in scenario.faults)
         self._faults = [(fault, mask) for fault, mask in masks if mask.any()]
+        self._kinds = {fault.acts_as for fault, _ in self._faults}
+        self._edges_s = sorted({t_s for fault, _ in self._faults for t_s in (fault.start_s, fault.end_s)})
+        self._found: dict[tuple[Kinds, int, int], _InForce] = {}  # by the edges that lie before each end of a span
 
-    def hit(self, kinds: Collection[str], stakes: np.ndarray, from_s: np.ndarray, to_s: np.ndarray) -> np.ndarray:
+    def hit(self, kinds: Kinds, stakes: np.ndarray, from_s: np.ndarray, to_s: np.ndarray) -> np.ndarray:
         """Whether a fault of these kinds selects each stake at any time in its span."""
-        hit = np.zeros(len(stakes), bool)
-        for _, selected, during in self._in_force(kinds, from_s, to_s):
-            hit |= selected[stakes] & during
+        if not (found := self._find(kinds, from_s, to_s)):
+            return np.zeros(len(stakes), bool)
+        hit = found.throughout[stakes]
+        for fault, selected in found.partly:
+            hit |= selected[stakes] & (fault.start_s <= to_s) & (from_s < fault.end_s)
         return hit
 
-    def out(self, kinds: Collection[str], stakes: np.ndarray, from_s: np.ndarray, to_s: np.ndarray) -> np.ndarray:
+    def out(self, kinds: Kinds, stakes: np.ndarray, from_s: np.ndarray, to_s: np.ndarray) -> np.ndarray:
         """Like `hit`, and also true of stakes that are not yet planted."""
         return self.hit(kinds, stakes, from_s, to_s) | (from_s < self.planted_s[stakes])
 
@@ -50,11 +68,26 @@ class Conditions:
         return extra_m
 
     def _in_force(
-        self, kinds: Collection[str], from_s: np.ndarray, to_s: np.ndarray
+        self, kinds: Kinds, from_s: np.ndarray, to_s: np.ndarray
     ) -> Iterator[tuple[Fault, np.ndarray, np.ndarray]]:
-        faults = [entry for entry in self._faults if entry[0].acts_as in kinds]
-        if faults and len(from_s):
-            first_s, last_s = from_s.min(), to_s.max()
-            for fault, selected in faults:
-                if fault.start_s <= last_s and first_s < fault.end_s:
-                    yield fault, selected, (fault.start_s <= to_s) & (from_s < fault.end_s)
+        if found := self._find(kinds, from_s, to_s):
+            for fault, selected in found.faults:
+                yield fault, selected, (fault.start_s <= to_s) & (from_s < fault.end_s)
+
+    def _find(self, kinds: Kinds, from_s: np.ndarray, to_s: np.ndarray) -> _InForce | None:
+        if self._kinds.isdisjoint(kinds) or not len(from_s):
+            return None
+        first_s, last_s = from_s.min(), to_s.max()
+        key = kinds, bisect_right(self._edges_s, first_s), bisect_right(self._edges_s, last_s)
+        if key not in self._found:
+            if len(self._found) >= _MOST_FOUND:
+                self._found.clear()
+            self._found[key] = found = _InForce([], np.zeros(len(self.planted_s), bool), [])
+            for fault, selected in self._faults:
+                if fault.acts_as in kinds and fault.start_s <= last_s and first_s < fault.end_s:
+                    found.faults.append((fault, selected))
+                    if fault.start_s <= first_s and last_s < fault.end_s:
+                        found.throughout[selected] = True
+                    else:
+                        found.partly.append((fault, selected))
+        return self._found[key]
