@@ -1,6 +1,6 @@
 # What a replanted pair left behind, and why a spur turned
 
-This mends most of W7, and does not settle it: see what is still open.
+This mends most of W7, and [a later entry](an-obstacle-at-a-neck.md) mends what is left open here.
 
 These misses were put down to blocked paths that nothing can check ([earlier entry](four-stakes-left-on-a-neck.md)). That guess was wrong for the pair, and half wrong for the spur.
 

@@ -108,6 +108,7 @@ def _judge_part(outcome: Outcome, part: Part, central_m: np.ndarray) -> Iterator
     tight = both & (sides.lobes == 2) & (sides.longest_m <= TIGHT * apart_m[rows])
     yield Criterion("stakes with distinct images", len(rows), ".0f")
     yield Criterion("both images held, worst ambiguous round", both[before].mean(axis=1).min(), ".1%", least=0.9)
+    yield Criterion("two lobes, last 10 ambiguous rounds", (both & (sides.lobes == 2))[last].mean(), ".1%", least=0.9)
     yield Criterion("two tight lobes, last 10 ambiguous rounds", tight[last].mean(), ".1%", least=0.9)
     yield Criterion("median semi-axis then (m)", np.median(sides.longest_m[last]), ".1f")
     slack = np.median(sides.longest_m[last] / central_m[rows])

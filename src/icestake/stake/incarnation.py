@@ -261,7 +261,8 @@ class Incarnation:
         self._stale_altitude.update(now_s, self._publisher.speed_m_per_s, self.anchors.beacons)
         estimate = self._publisher.publish(now_s, self._heard and not reborn)
         self.anchors.station.tilted_m = self._stale_altitude.error_m
-        if (notice := self.displacement.compare_place(now_s, estimate, self.anchors.own_fix)) and not unheard:
+        believed = estimate._replace(region=withheld) if (withheld := self._publisher.withheld) else estimate
+        if (notice := self.displacement.compare_place(now_s, believed, self.anchors.own_fix)) and not unheard:
             payloads += self._speaker.aside(wire.MOVED, notice)
         if neighbours.every(SAVE_ROUNDS, self._address) and self._heard:
             self._save()

@@ -24,6 +24,7 @@ def publisher(modes, model=MODEL, mirrored=False, behind_neck=False, fixed_s=mat
     station = SimpleNamespace(unchecked=False)
     anchors = SimpleNamespace(beacons=beacons, station=station, behind_neck=behind_neck, own_fix=None, receiver=None)
     anchors.is_vouched, anchors.disputes = lambda now_s: True, SimpleNamespace(offset_m=0.0)
+    anchors.frame, anchors.neck = SimpleNamespace(may_be_mixed=False), SimpleNamespace(offset_m=0.0, is_free=False)
     slip = SimpleNamespace(ranged_s=None, m2=0.0, resume=lambda evidence_s: None)
     return Publisher(belief, slip, anchors, model, 0.0, frozenset()), slip
 
@@ -98,6 +99,18 @@ def test_twin_lobes_give_up_slack_only_along_the_swing_of_a_hinge(behind_neck, a
     modes = [SimpleNamespace(world=Gaussian(place, 13.0, 12 + 0j)) for place in (0j, 200j)]
     region = publisher(modes, mirrored=True, behind_neck=behind_neck)[0].publish(0.0, True).region
     assert [(each.a, each.b) for each in region] == [pytest.approx((5.0 * along, TWIN_RADIUS), abs=0.01)] * 2
+
+
+@pytest.mark.parametrize(
+    "mirrored, age, links, is_tied",
+    [(False, 5, 3, True), (True, 5, 3, False), (False, 0, 3, False), (False, 5, 2, False)],
+)
+def test_near_a_move_only_a_lone_place_that_three_links_have_held_is_published(mirrored, age, links, is_tied):
+    each = publisher([lone(0.5)] * (1 + mirrored), mirrored=mirrored)[0]
+    anchors, each._belief.age, each._belief.links = each._anchors, age, links
+    anchors.frame.may_be_mixed, anchors.images, anchors.beacons.disc = True, [], lambda now_s: (50j, 200.0)
+    (lobe,) = each.publish(0.0, True).region
+    assert lobe.a == (reach_m(lone(0.5)) if is_tied else 200.0)
 
 
 def test_a_long_silence_slows_a_regions_growth_and_each_region_holds_the_last():

@@ -38,9 +38,9 @@ def test_regions_hold_long_after_a_pair_was_replanted(tmp_path, seed):
     assert report.scores.covered[30:].mean(axis=1).min() >= 0.9
 
 
-@pytest.mark.xfail(raises=AssertionError, reason="1 run in 60 misses for some rounds soon after the move")
-def test_regions_hold_soon_after_a_pair_was_replanted(tmp_path):
-    report = judged(load_scenario(CASES / "replanted-pair" / "scenario.toml", 756), tmp_path)
+@pytest.mark.parametrize("seed", [756, 1001, 1008])
+def test_regions_hold_soon_after_a_pair_was_replanted(tmp_path, seed):
+    report = judged(load_scenario(CASES / "replanted-pair" / "scenario.toml", seed), tmp_path)
     assert report.scores.covered[12:30].mean(axis=1).min() >= 0.9
 
 
@@ -68,16 +68,33 @@ def test_a_district_whose_few_links_are_all_blocked_is_off_by_no_more_than_they_
         assert any(holds(each, net.truth(name)) for each in lobes)
 
 
-TURNED = pytest.mark.xfail(raises=AssertionError, reason="1 spur in 8 with a whole side blocked still turns too far")
-
-
 @pytest.mark.parametrize(
-    ("extra_m", "neck", "seed"), [(6.0, 5, 0), (8.0, 5, 0), (10.0, 5, 0), pytest.param(13.0, 10, 23, marks=TURNED)]
+    ("extra_m", "neck", "seed"), [(6.0, 5, 0), (8.0, 5, 0), (10.0, 5, 0), (13.0, 10, 23), (10.0, 7, 24)]
 )
 def test_a_spur_does_not_turn_out_of_its_lobes(extra_m, neck, seed):
     net, far = spur_net(neck, seed=seed)
     side = {name for name, place in net.places.items() if name.startswith("spur") and place.imag > AXIS_Y}
     block(net, side, {name for name in net.places if name.startswith("neck")}, extra_m).run(30)
+    assert all(map(net.covered, far))
+
+
+def spur_behind_a_blocked_side(extra_m: float, neck: int, seed: int) -> tuple[Net, list[str]]:
+    """One obstacle stands between the neck and half of the glacier."""
+    net, far = spur_net(neck, seed=seed)
+    side = {name for name, place in grid().items() if place.imag > AXIS_Y}
+    return block(net, side, {name for name in net.places if name.startswith("neck")}, extra_m).run(30), far
+
+
+@pytest.mark.parametrize(("extra_m", "neck", "seed"), [(9.0, 5, 126), (17.0, 6, 134), (18.0, 6, 709)])
+def test_an_obstacle_on_the_glaciers_side_leaves_the_neck_and_the_spur_in_their_regions(extra_m, neck, seed):
+    net, _ = spur_behind_a_blocked_side(extra_m, neck, seed)
+    assert all(map(net.covered, net.places))
+    assert net.is_open("0,1")
+
+
+@pytest.mark.parametrize(("extra_m", "neck", "seed"), [(4.0, 7, 306), (3.5, 4, 400)])
+def test_a_spurs_lobes_hold_the_turn_by_an_obstacle_that_leaves_no_sign(extra_m, neck, seed):
+    net, far = spur_behind_a_blocked_side(extra_m, neck, seed)
     assert all(map(net.covered, far))
 
 

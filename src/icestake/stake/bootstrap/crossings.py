@@ -44,6 +44,7 @@ class Crossings:
         self._spans: list[_Span] = []
         self._relists: list[int] | None = None  # the rounds for them, from the first pose on
         self._readings = 1.0  # behind a listed range
+        self.misfit = 1.0  # of the hinge behind the spans: see `Pose.misfit`
 
     def relist(self) -> None:
         """A list holds a link's first reading until that moves. A hinge is loose enough to be worth the later ones.
@@ -68,6 +69,7 @@ class Crossings:
                 if np.count_nonzero(baselines[:, ROAD] < math.inf) > 2:
                     beyond[peer] = baselines
         if not beyond:
+            self._evidence, self.misfit = None, 1.0
             return []
         evidence = frame.built_s, frame.joined_lists(), self._readings, list(beyond), [peer.patch for peer in peers]
         if evidence != self._evidence:
@@ -76,7 +78,7 @@ class Crossings:
 
     def _span(self, patch: Patch, patches: dict[Peer, Patch]) -> list[_Span]:
         """Lays the patch along the line that it shares with each peer's, and sharpens that if the lists allow."""
-        laid = {}
+        laid, self.misfit = {}, 1.0
         for peer, theirs in patches.items():
             if (line := shared_line(theirs, patch)) and line.turn_rad2 < LOOSEST_RAD**2:
                 headings = tuple(line.their_direction / handed(hand, line.direction) for hand in HANDS)
@@ -113,6 +115,7 @@ class Crossings:
         near = overlay([patch, *(moved_into(frame.patch_of(peer), frame.links[peer.slot]) for peer in beside)])
         far = overlay([moved_into(patches[peer], link) for peer, link in links.items()])
         hinge = solve_hinge(laid[widest], near, far, frame.joined_lists(), self._readings, self._model)
+        self.misfit = hinge.misfit if hinge else 1.0
         if hinge is None or hinge.turn_rad2 > LOOSEST_RAD**2:
             return {}
         return {peer: hinge.behind(link) for peer, link in links.items()}

@@ -68,14 +68,14 @@ def solve_hinge(guess: Pose, near: Places, far: Places, lists: bytes, readings: 
     holds = np.where(free, 0.0, [1.0 / (far.get(tag) or near[tag])[1] for tag in tags])
     sigma_m = math.hypot(model.sheet.ranging.link_bias_sigma_m, model.sheet.ranging.sigma_m / math.sqrt(readings))
     noise = max(sigma_m, MIN_LINK_SIGMA_M), model.nlos_share, model.nlos_mean_m
-    poses = []
+    poses, neck = [], np.flatnonzero(shared)
     for hand in HANDS:
         points = np.array([_start(guess, hand, near.get(tag), far.get(tag)) for tag in tags]) - guess.places[hand]
-        mean, covariance, along_m, misfit = _settle(points, holds, carried, np.flatnonzero(shared), ranges, noise)
-        body, covariance = _straighten(mean, covariance, along_m)
+        mean, covariance, along_m, misfit, worse = _settle(points, holds, carried, neck, ranges, noise)
+        body, covariance = _straighten(mean, covariance * worse, along_m)
         if not (misfit < MISFIT and np.isfinite(covariance).all()):
             return None
-        poses.append(_moved(guess, hand, body, covariance))
+        poses.append(_moved(guess, hand, body, covariance)._replace(misfit=worse))
     pivot = sum(pose.pivot for pose in poses) / len(poses)
     return guess._replace(
         pivot=pivot,
@@ -83,6 +83,7 @@ def solve_hinge(guess: Pose, near: Places, far: Places, lists: bytes, readings: 
         headings=tuple(poses[hand].headings[hand] for hand in HANDS),
         shift_m2=max(pose.variance_at(pivot) for pose in poses),
         turn_rad2=sum(pose.turn_rad2 for pose in poses) / len(poses),
+        misfit=max(pose.misfit for pose in poses),
     )
 
 
@@ -246,9 +247,10 @@ def _probes(z: Points, body: Floats, neck: Ints) -> tuple[Ints, Floats, Floats, 
 @kernel
 def _settle(
     start: Points, holds: Floats, carried: Flags, neck: Ints, ranges: Floats, noise: tuple[float, float, float]
-) -> tuple[Floats, Floats, Floats, float]:
-    """The mean and covariance of what `_probes` read, where the neck's stakes are along it, and the chi-square for each
-    degree of freedom. The body is the carried stakes' shift, and their turn about the origin."""
+) -> tuple[Floats, Floats, Floats, float, float]:
+    """The mean and covariance of what `_probes` read, where the neck's stakes are along it, the chi-square for each
+    degree of freedom, and the factor that the covariance needs for it. The body is the carried stakes' shift, and their
+    turn about the origin."""
     z, body, first, (sigma_m, share, mean_m) = start.copy(), np.zeros(3), 2 * len(start), noise
     for left in range(STEPS - 1, -1, -1):
         columns, values, misses = _equations(z, start, body, holds, carried, ranges)
@@ -288,7 +290,7 @@ def _settle(
     for row in range(first, len(misses)):  # no path is too short, so more likely than a wild reading, the hinge is off
         chi += TOO_SHORT**2 * (misses[row] <= TOO_SHORT * sigma_m)
     worse = max(1.0, misfit, 1.0 + (chi - spare - math.sqrt(2.0 * spare)) / HINGE_FREEDOM)
-    return mean, covariance * worse, along_m, misfit
+    return mean, covariance, along_m, misfit, worse
 
 
 def _straighten(mean: Floats, covariance: Floats, along_m: Floats) -> tuple[Floats, Floats]:

@@ -55,6 +55,12 @@ FRESH_ROUNDS, LINKING_ROUNDS = 3, 8  # a first list waits for a new peer's range
 EXPIRY_ROUNDS = 40  # how often a stake looks for links that have left its list by age alone
 
 
+def _blamed_by(peer: Peer) -> tuple[int, ...]:
+    """The tags of the stakes whose links to a peer look NLOS in its patch."""
+    listed = peer.patch[2 : 2 + 2 * peer.patch[1]] if peer.patch else b""
+    return struct.unpack_from(f"<{len(listed) // 2}H", listed)
+
+
 class LocalFrame:
     """The frame survives rebuilds of the patch, so what peers know of it stays true; `id` changes if it cannot."""
 
@@ -93,7 +99,7 @@ class LocalFrame:
         self._shifted: dict[Peer, float] = {}  # such peers, and when they had last been heard
         self._awaited: dict[Peer, tuple[float, int]] = {}  # when each was last heard, and the round that ends the wait
         self._gone: set[int] = set()
-        self._builds = self._next_build = self._next_relist = self._wary_until = 0
+        self._builds = self._next_build = self._next_relist = self._wary_until = self._mixed_until = 0
         self._unaligned: set[Peer] = set()
 
     @property
@@ -156,6 +162,8 @@ class LocalFrame:
 
     def _note_shifts(self, before: dict[int, int], after: dict[int, int]) -> None:
         most = SHIFTED_M / self._model.range_unit_m
+        if any(abs(units - before[tag]) > most for tag, units in after.items() if units and before.get(tag)):
+            self.note_move()
         if tags := {tag for tag, units in after.items() if abs(units - before.get(tag, 0)) > most}:
             self.doubt_links(peer for peer in self._neighbours.peers.values() if tag_of(peer.address) in tags)
 
@@ -163,6 +171,15 @@ class LocalFrame:
     def is_wary(self) -> bool:
         """Whether a group of stakes near here has lately been moved."""
         return self._neighbours.round < self._wary_until
+
+    @property
+    def may_be_mixed(self) -> bool:
+        """Whether the lists around here may hold both the old and the new links of a stake that was moved."""
+        return self.is_wary or self._neighbours.round < self._mixed_until
+
+    def note_move(self) -> None:
+        """This stake or one near it seems to have been moved."""
+        self._mixed_until = self._neighbours.round + WARY_ROUNDS
 
     def doubt_silence(self, of_a_group: bool) -> None:
         """A stake has been moved, so any peer that stays silent may be out of earshot for the same reason."""
@@ -214,10 +231,14 @@ class LocalFrame:
 
     def _mark_nlos(self, peer: Peer) -> None:
         """A link counts as NLOS at both ends if either end's patch says so."""
-        listed = peer.patch[2 : 2 + 2 * peer.patch[1]] if peer.patch else b""
-        theirs = self._tag in struct.unpack_from(f"<{len(listed) // 2}H", listed)
-        is_blamed = theirs or tag_of(peer.address) in self._nlos
+        is_blamed = self._tag in _blamed_by(peer) or tag_of(peer.address) in self._nlos
         self._neighbours.table[peer.slot, NLOS] = is_blamed and peer.steep < STEEP
+
+    def blamed_links(self) -> set[frozenset[int]]:
+        """The links that this stake or a peer takes for NLOS, each as the tags of its ends."""
+        peers = self._neighbours.peers.values()
+        theirs = {frozenset((tag_of(peer.address), tag)) for peer in peers for tag in _blamed_by(peer)}
+        return theirs | {frozenset((self._tag, tag)) for tag in self._nlos}
 
     def patch_of(self, peer: Peer) -> Patch:
         return unpack_patch(peer.patch[2 + 2 * peer.patch[1] :], self._model)

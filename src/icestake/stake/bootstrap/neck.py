@@ -12,6 +12,7 @@ import numpy as np
 from icestake.stake.bootstrap.baselines import PLACE_UNITS, Baselines
 from icestake.stake.bootstrap.crossings import Crossings, Locate
 from icestake.stake.bootstrap.local_frame import LocalFrame
+from icestake.stake.bootstrap.obstacle import MOST_SHIFT_M, WITNESSES, freed, is_freed, shows_obstacle, with_play
 from icestake.stake.bootstrap.odds import capped
 from icestake.stake.bootstrap.patch import NOISE
 from icestake.stake.bootstrap.path_lengths import ROAD_UNITS, STRIP_THIN, hop_noise, thinness
@@ -32,6 +33,7 @@ MISFIT = 20.0  # chi-square with the stake's baselines beyond which the pose is 
 
 # Frame, pivot, each hand's place and heading, shift, turn, road, round.
 _RECORD = wire.Fields(6, 22, 22, 24, 24, 16, 24, 24, 16, 8, 8, 14, 16)
+_WARNING = b"\x01"  # after the pose, or alone: the sender sees signs of an obstacle
 _TURN_ARM_M = 1000.0  # a turn goes on air as a width at this distance
 _WIDTH_STEP = SIGMA_OF_CODE[1] / SIGMA_OF_CODE[0]
 
@@ -51,37 +53,69 @@ class Neck:
         self._outbox, self._model = outbox, model
         self._crossings = Crossings(neighbours, frame, baselines, model, locate)
         self.pose: Pose | None = None
-        self.changed = False  # an offer has, and the stake has a use for it
+        self._has_news = False  # an offer or a warning has changed, and the stake has a use for it
+        self._is_crossing = self._warns = False
+        self._warners: set[Peer] = set()
         self._offers: dict[Peer, tuple[int, Pose]] = {}  # each with the id of the peer's frame
         self._sent: tuple[int, Pose] | None = None
         self._needed_from = math.inf
         # A hop adds less to a width than one step of its code. Stakes round at different points, so the sum is right.
         self._rounding = _WIDTH_STEP ** -(neighbours.address % 256 / 256)
 
+    @property
+    def changed(self) -> bool:
+        """Whether an `update` is due."""
+        return self._has_news or self._sees_obstacle() != self._warns
+
+    @property
+    def offset_m(self) -> float:
+        """How far an obstacle at a neck may have shifted this stake, on whichever side of it."""
+        return MOST_SHIFT_M if self._warns + len(self._warners) >= WITNESSES else 0.0
+
+    @property
+    def is_free(self) -> bool:
+        """Whether the stake hangs on a neck that shows an obstacle. Its piece may then have turned by any angle."""
+        return self.pose is not None and is_freed(self.pose)
+
     def hear(self, peer: Peer, record: bytes) -> None:
-        if len(record) != _RECORD.size:
-            self.forget(peer)
-        elif self._offers.get(peer) != (offer := self._unpack(record)):
-            self._offers[peer], self.changed = offer, self._needed_from < math.inf
+        warns = len(record) % _RECORD.size == len(_WARNING)
+        if warns != (peer in self._warners):
+            self._warners ^= {peer}
+            self._has_news |= self.pose is not None
+        if len(record) - warns != _RECORD.size:
+            self._has_news |= self._offers.pop(peer, None) is not None and self.pose is not None
+        elif self._offers.get(peer) != (offer := self._unpack(record[: _RECORD.size])):
+            self._offers[peer], self._has_news = offer, self._needed_from < math.inf
 
     def forget(self, peer: Peer) -> None:
-        if self._offers.pop(peer, None):
-            self.changed = self.pose is not None or self.changed
+        self.hear(peer, b"")
 
     def update(self, now_s: float, needed: bool, speed_m_per_s: float) -> None:
         """A pose is `needed` if the stake's own baselines do not say where its frame lies."""
         patch, now = self._frame.patch, self._neighbours.round
-        self.pose, self.changed = None, False
+        self.pose, self._has_news = None, False
         if needed and patch is not None and self._frame.footed:
             self._needed_from = min(self._needed_from, now)
             crossings = self._crossings.poses(patch, now_s) if now >= self._needed_from + WAIT_ROUNDS else []
+            self._is_crossing = bool(crossings)
             if crossings or self._offers:
                 self.pose = self._fuse(crossings, complex(patch.points[0]))
         else:
             self._needed_from = math.inf
         if self.pose or self._offers:
             self._crossings.relist()
-        self._tell(speed_m_per_s)
+        warned, self._warns = self._warns, self._sees_obstacle()
+        if self.pose and self.offset_m:
+            self.pose = freed(self.pose)
+        self._tell(speed_m_per_s, warned != self._warns)
+
+    def _sees_obstacle(self) -> bool:
+        """Only a stake at the neck looks: one that crosses it, or that hears of a pose and has none."""
+        is_crossing = self.pose is not None and self._is_crossing
+        if not (is_crossing or (self._offers and self.pose is None)):
+            return False
+        misfit = self._crossings.misfit if is_crossing else 1.0
+        return shows_obstacle(self._frame.blamed_links(), misfit, self._model.nlos_share)
 
     def mirror(self) -> tuple[complex, complex] | None:
         """A place and its image, if a peer offers a pose. That shows the axis even to a stake without a patch."""
@@ -96,6 +130,7 @@ class Neck:
         pose, patch, beacons = self.pose, self._frame.patch, self._beacons
         if pose is None or patch is None:
             return None
+        pose = with_play(pose)
         shift_m2 = pose.shift_m2 + (speed_m_per_s * (now_s - pose.resected_s)) ** 2
         known = beacons.table, beacons.clouds, self._baselines.own, complex(patch.points[0]), now_s
         clouds, chi = new_clouds(2), []
@@ -127,16 +162,17 @@ class Neck:
         for pose, peer in parents:
             shift_m2, turn_rad2 = (each / independent for each in hop_noise(links[peer.slot], thin))
             poses.append(pose.through(links[peer.slot], shift_m2, turn_rad2))
-        return average(poses, me, road_m)
+        fused = average(poses, me, road_m)  # the firmest prevails, though it may only have missed an obstacle
+        return freed(fused) if any(is_freed(pose) for pose, _ in parents) else fused
 
-    def _tell(self, speed_m_per_s: float) -> None:
-        pose, frame = self.pose, self._frame
+    def _tell(self, speed_m_per_s: float, is_urgent: bool) -> None:
+        pose, frame, warning = self.pose, self._frame, _WARNING * self._warns
         if pose is None or frame.patch is None:
-            if self._sent:
+            if self._sent or is_urgent:
                 self._sent = None
-                self._outbox.post(wire.POSE, None, b"", eager=1)
+                self._outbox.post(wire.POSE, None, warning, eager=1 + self._warns)
             return
-        if self._sent and self._sent[0] == frame.id:
+        if self._sent and self._sent[0] == frame.id and not is_urgent:
             sent, old = self._sent[1], self._neighbours.round >= self._needed_from + OLD_ROUNDS
             if (
                 pose.apart(sent, complex(frame.patch.points[0])) < (RESEND_OLD if old else RESEND)
@@ -144,10 +180,10 @@ class Neck:
                 and 0.9 < pose.road_m / sent.road_m < 1.1
                 and speed_m_per_s * (pose.resected_s - sent.resected_s) < STALE_M
             ):
-                self._outbox.reword(wire.POSE, None, self._pack(pose))
+                self._outbox.reword(wire.POSE, None, self._pack(pose) + warning)
                 return
         self._sent = frame.id, pose
-        self._outbox.post(wire.POSE, None, self._pack(pose), eager=2)
+        self._outbox.post(wire.POSE, None, self._pack(pose) + warning, eager=2)
 
     def _pack(self, pose: Pose) -> bytes:
         model = self._model

@@ -39,6 +39,7 @@ class Pose(NamedTuple):
     turn_rad2: float
     road_m: float  # from the neck
     resected_s: float  # when the places were true
+    misfit: float = 1.0  # of a hinge that was just solved: the factor by which its ranges have raised the variances
 
     def in_world(self, hand: int, point: complex) -> complex:
         return self.places[hand] + self.headings[hand] * handed(hand, point - self.pivot)

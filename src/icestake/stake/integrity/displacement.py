@@ -64,6 +64,8 @@ class DisplacementMonitor:
         self._last, self.alarm = last, alarm
         self._news = MoveNotice(outbox, model.centre, last.hops if last else None, alarm.shift)
         frame.doubt_silence(bool(last and last.hops))
+        if last:
+            frame.note_move()
         self._warned: dict[Peer, int] = {}  # by these peers in the open vote, with the hops that each asks for
         self._sound: set[Peer] = set()  # links that results have shown to hold, in the open vote
         self._excused: set[Peer] = set()  # broken links that fit the peer's new place
@@ -128,6 +130,7 @@ class DisplacementMonitor:
     def hear_warning(self, peer: Peer, body: bytes) -> None:
         """Inside a group that was moved whole, no link breaks. Only its rim can tell the stakes there."""
         self._frame.doubt_silence(any(body[1:2]))
+        self._frame.note_move()
         if shift := self._news.hear(body):
             self.alarm.hear_shift(peer.address, shift)
         known_s = self._neighbours.heard_s - OPEN_ROUNDS * self._model.round_s  # a newcomer speaks of another place
@@ -166,6 +169,8 @@ class DisplacementMonitor:
 
     def _break(self, peer: Peer, range_m: float, change_m: float) -> None:
         """The first change stands, for a radio's fault may end in a vote."""
+        if self._restarted_s is not None:  # it may have been replanted while it was off
+            self._frame.note_move()
         if peer not in self._broken_m:
             self._broken_m[peer], self._broke, self._unchecked = (range_m, change_m), self._neighbours.round, True
 

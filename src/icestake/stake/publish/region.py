@@ -19,6 +19,7 @@ from icestake.stake.publish.velocity import VelocityFit
 TWIN_RADIUS = 4.5  # an ambiguous piece is a small survey of its own
 TWIN_BOUND = 0.4  # of what faulty links can do at a risk of 1 in 10,000: about that at 1 in 200
 HINGE_RADIUS = 3.6  # along twin lobes behind a neck: their error is one turn, and the hinge allows for NLOS paths
+TIES = 2  # links that it takes to fix a place
 FIX_FREEDOM = 15.0  # of a receiver's own track
 BETTER = 0.8  # once the links or the fixes are overdue, the belief is news only if it cuts the reach to this share ...
 ASIDE = 0.5  # ... or, between fixes, if it is wider or lies this share of the reach aside
@@ -53,6 +54,14 @@ def _widened(lobe: Ellipse, by_m: float) -> Ellipse:
     return lobe._replace(a=_snap(math.hypot(lobe.a, by_m)), b=_snap(math.hypot(lobe.b, by_m)))
 
 
+def _offset(region: tuple[Ellipse, ...], by_m: float) -> tuple[Ellipse, ...]:
+    return tuple(lobe._replace(a=lobe.a + by_m, b=lobe.b + by_m) for lobe in region)
+
+
+def _smallest(regions: list[tuple[Ellipse, ...]]) -> tuple[Ellipse, ...]:
+    return min(regions, key=lambda region: sum(lobe.a * lobe.b for lobe in region), default=())
+
+
 def _twin_ellipse(mode: Mode) -> Ellipse:
     """Two rings meet in two places, and nothing then checks either for an NLOS path."""
     return _ellipse(mode.world, TWIN_RADIUS, TWIN_RADIUS, least_m=TWIN_BOUND * mode.bound_m)
@@ -82,6 +91,8 @@ class Publisher:
         self._is_silent = False  # `_last` moves and grows as for a silence
         self._reseated, self._tilt_m = -1, 0.0
         self.speed_m_per_s = 0.0  # as last estimated
+        self._is_tied = True
+        self.withheld: tuple[Ellipse, ...] = ()  # the belief's region, while it is not tied firmly enough to publish
         self.tilted_m: Callable[[float, tuple[Ellipse, ...]], float] = lambda *_: 0.0  # see `StaleAltitude`
         self._has_bias = "alignment" not in without
 
@@ -91,6 +102,7 @@ class Publisher:
             return self.carry(now_s)
         beacons, lately_s = self._anchors.beacons, now_s - CUT_OFF_ROUNDS * model.round_s if self._widen else -math.inf
         live = heard and beacons.news_s >= lately_s
+        self.withheld = ()
         fresh = self._fresh(now_s, epoch) if live else None
         ranged_s = self._slip.ranged_s if self._widen and self._anchors.receiver is None else None
         if heard and not modes and self._anchors.frame.is_wary:  # it may be in a group that was moved
@@ -122,9 +134,10 @@ class Publisher:
             "bias": self._bias_m,
             "tilt": self._tilt_m,
             "dispute": self._anchors.disputes.offset_m,
+            "obstacle": self._obstacle_m,
             "silence": _reach_m(last.region, last.x, last.y) - self._fresh_reach_m,
         }
-        fix, is_meshed = self._anchors.own_fix, len(modes) == 1 and modes[0].age_s >= 0
+        fix, is_meshed = self._anchors.own_fix, len(modes) == 1 and modes[0].age_s >= 0 and not self.withheld
         if len(last.region) > 1:
             basis = "several places"
         elif fix and not (is_meshed and fix.major_m >= OWN_FIX * modes[0].width_m):
@@ -200,8 +213,12 @@ class Publisher:
         self._tilt_m = self.tilted_m(now_s, region) if region else 0.0
         if self._tilt_m:
             region = self._tilted(region, self._tilt_m)
-        if offset_m := _snap(self._anchors.disputes.offset_m):
-            region = tuple(lobe._replace(a=lobe.a + offset_m, b=lobe.b + offset_m) for lobe in region)
+        if offset_m := _snap(self._anchors.disputes.offset_m + self._obstacle_m):
+            region = _offset(region, offset_m)
+        self._review_ties()
+        if not self._is_tied or self._anchors.neck.is_free:
+            self.withheld, region = region, _offset(_smallest(self._bounds(now_s)), offset_m)
+            velocity, growth, spread_m = 0.0j, model.bound_m_per_s, 0.0
         if not self._widen:
             velocity, growth = 0.0j, 0.0
         if len(region) > 1:  # the point stays on one side, rather than hopping to whichever fits a shade better
@@ -215,12 +232,28 @@ class Publisher:
         slack_m = 0.0 if offset_m else _snap(slack.for_motion_m(model, min(spread_m, region[0].b), self._bias_m))
         return _new(Estimate, (epoch, 0.0, *region[0][:2], *_motion(velocity, growth), region, slack_m))
 
+    def _review_ties(self) -> None:
+        """Near a move, a patch can join old links with new ones and fit them all, so its images can be anywhere.
+
+        A place then counts only if the anchors leave no other, and live links have held it with one to spare.
+        Later two links will do. But time alone clears nothing, since baselines to old places can go on circling.
+        """
+        belief = self._belief
+        if self._anchors.frame.may_be_mixed:
+            self._is_tied = belief.confirmed and belief.age > 0 and belief.links > TIES
+        elif not self._is_tied:
+            self._is_tied = bool(belief.modes) and belief.links >= TIES
+
+    @property
+    def _obstacle_m(self) -> float:
+        return 0.0 if self._anchors.own_fix else self._anchors.neck.offset_m
+
     def _tilted(self, region: tuple[Ellipse, ...], tilted_m: float) -> tuple[Ellipse, ...]:
         """Allows for stale altitudes, which do nothing to a stake's own fix."""
         options = [tuple(_widened(lobe, tilted_m) for lobe in region)]
         if fix := self._anchors.own_fix:
             options.append((self._lobe(fix, FIX_FREEDOM),))
-        return min(options, key=lambda each: sum(lobe.a * lobe.b for lobe in each))
+        return _smallest(options)
 
     def _precedence(self, lobe: Ellipse) -> tuple[bool, float]:
         last = self._last
@@ -249,17 +282,24 @@ class Publisher:
     def _wide_region(self, now_s: float) -> tuple[Ellipse, ...]:
         """The smallest of what the anchors, the neighbours and the road to the nearest GPS stake each allow."""
         belief, anchors = self._belief, self._anchors
-        images = [mode.world for mode in belief.modes] if belief.mirrored or belief.confirmed else anchors.images
         if belief.confirmed:
-            images = anchors.images[:1]
-        options = [self._lobes(lobes, now_s) for lobes in (images, belief.lobes) if lobes]
-        if belief.lobes and not belief.confirmed and not belief.mirrored and len(options) == 2:
-            del options[0]
+            lobes = anchors.images[:1]
+        elif belief.mirrored:
+            lobes = [mode.world for mode in belief.modes]
+        else:  # only here is the neighbours' product kept up to date
+            lobes = belief.lobes or anchors.images
+        options = [self._lobes(lobes, now_s)] if lobes else []
+        return _smallest(options + self._bounds(now_s))
+
+    def _bounds(self, now_s: float) -> list[tuple[Ellipse, ...]]:
+        """The regions that rest on no patch and no belief."""
+        anchors = self._anchors
+        options: list[tuple[Ellipse, ...]] = []
         if anchors.own_fix:
             options.append((self._lobe(anchors.own_fix, FIX_FREEDOM),))
         if disc := anchors.beacons.disc(now_s):
             options.append((Ellipse(_snap(disc[0].real), _snap(disc[0].imag), _snap(disc[1]), _snap(disc[1]), 0.0),))
-        return min(options, key=lambda region: sum(each.a * each.b for each in region), default=())
+        return options
 
     def _lobes(self, lobes: list[Gaussian], now_s: float) -> tuple[Ellipse, ...]:
         """A surge since the newest fix would move every anchor alike, so it does not average out among them."""
