@@ -1,5 +1,6 @@
 """Real stakes on a strip, where no stake can tell a handheld at once. Editions are drawn in round 114."""
 
+import pytest
 import shapely
 
 from icestake.engines.sim import run_sim
@@ -34,6 +35,24 @@ def run(tmp_path, faults, rounds=140):
 
 def test_a_handheld_is_safe_when_stakes_restart_behind_a_short_outage(tmp_path):
     judged = check_runs(run(tmp_path, BEHIND_A_SHORT_OUTAGE), central=False).handhelds
+    assert judged["safe"] and judged["stake_rounds"] > 200
+
+
+@pytest.mark.parametrize(
+    ("kind", "cut_off", "restarted"),
+    [
+        pytest.param("silence", between(190, 300), between(300, 999), id="behind a band"),
+        pytest.param("partition", between(240, 999), between(240, 999), id="in a partition"),
+        pytest.param("silence", {"ids": ["s18"]}, {"ids": ["s18"]}, id="alone"),
+        pytest.param("silence", between(-99, 220), between(-99, 999), id="round the handheld"),
+    ],
+)
+def test_a_handheld_is_safe_when_stakes_restart_as_an_outage_hides_them(tmp_path, kind, cut_off, restarted):
+    faults = [
+        {"kind": kind, "start_s": 120.5 * ROUND_S, "duration_s": 15 * ROUND_S, "select": cut_off},
+        {"kind": "crash", "start_s": 120.5 * ROUND_S, "duration_s": 1, "disk": "empty", "select": restarted},
+    ]
+    judged = check_runs(run(tmp_path, faults), central=False).handhelds
     assert judged["safe"] and judged["stake_rounds"] > 200
 
 

@@ -18,7 +18,6 @@ COPIES = 4  # an alert is owed until it has been heard or sent this often
 REPEAT_ROUNDS = 4  # and once more after so long without it, for those that were cut off
 CROWD, TOGETHER_ROUNDS = 4, 6  # an alert takes so many stakes in so many rounds
 ONE, SEVERAL = 1, 2  # of stakes, in a rumour
-LAPSED = 0  # in place of ONE, if only one stake misses some neighbours. That is often chance, so handhelds ignore it
 _REACH_CELLS = {ONE: 2 * RANGE_CELLS, SEVERAL: FAR_CELLS + RANGE_CELLS}  # how far a rumour goes
 RUMOUR_COPIES = {ONE: 1, SEVERAL: 2}
 _SAME_CELLS = 0.25
@@ -83,19 +82,12 @@ class Alerts:
                 self.take(each.edition, each.origin, own)
             del suspects[:-CROWD]
             return
-        said = SEVERAL if max(count, len(suspects)) > ONE else count
-        count = max(said, ONE)
+        count = SEVERAL if max(count, len(suspects)) > ONE else ONE
         if count <= self._told or (count == ONE if own is None else _apart(origin, own) > _REACH_CELLS[count]):
             return
         self._told = count
-        body = pack_place(origin) + bytes((said,))
+        body = pack_place(origin) + bytes((count,))
         self.rumour = _Rumour(edition, body, RUMOUR_COPIES[count], now_s + TOGETHER_ROUNDS * self._round_s)
-
-    def lapse(self, edition: int, origin: complex, own: complex, now_s: float) -> None:
-        """Several neighbours have fallen silent, of which the nearest stood at `origin`."""
-        self.suspect(edition, own, LAPSED, own, now_s)
-        if len(self._suspects) > 1:
-            self.take(edition, origin, own)
 
     def take(self, edition: int, origin: complex, own: complex | None) -> bool:
         """Returns whether the stake now holds this alert or one like it. Without a place, all are alike."""

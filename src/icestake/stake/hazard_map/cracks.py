@@ -94,6 +94,13 @@ class CrackWatch:
         while len(self._histories) > MOST_LINKS:
             del self._histories[min(self._histories, key=lambda each: self._histories[each].newest_s)]
 
+    def hurry(self, now_s: float) -> None:
+        """Call it before ground is drawn. A small gap is judged by the neighbours' places, which may be new."""
+        if self._has_past:
+            self._look_s = now_s
+        if self._has_past or any(history.steps for history in self._histories.values()):
+            self.due_s = now_s
+
     def gaps(self, most: int) -> bytes:
         """The records that follow its word, for the other ends of the links that have opened, or only seem to have."""
         closed_m = self._closed_m | dict.fromkeys(sorted(self._denied - self._closed_m.keys()), 0.0)

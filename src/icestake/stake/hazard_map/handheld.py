@@ -8,16 +8,18 @@ import numpy as np
 from scipy.ndimage import distance_transform_edt, find_objects, label, maximum_filter
 
 from icestake.stake.hazard_map import frames, lease, tiles, vicinity
-from icestake.stake.hazard_map.alert import LAPSED, ONE, SEVERAL, sound_cells
+from icestake.stake.hazard_map.alert import ONE, SEVERAL, sound_cells
 from icestake.stake.hazard_map.calendar import DRAW, MENDS, Calendar
 from icestake.stake.hazard_map.frames import ALERT, ASK, PULSE, RECANT, RECRUIT, RUMOUR, TILES, WORD, Editions
 from icestake.stake.hazard_map.grid import NAMES, TILE_CELLS, Chart, Grid, tile_of
 from icestake.stake.hazard_map.kept_bars import OPENING, KeptBars
 from icestake.stake.hazard_map.sheet import Sheet
+from icestake.stake.hazard_map.silence import ALARMING
 from icestake.stake.model import model_of
 from icestake.stake.ports import Frame, StakeConfig
 from icestake.stake.radio import wire
 from icestake.stake.radio.budget import Budget
+from icestake.stake.radio.duplicates import longest_trip_s
 
 FIRST_ASKS = 4  # in its first wakes
 FEW_STAKES = 7  # among so few in range, there may be no relay
@@ -31,7 +33,7 @@ PULSE_ROUNDS = 4
 BRIDGE_CELLS = 8  # two ranges: over twice the longest hole that was measured in the bar of a slipping crack
 EDGE_CELLS = 2  # the outermost link has the fewest others beside it, so it is found last
 STAYED_CELLS = 1.0  # a handheld that has moved less has the same stakes in range
-_PULSE = lease.pulse(0, lease.ASKED_ROUNDS)
+_PULSE = lease.pulse(lease.HANDHELD_TAG, lease.ASKED_ROUNDS)
 # How another handheld's frames begin.
 _REQUESTS = (*(bytes((kind + odd,)) for kind in (ASK, RECRUIT) for odd in (0, 1)), bytes((PULSE,)) + _PULSE)
 _SPACED = np.array([int(f"{n:b}", 4) for n in range(TILE_CELLS)])
@@ -55,6 +57,8 @@ class Handheld:
         self._now_s = self._asked_s = now_s
         self._heard_s = deque([now_s] * FAINT_FRAMES, FAINT_FRAMES)  # its newest frames
         self._wary_s = -math.inf  # until then
+        self._listener, self._deframer = lease.Listener(model), wire.Deframer(0, self._survey, longest_trip_s(radio))
+        self._moved_s = -math.inf  # its last wake at its last place
         self._kept = KeptBars()
         self._quad_s = 2 * self._grid.cell_m / model.bound_m_per_s  # for the fastest ice to cross a quad
 
@@ -72,8 +76,10 @@ class Handheld:
         self._wakes += 1
         editions = Editions(self._survey, newest, 2 * self._wakes)
         self._turn_pages(newest)
-        for frame in filter(editions.is_sound, (frame for _, frame in heard if frame >= frames.FIRST)):
-            self._take(*frames.kind_and_edition(frame, newest), frame)
+        for arrived_s, frame in heard:
+            if frame >= frames.FIRST and editions.is_sound(frame):
+                self._take(*frames.kind_and_edition(frame, newest), frame, arrived_s)
+        self._watch(newest, heard)
         missed = sum(edition < newest for edition in self._stakes.values())
         if missed >= max(MISSED, MISSED_SHARE * len(self._stakes)) and now_s >= self._calendar.time_s(newest, DRAW + 1):
             self._sound_cells[newest] = 0.0
@@ -89,6 +95,23 @@ class Handheld:
             sent.append(frame)
         return sent
 
+    def _watch(self, newest: int, heard: Sequence[Frame]) -> None:
+        """If the stakes beside it fall silent, none may be left to raise the alert. It leaves some behind as it moves."""
+        listener = self._listener
+        listener.hear_messages(self._now_s, self._deframer.messages(heard))
+        if listener.heard_s == self._now_s:
+            listener.silence.keep(lambda _, heard_s: heard_s > self._moved_s)
+        listener.silence.review(self._now_s)
+        if listener.silence.lapsed()[1]:
+            self._lapse(newest)
+
+    def _lapse(self, newest: int) -> None:
+        """Stakes that it still hears would give it the same tiles again. If it hears none, it has only to ask anew."""
+        if self._listener.heard_s == self._now_s:
+            self._sound_cells[newest] = 0.0
+        else:
+            self._join_again()
+
     def _pay(self, frame: bytes) -> bool:
         if is_affordable := (cost := len(frame) + self._overhead_bytes) <= self._budget.available:
             self._budget.spend(cost)
@@ -100,7 +123,7 @@ class Handheld:
         if (moved := abs(place - self._place)) < STAYED_CELLS:
             return
         renamed = _renamed(tile_of(self._place), tile_of(place))
-        self._place, self._stakes, self._joined = place, {}, self._wakes
+        self._place, self._stakes, self._joined, self._moved_s = place, {}, self._wakes, self._now_s
         self._sound_cells = {edition: cells - moved for edition, cells in self._sound_cells.items()}
         self._kept.forget(renamed)
         for sheet in self._sheets.values():
@@ -119,20 +142,25 @@ class Handheld:
         self._restarted = {tag: t_s for tag, t_s in self._restarted.items() if t_s >= calendar.time_s(newest - 1)}
         self._sound_cells = {each: cells for each, cells in self._sound_cells.items() if each in live}
 
-    def _take(self, kind: int, edition: int, frame: bytes) -> None:
+    def _take(self, kind: int, edition: int, frame: bytes, arrived_s: float) -> None:
         body = frame[frames.BODY]
         if kind == TILES and edition in self._sheets:
             self._sheets[edition].hear([frame])
+        elif kind == PULSE:
+            for doubt in self._listener.hear(self._now_s, arrived_s, body):
+                for sheet in self._sheets.values():
+                    sheet.take_doubt(doubt)
         elif kind == ALERT and len(body) == vicinity.PLACE.size:
             cells = sound_cells(vicinity.unpack_place(body), self._place)
             if edition not in self._sound_cells and self._wakes > self._joined + FIRST_ASKS:
                 self._beware(ONE)
             self._sound_cells[edition] = min(self._sound_cells.get(edition, cells), cells)
-        elif kind == RUMOUR and body[-1:] != bytes((LAPSED,)):
+        elif kind == RUMOUR:
             self._doubt(SEVERAL if body[-1:] == bytes((SEVERAL,)) else ONE)
         elif kind in (WORD, RECANT) and len(body) >= vicinity.WORD.size:
             tag, doubt = divmod(vicinity.WORD.unpack_from(body)[0], 256)
             self._stakes[tag] = edition
+            self._listener.hear_word(self._now_s, arrived_s, body)
             if kind == RECANT and doubt == vicinity.NO_PLACE and tag not in self._restarted:
                 self._note_restart(tag, edition)
             elif doubt == vicinity.VOUCHES:
@@ -169,7 +197,8 @@ class Handheld:
     @property
     def _shows_nothing(self) -> bool:
         is_quiet = self._now_s - self._heard_s[-1] > QUIET_ROUNDS * self._round_s
-        return is_quiet or self._is_cut_off or self._now_s < self._wary_s
+        has_lapsed = self._listener.heard_s < self._now_s and self._listener.silence.surprise >= ALARMING
+        return is_quiet or has_lapsed or self._is_cut_off or self._now_s < self._wary_s
 
     def _new_sheet(self) -> Sheet:
         """It keeps whatever it hears, as finely as it hears it."""

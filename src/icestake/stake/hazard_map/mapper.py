@@ -9,6 +9,7 @@ from icestake.stake.hazard_map.alert import ONE, Alerts
 from icestake.stake.hazard_map.budget import MapBudget
 from icestake.stake.hazard_map.calendar import DRAW, MENDS, RELEASE, Calendar
 from icestake.stake.hazard_map.cracks import CrackWatch
+from icestake.stake.hazard_map.doubts import Doubt, doubts_about
 from icestake.stake.hazard_map.frames import (
     ALERT,
     ASK,
@@ -135,11 +136,11 @@ class Mapper:
         self._frame_room = min(radio.max_frame_bytes, 255) - self._frame_cost
         self._map_budget = MapBudget(budget, is_on * (self._frame_cost + vicinity.WORD.size))
         self._map_budget.reserve(True)
-        self.lease = lease.Lease(neighbours, model, self._frame_cost + lease.PULSE.size)
+        self.lease = lease.Lease(neighbours, model)
         self._bound_m_per_s = model.bound_m_per_s
         self._edition, self._editions = -1, Editions(survey, -1)
         self._sheets: dict[int, Sheet] = {}  # by edition
-        self._inbox: list[bytes] = []
+        self._inbox: list[Frame] = []
         self._out: list[bytes] = []
         self._step = DRAW + 1  # the round of the edition whose work comes next
         self._due_s = self._began_s = self._ends_s = _NEVER  # when there is next any work; this edition's span
@@ -165,7 +166,7 @@ class Mapper:
             if (data := frame[1]) < FIRST:
                 rest.append(frame)
             elif data >= self._first_wanted or (self._map_budget.is_wanted and has_new_bars(data)):
-                self._inbox.append(data)
+                self._inbox.append(frame)
         return rest
 
     def take(self, readings: Sequence[Reading], now_s: float) -> None:
@@ -190,8 +191,8 @@ class Mapper:
         self._map_budget.want(is_leased := self.lease.is_held(now_s))
         if is_leased and self._starved == self._edition and self._step > DRAW:  # it makes up its part now
             self._starved, self._step, has_chores = -9, 0, True
-        if is_leased and (tags := self.lease.lapsed(now_s)):
-            self._take_back_lapsed_words(now_s, tags)
+        if is_leased:
+            self._take_back_lapsed_words(now_s, *self.lease.lapsed(now_s))
         if self._standing != self._marked and self._whereabouts() is not None:
             self._take_alarms(now_s)
         if self._alerts.held or self._alerts.rumour:
@@ -200,22 +201,45 @@ class Mapper:
             self._do_chores(now_s)
         if self._alerts.held or self._alerts.rumour:
             self._due_s = min(self._due_s, self._alerts.due_s)
-        if (is_leased or self.lease.asks_check) and (body := self.lease.owed(now_s, has_spoken)):
-            self._pulse(now_s, body)
+        if is_leased or self.lease.asks_check:
+            self._pulse(now_s, has_spoken)
         if self._owes:
             self._send_tiles(now_s)
         return self._out
 
-    def _pulse(self, now_s: float, body: bytes) -> None:
-        if self._send(PULSE, self._edition, body):
+    def _pulse(self, now_s: float, has_spoken: bool) -> None:
+        room = min(self._frame_room, self._map_budget.alarm_bytes - self._frame_cost)
+        if (body := self.lease.owed(now_s, has_spoken, room)) and self._send(PULSE, self._edition, body):
             self.lease.note_sent(now_s)
 
-    def _take_back_lapsed_words(self, now_s: float, tags: list[int]) -> None:
-        """One stake's word for it is a rumour. With a second stake's, it is an alert."""
-        places = [known.place for tag in tags if (known := self._vicinity.known.get(tag)) and known.place is not None]
-        if self._edition >= 0 and places and (own := self._place) is not None:
-            origin = min(places, key=lambda place: abs(Vicinity.offset(place, own)))
-            self._alerts.lapse(self._edition, origin, own, now_s)
+    def _take_back_lapsed_words(self, now_s: float, tags: list[int], may_hide_others: bool) -> None:
+        if not tags or self._edition < 0:
+            return
+        silent = [known for tag in tags if (known := self._vicinity.known.get(tag))]
+        if may_hide_others and (own := self._whereabouts()) is not None:
+            places = [known.place for known in silent if known.place is not None]
+            origin = min(places, key=lambda place: abs(Vicinity.offset(place, own)), default=own)
+            self._alerts.take(self._edition, origin, self._place)
+            return
+        for known in silent:
+            self._bar_word(now_s, known)
+
+    def _bar_word(self, now_s: float, known: vicinity.Known) -> None:
+        place = known.vouched_at if now_s < self._calendar.expiry_s(known.vouched) else None
+        if place is None or not (sheet := self._sheet(self._edition)):
+            return
+        if not self.lease.is_held(now_s):
+            sheet.bar(tiles.DOUBT, place, PAD_M / self._grid.cell_m, is_new=True)
+            return
+        for doubt in filter(sheet.take_doubt, doubts_about(place, PAD_M / self._grid.cell_m)):
+            self.lease.doubts.add(doubt)
+
+    def _hear_doubts(self, doubts: list[Doubt]) -> None:
+        if doubts and (sheet := self._sheet(self._edition)):
+            for doubt in doubts:
+                if sheet.take_doubt(doubt):
+                    self.lease.doubts.add(doubt)
+                self.lease.doubts.count_copy(doubt)
 
     def _recant(self, now_s: float, until_s: float) -> None:
         self._word_s, self._recants, self._due_s = _NEVER, RECANTS, now_s
@@ -261,6 +285,8 @@ class Mapper:
             is_broken = now_s < self._broken_s and _reach_m(self._estimate) > USABLE_REACH_M
             self._recant_s = now_s + RECANT_ROUNDS * self._round_s if is_broken else math.inf
             self._recants = max(self._recants, is_broken and self._is_mapped and not self._alerts.held)
+        if 0 < self._step <= DRAW:
+            self._cracks.hurry(now_s)
         if self._step <= DRAW or self._recants:
             self._introduce_or_draw(now_s)
         if now_s >= self._mends_s[-1]:
@@ -362,13 +388,15 @@ class Mapper:
 
     def _hear(self, now_s: float) -> None:
         tiled: tuple[list[bytes], list[bytes]] = [], []  # by the edition's lowest bit
-        for frame in filter(self._editions.is_sound, self._inbox):
+        for arrived_s, frame in self._inbox:
+            if not self._editions.is_sound(frame):
+                continue
             kind, edition = frames.kind_and_edition(frame, self._edition)
             if kind == TILES:
                 tiled[edition % 2].append(frame)
                 self._is_mapped = True
             elif kind == PULSE:
-                self.lease.hear(now_s, frame[frames.BODY])
+                self._hear_doubts(self.lease.hear(now_s, arrived_s, frame[frames.BODY]))
             elif kind >= ALERT:
                 self._hear_alarm(now_s, kind, edition, frame[frames.BODY])
             elif kind == MEND:
@@ -379,6 +407,7 @@ class Mapper:
                 self._recant_again(now_s)
                 self._answer(edition, frame[frames.BODY], kind == RECRUIT and not self._is_relay)
             elif len(body := frame[frames.BODY]) % vicinity.WORD.size == 0 and body:
+                self.lease.hear_word(now_s, arrived_s, body)
                 self._hear_words(now_s, kind, edition, body)
         for edition in (self._edition, self._edition - 1):
             if tiled[edition % 2] and (sheet := self._sheets.get(edition) or self._sheet(edition)):
@@ -429,8 +458,8 @@ class Mapper:
             self._suspect(now_s, known.vouched, known.vouched_at)
         is_void = known.doubt == NO_PLACE and known.vouched in self._alerts.held
         carries_bars = self._first_wanted == FIRST or self._map_budget.is_wanted
-        if not is_void and carries_bars and (sheet := self._sheet(self._edition)):
-            sheet.bar(tiles.DOUBT, known.vouched_at, PAD_M / self._grid.cell_m, is_new=True)
+        if not is_void and carries_bars:
+            self._bar_word(now_s, known)
 
     def _answer(self, edition: int, request: bytes, is_recruited: bool) -> None:
         """A handheld with no relay in range has the stakes beside it ask theirs, and relay for it."""

@@ -5,6 +5,7 @@ from functools import cache, lru_cache
 import numpy as np
 
 from icestake.stake.hazard_map import tiles
+from icestake.stake.hazard_map.doubts import Doubt, quads_in
 from icestake.stake.hazard_map.frames import BODY, MEND
 from icestake.stake.hazard_map.grid import NAMES, tile_of
 from icestake.stake.hazard_map.tiles import BARS, HELD, LONGEST_BYTES, OWED, UNTOLD, URGENT
@@ -41,12 +42,13 @@ class Sheet:
     def __init__(self, centre: complex) -> None:
         self.base, self._bases = _bases(*tile_of(centre))
         self.tiles, self.marks = tiles.blank()
-        self.may_owe = False
+        self._centre, self.may_owe = centre, False
         tiles.centre_on(self.marks, centre.real, centre.imag)
 
     def move_to(self, centre: complex, renamed: np.ndarray) -> None:
         """Forgets the `renamed` tiles, and the clear cells of those that are now beyond the map."""
         self.base, self._bases = _bases(*tile_of(centre))
+        self._centre = centre
         self.tiles[renamed] = self.marks[:, renamed] = 0
         tiles.centre_on(self.marks, centre.real, centre.imag)
         self.forget_clear(self.marks[tiles.NEARNESS] == tiles.BEYOND)
@@ -60,6 +62,14 @@ class Sheet:
     def bar(self, plane: int, centre: complex, radius: float, is_new: bool) -> None:
         tiles.bar(self.tiles, self.marks, plane, centre.real, centre.imag, radius, int(is_new))
         self.may_owe = True
+
+    def take_doubt(self, doubt: Doubt) -> bool:
+        """Returns whether it is news. It travels by itself, so its tile is not owed for it."""
+        owed, before = self.marks[OWED].copy(), self.tiles.tobytes()
+        for quad in quads_in(doubt, self._centre):
+            tiles.bar(self.tiles, self.marks, tiles.DOUBT, quad.real, quad.imag, 0.0, 0)
+        self.marks[OWED] = owed
+        return self.tiles.tobytes() != before
 
     def bar_again(self, quads: np.ndarray) -> None:
         """Takes a whole plane of openings."""

@@ -1,0 +1,47 @@
+"""A stake restarts beside a gap that opened by 1.5 m and slipped by 2.5 m. Only its neighbours' places tell it so."""
+
+import cmath
+
+from icestake.stake.core.alarms import Alarms
+from icestake.stake.hazard_map.frames import TILES, WORD, Editions
+from icestake.stake.hazard_map.grid import Grid
+from icestake.stake.hazard_map.mapper import Mapper
+from icestake.stake.hazard_map.vicinity import VOUCHES, word
+from icestake.stake.model import model_of
+from icestake.stake.ports import DataSheet, Ellipse, Estimate, Frame, Reading
+from icestake.stake.radio.budget import Budget
+from icestake.stake.radio.neighbours import Neighbours
+from icestake.stake.radio.wire import Message, survey_seed
+from icestake.storage.memory import MemoryDisk
+
+ROUND_S, OWN, JUMP_M = 60.0, 99, 1.5 + 2.5j
+MODEL = model_of(DataSheet(), (-1e3, -1e3, 1e3, 1e3), ROUND_S)
+PLACES = {peer: cmath.rect(50, cmath.pi * (peer - 2.3) / 4) for peer in range(1, 9)}
+ACROSS = 1, 2, 3
+
+
+def readings():
+    for peer, place in PLACES.items():
+        yield from (Reading(OWN, peer, t_s, abs(place)) for t_s in (0, 600, 1200))
+        yield from (Reading(OWN, peer, t_s, abs(place + JUMP_M * (peer in ACROSS))) for t_s in (3000, 3060))
+
+
+def test_a_restarted_stake_raises_its_alarms_before_it_sends_any_clear_ground():
+    neighbours, alarms, budget = Neighbours(OWN, 0, MODEL), Alarms(), Budget(MODEL.sheet.radio, ROUND_S, 0.0)
+    seed, grid = survey_seed(MODEL), Grid(MODEL)
+    mapper = Mapper(neighbours, alarms, budget, MemoryDisk("s0"), MODEL, seed)
+    mapper.take(list(readings()), 2 * ROUND_S)
+    for peer in PLACES:
+        neighbours.admit(Message(peer, 0, 2 * ROUND_S, 0, b""), 2 * ROUND_S)
+    words = [
+        Editions(seed, 2).seal(WORD, 2, word(tag, VOUCHES, grid.place(at.real, at.imag))) for tag, at in PLACES.items()
+    ]
+    estimate = Estimate(1, 0.0, 0.0, 0.0, 0.0, 0.0, 0.0, (Ellipse(0.0, 0.0, 2.0, 2.0, 0.0),))
+    standing = []
+    for number in range(2, 90):
+        neighbours.round += 1
+        budget.refill(now_s := number * ROUND_S)
+        mapper.sift([Frame(now_s, each) for each in words] * (number == 77))
+        if any(frame[0] == TILES for frame in mapper.speak(now_s, estimate)):
+            standing.append(set(alarms.standing))
+    assert standing[0] == {(2, "opening"), (3, "opening")}
