@@ -1,6 +1,6 @@
 # Clear ground is a lease
 
-It settles W9 but for an outage's first two rounds. A second reader holds those to be a trade against false alarms, and no limit.
+It left an outage's first two rounds, which I took for a limit. [Listeners that pool their silence](listeners-pool-their-silence.md) mend those, and replace the sums below.
 
 **The problem.** A handheld showed ground until bad news came, and an outage held that news up for 20 rounds before any stake noticed ([the history](handhelds-after-restarts.md)).
 `check` allows two spare rounds. Handhelds also showed little, since a mesh that is still settling left the map no bytes.

@@ -10,7 +10,7 @@ from hypothesis import strategies as st
 from icestake.stake.core.alarms import Alarms
 from icestake.stake.hazard_map import tiles
 from icestake.stake.hazard_map.alert import Alerts, sound_cells
-from icestake.stake.hazard_map.frames import ASK, BODY, RECANT, RUMOUR, TILES, WORD, Editions
+from icestake.stake.hazard_map.frames import ALERT, ASK, BODY, RECANT, RUMOUR, TILES, WORD, Editions
 from icestake.stake.hazard_map.grid import Grid
 from icestake.stake.hazard_map.handheld import Handheld
 from icestake.stake.hazard_map.mapper import Mapper
@@ -164,6 +164,18 @@ def test_a_stake_that_has_restarted_says_so_again_to_a_handheld_that_asks():
         mapper.sift([Frame(wake_s, Editions(survey, 1).seal(ASK, 1, bytes(2)))] * (number == 3))
         sent.append([frame[0] for frame in mapper.speak(wake_s, estimate)])
     assert sent == [[RECANT], [RECANT], [], [RECANT]]
+
+
+def test_a_stake_with_no_place_recants_to_a_handheld_that_asks_though_it_holds_a_far_alert():
+    model, now_s = model_of(CONFIG.sheet, CONFIG.box, ROUND_S), 60.0 * ROUND_S
+    budget, editions = Budget(CONFIG.sheet.radio, ROUND_S, 0.0), Editions(SEED, 1)
+    mapper = Mapper(Neighbours(1, 0, model), Alarms(), budget, MemoryDisk("s0"), model, SEED)
+    estimate = Estimate(1, 0.0, 0.0, 0.0, 0.0, 0.0, 0.0, (Ellipse(0.0, 0.0, LOST_M, LOST_M, 0.0),))
+    for number, heard in enumerate([[], [(ALERT, bytes(4))], [], [(ASK, bytes(2))]]):
+        budget.refill(wake_s := now_s + number * ROUND_S)
+        mapper.sift([Frame(wake_s, editions.seal(kind, 1, body)) for kind, body in heard])
+        kinds = {frame[0] for frame in mapper.speak(wake_s, estimate)}
+    assert kinds == {RECANT, ALERT + 1}
 
 
 @pytest.mark.parametrize(("has_open_link", "is_barred"), [(True, True), (False, False)])

@@ -16,7 +16,7 @@ from icestake.storage.memory import MemoryDisk
 
 ROUND_S, OWN, JUMP_M = 60.0, 99, 1.5 + 2.5j
 MODEL = model_of(DataSheet(), (-1e3, -1e3, 1e3, 1e3), ROUND_S)
-PLACES = {peer: cmath.rect(50, cmath.pi * (peer - 2.3) / 4) for peer in range(1, 9)}
+PLACES = {peer: cmath.rect(50, cmath.pi * (peer - 2) / 3) for peer in range(1, 7)}
 ACROSS = 1, 2, 3
 
 
@@ -30,6 +30,7 @@ def test_a_restarted_stake_raises_its_alarms_before_it_sends_any_clear_ground():
     neighbours, alarms, budget = Neighbours(OWN, 0, MODEL), Alarms(), Budget(MODEL.sheet.radio, ROUND_S, 0.0)
     seed, grid = survey_seed(MODEL), Grid(MODEL)
     mapper = Mapper(neighbours, alarms, budget, MemoryDisk("s0"), MODEL, seed)
+    neighbours.round = 1  # so that it does not look for these readings on its disk
     mapper.take(list(readings()), 2 * ROUND_S)
     for peer in PLACES:
         neighbours.admit(Message(peer, 0, 2 * ROUND_S, 0, b""), 2 * ROUND_S)

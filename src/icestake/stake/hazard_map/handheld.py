@@ -96,7 +96,7 @@ class Handheld:
         return sent
 
     def _watch(self, newest: int, heard: Sequence[Frame]) -> None:
-        """If the stakes beside it fall silent, none may be left to raise the alert. It leaves some behind as it moves."""
+        """If its stakes fall silent, none may be left to raise the alert. Those left behind do not count."""
         listener = self._listener
         listener.hear_messages(self._now_s, self._deframer.messages(heard))
         if listener.heard_s == self._now_s:

@@ -219,7 +219,7 @@ class Mapper:
         if may_hide_others and (own := self._whereabouts()) is not None:
             places = [known.place for known in silent if known.place is not None]
             origin = min(places, key=lambda place: abs(Vicinity.offset(place, own)), default=own)
-            self._alerts.take(self._edition, origin, self._place)
+            self._alerts.take(self._edition, origin, self._standpoint)
             return
         for known in silent:
             self._bar_word(now_s, known)
@@ -246,8 +246,8 @@ class Mapper:
         self._broken_s, self._recant_s = until_s, now_s + RECANT_ROUNDS * self._round_s
 
     def _recant_again(self, now_s: float) -> None:
-        """Whoever asks may have missed it, and this stake may have lost the alert that it caused."""
-        if now_s < self._broken_s and not self._alerts.held and _reach_m(self._estimate) > USABLE_REACH_M:
+        """Whoever asks may have missed it. The alert that this stake holds may name a stake much further off."""
+        if now_s < self._broken_s and _reach_m(self._estimate) > USABLE_REACH_M:
             self._recants, self._due_s = max(self._recants, 1), now_s
 
     def _turn_pages(self, now_s: float) -> None:
@@ -323,7 +323,7 @@ class Mapper:
         ]
         for known, origin in words:
             if len(words) > 1:
-                self._alerts.take(known.vouched, origin, self._place)
+                self._alerts.take(known.vouched, origin, self._standpoint)
             else:
                 self._suspect(now_s, known.vouched, origin)
 
@@ -376,6 +376,11 @@ class Mapper:
         is_placed = _reach_m(self._estimate) < RANGE_CELLS / 2 * self._grid.cell_m
         return self._grid.place(self._estimate.x, self._estimate.y) if is_placed else None
 
+    @property
+    def _standpoint(self) -> complex | None:
+        """Its place, or else the last that it gave, which is where handhelds still show it."""
+        return self._place or self._last_place.get(self._edition)
+
     def _whereabouts(self) -> complex | None:
         return self._place or self._vicinity.anywhere_near(self._edition)
 
@@ -417,7 +422,7 @@ class Mapper:
         self._inbox = []
 
     def _suspect(self, now_s: float, edition: int, origin: complex, count: int = ONE) -> None:
-        self._alerts.suspect(edition, origin, count, self._place, now_s)
+        self._alerts.suspect(edition, origin, count, self._standpoint, now_s)
 
     def _hear_alarm(self, now_s: float, kind: int, edition: int, body: bytes) -> None:
         if len(body) != vicinity.PLACE.size + (kind == RUMOUR):
@@ -425,7 +430,7 @@ class Mapper:
         origin = vicinity.unpack_place(body)
         if kind == RUMOUR:
             self._suspect(now_s, edition, origin, body[-1])
-        elif self._alerts.take(edition, origin, self._place):
+        elif self._alerts.take(edition, origin, self._standpoint):
             self._alerts.count_copy(edition, now_s)
 
     def _send_alerts(self, now_s: float) -> None:
@@ -532,7 +537,7 @@ class Mapper:
 
         Handhelds remember openings, so a stake that does not know its own place bars them as it would a lost stake.
         """
-        near_end, cell_m = self._place or self._last_place.get(self._edition), self._grid.cell_m
+        near_end, cell_m = self._standpoint, self._grid.cell_m
         for about, kind in alarms:
             if (
                 kind not in _HAZARDS
