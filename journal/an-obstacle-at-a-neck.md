@@ -1,5 +1,7 @@
 # An obstacle at a neck, and loose places near a move
 
+Entry: W7
+
 This finishes [the earlier work](what-a-replanted-pair-left-behind.md) on parts that hang on few links. In both cases a region claimed a place that nothing checked.
 
 ## The spur
@@ -31,12 +33,15 @@ The last sign becomes a good one if a link counts when either end blames it. The
 | as it was | 18 of 58 | 85% |
 | warnings alone | 2 of the same 58 | 85% |
 | and a floor of 0.03 rad | 1 of 40 others, all of 3 to 6 m | 70% |
-| 0.025 rad in quadrature instead | 1 of 60 others, of 3 to 18 m | |
+| 0.025 rad in quadrature instead | 1 of 60 others, of 3 to 18 m | 58% |
+| **and discs for freed poses** | 0 of 60 fresh ones, of 3 to 25 m, in rounds 11 to 30 | not measured again |
 
-Until the last row, a freed pose gave lobes of 0.2 rad and 10 m, and one spur turned by a whole radian. The 58 include three runs that were known to miss. Adding the allowance to the pose on air hid the hinge's later readings from the rule for resending, so it is added where the images are made.
+Until the last row, a freed pose gave lobes of 0.2 rad and 10 m, and one spur turned by a whole radian. The 58 include three runs that were known to miss. Adding the allowance to the pose on air hid the hinge's later readings from the rule for resending, so it is added where the images are made. The 58% was measured before that change.
 
 **Cost.** A spur with two images was never usable, but its lobes are now half as long again. The ridge's targets for tight lobes are an expected failure, with their limits unchanged.
 
+**What remains.** In 4 of the last 60 runs, an obstacle that left no sign put up to three usable stakes at the glacier's end of the neck outside their regions, by a factor of at most 1.4, or about 5 m from the truth.
+They are off by about what their links add, like a district whose links are all blocked, and by half of what would mislead.
 
 ## The replanted pair
 
@@ -56,8 +61,10 @@ At first the `moved` alarm saw the disc too, and a stake that was replanted onto
 | --- | --- |
 | as it was | 5 of 90 |
 | the 30 rounds alone | 2 of 78, by the second and third causes |
+| **all of it** | 0 of 150 fresh ones, and 0 of 17 with other pairs and directions |
 
-A replanted stake that has yet to notice can still claim a wide region around its old place for some rounds. It was never usable in these runs.
+In the 150, no stake missed at all from round 12 on. In 3 of the 17, a single stake did, for 1 to 11 rounds, with a region too wide to be usable. Two of those had seen no sign of the move.
 
+**Cost.** Over three seeds of `six-neighbours`, both changes together take the open share from 0.399 to 0.398, and nobody is misled.
 
 **Tests.** The pair and the spurs in `test_known_misses.py`, and `test_region.py`.
