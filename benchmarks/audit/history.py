@@ -145,6 +145,21 @@ def _check_live_disks(
                     found.add("submit.early", f"{reading} was acknowledged, but not on {end!r} in {file}")
 
 
+def _is_carried(record: Record, stake: int, answer: dict) -> bool:
+    """Whether it is the row with which the stake fell asleep, carried forward."""
+    rows = record.starts[stake] + np.flatnonzero(record.t_s[slice(*record.starts[stake : stake + 2])] < answer["t_s"])
+    if not len(rows := rows[-1:]) or not answer["t_s"] <= record.next_s[rows[0]]:
+        return False
+    row = {name: record.columns[name][rows[0]] for name in NUMBERS}
+    dt = answer["t_s"] - row["t_s"]
+    absorbed_m = row["growth_m_per_s"] * dt - record.grown_m(rows, dt)[0]
+    changes = {"t_s": dt, "age_s": dt, "x": row["vx"] * dt, "y": row["vy"] * dt, "slack_m": -absorbed_m}
+    due = [*(row[name] + changes.get(name, 0) for name in NUMBERS), *record.regions(rows, answer["t_s"]).ravel()]
+    given = [*(answer[name] for name in NUMBERS), *(lobe[name] for lobe in answer["region"] for name in ELLIPSE)]
+    is_whole = answer["stake"] == record.truth.ids[stake] and len(given) == len(due)
+    return is_whole and np.allclose(given, due, rtol=0, atol=1e-6)
+
+
 def _check_asks(record: Record, asks: list[Call], clock: Clock, found: Findings) -> None:
     """An answer is a row of the record, is recent, and is never older than one given before it was asked for."""
     truth, given, oldest = record.truth, defaultdict(list), 0.0
@@ -153,7 +168,7 @@ def _check_asks(record: Record, asks: list[Call], clock: Clock, found: Findings)
         stake, t_s, who = truth.index[call["stake"]], answer["t_s"], f"{call['stake'][:40]!r} at {answer['t_s']:.1f} s"
         rows = record.starts[stake] + np.flatnonzero(record.t_s[slice(*record.starts[stake : stake + 2])] == t_s)
         if not len(rows):
-            if t_s >= record.lost_until_s[stake]:
+            if t_s >= record.lost_until_s[stake] and not _is_carried(record, stake, answer):
                 found.add("ask.unrecorded", f"the answer of {who} is not in estimates")
         elif (
             answer["stake"] != call["stake"]

@@ -15,7 +15,7 @@ from benchmarks.audit.truth import DOWN, Truth
 NUMBERS = ("t_s", "epoch", "age_s", "x", "y", "vx", "vy", "growth_m_per_s", "slack_m")
 ELLIPSE = ("x", "y", "a", "b", "theta")
 COLUMNS = {
-    "estimates": ("stake", *NUMBERS, "region"),
+    "estimates": ("stake", *NUMBERS, "region", "next_s"),
     "traffic": ("t_s", "stake", "bytes"),
     "acks": ("t_s", "stake", "reading", "a", "b", "range_m"),
     "used": ("t_s", "reading"),
@@ -34,7 +34,7 @@ class Record:
         order = np.lexsort((table["t_s"].to_numpy(), stake))
         self.stake = stake[order]
         self.columns = {name: table[name].to_numpy()[order] for name in NUMBERS}
-        self.t_s = self.columns["t_s"]
+        self.t_s, self.next_s = self.columns["t_s"], table["next_s"].to_numpy()[order]
         lobes = pc.list_value_length(table["region"]).to_numpy()
         self.lobes, self._first = lobes[order], (np.cumsum(lobes) - lobes)[order]
         flat = pc.list_flatten(table["region"])
@@ -98,7 +98,7 @@ def read_faults(record: Record, declared: Path | None, found: Findings) -> None:
 
 
 def check_form(record: Record, found: Findings) -> None:
-    """Each running stake has one well-formed row a round, and a stopped one neither publishes nor sends."""
+    """Each running stake has one sound row a round, or by its `next_s`. A stopped one neither publishes nor sends."""
     truth, stake, t_s, age_s = record.truth, record.stake, record.t_s, record.columns["age_s"]
     is_sound = np.isfinite(sum(record.columns.values())) & (record.lobes >= 1) & (record.lobes <= 8)
     found.add_where("record.form", ~is_sound, record.name)
@@ -109,7 +109,16 @@ def check_form(record: Record, found: Findings) -> None:
     found.add_where("record.age", (age_s < 0) | (age_s > t_s - truth.planted_s[stake] + 0.01), record.name)
     rows = np.zeros((truth.rounds, len(truth.ids)), int)
     np.add.at(rows, ((t_s // truth.round_s).astype(int), stake), 1)
-    found.add_where("record.two_rows", rows.max(axis=0) > 1, lambda place: f"stake {truth.ids[place]!r}")
+    has_next, after_s, rounds = np.append(stake[1:] == stake[:-1], False), np.roll(t_s, -1), t_s // truth.round_s
+    after_s, sleep_s = np.where(has_next, after_s, np.inf), record.next_s - t_s
+    is_soon = np.where(np.isnan(sleep_s), after_s < (rounds + 1) * truth.round_s, after_s <= t_s)
+    found.add_where("record.two_rows", is_soon, record.name)
+    found.add_where("record.next_s", (sleep_s < 0) | (sleep_s > max(3600, truth.round_s)), record.name)
+    until = np.minimum(np.minimum(record.next_s, after_s) // truth.round_s, truth.rounds)
+    for row in np.flatnonzero(until > rounds + 1):  # it sleeps through these
+        rows[int(rounds[row]) + 1 : int(until[row]), stake[row]] += 1
+    late = np.flatnonzero((record.next_s < after_s) & (until < truth.rounds))
+    rows[until[late].astype(int), stake[late]] = 0
     everyone, missed = np.arange(len(truth.ids)), 0
     for end_s, counts in zip(truth.ends_s, rows, strict=True):
         start_s = end_s - truth.round_s

@@ -25,7 +25,7 @@ def test_any_parquet_reader_gets_the_values_bit_for_bit(tmp_path):
     region = [lobe._asdict() for lobe in estimate.region]
     normal_point = {"count": 3, "first_s": -1.0, "last_s": 0.25}
     assert rows == {
-        "estimates": [{"t_s": 0.1, "stake": "007", **estimate._asdict(), "region": region}],
+        "estimates": [{"t_s": 0.1, "stake": "007", **estimate._asdict(), "region": region, "next_s": None}],
         "traffic": [{"t_s": 0.2, "stake": "007", "bytes": 255}],
         "acks": [
             {"t_s": 0.3, "stake": "007", "reading": "key", "a": "é/1", "b": "007", "range_m": 41.123456789}

@@ -22,6 +22,7 @@ from icestake.record.run import Run, open_run
 from icestake.record.torn import refuse_torn
 from icestake.record.uncollected import LogFills
 from icestake.stake.ports import DAY_S
+from icestake.world.dozing import longest_sleep_s
 
 MOST_STAKE_ROUNDS = 1_500_000  # that the mean share is taken over, though it always has `_LEAST_ROUNDS`
 _LEAST_ROUNDS, _MOST_ROUNDS = 2 * SILENT_ROUNDS, 1440
@@ -52,13 +53,14 @@ def read_status(runs: Sequence[Path]) -> Data:
     if news:
         silent = news.overdue(t_s)
         usable &= ~silent
-    published_s, age_s, reach_m = np.full((3, len(run.ids)), np.nan)
+    published_s, age_s, reach_m, next_s = np.full((4, len(run.ids)), np.nan)
+    next_s[newest.stake] = newest.next_s
     published_s[newest.stake], age_s[newest.stake], reach_m[newest.stake] = newest.t_s, newest.age_s, newest.reach_m
     sent_bytes, fill = _last_hour_bytes(run, t_s), _fills(run)
     is_unable = np.isinf(fill)
     fill[is_unable] = np.nan
     columns = {"usable": usable, "silent": silent, "published_s": published_s, "age_s": age_s, "reach_m": reach_m}
-    columns |= {"bytes_last_hour": sent_bytes * np.nan if news else sent_bytes, "uncollected": fill}
+    columns |= {"bytes_last_hour": sent_bytes * np.nan if news else sent_bytes, "uncollected": fill, "next_s": next_s}
     if run.drawn:
         columns |= {"mw": run.drawn.mw, "battery_days": np.maximum(run.drawn.empty_s - t_s, 0) / DAY_S}
     cells = zip(*(map(_finite, column[rows].tolist()) for column in columns.values()), strict=True)
@@ -122,8 +124,10 @@ def _recent(run: Run, oldest_s: float) -> tuple[int, float | None, Estimates]:
     count = min(max(MOST_STAKE_ROUNDS // len(run.ids), _LEAST_ROUNDS), _MOST_ROUNDS, run.rounds)
     ends_s = np.arange(run.rounds - count + 1, run.rounds + 1) * run.round_s
     usable = counted = 0
-    for t_s, newest in zip(ends_s, run.record.snapshots(ends_s, ends_s[0] - oldest_s), strict=True):
+    since_s = ends_s[0] - oldest_s
+    for t_s, newest in zip(ends_s, run.record.snapshots(ends_s, since_s - longest_sleep_s(run.round_s)), strict=True):
         run.refuse_strangers()
+        newest = newest.take(np.fmax(newest.t_s, newest.next_s) >= since_s)
         is_counted = _counted(run, t_s)
         usable, counted = usable + int(newest.usable[is_counted[newest.stake]].sum()), counted + int(is_counted.sum())
     return run.rounds - count + 1, usable / counted if counted else None, newest
@@ -217,7 +221,7 @@ def _rows(status: Data) -> Iterator[tuple[str, str]]:
 def _silence(stake: Data, status: Data) -> str:
     if stake["published_s"] is None:
         return "publishes nothing"
-    if stake["published_s"] < status["t_s"] * (1 - 2 / status["round"]):  # two rounds ago
+    if (stake["next_s"] or stake["published_s"]) < status["t_s"] * (1 - 2 / status["round"]):  # two rounds ago
         return f"last published at {stake['published_s']:,.0f} s"
     return f"runs, but has heard nothing for {stake['age_s']:,.0f} s"
 

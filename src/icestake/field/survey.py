@@ -247,7 +247,8 @@ class Moment:
             then_s = min(self.t_s, survey.present_s)
             return reported | (survey.news.overdue(then_s) | survey.unread(then_s))[self.stakes.stake]
         links, is_full = survey.links, survey.log_fills.at(self.t_s) >= FIRST_NOTICED
-        return reported | find_vanished(self.stakes, self.before, links, self.t_s, survey.round_s, survey.log, is_full)
+        known = survey.round_s, survey.log, is_full, survey.record.longest_sleep_s
+        return reported | find_vanished(self.stakes, self.before, links, self.t_s, *known)
 
     @property
     def usable(self) -> np.ndarray:

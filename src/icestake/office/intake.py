@@ -17,6 +17,7 @@ RESTART = "restart"  # a kind of row in `reported/`
 _MOST_AHEAD_S = 3600.0  # a report that is dated so long after it arrived was made by a wrong clock
 _RECEIVED = pa.field("received_s", pa.float64())  # null unless it came by a gateway
 _GATEWAY = pa.field("gateway", pa.string())
+_REPORTED = [column for column in SCHEMAS["estimates"] if column.name != "next_s"]  # reports come more seldom
 TABLES = {
     "reported": SCHEMAS["alarms"].append(_RECEIVED),
     "acks": SCHEMAS["acks"].append(_RECEIVED),
@@ -25,7 +26,7 @@ TABLES = {
         [("t_s", pa.float64()), ("stake", pa.string()), ("x", pa.float64()), ("y", pa.float64()), _RECEIVED]
     ),
     "uncollected": SCHEMAS["uncollected"].append(_RECEIVED),
-    "estimates": pa.schema([*SCHEMAS["estimates"], ("complete", pa.bool_()), _GATEWAY, _RECEIVED]),
+    "estimates": pa.schema([*_REPORTED, ("complete", pa.bool_()), _GATEWAY, _RECEIVED]),
     "renewals": pa.schema([("t_s", pa.float64()), ("entry", pa.int64()), _GATEWAY, _RECEIVED]),
 }
 

@@ -1,4 +1,4 @@
-"""Whether each running stake has an estimate in each round, and what its machine says of the rounds without one."""
+"""Whether each running stake publishes in each round or by its `next_s`, and what its machine says if not."""
 
 from functools import cached_property
 
@@ -46,9 +46,10 @@ class Attendance:
         losses_s = (incident.fault.start_s for incident in run.incidents if incident.loses_disk)
         self._publishing: dict[float, set[int]] = {t_s: set() for t_s in losses_s}  # machines, about that time
 
-    def see(self, first: int, published: np.ndarray) -> None:
+    def see(self, first: int, published: np.ndarray, present: np.ndarray) -> None:
         run = self._run
         published[0] |= self._early
+        present[0] |= self._early
         published, self._early = published[:-1], published[-1].copy()
         self.rounds_published += published.sum(axis=0)
         for index, row in enumerate(published, first):
@@ -56,14 +57,15 @@ class Attendance:
         for t_s, machines in self._publishing.items():
             near = slice(*np.maximum(run.rounds_by(t_s) - first + np.array([-1, 2]), 0))
             machines.update(np.unique(run.machines.of_stake[published[near].any(axis=0)]).tolist())
-        absent = self._due(run.ends_s[first : first + len(published), None]) & ~published
+        ends_s = run.ends_s[first : first + len(published), None]
+        absent = self._due(ends_s) & ~(present[:-1] & (published | self._is_machine_on(ends_s)))
         stakes = np.flatnonzero(absent.any(axis=0))
         which, edges = np.nonzero(np.diff(absent[:, stakes], axis=0, prepend=False, append=False).T)
         self._absences.append(np.array([stakes[which[::2]], first + edges[::2], first + edges[1::2]]))
 
     @cached_property
     def absent(self) -> Gaps:
-        """It was planted, on record and under no crash or pause for the whole round, and has no row."""
+        """It was planted, on record and under no crash or pause all round, and has no row, though one was due."""
         return Gaps(self._run.rounds, self._absences)
 
     @cached_property
@@ -93,6 +95,16 @@ class Attendance:
         running = [life.host for life in run.machines.lives if life.first_s <= t_s <= life.last_s + run.round_s]
         running += self._publishing[t_s]
         return np.isin(run.machines.of_stake, np.setdiff1d([life.host for life in run.machines.lives], running))
+
+    def _is_machine_on(self, ends_s: np.ndarray) -> np.ndarray | bool:
+        """Flags of (rounds, stakes). No stake sleeps on while its machine is off."""
+        if not (lives := self._run.machines.lives):
+            return True
+        hosts, places = np.unique(self._run.machines.of_stake, return_inverse=True)
+        is_on = np.zeros((len(ends_s), len(hosts)), bool)
+        for life in lives:
+            is_on[:, hosts == life.host] |= (life.first_s < ends_s) & (ends_s - self._run.round_s <= life.last_s)
+        return is_on[:, places]
 
     def _due(self, ends_s: np.ndarray) -> np.ndarray:
         """Flags of (rounds, stakes): a row is due in the round."""

@@ -61,7 +61,7 @@ def check_runs(
             for span in read_spans(run, workers):
                 for judge in (honest, widening, recovery, ground, at_settled, whole):
                     judge.see(span.first, span.scores)
-                attendance.see(span.first, span.published)
+                attendance.see(span.first, span.published, span.present)
                 form.absorb(span.form)
                 widening.absorb(span.widening)
                 sent = sent.followed_by(span.sent)

@@ -1,14 +1,16 @@
 """Many estimates as arrays, with the contract's geometry: carrying forward, reach and coverage."""
 
 from collections.abc import Sequence
-from dataclasses import dataclass, replace
+from dataclasses import dataclass, field, replace
 from functools import cached_property
 
 import numpy as np
 
 from icestake.stake.ports import LEAST_GROWTH, USABLE_REACH_M
 
+_COLUMNS: tuple[str, ...]
 _COLUMNS = ("stake", "t_s", "epoch", "age_s", "x", "y", "vx", "vy", "growth_m_per_s", "slack_m", "lobes")
+_COLUMNS += ("next_s", "slept_s")
 
 
 @dataclass(frozen=True)
@@ -29,6 +31,14 @@ class Estimates:
     lobes: np.ndarray  # ellipses in each region
     ellipses: np.ndarray  # columns x, y, a, b, theta
     bound_m_per_s: float = np.inf  # the speed bound. Without it, slack is ignored and regions grow wider
+    next_s: np.ndarray = field(default_factory=lambda: np.empty(0))  # NaN if the next row was due in the next round
+    slept_s: np.ndarray = field(default_factory=lambda: np.empty(0))  # by choice, of the time that it has been carried
+
+    def __post_init__(self) -> None:
+        if len(self.stake) and not len(self.next_s):
+            object.__setattr__(self, "next_s", np.full(len(self.stake), np.nan))
+        if len(self.stake) and not len(self.slept_s):
+            object.__setattr__(self, "slept_s", np.zeros(len(self.stake)))
 
     @staticmethod
     def empty(names: Sequence[str]) -> "Estimates":
@@ -85,7 +95,13 @@ class Estimates:
         change = np.column_stack([dx, dy, growth_m, growth_m, np.zeros(len(self))])
         ellipses = self.ellipses + change.take(self.owner, axis=0)
         age_s, slack_m = self.age_s + dt_s, self.slack_m - absorbed_m
-        return replace(self, age_s=age_s, x=self.x + dx, y=self.y + dy, slack_m=slack_m, ellipses=ellipses)
+        x, y, slept_s = self.x + dx, self.y + dy, np.fmax(np.minimum(self.next_s - self.t_s, dt_s), 0.0)
+        return replace(self, age_s=age_s, x=x, y=y, slack_m=slack_m, ellipses=ellipses, slept_s=slept_s)
+
+    @property
+    def unheard_s(self) -> np.ndarray:
+        """The age, less the sleep since the row. What a radio holds for its sleeping stake is not known yet."""
+        return self.age_s - self.slept_s
 
     @cached_property
     def reach_m(self) -> np.ndarray:

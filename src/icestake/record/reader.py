@@ -6,7 +6,7 @@ from collections.abc import Iterable, Iterator, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 from dataclasses import dataclass
-from functools import partial
+from functools import cached_property, partial
 from pathlib import Path
 
 import numpy as np
@@ -35,6 +35,7 @@ class _Chunk:
     rows: int
     source: Path | pa.Table
     group: int = 0
+    has_sleeps: bool = True  # it has the column `next_s`
 
 
 class Record:
@@ -71,6 +72,18 @@ class Record:
     def last_t_s(self) -> float | None:
         """When the newest estimate was published."""
         return self.newest_s("estimates")
+
+    @cached_property
+    def longest_sleep_s(self) -> float:
+        """From any row to its `next_s`."""
+
+        def longest_s(chunk: _Chunk) -> float:
+            times = _load("estimates", chunk, ["t_s", "next_s"])
+            return pc.max(pc.subtract(times["next_s"], times["t_s"])).as_py() or 0.0
+
+        with ThreadPoolExecutor(THREADS) as pool:
+            sleeps_s = pool.map(longest_s, [chunk for chunk in self._chunks_of("estimates") if chunk.has_sleeps])
+            return float(np.fmax.reduce([0.0, *sleeps_s]))
 
     def newest_s(self, table: str) -> float | None:
         return max((chunk.last_s for chunk in self._chunks_of(table)), default=None)
@@ -233,7 +246,7 @@ def _list_chunks(source: Path | pa.Table) -> Iterator[_Chunk]:
                 span = first.statistics.min, first.statistics.max
             else:
                 span = _span(file.read_row_group(group, columns=["t_s"]))
-            yield _Chunk(*span, about.num_rows, source, group)
+            yield _Chunk(*span, about.num_rows, source, group, "next_s" in file.schema.names)
 
 
 def _load(table: str, chunk: _Chunk, columns: list[str] | None = None) -> pa.Table:

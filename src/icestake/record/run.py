@@ -19,6 +19,7 @@ from icestake.record.office_parts import is_office, refuse_lost_parts
 from icestake.record.parts import missing_parts, written_by_all_s
 from icestake.record.reader import Record
 from icestake.record.tables import SCHEMAS
+from icestake.world.dozing import longest_sleep_s
 from icestake.world.faults import Fault, load_faults
 from icestake.world.ice import make_ice
 from icestake.world.run_folder import load_run_scenario, read_run
@@ -84,6 +85,9 @@ class Run:
         last_s, total = self.ran_s, self.scenario.rounds
         due_s = self.running_s(total * self.round_s) - self.running_s(last_s)
         overdue = (due_s >= 2 * self.round_s) & (self.machines.of_stake != UNKNOWN)
+        if overdue.any() and total * self.round_s - last_s <= (longest_s := longest_sleep_s(self.round_s)):
+            newest = self.record.last_rows(last_s - longest_s, last_s)
+            overdue[newest.stake[newest.next_s >= total * self.round_s]] &= self.written_s < math.inf
         return min(total, self.rounds_by(last_s)) if overdue.any() else total
 
     @property

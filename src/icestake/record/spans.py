@@ -28,6 +28,7 @@ class Span(NamedTuple):
     scores: Scores
     totals: dict[str, np.ndarray]  # by round
     published: np.ndarray  # (rounds + 1, stakes), since a row at the span's very end is of the next round
+    present: np.ndarray  # likewise: it has a row, or is asleep, and misses no `next_s`
     sent: Sent
     form: Verdict
     widening: WideningState
@@ -87,7 +88,15 @@ def _read(run: Run, rounds: range, newest: Estimates, flags: np.ndarray) -> Span
     scores, published = Scores.blank(len(rounds), stakes), np.zeros((len(rounds) + 1, stakes), bool)
     form, widening, has_rows = Verdict(), Widening(run), np.zeros(stakes, bool)
     widening.resume(newest, flags)
-    wakes = [wakes_of(newest)]
+    wakes, (asleep, missed) = [wakes_of(newest)], np.zeros((2, *published.shape), bool)
+    due_s = np.full(stakes, np.nan)
+    due_s[newest.stake] = newest.next_s
+
+    def note_misses(stakes: np.ndarray, by_s: np.ndarray | float) -> None:
+        late = stakes[due_s[stakes] < by_s]
+        place = (due_s[late] // run.round_s - rounds.start).clip(-1, len(rounds)).astype(np.int64)
+        missed[place, late] = (place >= 0) & (place < len(rounds))
+
     for index, rows, done in run.record.windows(ends_s, _since_s(run, rounds)):
         run.refuse_strangers()
         check_form(run, rows, form)
@@ -96,12 +105,16 @@ def _read(run: Run, rounds: range, newest: Estimates, flags: np.ndarray) -> Span
         within = (place >= 0) & (place <= len(rounds))
         published[place[within].astype(np.int64), rows.stake[within]] = has_rows[rows.stake] = True
         for turn in _turns(rows):
+            note_misses(turn.stake, turn.t_s)
+            due_s[turn.stake] = turn.next_s
             widening.see(turn, newest)
             newest = Estimates.concatenate([newest, turn]).newest()
         if done and index < len(rounds):
+            note_misses(newest.stake, ends_s[index])
+            asleep[index] = due_s >= ends_s[index]
             scores.score_round(run, index, float(ends_s[index]), newest)
     found = sent_in(run, rounds, np.concatenate(wakes)), form, widening.state, has_rows, newest
-    return Span(rounds.start, scores, round_totals(run, scores), published, *found)
+    return Span(rounds.start, scores, round_totals(run, scores), published, (published | asleep) & ~missed, *found)
 
 
 def _turns(rows: Estimates) -> Iterator[Estimates]:

@@ -26,6 +26,7 @@ SCHEMAS = {
             *((name, pa.float64()) for name in ("age_s", "x", "y", "vx", "vy", "growth_m_per_s")),
             ("region", pa.list_(ELLIPSE)),
             ("slack_m", pa.float64()),
+            ("next_s", pa.float64()),  # null if the stake will publish in the next round
         ]
     ),
     "traffic": pa.schema([_TIME, _STAKE, ("bytes", pa.int64())]),
@@ -45,7 +46,8 @@ SCHEMAS = {
     "energy": pa.schema([_TIME, _STAKE, *((name, pa.float64()) for name in ("wh", "listened_s", *PARTS_WH))]),
     "faults": pa.schema([("fault", pa.int64()), _STAKE]),
 }
-DEFAULTS = {"count": 1, "first_s": math.nan, "last_s": math.nan, "slack_m": 0.0}  # for a record without these columns
+# For a record without these columns.
+DEFAULTS = {"count": 1, "first_s": math.nan, "last_s": math.nan, "slack_m": 0.0, "next_s": None}
 
 
 @dataclass
@@ -74,7 +76,8 @@ class Rows:
         ):
             held = [column for column in schema if column.type in kinds]
             for place, column in enumerate(held):
-                columns[column.name] = pa.array(flat[place :: len(held)], kinds[0]).cast(column.type)
+                values = pa.array(flat[place :: len(held)], kinds[0], from_pandas=column.name == "next_s")
+                columns[column.name] = values.cast(column.type)
         if "region" in schema.names:
             offsets = np.concatenate([[0], np.cumsum(self.lobes)]).astype(np.int32)
             parts = np.array(self.ellipses).reshape(-1, len(ELLIPSE)).T

@@ -47,12 +47,10 @@ class RecordWriter:
         self._saved_tallies: tuple[Tally, Tally] | None = None
         self._start_part()
 
-    def estimate(self, t_s: float, stake: str, estimate: Estimate) -> None:
+    def estimate(self, t_s: float, stake: str, estimate: Estimate, next_s: float = math.nan) -> None:
         rows = self._rows["estimates"]
         rows.ints.append(estimate.epoch)
-        rows.floats.append(t_s)
-        rows.floats.extend(estimate[1:7])
-        rows.floats.append(estimate.slack_m)
+        rows.floats.fromlist([t_s, *estimate[1:7], estimate.slack_m, next_s])
         rows.texts.append(stake)
         rows.lobes.append(len(estimate.region))
         for ellipse in estimate.region:

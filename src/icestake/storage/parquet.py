@@ -54,7 +54,7 @@ def reading(path: Path) -> Iterator[pq.ParquetFile]:
         raise UserError(f"{path} cannot be read: {error}") from error
 
 
-def read_group(file: pq.ParquetFile, group: int, schema: pa.Schema, added: Mapping[str, float]) -> pa.Table:
+def read_group(file: pq.ParquetFile, group: int, schema: pa.Schema, added: Mapping[str, float | None]) -> pa.Table:
     """One row group, with these columns. A file from before the columns in `added` gets their values there.
 
     No checksum covers an older file's footer, so its names and its count of rows are held against what they should be.
@@ -63,14 +63,15 @@ def read_group(file: pq.ParquetFile, group: int, schema: pa.Schema, added: Mappi
     if len(rows) != file.metadata.row_group(group).num_rows:
         raise ValueError("its footer is damaged")
     missing = _leaves(schema) - _leaves(rows.schema)
-    if missing and missing != added.keys() & _leaves(schema):
-        raise ValueError(f"it has no column {min(missing)!r}")
+    optional = {name for name, value in added.items() if value is None}
+    if (needed := missing - optional) and needed != added.keys() & _leaves(schema) - optional:
+        raise ValueError(f"it has no column {min(needed)!r}")
     if not missing:
         return rows.select(schema.names).cast(schema)
     return pa.table(_filled(schema, dict(zip(rows.column_names, rows.columns, strict=True)), added), schema=schema)
 
 
-def read_all(file: pq.ParquetFile, schema: pa.Schema, added: Mapping[str, float]) -> pa.Table:
+def read_all(file: pq.ParquetFile, schema: pa.Schema, added: Mapping[str, float | None]) -> pa.Table:
     groups = (read_group(file, group, schema, added) for group in range(file.num_row_groups))
     return pa.concat_tables([schema.empty_table(), *groups])
 
@@ -95,7 +96,7 @@ def _is_nested(field: pa.Field) -> bool:
     return pa.types.is_struct(getattr(field.type, "value_type", pa.null()))
 
 
-def _filled(fields: Iterable[pa.Field], held: Mapping[str, Any], added: Mapping[str, float]) -> list[Any]:
+def _filled(fields: Iterable[pa.Field], held: Mapping[str, Any], added: Mapping[str, float | None]) -> list[Any]:
     columns = []
     for field in fields:
         if field.name not in held:

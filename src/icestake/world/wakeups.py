@@ -51,10 +51,10 @@ class Wakeups:
         """Takes what a stake said at a wake. Returns the true time by which it will wake again."""
         self._sleeps[stake], self._last_s[stake] = (t_s, timer_s, sleep), t_s
         self.patterns.set(stake, sleep.wake_on)
-        latest_s = (t_s // self._round_s + 2) * self._round_s - _ROUNDING_S  # the record has a row for each round
+        latest_s = t_s + dozing.longest_sleep_s(self._round_s) - _ROUNDING_S
         due_s = min(self._true_s(stake, dozing.due_s(sleep, timer_s, self._round_s), t_s), latest_s)
         self._asked_s[stake] = due_s
-        return due_s
+        return min(math.ceil(due_s), latest_s) if due_s > t_s + 2 * self._round_s else due_s  # whole seconds pack well
 
     def rouse(self, stake: int, at_s: float) -> None:
         if self._asked_s[stake] < math.inf:

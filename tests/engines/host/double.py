@@ -2,7 +2,8 @@
 
 x is its process id, y the number of frames in this wake, vx the age of the oldest of them, vy its boot time.
 In the second wake of each life it raises an alarm about itself. On a battery, it wakes 45 s into each round
-of its timer, and answers ranging for the 10 s around that. One named "echo" relays every frame as one byte.
+of its timer, and answers ranging for the 10 s around that. One named "echo" relays every frame as one byte,
+and a "dormouse" sleeps for 50 rounds.
 """
 
 import os
@@ -85,6 +86,7 @@ class Stake:
         alarms = [Alarm(self._address, "gps", True)] if self._wakes == 2 else []
         acks, notes = self._synced.acks + synced.acks, self._synced.notes + synced.notes
         sleep = self._config.sheet.power and Sleep(self._timer_s // 60 * 60 + 105, answer=(Window(40, 10, 60),))
+        sleep = Sleep(self._timer_s + 3000) if self._config.id == "dormouse" else sleep
         news = {"fill": ledger.load.fill, "lone": ledger.take_lone(), "sleep": sleep}
         news["relay_on"] = (Pattern(0, b"", b""),) * (self._config.id == "echo")
         return Output(payloads, estimate, acks, notes, alarms, **news)

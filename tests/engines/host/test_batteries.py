@@ -3,6 +3,7 @@
 import numpy as np
 import pytest
 
+from icestake.engines.host import client
 from icestake.engines.sim import run_sim
 from icestake.record.reader import Record
 from icestake.world.scenario import load_scenario
@@ -40,6 +41,19 @@ def test_a_relay_comes_an_eighth_of_a_round_later_and_moves_no_wake_in_either_en
     for rows in traffic:
         assert [row["t_s"] for row in rows if row["bytes"] == 13] == pytest.approx(due_s, abs=0.2) and len(due_s) > 5
     assert (woken_s // 60).tolist() == list(range(15))
+
+
+def test_a_sleeping_stake_answers_with_its_estimate_carried_forward_and_wakes_for_a_submission(tmp_path):
+    path = write(tmp_path, [{"x": 0}, {"id": "dormouse", "x": 40}], duration_s=864_000)
+    with fleet(tmp_path, path, 1, 300) as hosts:
+        run = hosts.runs[0]
+        said = eventually(lambda: (each := answer(run, "dormouse"))["age_s"] > 600 and each)
+        client.submit(run, "dormouse", "s0", 40.0, "key", 120)
+        hosts.stop()
+    (row,) = [row for row in estimates(run)["dormouse"] if row["next_s"] == said["next_s"]]
+    assert said["age_s"] == pytest.approx(said["t_s"] - row["t_s"])
+    assert said["region"][0]["a"] == pytest.approx(1e9 + said["age_s"], abs=1e-3)
+    assert np.diff([row["t_s"] for row in estimates(run)["dormouse"]]).min() < 2900
 
 
 def test_a_restarted_host_goes_on_counting_and_leaves_a_flat_stake_off(tmp_path):

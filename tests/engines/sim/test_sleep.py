@@ -7,12 +7,17 @@ from collections import defaultdict
 from typing import NamedTuple
 
 import numpy as np
+import pyarrow as pa
+import pyarrow.parquet as pq
 import pytest
 
 from icestake.engines.sim import run_sim
 from icestake.engines.sim.share import Share
 from icestake.field.status import describe, read_status
+from icestake.field.survey import Survey
+from icestake.record import spans
 from icestake.record.check import check_runs
+from icestake.record.tables import write_part
 from icestake.stake.ledger.disk import Changes
 from icestake.stake.ports import Ellipse, Estimate, Output, Pattern, Sleep, Window, address
 from tests.engines.sim.test_run import Diarist, table
@@ -195,6 +200,62 @@ def test_a_flat_stake_is_lost_for_good_and_leaves_no_gap_in_the_record(tmp_path)
 def test_a_sleep_that_no_radio_could_keep_ends_the_run(tmp_path, wish):
     with pytest.raises(ValueError, match=r"a stake|a pattern"):
         play(tmp_path, pairs(1, 50), lambda *_: Sleep(**{"wake_s": 0} | wish))
+
+
+def dozing(tmp_path, **keys):
+    """Six stakes in a row that each sleep for 25 rounds."""
+    play(tmp_path, [{"x": 30 * row} for row in range(6)], lambda _, timer_s: Sleep(timer_s + 1500), **keys)
+    return tmp_path / "run"
+
+
+def rewrite(run, change):
+    for path in (run / "estimates").glob("*.parquet"):
+        rows = pq.read_table(path)
+        write_part(path, pa.Table.from_pylist([each for row in rows.to_pylist() if (each := change(row))], rows.schema))
+
+
+@pytest.mark.parametrize("span_rounds", [7, 1000])
+def test_a_sleeping_stake_writes_no_row_and_is_neither_a_gap_nor_silent(tmp_path, monkeypatch, span_rounds):
+    monkeypatch.setattr(spans, "SPAN_STAKE_ROUNDS", 6 * span_rounds)
+    run = dozing(tmp_path, duration_s=4200)
+    rows, report, status = table(run, "estimates"), check_runs(run, central=False), read_status([run])
+    assert len(rows) == 6 * 3 and all(1500 <= row["next_s"] - row["t_s"] <= 1501 for row in rows)
+    assert report.run.complete and report.promises["honest"].holds and report.totals["stakes"].sum() == 6 * 70
+    assert not (status["silent"] or status["stopped"]) and min(each["age_s"] for each in status["stakes"]) > 1100
+    assert not Survey([run]).at().vanished.any()
+
+
+@pytest.mark.parametrize(
+    ("change", "clause", "number"),
+    [
+        (lambda row: None, "silent", 26),
+        (lambda row: row | {"t_s": row["t_s"] + 1.5}, "silent", 26),
+        (lambda row: row | {"next_s": None}, "silent", 27),
+        (lambda row: row | {"next_s": row["t_s"] + 3601}, "sleep", 26),
+        (lambda row: row | {"growth_m_per_s": 1, "region": [Ellipse(0, 0, 200, 200, 0)._asdict()]}, "sleep", 26),
+    ],
+)
+def test_a_row_that_breaks_its_word_breaks_honest(tmp_path, change, clause, number):
+    run = dozing(tmp_path, duration_s=4200)
+    rewrite(run, lambda row: change(row) if row["stake"] == "s0" and 1500 < row["t_s"] < 1600 else row)
+    breaches = check_runs(run, central=False).promises["honest"].breaches
+    assert [(each.clause, each.round, each.stake) for each in breaches] == [(clause, number, "s0")]
+
+
+def test_a_stake_that_dies_in_its_sleep_is_missed_ten_rounds_after_it_was_due(tmp_path):
+    def sleep(row, timer_s):
+        return Sleep(timer_s + 1500) if row else None
+
+    play(tmp_path, pairs(2, 50), sleep, duration_s=4200, fault=[fault("crash", 100, 1e6, 1)])
+    survey = Survey([tmp_path / "run"])
+    assert [survey.at(t_s).vanished.tolist() for t_s in (1980, 2220)] == [[False] * 4, [False, True, False, False]]
+    assert read_status([tmp_path / "run"])["silent"] == ["s1"]
+
+
+def test_no_stake_sleeps_for_over_an_hour(tmp_path):
+    wakes = play(tmp_path, pairs(4, 50), lambda *_: Sleep(math.inf), duration_s=9000, radio={"clock_drift_ppm": 5000})
+    assert {len(own) for own in wakes.values()} == {3}
+    assert check_runs(tmp_path / "run", central=False).promises["honest"].holds
 
 
 class Fitful(Diarist):

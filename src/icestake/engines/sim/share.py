@@ -211,9 +211,11 @@ class Share:
         self._stake_rounds += len(rows)
         self._steps = step + 1
 
-        for row, t_s, device, output in zip(rows, times_s, devices, outputs, strict=True):
+        next_s = [math.nan] * len(rows)
+        for place, (row, t_s, device, output) in enumerate(zip(rows, times_s, devices, outputs, strict=True)):
             if output.sleep or emulator.batteries:
-                emulator.rest(row, t_s, device.clock.timer_s(device.booted_s, t_s), output.sleep, device.disk.syncs)
+                timer_s = device.clock.timer_s(device.booted_s, t_s)
+                next_s[place] = emulator.rest(row, t_s, timer_s, output.sleep, device.disk.syncs)
                 device.disk.syncs = 0
             if output.relay_on:
                 emulator.relay_on(row, t_s, output.relay_on)
@@ -226,7 +228,7 @@ class Share:
         traffic, self._sent = emulator.send(np.array(senders), np.array(sent_s), payloads)
         for t_s, row, size_bytes in zip(*(column.tolist() for column in traffic), strict=True):
             self._record.traffic(t_s, ids[row], size_bytes)
-        self._publish(times_s, [ids[row] for row in rows], outputs)
+        self._publish(times_s, [ids[row] for row in rows], outputs, next_s)
         if by_handhelds := self._handhelds.step(step, heard):
             self._sent = Transmissions.join([self._sent, *by_handhelds])
         return {share: part.to_bytes() for share, part in emulator.route(self._sent).items()}
@@ -280,10 +282,10 @@ class Share:
                 for stake, mark in marks:
                     stake.collected(mark)
 
-    def _publish(self, times_s: list[float], stake_ids: list[str], outputs: list[Output]) -> None:
+    def _publish(self, times_s: list[float], stake_ids: list[str], outputs: list[Output], next_s: list[float]) -> None:
         ids, lines = self._job.ids, []
-        for t_s, stake_id, output in zip(times_s, stake_ids, outputs, strict=True):
-            self._record.estimate(t_s, stake_id, output.estimate)
+        for t_s, stake_id, output, due_s in zip(times_s, stake_ids, outputs, next_s, strict=True):
+            self._record.estimate(t_s, stake_id, output.estimate, due_s)
             self._alarms.take(t_s, stake_id, output.alarms)
             for ack in output.acks:
                 self._record.acknowledged(t_s, stake_id, ack, ids)

@@ -31,6 +31,7 @@ def find_vanished(
     round_s: float,
     log: FieldReadings | None = None,
     is_full: np.ndarray | None = None,
+    sleep_s: float = 0.0,
 ) -> np.ndarray:
     """A mask over `stakes`, which are carried to `t_s`. `before` is the survey `GRACE_ROUNDS` earlier.
 
@@ -38,8 +39,9 @@ def find_vanished(
     that it acknowledged shows that it was heard, even if its few links gave no position.
     A storm silences a whole patch, whose stakes go on running. A stake that stops running is never excused by it.
     A link gets few readings if either end `is_full`, or nearly. That excuses a stake whose ground is closed anyway.
+    Where stakes sleep for `sleep_s`, the last evidence of two that fell quiet together may lie so much further apart.
     """
-    stop_s, before_s = _quiet_s(round_s), t_s - GRACE_ROUNDS * round_s
+    stop_s, before_s = _quiet_s(round_s) + max(sleep_s - round_s, 0.0), t_s - GRACE_ROUNDS * round_s
     ranged_s, gap_s = (np.inf, 0.0) if log is None else _pace(log, before_s, len(stakes.names))
     apart_s = max(1.5 * gap_s, stop_s)
     heard_s = np.full(len(stakes.names), np.nan)
@@ -57,7 +59,8 @@ def find_vanished(
     for _ in range(_FRINGE_HOPS):
         storm[own[together & storm[peer]]] = True
     unheard_since = t_s - stakes.age_s <= heard_s[stakes.stake] + stop_s
-    stopped = stakes.t_s < stakes.t_s.max(initial=0) - stop_s - GRACE_ROUNDS * round_s
+    ran_s = np.fmax(stakes.t_s, stakes.next_s - round_s)
+    stopped = ran_s < stakes.t_s.max(initial=0) - _quiet_s(round_s) - GRACE_ROUNDS * round_s
     if is_full is not None:
         is_rationed = np.bincount(own, is_full[own] | is_full[peer], len(heard_s)) > 0
         unheard_since &= stakes.usable | ~is_rationed[stakes.stake]
@@ -73,7 +76,7 @@ def reported_lost(stakes: Estimates, alarms: Sequence[Standing], round_s: float,
     lost = [alarm for alarm in alarms if alarm.kind == "lost"]
     if not lost:
         return np.zeros(len(stakes), bool)
-    heard = {*stakes.take(stakes.age_s <= _quiet_s(round_s)).ids}
+    heard = {*stakes.take(stakes.unheard_s <= _quiet_s(round_s)).ids}
     usable = stakes.take(stakes.usable)
     places = dict(zip(usable.ids, (usable.x + 1j * usable.y).tolist(), strict=True))
 

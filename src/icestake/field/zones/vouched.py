@@ -26,7 +26,7 @@ class Zones(NamedTuple):
 
 
 def is_silent(stakes: Estimates, round_s: float) -> np.ndarray:
-    return stakes.age_s > SILENT_ROUNDS * round_s
+    return stakes.unheard_s > SILENT_ROUNDS * round_s
 
 
 def find_zones(

@@ -4,11 +4,14 @@ from collections.abc import Iterator
 
 import numpy as np
 
+from icestake.record.containment import covers_box
 from icestake.record.estimates import Estimates
 from icestake.record.moves import unaware
 from icestake.record.run import Run
 from icestake.record.scores import EPSILON, Scores
 from icestake.record.verdict import Verdict
+from icestake.stake.ports import DAY_S, LEAST_GROWTH
+from icestake.world.dozing import longest_sleep_s
 
 LEAST_COVERAGE = 0.9
 MOST_MISLEADING_SHARE = 0.001
@@ -28,6 +31,15 @@ def check_form(run: Run, rows: Estimates, verdict: Verdict) -> None:
     for row in np.flatnonzero(bad)[: verdict.room("form", int(bad.sum()))]:
         message = f"an estimate needs finite numbers, no negative size or growth, and 1 to {MOST_ELLIPSES} ellipses"
         verdict.name("form", run.round_of(rows.t_s[row]), run.ids[rows.stake[row]], message)
+    sleep_s = rows.next_s - rows.t_s
+    least_growth = LEAST_GROWTH * run.scenario.sheet.terrain.max_speed_m_per_day / DAY_S
+    bad = (sleep_s > run.round_s) & (rows.growth_m_per_s < least_growth * (1 - EPSILON))
+    if bad.any():
+        bad[bad] = ~covers_box(rows.take(bad), run.scenario.box)
+    bad |= (sleep_s < 0) | (sleep_s > longest_sleep_s(run.round_s))
+    for row in np.flatnonzero(bad)[: verdict.room("sleep", int(bad.sum()))]:
+        message = "next_s must be within an hour, and if it is over a round away, growth a tenth of the speed bound"
+        verdict.name("sleep", run.round_of(rows.t_s[row]), run.ids[rows.stake[row]], message)
 
 
 class Honest:

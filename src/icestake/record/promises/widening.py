@@ -41,7 +41,7 @@ class Widening:
         self.least_growth = LEAST_GROWTH * run.scenario.sheet.terrain.max_speed_m_per_day / DAY_S
         count = len(run.ids)
         self._t_s = np.full(count, -np.inf)
-        self._age_s = np.full(count, np.nan)
+        self._age_s, self._next_s = np.full((2, count), np.nan)
         self._epoch = np.full(count, np.iinfo(np.int64).min)
         self._unheard = np.zeros(count, bool)  # restarted or resumed, and has claimed no evidence since
         self._blank = np.zeros(count, bool)  # lost its disk, and has published the survey box ever since
@@ -55,6 +55,7 @@ class Widening:
         """Goes on from every stake's newest estimate, and the flags of the span before."""
         stake, (self._unheard, self._blank) = newest.stake, flags.copy()
         self._t_s[stake], self._age_s[stake], self._epoch[stake] = newest.t_s, newest.age_s, newest.epoch
+        self._next_s[stake] = newest.next_s
 
     def see(self, rows: Estimates, earlier: Estimates) -> None:
         """`rows` has each stake at most once. `earlier` is every stake's newest estimate before them, by stake."""
@@ -104,6 +105,7 @@ class Widening:
         )
         self.verdict.figures["estimates_without_evidence"] += int(quiet.sum())
         self._t_s[stake], self._age_s[stake], self._epoch[stake] = rows.t_s, rows.age_s, rows.epoch
+        self._next_s[stake] = rows.next_s
 
     def _circumstances(self, rows: Estimates, before_s: np.ndarray) -> np.ndarray:
         """Which rows are silenced, the first after a restart or a pause, and the first after a lost disk."""
@@ -138,10 +140,13 @@ class Widening:
             if fault.acts_as == "gps_outage" and not declared:
                 may &= ~(np.isin(stakes, selected) & (fault.start_s <= before_s) & (t_s < fault.end_s))
         radio = run.scenario.hardware.radio
-        for offset in range(-1 - run.rounds_begun(radio.delay_s + radio.jitter_s + 1), 2):  # a frame may be in flight
-            if not may.all():
-                rounds = np.maximum(t_s[~may] // run.round_s + offset, 0).astype(np.int64)
-                may[~may] = self._reach.has_any(stakes[~may], rounds)
+        last = t_s // run.round_s
+        first = np.where(np.isnan(self._next_s[stakes]), last - 1, np.minimum(before_s // run.round_s, last - 1))
+        first -= run.rounds_begun(radio.delay_s + radio.jitter_s + 1)  # a frame may be in flight
+        for offset in range(int((last - first).max(initial=-2)) + 2):
+            if (is_open := ~may & (first + offset <= last + 1)).any():
+                rounds = np.maximum(first[is_open] + offset, 0).astype(np.int64)
+                may[is_open] = self._reach.has_any(stakes[is_open], rounds)
         return may
 
     def _binds(self, incident: Incident, stakes: np.ndarray, t_s: np.ndarray, last_s: np.ndarray) -> np.ndarray:
@@ -154,7 +159,8 @@ class Widening:
         first = (last_s < fault.end_s) & (run.scenario.stakes.planted_s[stakes] < fault.end_s)
         if not incident.declared:
             return first & (t_s >= fault.end_s) & (run.recorded_from_s[stakes] <= fault.end_s)
-        after_gap = (t_s >= (fault.start_s + fault.end_s) / 2) & (t_s - last_s > GAP_ROUNDS * run.round_s)
+        waited_s = t_s - np.fmax(last_s, self._next_s[stakes] - run.round_s)
+        after_gap = (t_s >= (fault.start_s + fault.end_s) / 2) & (waited_s > GAP_ROUNDS * run.round_s)
         restarted = (fault.acts_as == "crash") & (last_s < fault.start_s) & (t_s >= fault.end_s)
         return first & (after_gap | restarted)
 

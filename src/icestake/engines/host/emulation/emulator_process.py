@@ -32,7 +32,7 @@ from icestake.errors import UserError
 from icestake.record.alarms import AlarmLog, standing_alarms
 from icestake.record.energy import read_drawn
 from icestake.record.reader import Record
-from icestake.stake.ports import Estimate, Reading
+from icestake.stake.ports import DAY_S, Estimate, Reading
 from icestake.storage.holdings import dump_disks
 from icestake.world import lifecycle
 from icestake.world.clocks import Clocks
@@ -132,6 +132,7 @@ class EmulatorProcess:
         if was_away:
             for member in self._members.values():
                 member.go_away()
+                self.world.rouse(member.row, self._step_s)
         for row in self.world.run_flat(step):
             self._members[row].run_flat()
         self._log_energy()
@@ -220,7 +221,7 @@ class EmulatorProcess:
         self, member: StakeHandle, payloads: list[bytes], estimate: Row, acks: list[Row], notes: list[str]
     ) -> None:
         self.heard_from(member)
-        self._record.estimate(member.wake_s, member.id, Estimate._make(estimate))
+        self._record.estimate(member.wake_s, member.id, Estimate._make(estimate), member.next_s)
         if member.owed.is_due:
             self.world.rouse(member.row, member.wake_s)
         self._spoken.append((member.row, member.wake_s, payloads))
@@ -241,11 +242,18 @@ class EmulatorProcess:
         """What returns from the mirror counts as uncollected, since RUN/collected/ may have been lost with the disk."""
         self.crew.visit(self._step_s, [member], partial(self._log_visit, self._step_s))
 
-    def answered(self, member: StakeHandle, *answer: object) -> None:
-        """An estimate that is not yet in the record is synced now, without waiting for the rest of its slot."""
+    def answered(self, member: StakeHandle, ticket: int, row: Row | None, details: dict[str, object]) -> None:
+        """An estimate that is not yet in the record is synced now, without waiting for the rest of its slot.
+
+        That of a sleeping stake is carried forward to the present.
+        """
         if any(row == member.row for row, _, _ in self._spoken):
             self._record.commit()
-        self._supervisor.send("answered", *answer)
+        if (t_s := member.published_s) is not None and row and t_s < self._step_s <= member.promised_s:
+            bound_m_per_s = self._share.scenario.sheet.terrain.max_speed_m_per_day / DAY_S
+            t_s, row = self._step_s, Estimate._make(row).carried(self._step_s - t_s, bound_m_per_s)
+        next_s = None if math.isnan(member.promised_s) else member.promised_s
+        self._supervisor.send("answered", ticket, t_s, row, details | {"next_s": next_s})
 
     def answer(self, *message: object) -> None:
         """A client hears nothing that is not yet in the record."""

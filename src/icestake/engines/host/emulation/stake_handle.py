@@ -56,7 +56,7 @@ class Home(Protocol):
     def relayed(self, member: "StakeHandle", t_s: float, payloads: list[bytes]) -> None: ...
     def kept(self, member: "StakeHandle", used: list[Row], fill: float | None) -> None: ...
     def collect_again(self, member: "StakeHandle") -> None: ...
-    def answered(self, member: "StakeHandle", *answer: object) -> None: ...
+    def answered(self, member: "StakeHandle", ticket: int, row: Row | None, details: dict[str, object]) -> None: ...
     def answer(self, *message: object) -> None: ...
     def warn(self, text: str) -> None: ...
 
@@ -74,6 +74,7 @@ class StakeHandle:
         self.was_away = False  # its next wake finds nothing waiting
         self.wake_s = 0.0
         self.next_s = math.nan  # by when it will wake again, if its last wake said so
+        self.promised_s = math.nan  # the same, as of its newest estimate
         self.answers = 0  # that its last wake allowed its radio
         self.published_s: float | None = None  # unless it has been away since
         self.owed = RestoreQueue(disks, row)  # readings from the mirror that its disk may lack
@@ -228,13 +229,13 @@ class StakeHandle:
         self._home.wants_ranges(self, peers)
 
     def spoke(self, payloads: list[bytes], estimate: Row, acks: list[Row], notes: list[str], alarms: list[Row]) -> None:
-        self.is_awake = False
+        self.is_awake, self.promised_s = False, self.next_s
         self.published_s = None if self.was_away else self.wake_s
         self._home.alarms.take(self.wake_s, self.id, list(map(Alarm._make, alarms)))
         self._home.spoke(self, payloads, estimate, acks, notes)
 
     def answered(self, ticket: int, estimate: Row | None, details: dict[str, object]) -> None:
-        self._home.answered(self, ticket, self.published_s, estimate, details)
+        self._home.answered(self, ticket, estimate, details)
 
     def submitted(self, ticket: int, reading: Row | None, is_answered: bool, refusal: UserError | None) -> None:
         """A stake that restarted during the call may have lost its disk, and so all word of what it had offered."""
