@@ -3,11 +3,13 @@
 import argparse
 import shutil
 import tempfile
+from collections.abc import Iterator
 from dataclasses import replace
 from itertools import compress
 from pathlib import Path
 
 import numpy as np
+import pyarrow as pa
 import pyarrow.parquet as pq
 import shapely
 from scipy.sparse import coo_array
@@ -16,6 +18,8 @@ from scipy.spatial import cKDTree
 
 from icestake.engines.sim import run_sim
 from icestake.field.survey import Survey as FieldSurvey
+from icestake.office.folder import add_rows, open_office, read_parts
+from icestake.office.intake import TABLES
 from icestake.record.check import check_runs
 from icestake.world.builtin import Layout, sites, survey
 from icestake.world.builtin.scenarios import BUILT_IN, FAST_BOUND, FAST_ICE_M_PER_DAY, Survey, storm_fault
@@ -71,8 +75,6 @@ def measure(scenario: Scenario, run: Path) -> dict[str, float]:
         "report in 6 h": float(np.mean([np.diff(sorted(each)).max() <= REPORT_S for each in times_s.values()])),
         "readings in": len(acked & {reading for (reading,) in rows(office / "acks", "reading")}) / len(acked),
         "fullest log": max(rows(run / "uncollected", "share"))[0],
-        "clear": clear_share(scenario, run),
-        "office's clear": clear_share(scenario, office),
     }
 
 
@@ -85,11 +87,28 @@ def _cut_off(scenario: Scenario) -> set[str]:
     return set(compress(stakes.ids, ~np.isin(part, part[stakes.gateway])))
 
 
-def clear_share(scenario: Scenario, run: Path) -> float:
-    """At the end, by the stakes' own places in the full record."""
-    full = FieldSurvey([run.parent if run.name == "office" else run]).at(scenario.duration_s).stakes
-    clear = FieldSurvey([run]).at(scenario.duration_s).ground().clear
-    return float(shapely.contains_xy(clear, full.x, full.y).sum() / len(scenario.stakes))
+def as_known(scenario: Scenario, office: Path, t_s: float, out: Path) -> Path:
+    """A copy of the office with only the rows that had reached a gateway by then."""
+    open_office(out, scenario)
+    for name, schema in TABLES.items():
+        rows = pa.concat_tables([schema.empty_table(), *read_parts(office, name)])
+        add_rows(out, {name: rows.filter(rows[schema.names[-1]].to_numpy() <= t_s)})
+    return out
+
+
+def compare_maps(scenario: Scenario, run: Path, count: int) -> Iterator[str]:
+    """The full record's map and the office's at so many times, judged at the stakes' own places."""
+    full = FieldSurvey([run])
+    for t_s in np.linspace(0, scenario.duration_s, count + 1)[1:].tolist():
+        with tempfile.TemporaryDirectory() as folder:
+            moments = full.at(t_s), FieldSurvey([as_known(scenario, run / "office", t_s, Path(folder))]).at(t_s)
+            own, theirs = (
+                shapely.contains_xy(m.ground().clear, moments[0].stakes.x, moments[0].stakes.y) for m in moments
+            )
+            yield (
+                f"at {t_s / 3600:.1f} h: clear {own.mean():.3f}, the office's {theirs.mean():.3f}, "
+                f"only the office's {np.mean(theirs & ~own):.3f}; crevasses {[len(m.crevasses) for m in moments]}"
+            )
 
 
 def main() -> None:
@@ -102,6 +121,7 @@ def main() -> None:
     parser.add_argument("--twin", action="store_true", help="also run it without gateways")
     parser.add_argument("--keep", type=Path, help="a folder for the run")
     parser.add_argument("--days", type=float, help="stop early")
+    parser.add_argument("--maps", type=int, default=5, help="compare the maps at so many times")
     args = parser.parse_args()
     plain = grounds[args.ground](args.seed)
     early = {"duration_s": args.days * 86400} if args.days else {}
@@ -118,6 +138,7 @@ def main() -> None:
             print(f"{sent_bytes / len(scenario.stakes) / scenario.duration_s * 3600:.0f} bytes an hour", flush=True)
             if count:
                 print(", ".join(f"{name} {value:.4g}" for name, value in measure(scenario, run).items()), flush=True)
+                print(*compare_maps(scenario, run, args.maps), sep="\n", flush=True)
 
 
 if __name__ == "__main__":

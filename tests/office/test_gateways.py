@@ -7,7 +7,6 @@ import sys
 from collections import Counter
 
 import numpy as np
-import pyarrow.parquet as pq
 import pytest
 
 from icestake.engines.firmware import Stake
@@ -20,6 +19,7 @@ from icestake.stake.ledger.disk import reading_id
 from icestake.stake.ports import address
 from icestake.stake.uplink.frames import MARK
 from icestake.stake.uplink.parcels import READINGS, unpack_readings
+from icestake.stake.uplink.renewals import FRESH_S
 from icestake.storage.salvage import entries_in
 from icestake.world.run_folder import load_run_scenario
 from icestake.world.scenario import load_scenario
@@ -63,13 +63,12 @@ def test_every_field_tool_takes_the_office_and_check_refuses_it(gapped, tmp_path
 
 def test_a_report_holds_the_whole_region_that_its_stake_published(gapped):
     published = rows_of(gapped, "estimates")
-    for part in (gapped / "office" / "estimates").glob("*.parquet"):
-        lag_s = 27 * part.name.startswith("renewed")  # a renewal is made in the round after its time
-        for report in pq.read_table(part).to_pylist():
-            own = (row for row in published if row["stake"] == report["stake"])
-            (circle,), row = report["region"], min(own, key=lambda row: abs(row["t_s"] - lag_s - report["t_s"]))
-            for lobe in row["region"]:
-                assert math.hypot(lobe["x"] - circle["x"], lobe["y"] - circle["y"]) + lobe["a"] <= circle["a"]
+    for report in rows_of(gapped / "office", "estimates"):
+        made_s = report["t_s"] + 27 * (report["age_s"] == FRESH_S)  # a renewal or debut is dated before its round
+        own = (row for row in published if row["stake"] == report["stake"])
+        (circle,), row = report["region"], min(own, key=lambda row: abs(row["t_s"] - made_s))
+        for lobe in row["region"]:
+            assert math.hypot(lobe["x"] - circle["x"], lobe["y"] - circle["y"]) + lobe["a"] <= circle["a"]
 
 
 def test_ground_closes_when_its_only_gateway_falls_quiet(tmp_path):
@@ -80,6 +79,17 @@ def test_ground_closes_when_its_only_gateway_falls_quiet(tmp_path):
     far_east = now.stakes.stake % 12 > 8
     assert now.stakes.usable[far_east].all() and not now.usable[far_east].any()
     assert route(run / "office", 1, 3) == 0
+
+
+def test_a_gateway_whose_uplink_has_failed_gives_its_stakes_to_another(tmp_path):
+    class Unplugged(Stake):
+        def speak(self, ranges_m):
+            output = super().speak(ranges_m)
+            return (
+                output._replace(parcels=[]) if self.address == address("s23") and self.now_s > 1.5 * HOUR_S else output
+            )
+
+    assert not Survey([simulate(tmp_path, [12, 23], 5, make_stake=Unplugged) / "office"]).at().vanished.any()
 
 
 def test_routes_heal_and_no_collected_reading_is_lost_while_gateways_and_relays_fail(tmp_path):

@@ -28,6 +28,7 @@ _TRUTH = "seed", "fault", "collection", "handheld"  # keys of a scenario that an
 _READING, _MOMENT = ["reading", "range_m"], ["t_s", "stake"]
 _KEYS = {"reported": [*_MOMENT, "about", "kind", "raised"], "acks": _READING, "collected": _READING}
 _KEYS["renewals"] = ["t_s", "entry"]
+_REPORT_DAYS = np.arange(3)  # before a renewal's own, in which its report may lie
 
 
 def open_office(out: Path, scenario: Scenario, is_real: bool = False) -> None:
@@ -64,7 +65,9 @@ def add_rows(out: Path, rows: Intake | dict[str, pa.Table]) -> None:
                 _write(parts[-1], _alarms(pa.concat_tables(read_parts(out, name))))
             if name in ("estimates", "renewals"):
                 parts += [
-                    _renew(out, day) for day in np.union1d(days, days + 1) if _part(out, "renewals", day).exists()
+                    _renew(out, day)
+                    for day in np.unique(np.unique(days)[:, None] + _REPORT_DAYS)
+                    if _part(out, "renewals", day).exists()
                 ]
             list_parts(out, parts)
 
@@ -79,7 +82,7 @@ def _held(office: Path, name: str, day: int) -> pa.Table:
 
 def _renew(out: Path, day: int) -> Path:
     """Makes the estimates of a day's renewals anew, since one may have come ahead of the report that it rests on."""
-    reports = pa.concat_tables([_held(out, "estimates", each) for each in (day - 1, day)])
+    reports = pa.concat_tables([_held(out, "estimates", each) for each in day - _REPORT_DAYS])
     path, sent = out / "estimates" / f"renewed{day:05d}.parquet", reports.filter(reports["gateway"].is_valid())
     _write(path, renewed_estimates(_held(out, "renewals", day), sent))
     return path

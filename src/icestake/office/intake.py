@@ -3,13 +3,14 @@
 import math
 from collections import defaultdict
 from collections.abc import Iterable, Mapping
+from functools import cached_property
 from typing import Any
 
 import pyarrow as pa
 
 from icestake.office.spool import Arrival, Label
 from icestake.record.tables import SCHEMAS
-from icestake.stake.ports import Reading
+from icestake.stake.ports import Reading, address
 from icestake.stake.uplink import parcels, renewals
 from icestake.storage.holdings import HELD, held_table
 
@@ -51,7 +52,9 @@ class Intake:
         receipts = []
         for received_s, parcel in arrivals:
             try:
-                if self._add(label, received_s, parcel, latest_s) and parcels.needs_receipt(parcel):
+                if self._add(label, received_s, parcel, latest_s) and (
+                    parcels.needs_receipt(parcel) or _is_probe(label, parcel)
+                ):
                     receipts.append(parcels.code_of(parcel))
             except (ValueError, IndexError):
                 self.unreadable += 1
@@ -75,6 +78,13 @@ class Intake:
             tables["acks"] = acks.append_column(_RECEIVED, received_s).select(TABLES["acks"].names)
         return tables
 
+    @cached_property
+    def _by_low_bits(self) -> dict[int, list[int]]:
+        addresses = defaultdict(list)
+        for each in self._ids:
+            addresses[each % (1 << renewals.DEBUT_NAME_BITS)].append(each)
+        return addresses
+
     def _knows(self, *addresses: int) -> bool:
         strangers = [each for each in addresses if each not in self._ids]
         self.strangers.update(strangers)
@@ -94,7 +104,19 @@ class Intake:
             row = {"t_s": t_s, "entry": entry, "gateway": label.stake, "received_s": received_s}
             self._rows["renewals"] += [] if self._is_misdated(parcel, t_s, received_s, latest_s) else [row]
             return True
-        if parcel[0] not in (parcels.FIX, parcels.REPORT, parcels.BOOT):
+        if parcel[0] == parcels.DEBUTS:
+            debut = renewals.unpack_debut(parcel, label.model)
+            named = self._by_low_bits.get(debut.origin, [debut.origin])
+            if (
+                len(named) == 1
+                and self._knows(*named)
+                and not self._is_misdated(parcel, debut.t_s, received_s, latest_s)
+            ):
+                self._add_report(
+                    debut, {"t_s": debut.t_s, "stake": self._ids[named[0]], "received_s": received_s}, label.stake
+                )
+            return True
+        if parcel[0] not in (parcels.FIX, parcels.REPORT, parcels.BOOT, parcels.ALARMS):
             raise ValueError("an unknown kind of parcel")
         if not self._knows(origin := parcels.origin_of(parcel)):
             return False
@@ -103,10 +125,19 @@ class Intake:
         if parcel[0] == parcels.FIX:
             rows["fixes"].append(common | parcels.unpack_fix(parcel)._asdict())
             return True
-        report = parcels.unpack_report(parcel, label.model)
-        if self._is_misdated(parcel, report.t_s, received_s, latest_s):
+        common["t_s"], alarms = parcels.unpack_alarms(parcel)
+        if self._is_misdated(parcel, common["t_s"], received_s, latest_s):
             return False
-        common["t_s"], gateway = report.t_s, None if received_s is None else label.stake
+        if parcel[0] != parcels.ALARMS:
+            self._add_report(
+                parcels.unpack_report(parcel, label.model), common, None if received_s is None else label.stake
+            )
+        known = [alarm for alarm in alarms if self._knows(alarm.about)]
+        rows["reported"] += [common | alarm._asdict() | {"about": self._ids[alarm.about]} for alarm in known]
+        return len(known) == len(alarms)
+
+    def _add_report(self, report: parcels.Report, common: dict[str, Any], gateway: str | None) -> None:
+        rows = self._rows
         rows["estimates"].append(
             common | report.estimate.as_row() | {"complete": report.is_complete, "gateway": gateway}
         )
@@ -114,6 +145,8 @@ class Intake:
             rows["uncollected"].append(common | {"share": report.fill})
         if report.is_boot:
             rows["reported"].append(common | {"about": common["stake"], "kind": RESTART, "raised": False})
-        known = [alarm for alarm in report.alarms if self._knows(alarm.about)]
-        rows["reported"] += [common | alarm._asdict() | {"about": self._ids[alarm.about]} for alarm in known]
-        return len(known) == len(report.alarms)
+
+
+def _is_probe(label: Label, parcel: bytes) -> bool:
+    """Whether it is the gateway's own report, whose receipt shows it that its uplink works."""
+    return parcel[0] == parcels.REPORT and parcels.origin_of(parcel) == address(label.stake)

@@ -1,3 +1,6 @@
+import math
+from collections import Counter
+
 from hypothesis import given, settings
 from hypothesis import strategies as st
 
@@ -25,12 +28,15 @@ class Net:
         receipts = []
         for _ in range(rounds):
             self.now_s += 60
-            for n, relay in self.relays.items():
-                self.budgets[n].refill(self.now_s)
-                receipts += [(n, code) for code in relay.hear(self.now_s, self.heard[n])[0]]
-                self.heard[n], sent = [], relay.speak()
-                for hearer in (b for a, b in self.links if a == n):
-                    self.heard[hearer] += sent
+            receipts += [(n, code) for n in self.relays for code in self.wake(n)]
+        return receipts
+
+    def wake(self, n):
+        self.budgets[n].refill(self.now_s)
+        receipts = self.relays[n].hear(self.now_s, self.heard[n])[0]
+        self.heard[n], sent = [], self.relays[n].speak()
+        for hearer in (b for a, b in self.links if a == n):
+            self.heard[hearer] += sent
         return receipts
 
 
@@ -41,6 +47,23 @@ def test_a_parcel_goes_round_a_one_way_link_and_its_receipt_comes_back():
     assert net.relays[1].arrived == [PARCEL] and not any(relay.queue for relay in net.relays.values())
     net.relays[1].trail.hear_receipt(parcels.code_of(PARCEL), None)
     assert (4, parcels.code_of(PARCEL)) in net.run(16)
+
+
+def test_relays_that_wake_only_when_they_ask_to_pass_a_stream_in_every_other_round_and_then_rest():
+    net, wakes = Net(4, [(a, b) for a in range(1, 5) for b in (a - 1, a + 1) if 1 <= b <= 4]), Counter()
+    net.run(10)
+    sent = [next(parcels.pack_readings([Reading(3, 4, 60.0 * n, 45.0)], 100)) for n in range(60)]
+    for number in range(100):
+        net.now_s += 60
+        for n, relay in net.relays.items():
+            is_roused = any(each.fits(frame) for each in relay.wake_on for frame in net.heard[n])
+            if (is_posted := n == 4 and number < len(sent)) or is_roused or relay.due_s <= net.now_s:
+                wakes[n] += 1
+                if is_posted:
+                    relay.post(sent[number], frames.BULK)
+                net.wake(n)
+    assert net.relays[1].arrived == sent and max(wakes[n] for n in (1, 2, 3)) <= 34
+    assert all(relay.due_s == math.inf for relay in net.relays.values())
 
 
 @settings(deadline=None)

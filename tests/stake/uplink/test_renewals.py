@@ -35,6 +35,17 @@ def test_the_offices_circle_holds_the_region_that_was_renewed(x, moved, reach_m,
     assert off_m + reach_m <= row["region"][0]["a"] + 1e-9 and row["slack_m"] <= 0.4 and row["t_s"] <= t_s
 
 
+def test_a_debut_holds_its_region_and_places_the_renewals_after_it():
+    first, later = report("a", 3630.0, 2500.3), report("a", 7230.0, 2501.5)
+    intake = Intake({address("a"): "a"})
+    sent = renewals.pack(later, first), renewals.pack_debut(first, LABEL.model)
+    intake.add_parcels(LABEL, [Arrival(8000.0, parcel) for parcel in sent])
+    tables = intake.tables()
+    rows = tables["estimates"].to_pylist() + renewed_estimates(tables["renewals"], tables["estimates"]).to_pylist()
+    for row, own in zip(rows, (first.estimate, later.estimate), strict=True):
+        assert math.hypot(row["x"] - own.x, row["y"] - own.y) + 2 <= row["region"][0]["a"] < 2.5
+
+
 def test_a_renewal_counts_only_near_a_report_that_the_office_has():
     """Each stake jumped by a whole turn of the place's low bits, and its report of that was lost."""
     names = [f"s{n}" for n in range(200)]

@@ -6,14 +6,15 @@ from collections.abc import Sequence
 from typing import NamedTuple
 
 from icestake.errors import UserError
-from icestake.stake.ports import RadioSheet
+from icestake.stake.ports import Pattern, RadioSheet
 from icestake.stake.radio import wire
 from icestake.stake.uplink import parcels
 
 MARK = b"\xd0"  # its fifth bit is in no format byte, and it is below the map's kinds
-# Kinds of section. The first three hold a parcel, and are its rank in every queue.
-URGENT, ROUTINE, BULK, ACKS, RECEIPTS, RELEASE = range(6)
-RANKS = URGENT, ROUTINE, BULK
+# Kinds of section. The first four hold a parcel, and are its rank in every queue.
+URGENT, PROMPT, ROUTINE, BULK, ACKS, RECEIPTS, RELEASE = range(7)
+RANKS = URGENT, PROMPT, ROUTINE, BULK
+HURRY = 0x80  # in a serial: the frame has an urgent parcel
 TAG_BYTES, ACK_BYTES, _CHECKSUM_BYTES = 3, 2, 4
 NOBODY = bytes(TAG_BYTES)
 _HEADER = struct.Struct("<c3s3sBBBH")
@@ -51,6 +52,11 @@ def unseal(frame: bytes, seed: int) -> tuple[Header, list[tuple[int, bytes]]] | 
     if len(frame) < FRAMING_BYTES or zlib.crc32(frame, seed) != wire.RESIDUE:
         return None
     return Header(*_HEADER.unpack_from(frame)[1:]), wire.sections(frame[_HEADER.size : -_CHECKSUM_BYTES])
+
+
+def addressed_to(tag: bytes, only_urgent: bool) -> Pattern:
+    hurry = bytes((HURRY * only_urgent,))
+    return Pattern(0, b"\xff" + NOBODY + b"\xff" * TAG_BYTES + hurry, MARK + NOBODY + tag + hurry)
 
 
 def ack_of(frame: bytes) -> bytes:

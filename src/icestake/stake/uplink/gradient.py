@@ -3,6 +3,7 @@
 All gateways number their waves by the survey's time. A stake's height is its newest wave, then its fewest hops in
 that wave. Parcels only go down, and a height rises only for a detour. A dead gateway starts no more waves,
 and the next wave from any other takes over its stakes.
+One whose uplink has failed numbers its waves low, to the same effect.
 """
 
 import math
@@ -13,11 +14,12 @@ from icestake.stake.uplink.queue import fullness
 
 WAVE_ROUNDS = 20
 KEPT_WAVES = 12  # time enough for a wave to cross the 255 hops that a frame can count
+LAG_WAVES = KEPT_WAVES // 2  # of a gateway without an uplink. It keeps only the stakes that no other's waves reach
 MOST_HOPS = 255
 MOST_NEIGHBOURS = 24
 FEW_NEIGHBOURS = 5  # with fewer, one lost frame could stop a wave, so it is told three times
 PATIENCE = 3  # frames without an answer before another neighbour is tried. Each change may double a parcel
-SIDESTEP = 0.7  # of a full queue: about two frames, so that one frame cannot turn the slope round
+SIDESTEP = 0.3  # of a full queue: about a frame
 IDLE = 0.3  # of a full queue: less than a frame
 CONGESTED = 0.6  # of a full queue: more than a stake shows that is only short of bytes
 FULL_ROUNDS = 3 * WAVE_ROUNDS  # a neighbour's word that it is full counts for this long
@@ -36,17 +38,27 @@ class Gradient:
         self._wave_s, self._is_gateway = WAVE_ROUNDS * round_s, is_gateway
         self._neighbours: dict[bytes, _Neighbour] = {}
         self._round = self._present = 0
+        self._has_uplink = True
         self.height: tuple[int, int] | None = None  # minus the wave, and the hops
         self.adverts = 0  # frames that are owed to tell of it
         self._climbed: int | None = None  # minus the wave in which it last took a detour
 
-    def wake(self, number: int, now_s: float) -> None:
+    def wake(self, number: int, now_s: float, has_uplink: bool) -> None:
         self._round, self._present = number, math.floor(now_s / self._wave_s)
         if self.height and not -1 <= self._present + self.height[0] <= KEPT_WAVES:
             self.height, self.adverts = None, 0
             self._neighbours.clear()
+        self._has_uplink = has_uplink
         if self._is_gateway:
-            self._fall_to((-self._present, 0))
+            self._fall_to((LAG_WAVES * (not has_uplink) - self._present, 0))
+
+    @property
+    def is_sink(self) -> bool:
+        """Whether parcels end here."""
+        return self.height is not None and not self.height[1]
+
+    def is_lower(self, tag: bytes) -> bool:
+        return bool(self.height and tag in self._neighbours and self._neighbours[tag].height < self.height)
 
     def hear(self, header: Header) -> None:
         age = (self._present + 1 - header.wave) % 256 - 1  # a neighbour's clock may be a little ahead
@@ -60,7 +72,7 @@ class Gradient:
             known[header.sender] = _Neighbour(height, header.load, self._round)
             if len(known) > MOST_NEIGHBOURS:
                 del known[max(known, key=lambda tag: known[tag].height)]
-        if not self._is_gateway:
+        if not (self._is_gateway and self._has_uplink):
             self._fall_to((height[0], header.hops + 1))
 
     def next_hop(self, rank: int, own_load: int, insists: bool) -> bytes | None:
@@ -105,7 +117,7 @@ class Gradient:
         known = self._neighbours
         level = [(self._fullness(each, rank), tag) for tag, each in known.items() if each.height == self.height]
         full, tag = min((each for each in level if known[each[1]].unanswered < PATIENCE), default=(1, None))
-        return tag if full < min(fullness(own_load, rank) - SIDESTEP, CONGESTED) else None
+        return tag if full < min(fullness(own_load, rank) - SIDESTEP, 1) else None
 
     def _detour(self) -> bytes | None:
         """No lower neighbour answers, as over a one-way link. The stake climbs above a level one (link reversal)."""

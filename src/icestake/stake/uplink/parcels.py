@@ -12,7 +12,7 @@ from icestake.stake.model import Model
 from icestake.stake.ports import ADDRESS_BYTES, Alarm, Ellipse, Estimate, Fix, Reading, reach_m
 from icestake.stake.radio.wire import Fields
 
-REPORT, BOOT, READINGS, FIX, RENEWALS = range(5)  # a boot is the report of a restarted stake's first wake
+REPORT, BOOT, READINGS, FIX, RENEWALS, ALARMS, DEBUTS = range(7)  # a boot is a restarted stake's first report
 ALARM_KINDS = "gps", "ranging", "moved", "clock", "lost", "cut", "opening"
 _GRAVE = frozenset(2 * ALARM_KINDS.index(kind) + 1 for kind in ("opening", "lost"))
 CODE_BYTES = 8
@@ -23,6 +23,8 @@ _STATE = Fields(32, 24, 24, 11, 12, 12, 9, 6, 6, 7, 1)
 _FIX = struct.Struct("<3d")
 REPORT_BYTES = _HEAD_BYTES + _STATE.size
 LEAST_BYTES = REPORT_BYTES + _ALARM_BYTES  # a frame must have room for a parcel of this size
+_TIMED_BYTES = _HEAD_BYTES + 4
+_ALARMS_AT = {REPORT: REPORT_BYTES, BOOT: REPORT_BYTES, ALARMS: _TIMED_BYTES}
 _LEAST_REACH_M, _REACH_STEPS, _AGE_STEPS = 0.01, 64, 2  # steps in each doubling
 _SPEED_STEPS, _STILL, _GROWTH_STEPS = 1024, 2048, 128  # steps in the speed bound
 _SLACK_UNIT_M = 0.05
@@ -46,13 +48,12 @@ def code_of(parcel: bytes) -> bytes:
 
 def needs_receipt(parcel: bytes) -> bool:
     """A report without alarms needs none, since the next one replaces it."""
-    return parcel[0] in (BOOT, READINGS) or (parcel[0] == REPORT and len(parcel) > REPORT_BYTES)
+    return parcel[0] in (BOOT, READINGS, ALARMS) or (parcel[0] == REPORT and len(parcel) > REPORT_BYTES)
 
 
 def is_grave(parcel: bytes) -> bool:
     """Whether it raises `opening` or `lost`. Those must not wait behind the hundreds of `cut` alarms of a storm."""
-    kinds = parcel[REPORT_BYTES + ADDRESS_BYTES :: _ALARM_BYTES]
-    return parcel[0] in (REPORT, BOOT) and not _GRAVE.isdisjoint(kinds)
+    return not _GRAVE.isdisjoint(parcel[_ALARMS_AT.get(parcel[0], len(parcel)) + ADDRESS_BYTES :: _ALARM_BYTES])
 
 
 def origin_of(parcel: bytes) -> int:
@@ -83,14 +84,27 @@ def pack_report(report: Report, model: Model, most_bytes: int = 255) -> list[byt
     return [whole + b"".join(alarms[at : at + each]) for at in range(0, max(len(alarms), 1), each)]
 
 
-def unpack_report(parcel: bytes, model: Model) -> Report:
-    """Raises ValueError unless it is one."""
-    starts = range(REPORT_BYTES, len(parcel), _ALARM_BYTES)
-    if len(parcel) != REPORT_BYTES + len(starts) * _ALARM_BYTES:
+def without_estimate(report: bytes) -> bytes:
+    """A parcel of a report's alarms alone."""
+    return bytes((ALARMS,)) + report[1:_TIMED_BYTES] + report[REPORT_BYTES:]
+
+
+def unpack_alarms(parcel: bytes) -> tuple[float, list[Alarm]]:
+    """The time and the alarms of any parcel that can have some. Raises ValueError unless it is sound."""
+    first = _ALARMS_AT[parcel[0]]
+    starts = range(first, len(parcel), _ALARM_BYTES)
+    if len(parcel) != first + len(starts) * _ALARM_BYTES:
         raise ValueError("a report is cut short")
     changes = [(_address_at(parcel, at), *divmod(parcel[at + ADDRESS_BYTES], 2)) for at in starts]
     if any(kind >= len(ALARM_KINDS) for _, kind, _ in changes):
         raise ValueError("a report has an unknown kind of alarm")
+    alarms = [Alarm(about, ALARM_KINDS[kind], bool(raised)) for about, kind, raised in changes]
+    return float(int.from_bytes(parcel[_HEAD_BYTES:_TIMED_BYTES], "little")), alarms
+
+
+def unpack_report(parcel: bytes, model: Model) -> Report:
+    """Raises ValueError unless it is sound."""
+    alarms = unpack_alarms(parcel)[1]
     t_s, x, y, reach, vx, vy, growth, slack, age, percent, is_complete = _STATE.unpack(parcel[_HEAD_BYTES:])
     place, bound = model.origin + complex(x, y) * model.position_unit_m, model.bound_m_per_s
     radius_m = _LEAST_REACH_M * 2 ** (reach / _REACH_STEPS)
@@ -106,7 +120,6 @@ def unpack_report(parcel: bytes, model: Model) -> Report:
         slack_m=slack * _SLACK_UNIT_M,
     )
     fill = None if percent == _UNKNOWN_FILL else math.inf if percent == _NO_ROOM else percent / 100
-    alarms = [Alarm(about, ALARM_KINDS[kind], bool(raised)) for about, kind, raised in changes]
     return Report(origin_of(parcel), float(t_s), estimate, fill, alarms, parcel[0] == BOOT, bool(is_complete))
 
 

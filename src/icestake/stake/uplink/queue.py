@@ -1,20 +1,21 @@
 """The parcels in a stake's custody. Each stays until the next stake has answered for it."""
 
+import math
 from collections import deque
-from collections.abc import Iterable
+from collections.abc import Iterable, Iterator
 from dataclasses import dataclass
 from itertools import accumulate
 
-from icestake.stake.uplink.frames import URGENT
+from icestake.stake.uplink.frames import RANKS, URGENT
 from icestake.stake.uplink.parcels import is_grave
 from icestake.stake.uplink.renewals import weight
 
 MOST_BYTES = 4096  # beyond this the least urgent are dropped, and their origins send them again
 FULL_BYTES = 640  # about three frames: neighbours then hold back all but urgent parcels
 URGENT_FULL_BYTES = 384  # of urgent parcels: neighbours then hold back all but grave ones
-_LOAD_UNIT_BYTES, _LOAD_BITS = 32, 5
+_LOAD_UNIT_BYTES, _LOAD_BITS = 64, 4
 _MOST_UNITS = (1 << _LOAD_BITS) - 1
-_KEPT_FLIGHTS, _KEPT_PASSED = 32, 64
+_KEPT_FLIGHTS, _KEPT_PASSED = 32, 256
 
 
 def fullness(load: int, rank: int) -> float:
@@ -26,7 +27,8 @@ def fullness(load: int, rank: int) -> float:
 @dataclass(slots=True)
 class _Held:
     rank: int
-    due: int = 0  # the round from which it may be sent
+    order: int
+    due: int = 0  # the round from which it may be sent again
 
 
 class Queue:
@@ -34,17 +36,20 @@ class Queue:
         self._held: dict[bytes, _Held] = {}
         self._flights: dict[tuple[bytes, bytes], list[bytes]] = {}  # by the addressee, and the answer that is awaited
         self._passed: deque[tuple[bytes, bytes]] = deque(maxlen=_KEPT_PASSED)  # the taker, and the parcel
-        self._bytes = [0, 0, 0]  # by rank
+        self._bytes = [0] * len(RANKS)  # by rank
 
     def __contains__(self, parcel: bytes) -> bool:
         return parcel in self._held
+
+    def __iter__(self) -> Iterator[bytes]:
+        return iter(list(self._held))
 
     def __len__(self) -> int:
         return len(self._held)
 
     def load(self, more: float) -> int:
         """For each rank, the bytes that a new parcel would wait behind, plus `more` of a full queue."""
-        pairs = zip(accumulate(self._bytes), (URGENT_FULL_BYTES, FULL_BYTES, FULL_BYTES), strict=True)
+        pairs = zip(accumulate(self._bytes), (URGENT_FULL_BYTES, FULL_BYTES, FULL_BYTES, FULL_BYTES), strict=True)
         units = (int(ahead + more * full) // _LOAD_UNIT_BYTES for ahead, full in pairs)
         return sum(min(count, _MOST_UNITS) << _LOAD_BITS * rank for rank, count in enumerate(units))
 
@@ -52,9 +57,9 @@ class Queue:
     def is_full(self) -> bool:
         return sum(self._bytes) >= FULL_BYTES
 
-    def add(self, parcel: bytes, rank: int, due: int = 0) -> None:
+    def add(self, parcel: bytes, rank: int) -> None:
         if parcel not in self._held:
-            self._held[parcel] = _Held(rank, due)
+            self._held[parcel] = _Held(rank, -1 if rank == URGENT and is_grave(parcel) else rank)
             self._bytes[rank] += weight(parcel)
         while sum(self._bytes) > MOST_BYTES:
             self.remove(max(self._held, key=lambda each: self._held[each].rank))
@@ -65,8 +70,16 @@ class Queue:
 
     def due(self, number: int) -> list[tuple[int, bytes]]:
         """Ranks and parcels that may go in this round: the most urgent first, and then the oldest."""
-        waiting = [(held.rank, parcel) for parcel, held in self._held.items() if held.due <= number]
-        return sorted(waiting, key=lambda each: -1 if each[0] == URGENT and is_grave(each[1]) else each[0])
+        waiting = sorted((each for each in self._held.items() if each[1].due <= number), key=lambda each: each[1].order)
+        return [(held.rank, parcel) for parcel, held in waiting]
+
+    def next_urgent(self) -> float:
+        """The first round in which an urgent parcel may go."""
+        return min((held.due for held in self._held.values() if held.rank == URGENT), default=math.inf)
+
+    def note_passed(self, taker: bytes, parcel: bytes) -> None:
+        self.remove(parcel)
+        self._passed.append((taker, parcel))
 
     def note_sent(self, to: bytes, ack: bytes, sent: Iterable[bytes], again: int) -> None:
         self._flights[to, ack] = flight = list(sent)
@@ -79,8 +92,7 @@ class Queue:
         """Whether it answers a frame of this stake's."""
         flight = self._flights.pop((sender, ack), [])
         for parcel in flight:
-            self.remove(parcel)
-            self._passed.append((sender, parcel))
+            self.note_passed(sender, parcel)
         return bool(flight)
 
     def takes_back(self, sender: bytes, parcel: bytes) -> bool:

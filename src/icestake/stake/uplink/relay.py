@@ -1,29 +1,34 @@
 """Passes parcels down the gradient and receipts back up it, with the bytes that the survey and the map leave over."""
 
+import math
 from collections.abc import Sequence
 
 from icestake.stake.model import Model
+from icestake.stake.ports import Pattern
 from icestake.stake.radio.budget import Budget
 from icestake.stake.radio.wire import SECTION_BYTES
 from icestake.stake.uplink import frames, renewals
-from icestake.stake.uplink.frames import ACKS, BULK, RANKS, RECEIPTS, RELEASE, URGENT, Header
+from icestake.stake.uplink.frames import ACKS, BULK, HURRY, PROMPT, RANKS, RECEIPTS, RELEASE, URGENT, Header
 from icestake.stake.uplink.gradient import PATIENCE, Gradient
-from icestake.stake.uplink.parcels import CODE_BYTES, RENEWALS, code_of, is_grave, needs_receipt
+from icestake.stake.uplink.parcels import CODE_BYTES, code_of, is_grave, needs_receipt
 from icestake.stake.uplink.queue import Queue, fullness
+from icestake.stake.uplink.rounds import Rounds
 from icestake.stake.uplink.trail import Trail
 
 # Shares of the bucket that are left to the survey:
 CALM_SHARE = 0.25  # with the next round's refill, a whole frame
+BULK_SHARE = 0.42  # by bulk, so that renewals that come next find a small frame's bytes
 BUSY_SHARE = 0.6  # while the mesh steps in every round, or readings are at risk
 AT_RISK_SHARE = 0.3  # even by an alarm, while readings are at risk
 # Alarms and answers may cut into those, within an allowance. Without one a relay falls silent, and is reported `cut`.
-ALLOWANCE_SHARE, ALLOWANCE_RATE = 0.7, 0.08  # of the bucket, and of its refill
+ALLOWANCE_SHARE, ALLOWANCE_RATE = 0.7, 0.15  # of the bucket, and of its refill
 WORTHWHILE_SHARE = 0.25  # of the bucket: a frame that is cut short by the budget is at least this large
-GATHER_ROUNDS = 4  # between frames that are neither urgent nor full: framing would take half of a loaded relay's bytes
+GATHER_ROUNDS = 2  # between frames that are neither urgent nor full: framing would take half of a loaded relay's bytes
 URGENT_RETRY_ROUNDS, RETRY_ROUNDS, MOST_RETRY_ROUNDS = 2, GATHER_ROUNDS + 2, 24
 DEAR_BYTES = 100  # a larger frame is answered twice, which costs less than its repeat
 RELEASES, RELEASE_GAP_ROUNDS = 3, 5
 _AMPLE_BYTES = 2 * 257  # two of the longest sections
+_PRUNE_ROUNDS = 10
 
 Sections = list[tuple[int, bytes]]
 
@@ -34,7 +39,8 @@ class Relay:
     def __init__(self, own_address: int, is_gateway: bool, model: Model, budget: Budget, seed: int) -> None:
         radio = model.sheet.radio
         self._tag = own_address.to_bytes(8, "little")[: frames.TAG_BYTES]
-        self._is_gateway, self._budget, self._seed = is_gateway, budget, seed
+        self._budget, self._seed, self._round_s, self._rounds = budget, seed, model.round_s, Rounds(model.round_s)
+        self._patterns = [(frames.addressed_to(self._tag, only_urgent),) for only_urgent in (False, True)]
         self._frame_cost = radio.frame_overhead_bytes + frames.FRAMING_BYTES
         spare_bytes = max(int(WORTHWHILE_SHARE * budget.depth), radio.frame_overhead_bytes + frames.LEAST_PAYLOAD_BYTES)
         self._room = min(radio.max_frame_bytes - self._frame_cost, 255)
@@ -43,16 +49,44 @@ class Relay:
         self.arrived: list[bytes] = []  # at this gateway
         self._acks: dict[bytes, int] = {}  # with the sendings that are left ...
         self._releases: dict[bytes, int] = {}  # ... likewise
-        self._round = self._serial = self._told_load = self._release_round = self._reserved = 0
-        self._is_ack_urgent = False
+        self._round = self._serial = self._told_load = self._release_round = self._reserved = self._pruned = 0
+        self._is_stuck = False  # it had something to send in the last wake, but no bytes or no taker
+        self._is_ack_urgent = self._is_ack_new = False
         self._allowance, self._allowed_each = 0.0, ALLOWANCE_RATE * budget.bytes_per_s * model.round_s
+        self._is_loaded = False  # parcels keep coming, so it wakes when it has gathered them, and not for each
+        self._paused = 0  # no neighbour answers, as in a storm, so only urgent parcels go until this round
         self._gathered = 0  # the round from which a frame need not be full
 
-    def hear(self, now_s: float, heard: Sequence[bytes]) -> tuple[list[bytes], list[bytes]]:
+    @property
+    def due_s(self) -> float:
+        """When it next needs a wake. Adverts, repeats that are not urgent and most receipts wait for any."""
+        if not self.gradient.height:
+            return math.inf
+        urgent = self._round if self._is_ack_urgent else self.queue.next_urgent()
+        other = self._round if self._due() or self._is_ack_new or self._is_loaded else self.trail.next_pressing()
+        soonest = self._round + (RETRY_ROUNDS if self._is_stuck else 1)
+        return self._rounds.time_s(max(min(urgent, max(other, self._gathered)), soonest))
+
+    @property
+    def wake_on(self) -> tuple[Pattern, ...]:
+        """Frames that bring it parcels; or only urgent ones, if it will wake soon anyway."""
+        return (
+            self._patterns[self.due_s <= self._rounds.time_s(self._round + GATHER_ROUNDS)]
+            if self.gradient.height
+            else ()
+        )
+
+    def hear(self, now_s: float, heard: Sequence[bytes], has_uplink: bool = True) -> tuple[list[bytes], list[bytes]]:
         """Returns the receipts that were heard, and the parcels that neighbours say are in the office."""
-        self._round += 1
-        self._allowance = min(self._allowance + self._allowed_each, ALLOWANCE_SHARE * self._budget.depth)
-        self.gradient.wake(self._round, now_s)
+        self._rounds.wake(now_s)
+        allowed, self._round = self._allowed_each * (self._rounds.number - self._round), self._rounds.number
+        self._allowance = min(self._allowance + allowed, ALLOWANCE_SHARE * self._budget.depth)
+        self.gradient.wake(self._round, now_s, has_uplink)
+        if self._round >= self._pruned + _PRUNE_ROUNDS:
+            self._pruned = self._round
+            for parcel in self.queue:
+                if renewals.is_stale(parcel, now_s, self._round_s):
+                    self.queue.remove(parcel)
         receipts, released = [], []
         for frame in heard:
             if not (opened := frames.unseal(frame, self._seed)):
@@ -60,16 +94,22 @@ class Relay:
             header, sections = opened
             self.gradient.hear(header)
             self.trail.hear(header.sender)
+            is_ahead = self.queue and self.gradient.is_lower(header.sender)
             for kind, body in sections:
                 if kind in RANKS and header.to == self._tag and body:
-                    self._acks[frames.ack_of(frame)] = 1 + (len(frame) > DEAR_BYTES) + self._is_gateway
+                    self._acks[frames.ack_of(frame)] = 1 + (len(frame) > DEAR_BYTES) + self.gradient.is_sink
                     self._is_ack_urgent |= kind == URGENT
+                    self._is_ack_new = True
                     for parcel in renewals.split(body):
                         self._take(parcel, kind, header.sender)
+                elif kind in RANKS and is_ahead and body:  # which answers for any copy that is still here
+                    for parcel in filter(self.queue.__contains__, renewals.split(body)):
+                        self.queue.note_passed(header.sender, parcel)
                 elif kind == ACKS:
                     for ack in frames.split(body, frames.ACK_BYTES):
                         if self.queue.take_ack(header.sender, ack):
                             self.gradient.note_answer(header.sender)
+                            self._paused = 0
                 elif kind == RECEIPTS:
                     for code in frames.split(body, CODE_BYTES):
                         self.trail.hear_receipt(code, header.sender)
@@ -79,15 +119,15 @@ class Relay:
         return receipts, released
 
     def _take(self, parcel: bytes, rank: int, sender: bytes) -> None:
-        is_new = self.trail.note(code_of(parcel), sender, self._round, needs_receipt(parcel))
+        is_new = self.trail.note(code_of(parcel), sender, self._round, needs_receipt(parcel), rank <= PROMPT)
         if len(parcel) <= self.parcel_bytes and (is_new or self.queue.takes_back(sender, parcel)):
             self.post(parcel, rank)
 
-    def post(self, parcel: bytes, rank: int, wait_rounds: int = 0) -> None:
-        if self._is_gateway:
+    def post(self, parcel: bytes, rank: int) -> None:
+        if self.gradient.is_sink:
             self.arrived.append(parcel)
         else:
-            self.queue.add(parcel, rank, self._round + wait_rounds)
+            self.queue.add(parcel, rank)
 
     def release(self, parcel: bytes) -> None:
         """Tells the neighbours, who hold the other ends, that these readings are in the office."""
@@ -104,7 +144,10 @@ class Relay:
     def speak(self) -> list[bytes]:
         """The frames to send, which are paid for."""
         self._budget.refund(self._reserved)
-        self._reserved = 0
+        self._reserved, self._is_loaded = 0, self._is_loaded and self._round < self._gathered
+        for parcel in self.queue if self.queue and self.gradient.is_sink else ():  # its uplink is back
+            self.queue.remove(parcel)
+            self.arrived.append(parcel)
         sent: list[bytes] = []
         is_idle = not (self.queue or self._acks or self.trail.owed or self._releases or self._owes_advert())
         while self.gradient.height and not is_idle and (frame := self._next_frame(is_first=not sent)):
@@ -112,14 +155,18 @@ class Relay:
             self._allowance -= max(cost - max(self._spare_bytes(), 0), 0)
             self._budget.spend(cost)
             sent.append(frame)
+        self._is_stuck = not (sent or is_idle) and self._round >= self._gathered
         return sent
 
     @property
     def _load(self) -> int:
         """A stake that has no bytes to spare passes for half full, so that parcels go round it."""
         budget = self._budget
-        is_short = (budget.is_busy or budget.is_needed or budget.is_saving) and not self._is_gateway
+        is_short = (budget.is_busy or budget.is_needed or budget.is_saving) and not self.gradient.is_sink
         return self.queue.load(0.5 * is_short)
+
+    def _due(self) -> Sections:
+        return [each for each in self.queue.due(self._round) if each[0] == URGENT or self._round >= self._paused]
 
     def _owes_advert(self) -> bool:
         """For a new height, or for room in a queue that was full."""
@@ -134,11 +181,11 @@ class Relay:
         urgent = max(min(max(spare, 0) + int(self._allowance), budget.available - at_risk_bytes), spare)
         return min(urgent - self._frame_cost, self._room), min(spare - self._frame_cost, self._room)
 
-    def _spare_bytes(self) -> int:
+    def _spare_bytes(self, calm_share: float = CALM_SHARE) -> int:
         budget = self._budget
         if budget.is_saving:
             return 0
-        share = BUSY_SHARE if budget.is_busy or budget.is_needed else CALM_SHARE
+        share = BUSY_SHARE if budget.is_busy or budget.is_needed else calm_share
         most_kept = max(int(budget.depth) - budget.aside - self._frame_cost - SECTION_BYTES - self.parcel_bytes, 0)
         return budget.available - min(int(share * budget.depth), most_kept)
 
@@ -146,9 +193,13 @@ class Relay:
         urgent_room, room = self._rooms()
         acks = list(self._acks)[: max(urgent_room - SECTION_BYTES, 0) // frames.ACK_BYTES * is_first]
         sections: Sections = [(ACKS, b"".join(acks))] if acks else []
-        due = self.queue.due(self._round)
-        if due and due[-1][0] == BULK and self.gradient.is_congested():
-            due = [each for each in due if each[0] != BULK]
+        due = self._due()
+        if due and due[-1][0] == BULK:
+            others = [each for each in due if each[0] != BULK]
+            left = self._spare_bytes(BULK_SHARE) - self._frame_cost - _size(others)
+            bulk: Sections = []
+            _fill(bulk, due[len(others) :], left if left > 0 and not self.gradient.is_congested() else 0)
+            due = others + bulk
         to = self.gradient.next_hop(due[0][0], self._load, is_grave(due[0][1])) if due else None
         due = [each for each in due if to and (self.gradient.has_room(to, each[0]) or is_grave(each[1]))]
         urgent, full_bytes = [each for each in due if each[0] == URGENT], self.parcel_bytes + SECTION_BYTES
@@ -167,27 +218,36 @@ class Relay:
         if not (is_urgent or is_owed or is_worthwhile):
             return None
         _fill(sections, rest, room)
-        self._gathered = self._round + (GATHER_ROUNDS // 2 if self._is_gateway else GATHER_ROUNDS)
+        self._is_loaded |= is_first and self._is_ack_new and self._round <= self._gathered + 1
+        self._gathered = self._round + GATHER_ROUNDS
         return self._seal(sections, to)
+
+    def _awaiting(self, sections: Sections) -> bytes:
+        """The stake that a frame without parcels rouses: the one that its first receipt is for, if that presses."""
+        firsts = [self.trail.owed[body[:CODE_BYTES]] for kind, body in sections if kind == RECEIPTS]
+        return firsts[0].to if firsts and firsts[0].is_pressing else frames.NOBODY
 
     def _seal(self, sections: Sections, to: bytes | None) -> bytes:
         """Makes the frame, and notes all that is in it as sent."""
         gradient, cargo = self.gradient, [each for each in sections if each[0] in RANKS]
         assert gradient.height
-        self._serial, self._told_load = (self._serial + 1) % 256, self._load
+        self._serial, self._told_load = (self._serial + 1) % HURRY, self._load
         gradient.adverts = max(gradient.adverts - 1, 0)
         way = -gradient.height[0] % 256, gradient.height[1], self._told_load
-        header = Header(self._tag, to if to and cargo else frames.NOBODY, self._serial, *way)
+        serial = self._serial | HURRY * any(rank == URGENT for rank, _ in cargo)
+        header = Header(self._tag, to if to and cargo else self._awaiting(sections), serial, *way)
         frame = frames.seal(header, sections, self._seed)
         if to and cargo:
             is_prompt = cargo[0][0] == URGENT and gradient.is_idle(to)  # a loaded relay is slow to answer
             wait = URGENT_RETRY_ROUNDS if is_prompt else RETRY_ROUNDS
-            wait = min(wait << gradient.note_sent(to) // PATIENCE, MOST_RETRY_ROUNDS)
+            failures = gradient.note_sent(to) // PATIENCE
+            wait = min(wait << failures, MOST_RETRY_ROUNDS)
+            self._paused = self._round + wait * bool(failures)
             sent = (parcel for _, body in cargo for parcel in renewals.split(body))
             self.queue.note_sent(to, frames.ack_of(frame), sent, self._round + wait)
         for kind, body in sections:
             if kind == ACKS:
-                self._is_ack_urgent = False
+                self._is_ack_urgent = self._is_ack_new = False
                 for ack in frames.split(body, frames.ACK_BYTES):
                     _count_down(self._acks, ack)
             elif kind == RECEIPTS:
@@ -212,8 +272,8 @@ def _fill(sections: Sections, offered: Sections, room: int) -> int:
     room -= sum(SECTION_BYTES + len(body) for _, body in sections)
     places: dict[bytes, int] = {}  # of the sections of renewals, by their heads
     for kind, body in offered:
-        head = body[: renewals.HEAD_BYTES] if kind in RANKS and body[0] == RENEWALS else b""
-        size = renewals.ENTRY_BYTES if head in places else SECTION_BYTES + len(body)
+        head = body[: renewals.HEAD_BYTES] if kind in RANKS and body[0] in renewals.ENTRY_BYTES else b""
+        size = renewals.weight(body) if head in places else SECTION_BYTES + len(body)
         if size > room:
             break
         room -= size

@@ -2,6 +2,7 @@
 
 It takes six bytes, since it gives only the low bits of the place. The office takes the rest from the stake's newest
 report, as in the compact position reporting of ADS-B, and a hash of the whole confirms it. docs/wire.md has the layout.
+A debut has the whole place, in nine bytes. It stands in for the first report, which all stakes would send at once.
 """
 
 import math
@@ -10,9 +11,10 @@ from typing import Any, NamedTuple
 
 import numpy as np
 
-from icestake.stake.ports import Ellipse, reach_m
+from icestake.stake.model import Model
+from icestake.stake.ports import Ellipse, Estimate, reach_m
 from icestake.stake.radio.wire import Fields
-from icestake.stake.uplink.parcels import RENEWALS, Report
+from icestake.stake.uplink.parcels import DEBUTS, RENEWALS, Report
 
 # journal/the-offices-lease.md has the arithmetic behind these.
 TRIP_ROUNDS = 60  # in which a parcel should reach the office
@@ -25,7 +27,9 @@ HEAD_BYTES = 5  # the kind and the time
 _NAME_BITS, _SEAL_BITS, _PLACE_BITS = 18, 12, 5
 _BITS = _NAME_BITS, _SEAL_BITS, _PLACE_BITS, _PLACE_BITS, 5, 2, 1  # ... radius, slack, and whether it is fresh
 _ENTRY = Fields(*_BITS)
-ENTRY_BYTES = _ENTRY.size
+DEBUT_NAME_BITS, _MIDDLE_CELL = 30, 1 << 16
+_DEBUT = Fields(DEBUT_NAME_BITS, 17, 17, 5, 2)  # ... its cell from the survey's centre, radius and slack
+ENTRY_BYTES = {RENEWALS: _ENTRY.size, DEBUTS: _DEBUT.size}
 _CELLS, _CELLS_IN_RADIUS = 1 << _PLACE_BITS, 8
 _RADII_M = (*(1.2 * 2 ** (step / 11) for step in range(23)), *(4.8 * 1.28 ** (step * step) for step in range(1, 10)))
 _SLACKS = 0.0, 0.15, 0.24, 0.3  # of the radius. A round region's slack is 0.4 of its own
@@ -51,40 +55,60 @@ def lease_s(round_s: float) -> float:
 
 
 def pack(now: Report, last: Report) -> bytes | None:
-    """None if the office could not place it by the `last` report. The circle holds the whole region."""
-    estimate, t_s = now.estimate, max(math.floor(now.t_s / TICK_S), 0) * TICK_S
-    place, expected = _place_at(now, t_s), _place_at(last, t_s)
-    least_m = reach_m(estimate) + estimate.growth_m_per_s * (now.t_s - t_s)
-    for step in range(bisect_left(_RADII_M, least_m), len(_RADII_M)):
-        cell_m = _RADII_M[step] / _CELLS_IN_RADIUS
-        x, y = round(place.real / cell_m), round(place.imag / cell_m)
-        if least_m + abs(complex(x, y) * cell_m - place) <= _RADII_M[step]:
-            off = complex(x, y) - expected / cell_m
-            if max(abs(off.real), abs(off.imag)) > _CELLS / 2 - 1 or t_s >> 32:
-                return None
-            slack = bisect_right(_SLACKS, estimate.slack_m / _RADII_M[step]) - 1
-            named = name_of(now.origin), _seal(now.origin, t_s, x, y)
-            entry = _ENTRY.pack(*named, x % _CELLS, y % _CELLS, step, slack, estimate.age_s <= FRESH_S)
-            return bytes((RENEWALS,)) + t_s.to_bytes(HEAD_BYTES - 1, "little") + entry
-    return None
+    """None if the office could not place it by the `last` report."""
+    if not (circle := _circle_round(now, 0j)):
+        return None
+    t_s, x, y, step, slack = circle
+    off = complex(x, y) - _place_at(last, t_s) * _CELLS_IN_RADIUS / _RADII_M[step]
+    if max(abs(off.real), abs(off.imag)) > _CELLS / 2 - 2:
+        return None
+    named = name_of(now.origin), _seal(now.origin, t_s, x, y)
+    return _head(RENEWALS, t_s) + _ENTRY.pack(
+        *named, x % _CELLS, y % _CELLS, step, slack, now.estimate.age_s <= FRESH_S
+    )
+
+
+def pack_debut(now: Report, model: Model) -> bytes | None:
+    """None unless the report is complete and fresh, and its region grows only with the ice's motion."""
+    is_plain = now.estimate.age_s <= FRESH_S and now.estimate.growth_m_per_s <= 2 * model.bound_m_per_s
+    if not (now.is_complete and is_plain and (circle := _circle_round(now, model.centre))):
+        return None
+    t_s, x, y, *size = circle
+    entry = _DEBUT.pack(now.origin % (1 << DEBUT_NAME_BITS), x + _MIDDLE_CELL, y + _MIDDLE_CELL, *size)
+    return _head(DEBUTS, t_s) + entry if max(abs(x), abs(y)) < _MIDDLE_CELL else None
+
+
+def unpack_debut(parcel: bytes, model: Model) -> Report:
+    """Its origin has only the low bits of the address. With no velocity, its region grows at the speed bound."""
+    t_s, (name, x, y, step, slack) = unpack(parcel)[0], _DEBUT.unpack(parcel[HEAD_BYTES:])
+    place = model.centre + complex(x - _MIDDLE_CELL, y - _MIDDLE_CELL) * _RADII_M[step] / _CELLS_IN_RADIUS
+    circle = Ellipse(place.real, place.imag, _RADII_M[step], _RADII_M[step], 0.0)
+    estimate = Estimate(
+        int(t_s), FRESH_S, *circle[:2], 0.0, 0.0, model.bound_m_per_s, (circle,), _SLACKS[slack] * circle.a
+    )
+    return Report(name, t_s, estimate, None, [], False)
 
 
 def split(parcel: bytes) -> list[bytes]:
-    """A parcel for each renewal in it. Any other parcel stays whole."""
-    if parcel[0] != RENEWALS:
+    """A parcel for each renewal or debut in it. Any other parcel stays whole."""
+    if not (size := ENTRY_BYTES.get(parcel[0])):
         return [parcel]
-    starts = range(HEAD_BYTES, len(parcel) - ENTRY_BYTES + 1, ENTRY_BYTES)
-    return [parcel[:HEAD_BYTES] + parcel[at : at + ENTRY_BYTES] for at in starts]
+    return [parcel[:HEAD_BYTES] + parcel[at : at + size] for at in range(HEAD_BYTES, len(parcel) - size + 1, size)]
 
 
 def weight(parcel: bytes) -> int:
     """The bytes of any parcel, but for a head that it can share."""
-    return len(parcel) - HEAD_BYTES * (parcel[0] == RENEWALS)
+    return ENTRY_BYTES.get(parcel[0], len(parcel))
+
+
+def is_stale(parcel: bytes, now_s: float, round_s: float) -> bool:
+    """Whether it is a renewal that would have little of its lease left. The stake has made a newer one."""
+    return parcel[0] == RENEWALS and now_s - unpack(parcel)[0] > lease_s(round_s) - period_s(round_s) / 2
 
 
 def unpack(parcel: bytes) -> tuple[float, int]:
     """One renewal's time and entry. Raises ValueError unless it is one."""
-    if len(parcel) != HEAD_BYTES + ENTRY_BYTES:
+    if len(parcel) != HEAD_BYTES + ENTRY_BYTES[parcel[0]]:
         raise ValueError("a renewal is cut short")
     return float(int.from_bytes(parcel[1:HEAD_BYTES], "little")), int.from_bytes(parcel[HEAD_BYTES:], "little")
 
@@ -116,6 +140,22 @@ def applied(parcel: bytes, last: Report) -> Report:
     circle = Ellipse(place.real, place.imag, radius_m, radius_m, 0.0)
     estimate = last.estimate._replace(x=circle.x, y=circle.y, region=(circle,), slack_m=read.slack_m.item())
     return last._replace(t_s=t_s, estimate=estimate)
+
+
+def _head(kind: int, t_s: int) -> bytes:
+    return bytes((kind,)) + t_s.to_bytes(HEAD_BYTES - 1, "little")
+
+
+def _circle_round(now: Report, origin: complex) -> tuple[int, int, int, int, int] | None:
+    """The last tick; and the cell, radius and slack of a circle that then holds the whole region, in their steps."""
+    estimate, t_s = now.estimate, math.floor(now.t_s / TICK_S) * TICK_S
+    place, least_m = _place_at(now, t_s) - origin, reach_m(estimate) + estimate.growth_m_per_s * (now.t_s - t_s)
+    for step in range(bisect_left(_RADII_M, least_m), len(_RADII_M)) if 0 <= t_s < 2**32 else ():
+        cell_m = _RADII_M[step] / _CELLS_IN_RADIUS
+        x, y = round(place.real / cell_m), round(place.imag / cell_m)
+        if least_m + abs(complex(x, y) * cell_m - place) <= _RADII_M[step]:
+            return t_s, x, y, step, bisect_right(_SLACKS, estimate.slack_m / _RADII_M[step]) - 1
+    return None
 
 
 def _place_at(report: Report, t_s: float) -> complex:

@@ -8,21 +8,33 @@ from dataclasses import dataclass
 from icestake.stake.ledger.disk import DiskError, peer_of
 from icestake.stake.ledger.ledger import Ledger, mark_of
 from icestake.stake.model import Model
-from icestake.stake.ports import DAY_S, USABLE_REACH_M, Estimate, Frame, Output, Reading, StakeConfig, address, reach_m
+from icestake.stake.ports import (
+    DAY_S,
+    USABLE_REACH_M,
+    Estimate,
+    Frame,
+    Output,
+    Pattern,
+    Reading,
+    StakeConfig,
+    address,
+    reach_m,
+)
 from icestake.stake.radio import wire
 from icestake.stake.radio.budget import Budget
 from icestake.stake.uplink import parcels, renewals
 from icestake.stake.uplink.departures import Departures
-from icestake.stake.uplink.frames import BULK, MARK, ROUTINE, URGENT, has_room
+from icestake.stake.uplink.frames import BULK, MARK, PROMPT, ROUTINE, URGENT, has_room
 from icestake.stake.uplink.parcels import READINGS, Report, code_of
 from icestake.stake.uplink.queue import FULL_BYTES
 from icestake.stake.uplink.relay import Relay
+from icestake.stake.uplink.rounds import Rounds
 
 # journal/gateways.md has the arithmetic behind these.
-REPORT_S = DAY_S / 2  # between reports, while renewals do in between
-QUIET_PERIODS = 3  # a stake that may not renew sends a report in place of one renewal in so many
-SWEEP_ROUNDS = 2  # a stake renews this much sooner for each hop, so that those from further out find its own waiting
-GROWTH_RATIO, FULLER = 1.5, 0.1  # changes of the growth and the log's fill that need a report: a renewal has neither
+REPORT_S = DAY_S  # between reports, while renewals do in between
+AGAIN_PERIODS = 3  # a report follows a debut or an urgent one, which may be lost, or any from a stake that cannot renew
+GROWTH_RATIO = 2.5  # a change of the growth that needs a report. Learning the ice's velocity changes it by less
+FILLS = 0.8, 1.0  # so does a log that passes one of these, at which `status` names the stake
 NEWS_ROUNDS = 10  # between reports that only a change of the estimate calls for
 SHIP_S = DAY_S / 2  # between shipments of readings
 OTHERS_S = 3 * DAY_S  # a reading that its taker has not got collected by then is sent by whoever holds it
@@ -31,6 +43,7 @@ FIRST_REPORT_ROUNDS = 60  # at the latest. A cold start has a use for every byte
 FIRST_SHIP_ROUNDS = 30  # after a boot: most links have a reading by then
 GAP_ROUNDS = 3, 12, 30  # after an `opening` alarm, the readings that measure the gap are sent at these times
 MARK_ROUNDS = 30  # receipts are gathered for this long, since each use of them reads the whole disk
+UPLINK_S = 3600.0  # a gateway that has had no receipt for this long, and for a trip's rounds, gives way to others
 MOST_AWAITED = 64
 
 
@@ -60,14 +73,26 @@ class Reporter:
         self._fill: float | None = None
         self._last: Report | None = None  # as the office reads it
         self._shown: Report | None = None  # the same, or as it was last renewed
-        self._plain: list[bytes] = []  # the newest report that no alarm called for
+        self._period_s, self._again_s, self._is_debutant = renewals.period_s(model.round_s), math.inf, False
+        self._plain = b""  # the newest report that no alarm called for
         self._owed: dict[object, bytes] = {}  # the codes of the news that could bar ground, by what each is about
         self._departures = Departures(self._own, model)
         self._departed: dict[Reading, bool] = {}  # that have yet to be hurried
         self._renewal = b""  # the newest
-        self._wakes = 0
+        self._rounds, self._marked, self._probed, self._receipted = Rounds(model.round_s), 0, 0, 0
         self._ship_s = self._now_s = self._complete_s = self._tick_s = -math.inf
-        self._gap_wakes: list[int] = []
+        self._gap_rounds: list[int] = []
+
+    @property
+    def due_s(self) -> float:
+        """When it next needs a wake, or infinity. The rest can wait for the stake's next heartbeat."""
+        if not self._relay.gradient.height:
+            return math.inf
+        return min(self._relay.due_s, self._rounds.time_s(min(self._gap_rounds, default=math.inf)))
+
+    @property
+    def wake_on(self) -> tuple[Pattern, ...]:
+        return self._relay.wake_on
 
     def sift(self, frames: Sequence[Frame]) -> Sequence[Frame]:
         """Keeps the uplink's frames, and returns the rest."""
@@ -81,17 +106,21 @@ class Reporter:
     def take_receipts(self, codes: Sequence[bytes]) -> None:
         for code in codes:
             self._relay.trail.hear_receipt(code, None)
+            self._receipted = self._rounds.number
         self._receipts += codes
 
     def listen(self, now_s: float) -> None:
         if self._is_on or self._heard:
-            receipts, self._released = self._relay.hear(now_s, self._heard)
+            quiet_rounds = self._rounds.number - self._receipted
+            has_uplink = quiet_rounds <= max(renewals.TRIP_ROUNDS, UPLINK_S / self._model.round_s)
+            receipts, self._released = self._relay.hear(now_s, self._heard, has_uplink)
             self._receipts += receipts
             self._relay.reserve()
 
     def speak(self, now_s: float, output: Output, ledger: Ledger) -> Output:
         """Adds the uplink's frames to a wake's output, and at a gateway the parcels that have arrived."""
-        self._wakes, relay = self._wakes + 1, self._relay
+        relay = self._relay
+        self._rounds.wake(now_s)
         if not self._fits:
             return output
         if output.fill is not None:
@@ -116,6 +145,7 @@ class Reporter:
             self._send_news()
             self._send_estimate(output)
             self._send_readings(ledger)
+            self._probe_uplink(output)
         sent, arrived, relay.arrived = relay.speak(), relay.arrived, []
         return output._replace(payloads=[*output.payloads, *sent], parcels=arrived) if sent or arrived else output
 
@@ -123,18 +153,29 @@ class Reporter:
         is_complete = self._is_on and not (self._owed or self._departed)
         return Report(self._own, self._now_s, output.estimate, self._fill, [], self._is_boot, is_complete)
 
-    def _report(self, report: Report) -> list[bytes]:
-        packed = parcels.pack_report(report, self._model, self._relay.parcel_bytes)
-        self._last = self._shown = parcels.unpack_report(packed[0], self._model)
+    def _pack(self, report: Report) -> list[bytes]:
+        return parcels.pack_report(report, self._model, self._relay.parcel_bytes)
+
+    def _probe_uplink(self, output: Output) -> None:
+        """A gateway's own reports cost no bytes. They and their receipts show both ends that the uplink works."""
+        if self._is_gateway and self._rounds.number >= self._probed + NEWS_ROUNDS:
+            self._probed = self._rounds.number
+            self._relay.arrived += self._pack(self._state(output))
+
+    def _note_report(self, parcel: bytes) -> None:
+        self._last = self._shown = parcels.unpack_report(parcel, self._model)
         self._is_boot = False
         if self._last.is_complete:
             self._complete_s = self._now_s
-        return packed
 
     def _note_alarms(self, output: Output) -> None:
-        for parcel in self._report(self._state(output)._replace(alarms=list(output.alarms))):
-            raised = [alarm for alarm in parcels.unpack_report(parcel, self._model).alarms if alarm.raised]
-            self._note_news(parcel, raised)
+        for parcel in self._pack(self._state(output)._replace(alarms=list(output.alarms))):
+            alarms = parcels.unpack_alarms(parcel)[1]
+            if parcel[0] != parcels.BOOT and all(each.raised and each.about != self._own for each in alarms):
+                parcel = parcels.without_estimate(parcel)  # a storm's rim raises hundreds
+            else:
+                self._note_report(parcel)
+            self._note_news(parcel, [each for each in alarms if each.raised])
         if any(alarm.raised and alarm.kind == "opening" for alarm in output.alarms):
             self._note_gap()
 
@@ -145,52 +186,64 @@ class Reporter:
         _keep(self._news, awaited, {*self._owed.values()})
 
     def _note_gap(self) -> None:
-        self._gap_wakes = sorted({*self._gap_wakes[:1], *(self._wakes + rounds for rounds in GAP_ROUNDS)})
+        self._gap_rounds = sorted({*self._gap_rounds[:1], *(self._rounds.number + rounds for rounds in GAP_ROUNDS)})
 
     def _send_news(self) -> None:
         for code, each in self._news.items():
             if self._now_s >= each.due_s:
                 self._relay.post(each.parcel, each.rank)
-                each.rank, each.due_s = ROUTINE, self._now_s + each.wait_s
+                each.rank, each.due_s = max(each.rank, PROMPT), self._now_s + each.wait_s
                 if code not in self._owed.values():
                     each.wait_s = max(min(2 * each.wait_s, DAY_S), each.wait_s)
 
     def _send_estimate(self, output: Output) -> None:
-        rank, last, now_s = self._rank_of(output.estimate), self._last, self._now_s
-        if rank is None and last and (wait_rounds := self._rounds_to_renew()) is not None:
-            state = self._state(output)
-            if not state.is_complete:
-                quiet_s = QUIET_PERIODS * renewals.period_s(self._model.round_s)
-                rank = ROUTINE if now_s - max(last.t_s, self._complete_s) >= quiet_s else None
-            elif _still_serves(last, state) and (renewal := renewals.pack(state, last)):
-                self._relay.queue.remove(self._renewal)
-                self._relay.post(renewal, ROUTINE, wait_rounds)
-                self._renewal, self._complete_s, self._shown = renewal, now_s, renewals.applied(renewal, last)
-            else:
-                rank = ROUTINE
-        if rank is not None:
-            for parcel in self._plain:
-                self._relay.queue.remove(parcel)
-            self._plain = self._report(self._state(output))
-            for parcel in self._plain:
-                self._relay.post(parcel, rank)
+        if (rank := self._rank_of(output.estimate)) is not None:
+            self._post_report(self._state(output), rank, is_debut=self._last is None)
+            self._again_s = math.inf if rank == ROUTINE else self._now_s + AGAIN_PERIODS * self._period_s
+        elif self._last and self._is_renewal_due():
+            self._renew(self._state(output), self._last)
 
-    def _rounds_to_renew(self) -> int | None:
-        """If a renewal is to be made now, the rounds for which it then waits. That is in the first wake of a tick."""
-        now_s, round_s, height = self._now_s, self._model.round_s, self._relay.gradient.height
-        if now_s < self._tick_s or not height:
-            return None
-        period_s, lead_s = renewals.period_s(round_s), SWEEP_ROUNDS * round_s * height[1]
-        self._tick_s = (now_s // renewals.TICK_S + 1) * renewals.TICK_S
-        turn_s = (self._tick_s - 1 + lead_s) // period_s * period_s - lead_s  # the last before the next tick
-        return max(round((turn_s - now_s) / round_s), 0) if self._complete_s < turn_s - period_s / 3 else None
+    def _renew(self, state: Report, last: Report) -> None:
+        if not state.is_complete:
+            if state.t_s - max(last.t_s, self._complete_s) >= AGAIN_PERIODS * self._period_s:
+                self._post_report(state, PROMPT)
+        elif state.t_s >= self._again_s:
+            self._again_s = math.inf
+            self._post_report(state, PROMPT, is_debut=self._is_debutant)
+        elif not (renewal := renewals.pack(state, last)):
+            self._post_report(state, PROMPT)
+        elif _is_outdated(last, state):
+            self._post_report(state, ROUTINE)
+        else:
+            self._relay.queue.remove(self._renewal)
+            self._relay.post(renewal, ROUTINE)
+            self._renewal, self._complete_s, self._shown = renewal, state.t_s, renewals.applied(renewal, last)
+
+    def _post_report(self, state: Report, rank: int, is_debut: bool = False) -> None:
+        """After a debut, the whole report gets only what room there is."""
+        self._relay.queue.remove(self._plain)
+        (self._plain,) = self._pack(state)
+        self._note_report(self._plain)
+        debut = renewals.pack_debut(state, self._model) if is_debut else None
+        if debut:
+            self._relay.post(debut, rank)
+            self._last = renewals.unpack_debut(debut, self._model)._replace(origin=self._own, fill=self._fill)
+        self._relay.post(self._plain, BULK if debut else rank)
+        self._is_debutant = bool(debut)
+
+    def _is_renewal_due(self) -> bool:
+        """All stakes renew together, so that their renewals share frames. One that cannot tries again at each tick."""
+        if self._now_s < self._tick_s:
+            return False
+        self._tick_s = (self._now_s // renewals.TICK_S + 1) * renewals.TICK_S
+        return self._complete_s < (self._now_s // self._period_s - 1 / 3) * self._period_s
 
     def _rank_of(self, estimate: Estimate) -> int | None:
         """Of a report, if one is due. It is urgent if the office's map has the stake where it may no longer be."""
         last, model, now_s = self._shown, self._model, self._now_s
         if last is None:
             is_placed = _will_last(estimate, model) and not self._budget.is_busy
-            return ROUTINE if is_placed or self._is_gateway or self._wakes > FIRST_REPORT_ROUNDS else None
+            return PROMPT if is_placed or self._is_gateway or self._rounds.number > FIRST_REPORT_ROUNDS else None
         if (age_s := now_s - last.t_s) < 1:
             return None
         told = last.estimate
@@ -201,8 +254,6 @@ class Reporter:
                 return URGENT
         if age_s < NEWS_ROUNDS * model.round_s:
             return None
-        if self._is_gateway:  # which costs no bytes, and shows the office that the uplink works
-            return ROUTINE
         if told_m <= USABLE_REACH_M:
             return ROUTINE if reach_m(estimate) > USABLE_REACH_M else None
         return ROUTINE if _will_last(estimate, model) and told.region[0].a > 2 * USABLE_REACH_M else None
@@ -219,7 +270,7 @@ class Reporter:
             for parcel in parcels.pack_readings(hurried, self._relay.parcel_bytes):
                 is_evidence = any(map(self._departed.get, parcels.unpack_readings(parcel)))
                 self._note_news(parcel, [parcel] * is_evidence)
-                if is_evidence:
+                if is_evidence and len(peers) > 1:
                     self._note_gap()
             self._departed.clear()
 
@@ -231,9 +282,9 @@ class Reporter:
 
     def _send_readings(self, ledger: Ledger) -> None:
         now_s, relay = self._now_s, self._relay
-        if is_gap := bool(self._gap_wakes) and self._wakes >= self._gap_wakes[0]:
-            del self._gap_wakes[0]
-        elif now_s < self._ship_s or self._wakes < FIRST_SHIP_ROUNDS or not self._last or relay.queue.is_full:
+        if is_gap := bool(self._gap_rounds) and self._rounds.number >= self._gap_rounds[0]:
+            del self._gap_rounds[0]
+        elif now_s < self._ship_s or self._rounds.number < FIRST_SHIP_ROUNDS or not self._last or relay.queue.is_full:
             return
         under_way = [each.parcel for each in self._shipped.values() if now_s < each.due_s or each.parcel in relay.queue]
         try:
@@ -263,9 +314,10 @@ class Reporter:
         for parcel in released:
             with suppress(ValueError):
                 self._safe += [each for each in parcels.unpack_readings(parcel) if self._own in each[:2]]
-        if self._safe and self._wakes % MARK_ROUNDS == 0:
+        if self._safe and self._rounds.number // MARK_ROUNDS > self._marked // MARK_ROUNDS:
             ledger.collected(b"".join(map(mark_of, self._safe)))  # if the disk fails, they are sent again
             self._safe = []
+        self._marked = self._rounds.number
 
 
 def _will_last(estimate: Estimate, model: Model) -> bool:
@@ -274,14 +326,13 @@ def _will_last(estimate: Estimate, model: Model) -> bool:
     return 1.02 * (reach_m(estimate) + grown_m) <= USABLE_REACH_M  # with a report's rounding
 
 
-def _still_serves(last: Report, now: Report) -> bool:
-    """Whether the office may go on taking from it what a renewal leaves out. Each stake has its own times."""
+def _is_outdated(last: Report, now: Report) -> bool:
+    """Whether the office needs anew what a renewal leaves out. Each stake has its own time of day for that."""
     phase_s = now.origin % 1024 / 1024 * REPORT_S
     if (now.t_s + phase_s) // REPORT_S > (last.t_s + REPORT_S / 2 + phase_s) // REPORT_S:
-        return False
-    is_fuller = (now.fill or 0.0) > (last.fill or 0.0) + FULLER
+        return True
     less, more = sorted(each.estimate.growth_m_per_s for each in (last, now))
-    return not is_fuller and more <= GROWTH_RATIO * less
+    return more > GROWTH_RATIO * less or any((last.fill or 0) < share <= (now.fill or 0) for share in FILLS)
 
 
 def _keep(awaited: dict[bytes, _Awaited], new: _Awaited, owed: Container[bytes] = ()) -> None:

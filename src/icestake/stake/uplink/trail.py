@@ -1,5 +1,6 @@
 """Where each parcel came from, so that a repeat is taken once and a receipt can retrace its way."""
 
+import math
 from dataclasses import dataclass
 
 MOST_PARCELS = 4096  # over a day's at a gateway of 2,000 stakes, in under 1 MB
@@ -7,13 +8,14 @@ MOST_RECENT = 512
 MOST_OWED = 1024
 REPEAT_ROUNDS = 40  # the same parcel is new after this long: its origin has sent it again
 TRIES = 5  # at a loss of 0.3, a receipt then fails at one hop in 400
-GAP_ROUNDS = 2
+GAP_ROUNDS = 4  # the next stake may first gather others
 
 
 @dataclass(slots=True)
 class _Owed:
     to: bytes
     tries: int
+    is_pressing: bool = False  # its origin's lease may depend on it
     due: int = 0
     is_in_reach: bool = False  # that stake has been heard since
 
@@ -25,18 +27,18 @@ class Trail:
     """
 
     def __init__(self) -> None:
-        self._came_from: dict[bytes, bytes] = {}
+        self._came_from: dict[bytes, tuple[bytes, bool]] = {}  # and whether its receipt is pressing
         self._recent: dict[bytes, int] = {}  # the round in which each came
         self.owed: dict[bytes, _Owed] = {}
         self._stranded: dict[bytes, bytes] = {}  # receipts that wait for a stake to be heard again
 
-    def note(self, code: bytes, sender: bytes, number: int, needs_receipt: bool) -> bool:
+    def note(self, code: bytes, sender: bytes, number: int, needs_receipt: bool, is_pressing: bool = False) -> bool:
         """Takes a parcel's arrival. False if it has come lately, as when a stake has missed an answer."""
         if number < self._recent.get(code, -REPEAT_ROUNDS) + REPEAT_ROUNDS:
             return False
         self._recent[code] = number
         if needs_receipt:
-            self._came_from[code] = sender
+            self._came_from[code] = sender, is_pressing
         for memory, most in (self._recent, MOST_RECENT), (self._came_from, MOST_PARCELS):
             if len(memory) > most:
                 del memory[next(iter(memory))]
@@ -49,8 +51,8 @@ class Trail:
             owed.is_in_reach |= owed.to == sender
 
     def hear_receipt(self, code: bytes, sender: bytes | None) -> None:
-        if (to := self._came_from.pop(code, None)) and len(self.owed) < MOST_OWED:
-            self.owed[code] = _Owed(to, TRIES)
+        if (came := self._came_from.pop(code, None)) and len(self.owed) < MOST_OWED:
+            self.owed[code] = _Owed(came[0], TRIES, came[1])
         if code in self.owed and self.owed[code].to == sender:
             del self.owed[code]
 
@@ -59,7 +61,12 @@ class Trail:
         self.owed.setdefault(code, _Owed(b"", 1, is_in_reach=True))
 
     def due(self, number: int) -> list[bytes]:
-        return [code for code, owed in self.owed.items() if owed.due <= number]
+        due = [code for code, owed in self.owed.items() if owed.due <= number]
+        return sorted(due, key=lambda code: (not self.owed[code].is_pressing, -self.owed[code].tries))
+
+    def next_pressing(self) -> float:
+        """The first round in which a pressing receipt may go."""
+        return min((owed.due for owed in self.owed.values() if owed.is_pressing), default=math.inf)
 
     def note_sent(self, code: bytes, number: int) -> None:
         owed = self.owed[code]
