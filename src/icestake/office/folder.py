@@ -82,7 +82,7 @@ def _held(office: Path, name: str, day: int) -> pa.Table:
 
 def _renew(out: Path, day: int) -> Path:
     """Makes the estimates of a day's renewals anew, since one may have come ahead of the report that it rests on."""
-    reports = pa.concat_tables([_held(out, "estimates", each) for each in day - _REPORT_DAYS])
+    reports = pa.concat_tables([_held(out, "estimates", each) for each in (day - _REPORT_DAYS).tolist()])
     path, sent = out / "estimates" / f"renewed{day:05d}.parquet", reports.filter(reports["gateway"].is_valid())
     _write(path, renewed_estimates(_held(out, "renewals", day), sent))
     return path
