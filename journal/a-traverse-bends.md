@@ -26,7 +26,7 @@ Both suit a sheet. But links fit a bent strip as well as a straight one.
 | the image's mean variance, up to twice the particles' | 3.7 to 4.4 | 88%: the bend peaks at 3.9 m, only 250 m from a receiver |
 | **the image's variance across the strip, up to four times** | 5.1 to 5.7 | `honest` holds; the whole survey has 99% in its worst round |
 
-**Tests.** `tests/stake/bp/test_bend.py`. The five days are in `test_known_misses.py`, and run with `ICESTAKE_LONG_TESTS` set.
+**Tests.** `tests/stake/bp/test_bend.py`. The five days are in `test_known_misses.py`, and run with `ICESTAKE_LONG_TESTS` set. A later rerun of that seed holds every promise, with 98.7% coverage in its worst round and an open share of 0.934.
 
 **On fresh seeds.** One fresh run of the five days holds every promise, with 97% coverage in its worst round and an open share of 0.92. So do two of five hours.
 A rate needs more, and a run takes about an hour of CPU. But the mesh ends at the central solve. So I drew 10,000 errors of that solve on this ladder, with every blocked path that a test at 2.7 deviations would miss,

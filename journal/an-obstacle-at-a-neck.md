@@ -65,6 +65,6 @@ At first the `moved` alarm saw the disc too, and a stake that was replanted onto
 
 In the 150, no stake missed at all from round 12 on. In 3 of the 17, a single stake did, for 1 to 11 rounds, with a region too wide to be usable. Two of those had seen no sign of the move.
 
-**Cost.** Over three seeds of `six-neighbours`, both changes together take the open share from 0.399 to 0.398, and nobody is misled.
+**Cost.** Over three seeds of `six-neighbours`, both changes together take the open share from 0.399 to 0.398. Over two of `thin-valleys` it goes from 0.334 to 0.337. Nobody is misled.
 
 **Tests.** The pair and the spurs in `test_known_misses.py`, and `test_region.py`.
