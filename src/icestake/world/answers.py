@@ -33,7 +33,12 @@ class Answers:
         np.add.at(self.totals, stakes, 1)
         np.subtract.at(self._left, stakes, 1)
         self._has_news[stakes] |= (self._left[stakes] <= 0) & self._is_limited
-        self._unlogged.append(headers[ours])
+        if len(stakes):
+            self._unlogged.append(headers[ours])
+
+    @property
+    def has_words(self) -> bool:
+        return bool(self._unlogged or np.count_nonzero(self._has_news))
 
     def take_answers(self) -> tuple[np.ndarray, np.ndarray]:
         """The times and rows of the answers since the last call."""

@@ -19,10 +19,14 @@ class Channel:
             conditions.out(NO_RADIO, a, from_s, to_s)
             | conditions.out(NO_RADIO, b, from_s, to_s)
             | conditions.parted(a, b, from_s, to_s)
-            | conditions.hit(("deaf",), b, from_s, to_s)
             | in_outage(self._radio, link_keys(self._keys[a], self._keys[b]), from_s)
-            | is_against_its_way(self._radio, self._keys[a], self._keys[b])
+            | self.one_way(a, b, from_s, to_s)
         )
+
+    def one_way(self, a: np.ndarray, b: np.ndarray, from_s: np.ndarray, to_s: np.ndarray) -> np.ndarray:
+        """Whether a signal from `a` to `b` is stopped by something that would not stop one back."""
+        is_deaf = self._conditions.hit(("deaf",), b, from_s, to_s)
+        return is_deaf | is_against_its_way(self._radio, self._keys[a], self._keys[b])
 
     def carry(
         self,
@@ -41,15 +45,15 @@ class Channel:
         read = reaches & (lengths > 0) & ~self._conditions.hit(NO_RADIO, b, end_s, arrival_s)
         read &= uniform(keys, Of.LOSS) >= self.loss(a, b, start_s, distance_m)
         echo_s = np.full(len(b), np.inf)
-        twice = np.flatnonzero(uniform(keys, Of.DUPLICATE) < radio.duplicate)
-        lag_s = (end_s - start_s)[twice] + radio.jitter_s * uniform(keys[twice], Of.DUPLICATE_LAG)
-        echo_s[twice] = arrival_s[twice] + lag_s
+        if len(twice := np.flatnonzero(uniform(keys, Of.DUPLICATE) < radio.duplicate)):
+            lag_s = (end_s - start_s)[twice] + radio.jitter_s * uniform(keys[twice], Of.DUPLICATE_LAG)
+            echo_s[twice] = arrival_s[twice] + lag_s
         return Signals(b, start_s, end_s, np.where(read, arrival_s, np.inf), echo_s, payloads), reaches
 
     def loss(self, a: np.ndarray, b: np.ndarray, t_s: np.ndarray, distance_m: np.ndarray) -> np.ndarray:
         """The chance that an open link loses a frame. It never falls with distance."""
         near = self._conditions.loss(self._radio.loss, a, b, t_s)
-        reach = np.clip(distance_m / self._radio.range_m, 0, 1)
+        reach = np.minimum(np.maximum(distance_m / self._radio.range_m, 0), 1)
         return near + np.maximum(self._radio.edge_loss - near, 0) * reach * reach
 
 

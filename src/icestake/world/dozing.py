@@ -79,8 +79,9 @@ def open_spans(windows: Iterable[Window] | None, from_s: float, until_s: float) 
             spans.append((start_s, start_s + length_s))
         else:
             first, last = max(math.floor((from_s - start_s) / period_s), 0), math.floor((until_s - start_s) / period_s)
-            spans += [(start_s + n * period_s, start_s + n * period_s + length_s) for n in range(first, last + 1)]
-    return merged([(max(start_s, from_s), end_s) for start_s, end_s in spans])
+            spans += [(at_s := start_s + n * period_s, at_s + length_s) for n in range(first, last + 1)]
+    spans = merged([span for span in spans if span[1] > from_s])
+    return [(max(start_s, from_s), end_s) for start_s, end_s in spans[:1]] + spans[1:]
 
 
 def merged(spans: Iterable[Span]) -> list[Span]:

@@ -10,8 +10,10 @@ from scipy.special import ndtri
 
 _GOLDEN = 0x9E3779B97F4A7C15
 _MASK = 2**64 - 1
-_U27, _U30, _U31, _U12 = map(np.uint64, (27, 30, 31, 12))
-_M1, _M2 = np.uint64(0xBF58476D1CE4E5B9), np.uint64(0x94D049BB133111EB)
+# NumPy takes an array of no dimensions twice as fast as a number, which counts where a step has few stakes.
+_U27, _U30, _U31, _U12, _STEP = (np.array(each, np.uint64) for each in (27, 30, 31, 12, _GOLDEN))
+_M1, _M2 = np.array(0xBF58476D1CE4E5B9, np.uint64), np.array(0x94D049BB133111EB, np.uint64)
+_ONE_BITS, _NEARLY_ONE = np.array(1.0).view(np.uint64), np.array(1 - 2.0**-53)
 
 
 class Of(IntEnum):
@@ -49,6 +51,9 @@ class Of(IntEnum):
     TURN = 30
 
 
+_SALTS = {what: np.array(what * _GOLDEN & _MASK, np.uint64) for what in Of}
+
+
 def _mix(z: np.ndarray) -> np.ndarray:
     z = (z ^ (z >> _U30)) * _M1
     z ^= z >> _U27
@@ -63,7 +68,7 @@ def world_key(seed: int) -> np.ndarray:
 
 def derive(key: np.ndarray, part: np.ndarray) -> np.ndarray:
     """The key for one `part` of `key`. Parts are 64-bit integers or floats, taken by their bits."""
-    return _mix(key ^ _mix(part.view(np.uint64) + np.uint64(_GOLDEN)))
+    return _mix(key ^ _mix(part.view(np.uint64) + _STEP))
 
 
 def stake_keys(seed: int, addresses: np.ndarray) -> np.ndarray:
@@ -76,8 +81,8 @@ def link_keys(a: np.ndarray, b: np.ndarray) -> np.ndarray:
 
 
 def uniform(key: np.ndarray, what: Of) -> np.ndarray:
-    """Strictly between 0 and 1."""
-    return ((_mix(key + np.uint64(what * _GOLDEN & _MASK)) >> _U12) + 0.5) * 2.0**-52
+    """Strictly between 0 and 1: 52 bits make the fraction of a float from 1 to 2, and half their last is added."""
+    return (_mix(key + _SALTS[what]) >> _U12 | _ONE_BITS).view(np.float64) - _NEARLY_ONE
 
 
 def normal(key: np.ndarray, what: Of) -> np.ndarray:

@@ -35,6 +35,8 @@ from icestake.world.wakeups import Wakeups
 _NOBODY = 1 << 8 * ADDRESS_BYTES
 _RECENT_EXCHANGES = 8  # the memory of a stake's share of overlapped exchanges: those of a wake or two
 
+Relay = tuple[int, float, list[float], list[bytes]]  # a row, the time, and frames as in `Wakes`
+
 
 class Wakes(NamedTuple):
     """The running stakes of one step, and what each finds waiting."""
@@ -170,8 +172,8 @@ class Emulator:
         heard = split(arrivals_s.tolist(), counts), split(signals.payload.tolist(), counts)
         return Wakes(self._known[stakes], t_s, self._clocks.read(stakes, t_s), *heard, fixes)
 
-    def relays(self, step: int) -> list[tuple[int, float, list[float], list[bytes]]]:
-        """Straight after `wake`: the other stakes that have frames to relay, each with the time and those frames."""
+    def relays(self, step: int) -> list[Relay]:
+        """Straight after `wake`: the other stakes that have frames to relay."""
         calls, self._to_relay = self._to_relay, None
         if calls is None or not len(calls.listener):
             return []
@@ -223,7 +225,7 @@ class Emulator:
     def gauges(self, rows: np.ndarray, t_s: np.ndarray) -> dict[int, Gauges]:
         """What these stakes read as they wake, by row. It is empty unless the hardware has something to read."""
         is_live = self._scenario.hardware.terrain.altimeter == "live"
-        if not (is_live or self._ranging.answer_bytes):
+        if not (len(rows) and (is_live or self._ranging.answer_bytes)):
             return {}
         altitudes = altitudes_m(self._scenario, rows, t_s).tolist() if is_live else [None] * len(rows)
         totals = self._answers.totals[np.searchsorted(self._known, rows)].tolist()
@@ -256,7 +258,7 @@ class Emulator:
             begin_s = np.maximum(t_s, self._free_s[a]) + nth * air_s
             asks &= self.windows.answering.covers(b, begin_s, begin_s + air_s)
         lot = uniform(keys, Of.EXCHANGE)
-        answered = asks & (lot < chance) & self._channel.open(b, a, t_s, t_s)
+        answered = asks & (lot < chance) & ~self._channel.one_way(b, a, t_s, t_s)
         if self._ranging.answer_bytes:  # the question and the answer are lost equally often
             for n in np.flatnonzero(asks & (lot < np.sqrt(chance))):
                 self._answerers[a[n], nth[n]] = self._known[b[n]]
@@ -314,8 +316,15 @@ class Emulator:
             np.add.at(self.batteries.sent_bytes, np.searchsorted(self._known, traffic.rows), traffic.size_bytes)
         return traffic, on_air
 
+    @property
+    def has_words(self) -> bool:
+        """Whether `send` has anything to give in a step in which no stake speaks."""
+        return self._answers.has_words or bool(self.windows and self.windows.has_words)
+
     def route(self, sent: Transmissions) -> dict[int, Transmissions]:
         """The part of this share's transmissions that each other share may hear, where there is any."""
+        if not len(sent):
+            return {}
         senders = sent.headers["sender"].astype(np.int64)
         parts = ((peer, np.flatnonzero(find(rows, senders)[1])) for peer, rows in self._routes.items())
         return {peer: sent.take(which) for peer, which in parts if len(which)}

@@ -48,11 +48,16 @@ class Batteries:
         self._logged_s = 0.0
         self._unlogged: list[Accounts] = []
         self._dying = own[:0]
+        self._reviewed = 0.0, math.inf, self._lumps_mj()  # when, the most that a living stake had drawn, and those
 
     def review(self, start_s: float, end_s: float) -> np.ndarray:
         """Call it as a step begins. Returns the stakes that have just gone flat."""
-        dead, living = self._dying, self._own[np.isinf(self.flat_s[self._own])]
-        self._dying = living[self.accounts(living, end_s).wh >= self._power.battery_wh]
+        dead, self._dying = self._dying, self._own[:0]
+        if self._most_drawn_wh(end_s) >= self._power.battery_wh:
+            living = self._own[np.isinf(self.flat_s[self._own])]
+            drawn_wh = self.accounts(living, end_s).wh
+            self._dying = living[drawn_wh >= self._power.battery_wh]
+            self._reviewed = start_s, float(drawn_wh.max(initial=0.0)), self._lumps_mj()
         self.flat_s[self._dying] = end_s
         for stake in self._dying.tolist():
             self._windows.run_flat(stake, end_s)
@@ -84,6 +89,18 @@ class Batteries:
         self._dying, self.flat_s[stakes[is_flat]] = stakes[is_flat], last.t_s[is_flat]
         for stake in self._dying.tolist():
             self._windows.run_flat(stake, t_s)
+
+    def _most_drawn_wh(self, t_s: float) -> float:
+        """A cheap bound, which spares nearly every step a look at the windows."""
+        power, (then_s, drawn_wh, lumps_mj) = self._power, self._reviewed
+        steady_mj = (t_s - then_s) * (power.suspended_mw + power.listen_mw + power.answer_mw)
+        return drawn_wh + (steady_mj + float((self._lumps_mj() - lumps_mj).max(initial=0.0))) / MJ_PER_WH
+
+    def _lumps_mj(self) -> np.ndarray:
+        power = self._power
+        return (
+            self.awake_s * power.awake_mw + self.gps_s * power.gps_mw + self.sent_bytes * (self._byte_s * power.send_mw)
+        )
 
     def _log(self, stakes: np.ndarray, t_s: float) -> None:
         self._unlogged.append(self.accounts(stakes[self._planted_s[stakes] < t_s], t_s))

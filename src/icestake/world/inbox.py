@@ -24,7 +24,7 @@ class Signals(NamedTuple):
     payload: np.ndarray
 
     def take(self, which: np.ndarray | slice) -> "Signals":
-        return Signals(*(column[which] for column in self))
+        return tuple.__new__(Signals, [column[which] for column in self])
 
 
 def _join(parts: list[Signals]) -> Signals:
@@ -43,6 +43,8 @@ class Inbox:
         self._places = np.full(listeners + 1, -1)  # for `_of`. The last is that of `_TAKEN`
 
     def add(self, signals: Signals) -> None:
+        if not len(signals.listener):
+            return
         if self._count + len(signals.listener) > len(self._is_new) or 2 * self._taken > self._count:
             kept = np.flatnonzero(self._held.listener[: self._count] != _TAKEN)
             room = len(kept) + 2 * len(signals.listener)
@@ -59,8 +61,8 @@ class Inbox:
         held = self._held.take(slice(self._count))
         fresh = np.flatnonzero(self._is_new[: self._count] & (held.arrival_s <= known_s))
         self._is_new[fresh] = False
-        fresh = fresh[heeds[held.listener[fresh]]]
-        fresh = fresh[fit(held.listener[fresh], held.payload[fresh])]
+        if len(fresh := fresh[heeds[held.listener[fresh]]]):
+            fresh = fresh[fit(held.listener[fresh], held.payload[fresh])]
         if len(fresh):
             fresh = fresh[self._are_heard(held.take(fresh)) & (held.end_s[fresh] > held.start_s[fresh])]
         if len(fresh) and self._collisions:
@@ -88,15 +90,14 @@ class Inbox:
         passed = due | (settled & np.isinf(signals.arrival_s))
         heard = self._are_heard(signals._replace(listener=listeners[signals.listener]))
         frames = signals.take(np.flatnonzero(due & heard & ~deaf[signals.listener]))
-        echoes = frames.take(np.flatnonzero(np.isfinite(frames.echo_s)))
-        echoes = echoes._replace(
-            start_s=echoes.end_s, arrival_s=echoes.echo_s, echo_s=np.full(len(echoes.echo_s), np.inf)
-        )
-        early = echoes.arrival_s <= wakes_s[echoes.listener]
-        if not (passed.all() and early.all()):
-            later = _join([signals.take(np.flatnonzero(~passed)), echoes.take(~early)])
-            self.add(later._replace(listener=listeners[later.listener]))
-        frames = _join([frames, echoes.take(early)])
+        later = [signals.take(waiting)] if len(waiting := np.flatnonzero(~passed)) else []
+        if len(twice := np.flatnonzero(np.isfinite(frames.echo_s))):
+            listener, _, end_s, _, echo_s, payload = frames.take(twice)
+            echoes = Signals(listener, end_s, end_s, echo_s, np.full(len(twice), np.inf), payload)
+            early = echo_s <= wakes_s[listener]
+            frames, later = _join([frames, echoes.take(early)]), [*later, echoes.take(~early)]
+        for each in later:
+            self.add(each._replace(listener=listeners[each.listener]))
         order = np.lexsort([frames.arrival_s, frames.listener])
         return frames.take(order), signals.take(passed if self._collisions else slice(0))
 

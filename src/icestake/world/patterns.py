@@ -1,6 +1,6 @@
 """The first bytes for which each radio wakes its stake. Stakes are places in `known`."""
 
-from functools import lru_cache
+from functools import lru_cache, reduce
 
 import numpy as np
 
@@ -27,7 +27,11 @@ class Patterns:
     def fit(self, stakes: np.ndarray, payloads: np.ndarray) -> np.ndarray:
         """Whether each frame fits a pattern of the stake beside it."""
         heads, table = payloads.astype(f"S{PATTERN_BYTES}").view(np.uint64).reshape(-1, 1, _WORDS), self._table[stakes]
-        return ((heads & table[:, :, 0]) == table[:, :, 1]).all(axis=2).any(axis=1) & self.are_set[stakes]
+        wrong = heads & table[:, :, 0] ^ table[:, :, 1]
+        fits = np.zeros(len(stakes), bool)
+        for words in wrong.transpose(1, 2, 0):
+            fits |= reduce(np.bitwise_or, words) == 0
+        return fits & self.are_set[stakes]
 
 
 @lru_cache(maxsize=4096)

@@ -31,16 +31,16 @@ class Timelines:
         self._summed_s = np.zeros(len(on_from_s))
 
     def replace(self, stake: int, from_s: float, spans: list[Span]) -> None:
-        """From this time on."""
+        """From this time on. The spans are in order, and apart."""
         old = self._spans[stake]
         if gone := bisect_left(old, from_s - self._memory_s, key=itemgetter(1)):
             self._summed_s[stake] += sum([end_s - start_s for start_s, end_s in old[:gone]])
-        self._spans[stake] = new = merged([(start_s, min(end_s, from_s)) for start_s, end_s in old[gone:]] + spans)
+        kept = [(start_s, min(end_s, from_s)) for start_s, end_s in old[gone:] if start_s < from_s]
+        self._spans[stake] = new = kept[:-1] + merged(kept[-1:] + spans[:1]) + spans[1:]
         if (more := len(new) - self._table.shape[1]) > 0:
             self._table = np.pad(self._table, ((0, 0), (0, more), (0, 0)), constant_values=np.inf)
-        self._table[stake, len(new) : len(old)] = np.inf
-        if new:
-            self._table[stake, : len(new)] = new
+        times_s = [*chain.from_iterable(new), *[math.inf] * 2 * (len(old) - len(new))]
+        self._table[stake].ravel()[: len(times_s)] = times_s
 
     def covers(self, stakes: np.ndarray, from_s: np.ndarray, to_s: np.ndarray) -> np.ndarray:
         spans = self._table[stakes]
@@ -65,11 +65,11 @@ class RadioWindows:
         if t_s < self._settled_s[stake]:
             return
         rate, notice_s = self._rates[stake], NOTICE_ROUNDS * self._round_s
-        until_s = timer_s + (due_s - t_s + _LATE_ROUNDS * self._round_s) * rate
+        until_s = due_s + _LATE_ROUNDS * self._round_s
 
         def true_spans(windows: tuple[Window, ...] | None, after_s: float) -> list[Span]:
-            from_s, spans = t_s + after_s, open_spans(windows, timer_s, until_s)
-            return [(max(t_s + (a - timer_s) / rate, from_s), t_s + (b - timer_s) / rate) for a, b in spans]
+            true = windows and [Window(t_s + (at - timer_s) / rate, on / rate, each / rate) for at, on, each in windows]
+            return open_spans(true, t_s + after_s, until_s)
 
         self.listening.replace(stake, t_s, true_spans(sleep.listen if sleep else None, 0.0))
         ready = array("d", chain.from_iterable(true_spans(sleep.answer if sleep else None, notice_s)))
@@ -85,6 +85,10 @@ class RadioWindows:
     def run_flat(self, stake: int, t_s: float) -> None:
         """For an own stake, a step ahead."""
         self._words.append((stake, t_s, FLAT, b""))
+
+    @property
+    def has_words(self) -> bool:
+        return bool(self._words)
 
     def take_words(self) -> Transmissions:
         """They take no air."""

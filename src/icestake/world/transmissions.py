@@ -55,6 +55,8 @@ class Transmissions:
 
     @staticmethod
     def join(parts: Sequence["Transmissions"]) -> "Transmissions":
+        if len(parts := [part for part in parts if len(part.headers)]) < 2:
+            return parts[0] if parts else NOTHING
         headers = np.frombuffer(b"".join(part.headers.tobytes() for part in parts), HEADER)
         return Transmissions(headers, np.concatenate([part.payloads for part in parts]))
 
@@ -71,8 +73,13 @@ class Transmissions:
                 raise ValueError("transmissions cut short")
             heads.append(blob[_COUNT_BYTES:body_at])
             bodies.append(blob[body_at:])
+        if not heads:
+            return NOTHING
         headers, body = np.frombuffer(b"".join(heads), HEADER), b"".join(bodies)
         ends = [0, *np.cumsum(headers["length"], dtype=np.int64).tolist()]
         if ends[-1] != len(body) or not (headers["start_s"] >= 0).all():
             raise ValueError("transmissions malformed")
         return Transmissions(headers, objects([body[ends[n] : ends[n + 1]] for n in range(len(headers))]))
+
+
+NOTHING = Transmissions(blank_headers(0), objects([]))

@@ -34,7 +34,7 @@ class Wakeups:
             stakes = stakes[np.isinf(self._asked_s[stakes]) & ~(self._last_s[stakes] >= step // SLOTS * round_s)]
         t_s = last_s = np.empty(0)
         if len(stakes):
-            t_s, last_s = (schedule.wake_times_s(self._keys[stakes], each, round_s) for each in (step, step - SLOTS))
+            t_s, last_s = schedule.wake_times_s(self._keys[stakes], np.array([[step], [step - SLOTS]]), round_s)
         if not self._sleeps:
             return stakes, t_s, last_s
         last_s = np.where(np.isnan(self._last_s[stakes]), last_s, self._last_s[stakes])

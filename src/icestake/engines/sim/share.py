@@ -25,11 +25,11 @@ from icestake.storage.holdings import dump_disks, held_table
 from icestake.storage.memory import MemoryDisk
 from icestake.world import lifecycle
 from icestake.world.clocks import Clock, Clocks
-from icestake.world.emulator import Emulator
+from icestake.world.emulator import Emulator, Relay, Wakes
 from icestake.world.instruments import stake_configs
 from icestake.world.scenario import Scenario
 from icestake.world.schedule import SLOTS, step_start_s
-from icestake.world.transmissions import Transmissions
+from icestake.world.transmissions import NOTHING, Transmissions
 
 log = logging.getLogger(__name__)
 
@@ -37,7 +37,7 @@ MakeStake = Callable[[StakeConfig, MemoryDisk, float], StakeLike]
 _T = TypeVar("_T")
 _FLUSH_STAKE_ROUNDS, _MOST_FLUSH_ROUNDS = 20_000, 500  # a reader of a running sim waits for every worker
 _FLUSH_SHARE, _MOST_PART_ROWS = 0.1, 600_000  # later parts hold this share of the rounds so far, up to about 50 MB
-_GATHER_STEPS = 8 * SLOTS
+_GATHER_WAKES = 8  # of each stake, in which the heap may have grown
 
 
 class Job(NamedTuple):
@@ -153,6 +153,7 @@ class Share:
         self._visits = deque(scenario.visits)
         self._sent = Transmissions.from_bytes([])
         self._steps, self._stake_rounds, self._stake_cpu_s = 0, 0, 0.0
+        self._gather_wakes = len(rows)
 
     @staticmethod
     def at_step(job: Job, number: int, step: int) -> "Share":
@@ -178,9 +179,9 @@ class Share:
 
     def step(self, step: int, mail: Iterable[bytes]) -> dict[int, bytes]:
         """Takes what other shares sent in the last step, runs one slot, and returns what to send to each."""
-        emulator, ids = self._emulator, self._job.scenario.stakes.ids
-        step_s = step_start_s(step, self._job.scenario.round_s)
-        if step % _GATHER_STEPS == SLOTS:
+        emulator, step_s = self._emulator, step_start_s(step, self._job.scenario.round_s)
+        if self._stake_rounds >= self._gather_wakes:
+            self._gather_wakes = self._stake_rounds + _GATHER_WAKES * (len(self._devices) + 1)
             self._pages.gather()
         if step == SLOTS * self._flush_round:
             self._flush_round += max(self._flush_rounds, int(_FLUSH_SHARE * self._flush_round))
@@ -196,8 +197,15 @@ class Share:
         heard = Transmissions.join([self._sent, Transmissions.from_bytes(mail)])
         emulator.hear(heard)
         wakes, relays = emulator.wake(step), emulator.relays(step)
-        rows, times_s = wakes.rows.tolist(), wakes.t_s.tolist()
+        self._sent = self._wake(wakes, relays) if len(wakes.rows) or relays or emulator.has_words else NOTHING
+        self._steps = step + 1
+        if by_handhelds := self._handhelds.step(step, heard):
+            self._sent = Transmissions.join([self._sent, *by_handhelds])
+        return {share: part.to_bytes() for share, part in emulator.route(self._sent).items()}
 
+    def _wake(self, wakes: Wakes, relays: list[Relay]) -> Transmissions:
+        emulator, ids = self._emulator, self._job.scenario.stakes.ids
+        rows, times_s = wakes.rows.tolist(), wakes.t_s.tolist()
         began_s = time.process_time()
         devices = list(map(self._caught_up, rows, times_s))
         for row, gauges in emulator.gauges(wakes.rows, wakes.t_s).items():
@@ -209,7 +217,6 @@ class Share:
         outputs = list(map(_Device.output, devices, ranges_m))
         self._stake_cpu_s += paused_s - began_s + time.process_time() - resumed_s
         self._stake_rounds += len(rows)
-        self._steps = step + 1
 
         next_s = [math.nan] * len(rows)
         for place, (row, t_s, device, output) in enumerate(zip(rows, times_s, devices, outputs, strict=True)):
@@ -225,13 +232,11 @@ class Share:
             senders.append(row)
             sent_s.append(t_s)
             payloads.append(self._devices[row].relay(t_s, frames_of(arrivals_s, frames)))
-        traffic, self._sent = emulator.send(np.array(senders), np.array(sent_s), payloads)
+        traffic, sent = emulator.send(np.array(senders), np.array(sent_s), payloads)
         for t_s, row, size_bytes in zip(*(column.tolist() for column in traffic), strict=True):
             self._record.traffic(t_s, ids[row], size_bytes)
         self._publish(times_s, [ids[row] for row in rows], outputs, next_s)
-        if by_handhelds := self._handhelds.step(step, heard):
-            self._sent = Transmissions.join([self._sent, *by_handhelds])
-        return {share: part.to_bytes() for share, part in emulator.route(self._sent).items()}
+        return sent
 
     def finish(self) -> Spent:
         """Completes the record, with the disks as they are after the last step."""
