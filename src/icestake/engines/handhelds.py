@@ -52,6 +52,10 @@ class Handhelds:
             self._log.end_round()
         return sent
 
+    def shares_around(self) -> set[int]:
+        """Those with stakes that ever come in range of this share's handhelds of the scenario."""
+        return {share for team in self._teams for share in self._guests.shares_around(team.table.x, team.table.y)}
+
     def visit(self, name: str, x: float, y: float, rounds: int) -> tuple[float, Chart] | None:
         """Switches a handheld on for so many rounds. Call it again until it gives the time and the chart."""
         if name not in self._visitors:

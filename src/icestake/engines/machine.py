@@ -53,3 +53,8 @@ def _control_groups(controller: str) -> Iterator[Path]:
 
 def _number(path: Path) -> int:
     return int(path.read_text())
+
+
+def raise_limit(which: int) -> None:
+    with suppress(ValueError, OSError):
+        resource.setrlimit(which, (resource.getrlimit(which)[1],) * 2)

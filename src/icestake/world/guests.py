@@ -101,6 +101,9 @@ class Guests:
             self._world.route_also(owner, np.array([GUEST]))
         return guest
 
+    def shares_around(self, x: float, y: float) -> list[int]:
+        return self._owners[_Spot(self._scenario, x, y, 0).rows].tolist()
+
     def hear(self, sent: Transmissions) -> None:
         """Carries guests' frames to this share's stakes."""
         for place in np.flatnonzero(sent.headers["sender"] == GUEST).tolist():

@@ -12,7 +12,7 @@ import pyarrow.parquet as pq
 import pytest
 
 from icestake.engines.sim import USAGE_FILE, run_sim
-from icestake.engines.sim.workers import WorkerError
+from icestake.engines.sim.workers import WorkerError, Workers
 from icestake.errors import UserError
 from icestake.stake.ledger.disk import Changes
 from icestake.stake.ports import Ellipse, Estimate, Output, Reading, address
@@ -59,6 +59,17 @@ def test_any_number_of_workers_gives_the_same_record(tmp_path, collisions):
     assert records[0] == records[1] == records[2]
     assert all(records[0])
     assert len(records[0][-1]) == 9 * 24
+
+
+def test_workers_that_wait_only_for_their_neighbours_give_the_same_record(tmp_path, monkeypatch):
+    """The handheld alone joins the two halves."""
+    stakes = [{"x": 5 * row + 100 * (row >= 240), "y": 7 * (row % 5)} for row in range(480)]
+    scenario = make(tmp_path, stakes, DEFAULTS, duration_s=600, handheld=[{"id": "team", "x": 1248, "y": 0}])
+    legs, step = [], Workers.step
+    monkeypatch.setattr(Workers, "step", lambda workers, number: (legs.append(number), step(workers, number)))
+    for workers in (1, 8):
+        run_sim(scenario, tmp_path / str(workers), workers, make_stake=Diarist)
+    assert table(tmp_path / "1", "estimates") == table(tmp_path / "8", "estimates") and len(legs) < 14
 
 
 @pytest.mark.parametrize(

@@ -11,7 +11,7 @@ from typing import NamedTuple
 
 from icestake.engines.host.forkserver.heap import HAS_IMMORTALS
 from icestake.engines.host.share import MOST_STAKES_PER_EMULATOR, Share
-from icestake.engines.machine import MIB, free_memory_bytes, free_processes
+from icestake.engines.machine import MIB, free_memory_bytes, free_processes, raise_limit
 from icestake.errors import UserError
 
 STAKE_BYTES = (3.0 if HAS_IMMORTALS else 6.5) * MIB  # at the peak, in the cold start
@@ -33,8 +33,8 @@ class Need(NamedTuple):
 
 
 def check_capacity(share: Share) -> None:
-    _raise_limit(resource.RLIMIT_NOFILE)
-    _raise_limit(resource.RLIMIT_NPROC)
+    raise_limit(resource.RLIMIT_NOFILE)
+    raise_limit(resource.RLIMIT_NPROC)
     short = [need for need in _needs(share) if need.needed > need.free]
     if not short:
         return
@@ -78,8 +78,3 @@ def _disk_needs(share: Share) -> Iterator[Need]:
         by_device[device] = existing, by_device.get(device, (existing, 0))[1] + bytes_per_stake * len(share.rows)
     for existing, needed in by_device.values():
         yield Need(f"disk in {existing}", needed / MIB, shutil.disk_usage(existing).free / MIB, " MiB")
-
-
-def _raise_limit(which: int) -> None:
-    with suppress(ValueError, OSError):
-        resource.setrlimit(which, (resource.getrlimit(which)[1],) * 2)

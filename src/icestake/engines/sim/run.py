@@ -131,8 +131,8 @@ def _run(job: Job, start: Checkpoint, stops: list[int]) -> Usage:
         is_stopped = False
         while step < steps and not is_stopped:
             shares.step(step)
-            step, is_stopped = step + 1, bool(stops)
-            bar.update(step % SLOTS == 0)
+            step, is_stopped = shares.next_step, bool(stops)
+            bar.update(step // SLOTS - bar.n)
             if step < steps and (is_stopped or time.monotonic() >= saved_s + CHECKPOINT_S):
                 states, saved_s = shares.save(), time.monotonic()
                 _commit(job.out, start.model_copy(update={"step": step, "states": states, "wall_s": saved_s - began_s}))

@@ -165,6 +165,11 @@ class Share:
         share._pages, share._began_s = pages, began_s - cpu_s
         return share
 
+    @property
+    def peers(self) -> set[int]:
+        """Of any two shares that ever send to each other, one names the other here."""
+        return {*self._emulator.peers, *self._handhelds.shares_around()} - {self._number}
+
     def save(self, mail: Iterable[bytes]) -> str | None:
         """Takes the mail as `step` would. Returns the digest of its file, or None if that could not be written."""
         self._sent = Transmissions.join([self._sent, Transmissions.from_bytes(mail)])

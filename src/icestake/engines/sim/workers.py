@@ -1,19 +1,22 @@
-"""Worker processes that each hold one `Share` and step together."""
+"""Worker processes that each hold one `Share`. Within a leg of the run, each waits only for its neighbours."""
 
 import multiprocessing
 import signal
+import time
 import traceback
-from collections import defaultdict
 from contextlib import suppress
-from multiprocessing.connection import Connection
+from multiprocessing.connection import Connection, wait
 from multiprocessing.process import BaseProcess
 from typing import Any
 
+from icestake.engines.sim.post import Post
 from icestake.engines.sim.share import Job, Share, Spent
 from icestake.engines.sim.stops import STOPS
 from icestake.errors import UserError
+from icestake.world.schedule import SLOTS
 
 _EXIT_WAIT_S = 20.0
+_LEG_S, _MOST_LEG_STEPS = 1.0, 1024  # a stop or a checkpoint waits for the end of a leg
 
 
 class WorkerError(RuntimeError):
@@ -24,13 +27,14 @@ class Solo:
     """One share in the calling process, where a debugger, a profiler or a test can see its stakes."""
 
     def __init__(self, job: Job, first_step: int) -> None:
-        self._share = Share.at_step(job, 0, first_step)
+        self._share, self.next_step = Share.at_step(job, 0, first_step), first_step
 
     def save(self) -> list[str | None]:
         return [self._share.save([])]
 
     def step(self, step: int) -> None:
         self._share.step(step, [])
+        self.next_step = step + 1
 
     def finish(self) -> list[Spent]:
         return [self._share.finish()]
@@ -46,27 +50,35 @@ class Workers:
         context = multiprocessing.get_context("fork")
         self._pipes: list[Connection] = []
         self._processes: list[BaseProcess] = []
-        self._mail: dict[int, list[bytes]] = {}
+        self.next_step, self._steps, self._leg_steps = first_step, job.scenario.rounds * SLOTS, 1
+        self._post = Post(workers)
         try:
             for number in range(workers):
                 ours, theirs = context.Pipe()
                 self._pipes.append(ours)
-                arguments = job, number, first_step, theirs, self._pipes
+                arguments = job, number, first_step, self._post, theirs, self._pipes
                 process = context.Process(target=_work, args=arguments, daemon=True)
                 process.start()
                 self._processes.append(process)
                 theirs.close()
+            named = self._answers()
+            peers = [[each for each in range(workers) if each in named[n] or n in named[each]] for n in range(workers)]
+            self._is_in_lockstep = all(len(each) == workers - 1 for each in peers)
+            self._ask([("meet", each) for each in peers])
         except BaseException:
             self.close()
             raise
 
     def step(self, step: int) -> None:
-        for sent in self._ask([("step", step, mail) for mail in self._take_mail()]):
-            for number, blob in sent.items():
-                self._mail[number].append(blob)
+        """Runs a leg from this step on. Where all are neighbours, none could get ahead, so that is one step."""
+        began_s, self.next_step = time.monotonic(), min(step + self._leg_steps, self._steps)
+        self._ask([("run", step, self.next_step)] * len(self._pipes))
+        if not self._is_in_lockstep:
+            in_time = int(self._leg_steps * _LEG_S / (time.monotonic() - began_s))
+            self._leg_steps = min(max(in_time, SLOTS), 2 * self._leg_steps, _MOST_LEG_STEPS)
 
     def save(self) -> list[str | None]:
-        return self._ask([("save", mail) for mail in self._take_mail()])
+        return self._ask([("save",)] * len(self._pipes))
 
     def finish(self) -> list[Spent]:
         return self._ask([None] * len(self._pipes))
@@ -78,16 +90,22 @@ class Workers:
             process.join()
         for pipe in self._pipes:
             pipe.close()
-
-    def _take_mail(self) -> list[list[bytes]]:
-        mail, self._mail = self._mail, defaultdict(list)
-        return [mail.get(number, []) for number in range(len(self._pipes))]
+        self._post.close()
 
     def _ask(self, orders: list[Any]) -> list[Any]:
         for pipe, order in zip(self._pipes, orders, strict=True):
             with suppress(ConnectionError):  # its last words, or its silence, are read below
                 pipe.send(order)
-        return [self._answer(number) for number in range(len(self._pipes))]
+        return self._answers()
+
+    def _answers(self) -> list[Any]:
+        """As they come, since the neighbours of a worker that has failed would never answer."""
+        waiting, answers = dict(zip(self._pipes, range(len(self._pipes)), strict=True)), {}
+        while waiting:
+            for pipe in waiting.keys() & wait(list(waiting)):
+                number = waiting.pop(pipe)
+                answers[number] = self._answer(number)
+        return [answers[number] for number in sorted(answers)]
 
     def _answer(self, number: int) -> Any:
         try:
@@ -102,7 +120,28 @@ class Workers:
         return answer
 
 
-def _work(job: Job, number: int, first_step: int, pipe: Connection, parents_ends: list[Connection]) -> None:
+class _Worker:
+    """Each method serves the order of that name."""
+
+    def __init__(self, share: Share, number: int, post: Post, parent: Connection) -> None:
+        self._share, self._number, self._post, self._parent = share, number, post, parent
+        self._peers: list[int] = []
+        self._mail: list[bytes] = []
+
+    def meet(self, peers: list[int]) -> None:
+        self._peers = peers
+
+    def run(self, first_step: int, stop: int) -> None:
+        for step in range(first_step, stop):
+            sent = self._share.step(step, self._mail)
+            self._mail = self._post.exchange(self._number, step, sent, self._peers, self._parent.fileno())
+
+    def save(self) -> str | None:
+        mail, self._mail = self._mail, []
+        return self._share.save(mail)
+
+
+def _work(job: Job, number: int, first_step: int, post: Post, pipe: Connection, parents_ends: list[Connection]) -> None:
     """Carries out orders until the pipe closes, which also happens if the parent is killed."""
     for stop in STOPS:  # they reach the whole group, and the parent orders the end
         signal.signal(stop, signal.SIG_IGN)
@@ -110,9 +149,11 @@ def _work(job: Job, number: int, first_step: int, pipe: Connection, parents_ends
         end.close()
     try:
         share = Share.at_step(job, number, first_step)
+        worker = _Worker(share, number, post, pipe)
         with suppress(EOFError, ConnectionError):
+            pipe.send(share.peers)
             while order := pipe.recv():
-                pipe.send(getattr(share, order[0])(*order[1:]))
+                pipe.send(getattr(worker, order[0])(*order[1:]))
         answer: Any = share.finish()
     except (UserError, OSError, MemoryError) as error:
         answer = error
