@@ -104,6 +104,7 @@ def test_a_killed_sim_goes_on_from_its_last_checkpoint(tmp_path, unbroken, targe
     command = ["run", unbroken[0], "--out", tmp_path / "run", "--engine", "sim", "--workers", "2"]
     killed = subprocess.run([sys.executable, "-c", KILLED, target, *command], start_new_session=True)
     assert killed.returncode == -signal.SIGKILL
+    (tmp_path / "run/logs").mkdir(exist_ok=True)
     (tmp_path / "run/logs/my notes.txt").touch()
     resumed = subprocess.run([sys.executable, "-m", "icestake", *command, "--resume"], capture_output=True, text=True)
     assert resumed.returncode == 0 and "resuming after round 12," in resumed.stderr
