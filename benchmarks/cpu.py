@@ -17,6 +17,7 @@ import click
 
 SPEEDS_M_PER_DAY = {"slow": (1.0, 3.0), "fast": (14.0, 25.0)}  # of the fastest stake, and the bound
 SPACING_M, STAKES_PER_RECEIVER = 45.0, 200
+STAKES_PER_WORKER = 625  # as 20,000 on 32 cores
 SETTLING_ROUNDS = 480
 
 
@@ -43,8 +44,8 @@ def cpu_s(*arguments: object) -> tuple[float, str]:
     return after.ru_utime + after.ru_stime - before.ru_utime - before.ru_stime, done.stdout
 
 
-def run_cpu_s(scenario: Path | str, out: Path, engine: str, seed: int) -> float:
-    spent_s, report = cpu_s("run", scenario, "--out", out, "--engine", engine, "--seed", seed)
+def run_cpu_s(scenario: Path | str, out: Path, engine: str, seed: int, *options: object) -> float:
+    spent_s, report = cpu_s("run", scenario, "--out", out, "--engine", engine, "--seed", seed, *options)
     lines = report.splitlines()
     print(*(line for line in lines if line.startswith(("open share", "round "))), lines[-1], sep="\n")
     return spent_s - cpu_s("check", out)[0]
@@ -53,7 +54,7 @@ def run_cpu_s(scenario: Path | str, out: Path, engine: str, seed: int) -> float:
 @click.command(help=__doc__)
 @click.argument("kind", type=click.Choice([*SPEEDS_M_PER_DAY, "frostmark"]))
 @click.option("--engine", type=click.Choice(["sim", "processes"]), default="sim")
-@click.option("--stakes", default=4000, help="Of `slow` and `fast`.")
+@click.option("--stakes", default=5000, help="Of `slow` and `fast`.")
 @click.option("--rounds", default=480, help="That are timed, once they have settled.")
 @click.option("--seed", default=1)
 def main(kind: str, engine: str, stakes: int, rounds: int, seed: int) -> None:
@@ -64,7 +65,8 @@ def main(kind: str, engine: str, stakes: int, rounds: int, seed: int) -> None:
             write_stakes(Path(name, "stakes.csv"), count, speed, seed)
             keys = f'stakes = "stakes.csv"\nduration_s = {60 * length}\nterrain.max_speed_m_per_day = {bound}\n'
             Path(name, "survey.toml").write_text(keys)
-            return run_cpu_s(Path(name, "survey.toml"), Path(name, f"run-{length}"), engine, seed)
+            workers = ("--workers", math.ceil(count / STAKES_PER_WORKER)) * (engine == "sim")
+            return run_cpu_s(Path(name, "survey.toml"), Path(name, f"run-{length}"), engine, seed, *workers)
 
         survey_cpu_s(50, 30)  # compiles the kernels
         if kind == "frostmark":
