@@ -228,3 +228,14 @@ def test_only_a_track_from_before_its_first_announcement_is_a_stakes_earlier_lif
     assert gps.beacons.own_echo is None
     gps.beacons.hear(announced(1, 5400.0), 40.0)
     assert gps.beacons.own_echo.t_s == 5400.0
+
+
+@pytest.mark.parametrize(("rounds", "is_back"), [(20, False), (240, True)])
+def test_news_that_ends_a_long_gap_goes_first_and_is_not_left_to_others(rounds, is_back):
+    radio = Radio(2, 600.0)
+    radio.beacons.hear(announced(1, 600.0), 40.0)
+    radio.beacons.begin_round(now_s := 600.0 + rounds * ROUND_S)
+    radio.outbox.post(wire.RANGES, None, bytes(40), eager=1)
+    for _ in range(4):
+        radio.beacons.hear(announced(1, now_s), 40.0)
+    assert [item.kind for item in radio.outbox.waiting()[0]] == [wire.BEACONS] * is_back + [wire.RANGES]

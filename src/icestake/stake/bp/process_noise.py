@@ -97,6 +97,7 @@ class Slip:
         self._neighbours, self._round, self._replayed = neighbours, 0, model.replayed
         self._radio_m = model.range_m
         self._off_s = -math.inf  # when an earlier life last had evidence
+        self._updated_s = -math.inf
         self.m2 = self.jolt_m = 0.0
         self._seen_m = 0.0  # the largest jolt, faded as the slowest mesh would follow it
         self.ranged_s: float | None = None  # when a link was last checked, if they are all overdue
@@ -109,9 +110,11 @@ class Slip:
         """The ice did not stop while the stake was off, and the links on its disk are from before."""
         self._off_s, self._expiry_s = evidence_s, evidence_s + self._due_s
 
-    def _recall_ranges(self) -> None:
-        """A stored link comes back only once its peer is heard."""
+    def _recall_ranges(self, since_s: float) -> None:
+        """A stored link comes back only once its peer is heard. A new peer's slot may have held another's range."""
         for peer in self._neighbours.peers.values():
+            if peer.admitted_s > since_s:
+                self._former_m[peer.slot] = 0.0
             if not self._former_m[peer.slot] and (old := [each for each in peer.readings if each.t_s <= self._off_s]):
                 self._former_m[peer.slot] = peer.flat_m + old[-1].range_m - peer.slant_m
 
@@ -125,11 +128,12 @@ class Slip:
         overdue_s, expiry_s = now_s - self._expiry_s, min(second_s + self._due_s, news_s + self._cut_off_s)
         self._expiry_s = expiry_s if expiry_s > -math.inf else math.inf
         waited, self._round = self._neighbours.round - self._round, self._neighbours.round  # it may have slept
+        updated_s, self._updated_s = self._updated_s, now_s
         self._seen_m *= math.exp(-waited / SLOWEST_MEND_ROUNDS)
         if overdue_s <= 0 and self._rounds == MEND_ROUNDS:
             self._former_m[:] = self._ranges_m
             return
-        self._recall_ranges()
+        self._recall_ranges(updated_s)
         self._rounds = min(self._rounds + waited, MEND_ROUNDS)
         left = 1.0 - (self._rounds / MEND_ROUNDS) ** 2
         if (most_m := overdue_s * self._bound_m_per_s / BOUND_DEVIATIONS) > left * self._most_m:

@@ -38,6 +38,9 @@ SHOWN_ROUNDS = 2  # a beacon that is not held is on offer for a sending and its 
 SEVENTH_RANK = -8.0  # and goes ahead of range lists and patches, which fill the air after a wipe
 PROMPT_ROUNDS = 10  # in a survey's common start, each stake has its first beacon by then
 JUMP_M, AHEAD = 0.7, 4.0  # a tie point that has moved this far goes ahead of other records, by this much rank
+# After a storm the air is full, and stakes refuse beacons until they have ranged. So for this long a beacon that is
+# back goes ahead of all other records, and once more.
+BACK_ROUNDS, BACK_RANK = 12, -8.0
 STALE_RANK = 6.0  # recalled records go behind all others
 PROMPT_BEACONS = 2  # every stamp of this many is passed on. Of the others, only one that is news or ends a long gap:
 NEWS_M, GAP_ROUNDS, GAP_M = 0.25, 25, 0.25  # the gap in rounds, or in metres of the fastest ice
@@ -65,6 +68,7 @@ def beacon_tag(address: int) -> bytes:
 
 class Beacon:
     __slots__ = (
+        "back_tick",
         "copies",
         "doubted_stamp",
         "fixed_s",
@@ -90,6 +94,7 @@ class Beacon:
         self.track = self.tie_point = b""
         self.stamp = self.tie_point_stamp = self.passed_stamp = -(2**40)
         self.doubted_stamp: int | None = None  # see `Beacons.doubt_silent`
+        self.back_tick = -(2**40)  # when news of it last ended a long gap
         self.path = self.told = 0xFFFF
         self.copies = self.tie_point_copies = 0
         self.variance = 0.0  # that its error in each world was drawn for
@@ -342,6 +347,8 @@ class Beacons:
             self._note_news(stamp, t_s, path)
         revised = verdict is not told and self.revises(verdict, told)
         if revised or self._worth_passing(beacon, track):
+            if last and stamp > beacon.passed_stamp + STALE_ROUNDS:
+                beacon.back_tick = self._tick
             beacon.passed, beacon.passed_stamp = track, stamp
             self._post(beacon, eager=2 if not last or revised or self.thorough or is_own else 1)
         else:
@@ -458,8 +465,10 @@ class Beacons:
 
     def _post(self, beacon: Beacon, eager: int) -> None:
         if not (self._is_adrift and beacon.tag == self.own_tag):
-            beacon.told = beacon.path
-            self._outbox.post(wire.BEACONS, beacon.tag, beacon.record(), eager, self.rank(beacon))
+            beacon.told, rank = beacon.path, self.rank(beacon)
+            if self._tick < beacon.back_tick + BACK_ROUNDS:
+                eager, rank = eager + 1, rank + BACK_RANK
+            self._outbox.post(wire.BEACONS, beacon.tag, beacon.record(), eager, rank)
 
     def set_adrift(self, is_adrift: bool) -> None:
         """A fix says nothing of the other stakes while no range ties it to them, so it is kept from them meanwhile."""
