@@ -1,5 +1,7 @@
 """The real mapper, radio and handhelds, in stakes that are told their places, so that a test sets who can vouch."""
 
+from collections import Counter
+
 import shapely
 
 from icestake.engines.sim import run_sim
@@ -36,6 +38,8 @@ class Bench:
         ]
         workers, self._reach_m, self._alarms = keys.pop("workers", 1), reach_m, alarms or (lambda *_: [])
         self._is_busy = keys.pop("is_busy", lambda *_: False)  # by column, row and round: it spends all that it can
+        self._dozes = keys.pop("dozes", False)  # the mapper then runs only when it asks to, or in every tenth round
+        self.frames, self.wakes = Counter(), Counter()  # by round: the map's, and those that it asked for
         path = write(folder, stakes, {}, duration_s=rounds * ROUND_S, handheld=tables, **keys)
         self.run = folder / "run"
         run_sim(load_scenario(path), self.run, workers, make_stake=lambda *arguments: _Stake(self, *arguments))
@@ -61,12 +65,12 @@ class _Stake:
         self._budget, self._alarms = Budget(config.sheet.radio, config.round_s, now_s, own), Alarms()
         parts = Neighbours(own, 0, model), self._alarms, self._budget, disk
         self._mapper = Mapper(*parts, model, wire.survey_seed(model))
-        self._own, self._duplicates = own, Duplicates(config.sheet.radio)
+        self._own, self._duplicates, self._held = own, Duplicates(config.sheet.radio), []
 
     def listen(self, now_s, frames, fixes, timer_s):
         self._now_s = now_s
         self._budget.refill(now_s)
-        self._mapper.sift(self._duplicates.sift(frames, now_s))
+        self._held += self._duplicates.sift(frames, now_s)
         return []
 
     def speak(self, ranges_m):
@@ -80,4 +84,16 @@ class _Stake:
         self._budget.spend(13 * len(heartbeat))
         self._budget.is_busy = bench._is_busy(*self._cell, number)
         self._budget.spend(self._budget.available * self._budget.is_busy)
-        return Output(heartbeat + self._mapper.speak(self._now_s, estimate), estimate, [], [])
+        return Output(heartbeat + self._map(number, estimate), estimate, [], [])
+
+    def _map(self, number, estimate):
+        bench, mapper = self._bench, self._mapper
+        if bench._dozes and (number + self._own) % 10:
+            is_roused = any(each.fits(frame.payload) for each in mapper.wake_on for frame in self._held)
+            if self._now_s < mapper.due_s and not is_roused:
+                return []
+            bench.wakes[number] += 1
+        mapper.sift(self._held)
+        self._held, sent = [], mapper.speak(self._now_s, estimate)
+        bench.frames[number] += len(sent)
+        return sent

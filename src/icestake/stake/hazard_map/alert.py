@@ -11,7 +11,7 @@ import math
 from dataclasses import dataclass
 
 from icestake.stake.hazard_map.grid import RANGE_CELLS
-from icestake.stake.hazard_map.tiles import FAR_CELLS
+from icestake.stake.hazard_map.tiles import FAR_CELLS, HELD_CELLS
 from icestake.stake.hazard_map.vicinity import Vicinity, pack_place
 
 COPIES = 4  # an alert is owed until it has been heard or sent this often
@@ -95,7 +95,7 @@ class Alerts:
         if own is None:
             self.held.setdefault(edition, _Alert(origin))
             return True
-        if _apart(origin, own) < (sound_cells(held.origin, own) if held else _REACH_CELLS[SEVERAL]):
+        if _apart(origin, own) < (sound_cells(held.origin, own) if held else HELD_CELLS):
             held = self.held[edition] = _Alert(origin)
         return held is not None and sound_cells(origin, own) <= _apart(held.origin, own)
 

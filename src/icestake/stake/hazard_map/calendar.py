@@ -7,6 +7,8 @@ from icestake.stake.model import Model
 EDITION_ROUNDS = 36
 EDITION_BYTES = 5400  # and an edition lasts until the radio could have sent this much
 EARLY_SHARE = 5 / 9  # of an edition: the first is drawn when most stakes have a place, and the third when they settle
+YOUNG_EDITIONS = 4  # every stake draws these, while the survey settles
+GENERAL_S, DRIFT_M = 8 * 3600.0, 3.0  # and then one in this time, or before the ice can carry a bar this far
 # Rounds into an edition. Stakes introduce themselves in the first two, and then:
 DRAW = 2  # each draws the ground around it
 RELEASE = 9  # each tile's pieces have met, and it may leave its own neighbourhood
@@ -23,6 +25,12 @@ class Calendar:
         paid_s = 3600 * EDITION_BYTES / max(model.sheet.radio.budget_bytes_per_hour, 1)
         self._rounds = max(EDITION_ROUNDS, math.ceil(paid_s / model.round_s))
         self._early = math.ceil(EARLY_SHARE * self._rounds)
+        general_s = min(GENERAL_S, DRIFT_M / model.bound_m_per_s)
+        self._general = max(math.floor(general_s / (self._rounds * model.round_s)), 1)
+
+    def is_general(self, edition: int) -> bool:
+        """Whether all stakes draw it. The others are drawn only near a handheld or a fault."""
+        return edition < YOUNG_EDITIONS or (edition - YOUNG_EDITIONS + 1) % self._general == 0
 
     def edition(self, t_s: float) -> int:
         rounds = math.floor(t_s / self._round_s)

@@ -114,6 +114,11 @@ class CrackWatch:
     def has_open_link(self) -> bool:
         return bool(self._closed_m)
 
+    @property
+    def has_gaps(self) -> bool:
+        """Whether it has any link to tell of."""
+        return bool(self._closed_m or self._suspected)
+
     def closed_m(self, address: int) -> float:
         """An open link's range before it opened, within which the crack lies. 0 for any other."""
         return abs(self._closed_m.get(address, 0.0))

@@ -9,14 +9,13 @@ from collections.abc import Iterator
 from itertools import product
 
 from icestake.stake.hazard_map.grid import NAMES, TILE_CELLS
-from icestake.stake.hazard_map.tiles import FAR_CELLS
+from icestake.stake.hazard_map.tiles import HELD_CELLS
 
 COPIES = 4  # a doubt is owed until it has been heard or sent this often, as in Trickle (RFC 6206)
 MOST_OWED = 256
 DOUBT = struct.Struct("<BB")
 Doubt = tuple[int, int]
 _WIDTH_CELLS = NAMES * TILE_CELLS
-_REACH_CELLS = FAR_CELLS + math.sqrt(2) * TILE_CELLS  # the far corner of the furthest tile that a radio holds
 
 
 def doubts_about(place: complex, radius: float) -> Iterator[Doubt]:
@@ -37,7 +36,7 @@ def _offsets(code: int, at: float) -> list[float]:
 def quads_in(doubt: Doubt, own: complex) -> Iterator[complex]:
     """The middles of its quads, as far as they are on the map of a radio at `own`."""
     across, up = _offsets(doubt[0], own.real), _offsets(doubt[1], own.imag)
-    return (own + complex(x, y) for x in across for y in up if math.hypot(x, y) <= _REACH_CELLS)
+    return (own + complex(x, y) for x in across for y in up if math.hypot(x, y) <= HELD_CELLS)
 
 
 class OwedDoubts:

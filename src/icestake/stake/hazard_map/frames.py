@@ -6,6 +6,7 @@ They name no sender, so they cost less on the air than a stake's other frames an
 import struct
 import zlib
 
+from icestake.stake.ports import Pattern
 from icestake.stake.radio import wire
 
 TILES, MEND, WORD, RECANT, ASK, RECRUIT, ALERT, RUMOUR = range(0xF0, 0x100, 2)  # the lowest bit is that of the edition
@@ -13,6 +14,8 @@ PULSE = RECANT + 1  # neither belongs to an edition
 _TIMELESS = RECANT, PULSE
 FIRST = bytes((TILES,))  # frames from this upward are the map's ...
 FIRST_FOR_ALL = bytes((WORD,))  # ... and from this they concern more than its relays
+FOR_RELAYS = (Pattern(0, b"\xf0", FIRST),)  # these rouse a sleeping stake: any of the map's ...
+FOR_ALL = Pattern(0, b"\xfe", bytes((RECANT,))), Pattern(0, b"\xf8", bytes((ASK,)))  # ... or from a recant upward
 FRAMING_BYTES, BODY = 6, slice(1, -5)
 _BYTES = [bytes((n,)) for n in range(256)]
 

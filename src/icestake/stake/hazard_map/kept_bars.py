@@ -48,12 +48,6 @@ class InheritedBar:
                 self._disk.commit(Changes(slots=[(_INHERITED_SLOT, b"\1")]))
 
 
-def _clear_quads(held: np.ndarray) -> np.ndarray:
-    """Those that have a clear cell, as a plane."""
-    cells = np.unpackbits(held[:, : tiles.CLEAR_LEAVES].astype("<u2").view(np.uint8), axis=1, bitorder="little")
-    return np.packbits(cells.reshape(NAMES**2, -1, 4).any(axis=2), axis=1, bitorder="little").view("<u2")
-
-
 def _guesses(held: np.ndarray) -> np.ndarray:
     return np.bitwise_and.reduce([held[:, first : first + tiles.PLANE_LEAVES] for first in tiles.GUESS])
 
@@ -97,6 +91,6 @@ class KeptBars:
         is_redrawn = (new[:, OPENING] & ~_guesses(new)).any(axis=1, keepdims=True) & is_whole
         self._lapsed |= old[:, OPENING] & ~(_guesses(old) * is_redrawn)
         self._kept = self.quads([new]) & ~new[:, OPENING]
-        self._lapsed &= ~(_clear_quads(new) | new[:, OPENING])
+        self._lapsed &= ~(tiles.clear_quads(new, np.any) | new[:, OPENING])
         is_empty = not (self._kept.any() or self._lapsed.any())
         self.drawn_s = math.inf if is_empty else min(self.drawn_s, drawn_s)

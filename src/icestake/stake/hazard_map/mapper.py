@@ -24,12 +24,13 @@ from icestake.stake.hazard_map.frames import (
     Editions,
 )
 from icestake.stake.hazard_map.grid import RANGE_CELLS, Grid
+from icestake.stake.hazard_map.rest import Rest
 from icestake.stake.hazard_map.sheet import BASE_BYTES, Sheet, has_new_bars
 from icestake.stake.hazard_map.vicinity import NO_PLACE, PAD_M, TAG, VOUCHES, Vicinity
 from icestake.stake.hazard_map.witness import Witness
 from icestake.stake.ledger.disk import Disk
 from icestake.stake.model import Model
-from icestake.stake.ports import DAY_S, USABLE_REACH_M, Estimate, Frame, Reading
+from icestake.stake.ports import DAY_S, USABLE_REACH_M, Estimate, Frame, Pattern, Reading
 from icestake.stake.radio.budget import Budget
 from icestake.stake.radio.neighbours import Neighbours
 
@@ -95,6 +96,7 @@ class Mapper:
         "_recants",
         "_recruited",
         "_release_s",
+        "_rest",
         "_retell_s",
         "_retells",
         "_round_s",
@@ -130,7 +132,7 @@ class Mapper:
         self._witness = Witness(self._vicinity, disk)
         self._kept: kept_bars.KeptBars | None = None
         self._inherited, self._has_heard_of_gap = kept_bars.InheritedBar(disk), False
-        self._alerts = Alerts(model.round_s)
+        self._alerts, self._rest = Alerts(model.round_s), Rest(self._calendar, model.round_s)
         radio = model.sheet.radio
         self._frame_cost = radio.frame_overhead_bytes + frames.FRAMING_BYTES
         self._frame_room = min(radio.max_frame_bytes, 255) - self._frame_cost
@@ -159,9 +161,27 @@ class Mapper:
         self._estimate: Estimate
         self._marked: set[tuple[int, str]] = set()  # the alarms that have been looked at
 
+    @property
+    def due_s(self) -> float:
+        """When it next needs a wake, unless a frame fits `wake_on`. A resting stake turns its pages at any wake."""
+        if not self._is_on:
+            return math.inf
+        if self._owes or self._recants or self._map_budget.is_wanted or self.lease.asks_check:
+            return _NEVER
+        if not self._rest.is_resting:
+            return self._due_s
+        next_s = self._ends_s if self._rest.draws(self._edition + 1) else math.inf
+        return min(next_s, self._recant_s, self._retell_s, self._cracks.due_s, self._alerts.due_s)
+
+    @property
+    def wake_on(self) -> tuple[Pattern, ...]:
+        return frames.FOR_RELAYS if self._first_wanted == FIRST else frames.FOR_ALL
+
     def sift(self, heard: Sequence[Frame]) -> Sequence[Frame]:
         """Keeps the map's frames, and returns the rest. Near a handheld, every stake passes on new bars."""
         rest = []
+        if heard:
+            self._rest.hear(self._edition, heard[0][0], heard[-1][0])
         for frame in heard:
             if (data := frame[1]) < FIRST:
                 rest.append(frame)
@@ -220,11 +240,14 @@ class Mapper:
             places = [known.place for known in silent if known.place is not None]
             origin = min(places, key=lambda place: abs(Vicinity.offset(place, own)), default=own)
             self._alerts.take(self._edition, origin, self._standpoint)
+            for known in silent:
+                known.is_standing = False
             return
         for known in silent:
             self._bar_word(now_s, known)
 
     def _bar_word(self, now_s: float, known: vicinity.Known) -> None:
+        known.is_standing = False
         place = known.vouched_at if now_s < self._calendar.expiry_s(known.vouched) else None
         if place is None or not (sheet := self._sheet(self._edition)):
             return
@@ -234,15 +257,18 @@ class Mapper:
         for doubt in filter(sheet.take_doubt, doubts_about(place, PAD_M / self._grid.cell_m)):
             self.lease.doubts.add(doubt)
 
-    def _hear_doubts(self, doubts: list[Doubt]) -> None:
+    def _hear_doubts(self, now_s: float, doubts: list[Doubt]) -> None:
+        """Where the lease ends, they go on in tiles."""
+        is_leased = self.lease.is_held(now_s)
         if doubts and (sheet := self._sheet(self._edition)):
             for doubt in doubts:
-                if sheet.take_doubt(doubt):
+                if sheet.take_doubt(doubt, is_owed=not is_leased) and is_leased:
                     self.lease.doubts.add(doubt)
                 self.lease.doubts.count_copy(doubt)
 
     def _recant(self, now_s: float, until_s: float) -> None:
         self._word_s, self._recants, self._due_s = _NEVER, RECANTS, now_s
+        self._rest.stir(self._calendar.edition(now_s))
         self._broken_s, self._recant_s = until_s, now_s + RECANT_ROUNDS * self._round_s
 
     def _recant_again(self, now_s: float) -> None:
@@ -252,16 +278,28 @@ class Mapper:
 
     def _turn_pages(self, now_s: float) -> None:
         if now_s >= self._ends_s:
+            if self._lapse_s < math.inf and self._rest.is_resting:  # it has slept through that
+                self._close_last_edition(now_s)
             self._begin(now_s)
         if now_s >= self._release_s:
             self._release_s, self._least, self._owes = math.inf, tiles.FAR, True
             if self._first_wanted == FIRST and (sheet := self._sheets.get(self._edition)):
                 sheet.release()
         if now_s >= self._lapse_s:
-            self._lapse_s = math.inf
-            self._editions.close(self._edition - 1)
-            self._keep_bars(now_s, self._sheets.pop(self._edition - 1, None))
-            self._alerts.forget(self._edition)
+            self._close_last_edition(now_s)
+
+    def _close_last_edition(self, now_s: float) -> None:
+        self._lapse_s, edition = math.inf, self._edition
+        self._editions.close(edition - 1)
+        expired = self._sheets.pop(edition - 1, None)
+        is_sound = self._first_wanted == FIRST and edition - 1 not in self._alerts.held
+        if expired and is_sound and self._rest.carries(edition, now_s):
+            if sheet := self._sheets.get(edition):
+                sheet.carry(expired)
+            self._sheets[edition], self._stale_s = sheet or expired, _NEVER
+        else:
+            self._keep_bars(now_s, expired)
+        self._alerts.forget(edition)
 
     def _keep_bars(self, now_s: float, expired: Sheet | None) -> None:
         if not expired or not (self._kept or expired.tiles[:, kept_bars.OPENING].any()):
@@ -308,6 +346,8 @@ class Mapper:
         news, self._marked = self._standing - self._marked, set(self._standing)
         self._mark_hazards(news, is_new=True)
         kinds = {kind for _, kind in news}
+        if kinds & _HAZARDS.keys():
+            self._rest.stir(self._edition, has_hazard=True)
         if "opening" in kinds:
             self._owe_gaps(now_s)
         if "cut" in kinds:
@@ -322,6 +362,7 @@ class Mapper:
             if known and known.vouched_at is not None and now_s < self._calendar.expiry_s(known.vouched)
         ]
         for known, origin in words:
+            known.is_standing = False
             if len(words) > 1:
                 self._alerts.take(known.vouched, origin, self._standpoint)
             else:
@@ -349,6 +390,8 @@ class Mapper:
             moved = complex(estimate.vx, estimate.vy) * passed_s / self._grid.cell_m
             self._vicinity.begin_edition(edition, moved, passed_s)
             self._witness.end_edition(self._edition)
+            if not calendar.is_general(edition):
+                self._renew_words(now_s, edition)
         elif now_s > calendar.time_s(0, 1):  # an earlier life may have given its word
             self._recant(now_s, calendar.expiry_s(edition))
         self._edition, self._editions, self._began_s = (
@@ -358,11 +401,48 @@ class Mapper:
         )
         self._ends_s = calendar.time_s(edition + 1) - lead_s
         self._release_s, self._lapse_s = calendar.time_s(edition, RELEASE), calendar.expiry_s(edition - 1)
-        self._stale_s, self._word = calendar.stale_s(edition), b""
-        self._mends_s = [math.inf, *(calendar.time_s(edition, rounds) for rounds in reversed(MENDS))]
+        self._word = b""
         self._sheets = {each: sheet for each, sheet in self._sheets.items() if each == edition - 1}
         self._alerts.forget(edition - 1)
         self._map_budget.reserve(edition >= 0)
+        if self._cracks.has_gaps:
+            self._rest.stir(edition)
+        self._rest.begin(edition, self.lease.is_held(now_s))
+        if self._rest.is_resting:
+            self._step, self._least, self._mends_s = DRAW + 1, tiles.FAR, [math.inf]
+            self._release_s, self._stale_s = math.inf, _NEVER
+            self._word = vicinity.word(self._vicinity.tag, *self._own_doubt(now_s < self._word_s))
+        else:
+            self._prepare_to_draw(now_s)
+
+    def _renew_words(self, now_s: float, edition: int) -> None:
+        """Radios far off may carry the stake's word forward, so it must hold for this edition or be taken back."""
+        self._vicinity.renew_words(edition)
+        if now_s < self._word_s:
+            if self._last_reach_m(expiry_s := self._calendar.expiry_s(edition), now_s) <= USABLE_REACH_M:
+                self._word_s = expiry_s
+            else:
+                self._recant(now_s, expiry_s)
+
+    def _last_reach_m(self, until_s: float, now_s: float) -> float:
+        """If it hears nothing more."""
+        return _reach_m(self._estimate) + self._estimate.grown_m(until_s - now_s, self._bound_m_per_s)
+
+    @property
+    def _own_radius(self) -> float:
+        reach_m = _reach_m(self._estimate)
+        return (reach_m + 1 if reach_m <= USABLE_REACH_M else 1.5 * reach_m + PAD_M) / self._grid.cell_m
+
+    def _own_doubt(self, vouches: bool) -> tuple[int, complex]:
+        """And its place, as a word gives them."""
+        if (place := self._place) is None:
+            return NO_PLACE, 0j
+        return VOUCHES if vouches else vicinity.doubt_of(self._own_radius), place
+
+    def _prepare_to_draw(self, now_s: float) -> None:
+        calendar, edition = self._calendar, self._edition
+        self._stale_s = calendar.stale_s(edition)
+        self._mends_s = [math.inf, *(calendar.time_s(edition, rounds) for rounds in reversed(MENDS))]
         self._step = 0 if edition >= 0 and now_s < calendar.time_s(edition, DRAW) else DRAW + 1
         self._is_relay |= self._step > DRAW  # too late to learn whether others will
         self._first_wanted = FIRST
@@ -401,7 +481,7 @@ class Mapper:
                 tiled[edition % 2].append(frame)
                 self._is_mapped = True
             elif kind == PULSE:
-                self._hear_doubts(self.lease.hear(now_s, arrived_s, frame[frames.BODY]))
+                self._hear_doubts(now_s, self.lease.hear(now_s, arrived_s, frame[frames.BODY]))
             elif kind >= ALERT:
                 self._hear_alarm(now_s, kind, edition, frame[frames.BODY])
             elif kind == MEND:
@@ -435,6 +515,7 @@ class Mapper:
 
     def _send_alerts(self, now_s: float) -> None:
         for edition, alert in self._alerts.held.items():
+            self._rest.stir(edition)
             if now_s >= alert.due_s and self._send(ALERT, edition, vicinity.pack_place(alert.origin)):
                 self._alerts.count_copy(edition, now_s)
         if rumour := self._alerts.rumour:
@@ -452,8 +533,15 @@ class Mapper:
                 self._cracks.hear_reminders(now_s, body)
                 self._has_heard_of_gap |= vicinity.names_open_link(body)
             self._due_s = min(self._due_s, self._cracks.due_s)
+            links = len(self._vicinity.open_links)
             self._vicinity.hear_gaps(edition, body)
+            if vicinity.names_open_link(body):
+                self._rest.stir(self._edition, has_hazard=len(self._vicinity.open_links) > links)
         tag = vicinity.tag_in(body)
+        if kind == RECANT:
+            self._rest.stir(self._edition)
+            if known:
+                known.is_standing = False
         if kind == RECANT and (self._witness.hear_recant(tag) or self._cracks.is_open_to(tag)):
             self._owe_gaps(now_s)
         if kind == WORD or not known or known.vouched_at is None or now_s >= self._calendar.expiry_s(known.vouched):
@@ -483,10 +571,8 @@ class Mapper:
 
     def _introduce_or_draw(self, now_s: float) -> None:
         edition, place, step, around = self._edition, self._place, self._step, self._vicinity
-        reach_m, expiry_s = _reach_m(self._estimate), self._calendar.expiry_s(edition)
-        last_m = reach_m + self._estimate.grown_m(expiry_s - now_s, self._bound_m_per_s)  # if it hears nothing more
+        last_m = self._last_reach_m(expiry_s := self._calendar.expiry_s(edition), now_s)
         vouches = step <= DRAW and not self._recants and last_m + SPARE_M * (self._word_s < expiry_s) <= USABLE_REACH_M
-        radius = (reach_m + 1 if reach_m <= USABLE_REACH_M else 1.5 * reach_m + PAD_M) / self._grid.cell_m
         if vouches and self._word_s < expiry_s and self._map_budget.is_starved:
             vouches, self._starved = False, edition
         if vouches:
@@ -494,8 +580,7 @@ class Mapper:
         if place is not None:
             self._last_place = dict.fromkeys((edition, edition + 1), place)
         if step < DRAW or self._recants:
-            doubt = NO_PLACE if place is None else VOUCHES if vouches else vicinity.doubt_of(radius)
-            body = self._word = vicinity.word(around.tag, doubt, place or 0j)
+            body = self._word = vicinity.word(around.tag, *self._own_doubt(vouches))
             room = min(self._frame_room, self._map_budget.spare_bytes()[0] - self._frame_cost)
             most = min(MOST_REPORTS, max(room // len(body) - 1, 0))
             if step == 0:
@@ -507,10 +592,11 @@ class Mapper:
             elif vouches or around.has_voucher(edition):  # or nobody here will draw anything
                 self._send(WORD, edition, body)
         if step == DRAW:
-            if (origin := around.silent_side(edition, place, now_s)) is not None:
+            origin = around.silent_side(edition, place, now_s)
+            if origin is not None and self._calendar.is_general(edition):
                 self._suspect(now_s, edition - 1, origin)
-            self._draw(now_s, place, 0.0 if vouches else radius)
-            self._mark_hazards(self._marked, is_new=False)
+            self._draw(now_s, place, 0.0 if vouches else self._own_radius)
+            self._mark_hazards(self._marked, is_new=self._rest.has_news(edition))
         self._step += step <= DRAW
 
     def _draw(self, now_s: float, place: complex | None, own_radius: float) -> None:
@@ -566,7 +652,7 @@ class Mapper:
         """A crack that enters a triangle of links leaves it too, though slip may hide that from both other sides."""
         for link in () if self._cracks.has_open_link else self._vicinity.open_links:
             if disc := self._vicinity.triangle(link, own):
-                sheet.bar(tiles.OPENING, *disc, is_new=False)
+                sheet.bar(tiles.OPENING, *disc, is_new=self._rest.has_news(self._edition))
 
     def _send_tiles(self, now_s: float) -> None:
         self._owes, is_relay = False, self._first_wanted == FIRST

@@ -63,13 +63,20 @@ class Sheet:
         tiles.bar(self.tiles, self.marks, plane, centre.real, centre.imag, radius, int(is_new))
         self.may_owe = True
 
-    def take_doubt(self, doubt: Doubt) -> bool:
-        """Returns whether it is news. It travels by itself, so its tile is not owed for it."""
+    def take_doubt(self, doubt: Doubt, is_owed: bool = False) -> bool:
+        """Returns whether it is news. It travels by itself, unless its tile `is_owed` for it."""
         owed, before = self.marks[OWED].copy(), self.tiles.tobytes()
         for quad in quads_in(doubt, self._centre):
-            tiles.bar(self.tiles, self.marks, tiles.DOUBT, quad.real, quad.imag, 0.0, 0)
-        self.marks[OWED] = owed
+            self.bar(tiles.DOUBT, quad, 0.0, is_owed)
+        if not is_owed:
+            self.marks[OWED] = owed
         return self.tiles.tobytes() != before
+
+    def carry(self, before: "Sheet") -> None:
+        """Takes over an expired edition, but for its doubts about ground that has been drawn as clear since."""
+        before.tiles[:, tiles.DOUBT : tiles.NEW_DISKS] &= ~tiles.clear_quads(self.tiles, np.all)
+        self.tiles |= before.tiles
+        self.marks[HELD] |= before.marks[HELD]
 
     def bar_again(self, quads: np.ndarray) -> None:
         """Takes a whole plane of openings."""

@@ -6,6 +6,7 @@ the order, repeats and loops. `marks` says what the radio has to do with each ti
 """
 
 import math
+from collections.abc import Callable
 
 import numpy as np
 
@@ -21,6 +22,7 @@ OWED, URGENT, UNTOLD, SENT, HELD, NEARNESS = range(6)
 SOME, BARS = 1, 2  # HELD
 BEYOND, FAR, NEAR, HOME = range(4)  # NEARNESS ...
 FAR_CELLS, _NEAR_CELLS, _HOME_CELLS = 88.0, 20.0, 2.0  # ... by the distance to the tile's edge
+HELD_CELLS = FAR_CELLS + math.sqrt(2) * TILE_CELLS  # to the far corner of the furthest tile that a radio holds
 COPIES = 3  # a tile's news is owed until it has been heard or sent this often, as in Trickle (RFC 6206)
 SLIGHT_QUADS = 4  # a tile that has lost no more clear ground since the last edition is not asked for again
 _SHRUNK, _HAZARD_QUADS = 0.8, 64
@@ -35,6 +37,12 @@ _QUADS = LEAVES  # in a row of scratch: the first leaf of the tile's clear quads
 
 def blank() -> tuple[np.ndarray, np.ndarray]:
     return np.zeros((NAMES**2, LEAVES), np.uint16), np.zeros((6, NAMES**2), np.uint8)
+
+
+def clear_quads(tiles: np.ndarray, rule: Callable[..., np.ndarray]) -> np.ndarray:
+    """As a plane: those of which `np.any` or `np.all` cells are clear."""
+    cells = np.unpackbits(tiles[:, :CLEAR_LEAVES].astype("<u2").view(np.uint8), axis=1, bitorder="little")
+    return np.packbits(rule(cells.reshape(NAMES**2, -1, 4), axis=2), axis=1, bitorder="little").view("<u2")
 
 
 @kernel

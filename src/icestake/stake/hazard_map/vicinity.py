@@ -101,6 +101,7 @@ class Known:
     vouched: int = -9  # the last edition for which it gave its word ...
     vouched_at: complex | None = None  # ... and where it stood then
     is_rumoured: bool = False  # to have lost that place
+    is_standing: bool = False  # that word has not been taken back
 
 
 class Vicinity:
@@ -123,6 +124,11 @@ class Vicinity:
         if len(self.known) >= MOST_KNOWN:
             self.known = {tag: known for tag, known in self.known.items() if known.edition >= edition - 2}
 
+    def renew_words(self, edition: int) -> None:
+        """Those that stand serve for this edition too."""
+        for known in self.known.values():
+            known.vouched += known.is_standing and known.vouched == edition - 1
+
     def hear(self, edition: int, body: bytes) -> Known | None:
         """The sender's own word, and then its reports of others. Returns what is now known of the sender."""
         head, x, y = WORD.unpack_from(body)
@@ -136,6 +142,7 @@ class Vicinity:
             known.place, known.radius = complex(x, y) / UNITS, known.doubt / UNITS or PAD_M / self._cell_m
         if known.doubt == VOUCHES:
             known.vouched, known.vouched_at, known.is_rumoured = edition, known.place, False
+            known.is_standing = True
         if len(body) > WORD.size:
             for head, x, y in WORD.iter_unpack(body[WORD.size :]):
                 radius = (head & 0xFF) / UNITS
