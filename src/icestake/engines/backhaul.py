@@ -14,9 +14,13 @@ IMPORT_ROUNDS = 30
 
 
 class Backhaul:
-    """For the gateways of one worker or emulator. Any number of these may share a run folder."""
+    """For the gateways of one worker or emulator. Any number of these may share a run folder.
 
-    def __init__(self, scenario: Scenario, run: Path, ids: Mapping[int, str]) -> None:
+    Each import writes a day's files anew. The sim's disks are in memory until a checkpoint, so its office may be too.
+    """
+
+    def __init__(self, scenario: Scenario, run: Path, ids: Mapping[int, str], most_unwritten: int = 0) -> None:
+        self._intake, self._most_unwritten = Intake(ids), most_unwritten
         self._office, self._ids, self._every_s = run / OFFICE, ids, IMPORT_ROUNDS * scenario.round_s
         self._waiting: dict[Label, list[Arrival]] = {}
         self._due_s = 0.0
@@ -31,12 +35,21 @@ class Backhaul:
         if t_s < self._due_s:
             return {}
         self._due_s = (t_s // self._every_s + 1) * self._every_s
-        return self.flush()
-
-    def flush(self) -> dict[str, list[bytes]]:
-        intake = Intake(self._ids)
-        receipts = {label.stake: intake.add_parcels(label, arrivals) for label, arrivals in self._waiting.items()}
-        if receipts:
-            add_rows(self._office, intake)
+        receipts = self._take_in()
+        if len(self._intake) > self._most_unwritten:
+            self.flush()
         self._waiting = {}
         return receipts
+
+    def flush(self) -> None:
+        """Writes all that has been imported."""
+        intake, self._intake = self._intake, Intake(self._ids)
+        if len(intake):
+            add_rows(self._office, intake)
+
+    def close(self) -> None:
+        self._take_in()
+        self.flush()
+
+    def _take_in(self) -> dict[str, list[bytes]]:
+        return {label.stake: self._intake.add_parcels(label, arrivals) for label, arrivals in self._waiting.items()}

@@ -14,7 +14,7 @@ from icestake.engines.host.share import MOST_STAKES_PER_EMULATOR, Share
 from icestake.engines.machine import MIB, free_memory_bytes, free_processes, raise_limit
 from icestake.errors import UserError
 
-STAKE_BYTES = (3.0 if HAS_IMMORTALS else 6.5) * MIB  # at the peak, in the cold start
+STAKE_BYTES = (4.0 if HAS_IMMORTALS else 7.0) * MIB  # at the peak, in the cold start
 _EMULATOR_BYTES = 40 * MIB
 _ZYGOTE_BYTES = 300 * MIB
 _DISK_BYTES = 128 << 10  # a SQLite file with its logs

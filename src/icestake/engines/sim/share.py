@@ -37,6 +37,7 @@ MakeStake = Callable[[StakeConfig, MemoryDisk, float], StakeLike]
 _T = TypeVar("_T")
 _FLUSH_STAKE_ROUNDS, _MOST_FLUSH_ROUNDS = 20_000, 500  # a reader of a running sim waits for every worker
 _FLUSH_SHARE, _MOST_PART_ROWS = 0.1, 600_000  # later parts hold this share of the rounds so far, up to about 50 MB
+_MOST_OFFICE_ROWS = 200_000  # in memory: about 60 MB, and three days of a gateway of 2,000 stakes
 _GATHER_WAKES = 8  # of each stake, in which the heap may have grown
 
 
@@ -149,7 +150,7 @@ class Share:
             for row in np.intersect1d(selected.stakes, rows).tolist():
                 self._record.fault(fault, scenario.stakes.ids[row])
         self._handhelds = Handhelds(scenario, job.owners, number, self._emulator, HandheldLog(job.out, self._name))
-        self._backhaul = Backhaul(scenario, job.out, job.ids)
+        self._backhaul = Backhaul(scenario, job.out, job.ids, _MOST_OFFICE_ROWS)
         self._visits = deque(scenario.visits)
         self._sent = Transmissions.from_bytes([])
         self._steps, self._stake_rounds, self._stake_cpu_s = 0, 0, 0.0
@@ -190,6 +191,7 @@ class Share:
             self._pages.gather()
         if step == SLOTS * self._flush_round:
             self._flush_round += max(self._flush_rounds, int(_FLUSH_SHARE * self._flush_round))
+            self._backhaul.flush()
             self._record.reach(step_s)
         for row in emulator.run_flat(step):
             self._devices[row].run_flat(step_s)
@@ -252,7 +254,7 @@ class Share:
         if self._emulator.batteries:
             self._emulator.batteries.close(end_s)
         self._log_energy()
-        self._backhaul.flush()
+        self._backhaul.close()
         self._record.close()
         self._handhelds.close()
         dump_disks(self._job.out, self._name, [device.disk for device in self._devices.values()])
