@@ -46,7 +46,9 @@ from icestake.stake.schedule.crowd import Crowd
 from icestake.stake.schedule.duty_cycle import ASLEEP, AWAKE, ON_ERRAND, DutyCycle
 from icestake.stake.schedule.ranging import Ranger
 from icestake.stake.schedule.scheduler import Speaker
+from icestake.stake.schedule.timetable import Needs, Timetable, has_windows
 
+MANY_TO_RANGE = 3  # fewer are ranged at their appointments
 LISTENER_ROUNDS, LISTENER_SPANS = 300, 6  # a stake that is ranged has a listener for this long, or so many intervals
 
 
@@ -61,10 +63,12 @@ class Incarnation:
         clock: Timekeeper,
         budget: Budget,
         alarms: Alarms,
+        timetable: Timetable | None,
         move: Move | None = None,
     ) -> None:
         self._model, self._disk, self._clock, self._budget, self._alarms = model, disk, clock, budget, alarms
         self._address = own = address(config.id)
+        self._timetable = timetable
         self._now_s = self._listened_until_s = now_s = clock.now_s
         self._moved_s = keep_move(disk, move, now_s)  # ranges from before it are of no use
         self._heard = False
@@ -86,9 +90,9 @@ class Incarnation:
         self.ledger = ledger = Ledger(
             own, disk, model.round_s, now_s, means_of(radio, budget, framer, model.round_s, trip_s, config.replayed)
         )
-        self._speaker = Speaker(framer, budget, outbox, ledger)
+        self._speaker = Speaker(framer, budget, outbox, ledger, timetable)
         self.neighbours = neighbours = Neighbours(own, altitude, model)
-        self._crowd = Crowd(neighbours, ledger)
+        self._crowd = Crowd(neighbours, ledger, opens_all=has_windows(model))
         self._ranger = Ranger(neighbours, ledger, budget, self._speaker, model, config.replayed)
         self.anchors = anchors = Anchors(neighbours, outbox, model, first_frame_id)
         self._failure_detector = FailureDetector(
@@ -139,6 +143,9 @@ class Incarnation:
         if neighbours.crowded:
             self._crowd.expect(self._failure_detector.sought())
         all_heard = deframer.messages(self._crowd.sift(self._mapper.sift(frames), now_s))
+        all_heard = list(map(wire.without_head, all_heard))
+        if self._timetable:
+            self._timetable.hear(now_s, self._crowd.surely_opened(all_heard), clock.is_steady)
         messages = clock.agreeing(all_heard)
         if deframer.dropped.bit_length() > dropped.bit_length():
             self.notes.append(f"dropped {deframer.dropped} damaged or foreign frames so far")
@@ -182,13 +189,15 @@ class Incarnation:
             self._alarms.set(self._address, "gps", self._receiver_alarm.update())
         neighbours.note_silence(now_s)
         self._heard = bool(fixes) or any(message.sender in neighbours.peers for message in self._messages)
-        return self._ranger.choose(now_s, self._framer.has_gps, clock.may_date)
+        is_ready = self._timetable.is_ready if self._timetable else None
+        return self._ranger.choose(now_s, self._framer.has_gps, clock.may_date, is_ready)
 
     def speak(self, ranges_m: Sequence[float | None]) -> Output:
         now_s, rest = self._now_s, self._rest
         if rest.state == ASLEEP:
             estimate = self._publisher.carry(now_s)
             return Output(self._mapper.speak(now_s, estimate), self._clock.vouch(estimate), [], [])
+        self._speaker.sent_bytes = len(ranges_m) * self._model.sheet.ranging.exchange_bytes
         has_readings = self._ranger.take(now_s, ranges_m, self._reception.seat)
         self.displacement.take(now_s, self._ranger.results)
         self._follow_failed_exchanges(now_s)
@@ -202,7 +211,7 @@ class Incarnation:
             payloads, estimate = self._think(now_s)
         else:
             self._outbox.withdraw(wire.BELIEF, None)  # sending one is taking a step
-            payloads, estimate = self._speaker.speak(now_s, self._unheard()), self._publisher.carry(now_s)
+            payloads, estimate = self._speak(now_s, self._unheard()), self._publisher.carry(now_s)
         self._alarms.set(self._address, "moved", self.displacement.alarm.stands(now_s))
         news = self._acks, self.notes, self._alarms.take(), self._used, self._new_fill(), self.ledger.take_lone()
         self._budget.is_needed, self._budget.is_busy = self.ledger.load.needs_air, not self._censor.settled
@@ -219,6 +228,26 @@ class Incarnation:
         elif self.ledger.awaited or self._ranger.is_pressed(now_s) or self._unranged.to_probe:
             rest.stir(ON_ERRAND)
         return output
+
+    def _speak(self, now_s: float, unheard: bool) -> list[bytes]:
+        if self._timetable:
+            load, neighbours = self.ledger.load, self.neighbours
+            is_in_doubt = self.displacement.is_in_doubt or self._isolation.wants_ranges
+            self._timetable.review(
+                Needs(
+                    is_busy=not self._censor.settled or is_in_doubt or load.saving,
+                    is_listener=neighbours.listens and not (self._framer.has_gps or load.is_hub),
+                    has_many_to_range=len(self._ranger.unready) + len(self._ranger.exchanges[0]) >= MANY_TO_RANGE,
+                )
+            )
+        return self._speaker.speak(now_s, unheard)
+
+    def tags_near(self) -> set[int]:
+        return self.anchors.frame.tags_beside(self.neighbours.peers)
+
+    def to_range(self, rounds: int) -> list[int]:
+        """The stakes that it would range in a wake so many rounds from now."""
+        return self._ranger.upcoming(self._now_s + rounds * self._model.round_s)
 
     def _follow_failed_exchanges(self, now_s: float) -> None:
         unranged, ranger = self._unranged, self._ranger
@@ -254,7 +283,7 @@ class Incarnation:
             self._ranger.stir(now_s)
         is_calling = self._isolation.is_calling or self.anchors.disputes.is_urgent
         unheard, self._framer.calm = self._unheard(), self._censor.settled and not is_calling
-        payloads = self._speaker.aside(wire.TIME, self._clock.call()) + self._speaker.speak(now_s, unheard)
+        payloads = self._speaker.aside(wire.TIME, self._clock.call()) + self._speak(now_s, unheard)
         self._censor.settle(unheard)
         # A later life starts from the survey's circle, even if frames were waiting for its first wake.
         reborn = neighbours.round == 1 and now_s >= FIRST_BOOT_ROUNDS * self._model.round_s

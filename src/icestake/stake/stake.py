@@ -18,6 +18,7 @@ from icestake.stake.radio.budget import Budget
 from icestake.stake.radio.duplicates import Duplicates
 from icestake.stake.radio.neighbours import Neighbours
 from icestake.stake.schedule.stride import DEAF_ROUNDS, Stride
+from icestake.stake.schedule.timetable import Timetable, has_windows, takes_turns
 from icestake.stake.uplink.reporter import Reporter
 
 
@@ -42,7 +43,9 @@ class Stake:
         is_restart = self._clock.now_s >= FIRST_BOOT_ROUNDS * config.round_s
         self._reporter = Reporter(config, model, self._budget, is_restart)
         self._coasting: Coasting | None = None
-        self._lasting = config, model, disk, self._clock, self._budget, self.alarms
+        is_timed = (takes_turns(model) or has_windows(model)) and not config.replayed
+        self.timetable = Timetable(model, self.address, self._clock.now_s) if is_timed else None
+        self._lasting = config, model, disk, self._clock, self._budget, self.alarms, self.timetable
         self.life = Incarnation(*self._lasting)
 
     @property
@@ -80,6 +83,8 @@ class Stake:
         old_s, self._wakes = clock.now_s, self._wakes + 1
         self._stride.note(self._wakes, old_s)
         self.alarms.is_deaf = self._stride.rounds > DEAF_ROUNDS
+        if self.timetable:
+            self.timetable.begin(clock.timer_s, 1)
         if move := self.life.displacement.move():
             self._begin_again(move, "its ranges have jumped as if it was moved, so it seeks its place anew")
         is_awake = self.life.hear(heard, bool(fixes))
@@ -111,6 +116,9 @@ class Stake:
             self._reporter.take_readings(self.life.read)
             self.life.read = []
         output = self._reporter.speak(self._clock.now_s, output, self.life.ledger)
+        if self.timetable:
+            sleep = self.timetable.sleep(1, bool(output.payloads), self.life)
+            output = output._replace(sleep=sleep)
         return output._replace(answers=allowed) if allowed else output
 
     def submit(self, now_s: float, key: str, peer: int, range_m: float) -> bool:

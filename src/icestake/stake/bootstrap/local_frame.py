@@ -302,6 +302,11 @@ class LocalFrame:
         """Whether the newest range list of one stake has a link to another."""
         return tag_of(owner) in self._lists and tag_of(other) in self._lists[tag_of(owner)].tags
 
+    def tags_beside(self, addresses: Iterable[int]) -> set[int]:
+        """The tags of these stakes, and of all in their range lists."""
+        tags = set(map(tag_of, addresses))
+        return tags.union(*[self._lists[tag].tags for tag in tags if tag in self._lists])
+
     def links_of(self, peer: Peer) -> int:
         """How many links the peer's list has, or 0 unless that is all its links."""
         listed = self._lists.get(tag_of(peer.address))

@@ -18,6 +18,7 @@ DETOUR = 0.3  # of the radio's range: a peer is on the road from the anchor if t
 ASIDE = 0.8  # of what a peer beside the road has summed: links pull a stake after it, and baselines come that way too
 NEWS, ROAD_STEP = 0.25, 0.1  # smaller changes are not sent: as a share, and for a road, of the radio's range
 OVERLONG = 0.1  # of the radio's range: about one link in 10,000 has an NLOS path that ends this far beyond it
+RETRACTIONS = 4  # a peer that misses them all keeps the old word for hours, and widens every region beyond it
 _RECORD, _MOST_M = struct.Struct("<eef"), 60_000.0  # the largest of half precision
 
 
@@ -86,5 +87,5 @@ class Stretch:
         word = Word(min(abs(shown_m), _MOST_M), min(summed_m, _MOST_M), road_m) if shown_m or summed_m else Word()
         if is_news := word.differs(self._said):
             self._said = word
-            self._outbox.post(wire.STRETCH, None, _RECORD.pack(*word), eager=2)
+            self._outbox.post(wire.STRETCH, None, _RECORD.pack(*word), eager=RETRACTIONS if word == Word() else 2)
         return is_news or excess_m != self.excess_m

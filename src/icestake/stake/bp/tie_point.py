@@ -22,7 +22,8 @@ from icestake.stake.model import Model
 from icestake.stake.radio.neighbours import HIDDEN, MODES, NLOS, RANGE, VARIANCE, Neighbours
 
 COLD_ROUNDS = 15  # in the survey's first rounds nothing is still, and no tie point is good enough to check another
-LINKING_ROUNDS = 12  # where frames collide, the flood of a tie to a mesh that is not there yet waits so long
+LATER_ROUNDS = 5  # where frames collide, the mesh forms so much later ...
+LINKING_ROUNDS = 18  # ... and until this round, a tie point waits for it: a poor one would stand for ten rounds or more
 STILL_M, STILL_ROUNDS = 0.3, 3  # a stake has found its place when it has moved less than this for this long ...
 HELD_BY = 0.6  # ... with this share of its peers holding it
 PATIENCE_ROUNDS = 15  # one that never does may announce it this often
@@ -93,8 +94,9 @@ class Tie:
 
     def tie_point(self, now_s: float, mode: Mode, links: int, receiver: Receiver) -> TiePoint | None:
         """`links` is how many held the stake in this round's step. Also tells the anchors what doubt is left."""
-        cold = now_s < COLD_ROUNDS * self._model.round_s
-        if self._model.sheet.radio.collisions and now_s < LINKING_ROUNDS * self._model.round_s and not links:
+        rounds, collides = now_s / self._model.round_s, self._model.sheet.radio.collisions
+        cold = rounds < COLD_ROUNDS + LATER_ROUNDS * collides
+        if collides and rounds < LINKING_ROUNDS and links < HELD_BY * self._neighbours.in_reach:
             return None
         if not cold and (self._restless(mode, links) or self._anchors.station.unchecked):
             return None

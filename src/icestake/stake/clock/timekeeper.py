@@ -67,12 +67,17 @@ class Timekeeper:
         self._wakes, self._called, self._disputed = 0, -CALL_ROUNDS, -1
         self._agreed: int | None = None  # the last wake in which a neighbour had the same time
         self._rivals: list[Claim] = []
+        self.is_steady = True  # since the last wake, the clock has not stepped and the time has not slewed
         # After so long a downtime, a clock that is whole turns ahead shows the right ticks.
         self._may_be_turns_off = self._is_unconfirmed = self.now_s - last_s >= self._turn_s
         self._is_new_disk, self._whole_wake = not last_s, 1 + own_address % WHOLE_ROUNDS
         if self._may_be_turns_off:
             self._whole_wake = LOST_ROUNDS if self._is_new_disk else 1
         self._save()
+
+    @property
+    def timer_s(self) -> float:
+        return self._timer_s
 
     @property
     def tick(self) -> int:
@@ -121,6 +126,7 @@ class Timekeeper:
             self._shift(slew_s)
             self._slew_s -= slew_s
         self._wakes, self._timer_s, self.now_s = self._wakes + 1, timer_s, clock_s + self._offset_s
+        self.is_steady = self._offset_s == old_offset_s
         if self.now_s >= self._save_s or is_news:
             self._save()
         if not (self._offset_s or old_offset_s):

@@ -30,6 +30,7 @@ assert ADDRESS_BYTES == 6
 
 LEDGER, RANGES, PATCH, BEACONS, BASELINES, TIE_POINT, BELIEF, POSE, HAND, MOVED, INVITATION, ERA = range(12)
 STRETCH, ADRIFT, TIME, MISSING, TRAVEL, DISPUTE = range(12, 18)
+TIMETABLE = 0x41  # this section comes before all others
 OF_A_MESH = TIE_POINT, BELIEF, INVITATION  # these mean nothing in a mesh of another ERA
 
 
@@ -44,6 +45,7 @@ class Message(NamedTuple):
     calm: bool = False  # it need not wake a stake that sleeps
     spacing: int = 0  # see `spacing`
     serial: int = 0  # counts the sender's messages, modulo SERIALS
+    timetable: bytes = b""  # see `without_head`
 
 
 def altitude_code(altitude_m: float) -> int:
@@ -69,6 +71,15 @@ def sections(body: bytes) -> list[tuple[int, bytes]]:
         out.append((body[at], body[at + SECTION_BYTES : end]))
         at = end
     return out
+
+
+def without_head(message: Message) -> Message:
+    """The same with its timetable set apart, so that the body begins with the ledger's section if it has one."""
+    body = message.body
+    if len(body) < SECTION_BYTES or body[0] != TIMETABLE:
+        return message
+    end = SECTION_BYTES + body[1]
+    return message._replace(timetable=body[SECTION_BYTES:end], body=body[end:])
 
 
 def plain_format(spacing: int) -> bytes:
@@ -156,7 +167,7 @@ class Deframer:
                 body = self._join((sender, boot, serial), t_s, payload[_BODY])
             if body is not None:
                 (has_gps, spacing), calm = marks_of(form), serial >= _CALM
-                fields = sender, boot, t_s, altitude, body, has_gps, tick, calm, spacing, serial % SERIALS
+                fields = sender, boot, t_s, altitude, body, has_gps, tick, calm, spacing, serial % SERIALS, b""
                 out.append(_new(Message, fields))
         return out
 

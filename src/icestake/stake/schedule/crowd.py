@@ -11,13 +11,19 @@ from icestake.stake.radio.neighbours import Neighbours
 
 _SENDER = slice(1, 1 + ADDRESS_BYTES)
 _FORMAT_AND_BOOT = slice(0, _SENDER.stop + 1, _SENDER.stop)
-_KIND_AT = wire.BODY_AT  # a ledger section comes first, and opens with the stamp if there is one
-_STAMP_AT = _KIND_AT + wire.SECTION_BYTES
-_STAMP = slice(_STAMP_AT, _STAMP_AT + STAMP_BYTES)
 
 
 def _on_air(sender: int) -> bytes:
     return sender.to_bytes(ADDRESS_BYTES, "little")
+
+
+def _stamp_in(data: bytes) -> bytes:
+    """A ledger section comes first, but for the timetable, and opens with the stamp if there is one."""
+    at = wire.BODY_AT
+    if data[at] == wire.TIMETABLE:
+        at += wire.SECTION_BYTES + data[at + 1]
+    stamp = data[at + wire.SECTION_BYTES : at + wire.SECTION_BYTES + STAMP_BYTES]
+    return stamp if stamp and stamp[0] >= STAMP_FLAG and data[at] == wire.LEDGER else b""
 
 
 class Crowd:
@@ -27,7 +33,9 @@ class Crowd:
     heard afresh when a place among the peers may be open, and once in each census of the air.
     """
 
-    def __init__(self, neighbours: Neighbours, ledger: Ledger) -> None:
+    def __init__(self, neighbours: Neighbours, ledger: Ledger, opens_all: bool = False) -> None:
+        """A stake whose radio sleeps `opens_all`, since any bystander may ask it to stay on."""
+        self._opens_all = opens_all
         self._neighbours, self._ledger, self._tag = neighbours, ledger, tag(neighbours.address)
         self._lives: dict[bytes, bytes] = {}  # of the bystanders, after their format byte, by their addresses
         self._rankings = 0
@@ -50,7 +58,7 @@ class Crowd:
     def sift(self, frames: Sequence[Frame], now_s: float) -> Sequence[Frame]:
         """The frames that are worth opening. Call it once in every wake."""
         neighbours, lives, own_tag = self._neighbours, self._lives, self._tag
-        if not neighbours.crowded:
+        if self._opens_all or not neighbours.crowded:
             return frames
         if neighbours.rankings != self._rankings or neighbours.round % CENSUS_ROUNDS == 0 or neighbours.vacancy(now_s):
             self._rankings = neighbours.rankings
@@ -60,13 +68,17 @@ class Crowd:
             frame
             for frame in frames
             if len(data := frame[1]) < wire.FRAMING_BYTES
-            or lives.get(data[_SENDER])
-            != data[_FORMAT_AND_BOOT]
-            + (data[_STAMP] if data[_STAMP_AT] >= STAMP_FLAG and data[_KIND_AT] == wire.LEDGER else b"")
+            or lives.get(data[_SENDER]) != data[_FORMAT_AND_BOOT] + _stamp_in(data)
             or data.find(own_tag) >= 0
             or data.find(EVERYONE) >= 0
         ]
         return frames if any(self._may_rerank(data) for _, data in kept) else kept
+
+    def surely_opened(self, messages: Sequence[wire.Message]) -> Sequence[wire.Message]:
+        """Those that no sifting could have set aside."""
+        if self._opens_all or not self._neighbours.crowded:
+            return messages
+        return [each for each in messages if each.sender in self._neighbours.peers]
 
     def _may_rerank(self, data: bytes) -> bool:
         """Whether it is a peer's news of itself, which can open a place for a bystander later in the same wake."""

@@ -50,6 +50,7 @@ class Ranger:
         self._model, self._replayed, self._ration = model, replayed, Ration(neighbours, ledger)
         self.results: list[tuple[Peer, float]] = []  # of this wake
         self._asked: list[Peer] = []
+        self.unready: list[int] = []  # stakes that it would have ranged in this wake, had their radios been on
         self._probed: list[Peer] = []
         self._intervals: dict[Peer, Interval] = {}
         ticks = [count for count in range(1, 25) if count * TICK_S <= neighbours.range_again_s and 288 % count == 0]
@@ -64,13 +65,20 @@ class Ranger:
         self._stirred_s = -math.inf
         self._checks = 0  # results in this life
 
-    def choose(self, now_s: float, has_gps: bool, may_date: bool = True) -> list[int]:
-        """The addresses to range in this wake. Their exchanges are paid for."""
+    def choose(
+        self, now_s: float, has_gps: bool, may_date: bool = True, is_ready: Callable[[int], bool] | None = None
+    ) -> list[int]:
+        """The addresses to range in this wake. Their exchanges are paid for. Radios answer only if `is_ready`."""
         neighbours = self._neighbours
-        self._asked = []
-        if neighbours.round < neighbours.review_round or not (wanted := self._review(now_s, has_gps)) or not may_date:
+        self._asked, self.unready = [], []
+        if neighbours.round < neighbours.review_round or not (wanted := self._review(now_s, has_gps, is_ready)):
+            return []
+        if not may_date:
             return []
         free = self._ledger.may_range([peer.address for peer in wanted], now_s) or self._checks_anyway(wanted, now_s)
+        if is_ready:
+            self.unready = [peer.address for peer in wanted if peer.address in free and not is_ready(peer.address)]
+            free.difference_update(self.unready)
         cost = self._model.sheet.ranging.question_bytes
         is_resuming = neighbours.round < RESUMING_ROUNDS < self._booted_s / self._model.round_s
         if is_resuming:
@@ -156,6 +164,19 @@ class Ranger:
         after_boot = [peer for peer in linked if self._intervals[peer].probe_s == -math.inf]
         return {peer.address for peer in after_boot[: 2 * (not load.pressed)] or linked[:is_due]}
 
+    def upcoming(self, then_s: float) -> list[int]:
+        """The stakes that a wake at that time would range, most pressing first."""
+        neighbours, is_watching = self._neighbours, then_s >= self._result_s + self._watch_s
+        ranks = [
+            (min(due_s, then_s), max(peer.asked_s, neighbours.table.item(peer.slot, CHECKED)), peer.address)
+            for peer, interval in self._intervals.items()
+            if ((due_s := math.inf if interval.due_s is None else interval.due_s) <= then_s or is_watching)
+            and neighbours.peers.get(peer.address) is peer
+            and not (neighbours.absent(peer, then_s) or self._ledger.unconfirmed_with(peer.address))
+            and self._may_try(peer)
+        ]
+        return [*(address for *_, address in sorted(ranks)), *self.unready]
+
     def is_pressed(self, now_s: float) -> bool:
         """Whether the next rounds matter: the watch has failed so far, or a link is in doubt."""
         if self._neighbours.review_round > self._neighbours.round + PROBE_ROUNDS:
@@ -164,7 +185,7 @@ class Ranger:
             interval.probe_s < math.inf and not peer.tries for peer, interval in self._intervals.items()
         )
 
-    def _review(self, now_s: float, has_gps: bool) -> list[Peer]:
+    def _review(self, now_s: float, has_gps: bool, is_ready: Callable[[int], bool] | None) -> list[Peer]:
         """The peers whose link wants a result, most pressing first. Also sets the round of the next review."""
         neighbours, round_s = self._neighbours, self._model.round_s
         if self._booted_s == math.inf:
@@ -181,6 +202,7 @@ class Ranger:
         if not wanted and now_s >= self._result_s + self._watch_s:
             checked_s = neighbours.table[:, CHECKED].tolist()
             rested = [(max(peer.asked_s, checked_s[slot]), slot, peer) for _, slot, peer in due if self._may_try(peer)]
+            rested = [each for each in rested if not is_ready or is_ready(each[-1].address)] or rested
             wanted = [min(rested)[-1]] if rested else []
         if new:
             ready = sorted((peer.met + 2 * (not self._asks_first(peer)), peer.slot, peer) for peer in new)

@@ -6,6 +6,7 @@ from icestake.stake.ledger.pending import OWN_FRAME
 from icestake.stake.radio import wire
 from icestake.stake.radio.budget import Budget
 from icestake.stake.radio.outbox import Item, Outbox
+from icestake.stake.schedule.timetable import Timetable
 
 HELLOS = 3
 HEARTBEAT_ROUNDS = 10
@@ -18,8 +19,12 @@ LEDGER_SHARE = 0.6  # of a frame that has other things waiting, at most, for new
 
 
 class Speaker:
-    def __init__(self, framer: wire.Framer, budget: Budget, outbox: Outbox, ledger: Ledger) -> None:
+    def __init__(
+        self, framer: wire.Framer, budget: Budget, outbox: Outbox, ledger: Ledger, timetable: Timetable | None = None
+    ) -> None:
         self._framer, self._budget, self._outbox, self._ledger = framer, budget, outbox, ledger
+        self._timetable = timetable
+        self.sent_bytes = 0  # on the air in this wake, exchanges included
         self._spoke = self._messages = 0
         self._most_room = max(framer.room(int(budget.depth)), 0)
         means = ledger.means
@@ -40,8 +45,12 @@ class Speaker:
         section = wire.section(kind, body)
         if not body or self._framer.cost(len(section)) > self._budget.available:
             return []
-        self._budget.spend(self._framer.cost(len(section)))
-        return self._framer.frames(section)
+        return self._send(section)
+
+    def _send(self, body: bytes) -> list[bytes]:
+        self._budget.spend(cost := self._framer.cost(len(body)))
+        self.sent_bytes += cost
+        return self._framer.frames(body)
 
     def _rider(self, items: list[Item]) -> int:
         """Just after a boot, the bytes of a belief that rides with the ledger's handshakes. It goes first."""
@@ -52,11 +61,12 @@ class Speaker:
 
     def speak(self, now_s: float, unheard: bool) -> list[bytes]:
         """An `unheard` stake sends nothing but its readings and a rare heartbeat. Nor does one that is refilling."""
-        framer, outbox, ledger = self._framer, self._outbox, self._ledger
+        framer, outbox, ledger, timetable = self._framer, self._outbox, self._ledger, self._timetable
         items, pressing = ([], False) if unheard or ledger.load.saving or ledger.load.keeps_quiet else outbox.waiting()
         news = (item for item in items if not item.sends and item.eager)
         self._budget.is_behind = self._collides and any(outbox.round - item.due >= BEHIND_ROUNDS for item in news)
         pressing |= self._messages < HELLOS or outbox.round >= self.heartbeat_round(unheard)
+        pressing |= timetable is not None and timetable.must_speak
         payloads: list[bytes] = []
         self._budget.is_saving = False
         if not pressing and now_s < ledger.idle_until_s:
@@ -74,11 +84,18 @@ class Speaker:
                 break
             rider = self._rider(items) if hurried else 0
             first = outbox.size(items[0]) if items and not hurried else rider
-            if room < min(for_ledger + first, self._most_room):
+            told = timetable.size if timetable else 0
+            if room < min(for_ledger + first + told, self._most_room):
                 self._budget.is_saving = True
                 break  # save up, so that small records cannot starve a large one
             if max(for_ledger, first) <= framer.whole_body >= LEAST_WHOLE_BYTES:
                 room = min(room, framer.whole_body)  # a message in fragments is lost with any of them
+            if sent and timetable:
+                room = min(room, framer.room(int(min(timetable.air_bytes() - self.sent_bytes, self._budget.depth))))
+                if room < max(for_ledger, first, 1):
+                    break
+            told *= room - told >= max(for_ledger, first)
+            room -= told
             if hurried:
                 room = min(room, max(ledger.means.batch_room + wire.SECTION_BYTES, for_ledger) + rider)
                 share = max(room - rider, for_ledger)
@@ -89,8 +106,8 @@ class Speaker:
             body = wire.section(wire.LEDGER, section) if section else b""
             sections, items = outbox.take(items, room - len(body))
             body += sections
-            self._budget.spend(framer.cost(len(body)))
-            payloads += framer.frames(body)
+            head = timetable.section(self.sent_bytes + framer.cost(told + len(body))) if timetable and told else b""
+            payloads += self._send(head + body)
             self._spoke, self._messages = outbox.round, self._messages + 1
             pressing = any(item.sends < item.eager for item in items)
             if len(body) < (room if hurried else framer.max_body) // 2 and not pressing:
