@@ -21,8 +21,9 @@ from icestake.field.survey import Survey as FieldSurvey
 from icestake.office.folder import add_rows, open_office, read_parts
 from icestake.office.intake import TABLES
 from icestake.record.check import check_runs
+from icestake.stake.ports import DAY_S
 from icestake.world.builtin import Layout, sites, survey
-from icestake.world.builtin.scenarios import BUILT_IN, FAST_BOUND, FAST_ICE_M_PER_DAY, Survey, storm_fault
+from icestake.world.builtin.scenarios import BUILT_IN, FAST_BOUND, FAST_ICE_M_PER_DAY, SPEED_UP, Survey, storm_fault
 from icestake.world.scenario import Scenario, load_scenario
 
 ALARM_ROUNDS, REPORT_S = 60, 6 * 3600.0  # the targets
@@ -38,6 +39,18 @@ def crevassed(seed: int) -> Survey:
     """Four days on slow ice, with a crevasse and half a day of storm."""
     layout = Layout(200, 5, seed, speed_m_per_day=1.9, crevasse_m_per_day=0.1, storm=40)
     return survey(layout, 4 * 1440, fault=[storm_fault("silence", 2000, 720)])
+
+
+def week(seed: int) -> Survey:
+    """Half of `season-small`, as one of its two gateways has it: deaths, a storm on day 3 and a surge from day 5."""
+    layout = Layout(500, 6, seed, speed_m_per_day=1.9, crevasse_m_per_day=0.1, clusters=(60,), storm=100)
+    calm = survey(layout, 7 * 1440)
+    doomed = np.random.default_rng(seed).choice(calm.stakes.ids, (7, 2), replace=False).tolist()
+    faults = [
+        {"kind": "crash", "start_s": (day + 0.25) * DAY_S, "select": {"ids": ids}} for day, ids in enumerate(doomed)
+    ]
+    surge = {"kind": "surge", "start_s": 5 * DAY_S, "duration_s": DAY_S, "factor": SPEED_UP, "select": {"all": True}}
+    return Survey(calm.stakes, calm.settings | {"fault": [*faults, storm_fault("silence", 5040, 720), surge]})
 
 
 def with_gateways(plain: Survey, count: int) -> Survey:
@@ -112,7 +125,7 @@ def compare_maps(scenario: Scenario, run: Path, count: int) -> Iterator[str]:
 
 
 def main() -> None:
-    grounds = BUILT_IN | {"catchment": catchment, "crevassed": crevassed}
+    grounds = BUILT_IN | {"catchment": catchment, "crevassed": crevassed, "week": week}
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("ground", choices=grounds)
     parser.add_argument("--seed", type=int, default=1)
@@ -124,7 +137,7 @@ def main() -> None:
     parser.add_argument("--maps", type=int, default=5, help="compare the maps at so many times")
     args = parser.parse_args()
     plain = grounds[args.ground](args.seed)
-    early = {"duration_s": args.days * 86400} if args.days else {}
+    early = {"duration_s": args.days * DAY_S} if args.days else {}
     plain = Survey(replace(plain.stakes, gateway=None), plain.settings | {"collection": []} | early)
     for count in [args.gateways] + [0] * args.twin:
         with tempfile.TemporaryDirectory() as folder:

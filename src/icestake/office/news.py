@@ -16,7 +16,7 @@ from icestake.stake.ports import DAY_S
 from icestake.stake.uplink.renewals import TRIP_ROUNDS, lease_s
 from icestake.stake.uplink.reporter import SHIP_S
 
-_COLUMNS = ["t_s", "stake", "complete", "gateway"]
+_COLUMNS = ["t_s", "stake", "complete", "gateway", "received_s"]
 
 
 def unread_s(round_s: float) -> float:
@@ -32,6 +32,7 @@ class News:
         rows = pa.concat_tables([TABLES["estimates"].empty_table().select(_COLUMNS), *parts]).sort_by("t_s")
         self._t_s, self._stake = rows["t_s"].to_numpy(), record.places(rows["stake"])
         self._is_complete = rows["complete"].to_numpy()
+        self._made_s = np.fmin(self._t_s, rows["received_s"].to_numpy())  # a fast clock gains no lease
         self._is_sent = rows["gateway"].is_valid().to_numpy()  # or else it was fetched
         self._gateway = np.full(len(rows), -1)
         self._gateway[self._is_sent] = record.places(rows["gateway"].drop_null())
@@ -48,7 +49,7 @@ class News:
         sent = rows[self._is_sent[rows]]
         np.maximum.at(heard_s, self._gateway[sent], self._t_s[sent])
         complete, complete_s = rows[self._is_complete[rows]], np.full(self._count, -np.inf)
-        np.maximum.at(complete_s, self._stake[complete], self._t_s[complete])
+        np.maximum.at(complete_s, self._stake[complete], self._made_s[complete])
         is_overdue, newest = t_s - complete_s > lease_s(self._round_s), newest[newest >= 0]
         is_cut_off = self._is_sent[newest] & (t_s - heard_s[self._gateway[newest]] > TRIP_ROUNDS * self._round_s)
         is_wall = np.zeros(self._count, bool)

@@ -10,15 +10,12 @@ from icestake.stake.ledger.ledger import Ledger, mark_of
 from icestake.stake.model import Model
 from icestake.stake.ports import (
     DAY_S,
-    USABLE_REACH_M,
-    Estimate,
     Frame,
     Output,
     Pattern,
     Reading,
     StakeConfig,
     address,
-    reach_m,
 )
 from icestake.stake.radio import wire
 from icestake.stake.radio.budget import Budget
@@ -28,18 +25,13 @@ from icestake.stake.uplink.frames import BULK, MARK, PROMPT, ROUTINE, URGENT, ha
 from icestake.stake.uplink.parcels import READINGS, Report, code_of
 from icestake.stake.uplink.queue import FULL_BYTES
 from icestake.stake.uplink.relay import Relay
+from icestake.stake.uplink.reports import NEWS_ROUNDS, Reports
 from icestake.stake.uplink.rounds import Rounds
 
 # journal/gateways.md has the arithmetic behind these.
-REPORT_S = DAY_S  # between reports, while renewals do in between
-AGAIN_PERIODS = 3  # a report follows a debut or an urgent one, which may be lost, or any from a stake that cannot renew
-GROWTH_RATIO = 2.5  # a change of the growth that needs a report. Learning the ice's velocity changes it by less
-FILLS = 0.8, 1.0  # so does a log that passes one of these, at which `status` names the stake
-NEWS_ROUNDS = 10  # between reports that only a change of the estimate calls for
 SHIP_S = DAY_S / 2  # between shipments of readings
 OTHERS_S = 3 * DAY_S  # a reading that its taker has not got collected by then is sent by whoever holds it
 RESEND_ROUNDS = 150  # the wait for a receipt. It doubles up to a day, but for news that could bar ground
-FIRST_REPORT_ROUNDS = 60  # at the latest. A cold start has a use for every byte of its first hour
 FIRST_SHIP_ROUNDS = 30  # after a boot: most links have a reading by then
 GAP_ROUNDS = 3, 12, 30  # after an `opening` alarm, the readings that measure the gap are sent at these times
 MARK_ROUNDS = 30  # receipts are gathered for this long, since each use of them reads the whole disk
@@ -63,7 +55,7 @@ class Reporter:
         self._fits = has_room(model.sheet.radio)
         self._relay = Relay(self._own, config.is_gateway, model, budget, wire.survey_seed(model, config.survey))
         self._is_on = self._is_gateway = config.is_gateway
-        self._budget = budget
+        self._budget, self._reports = budget, Reports(model, self._relay)
         self._heard: list[bytes] = []
         self._receipts: list[bytes] = []
         self._released: list[bytes] = []
@@ -71,16 +63,11 @@ class Reporter:
         self._shipped: dict[bytes, _Awaited] = {}  # ... and other readings
         self._safe: list[Reading] = []  # in the office, which the ledger has yet to learn
         self._fill: float | None = None
-        self._last: Report | None = None  # as the office reads it
-        self._shown: Report | None = None  # the same, or as it was last renewed
-        self._period_s, self._again_s, self._is_debutant = renewals.period_s(model.round_s), math.inf, False
-        self._plain = b""  # the newest report that no alarm called for
         self._owed: dict[object, bytes] = {}  # the codes of the news that could bar ground, by what each is about
         self._departures = Departures(self._own, model)
         self._departed: dict[Reading, bool] = {}  # that have yet to be hurried
-        self._renewal = b""  # the newest
         self._rounds, self._marked, self._probed, self._receipted = Rounds(model.round_s), 0, 0, 0
-        self._ship_s = self._now_s = self._complete_s = self._tick_s = -math.inf
+        self._ship_s = self._now_s = -math.inf
         self._gap_rounds: list[int] = []
 
     @property
@@ -126,8 +113,8 @@ class Reporter:
         if output.fill is not None:
             self._fill = output.fill
         if now_s < self._now_s:  # the stake has taken its neighbours' time, and begins again
-            self._last, self._shown, self._is_boot = None, None, True
-            self._ship_s = self._complete_s = self._tick_s = -math.inf
+            self._reports, self._is_boot = Reports(self._model, relay), True
+            self._ship_s = -math.inf
             self._news.clear()
             self._shipped.clear()
             self._owed.clear()
@@ -143,7 +130,7 @@ class Reporter:
         self._receipts = []
         if relay.gradient.height:
             self._send_news()
-            self._send_estimate(output)
+            self._reports.send(self._state(output), self._budget.is_busy, self._rounds.number)
             self._send_readings(ledger)
             self._probe_uplink(output)
         sent, arrived, relay.arrived = relay.speak(), relay.arrived, []
@@ -162,20 +149,15 @@ class Reporter:
             self._probed = self._rounds.number
             self._relay.arrived += self._pack(self._state(output))
 
-    def _note_report(self, parcel: bytes) -> None:
-        self._last = self._shown = parcels.unpack_report(parcel, self._model)
-        self._is_boot = False
-        if self._last.is_complete:
-            self._complete_s = self._now_s
-
     def _note_alarms(self, output: Output) -> None:
         for parcel in self._pack(self._state(output)._replace(alarms=list(output.alarms))):
             alarms = parcels.unpack_alarms(parcel)[1]
             if parcel[0] != parcels.BOOT and all(each.raised and each.about != self._own for each in alarms):
                 parcel = parcels.without_estimate(parcel)  # a storm's rim raises hundreds
             else:
-                self._note_report(parcel)
+                self._reports.note(parcel)
             self._note_news(parcel, [each for each in alarms if each.raised])
+        self._is_boot = False
         if any(alarm.raised and alarm.kind == "opening" for alarm in output.alarms):
             self._note_gap()
 
@@ -195,68 +177,6 @@ class Reporter:
                 each.rank, each.due_s = max(each.rank, PROMPT), self._now_s + each.wait_s
                 if code not in self._owed.values():
                     each.wait_s = max(min(2 * each.wait_s, DAY_S), each.wait_s)
-
-    def _send_estimate(self, output: Output) -> None:
-        if (rank := self._rank_of(output.estimate)) is not None:
-            self._post_report(self._state(output), rank, is_debut=self._last is None)
-            self._again_s = math.inf if rank == ROUTINE else self._now_s + AGAIN_PERIODS * self._period_s
-        elif self._last and self._is_renewal_due():
-            self._renew(self._state(output), self._last)
-
-    def _renew(self, state: Report, last: Report) -> None:
-        if not state.is_complete:
-            if state.t_s - max(last.t_s, self._complete_s) >= AGAIN_PERIODS * self._period_s:
-                self._post_report(state, PROMPT)
-        elif state.t_s >= self._again_s:
-            self._again_s = math.inf
-            self._post_report(state, PROMPT, is_debut=self._is_debutant)
-        elif not (renewal := renewals.pack(state, last)):
-            self._post_report(state, PROMPT)
-        elif _is_outdated(last, state):
-            self._post_report(state, ROUTINE)
-        else:
-            self._relay.queue.remove(self._renewal)
-            self._relay.post(renewal, ROUTINE)
-            self._renewal, self._complete_s, self._shown = renewal, state.t_s, renewals.applied(renewal, last)
-
-    def _post_report(self, state: Report, rank: int, is_debut: bool = False) -> None:
-        """After a debut, the whole report gets only what room there is."""
-        self._relay.queue.remove(self._plain)
-        (self._plain,) = self._pack(state)
-        self._note_report(self._plain)
-        debut = renewals.pack_debut(state, self._model) if is_debut else None
-        if debut:
-            self._relay.post(debut, rank)
-            self._last = renewals.unpack_debut(debut, self._model)._replace(origin=self._own, fill=self._fill)
-        self._relay.post(self._plain, BULK if debut else rank)
-        self._is_debutant = bool(debut)
-
-    def _is_renewal_due(self) -> bool:
-        """All stakes renew together, so that their renewals share frames. One that cannot tries again at each tick."""
-        if self._now_s < self._tick_s:
-            return False
-        self._tick_s = (self._now_s // renewals.TICK_S + 1) * renewals.TICK_S
-        return self._complete_s < (self._now_s // self._period_s - 1 / 3) * self._period_s
-
-    def _rank_of(self, estimate: Estimate) -> int | None:
-        """Of a report, if one is due. It is urgent if the office's map has the stake where it may no longer be."""
-        last, model, now_s = self._shown, self._model, self._now_s
-        if last is None:
-            is_placed = _will_last(estimate, model) and not self._budget.is_busy
-            return PROMPT if is_placed or self._is_gateway or self._rounds.number > FIRST_REPORT_ROUNDS else None
-        if (age_s := now_s - last.t_s) < 1:
-            return None
-        told = last.estimate
-        told_m = told.region[0].a + told.grown_m(age_s, model.bound_m_per_s)
-        if told_m <= USABLE_REACH_M:
-            off_m = math.hypot(told.x + told.vx * age_s - estimate.x, told.y + told.vy * age_s - estimate.y)
-            if off_m > told_m or reach_m(estimate) > 2 * USABLE_REACH_M:
-                return URGENT
-        if age_s < NEWS_ROUNDS * model.round_s:
-            return None
-        if told_m <= USABLE_REACH_M:
-            return ROUTINE if reach_m(estimate) > USABLE_REACH_M else None
-        return ROUTINE if _will_last(estimate, model) and told.region[0].a > 2 * USABLE_REACH_M else None
 
     def _hurry_readings(self, ledger: Ledger) -> None:
         """Sends what the office lacks of each link that has left its trend."""
@@ -284,7 +204,12 @@ class Reporter:
         now_s, relay = self._now_s, self._relay
         if is_gap := bool(self._gap_rounds) and self._rounds.number >= self._gap_rounds[0]:
             del self._gap_rounds[0]
-        elif now_s < self._ship_s or self._rounds.number < FIRST_SHIP_ROUNDS or not self._last or relay.queue.is_full:
+        elif (
+            now_s < self._ship_s
+            or self._rounds.number < FIRST_SHIP_ROUNDS
+            or not self._reports.has_begun
+            or relay.queue.is_full
+        ):
             return
         under_way = [each.parcel for each in self._shipped.values() if now_s < each.due_s or each.parcel in relay.queue]
         try:
@@ -318,21 +243,6 @@ class Reporter:
             ledger.collected(b"".join(map(mark_of, self._safe)))  # if the disk fails, they are sent again
             self._safe = []
         self._marked = self._rounds.number
-
-
-def _will_last(estimate: Estimate, model: Model) -> bool:
-    """Whether a report of it would keep the stake usable in the office for a period."""
-    grown_m = estimate.grown_m(renewals.period_s(model.round_s), model.bound_m_per_s)
-    return 1.02 * (reach_m(estimate) + grown_m) <= USABLE_REACH_M  # with a report's rounding
-
-
-def _is_outdated(last: Report, now: Report) -> bool:
-    """Whether the office needs anew what a renewal leaves out. Each stake has its own time of day for that."""
-    phase_s = now.origin % 1024 / 1024 * REPORT_S
-    if (now.t_s + phase_s) // REPORT_S > (last.t_s + REPORT_S / 2 + phase_s) // REPORT_S:
-        return True
-    less, more = sorted(each.estimate.growth_m_per_s for each in (last, now))
-    return more > GROWTH_RATIO * less or any((last.fill or 0) < share <= (now.fill or 0) for share in FILLS)
 
 
 def _keep(awaited: dict[bytes, _Awaited], new: _Awaited, owed: Container[bytes] = ()) -> None:
