@@ -127,6 +127,9 @@ def test_the_place_of_a_host_that_was_retired_with_another_is_given_only_on_the_
             for index in wave:
                 world.machines[index].kill(math.inf)
             finish(world, "retire", wave)
+        world.members[0].kill(1)
+        world.members[0].disk.wipe()  # so the host that is asked knows only what the others tell it
+        world.run(6)
         world.members[5:] = [new := world.add_spare(5)]
         with pytest.raises(UserError, match="--switched-off") if len(waves) == 1 else nullcontext():
             finish(world, "replace", {5: new.address})

@@ -278,19 +278,21 @@ class Network:
         """In answer to this packet. Even an empty one is sent, since it draws the other host's."""
         peer, now_s = self._peer(packet.sender), self.clock()
         if now_s - peer.told_s >= _TELL_EVERY_S:
-            peer.told_s, message = now_s, zlib.compress(json.dumps(sorted(self.roster.changes)).encode())
-            for body in packets.cut(message, self.members.digest):
+            parts = sorted(self.roster.changes), sorted(self.roster.alone)
+            peer.told_s, message = now_s, zlib.compress(json.dumps(parts).encode())
+            for body in packets.cut(message, zlib.crc32(message)):
                 self._post(packet.sender, self._packet(Kind.ROSTER, body, packet.life), target)
 
     def _told_roster(self, host: int, body: bytes) -> None:
         if message := self._joiner.join(host, body):
             try:
-                changes = changes_from(json.loads(zlib.decompress(message)))
+                changes, alone = map(changes_from, json.loads(zlib.decompress(message)))
             except TypeError as error:
                 raise ValueError("malformed roster") from error
             if any(change.host not in range(len(self.hosts)) for change in changes):
                 raise ValueError("no such host")
             self.amend(changes)
+            self.roster.take_alone(alone)
 
     def _appeal(self) -> None:
         """Draws other hosts' rosters. A machine that has never had this place goes on waiting to be given it."""

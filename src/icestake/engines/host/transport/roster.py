@@ -124,6 +124,12 @@ class Roster:
             log.warning("host %d %s", change.host, fate)
         return True
 
+    def take_alone(self, changes: frozenset[Change]) -> None:
+        """From another host, since one that has lost its disk cannot tell how earlier changes came about."""
+        if news := (changes & self.changes) - self.alone:
+            self.alone |= news
+            self._save(self.changes)
+
     def note_agreed(self, members: Members) -> None:
         if news := self.changes - self.agreed:
             if not members.could_acknowledge(members.ousted_by(news)):
