@@ -7,6 +7,7 @@ import struct
 import zlib
 from collections.abc import Iterable, Iterator, Sequence
 from contextlib import suppress
+from itertools import chain, pairwise
 from pathlib import Path
 from typing import NamedTuple
 
@@ -34,6 +35,9 @@ _NOTE = 2**64 - 1  # in place of a stake's address, which is shorter
 _UNBROKEN = ".unbroken"
 _CHUNK_BYTES = 1 << 18
 _CRC = struct.Struct("<I")
+_CRC_RESIDUE = 0x2144DF1C  # the CRC-32 of any bytes that end with their own
+_LENGTH_AT = _FIELDS.size - 1
+_BYTES_BY_LENGTH = [_FIELDS.size + tail + _CRC.size for tail in (*range(_NORMAL_POINT), _SPAN.size)]
 _LONGEST_BYTES = _FIELDS.size + _NORMAL_POINT + _CRC.size
 
 
@@ -73,25 +77,24 @@ def entry_bytes(key: str, is_normal_point: bool) -> int:
 
 def entry_ends(data: bytes) -> Iterator[int]:
     """Where each entry ends, up to the first that is cut short or damaged."""
-    start = 0
-    while start + _FIELDS.size <= len(data):
-        length = data[start + _FIELDS.size - 1]
-        crc_at = start + _FIELDS.size + (_SPAN.size if length == _NORMAL_POINT else length)
-        if data[crc_at : crc_at + _CRC.size] != _CRC.pack(zlib.crc32(data[start:crc_at])):
+    start, size = 0, len(data)
+    while start + _LENGTH_AT < size:
+        end = start + _BYTES_BY_LENGTH[data[start + _LENGTH_AT]]
+        if end > size or zlib.crc32(data[start:end]) != _CRC_RESIDUE:
             return
-        start = crc_at + _CRC.size
-        yield start
+        yield (start := end)
 
 
 def decode(data: bytes) -> Iterator[tuple[int, Ack]]:
     """Each whole entry, with the offset at which it ends."""
-    start = 0
-    for end in entry_ends(data):
-        t_s, stake, a, b, read_s, range_m, length = _FIELDS.unpack_from(data, start)
-        tail = data[start + _FIELDS.size : end - _CRC.size]
-        rest: tuple = ("", *_SPAN.unpack(tail)) if length == _NORMAL_POINT else (tail.decode(),)
-        yield end, Ack(t_s, stake, Reading(a, b, read_s, range_m, *rest))
-        start = end
+    return ((end, _entry(data, start, end)) for start, end in pairwise(chain([0], entry_ends(data))))
+
+
+def _entry(data: bytes, start: int, end: int) -> Ack:
+    t_s, stake, a, b, read_s, range_m, length = _FIELDS.unpack_from(data, start)
+    tail = data[start + _FIELDS.size : end - _CRC.size]
+    rest: tuple = ("", *_SPAN.unpack(tail)) if length == _NORMAL_POINT else (tail.decode(),)
+    return Ack(t_s, stake, Reading(a, b, read_s, range_m, *rest))
 
 
 def _with_a_bit_turned(data: bytes) -> bytes | None:
@@ -206,7 +209,7 @@ class AckLog:
         return data[: max(entry_ends(data), default=0)]
 
     def pieces(
-        self, start: int = 0, stop: int | None = None, lot_bytes: int = _CHUNK_BYTES
+        self, start: int = 0, stop: int | None = None, lot_bytes: int = _CHUNK_BYTES, only_keyed: bool = False
     ) -> Iterator[tuple[int, list[Ack]]]:
         """The entries between two offsets, a lot at a time, each with the offset at which it ends.
 
@@ -214,11 +217,14 @@ class AckLog:
         """
         stop = self.size if stop is None else min(stop, self.size)
         while start < stop:
-            lot = list(decode(self._mended(min(lot_bytes, stop - start), start)))
-            if not (end := start + lot[-1][0] if lot else self.gap_end(start)):
+            data = self._mended(min(lot_bytes, stop - start), start)
+            ends = [0, *entry_ends(data)]
+            if not (end := start + ends[-1] if ends[-1] else self.gap_end(start)):
                 return
-            start = end
-            yield start, without_notes(lot)
+            spans = (
+                each for each in pairwise(ends) if not only_keyed or 0 < data[each[0] + _LENGTH_AT] < _NORMAL_POINT
+            )
+            yield (start := end), without_notes((last, _entry(data, first, last)) for first, last in spans)
 
     def close(self) -> None:
         os.close(self._fd)

@@ -491,12 +491,12 @@ def _row_key(entry: Entry) -> tuple[int, int, int, int, str]:
 def _row(entry: Entry) -> tuple:
     _, reading, unconfirmed, collected = entry
     row = (*_row_key(entry), reading.range_m, reading.count, int(reading.lead_s), int(reading.lag_s))
-    return *row, unconfirmed, collected, _crc((*row, unconfirmed, collected))
+    return *row, unconfirmed, collected, _crc(*row, unconfirmed, collected)
 
 
-def _crc(row: tuple) -> int:
+def _crc(peer: int, t_s: int, a: int, b: int, key: str, *values: float) -> int:
     """SQLite checks the structure of its pages, not the values in them."""
-    return zlib.crc32(_CHECKED.pack(*row[:4], *row[5:11]) + row[4].encode())
+    return zlib.crc32(_CHECKED.pack(peer, t_s, a, b, *values) + key.encode())
 
 
 def _slot_crc(state: bytes) -> bytes:
@@ -511,8 +511,10 @@ def _entries(connection: sqlite3.Connection, version: int, path: Path | str) -> 
 
 def _from_row(row: tuple, owner: int) -> Entry | None:
     peer, t_s, a, b, key, range_m, count, lead_s, lag_s, unconfirmed, collected, crc = row
-    reading = Reading(a, b, float(t_s), range_m, key, count, float(lead_s), float(lag_s))
-    return Entry(peer, reading, bool(unconfirmed), bool(collected)) if _crc(row) == crc else None
+    if _crc(peer, t_s, a, b, key, range_m, count, lead_s, lag_s, unconfirmed, collected) != crc:
+        return None
+    reading = tuple.__new__(Reading, (a, b, float(t_s), range_m, key, count, float(lead_s), float(lag_s)))
+    return tuple.__new__(Entry, (peer, reading, unconfirmed != 0, collected != 0))  # a boot reads every row, repeatedly
 
 
 def _from_format_1(row: tuple, owner: int) -> Entry | None:

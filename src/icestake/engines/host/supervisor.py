@@ -255,6 +255,9 @@ class Supervisor:
         ended_s = time.monotonic()
         while self._network and time.monotonic() - ended_s < _LINGER_S[bool(self.acks.held_back)]:
             self._serve(_POLL_S)
+        while self.acks.is_busy:
+            self._serve(_POLL_S)
+        self.acks.flush()
         for host in sorted(self.acks.lost_hosts()):
             log.info("host %d is not heard at the end; this folder has a copy of its readings", host)
         self.health.finish()  # it measures the stakes, which are about to end

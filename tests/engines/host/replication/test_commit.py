@@ -261,6 +261,19 @@ def test_a_restart_gives_the_stakes_only_what_their_disks_lack_or_have_yet_to_co
         assert RestoreQueue(share.out, 1).peek() == [ack.reading for ack in earlier[:1] + earlier[290:]]
 
 
+def test_a_long_history_is_read_after_the_start_and_the_stakes_still_get_only_what_they_lack(share):
+    earlier = history(21_000)
+    with life(share, 1) as (acks, confirm):
+        acks.add(earlier)
+        confirm()
+    put_on_disks(share.out, earlier[:-10])
+    with life(share, 2) as (acks, confirm):
+        assert not acks._stakes.is_read and not acks.has_all_to_be_had(had_own_disk=True)
+        assert ("tape", ("s0", "s1", 40.5)) in acks.meanings()
+        confirm()
+        assert RestoreQueue(share.out, 1).peek() == [ack.reading for ack in earlier[-10:]]
+
+
 def test_readings_that_only_the_record_has_return_to_the_log_and_the_stakes(share):
     readings = [ack.reading for ack in history(300)]
     with life(share, 1) as (acks, confirm):

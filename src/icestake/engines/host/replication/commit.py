@@ -64,7 +64,14 @@ class Acknowledgements:
             self._saved = Releases({}, {}, 0)
             (share.out / RELEASED_FILE).unlink(missing_ok=True)
         self._recall(earlier, whole=bool(network) and not self._saved.ends)
-        self._mirror = network and Mirror(network, disks / LOGS, self._release, self._restore, dict(self._saved.ends))
+        self._mirror = network and Mirror(
+            network,
+            disks / LOGS,
+            self._release,
+            self._restore,
+            dict(self._saved.ends),
+            may_restore=lambda: self._stakes.is_read,
+        )
         self._network, self._neighbours_of = network, cache(share.neighbours_of)
         self._inherited_bytes = 0  # of retired hosts' logs, as the last reconciliation began
         self._reconciliation = self._reconcile()
@@ -73,7 +80,7 @@ class Acknowledgements:
             self._mirror.on_copy, self._mirror.on_loss = self._copied, self._make_up_for_gaps
             self._catch_up = CatchUp(network, self._mirror.keepers() if share.is_rejoining else (), self._mirror.owes)
         while not network and self.is_busy:
-            self._reconciliation.work()
+            self._reconcile_some()
         self._commit()
         for part_list in torn:
             part_list.mark_redone()
@@ -88,7 +95,11 @@ class Acknowledgements:
     @property
     def is_busy(self) -> bool:
         """Whether `work` has more to do at once. What other machines give back need not be logged again."""
-        return self._reconciliation.is_busy and not self._awaits_logs
+        return self._is_starting or (self._reconciliation.is_busy and not self._awaits_logs)
+
+    @property
+    def _is_starting(self) -> bool:
+        return not self._stakes.is_read or bool(self._mirror and self._mirror.is_restoring)
 
     @property
     def is_catching_up(self) -> bool:
@@ -102,7 +113,8 @@ class Acknowledgements:
     @property
     def is_whole(self) -> bool:
         """Whether they are known to be back."""
-        return self._reconciliation.is_done and not (self._catch_up and self._catch_up.awaited)
+        is_here = self._reconciliation.is_done and not (self._catch_up and self._catch_up.awaited)
+        return is_here and self._stakes.has_queued_all
 
     @property
     def is_short_of_keepers(self) -> bool:
@@ -114,7 +126,7 @@ class Acknowledgements:
 
     def has_all_to_be_had(self, had_own_disk: bool) -> bool:
         """A host that kept its disk needs nothing of a machine that stays silent."""
-        is_restored = bool(self._mirror and self._mirror.has_restored)
+        is_restored = bool(self._mirror and self._mirror.has_restored) and self._stakes.has_queued_all
         return self.is_whole or (had_own_disk and is_restored and not self._awaits_logs)
 
     def add(self, acks: Sequence[Ack]) -> None:
@@ -134,8 +146,8 @@ class Acknowledgements:
 
     def meanings(self) -> Iterator[tuple[str, Meaning]]:
         """Of the keys in the record and in the logs, other hosts' too, which may have come back from the run."""
-        logged = self._mirror.logged() if self._mirror else ()
-        return chain(self._meanings, ((each.key, self._meaning(each)) for _, _, each in logged if each.key))
+        logged = self._mirror.logged(only_keyed=True) if self._mirror else ()
+        return chain(self._meanings, ((each.key, self._meaning(each)) for _, _, each in logged))
 
     def meanings_on_disks(self) -> Iterator[tuple[str, Meaning]]:
         """Those of submissions that still wait for their other end too. No stake may be running."""
@@ -162,8 +174,7 @@ class Acknowledgements:
         return self._mirror.secured if self._mirror else 0
 
     def work(self) -> None:
-        if self.is_busy:
-            self._reconciliation.work()
+        self._reconcile_some()
         if self._network and self._mirror:
             if self._reconciliation.is_done:
                 self._mirror.add(self._notes)
@@ -178,6 +189,10 @@ class Acknowledgements:
             self._save_released()
         self._record.tidy()
 
+    def flush(self) -> None:
+        """Passes on to the stakes all that has come back so far."""
+        self._stakes.work(expects_more=False)
+
     def lost_hosts(self) -> set[int]:
         """Those that have not taken back the readings that this machine keeps for them."""
         return self._mirror.lost_hosts() if self._mirror else set()
@@ -189,6 +204,11 @@ class Acknowledgements:
         self._stakes.close()
         if self._mirror:
             self._mirror.close()
+
+    def _reconcile_some(self) -> None:
+        if self.is_busy and not self._is_starting:
+            self._reconciliation.work()
+        self._stakes.work(expects_more=self._awaits_logs)
 
     def _commit(self) -> None:
         if self._is_dirty:

@@ -35,11 +35,12 @@ def fingerprint(reading: Reading) -> int:
 class Fingerprints:
     """A set of them, in eight bytes each."""
 
-    def __init__(self, first: Iterable[int] = ()) -> None:
-        self._sorted, self._newest = np.sort(np.fromiter(first, np.int64)), set[int]()
+    def __init__(self) -> None:
+        self._sorted, self._newest = np.empty(0, np.int64), set[int]()
 
     def lacks(self, some: Sequence[int]) -> list[bool]:
-        are_absent = np.searchsorted(self._sorted, some) == np.searchsorted(self._sorted, some, "right")
+        sought = np.array(some, np.int64)
+        are_absent = self._sorted.searchsorted(sought) == self._sorted.searchsorted(sought, "right")
         return [
             is_absent and each not in self._newest for each, is_absent in zip(some, are_absent.tolist(), strict=True)
         ]

@@ -36,6 +36,7 @@ _WINDOW_BYTES = 32 * BODY_BYTES
 _RETRY_S = 0.2
 _RESTORE_AGAIN_S = 2.0
 _LOOK_EVERY_S, _LOOK_BYTES = 1.0, 1 << 16
+_FIRST_LOTS, _LATER_LOTS = 16, 2  # of that size go back to the stakes: before they start, and then at a time
 _SILENT_BEATS = 5
 _WANT_AGAIN_S, _WANTS_AT_ONCE = 0.25, 16
 _MENDING_S = 2.0  # after this long a gap may be in every copy, and is asked for less often
@@ -85,8 +86,13 @@ class Mirror:
         restore: Callable[[Sequence[Ack]], None],
         released: dict[Name, int] | None = None,
         clock: Callable[[], float] | None = None,
+        may_restore: Callable[[], bool] = lambda: True,
     ) -> None:
-        """`release` gets acknowledgements that the buddies now have, from the offsets in `released` on."""
+        """`release` gets acknowledgements that the buddies now have, from the offsets in `released` on.
+
+        `restore` gets those of earlier lives: what comes back at once, and what is here already once it `may_restore`.
+        """
+        self._may_restore = may_restore
         self.released = released or {}
         self.recorded: dict[Name, list[Span]] = {}  # what it has got, which leaves out the gaps that were passed over
         self._clock, self._random = clock or time.monotonic, random.Random(network.life)
@@ -110,7 +116,7 @@ class Mirror:
         # From where each earlier life's log has yet to go back to the stakes.
         self._unrestored = {name: 0 for name in self._logs if name[0] == network.index}
         self._restore_s = self._look_s = -math.inf
-        self._restore_own()
+        self._restore_own(_FIRST_LOTS)
         network.watched.update({host for host, _ in self._logs} - {network.index})
         self._own = self._logs[network.index, network.life] = OwnLog(folder, network.index, network.life)
         self._own.mark_unbroken()
@@ -132,6 +138,11 @@ class Mirror:
     def has_restored(self) -> bool:
         """Whether the stakes have been given all that this machine kept of its own earlier lives."""
         return not self._unrestored
+
+    @property
+    def is_restoring(self) -> bool:
+        """Whether `work` has more of that to give them at once."""
+        return bool(self._unrestored) and self._clock() >= self._restore_s and self._may_restore()
 
     @property
     def is_short_of_keepers(self) -> bool:
@@ -156,7 +167,7 @@ class Mirror:
         """Writes, syncs, answers and offers whatever is due."""
         if self._own.synced < self._own.size:
             self.secure()
-        self._restore_own()
+        self._restore_own(_LATER_LOTS)
         self._ask_for_gaps()
         self._look_after_logs()
         try:
@@ -207,9 +218,9 @@ class Mirror:
         kept = [held for held in self._logs.values() if held.host != self._network.index and held.size]
         return {held.host for held in kept if not self._is_heard(held.host) or self._is_owed_back(held)}
 
-    def logged(self) -> Iterator[Ack]:
+    def logged(self, only_keyed: bool = False) -> Iterator[Ack]:
         """What any host has acknowledged, as far as this machine has their logs."""
-        return (ack for held in self._logs.values() for _, acks in held.pieces() for ack in acks)
+        return (ack for held in self._logs.values() for _, acks in held.pieces(only_keyed=only_keyed) for ack in acks)
 
     def bytes_of(self, hosts: Container[int]) -> int:
         return sum(held.size for held in self._logs.values() if held.host in hosts)
@@ -227,14 +238,16 @@ class Mirror:
         for held in self._logs.values():
             held.close()
 
-    def _restore_own(self) -> None:
-        if not self._unrestored or self._clock() < self._restore_s:
+    def _restore_own(self, lots: int) -> None:
+        if not self.is_restoring:
             return
         try:
             for name, start in list(self._unrestored.items()):
                 for end, acks in self._logs[name].pieces(start, lot_bytes=_LOOK_BYTES):
                     self._restore(acks)
                     self._unrestored[name] = end
+                    if (lots := lots - 1) <= 0 and end < self._logs[name].size:
+                        return
                 del self._unrestored[name]
                 if not self._logs[name].gaps:
                     self._logs[name].mark_unbroken()
