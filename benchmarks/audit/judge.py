@@ -20,9 +20,18 @@ from benchmarks.audit.truth import Truth
 from benchmarks.audit.widening import check_widening
 
 PROMISES = ("honest", "budget", "durable", "widening", "recovery")
+VERBS = ("ask", "submit", "readings", "status")
 
 
-def judge(scenario: Path, runs: Sequence[Path], declared: Path | None, history: Path | None, found: Findings) -> None:
+def judge(
+    scenario: Path,
+    runs: Sequence[Path],
+    declared: Path | None,
+    history: Path | None,
+    found: Findings,
+    verbs: Sequence[str] = VERBS,
+) -> None:
+    """The history must have a success of each of the `verbs`."""
     with tempfile.TemporaryDirectory() as folder:  # first, since this also converts a killed host's journals
         durable.export(runs, file := Path(folder) / "readings.csv").check_returncode()
         disks, copies = durable.read_disks(file, found), durable.read_copies(file)
@@ -50,7 +59,7 @@ def judge(scenario: Path, runs: Sequence[Path], declared: Path | None, history: 
         check_handhelds(record, scores, history, found)
     if history:
         check_history(record, history, acks, disks, found, copies)
-        for verb in ("ask", "submit", "readings", "status"):
+        for verb in verbs:
             if f"{verb} exit 0" not in found.figures["calls"]:
                 found.add("clients.idle", f"no {verb} succeeded, so its promises were not tried")
 

@@ -1,0 +1,55 @@
+"""Judges a finished run, once all the machines' folders are united in one."""
+
+import json
+import subprocess
+import time
+from pathlib import Path
+
+import numpy as np
+
+from benchmarks.audit import durable
+from benchmarks.audit.findings import Findings
+from benchmarks.audit.judge import judge
+from benchmarks.audit.record import Record
+from benchmarks.audit.truth import Truth
+from benchmarks.racks.load import unite_histories
+from benchmarks.racks.site import ICESTAKE, Site
+
+HOST_FIGURES = "peak_memory_bytes", "worst_lag_wall_s", "skipped_rounds", "frames_late", "packets_lost"
+
+
+def judge_site(site: Site) -> Findings:
+    """The audit gets every folder. The commands are also tried without those of the lost racks."""
+    found, scenario, hosts = Findings(), Path(site.plan.scenario), range(site.plan.hosts)
+    lost = [site.run(host) for host in hosts if site.run(host, True).exists()]
+    present = [site.run(host, site.run(host, True).exists()) for host in hosts]
+    listed = site.root / "readings.csv"
+    for verb, options, code in (
+        ("status", [], 0),
+        ("check", ["--faults", site.faults], 0),
+        ("readings", ["--out", listed], int(bool(lost))),
+    ):
+        began_s = time.monotonic()
+        with (site.root / f"{verb}.txt").open("w") as log:
+            ended = subprocess.run([*ICESTAKE, verb, *present, *options], stdout=log, stderr=log)
+        found.figures[f"seconds for {verb}"] = round(time.monotonic() - began_s, 1)
+        if ended.returncode != code:
+            found.add(f"racks.{verb}", f"exit {ended.returncode}; see {log.name}")
+    _measure_hosts(present + lost, found)
+    judge(scenario, present + lost, site.faults, unite_histories(site), found, ("ask", "submit"))
+    if lost:
+        readings = {reading for reading, _ in durable.read_rows(listed)}
+        acknowledged = durable.read_acks(Record(lost, Truth(scenario)), found)
+        found.figures["acknowledged by the lost racks"] = len(acknowledged)
+        for reading in acknowledged.keys() - readings:
+            found.add("racks.lost", f"{reading} went with its rack")
+    return found
+
+
+def _measure_hosts(runs: list[Path], found: Findings) -> None:
+    lives = [json.loads(path.read_bytes()) for run in runs for path in (run / "hosts").glob("*-*.json")]
+    lives = [life | {"cores": life["cpu_s"] / life["wall_s"]} for life in lives if life["wall_s"]]
+    for name in ("cores", *HOST_FIGURES):
+        values = [life[name] for life in lives]
+        figures = np.median(values), max(values), sum(values)
+        found.figures[f"{name} of a host's life: median, most, sum"] = [round(float(each), 3) for each in figures]
