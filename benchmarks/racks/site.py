@@ -53,8 +53,8 @@ class Site:
         return self.root / ("spares" if is_spare else "runs") / str(host)
 
     def open_runs(self) -> list[Path]:
-        """Those whose hosts take clients, or did when they were killed."""
-        return [path.parent for path in self.root.glob("*/*/control.json")]
+        """Those whose hosts take clients, or did when they were killed. A spare hides the host that it replaces."""
+        return list({path.parent.name: path.parent for path in sorted(self.root.glob("*/*/control.json"))}.values())
 
     def survey_s(self, unix_s: float | None = None) -> float:
         return ((unix_s or time.time()) - self.plan.start_at) * self.plan.speedup

@@ -39,7 +39,7 @@ def judge_site(site: Site) -> Findings:
     judge(scenario, present + lost, site.faults, unite_histories(site), found, ("ask", "submit"))
     if lost:
         readings = {reading for reading, _ in durable.read_rows(listed)}
-        acknowledged = durable.read_acks(Record(lost, Truth(scenario)), found)
+        acknowledged = durable.read_acks(Record(lost, Truth(scenario)), Findings())
         found.figures["acknowledged by the lost racks"] = len(acknowledged)
         for reading in acknowledged.keys() - readings:
             found.add("racks.lost", f"{reading} went with its rack")

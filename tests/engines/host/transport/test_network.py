@@ -1,6 +1,7 @@
 """Two or three hosts' sockets on the loopback, with a record of all that they send."""
 
 import socket
+import threading
 from collections import Counter
 from contextlib import ExitStack, closing
 
@@ -13,6 +14,7 @@ from icestake.engines.host.channel import Loop
 from icestake.engines.host.transport import packets
 from icestake.engines.host.transport.network import Network
 from icestake.engines.host.transport.packets import Kind
+from icestake.engines.host.transport.platform import Platform
 from icestake.engines.host.transport.roster import FILE, Roster
 from icestake.engines.secret import ReplayWindow
 from icestake.errors import UserError
@@ -28,10 +30,10 @@ class Wires:
         self._stack, self._folder = stack, folder
         self.networks, self.taken, self.sent = {}, [], []
 
-    def start(self, index):
+    def start(self, index, **options):
         self.stop(index)
         (folder := self._folder / str(index)).mkdir(exist_ok=True)
-        network = Network(self.loop, self.hosts, index, KEY, 1.0, Counter(), Roster([folder], index))
+        network = Network(self.loop, self.hosts, index, KEY, 1.0, Counter(), Roster([folder], index), **options)
         self.networks[index] = self._stack.enter_context(closing(network))
         for kind in (Kind.FRAMES, Kind.CLAIM):
             network.handlers[kind] = lambda host, body: self.taken.append((index, host, body))
@@ -106,3 +108,38 @@ def test_a_damaged_list_retires_nobody(tmp_path):
     Roster([tmp_path], 0).add([3])
     (tmp_path / FILE).write_text((tmp_path / FILE).read_text().replace("[3]", "[1]"))
     assert Roster([tmp_path], 1).retired == set()
+
+
+def test_gossip_to_a_new_name_waits_for_one_look_up_at_each_end_and_then_needs_no_more(wires):
+    ip, asked, now_s = wires.hosts[0].name, [], [0.0]
+    answers = threading.Semaphore(0)
+
+    def ips_of(name):
+        asked.append(name)
+        answers.acquire()
+        return (ip,)
+
+    wires.hosts = [each._replace(name=f"host{index}") for index, each in enumerate(wires.hosts)]
+    sender, receiver = (wires.start(index, platform=Platform(lambda: now_s[0], ips_of=ips_of)) for index in (0, 1))
+    receiver.handlers[Kind.GOSSIP] = lambda _, body: wires.taken.append(body)
+    sender.send(1, Kind.GOSSIP, b"first")
+    for network, other in ((sender, 1), (receiver, 0)):
+        assert network._unnamed
+        answers.release()
+        eventually(lambda: network._peer(other).ips)  # noqa: B023
+        network.beat()
+        wires.loop.poll(1)
+    eventually(lambda: wires.loop.poll(0.02) or wires.taken)
+    now_s[0] += 150
+    sender.send(1, Kind.GOSSIP, b"second")
+    eventually(lambda: wires.loop.poll(0.02) or wires.taken == [b"first", b"second"])
+    assert asked == ["host1", "host0"]
+
+
+def test_a_host_that_is_still_starting_does_not_call_another_a_stranger(wires, caplog):
+    sender = wires.start(0)
+    wires.start(1)
+    wires.deliver(0, 1, b"before")
+    sender.send(1, Kind.OFFER)
+    wires.deliver(0, 1, b"after")
+    assert "is ignored" not in caplog.text

@@ -13,10 +13,11 @@ import random
 import struct
 import threading
 import zlib
-from collections import Counter, defaultdict
+from collections import Counter, defaultdict, deque
 from collections.abc import Callable, Iterable, Sequence
 from contextlib import suppress
 from dataclasses import dataclass, field
+from functools import partial
 
 from icestake.engines.host.addresses import Address
 from icestake.engines.host.channel import Loop
@@ -31,6 +32,7 @@ log = logging.getLogger(__name__)
 
 _READS_AT_ONCE = 512  # so that a flood cannot hold up the clock
 _LOOK_UP_EVERY_S = 5.0
+_NAME_WAIT_S, _MOST_WAITING = 0.25, 2048  # packets wait for a look-up; any longer, and gossip would pass for fresh
 _IP_UDP_BYTES = 28
 # These may come from any host, and earn no beats.
 _FOR_CLIENTS = (
@@ -112,6 +114,7 @@ class Network:
         self._amended_s, self._appealed_s = self.clock(), -math.inf
         self._random = random.Random(self.life)
         self._peers: dict[int, Peer] = {}
+        self._unnamed: deque[tuple[float, Peer, Callable[[], None]]] = deque(maxlen=_MOST_WAITING)  # and since when
         self._socket = platform.listen(self.address)
         loop.watch(self._socket.fileno(), self._read)
 
@@ -169,9 +172,11 @@ class Network:
     def _post(self, host: int, packet: Packet, target: tuple[str, int] | None = None) -> None:
         """To the host's address, unless a target is given."""
         peer = self._peer(host)
-        if self.clock() - max(peer.heard_s, peer.looked_up_s) > _LOOK_UP_EVERY_S or not peer.ips:
+        is_overdue = packet.kind != Kind.GOSSIP and self.clock() - peer.heard_s > _LOOK_UP_EVERY_S
+        if is_overdue or not peer.ips:
             self._look_up(host, peer)
         if not (target or peer.ips):
+            self._unnamed.append((self.clock(), peer, partial(self._post, host, packet)))
             return
         datagram = packets.seal(self._key, host, packet._replace(sequence=peer.next_out))
         peer.next_out += 1
@@ -183,6 +188,14 @@ class Network:
     def beat(self) -> None:
         """Raises `UserError` once this host knows that it was ousted."""
         now_s = self.clock()
+        for _ in range(len(self._unnamed)):
+            since_s, peer, resume = waiting = self._unnamed.popleft()
+            if now_s - since_s > _NAME_WAIT_S:
+                continue
+            if peer.ips:
+                resume()
+            else:
+                self._unnamed.append(waiting)
         if self.is_fenced:
             self._appeal()
         for host in self.watched:
@@ -226,15 +239,26 @@ class Network:
                 self.drained_s = self.clock()
                 return
             packet = packets.unseal(self._key, self.index, datagram)
-            if not packet or packet.sender >= len(self.hosts) or not (self.is_fenced or packet.kind in self.handlers):
+            if not packet or packet.sender >= len(self.hosts) or packet.kind >= len(Kind):
                 self._counts["packets_foreign"] += 1
                 self._note_stranger(*source)
-            elif not self._is_from(packet.sender, *source) or packet.sender in self.retired:
-                self._answer_outsider(packet, source)
-            elif self._admit(packet):
-                self._counts["packets_received"] += 1
-                self._counts["bytes_received"] += len(datagram) + _IP_UDP_BYTES
-                self._handle(packet)
+                continue
+            if not (peer := self._peer(packet.sender)).ips:
+                self._look_up(packet.sender, peer)
+            if peer.ips or packet.kind == Kind.ROSTER or packet.roster != self.members.digest:
+                self._take(packet, source, len(datagram))
+            else:
+                self._unnamed.append((self.drained_s, peer, partial(self._take, packet, source, len(datagram))))
+
+    def _take(self, packet: Packet, source: tuple[str, int], size_bytes: int) -> None:
+        if not (self.is_fenced or packet.kind in self.handlers):  # this host is still starting
+            return
+        if not self._is_from(packet.sender, *source) or packet.sender in self.retired:
+            self._answer_outsider(packet, source)
+        elif self._admit(packet):
+            self._counts["packets_received"] += 1
+            self._counts["bytes_received"] += size_bytes + _IP_UDP_BYTES
+            self._handle(packet)
 
     def _admit(self, packet: Packet) -> bool:
         host, peer = packet.sender, self._peer(packet.sender)
