@@ -14,7 +14,7 @@ from icestake.engines.host.channel import Loop
 from icestake.engines.host.transport import packets
 from icestake.engines.host.transport.network import Network
 from icestake.engines.host.transport.packets import Kind
-from icestake.engines.host.transport.platform import Platform
+from icestake.engines.host.transport.platform import Platform, listen
 from icestake.engines.host.transport.roster import FILE, Roster
 from icestake.engines.secret import ReplayWindow
 from icestake.errors import UserError
@@ -120,7 +120,8 @@ def test_gossip_to_a_new_name_waits_for_one_look_up_at_each_end_and_then_needs_n
         return (ip,)
 
     wires.hosts = [each._replace(name=f"host{index}") for index, each in enumerate(wires.hosts)]
-    sender, receiver = (wires.start(index, platform=Platform(lambda: now_s[0], ips_of=ips_of)) for index in (0, 1))
+    platform = Platform(lambda: now_s[0], ips_of=ips_of, listen=lambda address: listen(address._replace(name=ip)))
+    sender, receiver = (wires.start(index, platform=platform) for index in (0, 1))
     receiver.handlers[Kind.GOSSIP] = lambda _, body: wires.taken.append(body)
     sender.send(1, Kind.GOSSIP, b"first")
     for network, other in ((sender, 1), (receiver, 0)):
