@@ -7,10 +7,10 @@ writer's journal into parts lists those too.
 """
 
 import math
+import os
 from collections import defaultdict
 from collections.abc import Container, Iterator, Sequence
 from contextlib import suppress
-from itertools import chain
 from pathlib import Path
 from typing import NamedTuple
 
@@ -120,10 +120,15 @@ def lacks(table: str, part: str) -> UserError:
 
 
 def _missing(runs: Sequence[Path], listed: _Listed) -> list[tuple[str, str]]:
+    beside = set[tuple[str, str]]()
+    for table in {table for table, _, _ in listed.parts}:
+        with suppress(OSError, ValueError):
+            beside.update((table, name) for name in os.listdir(listed.run / table))
     return [
         (table, part)
         for table, part, _ in listed.parts
-        if part and not any(part_path(run, table, part).exists() for run in chain([listed.run], runs))
+        if part and (table, f"{part}.parquet") not in beside
+        if not any(part_path(run, table, part).exists() for run in runs)
     ]
 
 

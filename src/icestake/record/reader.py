@@ -64,7 +64,7 @@ class Record:
                         _keep_fullest(self._sources[table], path.stem, rows.to_table(table))
         for table, sources in self._sources.items():
             for run in self.runs:
-                for path in sorted((run / table).glob("[!.]*.parquet")):
+                for path in sorted((run / table).glob("[!.]*.parquet"), key=lambda path: path.name):
                     is_unique = PART_NAME.fullmatch(path.stem)  # other programs may use one name in every folder
                     _keep_fullest(sources, path.stem if is_unique else (path.stem, path.stat().st_size), path)
 

@@ -62,6 +62,8 @@ def read_group(file: pq.ParquetFile, group: int, schema: pa.Schema, added: Mappi
     rows = file.read_row_group(group, use_threads=False)
     if len(rows) != file.metadata.row_group(group).num_rows:
         raise ValueError("its footer is damaged")
+    if rows.schema.equals(schema):
+        return rows.replace_schema_metadata(schema.metadata)
     missing = _leaves(schema) - _leaves(rows.schema)
     optional = {name for name, value in added.items() if value is None}
     if (needed := missing - optional) and needed != added.keys() & _leaves(schema) - optional:

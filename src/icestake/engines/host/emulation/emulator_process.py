@@ -54,7 +54,7 @@ class EmulatorProcess:
         self.counts: Counter[str] = Counter()
         self.ended_cpu_s = 0.0
         self._share, self._name, self._round_s = share, f"host{share.index}-{number}", scenario.round_s
-        self._record = Recorder(share.out, self._name, share.emulators)
+        self._record = Recorder(share.out, self._name, share.emulators, share.host_count)
         self.alarms = AlarmLog(self._record, share.ids)
         self._air = Air(share, number, self._record, self._name)
         self.world = self._air.world

@@ -45,7 +45,7 @@ class Acknowledgements:
         """`earlier` is what this machine's earlier lives recorded. `send` takes an emulator's number and a message."""
         self._share, self._disks, self._stakes = share, disks, StakeDisks(share, disks, send)
         self._ids = share.scenario.stakes.ids
-        self._record = Recorder(share.out, f"host{share.index}", 1)
+        self._record = Recorder(share.out, f"host{share.index}", 1, share.host_count)
         self._is_dirty = False
         self._catch_up: CatchUp | None = None
         self._notes: list[Ack] = []  # of the gaps that the reconciliation in progress makes up for
