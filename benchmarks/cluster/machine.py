@@ -3,6 +3,7 @@
 import math
 from collections import Counter
 from collections.abc import Callable, Iterable, Sequence
+from contextlib import nullcontext
 from types import SimpleNamespace
 
 from benchmarks.cluster.disk import Disk, Disks
@@ -48,7 +49,8 @@ class Machine:
             return
         self._disks.current, self.network = self.disk, self.network or self._connect()
         try:
-            self._read(0)
+            with self.host.keys.sharing_syncs() if self.host else nullcontext():
+                self._read(0)
             if self.host or not self.network.is_fenced:
                 self.host, self.has_run = self.host or Host(self), True
                 self.host.work()

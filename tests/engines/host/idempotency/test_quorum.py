@@ -521,3 +521,28 @@ def test_a_host_that_rejoins_sixty_asks_eight_for_their_keys(make, is_empty):
     world.networks[7].send = send
     world.claim("none")
     assert world.keys[7].is_caught_up and len(asked) == 8
+
+
+@pytest.mark.parametrize("fails", [False, True])
+def test_votes_that_are_asked_for_together_share_a_sync_and_none_is_told_before_it(make, monkeypatch, fails):
+    world, syncs, told = make(5), [], []
+    assert world.claim("first", (0, "a")) == [True]
+    home, network = world.keys[1], world.networks[1]
+    write = home._votes._write
+    monkeypatch.setattr(home._votes, "_write", lambda votes: syncs.append(len(told)) or (not fails and write(votes)))
+    network.send = lambda _, __, body: told.append(quorum._MESSAGE.unpack_from(body)[2])
+    with home.sharing_syncs():
+        for key in range(20):
+            for reading in (b"a" * 16, b"b" * 16):
+                network.handlers[quorum.Kind.CLAIM](0, quorum._MESSAGE.pack(bytes([key]) * 16, reading, reading, False))
+    assert syncs == [0]
+    assert told == ([] if fails else [b"a" * 16] * 40)
+
+
+def test_a_lone_host_wakes_its_clients_once_their_shared_sync_is_done(tmp_path):
+    keys, woken = quorum.Keys(None, store.Places(tmp_path)), []
+    with keys.sharing_syncs():
+        assert [keys.claim("k", reading, (woken.append, reading)) for reading in (1, 2)] == [None, None]
+    assert sorted(woken) == [1, 2]
+    assert [keys.claim("k", reading) for reading in (1, 2)] == [True, False]
+    keys.close()

@@ -12,6 +12,7 @@ import os
 import secrets
 import socket
 import struct
+import time
 import zlib
 from collections.abc import Callable
 from contextlib import suppress
@@ -47,6 +48,7 @@ _MAX_TICKETS = 10_000
 _READS_AT_ONCE = 64
 _SILENT_S = 1.5
 _STALE_S = 3.0
+_REMIND_S = 0.75  # a stake that has a submission hears of it no more often; it gives up a client after twice that
 _TICKET = struct.Struct("<Q")
 _REQUEST = struct.Struct("<QIId")  # ticket, stake, peer, range; then the key
 _LEAST_RANGE_M = -1.0  # real radios read a little below zero when they are close
@@ -87,12 +89,14 @@ class ControlServer:
         self._ids = share.scenario.stakes.ids
         self._salt = secrets.token_bytes(16)  # no reply to an earlier life can match
         self._tickets: dict[int, tuple[Request, Reply]] = {}
+        self._keyed: dict[str, set[int]] = {}  # the tickets of each key
+        self._reminded_s: dict[int, float] = {}  # by ticket: when its submission last went to its stake
         self._unmirrored: dict[int, Reading] = {}  # by ticket
         acks.on_submitted = self._acknowledged
         self._majority = network and Majority(network)
         is_in_touch = self._majority.is_held if self._majority else lambda _: True
         self._keys = Keys(network, _places(share, network, disks), not share.is_rejoining, is_in_touch=is_in_touch)
-        self.had_own_disk = self._keys.had_own_disk
+        self.had_own_disk, self.sharing_syncs = self._keys.had_own_disk, self._keys.sharing_syncs
         if not self.had_own_disk:
             self._keys.remember(acks.meanings_on_disks())
         if network:
@@ -123,6 +127,7 @@ class ControlServer:
         self._keys.close(self.is_over)
 
     def absent(self, ticket: int, why: str) -> None:
+        self._reminded_s.pop(ticket, None)
         if held := self._tickets.get(ticket):
             held[1]({"waiting": f"stake {self._name(held[0].stake)} {why}"})
 
@@ -167,17 +172,24 @@ class ControlServer:
 
     def _acknowledged(self, reading: Reading, meant: Meaning) -> None:
         """If the other end is on this host too, its clients need not wait for its answer to cross the radio."""
-        for ticket, (request, _) in self._tickets.items():
-            if request.key == reading.key and self._meaning(request) == meant:
+        for ticket in self._keyed.get(reading.key, ()):
+            if self._meaning(self._tickets[ticket][0]) == meant:
                 self._unmirrored[ticket] = reading
 
     def _meaning(self, request: Request) -> Meaning:
         return meaning(self._ids[request.stake], self._ids[request.peer], request.range_m)
 
     def _settle(self, ticket: int, message: Message) -> None:
+        if ticket in self._tickets:
+            self._forget(ticket)(message)
+
+    def _forget(self, ticket: int) -> Reply:
+        request, reply = self._tickets.pop(ticket)
         self._unmirrored.pop(ticket, None)
-        if held := self._tickets.pop(ticket, None):
-            held[1](message)
+        self._reminded_s.pop(ticket, None)
+        if request.key and (others := self._keyed.pop(request.key) - {ticket}):
+            self._keyed[request.key] = others
+        return reply
 
     def _is_stale(self, t_s: float) -> bool:
         """Whether the other machines' time has moved on, as it has for a host that has only just thawed."""
@@ -240,7 +252,9 @@ class ControlServer:
         """A caller that has had to repeat itself is told the pace, however long the stake takes to answer."""
         if self._share.host_of[request.stake] == self._share.index and self._number((caller, request)) in self._tickets:
             reply({"waiting": ""})
-        self._take(self._ticket(caller, request, reply))
+        ticket = self._ticket(caller, request, reply)
+        if time.monotonic() >= self._reminded_s.get(ticket, -math.inf) + _REMIND_S:
+            self._take(ticket)
 
     def _take(self, ticket: int) -> None:
         if not (held := self._tickets.get(ticket)):
@@ -257,6 +271,8 @@ class ControlServer:
         elif not request.key or self._has_key(ticket):
             reading = (request.key, self._address(request.peer), request.range_m) if request.key else None
             self._send(self._share.owners[request.stake], "request", ticket, request.stake, reading)
+            if request.key:
+                self._reminded_s[ticket] = time.monotonic()
 
     def _has_key(self, ticket: int) -> bool:
         """Whether the key names this reading. If not, the client is told why."""
@@ -277,9 +293,10 @@ class ControlServer:
         number = self._number((caller, request))
         self._tickets.pop(number, None)
         if len(self._tickets) >= _MAX_TICKETS:
-            self._unmirrored.pop(oldest := next(iter(self._tickets)), None)
-            del self._tickets[oldest]
+            self._forget(next(iter(self._tickets)))
         self._tickets[number] = request, reply
+        if request.key:
+            self._keyed.setdefault(request.key, set()).add(number)
         return number
 
     def _number(self, call: object) -> int:

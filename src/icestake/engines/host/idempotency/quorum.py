@@ -17,7 +17,8 @@ import math
 import struct
 import time
 from collections import Counter
-from collections.abc import Callable, Iterable
+from collections.abc import Callable, Iterable, Iterator
+from contextlib import contextmanager
 from dataclasses import dataclass, field
 from itertools import islice
 from typing import NamedTuple
@@ -42,6 +43,12 @@ Waiter = tuple[Callable[[int], None], int]  # a function, and what to call it wi
 class Vote(NamedTuple):
     reading: bytes
     has_won: bool
+
+
+class _Request(NamedTuple):
+    host: int  # that asks, which may be this one
+    key: bytes
+    wanted: Vote
 
 
 @dataclass
@@ -73,11 +80,15 @@ class Keys:
         self._votes = Votes(places, self._is_new, network.view if network else 0)
         self.had_own_disk = self._votes.is_whole  # as it started, and as far as it can tell
         self._unlearnt: list[Winners] = []  # that the disk would not take
+        self._requests: list[_Request] = []  # for this home's votes, since its last sync
+        self._cast: dict[bytes, Vote] = {}  # the new votes of the sync in hand
+        self._granted: Winners = []  # to this host's clients since then, by other homes
+        self._is_sharing = False
         self._copysets = copysets_of(self._machines, self._index)
         self._recall = network and self._new_recall(network)
         if network:
             network.handlers |= {Kind.CLAIM: self._claimed, Kind.VOTE: self._voted}
-            network.on_retirement, network.on_move = self._regroup, self._claims.clear
+            network.on_retirement, network.on_move = self._regroup, self._forget_claims
 
     @property
     def is_caught_up(self) -> bool:
@@ -100,15 +111,27 @@ class Keys:
         if self._clock() - claim.asked_s > GRACE_S:  # nobody was asking the other homes meanwhile
             claim.majority_s = None
         claim.asked_s = self._clock()
-        has_won = self._has_won(claim, name[1])
-        self._canvass(claim, *name, has_won)
-        if not has_won and self._has_won(claim, name[1]):
-            self._canvass(claim, *name, True)
+        with self.sharing_syncs():
+            self._canvass(claim, *name, self._has_won(claim, name[1]))
         if (verdict := self._verdict(claim, name[1])) is None and waiter:
             claim.waiters.add(waiter)
         if verdict and self._index not in claim.homes:
-            self.learn([name])
+            with self.sharing_syncs():
+                self._granted.append(name)
         return verdict
+
+    @contextmanager
+    def sharing_syncs(self) -> Iterator[None]:
+        """Group commit: the votes that are asked for in this block are synced together as it ends, and then told."""
+        was_sharing, self._is_sharing = self._is_sharing, True
+        try:
+            yield
+            while not was_sharing and (self._requests or self._granted):
+                requests, granted, self._requests, self._granted = self._requests, self._granted, [], []
+                self.learn(granted)
+                self._answer(requests)
+        finally:
+            self._is_sharing = was_sharing
 
     def remember(self, readings: Iterable[tuple[str, object]]) -> None:
         """Takes the keys and meanings of readings that this host holds, for homes that have lost their disks."""
@@ -149,11 +172,16 @@ class Keys:
     def learn(self, winners: Winners) -> bool:
         return not winners or self._votes.put((*winner, True) for winner in winners)
 
+    def _forget_claims(self) -> None:
+        """They were made under another roster."""
+        self._claims.clear()
+        self._requests.clear()
+
     def _regroup(self) -> None:
         """Every host gives its winners only once it has stopped voting among the old homes, so none is missed."""
         assert self._network
         self._machines, self._is_new = group(self._network.hosts, self._network.retired), False
-        self._claims.clear()
+        self._forget_claims()
         self._votes.fall_behind(self._network.view)
         self._copysets = copysets_of(self._machines, self._index)
         self._recall = self._new_recall(self._network)
@@ -194,15 +222,13 @@ class Keys:
                 continue
             if self._network and home != self._index:
                 self._network.send(home, Kind.CLAIM, _MESSAGE.pack(key, reading, reading, has_won))
-            elif vote := self._vote(key, Vote(reading, has_won)):
-                _count(claim, home, vote, map(self._chain_of, claim.homes))
+            else:
+                self._requests.append(_Request(home, key, Vote(reading, has_won)))
 
     def _claimed(self, host: int, body: bytes) -> None:
-        assert self._network
         key, reading, _, has_won = _MESSAGE.unpack(body)
-        if vote := self._vote(key, Vote(reading, has_won)):
-            chains = b"".join(_CHAIN.pack(self._chain_of(home)) for home in homes(self._machines, key))
-            self._network.send(host, Kind.VOTE, _MESSAGE.pack(key, reading, *vote) + chains)
+        with self.sharing_syncs():
+            self._requests.append(_Request(host, key, Vote(reading, has_won)))
 
     def _chain_of(self, host: int) -> int:
         return self._votes.chain if host == self._index else self._votes.chain_of(host)
@@ -215,19 +241,36 @@ class Keys:
                 claim, host, Vote(reading, has_won), (chain for (chain,) in _CHAIN.iter_unpack(body[_MESSAGE.size :]))
             )
             if not claim.is_announced and self._has_won(claim, claimed):
-                self._canvass(claim, key, claimed, True)
+                with self.sharing_syncs():
+                    self._canvass(claim, key, claimed, True)
             if self._verdict(claim, claimed) is not None:
                 waiters, claim.waiters = claim.waiters, set()
                 for wake, argument in waiters:
                     wake(argument)
 
+    def _answer(self, requests: list[_Request]) -> None:
+        """Votes on them all, in one sync. No vote is told before that, or at all if it fails."""
+        self._cast = {}
+        told = [(each, vote) for each in dict.fromkeys(requests) if (vote := self._vote(each.key, each.wanted))]
+        if not self._votes.put((key, *vote) for key, vote in self._cast.items()):
+            told = [(each, vote) for each, vote in told if each.key not in self._cast]
+        for (host, key, wanted), vote in told:
+            chains = b"".join(_CHAIN.pack(self._chain_of(home)) for home in homes(self._machines, key))
+            body = _MESSAGE.pack(key, wanted.reading, *vote) + chains
+            if self._network and host != self._index:
+                self._network.send(host, Kind.VOTE, body)
+            else:
+                self._voted(host, body)
+
     def _vote(self, key: bytes, wanted: Vote) -> Vote | None:
-        """This home's synced vote, which only news of a winner changes. None if its disk fails, or it abstains."""
+        """This home's vote, which only news of a winner changes. None if its disk fails, or it abstains."""
         with self._votes.reading() as opened:
-            held = opened().execute("SELECT reading, has_won FROM votes WHERE key = ?", (key,)).fetchone()
+            query = "SELECT reading, has_won FROM votes WHERE key = ?"
+            held = self._cast.get(key) or opened().execute(query, (key,)).fetchone()
             if held and held[1] >= wanted.has_won:
                 return Vote(held[0], bool(held[1]))
-            if (wanted.has_won or self._may_vote_on(key)) and self._votes.put([(key, *wanted)]):
+            if wanted.has_won or self._may_vote_on(key):
+                self._cast[key] = wanted
                 return wanted
         return None
 
