@@ -10,7 +10,7 @@ from icestake.engines.host.disk_full import with_room
 from icestake.record.writer import RecordWriter
 
 _LEAST_PERIOD_S = 3.0  # for each writer of its kind on the machine
-_PERIOD_A_HOST_S, _MOST_HOSTS = 0.3, 400  # so that a reader of many hosts' folders has few files to open in each
+_HOSTS_A_PERIOD, _MOST_HOSTS = 10, 400  # or for so many hosts, so that a reader of all their folders opens few files
 _PERIOD_SHARE = 0.1  # of the time run so far, so that the number of files grows with its logarithm
 
 
@@ -19,7 +19,7 @@ class Recorder(RecordWriter):
         super().__init__(run, name)
         self._background = Background()
         self._born_s = time.monotonic()
-        self._least_s = max(_LEAST_PERIOD_S * writers, _PERIOD_A_HOST_S * min(hosts, _MOST_HOSTS))
+        self._least_s = _LEAST_PERIOD_S * max(writers, min(hosts, _MOST_HOSTS) / _HOSTS_A_PERIOD)
         self._due_s = self._born_s + self._least_s
 
     def tidy(self) -> None:
