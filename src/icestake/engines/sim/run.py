@@ -1,4 +1,4 @@
-"""Runs a scenario step by step. No share starts a step until all have heard what was sent in the one before."""
+"""Runs a scenario step by step. No share starts a step until it has heard what was sent in the one before."""
 
 import gc
 import json
@@ -36,6 +36,7 @@ CHECKPOINT_S = 300.0  # of wall time, which is the most work that a kill can cos
 _ORPHANS_S = 30.0
 _MIN_STAKES_PER_WORKER = 100
 _OWN_WORK_NEIGHBOURS = 80  # a wake costs about as much as this many neighbours add to it
+_LEASE_M = 2800.0  # a handheld's lease carries about 40 hops. Too short a radius costs more than too long a one
 _STAKE_BYTES, _WORKER_BYTES = 60 << 10, 40 * MIB
 _YOUNG_OBJECTS = 100_000
 
@@ -157,12 +158,18 @@ def _commit(out: Path, checkpoint: Checkpoint) -> None:
 
 
 def share_out(scenario: Scenario, workers: int) -> np.ndarray:
-    """Each step waits for its slowest worker, so each gets a compact and equal part of every slot's work."""
+    """A worker soon waits for a slower one, so each gets a compact and equal part of every slot's work.
+
+    Stakes near a handheld stay awake while the others sleep, so they are shared out by themselves.
+    """
     owners = np.zeros(len(scenario.stakes), np.int64)
-    slot_of = slots(stake_keys(scenario.seed, scenario.addresses))
+    is_near = np.zeros(len(owners), bool)
+    for handheld in scenario.handhelds:
+        is_near |= np.hypot(*(scenario.ice.xy - (handheld.x, handheld.y)).T) < _LEASE_M
+    kinds = slots(stake_keys(scenario.seed, scenario.addresses)) + SLOTS * is_near
     work = _OWN_WORK_NEIGHBOURS + neighbour_counts(scenario)
-    for slot in range(SLOTS):
-        rows = np.flatnonzero(slot_of == slot)
+    for kind in np.unique(kinds):
+        rows = np.flatnonzero(kinds == kind)
         owners[rows] = place(scenario, workers, rows, work[rows])
     return owners
 
