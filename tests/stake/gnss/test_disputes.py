@@ -104,6 +104,19 @@ def test_the_claims_of_lost_stakes_lapse_once_another_is_withdrawn():
     assert not any(row.run(LAPSE_ROUNDS + 5, {2: SOUND}))
 
 
+def test_a_misfit_stands_when_the_receiver_behind_it_has_left_itself_out(monkeypatch):
+    monkeypatch.setattr(Beacons, "may_be_more", True)
+    net = Net(grid(4), gps=("0,0", "0,3", "3,0", "3,3", "1,2"))
+    wrong, listen = net.stakes["0,0"], net.stakes["0,0"].listen
+
+    def with_offset(now_s, frames, fixes):
+        return listen(now_s, frames, [fix._replace(x=fix.x + 40) for fix in fixes])
+
+    monkeypatch.setattr(wrong, "listen", with_offset)
+    net.run(18)
+    assert wrong.anchors.station.verdict.excluded and net.stakes["3,3"].anchors.station.claim[-1]
+
+
 @pytest.mark.parametrize("is_dead", [False, True])
 def test_only_a_live_receiver_starts_a_dispute(monkeypatch, is_dead):
     net = Net(grid(3), gps=("0,0",)).run(5)
