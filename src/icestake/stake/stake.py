@@ -8,6 +8,7 @@ from icestake.stake.clock.timekeeper import Timekeeper
 from icestake.stake.core.alarms import Alarms
 from icestake.stake.incarnation import Incarnation
 from icestake.stake.integrity.displacement import Move
+from icestake.stake.integrity.halt import Halt
 from icestake.stake.ledger.disk import Disk
 from icestake.stake.ledger.ledger import FIRST_BOOT_ROUNDS
 from icestake.stake.model import model_of
@@ -17,6 +18,7 @@ from icestake.stake.radio.answers import Answers
 from icestake.stake.radio.budget import Budget
 from icestake.stake.radio.duplicates import Duplicates
 from icestake.stake.radio.neighbours import Neighbours
+from icestake.stake.radio.wire import survey_seed
 from icestake.stake.schedule.stride import DEAF_ROUNDS, Stride
 from icestake.stake.schedule.timetable import Timetable, has_windows, takes_turns
 from icestake.stake.uplink.reporter import Reporter
@@ -38,6 +40,7 @@ class Stake:
         self._answers = Answers(config.sheet, config.round_s, self._clock.now_s < FIRST_BOOT_ROUNDS * config.round_s)
         self._altitude_m: float | None = None  # by a live altimeter
         self._budget = Budget(self._answers.radio, config.round_s, self._clock.budget_s, self.address)
+        self._halt = Halt(model, self._budget, survey_seed(model, config.survey))
         self._duplicates = Duplicates(config.sheet.radio)
         self._stride, self._wakes = Stride(config.round_s), 0
         is_restart = self._clock.now_s >= FIRST_BOOT_ROUNDS * config.round_s
@@ -79,6 +82,8 @@ class Stake:
     ) -> list[int]:
         clock, frames = self._clock, self._duplicates.sift(frames, now_s if timer_s is None else timer_s)
         frames = self._reporter.sift(frames)
+        if clock.now_s < self._halt.until_s:
+            frames = self._halt.sift(frames, now_s if timer_s is None else timer_s)
         heard, dated = clock.wake(now_s, timer_s, frames, fixes)
         old_s, self._wakes = clock.now_s, self._wakes + 1
         self._stride.note(self._wakes, old_s)
@@ -100,6 +105,9 @@ class Stake:
             self.life.hear(heard, bool(fixes))
         return self.life.attend(dated)
 
+    def relay(self, now_s: float, frames: Sequence[Frame], timer_s: float) -> list[bytes]:
+        return self._halt.relay(frames, timer_s)
+
     def lend(self, size_bytes: int) -> bool:
         """Between `listen` and `speak`: pays for a frame that its computer sends, if the budget has room."""
         if has_room := size_bytes <= self._budget.available:
@@ -107,6 +115,8 @@ class Stake:
         return has_room
 
     def speak(self, ranges_m: Sequence[float | None]) -> Output:
+        if may_halt := self.now_s < self._halt.until_s:
+            self._halt.review(self.anchors, self.now_s, self._clock.budget_s)
         output, allowed = self.life.speak(ranges_m), self._answers.allowed
         if self._coasting and (carried := self._coasting.in_place_of(output.estimate, self.now_s)):
             output = output._replace(estimate=carried)
@@ -119,6 +129,8 @@ class Stake:
         if self.timetable:
             sleep = self.timetable.sleep(1, bool(output.payloads), self.life)
             output = output._replace(sleep=sleep)
+        if may_halt:
+            output = self._halt.speak(output)
         return output._replace(answers=allowed) if allowed else output
 
     def submit(self, now_s: float, key: str, peer: int, range_m: float) -> bool:

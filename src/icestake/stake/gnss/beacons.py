@@ -133,7 +133,7 @@ class Beacons:
         self._is_small = model.box_radius_m < SMALL_SURVEY_M
         self._bare = (BARE, FEW) if self._is_small else (BARE,)
         self._knows_of_more = False  # in a small survey, of more GPS stakes than it can hold
-        self.first_s = self._grown_s = math.inf  # when it first heard of a GPS stake, and last of a new one
+        self.first_s = self.grown_s = math.inf  # when it first heard of a GPS stake, and last of a new one
         self._shown_tick = math.inf  # when it passed on one of those
         self._path_unit_m = model.range_m / _PATH_UNITS
         self._now_s = 0.0
@@ -180,7 +180,7 @@ class Beacons:
         After a late start, beacons queue behind other records. The list must then rest for as long as it grew.
         """
         is_late = self.first_s > PROMPT_ROUNDS * self._model.round_s
-        is_growing = is_late and self._now_s - self._grown_s < self._grown_s - self.first_s
+        is_growing = is_late and self._now_s - self.grown_s < self.grown_s - self.first_s
         return not self._is_small or self._knows_of_more or is_growing
 
     @property
@@ -301,7 +301,7 @@ class Beacons:
             if victim is None:
                 return None
             self._drop(victim)
-        self._lined, self.first_s, self._grown_s = None, min(self.first_s, self._now_s), self._now_s
+        self._lined, self.first_s, self.grown_s = None, min(self.first_s, self._now_s), self._now_s
         slot = min(set(range(MAX_BEACONS)).difference(each.slot for each in self.held.values()))
         beacon = self.held[tag] = Beacon(tag, slot)
         number = int.from_bytes(tag, "little")

@@ -6,14 +6,19 @@ twice as far as the furthest of them, and from about 2 km at least. If a claim c
 
 import math
 
-from icestake.stake.gnss.beacons import Beacons
+from icestake.stake.gnss.beacons import MAX_BEACONS, Beacons
 from icestake.stake.model import Model
 
 WORD_ROUNDS = 6  # the least wait
+BASELINE_ROUNDS = 2  # by which a baseline follows its beacon
 WORD_RANGES = 2.2  # radio ranges that a flood crosses in a round, measured in the cold start of 8,000 stakes
 TESTED_ROUNDS = 24  # from a start, by when the receivers have tested each other, even after a wipe
 HORIZON_ROUNDS = 18  # from the first beacons: 8 for baselines to show a misfit, and 10 for word of it to come 2 km
-CLAIMED_ROUNDS = 18  # more, while a claim stands. With four receivers in five wrong, a second one took up to 12
+CLAIMED_ROUNDS = 18  # more at most, after a warning. With four receivers in five wrong, a second claim took up to 12
+WARNED_ROUNDS = 10  # a halt can run this far ahead of its claim, and a misfit be withdrawn before a second one comes
+HALT_SPEED = 3.0  # it is 2.4 times as fast as a claim, and has set out two rounds before the wait begins
+HALT_HORIZON_ROUNDS = 13  # as `HORIZON_ROUNDS`, at a halt's 480 m a round
+PROMPT_ROUNDS = 16  # anchors that take longer to pass their test show a poor channel, on which a halt may die out
 
 
 class FirstMap:
@@ -21,18 +26,29 @@ class FirstMap:
         self._beacons, self._model = beacons, model
         self.has_waited = False
         self._unbacked_s = -math.inf  # when its anchors were last both new and untested
+        self._warned_s = -math.inf  # when a halt came, or a claim last stood
+        self._unhalted_s = -math.inf  # when it last knew that no halt had come
+
+    def note_halt(self, now_s: float, is_called: bool) -> None:
+        """In each wake in which a halt could come. See `integrity.halt`."""
+        if not is_called:
+            self._unhalted_s = now_s
+        elif self._warned_s == -math.inf:
+            self._warned_s = now_s
 
     def may_open(self, now_s: float, is_backed: bool, is_claimed: bool) -> bool:
         """`is_backed` says that the stake's anchors have passed their test, and `is_claimed` that a claim stands."""
         beacons = self._beacons
+        if is_claimed:
+            self._warned_s = now_s
         if not is_backed:
             if beacons.held and not beacons.are_most_checked:
                 self._unbacked_s, self.has_waited = now_s, False
             return False
-        self.has_waited = self.has_waited or now_s > self._due_s(is_claimed)
+        self.has_waited = self.has_waited or now_s > self._due_s(now_s)
         return self.has_waited or not beacons.may_be_more
 
-    def _due_s(self, is_claimed: bool) -> float:
+    def _due_s(self, now_s: float) -> float:
         """Others' tests may take as long again as those of its own anchors took, which is longer in crowded air.
 
         A stake that comes to checked anchors has missed that, and needs no wait once the survey's start is over.
@@ -40,7 +56,14 @@ class FirstMap:
         beacons, round_s, word_m = self._beacons, self._model.round_s, WORD_RANGES * self._model.range_m
         if self._unbacked_s == -math.inf:
             return HORIZON_ROUNDS * round_s
-        taken = (self._unbacked_s - beacons.first_s) / round_s
+        from_s = max(self._unbacked_s, beacons.grown_s + BASELINE_ROUNDS * round_s)
+        taken = (from_s - beacons.first_s) / round_s
         to_horizon = HORIZON_ROUNDS - beacons.nearest_m / word_m - taken
         rounds = max(to_horizon, beacons.furthest_m / word_m, min(taken, TESTED_ROUNDS - taken), WORD_ROUNDS)
-        return self._unbacked_s + (rounds + CLAIMED_ROUNDS * is_claimed) * round_s
+        due_s = from_s + rounds * round_s
+        if self._warned_s > -math.inf:
+            return min(max(self._warned_s + WARNED_ROUNDS * round_s, due_s), due_s + CLAIMED_ROUNDS * round_s)
+        is_prompt = self._unhalted_s == now_s and self._unbacked_s < PROMPT_ROUNDS * round_s
+        if is_prompt and len(beacons.held) == MAX_BEACONS:
+            return max(from_s + rounds * round_s / HALT_SPEED, HALT_HORIZON_ROUNDS * round_s)
+        return due_s

@@ -43,7 +43,7 @@ class Station:
         self._woke_s = -math.inf
         self._is_vouched = False
         self._agreed_rounds = 0  # running, in which its own baselines have fitted the fixes
-        self._first_map = FirstMap(beacons, model)
+        self.first_map = FirstMap(beacons, model)
         self._stamped = self._judged = -(2**40)
         self._out_s = self._dead_s = math.inf  # since when it has been left out or in dispute, and dead
         self._stamped_tie_m, self._told_s = 0.0, -math.inf  # the time is that of the fix last announced
@@ -62,7 +62,7 @@ class Station:
         verdict = self._told if self.verdict.disputed else self.verdict
         error = state.first_error if is_needed and self._dead_s == math.inf else 0j
         is_heard = verdict.checked and not state.is_adjourned and not (is_needed and state.first_error)
-        has_misfit = is_needed and state.has_misfit and not self._first_map.has_waited
+        has_misfit = is_needed and state.has_misfit and not self.first_map.has_waited
         return verdict._replace(checked=is_heard), error, has_misfit
 
     @property
@@ -109,7 +109,7 @@ class Station:
 
     def is_vouched(self, now_s: float, fellows: Callable[[float], Fellows], is_claimed: bool) -> bool:
         """Whether the fixes around any stake may place it. See `FirstMap`."""
-        return self._first_map.may_open(now_s, self._is_backed(now_s, fellows), is_claimed)
+        return self.first_map.may_open(now_s, self._is_backed(now_s, fellows), is_claimed)
 
     def _is_backed(self, now_s: float, fellows: Callable[[float], Fellows]) -> bool:
         """Whether most of the stake's anchors have been checked, or its own baselines fit them."""

@@ -1,0 +1,27 @@
+# A halt outruns its claim
+
+**The problem.** [Waiting for word of a dispute](a-first-map-waits-for-word.md) delayed every large survey's map by about 11 rounds. The wait is long because a claim waits for a wake at each hop.
+
+## The design
+
+A radio may wake its stake just to relay a frame, an eighth of a round after it came. The first claim in a common start now sets off a *halt*: a mark and a checksum, which each stake sends twice at most. A sound survey sends none.
+It says nothing but "wait", so it needs no stamp and no withdrawal. A stake that hears one falls back on the long wait, and the claims do the rest. One that hears none waits a third as long.
+
+| 2.7 km of stakes, a halt from one end in round 9 | metres a round |
+| --- | --- |
+| a beacon, on full cover | 205 |
+| eight rows | 477 |
+| four rows | 490 |
+| eight rows, 58 m apart | 461 |
+| eight or four rows, at 50% loss | 440 |
+
+It reached every stake, and none was short of bytes, though the cold start drains the budget: an eighth of a round refills the 17 bytes.
+The short wait applies only where that holds by the data sheet. It does not with collisions, where twenty hearers would relay at once, nor with a loss over 50%, on batteries, or after a late start.
+Nor does it at a stake whose own anchors took over 16 rounds to agree, which shows a channel that is worse than its data sheet.
+
+## A wrong guess
+
+I first counted the short wait from when the anchors agreed. At the tip of a tongue, four or five agreed in round 10, before the sixth had been heard, and 238 stakes of 5,000 opened two rounds ahead of the halt.
+The wait now counts from the last anchor's baseline, and is short only with all six. A warning also outlasts its claim by ten rounds. That survey then misleads nobody.
+
+**Tests.** `tests/stake/integrity/test_halt.py`.
