@@ -12,3 +12,4 @@ Entry: new
 But stakes far from a receiver never have news: a calm survey of 150 stakes and five receivers ended 0.50 usable, against 0.71. Larger surveys have longer roads, so I left it out.
 
 **Test.** `test_known_misses.py::test_regions_grow_from_30_rounds_into_a_partition...`, expected to fail.
+After [an unrelated fix](a-storm-passed-for-a-cut.md) its seeds 1 to 8 all held, but one of the next 16 did not. It now runs all 24.

@@ -222,9 +222,12 @@ def test_a_tie_point_that_has_jumped_goes_ahead_of_a_young_belief(moved_m, first
 
 def test_only_a_track_from_before_its_first_announcement_is_a_stakes_earlier_life():
     """On air a track's time is rounded down, so its echo would seem older than the fix that it came from."""
-    gps = Radio(1, 6010.0)
-    gps.beacons.announce(Track(6010.0, 0j, 0j, 0.5, 0.45 * BOUND))
-    gps.beacons.hear(gps.said(), 40.0)
+    gps, track = Radio(1, 6010.0), Track(6010.0, 0j, 0j, 0.5, 0.45 * BOUND)
+    gps.beacons.announce(track, Verdict(checked=False))
+    first = gps.said()
+    gps.beacons.begin_round(6070.0)
+    gps.beacons.announce(track)
+    gps.beacons.hear(first, 40.0)
     assert gps.beacons.own_echo is None
     gps.beacons.hear(announced(1, 5400.0), 40.0)
     assert gps.beacons.own_echo.t_s == 5400.0

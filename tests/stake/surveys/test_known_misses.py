@@ -46,7 +46,7 @@ def test_regions_hold_soon_after_a_pair_was_replanted(tmp_path, seed):
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="on so few bytes, news from before the cut still arrives")
 def test_regions_grow_from_30_rounds_into_a_partition_with_short_rounds(tmp_path):
-    for seed in range(1, 9):
+    for seed in range(1, 25):
         report = judged(load_scenario(CASES / "short-rounds-partition" / "scenario.toml", seed), tmp_path / str(seed))
         assert report.promises["widening"].holds, report.text()
 
