@@ -16,7 +16,7 @@ Three readers had taken a row's age for silence.
 | --- | --- | --- |
 | `silent`, in `status` and on maps | age over 10 rounds | the same, less the sleep since the row |
 | a stake that has stopped | no row for 10 rounds | 10 rounds from its `next_s`. So one that dies in its sleep is missed that much later |
-| a stake that its neighbours outlived | their evidence is 8 rounds newer | and the record's longest sleep more. A storm that falls between two neighbours' wakes leaves their last evidence a whole sleep apart |
+| a stake that its neighbours outlived | their evidence is 8 rounds newer | and the record's longest sleep more. A sleeper beside stakes that stay awake has evidence a whole sleep older than theirs |
 
 A finished run whose stakes all sleep past its end would also have looked cut short.
 

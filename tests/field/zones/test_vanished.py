@@ -70,6 +70,19 @@ def test_a_storm_is_no_hazard_even_while_it_is_lifting():
     assert vanished((STORM & (ROWS % 2 == 0), 600, NOW_S - 60), (STORM & (ROWS % 2 == 1), 600, np.inf)) == []
 
 
+@pytest.mark.parametrize("since_s", [300, 900, 6000])
+def test_sleep_is_no_hazard_nor_is_a_storm_that_falls_between_two_neighbours_wakes(since_s):
+    def dozing(t_s):
+        """Each stake wakes once in ten rounds, in a wave from the west, but one in three relays in every round."""
+        sleep_s = np.where((ROWS + ROWS // 24) % 3, 600, 60)
+        woke_s, last_s = (each_s - (each_s - XY[:, 0] * 1.7) % sleep_s for each_s in (t_s, NOW_S - since_s))
+        heard_s = np.where(ROWS == OUTSIDE, 600, np.where(STORM, np.minimum(woke_s, last_s), woke_s))
+        return replace(staged.estimates(XY, RNG, t_s), t_s=woke_s, next_s=woke_s + sleep_s, age_s=t_s - heard_s)
+
+    found = find_vanished(dozing(NOW_S), dozing(NOW_S - GRACE_ROUNDS * 60), LINKS, NOW_S, 60, sleep_s=600)
+    assert np.flatnonzero(found).tolist() == [OUTSIDE]
+
+
 def test_a_storm_does_not_hide_a_stake_that_vanished_before_it_or_that_fails_to_return():
     assert vanished((STORM, 6000, np.inf), (ROWS == INSIDE, 600, np.inf)) == [INSIDE]
     assert vanished((STORM, 600, 9000), (ROWS == INSIDE, 600, np.inf)) == [INSIDE]
