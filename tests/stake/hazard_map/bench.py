@@ -39,6 +39,7 @@ class Bench:
         workers, self._reach_m, self._alarms = keys.pop("workers", 1), reach_m, alarms or (lambda *_: [])
         self._is_busy = keys.pop("is_busy", lambda *_: False)  # by column, row and round: it spends all that it can
         self._dozes = keys.pop("dozes", False)  # the mapper then runs only when it asks to, or in every tenth round
+        self._alarms_end = keys.pop("alarms_end", False)  # or else each stands once it has been raised
         self.frames, self.wakes = Counter(), Counter()  # by round: the map's, and those that it asked for
         path = write(folder, stakes, {}, duration_s=rounds * ROUND_S, handheld=tables, **keys)
         self.run = folder / "run"
@@ -78,6 +79,8 @@ class _Stake:
         reach_m = bench._reach_m(*self._cell, number, (self._now_s - self._boot_s) / ROUND_S)
         x, y = (0.0, 0.0) if reach_m == LOST_M else place(*self._cell)
         estimate = Estimate(number, 0.0, x, y, 0.0, 0.0, GROWTH_M_PER_S, (Ellipse(x, y, reach_m, reach_m, 0.0),))
+        for about, kind in list(self._alarms.standing) * bench._alarms_end:
+            self._alarms.set(about, kind, False)
         for about, kind in bench._alarms(*self._cell, number):
             self._alarms.set(address(f"s{bench.cells.index(about)}"), kind, True)
         heartbeat = [b"\1"] * ((number + self._own) % 4 == 0 and self._budget.available >= 13)

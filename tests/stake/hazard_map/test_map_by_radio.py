@@ -104,3 +104,21 @@ def test_the_handhelds_record_does_not_depend_on_the_workers(tmp_path):
 def test_the_smallest_frames_carry_the_map(tmp_path):
     bench = Bench(tmp_path, 12, ROWS, 74, WEST, radio={"max_frame_bytes": 64, "frame_overhead_bytes": 16})
     assert bench.on("west", 73) >= inland(range(2, 10))
+
+
+def test_ground_whose_stakes_recover_just_after_a_drawing_does_not_wait_for_the_next_edition(tmp_path):
+    def reach_m(column, row, number, _):
+        return 9.0 if column >= 14 and number < 82 else 2.5
+
+    bench = Bench(tmp_path, COLUMNS, ROWS, 110, WEST, reach_m)
+    assert bench.on("west", 109) >= inland(range(2, COLUMNS - 2))
+
+
+@pytest.mark.parametrize(("last_round", "is_back"), [(70, True), (999, False)])
+def test_the_bar_of_a_cut_link_ends_with_the_first_edition_that_lacks_it(tmp_path, last_round, is_back):
+    def alarms(column, row, number):
+        return [((9, 5), "cut")] * ((column, row) == (8, 5) and 62 <= number <= last_round)
+
+    bench = Bench(tmp_path, COLUMNS, ROWS, 100, WEST, alarms=alarms, alarms_end=True)
+    assert not any((9, 5) in bench.on("west", number) for number in range(68, 84))
+    assert {(9, 5) in bench.on("west", number) for number in range(92, 100)} == {is_back}

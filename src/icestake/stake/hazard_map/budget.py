@@ -5,7 +5,7 @@ from icestake.stake.radio.budget import LONGEST_MESSAGE_BYTES, Budget, Supply
 ASIDE_SHARE = 0.25  # of the bucket
 KEPT_SHARE = 0.3  # of the bucket, left to the survey unless the map has something urgent
 BUSY_SHARE = 0.8  # the same while the mesh is young, and has a use for all that the bucket can keep
-WANTED_SHARE = 0.3  # of a busy refill, until the part that is set aside is full: a frame of tiles in every round
+WANTED_SHARE = 0.6  # of a busy refill, until the part that is set aside is full: a frame of tiles in every round
 HOLD_ROUNDS = 4  # a busy mesh gives up one frame in so many rounds, for the news of a hazard
 NEEDY_BYTES = 48  # in all, each time that readings are at risk; none where frames collide or are scarce
 

@@ -12,6 +12,7 @@ GENERAL_S, DRIFT_M = 8 * 3600.0, 3.0  # and then one in this time, or before the
 # Rounds into an edition. Stakes introduce themselves in the first two, and then:
 DRAW = 2  # each draws the ground around it
 RELEASE = 9  # each tile's pieces have met, and it may leave its own neighbourhood
+SECOND_CALL, SECOND_RELEASE = 16, 22  # near a handheld, stakes that have become able to vouch give their word then
 MENDS = (23, 26)  # a radio asks for what has not come
 OVERLAP = 28  # it has come as far as it goes, so the edition before it runs out
 STALE = 8  # rounds before an edition's end. Pieces that set out later, one by one, would each cost a flood

@@ -9,7 +9,7 @@ from scipy.ndimage import distance_transform_edt, find_objects, label, maximum_f
 
 from icestake.stake.hazard_map import frames, lease, tiles, vicinity
 from icestake.stake.hazard_map.alert import ONE, SEVERAL, sound_cells
-from icestake.stake.hazard_map.calendar import DRAW, MENDS, Calendar
+from icestake.stake.hazard_map.calendar import DRAW, MENDS, RELEASE, Calendar
 from icestake.stake.hazard_map.frames import ALERT, ASK, PULSE, RECANT, RECRUIT, RUMOUR, TILES, WORD, Editions
 from icestake.stake.hazard_map.grid import NAMES, TILE_CELLS, Chart, Grid, tile_of
 from icestake.stake.hazard_map.kept_bars import OPENING, KeptBars
@@ -31,6 +31,7 @@ MISSED, MISSED_SHARE = 4, 2 / 3  # of its stakes. If more give no word, the rest
 WARY_ROUNDS = {ONE: 3, SEVERAL: 6}  # after news of restarts it shows nothing, since worse may be on its way
 PULSE_ROUNDS = 4
 BRIDGE_CELLS = 8  # two ranges: over twice the longest hole that was measured in the bar of a slipping crack
+BACK_CELLS = 8  # two ranges: a new bar this near may be the first piece of an old one that still stands
 EDGE_CELLS = 2  # the outermost link has the fewest others beside it, so it is found last
 STAYED_CELLS = 1.0  # a handheld that has moved less has the same stakes in range
 _PULSE = lease.pulse(lease.HANDHELD_TAG, lease.ASKED_ROUNDS)
@@ -219,7 +220,12 @@ class Handheld:
     def state(self) -> object:
         """Equal for as long as the chart is."""
         held = {edition: sheet.tiles.tobytes() for edition, sheet in self._sheets.items()}
-        return self._shows_nothing, held, dict(self._sound_cells), self._drifted_quads
+        return self._shows_nothing, held, dict(self._sound_cells), self._drifted_quads, self._is_gathered
+
+    @property
+    def _is_gathered(self) -> bool:
+        """Whether the pieces of each tile of the newest edition have had time to meet."""
+        return self._now_s >= self._calendar.time_s(self._calendar.edition(self._now_s), RELEASE)
 
     @property
     def _drifted_quads(self) -> int:
@@ -227,7 +233,10 @@ class Handheld:
         return round(max(self._now_s - self._kept.drawn_s, 0.0) / self._quad_s)
 
     def chart(self) -> Chart:
-        """What a newer edition bars is barred in the older too. A hazard stands for as long as either has it."""
+        """What a newer edition bars is barred in the older too. A crevasse stands for as long as either has it.
+
+        Lost stakes and cut links are back once the newer has drawn their ground, with no such bar anywhere near.
+        """
         until_s, hazards = np.zeros((NAMES * TILE_CELLS,) * 2), np.zeros((2, *(NAMES * TILE_CELLS,) * 2), bool)
         column, row = (part - NAMES // 2 for part in tile_of(self._place))
         here = self._place - complex(column, row) * TILE_CELLS
@@ -239,6 +248,8 @@ class Handheld:
             until_s[doubt] = 0.0
             if edition in self._sound_cells:
                 until_s[np.hypot(middles - here.real, middles[:, None] - here.imag) >= self._sound_cells[edition]] = 0.0
+            if self._is_gathered and hazards[0].any():
+                hazards[0] &= ~clear | maximum_filter(barred[0] | barred[1], 1 + 2 * BACK_CELLS)
             hazards |= barred
             drawn |= clear
         hazards[1] |= _bridged(hazards[1] & ~hazards[0], drawn)  # guesses and kept bars are wide already

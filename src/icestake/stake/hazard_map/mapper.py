@@ -7,7 +7,7 @@ from icestake.stake.core.alarms import Alarms
 from icestake.stake.hazard_map import drawing, frames, kept_bars, lease, tiles, vicinity
 from icestake.stake.hazard_map.alert import ONE, Alerts
 from icestake.stake.hazard_map.budget import MapBudget
-from icestake.stake.hazard_map.calendar import DRAW, MENDS, RELEASE, Calendar
+from icestake.stake.hazard_map.calendar import DRAW, MENDS, RELEASE, SECOND_CALL, SECOND_RELEASE, Calendar
 from icestake.stake.hazard_map.cracks import CrackWatch
 from icestake.stake.hazard_map.doubts import Doubt, doubts_about
 from icestake.stake.hazard_map.frames import (
@@ -65,6 +65,7 @@ class Mapper:
         "_bound_m_per_s",
         "_broken_s",
         "_calendar",
+        "_call_s",
         "_cracks",
         "_due_s",
         "_edition",
@@ -151,6 +152,7 @@ class Mapper:
         self._last_place: dict[int, complex] = {}  # of its last word that had one, by the editions for which it serves
         self._word, self._retells, self._retell_s = b"", 0, math.inf  # its last in this edition, to repeat with gaps
         self._broken_s, self._recant_s = _NEVER, math.inf  # the same of a word that failed; when to say so again
+        self._call_s = math.inf  # this edition's second call, while the stake has given no word in it
         self._mends_s = [math.inf]  # the next is last
         self._recants, self._owes = 0, False
         self._is_mapped = self._has_vouched = False  # whether this life has seen a sign of any map; given its word
@@ -211,6 +213,8 @@ class Mapper:
         self._map_budget.want(is_leased := self.lease.is_held(now_s))
         if is_leased and self._starved == self._edition and self._step > DRAW:  # it makes up its part now
             self._starved, self._step, has_chores = -9, 0, True
+        if is_leased and now_s >= self._call_s:
+            has_chores |= self._answer_second_call(now_s)
         if is_leased:
             self._take_back_lapsed_words(now_s, *self.lease.lapsed(now_s))
         if self._standing != self._marked and self._whereabouts() is not None:
@@ -226,6 +230,22 @@ class Mapper:
         if self._owes:
             self._send_tiles(now_s)
         return self._out
+
+    def _answer_second_call(self, now_s: float) -> bool:
+        """Begins the edition's work again, if it is that time and the stake can vouch."""
+        calendar, edition, self._call_s = self._calendar, self._edition, math.inf
+        is_time = calendar.time_s(edition, SECOND_CALL - 1) <= now_s < calendar.time_s(edition, SECOND_CALL + DRAW)
+        is_able = self._last_reach_m(calendar.expiry_s(edition), now_s) + SPARE_M <= USABLE_REACH_M
+        if not (is_time and is_able and edition >= 0 and self._step > DRAW and edition not in self._alerts.held):
+            return False
+        self._step, self._least, self._first_wanted, self._due_s = 0, tiles.HOME, FIRST, now_s
+        self._release_s, self._stale_s = calendar.time_s(edition, SECOND_RELEASE), self._ends_s
+        return True
+
+    def _join_second_call(self, now_s: float) -> None:
+        """A neighbour's late word opens ground that this stake draws, and that neighbour may have missed its word."""
+        if now_s >= self._calendar.time_s(self._edition, SECOND_CALL - 1):
+            self._call_s = now_s
 
     def _pulse(self, now_s: float, has_spoken: bool) -> None:
         room = min(self._frame_room, self._map_budget.alarm_bytes - self._frame_cost)
@@ -401,7 +421,7 @@ class Mapper:
         )
         self._ends_s = calendar.time_s(edition + 1) - lead_s
         self._release_s, self._lapse_s = calendar.time_s(edition, RELEASE), calendar.expiry_s(edition - 1)
-        self._word = b""
+        self._word, self._call_s = b"", calendar.time_s(edition, SECOND_CALL)
         self._sheets = {each: sheet for each, sheet in self._sheets.items() if each == edition - 1}
         self._alerts.forget(edition - 1)
         self._map_budget.reserve(edition >= 0)
@@ -441,7 +461,7 @@ class Mapper:
 
     def _prepare_to_draw(self, now_s: float) -> None:
         calendar, edition = self._calendar, self._edition
-        self._stale_s = calendar.stale_s(edition)
+        self._stale_s = self._ends_s if self.lease.is_held(now_s) else calendar.stale_s(edition)
         self._mends_s = [math.inf, *(calendar.time_s(edition, rounds) for rounds in reversed(MENDS))]
         self._step = 0 if edition >= 0 and now_s < calendar.time_s(edition, DRAW) else DRAW + 1
         self._is_relay |= self._step > DRAW  # too late to learn whether others will
@@ -525,7 +545,10 @@ class Mapper:
 
     def _hear_words(self, now_s: float, kind: int, edition: int, body: bytes) -> None:
         """Bars the place for which a stake that recants had vouched."""
+        had_vouched = self._vicinity.has_vouched(tag := vicinity.tag_in(body), edition)
         known = self._vicinity.hear(edition, body)
+        if not had_vouched and self._vicinity.has_vouched(tag, edition) and self.lease.is_held(now_s):
+            self._join_second_call(now_s)
         if len(body) > vicinity.WORD.size:
             self._cracks.hear(now_s, body)
             self._witness.hear(body)
@@ -537,7 +560,6 @@ class Mapper:
             self._vicinity.hear_gaps(edition, body)
             if vicinity.names_open_link(body):
                 self._rest.stir(self._edition, has_hazard=len(self._vicinity.open_links) > links)
-        tag = vicinity.tag_in(body)
         if kind == RECANT:
             self._rest.stir(self._edition)
             if known:
@@ -576,7 +598,7 @@ class Mapper:
         if vouches and self._word_s < expiry_s and self._map_budget.is_starved:
             vouches, self._starved = False, edition
         if vouches:
-            self._word_s, self._is_mapped, self._has_vouched = expiry_s, True, True
+            self._word_s, self._is_mapped, self._has_vouched, self._call_s = expiry_s, True, True, math.inf
         if place is not None:
             self._last_place = dict.fromkeys((edition, edition + 1), place)
         if step < DRAW or self._recants:
@@ -658,11 +680,12 @@ class Mapper:
         self._owes, is_relay = False, self._first_wanted == FIRST
         for edition, sheet in self._sheets.items():
             if sheet.may_owe:
-                if edition < self._edition or now_s >= self._stale_s or not (is_relay or self._least > tiles.FAR):
+                is_old = edition < self._edition  # near a handheld it spreads on, until the new one is released
+                least = tiles.FAR if is_old else self._least
+                is_over = is_old and not (self._map_budget.is_wanted and self._least > tiles.FAR)
+                if is_over or now_s >= self._stale_s or not (is_relay or least > tiles.FAR):
                     sheet.forgive()
-                for body in sheet.compose(
-                    self._least, *self._map_budget.spare_bytes(), self._frame_cost, self._frame_room
-                ):
+                for body in sheet.compose(least, *self._map_budget.spare_bytes(), self._frame_cost, self._frame_room):
                     self._map_budget.spend(self._frame_cost + len(body))
                     self._out.append(self._editions.seal(TILES, edition, body))
                 self._owes |= sheet.may_owe

@@ -23,6 +23,7 @@ NOTABLE, ALARMING = 1.0, 3.0  # a report rides on a pulse that goes anyway; it i
 SURE, SURE_OF_OUTAGE = 13.0, 20.0  # the second takes back far more ground
 MOST_SPARED, NEIGHBOURS_TO_SPARE_ONE = 2, 5
 LATE_ROUNDS = 0.15  # a frame may be read so much later than it was due: a slot, and the jitter
+TURN_ROUNDS = 0.25  # and so much more where stakes take turns
 FORGET_CHANCE = 1e-4  # a link that is silent for longer than loss explains so often is dead, and no longer watched
 COLLIDED = 0.2  # where frames collide, the chance that one is lost to all its listeners at once
 LOSS_PULSES = 100  # the loss is learnt over about so many
@@ -44,7 +45,7 @@ class SilenceWatch:
 
     def __init__(self, model: Model, period_s: float) -> None:
         radio = model.sheet.radio
-        self._period_s, self._late_s = period_s, LATE_ROUNDS * model.round_s
+        self._period_s, self._late_s = period_s, (LATE_ROUNDS + TURN_ROUNDS * radio.collisions) * model.round_s
         self._loss = self._least_loss = min(max((radio.loss + radio.edge_loss) / 2, 0.1), 0.9)
         self._deaths = radio.outage_share * period_s / max(radio.outage_mean_s, period_s)  # of a link, in a period
         self._shared_loss = COLLIDED * radio.collisions

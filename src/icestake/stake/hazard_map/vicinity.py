@@ -207,6 +207,10 @@ class Vicinity:
         own_row = 0.0, 0.0, 0.0, own_radius, rank_of(self.tag, day)
         return np.array([own_row, *((at.real, at.imag, inner, outer, rank) for _, at, inner, outer, rank in rows)])
 
+    def has_vouched(self, tag: int, edition: int) -> bool:
+        """Whether that stake's word has been heard in this very edition."""
+        return (known := self.known.get(tag)) is not None and (known.edition, known.doubt) == (edition, VOUCHES)
+
     def has_voucher(self, edition: int) -> bool:
         """Whether some neighbour has given its word for this edition or the one before."""
         return any(known.vouched >= edition - 1 for known in self.known.values())

@@ -44,6 +44,7 @@ class Outbox:
     def __init__(self, is_strained: bool = False) -> None:
         """On a radio that `is_strained` by loss or a poor budget, records queue for many rounds."""
         self._is_strained = is_strained
+        self.is_shared = False  # they do so too while the map takes a share of the bytes
         self._items: dict[tuple[int, Hashable], Item] = {}
         self.round = 0
         self.era = b""  # names the stake's mesh in every message that has coordinates in it, unless it is the first
@@ -103,7 +104,8 @@ class Outbox:
         rank, waited = item.rank + _RANK_PER_REPEAT * item.sends, self.round - item.due
         if item.sends >= max(item.eager, 1):
             return rank + _RANK_OF_RIDERS - _RIDERS_PER_ROUND_WAITED * waited
-        if self._is_strained and item.kind == wire.BEACONS and waited and not item.sends and self.round > _START_ROUNDS:
+        is_strained = self._is_strained or self.is_shared
+        if is_strained and item.kind == wire.BEACONS and waited and not item.sends and self.round > _START_ROUNDS:
             rank -= _BEACONS_AHEAD
         return rank - _RANK_PER_ROUND_WAITED * waited
 

@@ -62,6 +62,7 @@ class Speaker:
     def speak(self, now_s: float, unheard: bool) -> list[bytes]:
         """An `unheard` stake sends nothing but its readings and a rare heartbeat. Nor does one that is refilling."""
         framer, outbox, ledger, timetable = self._framer, self._outbox, self._ledger, self._timetable
+        outbox.is_shared = self._budget.busy_share > 0
         items, pressing = ([], False) if unheard or ledger.load.saving or ledger.load.keeps_quiet else outbox.waiting()
         news = (item for item in items if not item.sends and item.eager)
         self._budget.is_behind = self._collides and any(outbox.round - item.due >= BEHIND_ROUNDS for item in news)
