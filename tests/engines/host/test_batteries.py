@@ -3,6 +3,9 @@
 import numpy as np
 import pytest
 
+from benchmarks.audit import record as audit
+from benchmarks.audit.history import _is_carried
+from benchmarks.audit.truth import Truth
 from icestake.engines.host import client
 from icestake.engines.sim import run_sim
 from icestake.record.reader import Record
@@ -54,6 +57,8 @@ def test_a_sleeping_stake_answers_with_its_estimate_carried_forward_and_wakes_fo
     assert said["age_s"] == pytest.approx(said["t_s"] - row["t_s"])
     assert said["region"][0]["a"] == pytest.approx(1e9 + said["age_s"], abs=1e-3)
     assert np.diff([row["t_s"] for row in estimates(run)["dormouse"]]).min() < 2900
+    audited = audit.Record([run], Truth(path))
+    assert _is_carried(audited, 1, said) and not _is_carried(audited, 1, said | {"age_s": 0.0})
 
 
 def test_a_restarted_host_goes_on_counting_and_leaves_a_flat_stake_off(tmp_path):
