@@ -79,6 +79,7 @@ def command(
         raise UserError(f"cannot write {error.filename or out}: {error.strerror}") from error
     click.echo(plan.summary())
     click.echo(plan.margins_text())
+    click.echo(plan.forecast_text())
     for warning in plan.warnings:
         click.echo(f"Warning: {warning}")
     click.echo(f"Wrote {', '.join(_OUTPUTS if elevation else _OUTPUTS[:-1])} in {out}. To try it:")

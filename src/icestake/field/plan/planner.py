@@ -14,12 +14,13 @@ import shapely
 from scipy.spatial import cKDTree
 
 from icestake.errors import UserError
-from icestake.field.plan import advice, surface
+from icestake.field.plan import advice, forecast, surface
 from icestake.field.plan.gateways import gateway_warnings, place_gateways
 from icestake.field.plan.margins import Margins, Outcome, margins
 from icestake.field.plan.outline import Outline
 from icestake.field.plan.receivers import least_variance
 from icestake.field.plan.terrain import Terrain, terrain_of, write_terrain
+from icestake.field.shapes import polygons_of
 from icestake.record.central import Central, central_bound
 from icestake.stake.ports import RadioSheet, RangingSheet, TerrainSheet
 from icestake.world.builtin import Survey, sites
@@ -37,6 +38,7 @@ JITTER = 0.1  # of the spacing: no stake is planted exactly on its mark
 AHEAD_M = 20.0  # a stake's slope is the mean over this much of its way: some weeks, and a cell or two of most maps
 STEEPEST = 1.0  # a steeper gradient is a cliff or an error of the map, which no stake rides
 LEAST_GENTLE_SHARE = 0.1  # of the ice: stakes that were meant for all of it would be a pile on less
+LEAST_POCKET_SHARE = 0.02  # of the gentle ice: a smaller piece beyond earshot of the rest is worth no receivers
 SPEED_MARGIN = 2.0  # maps give yearly means, and ice is faster in summer
 
 
@@ -54,6 +56,37 @@ class Plan:
     def steep(self) -> shapely.Geometry:
         return self.terrain.steep(self.max_slope_deg)
 
+    @cached_property
+    def planted(self) -> shapely.Geometry:
+        steep = self.terrain.surely_steep(self.max_slope_deg)
+        return _gentle_ice(self.outline.ice, steep, self.central.network.radio_range_m)
+
+    @property
+    def usable_share(self) -> float:
+        """That the stakes themselves are expected to reach within two hours."""
+        return forecast.usable_share(self.central)
+
+    def better_design(self) -> forecast.Design | None:
+        """The stakes and receivers that 95% would take, on level ice."""
+        settings, rng = self.survey.settings, np.random.default_rng(0)
+
+        def lay(ice: shapely.Geometry, design: forecast.Design) -> Central:
+            xy, range_m = sites.fill(ice, design.stakes, rng, JITTER, triangular=True), settings["radio"]["range_m"]
+            stakes, _ = _stakes_at(xy, np.zeros(len(xy)), np.zeros(xy.shape), design.gps, range_m, rng)
+            return central_of(Survey(with_group(stakes, LONE_GROUP, is_lone(xy, range_m)), settings))
+
+        return forecast.design_for_wanted_share(self.planted, self.central, lay)
+
+    def forecast_text(self) -> str:
+        if self.survey.stakes.gps.sum() < forecast.FEWEST_RECEIVERS:
+            return f"The usable share cannot be foreseen with fewer than {forecast.FEWEST_RECEIVERS} GPS stakes."
+        text = f"Expect about {self.usable_share:.0%} of the stakes to be usable after two hours."
+        if self.usable_share >= forecast.WANTED_SHARE:
+            return text
+        if design := self.better_design():
+            return f"{text} {forecast.WANTED_SHARE:.0%} would take about {design.stakes:,}, {design.gps:,} with GPS."
+        return f"{text} This ice is too narrow or broken for {forecast.WANTED_SHARE:.0%} at twice the usual density."
+
     def write(self, folder: Path) -> Path:
         """The scenario, with the outline and the elevations that routes will need. Returns its path."""
         folder.mkdir(parents=True, exist_ok=True)
@@ -61,7 +94,7 @@ class Plan:
         return replace(self.survey, settings=self.survey.settings | {"ground": ground}).write(folder)
 
     def summary(self) -> str:
-        stakes, area_m2 = self.survey.stakes, self.outline.ice.area
+        stakes, area_m2 = self.survey.stakes, self.planted.area
         sound = sum(not names for names in stakes.groups)
         lines = [
             f"{len(stakes):,} stakes, {stakes.gps.sum():,} with GPS, on {area_m2 / 1e6:.3g} km2 "
@@ -77,7 +110,7 @@ class Plan:
         if stakes.gateway is not None:
             lines.append(f"gateways: {', '.join(compress(stakes.ids, stakes.gateway))}")
         if self.terrain.elevation:
-            share = self.steep.area / area_m2
+            share = self.steep.area / self.outline.ice.area
             lines.append(
                 f"routes will keep off the {share:.0%} of the ice that is steeper than {self.max_slope_deg:g}°"
             )
@@ -122,14 +155,11 @@ def plan_survey(
     z, flow, warnings = _ground(outline, xy, elevation, velocity, velocity_days)
     terrain = terrain_of(outline, elevation, xy.copy)
     if shapely.intersects_xy(steep := terrain.surely_steep(max_slope_deg), *xy.T).any():
-        xy = sites.fill(_gentle_ice(outline, steep, count, gps, range_m), count, rng, JITTER, triangular=True).round(3)
+        _check_size(replace(outline, ice=(gentle := _gentle_ice(outline.ice, steep, range_m))), count, gps, range_m)
+        xy = sites.fill(gentle, count, rng, JITTER, triangular=True).round(3)
         z, flow, warnings = _ground(outline, xy, elevation, velocity, velocity_days)
         terrain = terrain_of(outline, elevation, xy.copy)
-    links = cKDTree(np.column_stack([xy, z])).query_pairs(range_m, output_type="ndarray")
-    has_gps = np.isin(np.arange(count), least_variance(xy, links, gps, rng))
-    stakes = Stakes(
-        numbered_ids(count), xy[:, 0], xy[:, 1], z, has_gps, flow[:, 0], flow[:, 1], np.zeros(count), [()] * count
-    )
+    stakes, links = _stakes_at(xy, z, flow, gps, range_m, rng)
     if gateways:
         chosen = place_gateways(xy, links, gateways)
         stakes = replace(stakes, gateway=np.isin(np.arange(count), chosen))
@@ -157,6 +187,16 @@ def plan_survey(
     return Plan(outline, Survey(stakes, settings), central, warnings, terrain, max_slope_deg, margins(central, rng))
 
 
+def _stakes_at(
+    xy: np.ndarray, z: np.ndarray, flow: np.ndarray, gps: int, range_m: float, rng: np.random.Generator
+) -> tuple[Stakes, np.ndarray]:
+    """With their receivers chosen; and their links."""
+    count, links = len(xy), cKDTree(np.column_stack([xy, z])).query_pairs(range_m, output_type="ndarray")
+    has_gps = np.isin(np.arange(count), least_variance(xy, links, gps, rng))
+    (x, y), (vx, vy) = xy.T, flow.T
+    return Stakes(numbered_ids(count), x, y, z, has_gps, vx, vy, np.zeros(count), [()] * count), links
+
+
 def central_of(survey: Survey) -> Central:
     """The central bound of the survey as `icestake run` will read it."""
     with tempfile.TemporaryDirectory(prefix="icestake-") as folder:
@@ -180,14 +220,19 @@ def _check_size(outline: Outline, count: int, gps: int, range_m: float) -> None:
         raise UserError("the outline's pieces lie too far apart to be one survey; plan each glacier by itself")
 
 
-def _gentle_ice(outline: Outline, steep: shapely.Geometry, count: int, gps: int, range_m: float) -> shapely.Geometry:
-    gentle = outline.ice.difference(steep)
-    if gentle.area < LEAST_GENTLE_SHARE * outline.ice.area:
+def _gentle_ice(ice: shapely.Geometry, steep: shapely.Geometry, range_m: float) -> shapely.Geometry:
+    """Without the small pockets that steep ice cuts off."""
+    if steep.is_empty:
+        return ice
+    gentle = ice.difference(steep)
+    in_earshot = polygons_of(gentle.buffer(range_m / 4))
+    kept = in_earshot[shapely.area(in_earshot) >= LEAST_POCKET_SHARE * gentle.area]
+    gentle &= shapely.union_all(kept)
+    if gentle.area < LEAST_GENTLE_SHARE * ice.area:
         raise UserError(
-            f"{steep.area / outline.ice.area:.0%} of the ice is over the slope limit, and no stake is put there; "
+            f"{steep.area / ice.area:.0%} of the ice is over the slope limit, and no stake is put there; "
             "check the elevations' unit, or raise --max-slope"
         )
-    _check_size(replace(outline, ice=gentle), count, gps, range_m)
     return gentle
 
 
