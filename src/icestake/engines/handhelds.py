@@ -17,6 +17,7 @@ from icestake.world.transmissions import Transmissions
 
 if TYPE_CHECKING:
     from icestake.stake.hazard_map.handheld import Handheld
+    from icestake.stake.schedule.visitor import Visitor
 
 MOST_VISITORS = 256  # that are remembered; the oldest is dropped first
 _ANSWER_STEPS = 2  # from a guest's first word until other shares' frames reach it
@@ -26,6 +27,7 @@ class _Team:
     def __init__(self, table: HandheldTable, rounds: float) -> None:
         self.table, self.rounds = table, rounds
         self.on: tuple[Handheld, Guest, int] | None = None  # since that step
+        self.timing: Visitor
         self.sent_bytes = 0
         self.result: tuple[float, Chart] | None = None
 
@@ -76,15 +78,17 @@ class Handhelds:
             from icestake.stake.hazard_map.handheld import (
                 Handheld,  # loads Numba, which an emulator does not need otherwise
             )
+            from icestake.stake.schedule.visitor import Visitor
 
             config = StakeConfig(
                 table.id, 0.0, scenario.box, scenario.round_s, scenario.sheet, survey=scenario.designation
             )
             guest = self._guests.admit(table.x, table.y, address(f"handheld {table.id}"))
             team.on = Handheld(config, table.x, table.y, t_s), guest, step
+            team.timing = Visitor(config)
         handheld, guest, first_step = team.on
-        payloads = handheld.wake(t_s, guest.read(step_start_s(step, scenario.round_s), t_s))
-        sent = guest.send(t_s, payloads)
+        team.timing.hear(heard := guest.read(step_start_s(step, scenario.round_s), t_s))
+        sent = guest.send(team.timing.send_s(t_s), handheld.wake(t_s, heard))
         team.sent_bytes += int(sent.headers["air_bytes"].sum())
         if step >= first_step + SLOTS * team.rounds:
             team.result = t_s, handheld.chart()

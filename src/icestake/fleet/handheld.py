@@ -28,6 +28,7 @@ from icestake.field.survey import time_text
 from icestake.fleet.proximity import RouteWatch, nearby
 from icestake.stake.hazard_map.handheld import Handheld
 from icestake.stake.ports import DAY_S, DataSheet, Fix
+from icestake.stake.schedule.visitor import Visitor
 from icestake.world.document import Table, read_document
 from icestake.world.run_folder import refuse_own_file
 
@@ -114,6 +115,7 @@ class Console:
         self._inherited, self._inherited_until_s = blank, 0.0
         self._fix: Fix | None = None
         self._ground, self._woke_s = blank.ground(), -math.inf
+        self._timing = Visitor(self._told)
         self._said: dict[str, str] = {}  # by topic
 
     def live(self) -> None:
@@ -122,6 +124,8 @@ class Console:
         while not self._updates.apply():
             due_s = clock.timer_s() + round_s * (1 if self._handheld else 1 / 6)
             self._wake()
+            if self._timing.window_s and self._handheld:
+                due_s = clock.timer_s() + self._timing.send_s(clock.now_s() + round_s / 2) - clock.now_s()
             while (left_s := due_s - clock.timer_s()) > 0:
                 self._poll(left_s)
 
@@ -159,7 +163,8 @@ class Console:
             self._inherited = with_saved_bars(self._blank, self._paths["file"], now_s, self._told.sheet)
             self._inherited_until_s = now_s + INHERITED_ROUNDS * self._told.round_s
         self._handheld.move_to(fix.x, fix.y)
-        for payload in self._handheld.wake(now_s, [each._replace(t_s=each.t_s + now_s - timer_s) for each in heard]):
+        self._timing.hear(dated := [each._replace(t_s=each.t_s + now_s - timer_s) for each in heard])
+        for payload in self._handheld.wake(now_s, dated):
             radio.send(payload)
         self._woke_s = now_s
         carried = self._inherited if now_s < self._inherited_until_s else self._blank

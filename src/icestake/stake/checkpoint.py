@@ -7,6 +7,7 @@ import contextlib
 import math
 import struct
 import zlib
+from functools import lru_cache
 from typing import NamedTuple
 
 import numpy as np
@@ -43,9 +44,14 @@ class Checkpoint(NamedTuple):
 _EMPTY = Checkpoint()
 
 
+@lru_cache(maxsize=4)
+def _seed(model: Model) -> int:
+    return zlib.crc32(repr(model).encode())
+
+
 def _seal(body: bytes, model: Model) -> bytes:
     """The records are in units that follow from the box, the round and the data sheet. Under others they fail this."""
-    return zlib.crc32(body, zlib.crc32(repr(model).encode())).to_bytes(4, "little")
+    return zlib.crc32(body, _seed(model)).to_bytes(4, "little")
 
 
 def save_checkpoint(

@@ -18,6 +18,7 @@ from icestake.stake.checkpoint import (
 )
 from icestake.stake.clock.timekeeper import Timekeeper
 from icestake.stake.core.alarms import Alarms
+from icestake.stake.gnss.station import STAMP_ROUNDS
 from icestake.stake.hazard_map.kept_bars import new_disk_until_s
 from icestake.stake.hazard_map.mapper import Mapper
 from icestake.stake.hazard_map.unranged import UnrangedLinks
@@ -33,7 +34,7 @@ from icestake.stake.ledger.disk import Disk
 from icestake.stake.ledger.ledger import FIRST_BOOT_ROUNDS, Ledger
 from icestake.stake.ledger.records import tag
 from icestake.stake.model import Model
-from icestake.stake.ports import Estimate, Explanation, Fix, Frame, Output, Reading, StakeConfig, address
+from icestake.stake.ports import Estimate, Explanation, Fix, Frame, Output, Pattern, Reading, StakeConfig, address
 from icestake.stake.publish.region import Publisher
 from icestake.stake.radio import wire
 from icestake.stake.radio.budget import Budget, Supply
@@ -43,12 +44,12 @@ from icestake.stake.radio.neighbours import MUTUAL, Neighbours
 from icestake.stake.radio.outbox import Outbox
 from icestake.stake.reception import Reception
 from icestake.stake.schedule.crowd import Crowd
-from icestake.stake.schedule.duty_cycle import ASLEEP, AWAKE, ON_ERRAND, DutyCycle
+from icestake.stake.schedule.gear import ASLEEP, AWAKE, ON_ERRAND, Gear
 from icestake.stake.schedule.ranging import Ranger
 from icestake.stake.schedule.scheduler import Speaker
-from icestake.stake.schedule.timetable import Needs, Timetable, has_windows
+from icestake.stake.schedule.timetable import Timetable, has_windows
 
-MANY_TO_RANGE = 3  # fewer are ranged at their appointments
+SEEKING_ROUNDS = 90  # on a battery. Any stake that has a place to find has found it by then
 LISTENER_ROUNDS, LISTENER_SPANS = 300, 6  # a stake that is ranged has a listener for this long, or so many intervals
 
 
@@ -68,10 +69,10 @@ class Incarnation:
     ) -> None:
         self._model, self._disk, self._clock, self._budget, self._alarms = model, disk, clock, budget, alarms
         self._address = own = address(config.id)
-        self._timetable = timetable
+        self._timetable, self._is_on_battery = timetable, timetable is not None and has_windows(model)
         self._now_s = self._listened_until_s = now_s = clock.now_s
         self._moved_s = keep_move(disk, move, now_s)  # ranges from before it are of no use
-        self._heard = False
+        self._heard, self._placed_round = False, 0
         self._messages: list[wire.Message] = []  # of this wake ...
         self._to_read: list[wire.Message] = []  # ... and with those that it slept through
         self._acks: list[Reading] = []
@@ -99,6 +100,7 @@ class Incarnation:
             neighbours, anchors.beacons, outbox, alarms, disk, model, None if move else now_s
         )
         self._kept_dispute = KeptDispute(anchors.disputes, disk, model)
+        self._ranger.quiet = self._failure_detector.quiet
         self._receiver_alarm = ReceiverAlarm(anchors.station, disk, now_s, move is not None)
         alarms.set(own, "gps", self._receiver_alarm.raised)
         memo = load_checkpoint(disk, now_s, model)
@@ -126,7 +128,9 @@ class Incarnation:
         self._stale_altitude = stale = StaleAltitude(disk, outbox, model, now_s)
         self._publisher = Publisher(belief.choice, belief.errors.slip, anchors, model, evidence_s, without)
         self._publisher.tilted_m = stale.error_of
-        self._rest = DutyCycle(neighbours, tag(own), model)
+        self._gear = Gear(neighbours, anchors.beacons, tag(own), model)
+        self._rousing = wire.rousing(own, framer.max_body > framer.whole_body)
+        self._errand_s = math.inf  # when its ledger or its ranging next needs it
         parts = neighbours, ledger, self._crowd, anchors, belief, self._censor, self.displacement
         self._reception = Reception(*parts, self._isolation, stale, model, hears_beliefs="particles" not in without)
 
@@ -136,9 +140,10 @@ class Incarnation:
 
     def hear(self, frames: Sequence[Frame], has_fixes: bool) -> bool:
         """Takes a wake's frames. False if the stake sleeps on, and need not `attend`."""
-        clock, neighbours, rest, deframer = self._clock, self.neighbours, self._rest, self.deframer
+        clock, neighbours, gear, deframer = self._clock, self.neighbours, self._gear, self.deframer
         self._now_s = now_s = clock.now_s
-        neighbours.round += 1
+        rounds = clock.rounds if neighbours.round else 1
+        neighbours.round, neighbours.skipped = neighbours.round + rounds, max(rounds - 1, 0)
         dropped = deframer.dropped
         if neighbours.crowded:
             self._crowd.expect(self._failure_detector.sought())
@@ -150,24 +155,26 @@ class Incarnation:
         if deframer.dropped.bit_length() > dropped.bit_length():
             self.notes.append(f"dropped {deframer.dropped} damaged or foreign frames so far")
         if has_fixes or len(messages) < len(all_heard):
-            rest.stir(AWAKE)
+            gear.stir(AWAKE)
         if self._model.sheet.radio.collisions:
             load = self.ledger.load
             is_hub = load.is_hub or (neighbours.crowded and not (neighbours.listens or load.hushed))
-            self._budget.hear((message.sender for message in messages), is_hub, load.refillers)
-        if self._failure_detector.look(now_s, messages):
-            rest.stir(ON_ERRAND)
+            self._budget.hear((message.sender for message in messages), is_hub, load.refillers, rounds)
+        if self._failure_detector.look(now_s, messages) or now_s >= self._errand_s:
+            gear.stir(ON_ERRAND)
         self._mapper.lease.hear_messages(now_s, all_heard)
         if self._mapper.lease.is_check_asked:
             self._mapper.lease.is_check_asked = False
             self._ranger.stir(now_s)
-            rest.stir(ON_ERRAND)
+            gear.stir(ON_ERRAND)
+        if self._timetable and self._timetable.must_speak:
+            gear.stir(ON_ERRAND)
         clock.refill(self._budget)  # asleep too: the map's frames do not wait for a beat
-        self._messages, self._to_read = messages, rest.hear(now_s, messages)
-        return rest.state != ASLEEP
+        self._messages, self._to_read = messages, gear.hear(now_s, messages)
+        return gear.state != ASLEEP
 
-    def attend(self, fixes: Sequence[Fix]) -> list[int]:
-        """Acts on what was heard. Returns the stakes to range."""
+    def attend(self, fixes: Sequence[Fix], is_live: bool = True) -> list[int]:
+        """Acts on what was heard. Returns the stakes to range. It `is_live` if this very wake brought anything."""
         now_s, messages = self._now_s, self._to_read
         clock, neighbours, anchors, ledger = self._clock, self.neighbours, self.anchors, self.ledger
         self._outbox.round = neighbours.round
@@ -179,7 +186,7 @@ class Incarnation:
         self._reception.meet(now_s, messages)
         if now_s >= ledger.idle_until_s:
             self._sync()
-        if self._rest.state == AWAKE:
+        if self._gear.state == AWAKE:
             self._reception.read(now_s)
         if fixes:
             self._isolation.roll_call.note_fix(now_s)
@@ -188,66 +195,117 @@ class Incarnation:
             self._framer.has_gps = True
             self._alarms.set(self._address, "gps", self._receiver_alarm.update())
         neighbours.note_silence(now_s)
-        self._heard = bool(fixes) or any(message.sender in neighbours.peers for message in self._messages)
-        is_ready = self._timetable.is_ready if self._timetable else None
-        return self._ranger.choose(now_s, self._framer.has_gps, clock.may_date, is_ready)
+        self._heard = is_live and (bool(fixes) or any(each.sender in neighbours.peers for each in self._messages))
+        are_ready = not self._timetable or self._timetable.are_all_ready
+        return self._ranger.choose(now_s, self._framer.has_gps, clock.may_date, are_ready)
 
     def speak(self, ranges_m: Sequence[float | None]) -> Output:
-        now_s, rest = self._now_s, self._rest
-        if rest.state == ASLEEP:
+        now_s, gear = self._now_s, self._gear
+        if gear.state == ASLEEP:
             estimate = self._publisher.carry(now_s)
-            return Output(self._mapper.speak(now_s, estimate), self._clock.vouch(estimate), [], [])
+            payloads = self._mapper.speak(now_s, estimate)
+            self._follow_lease(now_s)
+            return Output(payloads, self._clock.vouch(estimate), [], [])
         self._speaker.sent_bytes = len(ranges_m) * self._model.sheet.ranging.exchange_bytes
-        has_readings = self._ranger.take(now_s, ranges_m, self._reception.seat)
-        self.displacement.take(now_s, self._ranger.results)
-        self._follow_failed_exchanges(now_s)
-        lag, ranger = self.belief.errors.lag, self._ranger
-        if ranger.results and lag.is_watchful and lag.heeds(*ranger.departures_m(now_s)):
-            ranger.record_departures(now_s)
-            has_readings = True
-        if has_readings:
-            self._sync()
-        if rest.state == AWAKE:
+        self._take_ranges(now_s, ranges_m)
+        if gear.state == AWAKE:
             payloads, estimate = self._think(now_s)
         else:
             self._outbox.withdraw(wire.BELIEF, None)  # sending one is taking a step
+            self._framer.calm = not (self._isolation.is_calling or self.anchors.disputes.is_urgent)
             payloads, estimate = self._speak(now_s, self._unheard()), self._publisher.carry(now_s)
         self._alarms.set(self._address, "moved", self.displacement.alarm.stands(now_s))
         news = self._acks, self.notes, self._alarms.take(), self._used, self._new_fill(), self.ledger.take_lone()
         self._budget.is_needed, self._budget.is_busy = self.ledger.load.needs_air, not self._censor.settled
         self.ledger.admission.is_busy = self._budget.is_busy
         payloads += self._mapper.speak(now_s, estimate, bool(payloads))
+        self._follow_lease(now_s)
         output = Output(payloads, self._clock.vouch(estimate), *news)
         self._acks, self.notes, self._used = [], [], []
-        if self._censor.settled and not self._framer.has_gps:
+        if self._is_calm and not self._framer.has_gps:
             if not estimate.age_s:
-                rest.note_evidence(now_s)
-            rest.lie_down(now_s, self._heard, self._speaker.heartbeat_round(self._unheard()))
+                gear.note_evidence(now_s)
+            gear.lie_down(now_s, self._heard, self._speaker.heartbeat_round(self._unheard()), not self._outbox.has_news)
+        else:
+            gear.stay_up()
+        self._ranger.is_pulsing = gear.is_pulsing
+        self._errand_s = min(self.ledger.due_s, math.inf if self._is_on_battery else self._ranger.wake_s(now_s))
         if self._reception.missed is not None or self.displacement.is_in_doubt:
-            rest.stir(AWAKE)
-        elif self.ledger.awaited or self._ranger.is_pressed(now_s) or self._unranged.to_probe:
-            rest.stir(ON_ERRAND)
+            gear.stir(AWAKE)
+        elif self._unranged.to_probe and not self._is_on_battery:
+            gear.stir(ON_ERRAND)
         return output
 
+    def keep_appointment(self, address: int) -> list[int]:
+        """Begins a wake that is only for one exchange. `leave_appointment` ends it."""
+        return self._ranger.keep_appointment(self._clock.now_s, address)
+
+    def leave_appointment(self, ranges_m: Sequence[float | None]) -> Output:
+        standing = set(self._alarms.standing)
+        self._take_ranges(now_s := self._clock.now_s, ranges_m)
+        self._errand_s = min(self._errand_s, self.ledger.due_s)
+        if self.displacement.is_in_doubt:
+            self._gear.stir(AWAKE)
+        elif self._alarms.standing != standing:
+            self._gear.stir(ON_ERRAND)
+        return Output([], self._clock.vouch(self._publisher.carry(now_s)), [], [])
+
+    def _take_ranges(self, now_s: float, ranges_m: Sequence[float | None]) -> None:
+        has_readings = self._ranger.take(now_s, ranges_m, self._reception.seat)
+        self.displacement.take(now_s, self._ranger.results)
+        self._follow_failed_exchanges(now_s)
+        for peer, _ in self._ranger.results if self._gear.is_pulsing or self._is_on_battery else ():
+            self._failure_detector.note_answer(peer.address, now_s)
+        lag, ranger = self.belief.errors.lag, self._ranger
+        if ranger.results and lag.is_watchful and lag.heeds(*ranger.departures_m(now_s)):
+            ranger.record_departures(now_s)
+            has_readings = True
+        if has_readings:
+            self._sync()
+
+    @property
+    def _is_calm(self) -> bool:
+        """On a battery, a stake that has long found no place rests like a settled one."""
+        has_given_up = self._is_on_battery and self.neighbours.round > self._placed_round + SEEKING_ROUNDS
+        return self._censor.settled or has_given_up
+
+    def rest_rounds(self, due_s: float) -> int:
+        """From this wake to the next, for a stake that has something else to do at `due_s`."""
+        rounds, receiver = self._gear.due_round - self.neighbours.round, self.anchors.receiver
+        if receiver and self._is_on_battery and self._framer.calm and not self.displacement.is_in_doubt:
+            rounds = min(self._gear.beat_rounds, self._speaker.heartbeat_round(False) - self.neighbours.round)
+            if (fix_s := receiver.fixed_s + self._model.sheet.gps.interval_s) > self._now_s:
+                due_s = min(due_s, max(fix_s, receiver.fixed_s + STAMP_ROUNDS * self._model.round_s))
+        if rounds <= 1:
+            return 1
+        due_s = min(due_s, self._errand_s, self._failure_detector.wake_s, self._mapper.due_s)
+        return math.ceil(min(max((due_s - self._now_s) / self._model.round_s, 1), rounds))
+
+    @property
+    def wake_on(self) -> tuple[Pattern, ...]:
+        return (wire.ANY_FRAME if self._gear.awaits_frame else self._rousing) + self._mapper.wake_on
+
     def _speak(self, now_s: float, unheard: bool) -> list[bytes]:
+        self._review_timetable(now_s)
+        return self._speaker.speak(now_s, unheard)
+
+    def _follow_lease(self, now_s: float) -> None:
+        if self._timetable and self._timetable.is_leased != self._mapper.lease.is_held(now_s):
+            self._review_timetable(now_s)
+
+    def _review_timetable(self, now_s: float) -> None:
         if self._timetable:
             load, neighbours = self.ledger.load, self.neighbours
             is_in_doubt = self.displacement.is_in_doubt or self._isolation.wants_ranges
-            self._timetable.review(
-                Needs(
-                    is_busy=not self._censor.settled or is_in_doubt or load.saving,
-                    is_listener=neighbours.listens and not (self._framer.has_gps or load.is_hub),
-                    has_many_to_range=len(self._ranger.unready) + len(self._ranger.exchanges[0]) >= MANY_TO_RANGE,
-                )
-            )
-        return self._speaker.speak(now_s, unheard)
+            is_listener = neighbours.listens and not (self._framer.has_gps or load.is_hub)
+            is_busy = not self._is_calm or is_in_doubt or load.saving
+            self._timetable.review(is_busy, is_listener, self._mapper.lease.is_held(now_s))
 
     def tags_near(self) -> set[int]:
         return self.anchors.frame.tags_beside(self.neighbours.peers)
 
-    def to_range(self, rounds: int) -> list[int]:
-        """The stakes that it would range in a wake so many rounds from now."""
-        return self._ranger.upcoming(self._now_s + rounds * self._model.round_s)
+    def to_range(self) -> list[tuple[float, int]]:
+        return self._ranger.upcoming(self._clock.now_s) if self._clock.may_date else []
 
     def _follow_failed_exchanges(self, now_s: float) -> None:
         unranged, ranger = self._unranged, self._ranger
@@ -269,9 +327,11 @@ class Incarnation:
         self.belief.errors.radio_came_right = self.displacement.has_come_right(now_s)
         self._kept_jump.update()
         self.anchors.station.least_tie_m = self.belief.errors.radio_jump_m * self._kept_jump.is_recalled
-        if self._rest.needs_evidence:
+        if self._gear.needs_evidence:
             self.belief.errors.expire()
         self.belief.update(now_s, self.anchors.update(now_s))
+        if self.belief.modes:
+            self._placed_round = neighbours.round
         self._alarms.set(self._address, "ranging", self.belief.errors.radio_faulty)
         if self.anchors.receiver is not None:
             self._censor.tie_point()
@@ -282,7 +342,7 @@ class Incarnation:
         if self._isolation.wants_ranges:
             self._ranger.stir(now_s)
         is_calling = self._isolation.is_calling or self.anchors.disputes.is_urgent
-        unheard, self._framer.calm = self._unheard(), self._censor.settled and not is_calling
+        unheard, self._framer.calm = self._unheard(), self._is_calm and not is_calling
         payloads = self._speaker.aside(wire.TIME, self._clock.call()) + self._speak(now_s, unheard)
         self._censor.settle(unheard)
         # A later life starts from the survey's circle, even if frames were waiting for its first wake.
@@ -305,7 +365,7 @@ class Incarnation:
         return self._publisher.explain()
 
     def submit(self, now_s: float, key: str, peer: int, range_m: float) -> bool:
-        self._rest.stir(ON_ERRAND)
+        self._gear.stir(ON_ERRAND)
         may_date = self._clock.may_date and bool(self.ledger.senders.lives)  # which are heard only if their time agrees
         return self.ledger.submit(self._clock.between_wakes(now_s), key, peer, range_m, may_date)
 

@@ -64,7 +64,7 @@ class Reception:
         peers, absent_s = neighbours.peers, now_s - neighbours.absent_s
         self._stride.note(neighbours.round, now_s)
         for message in messages:
-            sender, boot, t_s, altitude, body, has_gps, _, _, spacing, serial, _ = message
+            sender, boot, t_s, altitude, body, has_gps, _, _, spacing, serial, _, _ = message
             for_ledger = body[2 : 2 + body[1]] if len(body) > 1 and body[0] == wire.LEDGER else b""
             is_new_life, peer = hear(sender, for_ledger, t_s, boot), peers.get(sender)
             stamp = self._ledger.senders.stamp_of(sender) if is_new_life or peer is None else b""

@@ -1,5 +1,6 @@
 """One stake: bytes and time in, bytes and an estimate out. Both engines drive this class unchanged."""
 
+import math
 from collections.abc import Sequence
 
 from icestake.stake.bootstrap.anchors import Anchors
@@ -12,7 +13,18 @@ from icestake.stake.integrity.halt import Halt
 from icestake.stake.ledger.disk import Disk
 from icestake.stake.ledger.ledger import FIRST_BOOT_ROUNDS
 from icestake.stake.model import model_of
-from icestake.stake.ports import Estimate, Explanation, Fix, Frame, Gauges, Output, Reading, StakeConfig, address
+from icestake.stake.ports import (
+    Estimate,
+    Explanation,
+    Fix,
+    Frame,
+    Gauges,
+    Output,
+    Reading,
+    Sleep,
+    StakeConfig,
+    address,
+)
 from icestake.stake.publish.coasting import Coasting
 from icestake.stake.radio.answers import Answers
 from icestake.stake.radio.budget import Budget
@@ -42,12 +54,14 @@ class Stake:
         self._budget = Budget(self._answers.radio, config.round_s, self._clock.budget_s, self.address)
         self._halt = Halt(model, self._budget, survey_seed(model, config.survey))
         self._duplicates = Duplicates(config.sheet.radio)
-        self._stride, self._wakes = Stride(config.round_s), 0
+        self._stride, self._round = Stride(config.round_s), 0
         is_restart = self._clock.now_s >= FIRST_BOOT_ROUNDS * config.round_s
         self._reporter = Reporter(config, model, self._budget, is_restart)
         self._coasting: Coasting | None = None
-        is_timed = (takes_turns(model) or has_windows(model)) and not config.replayed
+        self._round_s, self._may_sleep = config.round_s, not config.replayed and "widening" not in config.without
+        is_timed = self._may_sleep and (takes_turns(model) or has_windows(model))
         self.timetable = Timetable(model, self.address, self._clock.now_s) if is_timed else None
+        self._set_aside: tuple[Sequence[Frame], Sequence[Fix]] | None = None  # at appointments, for the next other wake
         self._lasting = config, model, disk, self._clock, self._budget, self.alarms, self.timetable
         self.life = Incarnation(*self._lasting)
 
@@ -80,16 +94,24 @@ class Stake:
     def listen(
         self, now_s: float, frames: Sequence[Frame], fixes: Sequence[Fix], timer_s: float | None = None
     ) -> list[int]:
+        is_live = bool(frames or fixes)  # what was set aside may be from before a silence
+        if self._set_aside:
+            frames, fixes, self._set_aside = [*self._set_aside[0], *frames], [*self._set_aside[1], *fixes], None
+        if self.timetable and timer_s is not None and self.timetable.is_appointment(timer_s):
+            self._set_aside = frames, fixes
+            self._clock.wake(now_s, timer_s, (), (), is_extra=True)
+            self.timetable.begin(timer_s, 0)
+            return self.life.keep_appointment(self.timetable.appointed)
         clock, frames = self._clock, self._duplicates.sift(frames, now_s if timer_s is None else timer_s)
         frames = self._reporter.sift(frames)
         if clock.now_s < self._halt.until_s:
             frames = self._halt.sift(frames, now_s if timer_s is None else timer_s)
         heard, dated = clock.wake(now_s, timer_s, frames, fixes)
-        old_s, self._wakes = clock.now_s, self._wakes + 1
-        self._stride.note(self._wakes, old_s)
+        old_s, self._round = clock.now_s, self._round + clock.rounds
+        self._stride.note(self._round, old_s)
         self.alarms.is_deaf = self._stride.rounds > DEAF_ROUNDS
         if self.timetable:
-            self.timetable.begin(clock.timer_s, 1)
+            self.timetable.begin(clock.timer_s, clock.rounds)
         if move := self.life.displacement.move():
             self._begin_again(move, "its ranges have jumped as if it was moved, so it seeks its place anew")
         is_awake = self.life.hear(heard, bool(fixes))
@@ -103,35 +125,51 @@ class Stake:
             )
             heard, dated = clock.wake(now_s, timer_s, frames, fixes)
             self.life.hear(heard, bool(fixes))
-        return self.life.attend(dated)
+        return self.life.attend(dated, is_live)
 
     def relay(self, now_s: float, frames: Sequence[Frame], timer_s: float) -> list[bytes]:
         return self._halt.relay(frames, timer_s)
 
     def lend(self, size_bytes: int) -> bool:
         """Between `listen` and `speak`: pays for a frame that its computer sends, if the budget has room."""
-        if has_room := size_bytes <= self._budget.available:
+        if has_room := size_bytes <= self._budget.available and not self._set_aside:
             self._budget.spend(size_bytes)
         return has_room
 
     def speak(self, ranges_m: Sequence[float | None]) -> Output:
         if may_halt := self.now_s < self._halt.until_s:
             self._halt.review(self.anchors, self.now_s, self._clock.budget_s)
-        output, allowed = self.life.speak(ranges_m), self._answers.allowed
+        output = self.life.leave_appointment(ranges_m) if self._set_aside else self.life.speak(ranges_m)
+        allowed = self._answers.allowed
         if self._coasting and (carried := self._coasting.in_place_of(output.estimate, self.now_s)):
             output = output._replace(estimate=carried)
         else:
             self._coasting = None
+        if self._set_aside:
+            return output._replace(answers=allowed, sleep=self._sleep(False))
         if self.life.read:
             self._reporter.take_readings(self.life.read)
             self.life.read = []
         output = self._reporter.speak(self._clock.now_s, output, self.life.ledger)
-        if self.timetable:
-            sleep = self.timetable.sleep(1, bool(output.payloads), self.life)
-            output = output._replace(sleep=sleep)
         if may_halt:
             output = self._halt.speak(output)
-        return output._replace(answers=allowed) if allowed else output
+        sleep = self._sleep(bool(output.payloads)) if self._may_sleep else None
+        return output._replace(answers=allowed, sleep=sleep) if allowed or sleep else output
+
+    def _sleep(self, has_spoken: bool) -> Sleep | None:
+        clock, life, timetable = self._clock, self.life, self.timetable
+        rounds = life.rest_rounds(min(self._reporter.due_s, timetable.due_s if timetable else math.inf))
+        if self.alarms.is_deaf:  # it could not tell the rounds that it slept through from those that it missed
+            rounds = 1
+        wake_on = life.wake_on + self._reporter.wake_on if rounds > 1 else ()
+        if self._set_aside and any(each.fits(payload) for _, payload in self._set_aside[0] for each in wake_on):
+            rounds = 1
+        rounds = clock.sleep_rounds = max(rounds, timetable.least_rounds if timetable else 1)
+        if timetable:
+            return timetable.sleep(rounds, has_spoken, life)._replace(wake_on=wake_on)
+        if rounds == 1:
+            return None
+        return Sleep(clock.timer_s + rounds * self._round_s, None, None, wake_on, clock.timer_s + self._round_s)
 
     def submit(self, now_s: float, key: str, peer: int, range_m: float) -> bool:
         return self.life.submit(now_s, key, peer, range_m)

@@ -64,9 +64,12 @@ class Timekeeper:
         self._evidence_s: float | None = None
         self._age_s = self._fastest_m_per_s = 0.0  # of the last estimate, and of any since its evidence
         self._is_placed = False  # else the last estimate was the survey's circle
-        self._wakes, self._called, self._disputed = 0, -CALL_ROUNDS, -1
+        self._round, self._called, self._disputed = 0, -CALL_ROUNDS, -1
         self._agreed: int | None = None  # the last wake in which a neighbour had the same time
         self._rivals: list[Claim] = []
+        self.sleep_rounds = 1  # for which the stake last chose to sleep ...
+        self.rounds = 1  # ... and how many of them have passed. A pause beyond that counts for none
+        self._began_s = 0.0  # by the timer: when the stake's round did
         self.is_steady = True  # since the last wake, the clock has not stepped and the time has not slewed
         # After so long a downtime, a clock that is whole turns ahead shows the right ticks.
         self._may_be_turns_off = self._is_unconfirmed = self.now_s - last_s >= self._turn_s
@@ -103,7 +106,7 @@ class Timekeeper:
         """Whether the time is sure enough to be stored with a reading."""
         is_young = self._timer_s - self._kept_from_s < YOUNG_ROUNDS * self._round_s
         is_waiting = self._is_unconfirmed and not self._is_new_disk
-        return not (is_young and (self._is_guess or is_waiting or self._disputed == self._wakes))
+        return not (is_young and (self._is_guess or is_waiting or self._disputed == self._round))
 
     def between_wakes(self, clock_s: float) -> float:
         """The survey time of a reading of the clock, unless the clock has stepped since the last wake."""
@@ -111,9 +114,14 @@ class Timekeeper:
         return now_s if self.now_s <= now_s <= self.now_s + self._lease_s else self.now_s
 
     def wake(
-        self, clock_s: float, timer_s: float | None, frames: Sequence[Frame], fixes: Sequence[Fix]
+        self,
+        clock_s: float,
+        timer_s: float | None,
+        frames: Sequence[Frame],
+        fixes: Sequence[Fix],
+        is_extra: bool = False,
     ) -> tuple[Sequence[Frame], Sequence[Fix]]:
-        """Moves `now_s` on. Returns the frames and fixes, stamped in survey time."""
+        """Moves `now_s` on. Returns the frames and fixes, stamped in survey time. An extra wake lies inside a round."""
         timer_s = clock_s - self._boot_clock_s if timer_s is None else timer_s
         last_s, old_offset_s = self.now_s, self._offset_s
         self._rivals.clear()
@@ -125,8 +133,12 @@ class Timekeeper:
             slew_s = min(max(self._slew_s, -most_s), most_s)
             self._shift(slew_s)
             self._slew_s -= slew_s
-        self._wakes, self._timer_s, self.now_s = self._wakes + 1, timer_s, clock_s + self._offset_s
-        self.is_steady = self._offset_s == old_offset_s
+        was_steady, self.rounds = self.is_steady or self.rounds > 0, 0
+        if not is_extra:
+            self.rounds = min(max(round((timer_s - self._began_s) / self._round_s), 1), self.sleep_rounds)
+            self._began_s = timer_s
+        self._round, self._timer_s, self.now_s = self._round + self.rounds, timer_s, clock_s + self._offset_s
+        self.is_steady = was_steady and self._offset_s == old_offset_s
         if self.now_s >= self._save_s or is_news:
             self._save()
         if not (self._offset_s or old_offset_s):
@@ -150,8 +162,8 @@ class Timekeeper:
         if stating := [each for each in kept if len(each.body) == _STATEMENT_BYTES and each.body[0] == wire.TIME]:
             turns_off = {each.sender for each in stating if not self._has_the_whole_time(each, len(messages))}
             kept = [each for each in kept if each.sender not in turns_off]
-        self._slew.hear(self._wakes, messages)
-        if messages and (self._agreed is None or self._wakes % SAMPLE_ROUNDS == 0):
+        self._slew.hear(self._round, messages)
+        if messages and (self._agreed is None or self._round % SAMPLE_ROUNDS < self.rounds):
             self._sample(messages)
         if not self._is_proven:
             self._learn_the_hour({(each.tick - 1) // wire.TICKS for each in kept if self._is_fresh(each)})
@@ -171,11 +183,11 @@ class Timekeeper:
         self._shift(best.time_s - self.now_s)
         self.now_s = best.time_s
         self._kept_from_s = self._timer_s - (best.kept_s if best.backing else min(best.kept_s, own.kept_s))
-        self._merit, self._agreed, self._slew_s, self._evidence_s = best.merit, self._wakes, 0.0, None
+        self._merit, self._agreed, self._slew_s, self._evidence_s = best.merit, self._round, 0.0, None
         # By either time, the first hour's head start may still have to be repaid.
         self._skip_budget(max(min(self.budget_s, self.now_s), RUSH_S))
         self._is_proven, self._may_be_turns_off, self._is_unconfirmed = False, self.now_s >= self._turn_s, False
-        self._whole_wake = self._wakes + 1 if self._may_be_turns_off else self._whole_wake
+        self._whole_wake = self._round + 1 if self._may_be_turns_off else self._whole_wake
         self._slew.leads.clear()
         self._save()
         return True
@@ -191,18 +203,18 @@ class Timekeeper:
         """This stake's claim, if it is due to state it in this wake, or else its word that the neighbours lag."""
         if self._is_unconfirmed and self._is_new_disk and self._is_placed:
             self._is_unconfirmed = False
-            self._whole_wake = self._wakes + (WHOLE_ROUNDS + self._own % WHOLE_ROUNDS) // 2
-        if self._wakes >= self._whole_wake and self.now_s >= self._turn_s:
-            is_early = self._is_unconfirmed and self._wakes < WHOLE_ROUNDS
-            self._called, self._whole_wake = self._wakes, self._wakes + (self._wakes if is_early else WHOLE_ROUNDS)
-        return self._claim().pack() if self._called == self._wakes else self._slew.say(self._wakes)
+            self._whole_wake = self._round + (WHOLE_ROUNDS + self._own % WHOLE_ROUNDS) // 2
+        if self._round >= self._whole_wake and self.now_s >= self._turn_s:
+            is_early = self._is_unconfirmed and self._round < WHOLE_ROUNDS
+            self._called, self._whole_wake = self._round, self._round + (self._round if is_early else WHOLE_ROUNDS)
+        return self._claim().pack() if self._called == self._round else self._slew.say(self._round)
 
     def vouch(self, estimate: Estimate) -> Estimate:
         """The estimate with an epoch that never falls, and aged for all the time that may have passed unseen."""
         was_placed, self._is_placed = self._is_placed, estimate.region[0].a < self._survey_radius_m
         if abs(self.now_s - estimate.age_s - self._first_s) > _STEP_S:
             self._doubt_s = max(self._doubt_s, 0.0)
-        elif self._agreed == self._wakes > 1 and estimate.age_s > self._timer_s + 1:
+        elif self._agreed == self._round > 1 and estimate.age_s > self._timer_s + 1:
             # It has never had evidence. Once it has heard anyone, its age may count from this boot.
             self._doubt_s = self._timer_s - estimate.age_s
         if self._doubt_s or self._blind_s:
@@ -237,7 +249,7 @@ class Timekeeper:
         if (message.tick - 1) // wire.TICKS == PROVEN:
             self._may_be_turns_off = False
         elif self._is_proven and self._has_its_turn(heard):
-            self._whole_wake = self._wakes
+            self._whole_wake = self._round
         return True
 
     def _learn_the_hour(self, standings: set[int]) -> None:
@@ -245,7 +257,7 @@ class Timekeeper:
         if PROVEN in standings and not self._may_be_turns_off:
             self._is_proven, self._kept_from_s = True, min(self._kept_from_s, self._timer_s - self.now_s)
             self._skip_budget(max(self.budget_s, self.now_s - self.tolerance_s))
-            if 0 < self._doubt_s < logbook.UNKNOWN_DOWNTIME_S and self._wakes > 1 and not self.is_clock_wrong:
+            if 0 < self._doubt_s < logbook.UNKNOWN_DOWNTIME_S and self._round > 1 and not self.is_clock_wrong:
                 self._doubt_s = 0.0  # the clock hid no downtime
         elif REPAYING in standings and self._standing == PLAIN and self.now_s - self._first_s < NEW_DISK_S:
             self._skip_budget(min(self.budget_s, RUSH_S))
@@ -262,22 +274,23 @@ class Timekeeper:
     def _claim(self) -> Claim:
         backing = ALONE
         if self._agreed is not None:
-            backing = AGREED if self._wakes - self._agreed <= LATELY_ROUNDS else ONCE_AGREED
+            backing = AGREED if self._round - self._agreed <= LATELY_ROUNDS else ONCE_AGREED
         return Claim(self.now_s, self._timer_s - self._kept_from_s, self._merit, backing)
 
     def _is_fresh(self, message: wire.Message) -> bool:
         """False if a step of the clock may have spoilt the time of its arrival."""
-        return -_STEP_S <= self.now_s - message.t_s <= self.tolerance_s
+        held_s = (self.rounds - 1) * self._round_s * self.is_steady
+        return -_STEP_S <= self.now_s - message.t_s <= self.tolerance_s + held_s
 
     def _dispute(self, dissenting: set[wire.Message], heard: int) -> None:
-        self._disputed = self._wakes
+        self._disputed = self._round
         if self._has_its_turn(heard):
-            self._called = self._wakes
+            self._called = self._round
         self._rivals += filter(None, map(self._claim_in, sorted(dissenting)))
 
     def _has_its_turn(self, heard: int) -> bool:
-        is_rested = self._wakes >= self._called + CALL_ROUNDS
-        return is_rested and (self._own + self._wakes) % (1 + heard // (2 * CALLERS)) == 0
+        is_rested = self._round >= self._called + CALL_ROUNDS
+        return is_rested and (self._own + self._round) % (1 + heard // (2 * CALLERS)) < self.rounds
 
     def _claim_in(self, message: wire.Message) -> Claim | None:
         """As it stands now."""
@@ -291,8 +304,8 @@ class Timekeeper:
         for each in messages:
             ticks = (each.tick - each.t_s / self._tick_s + NEAR_TICKS) % wire.TICKS - NEAR_TICKS
             if each.tick and ticks <= NEAR_TICKS:
-                self._slew.leads[each.sender], self._agreed = (ticks - 0.5) * self._tick_s + self._trip_s, self._wakes
-        self._slew_s = self._slew_s or self._slew.decide(self._wakes)
+                self._slew.leads[each.sender], self._agreed = (ticks - 0.5) * self._tick_s + self._trip_s, self._round
+        self._slew_s = self._slew_s or self._slew.decide(self._round)
 
     def _save(self) -> None:
         epoch = max(self._least_epoch, self._epoch_from_s + self._timer_s + self._lease_s)

@@ -194,6 +194,14 @@ class Beacons:
         told = [VERDICT_OF_CODE[each.track[-1]] for each in self.held.values()]
         return len(told) == BARE and all(each.checked for each in told) and sum(each.excluded for each in told) == 1
 
+    def nearest_news(self) -> tuple[int, float] | None:
+        """The stamp of the nearest GPS stake that gives news, and the road to it in radio ranges."""
+        since = self._newest_stamp - GAP_ROUNDS
+        roads = [
+            (each.path, each.stamp) for each in self.held.values() if each.stamp > since and not each.verdict.excluded
+        ]
+        return (min(roads)[1], min(roads)[0] / _PATH_UNITS) if roads else None
+
     def live(self) -> list[Beacon]:
         """The GPS stakes that have not fallen silent while others are heard."""
         return [each for each in self.held.values() if not each.overdue]

@@ -78,6 +78,7 @@ class _Watch:
     excuses: int = 0  # how often others have heard it since this stake did ...
     excused_s: float = -math.inf  # ... and until when that is enough
     is_wanted: bool = False  # another stake asks after it
+    answered_s: float = -math.inf  # when its radio last answered an exchange that was made to see if the link holds
     case: _Case | None = None
     sender: Sender = field(default_factory=Sender)
 
@@ -118,6 +119,8 @@ class FailureDetector:
         self._now_s = self._due_s = self._listed_s = -math.inf  # this wake, the next review, the last list of peers
         self._heard_s = self._hearing_s = -math.inf  # when it last heard anyone, and since when without a long gap
         self._clear_s = -math.inf  # when it last had two messages running from one peer
+        self._wake_s = math.inf  # for its cases
+        self.quiet: dict[int, tuple[float, float]] = {}  # by address: when each would be suspect with another, or alone
         self._steady_s = -math.inf  # since when it has woken often enough to get every frame
         self._answers = 0  # that it still owes to questions about itself
         self._has_news = False  # for the radio or the record
@@ -148,7 +151,8 @@ class FailureDetector:
 
     def look(self, now_s: float, messages: Sequence[wire.Message]) -> bool:
         """Call it in every wake, asleep too. True if the stake must get up, to send a record or report an alarm."""
-        if now_s - self._now_s > PAUSE * self._beat_s:
+        round_s, skipped = self._model.round_s, self._neighbours.skipped
+        if now_s - self._now_s > PAUSE * self._beat_s + skipped * round_s:
             self._steady_s = now_s
         self._now_s, self._has_news = now_s, False
         if now_s - self._heard_s > DEAF * self._beat_s:
@@ -159,7 +163,7 @@ class FailureDetector:
             peers, sought = self._neighbours.peers, self.sought()
             messages = [each for each in messages if each.sender in peers or each.sender in sought]
         for message in messages:
-            self._meet(message)
+            self._meet(message, now_s - min(max((now_s - message.t_s) // round_s, 0), skipped) * round_s)
         if self._said:
             self._drop_records()
         for message in messages:
@@ -170,9 +174,23 @@ class FailureDetector:
         if self._answers:
             self._answers -= 1
             self._say(self._neighbours.address & _TAG, HEARD)
-        if now_s >= self._due_s:
+        if now_s >= self._due_s or skipped:
             self._review()
         return self._has_news
+
+    @property
+    def wake_s(self) -> float:
+        """When it must look again, whatever is heard."""
+        if self._answers:
+            return self._now_s
+        paired_s = sorted([math.inf, math.inf, *(each_s for each_s, _ in self.quiet.values())])
+        return min(self._wake_s, paired_s[1], *(alone_s for _, alone_s in self.quiet.values()))
+
+    def note_answer(self, address: int, now_s: float) -> None:
+        """A link that can be ranged is not torn. The stake's computer may still have stopped, which is less urgent."""
+        if address in self.quiet:
+            self._watches[address & _TAG].answered_s = now_s
+            del self.quiet[address]
 
     def sought(self) -> set[int]:
         """The stakes that it misses, peers or not. Their frames must reach it, in a crowd too."""
@@ -189,15 +207,15 @@ class FailureDetector:
             if is_sent or said_s < fresh_s:
                 self._unsay(tag)
 
-    def _meet(self, message: wire.Message) -> None:
-        now_s, watch = self._now_s, self._watches.get(tag := message.sender & _TAG)
-        self._heard_s = now_s
+    def _meet(self, message: wire.Message, heard_s: float) -> None:
+        """A stake that never slept would have had the message at `heard_s`."""
+        watch, self._heard_s = self._watches.get(tag := message.sender & _TAG), self._now_s
         if watch:
             if watch.is_wanted or (watch.case and watch.case.asked > 1):
                 self._say(tag, HEARD)
             if self._heartbeats.take(watch.sender, message):
-                self._clear_s = now_s
-            watch.heard_s, watch.excused_s, watch.excuses = now_s, -math.inf, 0
+                self._clear_s = heard_s
+            watch.heard_s, watch.excused_s, watch.excuses = heard_s, -math.inf, 0
             watch.is_awaited = watch.is_wanted = False
         if tag in self._lost:
             self._say(tag, HEARD)
@@ -336,15 +354,26 @@ class FailureDetector:
     def _open_cases(self) -> None:
         """A gap silences several of a dozen links. One alone is given another heartbeat, which saves most questions."""
         heartbeats, links, overdue = self._heartbeats, self._count_silent_links(), {}
+        is_one_enough = links or self._neighbours.sparse
+        self._wake_s = self._now_s if links >= FEWEST_LINKS / 2 else math.inf
+        self.quiet.clear()
         for watch in filter(self._may_suspect, self._watches.values()):
-            missed, is_sudden = heartbeats.missed(silent_s := self._silent_s(watch)), self._is_sudden(watch)
+            if (silent_s := self._silent_s(watch)) < heartbeats.overdue_s(ABSENT):
+                silent_s = min(silent_s, self._now_s - watch.answered_s)
+            if silent_s <= self._beat_s:
+                continue
+            missed, is_sudden = heartbeats.missed(silent_s), self._is_sudden(watch)
             if is_sudden and links >= FEWEST_LINKS / 2 and self._chance(watch) <= ALSO_SUSPECT:
                 self._suspect(watch)
             elif missed >= (OVERDUE if is_sudden else ABSENT) and self._chance(watch) <= SUSPECT:
                 overdue[watch.address & _TAG] = missed
             self._due_s = min(self._due_s, self._now_s + heartbeats.overdue_s(max(missed + 1, OVERDUE)) - silent_s)
+            if is_sudden:
+                enough, since_s = heartbeats.to_miss(watch.sender, SUSPECT), self._now_s - silent_s
+                paired_s, alone_s = (heartbeats.overdue_s(max(enough, least)) for least in (OVERDUE, OVERDUE + 1))
+                self.quiet[watch.address] = since_s + paired_s, since_s + (paired_s if is_one_enough else alone_s)
         for tag, missed in overdue.items():
-            if missed > OVERDUE or len(overdue) > 1 or links or self._neighbours.sparse:
+            if missed > OVERDUE or len(overdue) > 1 or is_one_enough:
                 self._suspect(self._watches[tag])
 
     def _count_silent_links(self) -> int:
@@ -394,6 +423,8 @@ class FailureDetector:
             case.told_s = now_s if is_news else case.told_s
         is_young = now_s - case.first_s < ANSWERING * self._beat_s
         self._due_s = min(self._due_s, now_s if is_young else now_s + FRESH * self._beat_s)
+        if self._is_together(case, now_s):
+            self._wake_s = min(self._wake_s, now_s if is_young else now_s + FRESH * self._beat_s)
 
     def _renew(self, spell: _Spell) -> None:
         if self._now_s - spell.last_s > TOGETHER * self._beat_s:
@@ -429,6 +460,8 @@ class FailureDetector:
     def _say(self, tag: int, word: int) -> None:
         self._said[tag], self._has_news = (word, self._now_s), True
         self._outbox.post(wire.MISSING, tag, RECORD.pack(tag, word), eager=1)
+        if word != HEARD:  # whoever waits for that is awake
+            self._outbox.address(wire.MISSING, tag, self._watches[tag].address if word == ASKS else None)
 
     def _unsay(self, tag: int, word: int | None = None) -> None:
         if tag in self._said and word in (None, self._said[tag][0]):

@@ -201,6 +201,14 @@ class Ledger:
         return result
 
     @property
+    def due_s(self) -> float:
+        """When it needs a wake. A peer that has stopped answering is worth one only for each try."""
+        exchange, is_busy = self._exchange, self._announcements or self._failing or self._taken or self._doubts
+        if not exchange or is_busy or self.load.saving or not all(link.stalled for link in self._links.values()):
+            return -math.inf
+        return min(exchange.outbox.due_s, exchange.spares.due_s, self.copies.due_s, self._roll_call.due_s)
+
+    @property
     def announcing(self) -> bool:
         """Whether some neighbour may not have seen the stamp yet."""
         return self._announcements > 0

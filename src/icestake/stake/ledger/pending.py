@@ -311,6 +311,12 @@ class Outbox:
             self.quiet_until_s = first_ride_s
         return RIDE_ALONG if now_s >= self.quiet_until_s else NOTHING
 
+    @property
+    def due_s(self) -> float:
+        """When anything is next worth a frame of its own."""
+        answers = (each.due_s for each in (*self._answers.values(), *self._repeats.values()))
+        return min((*answers, *(due_s for *_, due_s in self._lanes())), default=math.inf)
+
     def overdue(self, now_s: float) -> bool:
         """Whether a new reading is late, and its peer may well answer."""
         begun_by_s = now_s - OVERDUE_ROUNDS * self._round_s

@@ -22,15 +22,15 @@ class Air:
         self._own, self._bytes_per_s = own_address, LOAD * bandwidth_bps / 8
         self._heard: set[int] = set()
         self._heard_lately: set[int] = set()
-        self._lower = self._wakes = 0
+        self._lower = self._round = 0
 
-    def hear(self, senders: Iterable[int], is_hub: bool = False, refillers: int = 0) -> None:
+    def hear(self, senders: Iterable[int], is_hub: bool = False, refillers: int = 0, rounds: int = 1) -> None:
         """A hub has a backbone stake's readings to give back, whatever its address.
 
         `refillers`, this stake among them, are the backbone while they keep the others quiet.
         """
-        self._wakes, self._is_hub, self._refillers = self._wakes + 1, is_hub, refillers
-        if self._wakes % CENSUS_ROUNDS == 0:
+        self._round, self._is_hub, self._refillers = self._round + rounds, is_hub, refillers
+        if self._round % CENSUS_ROUNDS < rounds:
             self._heard, self._heard_lately = self._heard_lately, set()
             self._lower = sum(sender < self._own for sender in self._heard)
         for sender in senders:

@@ -58,10 +58,10 @@ class Budget:
         if self.bytes_per_s * round_s < POOR_BYTES_PER_ROUND:
             self.supply = Supply.POOR
 
-    def hear(self, senders: Iterable[int], is_hub: bool = False, refillers: int = 0) -> None:
-        """Takes the senders of a wake's frames. Where frames collide, a crowd slows the refill."""
+    def hear(self, senders: Iterable[int], is_hub: bool = False, refillers: int = 0, rounds: int = 1) -> None:
+        """Takes the senders of so many rounds' frames. Where frames collide, a crowd slows the refill."""
         if self._air:
-            self._air.hear(senders, is_hub, refillers)
+            self._air.hear(senders, is_hub, refillers, rounds)
 
     @property
     def available(self) -> int:

@@ -4,6 +4,7 @@ Silence is counted in promised heartbeats (Hayashibara et al., "The phi accrual 
 read from the gaps in each sender's serial numbers.
 """
 
+import math
 from dataclasses import dataclass
 
 from icestake.stake.model import Model
@@ -36,6 +37,10 @@ class Heartbeats:
 
     def missed(self, silent_s: float) -> int:
         return max(int((silent_s - self._grace_s) / self._period_s), 0)
+
+    def to_miss(self, sender: Sender, chance: float) -> int:
+        """The fewest missed heartbeats that lost frames explain with no more than this chance."""
+        return math.ceil(math.log(chance, max(self.loss(sender), chance)))
 
     def overdue_s(self, missed: int) -> float:
         """The silence in which so many heartbeats have been missed."""

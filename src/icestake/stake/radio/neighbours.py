@@ -115,6 +115,7 @@ class Neighbours:
         self.raw = np.frombuffer(self._raw, np.uint8).reshape(MAX_PEERS, MAX_MODES, CLOUD_BYTES)
         self._strays: dict[int, list[Reading]] = {}
         self.round = self.woke_round = 0  # this one, and the last before it in which the stake was fully awake
+        self.skipped = 0  # the rounds before this one in which it chose not to wake at all
         self.slept_s = -math.inf  # the last round that it slept through. Messages held from then take no vacancy
         self.crowded = False
         self.rankings = 0  # counts the times that the bar for becoming a peer was eased
@@ -274,9 +275,13 @@ class Neighbours:
         """True in one wake of every so many rounds, whichever of them the stake sleeps through."""
         return (self.round + phase) % rounds < self.round - self.woke_round
 
+    def turns(self, rounds: int) -> bool:
+        """True in the first wake of any kind after each multiple of so many rounds."""
+        return self.round % rounds <= self.skipped
+
     def vacancy(self, now_s: float) -> bool:
         """Whether any stake, whatever its address, may now take an absent peer's place."""
-        return self.round % VACANCY_ROUNDS == 0 and self._first_absent(now_s) is not None
+        return self.turns(VACANCY_ROUNDS) and self._first_absent(now_s) is not None
 
     def _first_absent(self, now_s: float) -> Peer | None:
         return next((peer for peer in self.peers.values() if self.absent(peer, now_s)), None)

@@ -31,10 +31,10 @@ _START_ROUNDS = 15  # until then, range lists and patches matter more
 
 
 class Item:
-    __slots__ = ("body", "due", "eager", "kind", "posted", "rank", "sends")
+    __slots__ = ("body", "call", "due", "eager", "kind", "posted", "rank", "sends")
 
     def __init__(self, kind: int, body: bytes, due: int, eager: int, rank: float, posted: int) -> None:
-        self.posted = posted
+        self.posted, self.call = posted, b""
         self.kind, self.body, self.due, self.eager, self.rank, self.sends = kind, body, due, eager, rank, 0
 
 
@@ -56,6 +56,15 @@ class Outbox:
         due = min(old.due, self.round) if old and not old.sends else self.round
         self._items[kind, key] = Item(kind, body, due, eager, _RANK[kind] + rank, self.round)
         self._next_due = min(self._next_due, due)
+
+    def address(self, kind: int, key: Hashable, address: int | None) -> None:
+        """Has a record rouse that stake, or else all."""
+        self._items[kind, key].call = wire.call(address)
+
+    @property
+    def has_news(self) -> bool:
+        """Whether a record that is worth a frame has not been sent at all."""
+        return any(item.eager and not item.sends for item in self._items.values())
 
     def renew(self, kind: int, key: Hashable, body: bytes) -> None:
         """Posts a record whose former version still serves a peer that misses it, so it skips the quick repeats."""

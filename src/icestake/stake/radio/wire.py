@@ -6,7 +6,7 @@ from collections.abc import Sequence
 from typing import NamedTuple
 
 from icestake.stake.model import Model
-from icestake.stake.ports import ADDRESS_BYTES, Frame
+from icestake.stake.ports import ADDRESS_BYTES, Frame, Pattern
 
 VERSION = 8
 _WHOLE = VERSION % 8 << 1  # a fourth bit would let a format byte pass for one of the map's kinds
@@ -17,11 +17,12 @@ _HEADER = struct.Struct("<BIHBBHH")  # format, address (low, high), boot, serial
 TICKS = 0x5555  # ticks go round from 1 to this, plus this times the sender's standing; 0 claims no time
 _CHECKSUM_BYTES = 4
 RESIDUE = 0x2144DF1C  # the CRC-32 of any data followed by its own CRC-32
-BODY_AT = _HEADER.size
+BODY_AT, _SERIAL_AT = _HEADER.size, 8
 _BODY = slice(BODY_AT, -_CHECKSUM_BYTES)
 _new = tuple.__new__  # a named tuple's own constructor costs as much as the rest of a frame
 FRAMING_BYTES = _HEADER.size + _CHECKSUM_BYTES
 SECTION_BYTES = 2  # kind and length
+CALL_BYTES = SECTION_BYTES + 1
 MAX_SECTION_BODY = 255
 MIN_MESSAGE_BYTES = 120  # a message of this size can always be sent, in fragments if frames are smaller
 ALTITUDE_UNIT_M = 0.25
@@ -30,7 +31,8 @@ assert ADDRESS_BYTES == 6
 
 LEDGER, RANGES, PATCH, BEACONS, BASELINES, TIE_POINT, BELIEF, POSE, HAND, MOVED, INVITATION, ERA = range(12)
 STRETCH, ADRIFT, TIME, MISSING, TRAVEL, DISPUTE = range(12, 18)
-TIMETABLE = 0x41  # this section comes before all others
+CALL, TIMETABLE = 0x40, 0x41  # these sections come before all others, where a radio can see them
+EVERYONE = 0xFF  # in a call
 OF_A_MESH = TIE_POINT, BELIEF, INVITATION  # these mean nothing in a mesh of another ERA
 
 
@@ -46,6 +48,28 @@ class Message(NamedTuple):
     spacing: int = 0  # see `spacing`
     serial: int = 0  # counts the sender's messages, modulo SERIALS
     timetable: bytes = b""  # see `without_head`
+    call: bytes = b""  # likewise, as a whole section
+
+
+def call(address: int | None) -> bytes:
+    """The section that rouses one sleeping stake, and one in 255 of the others. Or all of them."""
+    return section(CALL, bytes((EVERYONE if address is None else address % EVERYONE,)))
+
+
+def rousing(own_address: int, has_fragments: bool) -> tuple[Pattern, ...]:
+    """The frames that must not wait for a sleeping stake's next wake."""
+
+    def pattern(bits: int, form: int, at: int, mask: bytes, value: bytes) -> Pattern:
+        return Pattern(0, bytes((bits,)).ljust(at, b"\0") + mask, bytes((form,)).ljust(at, b"\0") + value)
+
+    calls = [
+        pattern(_VERSION_BITS | 1, _WHOLE, BODY_AT, b"\xff" * CALL_BYTES, call(each)) for each in (own_address, None)
+    ]
+    fragments = [pattern(_VERSION_BITS | 1, _FRAGMENT, BODY_AT + 1, b"\xff", bytes((CALL,)))] * has_fragments
+    return pattern(_VERSION_BITS, _WHOLE, _SERIAL_AT, bytes((_CALM,)), b"\0"), *calls, *fragments
+
+
+ANY_FRAME = (Pattern(0, bytes((_VERSION_BITS,)), bytes((_WHOLE,))),)
 
 
 def altitude_code(altitude_m: float) -> int:
@@ -74,12 +98,13 @@ def sections(body: bytes) -> list[tuple[int, bytes]]:
 
 
 def without_head(message: Message) -> Message:
-    """The same with its timetable set apart, so that the body begins with the ledger's section if it has one."""
+    """The same with its call and timetable set apart, so that the body begins with any section of the ledger's."""
     body = message.body
-    if len(body) < SECTION_BYTES or body[0] != TIMETABLE:
+    if not body or body[0] < CALL:
         return message
-    end = SECTION_BYTES + body[1]
-    return message._replace(timetable=body[SECTION_BYTES:end], body=body[end:])
+    start = CALL_BYTES * (body[0] == CALL)
+    end = start + (SECTION_BYTES + body[start + 1] if len(body) > start + 1 and body[start] == TIMETABLE else 0)
+    return _new(Message, (*message[:4], body[end:], *message[5:-2], body[start + SECTION_BYTES : end], body[:start]))
 
 
 def plain_format(spacing: int) -> bytes:
@@ -167,7 +192,7 @@ class Deframer:
                 body = self._join((sender, boot, serial), t_s, payload[_BODY])
             if body is not None:
                 (has_gps, spacing), calm = marks_of(form), serial >= _CALM
-                fields = sender, boot, t_s, altitude, body, has_gps, tick, calm, spacing, serial % SERIALS, b""
+                fields = sender, boot, t_s, altitude, body, has_gps, tick, calm, spacing, serial % SERIALS, b"", b""
                 out.append(_new(Message, fields))
         return out
 

@@ -18,9 +18,9 @@ def _on_air(sender: int) -> bytes:
 
 
 def _stamp_in(data: bytes) -> bytes:
-    """A ledger section comes first, but for the timetable, and opens with the stamp if there is one."""
+    """A ledger section comes first, but for a call and the timetable, and opens with the stamp if there is one."""
     at = wire.BODY_AT
-    if data[at] == wire.TIMETABLE:
+    while at < len(data) - 1 and data[at] >= wire.CALL:
         at += wire.SECTION_BYTES + data[at + 1]
     stamp = data[at + wire.SECTION_BYTES : at + wire.SECTION_BYTES + STAMP_BYTES]
     return stamp if stamp and stamp[0] >= STAMP_FLAG and data[at] == wire.LEDGER else b""
@@ -60,7 +60,7 @@ class Crowd:
         neighbours, lives, own_tag = self._neighbours, self._lives, self._tag
         if self._opens_all or not neighbours.crowded:
             return frames
-        if neighbours.rankings != self._rankings or neighbours.round % CENSUS_ROUNDS == 0 or neighbours.vacancy(now_s):
+        if neighbours.rankings != self._rankings or neighbours.turns(CENSUS_ROUNDS) or neighbours.vacancy(now_s):
             self._rankings = neighbours.rankings
             lives.clear()
         self.expect((*self._ledger.awaited, *self._ledger.senders.unheard))

@@ -5,7 +5,7 @@ A result that only agrees with the link's trend changes no range: it shows that 
 """
 
 import math
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Mapping, Sequence
 
 import numpy as np
 
@@ -20,11 +20,12 @@ from icestake.stake.radio.link import RANGE_AGAIN_S, LinkRange, noise_m
 from icestake.stake.radio.neighbours import CHECKED, MAX_PEERS, MODES, MUTUAL, NO_SLOT, Neighbours, Peer
 from icestake.stake.schedule.interval import Interval, Result
 from icestake.stake.schedule.ration import Ration
-from icestake.stake.schedule.scheduler import RESUMING_ROUNDS, Speaker
+from icestake.stake.schedule.scheduler import HEARTBEAT_ROUNDS, RESUMING_ROUNDS, Speaker
 
 YOUNG_RESULTS, SOON = 3, 0.45  # a trend with fewer is ranged after this share of the time that makes a peer absent
 TAKE_OVER = 1.6  # the other end acts when the asker is this many times late
 WATCH_ROUNDS = 12  # a stake has a result at least this often, so that it notices if it is moved ...
+PULSE_EARLY_ROUNDS, PULSE_LATE_ROUNDS = 5, 3  # on a pulse it takes one so much sooner, and wakes for one so much later
 WATCH_SHARE = 0.1  # ... unless that would take more of its budget than this
 UNCHECKED_M = 2.0  # it checks a link that the other end keeps once the ice could have moved this far: ranging may fail
 CARRY_ROUNDS = 10  # ranges are carried forward this often
@@ -34,6 +35,7 @@ TREND_SIGMAS = 1.5  # ... or by so many of the trend's own deviations, or each f
 GROWN_SIGMAS = 2.0  # of one result, on top of the most tolerance. See journal/a-full-log-hid-gaps.md
 BLURRED = 0.4  # of a link's whole error, bias included: a trend that is this sure needs no early reading
 SUSPECT, MAX_PROBES, PROBE_ROUNDS = 0.55, 4, 2  # results this near to being off the trend are soon followed by more
+PROBING_ROUNDS = 7  # by appointments, a quiet peer is tried from so long before it would be suspect: twice at least
 NOISE_RESULTS = 30  # the radio's own noise is learnt over about so many
 REPLAN_ROUNDS = 60
 MOST_REST_ROUNDS = 30  # between tries of a link that keeps failing
@@ -50,7 +52,7 @@ class Ranger:
         self._model, self._replayed, self._ration = model, replayed, Ration(neighbours, ledger)
         self.results: list[tuple[Peer, float]] = []  # of this wake
         self._asked: list[Peer] = []
-        self.unready: list[int] = []  # stakes that it would have ranged in this wake, had their radios been on
+        self._unready: list[Peer] = []  # stakes that it would have ranged in this wake, had their radios been on
         self._probed: list[Peer] = []
         self._intervals: dict[Peer, Interval] = {}
         ticks = [count for count in range(1, 25) if count * TICK_S <= neighbours.range_again_s and 288 % count == 0]
@@ -63,33 +65,28 @@ class Ranger:
         self._terms: object = None  # that the intervals' `due_s` were worked out on
         self._booted_s = self._result_s = math.inf
         self._stirred_s = -math.inf
+        self.quiet: Mapping[int, Sequence[float]] = {}  # see `FailureDetector.quiet`. An answer spares its questions
+        self.is_pulsing = False  # the next wake may be ten rounds away
+        self._is_idle = True  # it has no link that it may try
         self._checks = 0  # results in this life
 
-    def choose(
-        self, now_s: float, has_gps: bool, may_date: bool = True, is_ready: Callable[[int], bool] | None = None
-    ) -> list[int]:
-        """The addresses to range in this wake. Their exchanges are paid for. Radios answer only if `is_ready`."""
+    def choose(self, now_s: float, has_gps: bool, may_date: bool = True, are_ready: bool = True) -> list[int]:
+        """The addresses to range in this wake. Their exchanges are paid for. Other radios may not be ready."""
         neighbours = self._neighbours
-        self._asked, self.unready = [], []
-        if neighbours.round < neighbours.review_round or not (wanted := self._review(now_s, has_gps, is_ready)):
+        self._asked, self._unready = [], []
+        if neighbours.round < neighbours.review_round or not (wanted := self._review(now_s, has_gps)) or not may_date:
             return []
-        if not may_date:
+        if not are_ready:
+            self._unready = [peer for peer in wanted if peer.link is None]
             return []
-        free = self._ledger.may_range([peer.address for peer in wanted], now_s) or self._checks_anyway(wanted, now_s)
-        if is_ready:
-            self.unready = [peer.address for peer in wanted if peer.address in free and not is_ready(peer.address)]
-            free.difference_update(self.unready)
+        free = self._free(wanted, now_s)
         cost = self._model.sheet.ranging.question_bytes
         is_resuming = neighbours.round < RESUMING_ROUNDS < self._booted_s / self._model.round_s
         if is_resuming:
             wanted.sort(key=lambda peer: neighbours.table[peer.slot, MODES] != 1)  # these links can place it
         share = 0.8 if wanted[0].link is None or self._checks < PRESSING_CHECKS or is_resuming else 0.4
         spare = max(self._budget.available - self._speaker.kept_bytes(now_s), 0)
-        self._asked = [peer for peer in wanted if peer.address in free][: int(share * spare) // max(cost, 1)]
-        self._budget.spend(cost * len(self._asked))
-        for peer in self._asked:
-            peer.asked, peer.asked_s, peer.tries = neighbours.round, now_s, peer.tries + 1
-        return [peer.address for peer in self._asked]
+        return self._ask([peer for peer in wanted if peer.address in free][: int(share * spare) // max(cost, 1)], now_s)
 
     def take(self, now_s: float, ranges_m: Sequence[float | None], seat: Callable[[Peer, float], bool]) -> bool:
         """Takes one result for each address chosen. Returns whether the ledger has new readings to sync.
@@ -164,28 +161,57 @@ class Ranger:
         after_boot = [peer for peer in linked if self._intervals[peer].probe_s == -math.inf]
         return {peer.address for peer in after_boot[: 2 * (not load.pressed)] or linked[:is_due]}
 
-    def upcoming(self, then_s: float) -> list[int]:
-        """The stakes that a wake at that time would range, most pressing first."""
-        neighbours, is_watching = self._neighbours, then_s >= self._result_s + self._watch_s
-        ranks = [
-            (min(due_s, then_s), max(peer.asked_s, neighbours.table.item(peer.slot, CHECKED)), peer.address)
+    @property
+    def _watch_due_s(self) -> float:
+        return self._result_s + self._watch_s - self.is_pulsing * PULSE_EARLY_ROUNDS * self._model.round_s
+
+    def wake_s(self, now_s: float) -> float:
+        """When it cannot wait for a beat or a pulse: the watch has failed so far, or a link is in doubt."""
+        if self._is_idle:
+            return math.inf
+        watch_s, peers, absent = self._result_s + self._watch_s, self._neighbours.peers, self._neighbours.absent
+        watch_s += PULSE_LATE_ROUNDS * self._model.round_s * (now_s < watch_s)
+        probes_s = [
+            interval.probe_s
             for peer, interval in self._intervals.items()
-            if ((due_s := math.inf if interval.due_s is None else interval.due_s) <= then_s or is_watching)
-            and neighbours.peers.get(peer.address) is peer
-            and not (neighbours.absent(peer, then_s) or self._ledger.unconfirmed_with(peer.address))
-            and self._may_try(peer)
+            if interval.probe_s < watch_s and not peer.tries and peer.address in peers and not absent(peer, now_s)
         ]
-        return [*(address for *_, address in sorted(ranks)), *self.unready]
+        return min([watch_s, *probes_s])
 
-    def is_pressed(self, now_s: float) -> bool:
-        """Whether the next rounds matter: the watch has failed so far, or a link is in doubt."""
-        if self._neighbours.review_round > self._neighbours.round + PROBE_ROUNDS:
-            return False
-        return now_s >= self._result_s + self._watch_s or any(
-            interval.probe_s < math.inf and not peer.tries for peer, interval in self._intervals.items()
-        )
+    def upcoming(self, now_s: float) -> list[tuple[float, int]]:
+        """From when it wants a range to each address. Any link will do for the watch."""
+        if self._budget.available - self._speaker.kept_bytes(now_s) < 2 * self._model.sheet.ranging.question_bytes:
+            return []
+        due, watch_s = self._due(self._neighbours.present(now_s), now_s)[0], self._result_s + self._watch_s
+        lead_s = PROBING_ROUNDS * self._model.round_s
+        wanted = {
+            peer: min(due_s, watch_s, self._suspect_s(peer) - lead_s) for due_s, _, peer in due if self._may_try(peer)
+        }
+        wanted |= {peer: now_s for peer in self._unready if self._find(peer.address) is peer}
+        free = self._free([*wanted], now_s) if wanted else ()
+        return [(due_s, peer.address) for peer, due_s in wanted.items() if peer.address in free]
 
-    def _review(self, now_s: float, has_gps: bool, is_ready: Callable[[int], bool] | None) -> list[Peer]:
+    def keep_appointment(self, now_s: float, address: int) -> list[int]:
+        """In place of `choose`, for one of `upcoming`."""
+        return self._ask([peer] if (peer := self._find(address)) else [], now_s)
+
+    def _suspect_s(self, peer: Peer) -> float:
+        return self.quiet.get(peer.address, (math.inf,))[0]
+
+    def _find(self, address: int) -> Peer | None:
+        return self._neighbours.peers.get(address) or self._neighbours.candidates.get(address)
+
+    def _free(self, wanted: list[Peer], now_s: float) -> set[int]:
+        return self._ledger.may_range([peer.address for peer in wanted], now_s) or self._checks_anyway(wanted, now_s)
+
+    def _ask(self, peers: list[Peer], now_s: float) -> list[int]:
+        self._asked, self._unready = peers, [peer for peer in self._unready if peer not in peers]
+        self._budget.spend(self._model.sheet.ranging.question_bytes * len(peers))
+        for peer in peers:
+            peer.asked, peer.asked_s, peer.tries = self._neighbours.round, now_s, peer.tries + 1
+        return [peer.address for peer in peers]
+
+    def _review(self, now_s: float, has_gps: bool) -> list[Peer]:
         """The peers whose link wants a result, most pressing first. Also sets the round of the next review."""
         neighbours, round_s = self._neighbours, self._model.round_s
         if self._booted_s == math.inf:
@@ -199,10 +225,13 @@ class Ranger:
         wanted = [peer for due_s, _, peer in due if due_s <= now_s and self._may_try(peer)]
         if self._replayed:  # or links that wait for their next row would keep all others from being asked
             wanted.sort(key=lambda peer: peer.asked_s)
-        if not wanted and now_s >= self._result_s + self._watch_s:
+        if self.is_pulsing and self.quiet:
+            soon_s = now_s + (HEARTBEAT_ROUNDS - 1) * round_s
+            quiet = [peer for due_s, _, peer in due if due_s > now_s and self._suspect_s(peer) < soon_s]
+            wanted += filter(self._may_try, quiet)
+        if not wanted and now_s >= self._watch_due_s:
             checked_s = neighbours.table[:, CHECKED].tolist()
             rested = [(max(peer.asked_s, checked_s[slot]), slot, peer) for _, slot, peer in due if self._may_try(peer)]
-            rested = [each for each in rested if not is_ready or is_ready(each[-1].address)] or rested
             wanted = [min(rested)[-1]] if rested else []
         if new:
             ready = sorted((peer.met + 2 * (not self._asks_first(peer)), peer.slot, peer) for peer in new)
@@ -211,8 +240,9 @@ class Ranger:
         if neighbours.candidates and self._ration.wants_links():
             wanted += filter(self._may_try, neighbours.worth_probing(now_s))
             wanted.sort(key=lambda peer: 0 if peer.is_proven else peer.tries)
+        self._is_idle = not any(self._may_try(peer) for _, _, peer in due)
         is_new = len(due) < len(present) and any(neighbours.round - peer.met < 2 * CARRY_ROUNDS for peer in present)
-        next_s = min(due[0][0] if due else math.inf, self._result_s + self._watch_s, (now_s // step_s + 1) * step_s)
+        next_s = min(due[0][0] if due else math.inf, self._watch_due_s, (now_s // step_s + 1) * step_s)
         rounds = math.ceil((next_s - now_s) / round_s - 0.3) if next_s > now_s else 2
         neighbours.review_round = neighbours.round + (1 if wanted or is_new else rounds)
         return wanted

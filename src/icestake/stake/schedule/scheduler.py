@@ -3,6 +3,7 @@
 from icestake.stake.ledger.capacity import LEAST_ROOM
 from icestake.stake.ledger.ledger import Ledger
 from icestake.stake.ledger.pending import OWN_FRAME
+from icestake.stake.ledger.records import tag
 from icestake.stake.radio import wire
 from icestake.stake.radio.budget import Budget
 from icestake.stake.radio.outbox import Item, Outbox
@@ -59,6 +60,15 @@ class Speaker:
             return self._outbox.size(items[0])
         return 0
 
+    def _call(self, section: bytes, items: list[Item]) -> bytes:
+        """For a calm frame with that section of the ledger's, and those records."""
+        calls = {item.call for item in items} | {
+            wire.call(each) for each in self._ledger.awaited if tag(each) in section
+        }
+        if len(calls) > 1 or self._ledger.announcing or (self._timetable and self._timetable.must_speak):
+            return wire.call(None)
+        return calls.pop() if calls else b""
+
     def speak(self, now_s: float, unheard: bool) -> list[bytes]:
         """An `unheard` stake sends nothing but its readings and a rare heartbeat. Nor does one that is refilling."""
         framer, outbox, ledger, timetable = self._framer, self._outbox, self._ledger, self._timetable
@@ -96,7 +106,7 @@ class Speaker:
                 if room < max(for_ledger, first, 1):
                     break
             told *= room - told >= max(for_ledger, first)
-            room -= told
+            room, whole = room - told, room
             if hurried:
                 room = min(room, max(ledger.means.batch_room + wire.SECTION_BYTES, for_ledger) + rider)
                 share = max(room - rider, for_ledger)
@@ -105,10 +115,16 @@ class Speaker:
                 share = max(share, min(int(LEDGER_SHARE * room), ledger.prompt_bytes))
             section = ledger.compose(now_s, min(share, room) - wire.SECTION_BYTES) if urgency else b""
             body = wire.section(wire.LEDGER, section) if section else b""
-            sections, items = outbox.take(items, room - len(body))
+            calling = [item for item in items if item.call and not item.sends]
+            call = self._call(section, calling) if framer.calm else b""
+            spare = room - len(body) - len(call) * (room - len(body) - len(call) >= first)
+            sections, items = outbox.take(items, spare)
             body += sections
-            head = timetable.section(self.sent_bytes + framer.cost(told + len(body))) if timetable and told else b""
-            payloads += self._send(head + body)
+            if len(call) + told + len(body) > whole:
+                call, framer.calm = b"", False
+            cost = framer.cost(len(call) + told + len(body))
+            head = timetable.section(self.sent_bytes + cost) if timetable and told else b""
+            payloads += self._send(call + head + body)
             self._spoke, self._messages = outbox.round, self._messages + 1
             pressing = any(item.sends < item.eager for item in items)
             if len(body) < (room if hurried else framer.max_body) // 2 and not pressing:

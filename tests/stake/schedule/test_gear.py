@@ -6,7 +6,7 @@ import pytest
 
 from icestake.field.zones.vouched import SILENT_ROUNDS
 from icestake.stake.ports import address
-from icestake.stake.schedule.duty_cycle import BEAT_ROUNDS
+from icestake.stake.schedule.gear import BEAT_ROUNDS
 from icestake.stake.schedule.scheduler import HEARTBEAT_ROUNDS
 from tests.stake.net import ROUND_S, Net, grid
 
