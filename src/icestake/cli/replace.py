@@ -28,7 +28,7 @@ def command(run: Path, places: tuple[str, ...], rack: str, are_off: bool, timeou
     for place in places:
         index, _, address = place.partition("=")
         if not (index.isdecimal() and address):
-            raise UserError(f"{place!r} is not a host's index and its new address, such as 3=node9:7946")
+            raise UserError(f"{place!r} is not a host's index and its new address, such as 3=spare9:7946")
         if addresses.setdefault(int(index), address) != address:
             raise UserError(f"host {index} is given two addresses")
     client.replace(run, addresses, rack, timeout, are_off)
