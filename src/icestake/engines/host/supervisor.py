@@ -279,7 +279,7 @@ class Supervisor:
         if self._network:
             self._network.beat()
             timeout_s = min(timeout_s, self._network.beat_s)
-        with self.desk.sharing_syncs():
+        with self.desk.sharing_syncs(may_delay=True):
             self.loop.poll(0.0 if self.acks.is_busy else min(timeout_s, _POLL_S))
         self.sort_acks()
         if self.unposted:

@@ -546,3 +546,17 @@ def test_a_lone_host_wakes_its_clients_once_their_shared_sync_is_done(tmp_path):
     assert sorted(woken) == [1, 2]
     assert [keys.claim("k", reading) for reading in (1, 2)] == [True, False]
     keys.close()
+
+
+def test_slow_syncs_take_a_small_share_of_a_hosts_time_and_every_key_is_still_granted(tmp_path):
+    now_s, syncing_s = [0.0], []
+    keys = quorum.Keys(None, store.Places(tmp_path), clock=lambda: now_s[0] + sum(syncing_s))
+    write = keys._votes._write
+    keys._votes._write = lambda votes: syncing_s.append(0.01) or write(votes)
+    granted = set()
+    for number in range(1100):
+        now_s[0] += 0.01
+        with keys.sharing_syncs(may_delay=True):
+            keys.claim(str(number), "a", (granted.add, number))
+    assert sum(syncing_s) < 0.15 * now_s[0] and granted >= set(range(1000))
+    keys.close()

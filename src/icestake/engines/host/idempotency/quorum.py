@@ -31,7 +31,8 @@ from icestake.engines.host.transport.network import Network
 from icestake.engines.host.transport.packets import Kind
 
 GRACE_S = 1.0  # how long a majority waits for the other homes, one of which may know an earlier winner
-_MOST_HOMES = 5
+_SYNC_SHARE = 0.1  # of its time, that a host spends on votes under a flood, since it answers no `ask` meanwhile
+_SYNC_CREDIT_S, _MOST_DELAY_S = 1.0, 0.25  # it saves up that share for so long, and holds a vote back no longer
 _MOST_CLAIMS = 10_000
 _LEARNT_AT_ONCE = _SCANNED_AT_ONCE = 400
 _MESSAGE = struct.Struct("<16s16s16s?")  # digests of the key, the claimed reading and the one voted for; whether it won
@@ -83,7 +84,7 @@ class Keys:
         self._requests: list[_Request] = []  # for this home's votes, since its last sync
         self._cast: dict[bytes, Vote] = {}  # the new votes of the sync in hand
         self._granted: Winners = []  # to this host's clients since then, by other homes
-        self._is_sharing = False
+        self._is_sharing, self._sync_due_s = False, -math.inf
         self._copysets = copysets_of(self._machines, self._index)
         self._recall = network and self._new_recall(network)
         if network:
@@ -121,15 +122,22 @@ class Keys:
         return verdict
 
     @contextmanager
-    def sharing_syncs(self) -> Iterator[None]:
-        """Group commit: the votes that are asked for in this block are synced together as it ends, and then told."""
+    def sharing_syncs(self, may_delay: bool = False) -> Iterator[None]:
+        """Group commit: the votes that are asked for in this block are synced together as it ends, and then told.
+
+        If it `may_delay` them, and syncs have lately taken their share of the time, they wait for a later block.
+        """
         was_sharing, self._is_sharing = self._is_sharing, True
         try:
             yield
             while not was_sharing and (self._requests or self._granted):
+                if (began_s := self._clock()) < self._sync_due_s and may_delay:
+                    break
                 requests, granted, self._requests, self._granted = self._requests, self._granted, [], []
                 self.learn(granted)
                 self._answer(requests)
+                paid_s = max(self._sync_due_s, began_s - _SYNC_CREDIT_S) + (self._clock() - began_s) / _SYNC_SHARE
+                self._sync_due_s = min(paid_s, self._clock() + _MOST_DELAY_S)
         finally:
             self._is_sharing = was_sharing
 
@@ -158,7 +166,7 @@ class Keys:
         return self._votes.meet(host, *life)
 
     def winners_for(self, host: int, after: bytes) -> Page | None:
-        if not self._has_learnt_all():
+        if not (self._has_learnt_all() and self.learn(self._granted)):
             return None
         with self._votes.reading() as opened:
             query = "SELECT key, reading FROM votes WHERE has_won AND key > ? ORDER BY key LIMIT ?"
