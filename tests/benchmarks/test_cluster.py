@@ -12,6 +12,7 @@ from icestake.engines.host.replication.placement import Keepers
 from icestake.engines.host.replication.replica import Mirror
 from icestake.engines.host.transport.network import Network
 from icestake.errors import UserError
+from icestake.stake.ports import Reading
 from icestake.storage.ack_log import AckLog
 from icestake.storage.retirements import replaced_in_company
 
@@ -158,3 +159,21 @@ def test_the_first_of_200_hosts_to_start_does_not_call_all_the_others():
             machine.resumes_s = math.inf
         world.run(3)
         assert 0 < world.wire.sent < 200
+
+
+def test_a_partition_spreads_each_log_to_few_hosts():
+    """The usual keepers of a run of adjacent lines are all across the cut."""
+    with simulation(1, 160) as world:
+        world.has_clients = False
+        world.run(3)
+        for machine in world.members:
+            machine.running().acknowledge(Reading(machine.index, 0, 0.0, 1.0))
+        world.run(2)
+        apart = world.members[:38]
+        world.wire.cuts.append(Cut({each.address[:2] for each in apart}, math.inf))
+        for machine in apart:
+            machine.running().acknowledge(Reading(machine.index, 0, 1.0, 1.0))
+        world.run(14)
+        assert len(world.checker.released) == len(world.members) + len(apart)
+        logs = [len(machine.host.mirror._logs) for machine in apart]
+        assert sum(logs) / len(logs) < 8

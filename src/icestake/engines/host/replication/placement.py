@@ -6,7 +6,7 @@ line, which spreads the copies evenly.
 """
 
 import math
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Container, Sequence
 
 from icestake.engines.host.addresses import Address
 
@@ -27,8 +27,8 @@ def far_first(count: int, index: int) -> list[int]:
 class Keepers:
     """As one holder of an owner's logs chooses them. All holders have one order, so the logs spread to few machines."""
 
-    def __init__(self, hosts: Sequence[Address], owner: int, holder: int) -> None:
-        others = [host for host in far_first(len(hosts), owner) if host != holder]
+    def __init__(self, hosts: Sequence[Address], owner: int, holder: int, retired: Container[int] = ()) -> None:
+        others = [host for host in far_first(len(hosts), owner) if host != holder and host not in retired]
         self.candidates = [host for host in others if hosts[host].name != hosts[holder].name] or others
         self._in_other_racks = [host for host in self.candidates if hosts[host].rack != hosts[holder].rack]
         self.hosts, self._holder = hosts, holder
@@ -43,7 +43,7 @@ class Keepers:
         if first is None:
             return []
         beside_it = []
-        for host in (host for host in self.candidates if host != first and is_fit(host)):
+        for host in (host for host in filter(is_fit, self.candidates) if host != first):
             if not self._has_choice or self.hosts[host].name != self.hosts[first].name:
                 return [first, host]
             beside_it.append(host)
@@ -52,6 +52,10 @@ class Keepers:
     def are_best(self, chosen: Sequence[int]) -> bool:
         """Whether no other choice would outlive more."""
         return self._spread(chosen) == self._spread(self.usual)
+
+    def better_of(self, present: list[int], other: list[int]) -> list[int]:
+        """The present choice, unless the other would outlive more."""
+        return max(present, other, key=self._spread)
 
     def _spread(self, chosen: Sequence[int]) -> tuple[int, int, bool]:
         addresses, own = [self.hosts[host] for host in chosen], self.hosts[self._holder]

@@ -4,7 +4,8 @@ A host appends what its stakes acknowledge to a log, and offers that log to two 
 acknowledgement is released, to the record and to clients, once both say that they have synced those very bytes. Fewer
 or closer buddies do only when no other host has answered a search. When a host starts a new
 life, whoever holds the logs of its earlier lives offers them back, and their readings return to the stakes' disks.
-While a host is not heard, whoever holds its logs keeps them on other machines in its stead.
+While a host is not heard, whoever holds its logs keeps them on other machines in its stead. Those are among a few
+that all holders agree on, since each new holder does the same.
 A damaged part of a log is passed over, and whoever lacks it keeps asking the log's other holders.
 Logs are read a piece at a time, so memory does not grow with them.
 """
@@ -102,6 +103,7 @@ class Mirror:
         self._network, self._folder, self._release, self._restore = network, folder, release, restore
         self._keepers: dict[int, Keepers] = {}  # of this host's logs, and of those of each host that is not heard
         self._searches: dict[int, _Search] = {}  # by the same hosts, while a usual keeper fails
+        self._stand_ins: set[int] = set()  # that have been chosen for this host's logs, and so are preferred
         self._started_s = self._clock()
         self._silent_s = max(1.0, _SILENT_BEATS * network.beat_s)
         self._logs = {(found.host, found.life): found for found in ack_log.open_logs(folder)}
@@ -345,7 +347,7 @@ class Mirror:
 
     def _keepers_of(self, owner: int) -> Keepers:
         if owner not in self._keepers or self._keepers[owner].hosts is not self._network.hosts:
-            self._keepers[owner] = Keepers(self._network.hosts, owner, self._network.index)
+            self._keepers[owner] = Keepers(self._network.hosts, owner, self._network.index, self._network.retired)
             self._network.watched.update(self._keepers[owner].usual)
         return self._keepers[owner]
 
@@ -374,8 +376,12 @@ class Mirror:
         if now_s - self._started_s < self._silent_s:
             chosen = list(filter(self._is_fit, keepers.usual))
         else:
-            is_wide = now_s - search.begun_s >= self._silent_s / 2
-            chosen = keepers.among(lambda host: (is_wide or host in keepers.likely) and self._is_fit(host))
+            is_own = owner == self._network.index
+            known = keepers.likely | self._stand_ins if is_own else keepers.likely
+            chosen = keepers.among(set(filter(self._is_fit, known)).__contains__)
+            if is_own and not keepers.are_best(chosen) and now_s - search.begun_s >= self._silent_s / 2:
+                chosen = keepers.better_of(chosen, keepers.among(self._is_fit))
+                self._stand_ins.update(chosen)
         if not chosen:
             search.alone_s = now_s
         if keepers.are_best(chosen):
@@ -388,13 +394,12 @@ class Mirror:
         return chosen
 
     def _call_candidates(self, owner: int, short_s: float | None) -> None:
-        """All of them only while acknowledgements wait for the outcome, and if the likely ones have not sufficed."""
+        """All of them only while acknowledgements wait for the outcome, and if those that are heard do not suffice."""
         keepers = self._keepers_of(owner)
         called = set(keepers.likely)
-        is_short = not keepers.are_best(keepers.among(lambda host: host in keepers.likely and self._is_fit(host)))
+        is_short = owner == self._network.index and not keepers.are_best(keepers.among(self._is_fit))
         if is_short and short_s is not None and (age_s := self._clock() - short_s) >= self._silent_s / _SILENT_BEATS:
-            count = len(keepers.candidates)
-            is_awaited = owner == self._network.index and age_s < self._silent_s
+            count, is_awaited = len(keepers.candidates), age_s < self._silent_s
             called.update(self._random.sample(keepers.candidates, count if is_awaited else min(count, _CALLS_AT_ONCE)))
         for host in called:
             if self._network.silent_s(host) > self._silent_s / _SILENT_BEATS:
