@@ -8,7 +8,7 @@ import pytest
 from benchmarks.cluster.run import simulate, simulation
 from benchmarks.cluster.wire import Cut
 from icestake.engines.host.idempotency.quorum import Keys
-from icestake.engines.host.replication.placement import Keepers
+from icestake.engines.host.replication.placement import Keepers, far_first
 from icestake.engines.host.replication.replica import Mirror
 from icestake.engines.host.transport.network import Network
 from icestake.errors import UserError
@@ -161,19 +161,18 @@ def test_the_first_of_200_hosts_to_start_does_not_call_all_the_others():
         assert 0 < world.wire.sent < 200
 
 
-def test_a_partition_spreads_each_log_to_few_hosts():
-    """The usual keepers of a run of adjacent lines are all across the cut."""
-    with simulation(1, 160) as world:
+def test_in_a_partition_the_silent_sides_logs_stay_among_a_few_hosts_and_both_sides_acknowledge():
+    """The likely keepers of a run of adjacent lines are all across the cut."""
+    with simulation(1, 80) as world:
         world.has_clients = False
-        world.run(3)
-        for machine in world.members:
-            machine.running().acknowledge(Reading(machine.index, 0, 0.0, 1.0))
-        world.run(2)
-        apart = world.members[:38]
-        world.wire.cuts.append(Cut({each.address[:2] for each in apart}, math.inf))
-        for machine in apart:
-            machine.running().acknowledge(Reading(machine.index, 0, 1.0, 1.0))
+        apart = world.members[:19]
+        for cuts in ([], [Cut({each.address[:2] for each in apart}, math.inf)]):
+            world.run(3)
+            world.wire.cuts = cuts
+            for machine in world.members:
+                machine.running().acknowledge(Reading(machine.index, 0, world.wire.now_s, 1.0))
         world.run(14)
-        assert len(world.checker.released) == len(world.members) + len(apart)
-        logs = [len(machine.host.mirror._logs) for machine in apart]
-        assert sum(logs) / len(logs) < 8
+        assert len(world.checker.released) == 160
+        for machine in apart:
+            owners = {owner for owner, _ in machine.host.mirror._logs if owner >= len(apart)}
+            assert all(machine.index in far_first(80, owner)[:12] for owner in owners)

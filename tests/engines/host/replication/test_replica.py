@@ -34,7 +34,7 @@ class Machine:
 
     def __init__(self, world, index):
         self.hosts, self.index, self.life, self.beat_s = world.hosts, index, round(1000 * world.now_s), 0.1
-        self.watched, self.handlers, self.heard = set(), {}, {}
+        self.watched, self.handlers, self.heard, self.retired = set(), {}, {}, ()
         self.released, self.restored, self._world = [], [], world
         self.mirror = replica.Mirror(self, world.folder / str(index), self._release, self.restored.extend)
 
