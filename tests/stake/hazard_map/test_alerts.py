@@ -178,6 +178,19 @@ def test_a_stake_with_no_place_recants_to_a_handheld_that_asks_though_it_holds_a
     assert kinds == {RECANT, ALERT + 1}
 
 
+def test_a_stake_that_has_restarted_answers_a_handheld_with_an_alert_from_its_own_place():
+    """The far alert that it holds is from the rim of its patch, and would leave the ground here clear."""
+    model, now_s = model_of(CONFIG.sheet, CONFIG.box, ROUND_S), 60.0 * ROUND_S
+    budget, editions, grid = Budget(CONFIG.sheet.radio, ROUND_S, 0.0), Editions(SEED, 1), Grid(model)
+    mapper = Mapper(Neighbours(1, 0, model), Alarms(), budget, MemoryDisk("s0"), model, SEED)
+    estimate = Estimate(1, 0.0, 0.0, 0.0, 0.0, 0.0, 0.0, (Ellipse(0.0, 0.0, 7.0, 7.0, 0.0),))
+    for number, heard in enumerate([[], [(ALERT, pack_place(grid.place(400.0, 0.0)))], [], [(ASK, bytes(2))]]):
+        budget.refill(wake_s := now_s + number * ROUND_S)
+        mapper.sift([Frame(wake_s, editions.seal(kind, 1, body)) for kind, body in heard])
+        origins = [frame[BODY] for frame in mapper.speak(wake_s, estimate) if frame[0] == ALERT + 1]
+    assert origins == [pack_place(grid.place(0.0, 0.0))]
+
+
 @pytest.mark.parametrize(("has_open_link", "is_barred"), [(True, True), (False, False)])
 def test_a_stake_bars_the_triangle_that_it_makes_with_an_open_link(has_open_link, is_barred):
     model, budget = model_of(CONFIG.sheet, CONFIG.box, ROUND_S), Budget(CONFIG.sheet.radio, ROUND_S, 0.0)

@@ -98,6 +98,7 @@ class Mapper:
         "_recruited",
         "_release_s",
         "_rest",
+        "_restarted",
         "_retell_s",
         "_retells",
         "_round_s",
@@ -158,6 +159,7 @@ class Mapper:
         self._is_mapped = self._has_vouched = False  # whether this life has seen a sign of any map; given its word
         self._least = tiles.FAR  # how near a tile must be to be sent: until its release, it only gathers its pieces
         self._is_relay, self._recruited = False, -9
+        self._restarted = -9  # the edition in which this life began, unless it is the first
         self._starved = -9  # the last edition in which it gave no word only for want of bytes
         self._first_wanted = FIRST
         self._estimate: Estimate
@@ -291,6 +293,13 @@ class Mapper:
         self._rest.stir(self._calendar.edition(now_s))
         self._broken_s, self._recant_s = until_s, now_s + RECANT_ROUNDS * self._round_s
 
+    def _alert_again(self) -> None:
+        """Alerts name the rim of a patch that has restarted, since nobody inside it remembers who had vouched."""
+        if (own := self._place) is not None:
+            for edition in [each for each in self._alerts.held if each <= self._restarted]:
+                self._alerts.take(edition, own, own)
+        self._alerts.answer()
+
     def _recant_again(self, now_s: float) -> None:
         """Whoever asks may have missed it. The alert that this stake holds may name a stake much further off."""
         if now_s < self._broken_s and _reach_m(self._estimate) > USABLE_REACH_M:
@@ -414,6 +423,7 @@ class Mapper:
                 self._renew_words(now_s, edition)
         elif now_s > calendar.time_s(0, 1):  # an earlier life may have given its word
             self._recant(now_s, calendar.expiry_s(edition))
+            self._restarted = edition
         self._edition, self._editions, self._began_s = (
             edition,
             Editions(self._survey, edition, self._vicinity.tag),
@@ -508,7 +518,7 @@ class Mapper:
                 if sheet := self._sheets.get(edition):
                     self._owes |= sheet.mend(frame[frames.BODY])
             elif kind >= ASK:
-                self._alerts.answer()
+                self._alert_again()
                 self._recant_again(now_s)
                 self._answer(edition, frame[frames.BODY], kind == RECRUIT and not self._is_relay)
             elif len(body := frame[frames.BODY]) % vicinity.WORD.size == 0 and body:

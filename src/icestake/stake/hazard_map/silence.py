@@ -31,7 +31,7 @@ RECORD = struct.Struct("<HB")  # the low bits of a stake's tag, and the ticks si
 _NAME, _TICKS, _MOST_TICKS = 0xFFFF, 16, 255  # ticks to a period
 
 
-@dataclass(slots=True)
+@dataclass(slots=True, eq=False)
 class _Watched:
     tag: int
     until_s: float  # it has promised pulses for so long
@@ -61,8 +61,11 @@ class SilenceWatch:
         return min(len(self._watched) // NEIGHBOURS_TO_SPARE_ONE, MOST_SPARED)
 
     def watch(self, tag: int, heard_s: float, until_s: float) -> None:
-        self._watched.setdefault(tag & _NAME, _Watched(tag, until_s, heard_s, heard_s)).until_s = until_s
-        self.hear(tag, heard_s)
+        if each := self._watched.get(tag & _NAME):
+            each.until_s = until_s
+            self.hear(tag, heard_s)
+        else:
+            self._watched[tag & _NAME] = _Watched(tag, until_s, heard_s, heard_s)
 
     def keep(self, is_kept: Callable[[int, float], bool]) -> None:
         """Goes on watching only some, by their tags and when they were heard."""
@@ -129,6 +132,7 @@ class SilenceWatch:
         )
 
     def _evidence(self, each: _Watched, onset_s: float, now_s: float, loss: float) -> float:
+        each.missed = {listener: span for listener, span in each.missed.items() if span[1] > each.alive_s}
         spans = (each.heard_s, now_s), *each.missed.values()
         last_s = onset_s - (onset_s - each.alive_s) % self._period_s  # its last pulse before the onset
         counts = (self._pulses(max(from_s, last_s), by_s) for from_s, by_s in spans)
