@@ -59,6 +59,7 @@ So balance matters more. A handheld keeps the stakes within about 2.5 km awake, 
 
 `frostmark` at half of 0.8.0's CPU is **out of reach of changes that keep the rows**. In 600 stakes of its proportions, the engine had 7%, no function over 3.5%, and it took over 100 functions to make up half.
 That agrees with [two earlier attempts](where-the-cpu-goes.md). Only thinking less often can halve it.
+The garbage collector takes 0.2%. Python 3.13.0 had been expected to save 15%, and took 1.04 of 3.11.7's CPU: 300 stakes for 240 rounds, side by side on one core, once.
 
 ## A stake's process
 

@@ -69,6 +69,7 @@ def command(
         raise UserError(f"{out / taken[0]} exists; choose another folder, or pass --overwrite")
 
     from icestake import api
+    from icestake.field.plan.battery import battery_text
     from icestake.field.plan.picture import draw
 
     plan = api.plan(outline, elevation=elevation, velocity=velocity, **options)
@@ -80,6 +81,7 @@ def command(
     click.echo(plan.summary())
     click.echo(plan.margins_text())
     click.echo(plan.forecast_text())
+    click.echo(battery_text())
     for warning in plan.warnings:
         click.echo(f"Warning: {warning}")
     click.echo(f"Wrote {', '.join(_OUTPUTS if elevation else _OUTPUTS[:-1])} in {out}. To try it:")

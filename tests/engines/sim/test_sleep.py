@@ -1,6 +1,7 @@
 """Stand-in stakes that say when they wake and when their radios are on."""
 
 import hashlib
+import json
 import math
 import signal
 from collections import defaultdict
@@ -11,7 +12,7 @@ import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
 
-from icestake.engines.sim import run_sim
+from icestake.engines.sim import USAGE_FILE, run_sim
 from icestake.engines.sim.share import Share
 from icestake.field.status import describe, read_status
 from icestake.field.survey import Survey
@@ -223,6 +224,7 @@ def test_a_sleeping_stake_writes_no_row_and_is_neither_a_gap_nor_silent(tmp_path
     assert report.run.complete and report.promises["honest"].holds and report.totals["stakes"].sum() == 6 * 70
     assert not (status["silent"] or status["stopped"]) and min(each["age_s"] for each in status["stakes"]) > 1100
     assert not Survey([run]).at().vanished.any()
+    assert json.loads((run / USAGE_FILE).read_text())["stake_rounds"] == 6 * 51
 
 
 @pytest.mark.parametrize(

@@ -46,7 +46,7 @@ class Usage(NamedTuple):
 
     workers: int
     stakes: int
-    stake_rounds: int
+    stake_rounds: int  # of running stakes, awake or asleep, up to each one's last wake
     wall_s: float
     cpu_s: float  # of all processes, without loading the scenario and compiling the kernels
     stake_cpu_s: float  # the part of it spent inside stakes

@@ -154,7 +154,8 @@ class Share:
         self._visits = deque(scenario.visits)
         self._sent = Transmissions.from_bytes([])
         self._steps, self._stake_rounds, self._stake_cpu_s = 0, 0, 0.0
-        self._gather_wakes = len(rows)
+        self._gather_wakes = len(rows)  # until the next time
+        self._asleep_since: dict[int, int] = {}  # by row, the round
 
     @staticmethod
     def at_step(job: Job, number: int, step: int) -> "Share":
@@ -186,8 +187,8 @@ class Share:
     def step(self, step: int, mail: Iterable[bytes]) -> dict[int, bytes]:
         """Takes what other shares sent in the last step, runs one slot, and returns what to send to each."""
         emulator, step_s = self._emulator, step_start_s(step, self._job.scenario.round_s)
-        if self._stake_rounds >= self._gather_wakes:
-            self._gather_wakes = self._stake_rounds + _GATHER_WAKES * (len(self._devices) + 1)
+        if self._gather_wakes <= 0:
+            self._gather_wakes = _GATHER_WAKES * (len(self._devices) + 1)
             self._pages.gather()
         if step == SLOTS * self._flush_round:
             self._flush_round += max(self._flush_rounds, int(_FLUSH_SHARE * self._flush_round))
@@ -223,7 +224,9 @@ class Share:
         resumed_s = time.process_time()
         outputs = list(map(_Device.output, devices, ranges_m))
         self._stake_cpu_s += paused_s - began_s + time.process_time() - resumed_s
-        self._stake_rounds += len(rows)
+        self._gather_wakes -= len(rows)
+        number = self._steps // SLOTS
+        self._stake_rounds += sum([number - self._asleep_since.pop(row, number - 1) for row in rows])
 
         next_s = [math.nan] * len(rows)
         for place, (row, t_s, device, output) in enumerate(zip(rows, times_s, devices, outputs, strict=True)):
@@ -231,6 +234,8 @@ class Share:
                 timer_s = device.clock.timer_s(device.booted_s, t_s)
                 next_s[place] = emulator.rest(row, t_s, timer_s, output.sleep, device.disk.syncs)
                 device.disk.syncs = 0
+            if output.sleep:
+                self._asleep_since[row] = number
             if output.relay_on:
                 emulator.relay_on(row, t_s, output.relay_on)
         emulator.allow(wakes.rows, [output.answers for output in outputs])
@@ -270,6 +275,7 @@ class Share:
         if device.events and (boot_s := device.catch_up(t_s)) is not None:
             device.stake = self._job.make_stake(device.config, device.disk, boot_s)
             self._alarms.restart(device.config.id)
+            self._asleep_since.pop(row, None)
         return device
 
     def _collect(self, step: int) -> None:
