@@ -142,7 +142,7 @@ class ErrorModel:
             lag=self.lag.m2,
         )
         mode.world = Gaussian(position, sum(budget), budget.particles * shape_of(v, b))
-        if choice.confirmed and anchors.frame.bends and anchors.receiver is None:
+        if choice.confirmed and anchors.bends and anchors.receiver is None:
             mode.world = with_bend(mode.world, sampled, anchors.images[0])
             budget = budget._replace(bend=mode.world.v - sum(budget))
         mode.budget, mode.behind = budget, self.lag.behind

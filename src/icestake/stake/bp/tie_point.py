@@ -48,6 +48,11 @@ class Links(NamedTuple):
     ranges: Cloud  # each a range, and then its error in each world
     variances: Floats
 
+    def weakest_m2(self, place: complex) -> float:
+        """The variance that they leave along their weakest axis, if the peers are exact."""
+        arms, weights = self.peers[:, 0] - place, 1.0 / self.variances
+        return 2.0 / float(weights.sum() - abs(weights @ np.exp(2j * np.angle(arms))) + 1e-6)
+
 
 def _fit(guess: Cloud, guess_m2: float, u: Points, along: Floats, weights: Floats) -> tuple[Cloud, float, complex]:
     """The cloud that best has the lengths `along` in the directions `u`, and is near the guess, with its precision."""
@@ -100,7 +105,9 @@ class Tie:
             return None
         if not cold and (self._restless(mode, links) or self._anchors.station.unchecked):
             return None
-        checked = None if cold else self._checked(now_s, mode, receiver)
+        placed = self._placed_links()
+        self._anchors.station.note_links(placed.weakest_m2(mode.rows[NOW][0]))
+        checked = None if cold else self._checked(now_s, mode, placed, receiver)
         tie_point, self._anchors.station.tie_m2 = checked or (TiePoint(mode.rows[NOW], mode.local_m2), None)
         return tie_point
 
@@ -115,9 +122,9 @@ class Tie:
         self._restless_rounds = self._restless_rounds + 1 if self._still_rounds < STILL_ROUNDS else 0
         return self._restless_rounds % PATIENCE_ROUNDS > 0
 
-    def _checked(self, now_s: float, mode: Mode, receiver: Receiver) -> tuple[TiePoint, float] | None:
+    def _checked(self, now_s: float, mode: Mode, links: Links, receiver: Receiver) -> tuple[TiePoint, float] | None:
         """A weak tie's tie point and the variance that its particles do not show, if other GPS stakes can check it."""
-        links, model, beacons = self._placed_links(), self._model, self._anchors.beacons
+        model, beacons = self._model, self._anchors.beacons
         weak = len(links.peers) <= WEAK_LINKS or mode.local_m2 > WEAK_M2 or self._anchors.frame.thin
         if not (weak and len(links.peers)) or self._anchors.station.suspected_m > 1.0:
             return None

@@ -27,6 +27,7 @@ SURELY = 0.8  # of the doubt about a receiver that has jumped: the jump is at le
 SETTLED = 0.01  # a former track that is less probable than this is forgotten
 FREE_M = 0.025  # where ice may move further in a round, the mesh leans on the fixes, and is no witness to them
 RELAX_ROUNDS = 5.0  # for each hop between anchors: a mesh hid a 7 m error until round 46, over 6 hops
+RELAX_HOPS = 6.0  # over fewer, diffusion is the quicker, and its time goes as their square
 SUSPECT_LINKS = 10.0  # a likely error of so many times a link's convicts no receiver, but keeps an alarm standing
 
 
@@ -88,6 +89,7 @@ class FaultState:
         self.suspected_m = 0.0  # the part of the verdict's doubt that has evidence behind it
         self.turn_m = 0.0  # see `raim.unchecked_turn_m2`
         self.has_misfit = False  # some fix, its own or another's and left out or not, does not fit the baselines
+        self.links_m2 = math.inf  # see `Witnesses.left_by_mesh_m2`
         self.first_error = 0j  # while it is left out, if it may have been off from its first fix
         self._was_sound = False  # by the word of several witnesses, once their baselines had settled
         self._shown_m = 0.0  # among few receivers, the error that their misfit makes credible
@@ -258,9 +260,9 @@ class FaultState:
         if self.was_checked and receiver.is_resumed:
             return 0.0
         hops = max(self._beacons.span_m / self._model.range_m, 1.0)
-        return math.exp(-max(self.rounds - PATIENCE_ROUNDS, 0) / (RELAX_ROUNDS * hops))
+        return math.exp(-max(self.rounds - PATIENCE_ROUNDS, 0) / (RELAX_ROUNDS * hops * min(hops / RELAX_HOPS, 1.0)))
 
     def _left_by_mesh_m(self, test: _Test) -> float:
         """The mesh may end a doubt that comes from weak baselines, but not one that they or a jump speak for."""
         may_speak = self._is_mesh_free and test.has_waited and test.wrong < CLEARED and self._screen.former is None
-        return math.sqrt(test.others.left_by_mesh_m2(test.receiver, test.trusted.patch_m2)) if may_speak else math.inf
+        return math.sqrt(test.others.left_by_mesh_m2(test.receiver, self.links_m2)) if may_speak else math.inf

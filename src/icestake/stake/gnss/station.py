@@ -124,6 +124,10 @@ class Station:
     def _others(self, now_s: float) -> Witnesses:
         return Witnesses(self._beacons, self._model, now_s, self.tilted_m)
 
+    def note_links(self, links_m2: float) -> None:
+        """See `Witnesses.left_by_mesh_m2`."""
+        self._state.links_m2 = links_m2
+
     def inherit(self, charge: Charge | None, frozen_at: complex | None) -> None:
         """Takes what an earlier life held against the receiver. Call it before the first fix."""
         if frozen_at is not None:

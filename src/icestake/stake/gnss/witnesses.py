@@ -18,8 +18,8 @@ WITNESSES = 2  # other receivers that it takes to check a track, whichever way i
 CLEARED = 0.1  # the probability of being wrong under which a fix agrees with the others
 LEAST_M2 = 0.01  # rounding on air leaves this much, whatever the hardware
 THINNEST = 1e-12  # of a vast doubt's long axis, in variance: floats round a shorter one to nothing, or below
-HELD_M2 = 4.0  # a looser tie point is little more than its own fix
-CLEAR_LINKS = 0.25  # of a stake's variance in its patch, the rest of which allows for blocked links
+HELD_M2 = 64.0  # a looser tie point hangs on one link or none, and is little more than its own fix
+CLEAR_TIE_M2 = 0.6  # the most that a tie on clear links adds to its particles. The rest allows for blocked ones
 QUIET_ROUNDS, BLURRED = 2, 0.1  # a witness whose fix is this late, and has aged by this share of a doubt, is lost
 
 
@@ -67,16 +67,20 @@ class Witnesses(NamedTuple):
         figure, _, scale_sigma = self._evidence(receiver, fellows)
         return raim.unchecked_turn_m2(figure, scale_sigma, is_among_few or len(self.beacons.witnesses()) == WITNESSES)
 
-    def left_by_mesh_m2(self, receiver: Receiver, patch_m2: float | None) -> float:
-        """See `raim.left_by_mesh_m2`. Infinite unless the mesh holds this stake firmly, and two others."""
+    def left_by_mesh_m2(self, receiver: Receiver, links_m2: float) -> float:
+        """See `raim.left_by_mesh_m2`. Infinite unless the mesh holds this stake, and two others.
+
+        `links_m2` is what its own links leave, if they are clear. A blocked one would be a second fault.
+        """
         beacons, model, now_s, tilted_m = self
         table, own = beacons.table, beacons.held.get(beacons.own_tag)
         others = [each.slot for each in beacons.trusted() if 0.0 < table[each.slot, TIED] < HELD_M2]
-        if own is None or patch_m2 is None or not 0.0 < table[own.slot, TIED] < HELD_M2 or len(others) < WITNESSES:
+        if own is None or links_m2 > HELD_M2 or not 0.0 < table[own.slot, TIED] < HELD_M2 or len(others) < WITNESSES:
             return math.inf
         slots = [own.slot, *others]
         fixes, carried_m = zip(*(fix_at(table[slot], now_s, model.bound_m_per_s) for slot in others), strict=True)
-        variances = beacons.plain_m2[slots] + table[slots, TIED] + np.r_[CLEAR_LINKS * patch_m2, np.square(carried_m)]
+        tied_m2 = np.minimum(table[slots, TIED], CLEAR_TIE_M2)
+        variances = beacons.plain_m2[slots] + tied_m2 + np.r_[max(links_m2 - tied_m2[0], 0.0), np.square(carried_m)]
         tie_points, own_fix = beacons.clouds[slots, TIE_POINT], receiver.track(now_s).position
         return raim.left_by_mesh_m2(tie_points, variances + (0.5 * tilted_m) ** 2, np.r_[own_fix, fixes])
 
