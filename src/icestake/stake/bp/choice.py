@@ -17,6 +17,7 @@ from icestake.stake.model import Model
 from icestake.stake.radio.neighbours import MAX_MODES, Neighbours, Peer
 
 COMPACT = 0.25  # of the radio's range: the widest standard deviation that still linearises
+OWN_FIX_M = 20.0  # on short radios too, a fix in this much doubt joins the mesh, which alone can clear it
 SWAP_ROUNDS = 4
 QUORUM = 3  # peers that it takes to overrule the anchors, so that no one peer's confidence can
 WOVEN_ROUNDS, WOVEN_BASIN = 10, 3.0  # a mode this old in a thin sheet yields only to an image this many basins away
@@ -157,7 +158,8 @@ class Choice:
         images = self._anchors.images[:1] if "modes" in self._without else self._anchors.images
         was_mirrored, was_confirmed, self.confirmed, self.mirrored = self.mirrored, self.confirmed, False, False
         self._overruled = None
-        compact = any(image.major_m < COMPACT * self._model.range_m for image in images)
+        widest_m = max(COMPACT * self._model.range_m, OWN_FIX_M if self._anchors.own_fix else 0.0)
+        compact = any(image.major_m < widest_m for image in images)
         if self._saved and self._resume(self._saved, placed=compact and len(images) == 1):
             return
         is_baseless = was_confirmed and not self._was_linked  # the image that has gone was all that the mode had

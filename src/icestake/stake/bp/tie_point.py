@@ -103,10 +103,10 @@ class Tie:
         cold = rounds < COLD_ROUNDS + LATER_ROUNDS * collides
         if collides and rounds < LINKING_ROUNDS and links < HELD_BY * self._neighbours.in_reach:
             return None
-        if not cold and (self._restless(mode, links) or self._anchors.station.unchecked):
-            return None
         placed = self._placed_links()
         self._anchors.station.note_links(placed.weakest_m2(mode.rows[NOW][0]))
+        if not cold and (self._restless(mode, links) or self._anchors.station.unchecked):
+            return None
         checked = None if cold else self._checked(now_s, mode, placed, receiver)
         tie_point, self._anchors.station.tie_m2 = checked or (TiePoint(mode.rows[NOW], mode.local_m2), None)
         return tie_point

@@ -59,7 +59,8 @@ class FirstMap:
         from_s = max(self._unbacked_s, beacons.grown_s + BASELINE_ROUNDS * round_s)
         taken = (from_s - beacons.first_s) / round_s
         to_horizon = HORIZON_ROUNDS - beacons.nearest_m / word_m - taken
-        rounds = max(to_horizon, beacons.furthest_m / word_m, min(taken, TESTED_ROUNDS - taken), WORD_ROUNDS)
+        to_furthest = min(beacons.furthest_m / word_m, TESTED_ROUNDS / 2)
+        rounds = max(to_horizon, to_furthest, min(taken, TESTED_ROUNDS - taken), WORD_ROUNDS)
         due_s = from_s + rounds * round_s
         if self._warned_s > -math.inf:
             return min(max(self._warned_s + WARNED_ROUNDS * round_s, due_s), due_s + CLAIMED_ROUNDS * round_s)
