@@ -17,8 +17,8 @@ HORIZON_ROUNDS = 18  # from the first beacons: 8 for baselines to show a misfit,
 CLAIMED_ROUNDS = 18  # more at most, after a warning. With four receivers in five wrong, a second claim took up to 12
 WARNED_ROUNDS = 10  # a halt can run this far ahead of its claim, and a misfit be withdrawn before a second one comes
 HALT_SPEED = 3.0  # it is 2.4 times as fast as a claim, and has set out two rounds before the wait begins
-HALT_HORIZON_ROUNDS = 13  # as `HORIZON_ROUNDS`, at a halt's 480 m a round
-PROMPT_ROUNDS = 16  # anchors that take longer to pass their test show a poor channel, on which a halt may die out
+HALT_ROUNDS = 13, 19  # from the start: by the first a halt has come 2 km, at 480 m a round, and by the second over 4
+PROMPT_ROUNDS = 10  # anchors whose test takes this much longer than their roads show a channel on which halts may die
 
 
 class FirstMap:
@@ -59,12 +59,12 @@ class FirstMap:
         from_s = max(self._unbacked_s, beacons.grown_s + BASELINE_ROUNDS * round_s)
         taken = (from_s - beacons.first_s) / round_s
         to_horizon = HORIZON_ROUNDS - beacons.nearest_m / word_m - taken
-        to_furthest = min(beacons.furthest_m / word_m, TESTED_ROUNDS / 2)
-        rounds = max(to_horizon, to_furthest, min(taken, TESTED_ROUNDS - taken), WORD_ROUNDS)
+        furthest = beacons.furthest_m / word_m
+        rounds = max(to_horizon, min(furthest, TESTED_ROUNDS / 2), min(taken, TESTED_ROUNDS - taken), WORD_ROUNDS)
         due_s = from_s + rounds * round_s
         if self._warned_s > -math.inf:
             return min(max(self._warned_s + WARNED_ROUNDS * round_s, due_s), due_s + CLAIMED_ROUNDS * round_s)
-        is_prompt = self._unhalted_s == now_s and self._unbacked_s < PROMPT_ROUNDS * round_s
+        is_prompt = self._unhalted_s == now_s and self._unbacked_s < (PROMPT_ROUNDS + furthest) * round_s
         if is_prompt and len(beacons.held) == MAX_BEACONS:
-            return max(from_s + rounds * round_s / HALT_SPEED, HALT_HORIZON_ROUNDS * round_s)
+            return min(max(from_s / round_s + rounds / HALT_SPEED, HALT_ROUNDS[0]), HALT_ROUNDS[1]) * round_s
         return due_s
