@@ -106,12 +106,10 @@ def test_a_receiver_that_recovers_is_cleared_and_used_again(tmp_path, start_s, s
 
 
 @pytest.mark.parametrize(("wrong", "fixes"), [(4, 1), (5, 1), (6, 1), (5, 3)])
-def test_receivers_that_all_left_each_other_out_come_back_once_they_agree(tmp_path, request, wrong, fixes):
+def test_receivers_that_all_left_each_other_out_come_back_once_they_agree(tmp_path, wrong, fixes):
     """Nothing shows the first fixes to be wrong, so only the rounds after them are judged."""
     scores = shared_error(tmp_path, wrong, fixes).scores
     assert scores.covered[-30:].mean(axis=1).min() >= 0.9
-    if fixes == 3:
-        request.applymarker(pytest.mark.xfail(strict=True, reason="a fifth of the survey is still closed"))
     assert scores.usable[-30:].mean() > 0.9
 
 

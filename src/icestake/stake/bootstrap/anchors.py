@@ -34,7 +34,6 @@ RESECT_ROUNDS = 8
 FIRM_ROUNDS, FIRM_M = 60, 0.3  # without news, a firm image stands for this long, or until the ice has moved this far
 ALIKE = 0.09  # of the radio's range: images this near are one place, whichever hand is right
 FLAT_TRUST = 0.3  # of the log-odds of a hand, if the patch is flat
-STIFF_RANGES = 3.5  # two patches that overlap by half reach this far, so the links show a bend within it
 CHECKED, CHECK_ROUNDS = 4, 10  # anchors that can outvote a wrong one, and how long a stake waits for more
 
 
@@ -79,11 +78,6 @@ class Anchors:
     def disputed(self) -> bool:
         """A lone baseline fits neither hand of the pose. One of them is wrong, and nothing shows which."""
         return self.count == 1 and self.neck.pose is not None and not self.images
-
-    @property
-    def bends(self) -> bool:
-        """Whether the stake is in a strip that is long enough between its anchors to bend."""
-        return self.frame.bends and self.beacons.span_m > STIFF_RANGES * self._model.range_m
 
     def _review_stretch(self, now_s: float) -> bool:
         """See `Stretch.update`. The road is that from the nearest GPS stake that is believed."""

@@ -13,6 +13,7 @@ from icestake.stake.core.jit import kernel
 from icestake.stake.gnss.beacons import PATH, X, Y
 
 MOST_FLATTERED = 4.0  # times the particles' variance: a wider image has doubts of its own, such as a kink
+SHORT_SPAN, SHORT_FLATTERED = 3.5, 1.0  # within so many radio ranges, most of an image's width is the anchors' ties
 IN_LINE = 0.9  # of the anchors' squared distances: they then lie within about 13 degrees of one line through the stake
 
 
@@ -51,11 +52,15 @@ def _along(error: Gaussian, axis: complex) -> float:
     return error.v + (error.b * axis.conjugate()).real
 
 
-def with_bend(world: Gaussian, sampled: Gaussian, image: Gaussian) -> Gaussian:
-    """`world`, with as much variance along the particles' major axis as the image has."""
+def with_bend(world: Gaussian, sampled: Gaussian, image: Gaussian, span: float = math.inf) -> Gaussian:
+    """`world`, with as much variance along the particles' major axis as the image has.
+
+    `span` is how far the stake's anchors are, in radio ranges.
+    """
     if not sampled.b:
         return world
     axis = sampled.b / abs(sampled.b)
-    wanted_m2 = min(_along(image, axis), MOST_FLATTERED * sampled.major_m**2)
+    flattered = MOST_FLATTERED if span > SHORT_SPAN else SHORT_FLATTERED
+    wanted_m2 = min(_along(image, axis), flattered * sampled.major_m**2)
     short_m2 = max(wanted_m2 - _along(world, axis), 0.0)
     return Gaussian(world.mean, world.v + 0.5 * short_m2, world.b + 0.5 * short_m2 * axis)

@@ -29,6 +29,7 @@ CHANCE, TIE_M2 = 0.7, 0.3  # a miss at the ties of this share of the particles' 
 # Beyond the anchors, nothing checks a turn at the weakest cut. It has so many times the particles' variance for each
 # unit of leverage, up to this leverage. Measured on the case `folded-district`.
 SWING, MOST_SWING = 2.5, 1.5
+LEAST_SWUNG = 0.3  # of the particles' variance: so few may understate the doubts that are taken off it
 VOUCHED = 2.0  # of the image's variance, where that stands in for the mesh's
 PRIOR, LINKS, ANCHORS = 0.2, 0.7, 0.35  # weights in the variance factor: the data sheet, and the two misfits
 FREEDOM, LEAST_FREEDOM = 12.0, 5.0  # degrees of freedom for each link that a stake brings beyond its first ...
@@ -129,7 +130,10 @@ class ErrorModel:
         lever_m2 = 0.0
         if anchors.receiver is None:
             leverage = leverage_beyond(anchors.beacons.table, position)
-            lever_m2 = district_m2(model, anchors.beacons.track_m2) * leverage + SWING * min(leverage, MOST_SWING) * v
+            lever_m2 = district_m2(model, anchors.beacons.track_m2) * leverage
+            if leverage:  # a doubted fix's leverage is in the particles already
+                links_m2 = max(v - anchors.beacons.doubted_m2(correction.weights), LEAST_SWUNG * v)
+                lever_m2 += SWING * min(leverage, MOST_SWING) * links_m2
         else:  # its fix makes up for its links, but its tie point is that much looser
             mode.local_m2, doubt_m2 = mode.local_m2 + 8.0 * faults[0] + self.slip.m2, 0.0
             if fix := anchors.own_fix:  # a region is at least half the bound, and must hold a credible fix
@@ -142,8 +146,8 @@ class ErrorModel:
             lag=self.lag.m2,
         )
         mode.world = Gaussian(position, sum(budget), budget.particles * shape_of(v, b))
-        if choice.confirmed and anchors.bends and anchors.receiver is None:
-            mode.world = with_bend(mode.world, sampled, anchors.images[0])
+        if choice.confirmed and anchors.frame.bends and anchors.receiver is None:
+            mode.world = with_bend(mode.world, sampled, anchors.images[0], anchors.beacons.span_m / model.range_m)
             budget = budget._replace(bend=mode.world.v - sum(budget))
         mode.budget, mode.behind = budget, self.lag.behind
         mode.width_m = mode.world.major_m

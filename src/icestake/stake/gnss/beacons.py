@@ -12,6 +12,7 @@ from contextlib import contextmanager
 import numpy as np
 
 from icestake.stake.core import particles
+from icestake.stake.core.arrays import Points
 from icestake.stake.core.particles import CLOUD_BYTES, SIGMA_OF_CODE, new_clouds, sigma_code
 from icestake.stake.gnss.raim import FEW, SMALL_SURVEY_M, turn_share
 from icestake.stake.gnss.receiver import Track
@@ -201,6 +202,10 @@ class Beacons:
             (each.path, each.stamp) for each in self.held.values() if each.stamp > since and not each.verdict.excluded
         ]
         return (min(roads)[1], min(roads)[0] / _PATH_UNITS) if roads else None
+
+    def doubted_m2(self, weights: Points) -> float:
+        """The variance that the verdicts' doubts give a place which has the fixes with these weights, by slot."""
+        return sum(abs(weights.item(each.slot) * each.verdict.doubt_m) ** 2 for each in self.held.values())
 
     def live(self) -> list[Beacon]:
         """The GPS stakes that have not fallen silent while others are heard."""

@@ -42,11 +42,17 @@ class FirstMap:
         if is_claimed:
             self._warned_s = now_s
         if not is_backed:
-            if beacons.held and not beacons.are_most_checked:
+            if beacons.held and not (beacons.are_most_checked or self._waited_before):
                 self._unbacked_s, self.has_waited = now_s, False
             return False
         self.has_waited = self.has_waited or now_s > self._due_s(now_s)
         return self.has_waited or not beacons.may_be_more
+
+    @property
+    def _waited_before(self) -> bool:
+        """In an earlier life, which left its anchors on the disk, and any dispute with them."""
+        is_late = self._beacons.first_s > (TESTED_ROUNDS + CLAIMED_ROUNDS) * self._model.round_s
+        return is_late and bool(self._beacons.remembered)
 
     def _due_s(self, now_s: float) -> float:
         """Others' tests may take as long again as those of its own anchors took, which is longer in crowded air.
