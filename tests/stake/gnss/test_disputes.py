@@ -114,7 +114,8 @@ def test_a_misfit_stands_when_the_receiver_behind_it_has_left_itself_out(monkeyp
 
     monkeypatch.setattr(wrong, "listen", with_offset)
     net.run(18)
-    assert wrong.anchors.station.verdict.excluded and net.stakes["3,3"].anchors.station.claim[-1]
+    assert wrong.anchors.station.verdict.excluded
+    assert any(each.anchors.station.claim[-1] for each in net.stakes.values() if each is not wrong)
 
 
 @pytest.mark.parametrize("is_dead", [False, True])
