@@ -40,6 +40,12 @@ Waking a tenth as many stakes saved little, since a step cost 1.4 ms in calls of
 **The floor of 4 is missed.** What is left on mains is still NumPy's cost for each call. A compiled step would remove most of it, but the hosts' emulators would then have to load Numba, at 120 MiB each.
 With power, 40% is the windows of each wake, in Python. Either is about a sixth of the 72 µs that a settled stake-round should take.
 
+**As processes** the same steps cost several times as much, since each begins with cold caches. With the first low gear, 300 stakes in rounds 300 to 480 took 680 µs a stake-round themselves, their emulator 164 and the supervisor 20.
+No part of the emulator had over a sixth, so I left it.
+
+**The record** then had 0.31 rows a stake-round, at 51 bytes, and 3 bytes of traffic. That is 64 GB for a season without its handheld, against a target of 20.
+Sorting each part by stake would save a fifth of the rows' bytes, and was not built. The rest needs fewer wakes.
+
 ## Workers
 
 Workers now hand each other their frames through files in memory, and wait only for their neighbours. They meet their parent once a second, for stops and checkpoints.
