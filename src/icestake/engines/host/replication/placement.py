@@ -7,6 +7,7 @@ line, which spreads the copies evenly.
 
 import math
 from collections.abc import Callable, Container, Sequence
+from functools import cache
 
 from icestake.engines.host.addresses import Address
 
@@ -16,12 +17,17 @@ _GOLDEN = (math.sqrt(5) - 1) / 2  # its multiples, modulo 1, are evenly spread h
 
 def far_first(count: int, index: int) -> list[int]:
     """All lines but this one. Those within a quarter of the file come last."""
+    return [(index + step) % count for step in _steps(count)]
+
+
+@cache
+def _steps(count: int) -> list[int]:
     thirds = round(count / 3), round(2 * count / 3)
 
     def rank(step: int) -> tuple[bool, bool, float]:
         return step not in thirds, 4 * min(step, count - step) < count, step * _GOLDEN % 1
 
-    return [(index + step) % count for step in sorted(range(1, count), key=rank)]
+    return sorted(range(1, count), key=rank)
 
 
 class Keepers:

@@ -39,6 +39,7 @@ _RESTORE_AGAIN_S = 2.0
 _LOOK_EVERY_S, _LOOK_BYTES = 1.0, 1 << 16
 _FIRST_LOTS, _LATER_LOTS = 16, 2  # of that size go back to the stakes: before they start, and then at a time
 _SILENT_BEATS = 5
+_FREE_STAND_INS, _MOST_BACKOFF_S = 4, 60.0  # each one beyond those puts off the next by another such silence
 _WANT_AGAIN_S, _WANTS_AT_ONCE = 0.25, 16
 _MENDING_S = 2.0  # after this long a gap may be in every copy, and is asked for less often
 
@@ -104,7 +105,8 @@ class Mirror:
         self._keepers: dict[int, Keepers] = {}  # of this host's logs, and of those of each host that is not heard
         self._searches: dict[int, _Search] = {}  # by the same hosts, while a usual keeper fails
         self._stand_ins: set[int] = set()  # that have been chosen for this host's logs, and so are preferred
-        self._started_s = self._clock()
+        self._widen_s = -math.inf  # no further one is sought until then
+        self._started_s = self._worked_s = self._clock()
         self._silent_s = max(1.0, _SILENT_BEATS * network.beat_s)
         self._logs = {(found.host, found.life): found for found in ack_log.open_logs(folder)}
         self._streams: dict[tuple[int, Name], _Stream] = {}
@@ -167,6 +169,9 @@ class Mirror:
 
     def work(self) -> None:
         """Writes, syncs, answers and offers whatever is due."""
+        worked_s, self._worked_s = self._worked_s, self._clock()
+        if self._worked_s - worked_s > self._silent_s / 2:  # it was this host that was silent
+            self._widen_s = max(self._widen_s, self._worked_s + self._silent_s)
         if self._own.synced < self._own.size:
             self.secure()
         self._restore_own(_LATER_LOTS)
@@ -373,20 +378,24 @@ class Mirror:
             self._searches.pop(owner, None)
             return keepers.usual
         search = self._searches.setdefault(owner, _Search(now_s))
+        is_own = owner == self._network.index
+        must_wait = is_own and now_s < self._widen_s and len(keepers.likely) < len(keepers.candidates)
         if now_s - self._started_s < self._silent_s:
             chosen = list(filter(self._is_fit, keepers.usual))
         else:
-            is_own = owner == self._network.index
             known = keepers.likely | self._stand_ins if is_own else keepers.likely
             chosen = keepers.among(set(filter(self._is_fit, known)).__contains__)
-            if is_own and not keepers.are_best(chosen) and now_s - search.begun_s >= self._silent_s / 2:
+            if is_own and not (must_wait or keepers.are_best(chosen)) and now_s - search.begun_s >= self._silent_s / 2:
                 chosen = keepers.better_of(chosen, keepers.among(self._is_fit))
-                self._stand_ins.update(chosen)
+                if new := set(chosen) - known:
+                    self._stand_ins |= new
+                    backoff_s = (len(self._stand_ins) - _FREE_STAND_INS) * self._silent_s
+                    self._widen_s = now_s + min(backoff_s, _MOST_BACKOFF_S)
         if not chosen:
             search.alone_s = now_s
         if keepers.are_best(chosen):
             search.short_s = None
-        elif search.short_s is None or not self.bytes_of({owner}):  # the first hosts to start need not call all
+        elif search.short_s is None or must_wait or not self.bytes_of({owner}):  # the first to start need not call all
             search.short_s = now_s
         if now_s - search.asked_s >= self._silent_s / _SILENT_BEATS:
             search.asked_s = now_s

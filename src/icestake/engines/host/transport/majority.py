@@ -8,7 +8,6 @@ same roster. A host is in touch while its word of most machines is younger than 
 import math
 import random
 import struct
-from bisect import bisect_left
 from collections.abc import Collection, Sequence
 
 import numpy as np
@@ -19,6 +18,8 @@ from icestake.engines.host.transport.packets import BODY_BYTES, Kind
 
 _GOSSIP_EVERY_S = 0.15
 _SPARE_LEASE_S = 2.0  # on top of a second for each doubling of the hosts, which is some four times what gossip takes
+_CASTING_VOTE = 1e-9  # far above rounding errors, and below any host's vote
+_HALF = (1 + _CASTING_VOTE) / 2
 _AGE_UNIT_S = 0.1
 _OLDEST, _NEVER = 254, 255  # in those units
 _HEAD = struct.Struct("<H?")  # the first host of the ages that follow, and whether the sender wants a table back
@@ -26,9 +27,16 @@ _AGES_A_PACKET = BODY_BYTES - _HEAD.size
 
 
 def is_majority(machines: Sequence[Sequence[int]], hosts: Collection[int]) -> bool:
-    """A machine has one vote, which its hosts share. Of two halves, that with the first host counts."""
-    votes = math.fsum(sum(host in hosts for host in machine) / len(machine) for machine in machines)
-    return machines[0][0] in hosts if math.isclose(2 * votes, len(machines)) else 2 * votes > len(machines)
+    votes = _votes(machines)
+    return sum(votes.get(host, 0.0) for host in hosts) > _HALF
+
+
+def _votes(machines: Sequence[Sequence[int]]) -> dict[int, float]:
+    """Machines have equal parts of 1, which their hosts share. Of two halves, that with the first host counts."""
+    votes = {host: 1 / (len(machine) * len(machines)) for machine in machines for host in machine}
+    if votes:
+        votes[machines[0][0]] += _CASTING_VOTE
+    return votes
 
 
 class Majority:
@@ -66,9 +74,8 @@ class Majority:
                 roster.note_agreed(self._members)
 
     def _newest_word_of_most(self) -> float:
-        hosts = np.argsort(-self._seen_s).tolist()
-        last = bisect_left(range(len(hosts) - 1), True, key=lambda n: is_majority(self._machines, set(hosts[: n + 1])))
-        return float(self._seen_s[hosts[last]])
+        hosts = np.argsort(-self._seen_s)
+        return float(self._seen_s[hosts[np.argmax(np.cumsum(self._votes[hosts]) > _HALF)]])
 
     def _follow_roster(self) -> None:
         if self._members is not self._network.members:
@@ -76,8 +83,9 @@ class Majority:
 
     def _begin(self) -> None:
         network = self._network
-        self._members, self._machines = network.members, group(network.hosts, network.retired)
-        self._others = [host for machine in self._machines for host in machine if host != network.index]
+        self._members, votes = network.members, _votes(group(network.hosts, network.retired))
+        self._votes = np.array([votes.get(host, 0.0) for host in range(len(network.hosts))])
+        self._others = [host for host in votes if host != network.index]
         self._seen_s = np.full(len(network.hosts), -np.inf)
         self._begun_s = network.clock()
         self._word_s = self._counted_s = -math.inf

@@ -9,6 +9,7 @@ or places at another address, is fenced: it takes nothing but rosters.
 import json
 import logging
 import math
+import queue
 import random
 import struct
 import threading
@@ -33,6 +34,7 @@ log = logging.getLogger(__name__)
 _READS_AT_ONCE = 512  # so that a flood cannot hold up the clock
 _LOOK_UP_EVERY_S = 5.0
 _NAME_WAIT_S, _MOST_WAITING = 0.25, 2048  # packets wait for a look-up; any longer, and gossip would pass for fresh
+_RESOLVERS = 4  # lasting threads, since starting one waits until it gets a core
 _IP_UDP_BYTES = 28
 # These may come from any host, and earn no beats.
 _FOR_CLIENTS = (
@@ -56,6 +58,7 @@ _FOR_CLIENTS = (
 )
 # These mean nothing to a host with another roster, since other machines then speak for the keys.
 _WITHIN_A_ROSTER = Kind.GOSSIP, Kind.CLAIM, Kind.VOTE, Kind.RECALL, Kind.WINNERS, Kind.SETTLING, Kind.SETTLED
+_TO_ANY_HOST = Kind.GOSSIP, Kind.PING, Kind.PONG  # so it is no sign of a move that the receiver has not been heard
 _WINDOW = 4096  # packets by which one may be overtaken
 _TELL_EVERY_S = 0.2
 _RESEND_WITHIN_S = 1.0
@@ -115,6 +118,8 @@ class Network:
         self._random = random.Random(self.life)
         self._peers: dict[int, Peer] = {}
         self._unnamed: deque[tuple[float, Peer, Callable[[], None]]] = deque(maxlen=_MOST_WAITING)  # and since when
+        self._look_ups: queue.SimpleQueue[Callable[[], None] | None] = queue.SimpleQueue()
+        self._resolvers = 0
         self._socket = platform.listen(self.address)
         loop.watch(self._socket.fileno(), self._read)
 
@@ -172,7 +177,7 @@ class Network:
     def _post(self, host: int, packet: Packet, target: tuple[str, int] | None = None) -> None:
         """To the host's address, unless a target is given."""
         peer = self._peer(host)
-        is_overdue = packet.kind != Kind.GOSSIP and self.clock() - peer.heard_s > _LOOK_UP_EVERY_S
+        is_overdue = packet.kind not in _TO_ANY_HOST and self.clock() - peer.heard_s > _LOOK_UP_EVERY_S
         if is_overdue or not peer.ips:
             self._look_up(host, peer)
         if not (target or peer.ips):
@@ -211,6 +216,8 @@ class Network:
 
     def close(self) -> None:
         self._socket.close()
+        for _ in range(self._resolvers):
+            self._look_ups.put(None)
 
     def _peer(self, host: int) -> Peer:
         return self._peers.get(host) or self._peers.setdefault(host, Peer())
@@ -220,16 +227,24 @@ class Network:
 
         def work() -> None:
             peer.ips = self._ips_of(self.hosts[host].name) or peer.ips
+            peer.looked_up_s = self.clock()
             if not peer.ips and not peer.is_suspect:
                 peer.is_suspect = True
                 log.warning("host %d: the name %s is unknown; trying again", host, self.hosts[host].name)
 
         if self.clock() - peer.looked_up_s > _LOOK_UP_EVERY_S:
-            peer.looked_up_s = self.clock()
+            peer.looked_up_s = math.inf
             if self.hosts[host].name.replace(".", "").isdigit():  # an address needs no name server
                 work()
             else:
-                threading.Thread(target=work, daemon=True).start()
+                self._look_ups.put(work)
+                if self._resolvers < _RESOLVERS:
+                    self._resolvers += 1
+                    threading.Thread(target=self._resolve, daemon=True).start()
+
+    def _resolve(self) -> None:
+        while work := self._look_ups.get():
+            work()
 
     def _read(self, _: int) -> None:
         for _ in range(_READS_AT_ONCE):
