@@ -176,3 +176,19 @@ def test_in_a_partition_the_silent_sides_logs_stay_among_a_few_hosts_and_both_si
         for machine in apart:
             owners = {owner for owner, _ in machine.host.mirror._logs if owner >= len(apart)}
             assert all(machine.index in far_first(80, owner)[:12] for owner in owners)
+
+
+def test_a_host_that_keeps_stalling_seeks_no_new_keepers_until_it_runs_smoothly():
+    """After each stall it has just heard a few hosts by chance, and they seem silent after the next."""
+    with simulation(1, 60) as world:
+        world.has_clients, slow = False, world.members[0]
+        world.run(3)
+        for index in slow.running().mirror.keepers():
+            world.members[index].kill(math.inf)
+        slow.running().acknowledge(Reading(0, 0, 0.0, 1.0))
+        for _ in range(8):
+            slow.resumes_s = world.wire.now_s + 3
+            world.run(3.1)
+        assert not slow.host.mirror._stand_ins and not world.checker.released
+        world.run(8)
+        assert len(slow.host.mirror._stand_ins) <= 4 and len(world.checker.released) == 1
