@@ -29,6 +29,8 @@ With random faults on 200 stakes (seeds 911 to 918, the first of 20 handhelds), 
 
 No handheld in those runs was unsafe. Seed 912 had three unsafe stake-rounds in 136,000: a handheld was switched on inside a patch that had restarted, and got the alerts of its far rim. A restarted stake now answers with an alert from its own place, and the seed has none.
 
+Seeds 911 and 916 missed `recovery`. Without their 20 handhelds only 916 did, and their open shares were higher by 0.011 and 0.022.
+
 ## Missed
 
 | | round 60 | why |

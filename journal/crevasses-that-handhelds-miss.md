@@ -114,7 +114,7 @@ The holes that I traced were late, not missing: every link was named in the end,
 and between a bar and the map's edge within two cells.
 
 With a slip of fifteen times, 1 of 12 fresh surveys had a hole before, at the edge. With the first rule alone, none of 60 more had. But the old seed then showed 3 m at the edge, so I added the second rule, which mends both.
-Applied to guesses and kept bars too, it halved the clear ground of two small surveys. They are wide already, and are left out. The 60 were not run again.
+Applied to guesses and kept bars too, it halved the clear ground of two small surveys. They are wide already, and are left out. With both rules, none of 40 more fresh surveys had a hole (seeds 7001 to 7040).
 
 A crack can still reach beyond a bar's end in open ground until those links have changed enough to be named.
 

@@ -42,8 +42,16 @@ Under a lease a bar is now two bytes on a pulse, paid from the reserve. Tiles fe
 With random faults, seed 901 had 51 unsafe stake-rounds. Most of its stakes gave up their places together in a GPS outage. A stake with no place kept the first alert that it heard, however far off, and with any alert it did not recant again when asked.
 So a handheld that was switched on there took the near ground for sound. Such a stake now measures alerts from the last place that it gave, and always recants to one that asks.
 
+## An alert goes twice at once
+
+After a redraw, the forced partition's test failed by one stake-round. The lapse was found in time, but its alert took two rounds over three hops. Under a lease each stake now sends a new alert twice in its first wake, however many copies it has heard.
+That mended the test, but not the run of chance below, whose lapse itself came late.
+
 ## What remains
 
-- **Where frames collide or most are lost,** the same certainty takes longer: about four rounds with collisions, and three times as long at 60% loss as at 20%. A lower threshold there blanked the map.
+- **Chance.** On a later build, with the low gear, 1 of 42 more fresh runs was unsafe, by three stakes for one round. Most of its rim woke within a few seconds of each other, so each heard the others' reports a round late.
+- **Where frames collide,** 7 of 12 forced runs were unsafe. An outage was about a round late, and one or two silent stakes up to 11. Taking 2% of pulses, not 20%, to be lost to all listeners at once left 2 of 12.
+  But then 6 or 7 of 200 sound stakes were called silent, and one of two calm surveys had a false alert, which would keep a large one blank. Not tried: the lower figure for single stakes alone, whose false bars cost little.
+- **At 60% loss** the same certainty takes three times as long as at 20%, by arithmetic.
 - **An outage that began before the handheld came.** No stake pulses until a handheld asks, so until then it has the frames of a calm run for up to two heartbeats. A handheld that shows 2 km within five rounds of arriving cannot have asked and been answered.
 - **A usable stake outside its region** is in every frame what a covered one is. `heavy-loss`, seed 1, has one or two such for tens of rounds, and is over 1 in 1,000 by them alone.

@@ -22,14 +22,18 @@ BEHIND_A_SHORT_OUTAGE = [
 MOVED = [{"kind": "move", "start_s": 121 * ROUND_S, "duration_s": 0, "by_m": [0, 12], "select": between(390, 460)}]
 
 
-def run(tmp_path, faults, rounds=140):
+def run(tmp_path, faults, rounds=140, **keys):
     stakes = [
         {"x": 50 * i + 25 * (j % 2), "y": 43.3 * j, "gps": int(i % 3 == 0 and j in (0, ROWS - 1))}
         for j in range(ROWS)
         for i in range(COLUMNS)
     ]
     team = [{"id": "team", "at_s": 100 * ROUND_S, "x": 60, "y": 60}]
-    run_sim(make(tmp_path, stakes, {}, duration_s=rounds * ROUND_S, fault=faults, handheld=team), tmp_path / "run", 1)
+    run_sim(
+        make(tmp_path, stakes, {}, duration_s=rounds * ROUND_S, fault=faults, handheld=team, **keys),
+        tmp_path / "run",
+        1,
+    )
     return tmp_path / "run"
 
 
@@ -54,6 +58,13 @@ def test_a_handheld_is_safe_when_stakes_restart_as_an_outage_hides_them(tmp_path
     ]
     judged = check_runs(run(tmp_path, faults), central=False).handhelds
     assert judged["safe"] and judged["stake_rounds"] > 200
+
+
+@pytest.mark.xfail(raises=AssertionError, strict=True, reason="one collision can take a pulse from all its listeners")
+def test_a_handheld_is_safe_when_a_stake_restarts_as_it_falls_silent_where_frames_collide(tmp_path):
+    struck = {"start_s": 120.5 * ROUND_S, "select": {"ids": ["s18"]}}
+    faults = [struck | {"kind": "silence"}, struck | {"kind": "crash", "duration_s": 1, "disk": "empty"}]
+    assert check_runs(run(tmp_path, faults, radio={"collisions": True}), central=False).handhelds["safe"]
 
 
 def test_stakes_that_are_moved_while_running_are_off_the_map_within_30_rounds(tmp_path):

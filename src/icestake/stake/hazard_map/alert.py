@@ -15,6 +15,7 @@ from icestake.stake.hazard_map.tiles import FAR_CELLS, HELD_CELLS
 from icestake.stake.hazard_map.vicinity import Vicinity, pack_place
 
 COPIES = 4  # an alert is owed until it has been heard or sent this often
+FIRST_COPIES = 2  # near a handheld, each stake sends so many at once: one lost frame would cost a round
 REPEAT_ROUNDS = 4  # and once more after so long without it, for those that were cut off
 CROWD, TOGETHER_ROUNDS = 4, 6  # an alert takes so many stakes in so many rounds
 ONE, SEVERAL = 1, 2  # of stakes, in a rumour
@@ -38,6 +39,7 @@ class _Alert:
     origin: complex
     owed: int = COPIES
     due_s: float = -math.inf
+    is_new: bool = True  # in this wake
 
 
 @dataclass(slots=True)

@@ -5,7 +5,7 @@ from collections.abc import Sequence
 
 from icestake.stake.core.alarms import Alarms
 from icestake.stake.hazard_map import drawing, frames, kept_bars, lease, tiles, vicinity
-from icestake.stake.hazard_map.alert import ONE, Alerts
+from icestake.stake.hazard_map.alert import FIRST_COPIES, ONE, Alerts
 from icestake.stake.hazard_map.budget import MapBudget
 from icestake.stake.hazard_map.calendar import DRAW, MENDS, RELEASE, SECOND_CALL, SECOND_RELEASE, Calendar
 from icestake.stake.hazard_map.cracks import CrackWatch
@@ -546,8 +546,11 @@ class Mapper:
     def _send_alerts(self, now_s: float) -> None:
         for edition, alert in self._alerts.held.items():
             self._rest.stir(edition)
-            if now_s >= alert.due_s and self._send(ALERT, edition, vicinity.pack_place(alert.origin)):
-                self._alerts.count_copy(edition, now_s)
+            copies = FIRST_COPIES if alert.is_new and self._map_budget.is_wanted else int(now_s >= alert.due_s)
+            alert.is_new = False
+            for _ in range(copies):
+                if self._send(ALERT, edition, vicinity.pack_place(alert.origin)):
+                    self._alerts.count_copy(edition, now_s)
         if rumour := self._alerts.rumour:
             is_over = now_s >= rumour.until_s or rumour.edition in self._alerts.held
             rumour.owed -= rumour.owed if is_over else self._send(RUMOUR, rumour.edition, rumour.body)
