@@ -22,6 +22,6 @@ I did not run each mend by itself. The first two rows separate them as far as th
 **The floor.** A receiver's first fix after a gap may be a frozen one, so it is doubted until the second, ten rounds later. Word of that takes three more. So deep in a storm the floor is about 13 rounds.
 Counting that doubt as a bound of 2.5 deviations would gain about 0.0004, by estimate, and leave nothing for receivers that all froze. I left it.
 
-**Safety.** `storm-and-surge` needs 0.46 and 0.52. `return-after-surge` needs 0.91 to 0.94 on four seeds.
+**Safety.** `storm-and-surge` needs 0.46 and 0.52. Two fresh districts whose storm hid a surge to the bound need 0.89 and 0.70. The faster news did uncover [faults in the allowance for a slip](a-timer-ended-a-slip.md#the-fade-was-a-timer-too).
 
 **Tests.** `test_a_range_jumps_only_against_the_same_peers_former_one`, and `test_news_that_ends_a_long_gap_goes_first_and_is_not_left_to_others`.

@@ -132,7 +132,7 @@ class Choice:
         if flip_m2 > 0.5 * self._flip_m2 and (is_open or (self.held and self._messages.all_placed())):
             self._flip_m2, self._flip_round, self._flip_links = flip_m2, now, self.links
         disputed_m2 = inherited_m2(self._neighbours, self._anchors.frame, self.links, self._model.nlos_mean_m)
-        return max(flip_m2, self._flip_m2, self._anchors.twin_m2, image_m2, disputed_m2 * self.held)
+        return max(flip_m2, self._flip_m2, self._anchors.twin_m2, image_m2, disputed_m2 * (self.held or is_open))
 
     def clear(self) -> None:
         self.modes, self.confirmed = [], False

@@ -19,6 +19,7 @@ DUE_M, DUE_ROUNDS = 0.8, 2.2  # links are overdue once the fastest ice could hav
 MEND_ROUNDS = 45  # once ranges are back, the mesh has usually regained its shape after this long ...
 UNSHOWN = 0.82  # ... and until then a slip that no range has shown keeps this share of its variance in a round
 SLOWEST_MEND_ROUNDS = 60  # time constant of the slowest mending; a block of 40 stakes on one edge took 35
+IMAGE_LAG = 0.5  # of the faded jolt: a tenth of the images were over 4 m off, 50 rounds after a slip of 17 m
 STALE_SHARE = 0.2  # of its links, a field log may leave out so many before a stake counts as unranged
 BRACES, BRACED = 4, 0.2  # ... unless so many are fresh, to peers this many radio ranges across their longest axis
 JOLT_SHARE = 0.45  # of the largest jump in a range, as a standard deviation of the slip
@@ -99,7 +100,8 @@ class Slip:
         self._off_s = -math.inf  # when an earlier life last had evidence
         self._updated_s = -math.inf
         self.m2 = self.jolt_m = 0.0
-        self._seen_m = 0.0  # the largest jolt, faded as the slowest mesh would follow it
+        self._seen_m = 0.0  # the largest jolt, faded as the slowest mesh would follow it, but not below ...
+        self._behind_m = 0.0  # ... how far the anchors' image last showed the mesh to be behind
         self.ranged_s: float | None = None  # when a link was last checked, if they are all overdue
         self._most_m, self._rounds = 0.0, MEND_ROUNDS  # as a standard deviation, and the rounds since it last grew
         self._expiry_s = math.inf  # as of the last wake, so that a pause counts though ranges follow it at once
@@ -129,7 +131,8 @@ class Slip:
         self._expiry_s = expiry_s if expiry_s > -math.inf else math.inf
         waited, self._round = self._neighbours.round - self._round, self._neighbours.round  # it may have slept
         updated_s, self._updated_s = self._updated_s, now_s
-        self._seen_m *= math.exp(-waited / SLOWEST_MEND_ROUNDS)
+        faded_m = self._seen_m * math.exp(-waited / SLOWEST_MEND_ROUNDS)
+        self._seen_m = max(faded_m, min(self._seen_m, self._behind_m))
         if overdue_s <= 0 and self._rounds == MEND_ROUNDS:
             self._former_m[:] = self._ranges_m
             return
@@ -138,14 +141,18 @@ class Slip:
         left = 1.0 - (self._rounds / MEND_ROUNDS) ** 2
         if (most_m := overdue_s * self._bound_m_per_s / BOUND_DEVIATIONS) > left * self._most_m:
             self._most_m, self._rounds, left = most_m, 0, 1.0
-        self.jolt_m = min(_jolt_m(self._table, self._former_m), self._most_m / JOLT_SHARE) if left else 0.0
-        self.m2 = left**2 * max(self._most_m**2 * UNSHOWN**self._rounds, (JOLT_SHARE * self.jolt_m) ** 2)
+        possible_m = BOUND_DEVIATIONS * self._most_m + min(self._most_m, DUE_M)  # it also moved before links fell due
+        self.jolt_m = min(_jolt_m(self._table, self._former_m), possible_m) if left else 0.0
+        unshown = UNSHOWN ** (0.5 * self._rounds)
+        slip_m = min(self.jolt_m * (1.0 + unshown), possible_m)  # the first links to be read may lie across the slip
+        self.m2 = (left * max(self._most_m * unshown, JOLT_SHARE * slip_m)) ** 2
         self._seen_m = max(self._seen_m, self.jolt_m * math.exp(-self._rounds / SLOWEST_MEND_ROUNDS))
 
     def unmended_m2(self, position: complex, image: Gaussian) -> float:
         """`m2`, or more while the anchors' image shows that the mesh has yet to follow the slip.
 
-        The image comes from fresh ranges alone, so it has the slip at once.
+        The image comes from fresh ranges alone, so it has most of the slip long before the mesh.
         """
-        behind_m2 = min(abs(image.mean - position) ** 2 - image.major_m**2, self._seen_m**2)
-        return max(self.m2, behind_m2 / BOUND_DEVIATIONS**2)
+        self._behind_m = math.sqrt(max(abs(image.mean - position) ** 2 - image.major_m**2, 0.0))
+        left_m = min(self._behind_m + IMAGE_LAG * self._seen_m, self._seen_m)
+        return max(self.m2, (left_m / BOUND_DEVIATIONS) ** 2)
