@@ -103,3 +103,14 @@ def test_a_flood_of_alarms_lets_the_survey_save_up_for_a_frame_and_an_opening_go
     net.run(3)
     assert budget.available >= MODEL.sheet.radio.max_frame_bytes
     assert net.relays[1].arrived[0] == alarm(0, "opening")
+
+
+def test_a_report_gets_through_a_busy_mesh_that_takes_every_byte_and_readings_wait():
+    net = Net(2, [(1, 2), (2, 1)])
+    net.run(10)
+    budget, relay = net.budgets[2], net.relays[2]
+    budget.is_busy = budget.is_saving = True
+    relay.post(alarm(0, "cut"), frames.ROUTINE)
+    relay.post(PARCEL, frames.BULK)
+    net.run(20)
+    assert net.relays[1].arrived == [alarm(0, "cut")]

@@ -22,6 +22,7 @@ BUSY_SHARE = 0.6  # while the mesh steps in every round, or readings are at risk
 AT_RISK_SHARE = 0.3  # even by an alarm, while readings are at risk
 # Alarms and answers may cut into those, within an allowance. Without one a relay falls silent, and is reported `cut`.
 ALLOWANCE_SHARE, ALLOWANCE_RATE = 0.7, 0.15  # of the bucket, and of its refill
+BUSY_RATE = 0.06  # of the refill: a second allowance, for reports in a busy mesh. A restart keeps one busy for an hour
 WORTHWHILE_SHARE = 0.25  # of the bucket: a frame that is cut short by the budget is at least this large
 GATHER_ROUNDS = 2  # between frames that are neither urgent nor full: framing would take half of a loaded relay's bytes
 URGENT_RETRY_ROUNDS, RETRY_ROUNDS, MOST_RETRY_ROUNDS = 2, GATHER_ROUNDS + 2, 24
@@ -53,6 +54,7 @@ class Relay:
         self._is_stuck = False  # it had something to send in the last wake, but no bytes or no taker
         self._is_ack_urgent = self._is_ack_new = False
         self._allowance, self._allowed_each = 0.0, ALLOWANCE_RATE * budget.bytes_per_s * model.round_s
+        self._lent = 0.0  # what is left of the second allowance
         self._is_loaded = False  # parcels keep coming, so it wakes when it has gathered them, and not for each
         self._paused = 0  # no neighbour answers, as in a storm, so only urgent parcels go until this round
         self._gathered = 0  # the round from which a frame need not be full
@@ -81,6 +83,7 @@ class Relay:
         self._rounds.wake(now_s)
         allowed, self._round = self._allowed_each * (self._rounds.number - self._round), self._rounds.number
         self._allowance = min(self._allowance + allowed, ALLOWANCE_SHARE * self._budget.depth)
+        self._lent = min(self._lent + allowed * BUSY_RATE / ALLOWANCE_RATE, ALLOWANCE_SHARE * self._budget.depth)
         self.gradient.wake(self._round, now_s, has_uplink)
         if self._round >= self._pruned + _PRUNE_ROUNDS:
             self._pruned = self._round
@@ -135,7 +138,7 @@ class Relay:
 
     def reserve(self) -> None:
         """Keeps the bytes of an urgent frame from the survey until `speak`. A busy mesh would take every one."""
-        budget, urgent = self._budget, [each for each in self.queue.due(self._round) if each[0] == URGENT]
+        budget, urgent = self._budget, self._ahead(self._due())
         if self.gradient.height and (urgent or self._is_ack_urgent) and not budget.is_needed:
             wanted = min(_size([*urgent, (ACKS, b"".join(self._acks))]), self.parcel_bytes + SECTION_BYTES)
             self._reserved = max(min(self._frame_cost + wanted, int(self._allowance), budget.available), 0)
@@ -167,6 +170,11 @@ class Relay:
 
     def _due(self) -> Sections:
         return [each for each in self.queue.due(self._round) if each[0] == URGENT or self._round >= self._paused]
+
+    def _ahead(self, due: Sections) -> Sections:
+        """Those that may go ahead of the survey."""
+        is_lent = self._budget.is_busy and self._lent >= self._frame_cost + self.parcel_bytes
+        return [each for each in due if each[0] == URGENT or (is_lent and each[0] != BULK)]
 
     def _owes_advert(self) -> bool:
         """For a new height, or for room in a queue that was full."""
@@ -202,7 +210,7 @@ class Relay:
             due = others + bulk
         to = self.gradient.next_hop(due[0][0], self._load, is_grave(due[0][1])) if due else None
         due = [each for each in due if to and (self.gradient.has_room(to, each[0]) or is_grave(each[1]))]
-        urgent, full_bytes = [each for each in due if each[0] == URGENT], self.parcel_bytes + SECTION_BYTES
+        urgent, full_bytes = self._ahead(due), self.parcel_bytes + SECTION_BYTES
         if urgent and (urgent_room >= min(_size(urgent), full_bytes) or is_grave(urgent[0][1])):
             _fill(sections, urgent, urgent_room)
 
@@ -238,6 +246,8 @@ class Relay:
         header = Header(self._tag, to if to and cargo else self._awaiting(sections), serial, *way)
         frame = frames.seal(header, sections, self._seed)
         if to and cargo:
+            if self._budget.is_busy and cargo[-1][0] != URGENT:
+                self._lent = max(self._lent - self._frame_cost - _size(cargo), 0.0)
             is_prompt = cargo[0][0] == URGENT and gradient.is_idle(to)  # a loaded relay is slow to answer
             wait = URGENT_RETRY_ROUNDS if is_prompt else RETRY_ROUNDS
             failures = gradient.note_sent(to) // PATIENCE

@@ -32,6 +32,10 @@ class Reports:
     def has_begun(self) -> bool:
         return self._last is not None
 
+    @property
+    def _is_shown_placed(self) -> bool:
+        return self._shown is not None and reach_m(self._shown.estimate) <= USABLE_REACH_M
+
     def note(self, parcel: bytes) -> None:
         """Takes a report that is on its way."""
         self._last = self._shown = parcels.unpack_report(parcel, self._model)
@@ -49,7 +53,7 @@ class Reports:
             if not (self._last and renewals.pack(state, self._last)):
                 self._again_s = state.t_s + AGAIN_PERIODS * self._period_s
             self._post_report(state, rank, is_debut=self._last is None)
-        elif self._last and self._is_renewal_due(state.t_s):
+        elif self._last and (rounds > FIRST_REPORT_ROUNDS or self._is_shown_placed) and self._is_renewal_due(state):
             self._renew(state, self._last)
 
     def _renew(self, state: Report, last: Report) -> None:
@@ -81,11 +85,13 @@ class Reports:
         self._relay.post(self._plain, BULK if debut else rank)
         self._is_debutant = bool(debut)
 
-    def _is_renewal_due(self, now_s: float) -> bool:
+    def _is_renewal_due(self, state: Report) -> bool:
         """All stakes renew together, so that their renewals share frames. One that cannot tries again at each tick."""
-        if now_s < self._tick_s:
+        if (now_s := state.t_s) < self._tick_s:
             return False
         self._tick_s = (now_s // renewals.TICK_S + 1) * renewals.TICK_S
+        if not self._is_shown_placed and _will_last(state.estimate, self._model):
+            return True
         return self._complete_s < (now_s // self._period_s - 1 / 3) * self._period_s
 
     def _rank_of(self, state: Report, last: Report) -> int | None:
