@@ -35,6 +35,6 @@ Of 64 ways to save a crew's list again, none changed a number silently. Lists wi
 
 ## Still open
 
-- After a change of settings had restarted all twelve stakes, no report of a stake but a gateway arrived for an hour, though later alarms took minutes. The cause was not traced.
+- After a change of settings had restarted all twelve stakes, no report of a stake but a gateway arrived for an hour, though later alarms took minutes. [The cause](a-gateways-roofline.md#after-a-restart) was found later.
 - In both runs one stake never reached the office in five hours. A plain report is not sent again, so its ground stayed closed.
 - In three days of `crevassed --seed 7`, 90% of alarms arrived in 60 rounds, and 98% of stakes reported in every six hours. Both miss their targets. It was not run without these changes.

@@ -35,7 +35,10 @@ A renewal has 30 bits of name and hash. Among 20,000 stakes, one in 50,000 also 
 **Why not shorter.** The lease is a period and a trip. Half the period would take 24,000 bytes an hour, and a frame goes one hop in a round at best, over up to 30 hops. Within the lease, a district whose radios have all failed looks
 like one whose renewals are on their way. `cut` alarms from its rim usually close it sooner.
 
-**What it replaces.** Reports no longer repeat late alarms, and go twice a day, not six times.
+**What it replaces.** Reports no longer repeat late alarms, and go daily, not six times a day.
+
+**Under faults.** Seeds 31 to 40 had a gap among 32 stakes, with restarts and wipes on its banks, a wiped gateway, a storm, and all news lost for five hours. Half had their alarms suppressed.
+The office refused a route over the gap 3, 4, 5 and 7 hours later in all ten. At the end it still left open up to 9 links' middles that the full record closed. In the two runs that I traced, those lay 40 to 73 m from the gap.
 
 ## A crew's list
 

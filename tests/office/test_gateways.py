@@ -64,11 +64,14 @@ def test_every_field_tool_takes_the_office_and_check_refuses_it(gapped, tmp_path
 def test_a_report_holds_the_whole_region_that_its_stake_published(gapped):
     published = rows_of(gapped, "estimates")
     for report in rows_of(gapped / "office", "estimates"):
-        made_s = report["t_s"] + 27 * (report["age_s"] == FRESH_S)  # a renewal or debut is dated before its round
-        own = (row for row in published if row["stake"] == report["stake"])
-        (circle,), row = report["region"], min(own, key=lambda row: abs(row["t_s"] - made_s))
-        for lobe in row["region"]:
-            assert math.hypot(lobe["x"] - circle["x"], lobe["y"] - circle["y"]) + lobe["a"] <= circle["a"]
+        own = sorted((row for row in published if row["stake"] == report["stake"]), key=lambda row: row["t_s"])
+        (circle,), rows = report["region"], [min(own, key=lambda row: abs(row["t_s"] - report["t_s"]))]
+        if report["age_s"] == FRESH_S:  # a renewal or debut, made in the first wake after its time by a clock 2 s off
+            rows = [next(row for row in own if row["t_s"] >= report["t_s"] + off_s) for off_s in (-2, 2)]
+        assert any(
+            all(math.hypot(e["x"] - circle["x"], e["y"] - circle["y"]) + e["a"] <= circle["a"] for e in row["region"])
+            for row in rows
+        )
 
 
 def test_ground_closes_when_its_only_gateway_falls_quiet(tmp_path):
