@@ -89,7 +89,7 @@ class FaultState:
         self.suspected_m = 0.0  # the part of the verdict's doubt that has evidence behind it
         self.turn_m = 0.0  # see `raim.unchecked_turn_m2`
         self.has_misfit = False  # some fix, its own or another's, does not fit the baselines
-        self.links_m2 = math.inf  # see `Witnesses.left_by_mesh_m2`
+        self.links_m2 = math.inf  # see `Witnesses.by_mesh_m2`
         self.first_error = 0j  # while it is left out, if it may have been off from its first fix
         self._was_sound = False  # by the word of several witnesses, once their baselines had settled
         self._shown_m = 0.0  # among few receivers, the error that their misfit makes credible
@@ -228,8 +228,11 @@ class FaultState:
             self._witnesses = test.present if test.is_disputed else min(witnesses, WITNESSES)
         is_among_few = (test.has_waited or self._is_small) and WITNESSES < len(self._beacons.held) <= FEW
         doubt_m = math.sqrt(max(test.error_m2, self._hidden_m2(test, is_among_few)))
-        if doubt_m > NEWS_M:
-            doubt_m = min(doubt_m, max(self._left_by_mesh_m(test), self._unsettled(test.receiver) * doubt_m))
+        if doubt_m > NEWS_M or is_among_few:
+            shown_m, left_m = map(math.sqrt, self._by_mesh_m2(test))
+            doubt_m = min(doubt_m, max(left_m, self._unsettled(test.receiver) * doubt_m))
+            if is_among_few and shown_m > max(doubt_m, NEWS_M):
+                doubt_m = self._shown_m = shown_m
             self.turn_m = min(self.turn_m, doubt_m)
         is_early = is_first and is_among_few  # the first baselines to arrive are poor, and nobody outvotes this fix
         has_any = test.heard > 0 or test.everyone.fits_pose
@@ -263,7 +266,7 @@ class FaultState:
         hops = max(self._beacons.span_m / self._model.range_m, 1.0)
         return math.exp(-max(self.rounds - PATIENCE_ROUNDS, 0) / (RELAX_ROUNDS * hops * min(hops / RELAX_HOPS, 1.0)))
 
-    def _left_by_mesh_m(self, test: _Test) -> float:
+    def _by_mesh_m2(self, test: _Test) -> tuple[float, float]:
         """The mesh may end a doubt that comes from weak baselines, but not one that they or a jump speak for."""
         may_speak = self._is_mesh_free and test.has_waited and test.wrong < CLEARED and self._screen.former is None
-        return math.sqrt(test.others.left_by_mesh_m2(test.receiver, self.links_m2)) if may_speak else math.inf
+        return test.others.by_mesh_m2(test.receiver, self.links_m2) if may_speak else (0.0, math.inf)

@@ -156,13 +156,22 @@ def left_by_mesh_m2(tie_points: Points, variances: Floats, fixes: Points) -> flo
     A baseline rests on the roads between two stakes, and a settled mesh on every link, so it is several times sharper.
     `tie_points` are clouds. Their particles show how far the mesh may be bent, by the fixes that it started from too.
     """
-    count, places, fixes = len(fixes), tie_points[:, 0] - tie_points[:, 0].mean(), fixes - fixes.mean()
-    errors = tie_points[:, 1:].T / math.sqrt(PARTICLES)
-    precision = _precision(Figure(places, variances, np.zeros(count, complex)), 0.0, *errors)
-    chi2, pull, own_precision = _fit(places, fixes, precision)
+    count, places = len(fixes), tie_points[:, 0]
+    chi2, pull, own_precision = _fit_mesh(tie_points, variances, fixes)
     share = max(turn_share(places[0], places[1:]), BARE_SHARE)
     left_m2 = max(_own_error(chi2, pull, own_precision, count >= FEW)[1], _unseen_m2(own_precision, share))
     return max(MESH_SLACK * left_m2, BARE_M2 * (count < FEW))
+
+
+def shown_by_mesh_m2(tie_points: Points, variances: Floats, fixes: Points) -> float:
+    """The doubt that the mesh's own misfit speaks for, which the baselines may be too weak to show."""
+    return _own_error(*_fit_mesh(tie_points, variances, fixes), len(fixes) >= FEW)[2]
+
+
+def _fit_mesh(tie_points: Points, variances: Floats, fixes: Points) -> tuple[float, Floats, Floats]:
+    places, errors = tie_points[:, 0] - tie_points[:, 0].mean(), tie_points[:, 1:].T / math.sqrt(PARTICLES)
+    precision = _precision(Figure(places, variances, np.zeros(len(fixes), complex)), 0.0, *errors)
+    return _fit(places, fixes - fixes.mean(), precision)
 
 
 def _fit(places: Points, fixes: Points, precision: Floats) -> tuple[float, Floats, Floats]:

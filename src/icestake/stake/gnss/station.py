@@ -125,7 +125,7 @@ class Station:
         return Witnesses(self._beacons, self._model, now_s, self.tilted_m)
 
     def note_links(self, links_m2: float) -> None:
-        """See `Witnesses.left_by_mesh_m2`."""
+        """See `Witnesses.by_mesh_m2`."""
         self._state.links_m2 = links_m2
 
     def inherit(self, charge: Charge | None, frozen_at: complex | None) -> None:

@@ -67,8 +67,8 @@ class Witnesses(NamedTuple):
         figure, _, scale_sigma = self._evidence(receiver, fellows)
         return raim.unchecked_turn_m2(figure, scale_sigma, is_among_few or len(self.beacons.witnesses()) == WITNESSES)
 
-    def left_by_mesh_m2(self, receiver: Receiver, links_m2: float) -> float:
-        """See `raim.left_by_mesh_m2`. Infinite unless the mesh holds this stake, and two others.
+    def by_mesh_m2(self, receiver: Receiver, links_m2: float) -> tuple[float, float]:
+        """See `raim.shown_by_mesh_m2` and `raim.left_by_mesh_m2`. The mesh must hold this stake, and two others.
 
         `links_m2` is what its own links leave, if they are clear. A blocked one would be a second fault.
         """
@@ -76,13 +76,15 @@ class Witnesses(NamedTuple):
         table, own = beacons.table, beacons.held.get(beacons.own_tag)
         others = [each.slot for each in beacons.trusted() if 0.0 < table[each.slot, TIED] < HELD_M2]
         if own is None or links_m2 > HELD_M2 or not 0.0 < table[own.slot, TIED] < HELD_M2 or len(others) < WITNESSES:
-            return math.inf
+            return 0.0, math.inf
         slots = [own.slot, *others]
         fixes, carried_m = zip(*(fix_at(table[slot], now_s, model.bound_m_per_s) for slot in others), strict=True)
         tied_m2 = np.minimum(table[slots, TIED], CLEAR_TIE_M2)
         variances = beacons.plain_m2[slots] + tied_m2 + np.r_[max(links_m2 - tied_m2[0], 0.0), np.square(carried_m)]
         tie_points, own_fix = beacons.clouds[slots, TIE_POINT], receiver.track(now_s).position
-        return raim.left_by_mesh_m2(tie_points, variances + (0.5 * tilted_m) ** 2, np.r_[own_fix, fixes])
+        variances, all_fixes = variances + (0.5 * tilted_m) ** 2, np.r_[own_fix, fixes]
+        shown_m2 = raim.shown_by_mesh_m2(tie_points, variances + table[slots, TIED] - tied_m2, all_fixes)
+        return shown_m2, raim.left_by_mesh_m2(tie_points, variances, all_fixes)
 
     def implied_m(self, fellows: Fellows) -> float:
         """See `raim.implied_m`. If there is a fourth receiver, the others' doubts are about other shapes."""
