@@ -9,7 +9,7 @@ import pytest
 from benchmarks.receivers import draw
 from icestake.engines.sim import run_sim
 from icestake.record.check import check_runs
-from icestake.world.builtin import Survey
+from icestake.world.builtin import Layout, Survey, survey
 from icestake.world.scenario import load_scenario
 from tests.stake.plots import Plot
 
@@ -162,6 +162,21 @@ def test_a_receiver_that_is_in_doubt_does_not_mislead_its_own_stake_until_the_ne
 @pytest.mark.parametrize("seed", [1072, 3003, 3036])
 def test_regions_hold_the_error_of_one_receiver_among_few(tmp_path, seed):
     assert among_few(tmp_path, seed).promises["honest"].holds
+
+
+@pytest.mark.parametrize(("seed", "stake", "offset_m"), [(9, "S007", [1.27, -7.33]), (36, "S004", [2.81, -7.01])])
+def test_regions_go_on_holding_an_error_in_its_least_visible_direction_as_the_mesh_settles(
+    tmp_path, seed, stake, offset_m
+):
+    drawn = survey(Layout(110, 4, seed), 70, fault=[error(stake, 0, offset_m=offset_m)])
+    run_sim(load_scenario(drawn.write(tmp_path)), tmp_path / "run", 1)
+    assert check_runs(tmp_path / "run", central=False).promises["honest"].holds
+
+
+def test_four_sound_receivers_on_two_or_three_links_each_come_to_open_a_small_survey(tmp_path):
+    run_sim(load_scenario(CASES / "four-corners" / "scenario.toml"), tmp_path / "run", 1)
+    report = check_runs(tmp_path / "run", central=False)
+    assert report.holds and report.scores.usable[-10:].mean() > 0.6
 
 
 def among_few(folder, seed):

@@ -36,7 +36,7 @@ STANDING_OFFSET, STANDING_ODDS = 15.0, 8.0  # one that was found stands down to 
 DILUTED = 2.5, 3.5  # the dilution over which a turn comes to rest on one fix. At the end of three in a row it is 2.1
 BARE_SHARE = 0.45  # (2 / 3)²: an error passes unseen up to two deviations, and a region spans three of a doubt
 MESH_SLACK = 1.6  # of the doubt that the mesh leaves: 16 particles understate a variance so far one time in seven
-BARE_M2 = 2.0  # the least that it leaves among three, where an error of 5 m can fit every link
+BARE_DEVIATIONS = 2.0  # among three, regions reach so far beyond the error that the mesh shows, however slight that is
 _UNHEEDED = 1e-8  # the weight of a wrong receiver, which settles only what the sound ones leave free
 
 
@@ -160,7 +160,11 @@ def left_by_mesh_m2(tie_points: Points, variances: Floats, fixes: Points) -> flo
     chi2, pull, own_precision = _fit_mesh(tie_points, variances, fixes)
     share = max(turn_share(places[0], places[1:]), BARE_SHARE)
     left_m2 = max(_own_error(chi2, pull, own_precision, count >= FEW)[1], _unseen_m2(own_precision, share))
-    return max(MESH_SLACK * left_m2, BARE_M2 * (count < FEW))
+    if count >= FEW:
+        return MESH_SLACK * left_m2
+    covariance = np.linalg.inv(own_precision + _UNHEEDED * np.eye(2))
+    credible_m = np.linalg.norm(covariance @ pull) + BARE_DEVIATIONS * math.sqrt(np.linalg.eigvalsh(covariance)[1])
+    return max(MESH_SLACK * left_m2, float(credible_m / 3.0) ** 2)
 
 
 def shown_by_mesh_m2(tie_points: Points, variances: Floats, fixes: Points) -> float:
