@@ -170,6 +170,8 @@ class Incarnation:
         if self._timetable and self._timetable.must_speak:
             gear.stir(ON_ERRAND)
         clock.refill(self._budget)  # asleep too: the map's frames do not wait for a beat
+        if self._is_on_battery:
+            self._ranger.hold_bytes()
         self._messages, self._to_read = messages, gear.hear(now_s, messages)
         return gear.state != ASLEEP
 
@@ -196,8 +198,8 @@ class Incarnation:
             self._alarms.set(self._address, "gps", self._receiver_alarm.update())
         neighbours.note_silence(now_s)
         self._heard = is_live and (bool(fixes) or any(each.sender in neighbours.peers for each in self._messages))
-        are_ready = not self._timetable or self._timetable.are_all_ready
-        return self._ranger.choose(now_s, self._framer.has_gps, clock.may_date, are_ready)
+        is_ready = self._timetable.is_ready if self._timetable else None
+        return self._ranger.choose(now_s, self._framer.has_gps, clock.may_date, is_ready)
 
     def speak(self, ranges_m: Sequence[float | None]) -> Output:
         now_s, gear = self._now_s, self._gear
@@ -299,7 +301,7 @@ class Incarnation:
             is_in_doubt = self.displacement.is_in_doubt or self._isolation.wants_ranges
             is_listener = neighbours.listens and not (self._framer.has_gps or load.is_hub)
             is_busy = not self._is_calm or is_in_doubt or load.saving
-            self._timetable.review(is_busy, is_listener, self._mapper.lease.is_held(now_s))
+            self._timetable.review(is_busy, load.saving, is_listener, self._mapper.lease.is_held(now_s))
 
     def tags_near(self) -> set[int]:
         return self.anchors.frame.tags_beside(self.neighbours.peers)

@@ -5,6 +5,9 @@ from itertools import pairwise
 
 import pytest
 
+from icestake.stake.gnss.beacons import beacon_tag
+from icestake.stake.gnss.verdict import SOUND
+from icestake.stake.ports import address
 from tests.stake.net import reach_m
 from tests.stake.schedule.watched import PLACES, RECEIVERS, Watched, during
 
@@ -42,3 +45,12 @@ def test_sleeping_neighbours_refill_a_lost_disk_and_place_its_stake_at_once(tmp_
     run = Watched(tmp_path, CALM + 55, fault=[during("crash", CALM, 3, ["2-3"], disk="empty")])
     assert run.usable_again("2-3", CALM + 3) < CALM + 25
     run.assert_safe()
+
+
+def test_word_of_a_wrong_receiver_runs_against_the_waves_without_waiting_for_them(tmp_path):
+    receivers = "0-0", "1-3", "12-0", "13-3", "24-0", "25-3"
+    cells = [(f"{x}-{y}", 42.0 * x + 7 * (x * y % 3), 42.0 * y + 5 * (x % 3)) for x in range(26) for y in range(4)]
+    rows = [{"id": name, "x": x, "y": y, "gps": int(name in receivers)} for name, x, y in cells]
+    run = Watched(tmp_path, CALM + 25, rows, fault=[during("gps_error", CALM - 1, None, ["0-0"], offset_m=[25.0, 0.0])])
+    for name in ("3-1", "22-2"):
+        assert run.stakes[name].anchors.beacons.held[beacon_tag(address("0-0"))].verdict != SOUND

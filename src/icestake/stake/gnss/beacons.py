@@ -73,6 +73,7 @@ class Beacon:
         "copies",
         "doubted_stamp",
         "fixed_s",
+        "has_restarted",
         "last",
         "overdue",
         "passed",
@@ -97,6 +98,7 @@ class Beacon:
         self.doubted_stamp: int | None = None  # see `Beacons.doubt_silent`
         self.back_tick = -(2**40)  # when news of it last ended a long gap
         self.path = self.told = 0xFFFF
+        self.has_restarted = False  # since its last tie point, which may then be of no use
         self.copies = self.tie_point_copies = 0
         self.variance = 0.0  # that its error in each world was drawn for
         self.fixed_s = -math.inf  # when its newest fix came, as `Beacons.fixed_s`
@@ -358,12 +360,15 @@ class Beacons:
             beacon.fixed_s = self._arrival_s(t_s, path)
         if not verdict.excluded:
             self._note_news(stamp, t_s, path)
+        beacon.has_restarted |= not VERDICT_OF_CODE[data[-1]].checked
         revised = verdict is not told and self.revises(verdict, told)
         if revised or self._worth_passing(beacon, track):
             if last and stamp > beacon.passed_stamp + STALE_ROUNDS:
                 beacon.back_tick = self._tick
             beacon.passed, beacon.passed_stamp = track, stamp
             self._post(beacon, eager=2 if not last or revised or self.thorough or is_own else 1)
+            if revised:
+                self._outbox.hurry(wire.BEACONS, beacon.tag)
         else:
             self._reword(beacon)
 
@@ -589,6 +594,9 @@ class Beacons:
         self._outbox.post(
             wire.TIE_POINT, beacon.tag, record, 1 if beacon.path else 2, self.rank(beacon) - AHEAD * jumped
         )
+        if jumped or beacon.has_restarted:
+            self._outbox.hurry(wire.TIE_POINT, beacon.tag)
+        beacon.has_restarted = False
 
     def disc(self, now_s: float) -> tuple[complex, float] | None:
         """A disc that holds the stake, around the nearest GPS stake whose receiver has been checked."""

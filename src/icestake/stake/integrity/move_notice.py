@@ -65,6 +65,7 @@ class MoveNotice:
     def _post(self) -> None:
         self._is_posted = True
         self._outbox.post(wire.MOVED, None, self._record(), eager=3)
+        self._outbox.hurry(wire.MOVED, None)
 
     def _record(self) -> bytes:
         since = self._outbox.round - SAID_ROUNDS

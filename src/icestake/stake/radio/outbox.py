@@ -31,10 +31,10 @@ _START_ROUNDS = 15  # until then, range lists and patches matter more
 
 
 class Item:
-    __slots__ = ("body", "call", "due", "eager", "kind", "posted", "rank", "sends")
+    __slots__ = ("body", "call", "due", "eager", "is_urgent", "kind", "posted", "rank", "sends")
 
     def __init__(self, kind: int, body: bytes, due: int, eager: int, rank: float, posted: int) -> None:
-        self.posted, self.call = posted, b""
+        self.posted, self.call, self.is_urgent = posted, b"", False
         self.kind, self.body, self.due, self.eager, self.rank, self.sends = kind, body, due, eager, rank, 0
 
 
@@ -60,6 +60,11 @@ class Outbox:
     def address(self, kind: int, key: Hashable, address: int | None) -> None:
         """Has a record rouse that stake, or else all."""
         self._items[kind, key].call = wire.call(address)
+
+    def hurry(self, kind: int, key: Hashable) -> None:
+        """Whoever hears this record's first sending works on it at once, so it waits for no beat or pulse."""
+        if item := self._items.get((kind, key)):
+            item.is_urgent = True
 
     @property
     def has_news(self) -> bool:

@@ -36,6 +36,7 @@ GROWN_SIGMAS = 2.0  # of one result, on top of the most tolerance. See journal/a
 BLURRED = 0.4  # of a link's whole error, bias included: a trend that is this sure needs no early reading
 SUSPECT, MAX_PROBES, PROBE_ROUNDS = 0.55, 4, 2  # results this near to being off the trend are soon followed by more
 PROBING_ROUNDS = 7  # by appointments, a quiet peer is tried from so long before it would be suspect: twice at least
+APPOINTMENTS = 3  # about so many fit into a round
 NOISE_RESULTS = 30  # the radio's own noise is learnt over about so many
 REPLAN_ROUNDS = 60
 MOST_REST_ROUNDS = 30  # between tries of a link that keeps failing
@@ -68,17 +69,21 @@ class Ranger:
         self.quiet: Mapping[int, Sequence[float]] = {}  # see `FailureDetector.quiet`. An answer spares its questions
         self.is_pulsing = False  # the next wake may be ten rounds away
         self._is_idle = True  # it has no link that it may try
+        self._held_bytes = 0
         self._checks = 0  # results in this life
 
-    def choose(self, now_s: float, has_gps: bool, may_date: bool = True, are_ready: bool = True) -> list[int]:
-        """The addresses to range in this wake. Their exchanges are paid for. Other radios may not be ready."""
+    def choose(
+        self, now_s: float, has_gps: bool, may_date: bool = True, is_ready: Callable[[int], bool] | None = None
+    ) -> list[int]:
+        """The addresses to range in this wake. Their exchanges are paid for. A radio answers only if it `is_ready`."""
         neighbours = self._neighbours
         self._asked, self._unready = [], []
         if neighbours.round < neighbours.review_round or not (wanted := self._review(now_s, has_gps)) or not may_date:
             return []
-        if not are_ready:
-            self._unready = [peer for peer in wanted if peer.link is None]
-            return []
+        if is_ready:
+            self._unready = [peer for peer in wanted if peer.link is None and not is_ready(peer.address)]
+            if not (wanted := [peer for peer in wanted if is_ready(peer.address)]):
+                return []
         free = self._free(wanted, now_s)
         cost = self._model.sheet.ranging.question_bytes
         is_resuming = neighbours.round < RESUMING_ROUNDS < self._booted_s / self._model.round_s
@@ -178,9 +183,21 @@ class Ranger:
         ]
         return min([watch_s, *probes_s])
 
+    def hold_bytes(self) -> None:
+        """Keeps this wake's frames from taking what the next appointments need. `upcoming` gives the bytes back.
+
+        A full bucket holds none back, since the longest message may need all of it.
+        """
+        budget = self._budget
+        if 0 < budget.available < int(budget.depth) - budget.aside:
+            self._held_bytes = min(APPOINTMENTS * self._model.sheet.ranging.question_bytes, budget.available)
+            budget.spend(self._held_bytes)
+
     def upcoming(self, now_s: float) -> list[tuple[float, int]]:
         """From when it wants a range to each address. Any link will do for the watch."""
-        if self._budget.available - self._speaker.kept_bytes(now_s) < 2 * self._model.sheet.ranging.question_bytes:
+        self._budget.refund(self._held_bytes)
+        self._held_bytes = 0
+        if self._budget.available < self._model.sheet.ranging.question_bytes:
             return []
         due, watch_s = self._due(self._neighbours.present(now_s), now_s)[0], self._result_s + self._watch_s
         lead_s = PROBING_ROUNDS * self._model.round_s

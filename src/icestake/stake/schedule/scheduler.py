@@ -84,6 +84,8 @@ class Speaker:
             return payloads
         if framer.calm and any(item.kind == wire.BASELINES and item.eager > item.sends + 1 for item in items):
             framer.calm = False  # a baseline that is new or has lost its source must not wait a beat at every hop
+        if framer.calm and any(item.is_urgent and not item.sends for item in items):
+            framer.calm = False
         for sent in range(self._hurried_messages):
             urgency = ledger.urgency(now_s)
             if not pressing and urgency < OWN_FRAME:

@@ -17,18 +17,20 @@ from icestake.stake.radio.budget import RUSH_S
 from icestake.stake.radio.neighbours import Neighbours, tag_of
 from icestake.stake.schedule.mesh_time import CYCLE_ROUNDS, MeshTime, Sample, guard_s
 from icestake.stake.schedule.turns import FEWEST_TURNS, PARTS, part_of, turns_in_part, turns_of
-from icestake.stake.schedule.windows import ALONE_ROUNDS, Windows, common_window_s
+from icestake.stake.schedule.windows import ALONE_ROUNDS, OPEN_ROUNDS, Windows, common_window_s
 
 YOUNG_WAKES, TELLING_WAKES = 4, 8  # on mains, it tells its time at first, and then in one of so many that it sends in
-FIRST_ROUNDS = 12  # of a survey: every radio is on throughout, unasked
+FIRST_ROUNDS, BACKBONE_ROUNDS = 12, 30  # after a boot, it answers throughout: a crowd could not share appointments
+PROMISED_ROUNDS = 3  # its word of that holds for so long
 TELLINGS, RETELL_ROUNDS = 2, 3  # of news for radios that sleep: so often at once, and then once in so many rounds
 VISITS = 3  # to the window of neighbours that keep another time
-DAWDLING = 0.4  # the chance that a calm stake lets an appointment pass
+DAWDLING, CROWD_DAWDLING = 0.4, 0.7  # the chance that a calm stake lets an appointment pass, and any in a crowd
+BUSY_COMPANY = 3  # with fewer busy neighbours, a busy stake keeps to the window, and their radios sleep on
 SLEEPER_ROUNDS = 11  # a neighbour that keeps to the window is heard this often
 MOST_RIVALS, RIVAL_ROUNDS = 16, 20  # in its part of the round, it keeps clear of so many, heard so lately
 
-LISTENS, ROAMS = 1, 2  # the sender listens throughout; it sends outside the common window
-TIME = wire.Fields(16, 22, 2)  # phase, founding, and those flags
+LISTENS, ROAMS, ANSWERS = 1, 2, 4  # the sender listens throughout; sends outside the window; can be ranged at any time
+TIME = wire.Fields(16, 21, 3)  # phase, founding, and those flags
 _SIZE = wire.SECTION_BYTES + TIME.size
 
 
@@ -68,10 +70,13 @@ class Timetable:
         self._timer_s, self._round = 0.0, 0
         self._began_s, self._survey_s = 0.0, survey_s  # of the last wake that was no appointment
         self._is_busy, self._is_listener, self._flags = True, False, 0
-        self.is_leased = False
+        self.is_leased = self._is_pressed = False
+        self._busy: dict[int, int] = {}  # by address: the round in which a few busy neighbours were last heard
         self._spoken, self._to_tell = 0, YOUNG_WAKES
         self.size = 0  # of the section that is due in this wake
         self._sleeper_s = self._listener_s = -math.inf  # when a stake was last heard that keeps to the window, or not
+        self._ready_s: dict[int, float] = {}  # by address: until when each answers throughout
+        self._answers_until_s = FIRST_ROUNDS * model.round_s  # and this one
         self._tellings = 0  # that are left
         self._visits, self._visited_s = 0, 0.0  # wakes that are left in the window of another time, and its lead
         self._is_visit, self._planned_s = False, math.inf
@@ -114,12 +119,18 @@ class Timetable:
     def hear(self, survey_s: float, messages: Sequence[wire.Message], are_timed: bool) -> None:
         """Arrivals `are_timed` unless the clock or the survey's time has shifted since the last wake."""
         self._survey_s = survey_s
+        if self._ready_s:
+            self._ready_s = {sender: until_s for sender, until_s in self._ready_s.items() if until_s > self._timer_s}
         samples, lag_s = [], survey_s - self._timer_s + self._trip_s
         for message in messages:
             if len(body := message.timetable) == TIME.size:
                 phase, founding, flags = TIME.unpack(body)
                 samples.append(Sample(message.t_s - lag_s, phase, founding, not flags & LISTENS))
-                self._heed(flags, min(message.t_s - lag_s, self._timer_s) if are_timed else self._timer_s)
+                self._heed(
+                    message.sender, flags, min(message.t_s - lag_s, self._timer_s) if are_timed else self._timer_s
+                )
+            if self._windows and not message.calm and (len(self._busy) < BUSY_COMPANY or message.sender in self._busy):
+                self._busy[message.sender] = self._round
             tag = tag_of(message.sender)
             if part_of(tag) == part_of(self._tag) and (len(self._rivals) < MOST_RIVALS or tag in self._rivals):
                 self._rivals[tag] = self._round
@@ -128,24 +139,26 @@ class Timetable:
             self._visits, self._visited_s = VISITS, other_s
             self._windows.keep_open(self._timer_s)
 
-    @property
-    def are_all_ready(self) -> bool:
-        """Whether the neighbours' radios answer ranging at any instant."""
-        return not self._windows or self._is_early
+    def is_ready(self, address: int) -> bool:
+        """Whether that stake's radio answers ranging now, without an appointment."""
+        return not self._windows or address in self._ready_s
 
-    def review(self, is_busy: bool, is_listener: bool, is_leased: bool) -> None:
+    def review(self, is_busy: bool, is_refilling: bool, is_listener: bool, is_leased: bool) -> None:
         """Call it before the stake speaks. A busy one sends in most rounds. A crowd has no turns for its listeners.
 
         While a handheld is near, news must cross two hops a round. The window would allow one, so no power is spared.
         """
-        self.is_leased = is_leased
+        self.is_leased, self._is_pressed = is_leased, is_busy
         if windows := self._windows:
             windows.is_needed = is_leased
-            if is_busy := (is_busy or is_leased) and not (windows.is_frugal or self.is_alone):
+            self._busy = {sender: heard for sender, heard in self._busy.items() if heard > self._round - OPEN_ROUNDS}
+            fits_window = len(self._busy) < BUSY_COMPANY and self._round > ALONE_ROUNDS and not is_refilling
+            if is_busy := ((is_busy and not fits_window) or is_leased) and not (windows.is_frugal or self.is_alone):
                 windows.keep_open(self._timer_s)
             if is_busy and not self._flags & ROAMS:
                 self._tellings = TELLINGS
             self._flags = ROAMS * is_busy | LISTENS * windows.stays_open(self._timer_s)
+            self._flags |= ANSWERS * (self._timer_s + PROMISED_ROUNDS * self._round_s < self._answers_until_s)
             self._visits -= self._is_visit
         is_due = (self._to_tell > 0 or self._spoken >= TELLING_WAKES) and not is_listener
         self._is_busy, self._is_listener, self.size = is_busy, is_listener, _SIZE if windows or is_due else 0
@@ -176,9 +189,14 @@ class Timetable:
         rouse_s = wake_s - (rounds - 1) * round_s
         if not (windows := self._windows):
             return Sleep(wake_s, rouse_s=rouse_s)
-        answer = None if self._is_early else windows.answering(offset_s, self.is_alone)
+        if around.neighbours.crowded and not self._is_listener and timer_s < self._answers_until_s:
+            longer_s = min(timer_s + (PROMISED_ROUNDS + 2) * round_s, BACKBONE_ROUNDS * round_s)
+            self._answers_until_s = max(self._answers_until_s, longer_s)
+        answer = None if timer_s < self._answers_until_s else windows.answering(offset_s, self.is_alone)
         listen = windows.listening(timer_s, offset_s, self.is_alone)
-        self._appoint(windows, wake_s, () if self._is_early else around.to_range())
+        wanted = [each for each in around.to_range() if not (self._is_pressed and self.is_ready(each[1]))]
+        dawdling = CROWD_DAWDLING if around.neighbours.crowded else 0.0 if self._is_pressed else DAWDLING
+        self._appoint(windows, wake_s, wanted, dawdling)
         return Sleep(min(wake_s, self._appointment_s), listen, answer, (), rouse_s)
 
     @property
@@ -199,7 +217,9 @@ class Timetable:
         since_s = self._timer_s - SLEEPER_ROUNDS * self._round_s
         return not self._is_early and (self._sleeper_s > since_s or self._listener_s < since_s)
 
-    def _heed(self, flags: int, sent_s: float) -> None:
+    def _heed(self, sender: int, flags: int, sent_s: float) -> None:
+        if flags & ANSWERS and (until_s := sent_s + PROMISED_ROUNDS * self._round_s) > self._timer_s:
+            self._ready_s[sender] = until_s
         if flags & LISTENS:
             self._listener_s = sent_s
         else:
@@ -207,7 +227,7 @@ class Timetable:
         if flags & ROAMS and self._windows:
             self._windows.keep_open(sent_s)
 
-    def _appoint(self, windows: Windows, wake_s: float, wanted: Iterable[tuple[float, int]]) -> None:
+    def _appoint(self, windows: Windows, wake_s: float, wanted: Iterable[tuple[float, int]], dawdling: float) -> None:
         """Picks an appointment before that wake. Neighbours often check their links together, so calm ones dawdle."""
         notice_s, cycle_s = NOTICE_ROUNDS * self._round_s + self._guard_s, CYCLE_ROUNDS * self._round_s
         at_s, self.appointed = wake_s - notice_s, -1
@@ -215,7 +235,7 @@ class Timetable:
             from_s = max(due_s - self._survey_s + self._began_s + self._guard_s, self._timer_s + notice_s)
             if from_s < at_s:
                 from_s += (windows.appointment_s(address) - self.time.offset_s - from_s) % cycle_s
-                from_s += cycle_s * (from_s < at_s and not self._is_busy and self._dice.roll() < DAWDLING)
+                from_s += cycle_s * (from_s < at_s and self._dice.roll() < dawdling)
                 at_s, self.appointed = min((at_s, self.appointed), (from_s, address))
         self._appointment_s = at_s + (self._dice.roll() - 0.5) * self._guard_s if self.appointed >= 0 else math.inf
 
