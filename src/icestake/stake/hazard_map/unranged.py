@@ -31,6 +31,7 @@ class _Failure:
     first_s: float
     tries: int = 0
     is_raised: bool = False
+    is_singled_out: bool = False  # another link has answered since this one became suspect
 
     @property
     def is_heard(self) -> bool:
@@ -74,6 +75,7 @@ class UnrangedLinks:
             self._warned_s, self.doubts_neighbours_links = now_s, True
         if is_local:
             self._judge([each for each in suspects if each.is_heard], sound)
+            self.doubts_own_links |= not any(each.is_singled_out for each in suspects)
         for each in fresh:
             most = MOST_TRIES if is_local and each.is_heard else COMPANY_TRIES if has_company else SUSPECT_TRIES
             if each.tries < most and not each.is_raised:
@@ -86,6 +88,8 @@ class UnrangedLinks:
         if failure := self._failures.get(address):
             lost = failure.tries * (not failure.is_raised)
             self._end(address)
+        for each in self._failures.values():
+            each.is_singled_out |= each.tries >= SUSPECT_TRIES
         self._answers[address], self._loss = (now_s, lost), kept * (1 - (1 - self._loss) * kept**lost)
 
     def _forget(self, now_s: float) -> None:
@@ -109,7 +113,12 @@ class UnrangedLinks:
         return [lost for each, (t_s, lost) in self._answers.items() if t_s >= since_s and each not in self._failures]
 
     def _judge(self, heard: list[_Failure], sound: list[int]) -> None:
-        """The chance is loss ** tries, times the ways to pick each link after the first."""
+        """The chance is loss ** tries, times the ways to pick each link after the first.
+
+        Answers from before the failures ran on say nothing: all ranging may have ended since.
+        """
+        if not any(each.is_singled_out for each in heard):
+            return
         ways = max(len(self._neighbours.peers), 1) ** max(len(heard) - 1, 0)
         share = sum(sound) / (count := sum(sound) + len(sound))
         present = share + LOSS_SIGMAS * math.sqrt(share * (1 - share) / count)

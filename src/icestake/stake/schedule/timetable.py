@@ -85,7 +85,7 @@ class Timetable:
     @property
     def must_speak(self) -> bool:
         """Whether this wake's section is worth a frame, and must wake those who hear it."""
-        return self._is_visit or bool(self._flags & ROAMS and self._tellings)
+        return self._is_visit or bool(self._flags & ROAMS and self._tellings and not self.is_leased)
 
     @property
     def is_alone(self) -> bool:
@@ -180,6 +180,8 @@ class Timetable:
     def sleep(self, rounds: int, has_spoken: bool, around: Surroundings) -> Sleep:
         """Until about so many rounds after the last wake that was no appointment, or an appointment before that."""
         self._spoken += has_spoken
+        if self.is_leased and has_spoken and self._tellings and self._is_in_window:  # the lease itself opens radios
+            self._tellings -= 1
         timer_s, offset_s, round_s = self._timer_s, self.time.offset_s, self._round_s
         from_s = self._began_s + offset_s + (rounds - 0.5) * round_s
         wake_s = from_s + (self._next_phase_s(from_s, around) - from_s) % round_s - offset_s
