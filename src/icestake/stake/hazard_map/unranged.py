@@ -17,6 +17,7 @@ from icestake.stake.radio.neighbours import Neighbours, Peer
 # journal/frames-beyond-ranging.md has the sums behind these.
 SUSPECT_TRIES, COMPANY_TRIES, MOST_TRIES = 3, 6, 16  # of any link; of one among others that fail; of one that is heard
 BURST_TRIES = 4  # whenever a cut link is tried again, so that one lost exchange does not keep it cut
+BURST_ROUNDS = 7  # each of those may wait so long for bytes, or for an appointment
 PROBING_ROUNDS = 30  # from a link's first failure
 CHANCE = 1e-6  # the most that lost exchanges may explain of an alarm
 FEWEST_SOUND, SOUND_SHARE = 2, 0.6  # links that must have answered meanwhile, and for each that fails
@@ -74,13 +75,16 @@ class UnrangedLinks:
         if has_company and self._warned_s < min(each.first_s for each in suspects):
             self._warned_s, self.doubts_neighbours_links = now_s, True
         if is_local:
-            self._judge([each for each in suspects if each.is_heard], sound)
-            self.doubts_own_links |= not any(each.is_singled_out for each in suspects)
+            if any(each.is_singled_out for each in suspects):
+                self._judge([each for each in suspects if each.is_heard], sound)
+            elif suspects:  # all ranging may have ended since those answers
+                self.to_probe += self._control(suspects)
         for each in fresh:
             most = MOST_TRIES if is_local and each.is_heard else COMPANY_TRIES if has_company else SUSPECT_TRIES
             if each.tries < most and not each.is_raised:
                 self.to_probe.append(each.peer)
-        raised = (each for each in self._failures.values() if each.is_raised and each.peer in asked)
+        lately_s = now_s - BURST_ROUNDS * self._model.round_s
+        raised = (each for each in self._failures.values() if each.is_raised and each.peer.asked_s > lately_s)
         self.to_probe += [each.peer for each in raised if each.tries % BURST_TRIES]
 
     def _take_answer(self, address: int, now_s: float) -> None:
@@ -112,13 +116,16 @@ class UnrangedLinks:
         since_s = min((each.first_s for each in suspects), default=0.0)
         return [lost for each, (t_s, lost) in self._answers.items() if t_s >= since_s and each not in self._failures]
 
-    def _judge(self, heard: list[_Failure], sound: list[int]) -> None:
-        """The chance is loss ** tries, times the ways to pick each link after the first.
+    def _control(self, suspects: list[_Failure]) -> list[Peer]:
+        """The link that answered last. It is tried beside the suspects, for as long as they are."""
+        peers = self._neighbours.peers
+        sound = [address for address in self._answers if address in peers and address not in self._failures]
+        if not sound or min(each.tries for each in suspects) >= MOST_TRIES:
+            return []
+        return [peers[max(sound, key=self._answers.__getitem__)]]
 
-        Answers from before the failures ran on say nothing: all ranging may have ended since.
-        """
-        if not any(each.is_singled_out for each in heard):
-            return
+    def _judge(self, heard: list[_Failure], sound: list[int]) -> None:
+        """The chance is loss ** tries, times the ways to pick each link after the first."""
         ways = max(len(self._neighbours.peers), 1) ** max(len(heard) - 1, 0)
         share = sum(sound) / (count := sum(sound) + len(sound))
         present = share + LOSS_SIGMAS * math.sqrt(share * (1 - share) / count)

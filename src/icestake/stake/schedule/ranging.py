@@ -33,6 +33,7 @@ STIR_SHARE = 0.25  # of the time that makes a peer absent, between checks of all
 TOLERANCE_M, MOST_TOLERANCE_M = 0.1, 0.4  # by which a link may leave its trend; more as the logs fill
 TREND_SIGMAS = 1.5  # ... or by so many of the trend's own deviations, or each false departure would breed the next
 GROWN_SIGMAS = 2.0  # of one result, on top of the most tolerance. See journal/a-full-log-hid-gaps.md
+GROWN_TRIES = 4  # such a result counts as so many failed exchanges, since loss does not explain it
 BLURRED = 0.4  # of a link's whole error, bias included: a trend that is this sure needs no early reading
 SUSPECT, MAX_PROBES, PROBE_ROUNDS = 0.55, 4, 2  # results this near to being off the trend are soon followed by more
 PROBING_ROUNDS = 7  # by appointments, a quiet peer is tried from so long before it would be suspect: twice at least
@@ -396,13 +397,20 @@ class Ranger:
     def exchanges(self) -> tuple[list[Peer], list[Peer]]:
         """The peers that were asked by radio in this wake, and those whose links could be read."""
         read = [peer for peer, range_m in self.results if not self._has_grown_unread(peer, range_m)]
-        return [] if self._replayed else self._asked, read
+        grown = [peer for peer, _ in self.results if peer not in read]
+        return [] if self._replayed else self._asked + grown * (GROWN_TRIES - 1), read
 
     def _has_grown_unread(self, peer: Peer, range_m: float) -> bool:
-        """A full log has no room for the reading that would show a gap. Such a link is as good as cut."""
+        """A full log has no room for the reading that would show a gap. Such a link is as good as cut.
+
+        It stays so until it is back within half the limit, or one near the limit would raise alarm after alarm.
+        """
         if not (peer.is_full and peer.link):
             return False
-        return range_m - peer.link.at(peer.asked_s) > MOST_TOLERANCE_M + GROWN_SIGMAS * math.sqrt(self._noise_m2)
+        allowed_m = MOST_TOLERANCE_M + GROWN_SIGMAS * math.sqrt(self._noise_m2)
+        interval = self._intervals[peer]
+        interval.has_grown = range_m - peer.link.at(peer.asked_s) > allowed_m / (1 + interval.has_grown)
+        return interval.has_grown
 
     def _next_slot_s(self, peer: Peer, after_s: float) -> float:
         """Each link has its own fixed times, so that a day's normal point is much like the last."""
