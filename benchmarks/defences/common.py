@@ -54,7 +54,7 @@ Columns = dict[str, list[Criterion]]  # by variant: "no <defence>" first, then t
 
 
 class Inside(NamedTuple):
-    """One stake's costs, and its backlog after each wake."""
+    """One stake's costs, and its backlog after each round."""
 
     cpu_s: float
     memory_bytes: int
@@ -63,11 +63,12 @@ class Inside(NamedTuple):
 
 
 class Probed(Stake):
-    """A real stake that appends its `Inside` to a file after the run's last wake."""
+    """A real stake that appends its `Inside` to a file after any wake that may be its last of the run."""
 
     def __init__(self, config: StakeConfig, disk: MemoryDisk, now_s: float, rounds: int, file: Path) -> None:
         super().__init__(config, disk, now_s)
         self._probe = _Probe(config.id, disk, rounds - round(now_s / config.round_s), file)
+        self._round_s = config.round_s
 
     def listen(
         self, now_s: float, frames: Sequence[Frame], fixes: Sequence[Fix], timer_s: float | None = None
@@ -75,15 +76,20 @@ class Probed(Stake):
         began_s = time.process_time()
         asked = super().listen(now_s, frames, fixes, timer_s)
         self._probe.cpu_s += time.process_time() - began_s
+        self._probe.timer_s = now_s if timer_s is None else timer_s
         return asked
 
     def speak(self, ranges_m: Sequence[float | None]) -> Output:
         life, probe, began_s = self.life, self._probe, time.process_time()
         output = super().speak(ranges_m)
         probe.cpu_s += time.process_time() - began_s
-        probe.waiting_bytes.append(sum(len(item.body) for item in life._outbox.waiting()[0] if item.sends < item.eager))
-        probe.unconfirmed.append(sum(map(life.ledger.unconfirmed_with, life.ledger.awaited)))
-        if len(probe.unconfirmed) == probe.wakes:
+        waiting_bytes = sum(len(item.body) for item in life._outbox.waiting()[0] if item.sends < item.eager)
+        unconfirmed = sum(map(life.ledger.unconfirmed_with, life.ledger.awaited))
+        now = min(int(probe.timer_s / self._round_s), probe.rounds - 1)
+        probe.waiting_bytes[now:] = [waiting_bytes] * (probe.rounds - now)  # a backlog stands while the stake sleeps
+        probe.unconfirmed[now:] = [unconfirmed] * (probe.rounds - now)
+        next_s = output.sleep.wake_s if output.sleep else probe.timer_s + self._round_s
+        if next_s > (probe.rounds - 2) * self._round_s:
             memory_bytes = _size_bytes(self, apart_from=(probe, probe.disk, life._model))
             with probe.file.open("ab", buffering=0) as file:  # one write, so workers cannot interleave
                 inside = Inside(probe.cpu_s, memory_bytes, probe.waiting_bytes, probe.unconfirmed)
@@ -92,11 +98,10 @@ class Probed(Stake):
 
 
 class _Probe:
-    def __init__(self, stake_id: str, disk: MemoryDisk, wakes: int, file: Path) -> None:
-        self.stake_id, self.disk, self.wakes, self.file = stake_id, disk, wakes, file
-        self.cpu_s = 0.0
-        self.waiting_bytes: list[int] = []
-        self.unconfirmed: list[int] = []
+    def __init__(self, stake_id: str, disk: MemoryDisk, rounds: int, file: Path) -> None:
+        self.stake_id, self.disk, self.rounds, self.file = stake_id, disk, rounds, file
+        self.cpu_s = self.timer_s = 0.0
+        self.waiting_bytes, self.unconfirmed = [0] * rounds, [0] * rounds
 
 
 def _size_bytes(root: object, apart_from: tuple[object, ...]) -> int:
@@ -165,8 +170,10 @@ def run(
 
     warm_up()
     run_sim(scenario, out, workers, frozenset(without), make_stake)
+    inside: dict[str, Inside] = {}
     with file.open("rb") as stream:
-        inside = dict(pickle.load(stream) for _ in scenario.stakes.ids)
+        while stream.peek(1):
+            inside.update([pickle.load(stream)])
     return Outcome(scenario, check_runs(out, central=False), [inside[name] for name in scenario.stakes.ids])
 
 

@@ -407,10 +407,14 @@ class Neighbours:
         return self._doubt_m(peer.admitted_s - self.table.item(peer.slot, CHECKED)) > self._model.link_sigma_m
 
     def is_unwatched(self, peer: Peer) -> bool:
-        """Whether the ice may have changed the link unseen: its rangings fail, or a field log has left it behind."""
+        """Whether the ice may have changed the link unseen: its rangings fail, or a field log has left it behind.
+
+        So has one with a full end, once no result has agreed with its range for long.
+        """
         if self._model.replayed:
             return peer.link is not None and self._left_behind_m(peer.link) > 0
-        return peer.aged_m > 0 and peer.tries >= VAIN_TRIES
+        is_outgrown = peer.is_full and peer.aged_m > self._model.link_sigma_m
+        return is_outgrown or (peer.aged_m > 0 and peer.tries >= VAIN_TRIES)
 
     def _left_behind_m(self, link: LinkRange) -> float:
         """The doubt that a logged link had gained when the log last had the stake's others."""
@@ -475,8 +479,8 @@ class Neighbours:
         self.beliefs_heard += 1
 
     def _is_outworn(self, peer: Peer) -> bool:
-        """A peer that has long stopped answering, as a deaf one does, counts as a silent one while others answer."""
-        if self._model.replayed or peer.tries < VAIN_TRIES or peer.aged_m <= self._model.link_sigma_m:
+        """A peer whose link has long been unwatched, as a deaf one's is, counts as silent while others answer."""
+        if self._model.replayed or peer.aged_m <= self._model.link_sigma_m or not self.is_unwatched(peer):
             return False
         others = (each for each in self.peers.values() if each.link and not self.absent(each, self.heard_s))
         return sum(not each.aged_m and each.tries < VAIN_TRIES for each in others) >= WATCHED_LINKS
