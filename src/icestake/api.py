@@ -1,6 +1,6 @@
 """What `import icestake` gives. Bad input raises `UserError`, with the message that a command would print."""
 
-from collections.abc import Iterable, Sequence
+from collections.abc import Iterable, Iterator, Sequence
 from dataclasses import replace
 from functools import cached_property
 from os import PathLike
@@ -25,6 +25,7 @@ from icestake.field.shapes import region_polygons
 from icestake.field.survey import STATES, Moment, Survey
 from icestake.record.check import check_runs
 from icestake.record.clear_ground import clear_shares
+from icestake.record.crevasse_scores import crevasse_scores
 from icestake.record.journal import recover_where_possible
 from icestake.record.report import Report
 from icestake.stake.ports import RadioSheet
@@ -118,15 +119,27 @@ def check(folders: Location | Iterable[Location], faults: Location | None = None
         recover_where_possible(runs)
     if not report.run.rounds:
         raise UserError(f"{runs[0]} holds no whole round, so there is nothing to judge")
-    return replace(report, clear_share=_clear_share(report, runs)) if report.run.has_truth else report
+    return _with_field_measures(report, runs) if report.run.has_truth else report
 
 
-def _clear_share(report: Report, runs: list[Path]) -> dict[str, Any]:
+def _with_field_measures(report: Report, runs: list[Path]) -> Report:
+    run, lists = report.run, dict[float, list[Crevasse]]()
+
+    def clear(times_s: list[float]) -> Iterator[shapely.Geometry]:
+        for moment in survey.moments(times_s):
+            lists[moment.t_s] = moment.crevasses
+            yield moment.ground().clear
+
     try:
-        moments = Survey(runs).moments
-        return clear_shares(report.run, lambda times_s: (each.ground().clear for each in moments(times_s)))
+        survey = Survey(runs)
+        report = replace(report, clear_share=clear_shares(run, clear))
+        if not run.scenario.crevasses:
+            return report
+        end = survey.at(float(run.ends_s[-1]))
+        lists[end.t_s] = end.crevasses
     except UserError as error:
-        return {"refused": str(error)}
+        return replace(report, clear_share={"refused": str(error)})
+    return replace(report, crevasses=crevasse_scores(run.scenario, lists))
 
 
 def open_run(folders: Location | Iterable[Location], *, max_slope_deg: float | None = None) -> "Run":

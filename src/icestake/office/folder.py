@@ -24,7 +24,7 @@ from icestake.world.run_folder import RUN_FILE, SCENARIO_FOLDER, VERSION, load_r
 from icestake.world.scenario import SCENARIO_FILE, Scenario
 from icestake.world.tables import stakes_csv
 
-_TRUTH = "seed", "fault", "collection", "handheld"  # keys of a scenario that an office cannot know
+_TRUTH = "seed", "fault", "collection", "handheld", "crevasse"  # keys of a scenario that an office cannot know
 _READING, _MOMENT = ["reading", "range_m"], ["t_s", "stake"]
 _KEYS = {"reported": [*_MOMENT, "about", "kind", "raised"], "acks": _READING, "collected": _READING}
 _KEYS["renewals"] = ["t_s", "entry"]

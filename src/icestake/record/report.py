@@ -32,6 +32,7 @@ class Report:
     handhelds: dict[str, Any] | None
     kept_scores: Scores | None
     clear_share: dict[str, Any] | None = None  # it takes the field tools, so only `api.check` gives it
+    crevasses: dict[str, Any] | None = None  # likewise, if the scenario states any
 
     @cached_property
     def scores(self) -> Scores:
@@ -177,6 +178,7 @@ class Report:
             }
             | ({"handhelds": self.handhelds} if self.handhelds else {})
             | ({"clear_share": self.clear_share} if self.clear_share else {})
+            | ({"crevasses": self.crevasses} if self.crevasses else {})
         )
 
     def text(self) -> str:

@@ -195,7 +195,9 @@ def open_run(runs: Sequence[Path], faults: Path | None = None, tables: Container
     if faults is not None:
         declared = load_faults(faults, scenario.stakes, scenario.seed)
         incidents += [Incident(f"declared fault {n}", *selected, True) for n, selected in enumerate(declared)]
-        scenario = replace(scenario, ice=make_ice(scenario.stakes, [*scenario.faults, *declared]))
+        scenario = replace(
+            scenario, ice=make_ice(scenario.stakes, [*scenario.faults, *declared], scenario.ice.partings)
+        )
     end_s = scenario.rounds * scenario.round_s
     # What the machines and writers say is read first, so that the record is at least as new.
     machines = read_machines(runs, scenario.stakes, end_s)

@@ -10,7 +10,7 @@ Data = dict[str, Any]
 
 def describe(report: Data) -> str:
     lines = [f"{report['stakes']:,} stakes, {report['rounds']:,} rounds, seed {report['seed']}", *report["notes"], ""]
-    rows = [*_measures(report), *_clear_share(report.get("clear_share"))]
+    rows = [*_measures(report), *_clear_share(report.get("clear_share")), *_crevasses(report.get("crevasses"))]
     rows += [*_handhelds(report.get("handhelds")), *_machines(report["machines"])]
     lines += [f"{name:<18}{value}" for name, value in rows]
     lines.append("")
@@ -111,6 +111,25 @@ def _clear_share(shares: Data | None) -> Iterator[tuple[str, str]]:
         yield "clear share", f"{shares['central']:.3f} on the central map, in {len(shares['times_s'])} sampled rounds"
         for one in shares["handhelds"]:
             yield "  within 2 km", f"{one['share']:.3f} on handheld {one['id']!r}, against {one['central']:.3f}"
+
+
+def _crevasses(scores: Data | None) -> Iterator[tuple[str, str]]:
+    if not scores:
+        return
+    false = f"{len(scores['false']):,} false ({scores['false_per_km2_month']:.2f} a km² and month)"
+    yield "crevasses", f"{scores['found']:,} of {scores['begun']:,} found, and {false}"
+    if count := scores["intervals"]:
+        yield (
+            "  95% intervals",
+            f"of {count}, {scores['widths_inside']} held the width and {scores['rates_inside']} the rate",
+        )
+    for number, one in enumerate(scores["each"]):
+        text = f"{one['length_m']:,.0f} m long, {one['opening_m']:.2f} m wide, {100 * one['m_per_day']:.1f} cm/day: "
+        if one["listed_as"]:
+            (_, low_m, high_m), (_, slow, fast) = one["listed_opening_m"], one["listed_m_per_day"]
+            text += f"found after {one['days_to_find']:.1f} days, {low_m:.2f} to {high_m:.2f} m, "
+            text += f"{100 * slow:.1f} to {100 * fast:.1f} cm/day"
+        yield f"  crevasse[{number}]", text + "not listed" * (not one["listed_as"])
 
 
 def _handhelds(total: Data | None) -> Iterator[tuple[str, str]]:

@@ -1,4 +1,4 @@
-"""Where the stakes really are. Each moves in a straight line, at a pace that surges multiply, until it is moved."""
+"""Where the stakes really are: on straight lines, at a pace that surges multiply, plus moves and crevasses."""
 
 from collections.abc import Sequence
 from typing import NamedTuple
@@ -6,6 +6,7 @@ from typing import NamedTuple
 import numpy as np
 
 from icestake.stake.ports import DAY_S
+from icestake.world.crevasses import Partings
 from icestake.world.faults import Selected
 from icestake.world.tables import Stakes
 
@@ -25,6 +26,7 @@ class Ice(NamedTuple):
     moves_s: np.ndarray  # the edges at which some stake is moved
     is_steady: bool  # there are no surges and no moves
     climbs: bool  # some stake's z changes
+    partings: Partings | None = None
 
     def positions(self, t_s: float | np.ndarray, rows: np.ndarray | slice = slice(None)) -> np.ndarray:
         """True x and y, as (rows, 2), at one time or at one time for each row."""
@@ -34,7 +36,13 @@ class Ice(NamedTuple):
         if not self.is_steady:
             cell, travel_s = self._travel(t_s, rows)
             xy = xy + self.shift_m.take(cell, axis=0)
+        if self.partings is not None:
+            xy = xy + self.partings.shift_m(t_s, rows)
         return xy + self.velocity.take(rows, axis=0) * travel_s[..., None]
+
+    def flowed_m(self, t_s: float) -> np.ndarray:
+        """How far the flow alone has carried each stake, in x and y."""
+        return self.velocity * self._travel(t_s, slice(None))[1][:, None]
 
     def altitudes(self, t_s: float | np.ndarray, rows: np.ndarray | slice = slice(None)) -> np.ndarray:
         """True z, likewise."""
@@ -59,14 +67,16 @@ class Ice(NamedTuple):
         return np.maximum(self.edges_s.searchsorted(t_s, side="right") - 1, 0)
 
     def top_speed_m_per_s(self) -> np.ndarray:
-        return np.hypot(*self.velocity.T) * self.pace.max(axis=1)[self.history]
+        parting = 0.0 if self.partings is None else self.partings.speeds_m_per_s().sum(axis=1)
+        return np.hypot(*self.velocity.T) * self.pace.max(axis=1)[self.history] + parting
 
     def subset(self, rows: np.ndarray) -> "Ice":
         by_stake = "xy", "z", "velocity", "climb_m_per_s", "history"
-        return self._replace(**{name: getattr(self, name)[rows] for name in by_stake})
+        partings = self.partings and self.partings._replace(shares=self.partings.shares[rows])
+        return self._replace(partings=partings, **{name: getattr(self, name)[rows] for name in by_stake})
 
 
-def make_ice(stakes: Stakes, faults: Sequence[Selected]) -> Ice:
+def make_ice(stakes: Stakes, faults: Sequence[Selected], partings: Partings | None = None) -> Ice:
     """A stake is moved at the start of its move, so one that is off is already where it will restart."""
     faults = [selected for selected in faults if selected.fault.kind in ("surge", "move")]
     moves_s = np.unique([fault.start_s for fault, _ in faults if fault.kind == "move"])
@@ -87,4 +97,4 @@ def make_ice(stakes: Stakes, faults: Sequence[Selected]) -> Ice:
     z = np.ascontiguousarray(stakes.z)
     climb = np.zeros(len(z)) if stakes.vz_m_per_day is None else stakes.vz_m_per_day / DAY_S
     histories = history, edges_s, pace, travel_s, shift_m.reshape(-1, 2), moves_s
-    return Ice(stakes.xy, z, velocity, climb, *histories, not faults, bool(climb.any()))
+    return Ice(stakes.xy, z, velocity, climb, *histories, not faults, bool(climb.any()), partings)

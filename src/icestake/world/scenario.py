@@ -18,6 +18,7 @@ from icestake.errors import UserError
 from icestake.stake.ports import DAY_S, DataSheet, address
 from icestake.stake.uplink.frames import refuse_small_frames
 from icestake.world import slips
+from icestake.world.crevasses import CrevasseTable, Partings
 from icestake.world.document import read_bytes, read_document
 from icestake.world.faults import Selected, select_all
 from icestake.world.ice import Ice, make_ice
@@ -60,6 +61,7 @@ class Scenario:
     faults: list[Selected]
     visits: list[Visit]
     handhelds: list[HandheldTable]
+    crevasses: list[CrevasseTable]
     ice: Ice
     readings: FieldReadings | None
     errors_m: np.ndarray | None
@@ -158,6 +160,7 @@ def _load(name: str, path: Path, seed: int | None, as_run: bool) -> Scenario:
             slips.check_errors(errors_m, tables["ranging.errors"], settings.radio.range_m)
     faults = select_all(settings.fault, stakes, settings.seed, path)
     has_relief = bool(np.ptp(stakes.z)) or stakes.vz_m_per_day is not None
+    partings = Partings.of(settings.crevasse, stakes.xy, settings.terrain.map_scale) if settings.crevasse else None
     scenario = Scenario(
         name=name,
         seed=settings.seed,
@@ -172,7 +175,8 @@ def _load(name: str, path: Path, seed: int | None, as_run: bool) -> Scenario:
         faults=faults,
         visits=visits(settings.collection, stakes, settings.seed, settings.round_s, path),
         handhelds=settings.handheld,
-        ice=make_ice(stakes, faults),
+        crevasses=settings.crevasse,
+        ice=make_ice(stakes, faults, partings),
         readings=None if readings is None else _field_readings(readings, stakes),
         errors_m=errors_m,
         ground=settings.ground,
@@ -180,6 +184,7 @@ def _load(name: str, path: Path, seed: int | None, as_run: bool) -> Scenario:
         files=_copy(settings, tables) | ({} if stakes is written else {"stakes.csv": stakes_csv(stakes)}),
         sidecars={} if as_run else _sidecars(tables),
     )
+    _check_crevasses(scenario, path)
     _check_speeds(scenario, path)
     _check_crowding(scenario, path)
     if stakes.gateway is not None and not as_run:
@@ -225,6 +230,20 @@ def _field_readings(table: Readings, stakes: Stakes) -> FieldReadings:
     return FieldReadings(rows[:, 0].copy(), rows[:, 1].astype(np.int64), rows[:, 2].astype(np.int64), rows[:, 3].copy())
 
 
+def _check_crevasses(scenario: Scenario, path: Path) -> None:
+    x0, y0, x1, y1 = scenario.box
+    for number, table in enumerate(scenario.crevasses):
+        if scenario.readings is not None:
+            raise UserError(f"{path}: crevasse[{number}] could change no range, since those come from `readings`")
+        if not all(x0 <= x <= x1 and y0 <= y <= y1 for x, y in table.line):
+            raise UserError(f"{path}: crevasse[{number}] has a tip {_outside(scenario)}")
+
+
+def _outside(scenario: Scenario) -> str:
+    x0, y0, x1, y1 = scenario.box
+    return f"outside the survey, whose x runs from {x0:.0f} to {x1:.0f} and y from {y0:.0f} to {y1:.0f}"
+
+
 def _check_speeds(scenario: Scenario, path: Path) -> None:
     bound = max(scenario.hardware.terrain.max_speed_m_per_day, scenario.sheet.terrain.max_speed_m_per_day)
     top_speeds = scenario.ice.top_speed_m_per_s() * DAY_S
@@ -235,7 +254,9 @@ def _check_speeds(scenario: Scenario, path: Path) -> None:
     row = int(speeds.argmax())
     if speeds[row] > bound * (1 + _SPEED_ROUNDING):
         surges = [f"fault[{n}]" for n, (f, rows) in enumerate(scenario.faults) if f.kind == "surge" and row in rows]
-        during = f" in the surge of {', '.join(surges)}" if surging else ""
+        during = f" in the surge of {', '.join(surges)}" if surging and surges else ""
+        if surging and (partings := scenario.ice.partings) and partings.speeds_m_per_s()[row].any():
+            during += f" beside crevasse[{partings.speeds_m_per_s()[row].argmax()}]"
         raise UserError(
             f"{path}: terrain.max_speed_m_per_day is {bound:g}, "
             f"but stake {scenario.stakes.ids[row]!r} moves at {speeds[row]:.5g} m/day{during}"
@@ -256,10 +277,7 @@ def _check_handhelds(scenario: Scenario, path: Path) -> None:
     x0, y0, x1, y1 = scenario.box
     for table in scenario.handhelds:
         if not (x0 <= table.x <= x1 and y0 <= table.y <= y1):
-            raise UserError(
-                f"{path}: handheld {table.id!r} at {table.x:.0f}, {table.y:.0f} is outside the survey, "
-                f"whose x runs from {x0:.0f} to {x1:.0f} and y from {y0:.0f} to {y1:.0f}"
-            )
+            raise UserError(f"{path}: handheld {table.id!r} at {table.x:.0f}, {table.y:.0f} is {_outside(scenario)}")
 
 
 def _check_crowding(scenario: Scenario, path: Path) -> None:

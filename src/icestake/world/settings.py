@@ -16,6 +16,7 @@ from pydantic import (
 )
 
 from icestake.stake.ports import DataSheet, GpsSheet, PowerSheet, RadioSheet, RangingSheet, TerrainSheet
+from icestake.world.crevasses import CrevasseTable
 from icestake.world.document import Table
 from icestake.world.faults import Fault
 from icestake.world.visits import Collection
@@ -175,6 +176,7 @@ class Settings(Table):
     ground: GroundFiles = GroundFiles()
     collection: list[Collection] = Field(default_factory=list)
     handheld: list[HandheldTable] = Field(default_factory=list)
+    crevasse: list[CrevasseTable] = Field(default_factory=list)
     fault: list[Fault] = Field(default_factory=list)
 
     @field_validator("handheld")

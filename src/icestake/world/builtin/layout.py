@@ -8,6 +8,7 @@ import shapely
 
 from icestake.world.builtin import ridges, sites
 from icestake.world.builtin.valley import Valley
+from icestake.world.crevasses import wall_share
 from icestake.world.tables import Stakes
 
 CRS = "EPSG:32606"  # UTM zone 6N; the glacier is invented, and set down in Alaska
@@ -37,7 +38,6 @@ class Layout:
     late_gps_s: float | None = None  # when a GPS stake is planted off the axis of the ridge, and of the spur
     storm: int = 0  # this many stakes on the fastest ice form the group "storm"
     crevasse_m_per_day: float = 0.0  # opening rate at the middle of a crevasse across the flow
-    crevasses: int = 1  # with that rate: the first above the icefall, and the others evenly along the valley
     sinks: bool = False  # stakes follow the surface down, and do not keep their altitudes
 
 
@@ -71,11 +71,9 @@ def lay(layout: Layout) -> Stakes:
     velocity = layout.speed_m_per_day * valley.flow(carried_at, width_m)
     groups = [part.groups for part in parts for _ in part.points]
     flanks = np.zeros(len(points), bool)
-    for number in range(layout.crevasses if layout.crevasse_m_per_day else 0):
-        along = (valley.icefall + number / layout.crevasses * valley.length) % valley.length
-        opening, beside = _crevasse(points, valley.point(along, 0) * width_m, width_m)
+    if layout.crevasse_m_per_day:
+        opening, flanks = _crevasse(points, valley.point(valley.icefall, 0) * width_m, width_m)
         velocity[:, 0] += layout.crevasse_m_per_day * opening
-        flanks |= beside
     groups, surface_m = _joined(groups, "crevasse", flanks), valley.surface_m(points, width_m)
 
     angle = rng.uniform(0, 2 * np.pi)
@@ -194,12 +192,8 @@ def _ambiguous_parts(layout: Layout, glacier: np.ndarray, rng: np.random.Generat
 
 
 def _crevasse(points: np.ndarray, middle: np.ndarray, width_m: float) -> tuple[np.ndarray, np.ndarray]:
-    """Speed along the valley that opens a crack at unit rate, and a mask of the stakes beside it.
-
-    The two walls move apart, fastest at the middle and not at all at the tips, and the motion fades with distance.
-    """
+    """Speed along the valley that opens a crack at unit rate, and a mask of the stakes beside it."""
     half_length_m = min(300.0, 0.35 * width_m)
     along_m, across_m = (points - middle).T
-    gape = np.maximum(1 - (across_m / half_length_m) ** 4, 0)
-    opening = 0.5 * np.sign(along_m) * gape * np.exp(-((along_m / (2 * half_length_m)) ** 2))
-    return opening, (gape > 0) & (np.abs(along_m) < RADIO_RANGE_M)
+    beside = (np.abs(across_m) < half_length_m) & (np.abs(along_m) < RADIO_RANGE_M)
+    return wall_share(across_m, along_m, half_length_m), beside

@@ -1,6 +1,6 @@
 """The built-in scenarios: each is a function from a seed to a survey."""
 
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from dataclasses import dataclass, field, replace
 from functools import partial
 from pathlib import Path
@@ -21,6 +21,11 @@ SURGE_FACTOR = 1.75  # takes the fastest ice to just under the bound
 FROSTMARK = Layout(20_000, 60, speed_m_per_day=FAST_ICE_M_PER_DAY, clusters=(300,) * 5, ridge=300, storm=4000)
 STAKES_PER_GATEWAY = 2000
 SPEED_UP = 1.4  # takes a season's fastest ice, of 2 m a day, to just under its bound of 3
+# A season's: length in m, opening in m a day, and its start and stop as shares of the season.
+CREVASSES = (
+    (500, 0.1, 0.0, 1.0), (300, 0.05, 0.4, 1.0), (150, 0.02, 0.2, 1.0), (600, 0.1, 0.1, 0.5), (300, 0.02, 0.0, 1.0),
+    (150, 0.05, 0.7, 1.0), (400, 0.03, 0.5, 1.0), (200, 0.1, 0.3, 0.8),
+)  # fmt: skip
 
 
 @dataclass(frozen=True)
@@ -77,12 +82,17 @@ def frostmark_field(seed: int, small: bool = False) -> Survey:
 def season(seed: int, small: bool = False) -> Survey:
     """`frostmark`'s layout on slow ice, for as long as crevasses take to show."""
     layout, days = replace(FROSTMARK, seed=seed, storm=0, sinks=True), 120
-    layout = replace(layout, speed_m_per_day=1.9, crevasse_m_per_day=0.1, crevasses=5)
+    layout = replace(layout, speed_m_per_day=1.9)
     if small:
-        layout = replace(layout, stakes=1000, gps=9, clusters=(80,), cluster_neighbours=50, ridge=36, crevasses=2)
+        layout = replace(layout, stakes=1000, gps=9, clusters=(80,), cluster_neighbours=50, ridge=36)
         days = 30
     calm = survey(layout, days * int(DAY_S) // ROUND_S, terrain={"max_speed_m_per_day": 3.0, "altimeter": "live"})
-    stakes, rng = calm.stakes, np.random.default_rng([seed % 2**64, days])
+    return weathered(calm, days, CREVASSES[: 3 if small else None])
+
+
+def weathered(calm: Survey, days: int, kinds: Sequence[tuple[float, float, float, float]]) -> Survey:
+    """With a season's gateways, deaths, storms, speed-ups and visits, and crevasses like those of `CREVASSES`."""
+    stakes, rng = calm.stakes, np.random.default_rng([calm.settings["seed"] % 2**64, days])
     rows, body = np.arange(len(stakes)), np.flatnonzero(stakes.in_group("body"))
     gateways = body[sites.central(stakes.xy[body], max(len(stakes) // STAKES_PER_GATEWAY, 2))]
     stakes = replace(stakes, gateway=np.isin(rows, gateways))
@@ -103,7 +113,27 @@ def season(seed: int, small: bool = False) -> Survey:
     team = {"id": "team", "at_s": 120 * ROUND_S, "x": x, "y": y}
     visits = [{"at_s": (day - 0.125) * DAY_S, "select": {"all": True}} for day in range(30, days + 1, 30)]
     events = {"fault": faults, "handheld": [team], "collection": visits}
+    events["crevasse"] = _crevasses(stakes, kinds, days, rng)
     return Survey(with_group(stakes, "living", ~np.isin(rows, doomed)), calm.settings | events)
+
+
+def _crevasses(
+    stakes: Stakes, kinds: Sequence[tuple[float, float, float, float]], days: float, rng: np.random.Generator
+) -> list[dict[str, Any]]:
+    """Far apart, away from the margins, and roughly across the flow."""
+    body = np.flatnonzero(stakes.in_group("body"))
+    around = sites.neighbour_counts(stakes.xy[body], stakes.xy[body], max((kind[0] for kind in kinds), default=0) / 2)
+    inland = body[around >= 0.9 * np.quantile(around, 0.9)]
+    middles = inland[sites.farthest(stakes.xy[inland], len(kinds), stakes.xy[rng.choice(inland, 1)])]
+    tables = []
+    for row, (length_m, m_per_day, start, stop) in zip(middles, kinds, strict=True):
+        angle = np.arctan2(stakes.vy_m_per_day[row], stakes.vx_m_per_day[row]) + rng.uniform(0.25, 0.75) * np.pi
+        tips = stakes.xy[row] + np.outer([-0.5, 0.5], [np.cos(angle), np.sin(angle)]) * length_m
+        opening_m = round(m_per_day * (stop - start) * days, 3)
+        slip_m = round(opening_m * rng.uniform(-0.5, 0.5), 3)
+        growth = [{"at_s": round(stop * days * DAY_S), "opening_m": opening_m, "slip_m": slip_m}]
+        tables.append({"line": tips.round(1).tolist(), "start_s": round(start * days * DAY_S), "growth": growth})
+    return tables
 
 
 def clusters(seed: int, small: bool = False) -> Survey:
