@@ -64,6 +64,13 @@ def mirrored(stakes: Estimates, rows: np.ndarray, images: np.ndarray) -> Estimat
     return replace(stakes, lobes=lobes, ellipses=np.vstack([stakes.ellipses, second])[order])
 
 
+def pairs_of(xy: np.ndarray) -> np.ndarray:
+    """A stake ranges its 16 nearest."""
+    gap_m, near = cKDTree(xy).query(xy, 17, distance_upper_bound=RANGE_M)
+    own, rank = np.nonzero(np.isfinite(gap_m[:, 1:]))
+    return np.unique(np.sort(np.column_stack([own, near[own, rank + 1]]), axis=1), axis=0)
+
+
 def readings(
     track: Track,
     times_s: np.ndarray,
@@ -73,11 +80,8 @@ def readings(
     wild: float = 0.001,
     mute: np.ndarray | None = None,
 ) -> Histories:
-    """Each link has its own bias, 5% are blocked, and a stake ranges its 16 nearest. `mute` stakes have none."""
-    xy = track(0.0)
-    gap_m, near = cKDTree(xy).query(xy, 17, distance_upper_bound=RANGE_M)
-    own, rank = np.nonzero(np.isfinite(gap_m[:, 1:]))
-    pairs = np.unique(np.sort(np.column_stack([own, near[own, rank + 1]]), axis=1), axis=0)
+    """Each link has its own bias, and 5% are blocked. `mute` stakes have none."""
+    pairs = pairs_of(track(0.0))
     if mute is not None:
         pairs = pairs[~mute[pairs].any(axis=1)]
     bias_m = rng.normal(0, 0.4, len(pairs)) + (rng.random(len(pairs)) < 0.05) * rng.exponential(3, len(pairs))

@@ -36,7 +36,7 @@ class CrevasseTable(Table):
 
     @property
     def length_m(self) -> float:
-        return float(np.hypot(*np.subtract(*self.line)))
+        return float(np.hypot(*np.subtract(self.line[1], self.line[0])))
 
     @property
     def times_s(self) -> list[float]:
@@ -48,10 +48,10 @@ class CrevasseTable(Table):
         x, y = np.subtract(self.line[1], self.line[0]) / self.length_m
         return np.array([[x, y], [-y, x]])
 
-    def opening_m(self, t_s: float | np.ndarray) -> np.ndarray:
+    def opening_m(self, t_s: float | np.ndarray) -> float | np.ndarray:
         return np.interp(t_s, self.times_s, [0.0, *(each.opening_m for each in self.growth)])
 
-    def slip_m(self, t_s: float | np.ndarray) -> np.ndarray:
+    def slip_m(self, t_s: float | np.ndarray) -> float | np.ndarray:
         return np.interp(t_s, self.times_s, [0.0, *(each.slip_m for each in self.growth)])
 
 
