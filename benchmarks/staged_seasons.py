@@ -8,7 +8,6 @@ import numpy as np
 import pyarrow as pa
 import pyarrow.compute as pc
 import shapely
-from scipy.spatial import cKDTree
 
 from benchmarks import staged
 from icestake.field.plan import plan_survey, read_outline

@@ -106,7 +106,7 @@ def command(
             step("reading estimates")
             now = run.at(at)
             step("looking for crevasses")
-            caution = now.moment.caution(now.crevasses)
+            caution = now.moment.caution(now.moment.listed)
             step("drawing zones")
             ground = now.ground.avoiding(avoided)
         describe(now.moment, ground)

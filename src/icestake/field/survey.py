@@ -1,6 +1,7 @@
 """A run as the field teams may know it: the stakes' estimates and readings, and the plan. Never the truth."""
 
 import filecmp
+import hashlib
 import math
 import time
 from collections.abc import Iterator, Sequence
@@ -15,13 +16,16 @@ import shapely
 from icestake.errors import UserError
 from icestake.field.crevasses.detect import places_of, slowest_shown
 from icestake.field.crevasses.inventory import Crevasse, Inventory
-from icestake.field.crevasses.searches import SEARCH_EVERY_S, Published, search_times, start_times
+from icestake.field.crevasses.searches import SEARCH_EVERY_S, Published, search_times
 from icestake.field.ground import Ground, Hazard, Inspection
+from icestake.field.kept import Kept
+from icestake.field.links.acks import read_histories
 from icestake.field.links.held_back import held_readings
-from icestake.field.links.histories import Histories, read_histories
-from icestake.field.links.rates import SUDDEN_DAYS, Ranging, Rates, link_rates, tame
+from icestake.field.links.histories import Histories
+from icestake.field.links.rates import SUDDEN_DAYS, Ranging, Rates, link_rates
 from icestake.field.links.reading_age import readings_age_s
 from icestake.field.links.stepped import stepped_links
+from icestake.field.past import Past
 from icestake.field.places import TIGHT_M, longest_axis_m
 from icestake.field.plan.terrain import Terrain, read_terrain
 from icestake.field.present import behind_s, present_s
@@ -44,11 +48,12 @@ from icestake.record.uncollected import LogFills
 from icestake.stake.ledger.records import FIRST_NOTICED
 from icestake.stake.ports import DAY_S
 from icestake.stake.uplink.renewals import lease_s
-from icestake.world.run_folder import SCENARIO_FOLDER, read_run
+from icestake.world.run_folder import KEPT_FOLDER, SCENARIO_FOLDER, read_run
 
 STATES = ("usable", "silent", "ambiguous", "wide", "lost", "vanished")
 _SAMPLE_LINKS = 1000
 _MOST_DAYS_ON = 3650  # regions then grow too large to draw
+_FEWEST_KEPT = 20_000  # readings: a smaller record is worked through in a second or two
 _STEP_M, _LEAST_TIMES = 500.0, 12
 
 
@@ -78,7 +83,12 @@ class Survey:
         hosts = run.machines.of_stake.tolist()
         self._due_s = np.array([run.machines.first_s.get(host, np.inf) for host in hosts]) + GRACE_ROUNDS * self.round_s
         self._held_readings = partial(held_readings, run, self.runs)
-        self._past: dict[float, Published] = {}
+        self._published: dict[float, Published] = {}
+        setting = hashlib.sha256(repr(run.ids).encode()).digest(), self.sheet, self.round_s, self.range_m
+        is_large, names = self.record.count("acks") >= _FEWEST_KEPT, self.record.names
+        # Stakes that the scenario does not name are numbered as they are met, so no number of theirs can be kept.
+        self.kept = Kept(runs[0] / KEPT_FOLDER, setting, lambda: is_large and len(names) == len(run.ids))
+        self.past = Past(self.record, self.kept)
         if self.record.last_t_s is None:
             raise UserError(f"{runs[0]} holds no estimates yet; try again after its first round")
         self.latest_s = max(math.ceil(self.record.last_t_s / self.round_s), 1) * self.round_s
@@ -104,16 +114,16 @@ class Survey:
     def _trodden(self) -> np.ndarray:
         """The places of placed stakes, at times so close that the ice has moved little between them."""
         times_s = np.linspace(0.0, self.latest_s, max(math.ceil(2 * self._travel_m / _STEP_M), _LEAST_TIMES) + 1)[1:]
-        xy = np.vstack([places_of(stakes, self.range_m) for stakes in self.record.snapshots(times_s)])
+        xy = np.vstack([places_of(stakes, self.range_m) for stakes in map(self.past.snapshot, times_s)])
         return xy[np.isfinite(xy[:, 0])]
 
     @cached_property
     def links(self) -> Histories:
-        return read_histories(self.record, self._held_readings())
+        return read_histories(self.record, self._held_readings(), self.kept)
 
-    @cached_property
+    @property
     def ranging(self) -> Ranging:
-        return tame(self.links, self.sheet)
+        return self.inventory.ranging
 
     @cached_property
     def sample(self) -> Ranging:
@@ -123,15 +133,15 @@ class Survey:
 
     @cached_property
     def inventory(self) -> Inventory:
-        return Inventory(self.links, self.sheet, self.range_m, self.published)
+        return Inventory(self.links, self.sheet, self.range_m, self.published, self.past)
 
     @cached_property
     def stops(self) -> Stops:
-        return Stops(self.record, self.round_s, self.range_m, self.sheet.terrain.max_speed_m_per_day)
+        return Stops(self.published, self.round_s, self.range_m, self.sheet.terrain.max_speed_m_per_day)
 
     @cached_property
     def link_alarms(self) -> LinkAlarms:
-        return LinkAlarms(self.record, self.round_s, self.range_m, self.gps)
+        return LinkAlarms(self.past, self.round_s, self.range_m, self.gps)
 
     @cached_property
     def terrain(self) -> Terrain:
@@ -160,13 +170,15 @@ class Survey:
         return self.published(t_s).xy
 
     def published(self, t_s: float) -> Published:
-        return self._past.get(t_s) or self._remember(t_s, self.record.snapshot(t_s))
+        if (t_s := float(t_s)) not in self._published:
+            self._published[t_s] = self.kept.value("places", t_s, self.past.mark(t_s), partial(self._places, t_s))
+        return self._published[t_s]
 
-    def _remember(self, t_s: float, stakes: Estimates) -> Published:
+    def _places(self, t_s: float) -> Published:
+        stakes = self.past.snapshot(t_s)
         ages_s = np.zeros(len(stakes.names))
         ages_s[stakes.stake] = stakes.age_s
-        places = places_of(stakes, self.range_m), places_of(stakes, self.range_m, SEARCH_EVERY_S)
-        return self._past.setdefault(t_s, Published(*places, ages_s))
+        return Published(places_of(stakes, self.range_m), places_of(stakes, self.range_m, SEARCH_EVERY_S), ages_s)
 
     def unread(self, t_s: float) -> np.ndarray:
         """For each stake, whether its readings have stopped reaching the office. Some gaps show only in those."""
@@ -194,19 +206,9 @@ class Survey:
             raise UserError(
                 f"--at may be at most {_MOST_DAYS_ON:,} days past the record, which ends at {time_text(self.latest_s)}"
             )
-        grace_s = GRACE_ROUNDS * self.round_s
-        waiting = {t_s - grace_s: t_s for t_s in times_s}
-        end_s = min(times_s[-1], self.latest_s)
-        searches_s = {*start_times(end_s), *search_times(end_s), *(min(t_s, end_s) for t_s in times_s)} - {*self._past}
-        every_s = sorted({*times_s, *waiting, *searches_s})
-        before: dict[float, Estimates] = {}
-        for t_s, stakes in zip(every_s, self.record.snapshots(every_s), strict=True):
-            if t_s in searches_s:
-                self._remember(t_s, stakes)
-            if t_s in before:
-                yield Moment(self, t_s, self._with_the_unheard(stakes, t_s), before.pop(t_s))
-            if t_s in waiting:
-                before[waiting[t_s]] = stakes
+        for t_s in times_s:
+            before = self.past.snapshot(t_s - GRACE_ROUNDS * self.round_s)
+            yield Moment(self, t_s, self._with_the_unheard(self.past.snapshot(t_s), t_s), before)
 
     def _with_the_unheard(self, stakes: Estimates, t_s: float) -> Estimates:
         """A stake with readings and no estimate had stopped before its machine was replaced. It may be anywhere."""
@@ -247,7 +249,7 @@ class Moment:
             then_s = min(self.t_s, survey.present_s)
             return reported | (survey.news.overdue(then_s) | survey.unread(then_s))[self.stakes.stake]
         links, is_full = survey.links, survey.log_fills.at(self.t_s) >= FIRST_NOTICED
-        known = survey.round_s, survey.log, is_full, survey.record.longest_sleep_s
+        known = survey.round_s, survey.log, is_full, survey.past.longest_sleep_s
         return reported | find_vanished(self.stakes, self.before, links, self.t_s, *known)
 
     @property
@@ -315,6 +317,11 @@ class Moment:
         return self.survey.inventory.at(*self.search)
 
     @cached_property
+    def listed(self) -> list[Crevasse]:
+        """The same without their histories, which take longest."""
+        return self.survey.inventory.at(*self.search, with_history=False)
+
+    @cached_property
     def search(self) -> tuple[float, np.ndarray | None]:
         """The time to search. Past the record's end there is nothing new, but the stakes have been carried on."""
         if self.t_s <= (latest_s := self.survey.latest_s):
@@ -327,7 +334,7 @@ class Moment:
     def ground(self, crevasses: Sequence[Crevasse] | None = None) -> Ground:
         """`crevasses` saves the search, if they are known already."""
         survey, t_s, stakes = self.survey, self.t_s, self.stakes
-        crevasses = [each for each in (self.crevasses if crevasses is None else crevasses) if each.state != "closed"]
+        crevasses = [each for each in (self.listed if crevasses is None else crevasses) if each.state != "closed"]
         inspected = list(map(self._carried, in_force(survey.inspections, t_s)))
         lifts = Lifts(inspected, survey.ranging, t_s)
         named = [("crevasse", each.id, Bar(each.hazard, each.first_seen_s, each.links)) for each in crevasses]

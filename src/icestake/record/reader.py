@@ -1,8 +1,9 @@
 """Reads the tables of one run from one or several folders, finished or in progress. Needs no truth."""
 
+import hashlib
 import math
 from collections import defaultdict
-from collections.abc import Iterable, Iterator, Sequence
+from collections.abc import Container, Iterable, Iterator, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 from dataclasses import dataclass
@@ -36,6 +37,13 @@ class _Chunk:
     source: Path | pa.Table
     group: int = 0
     has_sleeps: bool = True  # it has the column `next_s`
+    stamp: tuple[int, ...] = ()  # its file's size and time of change
+
+    @cached_property
+    def mark(self) -> bytes:
+        if isinstance(self.source, Path):
+            return repr((self.source.name, self.stamp, self.group, self.rows, self.first_s, self.last_s)).encode()
+        return hashlib.sha256(b"".join(batch.serialize() for batch in self.source.to_batches())).digest()
 
 
 class Record:
@@ -73,16 +81,16 @@ class Record:
         """When the newest estimate was published."""
         return self.newest_s("estimates")
 
-    @cached_property
-    def longest_sleep_s(self) -> float:
-        """From any row to its `next_s`."""
+    def longest_sleep_s(self, since_s: float, until_s: float) -> float:
+        """From any row to its `next_s`. Rows outside those times may be left out."""
 
         def longest_s(chunk: _Chunk) -> float:
             times = _load("estimates", chunk, ["t_s", "next_s"])
             return pc.max(pc.subtract(times["next_s"], times["t_s"])).as_py() or 0.0
 
+        chunks = self._chunks_in("estimates", since_s, until_s)
         with ThreadPoolExecutor(THREADS) as pool:
-            sleeps_s = pool.map(longest_s, [chunk for chunk in self._chunks_of("estimates") if chunk.has_sleeps])
+            sleeps_s = pool.map(longest_s, [chunk for chunk in chunks if chunk.has_sleeps])
             return float(np.fmax.reduce([0.0, *sleeps_s]))
 
     def newest_s(self, table: str) -> float | None:
@@ -97,7 +105,14 @@ class Record:
 
     def batches(self, table: str, since_s: float = -math.inf, until_s: float = math.inf) -> Iterator[pa.Table]:
         """A table in pieces of bounded size, in no particular order. Rows outside those times may be left out."""
-        return (rows for rows, _ in self._batches(table, until_s, since_s))
+        return (rows for rows, _ in _batches(table, self._chunks_in(table, since_s, until_s)))
+
+    def marks(self, table: str) -> list[tuple[float, bytes]]:
+        """The first time of each row group, rising, and a mark that changes whenever its rows do."""
+        return [(chunk.first_s, chunk.mark) for chunk in self._chunks_of(table)]
+
+    def marked_batches(self, table: str, marks: Container[bytes]) -> Iterator[pa.Table]:
+        return (rows for rows, _ in _batches(table, [each for each in self._chunks_of(table) if each.mark in marks]))
 
     def count(self, table: str) -> int:
         return sum(chunk.rows for chunk in self._chunks_of(table))
@@ -169,7 +184,7 @@ class Record:
         """Estimates in time order, each piece with the time below which no more will come."""
         waiting: list[Estimates] = []  # each in time order, with `done` of its rows passed on
         done: list[int] = []
-        for table, complete_s in self._batches("estimates", until_s, since_s):
+        for table, complete_s in _batches("estimates", self._chunks_in("estimates", since_s, until_s)):
             is_whole = since_s == -math.inf
             batch = self._to_estimates(table if is_whole else table.filter(pc.greater_equal(table["t_s"], since_s)))
             waiting.append(batch.take(np.lexsort((batch.epoch, batch.t_s))))
@@ -181,21 +196,6 @@ class Record:
             done = [stop for rows, _, stop in spans if stop < len(rows)]
             yield ready.take(np.argsort(ready.t_s, kind="stable")), complete_s
         yield Estimates.empty(self.names), math.inf
-
-    def _batches(self, table: str, until_s: float, since_s: float = -math.inf) -> Iterator[tuple[pa.Table, float]]:
-        """Row groups by their first time, gathered into batches, each with the first time of the next."""
-        groups = defaultdict(list)
-        total = 0
-        for chunk in self._chunks_in(table, since_s, until_s):
-            groups[total // BATCH_ROWS].append(chunk)
-            total += chunk.rows
-        batches = list(groups.values())
-        with ThreadPoolExecutor(THREADS) as pool:
-            load = partial(pool.map, partial(_load, table))
-            ahead = load(batches[0] if batches else [])
-            for following in [*batches[1:], []][: len(batches)]:
-                loaded, ahead = list(ahead), load(following)
-                yield pa.concat_tables(loaded), following[0].first_s if following else math.inf
 
     def _chunks_in(self, table: str, since_s: float, until_s: float) -> list[_Chunk]:
         return [chunk for chunk in self._chunks_of(table) if chunk.first_s <= until_s and chunk.last_s >= since_s]
@@ -221,6 +221,22 @@ class Record:
         )
 
 
+def _batches(table: str, chunks: list[_Chunk]) -> Iterator[tuple[pa.Table, float]]:
+    """Row groups by their first time, gathered into batches, each with the first time of the next."""
+    groups = defaultdict(list)
+    total = 0
+    for chunk in chunks:
+        groups[total // BATCH_ROWS].append(chunk)
+        total += chunk.rows
+    batches = list(groups.values())
+    with ThreadPoolExecutor(THREADS) as pool:
+        load = partial(pool.map, partial(_load, table))
+        ahead = load(batches[0] if batches else [])
+        for following in [*batches[1:], []][: len(batches)]:
+            loaded, ahead = list(ahead), load(following)
+            yield pa.concat_tables(loaded), following[0].first_s if following else math.inf
+
+
 def _span(rows: pa.Table) -> tuple[float, float]:
     if "t_s" not in rows.column_names:
         return 0.0, 0.0
@@ -239,6 +255,8 @@ def _list_chunks(source: Path | pa.Table) -> Iterator[_Chunk]:
         yield _Chunk(*_span(source), source.num_rows, source)
         return
     with parquet.reading(source) as file:
+        found = source.stat()
+        stamp = found.st_size, found.st_mtime_ns
         for group in range(file.num_row_groups):
             about = file.metadata.row_group(group)
             first = about.column(0)
@@ -246,7 +264,7 @@ def _list_chunks(source: Path | pa.Table) -> Iterator[_Chunk]:
                 span = first.statistics.min, first.statistics.max
             else:
                 span = _span(file.read_row_group(group, columns=["t_s"]))
-            yield _Chunk(*span, about.num_rows, source, group, "next_s" in file.schema.names)
+            yield _Chunk(*span, about.num_rows, source, group, "next_s" in file.schema.names, stamp)
 
 
 def _load(table: str, chunk: _Chunk, columns: list[str] | None = None) -> pa.Table:

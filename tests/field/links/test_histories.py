@@ -1,4 +1,4 @@
-from icestake.field.links.histories import read_histories
+from icestake.field.links.acks import read_histories
 from icestake.record.reader import Record
 from icestake.record.writer import RecordWriter
 from icestake.stake.ledger.disk import reading_id

@@ -12,7 +12,7 @@ from scipy.spatial import cKDTree
 
 from icestake.field.crevasses.drift import Drift
 from icestake.field.crevasses.line_fit import Window, find_cracks
-from icestake.field.crevasses.opening import OUT_OF_DATE_S, Interval, Jump
+from icestake.field.crevasses.opening import OUT_OF_DATE_S, Interval, Jump, Relink
 from icestake.field.crevasses.opening_rate import Banks, banks_of, links_on, relocate, settle
 from icestake.field.crevasses.parts import Stands
 from icestake.field.links.rates import SUDDEN_DAYS, Rates, Slopes
@@ -52,6 +52,9 @@ class Sighting(NamedTuple):
     @property
     def is_suspected(self) -> bool:
         return bool(self.jump and not self.jump.is_sure)
+
+    def relinked(self, new: Relink) -> "Sighting":
+        return self._replace(links=new(self.links), jump=self.jump and self.jump.relinked(new))
 
 
 class _Candidate(NamedTuple):
@@ -159,8 +162,7 @@ def _sighted(
         near = [other for other in others if shapely.dwithin(other, candidate.line, 2 * scale_m)]
         banks, gape = settle(candidate.line, banks, links, near)
         asked = np.sqrt(_NOISE_SIGMAS**2 * (gape.sigma**2 - gape.rough**2) + (_ROUGH_SIGMAS * gape.rough) ** 2)
-        held = np.flatnonzero(banks.holds(rates.a, rates.b))
-        across = held[banks.crossed_by(rates.a[held], rates.b[held])]
+        across = banks.across(rates.a, rates.b)
         return Sighting(candidate.line, candidate.hazard, across, banks, Interval.around(gape), gape.opening / asked)
 
     best = tested(candidate, others)

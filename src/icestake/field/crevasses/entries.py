@@ -7,7 +7,7 @@ import shapely
 from scipy.spatial import cKDTree
 
 from icestake.field.crevasses.detect import Sighting
-from icestake.field.crevasses.opening import Jump
+from icestake.field.crevasses.opening import Jump, Relink
 from icestake.field.links.histories import Histories
 from icestake.stake.ports import DAY_S
 
@@ -37,6 +37,10 @@ class Entry(NamedTuple):
     def is_in_doubt(self) -> bool:
         """Whether its stakes may no longer stand beside it."""
         return any(each.drift and each.drift.doubts_m for each in self.sightings)
+
+    def relinked(self, new: Relink) -> "Entry":
+        sightings = [each.relinked(new) for each in self.sightings]
+        return self._replace(sightings=sightings, jumps=[each.relinked(new) for each in self.jumps])
 
     def hazard(self, xy: np.ndarray) -> shapely.Geometry:
         strips = [(each.drift, _strip([each], xy)) for each in self.sightings]

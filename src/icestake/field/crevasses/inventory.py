@@ -1,14 +1,15 @@
 """Every crevasse that the survey has seen, kept until it has closed again.
 
 Stock is taken at fixed times, each from the stock before it and the record up to its own time. The inventory at any
-other time is one more such step, which is not kept. So it does not depend on what else was asked, or recorded later.
+other time is one more such step, on which no other builds. So it does not depend on what else was asked, or recorded
+later.
 """
 
 from bisect import bisect_right
 from collections.abc import Callable, Mapping, Sequence
-from functools import cache, lru_cache
+from functools import cache, cached_property, reduce
 from itertools import pairwise
-from typing import NamedTuple
+from typing import Any, NamedTuple, TypeVar
 
 import numpy as np
 import shapely
@@ -21,9 +22,11 @@ from icestake.field.crevasses.entries import Entry, carried_shape, is_same, join
 from icestake.field.crevasses.opening import Gauge, Interval, Jump
 from icestake.field.crevasses.parts import Stands, in_parts
 from icestake.field.crevasses.searches import SEARCH_EVERY_S, Published, Search, search_times, searches_up_to, sight
+from icestake.field.kept import MOST_FILES, NOTHING_KEPT
 from icestake.field.links.histories import Histories
 from icestake.field.links.holes import Cuts
 from icestake.field.links.rates import Ranging, link_rates, tame
+from icestake.field.past import Past
 from icestake.field.places import fill_places
 from icestake.stake.ports import DAY_S, DataSheet
 
@@ -33,6 +36,8 @@ _DRIFT_STEPS = 10  # likewise, to tell a replanting from a surge
 _HISTORY_POINTS = 12
 _FEWEST_NEW_LINKS = 3  # between other stakes, for a repeated search to have shown more than is known
 _LINK_S, _DATING_S, _MEASURE_S = 1 / 8000, 1.0, 0.1  # rough times: of a search for each link, and for one crevasse
+_READING_BYTES = 70  # that a search takes for each
+_MOST_LATEST = 3  # stocks that are kept of times other than the fixed ones
 
 _Found = list[list[Sighting]]
 
@@ -59,49 +64,128 @@ class Stock(NamedTuple):
     numbered: int  # how many numbers have been given
 
 
+class _Measures(NamedTuple):
+    state: str
+    opening_m: Interval
+    m_per_day: Interval
+    history: list[tuple[float, Interval]]
+
+
+class _Listing(NamedTuple):
+    entries: list[Entry]
+    xy: np.ndarray
+    measures: list[_Measures]
+
+
+_Held = TypeVar("_Held", Stock, _Listing)
+
+
 class Inventory:
     def __init__(
-        self, links: Histories, sheet: DataSheet, range_m: float, published: Callable[[float], Published]
+        self,
+        links: Histories,
+        sheet: DataSheet,
+        range_m: float,
+        published: Callable[[float], Published],
+        past: Past | None = None,
     ) -> None:
-        self._links, self._range_m, self._published = links, range_m, cache(published)
-        self._m_per_day = sheet.terrain.max_speed_m_per_day
-        self._ranging_at = lru_cache(1)(lambda t_s: tame(links.until(t_s), sheet))
+        """Given the `past` that was `published`, it keeps its work with that."""
+        self._links, self._sheet, self._range_m, self._published = links, sheet, range_m, cache(published)
+        self._m_per_day, self._pairs = sheet.terrain.max_speed_m_per_day, links.pairs
+        self._kept = past.kept if past else NOTHING_KEPT
+        self._sources = cache(lambda t_s: past and (past.mark(t_s), links.digest(t_s)))
         self._stocks: dict[float, Stock] = {}  # at the fixed searches
+        self._listings: dict[tuple[float, int], _Listing] = {}
+        self._earlier: dict[float, Ranging] = {}  # one at a time, since each may be a copy of most readings
 
-    def at(self, t_s: float, carried: np.ndarray | None = None) -> list[Crevasse]:
+    @cached_property
+    def ranging(self) -> Ranging:
+        """Of the whole record."""
+        return tame(self._links, self._sheet)
+
+    def at(self, t_s: float, carried: np.ndarray | None = None, with_history: bool = True) -> list[Crevasse]:
         """Oldest first, closed ones too. They are drawn where the stakes have been `carried` since, if given."""
-        return self._described(self._stock_at(t_s), carried, _HISTORY_POINTS)
+        entries, xy, measures = self._listing(float(t_s), _HISTORY_POINTS if with_history else 1)
+        drawn, links = xy if carried is None else carried, self._links
+        read = np.flatnonzero(links.counts_until(t_s))
+
+        def across(entry: Entry) -> np.ndarray:
+            """Shear brings new links across after a sighting."""
+            banks = [each.banks for each in entry.sightings if not each.jump]
+            return reduce(np.union1d, (read[each.across(links.a[read], links.b[read])] for each in banks), entry.links)
+
+        return [
+            Crevasse(
+                each.id, each.first_seen_s, state, each.line(drawn), each.hazard(drawn), width, rate, across(each), past
+            )
+            for each, (state, width, rate, past) in zip(entries, measures, strict=True)
+        ]
 
     def replay(self, times_s: Sequence[float], carried: Sequence[np.ndarray | None]) -> list[list[Crevasse]]:
         """What `at` gives at each of these rising times. Only the last has their history."""
         newest = self.at(times_s[-1], carried[-1])
 
         def frame(at: int) -> list[Crevasse]:
-            return self._described(self._stock_at(times_s[at]), carried[at], 1)
+            return self.at(times_s[at], carried[at], with_history=False)
 
-        return [*on_cores(frame, range(len(times_s) - 1), _MEASURE_S + _LINK_S * len(self._links)), newest]
+        return [*on_cores(frame, range(len(times_s) - 1), *self._cost(_MEASURE_S)), newest]
+
+    def _cost(self, more_s: float = 0.0) -> tuple[float, float]:
+        """The rough time and memory of a search."""
+        return more_s + _LINK_S * len(self._links), _READING_BYTES * len(self._links.t_s)
+
+    def _ranging_at(self, t_s: float) -> Ranging:
+        if t_s not in self._earlier:
+            self._earlier.clear()
+            is_whole = not self._links.has_news(t_s, np.inf).any()
+            self._earlier[t_s] = self.ranging if is_whole else tame(self._links.until(t_s), self._sheet)
+        return self._earlier[t_s]
+
+    def _recall(self, kind: str, t_s: float) -> Any:
+        """A link's row changes as others are added, so what is kept names it by its ends."""
+        held = self._kept.get(kind, t_s, self._sources(t_s))
+        return held and held._replace(entries=[entry.relinked(self._pairs.searchsorted) for entry in held.entries])
+
+    def _keep(self, kind: str, t_s: float, held: _Held, most: int = MOST_FILES) -> _Held:
+        entries = [entry.relinked(self._pairs.take) for entry in held.entries]
+        self._kept.put(kind, t_s, self._sources(t_s), held._replace(entries=entries), most)
+        return held
+
+    def _listing(self, t_s: float, points: int) -> _Listing:
+        """With so many points in each history."""
+        if listing := self._listings.get((t_s, points)) or self._recall(f"crevasses-{points}", t_s):
+            return listing
+        whole = self._described(self._stock_at(t_s), points)
+        for count in {points, 1}:
+            measures = [each._replace(history=each.history[-count:]) for each in whole.measures]
+            self._listings[t_s, count] = self._keep(f"crevasses-{count}", t_s, whole._replace(measures=measures))
+        return whole
 
     def _stock_at(self, t_s: float) -> Stock:
-        fixed_s = search_times(t_s)
-        ends_s = sorted({*fixed_s, t_s})
-        spans, last = {}, None
-        for end_s in ends_s:
-            if end_s not in self._stocks:
-                spans[end_s] = searches_up_to(end_s, last, self._published, self._m_per_day)
-            last = spans[end_s][-1] if end_s in spans else self._stocks[end_s].searches[-1]
+        fixed_s, stock = search_times(t_s), Stock([], [], 0)
+        if t_s not in fixed_s and (recalled := self._recall("latest", t_s)):
+            return recalled
+        for end_s in reversed(fixed_s):
+            if recalled := self._stocks.get(end_s) or self._recall("searches", end_s):
+                self._stocks[end_s] = stock = recalled
+                break
+        spans, last = {}, stock.searches[-1] if stock.searches else None
+        for end_s in sorted(each for each in {*fixed_s, t_s} if not last or each > last.t_s):
+            *_, last = spans[end_s] = searches_up_to(end_s, last, self._published, self._m_per_day)
         due = [search for span in spans.values() for search in span][::-1]  # the slowest first
-        results = on_cores(self._sight, due, _LINK_S * len(self._links))
-        found = {search.t_s: result for search, result in zip(due, results, strict=True)}
-        stock = Stock([], [], 0)
-        for end_s in ends_s:
-            for search in spans.get(end_s, ()):
+        found = {search.t_s: each for search, each in zip(due, on_cores(self._sight, due, *self._cost()), strict=True)}
+        for end_s, span in spans.items():
+            for search in span:
                 stock = self._after(stock, search, found[search.t_s])
             if end_s in fixed_s:
-                stock = self._stocks.setdefault(end_s, _numbered(stock))
-        return stock
+                self._stocks[end_s] = stock = self._keep("searches", end_s, _numbered(stock))
+        return stock if t_s in fixed_s else self._keep("latest", t_s, stock, _MOST_LATEST)
 
     def _sight(self, search: Search, around: np.ndarray | None = None) -> _Found:
-        return sight(self._ranging_at(search.t_s), search, self._range_m, around)
+        """Links that were first read later are left out, so that they can change nothing."""
+        ranging, rows = self._ranging_at(search.t_s).compacted()
+        found = sight(ranging, search, self._range_m, None if around is None else np.flatnonzero(np.isin(rows, around)))
+        return [[each.relinked(rows.take) for each in sightings] for sightings in found]
 
     def _after(self, stock: Stock, search: Search, found: _Found) -> Stock:
         searches, late = self._caught_up(stock, search)
@@ -226,46 +310,38 @@ class Inventory:
         """Looks around it at even steps since the last search."""
         if sighting.jump:
             return sighting.jump.known_s
-        (last_s, t_s, xy, *_), links = search, self._links
+        (last_s, t_s, xy, *_), (ranging, rows) = search, self._ranging_at(search.t_s).compacted()
+        links, around = ranging.links, np.flatnonzero(np.isin(rows, sighting.links))
         placed = np.isfinite(xy[:, 0])
         near = placed & shapely.dwithin(sighting.line, shapely.points(np.nan_to_num(xy)), 4 * sighting.banks.scale_m)
-        ranging, wanted = self._ranging_at(t_s), near[links.a] & near[links.b]
+        wanted = near[links.a] & near[links.b]
         next_s = next(search_s for search_s in search_times(t_s + SEARCH_EVERY_S) if search_s > last_s)
         steps_s = np.linspace(last_s, next_s, _DATING_STEPS + 1)[1:].round()
         for step_s in steps_s[steps_s < t_s].tolist():
-            found = find_crevasses(link_rates(ranging, step_s, wanted=wanted), xy, self._range_m, sighting.links)
-            if any(is_same(each, [sighting], xy) for each in found):
+            found = find_crevasses(link_rates(ranging, step_s, wanted=wanted), xy, self._range_m, around)
+            if any(is_same(each.relinked(rows.take), [sighting], xy) for each in found):
                 return step_s
         return t_s
 
-    def _described(self, stock: Stock, carried: np.ndarray | None, history_points: int) -> list[Crevasse]:
-        if not stock.entries:
-            return []
+    def _described(self, stock: Stock, history_points: int) -> _Listing:
         _, t_s, xy, known_xy, _ = stock.searches[-1]
-        ranging, drawn = self._ranging_at(t_s), xy if carried is None else carried
+        if not stock.entries:
+            return _Listing([], xy, [])
+        ranging = self._ranging_at(t_s)
         places = {search.t_s: search.xy for search in stock.searches}
         cuts = Cuts.joined(find_cuts(ranging, t_s, known_xy, self._range_m).cuts, overshoots(ranging))
 
-        def describe(entry: Entry) -> Crevasse:
+        def describe(entry: Entry) -> _Measures:
             others = [other.sightings[0] for other in stock.entries if other is not entry]
             gauges = [_gauge(sighting, others, ranging, cuts, places, entry.jumps) for sighting in entry.sightings]
             measured = [(gauge.total_m(t_s), gauge.rate_m_per_day(t_s)) for gauge in gauges]
             widest = int(np.argmax([measured[0][0].value, *(total.low for total, _ in measured[1:])]))
             (opening_m, m_per_day), gauge = measured[widest], gauges[widest]
             times_s = np.linspace(gauge.first_s, t_s, history_points + 1)[1:-1].round().tolist()
-            return Crevasse(
-                entry.id,
-                entry.first_seen_s,
-                _state(entry, measured, m_per_day, t_s),
-                entry.line(drawn),
-                entry.hazard(drawn),
-                opening_m,
-                m_per_day,
-                entry.links,
-                [*((then_s, gauge.total_m(then_s)) for then_s in times_s), (t_s, opening_m)],
-            )
+            history = [*((then_s, gauge.total_m(then_s)) for then_s in times_s), (t_s, opening_m)]
+            return _Measures(_state(entry, measured, m_per_day, t_s), opening_m, m_per_day, history)
 
-        return on_cores(describe, stock.entries, _MEASURE_S * (history_points + 1))
+        return _Listing(stock.entries, xy, on_cores(describe, stock.entries, _MEASURE_S * (history_points + 1)))
 
 
 def _numbered(stock: Stock) -> Stock:

@@ -26,6 +26,8 @@ _UNREAD_M_PER_DAY = 0.1  # the error of its pace while stakes change holes; see 
 _NARROWED = 0.75
 _BACK_M = 1.0  # a jump is undone once its links are this near their old lengths
 
+Relink = Callable[[np.ndarray], np.ndarray]  # from one numbering of the links to another
+
 
 class Interval(NamedTuple):
     value: float
@@ -50,6 +52,9 @@ class Jump(NamedTuple):
     def known_s(self) -> float:
         """One step alone shows no gap."""
         return float(np.sort(self.steps.known_s)[:2].max())
+
+    def relinked(self, new: Relink) -> "Jump":
+        return self._replace(steps=self.steps._replace(link=new(self.steps.link)))
 
     def precedes(self, other: "Jump") -> bool:
         return bool(np.median(self.steps.to_s) <= np.median(other.steps.from_s))

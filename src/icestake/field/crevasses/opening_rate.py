@@ -48,7 +48,14 @@ class Banks(NamedTuple):
         return self.opening @ self.opening[np.hypot(*self.opening.T).argmax()] > 0
 
     def holds(self, a: np.ndarray, b: np.ndarray) -> np.ndarray:
-        return np.isin(a, self.stakes) & np.isin(b, self.stakes)
+        is_own = np.zeros(self.stakes.max(initial=0) + 2, bool)
+        is_own[self.stakes] = True
+        return is_own.take(a, mode="clip") & is_own.take(b, mode="clip")
+
+    def across(self, a: np.ndarray, b: np.ndarray) -> np.ndarray:
+        """The rows of those of any links that span the opening."""
+        held = np.flatnonzero(self.holds(a, b))
+        return held[self.crossed_by(a[held], b[held])]
 
     def crossed_by(self, a: np.ndarray, b: np.ndarray) -> np.ndarray:
         """Which of these links, all held here, span the opening."""

@@ -150,7 +150,4 @@ def _by_rates(
     np.maximum.at(from_s, after.link, after.t_s)
     if before:
         np.minimum.at(to_s, before.link, before.t_s)
-    if len(after.link) or before:
-        sizes = np.diff(links.offsets)
-        links = links.without((links.t_s < np.repeat(from_s, sizes)) | (links.t_s > np.repeat(to_s, sizes)))
-    return find_crevasses(link_rates(ranging._replace(links=links), search.t_s), search.xy, range_m, around)
+    return find_crevasses(link_rates(ranging, search.t_s, within_s=(from_s, to_s)), search.xy, range_m, around)

@@ -1,17 +1,15 @@
 """Each link's acknowledged readings, in time order."""
 
-from collections.abc import Iterator
-from concurrent.futures import ThreadPoolExecutor
-from dataclasses import dataclass
+import hashlib
+from dataclasses import dataclass, replace
+from typing import NamedTuple
 
 import numpy as np
-import pyarrow as pa
-import pyarrow.compute as pc
 
-from icestake.record.reader import Record
-from icestake.stake.ledger.disk import DERIVED_ID
+from icestake.field.cores import over_links
+from icestake.field.links.collation import Columns, add_readings, digest_links, mark_repeats
 
-_TIME_IN_ID = len("r-aaaaaaaaaaaa-bbbbbbbbbbbb-")
+_STAKES = 1 << 32  # more than any survey has
 _BIASES_M = (-1.5, 15.0)  # a blocked path reads long. Any other difference from a tape is a change of the link
 
 
@@ -29,6 +27,27 @@ class Histories:
 
     def __len__(self) -> int:
         return len(self.a)
+
+    @property
+    def pairs(self) -> np.ndarray:
+        """A rising number for each link, which does not depend on the others."""
+        return self.a * _STAKES + self.b
+
+    def digest(self, t_s: float) -> bytes:
+        """Of all that was known by then."""
+        counts, digests = self.counts_until(t_s), self.pairs.astype(np.uint64)
+        bits = tuple(column.view(f"u{column.itemsize}") for column in self._readings(slice(None)))
+        over_links(lambda own: digest_links(self.offsets[own], counts[own], bits, digests[own]), len(self))
+        return hashlib.sha256(digests[counts > 0]).digest()
+
+    def compacted(self) -> tuple["Histories", np.ndarray]:
+        """Without the links that have no readings; and the rows of those that are left."""
+        rows = np.flatnonzero(np.diff(self.offsets))
+        return replace(self, a=self.a[rows], b=self.b[rows], offsets=self.offsets[np.append(rows, len(self))]), rows
+
+    def bounds(self, links: slice) -> np.ndarray:
+        """The offsets of a run of links."""
+        return self.offsets[links.start : links.stop + 1]
 
     def link_of(self, readings: np.ndarray) -> np.ndarray:
         return np.searchsorted(self.offsets, readings, side="right") - 1
@@ -75,7 +94,7 @@ class Histories:
         rows = np.repeat(self.offsets[links] - offsets[:-1], sizes) + np.arange(offsets[-1])
         return Histories(self.a[links], self.b[links], offsets, *self._readings(rows))
 
-    def _readings(self, rows: np.ndarray) -> list[np.ndarray]:
+    def _readings(self, rows: np.ndarray | slice) -> list[np.ndarray]:
         return [column[rows] for column in (self.t_s, self.range_m, self.results, self.known_s)]
 
 
@@ -88,7 +107,15 @@ def _counts(times_s: np.ndarray, starts: np.ndarray, sizes: np.ndarray, t_s: flo
     return counts
 
 
-def gather(
+class Batch(NamedTuple):
+    """Readings in runs of one link each."""
+
+    pairs: np.ndarray
+    bounds: np.ndarray
+    columns: Columns
+
+
+def sort_batch(
     a: np.ndarray,
     b: np.ndarray,
     t_s: np.ndarray,
@@ -96,33 +123,45 @@ def gather(
     by_radio: np.ndarray,
     results: np.ndarray | None = None,
     acked_s: np.ndarray | None = None,
-) -> Histories:
-    """Sorts readings into links. One that was acknowledged twice counts once.
+) -> Batch:
+    pair = np.minimum(a, b).astype(np.int64) * _STAKES + np.maximum(a, b)
+    order = np.lexsort((t_s, pair))
+    firsts = np.flatnonzero(np.diff(pair[order], prepend=-1))
+    results, known_s = np.ones(len(a)) if results is None else results, t_s if acked_s is None else np.ceil(acked_s)
+    t_s, range_m, known_s = (column[order].astype(float) for column in (t_s, range_m, known_s))
+    columns = t_s, range_m, results[order].astype(np.float32), known_s, by_radio[order]
+    return Batch(pair[order[firsts]], np.append(firsts, len(a)), columns)
+
+
+def gather(*columns: np.ndarray) -> Histories:
+    """From the arguments of `sort_batch`."""
+    return collate([sort_batch(*columns)])
+
+
+def collate(batches: list[Batch]) -> Histories:
+    """Sorts readings into links, and empties the list. One that was acknowledged twice counts once.
 
     A radio's readings all carry the link's bias and a tape's do not, so the two are never mixed. A tape's only go on
     from the ends of the radio's, and only if they are the commoner kind.
     """
-    size = int(max(a.max(initial=0), b.max(initial=0))) + 1
-    pair = np.minimum(a, b).astype(np.int64) * size + np.maximum(a, b)
-    ticks = 2**61 // size**2  # link and time share one key, which sorts many times faster than two
-    key = (t_s * (ticks / 2 / (np.abs(t_s).max(initial=0) + 1))).astype(np.int64)
-    key += pair * ticks
-    order = np.argsort(key)
-    pair, t_s, range_m = pair[order], t_s[order], range_m[order]
-    first, unwanted = np.ones(len(pair), bool), np.zeros(len(pair), bool)
-    first[1:] = pair[1:] != pair[:-1]
-    unwanted[1:] = ~first[1:] & (t_s[1:] == t_s[:-1]) & (range_m[1:] == range_m[:-1])
-    offsets = np.append(np.flatnonzero(first), len(pair))
+    pairs = np.sort(np.concatenate([np.empty(0, np.int64), *(batch.pairs for batch in batches)]))
+    pairs = pairs[np.diff(pairs, prepend=-1) > 0]
+    owners, counts = [np.searchsorted(pairs, batch.pairs) for batch in batches], np.zeros(len(pairs), np.int64)
+    for links, batch in zip(owners, batches, strict=True):
+        counts[links] += np.diff(batch.bounds)
+    offsets = np.append(0, np.cumsum(counts))
+    t_s, range_m, results, known_s, by_radio = (np.empty(offsets[-1], kind) for kind in "ddfd?")
+    stops, unwanted = offsets[:-1].copy(), np.zeros(len(t_s), bool)
+    for links in owners:
+        add_readings(links, *batches.pop(0)[1:], offsets, stops, (t_s, range_m, results, known_s, by_radio))
+    mark_repeats(offsets, t_s, range_m, known_s, unwanted)
     if not by_radio.all():
-        by_radio, counts = by_radio[order], np.diff(offsets)
         radio_leads = 2 * np.add.reduceat(by_radio, offsets[:-1], dtype=np.int64) >= counts
         unwanted |= ~by_radio & np.repeat(radio_leads, counts)
         for link in np.flatnonzero(~radio_leads & np.logical_or.reduceat(by_radio, offsets[:-1])):
             rows = slice(offsets[link], offsets[link + 1])
             unwanted[rows] |= _splice(t_s[rows], range_m[rows], by_radio[rows])
-    results = np.ones(len(pair), np.float32) if results is None else results[order].astype(np.float32)
-    known_s = t_s if acked_s is None else _earliest_from_here_on(acked_s[order], first)
-    return Histories(pair[first] // size, pair[first] % size, offsets, t_s, range_m, results, known_s).without(unwanted)
+    return Histories(pairs // _STAKES, pairs % _STAKES, offsets, t_s, range_m, results, known_s).without(unwanted)
 
 
 def _splice(t_s: np.ndarray, range_m: np.ndarray, by_radio: np.ndarray) -> np.ndarray:
@@ -135,49 +174,3 @@ def _splice(t_s: np.ndarray, range_m: np.ndarray, by_radio: np.ndarray) -> np.nd
     range_m[:first] += before_m
     range_m[last + 1 :] += after_m
     return ~by_radio & (first < np.arange(len(t_s))) & (np.arange(len(t_s)) < last)
-
-
-def _earliest_from_here_on(times_s: np.ndarray, first: np.ndarray) -> np.ndarray:
-    """Within each link, in whole seconds. Lifting each link above the one before lets one sweep serve them all."""
-    whole = np.ceil(times_s).astype(np.int64)
-    lift = np.cumsum(first) * (2 * np.abs(whole).max(initial=0) + 1)
-    return (np.minimum.accumulate((whole + lift)[::-1])[::-1] - lift).astype(float)
-
-
-def read_histories(record: Record, held: pa.Table | None = None) -> Histories:
-    """From the `acks` table, and the radios' readings in `held`, a table of what disks hold, that it lacks."""
-    parts = [[np.zeros(0, kind) for kind in (np.int32, np.int32, float, float, bool, np.float32, float)]]
-    submitted: set[str] = set()
-    with ThreadPoolExecutor(1) as pool:
-        for acks in _with_held(record, held):
-            timing = pool.submit(_times_taken, acks["reading"])
-            a, b = (record.places(acks[end]).astype(np.int32) for end in "ab")
-            t_s, range_m = timing.result(), acks["range_m"].to_numpy()
-            by_radio, sound = ~np.isnan(t_s), np.isfinite(range_m) & (a != b)
-            for row in np.flatnonzero(~by_radio).tolist():
-                key = f"{a[row]} {b[row]} {acks['reading'][row]}"
-                sound[row] &= key not in submitted
-                submitted.add(key)
-            acked_s, results = acks["t_s"].to_numpy(), acks["count"].to_numpy().astype(np.float32)
-            t_s = np.fmin(t_s, acked_s)  # which dates submitted readings, and those of a clock that runs ahead
-            parts.append([column[sound] for column in (a, b, t_s, range_m, by_radio, results, acked_s)])
-    columns = [np.concatenate(column) for column in zip(*parts, strict=True)]
-    parts.clear()
-    return gather(*columns)
-
-
-def _with_held(record: Record, held: pa.Table | None) -> Iterator[pa.Table]:
-    for acks in record.batches("acks"):
-        if held is not None:
-            held = held.filter(pc.invert(pc.is_in(held["reading"], acks["reading"].combine_chunks())))
-        yield acks
-    if held is not None:
-        is_known = [pc.is_in(held[end], pa.array(record.names, pa.string())).to_numpy() for end in "ab"]
-        held = held.filter(~np.isnan(_times_taken(held["reading"])) & is_known[0] & is_known[1])
-        yield held.drop_columns("t_s").rename_columns({"last_s": "t_s"})
-
-
-def _times_taken(ids: pa.ChunkedArray) -> np.ndarray:
-    """An acknowledgement may come days late, but a radio reading's id ends with its mean time. NaN for others."""
-    by_radio = pc.match_substring_regex(ids, f"^{DERIVED_ID.pattern}$")
-    return pc.if_else(by_radio, pc.utf8_slice_codeunits(ids, _TIME_IN_ID), None).cast(pa.float64()).to_numpy()

@@ -7,6 +7,7 @@ from typing import NamedTuple
 
 import numpy as np
 
+from icestake.field.cores import over_links
 from icestake.field.links.histories import Histories
 from icestake.field.links.rates import Ranging
 from icestake.field.links.steps import Steps
@@ -41,7 +42,8 @@ def find_leaps(ranging: Ranging) -> Leaps:
     links, shear_m_per_s = ranging.links, _SHEAR * ranging.fastest_m_per_day / DAY_S
     size_m, sigma_m = np.zeros(len(links.t_s), np.float32), np.full(len(links.t_s), np.inf, np.float32)
     variances = (ranging.sigma_m**2 / links.results).astype(np.float32)
-    _measure(links.offsets, links.t_s, links.range_m, variances, shear_m_per_s, size_m, sigma_m)
+    given = links.t_s, links.range_m, variances, shear_m_per_s
+    over_links(lambda own: _measure(links.bounds(own), *given, size_m, sigma_m), len(links))
     return Leaps(links, size_m, sigma_m)
 
 

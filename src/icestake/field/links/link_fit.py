@@ -50,7 +50,7 @@ def mark_sound(
 
 @_compiled
 def fit_links(
-    offsets: np.ndarray,
+    starts: np.ndarray,
     counts: np.ndarray,
     t_s: np.ndarray,
     range_m: np.ndarray,
@@ -66,7 +66,7 @@ def fit_links(
     days, metres, left, curve, spare = work[_DAYS], work[_METRES], work[_LEFT], work[_CURVE], work[_SPARE]
     mass = work[_RESULTS]
     for link in range(len(counts)):
-        start, stop = offsets[link], counts[link]
+        start, stop = starts[link], counts[link]
         newest = start + stop - 1
         if stop < 2 or t_s[newest] == t_s[start]:
             continue

@@ -5,6 +5,7 @@ from typing import NamedTuple
 import numpy as np
 from scipy import special
 
+from icestake.field.cores import over_links
 from icestake.field.links.histories import Histories
 from icestake.field.links.link_fit import (
     FIT_COLUMNS,
@@ -60,13 +61,20 @@ class Ranging(NamedTuple):
     fastest_m_per_day: float  # at which two stakes can part
     steps: Steps
 
+    def compacted(self) -> tuple["Ranging", np.ndarray]:
+        """As `Histories.compacted`."""
+        links, rows = self.links.compacted()
+        return self._replace(links=links, steps=self.steps._replace(link=rows.searchsorted(self.steps.link))), rows
+
 
 def tame(links: Histories, sheet: DataSheet) -> Ranging:
     sigma_m = _noise(links, sheet.ranging.sigma_m)
     speed_m_per_s = 2 * sheet.terrain.max_speed_m_per_day / DAY_S
     slack_m = _WILD_SIGMAS * max(sigma_m, sheet.ranging.sigma_m)
     sound = np.zeros(len(links.t_s), bool)
-    mark_sound(links.offsets, links.t_s, links.range_m, slack_m, speed_m_per_s, sound)
+    over_links(
+        lambda own: mark_sound(links.bounds(own), links.t_s, links.range_m, slack_m, speed_m_per_s, sound), len(links)
+    )
     longest_m = _LONGEST * sheet.radio.range_m
     sound[find_steps(links, slack_m, speed_m_per_s, longest_m).in_company(links).readings] = True
     sound[_lone(links, sound, longest_m)] = True
@@ -76,49 +84,67 @@ def tame(links: Histories, sheet: DataSheet) -> Ranging:
 
 def _lone(links: Histories, sound: np.ndarray, longest_m: float) -> np.ndarray:
     """The first reading of each link that has no sound one. It gives no slope, but shows that there was a link."""
-    rows = np.flatnonzero((links.range_m > 0) & (links.range_m < longest_m) & ~sound)
+    rows = np.flatnonzero(~sound)
+    has_sound = np.bincount(links.link_of(rows), minlength=len(links)) < np.diff(links.offsets)
+    rows = rows[(links.range_m[rows] > 0) & (links.range_m[rows] < longest_m)]
     owners, firsts = np.unique(links.link_of(rows), return_index=True)
-    has_sound = np.diff(np.append(0, np.cumsum(sound))[links.offsets]) > 0
     return rows[firsts[~has_sound[owners]]]
 
 
 def link_rates(
-    ranging: Ranging, t_s: float, stakes: Estimates | None = None, wanted: np.ndarray | bool = True
+    ranging: Ranging,
+    t_s: float,
+    stakes: Estimates | None = None,
+    wanted: np.ndarray | bool = True,
+    within_s: tuple[np.ndarray, np.ndarray] | None = None,
 ) -> Rates:
-    """From the readings known by `t_s`, for the links under the mask `wanted`. `stakes` tell how links turn."""
+    """From the readings known by `t_s`, for the links under the mask `wanted`. `stakes` tell how links turn.
+
+    Each link's readings may be held `within_s` its own first and last time.
+    """
     links = ranging.links
-    counts = links.counts_until(t_s) * wanted
-    fits, work = np.full((len(links), FIT_COLUMNS), np.nan), np.empty((WORK_ROWS, counts.max(initial=0)))
-    fit_links(links.offsets, counts, links.t_s, links.range_m, links.results, ranging.sigma_m, work, fits)
+    starts, counts = links.offsets[:-1], links.counts_until(t_s) * wanted
+    if within_s:
+        every, (from_s, to_s), stops = np.arange(len(links)), within_s, starts + counts
+        starts = links.last_by(every, np.nextafter(from_s, -np.inf)) + 1
+        counts = np.maximum(np.minimum(stops, links.last_by(every, to_s) + 1) - starts, 0)
+    fits = np.full((len(links), FIT_COLUMNS), np.nan)
+
+    def fit(own: slice) -> None:
+        work = np.empty((WORK_ROWS, counts[own].max()))
+        fit_links(starts[own], counts[own], links.t_s, links.range_m, links.results, ranging.sigma_m, work, fits[own])
+
+    over_links(fit, len(links))
     readings, from_s, to_s, rate, sigma, swing, recent, recent_sigma, month, month_sigma, net, net_sigma, net_days = (
         fits.T
     )
     readings = np.nan_to_num(readings).astype(np.int64)
     spread = special.stdtrit(np.arange(readings.max(initial=0) + 1) + PRIOR_READINGS - 2, 0.975)
     if stakes is not None and len(links.range_m):
-        length_m = links.range_m[links.offsets[:-1] + counts - 1]
+        length_m = links.range_m[starts + counts - 1]
         swing = np.fmax(swing, _TURNING_SLACK * _turning(stakes, links, rate, length_m) * (to_s - from_s) / DAY_S / 2)
     half = spread[readings] * sigma + swing
     # A link that parted long ago tells of other ice, and lay another way.
     stale = to_s < np.nanmax(to_s, initial=0) - 1.5 * RECENT_DAYS * DAY_S
     recent[stale] = month[stale] = net[stale] = np.nan
-    days, all_days = (to_s - from_s) / DAY_S, (to_s - np.append(links.t_s, 0)[links.offsets[:-1]]) / DAY_S
+    days, all_days = (to_s - from_s) / DAY_S, to_s / DAY_S
+    all_days[counts > 0] = (to_s[counts > 0] - links.t_s[starts[counts > 0]]) / DAY_S
     latest = [Slopes(month, month_sigma, np.minimum(days, MONTH_DAYS))]
     if np.any(recent_sigma != month_sigma, where=np.isfinite(recent_sigma)):
         latest.append(Slopes(recent, recent_sigma, np.minimum(days, RECENT_DAYS)))
     across = Slopes(net, net_sigma, np.minimum(all_days, NET_DAYS))
     changed = (days < across.days) | (net_days > NET_DAYS)
-    sudden = _end_to_end(ranging, counts)
+    sudden = _end_to_end(ranging, starts, counts)
     sudden.m_per_day[stale] = np.nan
     means = readings, from_s, to_s, rate, rate - half, rate + half
     return Rates(links.a, links.b, *means, latest, across, changed, sudden)
 
 
-def _end_to_end(ranging: Ranging, counts: np.ndarray) -> Slopes:
+def _end_to_end(ranging: Ranging, starts: np.ndarray, counts: np.ndarray) -> Slopes:
     """A fitted slope hardly shows an opening that came just after a link's first reading, or just before its newest."""
     links, slopes = ranging.links, Slopes(*np.full((3, len(counts)), np.nan))
     read = np.flatnonzero(counts > 1)
-    first, last = links.offsets[read], links.offsets[read] + counts[read] - 1
+    first, last = starts[read], starts[read] + counts[read] - 1
     since_s, beyond = links.t_s[last] - SUDDEN_DAYS * DAY_S, last
     while (first < beyond).any():  # a binary search in every link at once
         middle = (first + beyond) // 2

@@ -5,6 +5,7 @@ from typing import NamedTuple
 import numpy as np
 
 from icestake.field.links.histories import Histories
+from icestake.kernel_cache import cached_kernel
 
 WIDE_M = 5.0  # narrower gaps tear few links, and show in the rates
 _LEFT_SHARE = 0.25  # of a rise: if the next reading leaves more, it may be a gap that narrows, and no glitch
@@ -73,6 +74,34 @@ class Steps(NamedTuple):
 
 def find_steps(links: Histories, least_m: float, speed_m_per_s: float, longest_m: float) -> Steps:
     """`links` still hold their wild readings: a link's only reading before a step looks like one."""
+    has_leapt = np.zeros(len(links), bool)
+    _mark_leaping(links.offsets, links.t_s, links.range_m, least_m, speed_m_per_s, longest_m, has_leapt)
+    rows = np.flatnonzero(has_leapt)
+    steps = _steps(own := links.take(rows), least_m, speed_m_per_s, longest_m)
+    shifts = links.offsets[rows] - own.offsets[:-1]
+    return steps._replace(link=rows[steps.link], readings=steps.readings + shifts[steps.link, None])
+
+
+@cached_kernel(nogil=True)
+def _mark_leaping(
+    offsets: np.ndarray,
+    t_s: np.ndarray,
+    range_m: np.ndarray,
+    least_m: float,
+    speed_m_per_s: float,
+    longest_m: float,
+    has_leapt: np.ndarray,
+) -> None:
+    for link in range(len(has_leapt)):
+        last_s = last_m = np.nan
+        for row in range(offsets[link], offsets[link + 1]):
+            if 0 < range_m[row] < longest_m:
+                if abs(range_m[row] - last_m) > least_m + min(speed_m_per_s * (t_s[row] - last_s), _MOST_FLOW_M):
+                    has_leapt[link] = True
+                last_s, last_m = t_s[row], range_m[row]
+
+
+def _steps(links: Histories, least_m: float, speed_m_per_s: float, longest_m: float) -> Steps:
     rows = np.flatnonzero((links.range_m > 0) & (links.range_m < longest_m))
     t_s, range_m = links.t_s[rows], links.range_m[rows]
     change_m = np.diff(range_m)

@@ -4,6 +4,7 @@ import math
 import os
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
+from itertools import chain, count
 from typing import NamedTuple
 
 import numpy as np
@@ -37,6 +38,7 @@ LARGEST_DRAWN_M = 150.0  # wider lobes would hide the map
 _STAKE_FRAMES = 500_000  # stakes times frames, which sets the size of the page
 _FEWEST_FRAMES, _MOST_FRAMES = 6, 120
 _COLD_START_ROUNDS = (4, 8, 12)
+_STEPS_MIN, _TEN_DAYS_MIN = (1, 2, 3, 5, 10, 20, 30, 60, 120, 180, 360, 720, 1440, 2880, 7200), 14_400
 
 
 class Frame(NamedTuple):
@@ -46,10 +48,16 @@ class Frame(NamedTuple):
 
 
 def frame_times(survey: Survey, end_s: float) -> list[float]:
-    """Ends of rounds, evenly spaced but closer in the cold start, and `end_s` itself."""
+    """Ends of rounds, evenly spaced but closer in the cold start, and `end_s` itself.
+
+    The step is a round number, so that tomorrow's map has the same frames, whose searches are kept.
+    """
     frames = min(max(_STAKE_FRAMES // len(survey.planted_s), _FEWEST_FRAMES), _MOST_FRAMES)
     rounds = math.ceil(end_s / survey.round_s)
-    step = max(math.ceil(rounds / frames), 1)
+    steps = (
+        math.ceil(60 * minutes / survey.round_s) for minutes in chain(_STEPS_MIN, count(_TEN_DAYS_MIN, _TEN_DAYS_MIN))
+    )
+    step = next(step for step in chain([1], steps) if step * frames >= rounds)
     ends = [*(end for end in _COLD_START_ROUNDS if end < step), *range(step, rounds, step)]
     return [*(end * survey.round_s for end in ends), end_s]
 

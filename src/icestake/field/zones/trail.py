@@ -1,7 +1,7 @@
 """Carries any shape of an earlier time to now with the ice, by the stakes that then stood round it."""
 
 import math
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 from itertools import pairwise
 from typing import NamedTuple
 
@@ -11,12 +11,13 @@ from scipy.spatial import cKDTree
 
 from icestake.field.crevasses.detect import places_of
 from icestake.field.crevasses.drift import SLACK_M, Drift, swept
+from icestake.field.crevasses.searches import Published
 from icestake.record.estimates import Estimates
-from icestake.record.reader import Record
 from icestake.stake.ports import DAY_S
 
 _FIRST_ROUNDS = 16  # by then most stakes have a place
 _MOST_STOPS = 128
+_GUESSED_S = DAY_S  # the place of a stake that has been silent for so long is a guess
 _CARRIERS = 8
 _CELL = 2.0  # in radio ranges: points that start in one such square share their doubts
 
@@ -27,10 +28,12 @@ class Ridden(NamedTuple):
 
 
 class Stops:
-    """The stakes' places at earlier times, which are read from the record when they are first needed."""
+    """The stakes' places at earlier times."""
 
-    def __init__(self, record: Record, round_s: float, range_m: float, m_per_day: float) -> None:
-        self._record, self._round_s, self.range_m, self.m_per_day = record, round_s, range_m, m_per_day
+    def __init__(
+        self, published: Callable[[float], Published], round_s: float, range_m: float, m_per_day: float
+    ) -> None:
+        self._published, self._round_s, self.range_m, self.m_per_day = published, round_s, range_m, m_per_day
         self._places: dict[float, np.ndarray] = {}
 
     def until(self, t_s: float, stakes: Estimates) -> "Trail":
@@ -43,14 +46,13 @@ class Stops:
         )
 
     def at(self, times_s: Sequence[float]) -> list[np.ndarray]:
-        if due_s := sorted({*times_s} - self._places.keys()):
-            snapshots = self._record.snapshots(due_s, due_s[0] - DAY_S)
-            self._places.update(zip(due_s, map(self._measured, snapshots), strict=True))
+        for t_s in sorted({*times_s} - self._places.keys()):
+            xy, _, age_s = self._published(t_s)
+            self._places[t_s] = np.where(age_s[:, None] < _GUESSED_S, xy, np.nan)
         return [self._places[each] for each in times_s]
 
     def _measured(self, stakes: Estimates) -> np.ndarray:
-        """The place of a stake that has been silent for a day is a guess."""
-        return places_of(stakes.take(stakes.age_s < DAY_S), self.range_m)
+        return places_of(stakes.take(stakes.age_s < _GUESSED_S), self.range_m)
 
 
 class Trail(NamedTuple):

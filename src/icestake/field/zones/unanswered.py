@@ -2,6 +2,8 @@
 
 import math
 from collections.abc import Sequence
+from functools import partial
+from itertools import groupby
 
 import numpy as np
 import pyarrow as pa
@@ -10,13 +12,14 @@ import pyarrow.compute as pc
 from icestake.field.crevasses.detect import places_of
 from icestake.field.links.histories import Histories
 from icestake.field.links.stepped import Suspects, level_m
+from icestake.field.past import Past
 from icestake.record.alarms import Standing
-from icestake.record.reader import Record
 from icestake.stake.hazard_map.cracks import CLOSED_M
 from icestake.stake.ports import DAY_S
 
 _KINDS = pa.array(["opening", "cut"])
 _OPENING_DAYS = 30.0  # a slow crack may have opened for so long before its alarm
+_APART_ROUNDS = 60  # the estimates between two rounds further apart are not read
 
 _Key = tuple[str, str, str]  # stake, about and kind
 
@@ -24,8 +27,9 @@ _Key = tuple[str, str, str]  # stake, about and kind
 class LinkAlarms:
     """The record clears an alarm that a new life does not raise again. A stake has no place in that first wake."""
 
-    def __init__(self, record: Record, round_s: float, range_m: float, gps: np.ndarray) -> None:
-        table = record.table("alarms")
+    def __init__(self, past: Past, round_s: float, range_m: float, gps: np.ndarray) -> None:
+        self._record, self._round_s, self._range_m, self._gps = past.record, round_s, range_m, gps
+        table = past.record.table("alarms")
         table = table.filter(pc.is_in(table["kind"], _KINDS)).sort_by("t_s")
         self._rows = list(zip(*(column.to_pylist() for column in table.columns), strict=True))
         cleared: dict[float, list[tuple[float, str]]] = {}
@@ -33,13 +37,23 @@ class LinkAlarms:
             if not raised:
                 cleared.setdefault(math.ceil(t_s / round_s) * round_s, []).append((t_s, stake))
         self._meant: set[tuple[float, str]] = set()
-        ends_s, place = list(cleared), {name: row for row, name in enumerate(record.names)}
-        for end_s, stakes in zip(ends_s, record.snapshots(ends_s, min(ends_s, default=0) - round_s), strict=True):
-            has_place = np.isfinite(places_of(stakes, range_m)[stakes.stake, 0])
-            has_place &= stakes.usable | ~np.isin(stakes.stake, np.flatnonzero(gps))  # one fix gives a rough place
-            published_s = np.full(len(stakes.names), -np.inf)
-            published_s[stakes.stake[has_place]] = stakes.t_s[has_place]
-            self._meant |= {(t_s, stake) for t_s, stake in cleared[end_s] if published_s[place[stake]] >= t_s}
+        for day, ends_s in groupby(cleared, lambda end_s: end_s // DAY_S):
+            own = {end_s: cleared[end_s] for end_s in ends_s}
+            sources = past.mark(max(own)), own, np.flatnonzero(gps).tolist()
+            self._meant |= past.kept.value("alarms", day, sources, partial(self._by_placed_stakes, own))
+
+    def _by_placed_stakes(self, cleared: dict[float, list[tuple[float, str]]]) -> set[tuple[float, str]]:
+        """Of these times and stakes, which are given by the end of their round."""
+        record, ends_s, meant = self._record, np.array([*cleared]), set()
+        place = {name: row for row, name in enumerate(record.names)}
+        for run_s in np.split(ends_s, np.flatnonzero(np.diff(ends_s) > _APART_ROUNDS * self._round_s) + 1):
+            for end_s, stakes in zip(run_s, record.snapshots(run_s, run_s[0] - self._round_s), strict=True):
+                has_place = np.isfinite(places_of(stakes, self._range_m)[stakes.stake, 0])
+                has_place &= stakes.usable | ~np.isin(stakes.stake, np.flatnonzero(self._gps))  # one fix is rough
+                published_s = np.full(len(stakes.names), -np.inf)
+                published_s[stakes.stake[has_place]] = stakes.t_s[has_place]
+                meant |= {(t_s, stake) for t_s, stake in cleared[end_s] if published_s[place[stake]] >= t_s}
+        return meant
 
     def unanswered(self, t_s: float) -> list[Standing]:
         """Either end of a link can answer a forgotten one."""

@@ -1,0 +1,117 @@
+"""RUN/kept/: work that a later command can start from. It only saves time.
+
+Each file starts with a digest of all that its value was made from, this program included, and has a checksum. One that
+is missing, damaged or out of date is made again, and one that cannot be written is done without.
+"""
+
+import hashlib
+import io
+import os
+import pickle
+import shutil
+import struct
+import zlib
+from collections.abc import Callable
+from contextlib import suppress
+from pathlib import Path
+from typing import Any, TypeVar
+
+import numpy as np
+import scipy
+import shapely
+
+from icestake.kernel_cache import package_digest
+from icestake.record.estimates import Estimates
+
+_Value = TypeVar("_Value")
+
+_HEAD = struct.Struct("<32sII")  # the digest, the checksum of the rest, and the number of pieces
+_ALIGN_BYTES = 8
+_SPARE_BYTES = 2 << 30  # of the disk are left for the record
+MOST_FILES = 400  # of one kind; those that were used longest ago go first
+_BUILDERS = {
+    *(("numpy", name) for name in ("dtype", "ndarray")),
+    *(("numpy._core.multiarray", name) for name in ("_reconstruct", "scalar")),
+    ("numpy._core.numeric", "_frombuffer"),
+    ("shapely.io", "from_wkb"),
+}
+
+
+class Kept:
+    """`setting` is what every value depends on. Nothing is read or written unless it `applies`."""
+
+    def __init__(self, folder: Path, setting: object, applies: Callable[[], bool]) -> None:
+        self._folder, self._setting, self._applies = folder, setting, applies
+
+    def value(self, kind: str, name: object, sources: object, make: Callable[[], _Value]) -> _Value:
+        """`sources` are plain values that change whenever the result of `make` could."""
+        if (value := self.get(kind, name, sources)) is None:
+            self.put(kind, name, sources, value := make())
+        return value
+
+    def get(self, kind: str, name: object, sources: object) -> Any:
+        if not self._applies():
+            return None
+        path = self._folder / kind / str(name)
+        try:
+            with path.open("rb") as file:
+                digest, checksum, count = _HEAD.unpack(file.read(_HEAD.size))
+                if digest != self._digest(sources):
+                    return None
+                body = np.fromfile(file, np.uint8)
+            if zlib.crc32(body.data, count) != checksum:
+                return None
+            sizes = body[: 8 * count].view("<i8")
+            starts = 8 * count + np.cumsum([0, *(sizes + -sizes % _ALIGN_BYTES)])
+            text, *arrays = (body[start : start + size].data for start, size in zip(starts, sizes, strict=False))
+            with suppress(OSError):
+                os.utime(path)
+            return _DataOnly(io.BytesIO(text), buffers=arrays).load()
+        except (OSError, struct.error, pickle.UnpicklingError):
+            return None
+
+    def put(self, kind: str, name: object, sources: object, value: object, most: int = MOST_FILES) -> None:
+        if not self._applies():
+            return
+        arrays: list[pickle.PickleBuffer] = []
+        pieces = [memoryview(pickle.dumps(value, 5, buffer_callback=arrays.append)), *(each.raw() for each in arrays)]
+        body = [np.array([len(piece) for piece in pieces], "<i8").data]
+        body += [part for piece in pieces for part in (piece, memoryview(bytes(-len(piece) % _ALIGN_BYTES)))]
+        checksum, folder = len(pieces), self._folder / kind
+        for part in body:
+            checksum = zlib.crc32(part, checksum)
+        unfinished = folder / f".{os.urandom(6).hex()}"
+        with suppress(OSError):
+            self._folder.mkdir(exist_ok=True)
+            folder.mkdir(exist_ok=True)
+            for path in sorted(folder.iterdir(), key=os.path.getmtime, reverse=True)[most:]:
+                path.unlink(missing_ok=True)
+        with suppress(OSError):
+            if shutil.disk_usage(folder).free < _SPARE_BYTES:
+                return
+            try:
+                with unfinished.open("xb") as file:
+                    file.writelines([_HEAD.pack(self._digest(sources), checksum, len(pieces)), *body])
+                unfinished.replace(folder / str(name))
+            finally:
+                unfinished.unlink(missing_ok=True)
+
+    def _digest(self, sources: object) -> bytes:
+        program = package_digest("icestake"), *(library.__version__ for library in (np, scipy, shapely))
+        return hashlib.sha256(repr((program, self._setting, sources)).encode()).digest()
+
+
+NOTHING_KEPT = Kept(Path(), None, lambda: False)
+
+
+class _DataOnly(pickle.Unpickler):
+    """A run folder may come from anyone, so its files may build arrays, shapes and our own tuples, and call no more."""
+
+    def find_class(self, module: str, name: str) -> Any:
+        if (module, name) in _BUILDERS:
+            return super().find_class(module, name)
+        if module.startswith(("icestake.field.", "icestake.record.")) and name.isidentifier():
+            found = super().find_class(module, name)
+            if found is Estimates or (isinstance(found, type) and issubclass(found, tuple)):
+                return found
+        raise pickle.UnpicklingError(f"{module}.{name} is not data")

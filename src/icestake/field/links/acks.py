@@ -1,0 +1,79 @@
+"""Reads the links' histories from the record, a few days at a time. Days that have not changed are not read again."""
+
+from collections import defaultdict
+from collections.abc import Iterable, Iterator
+from itertools import chain
+from typing import NamedTuple
+
+import numpy as np
+import pyarrow as pa
+import pyarrow.compute as pc
+
+from icestake.field.kept import NOTHING_KEPT, Kept
+from icestake.field.links.histories import Batch, Histories, collate, sort_batch
+from icestake.record.reader import Record
+from icestake.stake.ledger.disk import DERIVED_ID
+from icestake.stake.ports import DAY_S
+
+_TIME_IN_ID = len("r-aaaaaaaaaaaa-bbbbbbbbbbbb-")
+_SPAN_S = 2 * DAY_S
+
+_Submitted = tuple[int, int, str, float, float, int]  # its ends, key, time, range and count
+
+
+class _Parsed(NamedTuple):
+    by_radio: Batch
+    submitted: list[_Submitted]
+
+
+def read_histories(record: Record, held: pa.Table | None = None, kept: Kept = NOTHING_KEPT) -> Histories:
+    """From the `acks` table, and the radios' readings in `held`, a table of what disks hold, that it lacks."""
+    spans = defaultdict(list)
+    for first_s, mark in record.marks("acks"):
+        spans[first_s // _SPAN_S * _SPAN_S].append(mark)
+
+    def parsed(tables: Iterable[pa.Table]) -> list[_Parsed]:
+        return [_parse(record, acks) for acks in tables]
+
+    def of_span(from_s: float) -> list[_Parsed]:
+        marks = spans[from_s]
+        return kept.value("readings", from_s, marks, lambda: parsed(record.marked_batches("acks", {*marks})))
+
+    batches, submitted = [], dict[tuple[int, int, str], _Submitted]()
+    for part in chain.from_iterable(map(of_span, spans)) if held is None else parsed(_with_held(record, held)):
+        batches.append(part.by_radio)
+        for row in part.submitted:
+            submitted.setdefault(row[:3], row)
+    if submitted:
+        a, b, _, t_s, range_m, results = map(np.array, zip(*submitted.values(), strict=True))
+        batches.append(sort_batch(a, b, t_s, range_m, np.zeros(len(a), bool), results, t_s))
+    return collate(batches)
+
+
+def _parse(record: Record, acks: pa.Table) -> _Parsed:
+    a, b = (record.places(acks[end]) for end in "ab")
+    t_s, range_m = _times_taken(acks["reading"]), acks["range_m"].to_numpy()
+    acked_s, results = acks["t_s"].to_numpy(), acks["count"].to_numpy()
+    by_radio, sound = ~np.isnan(t_s), np.isfinite(range_m) & (a != b)
+    t_s = np.fmin(t_s, acked_s)  # which dates submitted readings, and those of a clock that runs ahead
+    rows = np.flatnonzero(sound & ~by_radio)
+    taped = a[rows], b[rows], acks["reading"].take(rows).to_numpy(), t_s[rows], range_m[rows], results[rows]
+    batch = sort_batch(*(column[sound & by_radio] for column in (a, b, t_s, range_m, by_radio, results, acked_s)))
+    return _Parsed(batch, list(zip(*(column.tolist() for column in taped), strict=True)))
+
+
+def _with_held(record: Record, held: pa.Table | None) -> Iterator[pa.Table]:
+    for acks in record.batches("acks"):
+        if held is not None:
+            held = held.filter(pc.invert(pc.is_in(held["reading"], acks["reading"].combine_chunks())))
+        yield acks
+    if held is not None:
+        is_known = [pc.is_in(held[end], pa.array(record.names, pa.string())).to_numpy() for end in "ab"]
+        held = held.filter(~np.isnan(_times_taken(held["reading"])) & is_known[0] & is_known[1])
+        yield held.drop_columns("t_s").rename_columns({"last_s": "t_s"})
+
+
+def _times_taken(ids: pa.ChunkedArray) -> np.ndarray:
+    """An acknowledgement may come days late, but a radio reading's id ends with its mean time. NaN for others."""
+    by_radio = pc.match_substring_regex(ids, f"^{DERIVED_ID.pattern}$")
+    return pc.if_else(by_radio, pc.utf8_slice_codeunits(ids, _TIME_IN_ID), None).cast(pa.float64()).to_numpy()
