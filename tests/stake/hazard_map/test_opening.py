@@ -48,7 +48,7 @@ def test_beside_a_known_crack_one_of_six_links_shows_where_it_goes_on(name, name
     places = 2.7 * np.exp(2j * np.pi * (np.arange(6) + 0.1) / 6)
     flow = (FLOWS | {"one link across": lambda at: 0.4 * (at.real > 2)})[name]
     rates = (flow(places) * np.conj(places) / np.abs(places)).real
-    assert np.flatnonzero(one_sided(rates, np.full(6, SIGMA), LEAST)).tolist() == named
+    assert np.flatnonzero(one_sided(3 * np.exp(1j * np.arange(6)), rates, np.full(6, SIGMA), LEAST)).tolist() == named
 
 
 def agreed(flow, seed):

@@ -21,6 +21,7 @@ from icestake.stake.hazard_map.opening import (
     LINK_SIGMAS,
     beyond_the_bank,
     crack,
+    is_sharp,
     one_sided,
 )
 from icestake.stake.hazard_map.vicinity import (
@@ -49,6 +50,7 @@ SOON_ROUNDS = 12  # until it looks through readings that came late
 VOTING_ROUNDS = 5 * tears.VOTE_ROUNDS  # after a step, the links are counted in every wake for so long
 WARNED_ROUNDS = 80  # after a neighbour has told of an open link; it does so again in each edition
 FEWEST_CHANGED = 3  # by the counts of a suspected link's two ends, which both count it. One link alone may misread
+SHARP_ALONE, SHARP_WARNED, SHARP_SUSPECTED = 4.0, 2.0, -1.0  # in variances: by which a slow crack must beat a band
 STRANGERS = 3  # with so many peers, and none that it knew when it raised them, a stake has been carried elsewhere
 _SLOT, _COMPANY_SLOT = "opening", "opening company"
 _GAP, _ADDRESS = struct.Struct("<Qd"), struct.Struct("<Q")
@@ -248,10 +250,13 @@ class CrackWatch:
         """The links across a crack that widens now, each with the shortest range that it has had."""
         across: list[int] = []
         for fast, (addresses, bearings, rates, sigmas) in self._stretching(offsets, least):
+            found = np.zeros(len(rates), bool)
             if fast >= FEWEST_ACROSS and len(rates) >= FEWEST_LINKS:
-                across += addresses[crack(bearings, rates, sigmas, least)].tolist()
+                found |= crack(bearings, rates, sigmas, least)
             if is_warned and len(rates) >= FEWEST_LINKS - 1:
-                across += addresses[one_sided(rates, sigmas, least)].tolist()
+                found |= one_sided(bearings, rates, sigmas, least)
+            if found.any() and is_sharp(bearings, rates, sigmas, least, SHARP_WARNED if is_warned else SHARP_ALONE):
+                across += addresses[found].tolist()
         return {address: self._histories[address].least_m for address in across}
 
     def _breaking(self, offsets: dict[int, complex], least: float, is_warned: bool) -> dict[int, int]:
@@ -265,7 +270,8 @@ class CrackWatch:
             if (np.abs(rates) - LINK_SIGMAS * sigmas > 2 * self._model.bound_m_per_s).any():
                 continue
             stretched, changed = beyond_the_bank(bearings, rates, sigmas, least)
-            suspected |= dict.fromkeys(addresses[stretched].tolist(), changed)
+            if stretched.any() and is_sharp(bearings, rates, sigmas, least, SHARP_SUSPECTED):
+                suspected |= dict.fromkeys(addresses[stretched].tolist(), changed)
             if is_warned:
                 shrunk, changed = beyond_the_bank(bearings, -rates, sigmas, least)
                 suspected |= {each: changed for each in addresses[shrunk].tolist() if self._sound_m(each) < 0}

@@ -130,7 +130,8 @@ class History:
             self.first_m = link.slant_m
         shortest_m = min(each.range_m for each in self._readings)  # a rate that has just changed does not reach back
         self.least_m = min(self.least_m, link.slant_m, max(link.at(link.since_s), shortest_m))
-        rates = [(link.rate_m_per_s, sigma_m * math.sqrt(12 / link.results) / (link.t_s - link.since_s))]
-        if trend.spread > 0:
-            rates.append((trend.moment / trend.spread, sigma_m / math.sqrt(trend.spread)))
-        return rates
+        latest = _Trend()
+        for reading in self._since_step(self._readings):
+            latest.take(reading, link, sigma_m)
+        lines = (each for each in (latest, trend) if each.spread > 0)
+        return [(each.moment / each.spread, sigma_m / math.sqrt(each.spread)) for each in lines]

@@ -1,0 +1,46 @@
+"""One stake with twelve links, through two months of daily means."""
+
+from types import SimpleNamespace
+
+import numpy as np
+import pytest
+
+from icestake.stake.core.alarms import Alarms
+from icestake.stake.hazard_map.cracks import CrackWatch
+from icestake.stake.hazard_map.vicinity import Known
+from icestake.stake.ports import DAY_S, Reading
+from icestake.storage.memory import MemoryDisk
+from tests.stake.hazard_map.test_both_ends import BESIDE_A_CRACK, HERE, MODEL, OWN
+
+RING = np.exp(1j * np.pi * np.arange(12) / 6) * np.tile([48, 83], 6)
+CELL_M, SEEDS = MODEL.range_m / 4, range(20)
+
+
+def raises(m_per_day, seed, is_warned):
+    """`m_per_day` gives the speed along x, from x in metres."""
+    rng, alarms = np.random.default_rng(seed), Alarms()
+    places = RING * np.exp(1j * rng.uniform(0, 7)) + rng.uniform(-4, 4, (12, 2)) @ (1, 1j)
+    known = {peer: Known(place=HERE + place / CELL_M) for peer, place in enumerate(places)}
+    neighbours = SimpleNamespace(address=OWN, peers=dict.fromkeys(known), round=9, plausible=bool, crowded=False)
+    watch = CrackWatch(neighbours, SimpleNamespace(tag=OWN, known=known), alarms, MemoryDisk("s"), MODEL)
+    for day in range(60):
+        ranges_m = np.abs(places + m_per_day(places.real) * day) + rng.normal(0, 0.2 / 12**0.5, 12)
+        now_s = (day + 0.5) * DAY_S
+        watch.take([Reading(OWN, peer, day * DAY_S, m, "", 12, 39600, 39600) for peer, m in enumerate(ranges_m)], now_s)
+        if is_warned:
+            watch.hear(now_s, BESIDE_A_CRACK)
+        watch.look(now_s, HERE, 0.0)
+    return bool(alarms.standing)
+
+
+def test_the_edge_of_a_band_of_stretching_ice_is_seldom_a_crack():
+    assert sum(raises(lambda x: 0.001 * np.maximum(x - 10, 0), seed, False) for seed in SEEDS) <= 2
+
+
+def test_an_alarm_does_not_spread_through_evenly_stretching_ice():
+    assert not any(raises(lambda x: 0.0006 * x, seed, True) for seed in SEEDS)
+
+
+@pytest.mark.parametrize("is_warned", [False, True])
+def test_a_crack_of_the_same_rate_is_still_found(is_warned):
+    assert sum(raises(lambda x: 0.07 * (x > 20), seed, is_warned) for seed in SEEDS) >= 19
