@@ -81,6 +81,7 @@ def command(
     click.echo(plan.summary())
     click.echo(plan.margins_text())
     click.echo(plan.forecast_text())
+    click.echo(plan.crevasse_text())
     click.echo(battery_text())
     for warning in plan.warnings:
         click.echo(f"Warning: {warning}")

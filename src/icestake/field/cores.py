@@ -1,6 +1,6 @@
 """Spreads independent pieces of work over several cores, where that pays."""
 
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Iterator, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from typing import TypeVar
 
@@ -11,15 +11,21 @@ _Result = TypeVar("_Result")
 
 _MOST_WORKERS = 8
 _MOST_BYTES = 2e9  # that workers may take together
-_LINKS_A_TURN = 8192
+_LINKS_A_TURN = 4096
+
+
+def results_on_cores(
+    work: Callable[[_Item], _Result], items: Sequence[_Item], each_s: float, each_bytes: float = 1.0
+) -> Iterator[_Result]:
+    """The results in order. `each_s` is a guess at one item's time: no worker is started for under a second's work."""
+    workers = min(cores(), _MOST_WORKERS, len(items), int(len(items) * each_s), int(_MOST_BYTES / max(each_bytes, 1)))
+    return forked_map(lambda at: work(items[at]), range(len(items)), workers, ahead=len(items))
 
 
 def on_cores(
     work: Callable[[_Item], _Result], items: Sequence[_Item], each_s: float, each_bytes: float = 1.0
 ) -> list[_Result]:
-    """The results in order. `each_s` is a guess at one item's time: no worker is started for under a second's work."""
-    workers = min(cores(), _MOST_WORKERS, len(items), int(len(items) * each_s), int(_MOST_BYTES / max(each_bytes, 1)))
-    return list(forked_map(lambda at: work(items[at]), range(len(items)), workers, ahead=len(items)))
+    return list(results_on_cores(work, items, each_s, each_bytes))
 
 
 def in_threads(work: Callable[[_Item], _Result], items: Sequence[_Item]) -> list[_Result]:

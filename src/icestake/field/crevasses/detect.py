@@ -1,6 +1,8 @@
 """One search for crevasses: cracks from overlapping windows are joined into lines, and tested against rough flow."""
 
-from collections.abc import Iterator
+from collections.abc import Iterator, Sequence
+from functools import partial
+from itertools import chain
 from typing import NamedTuple
 
 import numpy as np
@@ -10,11 +12,24 @@ from scipy.sparse import coo_array
 from scipy.sparse.csgraph import connected_components, dijkstra
 from scipy.spatial import cKDTree
 
+from icestake.field.cores import on_cores
 from icestake.field.crevasses.drift import Drift
 from icestake.field.crevasses.line_fit import Window, find_cracks
 from icestake.field.crevasses.opening import OUT_OF_DATE_S, Interval, Jump, Relink
-from icestake.field.crevasses.opening_rate import Banks, banks_of, links_on, relocate, settle
+from icestake.field.crevasses.opening_rate import (
+    Banks,
+    Flow,
+    Gape,
+    Links,
+    banks_of,
+    links_on,
+    measure,
+    relocate,
+    settle,
+    without_one_stake,
+)
 from icestake.field.crevasses.parts import Stands
+from icestake.field.crevasses.short_cracks import ShortCracks
 from icestake.field.links.rates import SUDDEN_DAYS, Rates, Slopes
 from icestake.record.estimates import Estimates
 from icestake.stake.ports import DAY_S
@@ -23,6 +38,10 @@ MIN_RATE_M_PER_DAY = 0.01
 FALSE_PER_KM2_MONTH = 0.3  # an upper bound from seasons on the Aletsch Glacier's velocities; see docs/field.md
 _NOISE_LINES = 0.05  # that ranging noise alone should send to the test against rough flow, whatever the survey's size
 _NOISE_SIGMAS, _ROUGH_SIGMAS = 4.0, 8.0  # that test; the roughness of real ice has long tails
+_HINTED_SIGMAS, _MOST_SLIP, _FEWEST_HINTED = 4.4, 3.0, 20  # a short crack's own test; see journal/young-crevasses.md
+_LEFT_SHARE = 0.5  # of an opening must remain when any one stake is let move freely, or a gain's earlier rate is added
+_LEAST_HINTED = 0.013  # m a day. Bands of stretching ice pass that test at about 1 cm
+_AT_A_MARGIN = 1.25  # times a short crack's test, since the flow is there fitted from one side
 _REDRAWN = 1.5  # times that test: what a line must pass once the best of thousands has replaced it
 _SUDDEN_M = 0.5  # ice moves in jerks, so an opening of under `SUDDEN_DAYS` must be this wide
 _TRIES_PER_WINDOW = 1000  # in effect independent; set from surveys without a crevasse
@@ -31,10 +50,15 @@ _FOLLOW = 0.65  # share of the full test that a piece must pass to prolong a cre
 _BLIND_GAIN = 6.0  # in noise variances: a stretch that would explain less may have been missed
 _FOUND_AT_SIGMAS = 1.6  # of one link's rate: nine in ten crevasses of 300 m are found
 _MOST_LINKS = 1500
+# Of a window's clearest short crack: to seek long ones there, the same among the onsets, and to test it by itself.
+_LOOK_SIGMAS, _ONSET_SIGMAS, _HINT_SIGMAS = 3.0, 3.5, 4.0
+_WINDOWS_A_BATCH, _BATCH_S, _TEST_S = 32, 0.3, 0.2  # with the rough times of a batch, and of testing one line
 # Lengths, in long links:
 _CELL, _WINDOW, _CORE = 1.5, 2.5, 1.3
 _JOIN, _STEP, _HALF_WIDTH, _TIP = 0.35, 0.5, 0.4, 0.3
 _SHORT = 7.0  # a line up to this long may be a short crack drawn askew
+_LONE = 3.0  # and one up to this long, a stake in a new hole
+_ASIDE = 0.35  # a line so far from the middle of the stakes round it is at a margin
 _JOIN_COSINE = np.cos(np.radians(40))
 
 
@@ -62,6 +86,13 @@ class _Candidate(NamedTuple):
     hazard: shapely.Polygon
     links: np.ndarray
     spans: list[int]
+    is_hint: bool = False  # it is the best of many short cracks, and no window drew it
+
+
+class _Hint(NamedTuple):
+    sigmas: float
+    line: shapely.LineString
+    span: int
 
 
 class _Piece(NamedTuple):
@@ -89,7 +120,7 @@ def places_of(stakes: Estimates, range_m: float, silent_s: float = 0.0) -> np.nd
 
 def find_crevasses(rates: Rates, xy: np.ndarray, range_m: float, around: np.ndarray | None = None) -> list[Sighting]:
     """Fastest first. `around` narrows the search to the surroundings of these links."""
-    spans = [*rates.latest, rates.net, rates.sudden]
+    spans = [*rates.latest, rates.net, rates.sudden, *rates.onsets]
     a, b = xy[rates.a], xy[rates.b]
     length_m = np.hypot(*(b - a).T)
     known = (
@@ -110,22 +141,31 @@ def find_crevasses(rates: Rates, xy: np.ndarray, range_m: float, around: np.ndar
         if not np.isin(rows, around).any():
             return []
         centres = centres[cKDTree(middles[np.isin(rows, around)]).query(centres)[0] <= _CORE * scale_m]
-    pieces = []
-    for centre in centres:
+
+    def look(centre: np.ndarray) -> tuple[list[_Piece], list[_Hint]]:
         near = rows[tree.query_ball_point(centre, _WINDOW * scale_m)]
-        near = near[:: len(near) // _MOST_LINKS + 1]
-        for span, slopes in enumerate(spans):
-            own = near[np.isfinite(slopes.m_per_day[near])]
-            if len(own) < 6 or (slopes is rates.net and rates.changed[near].sum() < 3):
-                continue
-            found = _pieces(a[own], b[own], own, slopes, centre, scale_m, span)
-            pieces += [piece for piece in found if piece.passes(_FOLLOW * sigmas, _FOLLOW * MIN_RATE_M_PER_DAY)]
-    candidates = list(_join(pieces, sigmas, scale_m))
-    sightings = []
-    for candidate in candidates:
-        others = [other.line for other in candidates if other is not candidate]
-        tried = [_sighted(candidate, others, rates, spans[span], xy, scale_m) for span in candidate.spans]
-        sightings += sorted(filter(None, tried), key=lambda sighting: sighting.strength)[-1:]
+        return _in_window(rates, spans, near[:: len(near) // _MOST_LINKS + 1], xy, centre, scale_m)
+
+    batches = np.array_split(centres, len(centres) // _WINDOWS_A_BATCH + 1)
+    looks = list(chain.from_iterable(on_cores(lambda own: list(map(look, own)), batches, _BATCH_S)))
+    pieces = [each for own, _ in looks for each in own if each.passes(_FOLLOW * sigmas, _FOLLOW * MIN_RATE_M_PER_DAY)]
+
+    def passing(candidates: list[_Candidate], rivals: Sequence[_Candidate | Sighting]) -> list[Sighting]:
+        def clearest(candidate: _Candidate) -> Sighting | None:
+            others = [other.line for other in rivals if other is not candidate]
+            tried = [_sighted(candidate, others, rates, spans[span], xy, scale_m) for span in candidate.spans]
+            return max(filter(None, tried), key=lambda sighting: sighting.strength, default=None)
+
+        return list(filter(None, on_cores(clearest, candidates, _TEST_S)))
+
+    steady = len(spans) - len(rates.onsets)
+    candidates = list(_join([each for each in pieces if each.span < steady], sigmas, scale_m))
+    sightings = passing(candidates, candidates)
+    barred = shapely.union_all([each.hazard for each in sightings])
+    young = [each for each in pieces if each.span >= steady and not barred.contains(shapely.Point(each.ends.mean(0)))]
+    sightings = _added(sightings, passing(list(_join(young, sigmas, scale_m)), sightings))
+    hinted = _hinted([each for _, own in looks for each in own], sightings, scale_m)
+    sightings = _added(sightings, passing(hinted, sightings))
     return sorted(_distinct(sightings), key=lambda sighting: -sighting.m_per_day.value)
 
 
@@ -155,29 +195,46 @@ def _sighted(
     scale_m: float,
 ) -> Sighting | None:
     """As it was drawn, or redrawn if that makes it far clearer."""
+    noise_sigmas, least = (_HINTED_SIGMAS, _LEAST_HINTED) if candidate.is_hint else (_NOISE_SIGMAS, MIN_RATE_M_PER_DAY)
 
-    def tested(candidate: _Candidate, others: list[shapely.LineString]) -> Sighting:
+    def on(banks: Banks, slopes: Slopes) -> Links:
+        return links_on(banks, xy, rates.a, rates.b, slopes.m_per_day, slopes.sigma)
+
+    def tested(candidate: _Candidate, others: list[shapely.LineString]) -> tuple[Sighting, Gape, Flow]:
         banks = banks_of(candidate.line, xy, scale_m)
-        links = links_on(banks, xy, rates.a, rates.b, slopes.m_per_day, slopes.sigma)
-        near = [other for other in others if shapely.dwithin(other, candidate.line, 2 * scale_m)]
-        banks, gape = settle(candidate.line, banks, links, near)
-        asked = np.sqrt(_NOISE_SIGMAS**2 * (gape.sigma**2 - gape.rough**2) + (_ROUGH_SIGMAS * gape.rough) ** 2)
-        across = banks.across(rates.a, rates.b)
-        return Sighting(candidate.line, candidate.hazard, across, banks, Interval.around(gape), gape.opening / asked)
+        near = np.array(others, object)[shapely.dwithin(np.array(others, object), candidate.line, 2 * scale_m)]
+        banks, gape = settle(banks, flow := Flow(banks, on(banks, slopes), list(near)))
+        asked = np.sqrt(noise_sigmas**2 * (gape.sigma**2 - gape.rough**2) + (_ROUGH_SIGMAS * gape.rough) ** 2)
+        across, rate = banks.across(rates.a, rates.b), Interval.around(gape)
+        return Sighting(candidate.line, candidate.hazard, across, banks, rate, gape.opening / asked), gape, flow
 
-    best = tested(candidate, others)
+    if candidate.is_hint and len(on(banks_of(candidate.line, xy, scale_m), slopes).a) < _FEWEST_HINTED:
+        return None
+    best, gape, flow = tested(candidate, others)
+    is_one_sided = candidate.line.centroid.distance(shapely.Point(best.banks.xy.mean(axis=0))) > _ASIDE * scale_m
+    if candidate.is_hint and (
+        best.strength < (_AT_A_MARGIN if is_one_sided else 1) or abs(gape.slip) > _MOST_SLIP * gape.opening
+    ):
+        return None
     if candidate.line.length <= _SHORT * scale_m and best.strength < 2 * _REDRAWN:
-        links = links_on(best.banks, xy, rates.a, rates.b, slopes.m_per_day, slopes.sigma)
-        line = relocate(candidate.line, best.banks, links)
+        line = relocate(best.banks, flow.alone())
         hazard = strip_along(line, scale_m)
         apart = [other for other in others if not other.intersects(hazard)]
-        redrawn = tested(candidate._replace(line=line, hazard=hazard), apart)
+        redrawn, _, its_flow = tested(candidate._replace(line=line, hazard=hazard), apart)
         if redrawn.strength > _REDRAWN * max(best.strength, 1) and _has_two_banks(redrawn, rates):
-            best = redrawn._replace(hazard=hazard.union(best.hazard) if best.strength >= 1 else hazard)
-    rate, days = best.m_per_day, np.nanmedian(slopes.days[candidate.links])
+            best, flow = redrawn._replace(hazard=hazard.union(best.hazard) if best.strength >= 1 else hazard), its_flow
+    rate, days = best.m_per_day, slopes.days[best.links if candidate.is_hint else candidate.links]
+    if best.strength < 1 or rate.value < least or not np.isfinite(days).any():
+        return None
+    days = np.nanmedian(days)
     width_m = days * (rate.value if slopes is rates.sudden else rate.low)  # a fitted slope overstates a step
-    fleeting = days < SUDDEN_DAYS and width_m < _SUDDEN_M
-    return None if best.strength < 1 or rate.value < MIN_RATE_M_PER_DAY or fleeting else best
+    if days < SUDDEN_DAYS and width_m < _SUDDEN_M:
+        return None
+    if best.line.length <= _LONE * scale_m and without_one_stake(best.banks, flow) < _LEFT_SHARE * rate.value:
+        return None
+    if slopes.whole and measure(best.banks, on(best.banks, slopes.whole), []).opening < _LEFT_SHARE * rate.value:
+        return None  # it has only stopped closing
+    return best
 
 
 def strip_along(line: shapely.LineString, scale_m: float) -> shapely.Polygon:
@@ -190,6 +247,20 @@ def _has_two_banks(sighting: Sighting, rates: Rates) -> bool:
     return len(sighting.links) >= 3 and np.bincount(ends).max() < len(sighting.links)
 
 
+def _added(known: list[Sighting], more: list[Sighting]) -> list[Sighting]:
+    """Of two whose lines mostly share a strip, the clearer stands for both, and bars the ground of both."""
+    known = known.copy()
+    for new in more:
+        shared_m = [
+            new.line.intersection(old.hazard).length - min(new.line.length, old.line.length) / 2 for old in known
+        ]
+        if max(shared_m, default=0) > 0:
+            old = known.pop(int(np.argmax(shared_m)))
+            new = max(old, new, key=lambda each: each.strength)._replace(hazard=old.hazard.union(new.hazard))
+        known.append(new)
+    return known
+
+
 def _distinct(sightings: list[Sighting]) -> list[Sighting]:
     """Two lines may have been redrawn as the same crack."""
     kept: list[Sighting] = []
@@ -199,13 +270,49 @@ def _distinct(sightings: list[Sighting]) -> list[Sighting]:
     return kept
 
 
-def _pieces(
-    a: np.ndarray, b: np.ndarray, rows: np.ndarray, slopes: Slopes, centre: np.ndarray, scale_m: float, span: int
-) -> Iterator[_Piece]:
+def _in_window(
+    rates: Rates, spans: list[Slopes], near: np.ndarray, xy: np.ndarray, centre: np.ndarray, scale_m: float
+) -> tuple[list[_Piece], list[_Hint]]:
+    """Long lines are sought only where a short stretch of one shows."""
+    pieces, hints, radius_m = list[_Piece](), list[_Hint](), _WINDOW * scale_m
+    stakes, ends = np.unique([rates.a[near], rates.b[near]], return_inverse=True)
+    local, (a, b) = (xy[stakes] - centre) / radius_m, ends.reshape(2, -1)
+    short = ShortCracks(local, a, b)
+    for span, slopes in enumerate(spans):
+        own = np.isfinite(slopes.m_per_day[near])
+        if own.sum() < 6 or (slopes is rates.net and rates.changed[near].sum() < 3):
+            continue
+        weight = np.where(own, 1 / np.hypot(slopes.sigma[near], _MODEL_ERROR_M_PER_DAY), 0.0)
+        window = Window(local[a], local[b], np.where(own, slopes.m_per_day[near], 0.0), weight)
+        rate, over_noise, over_misfit, tips = short.best(window.rate, weight)
+        is_onset = any(slopes is each for each in rates.onsets)
+        if rate < _FOLLOW * MIN_RATE_M_PER_DAY:
+            continue
+        if over_misfit >= _ONSET_SIGMAS if is_onset else over_noise >= _LOOK_SIGMAS:
+            pieces += _pieces(window.take(own), near[own], centre, radius_m, span)
+        if over_misfit >= _HINT_SIGMAS and rate >= _LEAST_HINTED and (is_onset or slopes is rates.latest[-1]):
+            line = _prolonged(shapely.LineString(centre + radius_m * tips), -_TIP * scale_m)
+            hints.append(_Hint(over_misfit, line, span))
+    return pieces, hints
+
+
+def _hinted(hints: list[_Hint], sightings: list[Sighting], scale_m: float) -> list[_Candidate]:
+    """The clearest hint at each place where nothing has been sighted."""
+    hints = sorted(hints, key=lambda hint: -hint.sigmas)
+    middles = shapely.centroid(np.array([hint.line for hint in hints], object))
+    is_left, found = ~shapely.intersects(shapely.union_all([each.hazard for each in sightings]), middles), []
+    while is_left.any():
+        line = hints[is_left.argmax()].line
+        own = np.flatnonzero(is_left & shapely.dwithin(line, middles, _STEP * scale_m))
+        is_left[own] = False
+        found.append(
+            _Candidate(line, strip_along(line, scale_m), own[:0], sorted({hints[at].span for at in own}), True)
+        )
+    return found
+
+
+def _pieces(window: Window, rows: np.ndarray, centre: np.ndarray, radius_m: float, span: int) -> Iterator[_Piece]:
     """The cracks of one window, cut to its core: other windows see the rest better."""
-    radius_m = _WINDOW * scale_m
-    weight = 1 / np.hypot(slopes.sigma[rows], _MODEL_ERROR_M_PER_DAY)
-    window = Window((a - centre) / radius_m, (b - centre) / radius_m, slopes.m_per_day[rows], weight)
     for crack in find_cracks(window):
         inside = crack.crossings**2 + crack.middle @ crack.middle <= (_CORE / _WINDOW) ** 2
         if inside.sum() >= 2 and np.ptp(crack.crossings[inside]) > 0:

@@ -77,7 +77,7 @@ class Drift(NamedTuple):
         rides = _rode(steps_m, days + _SHEAR * self.unseen_days, m_per_day, SLACK_M)
         leads, is_back = rides & (self.unseen_days == 0), is_seen & (self.unseen_days > 0)
         if leads.any():
-            drift = drift._led(days, np.median(steps_m[leads], axis=0))
+            drift = drift._led(days, _median(steps_m[leads]))
         elif is_back.any():
             off_m, blind_days = np.median(steps_m[is_back], axis=0) - flow * days, unseen_days.min()
             could_ride = _rode(steps_m, unseen_days, m_per_day, SLACK_M) & is_back
@@ -91,7 +91,7 @@ class Drift(NamedTuple):
                 drift = drift._replace(doubts_m=(*self.doubts_m, reach_m - off_m * has_ridden))
         may_be_bank = leads.any() & _rode(steps_m, days + _SHEAR * self.unseen_days, m_per_day)  # the gap's own jump
         away_days = np.fmax(self.away_days + days, np.where(is_seen & ~rides & ~may_be_bank, unseen_days, np.nan))
-        steps_m[~rides] = np.median(steps_m[leads], axis=0) if leads.any() else flow * days
+        steps_m[~rides] = _median(steps_m[leads]) if leads.any() else flow * days
         ice_m = self.ice_m + steps_m
         replanted_m = np.where(is_placed[:, None], shift_m - ice_m, self.replanted_m)
         return drift._replace(
@@ -207,6 +207,12 @@ def ridden(xy: np.ndarray, flow: np.ndarray, since_s: np.ndarray, places: Mappin
         xy = xy + m_per_day * np.clip((last_s - since_s) / DAY_S, 0, days)[:, None]
         flow = m_per_day if days >= _STEADY_DAYS else flow
     return xy
+
+
+def _median(rows: np.ndarray) -> np.ndarray:
+    """For a few rows, this takes a tenth of `np.median`'s time."""
+    rising = np.sort(rows, axis=0)
+    return (rising[(len(rows) - 1) // 2] + rising[len(rows) // 2]) / 2
 
 
 def _rode(steps_m: np.ndarray, days: np.ndarray | float, m_per_day: float, slack_m: float = _FAR_M) -> np.ndarray:

@@ -6,13 +6,14 @@ later.
 """
 
 from bisect import bisect_right
-from collections.abc import Callable, Mapping, Sequence
+from collections.abc import Callable, Iterator, Mapping, Sequence
 from functools import cache, cached_property, reduce
 from itertools import pairwise
 from typing import Any, NamedTuple, TypeVar
 
 import numpy as np
 import shapely
+from tqdm import tqdm
 
 from icestake.field.cores import on_cores
 from icestake.field.crevasses.cuts import find_cuts, overshoots
@@ -36,10 +37,13 @@ _DRIFT_STEPS = 10  # likewise, to tell a replanting from a surge
 _HISTORY_POINTS = 12
 _FEWEST_NEW_LINKS = 3  # between other stakes, for a repeated search to have shown more than is known
 _LINK_S, _DATING_S, _MEASURE_S = 1 / 8000, 1.0, 0.1  # rough times: of a search for each link, and for one crevasse
+_MANY_LINKS = 20_000
 _READING_BYTES = 70  # that a search takes for each
 _MOST_LATEST = 3  # stocks that are kept of times other than the fixed ones
 
 _Found = list[list[Sighting]]
+_Item = TypeVar("_Item")
+_Result = TypeVar("_Result")
 
 
 class Crevasse(NamedTuple):
@@ -128,11 +132,15 @@ class Inventory:
         def frame(at: int) -> list[Crevasse]:
             return self.at(times_s[at], carried[at], with_history=False)
 
-        return [*on_cores(frame, range(len(times_s) - 1), *self._cost(_MEASURE_S)), newest]
+        return [*self._each_search(frame, range(len(times_s) - 1)), newest]
 
-    def _cost(self, more_s: float = 0.0) -> tuple[float, float]:
-        """The rough time and memory of a search."""
-        return more_s + _LINK_S * len(self._links), _READING_BYTES * len(self._links.t_s)
+    def _each_search(self, work: Callable[[_Item], _Result], items: Sequence[_Item]) -> Iterator[_Result]:
+        """Small searches run side by side. A large one uses all cores by itself, and is kept before the next begins."""
+        if len(self._links) < _MANY_LINKS:
+            return iter(
+                on_cores(work, items, _MEASURE_S + _LINK_S * len(self._links), _READING_BYTES * len(self._links.t_s))
+            )
+        return map(work, tqdm(items, "searching earlier days", leave=False, disable=len(items) < 2 or None, delay=5))
 
     def _ranging_at(self, t_s: float) -> Ranging:
         if t_s not in self._earlier:
@@ -172,11 +180,10 @@ class Inventory:
         spans, last = {}, stock.searches[-1] if stock.searches else None
         for end_s in sorted(each for each in {*fixed_s, t_s} if not last or each > last.t_s):
             *_, last = spans[end_s] = searches_up_to(end_s, last, self._published, self._m_per_day)
-        due = [search for span in spans.values() for search in span][::-1]  # the slowest first
-        found = {search.t_s: each for search, each in zip(due, on_cores(self._sight, due, *self._cost()), strict=True)}
+        found = self._each_search(self._sight, [search for span in spans.values() for search in span])
         for end_s, span in spans.items():
             for search in span:
-                stock = self._after(stock, search, found[search.t_s])
+                stock = self._after(stock, search, next(found))
             if end_s in fixed_s:
                 self._stocks[end_s] = stock = self._keep("searches", end_s, _numbered(stock))
         return stock if t_s in fixed_s else self._keep("latest", t_s, stock, _MOST_LATEST)
@@ -373,7 +380,7 @@ def _gauge(
     beside = [other for other in others if np.isin(other.banks.stakes, sighting.banks.stakes).any()]
     lines = [carried_shape(other.line, other._replace(drift=None), then) for other in beside]
     parts = in_parts(sighting.banks, sighting.stands or Stands.of(sighting.banks), ranging.links, cuts)
-    return Gauge(parts, lines, ranging, times_s[-1], places_at, jumps)
+    return Gauge(parts, lines, ranging, times_s[-1], places_at, jumps, strength=sighting.strength)
 
 
 def _state(entry: Entry, measured: list[tuple[Interval, Interval]], rate: Interval, t_s: float) -> str:

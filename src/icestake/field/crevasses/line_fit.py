@@ -65,7 +65,7 @@ class Crack(NamedTuple):
 
 def find_cracks(window: Window) -> list[Crack]:
     """Lines along which ice may be opening. Closing and sliding lines are found too, and explained away."""
-    smooth = _smooth_columns(window)
+    smooth = smooth_columns(window)
     calm = np.ones(len(window.rate), bool)
     lines: list[_Line] = []
     while len(lines) < _MOST_CRACKS and calm.sum() >= 6 and (line := _best_line(window.take(calm), smooth[calm])):
@@ -80,7 +80,7 @@ def find_cracks(window: Window) -> list[Crack]:
     return cracks
 
 
-def _smooth_columns(window: Window) -> np.ndarray:
+def smooth_columns(window: Window) -> np.ndarray:
     """What each term of a polynomial velocity field adds to each link's weighted rate, lowest degree first."""
     span = window.b - window.a
     unit = span * (window.weight / np.hypot(*span.T))[:, None]
@@ -91,9 +91,9 @@ def _smooth_columns(window: Window) -> np.ndarray:
     return np.delete(columns, 1, axis=1)  # one of the two shears: their difference is a rotation
 
 
-def _orthonormal(columns: np.ndarray) -> tuple[np.ndarray, np.ndarray]:
-    """A nested basis, and the sizes of it that these links can afford. Terms that they cannot see shrink to 0."""
-    sizes = _DEGREE_COLUMNS[len(columns) / 4 >= _DEGREE_COLUMNS]
+def orthonormal(columns: np.ndarray, links: int) -> tuple[np.ndarray, np.ndarray]:
+    """A nested basis, and the sizes of it that so many links can afford. Terms that they cannot see shrink to 0."""
+    sizes = _DEGREE_COLUMNS[links / 4 >= _DEGREE_COLUMNS]
     columns = columns[:, : sizes[-1]]
     gram = columns.T @ columns
     gram += 1e-10 * (gram.trace() + 1) * np.eye(len(gram))
@@ -102,7 +102,7 @@ def _orthonormal(columns: np.ndarray) -> tuple[np.ndarray, np.ndarray]:
 
 def _best_line(window: Window, smooth: np.ndarray) -> _Line | None:
     """The stretch of line that explains most, if it is worth fitting."""
-    basis, sizes = _orthonormal(smooth)
+    basis, sizes = orthonormal(smooth, len(smooth))
     rate = window.rate * window.weight
     parts = rate @ basis
     explained = np.concatenate([[0], np.cumsum(parts**2)])[sizes]
@@ -197,7 +197,9 @@ def _fit(window: Window, smooth: np.ndarray, line: _Line, calm: np.ndarray) -> C
     across = window.take(links)
     jump = np.zeros((len(window.rate), 2))
     jump[links] = _effects(across, line)
-    (opening, sliding), gain, left = _explain(window.rate * window.weight, jump, *_orthonormal(smooth), calm)
+    (opening, sliding), gain, left = _explain(
+        window.rate * window.weight, jump, *orthonormal(smooth, len(smooth)), calm
+    )
     if opening <= _ANGLE_ERROR * abs(sliding) or gain <= 0:
         return None
     # One bad link, or one toppled stake, is no crevasse.
@@ -209,6 +211,11 @@ def _fit(window: Window, smooth: np.ndarray, line: _Line, calm: np.ndarray) -> C
         return None
     normal, along = line.axes.T
     return Crack(line.offset * normal, along, links, crossings, opening, opening / np.sqrt(gain))
+
+
+def noise_scale(spread: float, links: int) -> float:
+    """In noise variances. Misfit beyond the noise is rough ice, which links share through their stakes."""
+    return max(1.0, spread) + 3 * max(0.0, spread - 1 - 2 * np.sqrt(2 / links))
 
 
 def _explain(
@@ -225,8 +232,7 @@ def _explain(
         fits.append((left @ left, gram[0, 0] - gram[0, 2] ** 2 / gram[2, 2], jumps, left))
     rest = calm if calm.sum() > 10 else slice(None)
     spread = float(np.mean(fits[-1][3][rest] ** 2)) * len(rate) / max(len(rate) - sizes[-1] - 2, 1)
-    # Misfit beyond the noise is rough ice. Links share it through their stakes, so it averages out more slowly.
-    noise = max(1.0, spread) + 3 * max(0.0, spread - 1 - 2 * np.sqrt(2 / len(rate)))
+    noise = noise_scale(spread, len(rate))
     costs = np.array([fit[:2] for fit in fits]) / noise + _COLUMN_COST * sizes[:, None]
     best = fits[costs[:, 0].argmin()]
     return best[2], float(costs[:, 1].min() - costs[:, 0].min()), best[3]

@@ -9,15 +9,18 @@ import shapely
 
 from icestake.field.crevasses.opening_rate import Gape, links_on, measure
 from icestake.field.crevasses.parts import Parts
-from icestake.field.links.rates import Ranging
+from icestake.field.links.rates import Ranging, gains_since
 from icestake.field.links.steps import Steps
 from icestake.stake.ports import DAY_S
 
 OUT_OF_DATE_S = 5 * DAY_S  # older readings say nothing of now
 _SHAPE_ERROR = 0.15  # the gap is not quite the ellipse that is fitted
+# A faint sighting has stakes on the wrong bank, which can only hide a share of the opening: journal/young-crevasses.md.
+_STRENGTHS, _HIDDEN_SHARES = (1.0, 3.0), (0.5, 0.0)
 _LEVEL_S = 3 * DAY_S  # a link's length at a time comes from a line through its readings this near
 _DIRECTION_ERROR = 0.03  # of links, from their ends' published places; it turns shear into a change of length
 _RATE_S, _CHANGE_SIGMAS = 10 * DAY_S, 2.5
+_KINK_DAYS, _GAIN_SIGMAS = (3.5, 6.0), 2.2  # ago, at which a change of pace is sought; and how sure it must be
 _LEAST_SPREAD = 0.03  # of the times of a line's readings, as a share of its span
 _BENT = 2.0
 _LEAST_LINKS = 2
@@ -115,7 +118,9 @@ class Gauge:
         places: Callable[[float], np.ndarray],
         jumps: Sequence[Jump] = (),
         before_s: float = np.inf,
+        strength: float = np.inf,
     ) -> None:
+        self._hidden = float(np.interp(strength, _STRENGTHS, _HIDDEN_SHARES))
         self._parts, self._banks, self._others, self._places = parts, parts.banks, others, places
         self._jump = jump = jumps[-1] if jumps and not jumps[-1].is_undone(parts, t_s) else None
         links = parts.links
@@ -129,7 +134,7 @@ class Gauge:
         self._owner = np.repeat(np.arange(len(links)), np.diff(links.offsets))
         self._weight = links.results / ranging.sigma_m**2
         self._across = parts.banks.crossed_by(links.a, links.b)
-        self._fastest_m_per_day = ranging.fastest_m_per_day
+        self._ranging, self._fastest_m_per_day = ranging, ranging.fastest_m_per_day
         sizes = np.diff(links.offsets)
         read = self._across & (sizes > 1)
         first_s, last_s = links.t_s[links.offsets[:-1][read]], links.t_s[links.offsets[1:][read] - 1]
@@ -144,7 +149,7 @@ class Gauge:
 
     def total_m(self, t_s: float) -> Interval:
         """Since the first readings across it, and never below 0. After the last, it may have gone on as it was."""
-        value, low, high = Interval.around(self._change(self.first_s, min(t_s, self.last_s)))
+        value, low, high = self._interval(self._change(self.first_s, min(t_s, self.last_s)))
         value, low, high = np.add((value, low, high), self._base_m).tolist()
         if self._jump and 0 < (share := self._jump.share_left(self._parts, t_s)) < _NARROWED:
             # The links that it tore were not read while it was wide, so they do not show that it has narrowed.
@@ -166,11 +171,30 @@ class Gauge:
 
     @cached_property
     def _last_rate(self) -> Interval | None:
-        """The mean over ten days, unless the last few surely differ from it."""
+        """The mean over ten days, unless the pace has changed in them."""
         long, short = (self._rate(span_s) for span_s in (max(_RATE_S, self._near_s), self._near_s))
+        long = (long and self._new_pace()) or long
         if long and short and abs(short.opening - long.opening) > _CHANGE_SIGMAS * short.sigma:
-            return Interval.around(short)
-        return Interval.around(long) if long else None
+            return self._interval(short)
+        return self._interval(long) if long else None
+
+    def _new_pace(self) -> Gape | None:
+        """The rate since the time from which it differs most surely from the earlier one, if it does."""
+        links, clearest, since = self._links.without(self._links.t_s < self.last_s - _RATE_S), _GAIN_SIGMAS, None
+        ranging, xy = self._ranging._replace(links=links), self._where(self.last_s)
+        for days in _KINK_DAYS:
+            gains = gains_since(
+                ranging, links.offsets[:-1], np.diff(links.offsets), self.last_s - days * DAY_S, self.last_s
+            )
+            if (np.isfinite(gains.m_per_day) & self._across).sum() > _LEAST_LINKS:
+                gain = self._measured(xy, gains.m_per_day, gains.sigma**2)
+                if abs(gain.opening) > clearest * gain.sigma:
+                    clearest, since = abs(gain.opening) / gain.sigma, gains.whole
+        return since and self._measured(xy, since.m_per_day, since.sigma**2)
+
+    def _interval(self, gape: Gape) -> Interval:
+        value, low, high = Interval.around(gape)
+        return Interval(value, low + self._hidden * min(value, 0), high + self._hidden * max(value, 0))
 
     def _rate(self, span_s: float) -> Gape | None:
         lines = self._lines(self.last_s, span_s)

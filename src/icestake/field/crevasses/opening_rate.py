@@ -5,7 +5,9 @@ Gaussian process, as rough as the links around the line show it to be, and the c
 See journal/shear-or-opening.md.
 """
 
+import copy
 from collections.abc import Iterator, Sequence
+from functools import lru_cache
 from itertools import product
 from typing import NamedTuple
 
@@ -86,37 +88,49 @@ class Gape(NamedTuple):
         return self._replace(sigma=float(np.hypot(self.sigma, self.slip * _ASIDE / max(length, 2 * _ASIDE))))
 
 
-class _Flow:
+def stretching(a: np.ndarray, b: np.ndarray, unit: np.ndarray, count: int) -> csr_array:
+    """What the motions of so many stakes, in x and then in y, do to the links from `a` to `b`."""
+    columns = np.column_stack([a, a + count, b, b + count]).ravel()
+    return csr_array((np.hstack([-unit, unit]).ravel(), columns, 4 * np.arange(len(a) + 1)), (len(a), 2 * count))
+
+
+class Flow:
     """What the links say of the stakes' motion, once flow of each roughness is allowed for."""
 
     def __init__(self, banks: Banks, links: Links, others: Sequence[shapely.LineString]) -> None:
         count = len(banks.stakes)
         a, b = (np.searchsorted(banks.stakes, end) for end in (links.a, links.b))
-        unit = links.unit / links.sigma[:, None]
-        columns = np.column_stack([a, a + count, b, b + count]).ravel()
-        effect = csr_array((np.hstack([-unit, unit]).ravel(), columns, 4 * np.arange(len(a) + 1)), (len(a), 2 * count))
-        self.normal, self.pull = (effect.T @ effect).toarray(), effect.T @ (links.change / links.sigma)
+        effect = stretching(a, b, links.unit / links.sigma[:, None], count)
+        self.normal, self.pull = (effect.T @ effect).tocsr(), effect.T @ (links.change / links.sigma)
         (x, y), zeros = ((banks.xy - banks.xy.mean(axis=0)) / banks.scale_m).T, np.zeros(count)
         free = [np.append(x, zeros), np.append(zeros, y), np.append(y, x)]  # uniform strain, and other cracks
         free += [_motions(_opening(line, banks.xy, banks.scale_m, _TIPS[1])[0]) for line in others]
         self.free = np.column_stack(free)
         self.variances = (np.median(links.sigma) * _ROUGHNESS) ** 2
         self.modes = []
-        for kernel in _kernels(cdist(banks.xy, banks.xy) / banks.scale_m):
-            size, shape = np.linalg.eigh(kernel)
-            root = np.kron(np.eye(2), (shape * np.sqrt(np.abs(size)))[:, size > 1e-7 * size[-1]])
-            seen, turn = np.linalg.eigh(root.T @ self.normal @ root)
-            self.modes.append((np.maximum(seen, 0), root @ turn))
+        for root in _roots((banks.xy / banks.scale_m).tobytes()):
+            half = np.hstack([self.normal[:, :count] @ root, self.normal[:, count:] @ root])
+            seen, turn = np.linalg.eigh(np.vstack(root.T @ half.reshape(2, count, -1)))
+            self.modes.append((np.maximum(seen, 0), np.vstack(root @ turn.reshape(2, root.shape[1], -1))))
 
-    def products(self, motions: np.ndarray) -> tuple[np.ndarray, np.ndarray]:
+    def alone(self) -> "Flow":
+        """Without the other cracks."""
+        flow = copy.copy(self)
+        flow.free = self.free[:, :3]
+        return flow
+
+    def products(self, motions: np.ndarray, only: int | None = None) -> tuple[np.ndarray, np.ndarray]:
         """For each roughness, the products of these motions and then the data with each other, and its own cost."""
         motions, free = np.column_stack([self.free, motions]), self.free.shape[1]
         pulls = np.column_stack([self.normal @ motions, self.pull])
         plain = np.vstack([motions.T @ pulls, np.append(motions.T @ self.pull, 0)])
         products, costs = [], []
-        for seen, modes in self.modes:
-            parts, growth = modes.T @ pulls, 1 + self.variances[:, None] * seen
-            products.append(plain - (parts.T * (self.variances[:, None] / growth)[:, None]) @ parts)
+        kernels, variances = self.modes, self.variances[:, None]
+        if only is not None:
+            kernels, variances = [kernels[only // len(variances)]], variances[[only % len(variances)]]
+        for seen, modes in kernels:
+            parts, growth = modes.T @ pulls, 1 + variances * seen
+            products.append(plain - (parts.T * (variances / growth)[:, None]) @ parts)
             costs.append(np.log(growth).sum(axis=1))
         every = np.concatenate(products)
         held = every[:, :free, :free] + 1e-9 * (np.trace(plain[:free, :free]) + 1) * np.eye(free)
@@ -127,16 +141,16 @@ class _Flow:
         """The normal matrix and the pull on the stakes' motion that are left under the roughness of this number."""
         length, amount = divmod(roughness, len(self.variances))
         (seen, modes), variance = self.modes[length], self.variances[amount]
-        left = np.column_stack([self.normal, self.pull])
+        left = np.column_stack([self.normal.toarray(), self.pull])
         parts = modes.T @ left
         left -= (parts[:, :-1].T * (variance / (1 + variance * seen))) @ parts
         held = self.free.T @ left
         left -= held[:, :-1].T @ np.linalg.lstsq(held[:, :-1] @ self.free, held, 1e-9)[0]
         return left[:, :-1], left[:, -1]
 
-    def fit(self, opening: np.ndarray) -> tuple[float, Gape, int]:
-        """The misfit under the roughness that does best, how far the banks part under it, and its number."""
-        left, costs = self.products(_motions(opening))
+    def fit(self, opening: np.ndarray, only: int | None = None) -> tuple[float, Gape, int]:
+        """The misfit under the roughness that does best, or `only` one; how far the banks part; and its number."""
+        left, costs = self.products(_motions(opening), only)
         spread = np.linalg.inv(left[:, :2, :2] + 1e-9 * (np.trace(left[0, :2, :2]) + 1e-6) * np.eye(2))
         jumps = (spread @ left[:, :2, 2:])[..., 0]
         misfits = left[:, 2, 2] - (jumps * left[:, :2, 2]).sum(axis=1) + costs
@@ -144,6 +158,14 @@ class _Flow:
         variance, least = abs(spread[best, 0, 0]), abs(spread[0, 0, 0])
         opening, slip = jumps[best].tolist()
         return misfits[best], Gape(opening, variance**0.5, max(variance - least, 0) ** 0.5, slip), best
+
+
+@lru_cache(2)
+def _roots(places: bytes) -> list[np.ndarray]:
+    """A square root of each kernel, on the stakes at these x and y in long links."""
+    xy = np.frombuffer(places).reshape(-1, 2)
+    sizes_and_shapes = map(np.linalg.eigh, _kernels(cdist(xy, xy)))
+    return [(shape * np.sqrt(np.abs(size)))[:, size > 1e-7 * size[-1]] for size, shape in sizes_and_shapes]
 
 
 def _kernels(gaps: np.ndarray) -> Iterator[np.ndarray]:
@@ -210,12 +232,9 @@ def links_on(
     return Links(a[rows], b[rows], unit, change[rows], np.hypot(sigma[rows], _MODEL_ERROR))
 
 
-def settle(
-    line: shapely.LineString, banks: Banks, links: Links, others: Sequence[shapely.LineString]
-) -> tuple[Banks, Gape]:
+def settle(banks: Banks, flow: Flow) -> tuple[Banks, Gape]:
     """Finds how far the crack runs, and which bank the stakes nearest to it are on."""
-    flow = _Flow(banks, links, others)
-    shapes = {tip: _opening(line, banks.xy, banks.scale_m, tip) for tip in _TIPS}
+    shapes = {tip: _opening(banks.line, banks.xy, banks.scale_m, tip) for tip in _TIPS}
     tip = min(shapes, key=lambda tip: flow.fit(shapes[tip][0])[0])
     opening, off_m = shapes[tip]
     opening, _, gape = _sided(flow, opening, _unsure(off_m, banks.scale_m))
@@ -226,19 +245,29 @@ def _unsure(off_m: np.ndarray, scale_m: float) -> np.ndarray:
     return np.argsort(np.abs(off_m))[: (np.abs(off_m) < _UNSURE * scale_m).sum()]
 
 
-def _sided(flow: _Flow, opening: np.ndarray, rows: np.ndarray) -> tuple[np.ndarray, float, Gape]:
+def _sided(flow: Flow, opening: np.ndarray, rows: np.ndarray) -> tuple[np.ndarray, float, Gape]:
     """Moves each of these rows to the other bank if that pays. The misfit includes the price."""
-    (misfit, gape, _), price = flow.fit(opening), 0.0
+    (misfit, gape, roughness), price = flow.fit(opening), 0.0
     for row in rows:
         swapped = opening * np.where(np.arange(len(opening)) == row, -1, 1)[:, None]
-        if (fit := flow.fit(swapped))[0] < misfit - _SWAP_GAIN:
-            opening, (misfit, gape, _), price = swapped, fit, price + _SWAP_GAIN
+        if flow.fit(swapped, roughness)[0] < misfit and (fit := flow.fit(swapped))[0] < misfit - _SWAP_GAIN:
+            opening, (misfit, gape, roughness), price = swapped, fit, price + _SWAP_GAIN
     return opening, misfit + price, gape
 
 
-def relocate(line: shapely.LineString, banks: Banks, links: Links) -> shapely.LineString:
+def without_one_stake(banks: Banks, flow: Flow) -> float:
+    """The opening if the stake whose own motion explains most may have moved by itself."""
+    precision, pull = flow.precision(flow.fit(banks.opening)[2])
+    own = np.arange(len(pull)).reshape(2, -1).T  # each stake's x and y
+    blocks = precision[own[:, :, None], own[:, None]] + 1e-6 * precision.diagonal().max() * np.eye(2)
+    gains = (np.linalg.solve(blocks, pull[own, None])[..., 0] * pull[own]).sum(axis=1)
+    motions = np.column_stack([_motions(banks.opening), np.eye(len(pull))[:, own[gains.argmax()]]])
+    return float(np.linalg.lstsq(motions.T @ precision @ motions, motions.T @ pull)[0][0])
+
+
+def relocate(banks: Banks, flow: Flow) -> shapely.LineString:
     """The short, straight crack near this line that explains most. The windows often draw a short one askew."""
-    flow, scale_m = _Flow(banks, links, []), banks.scale_m
+    line, scale_m = banks.line, banks.scale_m
     west, south, east, north = line.buffer(scale_m).bounds
     x, y = np.mgrid[west : east : _STEP * scale_m, south : north : _STEP * scale_m].reshape(2, -1)
     centres = np.column_stack([x, y])[shapely.dwithin(line, shapely.points(x, y), scale_m)]
@@ -253,7 +282,7 @@ def relocate(line: shapely.LineString, banks: Banks, links: Links) -> shapely.Li
     opening = banks.opening
     for shrink in (1, 1, 0.5):
         precision, pull = (part.astype(np.float32) for part in flow.precision(flow.fit(opening)[2]))
-        motions = _straight(cracks, banks.xy)
+        motions = straight_motions(cracks, banks.xy)
         own = ((motions @ precision) * motions).sum(axis=1)
         best = (motions @ pull / np.sqrt(np.abs(own) + 1e-4 * own.max() + 1e-12)).argmax()
         crack, opening = cracks[best], motions[best].reshape(2, -1).T.astype(float)
@@ -263,7 +292,7 @@ def relocate(line: shapely.LineString, banks: Banks, links: Links) -> shapely.Li
     return shapely.LineString([crack[:2] - along, crack[:2] + along])
 
 
-def _straight(cracks: np.ndarray, xy: np.ndarray) -> np.ndarray:
+def straight_motions(cracks: np.ndarray, xy: np.ndarray) -> np.ndarray:
     """For each row of x, y, angle and half-length: how the points move in x, and then in y."""
     x, y, angle, half_m = (cracks - (*xy[0], 0, 0)).astype(np.float32).T[..., None]
     own_x, own_y = (xy - xy[0]).astype(np.float32).T
@@ -274,7 +303,7 @@ def _straight(cracks: np.ndarray, xy: np.ndarray) -> np.ndarray:
 
 def measure(banks: Banks, links: Links, others: Sequence[shapely.LineString]) -> Gape:
     """Each of the rivals counts by how well it fits, and their disagreement adds to the error."""
-    flow = _Flow(banks, links, others)
+    flow = Flow(banks, links, others)
     shapes = banks.opening, *banks.rivals
     misfits, gapes, _ = map(list, zip(*map(flow.fit, shapes), strict=True))
     best, unsure = int(np.argmin(misfits)), np.array(banks.unsure, int)

@@ -16,7 +16,7 @@ from icestake.stake.ledger.disk import DERIVED_ID
 from icestake.stake.ports import DAY_S
 
 _TIME_IN_ID = len("r-aaaaaaaaaaaa-bbbbbbbbbbbb-")
-_SPAN_S = 2 * DAY_S
+_SPAN_DAYS = 10  # are kept together once they are over, and singly until then
 
 _Submitted = tuple[int, int, str, float, float, int]  # its ends, key, time, range and count
 
@@ -28,16 +28,20 @@ class _Parsed(NamedTuple):
 
 def read_histories(record: Record, held: pa.Table | None = None, kept: Kept = NOTHING_KEPT) -> Histories:
     """From the `acks` table, and the radios' readings in `held`, a table of what disks hold, that it lacks."""
-    spans = defaultdict(list)
+    spans, span_s = defaultdict(list), _SPAN_DAYS * DAY_S
+    over = ((record.newest_s("acks") or 0.0) - DAY_S) // span_s
     for first_s, mark in record.marks("acks"):
-        spans[first_s // _SPAN_S * _SPAN_S].append(mark)
+        is_over = first_s // span_s < over
+        spans[
+            ("readings", first_s // span_s) if is_over else ("new-readings", first_s // DAY_S % (2 * _SPAN_DAYS))
+        ].append(mark)
 
     def parsed(tables: Iterable[pa.Table]) -> list[_Parsed]:
         return [_parse(record, acks) for acks in tables]
 
-    def of_span(from_s: float) -> list[_Parsed]:
-        marks = spans[from_s]
-        return kept.value("readings", from_s, marks, lambda: parsed(record.marked_batches("acks", {*marks})))
+    def of_span(span: tuple[str, float]) -> list[_Parsed]:
+        marks = spans[span]
+        return kept.value(*span, marks, lambda: parsed(record.marked_batches("acks", {*marks})))
 
     batches, submitted = [], dict[tuple[int, int, str], _Submitted]()
     for part in chain.from_iterable(map(of_span, spans)) if held is None else parsed(_with_held(record, held)):

@@ -38,7 +38,7 @@ class Histories:
         counts, digests = self.counts_until(t_s), self.pairs.astype(np.uint64)
         bits = tuple(column.view(f"u{column.itemsize}") for column in self._readings(slice(None)))
         over_links(lambda own: digest_links(self.offsets[own], counts[own], bits, digests[own]), len(self))
-        return hashlib.sha256(digests[counts > 0]).digest()
+        return hashlib.sha256(digests[counts > 0].data).digest()
 
     def compacted(self) -> tuple["Histories", np.ndarray]:
         """Without the links that have no readings; and the rows of those that are left."""
@@ -152,9 +152,16 @@ def collate(batches: list[Batch]) -> Histories:
     offsets = np.append(0, np.cumsum(counts))
     t_s, range_m, results, known_s, by_radio = (np.empty(offsets[-1], kind) for kind in "ddfd?")
     stops, unwanted = offsets[:-1].copy(), np.zeros(len(t_s), bool)
-    for links in owners:
-        add_readings(links, *batches.pop(0)[1:], offsets, stops, (t_s, range_m, results, known_s, by_radio))
-    mark_repeats(offsets, t_s, range_m, known_s, unwanted)
+
+    def fill(own: slice) -> None:
+        for links, batch in zip(owners, batches, strict=True):
+            first, stop = links.searchsorted([own.start, own.stop])
+            held = t_s, range_m, results, known_s, by_radio
+            add_readings(links[first:stop], batch.bounds[first:], batch.columns, offsets, stops, held)
+        mark_repeats(offsets[own.start : own.stop + 1], t_s, range_m, known_s, unwanted)
+
+    over_links(fill, len(pairs))
+    batches.clear()
     if not by_radio.all():
         radio_leads = 2 * np.add.reduceat(by_radio, offsets[:-1], dtype=np.int64) >= counts
         unwanted |= ~by_radio & np.repeat(radio_leads, counts)

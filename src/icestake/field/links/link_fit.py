@@ -11,6 +11,9 @@ from icestake.stake.ports import DAY_S
 RECENT_DAYS = 10.0
 MONTH_DAYS = 40.0
 NET_DAYS = 20.0
+YOUNG_DAYS = 4.0
+_EARLIER_DAYS = 1.5, 20.0  # the least and the most that a new pace is compared with
+_STEPPED = 9.0  # in noise variances: readings that lie further from a kinked line have a step
 PRIOR_READINGS = 20  # the survey's noise counts as this many of a link's own readings
 FIT_COLUMNS = 13
 WORK_ROWS = 6
@@ -116,6 +119,46 @@ def fit_links(
             _regress(left, spare, mass, first, stop, curve)
             rate, weight, _ = _regress(curve, metres, mass, first, stop, left)
         fit[6], fit[7] = rate, noise_m / math.sqrt(weight)
+
+
+@_compiled
+def fit_kinks(
+    starts: np.ndarray,
+    counts: np.ndarray,
+    t_s: np.ndarray,
+    range_m: np.ndarray,
+    results: np.ndarray,
+    sigma_m: float,
+    kink_s: float,
+    fits: np.ndarray,
+) -> None:
+    """A line that bends at `kink_s`. Each row gets the slope from then on and its error, and the same for its gain."""
+    for link in range(len(counts)):
+        newest = row = starts[link] + counts[link] - 1
+        if counts[link] < 4 or t_s[newest] <= kink_s:
+            continue
+        total = old = new = metres = old_old = new_new = old_metres = new_metres = squares = 0.0
+        while row >= starts[link] and t_s[row] >= kink_s - _EARLIER_DAYS[1] * DAY_S:
+            mass, days, own_m = results[row], (t_s[row] - kink_s) / DAY_S, range_m[row] - range_m[newest]
+            before, after = min(days, 0.0), max(days, 0.0)
+            total, old, new, metres = total + mass, old + mass * before, new + mass * after, metres + mass * own_m
+            old_old, new_new, squares = old_old + mass * before**2, new_new + mass * after**2, squares + mass * own_m**2
+            old_metres, new_metres = old_metres + mass * before * own_m, new_metres + mass * after * own_m
+            row -= 1
+        if newest - row < 4 or t_s[row + 1] > kink_s - _EARLIER_DAYS[0] * DAY_S:
+            continue
+        old_old, old_new, new_new = old_old - old**2 / total, -old * new / total, new_new - new**2 / total
+        old_metres, new_metres = old_metres - old * metres / total, new_metres - new * metres / total
+        determinant = old_old * new_new - old_new**2
+        if determinant <= 1e-9 * old_old * new_new:
+            continue
+        earlier = (new_new * old_metres - old_new * new_metres) / determinant
+        rate = (old_old * new_metres - old_new * old_metres) / determinant
+        misfit, free = squares - metres**2 / total - earlier * old_metres - rate * new_metres, newest - row - 3
+        if misfit <= _STEPPED * free * sigma_m**2:
+            noise = max((PRIOR_READINGS * sigma_m**2 + misfit) / (PRIOR_READINGS + free), sigma_m**2) / determinant
+            fits[link, 0], fits[link, 1] = rate, math.sqrt(noise * old_old)
+            fits[link, 2], fits[link, 3] = rate - earlier, math.sqrt(noise * (old_old + 2 * old_new + new_new))
 
 
 @_inner

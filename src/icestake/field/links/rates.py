@@ -14,6 +14,8 @@ from icestake.field.links.link_fit import (
     PRIOR_READINGS,
     RECENT_DAYS,
     WORK_ROWS,
+    YOUNG_DAYS,
+    fit_kinks,
     fit_links,
     mark_sound,
 )
@@ -24,6 +26,7 @@ from icestake.stake.ports import DAY_S, DataSheet
 SUDDEN_DAYS = 2.0
 _WILD_SIGMAS = 5.0
 _TURNING_SLACK = 1.3  # for the error of the published velocities
+_SAME_KINK_S = 3 * DAY_S  # one link dates a change of pace no better
 _NOISE_SAMPLE = 500_000
 _LONGEST = 1.5  # in radio ranges: any longer reading is wild
 
@@ -34,6 +37,7 @@ class Slopes(NamedTuple):
     m_per_day: np.ndarray
     sigma: np.ndarray
     days: np.ndarray  # that each spans
+    whole: "Slopes | None" = None  # if these are only what those have gained on the days before
 
 
 class Rates(NamedTuple):
@@ -51,6 +55,7 @@ class Rates(NamedTuple):
     net: Slopes  # over `NET_DAYS`, across any change of pace or pause: it shows an opening that has stopped
     changed: np.ndarray  # whether the pace changed in those days, or the readings paused
     sudden: Slopes  # from the first reading of the newest `SUDDEN_DAYS` to the last
+    onsets: list[Slopes]  # since one time for all links. A gain leaves out steady flow, however rough
 
 
 class Ranging(NamedTuple):
@@ -136,8 +141,40 @@ def link_rates(
     changed = (days < across.days) | (net_days > NET_DAYS)
     sudden = _end_to_end(ranging, starts, counts)
     sudden.m_per_day[stale] = np.nan
+    onsets = _onsets(ranging, starts + counts, counts > 0, from_s, to_s, within_s[0] if within_s else -np.inf)
     means = readings, from_s, to_s, rate, rate - half, rate + half
-    return Rates(links.a, links.b, *means, latest, across, changed, sudden)
+    return Rates(links.a, links.b, *means, latest, across, changed, sudden, onsets)
+
+
+def _onsets(
+    ranging: Ranging,
+    stops: np.ndarray,
+    wanted: np.ndarray,
+    paced_s: np.ndarray,
+    to_s: np.ndarray,
+    cut_s: np.ndarray | float,
+) -> list[Slopes]:
+    """The earlier rate is that since the link last changed its pace, and since any link of its ends was cut."""
+    links, every = ranging.links, np.arange(len(stops))
+    settled_s, gains = np.full(links.b.max(initial=0) + 1, -np.inf), []
+    for ends in links.a, links.b:
+        np.maximum.at(settled_s, ends, cut_s)
+    for kink_s in np.nanmax(to_s, initial=0) - np.multiply((YOUNG_DAYS, RECENT_DAYS), DAY_S):
+        since_s = np.where(paced_s < kink_s - _SAME_KINK_S, paced_s, -np.inf), settled_s[links.a], settled_s[links.b]
+        starts = links.last_by(every, np.max(since_s, axis=0)) + 1
+        gains.append(gains_since(ranging, starts, (stops - starts) * wanted, kink_s, to_s))
+    return [each for each in (gains[0].whole, *gains) if each and np.isfinite(each.m_per_day).any()]
+
+
+def gains_since(
+    ranging: Ranging, starts: np.ndarray, counts: np.ndarray, kink_s: float, to_s: np.ndarray | float
+) -> Slopes:
+    """What each link's rate from `kink_s` on has gained on its earlier one, in these runs of readings."""
+    links, fits, days = ranging.links, np.full((len(counts), 4), np.nan), np.full(len(counts), to_s - kink_s) / DAY_S
+    given = links.t_s, links.range_m, links.results, ranging.sigma_m, kink_s
+    over_links(lambda own: fit_kinks(starts[own], counts[own], *given, fits[own]), len(counts))
+    rate, rate_sigma, gain, gain_sigma = fits.T
+    return Slopes(gain, gain_sigma, days, Slopes(rate, rate_sigma, days))
 
 
 def _end_to_end(ranging: Ranging, starts: np.ndarray, counts: np.ndarray) -> Slopes:

@@ -1,15 +1,14 @@
 """The moments that a map shows, and what both the page and the picture draw them with."""
 
 import math
-import os
 from collections.abc import Callable
-from concurrent.futures import ThreadPoolExecutor
 from itertools import chain, count
 from typing import NamedTuple
 
 import numpy as np
 import shapely
 
+from icestake.field.cores import results_on_cores
 from icestake.field.crevasses.inventory import Crevasse
 from icestake.field.ground import Ground
 from icestake.field.survey import Moment, Survey
@@ -37,6 +36,7 @@ COLOURS = {
 LARGEST_DRAWN_M = 150.0  # wider lobes would hide the map
 _STAKE_FRAMES = 500_000  # stakes times frames, which sets the size of the page
 _FEWEST_FRAMES, _MOST_FRAMES = 6, 120
+_STAKE_S = 1e-4  # the rough time that a frame's zones take for each stake
 _COLD_START_ROUNDS = (4, 8, 12)
 _STEPS_MIN, _TEN_DAYS_MIN = (1, 2, 3, 5, 10, 20, 30, 60, 120, 180, 360, 720, 1440, 2880, 7200), 14_400
 
@@ -63,19 +63,21 @@ def frame_times(survey: Survey, end_s: float) -> list[float]:
 
 
 def draw_frames(survey: Survey, times_s: list[float], step: Callable[[str], None]) -> list[Frame]:
-    _ = survey.links, survey.fixed_hazards  # read before the threads share them
     moments = []
     for moment in survey.moments(times_s):
         step("reading estimates")
         moments.append(moment)
     step("looking for crevasses")
     crevasses = survey.inventory.replay(*zip(*(moment.search for moment in moments), strict=True))
+    newest = Frame(moments[-1], moments[-1].ground(crevasses[-1]), crevasses[-1])  # it reads all that the others share
+    each_s, count = _STAKE_S * len(survey.planted_s), len(moments) - 1
+    grounds = results_on_cores(lambda at: moments[at].ground(crevasses[at]), range(count), each_s)
     frames = []
-    with ThreadPoolExecutor(min(4, os.cpu_count() or 1)) as pool:
-        for frame in map(Frame, moments, pool.map(Moment.ground, moments, crevasses), crevasses):
-            step("drawing zones")
-            frames.append(frame)
-    return frames
+    for frame in map(Frame, moments, grounds, crevasses):
+        step("drawing zones")
+        frames.append(frame)
+    step("drawing zones")
+    return [*frames, newest]
 
 
 def true_positions(survey: Survey, times_s: list[float]) -> np.ndarray | None:

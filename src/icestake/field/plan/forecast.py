@@ -9,6 +9,7 @@ import shapely
 from scipy.special import expit
 
 from icestake.record.central import Central
+from icestake.record.network import Network
 
 WANTED_SHARE = 0.95
 # The log-odds of being usable after two hours, fitted to simulated plans. See journal/a-plan-that-predicts.md.
@@ -17,11 +18,24 @@ _WIDEST_M, _MOST_LINKS = 10.0, 12  # the fit's ranges
 _SAMPLE_STAKES = 1500  # a larger design is tried on a part of the ice
 _STAKES_IN_RANGE = (11.5, 13.0, 17.0, 23.0)  # on a disc of one radio range; the grid's second ring is in from 10.9
 FEWEST_RECEIVERS, _STAKES_A_RECEIVER = 5, (300, 150)
+# A crevasse that opens from the first day. See journal/young-crevasses.md.
+CREVASSE_M, CREVASSE_DAYS = 150, 10
+_LISTED_AT_SIGMAS, _RESULTS_A_DAY = 9.5, 10.8
+_MEAN_SQUARE_EFFECT = 0.4  # on a link across it, which lies askew, and may be near a tip
 
 
 class Design(NamedTuple):
     stakes: int
     gps: int
+
+
+def slowest_listed_m_per_day(network: Network, area_m2: float) -> float:
+    """On smooth flow."""
+    a, b = network.xy[network.links.T]
+    lengths_m = np.hypot(*(b - a).T)
+    across = 2 / math.pi * CREVASSE_M * lengths_m.sum() / area_m2  # Buffon's needle
+    link_sigma = network.ranging.sigma_m * math.sqrt(12 / (_RESULTS_A_DAY * CREVASSE_DAYS**3))
+    return _LISTED_AT_SIGMAS * link_sigma / math.sqrt(_MEAN_SQUARE_EFFECT * across)
 
 
 def usable_share(central: Central) -> float:

@@ -14,6 +14,7 @@ import shapely
 from scipy.spatial import cKDTree
 
 from icestake.errors import UserError
+from icestake.field.crevasses.detect import MIN_RATE_M_PER_DAY
 from icestake.field.plan import advice, forecast, surface
 from icestake.field.plan.gateways import gateway_warnings, place_gateways
 from icestake.field.plan.margins import Margins, Outcome, margins
@@ -86,6 +87,15 @@ class Plan:
         if design := self.better_design():
             return f"{text} {forecast.WANTED_SHARE:.0%} would take about {design.stakes:,}, {design.gps:,} with GPS."
         return f"{text} This ice is too narrow or broken for {forecast.WANTED_SHARE:.0%} at twice the usual density."
+
+    def crevasse_text(self) -> str:
+        if not len(self.central.network.links):
+            return "With no links, no crevasse could show."
+        slowest = max(forecast.slowest_listed_m_per_day(self.central.network, self.planted.area), MIN_RATE_M_PER_DAY)
+        return (
+            f"{forecast.CREVASSE_DAYS} days would show a crevasse of {forecast.CREVASSE_M} m that opens by about "
+            f"{math.ceil(100 * slowest)} cm a day, or twice that in rough flow."
+        )
 
     def write(self, folder: Path) -> Path:
         """The scenario, with the outline and the elevations that routes will need. Returns its path."""

@@ -3,8 +3,8 @@
 A wall that only radio cannot pass looks the same, so their ground is uncertain, and no crevasse is listed.
 """
 
-from collections import defaultdict
 from collections.abc import Sequence
+from functools import cache
 
 import numpy as np
 import shapely
@@ -99,17 +99,21 @@ def _ranged_on_s(links: Histories, newest_s: np.ndarray, stakes: int) -> np.ndar
 
 class _Around:
     def __init__(self, links: Histories, newest_s: np.ndarray) -> None:
-        self._links = links
-        self._peers: dict[int, list[tuple[int, float]]] = defaultdict(list)
-        for a, b, t_s in zip(links.a.tolist(), links.b.tolist(), newest_s.tolist(), strict=True):
-            self._peers[a].append((b, t_s))
-            self._peers[b].append((a, t_s))
+        self._links, own = links, np.append(links.a, links.b)
+        order = np.argsort(own, kind="stable")
+        self._firsts = np.append(0, np.cumsum(np.bincount(own)))
+        self._peers, self._times_s = np.append(links.b, links.a)[order], np.tile(newest_s, 2)[order]
+        self._links_of = cache(self._list)
+
+    def _list(self, stake: int) -> list[tuple[int, float]]:
+        rows = slice(self._firsts[stake], self._firsts[stake + 1])
+        return list(zip(self._peers[rows].tolist(), self._times_s[rows].tolist(), strict=True))
 
     def joins(self, link: np.integer, since_s: float, hops: int) -> bool:
         """Whether so many links that have been read since then join this one's ends."""
         near, far = {int(self._links.a[link])}, {int(self._links.b[link])}
         for _ in range(hops):
-            near, far = far, near | {peer for stake in near for peer, t_s in self._peers[stake] if t_s >= since_s}
+            near, far = far, near | {peer for stake in near for peer, t_s in self._links_of(stake) if t_s >= since_s}
             if near & far:
                 return True
         return False
