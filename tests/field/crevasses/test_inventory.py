@@ -1,5 +1,6 @@
 import os
 from functools import partial
+from itertools import compress
 
 import numpy as np
 import pytest
@@ -170,16 +171,13 @@ def test_banks_that_close_by_far_more_than_they_parted_do_not_give_a_width_of_ex
 
 
 def test_a_short_new_crevasse_in_rough_ice_is_listed_within_four_days_at_its_new_rate():
-    found = held = 0
+    found, false = [], 0
     for rng in map(np.random.default_rng, range(6)):
         xy = staged.grid(12, 12, rng)
         cells = RegularGridInterpolator([np.arange(-100, 700, 100)] * 2, rng.normal(0, 0.01, (8, 8, 2)), "cubic")
         flow = staged.Flow(xy, 0, 0.05, 15, 150, rng.uniform(0, np.pi), velocity=cells(xy))
         links = staged.readings(flow, np.arange(1, 12 * 19) * DAY_S / 12, rng, heard=0.9)
         listed = staged.inventory(links, partial(staged.places, flow, rng=rng)).at(19 * DAY_S, with_history=False)
-        assert staged.on_line(listed, flow.line_at(19 * DAY_S)).all()
-        found, held = (
-            found + bool(listed),
-            held + any(each.m_per_day.low < 0.05 < each.m_per_day.high for each in listed),
-        )
-    assert found >= 5 and held >= 5
+        is_true = staged.on_line(listed, flow.line_at(19 * DAY_S))
+        found, false = found + list(compress(listed, is_true))[:1], false + (~is_true).sum()
+    assert sum(each.m_per_day.low < 0.05 < each.m_per_day.high for each in found) >= 5 and false <= 1

@@ -1,7 +1,6 @@
 """One search for crevasses: cracks from overlapping windows are joined into lines, and tested against rough flow."""
 
 from collections.abc import Iterator, Sequence
-from functools import partial
 from itertools import chain
 from typing import NamedTuple
 
