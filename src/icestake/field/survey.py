@@ -30,7 +30,7 @@ from icestake.field.places import TIGHT_M, longest_axis_m
 from icestake.field.plan.terrain import Terrain, read_terrain
 from icestake.field.present import behind_s, present_s
 from icestake.field.zones.bars import Bar, Lifts, bars_over, link_bars
-from icestake.field.zones.broken_links import cut_since_s, less_carried_off, torn_links
+from icestake.field.zones.broken_links import cut_since_s, less_carried_off, less_necks, torn_links
 from icestake.field.zones.inspections import in_force, read_inspections, ridden_on
 from icestake.field.zones.stretched import stretched_ground
 from icestake.field.zones.trail import Stops, Trail
@@ -351,6 +351,7 @@ class Moment:
         vouched = zones.clear if doubted.is_empty else zones.clear.difference(doubted)
         if not torn.is_empty:
             vouched = less_carried_off(vouched, torn, *self._receivers, survey.range_m)
+            vouched = less_necks(vouched, torn, survey.range_m)
         hazards += survey.fixed_hazards
         ice, unplaced = survey.terrain.ice, zones.unplaced
         return Ground(t_s, survey.crs, survey.box, vouched, hazards, ice, unplaced, survey.map_scale, inspected)

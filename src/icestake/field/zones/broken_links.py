@@ -24,6 +24,7 @@ from icestake.stake.radio.link import RANGE_AGAIN_S
 # Lengths, in radio ranges:
 _IN_EARSHOT = 0.9  # a longer link may have drifted out of range
 _BESIDE_A_BREAK, _ALONG = 4.0, 1.0
+_NECK = 0.5  # about one spacing
 _ON_A_PIECE = 0.5  # a receiver that is barred, or not usable, lies just outside clear ground
 _FEWEST_TORN, _FEWEST_FRESH = 4, 3
 _OVERDUE_HOPS, _BREAK_HOPS = 5, 3
@@ -69,6 +70,14 @@ def torn_links(
     torn = np.union1d(overdue[np.bincount(line)[line] >= _FEWEST_TORN], unread)
     since_s = np.where(newest_s < broke_s, broke_s, np.minimum(newest_s + gap_s, t_s))
     return Suspects(torn, newest_s[torn], since_s[torn])
+
+
+def less_necks(clear: shapely.Geometry, torn: shapely.Geometry, range_m: float) -> shapely.Geometry:
+    """Less narrow ground beside a tear. A gap may run on through it, and its one link may be the last to tell."""
+    neck_m = _NECK * range_m
+    near = shapely.MultiPolygon(polygons_of(clear.intersection(torn.buffer(3 * neck_m, quad_segs=2))).tolist())
+    wide = near.buffer(-neck_m / 2, quad_segs=2).buffer(neck_m / 2 + 1, quad_segs=4)
+    return clear.difference(torn.buffer(neck_m, quad_segs=2).difference(wide))
 
 
 def less_carried_off(
