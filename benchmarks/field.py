@@ -210,6 +210,14 @@ def score(run: Path) -> None:
     click.echo(f"{held.mean():.1%} of {len(held):,} intervals hold; {len(moment.crevasses)} crevasse lines")
 
 
+def far_ends(field: Survey, t_s: float) -> list[str]:
+    """Of the largest piece of clear ground, as `route` takes them."""
+    ground = max(shapely.get_parts(field.at(t_s).ground([]).clear.buffer(-6)), key=lambda part: part.area)
+    corners = shapely.get_coordinates(ground.convex_hull)
+    gaps_m = np.linalg.norm(corners[:, None] - corners, axis=2)
+    return [f"{x:.1f},{y:.1f}" for x, y in corners[list(np.unravel_index(gaps_m.argmax(), gaps_m.shape))]]
+
+
 @main.command()
 @run_argument
 def speed(run: Path) -> None:
@@ -220,10 +228,7 @@ def speed(run: Path) -> None:
         commands += [["map", "--out", f"{scratch}/map.{suffix}"] for suffix in ("html", "png")]
         commands += [["export", "--out", f"{scratch}/all.{suffix}"] for suffix in ("gpkg", "geojson", "gpx", "csv")]
         for t_s in (field.latest_s, field.latest_s / 2):
-            ground = max(shapely.get_parts(field.at(t_s).ground([]).clear.buffer(-6)), key=lambda part: part.area)
-            corners = shapely.get_coordinates(ground.convex_hull)
-            gaps_m = np.linalg.norm(corners[:, None] - corners, axis=2)
-            start, end = (f"{x:.1f},{y:.1f}" for x, y in corners[list(np.unravel_index(gaps_m.argmax(), gaps_m.shape))])
+            start, end = far_ends(field, t_s)
             commands.append(["route", "--at", str(t_s), "--from", start, "--to", end, "--out", f"{scratch}/route.gpx"])
         for name, *options in commands:
             started = time.monotonic()

@@ -12,6 +12,8 @@ import numpy as np
 from scipy import special
 
 from benchmarks import staged
+from benchmarks.field import far_ends
+from benchmarks.field_speed import ENDS_FILE
 from benchmarks.staged_seasons import DAYS_TO_FIND, HEARD, RESULTS_A_DAY, draw, write_record
 from icestake.engines.sim import run_sim
 from icestake.field.survey import Survey
@@ -108,6 +110,7 @@ def record(run: Path, seed: int, stakes: int, days: int) -> None:
     plan = replace(season, settings={key: season.settings[key] for key in ("duration_s", "crs")})
     with tempfile.TemporaryDirectory() as scratch:
         write_record(load_scenario(season.write(scratch)), run, load_scenario(plan.write(scratch)))
+    (run / ENDS_FILE).write_text(" ".join(far_ends(Survey([run]), days * DAY_S)))
 
 
 if __name__ == "__main__":

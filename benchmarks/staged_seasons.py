@@ -51,8 +51,9 @@ def draw(seed: int, stakes: int, days: int, crevasses: int, round_s: float, data
         calm = Survey(
             with_group(real.stakes, "body", np.ones(stakes, bool)), calm.settings | {"crs": real.settings["crs"]}
         )
+    latest = max(1 - max(DAYS_TO_FIND.values()) / days, 0)
     kinds = [
-        (length_m, float(rng.choice([*DAYS_TO_FIND])), (rng.random() > 1 / 3) * rng.uniform(0, 1 - 10 / days), 1.0)
+        (length_m, float(rng.choice([*DAYS_TO_FIND])), (rng.random() > 1 / 3) * rng.uniform(0, latest), 1.0)
         for length_m in np.resize(rng.permutation(LENGTHS_M), crevasses).tolist()
     ]
     season = weathered(calm, days, kinds)

@@ -40,7 +40,7 @@ _NOISE_SIGMAS, _ROUGH_SIGMAS = 4.0, 8.0  # that test; the roughness of real ice 
 _HINTED_SIGMAS, _MOST_SLIP, _FEWEST_HINTED = 4.4, 3.0, 20  # a short crack's own test; see journal/young-crevasses.md
 _LEFT_SHARE = 0.5  # of an opening must remain when any one stake is let move freely, or a gain's earlier rate is added
 _LEAST_HINTED = 0.013  # m a day. Bands of stretching ice pass that test at about 1 cm
-_AT_A_MARGIN = 1.25  # times a short crack's test, since the flow is there fitted from one side
+_AT_A_MARGIN, _IF_LONGER = 1.25, 1.15  # times a short crack's test
 _REDRAWN = 1.5  # times that test: what a line must pass once the best of thousands has replaced it
 _SUDDEN_M = 0.5  # ice moves in jerks, so an opening of under `SUDDEN_DAYS` must be this wide
 _TRIES_PER_WINDOW = 1000  # in effect independent; set from surveys without a crevasse
@@ -51,13 +51,13 @@ _FOUND_AT_SIGMAS = 1.6  # of one link's rate: nine in ten crevasses of 300 m are
 _MOST_LINKS = 1500
 # Of a window's clearest short crack: to seek long ones there, the same among the onsets, and to test it by itself.
 _LOOK_SIGMAS, _ONSET_SIGMAS, _HINT_SIGMAS = 3.0, 3.5, 4.0
-_WINDOWS_A_BATCH, _BATCH_S, _TEST_S = 32, 0.3, 0.2  # with the rough times of a batch, and of testing one line
+_WINDOWS_A_BATCH, _BATCH_S, _TEST_S = 32, 0.5, 0.2  # with the rough times of a batch, and of testing one line
 # Lengths, in long links:
 _CELL, _WINDOW, _CORE = 1.5, 2.5, 1.3
 _JOIN, _STEP, _HALF_WIDTH, _TIP = 0.35, 0.5, 0.4, 0.3
 _SHORT = 7.0  # a line up to this long may be a short crack drawn askew
 _LONE = 3.0  # and one up to this long, a stake in a new hole
-_ASIDE = 0.35  # a line so far from the middle of the stakes round it is at a margin
+_ASIDE = 0.25  # a line so far from the middle of the stakes round it is at a margin
 _JOIN_COSINE = np.cos(np.radians(40))
 
 
@@ -210,9 +210,8 @@ def _sighted(
     if candidate.is_hint and len(on(banks_of(candidate.line, xy, scale_m), slopes).a) < _FEWEST_HINTED:
         return None
     best, gape, flow = tested(candidate, others)
-    is_one_sided = candidate.line.centroid.distance(shapely.Point(best.banks.xy.mean(axis=0))) > _ASIDE * scale_m
     if candidate.is_hint and (
-        best.strength < (_AT_A_MARGIN if is_one_sided else 1) or abs(gape.slip) > _MOST_SLIP * gape.opening
+        best.strength < _asked_of_a_hint(best.banks) or abs(gape.slip) > _MOST_SLIP * gape.opening
     ):
         return None
     if candidate.line.length <= _SHORT * scale_m and best.strength < 2 * _REDRAWN:
@@ -234,6 +233,12 @@ def _sighted(
     if slopes.whole and measure(best.banks, on(best.banks, slopes.whole), []).opening < _LEFT_SHARE * rate.value:
         return None  # it has only stopped closing
     return best
+
+
+def _asked_of_a_hint(banks: Banks) -> float:
+    """A band of stretching ice mimics a longer crack better, and at a margin the flow is fitted from one side only."""
+    is_one_sided = banks.line.centroid.distance(shapely.Point(banks.xy.mean(axis=0))) > _ASIDE * banks.scale_m
+    return _AT_A_MARGIN if is_one_sided else _IF_LONGER if banks.line.length > 2 * banks.scale_m else 1.0
 
 
 def strip_along(line: shapely.LineString, scale_m: float) -> shapely.Polygon:

@@ -348,7 +348,7 @@ class Inventory:
             history = [*((then_s, gauge.total_m(then_s)) for then_s in times_s), (t_s, opening_m)]
             return _Measures(_state(entry, measured, m_per_day, t_s), opening_m, m_per_day, history)
 
-        return _Listing(stock.entries, xy, on_cores(describe, stock.entries, _MEASURE_S * (history_points + 1)))
+        return _Listing(stock.entries, xy, on_cores(describe, stock.entries, _MEASURE_S * (history_points + 4)))
 
 
 def _numbered(stock: Stock) -> Stock:

@@ -189,6 +189,11 @@ def banks_of(line: shapely.LineString, xy: np.ndarray, scale_m: float) -> Banks:
     return Banks(stakes, xy[stakes], _opening(line, xy[stakes], scale_m, _TIPS[0])[0], scale_m, line)
 
 
+def band_bounds(banks: Banks) -> np.ndarray:
+    """The least and the greatest x and y of a point that is beside them."""
+    return np.reshape(banks.line.bounds, (2, 2)) + _BAND * banks.scale_m * np.array([[-1], [1]])
+
+
 def is_beside(banks: Banks, xy: np.ndarray, held: int) -> np.ndarray:
     """Which of these points could join banks that hold so many already. The nearest are taken.
 

@@ -6,7 +6,7 @@ import numpy as np
 from scipy.spatial import cKDTree
 
 from icestake.field.crevasses.drift import Drift
-from icestake.field.crevasses.opening_rate import Banks, banks_with, is_beside
+from icestake.field.crevasses.opening_rate import Banks, band_bounds, banks_with, is_beside
 from icestake.field.links.histories import Histories
 from icestake.field.links.holes import Cuts, in_order
 
@@ -28,7 +28,9 @@ class Stands(NamedTuple):
 
     def after(self, banks: Banks, drift: Drift, xy: np.ndarray, seen_s: np.ndarray, t_s: float) -> "Stands":
         """Every stake stands at `xy` at `t_s`, and last had a place at `seen_s`. In between it was in either hole."""
-        placed = np.flatnonzero(np.isfinite(xy[:, 0]))
+        low, high = band_bounds(banks) + np.array([drift.ice_m.min(axis=0), drift.ice_m.max(axis=0)])
+        placed = np.union1d(np.flatnonzero(((low <= xy) & (xy <= high)).all(axis=1)), self.stake)
+        placed = placed[np.isfinite(xy[placed, 0])]
         nearest = cKDTree(banks.xy + drift.ice_m).query(xy[placed])[1]
         is_own = np.isin(placed, banks.stakes)
         nearest[is_own] = np.searchsorted(banks.stakes, placed[is_own])

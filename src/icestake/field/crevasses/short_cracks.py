@@ -33,7 +33,7 @@ class ShortCracks:
 
     def best(self, rate: np.ndarray, weight: np.ndarray) -> Match:
         """A link without a rate has no `weight`."""
-        basis, _ = orthonormal(self._smooth * weight[:, None], count := np.count_nonzero(weight))
+        basis, _ = orthonormal(self._smooth * weight[:, None], count := int(np.count_nonzero(weight)))
         left = rate * weight - basis @ ((rate * weight) @ basis)
         pulls = (left * weight).astype(np.float32) @ self._effects
         sizes = (weight**2).astype(np.float32) @ self._squares

@@ -82,13 +82,16 @@ def _is_block(steps: Steps, links: Histories, xy: np.ndarray) -> bool:
 
 def _between_banks(steps: Steps, links: Histories, newest_s: np.ndarray, xy: np.ndarray) -> Steps:
     """A stake on a bank steps to one side, and keeps its other links. Not so if it was moved, or began to read long."""
+    if len(steps.link) <= 2:
+        return steps
     kept = newest_s >= steps.to_s.min()
     kept[steps.link] = False
     a, b = links.a[steps.link], links.b[steps.link]
     ends = np.append(a, b)
     stepped, others = (np.bincount(own, minlength=len(xy)) for own in (ends, np.append(links.a[kept], links.b[kept])))
     is_alone = (stepped >= _OWN_STEPS * np.maximum(others, 1)) | _step_all_round(a, b, xy)
-    is_alone &= ~_in_rows(is_alone, links, kept)
+    if is_alone.sum() >= FEWEST_IN_A_ROW:
+        is_alone &= ~_in_rows(is_alone, links, kept)
     return steps.take(~is_alone[a] & ~is_alone[b])
 
 
