@@ -15,4 +15,6 @@ Such a track also trails its stake, by about 0.15 m on ice of 13 m a day, and so
 
 **Fix.** Only a beacon that was stamped before this life's first counts as an earlier life's. Comparing dates with a tolerance would lose the track of a stake that restarts within a round.
 
+**Result.** The storm's median speed by its anchors rose from 4.9 and 4.4 m a day to 5.6 and 9.5 on two seeds, where the truth is 11.4 and 13.2. Much of the rest is real: many anchors stand on the slow margins.
+
 **Test.** `test_only_a_track_from_before_its_first_announcement_is_a_stakes_earlier_life`.

@@ -39,4 +39,4 @@ a strain net, and a block of 600 stakes without GPS, each silent for four hours 
 Seeds 12 to 22 then held, ten of them fresh. Their need of 0.92 to 0.96 is about that of the silence's end, where 17 m of ice at the bound meets a region of 19 m. Ten seeds cannot show that a rate of one in eight is gone.
 Tests in `test_process_noise.py` cover the cap and the fade.
 
-**Left open.** After such a surge the net's regions grow again, to over 5 m, though it is under 1 m off and its error budget is small. That breaks `recovery`, as it does at f6abb436 (3 of 3 seeds). I suspect the allowance for ice that sinks.
+**Left open.** After such a surge the net's regions grow again, to over 5 m, though it is under 1 m off and its error budget is small. That breaks `recovery`, as it does at f6abb436 (3 of 3 seeds). By reading, it is the allowance for ice that sinks: with fixed altitudes, all but 1 m of a move that no receiver shares is held for good.

@@ -15,8 +15,9 @@
 | anchors with fresh news after 5 rounds, seed 2 (the third cause) | 1.3 | 3.1 |
 | the slip's variance after 15 rounds, seed 2 (mostly the second) | 1.07 m² | 0.13 m² |
 | usable after 9 rounds, seed 2 | 0.19 | 0.70 |
-| rounds to reopen | about 30 and 36 | 9 and 14 |
+| rounds to reopen | about 30, and over 30 | 9 and 14 |
 
+The checkpoints already held the false cut, so the second column has that monitor switched off. Whole runs of seeds 3 and 4 reopened in 8 and 14 rounds, and in 8 and 16 with the wider allowance for a slip and that hour's other changes.
 I did not run each mend by itself. The first two rows separate them as far as the terms do.
 
 **The floor.** A receiver's first fix after a gap may be a frozen one, so it is doubted until the second, ten rounds later. Word of that takes three more. So deep in a storm the floor is about 13 rounds.

@@ -42,4 +42,4 @@ I stopped a full `frostmark` (seed 93001, with a bias of 1.4) in rounds 30, 60, 
 Each 0.1 m is worth 0.0024 of the open share. I kept 1.33 m: with the bias at 2.4, that is a further slack of 0.17 of the bias. A small survey does not get it, since there one district is judged in every single round.
 
 **The first rounds.** A fresh row moves at the receivers' velocity, and so grows at the bound plus that speed: 34.6 m a day at the median. It kept that for 17 rounds of a silence, which added 0.11 m.
-It now does so only for as long as a sleep can last, and adds 0.04 m.
+It now does so only for as long as a sleep can last, and adds 0.04 m. With the slack above, the median region at the storm's end fell from 5.75 m in the full run to 5.53 and 5.59 m in two districts: about ten more open rounds.
