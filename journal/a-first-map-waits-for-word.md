@@ -38,7 +38,7 @@ Small surveys now follow the same rule, and have lost their own.
 
 With two thirds wrong by 10 to 100 m, on fresh seeds, nobody misled in 10 strips, 6 sheets of 1,500 stakes, 12 surveys of 200, and 12 whose disks were all wiped.
 One of three surveys of 5,000 did, at the tip of its tongue. A misfit there was withdrawn when the sound receiver left itself out, three rounds before that one's own claim came. A misfit now counts receivers that are left out too, which alone did not mend it.
-[a-halt-outruns-its-claim.md](a-halt-outruns-its-claim.md) did, and halved the wait.
+[a-halt-outruns-its-claim.md](a-halt-outruns-its-claim.md) did, and corrects the rates above for slight offsets.
 
 ## The limit
 

@@ -16,9 +16,10 @@ TESTED_ROUNDS = 24  # from a start, by when the receivers have tested each other
 HORIZON_ROUNDS = 18  # from the first beacons: 8 for baselines to show a misfit, and 10 for word of it to come 2 km
 CLAIMED_ROUNDS = 18  # more at most, after a warning. With four receivers in five wrong, a second claim took up to 12
 WARNED_ROUNDS = 10  # a halt can run this far ahead of its claim, and a misfit be withdrawn before a second one comes
-HALT_SPEED = 3.0  # it is 2.4 times as fast as a claim, and has set out two rounds before the wait begins
-HALT_ROUNDS = 13, 19  # from the start: by the first a halt has come 2 km, at 480 m a round, and by the second over 4
-PROMPT_ROUNDS = 10  # anchors whose test takes this much longer than their roads show a channel on which halts may die
+HALT_WAIT_ROUNDS, HALT_HORIZON_ROUNDS = 5, 13  # the wait and the horizon where a halt would come, at 480 m a round
+NEAR_RANGES = 11.0  # further anchors show an offset of 10 to 20 m only here and there, so word must come from afar
+PROMPT_ROUNDS = 15  # anchors that take longer to pass their test show a poor channel, on which a halt may die out
+LEVEL_ROUNDS = 16  # a halt that comes later is ahead of its claim by as much more
 
 
 class FirstMap:
@@ -34,7 +35,7 @@ class FirstMap:
         if not is_called:
             self._unhalted_s = now_s
         elif self._warned_s == -math.inf:
-            self._warned_s = now_s
+            self._warned_s = now_s + max(now_s - LEVEL_ROUNDS * self._model.round_s, 0.0)
 
     def may_open(self, now_s: float, is_backed: bool, is_claimed: bool) -> bool:
         """`is_backed` says that the stake's anchors have passed their test, and `is_claimed` that a claim stands."""
@@ -70,7 +71,7 @@ class FirstMap:
         due_s = from_s + rounds * round_s
         if self._warned_s > -math.inf:
             return min(max(self._warned_s + WARNED_ROUNDS * round_s, due_s), due_s + CLAIMED_ROUNDS * round_s)
-        is_prompt = self._unhalted_s == now_s and self._unbacked_s < (PROMPT_ROUNDS + furthest) * round_s
-        if is_prompt and len(beacons.held) == MAX_BEACONS:
-            return min(max(from_s / round_s + rounds / HALT_SPEED, HALT_ROUNDS[0]), HALT_ROUNDS[1]) * round_s
+        is_prompt = self._unhalted_s == now_s and self._unbacked_s < PROMPT_ROUNDS * round_s
+        if is_prompt and len(beacons.held) == MAX_BEACONS and beacons.furthest_m < NEAR_RANGES * self._model.range_m:
+            return max(from_s + HALT_WAIT_ROUNDS * round_s, HALT_HORIZON_ROUNDS * round_s)
         return due_s

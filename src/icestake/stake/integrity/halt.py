@@ -1,7 +1,7 @@
 """A halt: five bytes that tell stakes not to open their first map yet, since a claim is on its way.
 
-A claim waits for each stake's wake. A halt wakes it just to be relayed, so a first map that has heard none can open
-sooner. Halts exist only in a survey's common start, and on radios that can relay them at once.
+A claim waits for each stake's wake. A halt wakes it just to be relayed, and so reaches over twice as far while a
+first map waits. Halts exist only in a survey's common start, and on radios that can relay them at once.
 """
 
 import math
