@@ -3,7 +3,7 @@
 from icestake.stake.ports import DAY_S, PowerSheet
 from icestake.world.energy import MJ_PER_WH
 
-MEDIAN_MW, WORST_MW = 28.4, 31.9  # in a calm survey, at the default prices: docs/power.md has the method
+MEDIAN_MW, WORST_MW = 26.9, 30.5  # in a calm survey, at the default prices: docs/power.md has the method
 
 
 def battery_text() -> str:
