@@ -12,4 +12,7 @@ Made-up folders of 20 stakes and 31 parts each, in memory. One run each, on a bu
 | 200 | 24 s | 7.5 s | 3.9 s |
 | 1,000 | not run | 36 s | 15 s |
 
-The aim was 20 s for 1,000. I have not profiled what is left.
+The aim was 20 s for 1,000. What is left is about 0.6 ms for each part, spread over its path, footer and rows.
+
+Listing each table once, and not casting rows that have the right schema, took those 1,000 folders from 32, 27 and 24 s to 31, 22 and 21 s, alternately on one shared core.
+Real folders were worse, since a host wrote parts every 3 s at first, and 100 in a short run. The period now grows with the number of hosts, to two minutes from 400 on. Rows wait in the synced journal meanwhile, which all commands read.
