@@ -192,3 +192,19 @@ def test_a_host_that_keeps_stalling_seeks_no_new_keepers_until_it_runs_smoothly(
         assert not slow.host.mirror._stand_ins and not world.checker.released
         world.run(8)
         assert len(slow.host.mirror._stand_ins) <= 4 and len(world.checker.released) == 1
+
+
+def test_a_keeper_that_is_slow_to_take_one_log_is_not_offered_every_other():
+    with simulation(1, 60) as world:
+        world.has_clients = False
+        world.run(3)
+        world.members[0].running().acknowledge(Reading(0, 0, 0.0, 1.0))
+        world.run(2)
+        world.members[0].kill(math.inf)
+        holder = next(each for each in world.members[1:] if each.host.mirror.bytes_of({0}))
+        slow = world.members[far_first(60, 0)[-1]]
+        holder.network.watched.add(slow.index)
+        world.run(4)
+        holder.host.mirror._waiting_s[slow.index] = world.wire.now_s
+        world.run(8)
+        assert not slow.host.mirror.bytes_of({0})

@@ -358,14 +358,19 @@ class Mirror:
 
     def _takers(self, owner: int) -> set[int]:
         """Those to whom its logs are offered: the keepers, and better ones that may take them again."""
-        keepers = self._keepers_of(owner)
         takers = set(self._chosen(owner))
-        if stalled := {host for host in self._waiting_s if not self._is_taking(host)}:
-            takers |= {host for host in stalled.intersection(keepers.candidates) if self._is_heard(host)}
-            for host in stalled - takers:
+        for host in [host for host in self._waiting_s if not self._is_taking(host)]:
+            if not self._is_heard(host):
                 del self._waiting_s[host]
+            elif host in self._eligible(owner):
+                takers.add(host)
         self._network.watched.update(takers)
         return takers
+
+    def _eligible(self, owner: int) -> set[int]:
+        """Without a search, its logs go to no other keepers."""
+        likely = self._keepers_of(owner).likely
+        return likely | self._stand_ins if owner == self._network.index else likely
 
     def _heard_heirs(self, owner: int) -> set[int]:
         self._network.watched.update(heirs := self.heirs_of(owner))
@@ -383,7 +388,7 @@ class Mirror:
         if now_s - self._started_s < self._silent_s:
             chosen = list(filter(self._is_fit, keepers.usual))
         else:
-            known = keepers.likely | self._stand_ins if is_own else keepers.likely
+            known = self._eligible(owner)
             chosen = keepers.among(set(filter(self._is_fit, known)).__contains__)
             if is_own and not (must_wait or keepers.are_best(chosen)) and now_s - search.begun_s >= self._silent_s / 2:
                 chosen = keepers.better_of(chosen, keepers.among(self._is_fit))
