@@ -118,6 +118,9 @@ def check_form(record: Record, found: Findings) -> None:
     for row in np.flatnonzero(until > rounds + 1):  # it sleeps through these
         rows[int(rounds[row]) + 1 : int(until[row]), stake[row]] += 1
     late = np.flatnonzero((record.next_s < after_s) & (until < truth.rounds))
+    for fault in truth.of_kind("crash", "move"):  # a new life is not held to the old one's word
+        is_within = (t_s[late] <= fault.start_s) & (fault.start_s < record.next_s[late])
+        late = late[~(fault.stakes[stake[late]] & is_within & (fault.start_s < fault.end_s))]
     rows[until[late].astype(int), stake[late]] = 0
     everyone, missed = np.arange(len(truth.ids)), 0
     for end_s, counts in zip(truth.ends_s, rows, strict=True):

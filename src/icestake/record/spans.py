@@ -91,9 +91,14 @@ def _read(run: Run, rounds: range, newest: Estimates, flags: np.ndarray) -> Span
     wakes, (asleep, missed) = [wakes_of(newest)], np.zeros((2, *published.shape), bool)
     due_s = np.full(stakes, np.nan)
     due_s[newest.stake] = newest.next_s
+    woke_s = np.zeros(stakes)
+    woke_s[newest.stake] = newest.t_s
 
     def note_misses(stakes: np.ndarray, by_s: np.ndarray | float) -> None:
-        late = stakes[due_s[stakes] < by_s]
+        late = stakes[(due_s[stakes] < by_s) & (due_s[stakes] >= rounds.start * run.round_s)]
+        for _, fault, struck, _ in run.incidents if len(late) else ():
+            if fault.acts_as == "crash":  # a new life owes a row in each round, and not at the old one's instant
+                late = late[~(np.isin(late, struck) & (woke_s[late] <= fault.start_s) & (fault.start_s < due_s[late]))]
         place = (due_s[late] // run.round_s - rounds.start).clip(-1, len(rounds)).astype(np.int64)
         missed[place, late] = (place >= 0) & (place < len(rounds))
 
@@ -106,7 +111,7 @@ def _read(run: Run, rounds: range, newest: Estimates, flags: np.ndarray) -> Span
         published[place[within].astype(np.int64), rows.stake[within]] = has_rows[rows.stake] = True
         for turn in _turns(rows):
             note_misses(turn.stake, turn.t_s)
-            due_s[turn.stake] = turn.next_s
+            due_s[turn.stake], woke_s[turn.stake] = turn.next_s, turn.t_s
             widening.see(turn, newest)
             newest = Estimates.concatenate([newest, turn]).newest()
         if done and index < len(rounds):

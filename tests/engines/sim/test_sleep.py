@@ -254,6 +254,14 @@ def test_a_stake_that_dies_in_its_sleep_is_missed_ten_rounds_after_it_was_due(tm
     assert read_status([tmp_path / "run"])["silent"] == ["s1"]
 
 
+def test_a_stake_that_restarts_in_its_sleep_is_not_held_to_its_old_instant(tmp_path):
+    def sleep(_, timer_s):
+        return Sleep(600.5) if 200 < timer_s < 300 else None
+
+    play(tmp_path, pairs(3, 50), sleep, duration_s=660, fault=[fault("crash", 500, 99)])
+    assert check_runs(tmp_path / "run", central=False).promises["honest"].holds
+
+
 def test_no_stake_sleeps_for_over_an_hour(tmp_path):
     wakes = play(tmp_path, pairs(4, 50), lambda *_: Sleep(math.inf), duration_s=9000, radio={"clock_drift_ppm": 5000})
     assert {len(own) for own in wakes.values()} == {3}
