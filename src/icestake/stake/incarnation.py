@@ -19,6 +19,7 @@ from icestake.stake.checkpoint import (
 from icestake.stake.clock.timekeeper import Timekeeper
 from icestake.stake.core.alarms import Alarms
 from icestake.stake.gnss.station import STAMP_ROUNDS
+from icestake.stake.hazard_map.calendar import Calendar
 from icestake.stake.hazard_map.kept_bars import new_disk_until_s
 from icestake.stake.hazard_map.mapper import Mapper
 from icestake.stake.hazard_map.unranged import UnrangedLinks
@@ -130,6 +131,7 @@ class Incarnation:
         self._publisher.tilted_m = stale.error_of
         self._gear = Gear(neighbours, anchors.beacons, tag(own), model)
         self._rousing = wire.rousing(own, framer.max_body > framer.whole_body)
+        self._edition_span_s = math.inf, -math.inf if self._is_on_battery else math.inf
         self._errand_s = math.inf  # when its ledger or its ranging next needs it
         parts = neighbours, ledger, self._crowd, anchors, belief, self._censor, self.displacement
         self._reception = Reception(*parts, self._isolation, stale, model, hears_beliefs="particles" not in without)
@@ -280,7 +282,7 @@ class Incarnation:
                 due_s = min(due_s, max(fix_s, receiver.fixed_s + STAMP_ROUNDS * self._model.round_s))
         if rounds <= 1:
             return 1
-        due_s = min(due_s, self._errand_s, self._failure_detector.wake_s, self._mapper.due_s)
+        due_s = min(due_s, self._edition_span_s[0], self._errand_s, self._failure_detector.wake_s, self._mapper.due_s)
         return math.ceil(min(max((due_s - self._now_s) / self._model.round_s, 1), rounds))
 
     @property
@@ -291,8 +293,14 @@ class Incarnation:
         self._review_timetable(now_s)
         return self._speaker.speak(now_s, unheard)
 
+    def _map_needs_air(self, now_s: float) -> bool:
+        """A handheld is near, or all stakes give their words at once, which the common window could not hold."""
+        if now_s >= self._edition_span_s[1]:
+            self._edition_span_s = Calendar(self._model).general_span_s(now_s)
+        return now_s >= self._edition_span_s[0] or self._mapper.lease.is_held(now_s)
+
     def _follow_lease(self, now_s: float) -> None:
-        if self._timetable and self._timetable.is_leased != self._mapper.lease.is_held(now_s):
+        if self._timetable and self._timetable.is_leased != self._map_needs_air(now_s):
             self._review_timetable(now_s)
 
     def _review_timetable(self, now_s: float) -> None:
@@ -301,7 +309,7 @@ class Incarnation:
             is_in_doubt = self.displacement.is_in_doubt or self._isolation.wants_ranges
             is_listener = neighbours.listens and not (self._framer.has_gps or load.is_hub)
             is_busy = not self._is_calm or is_in_doubt or load.saving
-            self._timetable.review(is_busy, load.saving, is_listener, self._mapper.lease.is_held(now_s))
+            self._timetable.review(is_busy, load.saving, is_listener, self._map_needs_air(now_s))
 
     def tags_near(self) -> set[int]:
         return self.anchors.frame.tags_beside(self.neighbours.peers)

@@ -83,6 +83,7 @@ class Reception:
                 peer.has_gps, peer.spacing = has_gps or peer.has_gps, spacing or peer.spacing
                 neighbours.rank_peers()
             peer.heard_s = neighbours.heard_s = now_s
+            peer.arrived_s = t_s
             self._ledger.load.delivery.hear(sender, boot, serial)
             bodies.append((peer, body, t_s))
 

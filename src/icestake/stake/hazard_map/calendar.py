@@ -44,6 +44,13 @@ class Calendar:
         first = self._early * (edition + 1) if edition < 1 else 2 * self._early + (edition - 1) * self._rounds
         return (first + rounds) * self._round_s
 
+    def general_span_s(self, t_s: float) -> tuple[float, float]:
+        """From just before the next words of all stakes, or those that are being given, until their tiles are out."""
+        edition = self.edition(t_s)
+        while not self.is_general(edition) or self.time_s(edition, DRAW + 2) <= t_s:
+            edition += 1
+        return self.time_s(edition, -2), self.time_s(edition, DRAW + 2)
+
     def stale_s(self, edition: int) -> float:
         """From then on only its urgent tiles are sent."""
         return max(self.time_s(edition, OVERLAP), self.time_s(edition + 1, -STALE))

@@ -30,13 +30,14 @@ IN_RANGE = 0.95  # of the ranging's reach: the ice may have carried a longer lin
 class _Failure:
     peer: Peer
     first_s: float
+    handover_s: float  # a frame that arrives so shortly before a wake is read at the next
     tries: int = 0
     is_raised: bool = False
     is_singled_out: bool = False  # another link has answered since this one became suspect
 
     @property
     def is_heard(self) -> bool:
-        return self.peer.heard_s > self.first_s
+        return min(self.peer.heard_s, self.peer.arrived_s + self.handover_s) > self.first_s
 
 
 class UnrangedLinks:
@@ -59,7 +60,7 @@ class UnrangedLinks:
             if peer in answered:
                 self._take_answer(peer.address, now_s)
             elif peer.link and peer.link.at(now_s) < IN_RANGE * self._model.sheet.link_range_m:
-                failure = self._failures.setdefault(peer.address, _Failure(peer, now_s))
+                failure = self._failures.setdefault(peer.address, _Failure(peer, now_s, self._model.round_s / 4))
                 failure.peer, failure.tries = peer, failure.tries + 1
                 self.doubts_own_links |= failure.tries == SUSPECT_TRIES
         if not self._failures:

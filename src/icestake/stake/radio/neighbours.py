@@ -65,7 +65,7 @@ def tag_of(address: int) -> int:
 
 class Peer:
     __slots__ = (
-        "address", "admitted_s", "aged_m", "altitude", "asked", "asked_s", "boot", "era", "flat_m",
+        "address", "admitted_s", "aged_m", "altitude", "arrived_s", "asked", "asked_s", "boot", "era", "flat_m",
         "has_gps", "heard_s", "is_beyond", "is_full", "is_proven", "link", "listed_m", "met", "patch", "readings",
         "slant_m", "slot", "spacing", "stamp", "steep", "tries",
     )  # fmt: skip
@@ -75,6 +75,7 @@ class Peer:
         self.altitude, self.boot = message.altitude, message.boot
         self.stamp = b""  # of its boot, if it has restarted
         self.admitted_s = self.heard_s = self.asked_s = 0.0
+        self.arrived_s = 0.0  # its last frame, which may have been held until `heard_s`
         self.readings: list[Reading] = []
         self.link: LinkRange | None = None
         self.slant_m = self.flat_m = 0.0  # the range in use, and its horizontal part; 0 while unknown
