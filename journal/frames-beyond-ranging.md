@@ -40,3 +40,13 @@ The table is from before that change.
 By arithmetic the repeats add about 40 bytes an hour to a calm stake. I did not measure that apart.
 
 **Tests.** `tests/stake/hazard_map/test_short_ranging.py`.
+
+## Two false alarms, and one that stayed
+
+[The low gear](a-low-gear.md) redrew the tests, and three of them showed faults here.
+
+- **All ranging ends.** Links that had answered just before counted as sound, so the first to fail was cut. Now some link must answer *after* another has become suspect, and the last that answered is tried at once.
+- **A link dies.** It lost four exchanges by chance, carried one more frame, and then went into an outage. So it had been "heard since", though the eight failures after that frame proved nothing.
+  A lone link must now be heard after its sixth failure: 0.3⁶, times about 10⁻³ for an outage that begins just then, is under one in a million. A true alarm about a lone link may wait for one more heartbeat.
+  I first guessed at a single chance loss, and asked for three failures. The run failed as before, and only then did I trace it.
+- **A skipped wake** ended the four tries of a cut link, so its alarm outlasted the outage. Each try may now wait seven rounds.

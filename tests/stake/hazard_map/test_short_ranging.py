@@ -1,12 +1,17 @@
 """Radios whose frames carry further than their ranging."""
 
+from types import SimpleNamespace
+from unittest.mock import Mock
+
 import pytest
 import shapely
 
 from icestake.field.survey import Survey
 from icestake.record.alarms import standing_alarms
 from icestake.record.reader import Record
+from icestake.stake.hazard_map.unranged import UnrangedLinks
 from tests.stake.hazard_map.test_cracks import EAST, HOUR_S, LINE, Glacier, move
+from tests.stake.net import MODEL
 
 RADIOS = {"radio": {"range_m": 120}, "ranging": {"range_m": 90}}
 
@@ -24,3 +29,18 @@ def test_the_rim_of_a_ranging_outage_is_cut_until_it_is_over(tmp_path, select, i
     record = Record(Glacier(tmp_path, 3.3, [outage]).run)
     cuts = [any(each.kind == "cut" for each in standing_alarms(record, hour * HOUR_S)) for hour in (2.4, 3.3)]
     assert cuts == [is_cut, False]
+
+
+@pytest.mark.parametrize(("heard_after", "is_cut"), [(1, False), (4, False), (6, True), (10, True)])
+def test_a_lone_link_is_cut_only_if_it_is_heard_after_six_failures(heard_after, is_cut):
+    """A link may lose a few exchanges by chance, carry one more frame, and then die."""
+    peers = [SimpleNamespace(address=each, link=SimpleNamespace(at=lambda _: 30, t_s=0)) for each in range(4)]
+    for peer in peers:
+        peer.heard_s = peer.arrived_s = peer.asked_s = 0
+    neighbours, alarms = SimpleNamespace(peers=dict(enumerate(peers)), absent_s=HOUR_S), Mock()
+    links = UnrangedLinks(neighbours, alarms, MODEL, set)
+    for tries in range(1, 17):
+        links.review(tries * 60, peers, peers[1:])
+        if tries == heard_after:
+            peers[0].heard_s = peers[0].arrived_s = tries * 60 + 30
+    assert alarms.set.called == is_cut

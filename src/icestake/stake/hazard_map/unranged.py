@@ -32,12 +32,17 @@ class _Failure:
     first_s: float
     handover_s: float  # a frame that arrives so shortly before a wake is read at the next
     tries: int = 0
+    ripe_s: float = math.inf  # when it had failed often enough to be judged
     is_raised: bool = False
     is_singled_out: bool = False  # another link has answered since this one became suspect
 
     @property
+    def heard_s(self) -> float:
+        return min(self.peer.heard_s, self.peer.arrived_s + self.handover_s)
+
+    @property
     def is_heard(self) -> bool:
-        return min(self.peer.heard_s, self.peer.arrived_s + self.handover_s) > self.first_s
+        return self.heard_s > self.first_s
 
 
 class UnrangedLinks:
@@ -63,6 +68,8 @@ class UnrangedLinks:
                 failure = self._failures.setdefault(peer.address, _Failure(peer, now_s, self._model.round_s / 4))
                 failure.peer, failure.tries = peer, failure.tries + 1
                 self.doubts_own_links |= failure.tries == SUSPECT_TRIES
+                if failure.tries == COMPANY_TRIES:
+                    failure.ripe_s = now_s
         if not self._failures:
             self._answers.clear()
             return
@@ -127,6 +134,8 @@ class UnrangedLinks:
 
     def _judge(self, heard: list[_Failure], sound: list[int]) -> None:
         """The chance is loss ** tries, times the ways to pick each link after the first."""
+        if len(heard) == 1 and heard[0].heard_s <= heard[0].ripe_s:
+            return  # it may have lost a few exchanges by chance, and died just after its last frame
         ways = max(len(self._neighbours.peers), 1) ** max(len(heard) - 1, 0)
         share = sum(sound) / (count := sum(sound) + len(sound))
         present = share + LOSS_SIGMAS * math.sqrt(share * (1 - share) / count)
