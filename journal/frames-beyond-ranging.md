@@ -50,3 +50,17 @@ By arithmetic the repeats add about 40 bytes an hour to a calm stake. I did not 
   A lone link must now be heard after its sixth failure: 0.3⁶, times about 10⁻³ for an outage that begins just then, is under one in a million. A true alarm about a lone link may wait for one more heartbeat.
   I first guessed at a single chance loss, and asked for three failures. The run failed as before, and only then did I trace it.
 - **A skipped wake** ended the four tries of a cut link, so its alarm outlasted the outage. Each try may now wait seven rounds.
+
+## On batteries
+
+An independent tester (a model) found that the gap stayed clear under `[power]`. A link gets one [appointment](radios-that-sleep.md) in about four rounds, so twelve tries took longer than the 30 rounds after which the count begins again.
+A link that has failed is now tried up to four times running at each appointment. Those tries may share a collision, which can only add alarms.
+
+| of 2,400 m² of the gap, clear on the central map | after 20 rounds | 30 | 45 |
+| --- | --- | --- | --- |
+| batteries and collisions, before | 2,415, 1,844 | 1,575, 1,237 | 0, 0 |
+| the same, after | 1,153, 0, 463 | 64, 0, 0 | 0, 0, 65 |
+| batteries alone, after | 475, 1,041 | 0, 0 | 0, 0 |
+| mains, four seeds | 0 | 0 | 0 |
+
+**Still open:** those two slivers.

@@ -241,8 +241,8 @@ class Incarnation:
         return output
 
     def keep_appointment(self, address: int) -> list[int]:
-        """Begins a wake that is only for one exchange. `leave_appointment` ends it."""
-        return self._ranger.keep_appointment(self._clock.now_s, address)
+        """Begins a wake that is only for one link. `leave_appointment` ends it."""
+        return self._ranger.keep_appointment(self._clock.now_s, address, self._unranged.tries_wanted(address))
 
     def leave_appointment(self, ranges_m: Sequence[float | None]) -> Output:
         standing = set(self._alarms.standing)

@@ -23,6 +23,13 @@ def test_a_gap_that_ends_all_ranging_is_barred_though_frames_still_cross_it(tmp_
     assert before.intersection(LINE).length > 200 and not after.intersects(shapely.box(189, 0, 200, 220))
 
 
+def test_such_a_gap_is_cut_within_thirty_rounds_on_batteries_too(tmp_path):
+    radios = RADIOS | {"radio": RADIOS["radio"] | {"collisions": True, "clock_drift_ppm": 20.0}}
+    glacier = Glacier(tmp_path, 3.2, [move([65, 0], hour=2.6)], on_h=3.15, power={}, **radios)
+    cuts = [each for each in standing_alarms(Record(glacier.run), 3.1 * HOUR_S) if each.kind == "cut"]
+    assert sum((each.stake in glacier.west) != (each.about in glacier.west) for each in cuts) >= 4
+
+
 @pytest.mark.parametrize(("select", "is_cut"), [(EAST, True), ({"all": True}, False)])
 def test_the_rim_of_a_ranging_outage_is_cut_until_it_is_over(tmp_path, select, is_cut):
     outage = {"kind": "ranging_outage", "start_s": 1.5 * HOUR_S, "duration_s": HOUR_S, "select": select}

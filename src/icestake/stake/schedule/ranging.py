@@ -56,6 +56,7 @@ class Ranger:
         self._asked: list[Peer] = []
         self._unready: list[Peer] = []  # stakes that it would have ranged in this wake, had their radios been on
         self._probed: list[Peer] = []
+        self._vain_repeats = 0  # of the one exchange at this appointment
         self._intervals: dict[Peer, Interval] = {}
         ticks = [count for count in range(1, 25) if count * TICK_S <= neighbours.range_again_s and 288 % count == 0]
         self._period_s = ticks[-1] * TICK_S if ticks else neighbours.range_again_s  # a whole number of them in a day
@@ -99,7 +100,10 @@ class Ranger:
 
         `seat` tries to make a peer of a candidate that has answered.
         """
-        self.results, is_new = [], False
+        self.results, self._vain_repeats, is_new = [], 0, False
+        if len(self._asked) == 1 < len(ranges_m):
+            answers = [each for each in ranges_m if each is not None]
+            ranges_m, self._vain_repeats = (answers[:1], 0) if answers else (ranges_m[:1], len(ranges_m) - 1)
         if self._asked:
             self._neighbours.note_exchanges(zip(self._asked, [each is not None for each in ranges_m], strict=True))
         for peer, range_m in sorted(zip(self._asked, ranges_m, strict=True), key=lambda pair: pair[0].slot == NO_SLOT):
@@ -209,9 +213,14 @@ class Ranger:
         free = self._free([*wanted], now_s) if wanted else ()
         return [(due_s, peer.address) for peer, due_s in wanted.items() if peer.address in free]
 
-    def keep_appointment(self, now_s: float, address: int) -> list[int]:
-        """In place of `choose`, for one of `upcoming`."""
-        return self._ask([peer] if (peer := self._find(address)) else [], now_s)
+    def keep_appointment(self, now_s: float, address: int, tries: int) -> list[int]:
+        """In place of `choose`, for one of `upcoming`. Of so many tries running, `take` keeps the first answer."""
+        if not (peer := self._find(address)):
+            return self._ask([], now_s)
+        cost = self._model.sheet.ranging.question_bytes
+        tries = max(min(tries, self._budget.available // max(cost, 1)), 1)
+        self._budget.spend(cost * (tries - 1))
+        return self._ask([peer], now_s) * tries
 
     def _suspect_s(self, peer: Peer) -> float:
         return self.quiet.get(peer.address, (math.inf,))[0]
@@ -398,7 +407,8 @@ class Ranger:
         """The peers that were asked by radio in this wake, and those whose links could be read."""
         read = [peer for peer, range_m in self.results if not self._has_grown_unread(peer, range_m)]
         grown = [peer for peer, _ in self.results if peer not in read]
-        return [] if self._replayed else self._asked + grown * (GROWN_TRIES - 1), read
+        asked = self._asked * (1 + self._vain_repeats) + grown * (GROWN_TRIES - 1)
+        return [] if self._replayed else asked, read
 
     def _has_grown_unread(self, peer: Peer, range_m: float) -> bool:
         """A full log has no room for the reading that would show a gap. Such a link is as good as cut.
