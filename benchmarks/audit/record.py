@@ -114,13 +114,14 @@ def check_form(record: Record, found: Findings) -> None:
     is_soon = np.where(np.isnan(sleep_s), after_s < (rounds + 1) * truth.round_s, after_s <= t_s)
     found.add_where("record.two_rows", is_soon, record.name)
     found.add_where("record.next_s", (sleep_s < 0) | (sleep_s > max(3600, truth.round_s)), record.name)
-    until = np.minimum(np.minimum(record.next_s, after_s) // truth.round_s, truth.rounds)
+    died_s = np.full(len(t_s), np.inf)  # in that sleep, which neither binds nor excuses the next life
+    for fault in truth.of_kind("crash", "move"):
+        is_within = (t_s <= fault.start_s) & (fault.start_s < np.minimum(record.next_s, died_s))
+        died_s[fault.stakes[stake] & is_within & (fault.start_s < fault.end_s)] = fault.start_s
+    until = np.minimum(np.minimum.reduce([record.next_s, after_s, died_s]) // truth.round_s, truth.rounds)
     for row in np.flatnonzero(until > rounds + 1):  # it sleeps through these
         rows[int(rounds[row]) + 1 : int(until[row]), stake[row]] += 1
-    late = np.flatnonzero((record.next_s < after_s) & (until < truth.rounds))
-    for fault in truth.of_kind("crash", "move"):  # a new life is not held to the old one's word
-        is_within = (t_s[late] <= fault.start_s) & (fault.start_s < record.next_s[late])
-        late = late[~(fault.stakes[stake[late]] & is_within & (fault.start_s < fault.end_s))]
+    late = np.flatnonzero((record.next_s < after_s) & np.isinf(died_s) & (until < truth.rounds))
     rows[until[late].astype(int), stake[late]] = 0
     everyone, missed = np.arange(len(truth.ids)), 0
     for end_s, counts in zip(truth.ends_s, rows, strict=True):

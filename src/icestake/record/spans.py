@@ -18,6 +18,7 @@ from icestake.record.promises.widening import Widening, WideningState
 from icestake.record.run import Run
 from icestake.record.scores import Scores, round_totals
 from icestake.record.verdict import Verdict
+from icestake.world.dozing import longest_sleep_s
 
 SPAN_STAKE_ROUNDS = 3_000_000  # at 19 bytes each
 _WAVE_SPANS = 8  # for each worker: the spans whose last rows are found ahead
@@ -116,10 +117,19 @@ def _read(run: Run, rounds: range, newest: Estimates, flags: np.ndarray) -> Span
             newest = Estimates.concatenate([newest, turn]).newest()
         if done and index < len(rounds):
             note_misses(newest.stake, ends_s[index])
-            asleep[index] = due_s >= ends_s[index]
+            asleep[index] = (due_s >= ends_s[index]) & ~_crashed_asleep(run, woke_s, ends_s[index])
             scores.score_round(run, index, float(ends_s[index]), newest)
     found = sent_in(run, rounds, np.concatenate(wakes)), form, widening.state, has_rows, newest
     return Span(rounds.start, scores, round_totals(run, scores), published, (published | asleep) & ~missed, *found)
+
+
+def _crashed_asleep(run: Run, woke_s: np.ndarray, by_s: float) -> np.ndarray:
+    """By stake, whether a crash has ended the sleep that began then. A declared one's time is too rough to tell."""
+    has_crashed, since_s = np.zeros(len(woke_s), bool), by_s - longest_sleep_s(run.round_s)
+    for _, fault, struck, declared in run.incidents:
+        if since_s <= fault.start_s < by_s and fault.acts_as == "crash" and not declared:
+            has_crashed[struck] |= woke_s[struck] <= fault.start_s
+    return has_crashed
 
 
 def _turns(rows: Estimates) -> Iterator[Estimates]:

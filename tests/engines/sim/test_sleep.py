@@ -12,6 +12,9 @@ import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
 
+from benchmarks.audit import record as audit
+from benchmarks.audit.findings import Findings
+from benchmarks.audit.truth import Truth
 from icestake.engines.sim import USAGE_FILE, run_sim
 from icestake.engines.sim.share import Share
 from icestake.field.status import describe, read_status
@@ -260,6 +263,18 @@ def test_a_stake_that_restarts_in_its_sleep_is_not_held_to_its_old_instant(tmp_p
 
     play(tmp_path, pairs(3, 50), sleep, duration_s=660, fault=[fault("crash", 500, 99)])
     assert check_runs(tmp_path / "run", central=False).promises["honest"].holds
+
+
+@pytest.mark.parametrize("is_mute", [False, True])
+def test_the_sleep_of_its_last_life_excuses_no_restarted_stake(tmp_path, is_mute):
+    run = dozing(tmp_path, duration_s=1800, fault=[fault("crash", 500, 100, 0)])
+    rewrite(run, lambda row: row | {"t_s": 1400.0} if is_mute and 600 <= row["t_s"] < 660 else row)
+    breaches = check_runs(run, central=False).promises["honest"].breaches
+    assert [(each.clause, each.round, each.stake) for each in breaches] == [("silent", 11, "s0")] * is_mute
+    record, found = audit.Record([run], Truth(run / "scenario" / "scenario.toml")), Findings()
+    audit.read_faults(record, None, found)
+    audit.check_form(record, found)
+    assert found.figures["stake-rounds with no row though running"] == 13 * is_mute
 
 
 def test_no_stake_sleeps_for_over_an_hour(tmp_path):
