@@ -88,6 +88,7 @@ def test_a_route_between_stakes_passes_its_stops_and_its_gpx_says_when_it_expire
         (["--to", "S46"], 1, "stake 'S46' is not usable, but lost"),
         (["--to", "S1000"], 2, "or a stake's id, not 'S1000'"),
         (["--to", "S200", "--for", "30d"], 1, "none stays clear until 40 d"),
+        (["--to", "S200", "--for", "9999d"], 2, "a time may be at most 3,650 days"),
         (["--to", "S200", "--via", "424500,5149500"], 1, "on stage 1 of 2, the destination is on uncertain"),
     ],
 )
@@ -107,6 +108,17 @@ def test_a_lasting_route_keeps_off_ground_that_closes_for_one_round(tmp_path, mo
     assert not closed.covers(now.route("S10", "S52")) and closed.covers(now.route("S10", "S52", lasting="5h"))
     with pytest.raises(NoRouteError, match="none stays clear"):
         now.route("S10", "S31", lasting="5h")
+
+
+def test_a_lasting_route_keeps_off_a_gap_that_opens_and_shuts_with_no_alarm_and_every_stake_usable(tmp_path):
+    xy = staged.grid(9, 7, np.random.default_rng(1))
+    east = (xy[:, 0] > xy[:, 0].mean() + 20)[:, None] * np.array([2.0, 0])
+    run = open_run(write(tmp_path, lambda hour: xy + east * (4 < hour < 8), 14, 1))
+    ends = [f"S{row}" for row in np.argsort(xy[:, 0])[[10, -10]]]
+    assert run.at("3h").route(*ends) and run.at("13h").route(*ends) and run.at("7h").moment.usable.all()
+    for time, span in ("7h", 0), ("3h", "10h"):
+        with pytest.raises(NoRouteError):
+            run.at(time).route(*ends, lasting=span)
 
 
 def test_a_geopackage_has_each_links_rate_on_its_line(glacier, tmp_path):

@@ -6,6 +6,7 @@ from dataclasses import replace
 
 import numpy as np
 import shapely
+from tqdm import tqdm
 
 from icestake.field.ground import Ground
 from icestake.field.routing.route import NoRouteError
@@ -35,36 +36,22 @@ def route_over(grounds: Sequence[Ground], router: Router) -> shapely.LineString:
 
 
 def lasting_route(moment: Moment, ground: Ground, until_s: float, router: Router) -> shapely.LineString:
-    """`ground` is the moment's own.
+    """`ground` is the moment's own."""
+    times_s, later = _times_s(moment, until_s), replace(ground, t_s=until_s)
+    moments = moment.survey.moments(times_s)
+    for each in tqdm(moments, "drawing later zones", len(times_s), leave=False, delay=2):
+        later = throughout([later, each.ground()])
+    return route_over([ground, later], router)
 
-    Past the record's end ground only drifts and shrinks, so a few times stand for all. Within the record it can
-    close for a single round, so every round in which a stake beside the way is not usable, or raises an alarm, counts.
+
+def _times_s(moment: Moment, until_s: float) -> list[float]:
+    """Within the record, ground can close for a single round, so every round counts. So does an inspection's end.
+
+    Past the record's end ground otherwise only drifts and shrinks, so a few times stand for all.
     """
-    survey, grounds = moment.survey, [ground]
+    survey, round_s = moment.survey, moment.survey.round_s
+    rounds = np.arange(moment.t_s // round_s + 1, min(until_s, survey.latest_s) // round_s + 1)
+    ends_s = [each.until_s for each in survey.inspections if moment.t_s < each.until_s < until_s]
     travel_m = survey.sheet.terrain.max_speed_m_per_day * (until_s - moment.t_s) / DAY_S
     steps = min(max(math.ceil(travel_m / _STEP_M), 1), _MOST_STEPS)
-    times_s = np.linspace(moment.t_s, until_s, steps + 1)[1:].tolist()
-    closing_s, closing_at = _closings(moment, until_s)
-    while True:
-        grounds += [each.ground() for each in survey.moments(times_s)]
-        way = route_over(grounds, router)
-        near_s = closing_s[shapely.dwithin(way, closing_at, survey.range_m)]
-        if not (times_s := np.setdiff1d(near_s, [each.t_s for each in grounds]).tolist()):
-            return way
-
-
-def _closings(moment: Moment, until_s: float) -> tuple[np.ndarray, np.ndarray]:
-    """The ends of the rounds on record in which a stake stopped being usable or raised an alarm, and its places."""
-    survey, record = moment.survey, moment.survey.record
-    rounds = np.arange(moment.t_s // survey.round_s + 1, min(until_s, survey.latest_s) // survey.round_s + 1)
-    alarms = record.table("alarms")
-    alarms = alarms.filter(alarms["raised"])
-    alarm_round, alarmed = np.ceil(alarms["t_s"].to_numpy() / survey.round_s), record.places(alarms["stake"])
-    rows, before = [np.empty((0, 3))], moment.stakes.take(moment.stakes.usable)
-    for number, stakes in zip(rounds, record.snapshots(rounds * survey.round_s), strict=True):
-        usable = stakes.take(stakes.usable)
-        closed = before.take(~np.isin(before.stake, np.setdiff1d(usable.stake, alarmed[alarm_round == number])))
-        rows.append(np.column_stack([np.full(len(closed), number * survey.round_s), closed.x, closed.y]))
-        before = usable
-    table = np.vstack(rows)
-    return table[:, 0], shapely.points(table[:, 1:])
+    return np.unique([*rounds * round_s, *ends_s, *np.linspace(moment.t_s, until_s, steps + 1)[1:]]).tolist()

@@ -204,7 +204,7 @@ class Survey:
         """At each of these rising times, in one pass over the record."""
         if times_s[-1] > self.latest_s + _MOST_DAYS_ON * DAY_S:
             raise UserError(
-                f"--at may be at most {_MOST_DAYS_ON:,} days past the record, which ends at {time_text(self.latest_s)}"
+                f"a time may be at most {_MOST_DAYS_ON:,} days past the record's end, at {time_text(self.latest_s)}"
             )
         for t_s in times_s:
             before = self.past.snapshot(t_s - GRACE_ROUNDS * self.round_s)
