@@ -28,12 +28,26 @@ A change left under 90% of stakes usable for 26 to 44 rounds and more, against a
 | Keep the checkpoint, which is sealed with the settings | Not enough: a restart of all with the same settings missed the target too, since receivers are checked anew |
 | Restart a few stakes at a time | The speed bound is a unit on air, so the two halves could not hear each other |
 | Change the settings in a running stake | Dozens of parts derive numbers from them, and a new release needs a restart anyway |
-| Go on publishing the last estimate, carried forward | Chosen |
+| Go on publishing the last estimate, carried forward | Built, and taken out again: it gave wrong answers |
 
-A crashed stake starts from the survey's circle because it may have been carried off meanwhile. One that restarts on purpose never stopped, and its boot timer says how old its estimate is.
-That estimate grows at the new bound on any heading, with no slack. It is given up when the new life's own is as narrow or lies elsewhere, when the stake finds that it was moved, or after 60 rounds.
+A stake that restarts on purpose never stopped, so its last estimate seemed as good as through a silence. It was given up when the new life's own was as narrow
+or lay elsewhere, when the stake found that it was moved, or after 60 rounds. On twelve emulated stakes whose bound was doubled, that cut the closure on seeds 21 to 26
+from 25, 39, 21, 24, 26 and 23 rounds to 5, 30, 0, 0, 0 and 0.
 
-On twelve emulated stakes whose bound was doubled, seeds 21 to 26 had under 90% usable for 25, 39, 21, 24, 26 and 23 rounds. They now have 5, 30, 0, 0, 0 and 0. Seed 22 had two of its twelve closed before the change too.
-One to three stakes were then moved by 18 m within five rounds of the change. In the three runs that I traced, coverage was back in one to seven rounds; a stake that is moved while running is allowed 30. Without coasting they had no place to be wrong about.
+With one to three of them moved by 18 m at the change, `honest` broke in four of those runs. That was a false trail: two of twelve moved stakes break the 90% with
+no change at all. An independent tester (a model) then moved whole groups. These are the rounds in which some usable stake was outside its region, on seed 31:
 
-**Left.** A change still costs the mesh's averaging, and handhelds draw only on the new life's estimates.
+| moved while running | no change | coasting | coasting, cut short | a plain restart |
+| --- | --- | --- | --- | --- |
+| 3 of 12, out of earshot, at the change | 13 | **60** | | 0 |
+| the same, 10 rounds before it | 13 | **71** | | |
+| 28 of 48, by 18 m, 5 rounds before it | 15 | | **34** | 6 |
+| the same, by 14 m along the rim, 3 rounds before it | 13 | | **31** | 4 |
+
+The promise is 30. A stake's defences work by widening, and they rest on what it remembers: which peers fell silent as word of the anchors ended, or an open vote.
+The restart loses that, and a region that is wide from doubt looks like one that is wide from youth. So coasting hid every defence.
+
+"Cut short" ended it after 28 rounds, or after 10 without news of an anchor. No such limit is safe: a move may be 30 rounds from being noticed, and every round of coasting
+comes on top. It would take handing over the monitors' state, between releases too.
+
+**Left.** A change closes the ground as a power cut does, and the target stays an expected failure. It also costs the mesh's averaging. Stored readings stay.

@@ -105,11 +105,8 @@ def test_a_change_of_settings_and_release_reaches_every_stake_and_one_that_was_a
         return [json.loads(line) for line in lines if line.startswith("{")]
 
     def are_usable(names, release=None):
-        """By their own estimates: one that is carried through a change has no slack."""
         newest = [each for name in names for each in reports(name)[-1:] if release in (None, each["release"])]
-        return sum(each["estimate"]["reach_m"] <= 5 and each["estimate"]["slack_m"] > 0 for each in newest) == len(
-            names
-        )
+        return sum(each["estimate"]["reach_m"] <= 5 for each in newest) == len(names)
 
     for name in names:
         file = out / name / "stake.toml"
@@ -122,7 +119,7 @@ def test_a_change_of_settings_and_release_reaches_every_stake_and_one_that_was_a
     shutil.copy(out / "settings-0001.notice", out / "s0" / "data")
     await_(lambda: are_usable(set(names) - {"s6"}, "9.9"))
     first = (next(each for each in reports(name) if each["release"] == "9.9") for name in set(names) - {"s6"})
-    assert all(each["estimate"]["reach_m"] < 10 for each in first)
+    assert all(each["estimate"]["reach_m"] > 5 for each in first)  # a new life knows of no doubt about the old place
     boot("s6")
     await_(lambda: are_usable(names, "9.9") and not any(reports(name)[-1]["settings"]["differing"] for name in names))
     assert all(reports(name)[-1]["settings"]["changes"] == {"terrain.max_speed_m_per_day": 6} for name in names)

@@ -13,19 +13,7 @@ from icestake.stake.integrity.halt import Halt
 from icestake.stake.ledger.disk import Disk
 from icestake.stake.ledger.ledger import FIRST_BOOT_ROUNDS
 from icestake.stake.model import model_of
-from icestake.stake.ports import (
-    Estimate,
-    Explanation,
-    Fix,
-    Frame,
-    Gauges,
-    Output,
-    Reading,
-    Sleep,
-    StakeConfig,
-    address,
-)
-from icestake.stake.publish.coasting import Coasting
+from icestake.stake.ports import Explanation, Fix, Frame, Gauges, Output, Reading, Sleep, StakeConfig, address
 from icestake.stake.radio.answers import Answers
 from icestake.stake.radio.budget import Budget
 from icestake.stake.radio.duplicates import Duplicates
@@ -57,7 +45,6 @@ class Stake:
         self._stride, self._round = Stride(config.round_s), 0
         is_restart = self._clock.now_s >= FIRST_BOOT_ROUNDS * config.round_s
         self._reporter = Reporter(config, model, self._budget, is_restart)
-        self._coasting: Coasting | None = None
         self._round_s, self._may_sleep = config.round_s, not config.replayed and "widening" not in config.without
         is_timed = self._may_sleep and (takes_turns(model) or has_windows(model))
         self.timetable = Timetable(model, self.address, self._clock.now_s) if is_timed else None
@@ -80,10 +67,6 @@ class Stake:
     @property
     def belief(self) -> Belief:
         return self.life.belief
-
-    def coast(self, estimate: Estimate, age_s: float) -> None:
-        """At the boot after a planned restart: takes the estimate that was published so long before it."""
-        self._coasting = Coasting(estimate, self.now_s - age_s, self._lasting[1])
 
     def read_gauges(self, gauges: Gauges) -> None:
         self._answers.count(gauges.answered)
@@ -141,10 +124,6 @@ class Stake:
             self._halt.review(self.anchors, self.now_s, self._clock.budget_s)
         output = self.life.leave_appointment(ranges_m) if self._set_aside else self.life.speak(ranges_m)
         allowed = self._answers.allowed
-        if self._coasting and (carried := self._coasting.in_place_of(output.estimate, self.now_s)):
-            output = output._replace(estimate=carried)
-        else:
-            self._coasting = None
         if self._set_aside:
             return output._replace(answers=allowed, sleep=self._sleep(False))
         if self.life.read:
@@ -193,7 +172,6 @@ class Stake:
     def _begin_again(self, move: Move | None, why: str) -> None:
         for about, kind in sorted(self.alarms.standing):
             self.alarms.set(about, kind, False)
-        self._coasting = None
         self.life = Incarnation(*self._lasting, move)
         self.life.notes.append(why)
         if self._altitude_m is not None:

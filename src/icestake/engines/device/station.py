@@ -84,8 +84,6 @@ def _run_until_changed(updates: Updates, clock: Clock, publish: Publish | None, 
 
         def make_stake(now_s: float) -> Stake:
             station.follow(updates, (stake := Stake(config.told, disk, now_s)).lend)
-            if updates.published:
-                stake.coast(updates.published[1], clock.timer_s() - updates.published[0])
             return stake
 
         station.live(make_stake, publish)
@@ -184,8 +182,6 @@ class Station:
         radio.allow(output.answers)
         self._lie_down(timer_s, output.sleep, output.relay_on)
         self._status.take(timer_s, output)
-        if self._updates:
-            self._updates[0].published = timer_s, output.estimate
         if self.outlets:
             dated = [each._replace(t_s=each.t_s + stake.now_s - now_s) for each in fixes]
             self.outlets.take(stake.now_s, output, dated)

@@ -1,6 +1,5 @@
 """Keeps a device on its fleet's settings and release: stores the newest notice, and says when it must start anew."""
 
-import json
 import logging
 import os
 import random
@@ -19,10 +18,9 @@ from icestake.engines.device.notice import MOST_BYTES, NONE, RELEASE, SUFFIX, Ch
 from icestake.engines.device.trickle import Trickle, digest
 from icestake.errors import UserError
 from icestake.files import listed, write_whole
-from icestake.stake.ports import Ellipse, Estimate, Frame, address
+from icestake.stake.ports import Frame, address
 
 PROBE_S = 20.0  # for another release to say its version; well within the watchdog's time
-_PUBLISHED = "ICESTAKE_PUBLISHED"  # the variable in which one release hands its last estimate to the next
 
 log = logging.getLogger(__name__)
 
@@ -43,7 +41,6 @@ class Updates:
         self._release = version("icestake")
         self._changes: Changes = {}
         self._problems: dict[str, str] = {}  # by topic
-        self.published = _handed_over()  # the stake's newest estimate, after its time by the boot timer
         self.apply()
 
     def sift(self, frames: list[Frame]) -> list[Frame]:
@@ -124,10 +121,7 @@ class Updates:
             said = subprocess.run([program, "--version"], capture_output=True, timeout=PROBE_S, check=True).stdout
             if said.split()[-1:] == [release.encode()]:
                 log.info("handing over to release %s", release)
-                last = (
-                    {_PUBLISHED: json.dumps([self.published[0], self.published[1].as_row()])} if self.published else {}
-                )
-                os.execve(program, [str(program), *sys.argv[1:]], os.environ | last)
+                os.execv(program, [str(program), *sys.argv[1:]])
         self._note(RELEASE, f"release {release} is due, but {program} does not run as that")
 
     def _note(self, topic: str, problem: str) -> None:
@@ -136,11 +130,3 @@ class Updates:
             self._problems[topic] = problem
         elif not problem:
             self._problems.pop(topic, None)
-
-
-def _handed_over() -> tuple[float, Estimate] | None:
-    """None after any other start, or if that release's estimates have other fields."""
-    with suppress(KeyError, TypeError, ValueError):
-        timer_s, row = json.loads(os.environ.pop(_PUBLISHED))
-        return timer_s, Estimate(**row | {"region": tuple(Ellipse(**lobe) for lobe in row["region"])})
-    return None
