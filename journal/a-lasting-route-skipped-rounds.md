@@ -9,3 +9,10 @@ A longer list would be a second copy of the zones' rules, and would fall behind 
 each inspection. The grounds are intersected as they come, so only one is held.
 
 That costs one ground a round, but only for a span that lies in the past. A morning's route starts at the record's end, and draws 24 at most, as before.
+
+## No lasting route to a stake
+
+With rounds of a minute, every route from or to a stake was refused once its span ran 10 minutes past the record. By then each stake counts as silent, and
+[the ground under it](uncertain-zones.md#silent-stakes-that-are-still-usable) is not clear. The test had rounds of hours.
+Filling those holes would have given a way that `--at` refuses. So the way now stops on the nearest walkable ground, and says how far short. It does so
+only if clear ground is within 7 m of the stake, and no hazard lies between.

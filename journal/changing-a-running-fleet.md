@@ -40,7 +40,7 @@ no change at all. An independent tester (a model) then moved whole groups. These
 | moved while running | no change | coasting | coasting, cut short | a plain restart |
 | --- | --- | --- | --- | --- |
 | 3 of 12, out of earshot, at the change | 13 | **60** | | 0 |
-| the same, 10 rounds before it | 13 | **71** | | |
+| the same, 10 rounds before it | 13 | **71** | | 11 |
 | 28 of 48, by 18 m, 5 rounds before it | 15 | | **34** | 6 |
 | the same, by 14 m along the rim, 3 rounds before it | 13 | | **31** | 4 |
 

@@ -20,7 +20,7 @@ from icestake.field.crevasses.inventory import Crevasse
 from icestake.field.gis.avoid import read_avoided
 from icestake.field.ground import KINDS, Ground, Hazard
 from icestake.field.lasting_route import lasting_route
-from icestake.field.routing.route import MARGIN_M, NoRouteError, route_through
+from icestake.field.routing.route import MARGIN_M, NoRouteError, beside_stake, route_through
 from icestake.field.shapes import region_polygons
 from icestake.field.survey import STATES, Moment, Survey
 from icestake.record.check import check_runs
@@ -245,10 +245,13 @@ class Snapshot:
         Raises `NoRouteError`, which says why, if there is none.
         """
         hazards, until_s = _hazards(avoid, self.ground), self.t_s + span_s(lasting)
-        stops = list(map(self.place, [start, *([via] if isinstance(via, str | shapely.Point) else via), end]))
+        given = [start, *([via] if isinstance(via, str | shapely.Point) else via), end]
+        places = [(self.place(each), isinstance(each, str)) for each in given]
 
         def router(ground: Ground) -> shapely.LineString:
-            return route_through(ground.avoiding(hazards), stops, margin_m)
+            ground = ground.avoiding(hazards)
+            stops = [beside_stake(ground, xy, margin_m) if is_stake else xy for xy, is_stake in places]
+            return route_through(ground, stops, margin_m)
 
         return lasting_route(self.moment, self.ground, until_s, router) if until_s > self.t_s else router(self.ground)
 

@@ -121,6 +121,15 @@ def test_a_lasting_route_keeps_off_a_gap_that_opens_and_shuts_with_no_alarm_and_
             run.at(time).route(*ends, lasting=span)
 
 
+def test_a_route_that_outlasts_its_stakes_word_stops_beside_them(tmp_path):
+    xy = staged.grid(9, 7, np.random.default_rng(1))
+    run, out = write(tmp_path, lambda hour: xy, 0.5, 1 / 60, crs="EPSG:32632"), tmp_path / "way.gpkg"
+    said = icestake("route", run, "--from", "S0", "--via", "S31", "--to", "S52", "--for", "8h", "--out", out)
+    [way] = read(out, "route")[1]
+    assert "m short of stake 'S31'" in said and way.distance(shapely.points(xy[[0, 31, 52]])).max() < 12
+    assert all(open_run(run).at(f"+{hour}h").zones["clear"].covers(way) for hour in (0, 1, 8))
+
+
 def test_a_geopackage_has_each_links_rate_on_its_line(glacier, tmp_path):
     icestake("export", glacier.run, "--out", tmp_path / "all.gpkg")
     rows, lines = read(tmp_path / "all.gpkg", "links")

@@ -1,7 +1,7 @@
 """`icestake route`"""
 
 import math
-from collections.abc import Iterator
+from collections.abc import Iterator, Sequence
 from functools import partial
 from itertools import pairwise
 from pathlib import Path
@@ -119,7 +119,7 @@ def command(
             way = route_over([ground, saved.ground(until_s)], partial(route_through, stops=points, margin_m=margin_m))
         else:
             points = list(map(now.place, stops))
-            way = now.route(points[0], points[-1], via=points[1:-1], lasting=for_s, margin_m=margin_m, avoid=avoided)
+            way = now.route(stops[0], stops[-1], via=stops[1:-1], lasting=for_s, margin_m=margin_m, avoid=avoided)
     except NoRouteError as reason:
         click.echo(f"No route: {reason}.")
         if out and out.exists():
@@ -134,7 +134,7 @@ def command(
     expiry = {"until_s": until_s, "until": None if saved else run.survey.date(until_s)} if for_s else {}
     if expiry:
         click.echo(f"By all that is known now, it stays clear until {expiry['until'] or time_text(until_s)}.")
-    click.echo("\n".join(_saved_remarks(saved, way, ground.t_s) if saved else [caution, *_remarks(now, way)]))
+    click.echo("\n".join(_saved_remarks(saved, way, ground.t_s) if saved else [caution, *_remarks(now, way, stops)]))
     if out is None:
         for row in [corners.column_names, *(corner.values() for corner in corners.to_pylist())]:
             click.echo(" ".join(f"{cell:>14}" for cell in row))
@@ -146,8 +146,13 @@ def command(
     click.echo(f"Wrote {out}.")
 
 
-def _remarks(now: "Snapshot", way: "LineString") -> Iterator[str]:
+def _remarks(now: "Snapshot", way: "LineString", stops: Sequence[object]) -> Iterator[str]:
+    from shapely import Point
+
     moment, ground = now.moment, now.ground
+    for name in dict.fromkeys(each for each in stops if isinstance(each, str)):
+        if (short_m := way.distance(Point(now.place(name)))) >= 1:
+            yield f"The way stops {short_m:.0f} m short of stake {name!r}, whose own ground does not stay clear."
     if math.isfinite(age_s := moment.readings_age_s(way)):
         yield f"Readings along the way are up to {_age_text(age_s)} old. A gap that has opened since may not show."
     else:

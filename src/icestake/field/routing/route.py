@@ -12,6 +12,7 @@ from icestake.field.routing.shortest import GRAZE_M, shortest_way
 from icestake.field.shapes import polygons_of
 
 MARGIN_M = 5.0
+_UNDER_STAKE_M = 7.0  # to the rim of what a silent stake closes while it is usable: 5 m, padded, in an octagon
 
 
 class NoRouteError(Exception):
@@ -52,6 +53,20 @@ def find_route(
         if hazard.area.intersects(way):
             raise NoRouteError(f"the only way that was found touches {KINDS[hazard.kind]} ({hazard.name!r})")
     return way
+
+
+def beside_stake(ground: Ground, place: tuple[float, float], margin_m: float) -> tuple[float, float]:
+    """Where a way to a stake stops. The ground under a silent one is not clear, and all are silent in a forecast."""
+    point = shapely.Point(place)
+    if not 0 < ground.clear.distance(point) <= _UNDER_STAKE_M:
+        return place
+    check_margin(margin_m)
+    inside = walkable_ground(ground, margin_m + 0.1)  # a stop on the very edge would need a step in
+    rest = shapely.shortest_line(point, shapely.MultiPolygon(inside.tolist()))
+    if rest is None or rest.length > _UNDER_STAKE_M + longest_step_m(margin_m):
+        return place
+    x, y = rest.coords[-1]
+    return place if any(hazard.area.intersects(rest) for hazard in ground.hazards) else (x, y)
 
 
 def route_through(ground: Ground, stops: Sequence[tuple[float, float]], margin_m: float) -> shapely.LineString:
