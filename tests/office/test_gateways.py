@@ -9,6 +9,7 @@ from collections import Counter
 import numpy as np
 import pytest
 
+from icestake import open_run
 from icestake.engines.firmware import Stake
 from icestake.engines.sim import run_sim
 from icestake.field.survey import Survey
@@ -82,6 +83,8 @@ def test_ground_closes_when_its_only_gateway_falls_quiet(tmp_path):
     far_east = now.stakes.stake % 12 > 8
     assert now.stakes.usable[far_east].all() and not now.usable[far_east].any()
     assert route(run / "office", 1, 3) == 0
+    visits = open_run(run / "office").at().changes("2h")["visits"]
+    assert [visit["cause"] for visit in visits if "s47" in visit["stakes"]] == ["overdue"]
 
 
 def test_a_gateway_whose_uplink_has_failed_gives_its_stakes_to_another(tmp_path):

@@ -15,11 +15,13 @@ from icestake.field.routing.route import walkable_ground
 from icestake.field.shapes import polygons_of
 from icestake.field.status import NEARLY_FULL
 from icestake.field.survey import STATES, Moment, Survey, time_text
+from icestake.field.zones.vanished import reported_lost
 from icestake.record.alarms import standing_alarms
 
 # Most urgent first: what may be a hazard, what loses readings, and then what only closes ground.
 CAUSES = {
     "vanished": "vanished, and may have fallen in",
+    "overdue": "overdue at the office; check the gateway too",
     "full": "log full, and taking no readings",
     "moved": "moved",
     "gps": "GPS fixes disagree",
@@ -101,12 +103,14 @@ def _ground_lost(then: Moment, now: Moment, before: Ground, after: Ground) -> li
 def _causes(moment: Moment) -> dict[str, np.ndarray]:
     """The rows of the stakes that have each cause."""
     stakes, survey = moment.stakes, moment.survey
-    rows = {state: stakes.stake[moment.states == STATES.index(state)] for state in ("vanished", "silent", "lost")}
+    rows = {state: stakes.stake[moment.states == STATES.index(state)] for state in ("silent", "lost")}
     rows["lost"] = np.union1d(rows["lost"], moment.unpublished)
     fill = survey.log_fills.at(moment.t_s)
     rows["full"] = np.flatnonzero(np.isfinite(fill) & (fill >= 1))
     rows["nearly_full"] = np.flatnonzero((fill >= NEARLY_FULL) & (fill < 1))
     row_of, alarms = {name: row for row, name in enumerate(stakes.names)}, standing_alarms(survey.record, moment.t_s)
+    is_reported = reported_lost(stakes, alarms, survey.round_s, survey.range_m) if survey.news else moment.vanished
+    rows["vanished"], rows["overdue"] = stakes.stake[is_reported], stakes.stake[moment.vanished & ~is_reported]
     for kind in ("moved", "gps", "ranging", "clock"):
         about = {row_of[alarm.about] for alarm in alarms if alarm.kind == kind and alarm.about in row_of}
         rows[kind] = np.array(sorted(about), int)
