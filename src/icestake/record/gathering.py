@@ -11,6 +11,7 @@ import pyarrow as pa
 import pyarrow.compute as pc
 
 from icestake.errors import noted_in
+from icestake.files import STARTING_FILE
 from icestake.record.folders import refuse_other_runs
 from icestake.record.journal import recover_where_possible, refuse_damaged_journals
 from icestake.record.machines import current_folders, read_machines, tenures
@@ -18,11 +19,11 @@ from icestake.record.namesakes import name_apart
 from icestake.record.reader import Record
 from icestake.record.tables import SCHEMAS
 from icestake.storage.collected import read_collected
-from icestake.storage.copies import find_copies
+from icestake.storage.copies import DISKS, find_copies
 from icestake.storage.holdings import Holdings, not_in, read_holdings
 from icestake.storage.releases import Name, Span, load_releases
 from icestake.storage.retirements import replaced_in_company, retired_alone
-from icestake.world.run_folder import load_run_scenario
+from icestake.world.run_folder import RUN_FILE, load_run_scenario
 from icestake.world.scenario import Scenario
 
 _HOSTS_NAMED = 20
@@ -39,6 +40,7 @@ class Gathered(NamedTuple):
 
 
 def gather(runs: Sequence[Path]) -> Gathered:
+    runs = [run for run in runs if not _is_being_made(run)] or runs
     refuse_other_runs(runs)
     recover_where_possible(runs)
     scenario = load_run_scenario(runs[0])
@@ -85,6 +87,11 @@ def gather(runs: Sequence[Path]) -> Gathered:
             "Their ids now end with @ and their range."
         )
     return Gathered(on_disks, collected, logged, len(holdings.stakes), len(scenario.stakes), notes, doubts)
+
+
+def _is_being_made(run: Path) -> bool:
+    """An empty machine's, in its host's first seconds. That host then counts as absent."""
+    return (run / STARTING_FILE).exists() and not any((run / name).exists() for name in (RUN_FILE, DISKS, "acks"))
 
 
 def _recorded_spans(runs: Sequence[Path]) -> dict[Name, list[Span]]:

@@ -16,6 +16,7 @@ from icestake.engines.host.replication.commit import RELEASED_FILE, Acknowledgem
 from icestake.engines.host.replication.restore_queue import RestoreQueue
 from icestake.engines.host.share import Share
 from icestake.engines.host.transport.packets import Kind
+from icestake.files import STARTING_FILE
 from icestake.record.gathering import gather
 from icestake.record.reader import Record
 from icestake.record.torn import refuse_torn
@@ -346,6 +347,15 @@ def test_a_gap_stays_in_doubt_unless_the_record_has_all_that_it_held(share, flaw
         shutil.rmtree(share.out / name)
     put_on_disks(disk_folder(share.out), earlier[bool(flaw) :])
     assert gather([share.out]).doubts == ["the files named above cannot be read whole"] * bool(flaw)
+
+
+def test_readings_are_gathered_while_an_empty_host_is_still_making_its_folder(share, tmp_path):
+    start_run(share.scenario, run := tmp_path / "running", {"hosts": 2, "host": 0})
+    put_on_disks(disk_folder(run), history(3))
+    (new := tmp_path / "new").mkdir()
+    (new / STARTING_FILE).touch()
+    found = gather([new, run])
+    assert len(found.on_disks) == 6 and found.doubts == ["the disks of host 1 are in none of these folders"]
 
 
 def test_a_host_takes_over_the_readings_that_its_stakes_share_with_a_retired_one(share):
