@@ -34,6 +34,7 @@ I first gave it to every stake, which would have saved `frostmark` about half of
 | 13 m | 1,059 | five wrong receivers stood together, and their offset lay across the valley. No baseline showed it, and the nearest claim was 3.5 km away |
 
 My replays had drawn offsets of 11 to 100 m, most of which every receiver sees at once. So their rates are too low for slight ones.
-Stakes with an anchor over 1 km away have the long wait again, and `frostmark` pays its 11 rounds. The halt now buys reach there, and not time: about 5 km for 2. The second survey then misleads nobody.
+Stakes with an anchor over 1 km away have the long wait again, and `frostmark` pays its 11 rounds. The halt now buys reach there, and not time: about 5 km for 2. The second survey then misleads nobody, and nor do four fresh ones with offsets of 12 to 18 m, in their first 27 rounds.
+Four fresh seeds of `random-receivers` open 0.63 of their 90 rounds, and end 0.95 usable.
 
 **Tests.** `tests/stake/integrity/test_halt.py`.

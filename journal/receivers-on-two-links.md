@@ -12,7 +12,7 @@ Each row adds to those above. Cells are medians over six or eight seeds, on whic
 | **A doubted fix joins the mesh on short radios too.** A mode had to be narrower than a quarter of the radio's range, so at 30 m the doubt kept out the only witness that could end it | 0.65 | 0.90 |
 | The bend is back, by the particles' own variance | 0.62 | 0.83 |
 
-Six fresh seeds open 0.63, and end 0.84 usable. With a corner 4 to 9 m off across the survey, none of 16 fresh runs missed.
+Sixteen fresh seeds open 0.59 and end 0.87 usable, against 0.12 and 0.18 at f6abb436. Five of them open under a third, as when a corner gets no baseline. With a corner 4 to 9 m off across the survey, none of 16 fresh runs missed.
 **The target of 0.90 is missed.** The log's links come in until round 14, and the mesh clears the fixes in rounds 25 to 40.
 
 Sixteen random layouts of 28 stakes on 23 × 65 m open 0.88, and end 0.99 usable. Of 40 with shorter links, 18% of them blocked, about a quarter stay closed: their patches fail, so no baseline crosses them.
@@ -27,7 +27,7 @@ Both are surveys of 110 stakes, with a receiver 7.5 m off in the direction that 
 | 84% from round 49 | The mesh came to show the error, but could only lower a doubt | It may raise one. Eight sound surveys lost nothing |
 | 80% from round 61 | The fourth receiver had no baseline. The mesh showed part of the error, too little to count, and cleared the fix down to a fixed floor of 1.4 m | Among three, regions reach two deviations beyond what the mesh shows. The floor is gone |
 
-At 1.5 deviations the second covered 86%. Two cost `three-receivers` about 0.06. None of 16 fresh such surveys among three missed, nor of 12 among four.
+At 1.5 deviations the second covered 86%. Two cost `three-receivers` about 0.06. With all changes, six fresh seeds of it open a mean of 0.19 and a median of 0.11, against 0.22 for both at f6abb436. None of 16 fresh such surveys among three missed, nor of 12 among four.
 
 ## What gained little or nothing
 
