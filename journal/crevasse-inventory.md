@@ -20,7 +20,7 @@ Each search uses the readings acknowledged by its time, so the past does not cha
 dated by searching around it alone, in tenths of the gap. Rates since a link's last change of pace are blind to an opening
 that began and ended between two searches, so where paces changed, a plain slope over 20 days is searched too.
 
-Searches are independent and run on up to 8 cores. Their results are not kept between commands. Dating and measuring are
+Searches are independent and run on up to 8 cores. Their results were not kept between commands [until later](keeping-the-field-tools-work.md). Dating and measuring are
 spread in the same way, a crevasse to a core, with identical results. Sixty staged days, one run each on a busy machine:
 
 | survey | searches alone on 8 cores | dating and measuring too |

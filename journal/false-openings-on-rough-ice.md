@@ -42,6 +42,8 @@ By the benchmark, on day 60. The first two rows were tuned on.
 | two of the three worst staged pieces | 26%, 54% | 2.7%, 6.3% |
 | eight fresh pieces | | 0 in five, 1.0%, 7.7% and 10.3%: 2.4% in all |
 
+Real stakes on Konkordiaplatz, with hourly rounds and a bound of 1 m a day as the tester had, now raise none in 60 days, and their clear share is 0.996.
+
 The target was under 2%. The price is time. One stake with twelve links and daily means, the median of 40 draws:
 
 | a crack of, cm a day | 3 | 5 | 10 | 20 |
