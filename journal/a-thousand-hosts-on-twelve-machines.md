@@ -3,7 +3,7 @@
 **Question.** Does `frostmark` keep its promises as 20,000 processes on 1,000 hosts, through power cuts, a partition, and a rack that is lost and replaced?
 One machine cannot say. A host of 20 stakes takes about 270 MiB, so they need 270 GiB, and a kill tests no sync. Twelve machines of 32 GiB are the fewest that hold them with a quarter to spare. A thirteenth replaces the lost one.
 
-**Answer.** Not yet. No reading was lost and no stake misled, but `recovery` broke, in a run that had to be mended halfway. It found three bugs that 200 hosts on one machine had not. A clean run is still owed.
+**Answer.** Not yet. No reading was lost and no stake misled, but `check` found `honest` and `recovery` broken, in a run that had to be mended halfway. It found three bugs that 200 hosts on one machine had not. A clean run is still owed.
 
 **Method.** `benchmarks.racks`, seed 94117, on eight-core virtual machines under Python 3.13, with a 1,500-byte MTU. Their traffic went through tunnels that use their cores, and their processors can differ twofold.
 Each host had its own name. The stakes were those of dca6ca9d, which wake in every round. Each machine ran eleven of the audit's clients.
@@ -34,6 +34,9 @@ One machine lost power in round 42, and three were cut off from 49 to 62. In the
 | | |
 |---|---|
 | worst coverage; misleading stakes | 99.96%; none |
+| `honest` | **broken**, by `check` alone: after the last restart, 11 stakes have no estimate for up to 30 rounds or so, in which it holds that they should have run. Not traced; their hosts were loading then |
+| `budget`, `durable`, `widening` | hold, by `check` and the audit |
+| 55,447 calls of clients | the audit finds nothing broken. 13,392 of 31,445 submissions exited with 75 |
 | `recovery` after the storm | **broken**: median error 0.77 m after 50 rounds, against 0.56 m before. The slowest hosts were still loading 25 rounds after the storm. Not traced further |
 | open share | 0.63, with 22% of stake-rounds not run |
 | submissions that exited with 0 | 6,823 readings under as many keys; none missing |
@@ -42,7 +45,7 @@ One machine lost power in round 42, and three were cut off from 49 to 62. In the
 | `collect` of 959,183 rows | 9 s. Two later ones exited with 75, during a refill and under overload |
 | a host | 0.065 cores and 296 MiB at the median |
 | a machine's 83 hosts load in | about 100 s, or 25 rounds |
-| `status`, `readings`, `check` of 1,000 folders | 69 s, 81 s, over 8 minutes |
+| `status`, `readings`, `check` of 1,000 folders | 69 s, 81 s, 344 s |
 
 ## Open
 
