@@ -20,6 +20,9 @@
 The checkpoints already held the false cut, so the second column has that monitor switched off. Whole runs of seeds 3 and 4 reopened in 8 and 14 rounds, and in 8 and 16 with the wider allowance for a slip and that hour's other changes.
 I did not run each mend by itself. The first two rows separate them as far as the terms do.
 
+**Not on slow ice.** At first any gap of 50 rounds counted, and `test_censoring_resumes_after_a_storm_on_slow_ice` later failed at 1.29 times the calm bytes, against 1.25.
+On seeds 1 to 6 the ratio was 1.10 to 1.33 with the hurry, three over the limit, and 1.11 to 1.24 without. No link falls overdue in such a storm, so no beacon is refused. The ice must now be able to move 0.8 m in the gap.
+
 **The floor.** A receiver's first fix after a gap may be a frozen one, so it is doubted until the second, ten rounds later. Word of that takes three more. So deep in a storm the floor is about 13 rounds.
 Counting that doubt as a bound of 2.5 deviations would gain about 0.0004, by estimate, and leave nothing for receivers that all froze. I left it.
 

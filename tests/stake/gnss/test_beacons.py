@@ -233,7 +233,7 @@ def test_only_a_track_from_before_its_first_announcement_is_a_stakes_earlier_lif
     assert gps.beacons.own_echo.t_s == 5400.0
 
 
-@pytest.mark.parametrize(("rounds", "is_back"), [(20, False), (240, True)])
+@pytest.mark.parametrize(("rounds", "is_back"), [(20, False), (240, False), (480, True)])
 def test_news_that_ends_a_long_gap_goes_first_and_is_not_left_to_others(rounds, is_back):
     radio = Radio(2, 600.0)
     radio.beacons.hear(announced(1, 600.0), 40.0)

@@ -42,6 +42,7 @@ JUMP_M, AHEAD = 0.7, 4.0  # a tie point that has moved this far goes ahead of ot
 # After a storm the air is full, and stakes refuse beacons until they have ranged. So for this long a beacon that is
 # back goes ahead of all other records, and once more.
 BACK_ROUNDS, BACK_RANK = 12, -8.0
+BACK_M = 0.8  # unless the fastest ice could move so far in the gap, no link is overdue, and no beacon is refused
 STALE_RANK = 6.0  # recalled records go behind all others
 PROMPT_BEACONS = 2  # every stamp of this many is passed on. Of the others, only one that is news or ends a long gap:
 NEWS_M, GAP_ROUNDS, GAP_M = 0.25, 25, 0.25  # the gap in rounds, or in metres of the fastest ice
@@ -363,7 +364,8 @@ class Beacons:
         beacon.has_restarted |= not VERDICT_OF_CODE[data[-1]].checked
         revised = verdict is not told and self.revises(verdict, told)
         if revised or self._worth_passing(beacon, track):
-            if last and stamp > beacon.passed_stamp + STALE_ROUNDS:
+            long_rounds = max(STALE_ROUNDS, BACK_M / (model.bound_m_per_s * model.round_s))
+            if last and stamp > beacon.passed_stamp + long_rounds:
                 beacon.back_tick = self._tick
             beacon.passed, beacon.passed_stamp = track, stamp
             self._post(beacon, eager=2 if not last or revised or self.thorough or is_own else 1)
