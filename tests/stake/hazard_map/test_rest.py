@@ -51,3 +51,13 @@ def test_stakes_that_were_deaf_while_a_word_was_taken_back_do_not_carry_it_forwa
         return 9.0 if at[:2] == FAR and at[2] > 200 else 2.5
 
     assert FAR not in ever_shown(visited(tmp_path, reach_m=reach_m, fault=[fault("silence", 195, 90, range(8))]))
+
+
+def test_stakes_that_restart_within_a_short_outage_take_their_words_back_after_it(tmp_path):
+    def reach_m(column, row, number, rounds_up):
+        return LOST_M if number > 185 and column in EAST else 2.5
+
+    faults = [fault("silence", 185, 9, EAST), fault("crash", 186, 1, EAST)]
+    bench = visited(tmp_path, 229, reach_m=reach_m, fault=faults)
+    assert not any(FAR in bench.on("west", number) for number in range(229, 235))
+    assert bench.on("west", 234) >= NEAR_WEST

@@ -156,7 +156,7 @@ class Mapper:
         self._call_s = math.inf  # this edition's second call, while the stake has given no word in it
         self._mends_s = [math.inf]  # the next is last
         self._recants, self._owes = 0, False
-        self._is_mapped = self._has_vouched = False  # whether this life has seen a sign of any map; given its word
+        self._is_mapped = self._has_vouched = False  # whether there may be a map; this life has given its word
         self._least = tiles.FAR  # how near a tile must be to be sent: until its release, it only gathers its pieces
         self._is_relay, self._recruited = False, -9
         self._restarted = -9  # the edition in which this life began, unless it is the first
@@ -424,6 +424,7 @@ class Mapper:
         elif now_s > calendar.time_s(0, 1):  # an earlier life may have given its word
             self._recant(now_s, calendar.expiry_s(edition))
             self._restarted = edition
+        self._is_mapped |= not calendar.is_general(edition)  # relays may carry a map that gives no sign of itself
         self._edition, self._editions, self._began_s = (
             edition,
             Editions(self._survey, edition, self._vicinity.tag),
@@ -511,6 +512,7 @@ class Mapper:
                 tiled[edition % 2].append(frame)
                 self._is_mapped = True
             elif kind == PULSE:
+                self._is_mapped = True
                 self._hear_doubts(now_s, self.lease.hear(now_s, arrived_s, frame[frames.BODY]))
             elif kind >= ALERT:
                 self._hear_alarm(now_s, kind, edition, frame[frames.BODY])
