@@ -41,14 +41,15 @@ from icestake.stake.radio import wire
 from icestake.stake.radio.budget import Budget, Supply
 from icestake.stake.radio.duplicates import longest_trip_s
 from icestake.stake.radio.link import KEPT_READINGS
-from icestake.stake.radio.neighbours import MUTUAL, Neighbours
+from icestake.stake.radio.neighbours import MUTUAL, Neighbours, tag_of
 from icestake.stake.radio.outbox import Outbox
 from icestake.stake.reception import Reception
 from icestake.stake.schedule.crowd import Crowd
 from icestake.stake.schedule.gear import ASLEEP, AWAKE, ON_ERRAND, Gear
 from icestake.stake.schedule.ranging import Ranger
 from icestake.stake.schedule.scheduler import Speaker
-from icestake.stake.schedule.timetable import Timetable, has_windows
+from icestake.stake.schedule.timetable import Timetable, has_windows, takes_turns
+from icestake.stake.schedule.turns import part_of
 
 SEEKING_ROUNDS = 90  # on a battery. Any stake that has a place to find has found it by then
 LISTENER_ROUNDS, LISTENER_SPANS = 300, 6  # a stake that is ranged has a listener for this long, or so many intervals
@@ -112,6 +113,8 @@ class Incarnation:
         restarted_s = now_s if now_s >= FIRST_BOOT_ROUNDS * model.round_s else None
         new_until_s = new_disk_until_s(disk, restarted_s if ledger.evidence_s is None else None)
         self._mapper = Mapper(neighbours, alarms, budget, disk, model, seed, "map" not in without, new_until_s)
+        if timetable and takes_turns(model):
+            self._mapper.lease.silence.keep_turns(tag_of(own), part_of)
         self._unranged = UnrangedLinks(neighbours, alarms, model, self._failure_detector.sought)
         self._use(ledger.recall(KEPT_READINGS))
         ledger.copies.hears = anchors.frame.is_listed

@@ -60,11 +60,25 @@ def test_a_handheld_is_safe_when_stakes_restart_as_an_outage_hides_them(tmp_path
     assert judged["safe"] and judged["stake_rounds"] > 200
 
 
-@pytest.mark.xfail(raises=AssertionError, strict=True, reason="one collision can take a pulse from all its listeners")
 def test_a_handheld_is_safe_when_a_stake_restarts_as_it_falls_silent_where_frames_collide(tmp_path):
     struck = {"start_s": 120.5 * ROUND_S, "select": {"ids": ["s18"]}}
     faults = [struck | {"kind": "silence"}, struck | {"kind": "crash", "duration_s": 1, "disk": "empty"}]
     assert check_runs(run(tmp_path, faults, radio={"collisions": True}), central=False).handhelds["safe"]
+
+
+def test_a_handheld_is_safe_when_the_rim_of_an_outage_wakes_all_at_once(tmp_path):
+    struck = {"kind": "partition", "start_s": 118.01 * ROUND_S, "select": between(190, 999)}
+    faults = [struck, struck | {"kind": "crash", "start_s": 118.31 * ROUND_S, "duration_s": 1, "disk": "empty"}]
+    assert check_runs(run(tmp_path, faults, 126, seed=206), central=False).handhelds["safe"]
+
+
+@pytest.mark.xfail(raises=AssertionError, strict=True, reason="the news of this outage comes a round late")
+def test_a_handheld_is_safe_when_stakes_restart_behind_a_band_where_frames_collide(tmp_path):
+    faults = [
+        {"kind": "silence", "start_s": 7129.3, "select": between(290, 400)},
+        {"kind": "crash", "start_s": 7129.3, "duration_s": 1, "disk": "empty", "select": between(400, 999)},
+    ]
+    assert check_runs(run(tmp_path, faults, 126, seed=402, radio={"collisions": True}), central=False).handhelds["safe"]
 
 
 def test_stakes_that_are_moved_while_running_are_off_the_map_within_30_rounds(tmp_path):

@@ -8,6 +8,7 @@ Minsky and Hayden, 1998), and the chances multiply. In nats, with a loss p and a
     surprise of the k most silent of n = the sum of their evidence - ln(n choose k), at the onset that gives the most
 
 News can go round one or two silent stakes. Their surprise counts only up to `SURE`, so it takes more for an outage.
+One collision can take a pulse from all its listeners, so towards an outage each pulse counts only up to -ln `COLLIDED`.
 """
 
 import math
@@ -21,11 +22,14 @@ from icestake.stake.model import Model
 # Surprises in nats. journal/listeners-pool-their-silence.md has the sums and the measurements.
 NOTABLE, ALARMING = 1.0, 3.0  # a report rides on a pulse that goes anyway; it is worth a frame of its own
 SURE, SURE_OF_OUTAGE = 13.0, 20.0  # the second takes back far more ground
+DOUBTFUL = 10.0  # bars one stake's ground where frames collide, since it is sure too late there
+DOUBTFUL_OF_OUTAGE = SURE + 1  # bars the ground of an outage's rim, whose news is due first
 MOST_SPARED, NEIGHBOURS_TO_SPARE_ONE = 2, 5
 LATE_ROUNDS = 0.15  # a frame may be read so much later than it was due: a slot, and the jitter
 TURN_ROUNDS = 0.25  # and so much more where stakes take turns
+TRIP_ROUNDS = 0.06  # but only its air time and the jitter, by a stake whose turns are in another part of the round
 FORGET_CHANCE = 1e-4  # a link that is silent for longer than loss explains so often is dead, and no longer watched
-COLLIDED = 0.2  # where frames collide, the chance that one is lost to all its listeners at once
+COLLIDED = 0.01  # where frames collide, the chance that all listeners lose a pulse: its square is as measured for two
 LOSS_PULSES = 100  # the loss is learnt over about so many
 RECORD = struct.Struct("<HB")  # the low bits of a stake's tag, and the ticks since the sender heard it
 _NAME, _TICKS, _MOST_TICKS = 0xFFFF, 16, 255  # ticks to a period
@@ -46,19 +50,27 @@ class SilenceWatch:
     def __init__(self, model: Model, period_s: float) -> None:
         radio = model.sheet.radio
         self._period_s, self._late_s = period_s, (LATE_ROUNDS + TURN_ROUNDS * radio.collisions) * model.round_s
+        self._trip_s, self._own = TRIP_ROUNDS * model.round_s, 0
+        self._part_of: Callable[[int], int] | None = None
         self._loss = self._least_loss = min(max((radio.loss + radio.edge_loss) / 2, 0.1), 0.9)
         self._deaths = radio.outage_share * period_s / max(radio.outage_mean_s, period_s)  # of a link, in a period
         self._shared_loss = COLLIDED * radio.collisions
+        self._bars_one = DOUBTFUL if radio.collisions else SURE
         self._watched: dict[int, _Watched] = {}  # by name
         self._missed: list[_Watched] = []  # by this radio, the longest silent first
         self._suspects: list[int] = []  # the tags of those that are the most surprising together
-        self._gone: set[int] = set()  # and of those whose own silence is sure
+        self._unheard: set[int] = set()  # of those whose own silence no listeners' losses explain
+        self._gone: set[int] = set()  # and of those whose silence collisions do not explain either
         self.surprise = 0.0
 
     @property
     def _spared(self) -> int:
         """So many may be silent and hide no others."""
         return min(len(self._watched) // NEIGHBOURS_TO_SPARE_ONE, MOST_SPARED)
+
+    def keep_turns(self, own_tag: int, part_of: Callable[[int], int]) -> None:
+        """Tells it that each stake wakes in one part of the round, which follows from its tag."""
+        self._own, self._part_of = own_tag, part_of
 
     def watch(self, tag: int, heard_s: float, until_s: float) -> None:
         if each := self._watched.get(tag & _NAME):
@@ -90,18 +102,19 @@ class SilenceWatch:
         loss = min(max(self._loss, self._least_loss), 0.9)
         dead_s = now_s - (1 + math.log(FORGET_CHANCE, loss)) * self._period_s
         self._watched = {n: each for n, each in self._watched.items() if now_s < each.until_s and dead_s < each.heard_s}
-        missed = (each for each in self._watched.values() if self._pulses(each.heard_s, now_s))
+        missed = (each for each in self._watched.values() if self._pulses(each.tag, self._own, each.heard_s, now_s))
         self._missed = sorted(missed, key=lambda each: each.alive_s)
-        self.surprise, self._suspects, self._gone = 0.0, [], set()
+        self.surprise, self._suspects, self._unheard, self._gone = 0.0, [], set(), set()
         for k, last in enumerate(self._missed, 1):
-            if self._pulses(last.alive_s, now_s):
-                self._weigh([(self._evidence(each, last.alive_s, now_s, loss), each.tag) for each in self._missed[:k]])
+            if self._pulses(last.tag, self._own, last.alive_s, now_s):
+                self._weigh(self._missed[:k], last.alive_s, now_s, loss)
 
     def lapsed(self) -> tuple[list[int], bool]:
         """The tags of those that have fallen silent, and whether they may hide others."""
         if self.surprise >= SURE_OF_OUTAGE:
             return self._suspects, True
-        return sorted(self._gone), len(self._gone) > self._spared
+        rim = self._suspects if self.surprise >= DOUBTFUL_OF_OUTAGE else []
+        return sorted(self._unheard.union(rim)), len(self._gone) > self._spared
 
     def report(self, now_s: float, room: int) -> bytes:
         """Of those that this radio misses, and then of those that it has heard since another missed them."""
@@ -113,11 +126,19 @@ class SilenceWatch:
             for each in named[: max(room, 0) // RECORD.size]
         )
 
-    def _pulses(self, after_s: float, by_s: float) -> int:
-        return max(int((by_s - after_s - self._late_s) / self._period_s), 0)
+    def _pulses(self, sender: int, listener: int, after_s: float, by_s: float) -> int:
+        """How many were due between the arrival of a frame and a wake of the listener's."""
+        is_apart = self._part_of is not None and self._part_of(sender) != self._part_of(listener)
+        late_s = self._trip_s if is_apart else self._late_s
+        return max(int((by_s - after_s - late_s) / self._period_s), 0)
 
-    def _weigh(self, evidence: list[tuple[float, int]]) -> None:
-        count, surprise = len(self._watched), 0.0
+    def _weigh(self, silent: list[_Watched], onset_s: float, now_s: float, loss: float) -> None:
+        count, surprise, evidence = len(self._watched), 0.0, []
+        for each in silent:
+            against_loss, against_collisions = self._evidence(each, onset_s, now_s, loss)
+            if against_loss - math.log(count) >= self._bars_one:
+                self._unheard.add(each.tag)
+            evidence.append((min(against_loss, against_collisions), each.tag))
         evidence.sort(reverse=True)
         self._gone.update(tag for nats, tag in evidence if nats - math.log(count) >= SURE)
         for k, (nats, _) in enumerate(evidence):
@@ -128,13 +149,15 @@ class SilenceWatch:
 
     def _is_accused(self, each: _Watched, now_s: float) -> bool:
         return any(
-            by_s > now_s - self._period_s and self._pulses(from_s, by_s) for from_s, by_s in each.missed.values()
+            by_s > now_s - self._period_s and self._pulses(each.tag, listener, from_s, by_s) for listener, (from_s, by_s) in each.missed.items()
         )
 
-    def _evidence(self, each: _Watched, onset_s: float, now_s: float, loss: float) -> float:
+    def _evidence(self, each: _Watched, onset_s: float, now_s: float, loss: float) -> tuple[float, float]:
+        """Against losses at each listener, and against collisions."""
         each.missed = {listener: span for listener, span in each.missed.items() if span[1] > each.alive_s}
-        spans = (each.heard_s, now_s), *each.missed.values()
+        spans = each.missed | {self._own: (each.heard_s, now_s)}
         last_s = onset_s - (onset_s - each.alive_s) % self._period_s  # its last pulse before the onset
-        counts = (self._pulses(max(from_s, last_s), by_s) for from_s, by_s in spans)
+        counts = (self._pulses(each.tag, by, max(from_s, last_s), to_s) for by, (from_s, to_s) in spans.items())
         chance = math.prod(min(loss**count + count * self._deaths, 1.0) for count in counts)
-        return -math.log(max(chance, self._shared_loss ** self._pulses(last_s, now_s), sys.float_info.min))
+        collided = self._shared_loss ** self._pulses(each.tag, self._own, last_s, now_s)
+        return -math.log(max(chance, sys.float_info.min)), -math.log(max(collided, sys.float_info.min))

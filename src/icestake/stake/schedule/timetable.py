@@ -256,7 +256,8 @@ class Timetable:
                 return windows.start_s(lot) if self.time.is_shared or self._round % 2 else lot * round_s
         turns, part = self._turns[self._survey_s < RUSH_S], part_of(self._tag)
         number = math.ceil(from_s / round_s - (part + 0.5) / PARTS)
-        free = self._choices(self._contenders(around), number, turns) if self._is_busy else range(turns)
+        sends_often = self._is_busy or self.is_leased
+        free = self._choices(self._contenders(around), number, turns) if sends_often else range(turns)
         which, half = divmod(int(2 * lot * len(free)), 2)  # a listener's frames are short, so two fit in a turn
         return (part + (free[which] + half * self._is_listener / 2) / turns) * round_s / PARTS
 
