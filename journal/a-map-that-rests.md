@@ -22,6 +22,12 @@ and an alert now goes as far as any tile is held.
 
 Carried bars and doubts only add up, and the ice moves under them. So all stakes draw a general edition every eight hours, or before the bound allows 3 m.
 
+## A restart that nobody heard
+
+An independent tester (a model) ran nine kinds of gap, restart and outage on a resting map, on mains and on batteries, with a handheld that came 45 to 180 rounds later. One of the 18 was unsafe, in 96 of 252 stake-rounds.
+Twenty stakes had restarted within an outage of nine rounds, too short for a `cut`, and could not find their places again. Their first two recants were lost. They would repeat them only once they had seen a tile, and a resting map sends none.
+Now a stake takes it that there is a map in any edition that can be carried, or once it hears a pulse. That costs a frame in four rounds while it is unusable, until the edition expires.
+
 ## Measured
 
 Two surveys of 200 real stakes, seed 1. A wake counts if the mapper asked for it, or a frame fitted its patterns. Figures are for a stake and an hour.

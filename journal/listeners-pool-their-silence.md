@@ -1,7 +1,5 @@
 # Listeners pool their silence
 
-Entry: W9
-
 **The problem.** Under [the lease](clear-ground-is-a-lease.md), a stake needed about five silent rounds to know of an outage, and `check` allows two or three. A stake that restarted as the outage hid it stayed on the map too long.
 So did a single silent stake, which raised nothing, and all stakes when the outage lay round the handheld itself.
 
@@ -47,11 +45,33 @@ So a handheld that was switched on there took the near ground for sound. Such a 
 After a redraw, the forced partition's test failed by one stake-round. The lapse was found in time, but its alert took two rounds over three hops. Under a lease each stake now sends a new alert twice in its first wake, however many copies it has heard.
 That mended the test, but not the run of chance below, whose lapse itself came late.
 
+## Where frames collide
+
+There, 7 of 12 forced runs were unsafe, by up to 11 rounds. An independent tester (a model) found three causes.
+
+- **Calm stakes on mains pulsed in random turns.** Only busy ones kept clear of each other. In three calm surveys of 100, all listeners lost 0.96% of pulses. With turns they lose 0.17%, and two in a row 3 times in 35,000. So `COLLIDED` is 0.01, not 0.2.
+- **Every listener waited 0.4 rounds for a late pulse.** But a stake keeps to a quarter of the round. A listener in another quarter has only the frame's trip to wait for.
+- **A bar on one stake needed the certainty of an alert.** It now takes 10 nats, with listeners counted as independent. That barred 2 of 400 sound stakes in two calm surveys of 150 rounds, which had no alert. No larger one was run, and false alerts grow with size.
+
+To compare options, a calm strip was forked in round 118, and stakes were muted and judged as if they had restarted at once.
+
+| | late |
+| --- | --- |
+| `COLLIDED` 0.02, and independent listeners for single stakes | 26 of 60 |
+| and the shorter wait | 8 of 60 |
+| and turns, 0.01 and 10 nats | 7 of 80 |
+| and a report on every pulse, or 0.003 (both dropped) | 7 of 80 |
+| the whole far end alone, which is the worst shape | 6 of 48; 2 of 24 on default radios |
+| the same, with the rim barred at 14 nats (kept) | 3 of 48; 2 of 24 on default radios |
+
+In whole runs, 0 of the same 12 and 1 of 30 fresh ones were then unsafe, by one stake for one round.
+
+The rim is barred on all radios. On default ones it is no cure. The one unsafe run of 90 became safe, perhaps only by the redraw, but the forced partition's test is late by one stake-round with it and without.
+Its surprise is 8 nats at the last wakes from which news could arrive in time. The bar at 10 nats is not for those radios: it closed sound ground, and gained nothing in the forks.
+
 ## What remains
 
-- **Chance.** On a later build, with the low gear, 1 of 42 more fresh runs was unsafe, by three stakes for one round. Most of its rim woke within a few seconds of each other, so each heard the others' reports a round late.
-- **Where frames collide,** 7 of 12 forced runs were unsafe. An outage was about a round late, and one or two silent stakes up to 11. Taking 2% of pulses, not 20%, to be lost to all listeners at once left 2 of 12.
-  But then 6 or 7 of 200 sound stakes were called silent, and one of two calm surveys had a false alert, which would keep a large one blank. Not tried: the lower figure for single stakes alone, whose false bars cost little.
+- **An outage is still sometimes a round or two late,** on any radio: see the figures above. That is no proven limit, since a handheld could close ground on less evidence and open it again. `test_late_news.py` keeps two expected failures.
 - **At 60% loss** the same certainty takes three times as long as at 20%, by arithmetic.
 - **An outage that began before the handheld came.** No stake pulses until a handheld asks, so until then it has the frames of a calm run for up to two heartbeats. A handheld that shows 2 km within five rounds of arriving cannot have asked and been answered.
 - **A usable stake outside its region** is in every frame what a covered one is. `heavy-loss`, seed 1, has one or two such for tens of rounds, and is over 1 in 1,000 by them alone.

@@ -149,7 +149,8 @@ class SilenceWatch:
 
     def _is_accused(self, each: _Watched, now_s: float) -> bool:
         return any(
-            by_s > now_s - self._period_s and self._pulses(each.tag, listener, from_s, by_s) for listener, (from_s, by_s) in each.missed.items()
+            by_s > now_s - self._period_s and self._pulses(each.tag, listener, from_s, by_s)
+            for listener, (from_s, by_s) in each.missed.items()
         )
 
     def _evidence(self, each: _Watched, onset_s: float, now_s: float, loss: float) -> tuple[float, float]:
