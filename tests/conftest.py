@@ -26,3 +26,12 @@ def pytest_sessionstart(session):
     if not (hasattr(session.config, "workerinput") or session.config.option.collectonly):
         script = "from icestake.engines.host.forkserver.stake_code import warm_up; warm_up()"
         subprocess.run([sys.executable, "-c", script], check=False)
+
+
+def pytest_collection_modifyitems(config, items):
+    """Each worker gets an equal slice. The tests of minutes go near the slices' starts, or the run ends on one core."""
+    workers = getattr(config, "workerinput", {}).get("workercount", 1)
+    longest, size = [item for item in items if item.path.name == "test_defences.py"], len(items)
+    items[:] = [item for item in items if item not in longest]
+    for number, item in enumerate(longest):
+        items.insert(number * workers // len(longest) * size // workers, item)
