@@ -27,4 +27,7 @@ A second fault within a day of one that no vote saw can pass for a return; the s
 On 24 fresh surveys (seeds 301 to 324, all radios off by -2, 1.5 or 3 m), five missed `recovery` where one twin did. I traced the other four. In two, every link was right within 15 rounds, and the mesh was still relaxing from its wrong scale 40 rounds later.
 In the other two a stake took the fault's onset for a move and began again, and two links stayed over 0.8 m from the twin's to the end.
 
+A link that was first ranged during the fault has no former range. When the fault ended within the vote, it broke by -3.3 m beside four at +2.9 m, and the stake took that for a move.
+Its former range is now taken to be its first, less the jump of the others.
+
 **Tests.** `tests/stake/integrity/test_radios_come_right.py`. `test_the_survey_recovers_in_time` is the expected failure.

@@ -81,7 +81,7 @@ class DisplacementMonitor:
         self._misplaced: set[Peer] = set()  # new peers whose beliefs are not heard until they begin a new life
         self._opened_s, self._opened, self._broke, self._doubted = 0.0, 0, 0, math.inf
         self._former_m: dict[Peer, float] = {}  # these links' ranges before they all jumped alike ...
-        self._jumped_s = -math.inf  # ... at this time
+        self._jumped_s, self._jumped_m = -math.inf, 0.0  # ... at this time, and by so much
         self._unmet_m: dict[int, float] = {}  # an earlier life's former ranges, by address, until their peers are met
         self._seat: complex | None = None  # where the mesh had this stake when the vote opened
         self._era = choice.era  # of the mesh that the meetings are in
@@ -270,6 +270,8 @@ class DisplacementMonitor:
         oldest, formers_m = peer.readings[0], [self._former_m.get(peer, math.inf), link.at(now_s) - self._excess_m]
         if link.since_s > now_s - DAY_S:
             formers_m.append(oldest.range_m + link.rate_m_per_s * (now_s - oldest.t_s))
+        if now_s - DAY_S < self._jumped_s <= oldest.t_s:  # it was first ranged during the fault
+            formers_m.append(link.at(now_s) - self._jumped_m)
         return min(abs(range_m - former_m) for former_m in formers_m) < 0.5 * abs(range_m - link.at(now_s))
 
     def _is_mended(self, peer: Peer, range_m: float) -> bool:
@@ -350,7 +352,7 @@ class DisplacementMonitor:
         is_seeking = self._last is not None and self._seat is None  # its ranges since the move have never placed it
         if len(broken) > max(holding, 2 * len(returned)) and not (is_seeking or self.radio_jump_m(self._opened_s)):
             self._former_m = {peer: now_m - by_m * (peer not in returned) for peer, (now_m, by_m) in broken.items()}
-            self._jumped_s, self._unmet_m = self._opened_s, {}
+            self._jumped_s, self._jumped_m, self._unmet_m = self._opened_s, median(onsets_m), {}
         return True
 
     def _at_rim(self) -> Move | None:
