@@ -116,6 +116,8 @@ class Incarnation:
         if timetable and takes_turns(model):
             self._mapper.lease.silence.keep_turns(tag_of(own), part_of)
         self._unranged = UnrangedLinks(neighbours, alarms, model, self._failure_detector.sought)
+        if self._is_on_battery and model.sheet.radio.collisions:
+            self._failure_detector.is_unranged = self._unranged.is_suspect
         self._use(ledger.recall(KEPT_READINGS))
         ledger.copies.hears = anchors.frame.is_listed
         self.belief = belief = Belief(neighbours, anchors, outbox, model, without, memo.saved)
@@ -245,7 +247,8 @@ class Incarnation:
 
     def keep_appointment(self, address: int) -> list[int]:
         """Begins a wake that is only for one link. `leave_appointment` ends it."""
-        return self._ranger.keep_appointment(self._clock.now_s, address, self._unranged.tries_wanted(address))
+        tries = self._unranged.tries_wanted(address, address in self._failure_detector.to_range())
+        return self._ranger.keep_appointment(self._clock.now_s, address, tries)
 
     def leave_appointment(self, ranges_m: Sequence[float | None]) -> Output:
         standing = set(self._alarms.standing)
@@ -323,7 +326,8 @@ class Incarnation:
     def _follow_failed_exchanges(self, now_s: float) -> None:
         unranged, ranger = self._unranged, self._ranger
         unranged.review(now_s, *ranger.exchanges)
-        ranger.probe(unranged.to_probe, now_s)
+        silent = filter(None, map(self.neighbours.peers.get, self._failure_detector.to_range()))
+        ranger.probe([*unranged.to_probe, *silent], now_s)
         if unranged.doubts_own_links:
             ranger.stir(now_s)
         self._mapper.lease.asks_check |= unranged.doubts_neighbours_links

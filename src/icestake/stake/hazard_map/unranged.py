@@ -95,10 +95,14 @@ class UnrangedLinks:
         raised = (each for each in self._failures.values() if each.is_raised and each.peer.asked_s > lately_s)
         self.to_probe += [each.peer for each in raised if each.tries % BURST_TRIES]
 
-    def tries_wanted(self, address: int) -> int:
+    def is_suspect(self, address: int) -> bool:
+        return address in self._failures and self._failures[address].tries >= SUSPECT_TRIES
+
+    def tries_wanted(self, address: int, is_silent: bool) -> int:
         """At an appointment, the rest of a burst. Single tries, rounds apart, would prove nothing in time."""
-        failure = self._failures.get(address)
-        return BURST_TRIES - failure.tries % BURST_TRIES if failure and failure.peer in self.to_probe else 1
+        if not (failure := self._failures.get(address)):
+            return BURST_TRIES if is_silent else 1
+        return BURST_TRIES - failure.tries % BURST_TRIES if is_silent or failure.peer in self.to_probe else 1
 
     def _take_answer(self, address: int, now_s: float) -> None:
         lost, kept = 0, 1 - 1 / LOSS_EXCHANGES

@@ -7,7 +7,7 @@ the question. If that is repeated, the others pass it on, and say whether they h
 import contextlib
 import math
 import struct
-from collections.abc import Iterable, Sequence
+from collections.abc import Callable, Iterable, Sequence
 from dataclasses import dataclass, field
 
 from icestake.stake.core.alarms import Alarms
@@ -27,6 +27,7 @@ PAUSE = 0.3  # one that does not wake for so long loses frames that were waiting
 ASKING, QUICK_QUESTIONS = 0.1, 5  # between the first questions. The gaps then double, up to ABSENT
 FRESH = 0.5  # for so long a frame shows that its sender is there, and a record is worth sending
 ANSWERING = 1.5  # until whoever hears a neighbour has said so, even if every question was lost
+RANGING = 0.7  # two appointments come within this time
 SETTLING = 1.6  # until the witnesses have told each other how many they miss
 REMEMBERING, TOGETHER = 6, 10  # for a rumour that is not repeated; between the first words of two losses of one event
 EXCUSED = 16  # a dead link to a stake that others hear is left alone for so long, and twice as long each time
@@ -121,6 +122,7 @@ class FailureDetector:
         self._clear_s = -math.inf  # when it last had two messages running from one peer
         self._wake_s = math.inf  # for its cases
         self.quiet: dict[int, tuple[float, float]] = {}  # by address: when each would be suspect with another, or alone
+        self.is_unranged: Callable[[int], bool] | None = None  # by address. Set where questions jam the common window
         self._steady_s = -math.inf  # since when it has woken often enough to get every frame
         self._answers = 0  # that it still owes to questions about itself
         self._has_news = False  # for the radio or the record
@@ -188,9 +190,22 @@ class FailureDetector:
 
     def note_answer(self, address: int, now_s: float) -> None:
         """A link that can be ranged is not torn. The stake's computer may still have stopped, which is less urgent."""
+        if (watch := self._watches.get(address & _TAG)) and self._awaits_range(watch):
+            watch.case, watch.answered_s = None, now_s
+            self._unsay(address & _TAG)
         if address in self.quiet:
             self._watches[address & _TAG].answered_s = now_s
             del self.quiet[address]
+
+    def to_range(self) -> list[int]:
+        """The stakes that have just fallen silent, if an exchange is a better test than a question."""
+        return [each.address for each in filter(self._awaits_range, self._watches.values())] if self.is_unranged else []
+
+    def _awaits_range(self, watch: _Watch) -> bool:
+        if not (self.is_unranged and (case := watch.case)) or case.told or self.is_unranged(watch.address):
+            return False
+        is_absent = self._silent_s(watch) >= self._heartbeats.overdue_s(ABSENT)
+        return not is_absent and self._now_s - case.first_s < RANGING * self._beat_s
 
     def sought(self) -> set[int]:
         """The stakes that it misses, peers or not. Their frames must reach it, in a crowd too."""
@@ -395,6 +410,8 @@ class FailureDetector:
         firsts_s |= {watch.address & _TAG: case.first_s for watch, case in cases if case.asked > 1}
         is_jammed = self._neighbours.crowded and self._model.sheet.radio.collisions
         has_company = self._count_silent_links() >= (FEWEST_IN_A_JAM if is_jammed else FEWEST_LINKS)
+        if self.is_unranged and self.to_range():
+            has_company &= any(self.is_unranged(watch.address) for watch, _ in cases)
         for watch, case in cases:
             chance = self._chance(watch) if case.unanswered > 2 else 1.0
             is_torn = has_company and self._is_asking(watch) and chance <= ALSO_SURE
