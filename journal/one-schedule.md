@@ -1,6 +1,8 @@
 # One schedule for turns, a low gear and sleep
 
-A design. **None of it is built.** Three needs want to say when a stake sends and listens: fewer collisions, less CPU in a settled survey, and a season on 80 Wh, which allows 27 mW.
+The design as it stood before any of it was built. [Turns](taking-turns.md), [the low gear](a-low-gear.md) and [sleeping radios](radios-that-sleep.md) say what became of it, and where it was wrong.
+
+Three needs want to say when a stake sends and listens: fewer collisions, less CPU in a settled survey, and a season on 80 Wh, which allows 27 mW.
 
 ## What turns can gain
 
