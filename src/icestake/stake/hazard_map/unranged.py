@@ -20,6 +20,7 @@ BURST_TRIES = 4  # whenever a cut link is tried again, so that one lost exchange
 BURST_ROUNDS = 7  # each of those may wait so long for bytes, or for an appointment
 PROBING_ROUNDS = 30  # from a link's first failure
 CHANCE = 1e-6  # the most that lost exchanges may explain of an alarm
+MOST_OUTAGES = 2  # of one stake's links, so many may begin or end together
 FEWEST_SOUND, SOUND_SHARE = 2, 0.6  # links that must have answered meanwhile, and for each that fails
 LOSS_EXCHANGES = 16  # the loss is learnt over about so many
 LOSS_SIGMAS = 2.0  # loss may have just set in, so that of the sound links is taken so far above its mean
@@ -143,8 +144,8 @@ class UnrangedLinks:
 
     def _judge(self, heard: list[_Failure], sound: list[int]) -> None:
         """The chance is loss ** tries, times the ways to pick each link after the first."""
-        if len(heard) == 1 and heard[0].heard_s <= heard[0].ripe_s:
-            return  # it may have lost a few exchanges by chance, and died just after its last frame
+        if len(heard) <= MOST_OUTAGES and all(each.heard_s <= each.ripe_s for each in heard):
+            return  # each may have lost a few exchanges by chance, and the rest in an outage beside its last frame
         ways = max(len(self._neighbours.peers), 1) ** max(len(heard) - 1, 0)
         share = sum(sound) / (count := sum(sound) + len(sound))
         present = share + LOSS_SIGMAS * math.sqrt(share * (1 - share) / count)
