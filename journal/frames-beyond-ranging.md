@@ -49,6 +49,7 @@ By arithmetic the repeats add about 40 bytes an hour to a calm stake. I did not 
 - **A link dies.** It lost four exchanges by chance, carried one more frame, and then went into an outage. So it had been "heard since", though the eight failures after that frame proved nothing.
   A lone link must now be heard after its sixth failure: 0.3⁶, times about 10⁻³ for an outage that begins just then, is under one in a million. A true alarm about a lone link may wait for one more heartbeat.
   I first guessed at a single chance loss, and asked for three failures. The run failed as before, and only then did I trace it.
+  Two links of one stake then did the like, as one outage began and another ended. So the rule holds for a pair too: one of them must be so heard.
 - **A skipped wake** ended the four tries of a cut link, so its alarm outlasted the outage. Each try may now wait seven rounds.
 
 ## On batteries

@@ -92,7 +92,6 @@ def test_stakes_with_six_neighbours_bar_a_crevasse_that_opens_steadily(sparse):
     assert all((each["stake"] in sparse.west) != (each["about"] in sparse.west) for each in sparse.raised)
 
 
-@pytest.mark.xfail(raises=AssertionError, strict=False, reason="one false `cut` beside the bars blanks a small survey")
 def test_stakes_with_six_neighbours_always_leave_some_ground_clear_beside_the_crevasse(sparse):
     assert all(clear.area for clear in sparse.clear(48))
 
