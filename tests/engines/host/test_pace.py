@@ -96,6 +96,13 @@ def test_a_host_frozen_in_its_first_round_finishes_it_and_then_skips():
     assert [pace.take(1020.0) for _ in range(7)] == [*((step, False) for step in range(3, 8)), None, (20, True)]
 
 
+def test_a_host_that_stalls_again_as_it_thaws_wakes_every_slot_before_it_skips():
+    pace, _ = make(join_at=1000.0)
+    assert [pace.take(1000.0 + step) for step in range(9)][-1] == (8, False)
+    assert [pace.take(1023.0), pace.take(1023.0)] == [None, (23, True)]
+    assert [pace.take(1043.0) for _ in range(9)] == [*((step, False) for step in range(24, 31)), None, (43, True)]
+
+
 def test_a_slightly_overloaded_host_stays_near_enough_for_its_frames_to_count():
     pace, _ = make(round_wall_s=0.5, join_at=START_AT)
     taken, now_s = run_at(pace, START_AT, 1.1 * 0.5 / 8, 600)

@@ -26,7 +26,7 @@ class Pace:
         self._start_at = share.start_at
         self._may_skip = share.start_at is not None
         self._launched_at = share.launched_at
-        self._first_round_end = 0  # no step before this is skipped, so that every stake that boots also publishes
+        self._first_round_end = 0  # no step before this is skipped, so every stake publishes after a boot or a leap
         self._start_lag_steps = 0.0  # how far behind the host was when it had loaded, if it may make that up
         self._counts = counts
         self._seen_s: float | None = None
@@ -109,13 +109,13 @@ class Pace:
         allowed_steps = min(allowed_steps + max(owed_steps, 0), most)
         if self._was_frozen or lag_steps > allowed_steps + 2 * SLOTS:
             skipped, self._was_away, self._was_frozen = math.ceil(lag_steps), True, False
-            self._start_lag_steps = 0.0
+            self._start_lag_steps, self._first_round_end = 0.0, self.next_step + skipped + SLOTS
         elif lag_steps > (least if self._stays_behind(lag_steps, least) else allowed_steps):
             skipped = SLOTS  # a whole round, so that every stake loses one wake
         else:
             return False
         landing = min(self.next_step + skipped, self._steps)
-        self._counts["skipped_rounds"] += landing // SLOTS - self.next_step // SLOTS
+        self._counts["skipped_rounds"] += max(landing // SLOTS - self.next_step // SLOTS, 1)
         self.next_step = landing
         return True
 
