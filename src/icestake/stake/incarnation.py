@@ -241,7 +241,7 @@ class Incarnation:
         self._errand_s = min(self.ledger.due_s, math.inf if self._is_on_battery else self._ranger.wake_s(now_s))
         if self._reception.missed is not None or self.displacement.is_in_doubt:
             gear.stir(AWAKE)
-        elif self._unranged.to_probe and not self._is_on_battery:
+        elif self._budget.is_overdue or (self._unranged.to_probe and not self._is_on_battery):
             gear.stir(ON_ERRAND)
         return output
 

@@ -62,9 +62,15 @@ class MapBudget:
             return aside + available, aside + max(available - int(BUSY_SHARE * self._budget.depth), 0)
         return aside + available, aside + available - self._kept if available > self._kept else aside
 
+    def tile_bytes(self) -> tuple[int, int]:
+        """The same for tiles. If they kept a stake silent it would be called cut, and that would owe more tiles."""
+        urgent, usual = self.spare_bytes()
+        most = max(self._budget.aside - self._reserved, 0) if self._budget.is_overdue else urgent
+        return min(urgent, most), min(usual, most)
+
     def spend(self, count: int) -> None:
         budget = self._budget
-        if (short := count + self._kept - budget.available) > 0:
+        if (short := count if budget.is_overdue else count + self._kept - budget.available) > 0:
             budget.release(max(min(short, count, budget.aside - self._reserved), count - budget.available, 0))
         budget.spend(count)
         self._needy = max(self._needy - count, 0) if budget.is_needed else NEEDY_BYTES

@@ -700,7 +700,7 @@ class Mapper:
                 is_over = is_old and not (self._map_budget.is_wanted and self._least > tiles.FAR)
                 if is_over or now_s >= self._stale_s or not (is_relay or least > tiles.FAR):
                     sheet.forgive()
-                for body in sheet.compose(least, *self._map_budget.spare_bytes(), self._frame_cost, self._frame_room):
+                for body in sheet.compose(least, *self._map_budget.tile_bytes(), self._frame_cost, self._frame_room):
                     self._map_budget.spend(self._frame_cost + len(body))
                     self._out.append(self._editions.seal(TILES, edition, body))
                 self._owes |= sheet.may_owe

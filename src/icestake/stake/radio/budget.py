@@ -46,6 +46,7 @@ class Budget:
         self._level, self._most = 0.0, math.inf
         self.is_needed = False  # for readings that are at risk, so nothing is set aside or left over
         self.is_saving = False  # for a frame of the survey's, so nothing is left over for the uplink
+        self.is_overdue = False  # the stake has also been silent for long, so tiles get only what is set aside
         self.is_busy = False  # with a mesh that steps in every round ...
         self.busy_share = 0.0  # ... so that only this share of the refill is set aside
         self.is_behind = False  # news for the mesh has waited long, so the map gets only what its alarms need

@@ -12,6 +12,7 @@ from icestake.stake.schedule.timetable import Timetable
 HELLOS = 3
 HEARTBEAT_ROUNDS = 10
 UNHEARD_HEARTBEAT_ROUNDS = 60
+YIELDING_ROUNDS = HEARTBEAT_ROUNDS // 2  # after a message, urgent tiles may take all the bytes for so long
 RESUMING_ROUNDS = 15  # after a boot, what lets the stakes around resume comes first for this long
 MAX_MESSAGES = 8  # in one wake, unless the ledger is hurried
 LEAST_WHOLE_BYTES = 64  # in smaller frames, whole records would leave too much unused
@@ -79,7 +80,7 @@ class Speaker:
         pressing |= self._messages < HELLOS or outbox.round >= self.heartbeat_round(unheard)
         pressing |= timetable is not None and timetable.must_speak
         payloads: list[bytes] = []
-        self._budget.is_saving = False
+        self._budget.is_saving = self._budget.is_overdue = False
         if not pressing and now_s < ledger.idle_until_s:
             return payloads
         if framer.calm and any(item.kind == wire.BASELINES and item.eager > item.sends + 1 for item in items):
@@ -100,6 +101,7 @@ class Speaker:
             told = timetable.size if timetable else 0
             if room < min(for_ledger + first + told, self._most_room):
                 self._budget.is_saving = True
+                self._budget.is_overdue = outbox.round >= self._spoke + YIELDING_ROUNDS
                 break  # save up, so that small records cannot starve a large one
             if max(for_ledger, first) <= framer.whole_body >= LEAST_WHOLE_BYTES:
                 room = min(room, framer.whole_body)  # a message in fragments is lost with any of them
