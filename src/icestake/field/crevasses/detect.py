@@ -37,7 +37,8 @@ MIN_RATE_M_PER_DAY = 0.01
 FALSE_PER_KM2_MONTH = 0.3  # an upper bound from seasons on the Aletsch Glacier's velocities; see docs/field.md
 _NOISE_LINES = 0.05  # that ranging noise alone should send to the test against rough flow, whatever the survey's size
 _NOISE_SIGMAS, _ROUGH_SIGMAS = 4.0, 8.0  # that test; the roughness of real ice has long tails
-_HINTED_SIGMAS, _MOST_SLIP, _FEWEST_HINTED = 4.4, 3.0, 20  # a short crack's own test; see journal/young-crevasses.md
+# A short crack's own test. See journal/crevasses/young-crevasses.md.
+_HINTED_SIGMAS, _MOST_SLIP, _FEWEST_HINTED = 4.4, 3.0, 20
 _LEFT_SHARE = 0.5  # of an opening must remain when any one stake is let move freely, or a gain's earlier rate is added
 _LEAST_HINTED = 0.013  # m a day. Bands of stretching ice pass that test at about 1 cm
 _AT_A_MARGIN, _IF_LONGER = 1.25, 1.15  # times a short crack's test

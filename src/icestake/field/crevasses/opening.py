@@ -15,7 +15,8 @@ from icestake.stake.ports import DAY_S
 
 OUT_OF_DATE_S = 5 * DAY_S  # older readings say nothing of now
 _SHAPE_ERROR = 0.15  # the gap is not quite the ellipse that is fitted
-# A faint sighting has stakes on the wrong bank, which can only hide a share of the opening: journal/young-crevasses.md.
+# A faint sighting has stakes on the wrong bank, which can only hide a share of the opening.
+# See journal/crevasses/young-crevasses.md.
 _STRENGTHS, _HIDDEN_SHARES = (1.0, 3.0), (0.5, 0.0)
 _LEVEL_S = 3 * DAY_S  # a link's length at a time comes from a line through its readings this near
 _DIRECTION_ERROR = 0.03  # of links, from their ends' published places; it turns shear into a change of length
@@ -25,7 +26,8 @@ _LEAST_SPREAD = 0.03  # of the times of a line's readings, as a share of its spa
 _BENT = 2.0
 _LEAST_LINKS = 2
 _OFF_SIGMAS = 3.0  # by which the readings nearest to a time may together lie off the lines through that time
-_UNREAD_M_PER_DAY = 0.1  # the error of its pace while stakes change holes; see journal/a-new-hole-was-taken-for-ice.md
+# The error of its pace while stakes change holes. See journal/crevasses/a-new-hole-was-taken-for-ice.md.
+_UNREAD_M_PER_DAY = 0.1
 _NARROWED = 0.75
 _BACK_M = 1.0  # a jump is undone once its links are this near their old lengths
 

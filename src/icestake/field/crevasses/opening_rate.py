@@ -2,7 +2,7 @@
 
 Real ice stretches unevenly over a hundred metres or so, which a polynomial takes for a crack. Here the flow is a
 Gaussian process, as rough as the links around the line show it to be, and the crack is a jump on top of it.
-See journal/shear-or-opening.md.
+See journal/crevasses/shear-or-opening.md.
 """
 
 import copy

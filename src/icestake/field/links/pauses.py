@@ -10,7 +10,7 @@ from scipy.spatial import cKDTree
 from icestake.field.links.histories import Histories
 from icestake.field.links.steps import Steps
 
-# journal/a-gap-that-opened-in-a-pause.md has the measurements behind these.
+# journal/handhelds/a-gap-that-opened-in-a-pause.md has the measurements behind these.
 _AROUND, _FEWEST_AROUND = 40, 8  # links that are fitted; and how many of them must span the same pause
 _UNEVEN = 0.75  # of the most that the fitted strain does to a link so long: how far sound ice may depart from it
 _ALIKE = 1.5  # pauses are the same if their lengths are within this factor

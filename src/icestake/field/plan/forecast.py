@@ -12,13 +12,13 @@ from icestake.record.central import Central
 from icestake.record.network import Network
 
 WANTED_SHARE = 0.95
-# The log-odds of being usable after two hours, fitted to simulated plans. See journal/a-plan-that-predicts.md.
+# The log-odds of being usable after two hours, fitted to simulated plans. See journal/planning/a-plan-that-predicts.md.
 _BASE, _BY_LOG_REACH, _BY_LINK = 2.74, -8.16, 0.85
 _WIDEST_M, _MOST_LINKS = 10.0, 12  # the fit's ranges
 _SAMPLE_STAKES = 1500  # a larger design is tried on a part of the ice
 _STAKES_IN_RANGE = (11.5, 13.0, 17.0, 23.0)  # on a disc of one radio range; the grid's second ring is in from 10.9
 FEWEST_RECEIVERS, _STAKES_A_RECEIVER = 5, (300, 150)
-# A crevasse that opens from the first day. See journal/young-crevasses.md.
+# A crevasse that opens from the first day. See journal/crevasses/young-crevasses.md.
 CREVASSE_M, CREVASSE_DAYS = 150, 10
 _LISTED_AT_SIGMAS, _RESULTS_A_DAY = 9.5, 10.8
 _MEAN_SQUARE_EFFECT = 0.4  # on a link across it, which lies askew, and may be near a tip

@@ -2,7 +2,7 @@
 
 Most of such an excess passes for a turn or a shift of the piece behind the neck, so no solve can take it out. The rest
 makes sound links misfit: the patches then blame many links of one stake, or the hinge fits far worse than it should.
-See journal/an-obstacle-at-a-neck.md for the measurements behind these numbers.
+See journal/localization/an-obstacle-at-a-neck.md for the measurements behind these numbers.
 """
 
 import math

@@ -1,7 +1,7 @@
 """A mode's error in the world: a Student-t distribution, and a bound on what faulty links could do.
 
-Its variance is the sum of an `ErrorBudget`. The weights were fitted to true errors (journal/one-error-model.md and
-journal/each-doubt-once.md).
+Its variance is the sum of an `ErrorBudget`. The weights were fitted to true errors
+(journal/localization/one-error-model.md and journal/localization/each-doubt-once.md).
 """
 
 import math

@@ -1,7 +1,8 @@
 """How a mode's steps gather momentum. Without it, a smooth error would leave the mesh only by diffusion.
 
 A young mesh steps in every round, and has an hour to lose its bend. A settled one steps once in several rounds, and
-its momentum is the pace at which the ice is bending it. journal/following-the-shear.md has the measurements.
+its momentum is the pace at which the ice is bending it.
+journal/localization/following-the-shear.md has the measurements.
 """
 
 from typing import NamedTuple

@@ -20,7 +20,7 @@ from icestake.stake.model import Model
 from icestake.stake.radio.neighbours import MUTUAL, Neighbours
 from icestake.stake.radio.wire import Message
 
-# journal/clear-ground-is-a-lease.md has the sums behind these.
+# journal/handhelds/clear-ground-is-a-lease.md has the sums behind these.
 ASKED_ROUNDS = 60  # a hop takes 1.5 off the lease, on average, so 30 hops leave enough for a few lost renewals
 RENEW_ROUNDS = 8  # a stake that is heard anyway still sends a pulse this often
 PULSE_SHARE = 0.16  # of the budget, at most: a scarce radio pulses only every few rounds

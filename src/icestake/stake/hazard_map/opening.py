@@ -26,7 +26,7 @@ SURE_SIGMAS, FEWEST_ROUND = 8.0, 4  # it takes so many links, of which the faste
 _UNKNOWNS = 5  # three of the strain, and two of the jump
 _NORMALS = np.repeat(np.exp(2j * np.pi * np.arange(18) / 18), 5)  # of the lines that are tried, and their distances
 _DISTANCES = np.tile(np.linspace(0.05, 0.65, 5) * RANGE_CELLS, 18)
-# Sound ice that stretches in a band; see journal/false-openings-on-rough-ice.md.
+# Sound ice that stretches in a band; see journal/crevasses/false-openings-on-rough-ice.md.
 BENT_M_PER_S, FEWEST_BENT = 0.15 / DAY_S, 8
 _FEET, _RAMP = np.tile(np.linspace(0.0, 0.55, 5) * RANGE_CELLS, 18), 1.3  # where it begins, and its motion a range away
 BEHIND_SHARE = 0.3  # of the fastest rate: the strain on the far side from a crack does less to a long link

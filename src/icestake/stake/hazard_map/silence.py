@@ -19,7 +19,7 @@ from dataclasses import dataclass, field
 
 from icestake.stake.model import Model
 
-# Surprises in nats. journal/listeners-pool-their-silence.md has the sums and the measurements.
+# Surprises in nats. journal/handhelds/listeners-pool-their-silence.md has the sums and the measurements.
 NOTABLE, ALARMING = 1.0, 3.0  # a report rides on a pulse that goes anyway; it is worth a frame of its own
 SURE, SURE_OF_OUTAGE = 13.0, 20.0  # the second takes back far more ground
 DOUBTFUL = 10.0  # bars one stake's ground where frames collide, since it is sure too late there

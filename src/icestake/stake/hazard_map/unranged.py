@@ -14,7 +14,7 @@ from icestake.stake.core.alarms import Alarms
 from icestake.stake.model import Model
 from icestake.stake.radio.neighbours import Neighbours, Peer
 
-# journal/frames-beyond-ranging.md has the sums behind these.
+# journal/crevasses/frames-beyond-ranging.md has the sums behind these.
 SUSPECT_TRIES, COMPANY_TRIES, MOST_TRIES = 3, 6, 16  # of any link; of one among others that fail; of one that is heard
 BURST_TRIES = 4  # whenever a cut link is tried again, so that one lost exchange does not keep it cut
 BURST_ROUNDS = 7  # each of those may wait so long for bytes, or for an appointment

@@ -20,7 +20,7 @@ from icestake.stake.radio.heartbeats import Heartbeats, Sender
 from icestake.stake.radio.neighbours import FLAGS, LINKS, Neighbours
 from icestake.stake.radio.outbox import Outbox
 
-# Times, in heartbeats. journal/gaps-that-tear-links.md has the sums behind them.
+# Times, in heartbeats. journal/crevasses/gaps-that-tear-links.md has the sums behind them.
 OVERDUE, ABSENT = 2, 4  # the least silence that is asked about: of a stake that was heard until then, and of any other
 DEAF = 2  # a stake that hears nobody for so long is cut off itself
 PAUSE = 0.3  # one that does not wake for so long loses frames that were waiting

@@ -17,7 +17,8 @@ LONGEST_GAP = 12  # messages; a longer one counts as so many
 REFUTING_SIGMAS, CHANGE_SIGMAS = 3.0, 4.0
 TOLERATED = 0.9  # of the stated delivery: a full log's refill has the margin for it
 POWER = 3.0  # rarer frames also arrive less evenly, so a limit goes with this power of delivery
-LEAST_SHARE = 0.15  # of a limit, which holds the first readings of a dozen links. See journal/measured-delivery.md
+# The share of a limit that holds the first readings of a dozen links. See journal/readings/measured-delivery.md.
+LEAST_SHARE = 0.15
 _SAVED = struct.Struct(f"<QH{WINDOW // 8}s")  # a peer, and its window's length and bits
 
 

@@ -12,11 +12,11 @@ from icestake.stake.gnss.receiver import district_m2
 from icestake.stake.model import Model
 
 RISK = 0.015  # that the error is beyond the radius
-BIAS = 2.4  # standard deviations of one fix and one range (journal/a-dense-net-errs-as-one.md)
+BIAS = 2.4  # standard deviations of one fix and one range (journal/localization/a-dense-net-errs-as-one.md)
 SHARED = 3.0  # deviations of the error that all receivers share, which would take every stake out of its region at once
 BESIDE_BIAS = 1.5  # standard deviations: so large a bias is rare, and seldom meets an error that is rare too
 MOTION_SHARE = 0.4  # of a semi-axis of 3 deviations. The ice moves one way, and 1.8 hold 95% of the error on that side
-MOTION_BIAS_SHARE = 0.17  # of the bias too, in a survey of many districts (journal/slack-in-a-silence.md)
+MOTION_BIAS_SHARE = 0.17  # of the bias too, in a survey of many districts (journal/faults/slack-in-a-silence.md)
 
 
 def bias_m(model: Model, track_m2: float = math.inf) -> float:

@@ -12,7 +12,7 @@ from icestake.stake.radio.neighbours import Neighbours
 from icestake.stake.radio.wire import Message, call
 from icestake.stake.schedule.scheduler import HEARTBEAT_ROUNDS
 
-# journal/a-low-gear.md has the sums behind these.
+# journal/engines/a-low-gear.md has the sums behind these.
 PULSE_ROUNDS = HEARTBEAT_ROUNDS  # two missed heartbeats must show a torn gap within 30 rounds
 BEAT_ROUNDS = 5  # at most ...
 BEAT_M = 0.1  # ... and so few that the fastest ice moves no further than this between two. Faster ice has no pulse

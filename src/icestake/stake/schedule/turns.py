@@ -11,7 +11,7 @@ from icestake.stake.model import Model
 from icestake.stake.radio import wire
 from icestake.stake.radio.budget import RUSH_FACTOR, WINDOW_S
 
-# journal/taking-turns.md has the measurements behind these.
+# journal/radio/taking-turns.md has the measurements behind these.
 PARTS = 4  # of a round. A stake keeps to one, so that its neighbours hear it once between two steps of theirs
 WISHES = 3
 FEWEST_TURNS, MOST_TURNS = 6, 32  # in a part

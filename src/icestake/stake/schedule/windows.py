@@ -13,7 +13,7 @@ from icestake.stake.schedule.mesh_time import CYCLE_ROUNDS
 from icestake.stake.schedule.ration import SEASON_S
 from icestake.stake.schedule.turns import MOST_TURNS, frame_s
 
-# journal/radios-that-sleep.md has the sums behind these.
+# journal/engines/radios-that-sleep.md has the sums behind these.
 COMMON_SHARE = 1 / 6  # of a round ...
 LEAST_FRAMES = 6  # ... or long enough for so many full frames
 CALM_BYTES = 130  # a pulse's usual frame, for which the window has turns

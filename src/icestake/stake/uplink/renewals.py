@@ -16,7 +16,7 @@ from icestake.stake.ports import Ellipse, Estimate, reach_m
 from icestake.stake.radio.wire import Fields
 from icestake.stake.uplink.parcels import DEBUTS, RENEWALS, Report
 
-# journal/the-offices-lease.md has the arithmetic behind these.
+# journal/office/the-offices-lease.md has the arithmetic behind these.
 TRIP_ROUNDS = 60  # in which a parcel should reach the office
 _PERIOD_S, _LEAST_PERIOD_ROUNDS = 3600.0, 4
 _LATE_S, _LATE_ROUNDS = 5400.0, 90  # a renewal may take so long to arrive, whichever is longer

@@ -28,7 +28,7 @@ from icestake.stake.uplink.relay import Relay
 from icestake.stake.uplink.reports import NEWS_ROUNDS, Reports
 from icestake.stake.uplink.rounds import Rounds
 
-# journal/gateways.md has the arithmetic behind these.
+# journal/office/gateways.md has the arithmetic behind these.
 SHIP_S = DAY_S / 2  # between shipments of readings
 OTHERS_S = 3 * DAY_S  # a reading that its taker has not got collected by then is sent by whoever holds it
 RESEND_ROUNDS = 150  # the wait for a receipt. It doubles up to a day, but for news that could bar ground

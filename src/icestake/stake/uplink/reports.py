@@ -9,7 +9,7 @@ from icestake.stake.uplink.frames import BULK, PROMPT, ROUTINE, URGENT
 from icestake.stake.uplink.parcels import Report
 from icestake.stake.uplink.relay import Relay
 
-# journal/the-offices-lease.md has the arithmetic behind these.
+# journal/office/the-offices-lease.md has the arithmetic behind these.
 REPORT_S = DAY_S  # between reports, while renewals do in between
 AGAIN_PERIODS = 3  # after a report whose loss would void later renewals; or between those of a stake that cannot renew
 GROWTH_RATIO = 2.5  # a change of the growth that needs a report. Learning the ice's velocity changes it by less

@@ -1,0 +1,500 @@
+# Journal
+
+Each entry is one design decision or one cause of bugs, with the options' numbers and what failed.
+Its figures and names are those of its day; [docs/](../docs) has today's. `index.py` writes this page.
+
+## Key decisions
+
+- [The main job and its target](project/main-job.md)
+- [The floors of the open share](project/the-floors-of-the-open-share.md)
+- [Textbook NBP is not enough](localization/textbook-nbp-is-not-enough.md)
+- [Aligned particles, against reweighted BP and covariance intersection](localization/aligned-particles-against-reweighting-and-intersection.md)
+- [What a belief is on air: particles against Gaussians, per bit](localization/particles-against-gaussians-per-bit.md)
+- [Cold start: local frames, against path distances](localization/local-frames-against-path-distances.md)
+- [One log-odds for mirrors](localization/mirror-log-odds.md)
+- [One error model in place of 28 rules](localization/one-error-model.md)
+- [Count each doubt once](localization/each-doubt-once.md)
+- [Slack in a silence](faults/slack-in-a-silence.md)
+- [A first map waits for word, in a survey of any size](receivers/a-first-map-waits-for-word.md)
+- [Ground stayed clear until a detector recognised a crevasse](crevasses/close-on-evidence.md)
+- [Clear ground is a lease](handhelds/clear-ground-is-a-lease.md)
+- [One schedule for turns, a low gear and sleep](engines/one-schedule.md)
+- [The receiver acknowledges](readings/who-acknowledges.md)
+- [One key, one reading, with no coordinator](hosts/keys-across-hosts.md)
+- [Readings were repaired by a path for each pair of stores](hosts/one-reconciliation.md)
+- [Gateways: getting what stakes know to an office](office/gateways.md)
+- [What a stake's process costs](engines/stake-processes.md)
+- [Limits of any design, and what holds in their place](project/limits-of-any-design.md)
+
+## Targets, structure and testing
+
+- [Five tests that two redraws broke](project/what-a-partial-list-redrew.md)
+- [Four tests that the redraw of format 8 left failing](project/what-format-8-redrew.md)
+- [Limits of any design, and what holds in their place](project/limits-of-any-design.md)
+- [Packages by role, in the field's terms](project/regrouping.md)
+- [Realistic defaults](project/realistic-defaults.md)
+- [Role packages, and a cache keyed on the whole package](project/role-packages-and-the-kernel-cache.md)
+- [Tests that a busy machine cannot fail](project/steady-tests.md)
+- [Tests that passed at 0.7.0, and now fail](project/what-wider-regions-broke.md)
+- [Tests that the wider regions and their redraws broke](project/what-a-strips-bend-redrew.md)
+- [Tests that were narrowed after they failed](project/narrowed-tests.md)
+- [The clients' tests failed when their host stalled](project/clients-tests-and-stalls.md)
+- [The figures of release 0.6.0 and before](project/figures-of-0.6.0.md)
+- [The floors of the open share](project/the-floors-of-the-open-share.md)
+- [The main job and its target](project/main-job.md)
+- [The scoreboard](project/the-scoreboard.md)
+- [Two faults that only the full survey showed](project/what-only-the-full-survey-showed.md)
+- [Two faults under the libraries' lowest versions](project/faults-under-the-lowest-versions.md)
+- [What the fixes cost against 0.7.0](project/what-the-fixes-cost.md)
+
+## Belief propagation, the cold start and regions
+
+- [A baseline swings on an arc](localization/a-baseline-swings-on-an-arc.md)
+- [A corner in dispute](localization/a-corner-in-dispute.md)
+- [A dense net errs as one body, and so does any district](localization/a-dense-net-errs-as-one.md)
+- [A floating mesh, and how hard to push it](localization/floating-mesh-and-momentum.md)
+- [A GPS stake that no patch holds](localization/outposts.md)
+- [A moat around a wide net](localization/a-moat-around-a-wide-net.md)
+- [A narrow traverse bends out of its regions](localization/a-traverse-bends.md)
+- [A patient patch stays a source](localization/a-patient-patch-stays-a-source.md)
+- [A span's bend has two witnesses](localization/a-spans-bend-has-two-witnesses.md)
+- [A spur that would not fall quiet](localization/a-spur-that-would-not-fall-quiet.md)
+- [A wiped district took its mirror image](localization/a-mirror-behind-unranged-stakes.md)
+- [Aligned particles, against reweighted BP and covariance intersection](localization/aligned-particles-against-reweighting-and-intersection.md)
+- [An obstacle at a neck, and loose places near a move](localization/an-obstacle-at-a-neck.md)
+- [An unchecked image lay beyond its road](localization/an-image-beyond-its-road.md)
+- [Beyond the anchors](localization/beyond-the-anchors.md)
+- [Cold start: local frames, against path distances](localization/local-frames-against-path-distances.md)
+- [Count each doubt once](localization/each-doubt-once.md)
+- [Eight ways to be confidently wrong](localization/false-confidence-traced.md)
+- [Following the shear](localization/following-the-shear.md)
+- [Four stakes that a move left on a neck](localization/four-stakes-left-on-a-neck.md)
+- [Long ranges, a folded GPS stake and late stakes in a strip](localization/strip-honesty.md)
+- [Mirrors behind a neck](localization/mirrors-behind-a-neck.md)
+- [Old rows of a field log](localization/old-rows-of-a-field-log.md)
+- [One error model in place of 28 rules](localization/one-error-model.md)
+- [One log-odds for mirrors](localization/mirror-log-odds.md)
+- [Pairs that a log leaves out](localization/pairs-that-a-log-leaves-out.md)
+- [Patches with the wrong layout](localization/patches-with-the-wrong-layout.md)
+- [Shear, seen from the place](localization/shear-seen-from-the-place.md)
+- [Six neighbours a stake](localization/sparse-surveys.md)
+- [Sixteen particles misjudge their own variance](localization/steadying-the-variance.md)
+- [Slack given back](localization/slack-given-back.md)
+- [Stale links in a partial log](localization/stale-links-in-a-partial-log.md)
+- [Steep links](localization/steep-links.md)
+- [Terms and modes that outlived a fold](localization/terms-that-outlived-a-fold.md)
+- [Textbook NBP is not enough](localization/textbook-nbp-is-not-enough.md)
+- [The bias term shrinks as fixes are averaged](localization/a-bias-that-shrinks.md)
+- [The defence against loops, off and on](localization/defence-against-loops.md)
+- [The defence against mirrors, off and on](localization/defence-against-mirrors.md)
+- [Thin ground has several causes](localization/thin-ground-has-several-causes.md)
+- [Two long paths that agree](localization/two-long-paths-that-agree.md)
+- [Two rows a few metres apart](localization/two-rows-a-few-metres-apart.md)
+- [Vectors far from GPS, and the width that no stake knows](localization/vectors-far-from-gps.md)
+- [What a belief is on air: particles against Gaussians, per bit](localization/particles-against-gaussians-per-bit.md)
+- [What a region must hold, and how far each row can go](localization/what-a-region-must-hold.md)
+- [What closes the stakes on hard ground](localization/what-closes-hard-ground.md)
+- [What the particles did not know](localization/honest-regions.md)
+- [Why a livelier mesh gains so little](localization/a-livelier-mesh.md)
+
+## GPS receivers
+
+- [A dispute lapsed, and did not spread](receivers/a-dispute-lapsed.md)
+- [A first fix is believed unchecked](receivers/a-first-fix-is-believed-unchecked.md)
+- [A first map waits for word, in a survey of any size](receivers/a-first-map-waits-for-word.md)
+- [A group that is moved with silent receivers](receivers/moved-with-silent-receivers.md)
+- [A halt outruns its claim](receivers/a-halt-outruns-its-claim.md)
+- [A kink between receivers](receivers/a-kink-between-receivers.md)
+- [A receiver needs a witness](receivers/a-receiver-needs-a-witness.md)
+- [A receiver resumed from its own echo](receivers/a-receiver-resumed-from-its-own-echo.md)
+- [A receiver that vouched for nothing](receivers/a-receiver-that-vouched-for-nothing.md)
+- [A restart acquitted a receiver](receivers/a-restart-acquitted-a-receiver.md)
+- [A restarted stake cleared the alarm about a receiver that was still 300 m off](receivers/a-suspect-receiver-was-cleared.md)
+- [A small survey that turns round its last receiver](receivers/turning-round-one-receiver.md)
+- [A wrong receiver among three or four](receivers/protection-levels.md)
+- [All receivers locked out](receivers/all-receivers-locked-out.md)
+- [Doubting a receiver](receivers/receiver-integrity.md)
+- [Garbled baselines crashed a GPS stake](receivers/a-verdict-that-was-no-number.md)
+- [GPS errors that last for hours](receivers/slow-gps-errors.md)
+- [Holding a receiver's doubt as a bound gains nothing](receivers/a-receivers-doubt-as-a-bound.md)
+- [How GPS corrections blend with the mesh](receivers/blending-gps-with-the-mesh.md)
+- [One wrong receiver among few](receivers/one-wrong-receiver-among-few.md)
+- [Receivers on still banks](receivers/receivers-on-still-banks.md)
+- [Receivers on two links, and the mesh's word on a fix](receivers/receivers-on-two-links.md)
+- [Receivers that cannot be ranged](receivers/receivers-that-cannot-be-ranged.md)
+- [Silence acquitted a receiver](receivers/silence-acquitted-a-receiver.md)
+- [The mesh as a witness to a fix](receivers/the-mesh-as-a-witness.md)
+- [Two of three receivers stay in doubt](receivers/two-of-three-receivers-stay-in-doubt.md)
+- [What lost fixes leave behind](receivers/scars-and-speed-after-a-gap.md)
+- [Word of a dispute reaches the whole survey](receivers/word-of-a-dispute.md)
+
+## Storms, restarts, moves and faulty radios
+
+- [A block that rifts away leaves its regions](faults/a-block-that-rifts-away.md)
+- [A checkpoint under a new box](faults/a-checkpoint-under-a-new-box.md)
+- [A district of long radios](faults/a-district-of-long-radios.md)
+- [A faster mesh, and what `recovery` is made of](faults/pace-and-recovery.md)
+- [A group carried out of earshot](faults/a-group-carried-out-of-earshot.md)
+- [A heading that was measured elsewhere](faults/a-borrowed-heading.md)
+- [A move between two askings of a log](faults/a-move-between-a-logs-askings.md)
+- [A moved group's old baselines](faults/a-moved-groups-old-baselines.md)
+- [A pose from before a move](faults/a-pose-from-before-a-move.md)
+- [A relay that had lost its patch](faults/a-relay-that-lost-its-patch.md)
+- [A replanted group took its old place again](faults/a-group-back-in-its-old-place.md)
+- [A replanted stake called its old neighbours lost](faults/lost-after-a-replanting.md)
+- [A restart forgot a faulty radio](faults/a-restart-forgot-a-faulty-radio.md)
+- [A restart forgot a vanished neighbour](faults/restart-forgot-a-vanished-neighbour.md)
+- [A restart in a replayed log](faults/a-restart-in-a-replayed-log.md)
+- [A restart kept a radio's recovery as its fault](faults/a-restart-kept-the-end-of-a-fault.md)
+- [A restart waits for the next fix](faults/a-restart-waits-for-the-next-fix.md)
+- [A restarted mesh drifts ahead of its tie points](faults/a-restarted-crowd-drifts.md)
+- [A roll call tells an outage of GPS from a cut](faults/a-roll-call-of-gps-stakes.md)
+- [A slip while the stakes were off](faults/a-slip-while-switched-off.md)
+- [A stake that vanished beside long-dead ones was never `lost`](faults/lost-beside-the-long-dead.md)
+- [A stake that was put back raised no `moved` alarm](faults/a-stake-that-was-put-back.md)
+- [A storm passed for a cut](faults/a-storm-passed-for-a-cut.md)
+- [A survey that was moved whole blamed all its receivers](faults/a-survey-that-is-moved-whole.md)
+- [A timer, not evidence, ended the doubt after a slip](faults/a-timer-ended-a-slip.md)
+- [Altitudes that grow stale](faults/stale-altitudes.md)
+- [Baselines from before a partition](faults/baselines-from-before-a-partition.md)
+- [Doubt that only links can clear](faults/doubt-that-only-links-clear.md)
+- [False `moved` alarms](faults/false-moved-alarms.md)
+- [False alarms](faults/false-alarms.md)
+- [Groups that are moved outwards](faults/groups-that-are-moved-outwards.md)
+- [Ice that sinks where it lies](faults/ice-that-sinks.md)
+- [It takes a quorum of anchors to show an outage](faults/a-quorum-of-anchors.md)
+- [Naming a move without a new place](faults/a-move-without-a-new-place.md)
+- [One move restarts a logged survey](faults/one-move-restarts-a-logged-survey.md)
+- [One stake's shift names the rest of its group](faults/a-shift-names-its-companions.md)
+- [Radios that come right](faults/radios-that-come-right.md)
+- [Reach stayed high after a long storm](faults/reach-after-a-long-storm.md)
+- [Recovery is still missed](faults/recovery-is-still-missed.md)
+- [Regions tighten in a partition with short rounds](faults/tightening-in-a-partition-with-short-rounds.md)
+- [Reopening after a storm](faults/reopening-after-a-storm.md)
+- [Slack in a silence](faults/slack-in-a-silence.md)
+- [Stakes that are moved, and stakes that restart](faults/moved-stakes.md)
+- [Telling a lost stake from a dead link or a storm](faults/lost-stakes.md)
+- [The defences against storms, off and on](faults/defence-against-storms.md)
+- [The new place names a move](faults/the-new-place-names-a-move.md)
+- [Two meshes that meet](faults/two-meshes-that-meet.md)
+- [What a replanted pair left behind, and why a spur turned](faults/what-a-replanted-pair-left-behind.md)
+- [What a stake remembers over a restart](faults/restarts.md)
+
+## The radio and its budget
+
+- [A byte budget that needs no disk](radio/budget-without-a-disk.md)
+- [A byte that cost a link](radio/a-byte-that-cost-a-link.md)
+- [A plain restart closed a crowd for 70 to 90 rounds](radio/a-restart-hushed-a-crowd.md)
+- [A second roll call kept a wiped crowd quiet](radio/a-second-roll-call.md)
+- [A silence that fed itself](radio/silence-that-fed-itself.md)
+- [Frames in other units passed the checksum](radio/frames-in-other-units.md)
+- [Links that cannot be ranged](radio/links-that-cannot-be-ranged.md)
+- [Peers beside a dense net](radio/peers-beside-a-dense-net.md)
+- [Peers that can be ranged](radio/peers-that-can-be-ranged.md)
+- [Quiet neighbours waited for each other](radio/quiet-neighbours.md)
+- [Sifting a crowd delayed a new peer](radio/sifting-delayed-a-peer.md)
+- [Stakes that expect collisions](radio/stakes-that-expect-collisions.md)
+- [Taking turns](radio/taking-turns.md)
+- [The far end pays for its answers](radio/answers-have-a-cost.md)
+- [The ice carried a survey off the grid of places on air](radio/drift-off-the-grid.md)
+- [Twin tags two hops apart](radio/twin-tags-two-hops-apart.md)
+- [Two surveys on one channel, and twins of 27 bits](radio/surveys-on-one-channel.md)
+- [When a belief is worth sending](radio/censoring-rules.md)
+
+## Clocks
+
+- [A clock set back across a restart left the age too low](clocks/age-after-a-hidden-step.md)
+- [A clock that was 29 hours off passed for right](clocks/a-clock-that-is-whole-turns-off.md)
+- [A radio's queue dragged the survey's time](clocks/queued-frames-dragged-the-time.md)
+- [A waiting submission was dated by a wrong clock](clocks/submissions-dated-by-a-wrong-clock.md)
+- [A wrong clock with a lost disk](clocks/lost-disk-and-wrong-clock.md)
+- [Age between rare fixes](clocks/age-between-rare-fixes.md)
+- [One time that never jumps](clocks/survey-time.md)
+- [Stakes switched on early misdated the survey](clocks/switched-on-before-the-start.md)
+- [Waits that were counted in rounds](clocks/waits-counted-in-rounds.md)
+- [With drifting clocks, a plain silence broke `widening`](clocks/drift-was-taken-back.md)
+
+## Readings, and stakes' disks
+
+- [A commit whose sync failed came back](readings/failed-syncs.md)
+- [A cursor without memory](readings/a-cursor-without-memory.md)
+- [A dense crowd on a slow channel lost readings to old disks and a wipe](readings/old-disks-on-a-slow-channel.md)
+- [A disk's slots had no checksum](readings/slots-had-no-checksum.md)
+- [A hub could not refuse](readings/hubs-could-not-refuse.md)
+- [A keeper vouched for a failed sync, and an unreadable sector was never set aside](readings/failed-syncs-and-unreadable-sectors.md)
+- [A link with a full end kept pulling](readings/a-full-link-kept-pulling.md)
+- [A reading was used before its answer](readings/using-a-reading-before-its-answer.md)
+- [A refill was forgotten, and a full disk could not be read](readings/a-refill-was-forgotten.md)
+- [A row of a field log was stored twice](readings/a-row-stored-twice.md)
+- [A stake booted on a damaged log, and wrote over sound commits](readings/a-boot-on-a-damaged-log.md)
+- [A torn block took a synced commit, and damage to the last one passed for a power cut](readings/a-torn-block-took-a-synced-commit.md)
+- [A wiped stake refused a reading that it was about to get back](readings/a-wiped-stake-refused-its-own-reading.md)
+- [Acknowledging on a scarce radio](readings/acknowledging-on-a-scarce-radio.md)
+- [An acknowledgement could be lost for good, or come from the wrong stake](readings/acknowledgements-lost-or-false.md)
+- [Damage that SQLite does not report](readings/damage-that-sqlite-hides.md)
+- [Damage to the last write passed for a power cut](readings/damage-to-the-last-write.md)
+- [Dead stakes made the rest dearer, and full logs looked like lost stakes](readings/dead-stakes-for-weeks.md)
+- [Finding damage in stored data](readings/checking-stored-data.md)
+- [Five stakes that are lost together](readings/five-lost-together.md)
+- [Full logs on slow channels](readings/full-logs-on-slow-channels.md)
+- [Is the ledger worth shrinking?](readings/ledger-bytes.md)
+- [Late refills, exempt losses and the scarcest radios](readings/late-refills-and-exempt-losses.md)
+- [Logs were sized by the data sheet, whatever their links delivered](readings/measured-delivery.md)
+- [Normal points](readings/normal-points.md)
+- [One bad row discarded a whole disk](readings/damage-discarded-a-whole-disk.md)
+- [Readings that pile up](readings/readings-that-pile-up.md)
+- [Refilling lost disks](readings/refilling-lost-disks.md)
+- [Refills missed their time on a slow channel](readings/refills-on-a-slow-channel.md)
+- [Restarts undid refills](readings/restarts-undid-refills.md)
+- [Second copies came late](readings/second-copies-came-late.md)
+- [Second copies overfilled their keeper](readings/copies-overfilled-their-keeper.md)
+- [Spare copies of a lost stake's readings](readings/spares.md)
+- [Spares did not reach far enough](readings/spares-did-not-reach.md)
+- [SQLite, not locked, rather than a plain log](readings/sqlite-or-a-log.md)
+- [Submissions took all the air](readings/submissions-took-all-the-air.md)
+- [The receiver acknowledges](readings/who-acknowledges.md)
+- [Timed-out submissions filled a stake](readings/timed-out-submissions.md)
+
+## Many machines
+
+- [1,000 hosts on twelve machines](hosts/a-thousand-hosts-on-twelve-machines.md)
+- [`--readings` replaced a whole list with an empty one](hosts/a-list-replaced-by-an-empty-one.md)
+- [`collect` exited 0 before a host had its readings back](hosts/collect-before-catching-up.md)
+- [`readings` doubted a gap that had been made up for](hosts/gaps-that-were-made-up-for.md)
+- [`readings` omitted disks without a word](hosts/readings-omitted-disks.md)
+- [`status` was quadratic in folders](hosts/status-was-quadratic-in-folders.md)
+- [`submit` said "refused" while its host restarted](hosts/refused-while-restarting.md)
+- [A backup revives a refused submission](hosts/a-backup-revived-a-refused-submission.md)
+- [A claim counted a vote that had gone with its home's disk](hosts/a-vote-from-a-lost-disk.md)
+- [A damaged part of `acks/` kept a host down](hosts/a-damaged-part-keeps-a-host-down.md)
+- [A file that is unreadable at both ends keeps its host down](hosts/a-wholly-unreadable-file-keeps-a-host-down.md)
+- [A folder notes which bytes of its logs it has recorded](hosts/what-a-folder-recorded-of-its-log.md)
+- [A full `--data` disk kept acknowledgements in memory, and a stop dropped them](hosts/acknowledgements-on-a-full-data-disk.md)
+- [A gap that filled itself released readings that no other machine had](hosts/a-gap-that-filled-itself-was-released.md)
+- [A host starts before it has read its history](hosts/starting-before-the-history-is-read.md)
+- [A host that was run again overwrote its saved disks](hosts/rerun-overwrote-the-dump.md)
+- [A host through a season: collections, restarts and waiting clients](hosts/a-host-through-a-season.md)
+- [A key was granted twice](hosts/key-granted-twice.md)
+- [A key was too long for its copy](hosts/a-key-too-long-for-its-copy.md)
+- [A lone host lost every reading when its `--data` folder was cleaned](hosts/a-lone-host-and-a-cleaned-folder.md)
+- [A lone host's new crevasse was unseen from another machine](hosts/readings-out-of-reach.md)
+- [A lost machine's log was never copied again](hosts/orphaned-logs.md)
+- [A lost machine's readings could be read only at the end](hosts/lost-machines-logs-were-unread.md)
+- [A new address emptied every `--data` disk](hosts/new-address-emptied-the-disks.md)
+- [A new address needed a restart of every host](hosts/replacing-hosts.md)
+- [A rack that was only cut off ran on beside its replacement](hosts/a-replaced-rack-that-ran-on.md)
+- [A replaced host's stakes came back overfull, and stayed closed](hosts/a-replaced-host-came-back-overfull.md)
+- [A replaced rack ran on](hosts/a-replaced-rack-ran-on.md)
+- [A requeued job started on empty disks, though RUN held every reading](hosts/logs-in-the-run-were-never-read-back.md)
+- [A restart without its disks forgot where they were](hosts/a-mistyped-data-folder.md)
+- [A submission that was called saved was dropped](hosts/a-saved-submission-was-dropped.md)
+- [After an upgrade a host refused its own folder](hosts/upgrade-refused-its-own-folder.md)
+- [After an upgrade a host refused the scenario of its own run](hosts/a-run-whose-scenario-is-now-refused.md)
+- [An old `--data` folder replaced a lone host's newer disks](hosts/an-old-data-folder-replaced-newer-disks.md)
+- [Answering `ask` on a busy host](hosts/asking-a-busy-host.md)
+- [Busy hosts](hosts/busy-hosts.md)
+- [Collected readings went with their folder](hosts/collected-readings-went-with-their-folder.md)
+- [Damage stalled a running host's log](hosts/a-log-that-rotted-while-its-host-ran.md)
+- [Every copy of a reading went with one rack](hosts/copies-went-with-their-rack.md)
+- [Every host that started asked every other for its keys](hosts/keys-in-copysets.md)
+- [Five gaps round a host's restart](hosts/leads-on-restarted-hosts.md)
+- [Half the receivers won the vote](hosts/half-the-receivers-won-the-vote.md)
+- [Hosts could be tested only at a few faults a minute](hosts/simulating-hosts.md)
+- [Hosts died with the reader of their stderr](hosts/hosts-died-with-their-launcher.md)
+- [Hosts' packets have no secret](hosts/packets-have-no-secret.md)
+- [Keeping readings when a whole machine is lost](hosts/machine-loss.md)
+- [New keys wait after a cleaning while one host is dead](hosts/keys-wait-after-a-cleaning.md)
+- [On overloaded hosts the mesh rang, and stakes blamed their radios](hosts/a-mesh-on-an-overloaded-host.md)
+- [One `submit` on a full disk froze a host](hosts/full-disk-froze-a-host.md)
+- [One bad bit cost the rest of a journal](hosts/one-bad-bit-in-a-journal.md)
+- [One bad bit in a host's votes stopped every new key](hosts/damaged-votes-stopped-every-key.md)
+- [One copy of a disk hid the others](hosts/one-copy-hid-the-others.md)
+- [One key, one reading, with no coordinator](hosts/keys-across-hosts.md)
+- [Only 34% of stakes were usable after three of eight hosts were retired](hosts/a-third-usable-after-three-retirements.md)
+- [Readings were repaired by a path for each pair of stores](hosts/one-reconciliation.md)
+- [Rebooted homes vouched for each other, and a dead host could not be given up](hosts/retiring-hosts.md)
+- [Recorded packets and frames were taken again](hosts/recorded-packets.md)
+- [Retired hosts that reached only each other went on granting keys](hosts/ousted-hosts-granted-keys.md)
+- [Retirements, racks and reboots under client load](hosts/hosts-retired-under-load.md)
+- [The disks that a stop saved were trusted too little, and too long](hosts/disks-saved-at-a-stop.md)
+- [Two machines ran one host's stakes](hosts/two-machines-ran-one-hosts-stakes.md)
+- [Votes share their syncs](hosts/votes-that-share-a-sync.md)
+- [Where the cost goes as machines are added](hosts/scaling-out.md)
+
+## Engines, CPU and sleep
+
+- [A full disk hung one stake of each emulator](engines/a-log-line-in-a-stakes-socket.md)
+- [A low gear](engines/a-low-gear.md)
+- [A stake's process grew past its limit](engines/a-stake-grew.md)
+- [Compiling the kernels on many cores](engines/compiling-on-many-cores.md)
+- [Engines that follow events](engines/engines-that-follow-events.md)
+- [Four seconds of a full disk ended the survey](engines/full-run-disk.md)
+- [One schedule for turns, a low gear and sleep](engines/one-schedule.md)
+- [Pacing real processes](engines/pacing.md)
+- [Radios that sleep](engines/radios-that-sleep.md)
+- [Resuming a sim](engines/resuming-a-sim.md)
+- [SIGTERM ended a sim without its disks](engines/a-sim-that-was-told-to-stop.md)
+- [Sleep and energy in the engines](engines/sleep-in-the-engines.md)
+- [Sleeping between beats, and saying less](engines/sleeping-between-beats.md)
+- [Staggered wakes, in eight slots](engines/staggered-wakes.md)
+- [The estimator's hot path](engines/the-hot-path.md)
+- [The world's randomness is hashed, not streamed](engines/hashed-randomness.md)
+- [What a stake's process costs](engines/stake-processes.md)
+- [What goes wrong only after a long time](engines/long-runs.md)
+- [Where the CPU goes in a whole run](engines/where-the-cpu-goes.md)
+
+## The record and its checks
+
+- [`check` did not judge restored stakes, or miss a killed host's last traffic](checking/traffic-that-check-did-not-miss.md)
+- [`check` excused real losses](checking/check-excused-real-losses.md)
+- [`check` passed records with gaps](checking/check-passed-records-with-gaps.md)
+- [`check` says when missing traffic keeps it from judging](checking/check-cannot-judge.md)
+- [`check` trusted the stakes' own word](checking/check-trusted-the-stakes.md)
+- [A check that streams](checking/a-check-that-streams.md)
+- [A clock that ran ahead was excused as a queue](checking/a-fast-clock-was-excused.md)
+- [A dead life's sleep excused the next](checking/a-dead-lifes-sleep.md)
+- [A path passed for a URI, and a damaged footer for sound](checking/paths-and-footers.md)
+- [A torn copy is known by what its estimates came after](checking/estimates-count-what-they-follow.md)
+- [Auditing cuts and handhelds](checking/auditing-cuts-and-handhelds.md)
+- [Auditing moves, collections and normal points](checking/auditing-the-season.md)
+- [How often would an ideal observer break `recovery`?](checking/recovery-floor.md)
+- [Judging durable when ends drift apart](checking/judging-durable.md)
+- [Making the built-in scenarios hard for the right reasons](checking/built-in-layouts.md)
+- [The central bound: exact marginals, shared errors and proven mirrors](checking/central-bound.md)
+- [The ideal observer did not start](checking/the-ideal-observer-did-not-start.md)
+- [Two runs of one scenario were taken for one](checking/two-runs-taken-for-one.md)
+- [What the outside audit found in 0.6.0](checking/audits-of-0.6.0.md)
+
+## Crevasses
+
+- [`opening` beside replanted stakes never cleared](crevasses/gaps-beside-replanted-stakes.md)
+- [A crevasse followed its stakes, and not the ice](crevasses/replanting-carried-a-crevasse-away.md)
+- [A crevasse that opened during an outage was never listed](crevasses/a-crevasse-from-an-outage.md)
+- [A crevasse was carried on by guesswork over a winter](crevasses/crevasses-over-a-winter.md)
+- [A crevasse's bar followed its stakes, or a guessed speed](crevasses/a-bar-is-swept-to-the-speed-bound.md)
+- [A crevasse's width faded as readings grew](crevasses/a-width-that-faded.md)
+- [A full log hid gaps, so logs were allowed to overfill](crevasses/a-full-log-hid-gaps.md)
+- [A gap that frames still cross](crevasses/frames-beyond-ranging.md)
+- [A gap that tears its links, on the central map](crevasses/a-torn-gap-on-the-central-map.md)
+- [A gap that tore most links was not listed](crevasses/gaps-that-tear-links.md)
+- [A host with no second machine saw no new crevasse](crevasses/lone-host-saw-no-crevasse.md)
+- [A link's opening rate and its interval](crevasses/link-rates.md)
+- [A log that stops across a line](crevasses/a-log-that-stops-across-a-line.md)
+- [A new crevasse was not listed long past the record's end](crevasses/crevasses-went-unlisted-past-the-end.md)
+- [A new hole was taken for ice](crevasses/a-new-hole-was-taken-for-ice.md)
+- [A replaced machine erased a crevasse](crevasses/replaced-host-erased-a-crevasse.md)
+- [An id can pass to another crevasse](crevasses/ids-of-crevasses.md)
+- [Crevasses that are missed](crevasses/crevasses-that-are-missed.md)
+- [False `opening` alarms in crowds](crevasses/false-openings-in-crowds.md)
+- [False `opening` alarms piled up on real velocities](crevasses/false-openings-on-rough-ice.md)
+- [Finding crevasses](crevasses/crevasse-detection.md)
+- [Gaps that the central map left clear](crevasses/gaps-in-slow-logs.md)
+- [Gaps whose banks slide, or that step twice](crevasses/gaps-that-slide-or-step-twice.md)
+- [Ground stayed clear until a detector recognised a crevasse](crevasses/close-on-evidence.md)
+- [Planting more stakes closed a crevasse](crevasses/more-stakes-closed-a-crevasse.md)
+- [Remembering crevasses](crevasses/crevasse-inventory.md)
+- [Resetting the stakes to their grid closed a crevasse](crevasses/resetting-stakes-closed-a-crevasse.md)
+- [Routes crossed gaps that the stakes had named](crevasses/opening-alarms-on-the-central-map.md)
+- [Scoring the inventory, and finding young crevasses](crevasses/young-crevasses.md)
+- [Stakes raised `opening` on calm ice, for good](crevasses/false-openings-on-calm-ice.md)
+- [Stakes that were set back after a winter shrank a crevasse's bar](crevasses/stakes-set-back-shrink-the-bar.md)
+- [Sudden gaps side by side hid each other](crevasses/gaps-side-by-side-hid-each-other.md)
+- [Taping a crevasse erased it](crevasses/taping-erased-a-crevasse.md)
+- [Telling a crevasse from rough flow](crevasses/shear-or-opening.md)
+- [The inventory depended on what else was asked](crevasses/the-inventory-depended-on-the-question.md)
+- [Three ways in which a crevasse's ground was still clear](crevasses/three-ways-off-a-bar.md)
+- [What an inspection lifts](crevasses/inspections.md)
+
+## Maps and routes
+
+- [`--avoid` dropped whole files of a zip, a folder or a KMZ](routes/areas-lost-in-archives.md)
+- [`route` wrote over its own `--avoid` file](routes/route-over-its-own-input.md)
+- [A dead network was shown as sound](routes/dead-network-shown-as-sound.md)
+- [A dead survey still gave routes, and a killed run was "usable now"](routes/routes-from-a-dead-survey.md)
+- [A lasting route skipped rounds](routes/a-lasting-route-skipped-rounds.md)
+- [A loop that was driven barred only its line](routes/driven-loops.md)
+- [A replanted neighbour carried a vanished stake's zone away](routes/replanting-carried-a-vanished-stake-away.md)
+- [A route depended on the order of the folders](routes/folders-with-different-ground.md)
+- [A time far past the record](routes/a-time-far-past-the-record.md)
+- [An export over an open GeoPackage kept the old zones](routes/export-over-an-open-geopackage.md)
+- [Files of shapes that passed for documents](routes/shapes-that-passed-for-documents.md)
+- [Finding the shortest way](routes/routing.md)
+- [Ground was closed for no reason](routes/closed-for-no-reason.md)
+- [Hazards ended at the survey's box](routes/hazards-beyond-the-box.md)
+- [Hazards that no region shows](routes/ground-and-hazards.md)
+- [Keeping the field tools' work](routes/keeping-the-field-tools-work.md)
+- [Lines of no length](routes/lines-of-no-length.md)
+- [No-go areas that GDAL skips](routes/shapes-that-gdal-skips.md)
+- [No-go areas that shrank to a point](routes/no-go-areas-that-shrank.md)
+- [No-go areas that were lost in silence](routes/no-go-areas-lost.md)
+- [Predicted tracks passed for new fixes](routes/predicted-tracks.md)
+- [Routes crossed 40-degree ice on a large outline](routes/slope-on-large-outlines.md)
+- [Routes crossed declared gaps in the elevations](routes/gaps-in-the-elevations.md)
+- [Routes on the map page](routes/routes-on-the-page.md)
+- [Slopes were judged in the map's metres](routes/slopes-on-a-stretched-map.md)
+- [The field tools could disagree with the stakes on degrees](routes/degrees-in-the-field-tools.md)
+- [The field tools took a record with missing parts for whole](routes/routes-from-a-torn-copy.md)
+- [The page opened empty, froze, and left out the cautions](routes/the-pages-routes.md)
+- [The page's slider disagreed with the commands](routes/the-pages-past.md)
+- [What counts as clear ground](routes/uncertain-zones.md)
+
+## Handhelds
+
+- [A doubt that waited ten rounds](handhelds/a-doubt-that-waited-ten-rounds.md)
+- [A gap that opened at once never reached a handheld](handhelds/sudden-gaps-on-handhelds.md)
+- [A gap that was judged after its ground was drawn](handhelds/a-gap-judged-after-its-ground-was-drawn.md)
+- [A handheld forgot a crevasse whose banks were wiped in turn](handhelds/a-crevasse-through-two-wipes.md)
+- [A handheld's map comes sooner](handhelds/a-handhelds-map-comes-sooner.md)
+- [A killed host lost its last rows of `handhelds/`](handhelds/handheld-rows-after-a-kill.md)
+- [A late piece of a far tile never arrived](handhelds/holes-in-far-tiles.md)
+- [A map that rests](handhelds/a-map-that-rests.md)
+- [A restart erased a known crevasse from every handheld](handhelds/crevasses-across-restarts.md)
+- [A way stayed open round the end of a tear](handhelds/a-neck-beside-a-tear.md)
+- [Clear ground is a lease](handhelds/clear-ground-is-a-lease.md)
+- [Gaps that opened while nobody could say so](handhelds/a-gap-that-opened-in-a-pause.md)
+- [Getting the map to a team by radio](handhelds/map-by-radio.md)
+- [Handhelds show clear ground over restarted stakes](handhelds/handhelds-after-restarts.md)
+- [Listeners pool their silence](handhelds/listeners-pool-their-silence.md)
+- [News of a hazard stopped at stakes that were still settling](handhelds/hazards-stopped-at-busy-stakes.md)
+- [The rim's word goes inwards](handhelds/a-rims-word-goes-inwards.md)
+- [Two crevasses that handhelds missed](handhelds/crevasses-that-handhelds-miss.md)
+
+## Real stakes and the office
+
+- [A buffered GGA sentence passed for a new fix](office/buffered-gga-sentences.md)
+- [A fleet and a long run, as their users meet them](office/fleets-and-long-runs-as-users-meet-them.md)
+- [A hung receiver's sentence passed for current](office/a-hung-receiver.md)
+- [A real stake's first start needed 410 MB](office/memory-of-the-first-start.md)
+- [A resumed real stake took old frames for news](office/old-frames-after-a-pause.md)
+- [A stake whose folder was replaced by a copy has no socket and no lock](office/a-stakes-folder-replaced-by-a-copy.md)
+- [A stake wrote on to files that had been removed](office/files-removed-while-open.md)
+- [An RTK receiver looked frozen](office/rtk-looked-frozen.md)
+- [Changing a running fleet](office/changing-a-running-fleet.md)
+- [Gateways: getting what stakes know to an office](office/gateways.md)
+- [One real stake](office/one-real-stake.md)
+- [Rehearsing real devices](office/rehearsing-real-devices.md)
+- [Sound GGA sentences were refused, and empty ones taken](office/gga-fields.md)
+- [The office under faults](office/office-under-faults.md)
+- [The office's clear ground is a lease](office/the-offices-lease.md)
+- [What one gateway can carry](office/a-gateways-roofline.md)
+
+## Plans and input files
+
+- [`--out` overwrote the field log](planning/outputs-overwrote-inputs.md)
+- [`plan` dropped rock that was in another layer, or malformed](planning/rock-in-other-layers.md)
+- [`plan` misread three kinds of ground file in silence](planning/rock-drawn-as-a-line.md)
+- [A "proglacial lake" was planned as ice](planning/polygons-that-may-not-be-ice.md)
+- [A field log in milliseconds was accepted](planning/logs-in-milliseconds.md)
+- [A plan predicts the stakes' own usable share](planning/a-plan-that-predicts.md)
+- [A polygon in a hole of the outline](planning/a-polygon-in-a-hole.md)
+- [A run copied ground files without their sidecars](planning/sidecars-of-ground-files.md)
+- [An Arctic DEM in degrees was read as terraces](planning/polar-terraces.md)
+- [Ground metres on a map that is not true to scale](planning/map-scale.md)
+- [Heights called `altitude` were dropped](planning/heights-under-another-name.md)
+- [Ids in CSV files](planning/ids-in-csv-files.md)
+- [One survey could get two datum transformations](planning/two-datum-transformations.md)
+- [Reading tables as spreadsheets save them](planning/reading-tables.md)
+- [Swapped axes put a Swiss survey in the Atlantic](planning/swapped-axes.md)
+- [Tools guessed where they should have refused](planning/tools-that-guessed.md)
+- [Two slips of input passed in silence](planning/slips-that-pass.md)
+- [Where a plan puts its GPS stakes](planning/gps-placement.md)

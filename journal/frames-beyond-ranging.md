@@ -1,67 +1,0 @@
-# A gap that frames still cross
-
-**Found by** an independent tester (a model).
-
-The stakes took a link for torn when its frames stop. Where frames carry further than ranging, a gap can end every exchange and no frame.
-Then nothing is raised but `gps`, about the receivers on both banks, and the old ranges stay in use.
-
-48 stakes, ranging to 90 m, and the east bank carried off at once. The figures are the gap's square metres that stay clear, of about 14,000.
-
-| frames | gap | central map, 30 rounds on | 60 rounds on | handheld, 96 rounds on |
-| --- | --- | --- | --- | --- |
-| 90 m | 65 m | 0 | 0 | 0 |
-| 120 m | 65 m | 13,835 | 0 | 12,251 |
-| 135 m | 70 m | 1,532 | 4,454 | none was clear before |
-
-## The fix
-
-I expected to need more ranging, since a calm link is ranged only every hour or two. But every stake ranges some link every 12 rounds, and about a quarter of a bank's links cross the gap.
-So among a dozen stakes on the banks, one exchange fails within about four rounds. That failure was thrown away: the stake tried another link.
-
-`hazard_map/unranged.py` now follows it up. A failed exchange is repeated twice. After three failures the stake ranges all its links. If two or more then fail while the others answer, a bit in a pulse has
-its neighbours range theirs, which carries the search along the gap. A link is `cut` once it has failed six times, its far end has been heard since, and loss explains the lot less than once in a million.
-
-**The sums.** 20,000 stakes make 1,700 such exchanges a round. At the edge's loss of 0.3, two links that fail four times each would come by chance about every seventh round, so a fixed count will not do.
-The chance is taken as loss^tries, times the number of peers for each link after the first. That asks 12 tries of one link, 7 each of two, and 6 each of three. The loss is the larger of the data sheet's worst and the measured.
-A dead link is excluded by its silence, and one over 95% of the ranging's reach because ice may have carried it out.
-
-| eight fresh seeds; frames 120 m, gap 65 m | |
-| --- | --- |
-| central map with any of the line clear, after 20 rounds | 1 of 8 (11 m) |
-| the same after 30 rounds | 0 of 8 |
-| rounds for which a handheld showed any of it | 3 or 4 |
-
-The handheld's figure is [the lease's](clear-ground-is-a-lease.md) doing, since this gap also ends the frames of the longer links. I did not measure a handheld beside a gap that ends no frame at all.
-
-A loss of 85% that set in at once gave 48 `cut` alarms, where the test allows 20: the mean loss lagged. The links that have just answered now give a second estimate, which is taken two deviations high.
-The table is from before that change.
-
-**Cost.** The rim of a ranging outage is barred until it ends, and up to 30 rounds more. A first version tried a cut link once in 30 rounds, and some alarms outlasted the outage by over 48. It now tries four times running.
-By arithmetic the repeats add about 40 bytes an hour to a calm stake. I did not measure that apart.
-
-**Tests.** `tests/stake/hazard_map/test_short_ranging.py`.
-
-## Two false alarms, and one that stayed
-
-[The low gear](a-low-gear.md) redrew the tests, and three of them showed faults here.
-
-- **All ranging ends.** Links that had answered just before counted as sound, so the first to fail was cut. Now some link must answer *after* another has become suspect, and the last that answered is tried at once.
-- **A link dies.** It lost four exchanges by chance, carried one more frame, and then went into an outage. So it had been "heard since", though the eight failures after that frame proved nothing.
-  A lone link must now be heard after its sixth failure: 0.3⁶, times about 10⁻³ for an outage that begins just then, is under one in a million. A true alarm about a lone link may wait for one more heartbeat.
-  I first guessed at a single chance loss, and asked for three failures. The run failed as before, and only then did I trace it.
-  Two links of one stake then did the like, as one outage began and another ended. So the rule holds for a pair too: one of them must be so heard.
-- **A skipped wake** ended the four tries of a cut link, so its alarm outlasted the outage. Each try may now wait seven rounds.
-
-## On batteries
-
-An independent tester (a model) found that the gap stayed clear under `[power]`. A link gets one [appointment](radios-that-sleep.md) in about four rounds, so twelve tries took longer than the 30 rounds after which the count begins again.
-A link that has failed is now tried up to four times running at each appointment. Those tries may share a collision, which can only add alarms.
-
-| of 2,400 m² of the gap, clear on the central map | after 20 rounds | 30 | 45 |
-| --- | --- | --- | --- |
-| batteries and collisions, before | 2,415, 1,844 | 1,575, 1,237 | 0, 0 |
-| the same, after | 1,153, 0, 463 | 64, 0, 0 | 0, 0, 65 |
-| batteries alone, after | 475, 1,041 | 0, 0 | 0, 0 |
-| mains, four seeds | 0 | 0 | 0 |
-
-**Still open:** those two slivers.
