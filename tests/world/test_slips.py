@@ -1,5 +1,6 @@
 """Tables as they come from the field: each gives the clean result, or a refusal with its cause."""
 
+from contextlib import nullcontext
 from datetime import UTC, datetime, timedelta, timezone
 
 import numpy as np
@@ -15,6 +16,7 @@ UNPLACED = [stake if stake["gps"] else {"x": "", "y": ""} for stake in GRID]
 LINKS = [(n, n + step) for n in range(16) for step in (1, 4) if n + step < 16 and (step == 4 or n % 4 < 3)]
 LOG = [(t_s, f"s{a}", f"s{b}", 45.0) for t_s in (0, 600, 1200) for a, b in LINKS]
 START = datetime(2024, 7, 3, 9, 30, tzinfo=UTC)
+TWINS = "t81566", "t230065"  # their addresses share all 35 bits that a range list carries
 ALASKA = timezone(timedelta(hours=-8))
 
 
@@ -155,3 +157,12 @@ def test_swiss_coordinates_with_x_as_the_northing_are_refused(tmp_path):
     (tmp_path / "survey.toml").write_text('stakes = "stakes.csv"\ncrs = "EPSG:2056"')
     with pytest.raises(UserError, match="inside it when swapped"):
         load_scenario(tmp_path / "survey.toml")
+
+
+@pytest.mark.parametrize(("apart_m", "is_refused"), [(150, True), (400, True), (900, False)])
+def test_ids_that_a_patch_cannot_tell_apart_are_refused_near_each_other(tmp_path, apart_m, is_refused):
+    first, twin = TWINS
+    stakes = [{"id": first, "x": 0}, {"x": 70}, {"id": twin, "x": apart_m}]
+    with pytest.raises(UserError, match=f"{twin}.*{first}.*rename one") if is_refused else nullcontext():
+        make(tmp_path, stakes)
+    assert load_scenario(tmp_path / "survey.toml", as_run=True)

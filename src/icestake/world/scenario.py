@@ -152,6 +152,7 @@ def _load(name: str, path: Path, seed: int | None, as_run: bool) -> Scenario:
     errors_m = read_errors(tables["ranging.errors"]) if "ranging.errors" in tables else None
     if not as_run:
         slips.check_stakes(stakes, tables["stakes"], settings)
+        slips.check_names(stakes, tables["stakes"], settings.radio.range_m)
         settings = _with_map_scale(settings, stakes, path)
         if readings is not None:
             slips.check_times(readings, tables["readings"], settings)

@@ -1,6 +1,7 @@
 """Refusals of tables that parse but cannot mean what they say: a wrong unit, a mistyped position, another calendar."""
 
 import re
+from collections import defaultdict
 from datetime import UTC, datetime
 from pathlib import Path
 
@@ -8,6 +9,8 @@ import numpy as np
 from scipy.spatial import KDTree
 
 from icestake.errors import UserError
+from icestake.stake.ports import address
+from icestake.stake.radio.range_list import LISTED_BITS
 from icestake.world.settings import ALTITUDES_M, Settings
 from icestake.world.tables import UNIX_FROM_S, Readings, Stakes
 
@@ -15,6 +18,7 @@ MAX_RADIUS_M = 1_000_000.0  # positions on air are then rounded to a third of a 
 STRAY_M, STRAY_STAKES = 100_000.0, 3  # so few stakes, so far from all others, are typing errors
 LONE_GROUP = "lone"  # says that a stake far from all others is meant to stand there
 LONE_M, LONE_RANGES = 1000.0, 10  # "far" is over both; the second counts radio ranges
+TWIN_RANGES = 5  # radio ranges: a patch is four across, and one more allows for drift
 MAX_RATIO = 1.5  # of ranges to distances, either way; feet give 3.3
 _UNIX_UNTIL_S = 4e9
 _SERIAL_DAYS = (36_526, 62_093)  # 2000 to 2070, as spreadsheets count
@@ -63,6 +67,18 @@ def check_stakes(stakes: Stakes, path: Path, settings: Settings) -> None:
         f"{path}: neighbouring stakes are {spacing * 1000:.3g} mm apart, so x and y look like {unit}; "
         "are x and y in metres? Give them in a projected system such as UTM"
     )
+
+
+def check_names(stakes: Stakes, path: Path, range_m: float) -> None:
+    """Two stakes with one name in range lists would be one point of a patch, and fold it."""
+    rows_by_name, xy = defaultdict[int, list[int]](list), stakes.xy
+    for row, stake in enumerate(stakes.ids):
+        twins = rows_by_name[address(stake) & LISTED_BITS]
+        for twin in twins:
+            if not np.hypot(*(xy[row] - xy[twin])) > TWIN_RANGES * range_m:  # an unknown place may be near
+                cause = f"has nearly the radio address of {stakes.ids[twin]!r}, and may be taken for it; rename one"
+                raise _refusal(stakes, path, row, cause)
+        twins.append(row)
 
 
 def is_lone(xy: np.ndarray, range_m: float) -> np.ndarray:

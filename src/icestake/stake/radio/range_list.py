@@ -13,6 +13,7 @@ import numpy as np
 
 MAX_LINKS = 16
 RANGE_BITS, MARK_BITS = 0x3FFE, 0xC001  # of a link's word. The rest of its mark has two bytes to itself
+LISTED_BITS = 0xFFFFFF | MARK_BITS << 24 | 0xFF << 40  # of an address: those of its tag and its mark
 PARTIAL, SAMPLE = 0x8000, 0x4000  # beside the count
 _PAIR = struct.Struct("<HH")
 
