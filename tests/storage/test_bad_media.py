@@ -8,8 +8,12 @@ from contextlib import closing
 from itertools import permutations
 from pathlib import Path
 
+import pyarrow.parquet as pq
 import pytest
 
+from icestake.errors import UserError
+from icestake.record.journal import recover, refuse_damaged_journals
+from icestake.record.parts import PartList, missing_parts
 from icestake.stake.ledger.disk import Changes, DiskDamagedError, DiskError, Entry
 from icestake.stake.ports import Reading
 from icestake.storage import ack_log
@@ -18,6 +22,7 @@ from icestake.storage.salvage import salvage
 from icestake.storage.saving import save_disks, take_back_disks
 from icestake.storage.sqlite import SqliteDisk, disk_path, read_disk
 from tests.engines.host.replication.test_replica import some_acks
+from tests.record.test_journal_damage import killed
 from tests.storage.test_sqlite import OWN, PEERS, some
 
 ACKS = some_acks(0, 0, 300)
@@ -211,3 +216,25 @@ def test_a_host_finds_its_data_folder_though_the_note_of_it_is_damaged(tmp_path)
     disk_path(run / "disks", "own").touch()  # from an earlier stop
     (run / "disks" / "host0.folder").write_bytes(bytes(40))
     assert disk_folder(run, "host0", data) == disk_folder(run, "host0") == data
+
+
+@pytest.mark.parametrize(("rows", "first", "least"), [(3, 0, 0), (200, 0, 100), (200, 4096, 100)])
+def test_a_journal_with_an_unreadable_sector_gives_its_other_rows_and_is_kept(tmp_path, spoil, rows, first, least):
+    name, data, _ = killed(tmp_path, rows, rows)
+    (path := tmp_path / "journal" / name).parent.mkdir()
+    path.write_bytes(data)
+    spoil(path, first, first + 4096)
+    recover(tmp_path)
+    assert least <= sum(len(pq.read_table(part)) for part in tmp_path.glob("acks/*.parquet")) < rows
+    with pytest.raises(UserError, match=name):
+        refuse_damaged_journals([tmp_path])
+
+
+def test_a_list_of_parts_with_an_unreadable_sector_still_names_the_others(tmp_path, spoil):
+    parts, names = PartList(tmp_path, "w"), [f"w-{number:06}" for number in range(800)]
+    parts.begin()
+    for name in names:
+        parts.add("acks", name, 1.0)
+    spoil(tmp_path / "parts" / "w.txt", 4096, 4097)
+    missing = {part for _, part in missing_parts([tmp_path], ["acks"])}
+    assert {names[0], names[-1]} < missing < set(names)

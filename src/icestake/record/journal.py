@@ -20,7 +20,7 @@ from pathlib import Path
 from typing import Any, NamedTuple
 
 from icestake.errors import UserError, noted_in
-from icestake.files import listed, sync_folder, write_at
+from icestake.files import listed, read_around, refuse_unreadable, sync_folder, write_at
 from icestake.record.parts import PartList
 from icestake.record.tables import DEFAULTS, SCHEMAS, Rows, part_path, write_part
 from icestake.record.tallies import shelve_tally
@@ -134,11 +134,15 @@ def refuse_damaged_journals(runs: Iterable[Path]) -> None:
 
 def _read(path: Path) -> tuple[list[_Entry], bool]:
     """The entries that count, and whether any is damaged."""
-    data = path.read_bytes()
+    with path.open("rb", buffering=0) as file:
+        refuse_unreadable(file.fileno(), path)
+        data, has_bad_sector = read_around(file.fileno(), os.fstat(file.fileno()).st_size, 0)
     at = len(MAGIC) + 1
     if data.startswith(MAGIC) and data[at - 1 : at] > bytes([VERSION]):
         raise UserError(f"{path} was written by a newer icestake (journal version {data[at - 1]}); upgrade to read it")
     entries, unbroken, synced = list(_sound_entries(data)), 0, 0
+    if has_bad_sector:  # its zeros could pass for a write that never finished
+        return entries, True
     if bytes([4]) <= data[at - 1 : at] <= bytes([VERSION]) or not any(data[:_SECTOR_BYTES]):
         counts = _SYNCED.unpack_from(data.ljust(_SECTOR_BYTES, b"\0"), at)
         at, synced = _SECTOR_BYTES, counts[0] * (counts[0] == counts[1])

@@ -17,6 +17,7 @@ from typing import NamedTuple
 import pyarrow as pa
 
 from icestake.errors import UserError
+from icestake.files import readable_bytes
 from icestake.record.tables import part_path
 
 FOLDER = "parts"
@@ -148,7 +149,8 @@ def _lists(runs: Sequence[Path]) -> Iterator[_Listed]:
         (path for run in runs for path in (run / FOLDER).glob("[!.]*.txt")), key=lambda path: path.stat().st_size
     )
     for path in {path.name: path for path in paths}.values():
-        lines = path.read_text(encoding="utf-8", errors="replace").split("\n")[:-1]
+        text = readable_bytes(path).decode(errors="replace")
+        lines = [line for line in text.rpartition("\n")[0].splitlines() if "\0" not in line]
         parts = []
         for line in lines:
             with suppress(ValueError):  # the closing line, or one that a full disk cut short
