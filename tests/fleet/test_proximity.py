@@ -18,7 +18,7 @@ CRACKED = OPEN.avoiding([Hazard("crevasse", "opening links", shapely.box(X + 100
         (49, 0, ""),
         (60, 0, "a crevasse is within 50 m: 40 m to the east"),
         (120, 0, "you are on or beside a crevasse"),
-        (0, -480, "uncertain ground is within 50 m: 20 m to the south"),
+        (0, -480, "uncertain ground is within 25 m: 20 m to the south"),
     ],
 )
 def test_barred_ground_within_50_m_is_named(dx, dy, warning):
@@ -47,3 +47,9 @@ def test_a_warning_that_stands_hides_no_new_one():
     )
     assert nearby(ground, X + 510, Y)[0].startswith("you are on or beside uncertain ground; ground off the ice is")
     assert nearby(ground, X + 160, Y - 99)[1] == ": 20 m to the west and 30 m to the east"
+
+
+def test_the_warning_changes_as_a_crevasse_comes_nearer():
+    """A handheld rings whenever the problem's text changes."""
+    said = dict.fromkeys(nearby(CRACKED, X + dx, Y)[0] for dx in range(55, 100))
+    assert list(said) == [f"a crevasse is within {m} m" for m in (50, 25, 10)]

@@ -1,6 +1,7 @@
 """What a handheld warns of. Each warning is a problem, empty if there is none, and details that may change."""
 
 import math
+from bisect import bisect_left
 from collections.abc import Iterator
 from pathlib import Path
 from warnings import catch_warnings
@@ -13,26 +14,28 @@ from icestake.field.ground import KINDS, Ground
 from icestake.field.shapes import polygons_of
 from icestake.world.datum import from_degrees
 
-WARNING_M = 50.0
+WARNINGS_M = (10.0, 25.0, 50.0)  # the warning changes at each: 1, 2.5 and 5 s ahead of a snowmobile at 36 km/h
 _SLIVER_M = 0.001  # wider than what rounding leaves between two shapes that share an edge
 _POINTS = ("east", "north-east", "north", "north-west", "west", "south-west", "south", "south-east")
 
 
 def nearby(ground: Ground, x: float, y: float) -> tuple[str, str]:
-    """All barred ground within `WARNING_M`, worst first, and where the nearest point of each is on the map."""
-    here, under, near, places = shapely.Point(x, y), [], [], []
-    for what, part in _barred(ground, here.buffer(WARNING_M * ground.map_scale)):
+    """All barred ground within `WARNINGS_M`, nearest and worst first, and where the nearest point of each is."""
+    here, under = shapely.Point(x, y), []
+    rings: list[list[tuple[str, str]]] = [[] for _ in WARNINGS_M]
+    for what, part in _barred(ground, here.buffer(WARNINGS_M[-1] * ground.map_scale)):
         dx, dy = shapely.get_coordinates(shapely.shortest_line(here, part))[1] - (x, y)
-        if dx or dy:
+        if away_m := math.hypot(dx, dy) / ground.map_scale:
             point = _POINTS[round(math.atan2(dy, dx) / math.tau * len(_POINTS)) % len(_POINTS)]
-            near.append(what)
-            places.append(f"{math.hypot(dx, dy) / ground.map_scale:.0f} m to the {point}")
+            rings[bisect_left(WARNINGS_M[:-1], away_m)].append((what, f"{away_m:.0f} m to the {point}"))
         else:
             under.append(what)
     problems = [f"you are on or beside {' and '.join(under)}"] if under else []
-    if near:
-        problems.append(f"{' and '.join(near)} {'are' if near[1:] else 'is'} within {WARNING_M:g} m")
-    return "; ".join(problems), f": {' and '.join(places)}" if near else ""
+    for ring_m, near in zip(WARNINGS_M, rings, strict=True):
+        if kinds := " and ".join(what for what, _ in near):
+            problems.append(f"{kinds} {'are' if near[1:] else 'is'} within {ring_m:g} m")
+    places = " and ".join(place for near in rings for _, place in near)
+    return "; ".join(problems), f": {places}" if places else ""
 
 
 def _barred(ground: Ground, shape: shapely.Geometry) -> Iterator[tuple[str, shapely.Geometry]]:
