@@ -24,11 +24,6 @@ def missed(criteria: list[Criterion]) -> list[str]:
     return [f"{each.name}: {each}, {each.limit}" for each in criteria if not (each.met or each.timed)]
 
 
-def known_miss(request: pytest.FixtureRequest, reason: str) -> None:
-    """What follows fails on most draws. What came before has passed, and shared its runs."""
-    request.applymarker(pytest.mark.xfail(strict=False, reason=reason))
-
-
 def test_clusters_are_honest_only_with_aligned_particles(tmp_path):
     """Stakes share their error, so on a lucky seed even textbook variances cover it. This seed is not lucky."""
     columns = clusters.compare(load_scenario("clusters-small", seed=3), tmp_path, 1)

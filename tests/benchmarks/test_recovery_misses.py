@@ -9,11 +9,10 @@ from benchmarks.campaign import run_seed
 from benchmarks.refills import trial
 from icestake.record.scars import scars_m
 from icestake.world.scenario import load_scenario
+from tests.open_bugs.marks import broken, may_miss_recovery
 from tests.stake.plots import Plot
 from tests.stake.surveys.test_known_misses import CASES, LONG
 from tests.stake.surveys.test_stake_in_the_sim import judged
-
-MISSES = pytest.mark.xfail(reason="error or reach does not return in time", raises=AssertionError, strict=False)
 
 
 def test_a_plain_partition_leaves_no_more_error_than_its_twin_has(tmp_path):
@@ -28,27 +27,22 @@ def test_a_plain_partition_leaves_no_more_error_than_its_twin_has(tmp_path):
 
 
 @LONG
-@MISSES
-def test_a_week_old_survey_recovers_from_a_wipe(tmp_path):
-    report = judged(load_scenario(CASES / "week-old-wipe" / "scenario.toml"), tmp_path)
-    assert report.promises["recovery"].holds, report.text()
+def test_a_week_old_survey_recovers_from_a_wipe(tmp_path, request):
+    may_miss_recovery(request, broken(judged(load_scenario(CASES / "week-old-wipe" / "scenario.toml"), tmp_path)))
 
 
 @LONG
-@MISSES
-def test_frostmark_recovers_from_its_storm(tmp_path):
-    report = judged(load_scenario("frostmark", 5342), tmp_path)
-    assert report.promises["recovery"].holds, report.text()
+def test_frostmark_recovers_from_its_storm(tmp_path, request):
+    may_miss_recovery(request, broken(judged(load_scenario("frostmark", 5342), tmp_path)))
 
 
-@MISSES
-def test_a_wiped_crowd_whose_frames_collide_recovers():
-    assert "recovery" not in trial(("collisions", "half", 411), wipe_round=30).broken
+@pytest.mark.parametrize("seed", [411, 414])
+def test_a_wiped_crowd_whose_frames_collide_recovers(seed, request):
+    may_miss_recovery(request, trial(("collisions", "half", seed), wipe_round=30).broken)
 
 
-@MISSES
-def test_a_survey_recovers_from_random_faults():
-    assert "recovery" not in run_seed(12200).broken
+def test_a_survey_recovers_from_random_faults(request):
+    may_miss_recovery(request, run_seed(12200).broken)
 
 
 def test_reach_that_swings_between_rare_fixes_comes_back_with_each_fix(tmp_path):

@@ -121,14 +121,14 @@ def test_a_short_fast_crevasse_is_not_taken_for_rough_flow(seed, length_m, m_per
     assert line.intersection(strips).length > 0.9 * line.length
 
 
-@pytest.mark.xfail(reason="ten days of readings are too noisy to show most crevasses of 150 m at 2 cm a day")
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="ten days can be too few to show 2 cm a day")
 def test_a_short_slow_crevasse_is_found_within_ten_days():
     for rng in map(np.random.default_rng, range(5)):
         flow = staged.Flow(staged.grid(16, 16, rng), 0.4, 0.02, length_m=150)
         assert staged.on_line(search(flow, 10, rng), flow.line_at(10 * DAY_S)).any()
 
 
-@pytest.mark.xfail(reason="crevasses between every two columns of stakes are closed as stretching ice, but not listed")
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it is closed as stretching ice, but not listed")
 def test_a_field_of_crevasses_is_found():
     rng = np.random.default_rng(8)
     xy = staged.grid(16, 12, rng)

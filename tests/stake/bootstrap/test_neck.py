@@ -112,7 +112,7 @@ def test_a_liar_does_not_choose_the_side_of_a_stake_that_has_no_patch_and_hears_
 
 
 @pytest.mark.parametrize("seed", [0, 6, 9])
-def test_only_stakes_near_or_behind_the_neck_send_poses_and_they_fall_quiet(seed, request):
+def test_only_stakes_near_or_behind_the_neck_send_poses_and_they_fall_quiet(seed):
     net, far = spur_net(seed=seed)
     sent = []
 
@@ -128,8 +128,6 @@ def test_only_stakes_near_or_behind_the_neck_send_poses_and_they_fall_quiet(seed
     first = sum(when < 20 for when in heard)
     assert 10 * sum(when >= 80 for when in heard) / 8 < first  # in each 20 rounds, on average
     assert not any(name == "0,1" for _, name, _ in sent)
-    if seed == 0:
-        request.applymarker(pytest.mark.xfail(strict=False, reason="early readings revise a young pose too often"))
     assert sum(when < 80 for when in heard) < 5 * first
 
 

@@ -96,7 +96,6 @@ def test_stakes_with_six_neighbours_always_leave_some_ground_clear_beside_the_cr
     assert all(clear.area for clear in sparse.clear(48))
 
 
-@pytest.mark.xfail(raises=AssertionError, reason="the bars along long links leave little of a small, sparse survey")
 def test_stakes_with_six_neighbours_leave_a_hectare_clear_beside_the_crevasse(sparse):
     sparse.assert_barred_from(48)
 
@@ -244,11 +243,9 @@ def test_wiped_banks_keep_no_alarm_about_a_gap_that_has_closed_meanwhile(closed_
     assert not closed_while_wiped.standing
 
 
-@pytest.mark.xfail(raises=AssertionError, strict=False, reason="one noisy range can raise an alarm, whose bar is kept")
 def test_a_gap_that_closed_while_its_banks_were_wiped_is_clear_again(closed_while_wiped):
     assert closed_while_wiped.clear(5)[-1].intersection(LINE).length > 100
 
 
-@pytest.mark.xfail(raises=AssertionError, reason="on shear with long rounds, no stake would stay usable for 64 of them")
 def test_a_handheld_shows_shearing_ice_whose_stakes_are_usable_with_rounds_of_20_minutes(tmp_path):
     assert Glacier(tmp_path, 40, [], speed=0.3, shear=0.006, round_s=1200).clear(30)[-1].area > 10_000

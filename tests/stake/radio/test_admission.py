@@ -60,6 +60,13 @@ def test_a_listener_with_few_links_is_not_taken_to_hear_only_those(monkeypatch, 
     assert not any(neighbours.table[neighbours.peers[address(name)].slot, MUTUAL] for name in deaf)
 
 
+def test_with_the_usual_places_listeners_keep_a_stake_that_stands_clear_of_them():
+    """So none of its links to them is one-way."""
+    net = Net(PLACES | {"outside": 130 + 24j}, gps=BACKBONE[:3], sheet=SCARCE).run(60)
+    heard = [name for name in LISTENERS if address(name) in net.stakes["outside"].neighbours.peers]
+    assert len(heard) >= 5 and all(address("outside") in net.stakes[name].neighbours.peers for name in heard)
+
+
 def test_a_listener_reads_few_links_again_until_one_has_changed():
     sheet = replace(SMALL_FRAMES, terrain=TerrainSheet(max_speed_m_per_day=25.0))  # a period of 35 rounds
     sheet = replace(sheet, radio=replace(sheet.radio, budget_bytes_per_hour=5000))

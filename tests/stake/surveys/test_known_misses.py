@@ -1,4 +1,4 @@
-"""Surveys whose regions are known to miss. A mark that rests on one draw is not strict."""
+"""Surveys whose regions once missed."""
 
 import os
 from pathlib import Path
@@ -12,10 +12,6 @@ from tests.stake.surveys.test_stake_in_the_sim import judged
 
 CASES = Path(__file__).parents[2] / "cases"
 LONG = pytest.mark.skipif("ICESTAKE_LONG_TESTS" not in os.environ, reason="takes half an hour: set ICESTAKE_LONG_TESTS")
-
-
-def missed(case: str, reason: str, *marks: pytest.MarkDecorator):
-    return pytest.param(case, marks=[pytest.mark.xfail(reason=reason, raises=AssertionError, strict=False), *marks])
 
 
 @pytest.mark.parametrize(

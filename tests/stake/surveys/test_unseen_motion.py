@@ -166,7 +166,7 @@ def test_with_live_altimeters_such_ground_reopens(tmp_path):
         pytest.xfail("a block that slipped 10 m unseen takes over 50 rounds to regain its accuracy")
 
 
-def test_radios_whose_ranges_turn_short_stop_pulling_their_peers(tmp_path, request):
+def test_radios_whose_ranges_turn_short_stop_pulling_their_peers(tmp_path):
     fault = {"kind": "range_error", "start_s": 2400, "extra_m": -3, "select": {"all": True, "share": 0.03}}
     path = survey(Layout(250, 6, 12), 100, fault=[fault]).write(tmp_path)
     report = judged(tmp_path, path, ("honest", "budget", "durable", "widening"))
@@ -174,8 +174,6 @@ def test_radios_whose_ranges_turn_short_stop_pulling_their_peers(tmp_path, reque
     alarms = standing_alarms(report.run.record, float(report.run.ends_s[-1]))
     faulty = {report.run.ids[row] for row in report.run.scenario.faults[0].stakes}
     assert {about for *_, about, kind in alarms if kind == "ranging"} == faulty  # one has GPS, and stands at a corner
-    reason = "the short radios leave the median error at 0.6 m, where it was 0.4"
-    request.applymarker(pytest.mark.xfail(raises=AssertionError, strict=False, reason=reason))
     assert report.promises["recovery"].holds, report.text()
 
 

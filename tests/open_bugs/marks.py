@@ -1,0 +1,22 @@
+"""The marks of the bugs that README.md lists."""
+
+from collections.abc import Collection
+
+import pytest
+
+
+def expect_failure(request: pytest.FixtureRequest, reason: str) -> None:
+    """What the test has asserted so far must hold, and what follows must fail."""
+    request.applymarker(pytest.mark.xfail(strict=True, raises=AssertionError, reason=reason))
+
+
+def may_miss_recovery(request: pytest.FixtureRequest, broken: Collection[str]) -> None:
+    """No other promise may be broken. The mark is not strict, since any change to a stake's traffic is a new draw."""
+    assert set(broken) <= {"recovery"}
+    reason = "error or reach does not always return in time"
+    request.applymarker(pytest.mark.xfail(strict=False, raises=AssertionError, reason=reason))
+    assert not broken
+
+
+def broken(report) -> list[str]:
+    return [name for name, verdict in report.promises.items() if not verdict.holds]

@@ -1,0 +1,64 @@
+"""Open bugs that can lose a reading, or put something false in a record."""
+
+import shutil
+
+from icestake.stake.ports import Frame
+from tests.engines.host.support import answer, estimates, eventually, fleet, line
+from tests.engines.host.test_batteries import energy
+from tests.open_bugs.marks import expect_failure
+from tests.stake.ledger.net import Net as Ledgers
+from tests.stake.ledger.test_refusals import outcome
+from tests.stake.net import ROUND_S, Net
+from tests.stake.test_clock import TURN_S
+from tests.world.support import write
+
+
+def test_a_full_log_is_refilled_in_50_rounds_though_its_link_has_got_worse(request):
+    late = []
+    for seed in range(20):
+        net = Ledgers([(0, 1)], seed, loss=0.3, chatter=1.0)
+        for number in range(90):
+            outcome(net, *net.nodes, f"{number:036}", rounds=60)
+        net.loss, net.frames = 0.6, 8
+        net.wipe(net.nodes[1])
+        net.run(50)
+        late.append(net.missing())
+        net.run(50)
+        assert net.acks and not net.missing()
+    expect_failure(request, "a log that filled at 30% loss is too long to give back at 60%")
+    assert not any(late)
+
+
+def is_heard_after(delay_s: float) -> bool:
+    """A frame is kept from a stake, and played to it so much later, when its sender is gone."""
+    net, recorded = Net({"a": 0j, "b": 40 + 0j}, gps=()), []
+    net.tamper = lambda name, frames: recorded.extend(frames * (name == "b")) or []
+    net.run(12)
+    frame = Frame(recorded[-1].t_s + delay_s, recorded[-1].payload)
+    net.rounds, net.only = int(frame.t_s // ROUND_S), {"a": set()}
+    net.boot("b")
+    net.run(1).tamper = lambda name, _: [frame] * (name == "b")
+    return bool(net.run(1).stakes["b"].neighbours.peers)
+
+
+def test_a_recorded_frame_that_a_stake_never_heard_is_not_taken_a_day_later(request):
+    """A signature would not stop it, since its counter is new to that stake."""
+    assert not is_heard_after(TURN_S / 2)
+    expect_failure(request, "the time in a frame comes round every 29 hours")
+    assert not is_heard_after(TURN_S)
+
+
+def test_a_host_that_has_lost_its_folder_leaves_a_flat_stake_off(tmp_path, request):
+    path = write(tmp_path, line(4), duration_s=864_000, power={"gps_mw": 1e7})
+    with fleet(tmp_path, path, 1, 300) as hosts:
+        run = hosts.runs[0]
+        answer(run, "s1")
+        eventually(lambda: any(row["wh"] >= 80 for row in energy(run, "s0")))
+        hosts.stop()
+        shutil.rmtree(run)  # its `--data` folder stays
+        hosts.start(0)
+        first_s = answer(run, "s1")["t_s"]
+        eventually(lambda: answer(run, "s1")["t_s"] > first_s + 5 * ROUND_S)
+        hosts.stop()
+    expect_failure(request, "only the record says what a battery has given")
+    assert "s0" not in estimates(run)

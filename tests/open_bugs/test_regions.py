@@ -1,0 +1,45 @@
+"""Open bugs that put stakes outside their regions, or leave a move unnamed."""
+
+import numpy as np
+
+from tests.open_bugs.marks import expect_failure
+from tests.stake.net import reach_m
+from tests.stake.plots import Plot
+from tests.stake.surveys.test_known_misses import spur_behind_a_blocked_side
+from tests.stake.surveys.test_stake_in_the_sim import judged
+
+
+def test_usable_stakes_beside_a_slight_obstacle_at_a_neck_are_in_their_regions(request):
+    missed = []
+    for seed in range(1, 7):
+        net, _ = spur_behind_a_blocked_side(4.5, 5, seed)
+        usable = [name for name in net.places if reach_m(net.estimate(name)) <= 5]
+        assert all(abs(complex(net.estimate(n).x, net.estimate(n).y) - net.truth(n)) < 10 for n in usable)
+        missed += [name for name in usable if not net.covered(name)]
+    expect_failure(request, "an obstacle that adds 3 to 6 m to one side's links can leave no sign")
+    assert not missed
+
+
+def test_regions_hold_when_most_receivers_share_an_offset_of_a_few_metres(tmp_path, request):
+    coverage = []
+    for seed in range(1, 5):
+        plot = Plot(10, 4, lambda z: 0.5 + 0 * z, receivers=8, seed=seed)
+        fault = plot.fault("gps_error", 0, None, plot.select(np.flatnonzero(plot.gps)[:6]), offset_m=[0, 4.5])
+        scores = judged(plot.scenario(tmp_path, 45, fault=[fault]), tmp_path / str(seed)).scores
+        assert not scores.misleading.any()
+        coverage.append(scores.covered.mean(axis=1).min())
+    expect_failure(request, "so small an offset is not taken for a dispute")
+    assert min(coverage) >= 0.9
+
+
+def test_a_moved_group_on_few_links_is_named_within_30_rounds(tmp_path, request):
+    """The survey's last column stands apart, and is moved 12 m further out."""
+    plot = Plot(5, 4, lambda z: 0 * z, among=lambda z: z.real < 60)
+    moved = plot.places.real > 60
+    plot.places[moved] += 22
+    fault = plot.fault("move", 50, 0, plot.select(moved), by_m=[12, 0])
+    report = judged(plot.scenario(tmp_path, 80, fault=[fault]), tmp_path / "run")
+    assert not report.scores.misleading[-1].any()
+    alarms = report.run.record.table("alarms").to_pylist()
+    expect_failure(request, "a few links that grow are first taken for blocked paths")
+    assert {row["about"] for row in alarms if row["kind"] == "moved"} >= set(plot.ids[moved])
