@@ -111,7 +111,7 @@ class Stake:
         return self.life.attend(dated, is_live)
 
     def relay(self, now_s: float, frames: Sequence[Frame], timer_s: float) -> list[bytes]:
-        return self._halt.relay(frames, timer_s)
+        return self._halt.relay(frames, timer_s, self.anchors.disputes)
 
     def lend(self, size_bytes: int) -> bool:
         """Between `listen` and `speak`: pays for a frame that its computer sends, if the budget has room."""
@@ -131,7 +131,7 @@ class Stake:
             self.life.read = []
         output = self._reporter.speak(self._clock.now_s, output, self.life.ledger)
         if may_halt:
-            output = self._halt.speak(output)
+            output = self._halt.speak(output, self.anchors.disputes)
         sleep = self._sleep(bool(output.payloads)) if self._may_sleep else None
         return output._replace(answers=allowed, sleep=sleep) if allowed or sleep else output
 

@@ -118,6 +118,21 @@ def test_a_misfit_stands_when_the_receiver_behind_it_has_left_itself_out(monkeyp
     assert any(each.anchors.station.claim[-1] for each in net.stakes.values() if each is not wrong)
 
 
+@pytest.mark.parametrize(("bent", "is_claimed"), [([1], False), ([1, 2], True), ([0], True)])
+def test_one_faulty_baseline_is_no_misfit_but_two_that_are_off_alike_are(monkeypatch, bent, is_claimed):
+    """So is the stake's own place. The claim is made in the very wake that brings such baselines."""
+    monkeypatch.setattr(Beacons, "may_be_more", True)
+    net = Net(grid(4), gps=("0,0", "0,3", "3,0", "3,3", "1,2")).run(10)
+    anchors = net.stakes["1,2"].anchors
+    fellows = anchors.baselines.to_fellows(net.stakes["1,2"].now_s)
+    fellows.figure.places[bent] += 40
+    monkeypatch.setattr(anchors.baselines, "to_fellows", lambda _: fellows)
+    net.run(1)
+    assert anchors.disputes.is_claimed == is_claimed
+    net.run(3)
+    assert anchors.disputes.is_claimed == is_claimed
+
+
 @pytest.mark.parametrize("is_dead", [False, True])
 def test_only_a_live_receiver_starts_a_dispute(monkeypatch, is_dead):
     net = Net(grid(3), gps=("0,0",)).run(5)

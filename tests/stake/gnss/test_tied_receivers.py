@@ -7,7 +7,7 @@ import pytest
 from benchmarks.receivers import named
 from icestake.engines.sim import run_sim
 from icestake.record.check import check_runs
-from icestake.stake.gnss.raim import Figure, tied_m
+from icestake.stake.gnss.raim import Figure, is_fold, tied_m
 from icestake.world.builtin import Layout, Survey, survey
 from icestake.world.scenario import load_scenario
 from tests.stake.plots import Plot
@@ -42,6 +42,16 @@ def test_an_offset_shows_in_the_lengths_of_long_baselines_that_are_vague_across(
     v, b = np.r_[0.5, np.full(5, 51.0)], np.r_[0, -49 * (places[1:] / 900) ** 2]  # 1.4 m along, and 10 m across
     assert tied_m(Figure(places, v, b), places + 10 * np.isin(np.arange(6), [1, 3, 4]), 5e-4) == pytest.approx(10, 0.1)
     assert not tied_m(Figure(places, v, b), places * np.exp(0.01j * np.array([0, 1, 1, -1, -1, 0])), 5e-4)
+
+
+def test_two_baselines_through_a_folded_patch_are_told_from_a_vast_offset():
+    """A sound receiver at the edge of `frostmark` had this figure, which feigns an offset of 968 m."""
+    places = np.array([0, -815 - 431j, 372 + 793j, -117 - 969j, 1271 + 577j, -328 + 1461j])
+    fixes = np.array([0, 238 + 891j, -799 + 539j, 915 + 334j, -1518 - 39j, -472 + 1439j])
+    spread = np.ones(6), np.zeros(6, complex)
+    assert is_fold(Figure(places, *spread), fixes, 968.0)
+    for offset in 968 * np.exp(1j * np.arange(0, 6.3, 0.1)):
+        assert not is_fold(Figure(fixes, *spread), fixes + offset * np.isin(np.arange(6), [2, 4]), 968.0)
 
 
 @pytest.fixture(scope="module")

@@ -16,20 +16,29 @@ from icestake.stake.radio.budget import Budget
 from tests.stake.plots import Plot
 
 
-@pytest.mark.parametrize("has_misfit", [False, True])
-def test_a_misfit_holds_the_first_map_where_its_claim_has_not_come_yet(tmp_path, monkeypatch, has_misfit):
-    """The receiver at one end of 1.7 km claims it from round 8."""
+def usable_at_the_far_end(folder, monkeypatch, misfit_rounds):
+    """In round 17, if the receiver at the other end of 1.7 km claims a misfit in those rounds."""
 
     def claim(station):
         track = station.receiver.track(station.receiver.fixed_s) if station.receiver else None
         is_at_the_end = track is not None and track.position.real < -850
-        return Verdict(checked=False), 0j, has_misfit and is_at_the_end and station._state.rounds >= 8
+        return Verdict(checked=False), 0j, is_at_the_end and station._state.rounds in misfit_rounds
 
     monkeypatch.setattr(Station, "claim", property(claim))
-    run_sim(Plot(40, 4, lambda z: 0 * z, receivers=12).scenario(tmp_path, 17), tmp_path / "run", 1)
-    report = check_runs(tmp_path / "run", central=False)
-    usable = np.mean(report.scores.usable[-1, -40:])
-    assert report.holds and (usable == 0 if has_misfit else usable > 0.8)
+    run_sim(Plot(40, 4, lambda z: 0 * z, receivers=12).scenario(folder, 17), folder / "run", 1)
+    report = check_runs(folder / "run", central=False)
+    assert report.holds
+    return np.mean(report.scores.usable[-1, -40:])
+
+
+@pytest.mark.parametrize("has_misfit", [False, True])
+def test_a_misfit_holds_the_first_map_where_its_claim_has_not_come_yet(tmp_path, monkeypatch, has_misfit):
+    usable = usable_at_the_far_end(tmp_path, monkeypatch, range(8, 99) if has_misfit else ())
+    assert usable == 0 if has_misfit else usable > 0.8
+
+
+def test_a_misfit_that_is_withdrawn_holds_it_no_longer(tmp_path, monkeypatch):
+    assert usable_at_the_far_end(tmp_path, monkeypatch, range(8, 11)) > 0.8
 
 
 @pytest.mark.parametrize(

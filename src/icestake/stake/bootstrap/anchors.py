@@ -104,7 +104,6 @@ class Anchors:
     def take_fixes(self, fixes: Sequence[Fix], now_s: float) -> None:
         fellows = self.baselines.to_fellows(now_s)._replace(fits_pose=self._fits_pose)
         self.station.take_fixes(fixes, now_s, fellows)
-        self.disputes.announce(*self.station.claim)
         self.receiver = self.station.receiver
 
     def update(self, now_s: float) -> bool:
@@ -126,6 +125,9 @@ class Anchors:
         stretched = self._review_stretch(now_s)
         changed = self.baselines.update(frame_changed or stretched, refresh_s, third=self.count == 2) or beacons.changed
         beacons.changed = False
+        if self.station.fitted:
+            self.station.look_for_misfit(now_s, self.baselines.to_fellows)
+            self.disputes.announce(*self.station.claim)
         if changed and is_firm and frame.patch is patch and not self.station.fitted:
             changed = has_news(beacons.table, self.baselines.own, *self._resected_from, now_s, model.bound_m_per_s)
         changed |= self.hand.update(frame_changed, self._log_odds) or self.neck.changed or stretched

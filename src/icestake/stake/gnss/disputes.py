@@ -18,7 +18,7 @@ from icestake.stake.model import Model
 from icestake.stake.radio import wire
 from icestake.stake.radio.outbox import Outbox
 
-# What a GPS stake claims: that the fixes around it do not fit its first baselines, that its own has been off from the
+# What a GPS stake claims: that its first baselines hint at an offset, that its own fix has been off from the
 # first, or that two groups are offset from each other.
 NOTHING, MISFIT, ALONE, GROUPS = range(4)
 PASSED_ON = 3  # claims of a kind: when one is withdrawn, two others have arrived already
@@ -57,6 +57,7 @@ class Disputes:
         self._own_tag = int.from_bytes(beacons.own_tag, "little")
         self._quorum = 1 if model.box_radius_m < SMALL_SURVEY_M else 2  # one folded baseline closes no large survey
         self._claims: dict[int, Claim] = {}
+        self._news: list[int] = []  # the tags of those that `take_news` has yet to give
         self._tick, self._urgent_until = 0, -1
 
     @property
@@ -117,6 +118,14 @@ class Disputes:
             offset = cmath.rect(VERDICT_OF_CODE[length].doubt_m, bearing * math.tau / _BEARINGS)
             self._take(tag, Claim(self._beacons.unwrap(stamp), kind, offset, self._tick))
 
+    def take_news(self, room_bytes: int) -> bytes:
+        """As many new claims as fit. Withdrawals come last, so that none gets ahead of a claim that takes its place."""
+        if not self._news or room_bytes < RECORD.size:
+            return b""
+        tags, count = sorted(self._news, key=lambda tag: -self._claims[tag].kind), room_bytes // RECORD.size
+        self._news = tags[count:]
+        return b"".join(self._claims[tag].record(tag) for tag in tags[:count])
+
     def remember(self) -> bytes:
         """The claims of an offset, as `hear` takes them."""
         return b"".join(self._claims[tag].record(tag) for tag in self._largest(GROUPS) + self._largest(ALONE))
@@ -153,7 +162,9 @@ class Disputes:
         self._outbox.post(wire.DISPUTE, tag, claim.record(tag), eager=URGENT_ROUNDS if is_news else int(is_grave))
         if is_news:
             self._urgent_until = self._tick + URGENT_ROUNDS
+            self._news += [tag] * (tag not in self._news)
 
     def _forget(self, tag: int) -> None:
         del self._claims[tag]
+        self._news = [each for each in self._news if each != tag]
         self._outbox.withdraw(wire.DISPUTE, tag)

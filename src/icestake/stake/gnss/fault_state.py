@@ -88,7 +88,6 @@ class FaultState:
         self.was_checked = False  # the track on the disk, by an earlier life
         self.suspected_m = 0.0  # the part of the verdict's doubt that has evidence behind it
         self.turn_m = 0.0  # see `raim.unchecked_turn_m2`
-        self.has_misfit = False  # some fix, its own or another's, does not fit the baselines
         self.links_m2 = math.inf  # see `Witnesses.by_mesh_m2`
         self.first_error = 0j  # while it is left out, if it may have been off from its first fix
         self._was_sound = False  # by the word of several witnesses, once their baselines had settled
@@ -170,12 +169,10 @@ class FaultState:
         """Receivers that are left out cannot convict this one, but they can help to clear it."""
         receiver, others, everyone, trusted = test.receiver, test.others, test.everyone, test.trusted
         test.wrong, test.error_m2, test.log_fit, _, test.error = by_all = others.examine(receiver, trusted)
-        self.has_misfit |= bool(by_all.each_wrong.sum() > OUT)
         if test.has_waited and not trusted.slots:
             test.wrong, test.error_m2 = others.outrun(receiver.track(others.now_s).position)
         if len(everyone.slots) > len(trusted.slots):
             by_all = others.examine(receiver, everyone)
-        self.has_misfit &= bool(by_all.each_wrong.sum() > IN)  # it stands when that receiver leaves itself out
         spared = self.verdict.disputed and by_all.each_wrong.max() < CLEARED  # one cannot be a whole side
         test.is_cleared = by_all.wrong < CLEARED and test.heard >= max(self._witnesses - spared, 1)
         test.is_cleared &= (test.has_all and 2 * test.heard > self._heard) or not self._awaits_retrial

@@ -33,6 +33,7 @@ COMMON_M, SHARPER = 2.0, 1.05  # sound receivers often have this doubt. Sides ne
 BATCH = 0.03  # the odds that several given receivers share an offset, as when they are set to another datum
 CLEAR_OFFSET = 30.0  # the chi-square from which such an offset is told from a bend of the baselines
 STANDING_OFFSET, STANDING_ODDS = 15.0, 8.0  # one that was found stands down to this chi-square, and these odds against
+FOLD_TURN, FOLD_STRETCH = 0.3, 0.2  # a fold moves a receiver by over this of its distance, and under this of that along
 DILUTED = 2.5, 3.5  # the dilution over which a turn comes to rest on one fix. At the end of three in a row it is 2.1
 BARE_SHARE = 0.45  # (2 / 3)²: an error passes unseen up to two deviations, and a region spans three of a doubt
 MESH_SLACK = 1.6  # of the doubt that the mesh leaves: 16 particles understate a variance so far one time in seven
@@ -257,6 +258,13 @@ def tied_m(figure: Figure, fixes: Points, scale_sigma: float, is_standing: bool 
     if offset_chi2[best] > least_chi2 and logs[best] > _weigh(figure, fixes, scale_sigma)[1]:
         return float(abs(offsets[best, 0] + fits.offset[best]))
     return 0.0
+
+
+def is_fold(figure: Figure, fixes: Points, offset_m: float) -> bool:
+    """Whether a vast offset hardly shows in any length. A folded patch mirrors the baselines that come through it."""
+    lengths_m = np.abs(fixes[1:] - fixes[0])
+    stretch_m = np.abs(np.abs(figure.places[1:] - figure.places[0]) - lengths_m).max()
+    return bool(offset_m > FOLD_TURN * np.median(lengths_m) and stretch_m < FOLD_STRETCH * offset_m)
 
 
 def examine(figure: Figure, fixes: Points, scale_sigma: float) -> Finding:

@@ -41,7 +41,7 @@ class Station:
         self._told = Verdict(checked=False)
         self._named = False
         self._woke_s = -math.inf
-        self._is_vouched = False
+        self._is_vouched = self._has_misfit = False
         self._agreed_rounds = 0  # running, in which its own baselines have fitted the fixes
         self.first_map = FirstMap(beacons, model)
         self._stamped = self._judged = -(2**40)
@@ -62,8 +62,12 @@ class Station:
         verdict = self._told if self.verdict.disputed else self.verdict
         error = state.first_error if is_needed and self._dead_s == math.inf else 0j
         is_heard = verdict.checked and not state.is_adjourned and not (is_needed and state.first_error)
-        has_misfit = is_needed and state.has_misfit and not self.first_map.has_waited
-        return verdict._replace(checked=is_heard), error, has_misfit
+        return verdict._replace(checked=is_heard), error, self._has_misfit
+
+    def look_for_misfit(self, now_s: float, fellows: Callable[[float], Fellows]) -> None:
+        """In each wake, on its newest baselines: all first maps wait the longer for any delay here."""
+        track, is_awaited = self._screen.current, self._beacons.may_be_more and not self.first_map.has_waited
+        self._has_misfit = is_awaited and track is not None and self._others(now_s).has_misfit(track, fellows(now_s))
 
     @property
     def charge(self) -> Charge | None:

@@ -8,7 +8,7 @@ import numpy as np
 
 from icestake.stake.core.arrays import Points
 from icestake.stake.gnss import raim
-from icestake.stake.gnss.beacons import PATH, TIE_POINT, TIED, Beacon, Beacons
+from icestake.stake.gnss.beacons import MAX_BEACONS, PATH, TIE_POINT, TIED, Beacon, Beacons
 from icestake.stake.gnss.kriging import fix_at
 from icestake.stake.gnss.raim import Figure, Finding
 from icestake.stake.gnss.receiver import Receiver
@@ -16,6 +16,7 @@ from icestake.stake.model import Model
 
 WITNESSES = 2  # other receivers that it takes to check a track, whichever way it is off
 CLEARED = 0.1  # the probability of being wrong under which a fix agrees with the others
+LIKELY = 0.5  # and that over which it is a misfit
 LEAST_M2 = 0.01  # rounding on air leaves this much, whatever the hardware
 THINNEST = 1e-12  # of a vast doubt's long axis, in variance: floats round a shorter one to nothing, or below
 HELD_M2 = 64.0  # a looser tie point hangs on one link or none, and is little more than its own fix
@@ -54,8 +55,24 @@ class Witnesses(NamedTuple):
         return raim.examine(figure, fixes, scale_sigma)
 
     def tied_m(self, receiver: Receiver, fellows: Fellows, is_standing: bool) -> float:
-        """See `raim.tied_m`."""
-        return raim.tied_m(*self._evidence(receiver, fellows), is_standing) if fellows.slots else 0.0
+        """See `raim.tied_m`. In a large survey, a true offset that passes for a fold here will show elsewhere."""
+        if not fellows.slots:
+            return 0.0
+        figure, fixes, scale_sigma = self._evidence(receiver, fellows)
+        offset_m = raim.tied_m(figure, fixes, scale_sigma, is_standing)
+        is_among_many = len(fixes) == MAX_BEACONS and self.model.box_radius_m >= raim.SMALL_SURVEY_M
+        return 0.0 if is_among_many and raim.is_fold(figure, fixes, offset_m) else offset_m
+
+    def has_misfit(self, receiver: Receiver, fellows: Fellows) -> bool:
+        """Whether the baselines hint at a wrong receiver, in a way that no one faulty baseline would.
+
+        About one sound GPS stake in 20 has a first baseline that is folded or bent. So a misfit of one other receiver
+        counts only once that one, which has several baselines to go by, has left itself out.
+        """
+        wrong = self.examine(receiver, fellows).each_wrong
+        left_out = [each.slot for each in self.beacons.witnesses() if each.verdict.excluded]
+        counted = np.r_[True, np.isin(fellows.slots, left_out)]
+        return bool(wrong[counted].sum() > LIKELY) or self.tied_m(receiver, fellows, is_standing=True) > 0
 
     def protection_m2(self, receiver: Receiver, fellows: Fellows) -> tuple[float, float]:
         """See `raim.protection_m2`."""
