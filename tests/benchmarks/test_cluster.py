@@ -208,3 +208,19 @@ def test_a_keeper_that_is_slow_to_take_one_log_is_not_offered_every_other():
         holder.host.mirror._waiting_s[slow.index] = world.wire.now_s
         world.run(8)
         assert not slow.host.mirror.bytes_of({0})
+
+
+def test_stalling_hosts_learn_the_keys_after_a_reboot_of_all_without_asking_everyone_over_and_over(monkeypatch):
+    """A first packet meets a look-up at each end, and an unknown life. A pass over all the hosts takes ten turns."""
+    look_ups, look_up, turn_s = [], Network._look_up, 2.0
+    monkeypatch.setattr(Network, "_look_up", lambda *asked: look_ups.append(asked))
+    with simulation(1, 160) as world:
+        world.has_clients, world.wire.loss = False, 0.0
+        for machine in world.machines:
+            machine.has_run = True
+        for _ in range(20):
+            world.tick()
+            while look_ups:
+                look_up(*look_ups.pop())
+            world.wire.now_s += turn_s
+        assert all(machine.running().keys.is_caught_up for machine in world.machines)

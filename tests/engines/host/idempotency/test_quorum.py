@@ -36,7 +36,7 @@ class World:
         (run := self.folder / f"run{index}").mkdir(exist_ok=True)
         network = SimpleNamespace(hosts=self.hosts, index=index, handlers={}, send=partial(self._send, index))
         network.retired, network.view = self.retired[index], view_of(self.retired[index])
-        self.networks[index] = network
+        self.networks[index], network.life_of = network, lambda _: 1
         places = store.Places(folder, run if with_run else None, witness)
         self.keys[index] = quorum.Keys(network, places, is_new, lambda: self.now_s)
 

@@ -62,6 +62,7 @@ class _Giver:
     blank_seats: int = 0  # at any time in that pass
     lacking_seats: int = _ALL_SEATS  # those that were blank in every pass that has ended
     vouches: bool = False  # for this host's chain of lives
+    life: int | None = None  # that was last asked; 0 if none was known
 
 
 class Recall:
@@ -100,6 +101,9 @@ class Recall:
                 self._ask_next()
             for host in self._strangers.difference(self._turns):
                 self._ask(host)
+            for host in self._turns:
+                if self._givers[host].life not in (None, self._network.life_of(host)):  # so it took no question
+                    self._ask(host)
 
     def _is_needed(self, host: int, is_behind: bool) -> bool:
         """A partner must meet this life even if its winners are not needed, to vouch for the next."""
@@ -111,6 +115,7 @@ class Recall:
         self._turns.rotate(-1)
 
     def _ask(self, host: int) -> None:
+        self._givers[host].life = self._network.life_of(host)
         self._network.send(host, Kind.RECALL, _ASKING.pack(self._givers[host].after, *self._home.life))
 
     def _meet(self, host: int, life: Life) -> bool:

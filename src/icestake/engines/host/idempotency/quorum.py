@@ -13,6 +13,7 @@ client's repeated requests drive the retries.
 """
 
 import hashlib
+import logging
 import math
 import struct
 import time
@@ -29,6 +30,8 @@ from icestake.engines.host.idempotency.homes import Machines, copysets_of, homes
 from icestake.engines.host.idempotency.store import Places, Votes
 from icestake.engines.host.transport.network import Network
 from icestake.engines.host.transport.packets import Kind
+
+log = logging.getLogger(__name__)
 
 GRACE_S = 1.0  # how long a majority waits for the other homes, one of which may know an earlier winner
 _SYNC_SHARE = 0.1  # of its time, that a host spends on votes under a flood, since it answers no `ask` meanwhile
@@ -153,6 +156,7 @@ class Keys:
             self._recall.work()
             if not self._votes.is_caught_up and self.is_caught_up:
                 self._votes.note_caught_up()
+                log.info("this host has learnt the granted keys, and votes on new ones again")
 
     def close(self, is_over: bool = False) -> None:
         self._votes.close(is_over)

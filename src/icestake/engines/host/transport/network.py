@@ -83,6 +83,11 @@ class Peer:
     windows: dict[int, ReplayWindow] = field(default_factory=lambda: defaultdict(lambda: ReplayWindow(_WINDOW)))
 
 
+def _name_wait_s(packet: Packet) -> float:
+    """A `RECALL` is not repeated until every other host has had its turn."""
+    return _LOOK_UP_EVERY_S if packet.kind == Kind.RECALL else _NAME_WAIT_S
+
+
 class Network:
     def __init__(
         self,
@@ -117,7 +122,7 @@ class Network:
         self._amended_s, self._appealed_s = self.clock(), -math.inf
         self._random = random.Random(self.life)
         self._peers: dict[int, Peer] = {}
-        self._unnamed: deque[tuple[float, Peer, Callable[[], None]]] = deque(maxlen=_MOST_WAITING)  # and since when
+        self._unnamed: deque[tuple[float, Peer, Callable[[], None]]] = deque(maxlen=_MOST_WAITING)  # and until when
         self._look_ups: queue.SimpleQueue[Callable[[], None] | None] = queue.SimpleQueue()
         self._resolvers = 0
         self._socket = platform.listen(self.address)
@@ -181,7 +186,7 @@ class Network:
         if is_overdue or not peer.ips:
             self._look_up(host, peer)
         if not (target or peer.ips):
-            self._unnamed.append((self.clock(), peer, partial(self._post, host, packet)))
+            self._unnamed.append((self.clock() + _name_wait_s(packet), peer, partial(self._post, host, packet)))
             return
         datagram = packets.seal(self._key, host, packet._replace(sequence=peer.next_out))
         peer.next_out += 1
@@ -194,8 +199,8 @@ class Network:
         """Raises `UserError` once this host knows that it was ousted."""
         now_s = self.clock()
         for _ in range(len(self._unnamed)):
-            since_s, peer, resume = waiting = self._unnamed.popleft()
-            if now_s - since_s > _NAME_WAIT_S:
+            until_s, peer, resume = waiting = self._unnamed.popleft()
+            if now_s > until_s:
                 continue
             if peer.ips:
                 resume()
@@ -263,7 +268,8 @@ class Network:
             if peer.ips or packet.kind == Kind.ROSTER or packet.roster != self.members.digest:
                 self._take(packet, source, len(datagram))
             else:
-                self._unnamed.append((self.drained_s, peer, partial(self._take, packet, source, len(datagram))))
+                until_s = self.drained_s + _name_wait_s(packet)
+                self._unnamed.append((until_s, peer, partial(self._take, packet, source, len(datagram))))
 
     def _take(self, packet: Packet, source: tuple[str, int], size_bytes: int) -> None:
         if not (self.is_fenced or packet.kind in self.handlers):  # this host is still starting
