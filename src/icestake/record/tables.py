@@ -86,6 +86,12 @@ class Rows:
         return pa.table([columns[name] for name in schema.names], schema=schema)
 
 
+def by_stake(rows: pa.Table) -> pa.Table:
+    """Sorts each whole row group, since a stake's estimate differs from its last in few bits."""
+    groups = [rows.slice(first, ROW_GROUP_ROWS) for first in range(0, len(rows), ROW_GROUP_ROWS)]
+    return pa.concat_tables([each.sort_by("stake") if len(each) == ROW_GROUP_ROWS else each for each in groups])
+
+
 def part_path(run: Path, table: str, part: str) -> Path:
     return run / table / f"{part}.parquet"
 
@@ -94,8 +100,11 @@ def write_part(path: Path, table: pa.Table, footer: dict[str, str] | None = None
     """Values are stored bit for bit, as any rounding could undo a region's containment of the one before it.
 
     Splitting floats into byte streams lets the compressor drop the bits that a publisher leaves at zero.
+    The times of traffic are left whole, as all of a wake's rows repeat one.
     """
-    floats = [column.name for column in table.schema if column.type == pa.float64()]
+    floats = [
+        column.name for column in table.schema if column.type == pa.float64() and table.schema != SCHEMAS["traffic"]
+    ]
     floats += [f"region.list.element.{name}" for name in Ellipse._fields]
     with parquet.writing(
         path,

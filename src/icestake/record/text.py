@@ -56,7 +56,9 @@ def _measures(report: Data) -> Iterator[tuple[str, str]]:
     yield "rounds to map", str(measures["rounds_to_map"] or "not reached")
     for episode in report["promises"]["recovery"]["episodes"]:
         rounds = "not reached" if episode["rounds_to_reopen"] is None else episode["rounds_to_reopen"]
-        yield "rounds to reopen", f"{rounds} (episode from {episode['start_s']:g} s to {episode['end_s']:g} s)"
+        if episode["has_begun"]:
+            span = f"from {episode['start_s']:.10g} s to {episode['end_s']:.10g} s"
+            yield "rounds to reopen", f"{rounds} (episode {span})"
     for number, figures in {each["round"]: each for each in (measures["settled"], measures["final"])}.items():
         error = f"error {_shown(figures['median_error_m'], '.2f', ' m')}, " if "median_error_m" in figures else ""
         reach = _shown(figures["median_reach_m"], ".2f", " m")

@@ -10,7 +10,7 @@ from typing import Self
 
 from icestake.record.journal import Journal
 from icestake.record.parts import PartList
-from icestake.record.tables import SCHEMAS, Rows, part_path, write_part
+from icestake.record.tables import SCHEMAS, Rows, by_stake, part_path, write_part
 from icestake.record.tallies import TALLIED, Tally, footer, save_tally
 from icestake.stake.ledger.disk import reading_id
 from icestake.stake.ports import Estimate, Reading
@@ -167,7 +167,8 @@ class RecordWriter:
             if tables[table].texts:
                 written = tables[table].to_table(table)
                 about = footer(self._run, self._prefix, tally) if table == "estimates" else None
-                self._attempt(partial(write_part, part_path(self._run, table, part), written, about))
+                stored = by_stake(written) if table == "estimates" else written
+                self._attempt(partial(write_part, part_path(self._run, table, part), stored, about))
                 self._list.add_rows(table, part, written)
         if journal:
             journal.discard()

@@ -14,12 +14,24 @@ import numpy as np
 from icestake.engines.backhaul import Backhaul
 from icestake.engines.handhelds import Handhelds
 from icestake.engines.sim import pickling
+from icestake.engines.sim.carried_rows import CarriedRows, Row
 from icestake.engines.sim.checkpoints import LOG_FOLDER, digest_of, state_path
 from icestake.engines.sim.huge_pages import HugePages
 from icestake.record.alarms import AlarmLog
 from icestake.record.handhelds import HandheldLog
 from icestake.record.writer import RecordWriter
-from icestake.stake.ports import Fix, Frame, Gauges, Output, Reading, Relaying, StakeConfig, StakeLike, frames_of
+from icestake.stake.ports import (
+    Estimate,
+    Fix,
+    Frame,
+    Gauges,
+    Output,
+    Reading,
+    Relaying,
+    StakeConfig,
+    StakeLike,
+    frames_of,
+)
 from icestake.storage.collected import PART_ROWS, save_collected
 from icestake.storage.holdings import dump_disks, held_table
 from icestake.storage.memory import MemoryDisk
@@ -143,6 +155,7 @@ class Share:
         for event in reversed(lifecycle.events(scenario, rows)):
             self._devices[event.row].events.append(event)
         self._record = RecordWriter(job.out, self._name, _MOST_PART_ROWS)
+        self._carried_rows = CarriedRows(scenario)
         self._flush_rounds = min(_FLUSH_STAKE_ROUNDS // (len(rows) + 1) + 1, _MOST_FLUSH_ROUNDS)
         self._flush_round = self._flush_rounds  # the next
         self._alarms = AlarmLog(self._record, job.ids)
@@ -247,7 +260,9 @@ class Share:
         traffic, sent = emulator.send(np.array(senders), np.array(sent_s), payloads)
         for t_s, row, size_bytes in zip(*(column.tolist() for column in traffic), strict=True):
             self._record.traffic(t_s, ids[row], size_bytes)
-        self._publish(times_s, [ids[row] for row in rows], outputs, next_s)
+        for row, t_s, output, wake_s, peers in zip(rows, times_s, outputs, next_s, asked, strict=True):
+            self._publish(row, t_s, output.estimate, wake_s, bool(peers))
+        self._take_news(times_s, [ids[row] for row in rows], outputs)
         return sent
 
     def finish(self) -> Spent:
@@ -300,10 +315,20 @@ class Share:
                 for stake, mark in marks:
                     stake.collected(mark)
 
-    def _publish(self, times_s: list[float], stake_ids: list[str], outputs: list[Output], next_s: list[float]) -> None:
+    def _publish(self, row: int, t_s: float, estimate: Estimate, wake_s: float, has_ranged: bool) -> None:
+        """`check` tells a question from an answer by the row that bears its time."""
+        device = self._devices[row]
+        if t_s < self._carried_rows.from_s:
+            self._record.estimate(t_s, device.config.id, estimate, wake_s)
+            return
+        stop_s = device.events[-1].t_s if device.events else math.inf
+        is_needed = has_ranged and self._job.scenario.hardware.ranging.answer_bytes > 0
+        for each in self._carried_rows.rows(row, Row(t_s, estimate, wake_s), stop_s, is_needed):
+            self._record.estimate(each.t_s, device.config.id, each.estimate, each.next_s)
+
+    def _take_news(self, times_s: list[float], stake_ids: list[str], outputs: list[Output]) -> None:
         ids, lines = self._job.ids, []
-        for t_s, stake_id, output, due_s in zip(times_s, stake_ids, outputs, next_s, strict=True):
-            self._record.estimate(t_s, stake_id, output.estimate, due_s)
+        for t_s, stake_id, output in zip(times_s, stake_ids, outputs, strict=True):
             self._alarms.take(t_s, stake_id, output.alarms)
             for ack in output.acks:
                 self._record.acknowledged(t_s, stake_id, ack, ids)

@@ -35,11 +35,13 @@ class Recovery:
         verdict = Verdict()
         episodes: list[dict[str, Any]] = []
         for episode, trial, reopening in zip(self._run.episodes, self._trials, self._reopenings, strict=True):
-            verdict.absorb(trial.verdict)
+            if has_begun := self._run.complete or episode.start_s <= self._run.ran_s:
+                verdict.absorb(trial.verdict)
             episodes.append(
                 {
                     "start_s": episode.start_s,
                     "end_s": episode.end_s,
+                    "has_begun": has_begun,
                     "faults": episode.names,
                     "stakes": len(episode.stakes),
                     "status": trial.status,
@@ -47,6 +49,8 @@ class Recovery:
                     "rounds_to_reopen": reopening.rounds,
                 }
             )
+        if to_come := sum(not episode["has_begun"] for episode in episodes):
+            verdict.unchecked.append(f"episodes after the record's end: {to_come:,}")
         verdict.checked = not episodes or any(episode["status"] != "unchecked" for episode in episodes)
         if episodes and verdict.checked and not self._run.has_truth:
             verdict.unchecked.append("without the truth only reach is judged, not coverage or error")
@@ -86,7 +90,7 @@ class _Trial:
 
     def _note(self, why: str) -> None:
         self.verdict.unchecked.append(
-            f"the episode from {self._episode.start_s:g} s to {self._episode.end_s:g} s {why}"
+            f"the episode from {self._episode.start_s:.10g} s to {self._episode.end_s:.10g} s {why}"
         )
 
 
@@ -142,7 +146,7 @@ def _rounds_to_recover(
     steady = first_steady(good)
     if steady is None:
         index, stake, message = last_miss
-        verdict.breach("recovery", first + index + 1, stake, f"no recovery after {episode.end_s:g} s: {message}")
+        verdict.breach("recovery", first + index + 1, stake, f"no recovery after {episode.end_s:.10g} s: {message}")
     return steady
 
 
