@@ -13,11 +13,12 @@ from dataclasses import dataclass
 from icestake.stake.core.alarms import Alarms
 from icestake.stake.model import Model
 from icestake.stake.radio.neighbours import Neighbours, Peer
+from icestake.stake.schedule.timetable import has_windows
 
 # journal/crevasses/frames-beyond-ranging.md has the sums behind these.
 SUSPECT_TRIES, COMPANY_TRIES, MOST_TRIES = 3, 6, 16  # of any link; of one among others that fail; of one that is heard
 BURST_TRIES = 4  # whenever a cut link is tried again, so that one lost exchange does not keep it cut
-BURST_ROUNDS = 7  # each of those may wait so long for bytes, or for an appointment
+BURST_ROUNDS = 7  # each of those may wait so long for bytes
 PROBING_ROUNDS = 30  # from a link's first failure
 CHANCE = 1e-6  # the most that lost exchanges may explain of an alarm
 MOST_OUTAGES = 2  # of one stake's links, so many may begin or end together
@@ -57,6 +58,7 @@ class UnrangedLinks:
         self._answers: dict[int, tuple[float, int]] = {}  # while any link fails: when, and after how many failures
         self._loss = self._least_loss = max(model.sheet.radio.loss, model.sheet.radio.edge_loss, 0.1)
         self._warned_s = -1.0
+        self._has_appointments = has_windows(model)  # tries are then rounds apart, so no step waits for another
         self.to_probe: list[Peer] = []  # in the next wake
         self.doubts_own_links = self.doubts_neighbours_links = False
 
@@ -81,7 +83,8 @@ class UnrangedLinks:
         sound = self._sound_links(suspects)
         is_local = len(sound) >= max(FEWEST_SOUND, SOUND_SHARE * len(suspects))
         has_company = is_local and len(suspects) > 1
-        if has_company and self._warned_s < min(each.first_s for each in suspects):
+        is_telling = self._has_appointments and any(each.is_heard and each.tries >= COMPANY_TRIES for each in suspects)
+        if (has_company or is_telling) and self._warned_s < min(each.first_s for each in suspects):
             self._warned_s, self.doubts_neighbours_links = now_s, True
         if is_local:
             if any(each.is_singled_out for each in suspects):
@@ -89,9 +92,12 @@ class UnrangedLinks:
             elif suspects:  # all ranging may have ended since those answers
                 self.to_probe += self._control(suspects)
         for each in fresh:
-            most = MOST_TRIES if is_local and each.is_heard else COMPANY_TRIES if has_company else SUSPECT_TRIES
+            may_be_cut = each.is_heard and (is_local or self._has_appointments)
+            most = MOST_TRIES if may_be_cut else COMPANY_TRIES if has_company else SUSPECT_TRIES
             if each.tries < most and not each.is_raised:
                 self.to_probe.append(each.peer)
+        if self._has_appointments:
+            return
         lately_s = now_s - BURST_ROUNDS * self._model.round_s
         raised = (each for each in self._failures.values() if each.is_raised and each.peer.asked_s > lately_s)
         self.to_probe += [each.peer for each in raised if each.tries % BURST_TRIES]
@@ -100,10 +106,9 @@ class UnrangedLinks:
         return address in self._failures and self._failures[address].tries >= SUSPECT_TRIES
 
     def tries_wanted(self, address: int, is_silent: bool) -> int:
-        """At an appointment, the rest of a burst. Single tries, rounds apart, would prove nothing in time."""
-        if not (failure := self._failures.get(address)):
-            return BURST_TRIES if is_silent else 1
-        return BURST_TRIES - failure.tries % BURST_TRIES if is_silent or failure.peer in self.to_probe else 1
+        """At an appointment. Single tries, rounds apart, would prove nothing in time."""
+        failure = self._failures.get(address)
+        return BURST_TRIES if is_silent or (failure and (failure.is_raised or failure.peer in self.to_probe)) else 1
 
     def _take_answer(self, address: int, now_s: float) -> None:
         lost, kept = 0, 1 - 1 / LOSS_EXCHANGES

@@ -207,8 +207,11 @@ class Ranger:
         due, watch_s = self._due(self._neighbours.present(now_s), now_s)[0], self._result_s + self._watch_s
         lead_s = PROBING_ROUNDS * self._model.round_s
         wanted = {
-            peer: min(due_s, watch_s, self._suspect_s(peer) - lead_s) for due_s, _, peer in due if self._may_try(peer)
+            peer: max(min(due_s, watch_s, self._suspect_s(peer) - lead_s), 0.0)
+            for due_s, _, peer in due
+            if self._may_try(peer)
         }
+        wanted |= {peer: -math.inf for peer in self._probed if peer in wanted}
         wanted |= {peer: now_s for peer in self._unready if self._find(peer.address) is peer}
         free = self._free([*wanted], now_s) if wanted else ()
         return [(due_s, peer.address) for peer, due_s in wanted.items() if peer.address in free]

@@ -38,7 +38,7 @@ class Surroundings(Protocol):
     neighbours: Neighbours
 
     def to_range(self) -> Iterable[tuple[float, int]]:
-        """From when, by the survey's time, it wants a range to each address."""
+        """From when, by the survey's time, it wants a range to each address. Minus infinity if a link may be cut."""
 
     def tags_near(self) -> Iterable[int]:
         """Of the peers, and of theirs."""
@@ -237,7 +237,7 @@ class Timetable:
             from_s = max(due_s - self._survey_s + self._began_s + self._guard_s, self._timer_s + notice_s)
             if from_s < at_s:
                 from_s += (windows.appointment_s(address) - self.time.offset_s - from_s) % cycle_s
-                from_s += cycle_s * (from_s < at_s and self._dice.roll() < dawdling)
+                from_s += cycle_s * (from_s < at_s and due_s > -math.inf and self._dice.roll() < dawdling)
                 at_s, self.appointed = min((at_s, self.appointed), (from_s, address))
         self._appointment_s = at_s + (self._dice.roll() - 0.5) * self._guard_s if self.appointed >= 0 else math.inf
 
