@@ -114,11 +114,9 @@ def test_a_crack_that_slips_six_times_as_fast_as_it_opens_among_few_stakes_is_ba
     assert not any(clear.intersection(LINE).length for clear in glacier.clear(44))
 
 
-def test_a_crack_that_slips_fifteen_times_as_fast_as_it_opens_among_few_stakes_is_barred(tmp_path, request):
+def test_a_crack_that_slips_fifteen_times_as_fast_as_it_opens_among_few_stakes_is_barred(tmp_path):
     surge = {"kind": "surge", "start_s": 6 * HOUR_S, "factor": 3, "select": EAST}
     glacier = Glacier(tmp_path, 50, [surge], speed=0.8 / 15, slip=-15, stretch=1.12, round_s=600, seed=942)
-    assert not any(clear.intersection(LINE).length for clear in glacier.clear(46))
-    request.applymarker(pytest.mark.xfail(strict=False, reason="the crack can reach past its bar for an hour or two"))
     assert not any(clear.intersection(LINE).length for clear in glacier.clear(44))
 
 

@@ -9,6 +9,7 @@ import math
 import struct
 from collections.abc import Iterable, Iterator
 from itertools import groupby
+from statistics import median_low
 
 import numpy as np
 
@@ -19,6 +20,7 @@ from icestake.stake.hazard_map.opening import (
     FEWEST_ACROSS,
     FEWEST_LINKS,
     LINK_SIGMAS,
+    RIGID_SHARE,
     beyond_the_bank,
     crack,
     is_sharp,
@@ -78,6 +80,7 @@ class CrackWatch:
         self._excused_s: dict[int, float] = {}  # ... and until when their links' steps therefore count for nothing
         self._denied: set[int] = set()  # those to be told the same of this stake
         self._suspected: dict[int, int] = {}  # links that wait for their far end's word, and how many change with each
+        self.slipped: set[int] = set()  # links beside a known crack that it seems to cross too. They raise no alarm
         self._has_past = False  # the logs may hold readings that no look has seen
         self._warned_s = -math.inf  # until then
         self._look_s = self._voting_s = self.due_s = 0.0
@@ -182,8 +185,18 @@ class CrackWatch:
         for address in sorted(before | standing.keys()):
             self._alarms.set(address, "opening", address in self._closed_m)
         self._save()
+        self.slipped = self._slipped(offsets) if self._closed_m or now_s < self._warned_s else set()
         self.due_s = now_s if now_s < self._voting_s else self._look_s
         return bool(self._suspected.keys() - suspected - self._closed_m.keys())
+
+    def _slipped(self, offsets: dict[int, complex]) -> set[int]:
+        """The links that have slowly grown or shrunk far more than most. A crack's far parts are named hours later."""
+        steady = ((address, each) for address, each in self._histories.items() if not each.steps)
+        changes_m = {address: abs(each.link.slant_m - each.first_m) for address, each in steady}
+        if not (changes_m := {address: each for address, each in changes_m.items() if each < math.inf}):
+            return set()
+        least_m = max(2 * self._closed_within_m, median_low(changes_m.values()) / RIGID_SHARE)
+        return {each for each in changes_m.keys() & offsets.keys() if changes_m[each] > least_m}
 
     def _still_open(self) -> dict[int, float]:
         """Those of the links that it was reminded of whose ranges have not returned."""

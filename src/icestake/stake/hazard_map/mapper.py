@@ -363,8 +363,10 @@ class Mapper:
             self._retell(now_s)
         if now_s >= self._cracks.due_s:
             speed = math.hypot(self._estimate.vx, self._estimate.vy) or self._estimate.growth_m_per_s / 2
+            slipped = self._cracks.slipped
             if self._cracks.look(now_s, self._place, speed):
                 self._owe_gaps(now_s)
+            self._mark_hazards({(each, "opening") for each in self._cracks.slipped - slipped}, is_new=True)
         if self._standing != self._marked and self._whereabouts() is not None:
             self._take_alarms(now_s)
         next_s = min(self._ends_s, self._release_s, self._lapse_s, self._recant_s, self._cracks.due_s)
@@ -633,7 +635,8 @@ class Mapper:
             if origin is not None and self._calendar.is_general(edition):
                 self._suspect(now_s, edition - 1, origin)
             self._draw(now_s, place, 0.0 if vouches else self._own_radius)
-            self._mark_hazards(self._marked, is_new=self._rest.has_news(edition))
+            hazards = self._marked | {(each, "opening") for each in self._cracks.slipped}
+            self._mark_hazards(hazards, is_new=self._rest.has_news(edition))
         self._step += step <= DRAW
 
     def _draw(self, now_s: float, place: complex | None, own_radius: float) -> None:

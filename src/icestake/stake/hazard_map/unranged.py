@@ -18,6 +18,7 @@ from icestake.stake.schedule.timetable import has_windows
 # journal/crevasses/frames-beyond-ranging.md has the sums behind these.
 SUSPECT_TRIES, COMPANY_TRIES, MOST_TRIES = 3, 6, 16  # of any link; of one among others that fail; of one that is heard
 BURST_TRIES = 4  # whenever a cut link is tried again, so that one lost exchange does not keep it cut
+USUAL_TRIES = 2  # at an appointment: a second try takes a fifteenth of the energy of a second wake
 BURST_ROUNDS = 7  # each of those may wait so long for bytes
 PROBING_ROUNDS = 30  # from a link's first failure
 CHANCE = 1e-6  # the most that lost exchanges may explain of an alarm
@@ -108,7 +109,9 @@ class UnrangedLinks:
     def tries_wanted(self, address: int, is_silent: bool) -> int:
         """At an appointment. Single tries, rounds apart, would prove nothing in time."""
         failure = self._failures.get(address)
-        return BURST_TRIES if is_silent or (failure and (failure.is_raised or failure.peer in self.to_probe)) else 1
+        if is_silent or (failure and (failure.is_raised or failure.peer in self.to_probe)):
+            return BURST_TRIES
+        return USUAL_TRIES if (peer := self._neighbours.peers.get(address)) and peer.link else 1
 
     def _take_answer(self, address: int, now_s: float) -> None:
         lost, kept = 0, 1 - 1 / LOSS_EXCHANGES
