@@ -119,3 +119,18 @@ Applied to guesses and kept bars too, it halved the clear ground of two small su
 A crack can still reach beyond a bar's end in open ground until those links have changed enough to be named.
 
 The small gap that slips was barred whole in 16 more fresh surveys.
+
+## Links that have slipped are barred without an alarm
+
+A redraw brought the old seed back: 48 m of the crack stayed clear for 1.3 hours after its first alarm. The links there had changed by 2 m, but their stakes had too few links to name a crack.
+Widening the handheld's rule for edges would have passed that seed, and done nothing in open ground.
+
+Earlier I feared that barring every such link would close each shear margin. That holds only if the bars warn further stakes. Now a stake that has an open link, or hears of one, bars
+each of its own that has slowly changed by over 1 m and four times their median. It raises no alarm, so the bar goes one hop and no further.
+
+| slip of fifteen times; seeds 9101 to 9108 | hours from the first alarm until none of the crack is clear | clear hectares from hour 46 |
+| --- | --- | --- |
+| before | 0.4 to 2.8, mean 1.4 | 3.05 |
+| after | 0 to 0.6, mean 0.2 | 3.05 |
+
+A crack can still run on beyond a bar where its links have changed by less than that, or two hops from any alarm.
