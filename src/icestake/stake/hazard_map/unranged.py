@@ -13,7 +13,6 @@ from dataclasses import dataclass
 from icestake.stake.core.alarms import Alarms
 from icestake.stake.model import Model
 from icestake.stake.radio.neighbours import Neighbours, Peer
-from icestake.stake.schedule.timetable import has_windows
 
 # journal/crevasses/frames-beyond-ranging.md has the sums behind these.
 SUSPECT_TRIES, COMPANY_TRIES, MOST_TRIES = 3, 6, 16  # of any link; of one among others that fail; of one that is heard
@@ -59,15 +58,16 @@ class UnrangedLinks:
         self._answers: dict[int, tuple[float, int]] = {}  # while any link fails: when, and after how many failures
         self._loss = self._least_loss = max(model.sheet.radio.loss, model.sheet.radio.edge_loss, 0.1)
         self._warned_s = -1.0
-        self._has_appointments = has_windows(model)  # tries are then rounds apart, so no step waits for another
+        self._has_appointments = False  # tries are then rounds apart, so no step waits for another
         self.to_probe: list[Peer] = []  # in the next wake
         self.doubts_own_links = self.doubts_neighbours_links = False
 
     def review(self, now_s: float, asked: Sequence[Peer], answered: Sequence[Peer]) -> None:
         self.to_probe, self.doubts_own_links, self.doubts_neighbours_links = [], False, False
-        for peer in asked:
+        for place, peer in enumerate(asked):
             if peer in answered:
-                self._take_answer(peer.address, now_s)
+                if peer not in asked[:place]:
+                    self._take_answer(peer.address, now_s, asked.count(peer) - 1)
             elif peer.link and peer.link.at(now_s) < IN_RANGE * self._model.sheet.link_range_m:
                 failure = self._failures.setdefault(peer.address, _Failure(peer, now_s, self._model.round_s / 4))
                 failure.peer, failure.tries = peer, failure.tries + 1
@@ -108,15 +108,16 @@ class UnrangedLinks:
 
     def tries_wanted(self, address: int, is_silent: bool) -> int:
         """At an appointment. Single tries, rounds apart, would prove nothing in time."""
-        failure = self._failures.get(address)
+        failure, self._has_appointments = self._failures.get(address), True
         if is_silent or (failure and (failure.is_raised or failure.peer in self.to_probe)):
             return BURST_TRIES
         return USUAL_TRIES if (peer := self._neighbours.peers.get(address)) and peer.link else 1
 
-    def _take_answer(self, address: int, now_s: float) -> None:
-        lost, kept = 0, 1 - 1 / LOSS_EXCHANGES
+    def _take_answer(self, address: int, now_s: float, lost: int) -> None:
+        """So many tries were `lost` before it in this wake."""
+        kept = 1 - 1 / LOSS_EXCHANGES
         if failure := self._failures.get(address):
-            lost = failure.tries * (not failure.is_raised)
+            lost += failure.tries * (not failure.is_raised)
             self._end(address)
         for each in self._failures.values():
             each.is_singled_out |= each.tries >= SUSPECT_TRIES

@@ -102,8 +102,8 @@ class Ranger:
         """
         self.results, self._vain_repeats, is_new = [], 0, False
         if len(self._asked) == 1 < len(ranges_m):
-            answers = [each for each in ranges_m if each is not None]
-            ranges_m, self._vain_repeats = (answers[:1], 0) if answers else (ranges_m[:1], len(ranges_m) - 1)
+            self._vain_repeats = next((n for n, each in enumerate(ranges_m) if each is not None), len(ranges_m) - 1)
+            ranges_m = [ranges_m[self._vain_repeats]]
         if self._asked:
             self._neighbours.note_exchanges(zip(self._asked, [each is not None for each in ranges_m], strict=True))
         for peer, range_m in sorted(zip(self._asked, ranges_m, strict=True), key=lambda pair: pair[0].slot == NO_SLOT):
