@@ -3,21 +3,8 @@
 import numpy as np
 
 from tests.open_bugs.marks import expect_failure
-from tests.stake.net import reach_m
 from tests.stake.plots import Plot
-from tests.stake.surveys.test_known_misses import spur_behind_a_blocked_side
 from tests.stake.surveys.test_stake_in_the_sim import judged
-
-
-def test_usable_stakes_beside_a_slight_obstacle_at_a_neck_are_in_their_regions(request):
-    missed = []
-    for seed in range(1, 7):
-        net, _ = spur_behind_a_blocked_side(4.5, 5, seed)
-        usable = [name for name in net.places if reach_m(net.estimate(name)) <= 5]
-        assert all(abs(complex(net.estimate(n).x, net.estimate(n).y) - net.truth(n)) < 10 for n in usable)
-        missed += [name for name in usable if not net.covered(name)]
-    expect_failure(request, "an obstacle that adds 3 to 6 m to one side's links can leave no sign")
-    assert not missed
 
 
 def test_regions_hold_when_most_receivers_share_an_offset_of_a_few_metres(tmp_path, request):

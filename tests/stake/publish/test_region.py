@@ -24,7 +24,8 @@ def publisher(modes, model=MODEL, mirrored=False, behind_neck=False, fixed_s=mat
     station = SimpleNamespace(unchecked=False)
     anchors = SimpleNamespace(beacons=beacons, station=station, behind_neck=behind_neck, own_fix=None, receiver=None)
     anchors.is_vouched, anchors.disputes = lambda now_s: True, SimpleNamespace(offset_m=0.0)
-    anchors.frame, anchors.neck = SimpleNamespace(may_be_mixed=False), SimpleNamespace(offset_m=0.0, is_free=False)
+    anchors.frame, anchors.images = SimpleNamespace(may_be_mixed=False), []
+    anchors.neck = SimpleNamespace(offset_m=0.0, play_m=lambda images: 0.0, is_free=False)
     slip = SimpleNamespace(ranged_s=None, m2=0.0, resume=lambda evidence_s: None)
     return Publisher(belief, slip, anchors, model, 0.0, frozenset()), slip
 

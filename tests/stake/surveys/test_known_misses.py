@@ -94,6 +94,17 @@ def test_a_spurs_lobes_hold_the_turn_by_an_obstacle_that_leaves_no_sign(extra_m,
     assert all(map(net.covered, far))
 
 
+@pytest.mark.parametrize(("extra_m", "neck", "seed"), [*((4.5, 5, seed) for seed in range(1, 7)), (4.0, 7, 847)])
+def test_an_obstacle_that_leaves_no_sign_leaves_the_stakes_of_the_neck_in_their_regions(extra_m, neck, seed):
+    net, _ = spur_behind_a_blocked_side(extra_m, neck, seed)
+    assert all(map(net.covered, net.places))
+
+
+def test_the_allowance_for_such_an_obstacle_closes_no_stake_beside_the_neck():
+    net, _ = spur_net()
+    assert all(map(net.run(30).is_open, grid()))
+
+
 def test_a_spurs_only_beacon_cannot_turn_the_glacier_by_lying_about_its_side():
     """The lie is what it would say if the spur did lie on that side, so the spur itself believes it."""
     net, _ = spur_net()

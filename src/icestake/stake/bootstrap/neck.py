@@ -12,11 +12,20 @@ import numpy as np
 from icestake.stake.bootstrap.baselines import PLACE_UNITS, Baselines
 from icestake.stake.bootstrap.crossings import Crossings, Locate
 from icestake.stake.bootstrap.local_frame import LocalFrame
-from icestake.stake.bootstrap.obstacle import MOST_SHIFT_M, WITNESSES, freed, is_freed, shows_obstacle, with_play
+from icestake.stake.bootstrap.obstacle import (
+    MOST_SHIFT_M,
+    PLAY_M,
+    WITNESSES,
+    freed,
+    is_freed,
+    shows_obstacle,
+    with_play,
+)
 from icestake.stake.bootstrap.odds import capped
 from icestake.stake.bootstrap.patch import NOISE
 from icestake.stake.bootstrap.path_lengths import ROAD_UNITS, STRIP_THIN, hop_noise, thinness
 from icestake.stake.bootstrap.pose import HANDS, Pose, average, refine
+from icestake.stake.core.gaussian import Gaussian, unit
 from icestake.stake.core.particles import SIGMA_OF_CODE, Cloud, new_clouds, sigma_code
 from icestake.stake.gnss.beacons import PATH, Beacons
 from icestake.stake.model import Model
@@ -29,6 +38,7 @@ LONGEST_DETOUR = 1.4  # a crossing with this much more road than the best is lef
 RESEND, RESEND_OLD, STALE_M = 0.03, 0.15, 0.3  # a chi-square, and a drift of the ice, that are worth sending
 RESEND_TURN, RESEND_OLD_TURN = 0.05, 0.16  # and a share of the turn's variance: what each hop keeps back adds up
 OLD_ROUNDS = 65  # by then the ranges have settled, and small changes can wait for a repeat
+LINE_WIDTH = 0.1  # of the radio's range: a stake this near to the mirror's axis is one of the line
 MISFIT = 20.0  # chi-square with the stake's baselines beyond which the pose is not believed
 
 # Frame, pivot, each hand's place and heading, shift, turn, road, round.
@@ -72,6 +82,29 @@ class Neck:
         """How far an obstacle at a neck may have shifted this stake, on whichever side of it."""
         return MOST_SHIFT_M if self._warns + len(self._warners) >= WITNESSES else 0.0
 
+    def play_m(self, images: list[Gaussian]) -> float:
+        """The allowance for an obstacle that leaves no sign, if the stake has these images.
+
+        That shifts the line and the piece behind it together, so neither is a witness to the other.
+        """
+        if self.pose is not None and len(images) > 1:
+            return PLAY_M
+        if not self._is_at_neck:
+            return 0.0
+        witnesses = sum(self._is_on_axis(pose, images) for _, pose in self._offers.values())
+        return PLAY_M if witnesses >= WITNESSES else 0.0
+
+    def _is_on_axis(self, pose: Pose, images: list[Gaussian]) -> bool:
+        place, twin = self._twins(pose)
+        middle, normal = 0.5 * (place + twin), unit(place - twin)
+        aside_m = min((abs(((each.mean - middle) / normal).real) for each in images), default=0.0)
+        return aside_m < LINE_WIDTH * self._model.range_m
+
+    @property
+    def _is_at_neck(self) -> bool:
+        """Whether the stake crosses the neck, or hears of a pose and has none."""
+        return bool(self._offers) if self.pose is None else self._is_crossing
+
     @property
     def is_free(self) -> bool:
         """Whether the stake hangs on a neck that shows an obstacle. Its piece may then have turned by any angle."""
@@ -110,18 +143,17 @@ class Neck:
         self._tell(speed_m_per_s, warned != self._warns)
 
     def _sees_obstacle(self) -> bool:
-        """Only a stake at the neck looks: one that crosses it, or that hears of a pose and has none."""
-        is_crossing = self.pose is not None and self._is_crossing
-        if not (is_crossing or (self._offers and self.pose is None)):
+        if not self._is_at_neck:
             return False
-        misfit = self._crossings.misfit if is_crossing else 1.0
+        misfit = 1.0 if self.pose is None else self._crossings.misfit
         return shows_obstacle(self._frame.blamed_links(), misfit, self._model.nlos_share)
 
     def mirror(self) -> tuple[complex, complex] | None:
         """A place and its image, if a peer offers a pose. That shows the axis even to a stake without a patch."""
         pose = min((pose for _, pose in self._offers.values()), key=lambda each: each.turn_rad2, default=None)
-        if pose is None:
-            return None
+        return None if pose is None else self._twins(pose)
+
+    def _twins(self, pose: Pose) -> tuple[complex, complex]:
         points = (pose.pivot + self._model.range_m * way for way in (1, 1j))
         return max(((pose.in_world(0, z), pose.in_world(1, z)) for z in points), key=lambda two: abs(two[0] - two[1]))
 

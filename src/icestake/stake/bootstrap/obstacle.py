@@ -18,6 +18,7 @@ WITNESSES = 2  # stakes that must see the signs. One wild reading can strain one
 FREE_RAD, FREE_M = 0.2, 10.0  # standard deviations. Excesses of up to 18 m turned most pieces by under 0.7 rad ...
 MOST_SHIFT_M = 30.0  # ... and shifted the stakes of the neck by up to this much
 UNSEEN_RAD, UNSEEN_M = 0.025, 2.0  # standard deviations. Excesses of 3 to 5 m left no sign, and turned it by 0.13 rad
+PLAY_M = 12.0  # in quadrature with a region. Those excesses shifted the two ends of the line by up to 7 and 12 m
 ROUNDED = 0.8  # a variance keeps more than this share on air
 
 

@@ -134,7 +134,7 @@ class Publisher:
             "bias": self._bias_m,
             "tilt": self._tilt_m,
             "dispute": self._anchors.disputes.offset_m,
-            "obstacle": self._obstacle_m,
+            "obstacle": self._obstacle_m + self._play_m,
             "silence": _reach_m(last.region, last.x, last.y) - self._fresh_reach_m,
         }
         fix, is_meshed = self._anchors.own_fix, len(modes) == 1 and modes[0].age_s >= 0 and not self.withheld
@@ -213,6 +213,8 @@ class Publisher:
         self._tilt_m = self.tilted_m(now_s, region) if region else 0.0
         if self._tilt_m:
             region = self._tilted(region, self._tilt_m)
+        if play_m := self._play_m:
+            region = tuple(_widened(lobe, play_m) for lobe in region)
         if offset_m := _snap(self._anchors.disputes.offset_m + self._obstacle_m):
             region = _offset(region, offset_m)
         self._review_ties()
@@ -247,6 +249,10 @@ class Publisher:
     @property
     def _obstacle_m(self) -> float:
         return 0.0 if self._anchors.own_fix else self._anchors.neck.offset_m
+
+    @property
+    def _play_m(self) -> float:
+        return 0.0 if self._anchors.own_fix else self._anchors.neck.play_m(self._anchors.images)
 
     def _tilted(self, region: tuple[Ellipse, ...], tilted_m: float) -> tuple[Ellipse, ...]:
         """Allows for stale altitudes, which do nothing to a stake's own fix."""
