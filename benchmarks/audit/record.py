@@ -10,7 +10,7 @@ import pyarrow.compute as pc
 import pyarrow.parquet as pq
 
 from benchmarks.audit.findings import Findings
-from benchmarks.audit.truth import DOWN, Truth
+from benchmarks.audit.truth import BATTERY_WH, DOWN, Truth
 
 NUMBERS = ("t_s", "epoch", "age_s", "x", "y", "vx", "vy", "growth_m_per_s", "slack_m")
 ELLIPSE = ("x", "y", "a", "b", "theta")
@@ -21,6 +21,7 @@ COLUMNS = {
     "used": ("t_s", "reading"),
     "faults": ("fault", "stake"),
     "handhelds": ("t_s", "handheld", "clear"),
+    "energy": ("t_s", "stake", "wh"),
 }
 
 
@@ -95,6 +96,28 @@ def read_faults(record: Record, declared: Path | None, found: Findings) -> None:
         if (times > pool).any() or abs(times.sum() - share * pool.sum()) > (share < 1) * (1 + 2 * pool.sum() ** 0.5):
             found.add("record.faults", f"fault {number} lists {times.sum()} stakes, for {share} of {pool.sum()}")
         truth.add_fault(fault, times > 0)
+    if "power" in truth.settings:
+        flat_s = _flat_s(record)
+        for start_s in np.unique(flat_s[np.isfinite(flat_s)]):
+            truth.add_fault({"kind": "crash", "start_s": start_s}, flat_s == start_s)
+
+
+def _flat_s(record: Record) -> np.ndarray:
+    """When each stake was first logged with its battery used. It is lost for good from then on."""
+    energy, flat_s = record.table("energy"), np.full(len(record.truth.ids), np.inf)
+    is_flat = energy["wh"].to_numpy() >= record.truth.settings["power"].get("battery_wh", BATTERY_WH)
+    np.minimum.at(flat_s, record.places(energy["stake"])[is_flat], energy["t_s"].to_numpy()[is_flat])
+    return flat_s
+
+
+def _oldest_s(record: Record) -> np.ndarray:
+    """The most that each row's age may be: the time since planting, unless the stake's clock has been wrong.
+
+    A timer may run fast by the stated drift, and the stake allows twice that again, in case it ran slow.
+    """
+    truth, stake = record.truth, record.stake
+    planted_s = (record.t_s - truth.planted_s[stake]) * (1 + 1e-6 * truth.radio["clock_drift_ppm"]) ** 3
+    return np.where(truth.struck(("clock",), stake, 0, record.t_s), np.inf, planted_s + 0.01)
 
 
 def check_form(record: Record, found: Findings) -> None:
@@ -106,7 +129,7 @@ def check_form(record: Record, found: Findings) -> None:
         found.add("record.form", "an ellipse is not finite, or has no size")
     if record.columns["epoch"].dtype.kind not in "iu":
         found.add("record.form", "epoch is not an integer")
-    found.add_where("record.age", (age_s < 0) | (age_s > t_s - truth.planted_s[stake] + 0.01), record.name)
+    found.add_where("record.age", (age_s < 0) | (age_s > _oldest_s(record)), record.name)
     rows = np.zeros((truth.rounds, len(truth.ids)), int)
     np.add.at(rows, ((t_s // truth.round_s).astype(int), stake), 1)
     has_next, after_s, rounds = np.append(stake[1:] == stake[:-1], False), np.roll(t_s, -1), t_s // truth.round_s

@@ -13,7 +13,8 @@ import numpy as np
 
 DAY_S = 86400
 DOWN = ("crash", "pause", "move")
-RADIO = {"range_m": 90, "budget_bytes_per_hour": 9000, "outage_share": 0.03, "clock_error_s": 2.0}
+RADIO = {"range_m": 90, "budget_bytes_per_hour": 9000, "outage_share": 0.03, "clock_error_s": 2.0, "clock_drift_ppm": 0}
+BATTERY_WH = 80
 
 
 @dataclass(frozen=True)

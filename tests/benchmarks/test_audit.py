@@ -19,11 +19,12 @@ from benchmarks.audit.findings import Findings
 from benchmarks.audit.handhelds import Shown, check_clear
 from benchmarks.audit.history import check_history
 from benchmarks.audit.judge import judge
-from benchmarks.audit.record import ELLIPSE, NUMBERS, Record, read_faults
+from benchmarks.audit.record import ELLIPSE, NUMBERS, Record, check_form, read_faults
 from benchmarks.audit.season import check_collection, check_normal_points
 from benchmarks.audit.survey import TWIN_IDS, write_crowd, write_survey
 from benchmarks.audit.truth import Truth
 from benchmarks.audit.widening import check_widening
+from tests.world.support import write
 
 ROOT = Path(benchmarks.audit.__file__).parents[2]
 
@@ -51,6 +52,23 @@ def test_it_agrees_with_the_check_on_a_run_with_every_fault(original):
     _, found, _ = original
     assert {clause: text for clause, text in found.examples.items() if clause.startswith(("check", "record"))} == {}
     assert found.figures["estimates without new evidence"] > 100
+
+
+def test_it_agrees_with_the_check_on_flat_batteries_and_ages_that_err_old(tmp_path, monkeypatch):
+    monkeypatch.setenv("PATH", str(Path(sys.executable).parent), prepend=os.pathsep)
+    stakes = [{"x": 45 * (n % 4) + n, "y": 45 * (n // 4), "gps": int(n in (0, 3, 8, 11))} for n in range(12)]
+    restart = {"start_s": 1500, "duration_s": 300, "select": {"ids": ["s5"]}}
+    faults = [restart | {"kind": "crash"}, restart | {"kind": "clock", "reset": True, "duration_s": 900}]
+    keys = {"duration_s": 9000, "power": {"battery_wh": 0.13}, "radio": {"clock_drift_ppm": 20.0}, "fault": faults}
+    scenario, run = write(tmp_path, [*stakes, {"x": 900, "y": 0, "gps": 0}], {}, **keys), tmp_path / "run"
+    subprocess.run(["icestake", "run", scenario, "--out", run, "--engine", "sim"], check=True, capture_output=True)
+    judge(scenario, [run], None, None, found := Findings())
+    assert not found.counts
+    read_faults(record := Record([run], Truth(scenario)), None, found)
+    assert any(fault.is_endless for fault in record.truth.faults) and (record.columns["age_s"] > record.t_s).any()
+    record.columns["age_s"][0] = record.t_s[0] + 1
+    check_form(record, found)
+    assert list(found.counts) == ["record.age"]
 
 
 @pytest.mark.parametrize(
