@@ -2,7 +2,7 @@
 
 Entry: new
 
-The tables and their methods are in [the benchmarks](../../docs/benchmarks.md). Each bug's file has the cost of its own fix.
+The tables and their methods are in [those releases' figures](figures-of-0.7.0-and-0.8.0.md). Each bug's file has the cost of its own fix.
 
 | | 83a0b7d | now | measured on |
 |---|---|---|---|
