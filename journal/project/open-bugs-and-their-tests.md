@@ -16,11 +16,10 @@ Names are shortened to a part that `pytest -k` finds.
 | a gap during an outage | `during_a_months_outage` |
 | a bar follows short moves | `set_back_by_2_m` |
 | the office's lease | `though_its_news_is_held_up` |
-| a handheld and an outage | the marks in `test_late_news` |
-| a crack that slips | `slips_fifteen_times` |
+| a handheld and an outage | the marks in `test_late_news`, `began_just_before_it_came` |
 | a new handheld after a wipe | `whose_district_was_wiped` |
+| a late `cut` | `cannot_be_ranged_is_cut_within` |
 | a small shared offset | `an_offset_of_a_few_metres` |
-| an obstacle at a neck | `a_slight_obstacle` |
 | late `moved` | `on_few_links_is_named` |
 | a clock that is set back | `two_rounds_longer_than_the_downtime`, `budget_outlasts_the_loss_of_both` |
 | a recorded frame | `is_not_taken_a_day_later` |
@@ -30,6 +29,7 @@ Names are shortened to a part that `pytest -k` finds.
 | `recovery` | `test_recovery_misses`, `of_instruments_too`, `weathered_only_by_widening`, `regain_their_accuracy`, `with_live_altimeters_such_ground`, `recovers_in_time`, `a_day_off_come_to_agree` |
 | short rounds in a partition | `partition_with_short_rounds` |
 | false alarms | `a_storm_names_no_stake`, `its_old_neighbours_lost`, `peers_were_moved_together`, `seldom_raises_the_whole_detector`, `at_the_edge_leave_no_gap`, `raise_no_opening`, `1_m_from_the_old` |
+| a false `cut` | `on_batteries_raises_no_cut` |
 | a field of crevasses | `a_field_of_crevasses_is_found` |
 | few receivers | `no_more_doubt_than_many`, `on_one_link_still_counts`, `when_ranges_end`, `the_real_mesh` |
 | shear, surges and slips | `with_hourly_rounds`, `after_their_ice_slipped`, `a_frozen_receiver_is_named`, `dies_before_a_surge`, `widens_too_and_reopens` |
@@ -41,7 +41,7 @@ Names are shortened to a part that `pytest -k` finds.
 | memory | `under_four_mib` |
 
 Two were worse than the README said. With 6 of 8 receivers 4.5 m off along a strip of 40 stakes, coverage fell to between 12 and 40% on 3 of 4 seeds; on 20 stakes in a block it held on all 12.
-An obstacle of 4.5 m at a neck of five left usable stakes outside their regions on 17 of 30 seeds, where a mix of sizes had given 4 of 60.
+An obstacle of 4.5 m at a neck of five left usable stakes outside their regions on 17 of 30 seeds, where a mix of sizes had given 4 of 60. That has since been fixed.
 
 One could not be shown. The doubt about [a silent receiver beside a move](../receivers/moved-with-silent-receivers.md) is kept only in memory. But in 8 restarts of that case no stake left its region, and in 12 on the bench one stake did, once.
 

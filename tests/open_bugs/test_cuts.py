@@ -1,0 +1,41 @@
+"""Open bugs in noticing that links have failed."""
+
+from icestake.record.check import check_runs
+from tests.open_bugs.marks import expect_failure
+from tests.stake.hazard_map.test_late_news import ROUND_S, between, run
+from tests.stake.plots import Plot
+from tests.stake.surveys.test_stake_in_the_sim import judged
+
+ON_BATTERIES = {"power": {}, "radio": {"collisions": True, "clock_drift_ppm": 20.0}}
+
+
+def cuts(report) -> list[dict]:
+    return [row for row in report.run.record.table("alarms").to_pylist() if row["kind"] == "cut" and row["raised"]]
+
+
+def test_a_handheld_is_safe_from_an_outage_that_began_just_before_it_came(tmp_path, request):
+    """It is switched on in round 100."""
+    struck = {"kind": "partition", "start_s": 98 * ROUND_S, "select": between(240, 999)}
+    faults = [struck, struck | {"kind": "crash", "duration_s": 1, "disk": "empty"}]
+    handhelds = check_runs(run(tmp_path, faults, 125), central=False).handhelds
+    assert handhelds["stake_rounds"]
+    expect_failure(request, "with no handheld near, stakes send no pulses that could be missed")
+    assert handhelds["safe"]
+
+
+def test_a_stake_on_batteries_that_is_heard_but_cannot_be_ranged_is_cut_within_30_rounds(tmp_path, request):
+    is_cut = []
+    for seed in range(1, 5):
+        plot = Plot(5, 4, lambda z: 0.5 + 0 * z, seed=seed)
+        fault = plot.fault("ranging_outage", 150, None, plot.select([9]))
+        report = judged(plot.scenario(tmp_path, 180, fault=[fault], **ON_BATTERIES), tmp_path / str(seed))
+        is_cut.append(any("s9" in (row["stake"], row["about"]) for row in cuts(report)))
+    expect_failure(request, "a link is called cut only after 6 to 16 rangings have failed")
+    assert all(is_cut)
+
+
+def test_a_calm_survey_on_batteries_raises_no_cut(tmp_path, request):
+    report = judged(Plot(8, 6, lambda z: 0.5 + 0 * z).scenario(tmp_path, 720, **ON_BATTERIES), tmp_path / "run")
+    assert report.promises["honest"].holds, report.text()
+    expect_failure(request, "a few frames that are lost in a row pass for a torn link")
+    assert not cuts(report)
