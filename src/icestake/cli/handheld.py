@@ -19,10 +19,8 @@ from icestake.errors import UserError
 @click.option("--out", type=OUT_FILE, help="A JSON file, for `map` and `route`.")
 @click.option(
     "--rounds",
-    default=5,
-    show_default=True,
     type=click.IntRange(1, client.MOST_LISTENING_ROUNDS),
-    help="How long it listens.",
+    help="How long it listens.  [default: until the furthest stakes can have answered]",
 )
 @click.option(
     "--timeout",
@@ -30,7 +28,7 @@ from icestake.errors import UserError
     metavar="SECONDS",
     help="How long to wait.  [default: a minute, or twice the rounds and ten more]",
 )
-def command(run: Path, at: str | None, out: Path | None, rounds: int, timeout: float | None) -> None:
+def command(run: Path, at: str | None, out: Path | None, rounds: int | None, timeout: float | None) -> None:
     """Join a running network as one more radio, and save the map that the stakes there pass on.
 
     It holds the clear ground and the hazards within about 22 radio ranges. If it is blank, this exits with 1.
@@ -41,6 +39,7 @@ def command(run: Path, at: str | None, out: Path | None, rounds: int, timeout: f
         return _run_for_real(run)
     if at is None or out is None:
         raise click.UsageError(f"Missing option '{'--at' if at is None else '--out'}'.")
+    from icestake.engines.handhelds import rounds_for_a_map
     from icestake.engines.host.control.handheld import unpacked
     from icestake.field.gis.coordinates import parse_point
     from icestake.field.handheld_map import from_chart, vouched_xy
@@ -52,7 +51,7 @@ def command(run: Path, at: str | None, out: Path | None, rounds: int, timeout: f
     refuse_own_file(out, [run])
     scenario = load_run_scenario(run)
     place = parse_point(at, "--at", scenario.crs, scenario.box)
-    heard = client.handheld(run, *place, rounds, timeout)
+    heard = client.handheld(run, *place, rounds or rounds_for_a_map(scenario, *place), timeout)
     chart = unpacked(heard["chart"])
     saved = from_chart(chart, heard["t_s"], place, Survey([run], also_xy=vouched_xy(chart)))
     saved.save(out)

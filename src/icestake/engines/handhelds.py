@@ -6,7 +6,8 @@ from typing import TYPE_CHECKING
 import numpy as np
 
 from icestake.record.handhelds import HandheldLog
-from icestake.stake.hazard_map.grid import Chart
+from icestake.stake.hazard_map.grid import Chart, Grid
+from icestake.stake.model import model_of
 from icestake.stake.ports import StakeConfig, address
 from icestake.world.emulator import Emulator
 from icestake.world.guests import Guest, Guests, nearest_stake
@@ -21,6 +22,15 @@ if TYPE_CHECKING:
 
 MOST_VISITORS = 256  # that are remembered; the oldest is dropped first
 _ANSWER_STEPS = 2  # from a guest's first word until other shares' frames reach it
+
+
+def rounds_for_a_map(scenario: Scenario, x: float, y: float) -> int:
+    """How long a handheld that is switched on there must listen, before it shows all that it can."""
+    from icestake.stake.hazard_map.horizon import Horizon  # loads Numba
+
+    model = model_of(scenario.sheet, scenario.box, scenario.round_s)
+    furthest_m = np.nan_to_num(np.hypot(*(scenario.ice.xy - (x, y)).T), nan=np.inf).max()
+    return Horizon(model).rounds_to(furthest_m / Grid(model).cell_m) + 1
 
 
 class _Team:

@@ -214,7 +214,7 @@ class Incarnation:
             estimate = self._publisher.carry(now_s)
             payloads = self._mapper.speak(now_s, estimate)
             self._follow_lease(now_s)
-            return Output(payloads, self._clock.vouch(estimate), [], [])
+            return Output(payloads, self._clock.vouch(estimate), [], [], relay_on=self._mapper.relay_on)
         self._speaker.sent_bytes = len(ranges_m) * self._model.sheet.ranging.exchange_bytes
         self._take_ranges(now_s, ranges_m)
         if gear.state == AWAKE:
@@ -227,9 +227,9 @@ class Incarnation:
         news = self._acks, self.notes, self._alarms.take(), self._used, self._new_fill(), self.ledger.take_lone()
         self._budget.is_needed, self._budget.is_busy = self.ledger.load.needs_air, not self._censor.settled
         self.ledger.admission.is_busy = self._budget.is_busy
-        payloads += self._mapper.speak(now_s, estimate, bool(payloads))
+        payloads += self._mapper.speak(now_s, estimate, len(payloads))
         self._follow_lease(now_s)
-        output = Output(payloads, self._clock.vouch(estimate), *news)
+        output = Output(payloads, self._clock.vouch(estimate), *news, relay_on=self._mapper.relay_on)
         self._acks, self.notes, self._used = [], [], []
         if self._is_calm and not self._framer.has_gps:
             if not estimate.age_s:
@@ -245,6 +245,10 @@ class Incarnation:
             gear.stir(ON_ERRAND)
         return output
 
+    def relay(self, clock_s: float, frames: Sequence[Frame], timer_s: float) -> list[bytes]:
+        now_s = self._clock.now_s + timer_s - self._clock.timer_s
+        return self._mapper.relay(now_s, [Frame(t_s + now_s - clock_s, payload) for t_s, payload in frames])
+
     def keep_appointment(self, address: int) -> list[int]:
         """Begins a wake that is only for one link. `leave_appointment` ends it."""
         tries = self._unranged.tries_wanted(address, address in self._failure_detector.to_range())
@@ -258,7 +262,7 @@ class Incarnation:
             self._gear.stir(AWAKE)
         elif self._alarms.standing != standing:
             self._gear.stir(ON_ERRAND)
-        return Output([], self._clock.vouch(self._publisher.carry(now_s)), [], [])
+        return Output([], self._clock.vouch(self._publisher.carry(now_s)), [], [], relay_on=self._mapper.relay_on)
 
     def _take_ranges(self, now_s: float, ranges_m: Sequence[float | None]) -> None:
         has_readings = self._ranger.take(now_s, ranges_m, self._reception.seat)

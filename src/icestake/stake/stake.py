@@ -111,7 +111,8 @@ class Stake:
         return self.life.attend(dated, is_live)
 
     def relay(self, now_s: float, frames: Sequence[Frame], timer_s: float) -> list[bytes]:
-        return self._halt.relay(frames, timer_s, self.anchors.disputes)
+        halts = self._halt.relay(frames, timer_s, self.anchors.disputes) if self.now_s < self._halt.until_s else []
+        return halts + self.life.relay(now_s, frames, timer_s)
 
     def lend(self, size_bytes: int) -> bool:
         """Between `listen` and `speak`: pays for a frame that its computer sends, if the budget has room."""

@@ -87,7 +87,11 @@ class _Stake:
         self._budget.spend(13 * len(heartbeat))
         self._budget.is_busy = bench._is_busy(*self._cell, number)
         self._budget.spend(self._budget.available * self._budget.is_busy)
-        return Output(heartbeat + self._map(number, estimate), estimate, [], [])
+        payloads = heartbeat + self._map(number, estimate)
+        return Output(payloads, estimate, [], [], relay_on=self._mapper.relay_on)
+
+    def relay(self, now_s, frames, timer_s):
+        return self._mapper.relay(now_s, frames)
 
     def _map(self, number, estimate):
         bench, mapper = self._bench, self._mapper

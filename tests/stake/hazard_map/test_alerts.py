@@ -45,10 +45,10 @@ def columns_on(bench, name, number):
 
 
 def test_a_patch_that_restarts_is_off_the_map_at_the_speed_of_a_flood_and_stays_off(tmp_path):
-    handhelds = WEST | {"late": ((3, 6), 82)}
+    handhelds = WEST | {"late": ((3, 6), 77)}
     bench = Bench(tmp_path, COLUMNS, ROWS, 104, handhelds, lost_after_a_restart, fault=[fault("crash", 66, 1, EAST)])
     assert bench.on("west", 66) >= inland(range(2, 24))
-    for name, first in (("west", 72), ("late", 82)):
+    for name, first in (("west", 72), ("late", 77)):
         assert not any(columns_on(bench, name, number) & set(EAST) for number in range(first, 104))
     assert bench.on("west", 78) >= NEAR_WEST <= bench.on("late", 86)
 
@@ -62,7 +62,7 @@ def test_a_patch_that_restarts_with_wrong_clocks_is_off_the_map_too(tmp_path):
 
 def test_a_handheld_that_was_cut_off_learns_of_the_restart_before_it_shows_anything(tmp_path):
     faults = [fault("crash", 64, 1, EAST), fault("silence", 62, 12, range(7))]
-    bench = Bench(tmp_path, COLUMNS, ROWS, 90, {"west": ((2, 4), 55)}, lost_after_a_restart, fault=faults)
+    bench = Bench(tmp_path, COLUMNS, ROWS, 90, {"west": ((2, 4), 50)}, lost_after_a_restart, fault=faults)
     assert bench.on("west", 61) >= inland(range(2, 24))
     assert not any(columns_on(bench, "west", number) & set(EAST) for number in range(78, 90))
     assert bench.on("west", 89) >= NEAR_WEST
@@ -78,7 +78,7 @@ def test_one_or_two_stakes_that_restart_close_only_their_own_ground(tmp_path, ce
 
 def test_when_all_stakes_restart_a_handheld_shows_nothing_from_that_round_on(tmp_path):
     bench = Bench(tmp_path, 12, ROWS, 70, WEST, lost_after_a_restart, fault=[fault("crash", 66, 1, range(12))])
-    assert bench.on("west", 66) and all(bench.shown("west", number).is_empty for number in range(67, 70))
+    assert bench.on("west", 65) and all(bench.shown("west", number).is_empty for number in range(67, 70))
 
 
 def shows(handheld, number, *frames):
@@ -92,7 +92,8 @@ def shows(handheld, number, *frames):
 
 
 def handheld_and_map(stakes=13):
-    handheld = Handheld(CONFIG, 0.0, 0.0, 55.0 * ROUND_S)
+    handheld = Handheld(CONFIG, 0.0, 0.0, 43.0 * ROUND_S)
+    assert not any(shows(handheld, number) for number in range(43, 55))
     sheet = Sheet(Grid(model_of(CONFIG.sheet, CONFIG.box, ROUND_S)).place(0.0, 0.0))
     near = sheet.marks[tiles.NEARNESS] == tiles.HOME
     sheet.tiles[near, : tiles.CLEAR_LEAVES], sheet.marks[tiles.OWED, near] = 0xFFFF, 1

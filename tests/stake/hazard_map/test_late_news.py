@@ -9,7 +9,6 @@ from icestake.record.handhelds import read_handhelds
 from tests.world.support import make
 
 COLUMNS, ROWS, ROUND_S = 12, 4, 60
-LATE = pytest.mark.xfail(raises=AssertionError, strict=True, reason="the news of this outage comes a round late")
 
 
 def between(west_m, east_m):
@@ -47,7 +46,7 @@ def test_a_handheld_is_safe_when_stakes_restart_behind_a_short_outage(tmp_path):
     ("kind", "cut_off", "restarted"),
     [
         pytest.param("silence", between(190, 300), between(300, 999), id="behind a band"),
-        pytest.param("partition", between(240, 999), between(240, 999), id="in a partition", marks=LATE),
+        pytest.param("partition", between(240, 999), between(240, 999), id="in a partition"),
         pytest.param("silence", {"ids": ["s18"]}, {"ids": ["s18"]}, id="alone"),
         pytest.param("silence", between(-99, 220), between(-99, 999), id="round the handheld"),
     ],
@@ -73,13 +72,20 @@ def test_a_handheld_is_safe_when_the_rim_of_an_outage_wakes_all_at_once(tmp_path
     assert check_runs(run(tmp_path, faults, 126, seed=206), central=False).handhelds["safe"]
 
 
-@LATE
 def test_a_handheld_is_safe_when_stakes_restart_behind_a_band_where_frames_collide(tmp_path):
     faults = [
         {"kind": "silence", "start_s": 7129.3, "select": between(290, 400)},
         {"kind": "crash", "start_s": 7129.3, "duration_s": 1, "disk": "empty", "select": between(400, 999)},
     ]
     assert check_runs(run(tmp_path, faults, 126, seed=402, radio={"collisions": True}), central=False).handhelds["safe"]
+
+
+@pytest.mark.parametrize("hardware", [{}, {"radio": {"collisions": True}}, {"power": {"battery_wh": 80}}], ids=str)
+def test_a_handheld_is_safe_when_an_outage_hid_restarts_just_before_it_came(tmp_path, hardware):
+    struck = {"start_s": 96.5 * ROUND_S, "select": between(340, 999)}
+    faults = [struck | {"kind": "silence"}, struck | {"kind": "crash", "duration_s": 1, "disk": "empty"}]
+    judged = check_runs(run(tmp_path, faults, 125, **hardware), central=False).handhelds
+    assert judged["safe"] and judged["stake_rounds"] > 50
 
 
 def test_stakes_that_are_moved_while_running_are_off_the_map_within_30_rounds(tmp_path):

@@ -59,3 +59,12 @@ def test_doubts_bar_all_the_quads_that_a_tile_would(own, offset, radius):
     by_tile.bar(tiles.DOUBT, own + offset, radius - 1e-6, is_new=True)
     assert all(map(by_doubts.take_doubt, doubts_about(own + offset, radius)))
     assert not (by_tile.tiles & ~by_doubts.tiles).any()
+
+
+@pytest.mark.parametrize(("rounds", "is_outage"), [(1, False), (2, True)])
+def test_one_bad_round_is_no_outage_however_many_frames_it_took(rounds, is_outage):
+    watch = SilenceWatch(MODEL, ROUND_S)
+    for tag in range(1, 12):
+        watch.watch(tag, (10 - rounds * (tag < 9)) * ROUND_S, 99 * ROUND_S, frames=3)
+    watch.review(NOW_S)
+    assert tuple(map(bool, watch.lapsed())) == (is_outage, is_outage)

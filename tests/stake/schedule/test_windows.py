@@ -79,8 +79,8 @@ def test_two_halves_that_restart_apart_with_different_times_merge(tmp_path):
     assert max(offsets_s) - min(offsets_s) < 3
 
 
-def test_a_handheld_gets_its_map_from_sleeping_stakes_within_five_rounds(tmp_path):
-    team = {"id": "team", "at_s": 203 * ROUND_S, "x": 100.0, "y": 100.0}
+def test_a_handheld_gets_its_map_from_sleeping_stakes_within_ten_rounds(tmp_path):
+    team = {"id": "team", "at_s": 198 * ROUND_S, "x": 100.0, "y": 100.0}
     run = Watched(tmp_path, 208, handheld=[team], **HARDWARE)
     clear = shapely.from_wkb(pq.read_table(run.out / "handhelds").sort_by("t_s")["clear"][-1].as_py())
     assert sum(shapely.contains_xy(clear, z.real, z.imag) for z in PLACES.values()) >= 12

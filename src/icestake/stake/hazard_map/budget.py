@@ -16,25 +16,36 @@ class MapBudget:
         self._budget, self._kept = budget, int(KEPT_SHARE * budget.depth)
         self._most = max(int(min(ASIDE_SHARE * budget.depth, budget.depth - LONGEST_MESSAGE_BYTES - word_bytes)), 0)
         self._needy, self._reserved, self._waited = NEEDY_BYTES, 0, 0
-        self.is_wanted = False
+        self.is_wanted = self._is_mapped = False
+        self._pulse_bytes = 0
         self._word_bytes = min(word_bytes, self._most)
         budget.most_aside = self._word_bytes  # after a boot, finding the place again comes first
 
     def reserve(self, is_mapped: bool) -> None:
         """Once there may be a map, one recant or alert can be paid for in every wake."""
-        self._budget.least_aside = self._reserved = self._word_bytes * is_mapped
+        self._is_mapped = is_mapped
+        self._budget.least_aside = self._reserved = self._word_bytes * is_mapped + self._pulse_bytes
 
     def hold(self, count: int) -> None:
         """Call it in each wake with what an unsent hazard may cost, and with 0 once it has gone."""
         is_due, self._waited = self._waited % HOLD_ROUNDS == 0, self._waited + 1 if count else 0
         self._budget.least_aside = self._reserved + min(count, self._most - self._reserved) * is_due
 
-    def want(self, is_wanted: bool) -> None:
-        """While a handheld is near, the map has its share of a busy mesh's bytes too."""
+    def want(self, is_wanted: bool, pulse_bytes: int) -> None:
+        """While a handheld is near, the map has its share of a busy mesh's bytes too, and reserves some for pulses."""
+        if more := min(pulse_bytes * is_wanted, self._most) - self._pulse_bytes:
+            self._pulse_bytes += more
+            self._budget.most_aside += more
+            self.reserve(self._is_mapped)
         self.is_wanted, self._budget.busy_share = is_wanted, WANTED_SHARE * is_wanted
 
     def widen(self) -> None:
-        self._budget.most_aside = self._most
+        self._budget.most_aside = self._most + self._pulse_bytes
+
+    @property
+    def is_calm(self) -> bool:
+        """Whether the survey leaves bytes over."""
+        return not (self._budget.is_busy or self._budget.is_needed or self._budget.is_overdue)
 
     @property
     def is_starved(self) -> bool:

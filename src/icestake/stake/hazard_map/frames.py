@@ -16,6 +16,7 @@ FIRST = bytes((TILES,))  # frames from this upward are the map's ...
 FIRST_FOR_ALL = bytes((WORD,))  # ... and from this they concern more than its relays
 FOR_RELAYS = (Pattern(0, b"\xf0", FIRST),)  # these rouse a sleeping stake: any of the map's ...
 FOR_ALL = Pattern(0, b"\xfe", bytes((RECANT,))), Pattern(0, b"\xf8", bytes((ASK,)))  # ... or from a recant upward
+ALERTS, RECANTS = Pattern(0, b"\xfe", bytes((ALERT,))), Pattern(0, b"\xff", bytes((RECANT,)))
 FRAMING_BYTES, BODY = 6, slice(1, -5)
 _BYTES = [bytes((n,)) for n in range(256)]
 

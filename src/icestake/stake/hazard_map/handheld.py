@@ -12,6 +12,7 @@ from icestake.stake.hazard_map.alert import ONE, SEVERAL, sound_cells
 from icestake.stake.hazard_map.calendar import DRAW, MENDS, RELEASE, Calendar
 from icestake.stake.hazard_map.frames import ALERT, ASK, PULSE, RECANT, RECRUIT, RUMOUR, TILES, WORD, Editions
 from icestake.stake.hazard_map.grid import NAMES, TILE_CELLS, Chart, Grid, tile_of
+from icestake.stake.hazard_map.horizon import Horizon
 from icestake.stake.hazard_map.kept_bars import OPENING, KeptBars
 from icestake.stake.hazard_map.sheet import Sheet
 from icestake.stake.hazard_map.silence import ALARMING
@@ -29,12 +30,11 @@ FAINT_FRAMES, FAINT_TIMES = 4, 1.75  # or fewer frames than this in so many time
 RESTARTS, RESTARTS_ROUNDS = 2, 12  # after so many in range, none may be left that can raise an alert or pass one on
 MISSED, MISSED_SHARE = 4, 2 / 3  # of its stakes. If more give no word, the rest may be cut off from the alerts
 WARY_ROUNDS = {ONE: 3, SEVERAL: 6}  # after news of restarts it shows nothing, since worse may be on its way
-PULSE_ROUNDS = 4
 BRIDGE_CELLS = 8  # two ranges: over twice the longest hole that was measured in the bar of a slipping crack
 BACK_CELLS = 8  # two ranges: a new bar this near may be the first piece of an old one that still stands
 EDGE_CELLS = 2  # the outermost link has the fewest others beside it, so it is found last
 STAYED_CELLS = 1.0  # a handheld that has moved less has the same stakes in range
-_PULSE = lease.pulse(lease.HANDHELD_TAG, lease.ASKED_ROUNDS)
+_PULSE = lease.pulse(lease.HANDHELD_TAG, lease.ASKED_ROUNDS + lease.URGENT)
 # How another handheld's frames begin.
 _REQUESTS = (*(bytes((kind + odd,)) for kind in (ASK, RECRUIT) for odd in (0, 1)), bytes((PULSE,)) + _PULSE)
 _SPACED = np.array([int(f"{n:b}", 4) for n in range(TILE_CELLS)])
@@ -60,7 +60,7 @@ class Handheld:
         self._wary_s = -math.inf  # until then
         self._listener, self._deframer = lease.Listener(model), wire.Deframer(0, self._survey, longest_trip_s(radio))
         self._moved_s = -math.inf  # its last wake at its last place
-        self._kept = KeptBars()
+        self._kept, self._horizon = KeptBars(), Horizon(model)
         self._quad_s = 2 * self._grid.cell_m / model.bound_m_per_s  # for the fastest ice to cross a quad
 
     def wake(self, now_s: float, heard: Sequence[Frame]) -> list[bytes]:
@@ -74,6 +74,8 @@ class Handheld:
         self._now_s = now_s
         if was_cut_off and self._heard_s[-1] == now_s:
             self._join_again()
+        if self._heard_s[-1] == now_s or not self._wakes:
+            self._horizon.advance(now_s)
         self._wakes += 1
         editions = Editions(self._survey, newest, 2 * self._wakes)
         self._turn_pages(newest)
@@ -92,7 +94,9 @@ class Handheld:
             if self._pay(frame):
                 sent.append(frame)
                 self._asked_s = now_s
-        if self._wakes % PULSE_ROUNDS == 1 and self._pay(frame := editions.seal(PULSE, newest, _PULSE)):
+        if (self._wakes % lease.ASKING_ROUNDS == 1 or self._wakes <= self._joined + 2) and self._pay(
+            frame := editions.seal(PULSE, newest, _PULSE)
+        ):
             sent.append(frame)
         return sent
 
@@ -127,6 +131,7 @@ class Handheld:
         self._place, self._stakes, self._joined, self._moved_s = place, {}, self._wakes, self._now_s
         self._sound_cells = {edition: cells - moved for edition, cells in self._sound_cells.items()}
         self._kept.forget(renamed)
+        self._horizon.move(moved)
         for sheet in self._sheets.values():
             sheet.move_to(self._place, renamed)
             sheet.marks[tiles.NEARNESS] = tiles.NEAR
@@ -151,7 +156,7 @@ class Handheld:
             for doubt in self._listener.hear(self._now_s, arrived_s, body):
                 for sheet in self._sheets.values():
                     sheet.take_doubt(doubt)
-        elif kind == ALERT and len(body) == vicinity.PLACE.size:
+        elif kind == ALERT and edition in self._sheets and len(body) == vicinity.PLACE.size:
             cells = sound_cells(vicinity.unpack_place(body), self._place)
             if edition not in self._sound_cells and self._wakes > self._joined + FIRST_ASKS:
                 self._beware(ONE)
@@ -220,7 +225,8 @@ class Handheld:
     def state(self) -> object:
         """Equal for as long as the chart is."""
         held = {edition: sheet.tiles.tobytes() for edition, sheet in self._sheets.items()}
-        return self._shows_nothing, held, dict(self._sound_cells), self._drifted_quads, self._is_gathered
+        sound = dict(self._sound_cells), self._horizon.cells
+        return self._shows_nothing, held, sound, self._drifted_quads, self._is_gathered
 
     @property
     def _is_gathered(self) -> bool:
@@ -242,12 +248,12 @@ class Handheld:
         here = self._place - complex(column, row) * TILE_CELLS
         drawn = np.zeros(until_s.shape, bool)
         middles = np.arange(NAMES * TILE_CELLS) + 0.5
+        apart = np.hypot(middles - here.real, middles[:, None] - here.imag)
         for edition, sheet in sorted(self._sheets.items()):
             clear, doubt, *barred = _rasters(sheet.tiles, column, row)
             until_s[clear] = 0.0 if self._shows_nothing else self._calendar.expiry_s(edition)
             until_s[doubt] = 0.0
-            if edition in self._sound_cells:
-                until_s[np.hypot(middles - here.real, middles[:, None] - here.imag) >= self._sound_cells[edition]] = 0.0
+            until_s[apart >= min(self._sound_cells.get(edition, math.inf), self._horizon.cells)] = 0.0
             if self._is_gathered and hazards[0].any():
                 hazards[0] &= ~clear | maximum_filter(barred[0] | barred[1], 1 + 2 * BACK_CELLS)
             hazards |= barred

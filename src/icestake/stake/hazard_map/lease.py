@@ -1,32 +1,48 @@
 """Clear ground is a lease. While a handheld is near, every stake is heard in every round, so silence shows at once.
 
 A stake that has nothing else to send sends a pulse, which says for how many more rounds it will. A handheld's pulse
-asks for `ASKED_ROUNDS`, and each stake promises two rounds less than the most that it hears. So the request fades out
-at about the map's edge, and everywhere once the handheld is off.
+asks for `ASKED_ROUNDS`, and each stake promises a round less than the most that it hears. So the request fades out
+at about the map's edge, and everywhere once the handheld is off. It also tells each stake its hops to the handheld.
 
-Stakes that fall silent can neither recant nor pass on the news from behind them, so their lease has lapsed.
+Stakes that fall silent can neither recant nor pass on the news from behind them, so their lease has lapsed. That news
+is due sooner from near stakes than from far ones, so a stake sends as many frames in a round as its listeners need:
+
+    frames = NEEDED_NATS / (-ln(loss) * (SPARE_ROUNDS + SPARE_ROUNDS_A_HOP * hops))
 """
 
+import heapq
 import math
 import struct
 from collections.abc import Sequence
 from itertools import chain
 
+from icestake.stake.hazard_map import frames
 from icestake.stake.hazard_map.doubts import DOUBT, Doubt, OwedDoubts
-from icestake.stake.hazard_map.frames import FRAMING_BYTES
 from icestake.stake.hazard_map.silence import ALARMING, NOTABLE, RECORD, SilenceWatch
-from icestake.stake.hazard_map.vicinity import TAG, tag_in
+from icestake.stake.hazard_map.vicinity import TAG, Known, tag_in
 from icestake.stake.model import Model
-from icestake.stake.radio.neighbours import MUTUAL, Neighbours
+from icestake.stake.ports import Pattern
+from icestake.stake.radio.neighbours import Neighbours
 from icestake.stake.radio.wire import Message
 
-# journal/handhelds/clear-ground-is-a-lease.md has the sums behind these.
-ASKED_ROUNDS = 60  # a hop takes 1.5 off the lease, on average, so 30 hops leave enough for a few lost renewals
-RENEW_ROUNDS = 8  # a stake that is heard anyway still sends a pulse this often
-PULSE_SHARE = 0.16  # of the budget, at most: a scarce radio pulses only every few rounds
+# journal/handhelds/news-that-keeps-its-deadline.md has the sums behind these.
+ASKED_ROUNDS = 50  # a hop takes one off, and more among busy stakes. The map ends at about 35 hops
+ASKING_ROUNDS = 4  # between a handheld's pulses
+RENEWALS = 8  # a stake that is heard anyway still sends so many pulses in the time that its lease has left
+ANSWER_ROUNDS = 3  # any stake answers that call for so long, and keeps a promise that it has lowered
+PULSE_SHARE, NEAR_SHARE = 0.16, 0.48  # of the budget, at most: for any stake, and for one whose news is due soon
+AIR_SHARE = 0.1  # where frames collide, a crowd whose pulses would take more of the time promises none
+NEEDED_NATS = 4.8  # at each listener, which is three missed frames on the default radio
+SPARE_ROUNDS, SPARE_ROUNDS_A_HOP = 0.65, 0.35  # of those that `check` allows, after pooling and relaying
+ANSWERING_ROUNDS = 0.5, 2.5  # until a neighbour has answered the call: at once, or from a radio that sleeps
+CALM_ROUNDS = 12  # since it last needed its bytes. On a lossy radio, a stake settles and stirs by turns
+WATCHED_STRANGERS = 12  # in a crowd, beside its peers: those whose tags are nearest to its own
 CHECK_LINKS = 0x80  # beside a pulse's rounds: several of the sender's links can no longer be ranged
+URGENT = 0x40  # likewise: a new lease or new doubts, which are to be passed on at once
+URGENT_PULSE = Pattern(0, bytes((0xFF, URGENT)), bytes((frames.PULSE, URGENT)))
 HANDHELD_TAG = 0
 PULSE = struct.Struct("<I")
+_MOST_DOUBTS, _MOST_FRAMES = 31, 7  # they share a byte
 
 
 def pulse(tag: int, rounds: int) -> bytes:
@@ -38,8 +54,8 @@ class Listener:
 
     def __init__(self, model: Model) -> None:
         self._round_s, radio = model.round_s, model.sheet.radio
-        pulse_bytes = radio.frame_overhead_bytes + FRAMING_BYTES + PULSE.size
-        paid_s = 3600 * pulse_bytes / (PULSE_SHARE * max(radio.budget_bytes_per_hour, 1))
+        self.pulse_bytes = radio.frame_overhead_bytes + frames.FRAMING_BYTES + PULSE.size
+        paid_s = 3600 * self.pulse_bytes / (PULSE_SHARE * max(radio.budget_bytes_per_hour, 1))
         self.period_s = math.ceil(paid_s / model.round_s) * model.round_s
         self.silence = SilenceWatch(model, self.period_s)
         self._until_s = self.heard_s = -math.inf
@@ -51,15 +67,16 @@ class Listener:
     def hear(self, now_s: float, arrived_s: float, body: bytes) -> list[Doubt]:
         """Takes the body of a pulse. Returns the doubts that ride on it."""
         first = PULSE.size + 1
-        stop = first + DOUBT.size * sum(body[PULSE.size : first])
+        promised, doubts = divmod(sum(body[PULSE.size : first]), _MOST_DOUBTS + 1)
+        stop = first + DOUBT.size * doubts
         if len(body) != PULSE.size and (len(body) < stop or (len(body) - stop) % RECORD.size):
             return []
         tag, rounds = divmod(PULSE.unpack_from(body)[0], 256)
         self.is_check_asked |= rounds >= CHECK_LINKS
-        until_s = now_s + (min(rounds % CHECK_LINKS, ASKED_ROUNDS) - 1.5) * self._round_s
+        until_s = now_s + (min(rounds % URGENT, ASKED_ROUNDS) - 0.5) * self._round_s
         self._until_s = max(self._until_s, until_s)
         if tag != HANDHELD_TAG:
-            self.silence.watch(tag, heard_s := self._note_arrival(now_s, arrived_s), until_s)
+            self.silence.watch(tag, heard_s := self._note_arrival(now_s, arrived_s), until_s, promised)
             self.silence.hear_report(tag, heard_s, body[stop:])
         return list(DOUBT.iter_unpack(body[first:stop]))
 
@@ -77,41 +94,100 @@ class Listener:
 
 
 class Lease(Listener):
-    """A stake's. In each wake while it `is_held`: `lapsed`, and then `owed`."""
+    """A stake's. In each wake while it `is_held`: `review`, `lapsed`, and then `owed`."""
 
     def __init__(self, neighbours: Neighbours, model: Model) -> None:
         super().__init__(model)
-        self._neighbours, self._collides = neighbours, model.sheet.radio.collisions
-        self._spoke_s = self._pulsed_s = -math.inf
+        radio, self._neighbours = model.sheet.radio, neighbours
+        paid = NEAR_SHARE * radio.budget_bytes_per_hour * model.round_s / 3600 / (self.pulse_bytes + 1)
+        self._most_frames = min(int(paid), _MOST_FRAMES)
+        fitting = AIR_SHARE * self.period_s * radio.bandwidth_bps / (8 * self.pulse_bytes)
+        self._largest_crowd = fitting if radio.collisions else math.inf
+        self._spoke_s = self._pulsed_s = self._busy_s = self._reviewed_until_s = -math.inf
+        self._answering_s = ANSWERING_ROUNDS[model.sheet.power is not None] * model.round_s
+        self._peak_rounds = 0
+        self._can_promise = True
+        self._kept_frames, self._kept_until_s = 0, -math.inf  # it sends so many until then, whatever it promises
+        self.frames = 0  # that it promises for each round. With none, it promises one for each period
         self.doubts = OwedDoubts()
+        self.is_urgent = False  # its next pulse
         self.asks_check = False  # of its neighbours' links
 
+    def review(self, now_s: float, known: dict[int, Known], oldest_edition: int, is_calm: bool) -> None:
+        """Sets its promise. Only a stake that `is_calm` has the bytes for more than a frame in each period."""
+        rounds, was_held = self._rounds(now_s), now_s < self._reviewed_until_s
+        self._busy_s = self._busy_s if is_calm else now_s
+        is_calm = now_s >= self._busy_s + CALM_ROUNDS * self._round_s
+        self._peak_rounds = min(max(self._peak_rounds, rounds), rounds + ASKING_ROUNDS)
+        spare_rounds = SPARE_ROUNDS + SPARE_ROUNDS_A_HOP * (ASKED_ROUNDS - self._peak_rounds)
+        needed = NEEDED_NATS / -math.log(self.silence.loss) / spare_rounds
+        room = self._largest_crowd / max(len(known), 1)
+        is_more = is_calm and needed * self.period_s > self._round_s
+        count = int(min(math.ceil(needed), self._most_frames, room)) * is_more
+        can_promise = room == math.inf or not self._neighbours.crowded or (is_calm and room >= 1)
+        if was_held and (count < self.frames or can_promise < self._can_promise):
+            self._keep_sending(now_s, self.frames)
+        self.frames, self._can_promise = count, can_promise
+        if not was_held and rounds > ASKING_ROUNDS + ANSWER_ROUNDS:  # beyond that, leases come and go
+            self._call_the_roll(now_s, known, oldest_edition)
+        elif not was_held:
+            return
+        self._reviewed_until_s = self._until_s
+
+    def _keep_sending(self, now_s: float, count: int) -> None:
+        self._kept_frames, self._kept_until_s = max(count, 1), now_s + ANSWER_ROUNDS * self._round_s
+
+    def _call_the_roll(self, now_s: float, known: dict[int, Known], oldest_edition: int) -> None:
+        """Its peers, and the stakes whose words stand, may have fallen silent before the lease began."""
+        self._keep_sending(now_s, 1)
+        if not self._can_promise:
+            return
+        self.is_urgent = True
+        self.silence.keep(lambda _, heard_s: heard_s > now_s - ANSWER_ROUNDS * self.period_s)
+        heard_s = {tag: -math.inf for tag, each in known.items() if each.is_standing and each.vouched >= oldest_edition}
+        heard_s |= {peer.address & TAG: peer.heard_s for peer in self._neighbours.present(now_s)}
+        for tag, last_s in heard_s.items():
+            self.silence.expect(tag, last_s, now_s + self._answering_s, self._until_s - ASKING_ROUNDS * self._round_s)
+
     def lapsed(self, now_s: float) -> tuple[list[int], bool]:
-        """The tags of the peers that have fallen silent, and whether they may hide others. A deaf stake finds none."""
-        if self._neighbours.crowded:  # it does not open the frames of all
-            peers = {address & TAG for address in self._neighbours.peers}
-            self.silence.keep(lambda tag, _: tag in peers)
+        """The tags of those that have fallen silent, and whether they may hide others. A deaf stake finds none."""
+        if self._neighbours.crowded:
+            own, peers = self._neighbours.address & TAG, {address & TAG for address in self._neighbours.peers}
+            kept = peers.union(heapq.nsmallest(WATCHED_STRANGERS, self.silence.tags - peers, own.__xor__))
+            self.silence.keep(lambda tag, _: tag in kept)
         self.silence.review(now_s)
         return self.silence.lapsed() if self.heard_s == now_s else ([], False)
 
-    def owed(self, now_s: float, has_spoken: bool, room: int) -> bytes:
-        """The body of a pulse, if one is due. Doubts and then a report follow, cut to the `room` for that body."""
-        neighbours, surprise = self._neighbours, self.silence.surprise * self.is_held(now_s)
-        if has_spoken:
+    def pass_on(self, doubt: Doubt, is_late: bool) -> None:
+        """News of a lapse `is_late` already. Any other waits for a wake, unless it is due soon."""
+        self.doubts.add(doubt)
+        self.is_urgent |= (is_late or self.frames > 0) and self._can_promise
+
+    def owed(self, now_s: float, spoken: int) -> int:
+        """The pulses that are due in a wake with so many other frames. A crowd does not open those of all."""
+        spoken *= not self._neighbours.crowded
+        if spoken:
             self._spoke_s = now_s
-        due_s = min(self._spoke_s + self.period_s, self._pulsed_s + RENEW_ROUNDS * self.period_s)
-        is_due = now_s >= due_s - self._round_s / 2 or surprise >= ALARMING
-        # A crowd whose frames collide gets too little air to keep any promise, so it makes none.
-        is_watched = not neighbours.crowded or (not self._collides and neighbours.table[:, MUTUAL].any())
-        if not (self.asks_check or self.doubts or (is_watched and is_due)):
-            return b""
-        rounds = int(min(max((self._until_s - now_s) / self._round_s + 0.25, 0), ASKED_ROUNDS)) * bool(is_watched)
-        doubts = self.doubts.take(room - PULSE.size - 1)
-        rest = bytes((len(doubts), *chain(*doubts)))
-        if surprise >= NOTABLE:
+        renew_s = self._pulsed_s + max((self._until_s - now_s) / RENEWALS, self.period_s)
+        due_s = min(self._spoke_s + self.period_s, renew_s)
+        is_due = now_s >= due_s - self._round_s / 2 or self.silence.surprise >= ALARMING
+        promised = max(self.frames - spoken, is_due) * (self._can_promise and self.is_held(now_s))
+        kept = max(self._kept_frames - spoken, 1) * (now_s < self._kept_until_s)
+        return max(promised, kept, self.asks_check or bool(self.doubts))
+
+    def body(self, now_s: float, room: int, reports: bool = True) -> bytes:
+        """Of a pulse. Doubts and then a report follow, cut to the `room` for that body."""
+        doubts = self.doubts.take(min(room - PULSE.size - 1, _MOST_DOUBTS * DOUBT.size))
+        rest = bytes((self.frames * (_MOST_DOUBTS + 1) + len(doubts), *chain(*doubts)))
+        if reports and self.is_held(now_s) and self.silence.surprise >= NOTABLE:
             rest += self.silence.report(now_s, room - PULSE.size - len(rest))
-        return pulse(neighbours.address & TAG, rounds + CHECK_LINKS * self.asks_check) + rest * (len(rest) > 1)
+        rounds = self._rounds(now_s) * self._can_promise + CHECK_LINKS * self.asks_check + URGENT * self.is_urgent
+        return pulse(self._neighbours.address & TAG, rounds) + rest * (rest != b"\0")
 
     def note_sent(self, now_s: float) -> None:
+        """At a wake."""
         self._spoke_s = self._pulsed_s = now_s
-        self.asks_check = False
+        self.asks_check = self.is_urgent = False
+
+    def _rounds(self, now_s: float) -> int:
+        return int(min(max((self._until_s - now_s) / self._round_s + 0.25, 0), ASKED_ROUNDS))

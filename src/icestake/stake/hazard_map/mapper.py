@@ -44,6 +44,9 @@ APRON_M = 4.0  # stakes vouch for this much ground beside their links; the centr
 HAZARD_CELLS = 0.4 * RANGE_CELLS  # round a lost stake, as on the central map
 _HAZARDS = {"lost": tiles.LOST, "cut": tiles.LOST, "opening": tiles.OPENING}
 _ALARMS = RECANT, ALERT, RUMOUR, PULSE
+_FOR_A_LEASE = (lease.URGENT_PULSE,)  # frames that are passed on between wakes ...
+_FOR_A_LAPSE = *_FOR_A_LEASE, frames.ALERTS  # ... under a lease ...
+_FOR_ANY_NEWS = *_FOR_A_LAPSE, frames.RECANTS  # ... and where news is due soon
 _NEVER = -math.inf
 _NOTHING: list[bytes] = []
 
@@ -78,6 +81,7 @@ class Mapper:
         "_grid",
         "_has_heard_of_gap",
         "_has_vouched",
+        "_idle_relay_on",
         "_inbox",
         "_inherited",
         "_is_mapped",
@@ -96,6 +100,7 @@ class Mapper:
         "_recant_s",
         "_recants",
         "_recruited",
+        "_relayed",
         "_release_s",
         "_rest",
         "_restarted",
@@ -113,6 +118,7 @@ class Mapper:
         "_word",
         "_word_s",
         "lease",
+        "relay_on",
     )  # fmt: skip
 
     def __init__(
@@ -145,6 +151,9 @@ class Mapper:
         self._edition, self._editions = -1, Editions(survey, -1)
         self._sheets: dict[int, Sheet] = {}  # by edition
         self._inbox: list[Frame] = []
+        self._relayed: tuple[bytes, ...] = ()  # frames that were read since the last wake
+        self._idle_relay_on: tuple[Pattern, ...] = _FOR_A_LEASE * (is_on and model.sheet.power is None)
+        self.relay_on = self._idle_relay_on
         self._out: list[bytes] = []
         self._step = DRAW + 1  # the round of the edition whose work comes next
         self._due_s = self._began_s = self._ends_s = _NEVER  # when there is next any work; this edition's span
@@ -198,8 +207,8 @@ class Mapper:
         self._cracks.take(readings, now_s)
         self._due_s = min(self._due_s, self._cracks.due_s)
 
-    def speak(self, now_s: float, estimate: Estimate, has_spoken: bool = False) -> list[bytes]:
-        """The frames to send, which are paid for. A stake that `has_spoken` in this wake needs no pulse."""
+    def speak(self, now_s: float, estimate: Estimate, spoken: int = 0) -> list[bytes]:
+        """The frames to send, which are paid for. Those that the stake has `spoken` in this wake serve as pulses."""
         ahead_s = min(self._word_s - now_s, WARNING_ROUNDS * self._round_s)
         if ahead_s > 0 and _reach_m(estimate) + estimate.grown_m(ahead_s, self._bound_m_per_s) > USABLE_REACH_M:
             self._recant(now_s, self._word_s)
@@ -211,8 +220,9 @@ class Mapper:
         if has_chores:
             self._turn_pages(now_s)
         if self._inbox:
-            self._hear(now_s)
-        self._map_budget.want(is_leased := self.lease.is_held(now_s))
+            self._hear(now_s, [frame for frame in self._inbox if frame.payload not in self._relayed])
+            self._inbox, self._relayed = [], ()
+        is_leased = self._follow_lease(now_s)
         if is_leased and self._starved == self._edition and self._step > DRAW:  # it makes up its part now
             self._starved, self._step, has_chores = -9, 0, True
         if is_leased and now_s >= self._call_s:
@@ -228,10 +238,33 @@ class Mapper:
         if self._alerts.held or self._alerts.rumour:
             self._due_s = min(self._due_s, self._alerts.due_s)
         if is_leased or self.lease.asks_check:
-            self._pulse(now_s, has_spoken)
+            self._pulse(now_s, spoken)
         if self._owes:
             self._send_tiles(now_s)
         return self._out
+
+    def relay(self, now_s: float, heard: Sequence[Frame]) -> list[bytes]:
+        """Between wakes, it passes on a new lease, and news that a handheld needs at once."""
+        news = {each.payload: each for each in heard if each.payload >= FIRST and each.payload not in self._relayed}
+        self._out, self._relayed = [], (*self._relayed, *news)
+        was_urgent, self.lease.is_urgent = self.lease.is_urgent, False
+        self._hear(now_s, list(news.values()))
+        if self._follow_lease(now_s):
+            if any(alert.is_new for alert in self._alerts.held.values()):
+                self._send_alerts(now_s)
+            for _ in range(FIRST_COPIES * self.lease.is_urgent):
+                self._send(PULSE, self._edition, self.lease.body(now_s, self._pulse_room, reports=False))
+        self.lease.is_urgent |= was_urgent
+        return self._out
+
+    def _follow_lease(self, now_s: float) -> bool:
+        held = self.lease
+        if is_leased := held.is_held(now_s):
+            oldest_edition = self._edition - (self._lapse_s < math.inf)
+            held.review(now_s, self._vicinity.known, oldest_edition, self._map_budget.is_calm)
+        self._map_budget.want(is_leased, max(held.frames, 1) * held.pulse_bytes)
+        self.relay_on = (_FOR_ANY_NEWS if held.frames else _FOR_A_LAPSE) if is_leased else self._idle_relay_on
+        return is_leased
 
     def _answer_second_call(self, now_s: float) -> bool:
         """Begins the edition's work again, if it is that time and the stake can vouch."""
@@ -249,10 +282,15 @@ class Mapper:
         if now_s >= self._calendar.time_s(self._edition, SECOND_CALL - 1):
             self._call_s = now_s
 
-    def _pulse(self, now_s: float, has_spoken: bool) -> None:
-        room = min(self._frame_room, self._map_budget.alarm_bytes - self._frame_cost)
-        if (body := self.lease.owed(now_s, has_spoken, room)) and self._send(PULSE, self._edition, body):
-            self.lease.note_sent(now_s)
+    @property
+    def _pulse_room(self) -> int:
+        return min(self._frame_room, self._map_budget.alarm_bytes - self._frame_cost)
+
+    def _pulse(self, now_s: float, spoken: int) -> None:
+        for later in reversed(range(self.lease.owed(now_s, spoken))):
+            room = self._pulse_room - later * (self.lease.pulse_bytes + 1)
+            if self._send(PULSE, self._edition, self.lease.body(now_s, room)):
+                self.lease.note_sent(now_s)
 
     def _take_back_lapsed_words(self, now_s: float, tags: list[int], may_hide_others: bool) -> None:
         if not tags or self._edition < 0:
@@ -266,9 +304,9 @@ class Mapper:
                 known.is_standing = False
             return
         for known in silent:
-            self._bar_word(now_s, known)
+            self._bar_word(now_s, known, is_late=True)
 
-    def _bar_word(self, now_s: float, known: vicinity.Known) -> None:
+    def _bar_word(self, now_s: float, known: vicinity.Known, is_late: bool = False) -> None:
         known.is_standing = False
         place = known.vouched_at if now_s < self._calendar.expiry_s(known.vouched) else None
         if place is None or not (sheet := self._sheet(self._edition)):
@@ -277,15 +315,15 @@ class Mapper:
             sheet.bar(tiles.DOUBT, place, PAD_M / self._grid.cell_m, is_new=True)
             return
         for doubt in filter(sheet.take_doubt, doubts_about(place, PAD_M / self._grid.cell_m)):
-            self.lease.doubts.add(doubt)
+            self.lease.pass_on(doubt, is_late)
 
-    def _hear_doubts(self, now_s: float, doubts: list[Doubt]) -> None:
+    def _hear_doubts(self, now_s: float, doubts: list[Doubt], is_late: bool) -> None:
         """Where the lease ends, they go on in tiles."""
         is_leased = self.lease.is_held(now_s)
         if doubts and (sheet := self._sheet(self._edition)):
             for doubt in doubts:
                 if sheet.take_doubt(doubt, is_owed=not is_leased) and is_leased:
-                    self.lease.doubts.add(doubt)
+                    self.lease.pass_on(doubt, is_late)
                 self.lease.doubts.count_copy(doubt)
 
     def _recant(self, now_s: float, until_s: float) -> None:
@@ -504,9 +542,9 @@ class Mapper:
             self._sheets[edition] = Sheet(centre)
         return self._sheets.get(edition)
 
-    def _hear(self, now_s: float) -> None:
+    def _hear(self, now_s: float, heard: list[Frame]) -> None:
         tiled: tuple[list[bytes], list[bytes]] = [], []  # by the edition's lowest bit
-        for arrived_s, frame in self._inbox:
+        for arrived_s, frame in heard:
             if not self._editions.is_sound(frame):
                 continue
             kind, edition = frames.kind_and_edition(frame, self._edition)
@@ -515,7 +553,8 @@ class Mapper:
                 self._is_mapped = True
             elif kind == PULSE:
                 self._is_mapped = True
-                self._hear_doubts(now_s, self.lease.hear(now_s, arrived_s, frame[frames.BODY]))
+                doubts = self.lease.hear(now_s, arrived_s, frame[frames.BODY])
+                self._hear_doubts(now_s, doubts, bool(doubts) and lease.URGENT_PULSE.fits(frame))
             elif kind >= ALERT:
                 self._hear_alarm(now_s, kind, edition, frame[frames.BODY])
             elif kind == MEND:
@@ -533,7 +572,6 @@ class Mapper:
                 sheet.hear(tiled[edition % 2])
                 self._restore_bars()
                 self._owes = True
-        self._inbox = []
 
     def _suspect(self, now_s: float, edition: int, origin: complex, count: int = ONE) -> None:
         self._alerts.suspect(edition, origin, count, self._standpoint, now_s)

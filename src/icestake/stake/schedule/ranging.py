@@ -218,9 +218,9 @@ class Ranger:
 
     def keep_appointment(self, now_s: float, address: int, tries: int) -> list[int]:
         """In place of `choose`, for one of `upcoming`. Of so many tries running, `take` keeps the first answer."""
-        if not (peer := self._find(address)):
-            return self._ask([], now_s)
         cost = self._model.sheet.ranging.question_bytes
+        if not (peer := self._find(address)) or self._budget.available < cost:  # it may have relayed a frame since
+            return self._ask([], now_s)
         tries = max(min(tries, self._budget.available // max(cost, 1)), 1)
         self._budget.spend(cost * (tries - 1))
         return self._ask([peer], now_s) * tries
