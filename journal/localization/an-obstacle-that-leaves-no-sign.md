@@ -21,6 +21,7 @@ Each row has fresh seeds, both sides of the glacier, necks of 4 to 10 stakes and
 
 **Cost.** The stakes of a neck are never usable while the piece behind it needs a pose. In 33 of the 34 runs without a warning, all 16 stakes of the glacier stayed open.
 Hardly any usable stake heard of a pose on `three-receivers`, `six-neighbours` or `four-corners` (under 0.0001 of the stake-rounds in each of 20 runs).
+But in one of eight further runs of `four-corners`, where a corner got only one baseline, the allowance applied to 0.09 of the stake-rounds.
 
 **What remains** is [X7](../project/limits-of-any-design.md): where no neck shows, links that are all blocked alike give the ranges of a stake that stands elsewhere.
 
