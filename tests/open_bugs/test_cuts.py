@@ -13,13 +13,12 @@ def cuts(report) -> list[dict]:
     return [row for row in report.run.record.table("alarms").to_pylist() if row["kind"] == "cut" and row["raised"]]
 
 
-def test_a_handheld_is_safe_from_an_outage_that_began_just_before_it_came(tmp_path, request):
+def test_a_handheld_is_safe_from_an_outage_that_began_just_before_it_came(tmp_path):
     """It is switched on in round 100."""
     struck = {"kind": "partition", "start_s": 98 * ROUND_S, "select": between(240, 999)}
     faults = [struck, struck | {"kind": "crash", "duration_s": 1, "disk": "empty"}]
     handhelds = check_runs(run(tmp_path, faults, 125), central=False).handhelds
     assert handhelds["stake_rounds"]
-    expect_failure(request, "with no handheld near, stakes send no pulses that could be missed")
     assert handhelds["safe"]
 
 
