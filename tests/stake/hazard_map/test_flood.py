@@ -22,8 +22,10 @@ def flooded():
     for _ in range(FLOOD_ROUNDS):
         for stake, _ in itertools.product(net.stakes.values(), range(BARS_PER_ROUND)):
             mapper, offset = stake.life._mapper, complex(rng.uniform(5, 15), rng.uniform(-12, 12))
-            mapper._sheet(mapper._edition).bar(tiles.LOST, mapper._place + RANGE_CELLS * offset, 1.0, is_new=True)
-            mapper._sheet(mapper._edition).answer(mapper._sheet(mapper._edition).base)
+            mapper._atlas.sheet(mapper._own.edition).bar(
+                tiles.LOST, mapper._own.place + RANGE_CELLS * offset, 1.0, is_new=True
+            )
+            mapper._atlas.sheet(mapper._own.edition).answer(mapper._atlas.sheet(mapper._own.edition).base)
         net.run(1)
     return [outputs[CALM_ROUNDS:] for outputs in net.outputs.values()]
 
