@@ -112,15 +112,19 @@ def _steps(links: Histories, least_m: float, speed_m_per_s: float, longest_m: fl
     has_before = (owners[:, 0] == owners[:, 1]) & (at > 0)
     has_after = (owners[:, 3] == owners[:, 2]) & (at < len(rows) - 2)
     before, after = leaps[at - 1] * has_before, leaps[(at + 1) % max(len(leaps), 1)] * has_after
-    _, from_m, to_m, later_m = links.range_m[around].T
+    earlier_m, from_m, to_m, later_m = links.range_m[around].T
     is_back = after == -leaps[at]
     narrows = is_back & (to_m > from_m) & (later_m - from_m > _LEFT_SHARE * (to_m - from_m))
     is_spike = (before == -leaps[at]) | (is_back & ~narrows)
+    # A return from glitches is no spike if there were two, or if flow could explain the way into one.
+    earliest = rows[np.maximum(at - 2, 0)]
+    earliest_m = np.where(links.link_of(earliest) == owners[:, 1], links.range_m[earliest], np.inf)
+    is_undone = np.minimum(abs(later_m - earlier_m), abs(later_m - earliest_m)) < _LEFT_SHARE * abs(to_m - from_m)
     ends = t_s[at], t_s[at + 1], links.known_s[rows[at + 1]], range_m[at], range_m[at + 1]
     steps = Steps(
         owners[:, 1],
         *ends,
-        has_before & has_after & ~narrows,
+        has_before & has_after & ~narrows & ~is_undone,
         np.where(owners == owners[:, 1:2], around, around[:, 1:2]),
     )
     return steps.take((owners[:, 1] == owners[:, 2]) & ~is_spike)
