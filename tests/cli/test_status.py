@@ -86,3 +86,15 @@ def test_stakes_on_too_slow_a_channel_are_named_as_such_and_not_as_needing_a_col
         assert "8 stakes can take no readings" in text and "NEEDED" not in text
     found = ask(run, "--json")
     assert len(found["unable"]) == 8 and not found["collection"]["full"]
+
+
+def test_many_folders_read_side_by_side_give_the_same_status(tmp_path, monkeypatch):
+    runs = Planted(tmp_path, machines=20, traffic=[(100.0, 4, 5000)]).write(only([8], [3], lambda i, _: disc(i, 6.0)))
+    with RecordWriter(runs[2], "more") as writer:
+        writer.kept(9.0, "s4", [], 0.9, {})
+        writer.alarm(6.0, "s4", "s2", "lost", True)
+    monkeypatch.setattr(status, "cores", lambda: 1)
+    in_turn = ask(*runs, "--json")
+    monkeypatch.setattr(status, "cores", lambda: 4)
+    assert ask(*runs, "--json") == in_turn
+    assert in_turn["alarms"] and in_turn["collection"]["nearly_full"] == ["s4"]

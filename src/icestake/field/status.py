@@ -3,12 +3,14 @@
 import math
 import time
 from collections import Counter
-from collections.abc import Iterator, Sequence
+from collections.abc import Callable, Iterator, Sequence
+from functools import partial
 from pathlib import Path
 from typing import Any
 
 import numpy as np
 
+from icestake.cores import cores, forked_map
 from icestake.errors import UserError
 from icestake.field.present import behind_s, is_abandoned
 from icestake.field.zones.inspections import read_inspections
@@ -28,6 +30,7 @@ MOST_STAKE_ROUNDS = 1_500_000  # that the mean share is taken over, though it al
 _LEAST_ROUNDS, _MOST_ROUNDS = 2 * SILENT_ROUNDS, 1440
 NEARLY_FULL = 0.8
 _NAMED = 5
+_MANY_FOLDERS = 16  # with these, opening their small files takes far longer than a fork
 UNABLE = (
     "can take no readings, and so map nothing: their radio could not refill a lost disk in time. "
     "Lengthen the rounds, raise the bandwidth, or thin the stakes."
@@ -46,7 +49,7 @@ def read_status(runs: Sequence[Path]) -> Data:
     t_s, lag_s = run.rounds * run.round_s, behind_s(run, runs[0], now_s)
     rows = np.flatnonzero(_counted(run, t_s))
     news = News(runs, run) if is_office(runs[0]) else None
-    first_round, mean_usable, newest = _recent(run, math.inf if news else 2 * run.round_s)
+    (first_round, mean_usable, newest), sent_bytes, fill, alarms = _read_tables(run, is_from_office=bool(news))
     usable, silent = np.zeros(len(run.ids), bool), np.ones(len(run.ids), bool)
     silent[run.scenario.stakes.planted_s > t_s - SILENT_ROUNDS * run.round_s] = False
     usable[newest.stake], silent[newest.stake] = newest.usable, is_silent(newest, run.round_s)
@@ -56,7 +59,6 @@ def read_status(runs: Sequence[Path]) -> Data:
     published_s, age_s, reach_m, next_s = np.full((4, len(run.ids)), np.nan)
     next_s[newest.stake] = newest.next_s
     published_s[newest.stake], age_s[newest.stake], reach_m[newest.stake] = newest.t_s, newest.age_s, newest.reach_m
-    sent_bytes, fill = _last_hour_bytes(run, t_s), _fills(run)
     is_unable = np.isinf(fill)
     fill[is_unable] = np.nan
     columns = {"usable": usable, "silent": silent, "published_s": published_s, "age_s": age_s, "reach_m": reach_m}
@@ -78,7 +80,7 @@ def read_status(runs: Sequence[Path]) -> Data:
         "open_share": {"now": _mean(usable[rows]), "mean": mean_usable, "from_round": first_round},
         "silent": names[rows[silent[rows]]].tolist(),
         "unable": names[is_unable].tolist(),
-        "alarms": [alarm._asdict() for alarm in standing_alarms(run.record)],
+        "alarms": [alarm._asdict() for alarm in alarms],
         "inspections": [
             {"id": each.name, "t_s": each.t_s, "until_s": each.until_s, "note": each.note}
             for each in read_inspections(runs)
@@ -117,6 +119,18 @@ def _short_of_copies(run: Run) -> list[int]:
 
 def _counted(run: Run, t_s: float) -> np.ndarray:
     return (run.scenario.stakes.planted_s <= t_s) & (run.recorded_from_s <= t_s)
+
+
+def _read_tables(run: Run, is_from_office: bool) -> Iterator[Any]:
+    """Many folders' tables are read side by side."""
+    readers: list[Callable[[], Any]] = [
+        partial(_recent, run, math.inf if is_from_office else 2 * run.round_s),
+        partial(_last_hour_bytes, run, run.rounds * run.round_s),
+        partial(_fills, run),
+        partial(standing_alarms, run.record),
+    ]
+    workers = min(cores(), len(readers)) if len(run.record.runs) >= _MANY_FOLDERS else 1
+    return forked_map(lambda place: readers[place](), range(len(readers)), workers)
 
 
 def _recent(run: Run, oldest_s: float) -> tuple[int, float | None, Estimates]:
