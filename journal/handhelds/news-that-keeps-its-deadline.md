@@ -1,7 +1,7 @@
 # News that keeps its deadline
 
 **The problem.** `check` gives the news of an unusable stake 2 + h/2 rounds, at h hops from a handheld. A stake that restarts as an outage hides it sends nothing, so its neighbours must miss it, agree, and pass that on.
-After [they had pooled their silence](listeners-pool-their-silence.md), that was still late in about 1 of 14 forced runs, and in most under heavy loss. An outage that began before the handheld came was not missed at all.
+After [they had pooled their silence](listeners-pool-their-silence.md), that was still late in about 1 of 14 forced runs. An outage that began before the handheld came was not missed at all.
 
 The earlier attempts all tuned the detector. But the deadline is a sum, and the largest term was the trip: one wake for each hop took 0.4 h of the 0.5 h rounds, so a far stake had no more time to be missed than a near one.
 
@@ -29,8 +29,23 @@ A calm strip of 48 stakes was forked. Stakes were muted at a random instant (the
 
 A star marks a draft shortly before the last.
 
+In a crowd of 49, one listener that restarted as it fell silent was shown for at least six rounds too long, and now for none.
+Four surveys of 200 stakes with random faults had no unsafe handheld among 80. They still had 0.0014% of stake-rounds late, which I did not trace.
+
+| a calm start, with a handheld from round 10 | usable stakes shown in round 60 | false alerts |
+| --- | --- | --- |
+| 600 stakes, before | 62% | 0 |
+| the same seed, now | 73% | 0 |
+| 2,500 stakes | 18% | 0 |
+| 200 whose frames collide | 33% | 0 |
+
+Each is one run. In a late draft, two seeds of `heavy-loss` opened 0.72 and 0.83, against 0.74 and 0.83, and their handhelds showed 0.32 and 0.39 of the usable stakes, against 0.40 and 0.47.
+Leased stakes woke 0.1 to 0.7 more times a round. No forced outage lay over 600 m from its handheld, so the horizon's speed beyond that rests on the halt's.
+
 ## What failed
 
+- **A verdict after one silent round.** With three frames a round that is evidence enough, if losses are independent. A calm run on two overloaded hosts then had a false alert, probably from one stall. Every verdict now takes two rounds.
+- **A roll call of twelve rounds, and a horizon that waited for one listener's evidence.** At 60% loss, 27 of 40 runs were late: the reports are lost too.
 - **More frames from busy stakes too.** With three a round from all, 2 of 72 runs at 60% loss were late, by one round. But `heavy-loss` fell from an open share of 0.74 and 0.83 to 0.38 and 0.51, and its handheld was blank. Busy stakes also broke their promises, which raised false alerts on `demo`. So only a stake that has been calm for 12 rounds promises more.
 - **Pulses from every crowd whose frames collide.** With the above, `frostmark-field-small` fell from 0.71 to 0.29.
 - **A roll call of standing words alone, and a horizon that set out after three rounds.** 8 of 40 runs were late. At a strip's edge few stakes vouch, and a link's chance of having died was put too high.
@@ -49,6 +64,6 @@ So at that loss, among busy stakes, one of three must give: the open share, the 
 **Show ground before the round trip.** Take a calm run whose stakes speak once in ten rounds, and one in which a district fell silent and restarted three rounds before the handheld came. Until a call has gone there and back, the handheld hears the same.
 So any design waits for that trip, or has all stakes speak in every round all season, which takes 38 mW of the 27 that a battery has. A sleeping radio hears a call once in a round. The old target of 2 km in five rounds is therefore given up.
 
-**Miss one listener of a large crowd whose frames collide.** A pulse takes 0.09 s, so 150 stakes that pulse in every round add a load of 0.22 to the 0.4 at which such a channel carries most, and then lose over 70% of all frames.
+**Miss one listener of a large crowd whose frames collide.** A pulse takes 0.09 s, so 150 stakes that pulse in every round add a load of 0.22 to the 0.4 at which such a channel carries most, and then lose over 70% of all frames. The code stops short of that limit: a smaller crowd promises nothing either while it is busy.
 
 **Know of a usable stake outside its region.** Move it, and change each of its links' fixed errors to match: every frame is the same. That was the unsafe handheld of `heavy-loss`, seed 1, which has had no such stake since the regions last changed.

@@ -6,6 +6,7 @@ import shapely
 from icestake.engines.sim import run_sim
 from icestake.record.check import check_runs
 from icestake.record.handhelds import read_handhelds
+from icestake.stake.ports import address
 from tests.world.support import make
 
 COLUMNS, ROWS, ROUND_S = 12, 4, 60
@@ -93,3 +94,18 @@ def test_stakes_that_are_moved_while_running_are_off_the_map_within_30_rounds(tm
     rows = read_handhelds([run(tmp_path, MOVED, 160)])["team"]
     shown = [shapely.from_wkb(row["clear"]).intersects(shapely.box(400, 0, 450, 140)) for row in rows]
     assert shown[20] and not any(shown[51:])
+
+
+def test_a_listener_of_a_crowd_that_restarts_as_it_falls_silent_is_off_the_map_in_time(tmp_path):
+    stakes = [
+        {"x": 22 * i + 11 * (j % 2), "y": 19 * j, "gps": int(i in (0, 6) and j in (0, 3, 6))}
+        for j in range(7)
+        for i in range(7)
+    ]
+    listener = max((f"s{7 * j + i}" for j, i in ((3, 2), (3, 3), (2, 3), (4, 3))), key=address)
+    struck = {"start_s": 130.5 * ROUND_S, "select": {"ids": [listener]}}
+    faults = [struck | {"kind": "silence"}, struck | {"kind": "crash", "duration_s": 1, "disk": "empty"}]
+    team = [{"id": "team", "at_s": 70 * ROUND_S, "x": 20, "y": 20}]
+    run_sim(make(tmp_path, stakes, {}, duration_s=138 * ROUND_S, fault=faults, handheld=team), tmp_path / "run", 1)
+    judged = check_runs(tmp_path / "run", central=False).handhelds
+    assert judged["awaiting_news"] > 0 == judged["unsafe"]
