@@ -64,4 +64,19 @@ A link that has failed is now tried up to four times running at each appointment
 | batteries alone, after | 475, 1,041 | 0, 0 | 0, 0 |
 | mains, four seeds | 0 | 0 | 0 |
 
-**Still open:** those two slivers.
+A trace then showed appointments that were let pass, or used for one try. A failing link now takes every appointment, with four tries, and other links get two.
+One link that is heard and has failed six times warns the neighbours. These are surveys of about 80 stakes with collisions, in which the central map had any of the gap clear from round 30 on.
+
+| | frames 120 m | 170 m |
+| --- | --- | --- |
+| mains, without collisions | 0 of 3 | 0 of 3 |
+| batteries, before | 1 of 6 | 1 of 6 |
+| every appointment, and the early warning | 1 of 6 | 0 of 6 |
+| and two tries at any appointment (kept) | 1 of 11 | |
+| and [fewer wakes](../radio/radios-that-sleep.md#what-wakes-a-calm-stake) | 2 of 6 | |
+| and a range in every three rounds | 6 of 12 | |
+
+The rows share only some seeds, and show no sure gain. More ranging seems to make it worse: a quarter to nearly half of the exchanges fail in any case.
+With two tries, eight runs had 11 false alarms, where six had had 1. The loss is now learnt from the tries before an answer too, after which three runs had 2.
+
+**Still open:** on batteries, part of such a gap can stay clear past 30 rounds.

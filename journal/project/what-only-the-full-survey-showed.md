@@ -7,4 +7,4 @@ I have not traced it. The likely cause is a false claim of a misfit: [one sound 
 Among 60 receivers that would come in three starts of four. A rate for each receiver was taken for rare, and never multiplied by the survey's size.
 
 **False `cut` alarms multiply.** In the half hours from the storm's start, stakes raised 1,529, 308, 711, 1,622, 2,435, 1,698, 2,894, 3,324, 3,840, 3,290, 2,578 and 3,958. At the end 379 stakes were named.
-At commit `6419c13`, which already had the low gear, 23 or 24 were in each of three runs. The clear share fell from 0.82 to 0.85 there, to 0.77. The cause lies between that commit and `d6fdcb0`, and the changes to `unranged.py` and the failure detector are the first suspects.
+At commit `6419c13`, which already had the low gear, 23 or 24 were in each of three runs. The clear share fell from 0.82 to 0.85 there, to 0.77. The cause lies between that commit and `d6fdcb0`, and the changes to `unranged.py` and the failure detector were the first suspects. It was [a flood of bars](../faults/a-flood-of-bars-silenced-stakes.md).
