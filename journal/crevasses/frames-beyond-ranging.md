@@ -73,7 +73,7 @@ One link that is heard and has failed six times warns the neighbours. These are 
 | batteries, before | 1 of 6 | 1 of 6 |
 | every appointment, and the early warning | 1 of 6 | 0 of 6 |
 | and two tries at any appointment (kept) | 1 of 11 | |
-| and [fewer wakes](../radio/radios-that-sleep.md#what-wakes-a-calm-stake) | 2 of 6 | |
+| and [fewer wakes](../engines/radios-that-sleep.md#what-wakes-a-calm-stake) | 2 of 6 | |
 | and a range in every three rounds | 6 of 12 | |
 
 The rows share only some seeds, and show no sure gain. More ranging seems to make it worse: a quarter to nearly half of the exchanges fail in any case.

@@ -56,3 +56,12 @@ Keeping the radios on while a stake draws the map restored 0.96, at 43 mW, and c
 A link that was already silent when its gap tore is my guess for the odd rim stake that is named only after 78 or 102 rounds. By arithmetic, over 80 listeners in one crowd would jam their appointments.
 
 **Tests.** `tests/stake/schedule/test_windows.py`.
+
+## What wakes a calm stake
+
+On 63 stakes with collisions, from hour 3 on, a stake wakes 0.8 times a round: 0.39 for appointments, 0.18 over silent neighbours, and 0.13 for beats. GPS stakes wake for any frame.
+Two thirds of the appointments are checks of all links, which lost heartbeats and neighbours' warnings set off every 40 rounds.
+
+A trial ranged a quiet neighbour before asking after it, let an answer stand for eight heartbeats, warned only of two failing links, and let GPS stakes sleep through calm frames.
+On four seeds the median fell from 26 mW to between 23.9 and 24.6, and the worst from 34 to between 27.5 and 29.8. Torn gaps were still barred within 25 rounds, in six of six.
+The parts were not measured apart. It was not kept: it was not tried under other faults, and [gaps that frames cross](../crevasses/frames-beyond-ranging.md) may be found later with it.

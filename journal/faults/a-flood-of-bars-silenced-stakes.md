@@ -20,7 +20,7 @@ Sending a bare heartbeat was not built: it would leave beliefs and acknowledgeme
 | the district alone, 4,776 stakes: false `cut` alarms in 240 rounds | 102 | 60 |
 | its open share | 0.8968 | 0.8968 |
 
-The district alone does not run away on the old code either, and nor did 1,251 of its stakes. Only the full survey can confirm the fix.
+The district alone does not run away on the old code either, and nor did 1,251 of its stakes. In the full survey, on the same seed, `cut` alarms about stakes outside the storm fell from 25,861 to 125. That run had other changes too.
 
 **Still open.** Most of those 60 are in one crowd. My guess: a stake that takes itself for nobody's peer speaks once in 60 rounds and answers no questions, though another may still watch it.
 
