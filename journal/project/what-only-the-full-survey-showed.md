@@ -3,7 +3,7 @@
 Both are open. Every change had been weighed on surveys of at most 8,000 stakes, which predicted an open share of about 0.925 for `frostmark`. Seed 93021 gave 0.889, with every promise kept.
 
 **The first map waited twice.** A fifth of the stakes were usable by round 24. The rest published the survey's circle until rounds 37 to 48. Seed 93011 mapped in round 39 too, and two other seeds in 19 and 20.
-I have not traced it. The likely cause is a false claim of a misfit: [one sound receiver in 44](../receivers/a-first-map-waits-for-word.md) makes one, a claim holds the map for 18 rounds more, and [a halt](../receivers/a-halt-outruns-its-claim.md) carries it for kilometres.
+[It has since been traced and mended.](../receivers/one-folded-baseline-held-the-survey.md) The likely cause is a false claim of a misfit: [one sound receiver in 44](../receivers/a-first-map-waits-for-word.md) makes one, a claim holds the map for 18 rounds more, and [a halt](../receivers/a-halt-outruns-its-claim.md) carries it for kilometres.
 Among 60 receivers that would come in three starts of four. A rate for each receiver was taken for rare, and never multiplied by the survey's size.
 
 **False `cut` alarms multiply.** In the half hours from the storm's start, stakes raised 1,529, 308, 711, 1,622, 2,435, 1,698, 2,894, 3,324, 3,840, 3,290, 2,578 and 3,958. At the end 379 stakes were named.

@@ -2,6 +2,9 @@
 
 import numpy as np
 
+from benchmarks.grounds import six_neighbours
+from icestake.world.builtin import Survey
+from icestake.world.scenario import load_scenario
 from tests.open_bugs.marks import expect_failure
 from tests.stake.plots import Plot
 from tests.stake.surveys.test_stake_in_the_sim import judged
@@ -30,3 +33,13 @@ def test_a_moved_group_on_few_links_is_named_within_30_rounds(tmp_path, request)
     alarms = report.run.record.table("alarms").to_pylist()
     expect_failure(request, "a few links that grow are first taken for blocked paths")
     assert {row["about"] for row in alarms if row["kind"] == "moved"} >= set(plot.ids[moved])
+
+
+def test_four_of_six_receivers_that_share_an_offset_mislead_nobody_on_thin_ground(tmp_path, request):
+    made = six_neighbours(1)
+    ids = [made.stakes.ids[row] for row in np.flatnonzero(made.stakes.gps)[:4]]
+    fault = {"kind": "gps_error", "start_s": 0, "offset_m": [15, 5], "select": {"ids": ids}}
+    path = Survey(made.stakes, made.settings | {"duration_s": 2400, "fault": [fault]}).write(tmp_path)
+    scores = judged(load_scenario(path), tmp_path / "run").scores
+    expect_failure(request, "baselines over so few links are too vague to show the offset")
+    assert not scores.misleading.any()

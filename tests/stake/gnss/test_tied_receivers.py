@@ -9,6 +9,7 @@ from icestake.engines.sim import run_sim
 from icestake.record.check import check_runs
 from icestake.stake.gnss.raim import Figure, is_fold, tied_m
 from icestake.world.builtin import Layout, Survey, survey
+from icestake.world.builtin.scenarios import demo
 from icestake.world.scenario import load_scenario
 from tests.stake.plots import Plot
 
@@ -92,6 +93,14 @@ def test_a_dispute_outlasts_the_death_of_the_sound_side_and_a_restart(tmp_path):
 def test_a_dispute_raises_the_alarm_and_ends_when_the_receivers_are_put_right(tmp_path):
     scores, (ever, standing) = disputed(tmp_path, 70, 25)
     assert len(ever) == 6 and not standing and not scores.misleading.any() and scores.usable[-1].mean() > 0.9
+
+
+def test_one_gps_stake_that_its_links_misplace_does_not_close_a_survey_for_good(tmp_path):
+    made = demo(713)
+    path = Survey(made.stakes, made.settings | {"fault": [], "duration_s": 3600}).write(tmp_path)
+    run_sim(load_scenario(path), tmp_path / "run", 1)
+    report = check_runs(tmp_path / "run", central=False)
+    assert report.holds and report.scores.usable[-1].mean() > 0.8
 
 
 def test_a_dispute_among_twelve_reaches_every_stake_and_stands_when_the_sound_ones_leave_themselves_out(tmp_path):

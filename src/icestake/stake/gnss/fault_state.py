@@ -23,6 +23,7 @@ FIRMING_ROUNDS = 2  # a first baseline rests on one road, and is too rough to sh
 JUMP_ODDS = 30.0  # that a jump is the receiver going wrong, rather than coming right or being moved
 OUT, IN = 0.95, 0.5  # the probability of being wrong at which a receiver is left out, and let in again
 TIED = 3.0  # of a disputed offset's square: three may share it, and stakes average their doubts as if none did
+SECONDED = 0.3  # of an offset: a receiver with this doubt gives itself one chance in ten of sharing it
 SURELY = 0.8  # of the doubt about a receiver that has jumped: the jump is at least this long
 SETTLED = 0.01  # a former track that is less probable than this is forgotten
 FREE_M = 0.025  # where ice may move further in a round, the mesh leans on the fixes, and is no witness to them
@@ -182,11 +183,18 @@ class FaultState:
             test.wrong, test.error_m2 = min((test.wrong, test.error_m2), (by_all.wrong, by_all.error_m2))
 
     def _weigh_dispute(self, test: _Test) -> None:
-        """An offset between two groups leaves both in, unless this receiver was seen to go wrong."""
+        """An offset between two groups leaves both in, unless this receiver was seen to go wrong.
+
+        Where its own fix or its own links are off, any fellow with a vague baseline can pass for its partner. So once
+        the others have had time to see that too, and none does, it takes more to call it an offset.
+        """
         receiver, others, everyone, trusted = test.receiver, test.others, test.everyone, test.trusted
-        test.offset_m = others.tied_m(receiver, everyone if test.wrong > IN else trusted, self.verdict.disputed)
+        doubted_m = max((each.verdict.doubt_m for each in self._beacons.witnesses()), default=0.0)
+        is_lone = test.wrong > OUT and not test.may_grow and doubted_m < SECONDED * abs(test.error)
+        fellows = everyone if test.wrong > IN else trusted
+        test.offset_m = others.tied_m(receiver, fellows, self.verdict.disputed, is_lone)
         if (test.may_grow or self.verdict.disputed) and len(everyone.slots) > len(trusted.slots):
-            test.may_be_tied = others.tied_m(receiver, everyone, self.verdict.disputed) > 0
+            test.may_be_tied = others.tied_m(receiver, everyone, self.verdict.disputed, is_lone) > 0
         if test.may_be_tied and self.verdict.disputed and not test.offset_m:
             test.offset_m = self.verdict.doubt_m / math.sqrt(TIED)
         if test.offset_m:

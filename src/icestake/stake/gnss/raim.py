@@ -229,11 +229,14 @@ def implied_m(places: Points, doubts_m: Floats) -> float:
     return min(float((ratios * beyond_m * (ratios > SHARPER)).max()), SUBTLE_M)
 
 
-def tied_m(figure: Figure, fixes: Points, scale_sigma: float, is_standing: bool = False) -> float:
+def tied_m(
+    figure: Figure, fixes: Points, scale_sigma: float, is_standing: bool = False, is_lone: bool = False
+) -> float:
     """The offset between two groups of two or more receivers, if that explains the fixes best; else 0.
 
     One mistake, such as a wrong datum, is as easily made on four receivers as on two. So no vote can settle it.
     A long baseline is five times as sharp along itself as across, so the offset is weighed by the whole covariances.
+    A finding that `is_lone`, with no other receiver in doubt of itself, must be clearly the best.
     """
     count, subsets = len(fixes), _subsets(len(fixes))
     if count < FEW:
@@ -252,7 +255,7 @@ def tied_m(figure: Figure, fixes: Points, scale_sigma: float, is_standing: bool 
     fits = _fits(figure, fixes - half * offsets, np.ones_like(half), scale_sigma, half)
     offset_chi2 = np.maximum(_fits(figure, fixes, np.ones((2, count)), scale_sigma).misfit.min() - fits.misfit, 0.0)
     least_chi2, odds = (STANDING_OFFSET, STANDING_ODDS * BATCH) if is_standing else (CLEAR_OFFSET, BATCH)
-    logs = np.log(odds / DECADES / (1.0 + offset_chi2))
+    logs = np.log((BATCH / STANDING_ODDS if is_lone else odds) / DECADES / (1.0 + offset_chi2))
     logs -= 0.5 * (FREEDOM + 2 * count - 5) * np.log1p(fits.misfit / FREEDOM)
     best = logs.argmax()
     if offset_chi2[best] > least_chi2 and logs[best] > _weigh(figure, fixes, scale_sigma)[1]:

@@ -54,12 +54,12 @@ class Witnesses(NamedTuple):
         fixes[0] += shift
         return raim.examine(figure, fixes, scale_sigma)
 
-    def tied_m(self, receiver: Receiver, fellows: Fellows, is_standing: bool) -> float:
+    def tied_m(self, receiver: Receiver, fellows: Fellows, is_standing: bool, is_lone: bool = False) -> float:
         """See `raim.tied_m`. In a large survey, a true offset that passes for a fold here will show elsewhere."""
         if not fellows.slots:
             return 0.0
         figure, fixes, scale_sigma = self._evidence(receiver, fellows)
-        offset_m = raim.tied_m(figure, fixes, scale_sigma, is_standing)
+        offset_m = raim.tied_m(figure, fixes, scale_sigma, is_standing, is_lone)
         is_among_many = len(fixes) == MAX_BEACONS and self.model.box_radius_m >= raim.SMALL_SURVEY_M
         return 0.0 if is_among_many and raim.is_fold(figure, fixes, offset_m) else offset_m
 
