@@ -33,3 +33,7 @@ So does a sim's first day, so that short runs are as they were.
   `lost` alarms are not affected.
 
 **Test.** `tests/engines/sim/test_carried_rows.py` runs one survey both ways, through pauses, crashes and a silence.
+
+## Projection
+
+With a third of `season`'s stakes near its handheld, a stake-round should take 4.1 bytes of estimates, 4.1 of traffic and 0.8 of all else. That is **about 30 GB, from 120, so the target is still missed.** No run of that size was made.

@@ -49,6 +49,7 @@ from icestake.stake.ledger.records import FIRST_NOTICED
 from icestake.stake.ports import DAY_S
 from icestake.stake.uplink.renewals import lease_s
 from icestake.world.run_folder import KEPT_FOLDER, SCENARIO_FOLDER, read_run
+from icestake.world.run_lock import is_in_use
 
 STATES = ("usable", "silent", "ambiguous", "wide", "lost", "vanished")
 _SAMPLE_LINKS = 1000
@@ -91,7 +92,8 @@ class Survey:
         self.past = Past(self.record, self.kept)
         if self.record.last_t_s is None:
             raise UserError(f"{runs[0]} holds no estimates yet; try again after its first round")
-        self.latest_s = max(math.ceil(self.record.last_t_s / self.round_s), 1) * self.round_s
+        written_s = run.written_s if run.written_s < math.inf and is_in_use(runs[0]) else math.inf  # a running sim's
+        self.latest_s = max(math.ceil(min(self.record.last_t_s, written_s) / self.round_s), 1) * self.round_s
         self.news = News(runs, run) if is_office(runs[0]) else None
         self.beat_s = lease_s(self.round_s) / SILENT_ROUNDS if self.news else self.round_s  # silence counts in these
         self.behind_s = behind_s(run, runs[0], now_s)

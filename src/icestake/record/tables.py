@@ -87,9 +87,9 @@ class Rows:
 
 
 def by_stake(rows: pa.Table) -> pa.Table:
-    """Sorts each whole row group, since a stake's estimate differs from its last in few bits."""
+    """Sorts each row group of a large part, since a stake's estimate differs from its last in few bits."""
     groups = [rows.slice(first, ROW_GROUP_ROWS) for first in range(0, len(rows), ROW_GROUP_ROWS)]
-    return pa.concat_tables([each.sort_by("stake") if len(each) == ROW_GROUP_ROWS else each for each in groups])
+    return pa.concat_tables([each.sort_by("stake") for each in groups]) if len(groups) > 1 else rows
 
 
 def part_path(run: Path, table: str, part: str) -> Path:
