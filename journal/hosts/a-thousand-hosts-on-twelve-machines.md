@@ -3,7 +3,7 @@
 **Question.** Does `frostmark` keep its promises as 20,000 processes on 1,000 hosts, through power cuts, a partition, and a rack that is lost and replaced?
 One machine cannot say. A host of 20 stakes takes about 270 MiB, so they need 270 GiB, and a kill tests no sync. Twelve machines of 32 GiB are the fewest that hold them with a quarter to spare. A thirteenth replaces the lost one.
 
-**Answer.** Not yet. No reading was lost and no stake misled, but `check` found `honest` and `recovery` broken, in a run that had to be mended halfway. It found three bugs that 200 hosts on one machine had not. A clean run is still owed.
+**Answer.** Not yet. No reading was lost and no stake misled, but `check` found `honest` and `recovery` broken, in a run that had to be mended halfway. It found three bugs that 200 hosts on one machine had not. [A clean run](a-thousand-hosts-on-sixteen-machines.md) followed.
 
 **Method.** `benchmarks.racks`, seed 94117, on eight-core virtual machines under Python 3.13, with a 1,500-byte MTU. Their traffic went through tunnels that use their cores, and their processors can differ twofold.
 Each host had its own name. The stakes were those of dca6ca9d, which wake in every round. Each machine ran eleven of the audit's clients.
