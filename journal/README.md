@@ -31,6 +31,7 @@ Its figures and names are those of its day; [docs/](../docs) has today's. `index
 - [Five tests that two redraws broke](project/what-a-partial-list-redrew.md)
 - [Four tests that the redraw of format 8 left failing](project/what-format-8-redrew.md)
 - [Limits of any design, and what holds in their place](project/limits-of-any-design.md)
+- [Open bugs, and their tests](project/open-bugs-and-their-tests.md)
 - [Packages by role, in the field's terms](project/regrouping.md)
 - [Realistic defaults](project/realistic-defaults.md)
 - [Role packages, and a cache keyed on the whole package](project/role-packages-and-the-kernel-cache.md)
@@ -40,6 +41,7 @@ Its figures and names are those of its day; [docs/](../docs) has today's. `index
 - [Tests that were narrowed after they failed](project/narrowed-tests.md)
 - [The clients' tests failed when their host stalled](project/clients-tests-and-stalls.md)
 - [The figures of release 0.6.0 and before](project/figures-of-0.6.0.md)
+- [The figures of releases 0.7.0 and 0.8.0](project/figures-of-0.7.0-and-0.8.0.md)
 - [The floors of the open share](project/the-floors-of-the-open-share.md)
 - [The main job and its target](project/main-job.md)
 - [The scoreboard](project/the-scoreboard.md)
@@ -62,6 +64,7 @@ Its figures and names are those of its day; [docs/](../docs) has today's. `index
 - [A wiped district took its mirror image](localization/a-mirror-behind-unranged-stakes.md)
 - [Aligned particles, against reweighted BP and covariance intersection](localization/aligned-particles-against-reweighting-and-intersection.md)
 - [An obstacle at a neck, and loose places near a move](localization/an-obstacle-at-a-neck.md)
+- [An obstacle that leaves no sign](localization/an-obstacle-that-leaves-no-sign.md)
 - [An unchecked image lay beyond its road](localization/an-image-beyond-its-road.md)
 - [Beyond the anchors](localization/beyond-the-anchors.md)
 - [Cold start: local frames, against path distances](localization/local-frames-against-path-distances.md)
@@ -111,13 +114,16 @@ Its figures and names are those of its day; [docs/](../docs) has today's. `index
 - [A restart acquitted a receiver](receivers/a-restart-acquitted-a-receiver.md)
 - [A restarted stake cleared the alarm about a receiver that was still 300 m off](receivers/a-suspect-receiver-was-cleared.md)
 - [A small survey that turns round its last receiver](receivers/turning-round-one-receiver.md)
+- [A vague partner](receivers/a-vague-partner.md)
 - [A wrong receiver among three or four](receivers/protection-levels.md)
 - [All receivers locked out](receivers/all-receivers-locked-out.md)
+- [Baselines are sharper than they say, and three receivers still stay closed](receivers/baselines-are-sharper-than-they-say.md)
 - [Doubting a receiver](receivers/receiver-integrity.md)
 - [Garbled baselines crashed a GPS stake](receivers/a-verdict-that-was-no-number.md)
 - [GPS errors that last for hours](receivers/slow-gps-errors.md)
 - [Holding a receiver's doubt as a bound gains nothing](receivers/a-receivers-doubt-as-a-bound.md)
 - [How GPS corrections blend with the mesh](receivers/blending-gps-with-the-mesh.md)
+- [One folded baseline held the whole survey](receivers/one-folded-baseline-held-the-survey.md)
 - [One wrong receiver among few](receivers/one-wrong-receiver-among-few.md)
 - [Receivers on still banks](receivers/receivers-on-still-banks.md)
 - [Receivers on two links, and the mesh's word on a fix](receivers/receivers-on-two-links.md)
@@ -134,6 +140,7 @@ Its figures and names are those of its day; [docs/](../docs) has today's. `index
 - [A checkpoint under a new box](faults/a-checkpoint-under-a-new-box.md)
 - [A district of long radios](faults/a-district-of-long-radios.md)
 - [A faster mesh, and what `recovery` is made of](faults/pace-and-recovery.md)
+- [A flood of bars silenced the stakes that carried it](faults/a-flood-of-bars-silenced-stakes.md)
 - [A group carried out of earshot](faults/a-group-carried-out-of-earshot.md)
 - [A heading that was measured elsewhere](faults/a-borrowed-heading.md)
 - [A move between two askings of a log](faults/a-move-between-a-logs-askings.md)
@@ -184,6 +191,7 @@ Its figures and names are those of its day; [docs/](../docs) has today's. `index
 
 - [A byte budget that needs no disk](radio/budget-without-a-disk.md)
 - [A byte that cost a link](radio/a-byte-that-cost-a-link.md)
+- [A jammed crowd starved itself](radio/a-jammed-crowd-starved-itself.md)
 - [A plain restart closed a crowd for 70 to 90 rounds](radio/a-restart-hushed-a-crowd.md)
 - [A second roll call kept a wiped crowd quiet](radio/a-second-roll-call.md)
 - [A silence that fed itself](radio/silence-that-fed-itself.md)
@@ -200,6 +208,7 @@ Its figures and names are those of its day; [docs/](../docs) has today's. `index
 - [Twin tags two hops apart](radio/twin-tags-two-hops-apart.md)
 - [Two surveys on one channel, and twins of 27 bits](radio/surveys-on-one-channel.md)
 - [When a belief is worth sending](radio/censoring-rules.md)
+- [Where a real radio loses ground](radio/where-a-real-radio-loses-ground.md)
 
 ## Clocks
 
@@ -257,6 +266,7 @@ Its figures and names are those of its day; [docs/](../docs) has today's. `index
 
 ## Many machines
 
+- [1,000 hosts on sixteen machines](hosts/a-thousand-hosts-on-sixteen-machines.md)
 - [1,000 hosts on twelve machines](hosts/a-thousand-hosts-on-twelve-machines.md)
 - [`--readings` replaced a whole list with an empty one](hosts/a-list-replaced-by-an-empty-one.md)
 - [`collect` exited 0 before a host had its readings back](hosts/collect-before-catching-up.md)
@@ -287,6 +297,7 @@ Its figures and names are those of its day; [docs/](../docs) has today's. `index
 - [A replaced rack ran on](hosts/a-replaced-rack-ran-on.md)
 - [A requeued job started on empty disks, though RUN held every reading](hosts/logs-in-the-run-were-never-read-back.md)
 - [A restart without its disks forgot where they were](hosts/a-mistyped-data-folder.md)
+- [A second stall starved some slots](hosts/a-second-stall-starved-some-slots.md)
 - [A submission that was called saved was dropped](hosts/a-saved-submission-was-dropped.md)
 - [After an upgrade a host refused its own folder](hosts/upgrade-refused-its-own-folder.md)
 - [After an upgrade a host refused the scenario of its own run](hosts/a-run-whose-scenario-is-now-refused.md)
@@ -303,6 +314,7 @@ Its figures and names are those of its day; [docs/](../docs) has today's. `index
 - [Hosts died with the reader of their stderr](hosts/hosts-died-with-their-launcher.md)
 - [Hosts' packets have no secret](hosts/packets-have-no-secret.md)
 - [Keeping readings when a whole machine is lost](hosts/machine-loss.md)
+- [Keys waited after a reboot of all](hosts/keys-waited-after-a-reboot-of-all.md)
 - [New keys wait after a cleaning while one host is dead](hosts/keys-wait-after-a-cleaning.md)
 - [On overloaded hosts the mesh rang, and stakes blamed their radios](hosts/a-mesh-on-an-overloaded-host.md)
 - [One `submit` on a full disk froze a host](hosts/full-disk-froze-a-host.md)
@@ -325,8 +337,10 @@ Its figures and names are those of its day; [docs/](../docs) has today's. `index
 
 - [A full disk hung one stake of each emulator](engines/a-log-line-in-a-stakes-socket.md)
 - [A low gear](engines/a-low-gear.md)
+- [A season's record](engines/a-seasons-record.md)
 - [A stake's process grew past its limit](engines/a-stake-grew.md)
 - [Compiling the kernels on many cores](engines/compiling-on-many-cores.md)
+- [Eleven days of `season-small`](engines/eleven-days-of-a-season.md)
 - [Engines that follow events](engines/engines-that-follow-events.md)
 - [Four seconds of a full disk ended the survey](engines/full-run-disk.md)
 - [One schedule for turns, a low gear and sleep](engines/one-schedule.md)
@@ -391,6 +405,7 @@ Its figures and names are those of its day; [docs/](../docs) has today's. `index
 - [Gaps that the central map left clear](crevasses/gaps-in-slow-logs.md)
 - [Gaps whose banks slide, or that step twice](crevasses/gaps-that-slide-or-step-twice.md)
 - [Ground stayed clear until a detector recognised a crevasse](crevasses/close-on-evidence.md)
+- [One glitch closed a third of a survey for a day](crevasses/a-glitch-that-looked-like-a-break.md)
 - [Planting more stakes closed a crevasse](crevasses/more-stakes-closed-a-crevasse.md)
 - [Remembering crevasses](crevasses/crevasse-inventory.md)
 - [Resetting the stakes to their grid closed a crevasse](crevasses/resetting-stakes-closed-a-crevasse.md)
@@ -434,6 +449,7 @@ Its figures and names are those of its day; [docs/](../docs) has today's. `index
 - [Slopes were judged in the map's metres](routes/slopes-on-a-stretched-map.md)
 - [The field tools could disagree with the stakes on degrees](routes/degrees-in-the-field-tools.md)
 - [The field tools took a record with missing parts for whole](routes/routes-from-a-torn-copy.md)
+- [The morning's briefing is the difference of two maps](routes/the-mornings-briefing.md)
 - [The page opened empty, froze, and left out the cautions](routes/the-pages-routes.md)
 - [The page's slider disagreed with the commands](routes/the-pages-past.md)
 - [What counts as clear ground](routes/uncertain-zones.md)
@@ -456,6 +472,8 @@ Its figures and names are those of its day; [docs/](../docs) has today's. `index
 - [Handhelds show clear ground over restarted stakes](handhelds/handhelds-after-restarts.md)
 - [Listeners pool their silence](handhelds/listeners-pool-their-silence.md)
 - [News of a hazard stopped at stakes that were still settling](handhelds/hazards-stopped-at-busy-stakes.md)
+- [News that keeps its deadline](handhelds/news-that-keeps-its-deadline.md)
+- [Stakes cannot doze under a standing handheld](handhelds/no-dozing-under-a-handheld.md)
 - [The rim's word goes inwards](handhelds/a-rims-word-goes-inwards.md)
 - [Two crevasses that handhelds missed](handhelds/crevasses-that-handhelds-miss.md)
 

@@ -16,9 +16,9 @@ Names are shortened to a part that `pytest -k` finds.
 | a gap during an outage | `during_a_months_outage` |
 | a bar follows short moves | `set_back_by_2_m` |
 | the office's lease | `though_its_news_is_held_up` |
-| a handheld and an outage | the marks in `test_late_news`, `began_just_before_it_came` |
 | a new handheld after a wipe | `whose_district_was_wiped` |
 | a late `cut` | `cannot_be_ranged_is_cut_within` |
+| a shared offset on thin ground | `mislead_nobody_on_thin_ground` |
 | a small shared offset | `an_offset_of_a_few_metres` |
 | late `moved` | `on_few_links_is_named` |
 | a clock that is set back | `two_rounds_longer_than_the_downtime`, `budget_outlasts_the_loss_of_both` |
