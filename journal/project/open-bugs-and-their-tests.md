@@ -38,6 +38,7 @@ Names are shortened to a part that `pytest -k` finds.
 | scarce radios | `on_800_bytes_an_hour`, `an_unusual_data_sheet`, `five_bytes_a_round`, `short_of_bytes_keeps`, `budget_is_lean` |
 | loose lobes | `a_ridge_keeps_both_images` |
 | a handheld beside a gap | `a_hectare_is_clear_beside`, `a_gap_that_ends_all_ranging` |
+| a handheld among sleeping stakes | `from_sleeping_stakes_within_ten` |
 | memory | `under_four_mib` |
 
 Two were worse than the README said. With 6 of 8 receivers 4.5 m off along a strip of 40 stakes, coverage fell to between 12 and 40% on 3 of 4 seeds; on 20 stakes in a block it held on all 12.
