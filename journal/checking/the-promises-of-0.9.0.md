@@ -11,7 +11,7 @@ It recorded 23,000 calls through kills, pauses, stalls, cuts, wipes, retirements
 | durable, and counted once | `acks/` against `readings`, and keyed ones against the disks | held for 2,132 |
 | widening | epochs and each life's first region; the rest by `check` | held, partly unchecked |
 | recovery | `check` | unchecked here; held in `demo` |
-| a row by `next_s`, within an hour | every pair of rows | **one row missing**, on a stalling host that reported too few skipped rounds |
+| a row by `next_s`, within an hour | every pair of rows | **one row missing**, on a stalling host that was killed 5 s later; its last count of skipped rounds is from before the gap |
 | `ask` is a recent row, or one carried forward | 18,149 answers against the record | held |
 | `submit` exits 0 on three machines in two racks | the logs, as each call returned | held for 672 |
 | a key names one reading | all races, and 40 old keys after the reboot of all | held |
@@ -19,7 +19,11 @@ It recorded 23,000 calls through kills, pauses, stalls, cuts, wipes, retirements
 | `retire` and `replace` refuse when they should, oust the old host and free new keys | exit codes, and a new key after each | held |
 | a host goes on over unreadable sectors of its logs | 236 failed reads | held |
 | a receipted reading is in the office once; any order of `import` gives the same rows | twelve `stake` programs, both gateways wiped, 85 imports killed | held for 127 |
-| 0.8.0's `--data` folders open whole | nine hosts, all killed, two wiped, then upgraded | none of 406 readings lost, or of 61 keys granted twice |
+| 0.8.0's `--data` folders open whole | nine hosts, all killed, two wiped, then upgraded | none of 402 readings lost, or of 98 keys granted twice |
+| 0.8.0's records and disks open whole | `readings` of both releases, `check`, `map` and `route` | held |
+| a resumed sim has an unbroken one's rows, each by its `next_s` | 15 stakes for 5,000 rounds, with SIGTERM and then SIGKILL | held |
 | the README's first command, and the wheel's `demo` | a fresh clone of 6c195ebf, on two cores | held |
 
-Not checked here: batteries, handhelds, crevasses, planning, and 0.8.0's handheld files and real stakes' folders.
+A second history (5071ed56, seed 90463) broke no clause. Nothing was changed for the missing row, so that stays open.
+
+Not checked here: the tutorial's steps 4 to 6, batteries, handhelds, crevasses, planning, and 0.8.0's handheld files and real stakes' folders.
