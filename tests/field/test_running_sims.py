@@ -15,8 +15,8 @@ from icestake.world.scenario import load_scenario
 def test_the_stakes_of_a_worker_that_has_written_less_have_not_vanished(tmp_path):
     run_sim(load_scenario(survey(Layout(30, 4, 5), 50).write(tmp_path)), run := tmp_path / "run", 2)
     (part,), (listed,) = (run / "estimates").glob("sim-001*"), (run / "parts").glob("sim-001*")
-    write_part(part, pq.read_table(part).filter(pc.field("t_s") < 1800))
-    listed.write_text(f"estimates\t{part.stem}\t1800.0\n")
+    write_part(part, rows := pq.read_table(part).filter(pc.field("t_s") < 1800))
+    listed.write_text(f"estimates\t{part.stem}\t{pc.max(rows['t_s'])}\nestimates\t\t1800.0\n")
     with sole_use(run):
         moment = Survey([run]).at()
     assert not moment.vanished.any()

@@ -57,3 +57,13 @@ def test_a_replaced_machine_takes_its_alarms_with_it(tmp_path, order):
     record = Record([tmp_path / name for name in ("old", "other", "new")][::order])
     assert {each.stake for each in standing_alarms(record, 500)} == {"a", "b"}
     assert {each.stake for each in standing_alarms(record)} == {"b", "c"}
+
+
+def test_a_replaced_machine_that_was_switched_on_again_hides_no_alarm_of_its_replacement(tmp_path):
+    for name, generation, first_s in (("old", 0, 0), ("new", 1, 600), ("old", 0, 900)):
+        with RecordWriter(tmp_path / name, name) as writer:
+            writer.alarm(first_s + 1000.0, name, name, "gps", True)
+        (tmp_path / name / "hosts").mkdir(exist_ok=True)
+        report = {"host": 0, "hosts": 2, "first_s": first_s, "generation": generation}
+        (tmp_path / name / "hosts" / f"0-{first_s}.json").write_text(json.dumps(report))
+    assert [each.stake for each in standing_alarms(Record([tmp_path / "old", tmp_path / "new"]))] == ["new"]

@@ -1,4 +1,5 @@
 import numpy as np
+import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
 
@@ -71,3 +72,12 @@ def test_a_run_with_no_rows_yet_is_empty(tmp_path):
 def test_another_kind_of_folder_is_refused(tmp_path):
     with pytest.raises(UserError, match="not a run folder"):
         Record(tmp_path)
+
+
+def test_parts_of_one_name_and_size_are_copies_only_if_their_content_is_the_same(tmp_path):
+    for folder, stake in (("south", "a"), ("north", "c"), ("copy", "c")):
+        (tmp_path / folder / "alarms").mkdir(parents=True)
+        alarm = {"t_s": 60.0, "stake": stake, "about": "b", "kind": "opening", "raised": True}
+        pq.write_table(pa.Table.from_pylist([alarm]), tmp_path / folder / "alarms" / "all.parquet")
+    assert len({path.stat().st_size for path in tmp_path.glob("*/alarms/*")}) == 1
+    assert sorted(Record(tmp_path.iterdir()).table("alarms")["stake"].to_pylist()) == ["a", "c"]

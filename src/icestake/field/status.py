@@ -21,7 +21,6 @@ from icestake.record.estimates import Estimates
 from icestake.record.office_parts import is_office
 from icestake.record.promises.budget import WINDOW_S
 from icestake.record.run import Run, open_run
-from icestake.record.torn import refuse_torn
 from icestake.record.uncollected import LogFills
 from icestake.stake.ports import DAY_S
 from icestake.world.dozing import longest_sleep_s
@@ -42,8 +41,7 @@ Data = dict[str, Any]
 def read_status(runs: Sequence[Path]) -> Data:
     """As `icestake status --json` prints it. It covers the stakes that are planted and in these folders."""
     now_s, abandoned = time.time(), all(map(is_abandoned, runs))
-    run = open_run(runs, tables=("estimates", "alarms", "traffic", "uncollected", "energy"))
-    refuse_torn(runs, ("alarms",))
+    run = open_run(runs, tables=("estimates", "alarms", "traffic", "uncollected", "energy"), current=("alarms",))
     if not run.rounds:
         raise UserError(f"{runs[0]} holds no whole round yet; try again after its first")
     t_s, lag_s = run.rounds * run.round_s, behind_s(run, runs[0], now_s)
@@ -112,7 +110,7 @@ def count_unable(runs: Sequence[Path]) -> int:
 
 def _short_of_copies(run: Run) -> list[int]:
     """Of the hosts that still report."""
-    newest = {life.host: life for life in sorted(run.machines.lives)}
+    newest = {life.host: life for life in sorted(run.machines.lives, key=lambda life: (life.generation, life))}
     lately_s = max((life.counted_s for life in newest.values()), default=0.0)
     return [host for host, life in newest.items() if life.is_short_of_copies and life.last_s >= lately_s]
 

@@ -43,7 +43,6 @@ from icestake.record.alarms import Standing, standing_alarms
 from icestake.record.estimates import Estimates
 from icestake.record.office_parts import is_office
 from icestake.record.run import open_run
-from icestake.record.torn import refuse_torn
 from icestake.record.uncollected import LogFills
 from icestake.stake.ledger.records import FIRST_NOTICED
 from icestake.stake.ports import DAY_S
@@ -66,8 +65,7 @@ class Survey:
     ) -> None:
         """The ground is known near the folders' own stakes, and near `also_xy`."""
         self._also_xy = np.empty((0, 2)) if also_xy is None else also_xy
-        now_s, run = time.time(), open_run(runs, tables=("estimates", "acks", "alarms"))
-        refuse_torn(runs, ("acks", "alarms"))
+        now_s, run = time.time(), open_run(runs, tables=("estimates", "acks", "alarms"), current=("acks", "alarms"))
         scenario = run.scenario
         self.runs = list(runs)
         source = Path(read_run(runs[0]).get("scenario", "scenario"))

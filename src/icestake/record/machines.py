@@ -41,6 +41,7 @@ class Life(NamedTuple):
     skipped_rounds: int
     lost_wakes: int  # of single stakes that were slow or died
     is_short_of_copies: bool = False  # it reached too few machines or racks, at its newest report
+    generation: int = 0  # of the roster's change that gave its machine the place
 
 
 class Site(NamedTuple):
@@ -93,14 +94,19 @@ def read_machines(runs: Sequence[Path], stakes: Stakes, end_s: float) -> Machine
 
 
 def current_folders(runs: Sequence[Path], t_s: float) -> list[Path]:
-    """Leaves out each folder whose host had, by then, begun a later life in another."""
+    """Leaves out each folder whose host had, by then, begun a later life in another.
+
+    A replaced machine that is switched on again starts later than its replacement, but under an earlier generation.
+    """
     if len(runs) == 1:
         return list(runs)
-    newest: dict[Path, tuple[int, float]] = {}
+    newest: dict[Path, tuple[int, tuple[int, float]]] = {}
     for run in runs:
         reports = (_read(path) for path in (run / FOLDER).glob("[0-9]*-*.json"))
         if begun := [
-            (each["host"], each.get("first_s") or 0.0) for each in reports if (each.get("first_s") or 0.0) <= t_s
+            (each["host"], (each.get("generation", 0), each.get("first_s") or 0.0))
+            for each in reports
+            if (each.get("first_s") or 0.0) <= t_s
         ]:
             newest[run] = max(begun)
     latest = dict(sorted(newest.values()))
@@ -143,4 +149,13 @@ def _life(report: dict[str, Any], end_s: float) -> Life:
         counted_s -= (last_s - first_s) * _STALE_WALL_S / max(report.get("wall_s", 0.0), _STALE_WALL_S)
     lost_wakes = report.get("skipped_wakes", 0) + report.get("unexpected_deaths", 0)
     is_short = report.get("short_of_copies", False)
-    return Life(report["host"], first_s, last_s, counted_s, report.get("skipped_rounds", 0), lost_wakes, is_short)
+    return Life(
+        report["host"],
+        first_s,
+        last_s,
+        counted_s,
+        report.get("skipped_rounds", 0),
+        lost_wakes,
+        is_short,
+        report.get("generation", 0),
+    )

@@ -1,13 +1,15 @@
 """RUN/parts/: each writer's list of the parts that it has written, by which a missing one is known.
 
 A line is a table, a part and the time of its last row. One with no part says only how far the writer has come, and
-the line `closed` ends the list. `redone` and a part say that a later life made up for it. Lists are not
+the line `closed` ends the list. `rows`, a part and a number count its readings or alarms. `redone` and a part say that
+a later life made up for it. Lists are not
 synced, and a line follows its part, so a list may be short but never names what was not written. Whoever turns a dead
 writer's journal into parts lists those too.
 """
 
 import math
 import os
+import re
 from collections import defaultdict
 from collections.abc import Container, Iterator, Sequence
 from contextlib import suppress
@@ -22,7 +24,9 @@ from icestake.record.tables import part_path
 
 FOLDER = "parts"
 REDONE = "acks", "alarms", "estimates"  # a later life records readings again, and renews the others
+COUNTED = "acks", "alarms"
 _CLOSED, _REDONE_LINE = "closed", "redone"
+_COUNT = re.compile(r"rows (\w+)/(.+) (\d+)")
 
 
 class PartList:
@@ -41,6 +45,8 @@ class PartList:
 
     def add_rows(self, table: str, part: str, rows: pa.Table) -> None:
         self.add(table, part, rows["t_s"][-1].as_py() if "t_s" in rows.column_names else 0.0)
+        if table in COUNTED:
+            self._append(f"rows {table}/{part} {len(rows)}")
 
     def close(self) -> None:
         self._append(_CLOSED)
@@ -67,6 +73,34 @@ class _Listed(NamedTuple):
 
     def is_redone(self, table: str, part: str) -> bool:
         return f"{_REDONE_LINE} {table}/{part}" in self.lines
+
+
+class Claim(NamedTuple):
+    """What a writer says that one of its parts holds."""
+
+    writer: str
+    table: str
+    part: str
+    rows: int  # 0 if it did not count them
+    last_s: float
+
+
+def claims(runs: Sequence[Path], tables: Container[str]) -> list[Claim]:
+    """But for the rows that a later life has made up for."""
+    found = []
+    for listed in _lists(runs):
+        matches = filter(None, map(_COUNT.fullmatch, listed.lines))
+        counts = dict(sorted(((each[1], each[2]), int(each[3])) for each in matches))
+        found += [
+            Claim(listed.writer, table, part, counts.get((table, part), 0), last_s)
+            for table, part, last_s in listed.parts
+            if table in tables and not (table in REDONE and _REDONE_LINE in listed.lines)
+        ]
+    return found
+
+
+def listed_writers(run: Path) -> set[str]:
+    return {listed.writer for listed in _lists([run])}
 
 
 def close_lists(run: Path) -> None:

@@ -61,6 +61,7 @@ class Record:
         self.names = list(ids)
         self._known = pa.array(self.names, pa.string())
         self._sources: dict[str, dict[object, Path | pa.Table]] = {table: {} for table in SCHEMAS}
+        self._parts: dict[str, dict[object, list[_Chunk]]] = {}
         self._chunks: dict[str, list[_Chunk]] = {}
         for run in self.runs:
             if not any((run / name).exists() for name in (*SCHEMAS, "run.json")):
@@ -73,8 +74,10 @@ class Record:
         for table, sources in self._sources.items():
             for run in self.runs:
                 for path in sorted((run / table).glob("[!.]*.parquet"), key=lambda path: path.name):
-                    is_unique = PART_NAME.fullmatch(path.stem)  # other programs may use one name in every folder
-                    _keep_fullest(sources, path.stem if is_unique else (path.stem, path.stat().st_size), path)
+                    if PART_NAME.fullmatch(path.stem):
+                        _keep_fullest(sources, path.stem, path)
+                    else:  # an office or another program may use one name in every folder
+                        sources.setdefault((path.stem, _digest(path) if len(self.runs) > 1 else b""), path)
 
     @property
     def last_t_s(self) -> float | None:
@@ -133,11 +136,18 @@ class Record:
     def rows_by_writer(self, table: str) -> dict[str, dict[int, int]]:
         """The rows of each writer's parts, by their numbers."""
         rows: dict[str, dict[int, int]] = defaultdict(dict)
-        for name, source in self._sources[table].items():
+        for name, chunks in self._parts_of(table).items():
             if isinstance(name, str) and PART_NAME.fullmatch(name):
                 writer, _, number = name.rpartition("-")
-                rows[writer][int(number)] = sum(chunk.rows for chunk in _list_chunks(source))
+                rows[writer][int(number)] = sum(chunk.rows for chunk in chunks)
         return rows
+
+    def extent(self, table: str, part: str) -> tuple[int, float] | None:
+        """How many rows a part has, and the time of the newest. None if it is not here."""
+        if (chunks := self._parts_of(table).get(part)) is None:
+            return None
+        newest_s = max((chunk.last_s for chunk in chunks if chunk.rows), default=-math.inf)
+        return sum(chunk.rows for chunk in chunks), newest_s
 
     def snapshot(self, t_s: float) -> Estimates:
         """The newest estimate of each stake that has published by `t_s`, carried forward to then."""
@@ -200,9 +210,14 @@ class Record:
     def _chunks_in(self, table: str, since_s: float, until_s: float) -> list[_Chunk]:
         return [chunk for chunk in self._chunks_of(table) if chunk.first_s <= until_s and chunk.last_s >= since_s]
 
+    def _parts_of(self, table: str) -> dict[object, list[_Chunk]]:
+        if table not in self._parts:
+            self._parts[table] = {name: list(_list_chunks(source)) for name, source in self._sources[table].items()}
+        return self._parts[table]
+
     def _chunks_of(self, table: str) -> list[_Chunk]:
         if table not in self._chunks:
-            chunks = [chunk for source in self._sources[table].values() for chunk in _list_chunks(source)]
+            chunks = [chunk for part in self._parts_of(table).values() for chunk in part]
             self._chunks[table] = sorted((chunk for chunk in chunks if chunk.rows), key=lambda chunk: chunk.first_s)
         return self._chunks[table]
 
@@ -242,6 +257,14 @@ def _span(rows: pa.Table) -> tuple[float, float]:
         return 0.0, 0.0
     span = pc.min_max(rows["t_s"])
     return span["min"].as_py(), span["max"].as_py()
+
+
+def _digest(path: Path) -> bytes:
+    try:
+        with path.open("rb") as file:
+            return hashlib.file_digest(file, "sha256").digest()
+    except OSError as error:
+        raise UserError(f"{path} cannot be read: {error.strerror}") from error
 
 
 def _keep_fullest(sources: dict[object, Path | pa.Table], name: object, source: Path | pa.Table) -> None:

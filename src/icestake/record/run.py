@@ -13,12 +13,12 @@ import pyarrow as pa
 from icestake.errors import UserError
 from icestake.record.energy import Drawn, read_drawn
 from icestake.record.folders import refuse_other_runs
-from icestake.record.journal import refuse_damaged_journals
 from icestake.record.machines import UNKNOWN, Machines, read_machines
-from icestake.record.office_parts import is_office, refuse_lost_parts
-from icestake.record.parts import missing_parts, written_by_all_s
+from icestake.record.office_parts import is_office
+from icestake.record.parts import written_by_all_s
 from icestake.record.reader import Record
 from icestake.record.tables import SCHEMAS
+from icestake.record.whole import open_record
 from icestake.world.dozing import longest_sleep_s
 from icestake.world.faults import Fault, load_faults
 from icestake.world.ice import make_ice
@@ -185,11 +185,11 @@ class Run:
             )
 
 
-def open_run(runs: Sequence[Path], faults: Path | None = None, tables: Container[str] = SCHEMAS) -> Run:
-    """Refuses a record that has lost rows of these tables."""
+def open_run(
+    runs: Sequence[Path], faults: Path | None = None, tables: Container[str] = SCHEMAS, current: Container[str] = ()
+) -> Run:
+    """Refuses a record that has lost rows of these tables, as `open_record` does."""
     refuse_other_runs(runs)
-    refuse_damaged_journals(runs)
-    missing = missing_parts(runs, tables)
     scenario = load_run_scenario(runs[0])
     incidents = [Incident(f"fault {n}", *selected, False) for n, selected in enumerate(scenario.faults)]
     if faults is not None:
@@ -202,7 +202,7 @@ def open_run(runs: Sequence[Path], faults: Path | None = None, tables: Container
     # What the machines and writers say is read first, so that the record is at least as new.
     machines = read_machines(runs, scenario.stakes, end_s)
     written_s = written_by_all_s(runs) if read_run(runs[0]).get("engine") == "sim" else math.inf
-    record = Record(runs, scenario.stakes.ids, scenario.sheet)
+    record, missing = open_record(runs, tables, current, scenario.stakes.ids, scenario.sheet)
     try:
         drawn = read_drawn(record, scenario)
     except UserError:
@@ -214,8 +214,6 @@ def open_run(runs: Sequence[Path], faults: Path | None = None, tables: Container
     incidents = [incident for incident in incidents if incident.fault.start_s < end_s]
     incidents.sort(key=lambda incident: incident.fault.start_s)
     if is_office(runs[0]):  # which lasts for as long as news comes
-        for office in runs:
-            refuse_lost_parts(office)
         scenario = replace(scenario, duration_s=math.ceil((record.last_t_s or 0) / scenario.round_s) * scenario.round_s)
     return Run(scenario, record, machines, incidents, written_s, missing, drawn)
 

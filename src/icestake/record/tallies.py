@@ -12,14 +12,13 @@ from collections.abc import Iterable, Iterator, Sequence
 from contextlib import suppress
 from pathlib import Path
 
-from icestake.record.parts import FOLDER
+from icestake.record.parts import COUNTED, FOLDER
 from icestake.storage import parquet
 
-TALLIED = "acks", "alarms"
-Tally = Sequence[int]  # a number of parts, then the rows that those hold of each of `TALLIED`
+Tally = Sequence[int]  # a number of parts, then the rows that those hold of each of `COUNTED`
 _KEY = "icestake.follows"
 _SUFFIX = ".tally"
-_FILE = struct.Struct(f"<{2 * (1 + len(TALLIED))}Q")
+_FILE = struct.Struct(f"<{2 * (1 + len(COUNTED))}Q")
 
 
 def save_tally(journal: Path, begun: Tally, synced: Tally) -> None:

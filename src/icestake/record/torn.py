@@ -4,9 +4,20 @@ from collections.abc import Container, Iterable, Iterator, Sequence
 from pathlib import Path
 
 from icestake.errors import UserError
-from icestake.record.parts import FOLDER, REDONE, PartList, lacks, outrun, settled_writers, torn_parts
+from icestake.record.parts import (
+    COUNTED,
+    FOLDER,
+    REDONE,
+    Claim,
+    PartList,
+    claims,
+    lacks,
+    outrun,
+    settled_writers,
+    torn_parts,
+)
 from icestake.record.reader import Record
-from icestake.record.tallies import TALLIED, Tally, expected, saved_tallies
+from icestake.record.tallies import Tally, expected, saved_tallies
 
 
 def refuse_torn(runs: Sequence[Path], tables: Container[str]) -> None:
@@ -28,8 +39,16 @@ def refuse_torn(runs: Sequence[Path], tables: Container[str]) -> None:
 def torn_lists(run: Path) -> list[PartList]:
     """Of the writers whose rows a host that rejoins must make up for."""
     tallies = [*expected([run]), *((writer, synced) for writer, _, synced in saved_tallies(run))]
-    found = [*torn_parts([run], REDONE), *_short([run], TALLIED, tallies)]
-    return [PartList(run, writer) for writer in {writer for writer, _, _ in found}.union(outrun([run]))]
+    found = [*torn_parts([run], REDONE), *_short([run], COUNTED, tallies)]
+    short = (claim.writer for claim in short_parts(Record(run), claims([run], COUNTED)))
+    return [PartList(run, writer) for writer in {writer for writer, _, _ in found}.union(outrun([run]), short)]
+
+
+def short_parts(record: Record, written: Iterable[Claim]) -> Iterator[Claim]:
+    """Those that are here, but hold less than their writer says."""
+    for claim in written:
+        if (held := record.extent(claim.table, claim.part)) and (held[0] < claim.rows or held[1] < claim.last_s):
+            yield claim
 
 
 def _short(
@@ -40,7 +59,7 @@ def _short(
     if not (tallies := [(writer, tally) for writer, tally in tallies if writer not in settled]):
         return
     record = Record(runs)  # after the counts were read, so that a running writer has at least those
-    for place, table in enumerate(TALLIED):
+    for place, table in enumerate(COUNTED):
         if table not in tables:
             continue
         held = record.rows_by_writer(table)

@@ -9,9 +9,9 @@ from pathlib import Path
 from typing import Self
 
 from icestake.record.journal import Journal
-from icestake.record.parts import PartList
+from icestake.record.parts import COUNTED, PartList
 from icestake.record.tables import SCHEMAS, Rows, by_stake, part_path, write_part
-from icestake.record.tallies import TALLIED, Tally, footer, save_tally
+from icestake.record.tallies import Tally, footer, save_tally
 from icestake.stake.ledger.disk import reading_id
 from icestake.stake.ports import Estimate, Reading
 from icestake.world.energy import Accounts
@@ -43,7 +43,7 @@ class RecordWriter:
         self._list = PartList(self._run, self._prefix)
         self._list.begin()
         self._rows = {table: Rows() for table in SCHEMAS}
-        self._begun: Tally = [0] * (1 + len(TALLIED))  # of the parts before this one
+        self._begun: Tally = [0] * (1 + len(COUNTED))  # of the parts before this one
         self._saved_tallies: tuple[Tally, Tally] | None = None
         self._start_part()
 
@@ -156,7 +156,7 @@ class RecordWriter:
 
     def _tally(self) -> Tally:
         """With the rows of this part."""
-        before = zip(TALLIED, self._begun[1:], strict=True)
+        before = zip(COUNTED, self._begun[1:], strict=True)
         return [self._parts, *(count + self._rows[table].count(table) for table, count in before)]
 
     def _write_part(self, part: str, tables: Mapping[str, Rows], journal: Journal | None, tally: Tally) -> None:

@@ -1,0 +1,32 @@
+"""A part that has its name, but not all its rows."""
+
+import shutil
+
+import pytest
+
+from icestake.errors import UserError
+from icestake.record.journal import recover
+from icestake.record.torn import torn_lists
+from icestake.record.whole import open_record
+from icestake.record.writer import RecordWriter
+from icestake.world.run_folder import start_run
+from tests.world.support import make
+
+
+@pytest.mark.parametrize(("table", "later_s"), [("acks", 60.0), ("traffic", 120.0)])
+def test_a_part_that_was_made_from_a_copy_of_its_journal_does_not_pass_for_the_whole(tmp_path, table, later_s):
+    run, copy = tmp_path / "run", tmp_path / "copy"
+    start_run(make(tmp_path, [{"id": "a", "x": 0.0, "gps": 1}, {"id": "b", "x": 40.0, "gps": 1}]), run, {})
+    with RecordWriter(run, "host0") as writer:
+        for key, t_s in (("first", 60.0), ("second", later_s)):
+            writer.ack(t_s, "a", key, "a", "b", 40.0)
+            writer.traffic(t_s, "a", 30)
+            writer.commit()
+            if key == "first":
+                recover(shutil.copytree(run, copy))
+    assert open_record([copy], [table]).record.count(table) == 1
+    shutil.copytree(run / "parts", copy / "parts", dirs_exist_ok=True)
+    with pytest.raises(UserError, match=f"{table}/host0-.* lacks rows"):
+        open_record([copy], [table])
+    assert open_record([copy, run], [table]).record.count(table) == 2
+    assert torn_lists(copy)
