@@ -1,5 +1,9 @@
+import json
+import os
 import re
+import sys
 import time
+from pathlib import Path
 from urllib.parse import unquote
 
 import numpy as np
@@ -22,6 +26,8 @@ from tests.field.browser import CHROMIUM, browser
 from tests.field.support import write
 from tests.field.test_commands import icestake
 from tests.field.zones.test_inspections import ACROSS, NOTE, ORIGIN, XY, gap_run, inspect
+
+OLD_MAP = Path(__file__).parents[1] / "cases" / "release-0.9.0-handheld" / "map.json"
 
 
 def share_of(picture, colour):
@@ -206,6 +212,23 @@ def test_a_watched_page_keeps_its_view_finds_its_route_anew_and_says_when_it_is_
     page.wait()
     assert "beside a crevasse" in page.text("info-facts") and page.run("[view.x, view.y, view.scale]") == before
     assert "no longer kept current" in page.text("stale") and not page.run("$('stale').hidden")
+
+
+@pytest.mark.parametrize("states_its_date", [True, False])
+@pytest.mark.parametrize(("minutes", "is_clear", "is_stale"), [(0, True, False), (20, True, True), (180, False, True)])
+def test_the_watched_page_of_a_handheld_that_has_stopped_says_so_and_expires(
+    page, tmp_path, monkeypatch, states_its_date, minutes, is_clear, is_stale
+):
+    """Release 0.9.0 saved the map, whose ground was then clear for 58 minutes."""
+    saved, path, saved_s = json.loads(OLD_MAP.read_text()), tmp_path / "map.json", time.time() - 60 * minutes
+    path.write_text(json.dumps(saved | ({"stamp": {"unix_s": saved_s, "every_s": 60}} if states_its_date else {})))
+    os.utime(path, None if states_its_date else (saved_s, saved_s))
+    with monkeypatch.context() as once:
+        once.setattr(time, "sleep", lambda _: sys.exit(0))
+        icestake("map", path, "--watch", "--out", tmp_path / "team.html")
+    page.open(tmp_path / "team.html")
+    shown = page.run("document.body.innerText")
+    assert ("no ground is clear" not in shown, "no longer kept current" in shown) == (is_clear, is_stale)
 
 
 @pytest.mark.parametrize("seed", range(3))

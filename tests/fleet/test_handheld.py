@@ -1,15 +1,224 @@
+"""A real handheld's console on pseudo-terminals, by a clock that the test turns."""
+
+import select
+import shutil
+import time
+from contextlib import ExitStack, closing
+from dataclasses import replace
+
+import numpy as np
+import pytest
 import shapely
 
-from icestake.field.handheld_map import blank_map
-from icestake.fleet.handheld import with_saved_bars
-from icestake.stake.ports import DAY_S, DataSheet
-from tests.fleet.test_proximity import CRACKED, OPEN, X, Y
+from icestake.engines.device.config import load_config
+from icestake.engines.device.gps import Receiver
+from icestake.engines.device.port import Port
+from icestake.engines.device.radio import Radio, pack
+from icestake.engines.device.updates import Updates
+from icestake.field.ground import Ground, Hazard
+from icestake.field.handheld_map import blank_map, read_handheld_map
+from icestake.fleet.handheld import Console
+from icestake.stake.hazard_map import frames
+from icestake.stake.hazard_map.grid import Chart
+from icestake.stake.hazard_map.handheld import Handheld
+from icestake.stake.model import model_of
+from icestake.stake.ports import DAY_S
+from icestake.stake.radio import wire
+from tests.engines.device.bench import Cable, gga
+from tests.engines.device.conftest import CONFIG
+from tests.field.test_commands import icestake
+
+X, Y = 500_000, 5_149_603  # where the receiver is
+TURN_S = 76 * 60  # the third edition begins
+BAR = shapely.box(X + 100, Y - 50, X + 140, Y + 50)
+WAY = "--from", f"{X - 50},{Y}", "--to", f"{X + 50},{Y}"
 
 
-def test_a_handheld_that_starts_again_keeps_the_bars_of_its_saved_map(tmp_path):
-    blank, path = blank_map("trial", OPEN), tmp_path / "map.json"
-    assert with_saved_bars(blank, path, 0.0, DataSheet()) == blank
-    blank_map("trial", CRACKED).save(path)
-    (bar,) = with_saved_bars(blank, path, DAY_S / 3, DataSheet()).hazards
-    assert bar.area.equals(shapely.box(X + 99, Y - 201, X + 141, Y + 201))
-    assert with_saved_bars(blank, path, 2 * DAY_S, DataSheet()) == blank
+class Team:
+    """Also the computer's clock. The stakes' word is `until_s`, in cells of 20 m, for 400 m each way."""
+
+    speedup = 1.0
+
+    def __init__(self, folder, stack):
+        (folder / "handheld.toml").write_text(CONFIG)
+        self.config = config = load_config(folder / "handheld.toml")
+        self.t_s, self.fast_s, self.said, self.until_s = TURN_S - 600, 0.0, [], np.full((40, 40), 1e9)
+        self.paths = {"file": folder / "map.json", "page": folder / "map.html", "route": folder / "route.gpx"}
+        self.nothing = Ground(0.0, config.crs, config.told.box, shapely.Polygon())
+        self.cables = {name: Cable(folder / name) for name in ("radio", "gps")}
+        self.ports = {name: stack.enter_context(closing(Port(name, str(folder / name), 9600))) for name in self.cables}
+        for cable in self.cables.values():
+            stack.callback(cable.unplug)
+
+    def timer_s(self):
+        return self.t_s
+
+    def now_s(self):
+        return self.t_s + self.fast_s
+
+    def switch_on(self):
+        config, told = self.config, self.config.told
+        sheet = replace(told.sheet, gps=replace(told.sheet.gps, interval_s=1.0))
+        receiver = Receiver(self.ports["gps"], config._replace(told=replace(told, sheet=sheet)), self)
+        radio, blank = Radio(self.ports["radio"], told, self), blank_map("trial", self.nothing)
+        self.console = Console(
+            Updates(lambda _: config, self), self, radio, receiver, blank, self.paths, self.said.append
+        )
+
+    def tell(self, name, line):
+        self.console._poll(0.0)
+        self.cables[name].write(line)
+        assert select.select([self.ports[name]], [], [], 60)[0]
+        self.console._poll(0.0)
+
+    def hear(self, kind, edition):
+        told = self.config.told
+        survey = wire.survey_seed(model_of(told.sheet, told.box, told.round_s), told.survey)
+        self.tell("radio", pack("HEARD", 0, frames.Editions(survey, edition).seal(kind, edition, b"\1").hex()))
+
+    def live(self, rounds, quality=1):
+        """Returns the saved map's ground."""
+        for _ in range(rounds):
+            for _ in range(3):
+                self.t_s += 20
+                self.tell("gps", gga(9.0, 46.5, quality, t_s=self.t_s))
+            self.console._wake()
+        return read_handheld_map(self.paths["file"]).ground()
+
+    def save_a_bar(self, area=BAR):
+        blank_map("trial", self.nothing.avoiding([Hazard("crevasse", "opening links", area)])).save(self.paths["file"])
+
+    def warnings(self, words):
+        return [line for line in self.said if "WARNING" in line and words in line]
+
+
+@pytest.fixture
+def team(tmp_path, monkeypatch):
+    with ExitStack() as stack:
+        team, none = Team(tmp_path, stack), np.zeros((40, 40), bool)
+        monkeypatch.setattr(Handheld, "chart", lambda _: Chart(complex(X - 400, Y - 400), 20, team.until_s, none, none))
+        team.switch_on()
+        yield team
+
+
+@pytest.mark.parametrize(
+    ("fast_s", "how"), [(-1200, "0 h 20 min slow"), (-120, "0 h 02 min slow"), (7200, "2 h 00 min fast")]
+)
+def test_it_vouches_for_nothing_until_its_clock_is_set_right(team, fast_s, how):
+    team.fast_s = fast_s
+    assert team.live(3).clear.is_empty and team.warnings(how)
+    team.fast_s = 20
+    assert team.live(2).clear.area and any("Ended: this computer's clock" in line for line in team.said)
+
+
+def test_news_of_an_edition_that_its_clock_has_not_reached_closes_its_map(team):
+    team.hear(frames.ASK, 2)  # another handheld, whose clock is fast
+    assert team.live(2).clear.area
+    team.hear(frames.ALERT, 2)
+    assert team.live(1).clear.is_empty and team.warnings("news cannot be read")
+    assert team.live(6).clear.is_empty and team.live(1).clear.area
+
+
+def test_a_clock_that_is_seconds_slow_drops_no_news(team, monkeypatch):
+    taken, team.fast_s = [], -30
+    team.live(9)
+    monkeypatch.setattr(Handheld, "_take", lambda _, kind, edition, *rest: taken.append((kind, edition)))
+    team.hear(frames.ALERT, 2)
+    assert team.live(1).clear.area and taken == [(frames.ALERT, 2)]
+
+
+def test_it_says_so_if_its_date_is_a_whole_day_off(team):
+    team.fast_s = DAY_S
+    for _ in range(20):
+        team.hear(frames.WORD, 1)
+    assert team.live(2).clear.is_empty and team.warnings("check this computer's date")
+
+
+@pytest.mark.parametrize("is_restarted", [False, True])
+def test_without_a_fix_its_file_has_the_hazards_and_no_clear_ground(team, is_restarted):
+    team.save_a_bar()
+    team.switch_on()
+    assert team.live(2).clear.area and "Route: 100 m" in icestake("route", team.paths["file"], *WAY)
+    if is_restarted:
+        team.switch_on()
+    assert team.live(1, quality=0).of_kind("crevasse")[0].area.covers(BAR)
+    assert "no ground is clear" in icestake("route", team.paths["file"], *WAY, status=1)
+    assert team.live(2).clear.area
+
+
+def test_the_file_of_one_that_has_stopped_expires_by_the_wall_clock(team, tmp_path, monkeypatch):
+    team.until_s[:] = team.t_s + 7200
+    team.live(2)
+    copy, now_s = shutil.copy(team.paths["file"], tmp_path / "copy.json"), time.time()
+    monkeypatch.setattr(time, "time", lambda: now_s + 1800)
+    assert "STOPPED 0 h 3" in icestake("route", copy, *WAY)
+    monkeypatch.setattr(time, "time", lambda: now_s + 7200)
+    assert "no ground is clear" in icestake("route", copy, *WAY, status=1)
+
+
+@pytest.mark.parametrize("pace", [0.55, 0.68, 0.9, 0.99])
+def test_a_backlog_of_sentences_is_warned_of_before_it_is_seven_seconds_long(team, pace):
+    team.live(2)
+    began_s = team.t_s
+    while (team.t_s - began_s) * (1 - pace) < 6.5:
+        team.t_s += 1
+        team.tell("gps", gga(9.0, 46.5, t_s=began_s + pace * (team.t_s - began_s)))
+    for _ in range(600):  # the queue is full, and grows no longer
+        team.t_s += 1
+        team.tell("gps", gga(9.0, 46.5, t_s=team.t_s - 7))
+    assert team.warnings("come late") and team.live(0).clear.is_empty and team.console._is_lost
+    assert team.live(1).clear.area
+
+
+def test_one_sentence_with_a_wrong_time_costs_no_other(team):
+    team.live(2)
+    for off_s in (0, 3000, 0, 0, -3000, 0, 0):
+        team.t_s += 30
+        team.tell("gps", gga(9.0, 46.5, t_s=team.t_s + off_s))
+        assert (team.console._fix.t_s == team.t_s) == (off_s == 0)
+
+
+@pytest.mark.parametrize("days", [1 / 3, 2, 30])
+def test_one_that_starts_again_keeps_the_bars_of_its_saved_map(team, days):
+    team.save_a_bar()
+    team.t_s = days * DAY_S - 120
+    team.switch_on()
+    (bar,) = team.live(2).hazards
+    assert bar.area.bounds == pytest.approx(BAR.buffer(3 * days).bounds, abs=0.01)
+
+
+def test_a_wrong_date_does_not_widen_them_for_good(team):
+    team.save_a_bar()
+    for team.fast_s in (365 * DAY_S, -365 * DAY_S, 0):
+        team.switch_on()
+        (bar,) = team.live(2).hazards
+    assert BAR.buffer(1).covers(bar.area) and bar.area.covers(BAR)
+
+
+def test_they_end_after_120_rounds_and_only_where_stakes_have_drawn_the_ground_again(team, monkeypatch):
+    monkeypatch.setattr("icestake.fleet.handheld.write_ground_page", lambda *_: None)
+    team.save_a_bar(BAR | (far := shapely.affinity.translate(BAR, 900)))
+    team.switch_on()
+    assert not team.live(120).clear.intersects(BAR)
+    ground = team.live(2)
+    assert ground.clear.covers(BAR) and ground.hazards[0].area.covers(far)
+
+
+def test_a_saved_map_that_cannot_be_read_is_named(team):
+    team.paths["file"].write_bytes(b"\0" * 99)
+    team.switch_on()
+    assert team.live(2).clear.area and team.warnings("map.json")
+
+
+def test_a_warning_that_stands_is_given_again_when_more_ground_closes(team):
+    points = '<rtept lon="8.994" lat="46.5"/><rtept lon="9.004" lat="46.5"/>'  # it begins outside the stakes
+    team.paths["route"].write_text(f'<gpx version="1.1" creator="team"><rte>{points}</rte></gpx>')
+    team.until_s[:, 17] = 0
+    team.live(2)
+    team.said.clear()
+    team.live(2)
+    assert not team.said
+    team.until_s[:, 22] = 0
+    team.live(3)
+    (route,), (_,) = team.warnings("the route is cut by uncertain ground"), team.warnings("within 50 m")
+    assert f"at {X + 40},{Y} and" in route

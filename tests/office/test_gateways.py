@@ -59,6 +59,7 @@ def test_every_field_tool_takes_the_office_and_check_refuses_it(gapped, tmp_path
         assert icestake(command, office, "--out", tmp_path / out).exit_code == 0
     assert "opening" in (status := icestake("status", office).output) and "the oldest is" in status
     assert "no truth" in icestake("check", office).output
+    assert "needs a simulated run" in icestake("map", office, "--truth", "--out", tmp_path / "t.png").output
     assert not load_run_scenario(office).faults
 
 

@@ -21,6 +21,7 @@ os.environ.setdefault("OPENBLAS_NUM_THREADS", "1")  # thousands of small fits, w
 
 _LONG_WORK_STAKES = 2000
 _NAMES_SHOWN = 5
+_MISSED_MAPS = 3
 
 
 class _Time(click.ParamType):
@@ -94,25 +95,35 @@ def describe(moment: "Moment", ground: "Ground | None" = None) -> None:
         )
 
 
-def saved_map(runs: tuple[Path, ...]) -> "HandheldMap | None":
-    """A handheld's map, if a file stands in place of the run."""
-    from icestake.field.handheld_map import read_handheld_map
+def saved_map(runs: tuple[Path, ...], is_live: bool = False) -> "HandheldMap | None":
+    """A handheld's map, if a file stands in place of the run. One that `is_live` ages even if it states no date."""
+    from icestake.field.handheld_map import Stamp, read_handheld_map
 
     if not (files := [path for path in runs if path.is_file()]):
         return None
     if len(runs) > 1:
         raise click.UsageError(f"{files[0]} is a file; give one handheld's map, or the folders of one run")
-    return read_handheld_map(files[0])
+    saved = read_handheld_map(files[0])
+    if is_live and not saved.stamp:
+        return saved.model_copy(update={"stamp": Stamp(unix_s=files[0].stat().st_mtime)})
+    return saved
 
 
 def describe_saved(saved: "HandheldMap", ground: "Ground") -> None:
+    import shapely
+
     from icestake.field.survey import time_text
 
     x, y = saved.at
     click.echo(f"At {time_text(ground.t_s)}, by the handheld at {x:.0f},{y:.0f}: {saved.summary(ground)}.")
+    if (
+        saved.stamp
+        and (age_s := saved.present_s - saved.t_s) > _MISSED_MAPS * saved.stamp.every_s * saved.stamp.speedup
+    ):
+        click.echo(f"STOPPED {time_text(age_s)} ago: this file has had no news of hazards since.")
     for kind, what in (("crevasse", "Opening links"), ("vanished", "Vanished stakes")):
-        for hazard in ground.of_kind(kind):
-            click.echo(f"{what} bar {hazard.area.area / ground.map_scale**2 / 1e4:,.1f} hectares.")
+        if barred := shapely.union_all([hazard.area for hazard in ground.of_kind(kind)]):
+            click.echo(f"{what} bar {barred.area / ground.map_scale**2 / 1e4:,.1f} hectares.")
 
 
 def printable(name: str) -> str:

@@ -38,7 +38,7 @@ def command(runs: tuple[Path, ...], out: Path, truth: bool | None, at: str | Non
     is_page = check_destination(out, [".html", ".htm", ".png"]) != ".png"
 
     def draw(every_s: float | None) -> None:
-        if saved := saved_map(runs):
+        if saved := saved_map(runs, is_live=watch):
             _draw_saved(saved, out, is_page, truth, at, every_s)
         else:
             _draw_run(runs, out, is_page, truth, at, every_s)
@@ -66,7 +66,9 @@ def _draw_run(
     times_s = frame_times(survey, end_s) if is_page else [end_s]
     positions = true_positions(survey, times_s) if truth or (is_page and truth is None) else None
     if truth and positions is None:
-        raise UserError("--truth needs x and y for every stake, and this run's scenario leaves some empty")
+        raise UserError(
+            "--truth needs a simulated run, not an office's folder, whose scenario has x and y for every stake"
+        )
     with progress(survey, 2 * len(times_s) + 2) as step:
         frames = draw_frames(survey, times_s, step)
         step("writing")
@@ -89,9 +91,9 @@ def _draw_saved(
 
     if truth:
         raise UserError("--truth needs the run: a handheld's map holds no truth")
-    ground = saved.ground(survey_s(at, None, saved.t_s))
+    ground = saved.ground(survey_s(at, None, saved.present_s))
     if is_page:
-        write_ground_page(out, ground, saved.survey, saved.summary(ground), saved.at, saved.clear, every_s)
+        write_ground_page(out, ground, saved.survey, saved.summary(ground), saved.at, saved.clear, every_s, saved.stamp)
     else:
         write_ground_picture(out, ground, saved.survey, saved.summary(ground), saved.at)
     describe_saved(saved, ground)

@@ -99,7 +99,7 @@ def command(
     given = [(start, "--from"), *((each, "--via") for each in via), (end, "--to")]
     if saved:
         points = [parse_point(*each, survey.crs, survey.box, latlon) for each in given]
-        describe_saved(saved, ground := saved.ground(survey_s(at, None, saved.t_s)).avoiding(avoided))
+        describe_saved(saved, ground := saved.ground(survey_s(at, None, saved.present_s)).avoiding(avoided))
     else:
         stops = [parse_stop(*each, run.survey.record.names, survey.crs, survey.box, latlon) for each in given]
         with progress(run.survey, 3) as step:

@@ -1,5 +1,6 @@
 """A handheld's map as a file: the ground that stakes vouched for, until when, and what to keep away from."""
 
+import time
 from pathlib import Path
 from typing import Annotated, Literal
 
@@ -37,10 +38,24 @@ class Word(_Part):
     area: _Shape
 
 
+class Sighting(_Part):
+    t_s: float
+    area: _Shape
+
+
+class Stamp(_Part):
+    """Ties a real handheld's map to the wall clock."""
+
+    unix_s: float  # when it was saved
+    speedup: float = Field(default=1.0, gt=0)
+    every_s: float = Field(default=0.0, ge=0)  # of the wall clock, until the next is due
+
+
 class Avoided(_Part):
     kind: str = Field(pattern=f"^({'|'.join(KINDS)})$")
     name: str
     area: _Shape
+    seen: Sighting | None = None  # as stakes last drew it, if that was before the handheld started again
 
 
 class HandheldMap(_Part):
@@ -57,6 +72,17 @@ class HandheldMap(_Part):
     clear: list[Word]
     hazards: list[Avoided]
     outline: _Shape | None
+    stamp: Stamp | None = None
+
+    @property
+    def heard(self) -> list[Avoided]:
+        """The hazards that stakes have told of."""
+        return [each for each in self.hazards if each.kind in ("crevasse", "vanished")]
+
+    @property
+    def present_s(self) -> float:
+        """A real handheld's map grows old by the wall clock. That of a simulated run stays at its own time."""
+        return self.t_s + (max(time.time() - self.stamp.unix_s, 0.0) * self.stamp.speedup if self.stamp else 0.0)
 
     def ground(self, t_s: float | None = None) -> Ground:
         """By default, at the time when it was saved."""

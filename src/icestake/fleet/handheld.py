@@ -1,10 +1,10 @@
 """A team's handheld on a real radio. It follows its own receiver, and rewrites its map in every round."""
 
-import logging
 import math
 import select
+import time
 from collections.abc import Callable
-from contextlib import ExitStack, closing, suppress
+from contextlib import ExitStack, closing
 from dataclasses import replace
 from functools import partial
 from pathlib import Path
@@ -14,7 +14,7 @@ from pydantic import Field, model_validator
 
 from icestake.engines.device.clock import Clock
 from icestake.engines.device.config import StakeFile, config_of, load_config
-from icestake.engines.device.gps import Receiver
+from icestake.engines.device.gps import BEHIND, Receiver
 from icestake.engines.device.port import RETRY_S, Port
 from icestake.engines.device.radio import Radio
 from icestake.engines.device.rest import STALE_ROUNDS
@@ -22,21 +22,22 @@ from icestake.engines.device.updates import Updates
 from icestake.engines.secret import Signer, read_secret
 from icestake.errors import UserError
 from icestake.field.gis.formats import check_destination
-from icestake.field.handheld_map import HandheldMap, read_handheld_map
+from icestake.field.handheld_map import HandheldMap, Stamp, read_handheld_map
 from icestake.field.map.page import write_ground_page
 from icestake.field.survey import time_text
-from icestake.fleet.proximity import RouteWatch, nearby
-from icestake.stake.hazard_map.handheld import Handheld
-from icestake.stake.ports import DAY_S, DataSheet, Fix
+from icestake.fleet.proximity import RouteWatch, has_closed_near, nearby
+from icestake.fleet.saved_bars import KEPT_ROUNDS, SavedBars
+from icestake.fleet.timekeeper import Timekeeper
+from icestake.stake.hazard_map.handheld import SILENT_ROUNDS, Handheld
+from icestake.stake.ports import Fix, Frame
 from icestake.stake.schedule.visitor import Visitor
 from icestake.world.document import Table, read_document
 from icestake.world.run_folder import refuse_own_file
 
 FIX_EVERY_S = 1.0  # a snowmobile covers the 50 m of a warning in about five seconds
 NO_FIX_S = 30.0
-INHERITED_ROUNDS = 120  # stakes that all started again with it have drawn a whole map by then
-
-log = logging.getLogger(__name__)
+PAGE_EVERY_S = 30.0  # an open page reloads itself in every round, but no more often than this
+_NO_FIX = "no GPS fix, so no hazard can be warned of"
 
 
 class MapTable(Table):
@@ -85,18 +86,9 @@ def run(path: Path, say: Callable[[str], None]) -> None:
             Console(updates, clock, radio, receiver, blank, paths, say).live()
 
 
-def with_saved_bars(blank: HandheldMap, path: Path, now_s: float, sheet: DataSheet) -> HandheldMap:
-    """Adds the hazards of a map that was saved within a day, widened by what the ice may have done since."""
-    with suppress(UserError):
-        if (saved := read_handheld_map(path)).box == blank.box and (days := abs(now_s - saved.t_s) / DAY_S) < 1:
-            drift_m = days * sheet.terrain.max_speed_m_per_day
-            heard = (each for each in saved.hazards if each.kind in ("crevasse", "vanished"))
-            bars = [each.model_copy(update={"area": each.area.buffer(drift_m, join_style="mitre")}) for each in heard]
-            return blank.model_copy(update={"hazards": [*bars, *blank.hazards]})
-    return blank
-
-
 class Console:
+    """It vouches for no ground unless it knows where it is and what time it is, and can read the news."""
+
     def __init__(
         self,
         updates: Updates,
@@ -112,11 +104,14 @@ class Console:
         self._blank, self._paths, self._say = blank, paths, say
         self._route = RouteWatch(paths["route"], config.crs, config.told.box)
         self._handheld: Handheld | None = None
-        self._inherited, self._inherited_until_s = blank, 0.0
-        self._fix: Fix | None = None
-        self._ground, self._woke_s = blank.ground(), -math.inf
-        self._timing = Visitor(self._told)
         self._said: dict[str, str] = {}  # by topic
+        last = self._last_map()
+        self._bars, self._at = SavedBars(last, self._told.sheet), last.at
+        self._sure_rounds = 0  # since it took up those bars
+        self._was_sure = True
+        self._fix: Fix | None = None
+        self._ground, self._woke_s, self._polled_s = blank.ground(), -math.inf, clock.timer_s()
+        self._timing, self._time = Visitor(self._told), Timekeeper(config, receiver.freshness.most_lag_s)
 
     def live(self) -> None:
         """Until the fleet's settings change."""
@@ -126,63 +121,127 @@ class Console:
             self._wake()
             if self._timing.window_s and self._handheld:
                 due_s = clock.timer_s() + self._timing.send_s(clock.now_s() + round_s / 2) - clock.now_s()
+            self._poll(0.0)  # even if the wake has taken the whole round
             while (left_s := due_s - clock.timer_s()) > 0:
                 self._poll(left_s)
+
+    def _last_map(self) -> HandheldMap:
+        try:
+            if self._paths["file"].exists() and (last := read_handheld_map(self._paths["file"])).box == self._blank.box:
+                return last
+        except UserError as error:
+            self._print(f"WARNING: the hazards of the saved map are lost: {error}")
+        return self._blank
 
     def _poll(self, most_s: float) -> None:
         clock, readers = self._clock, {self._radio.port: self._radio.read, self._receiver.port: self._receiver.read}
         if self._radio.port.connect():
             self._radio.greet()
+            if self._handheld:
+                self._handheld.join_again()
         self._receiver.port.connect()
-        before_s, wait_s = clock.timer_s(), min(most_s / clock.speedup, RETRY_S)
+        round_s, wait_s = self._told.round_s, min(most_s / clock.speedup, RETRY_S)
+        due_s = min(clock.timer_s() + round_s, self._polled_s + SILENT_ROUNDS * round_s) + wait_s * clock.speedup
         for port in select.select([port for port in readers if port.is_open], [], [], wait_s)[0]:
-            if clock.timer_s() - before_s > wait_s * clock.speedup + self._told.round_s:
-                port.close()  # the computer was suspended, so what waits would pass for news
+            if clock.timer_s() > due_s:
+                port.close()  # the computer was suspended or held up, so what waits would pass for news
             else:
                 readers[port]()
+        self._polled_s = clock.timer_s()
         x0, y0, x1, y1 = self._told.box
         if fixes := [fix for fix in self._receiver.take_fixes() if x0 <= fix.x <= x1 and y0 <= fix.y <= y1]:
-            self._fix = fixes[-1]
-            self._warn("place", *nearby(self._ground, self._fix.x, self._fix.y))
-        elif not self._fix or clock.timer_s() - self._fix.t_s > NO_FIX_S:
+            self._fix, self._at = fixes[-1], (fixes[-1].x, fixes[-1].y)
+            self._warn("place", *nearby(self._ground, *self._at))
+        elif self._fix_age_s > (self._receiver.freshness.most_lag_s if self._receiver.problem == BEHIND else NO_FIX_S):
             why = self._receiver.port.problem or self._receiver.problem or "it has fallen silent"
-            self._warn("place", "no GPS fix, so no hazard can be warned of", f": {why}")
+            self._warn("place", _NO_FIX, f": {why}")
+            if self._is_lost and not self._ground.vouched.is_empty:
+                self._show(self._draw(self._woke_s, is_sure=False))
+
+    @property
+    def _fix_age_s(self) -> float:
+        return self._polled_s - self._fix.t_s if self._fix else math.inf
+
+    @property
+    def _is_lost(self) -> bool:
+        return self._fix_age_s > max(NO_FIX_S, self._receiver.freshness.most_lag_s)
 
     def _wake(self) -> None:
-        radio, now_s, timer_s = self._radio, self._clock.now_s(), self._clock.timer_s()
+        radio, clock_s, timer_s = self._radio, self._clock.now_s(), self._clock.timer_s()
         radio.greet()
         heard = self._updates.sift(radio.take_frames(timer_s - STALE_ROUNDS * self._told.round_s))
         for payload in self._updates.speak(lambda size: size <= radio.meter.left_bytes(timer_s) / 2):
             radio.send(payload)
-        if now_s < 0:
-            self._tell("map", "this computer's clock is before the survey's start")
-        if now_s < 0 or not (fix := self._fix):
-            return
-        if not self._handheld or now_s < self._woke_s:  # to a clock that was set back, old news seems fresh
-            self._handheld = Handheld(self._told, fix.x, fix.y, now_s)
-            self._inherited = with_saved_bars(self._blank, self._paths["file"], now_s, self._told.sheet)
-            self._inherited_until_s = now_s + INHERITED_ROUNDS * self._told.round_s
-        self._handheld.move_to(fix.x, fix.y)
-        self._timing.hear(dated := [each._replace(t_s=each.t_s + now_s - timer_s) for each in heard])
-        for payload in self._handheld.wake(now_s, dated):
-            radio.send(payload)
-        self._woke_s = now_s
-        carried = self._inherited if now_s < self._inherited_until_s else self._blank
-        self._show(carried.with_chart(self._handheld.chart(), now_s, (fix.x, fix.y)))
+        if self._handheld and clock_s + self._time.lead_s < self._woke_s:
+            self._start_again()
+        self._timing.hear([each._replace(t_s=each.t_s + clock_s - timer_s) for each in heard])
+        self._time.hear(clock_s, heard)
+        now_s = clock_s + self._time.lead_s
+        is_sure = self._knows_the_time(clock_s, timer_s) and not self._is_lost
+        if now_s >= 0 and self._fix:
+            self._listen(now_s, [each._replace(t_s=each.t_s + now_s - timer_s) for each in heard], is_sure)
+        self._show(self._draw(max(now_s, 0.0), is_sure))
+
+    def _start_again(self) -> None:
+        """To a clock that was set back, old news seems fresh. So only the hazards are kept."""
+        self._bars = SavedBars(self._draw(self._woke_s, is_sure=False), self._told.sheet)
+        self._time = Timekeeper(self._updates.config, self._receiver.freshness.most_lag_s)
+        self._handheld, self._sure_rounds = None, 0
+
+    def _knows_the_time(self, clock_s: float, timer_s: float) -> bool:
+        if clock_s < 0:
+            problem, detail = "this computer's clock is before the survey's start", "check its date"
+        elif (midnight_s := self._receiver.freshness.midnight_s) is None or self._is_lost:
+            return False
+        else:
+            problem, detail = self._time.problem(clock_s, timer_s - midnight_s)
+        self._warn("time", problem and f"{problem}, so no ground is shown as clear", f": {detail}")
+        return not problem
+
+    def _listen(self, now_s: float, heard: list[Frame], is_sure: bool) -> None:
+        if not self._handheld:
+            self._handheld = Handheld(self._told, *self._at, now_s)
+        elif (is_sure and not self._was_sure) or now_s - self._woke_s > STALE_ROUNDS * self._told.round_s:
+            self._handheld.join_again()  # it may have dropped news
+        self._handheld.move_to(*self._at)
+        for payload in self._handheld.wake(now_s, heard):
+            self._radio.send(payload)
+        self._woke_s, self._was_sure = now_s, is_sure
+        self._sure_rounds += is_sure
+
+    def _draw(self, now_s: float, is_sure: bool) -> HandheldMap:
+        speedup = self._clock.speedup
+        age_s = self._clock.now_s() + self._time.lead_s - now_s
+        stamp = Stamp(unix_s=time.time() - age_s / speedup, speedup=speedup, every_s=self._told.round_s / speedup)
+        live = self._blank.model_copy(update={"t_s": now_s, "at": self._at, "stamp": stamp})
+        if self._handheld:
+            live = live.with_chart(self._handheld.chart(), now_s, self._at)
+        if not is_sure:
+            live = live.model_copy(update={"clear": []})
+        elif self._sure_rounds > KEPT_ROUNDS:
+            self._bars.give_way(live)
+        return self._bars.added_to(live)
 
     def _show(self, saved: HandheldMap) -> None:
-        self._ground = ground = saved.ground()
-        self._tell("map", summary := saved.summary(ground))
-        self._warn("route", *self._route.problem(ground))
+        """The files come first, since a terminal can stall."""
+        before, ground = self._ground, saved.ground()
+        self._ground, summary = ground, saved.summary(ground)
         try:
             saved.save(self._paths["file"])
-            write_ground_page(self._paths["page"], ground, saved.survey, summary, saved.at, saved.clear)
+            page = self._paths["page"]
+            write_ground_page(page, ground, saved.survey, summary, saved.at, saved.clear, PAGE_EVERY_S, saved.stamp)
             self._warn("files", "")
         except UserError as error:
             self._warn("files", "the saved map is out of date", f": {error}")
+        self._tell("map", summary)
+        self._warn("route", *self._route.problem(ground), is_new=self._route.is_newly_cut)
+        if not self._is_lost and has_closed_near(before, ground, *self._at):
+            self._warn("place", *nearby(ground, *self._at), is_new=True)
 
-    def _warn(self, topic: str, problem: str, detail: str = "") -> None:
-        """Once when a problem begins or changes, and once when it ends."""
+    def _warn(self, topic: str, problem: str, detail: str = "", is_new: bool = False) -> None:
+        """Once when a problem begins or changes, or `is_new` in the same words, and once when it ends."""
+        if is_new:
+            self._said.pop(topic, "")
         if problem:
             self._tell(topic, f"WARNING: {problem}", detail)
         elif said := self._said.pop(topic, ""):

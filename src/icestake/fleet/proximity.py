@@ -2,7 +2,7 @@
 
 import math
 from bisect import bisect_left
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
 from pathlib import Path
 from warnings import catch_warnings
 
@@ -16,6 +16,8 @@ from icestake.world.datum import from_degrees
 
 WARNINGS_M = (10.0, 25.0, 50.0)  # the warning changes at each: 1, 2.5 and 5 s ahead of a snowmobile at 36 km/h
 _SLIVER_M = 0.001  # wider than what rounding leaves between two shapes that share an edge
+_NEW_M = 1.0  # bars creep outwards by far less in a round
+_PLACES_NAMED = 5
 _POINTS = ("east", "north-east", "north", "north-west", "west", "south-west", "south", "south-east")
 
 
@@ -36,6 +38,12 @@ def nearby(ground: Ground, x: float, y: float) -> tuple[str, str]:
             problems.append(f"{kinds} {'are' if near[1:] else 'is'} within {ring_m:g} m")
     places = " and ".join(place for near in rings for _, place in near)
     return "; ".join(problems), f": {places}" if places else ""
+
+
+def has_closed_near(before: Ground, now: Ground, x: float, y: float) -> bool:
+    """Whether ground within `WARNINGS_M` has ceased to be clear. The words of a warning need not change with that."""
+    near = shapely.Point(x, y).buffer(WARNINGS_M[-1] * now.map_scale)
+    return not ((before.clear & near) - now.clear).buffer(-_NEW_M / 2).is_empty
 
 
 def _barred(ground: Ground, shape: shapely.Geometry) -> Iterator[tuple[str, shapely.Geometry]]:
@@ -59,8 +67,12 @@ class RouteWatch:
 
     def __init__(self, path: Path, crs: str, box: Box) -> None:
         self._path, self._project = path, from_degrees(crs, box).transform
+        self._cut: shapely.Geometry = shapely.Polygon()  # round the parts that were not clear at the last look
+        self.is_newly_cut = False  # whether that look found more
 
     def problem(self, ground: Ground) -> tuple[str, str]:
+        """The details say where each cut begins, and name the new ones first."""
+        known, self._cut, self.is_newly_cut = self._cut, shapely.Polygon(), False
         if not self._path.exists():
             return "", ""
         try:
@@ -74,5 +86,15 @@ class RouteWatch:
             return "the route is not watched", f": {self._path} has no route or track near the survey"
         if not (found := list(_barred(ground, way))):
             return "", ""
-        places = ("{:.0f},{:.0f}".format(*shapely.get_coordinates(part)[0]) for _, part in found)
-        return f"the route is cut by {' and '.join(what for what, _ in found)}", f", at {' and '.join(places)}"
+        parts = [part for _, part in found]
+        self._cut = shapely.union_all(shapely.buffer(parts, _SLIVER_M))
+        new = [each for each in _stretches(shapely.difference(parts, known)) if each.length > _NEW_M]
+        self.is_newly_cut = bool(new)
+        places = [*dict.fromkeys("{:.0f},{:.0f}".format(*each.coords[0]) for each in (*new, *_stretches(parts)))]
+        named = " and ".join(places[:_PLACES_NAMED]) + " and elsewhere" * (len(places) > _PLACES_NAMED)
+        return f"the route is cut by {' and '.join(what for what, _ in found)}", f", at {named}"
+
+
+def _stretches(parts: Iterable[shapely.Geometry]) -> list[shapely.Geometry]:
+    """The unbroken pieces of these parts of a route. One that only touches a hazard is a point."""
+    return [each for part in parts for each in shapely.get_parts(shapely.line_merge(part, directed=True) or part)]

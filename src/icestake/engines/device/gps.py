@@ -19,6 +19,10 @@ LEAST_SATELLITES = 4  # with three, a receiver assumes its height, and an error 
 _FIELDS = 8  # up to the HDOP
 _PACE_S = 30.0  # within this span a backlog has drained, or has run ahead of the timer by more than ...
 _JITTER_S = 1.5  # ... a current sentence may
+_LATE_FIXES = 3  # a backlog of so many intervals between fixes is too long
+_DRIFT_S = 6 * 3600.0  # a timer may gain that much in this time: 140 ppm on a handheld, and more on a stake that sleeps
+_SILENCE_S = 3600.0  # no backlog outlasts this, and a timer may have slipped in so long a sleep
+BEHIND = "its sentences come late, as when it says more than its line can carry; switch off all but GGA"
 
 
 class Gga(NamedTuple):
@@ -54,14 +58,35 @@ def read_gga(sentence: bytes, max_hdop: float) -> Gga:
 class Freshness:
     """Tells a current sentence from one that waited in a buffer: its time has kept pace with the boot timer.
 
-    The stake's own clock is no judge of that, since it may be wrong, and a sentence has no date.
+    The stake's own clock is no judge of that, since it may be wrong, and a sentence has no date. A backlog that grows
+    slowly nearly keeps pace, so each sentence is also measured against the promptest so far.
     """
 
-    def __init__(self, most_delay_s: float) -> None:
-        self._most_delay_s = most_delay_s
+    def __init__(self, config: Config) -> None:
+        self._most_delay_s, speedup = config.told.round_s, config.devices.speedup
+        self.most_lag_s = _LATE_FIXES * max(config.told.sheet.gps.interval_s, speedup)  # and as many real seconds
+        self._prompt_s = min(_JITTER_S * speedup, self._most_delay_s)
         self._marks: deque[tuple[float, float]] = deque(maxlen=2)  # the timer and the sentence's time, `_PACE_S` apart
+        self._last_s = -math.inf
+        self.midnight_s: float | None = None  # by the timer, according to the promptest sentence
 
-    def is_current(self, timer_s: float, day_s: float) -> bool:
+    def problem(self, timer_s: float, day_s: float) -> str | None:
+        """None if the sentence is current."""
+        has_pace, passed_s, self._last_s = self._keeps_pace(timer_s, day_s), timer_s - self._last_s, timer_s
+        if passed_s > _SILENCE_S:
+            self.midnight_s = None
+        if self.midnight_s is None:
+            self.midnight_s = timer_s - day_s if has_pace else None
+        else:
+            lag_s = math.remainder(timer_s - day_s - self.midnight_s, DAY_S)
+            if lag_s > 0 or has_pace:
+                self.midnight_s += min(lag_s, self.most_lag_s * min(passed_s, _PACE_S) / _DRIFT_S)
+            if lag_s > self.most_lag_s:
+                return BEHIND
+            has_pace |= abs(lag_s) <= self._prompt_s  # then it was the mark that came late, or was damaged
+        return None if has_pace else "the times in its sentences have not shown that they are current"
+
+    def _keeps_pace(self, timer_s: float, day_s: float) -> bool:
         if not self._marks or timer_s - self._marks[-1][0] >= _PACE_S:
             self._marks.append((timer_s, day_s))
         if len(self._marks) < 2:
@@ -81,7 +106,7 @@ class Receiver:
         self._interval_s, self._max_hdop = config.told.sheet.gps.interval_s, config.devices.gps_max_hdop
         self._project = from_degrees(config.crs, config.told.box).transform
         self._box = config.told.box
-        self._freshness = Freshness(config.told.round_s)
+        self.freshness = Freshness(config)
         self._fixes: list[Fix] = []
         self._due_s = -math.inf
         self.fixed_s = -math.inf
@@ -105,10 +130,10 @@ class Receiver:
         return fixes
 
     def _consider(self, timer_s: float, gga: Gga) -> None:
-        is_current = self._freshness.is_current(timer_s, gga.day_s)
+        problem = self.freshness.problem(timer_s, gga.day_s)
         if timer_s >= self._due_s:
-            if not is_current:
-                raise ValueError("the times in its sentences have not shown that they are current")
+            if problem:
+                raise ValueError(problem)
             self._take(Fix(timer_s, *self._project(gga.lon, gga.lat)))
 
     def _take(self, fix: Fix) -> None:

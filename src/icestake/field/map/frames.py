@@ -82,6 +82,8 @@ def draw_frames(survey: Survey, times_s: list[float], step: Callable[[str], None
 
 def true_positions(survey: Survey, times_s: list[float]) -> np.ndarray | None:
     """For the overlay alone, as (times, stakes, 2). None if the scenario does not know them."""
+    if survey.news:  # an office's has only the planting waypoints
+        return None
     ice = load_run_scenario(survey.runs[0]).ice
     return np.array([ice.positions(t_s) for t_s in times_s]) if np.isfinite(ice.xy).all() else None
 

@@ -19,7 +19,7 @@ from icestake.field.export import crevasse_facts
 from icestake.field.gis.coordinates import to_degrees
 from icestake.field.gis.formats import replacing
 from icestake.field.ground import KINDS, Ground, Inspection
-from icestake.field.handheld_map import CAUTION, Word
+from icestake.field.handheld_map import CAUTION, Stamp, Word
 from icestake.field.links.reading_age import NEAR, link_ages_s
 from icestake.field.map.frames import COLOURS, LARGEST_DRAWN_M, Frame, ground_bounds, view_bounds
 from icestake.field.routing.route import MARGIN_M, longest_step_m, walkable_ground
@@ -65,19 +65,25 @@ def write_ground_page(
     at: tuple[float, float],
     words: Sequence[Word] = (),
     every_s: float | None = None,
+    stamp: Stamp | None = None,
 ) -> None:
-    """A handheld's map, which has zones and hazards but no stakes. `words` say how long its clear ground lasts."""
+    """A handheld's map, which has zones and hazards but no stakes. `words` say how long its clear ground lasts.
+
+    The page is as old as the map's `stamp`, however lately it was drawn.
+    """
     frame = {"t": ground.t_s, "time": time_text(ground.t_s), "summary": summary}
     origin = np.array(ground.box[:2])
     words = sorted((word for word in words if word.until_s > ground.t_s), key=lambda word: word.until_s)
+    about: dict[str, Any]
     about = {"ids": [], "gps": [], "frames": [frame], "crevasses": [[]], "handheld": (at - origin).tolist()}
-    about |= {"caution": CAUTION, "watch": _watch(every_s), "wordsUntil": [time_text(word.until_s) for word in words]}
+    about |= {"caution": CAUTION, "wordsUntil": [time_text(word.until_s) for word in words]}
+    about["watch"] = _watch(max(every_s, stamp.every_s), stamp.unix_s) if every_s and stamp else _watch(every_s)
     columns = _ring_columns("word", [word.area for word in words], origin, _FINE_STEP_M)
     _write(path, name, [ground], ground_bounds(ground, at), about, columns | {"lobes": (np.empty(0), 1, 0)})
 
 
-def _watch(every_s: float | None) -> dict[str, float] | None:
-    return {"written": time.time(), "every": every_s} if every_s else None
+def _watch(every_s: float | None, written_s: float | None = None) -> dict[str, float] | None:
+    return {"written": time.time() if written_s is None else written_s, "every": every_s} if every_s else None
 
 
 def _write(

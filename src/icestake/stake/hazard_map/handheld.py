@@ -68,12 +68,12 @@ class Handheld:
         newest, awake_s = self._calendar.edition(now_s), now_s - SILENT_ROUNDS * self._round_s
         if self._now_s < awake_s:  # it was paused
             heard = [frame for frame in heard if frame.t_s >= awake_s]
-            self._join_again()
+            self.join_again()
         was_cut_off = self._is_cut_off
         self._heard_s.extend(now_s for _, frame in heard if not frame.startswith(_REQUESTS))
         self._now_s = now_s
         if was_cut_off and self._heard_s[-1] == now_s:
-            self._join_again()
+            self.join_again()
         if self._heard_s[-1] == now_s or not self._wakes:
             self._horizon.advance(now_s)
         self._wakes += 1
@@ -115,7 +115,7 @@ class Handheld:
         if self._listener.heard_s == self._now_s:
             self._sound_cells[newest] = 0.0
         else:
-            self._join_again()
+            self.join_again()
 
     def _pay(self, frame: bytes) -> bool:
         if is_affordable := (cost := len(frame) + self._overhead_bytes) <= self._budget.available:
@@ -181,13 +181,13 @@ class Handheld:
     def _doubt(self, count: int) -> None:
         """That no more is heard of the restarts does not show that they were few. Only the stakes' answers do."""
         if self._now_s >= self._wary_s:
-            self._join_again()
+            self.join_again()
         self._beware(count)
 
     def _beware(self, count: int) -> None:
         self._wary_s = max(self._wary_s, self._now_s + (WARY_ROUNDS[count] - 0.5) * self._round_s)
 
-    def _join_again(self) -> None:
+    def join_again(self) -> None:
         """It may have missed an alert, which comes with the answers."""
         self._joined = self._wakes
         for sheet in self._sheets.values():
