@@ -28,8 +28,8 @@ def span_s(span: Span) -> float:
 
 
 def survey_s(time: Time | None, start: datetime | None, present_s: float) -> float:
-    """Seconds since the survey's start, of a span since then, a date, or `+8h` or `-1d` from the present."""
-    if time is None:
+    """Seconds since the survey's start, of a span since then, a date, `now`, or `+8h` or `-1d` from that."""
+    if time is None or (isinstance(time, str) and time.strip().lower() == "now"):
         return present_s
     if isinstance(time, str) and (time := time.strip()).startswith(("+", "-")):
         t_s = present_s + span_s(time[1:]) * (-1 if time[0] == "-" else 1)

@@ -1,36 +1,74 @@
 """`icestake inspect`"""
 
+from collections.abc import Iterator
 from pathlib import Path
+from typing import TYPE_CHECKING
 
 import click
 
-from icestake.cli._field import TIME, describe, progress, runs_argument
+from icestake.cli._field import TIME, describe, printable, progress, runs_argument
 from icestake.errors import UserError
+
+if TYPE_CHECKING:
+    from icestake.field.ground import Inspection
+    from icestake.field.survey import Moment
 
 
 @click.command()
 @runs_argument
 @click.option(
     "--area",
-    required=True,
     type=click.Path(exists=True, path_type=Path),
     help="A GeoJSON, GeoPackage, Shapefile or KML file of polygons: the ground that was found sound.",
 )
-@click.option("--note", required=True, help="Who looked, and what they found.")
-@click.option("--for", "span_s", required=True, type=TIME, metavar="SPAN", help="How long it holds, as 12h or 30d.")
-@click.option("--at", metavar="TIME", help="When the crew was there, as 10d, -3h or a date. Default: the present.")
-def command(runs: tuple[Path, ...], area: Path, note: str, span_s: float, at: str | None) -> None:
-    """Record that a crew found some ground sound.
+@click.option("--note", help="Who looked, and what they found.")
+@click.option("--for", "span_s", type=TIME, metavar="SPAN", help="How long it holds, as 12h or 30d.")
+@click.option("--at", metavar="TIME", help="When the crew was there, as 10d, -3h, a date, or now.")
+@click.option("--withdraw", metavar="ID", help="Take back that inspection, for good. It needs no other option.")
+def command(
+    runs: tuple[Path, ...],
+    area: Path | None,
+    note: str | None,
+    span_s: float | None,
+    at: str | None,
+    withdraw: str | None,
+) -> None:
+    """Record that a crew found some ground sound. It takes --area, --note, --for and --at.
 
     That lifts its bars until the span ends, or there is newer evidence of opening. Rock, steep ice and ground that
     no stake vouches for stay closed. Give the folders of all machines: it is saved in each.
     """
+    options = {"--area": area, "--note": note, "--for": span_s, "--at": at}
+    missing = [name for name, value in options.items() if value is None]
+    if withdraw is not None:
+        if len(missing) < len(options):
+            raise click.UsageError("--withdraw goes with no other option")
+        _withdraw(runs, withdraw)
+    elif area is None or note is None or span_s is None:
+        raise click.UsageError(f"Missing option '{missing[0]}'.")
+    elif at is None:
+        raise click.UsageError("Missing option '--at'. Say when the crew was there, since a gap may have opened later.")
+    else:
+        _record(runs, area, note, span_s, at)
+
+
+def _withdraw(runs: tuple[Path, ...], name: str) -> None:
+    from icestake.field.zones.inspections import withdraw_inspection
+    from icestake.world.run_folder import read_run
+
+    for run in runs:
+        read_run(run)  # refuses any other folder
+    withdraw_inspection(runs, name)
+    click.echo(f"Withdrew inspection {name}. It lifts no bar at any time.")
+
+
+def _record(runs: tuple[Path, ...], area: Path, note: str, span_s: float, at: str) -> None:
     import shapely
 
     from icestake.api import open_run
     from icestake.field.gis.avoid import read_polygons
     from icestake.field.survey import time_text
-    from icestake.field.zones.inspections import file_of, record_inspection
+    from icestake.field.zones.inspections import record_inspection
 
     if not note.strip():
         raise UserError("--note is empty; say who looked, and what they found")
@@ -55,7 +93,8 @@ def command(runs: tuple[Path, ...], area: Path, note: str, span_s: float, at: st
         f"from {time_text(t_s)} until {time_text(t_s + span_s)}."
     )
     describe(moment, after)
-    closed = shapely.union_all([each.area for each in after.inspected if each.name == name]).difference(after.clear)
+    own = [each for each in after.inspected if each.name == name]
+    closed = shapely.union_all([each.area for each in own]).difference(after.clear)
     if t_s + span_s <= after.t_s:
         click.echo("It has ended already, and counts only for earlier times.")
     else:
@@ -63,4 +102,22 @@ def command(runs: tuple[Path, ...], area: Path, note: str, span_s: float, at: st
             f"It opens {after.clear.difference(before.clear).area * hectares:,.2f} hectares; "
             f"{closed.area * hectares:,.2f} of it stay closed."
         )
-    click.echo(f"To withdraw it, remove {', '.join(str(file_of(each, name)) for each in runs)}.")
+    for line in (line for each in own for line in _lifted(moment, each)):
+        click.echo(line)
+    click.echo(f"To take it back, run this command on the same folders with only --withdraw {name}.")
+
+
+def _lifted(moment: "Moment", inspection: "Inspection") -> Iterator[str]:
+    from icestake.field.survey import time_text
+
+    others_s = []
+    for kind, name, bar in moment.lifted_by(inspection):
+        if kind == "crevasse":
+            yield f"It lifts the bar of {name}, first seen at {time_text(bar.since_s)}."
+        elif kind == "vanished":
+            yield f"It lifts the bar of the vanished stake {printable(name)}."
+        else:
+            others_s.append(bar.since_s)
+    if others_s:
+        newest = f", the newest from {time_text(max(others_s))}" if max(others_s) >= 0 else ""
+        yield f"It lifts the bars of links that are torn or longer, or of stakes that were never heard{newest}."

@@ -30,9 +30,10 @@ from icestake.field.places import TIGHT_M, longest_axis_m
 from icestake.field.plan.terrain import Terrain, read_terrain
 from icestake.field.present import behind_s, present_s
 from icestake.field.zones.bars import Bar, Lifts, bars_over, link_bars
-from icestake.field.zones.broken_links import cut_since_s, less_carried_off, less_necks, torn_links
+from icestake.field.zones.broken_links import cut_since_s, less_carried_off, less_necks, parted_links, torn_links
 from icestake.field.zones.inspections import in_force, read_inspections, ridden_on
-from icestake.field.zones.stretched import stretched_ground
+from icestake.field.zones.silenced import silenced_bars
+from icestake.field.zones.stretched import around, still_stretched, stretched_ground, stretched_stakes
 from icestake.field.zones.trail import Stops, Trail
 from icestake.field.zones.unanswered import LinkAlarms, opened_links, unread_links
 from icestake.field.zones.vanished import GRACE_ROUNDS, find_vanished, reported_lost, vanished_hazards, vanished_since_s
@@ -83,6 +84,8 @@ class Survey:
         self._due_s = np.array([run.machines.first_s.get(host, np.inf) for host in hosts]) + GRACE_ROUNDS * self.round_s
         self._held_readings = partial(held_readings, run, self.runs)
         self._published: dict[float, Published] = {}
+        self._gone: dict[float, set[str]] = {}
+        self._stretched: dict[float, np.ndarray] = {}
         setting = hashlib.sha256(repr(run.ids).encode()).digest(), self.sheet, self.round_s, self.range_m
         is_large, names = self.record.count("acks") >= _FEWEST_KEPT, self.record.names
         # Stakes that the scenario does not name are numbered as they are met, so no number of theirs can be kept.
@@ -179,6 +182,23 @@ class Survey:
         ages_s = np.zeros(len(stakes.names))
         ages_s[stakes.stake] = stakes.age_s
         return Published(places_of(stakes, self.range_m), places_of(stakes, self.range_m, SEARCH_EVERY_S), ages_s)
+
+    def gone_at(self, t_s: float) -> set[str]:
+        """The ids of the stakes that had vanished."""
+        if t_s not in self._gone:
+            self._gone[t_s] = {*(then := self.at(t_s)).stakes.take(then.vanished).ids}
+        return self._gone[t_s]
+
+    def stretched_at(self, t_s: float) -> np.ndarray:
+        """A mask of the stakes on ice that was spreading."""
+
+        def find() -> np.ndarray:
+            return stretched_stakes((then := self.at(t_s)).rates, then.places, then.m_per_day)
+
+        if t_s not in self._stretched:
+            sources = self.past.mark(t_s), self.ranging.links.digest(t_s), self.ranging.sigma_m
+            self._stretched[t_s] = self.kept.value("stretched", t_s, sources, find)
+        return self._stretched[t_s]
 
     def unread(self, t_s: float) -> np.ndarray:
         """For each stake, whether its readings have stopped reaching the office. Some gaps show only in those."""
@@ -300,12 +320,24 @@ class Moment:
         return link_rates(self.survey.ranging, self.t_s, self.stakes)
 
     @property
-    def _stretched(self) -> shapely.Geometry:
+    def m_per_day(self) -> float:
+        """The ice's usual speed."""
         usable = self.stakes.take(self.stakes.usable)
-        if self.t_s < SUDDEN_DAYS * DAY_S or not len(usable):
+        return DAY_S * float(np.median(np.hypot(usable.vx, usable.vy))) if len(usable) else math.inf
+
+    @property
+    def _stretched(self) -> shapely.Geometry:
+        """Ice that spreads, or did so at a fixed search and has not shrunk back."""
+        survey = self.survey
+        if self.t_s < SUDDEN_DAYS * DAY_S or not self.stakes.usable.any():
             return shapely.Polygon()
-        m_per_day = DAY_S * float(np.median(np.hypot(usable.vx, usable.vy)))
-        return stretched_ground(self.rates, self.places, m_per_day, self.survey.range_m)
+        areas = [stretched_ground(self.rates, self.places, self.m_per_day, survey.range_m)]
+        is_open = still_stretched(survey.ranging.links, self.t_s, len(self.places))
+        for then_s in search_times(min(self.t_s, survey.latest_s)) if is_open.any() else ():
+            if len(rows := np.flatnonzero(survey.stretched_at(then_s))) and len(rows := rows[is_open[rows]]):
+                trail = self._trail.starting(then_s, *survey.stops.at([then_s]))
+                areas += trail.carried(around(survey.places_at(then_s)[rows], survey.range_m), 0 * rows)
+        return shapely.union_all(areas)
 
     @cached_property
     def slowest_shown(self) -> float | None:
@@ -337,8 +369,7 @@ class Moment:
         crevasses = [each for each in (self.listed if crevasses is None else crevasses) if each.state != "closed"]
         inspected = list(map(self._carried, in_force(survey.inspections, t_s)))
         lifts = Lifts(inspected, survey.ranging, t_s)
-        named = [("crevasse", each.id, Bar(each.hazard, each.first_seen_s, each.links)) for each in crevasses]
-        named += [("vanished", name, bar) for name, bar in self._vanished_bars.items()]
+        named = self._named_bars(crevasses)
         hazards = [Hazard(kind, name, area) for kind, name, bar in named if not (area := lifts.left_of(bar)).is_empty]
 
         visited = {name for name, bar in self._vanished_bars.items() if lifts.of(bar)}
@@ -356,6 +387,18 @@ class Moment:
         ice, unplaced = survey.terrain.ice, zones.unplaced
         return Ground(t_s, survey.crs, survey.box, vouched, hazards, ice, unplaced, survey.map_scale, inspected)
 
+    def _named_bars(self, crevasses: Sequence[Crevasse]) -> list[tuple[str, str, Bar]]:
+        named = [("crevasse", each.id, Bar(each.hazard, each.first_seen_s, each.links)) for each in crevasses]
+        return named + [("vanished", name, bar) for name, bar in self._vanished_bars.items()]
+
+    def lifted_by(self, inspection: Inspection) -> list[tuple[str, str, Bar]]:
+        """The kind, name and bar of each hazard that it lifts some of. Give it as it is in the ground's `inspected`."""
+        crevasses = [each for each in self.listed if each.state != "closed"]
+        others = [*self._torn, *self._doubts(shapely.union_all([each.hazard for each in crevasses]), [inspection])]
+        named = self._named_bars(crevasses) + [("uncertain", "", bar) for bar in others]
+        lifts = Lifts([inspection], self.survey.ranging, self.t_s)
+        return [(kind, name, bar) for kind, name, bar in named if lifts.of(bar)]
+
     @cached_property
     def _trail(self) -> Trail:
         return self.survey.stops.until(self.t_s, self.stakes)
@@ -368,7 +411,8 @@ class Moment:
         survey, t_s = self.survey, self.t_s
         past = {then_s: survey.places_at(then_s) for then_s in search_times(min(t_s, survey.latest_s))}
         past[t_s] = self.places
-        since_s = vanished_since_s(self.stakes.take(self.vanished), self._alarms, t_s)
+        visits = [each.t_s for each in in_force(survey.inspections, t_s)], survey.gone_at
+        since_s = vanished_since_s(self.stakes, self.vanished, self._alarms, t_s, survey.round_s, *visits)
         hazards = vanished_hazards(self.stakes, self.vanished, survey.links, t_s, survey.sheet, past)
         return {each.name: Bar(each.area, since_s[each.name]) for each in hazards}
 
@@ -398,7 +442,21 @@ class Moment:
         survey, links = self.survey, self.survey.ranging.links
         cut_s = cut_since_s(links, self._unanswered, self.stakes.names)
         torn = torn_links(survey.ranging, self.t_s, self._places_of_banks(cut_s), survey.range_m, cut_s)
-        return link_bars(torn, links, self._trail, shapely.Polygon()) if len(torn.link) else []
+        parted = parted_links(links, self.t_s, self._trail, cut_s, survey.map_scale)
+        found = [each for each in (torn, parted.take(~np.isin(parted.link, torn.link))) if len(each.link)]
+        bars = [bar for each in found for bar in link_bars(each, links, self._trail, shapely.Polygon())]
+        return bars + self._silenced(cut_s)
+
+    def _silenced(self, cut_s: np.ndarray) -> list[Bar]:
+        """Past the record's end every stake is unheard, which says nothing of it."""
+        survey, stakes = self.survey, self.stakes
+        if not np.isfinite(cut_s).any():
+            return []
+        known = stakes if self.t_s <= survey.latest_s else survey.past.snapshot(survey.latest_s)
+        silent = stakes.take(self.usable & np.isin(stakes.stake, known.stake[is_silent(known, survey.beat_s)]))
+        heard_s = np.full(len(stakes.names), np.nan)
+        heard_s[silent.stake] = self.t_s - silent.age_s
+        return silenced_bars(heard_s, survey.ranging.links, cut_s, self.places, survey.range_m)
 
     def _doubts(self, listed: shapely.Geometry, inspected: Sequence[Inspection]) -> list[Bar]:
         """The other bars that name no hazard. `listed` is the ground of the crevasses.

@@ -20,12 +20,23 @@ log = logging.getLogger(__name__)
 VERSION = 1
 RUN_FILE = "run.json"
 SCENARIO_FOLDER = "scenario"
-INSPECTIONS_FOLDER = "inspections"
+INSPECTIONS_FOLDER, REGISTER_FOLDER = "inspections", "register"
 CHECKPOINT_FOLDER = "checkpoint"
 KEPT_FOLDER = "kept"
 _PARTS = (RUN_FILE, SCENARIO_FOLDER, "estimates", "traffic", "acks", "faults", "disks", "collected", "journal")
 _LATER = ("mirrored", "hosts", "parts", "alarms", "used", "uncollected", "handhelds", "control.json", "host.log")
-_OWN = (*_PARTS, *_LATER, "office", "reported", "renewals", "fixes", INSPECTIONS_FOLDER, CHECKPOINT_FOLDER, KEPT_FOLDER)
+_OWN = (
+    *_PARTS,
+    *_LATER,
+    "office",
+    "reported",
+    "renewals",
+    "fixes",
+    INSPECTIONS_FOLDER,
+    REGISTER_FOLDER,
+    CHECKPOINT_FOLDER,
+    KEPT_FOLDER,
+)
 
 
 def start_run(scenario: Scenario, out: Path, details: dict[str, Any], rejoin: bool = False) -> Scenario:

@@ -9,6 +9,7 @@ import shapely
 from benchmarks import staged
 from icestake.field.links.stepped import stepped_links
 from icestake.field.survey import Survey
+from icestake.field.zones.inspections import record_inspection
 from icestake.record.writer import RecordWriter
 from icestake.stake.ports import DAY_S, DataSheet
 from tests.field.support import HOUR_S, clear_m, write
@@ -163,7 +164,7 @@ def test_a_narrow_gap_that_opens_behind_a_block_while_its_stakes_are_off_is_barr
     assert not clear_m(Survey([run]).at().ground(), [(260, 135), (260, 225)])
 
 
-def test_the_rim_of_a_silent_district_is_barred_and_its_inside_is_clear(tmp_path):
+def test_a_silent_district_is_barred_once_its_rim_is_cut(tmp_path):
     """A gap that silences its far bank leaves the same record."""
     run = write(tmp_path, lambda _: XY, 10, round_s=60)
     last = staged.estimates(XY, np.random.default_rng(6), 9.9 * HOUR_S)
@@ -171,5 +172,28 @@ def test_the_rim_of_a_silent_district_is_barred_and_its_inside_is_clear(tmp_path
     with RecordWriter(run, "alarms") as writer:
         for row in range(9):
             writer.alarm(9.5 * HOUR_S, f"S{45 + row}", f"S{54 + row}", "cut", True)
-    (ground,) = grounds(run, 9.95)
-    assert not clear_m(ground, GAP) and shapely.contains_xy(ground.clear, (150, 400), 180).all()
+    early, ground, later = grounds(run, 9.4, 9.95, 11)
+    assert not clear_m(ground, GAP)
+    is_clear = [shapely.contains_xy(each.clear, (150, 400), 180).tolist() for each in (early, ground, later)]
+    assert is_clear == [[True, True], [True, False], [True, False]]
+    record_inspection([run], 9.9 * HOUR_S, 20 * HOUR_S, "Only snow", shapely.box(350, 150, 450, 210))
+    assert shapely.contains_xy(grounds(run, 9.95)[0].clear, 400, (180, 280)).tolist() == [True, False]
+
+
+@pytest.mark.parametrize("slip_m", [0, 200])
+@pytest.mark.parametrize(("is_cut", "knows"), [(True, True), (False, True), (True, False)])
+def test_new_stakes_on_the_rims_of_a_gap_do_not_lift_its_bar(tmp_path, slip_m, is_cut, knows):
+    """It opens by 60 m in hour 6, and they come in hour 12. The far bank may not know that it has moved."""
+    new = np.array([(x, y) for y in range(215, 360, 45) for x in (241, 313)])
+    is_east, is_new = np.append(XY[:, 0] > 247, np.zeros(len(new), bool)), np.arange(len(XY) + len(new)) >= len(XY)
+    track = moving(is_east, lambda hour: np.multiply((60, slip_m), hour > 6), np.vstack([XY, new]))
+    run = write(tmp_path, track, 30, runs=lambda hour: ~is_new | (hour > 12), round_s=900)
+    if not knows:
+        staged.write_estimates(run, "old", staged.estimates(track(0), np.random.default_rng(6), 29.9 * HOUR_S))
+    links = Survey([run]).links
+    with RecordWriter(run, "alarms") as writer:
+        for a, b in zip(links.a, links.b, strict=True):
+            if is_cut and is_east[a] != is_east[b] and not is_new[b]:
+                writer.alarm(6.5 * HOUR_S, f"S{a}", f"S{b}", "cut", True)
+    (ground,) = grounds(run, 30)
+    assert not clear_m(ground, [(255, 215), (255, 350)]) and shapely.contains_xy(ground.clear, 100, 180)

@@ -2,6 +2,7 @@
 
 import json
 import shutil
+from dataclasses import replace
 
 import numpy as np
 import pyogrio
@@ -37,7 +38,7 @@ def area_file(folder, shape=BRIDGE):
     return path
 
 
-def inspect(*runs, span="10d", at=(), shape=BRIDGE, status=0):
+def inspect(*runs, span="10d", at=("--at", "now"), shape=BRIDGE, status=0):
     words = ["--area", area_file(runs[0].parent, shape), "--note", NOTE, "--for", span, *at]
     return icestake("inspect", *runs, *words, status=status)
 
@@ -82,6 +83,42 @@ def test_it_clears_the_ground_of_a_stake_that_died_before_it(tmp_path, dies_h, i
     assert not Survey([run]).at().ground().clear.intersects(place)
     inspect(run, at=["--at", "16h"])
     assert Survey([run]).at().ground().clear.intersects(place) == is_clear
+
+
+@pytest.mark.parametrize("runs_until_h", [16, 20], ids=["between two rows", "in a silence"])
+def test_it_does_not_clear_a_stake_that_was_last_heard_before_it_and_vanished_after(tmp_path, runs_until_h):
+    run = gap_run(tmp_path, lambda _: 0, 40, runs=lambda hour: (np.arange(len(XY)) != 49) | (hour < 16))
+    for hour in range(17, runs_until_h, 2):
+        own = staged.estimates(ORIGIN + XY, np.random.default_rng(hour), hour * HOUR_S).take([49])
+        staged.write_estimates(run, f"silent{hour}", replace(own, age_s=own.age_s + (hour - 15) * HOUR_S))
+    assert "lifts the bar of" not in inspect(run, at=["--at", "15.5h"])
+    assert [
+        each.name for each in Survey([run]).at().ground().hazards if each.area.covers(shapely.Point(ORIGIN + XY[49]))
+    ] == ["S49"]
+    assert "It lifts the bar of the vanished stake S49." in inspect(run, at=["--at", "36h"])
+
+
+def test_it_names_the_crevasse_that_it_lifts_and_none_that_is_newer(tmp_path):
+    run = gap_run(tmp_path)
+    assert "It lifts" not in inspect(run, at=["--at", "4h"])
+    (crevasse,) = Survey([run]).at().listed
+    assert f"It lifts the bar of {crevasse.id}, first seen at " in inspect(run)
+
+
+@pytest.mark.parametrize("is_removed", [False, True], ids=["by the command", "by removing its file"])
+def test_no_backup_or_other_folder_revives_one_that_was_withdrawn(tmp_path, is_removed):
+    inspect(run := gap_run(tmp_path))
+    backup, (path,) = shutil.copytree(run, tmp_path / "backup"), (run / "inspections").iterdir()
+    assert "have no inspection" in icestake("inspect", run, "--withdraw", "../run", status=2)
+    if is_removed:
+        path.unlink()
+    else:
+        icestake("inspect", run, "--withdraw", path.stem)
+    assert not Survey([backup, run]).inspections
+    shutil.copytree(backup, run, dirs_exist_ok=True)
+    assert open_m(run, 24) == [0]
+    inspect(run)
+    assert open_m(run, 24) == [60]
 
 
 def test_it_rides_with_the_ice(tmp_path):
@@ -132,6 +169,7 @@ def test_any_of_several_folders_keeps_it_and_a_damaged_copy_lifts_nothing(tmp_pa
         ({"span": "0"}, "longer than no time"),
         ({"span": "a week"}, "such as"),
         ({"at": ["--at", "2d"]}, "in the future"),
+        ({"at": []}, "when the crew was there"),
     ],
 )
 def test_what_is_not_an_inspection_is_refused(tmp_path, keys, cause):

@@ -9,14 +9,15 @@ from icestake.field.zones.stretched import stretched_ground
 from icestake.stake.ports import DAY_S, DataSheet
 from icestake.world import builtin
 from icestake.world.tables import Stakes
+from tests.field.support import write
 
 DAYS = 15
 
 
-def closed_share(track, xy, rng):
+def closed_share(track, xy, rng, days=DAYS, each_day=4):
     """Of the ground inside the outermost stakes."""
-    links = staged.readings(track, np.arange(1, 4 * DAYS + 1) * DAY_S / 4, rng)
-    rates, places = link_rates(tame(links, DataSheet()), DAYS * DAY_S), staged.places(track, DAYS * DAY_S, rng)
+    links = staged.readings(track, np.arange(1, each_day * days + 1) * DAY_S / each_day, rng)
+    rates, places = link_rates(tame(links, DataSheet()), days * DAY_S), staged.places(track, days * DAY_S, rng)
     ground = stretched_ground(rates, places, np.median(np.hypot(*(track(DAY_S) - xy).T)), staged.RANGE_M)
     hull = shapely.MultiPoint(places).convex_hull
     return hull.intersection(ground).area / hull.area
@@ -52,3 +53,25 @@ def test_the_map_leaves_such_ground_out(tmp_path):
     run = staged.write_run(tmp_path, plan, published, staged.readings(track, times_s, rng))
     clear = Survey([run]).at().ground([]).clear
     assert not clear.intersects(shapely.box(50, 50, 200, 250)) and clear.covers(shapely.box(500, 50, 650, 250))
+
+
+@pytest.mark.parametrize("seed", range(3))
+@pytest.mark.parametrize("days", [3, 4, 5])
+def test_a_young_field_of_crevasses_shows_in_its_links_together_and_calm_ice_does_not(seed, days):
+    rng = np.random.default_rng(seed)
+    xy = staged.grid(16, 12, rng, 0.1)
+    velocity = np.outer(0.05 * ((xy[:, 0] + 22.5) // 45), (1, 0))
+    assert closed_share(lambda t_s: xy + velocity * t_s / DAY_S, xy, rng, days, 12) > 0.95
+    assert closed_share(lambda _: xy, xy, rng, days, 12) == 0
+
+
+@pytest.mark.parametrize("closes", [False, True])
+def test_a_field_that_has_stopped_opening_is_barred_until_it_closes(tmp_path, closes):
+    xy = staged.grid(8, 8, np.random.default_rng(8), 0.1)
+
+    def track(hour):
+        width_m = np.interp(hour / 24, (0, 20, 30, 50), (0, 1.2, 1.2, 0 if closes else 1.2))
+        return xy + np.outer(width_m * ((xy[:, 0] + 22.5) // 45), (1, 0))
+
+    clear, inside = Survey([write(tmp_path, track, 24 * 55, 6)]).at().ground([]).clear, shapely.box(50, 50, 250, 250)
+    assert clear.covers(inside) if closes else not clear.intersects(inside)

@@ -15,19 +15,25 @@ from icestake.field.crevasses.sudden import breaks
 from icestake.field.links.histories import Histories
 from icestake.field.links.rates import Ranging
 from icestake.field.links.stepped import Suspects
+from icestake.field.links.steps import WIDE_M
 from icestake.field.shapes import polygons_of
 from icestake.field.zones.bars import PARTED
+from icestake.field.zones.trail import Trail
 from icestake.field.zones.unanswered import raised_s
 from icestake.record.alarms import Standing
+from icestake.stake.ports import DAY_S
 from icestake.stake.radio.link import RANGE_AGAIN_S
+from icestake.stake.uplink.departures import SHEAR
 
 # Lengths, in radio ranges:
 _IN_EARSHOT = 0.9  # a longer link may have drifted out of range
 _BESIDE_A_BREAK, _ALONG = 4.0, 1.0
 _NECK = 0.5  # about one spacing
 _ON_A_PIECE = 0.5  # a receiver that is barred, or not usable, lies just outside clear ground
+_LEAP = 0.25  # more than the errors of two rough places. Many links outlast a narrower gap
 _FEWEST_TORN, _FEWEST_FRESH = 4, 3
 _OVERDUE_HOPS, _BREAK_HOPS = 5, 3
+_AS_OLD_S = 900.0  # links that began together have had their first readings within this time
 
 
 def cut_since_s(links: Histories, alarms: Sequence[Standing], names: Sequence[str]) -> np.ndarray:
@@ -38,7 +44,10 @@ def cut_since_s(links: Histories, alarms: Sequence[Standing], names: Sequence[st
 def torn_links(
     ranging: Ranging, t_s: float, xy: np.ndarray, range_m: float, cut_s: np.ndarray | float = -np.inf
 ) -> Suspects:
-    """Those that no short chain of newer ones stands in for: long overdue, or unread since a cut or a break."""
+    """Those that no short chain of newer ones stands in for: long overdue, or unread since a cut or a break.
+
+    A link that was first read after a gap opened has no step, though it may span the gap. So it mends no cut or break.
+    """
     links = ranging.links
     newest_s, ends = links.newest_s(t_s), np.stack([xy[links.a], xy[links.b]], axis=1)
     middles = ends.mean(axis=1)
@@ -47,12 +56,16 @@ def torn_links(
     if not is_near.any():
         return Suspects.none()
     broke_s, sound_s = np.full(len(links), cut_s), newest_s.copy()
+    is_cut = newest_s < broke_s
+    whole_s = newest_s + _AS_OLD_S  # links that had been read by then would have shown the gap
     sound_s[ranging.steps.link[ranging.steps.known_s <= t_s]] = -np.inf
     for steps in breaks(ranging, t_s, xy, range_m):
         if steps.weight > 1:
             rows = np.flatnonzero(is_near)
             rows = rows[cKDTree(middles[steps.link]).query(middles[rows])[0] <= _BESIDE_A_BREAK * range_m]
             broke_s[rows] = np.maximum(broke_s[rows], steps.to_s.min())
+            rows = rows[~is_cut[rows]]
+            whole_s[rows] = np.maximum(whole_s[rows], steps.from_s.max())
     gap_s, busy_s = max(links.last_gap_s(t_s), RANGE_AGAIN_S), _ranged_on_s(links, sound_s, len(xy))
     busy_s = np.minimum(busy_s[links.a], busy_s[links.b])
     overdue = np.flatnonzero((length_m <= _IN_EARSHOT * range_m) & (newest_s < busy_s - gap_s / 2))
@@ -64,12 +77,37 @@ def torn_links(
     overdue = overdue[
         [not around.joins(link, since_s, _OVERDUE_HOPS) for link, since_s in zip(overdue, due_s, strict=True)]
     ]
-    unread = unread[[not around.joins(link, broke_s[link], _BREAK_HOPS) for link in unread]]
+    unread = unread[[not around.joins(link, broke_s[link], _BREAK_HOPS, whole_s[link]) for link in unread]]
     company = cKDTree(middles[overdue])
     _, line = connected_components(company.sparse_distance_matrix(company, _ALONG * range_m))
     torn = np.union1d(overdue[np.bincount(line)[line] >= _FEWEST_TORN], unread)
     since_s = np.where(newest_s < broke_s, broke_s, np.minimum(newest_s + gap_s, t_s))
     return Suspects(torn, newest_s[torn], since_s[torn])
+
+
+def parted_links(links: Histories, t_s: float, trail: Trail, cut_s: np.ndarray, map_scale: float) -> Suspects:
+    """Those whose ends have leapt apart since they were last read, and are still apart, whatever joins them now."""
+
+    def length_m(xy: np.ndarray, rows: np.ndarray) -> np.ndarray:
+        return np.hypot(*(xy[links.a[rows]] - xy[links.b[rows]]).T)
+
+    counts, newest_s = links.counts_until(t_s), links.newest_s(t_s)
+    is_cut, link = newest_s < cut_s, np.flatnonzero(counts)
+    least_m = np.where(is_cut, WIDE_M, _LEAP * trail.range_m)
+    last = (links.offsets[:-1] + counts - 1)[link]
+    was_m = map_scale * np.maximum(links.range_m[last], links.range_m[last - (counts[link] > 1)])  # one may be wild
+    is_apart = length_m(trail.last_places(), link) - was_m > least_m[link]
+    link, was_m = link[is_apart], was_m[is_apart]
+    was_s, sound_s, seen_s = newest_s[link], np.full(len(link), np.nan), np.full(len(link), np.nan)
+    for stop_s, xy in zip(trail.times_s, trail.places, strict=True):
+        now_m = length_m(xy, link)
+        is_seen = np.isfinite(now_m) & (stop_s > was_s)
+        flow_m = 2 * SHEAR * trail.m_per_day * (stop_s - was_s) / DAY_S
+        leapt = is_seen & (was_m <= PARTED * trail.range_m) & (now_m - was_m > least_m[link] + flow_m)
+        sound_s[leapt], seen_s[leapt] = np.fmin(sound_s, was_s)[leapt], stop_s
+        was_m, was_s = np.where(is_seen, now_m, was_m), np.where(is_seen, stop_s, was_s)
+    due_s = np.minimum(sound_s + max(links.last_gap_s(t_s), RANGE_AGAIN_S), seen_s)
+    return Suspects(link, sound_s, np.where(is_cut[link], cut_s[link], due_s)).take(np.isfinite(seen_s))
 
 
 def less_necks(clear: shapely.Geometry, torn: shapely.Geometry, range_m: float) -> shapely.Geometry:
@@ -112,17 +150,19 @@ class _Around:
         order = np.argsort(own, kind="stable")
         self._firsts = np.append(0, np.cumsum(np.bincount(own)))
         self._peers, self._times_s = np.append(links.b, links.a)[order], np.tile(newest_s, 2)[order]
+        self._born_s = np.tile(links.t_s.take(links.offsets[:-1], mode="clip"), 2)[order]
         self._links_of = cache(self._list)
 
-    def _list(self, stake: int) -> list[tuple[int, float]]:
+    def _list(self, stake: int) -> list[tuple[int, float, float]]:
         rows = slice(self._firsts[stake], self._firsts[stake + 1])
-        return list(zip(self._peers[rows].tolist(), self._times_s[rows].tolist(), strict=True))
+        return list(zip(*(each[rows].tolist() for each in (self._peers, self._times_s, self._born_s)), strict=True))
 
-    def joins(self, link: np.integer, since_s: float, hops: int) -> bool:
-        """Whether so many links that have been read since then join this one's ends."""
+    def joins(self, link: np.integer, since_s: float, hops: int, by_s: float = np.inf) -> bool:
+        """Whether so many links that have been read since then, and were first read by `by_s`, join this one's ends."""
         near, far = {int(self._links.a[link])}, {int(self._links.b[link])}
         for _ in range(hops):
-            near, far = far, near | {peer for stake in near for peer, t_s in self._links_of(stake) if t_s >= since_s}
+            own = (each for stake in near for each in self._links_of(stake))
+            near, far = far, near | {peer for peer, t_s, born_s in own if t_s >= since_s and born_s <= by_s}
             if near & far:
                 return True
         return False

@@ -1,9 +1,14 @@
-"""Crews' inspections. Each is one JSON file in RUN/inspections/, which is never changed."""
+"""Crews' inspections. Each is one JSON file in RUN/inspections/, which is never changed.
+
+Empty files in RUN/register/ say which were entered in that folder, and which were withdrawn. So a file that was
+removed differs from one that never came, and no older copy of it undoes its withdrawal.
+"""
 
 import hashlib
 import json
 import logging
 from collections.abc import Sequence
+from contextlib import suppress
 from pathlib import Path
 
 import numpy as np
@@ -15,34 +20,69 @@ from icestake.field.shapes import densified, polygons_of
 from icestake.field.zones.trail import Trail
 from icestake.files import listed, make_folder, write_whole
 from icestake.stake.ports import DAY_S
-from icestake.world.run_folder import INSPECTIONS_FOLDER
+from icestake.world.run_folder import INSPECTIONS_FOLDER, REGISTER_FOLDER
+
+_ENTERED, _WITHDRAWN = ".entered", ".withdrawn"
 
 log = logging.getLogger(__name__)
 
 
 def record_inspection(runs: Sequence[Path], t_s: float, until_s: float, note: str, area: shapely.Geometry) -> str:
-    """Syncs it into every folder, and returns its name. The same again is the same file."""
+    """Syncs it into every folder, and returns its name. The same again is the same file, unless that was withdrawn."""
     facts = {"t_s": t_s, "until_s": until_s, "note": note, "area": shapely.to_wkt(area, rounding_precision=-1)}
-    content = json.dumps(facts, indent=2).encode() + b"\n"
-    name = _name_of(content)
+    withdrawn = _withdrawn(runs)
+    while (name := _name_of(content := json.dumps(facts, indent=2).encode() + b"\n")) in withdrawn:
+        facts["replaces"] = name
     for done, run in enumerate(runs):
         try:
             make_folder(run / INSPECTIONS_FOLDER)
-            write_whole(file_of(run, name), content)
+            write_whole(_file_of(run, name), content)
+            _register(run, name + _ENTERED)
         except OSError as error:
             saved = f"; it is recorded in {', '.join(map(str, runs[:done]))}" * bool(done)
             raise UserError(f"cannot record the inspection in {run}: {error.strerror}{saved}") from error
     return name
 
 
-def file_of(run: Path, name: str) -> Path:
+def withdraw_inspection(runs: Sequence[Path], name: str) -> None:
+    known = {path.stem for run in runs for path in listed(run / INSPECTIONS_FOLDER, "*.json")}
+    if name not in known | _withdrawn(runs):
+        raise UserError(f"these folders have no inspection {name!r}; `icestake status` lists those in force")
+    for run in runs:
+        try:
+            _register(run, name + _WITHDRAWN)
+        except OSError as error:
+            raise UserError(f"cannot record the withdrawal in {run}: {error.strerror}") from error
+
+
+def _file_of(run: Path, name: str) -> Path:
     return run / INSPECTIONS_FOLDER / f"{name}.json"
 
 
+def _register(run: Path, entry: str) -> None:
+    if not (path := run / REGISTER_FOLDER / entry).exists():
+        make_folder(path.parent)
+        write_whole(path, b"")
+
+
+def _withdrawn(runs: Sequence[Path]) -> set[str]:
+    """By any of the folders. One whose file has been removed is registered as such, if its folder can be written."""
+    names = {path.stem for run in runs for path in listed(run / REGISTER_FOLDER, f"*{_WITHDRAWN}")}
+    for run in runs:
+        for path in listed(run / REGISTER_FOLDER, f"*{_ENTERED}"):
+            with suppress(OSError):
+                if not _file_of(run, path.stem).exists():
+                    names.add(path.stem)
+                    _register(run, path.stem + _WITHDRAWN)
+    return names
+
+
 def read_inspections(runs: Sequence[Path]) -> list[Inspection]:
-    """Those of any of the folders, oldest first. One that is damaged lifts no bar, and is named."""
-    found = {}
+    """Those that any of the folders has and none has withdrawn, oldest first. A damaged one is named instead."""
+    found, withdrawn = {}, _withdrawn(runs)
     for path in (path for run in runs for path in listed(run / INSPECTIONS_FOLDER, "*.json")):
+        if path.stem in withdrawn:
+            continue
         try:
             content = path.read_bytes()
         except OSError as error:

@@ -5,37 +5,62 @@ Shear shortens as many links as it lengthens, and one crevasse lengthens few of 
 
 import numpy as np
 import shapely
+from scipy.sparse import coo_array
 
+from icestake.field.links.histories import Histories
 from icestake.field.links.rates import SUDDEN_DAYS, Rates
-from icestake.stake.hazard_map.cracks import LEAST_M_PER_S, ROUGH_SHARE
+from icestake.field.links.stepped import level_m
+from icestake.stake.hazard_map.cracks import CLOSED_M, LEAST_M_PER_S, ROUGH_SHARE
 from icestake.stake.ports import DAY_S
 
 _FEWEST_LINKS = 4
-_SIGMAS = 3.0
+_SIGMAS, _POOLED_SIGMAS = 3.0, 3.5
 _LOW, _SHRUNK = 0.15, 0.5  # all but this share of a stake's links shrink by less than this share of the median's growth
 _RADIUS = 0.6  # in radio ranges
 
 
 def stretched_ground(rates: Rates, xy: np.ndarray, m_per_day: float, range_m: float) -> shapely.Geometry:
-    """Around stakes that, like most of their neighbours, part by what would be a crevasse in each link.
+    return shapely.union_all(around(xy[stretched_stakes(rates, xy, m_per_day)], range_m))
 
-    `m_per_day` is the ice's usual speed.
+
+def around(xy: np.ndarray, range_m: float) -> np.ndarray:
+    return shapely.buffer(shapely.points(xy), _RADIUS * range_m, quad_segs=2)
+
+
+def stretched_stakes(rates: Rates, xy: np.ndarray, m_per_day: float) -> np.ndarray:
+    """A mask of those that, like most of their neighbours, part by what would be a crevasse in each link.
+
+    `m_per_day` is the ice's usual speed. Growth that no single link shows yet counts if all those nearby agree on it.
     """
     length_m, slopes = np.hypot(*(xy[rates.a] - xy[rates.b]).T), rates.net
     known = (length_m > 1) & np.isfinite(slopes.m_per_day) & (slopes.days >= SUDDEN_DAYS)
-    if not known.any():
-        return shapely.Polygon()
     own, peer = np.append(rates.a[known], rates.b[known]), np.append(rates.b[known], rates.a[known])
-    sizes = np.bincount(own, minlength=len(xy))
+    growth, sigma, sizes = slopes.m_per_day[known], slopes.sigma[known], np.bincount(own, minlength=len(xy))
+    usual, least = _quantile(growth, own, sizes, 0.5), max(LEAST_M_PER_S * DAY_S, ROUGH_SHARE * m_per_day)
+    parts = (sizes >= _FEWEST_LINKS) & (usual > np.maximum(least, _SIGMAS * _quantile(sigma, own, sizes, 0.5)))
+    parts &= _quantile(growth, own, sizes, _LOW) > -_SHRUNK * usual
 
-    def quantile(of_links: np.ndarray, share: float) -> np.ndarray:
-        values = np.tile(of_links[known], 2)
-        rows = np.cumsum(sizes) - sizes + (share * np.maximum(sizes - 1, 0)).round().astype(int)
-        return np.append(values[np.lexsort((values, own))], 0.0)[rows]
+    link = np.tile(np.arange(len(growth)), 2)
+    ends = coo_array((np.ones(len(own), bool), (own, link)), (len(xy), len(growth))).tocsr()
+    hop = ends @ ends.T
+    votes = np.column_stack([np.ones(len(growth)), growth > least, np.sign(growth), growth < -_SHRUNK * least - sigma])
+    count, fast, lead, shrunk = ((hop @ hop @ ends) @ votes).T  # of the links with an end within two hops
+    parts |= (2 * fast > count) & (lead > _POOLED_SIGMAS * np.sqrt(count)) & (shrunk < _LOW * count)
+    return 2 * np.bincount(own, parts[peer], len(xy)) > sizes
 
-    usual, sigma = quantile(slopes.m_per_day, 0.5), quantile(slopes.sigma, 0.5)
-    least = max(LEAST_M_PER_S * DAY_S, ROUGH_SHARE * m_per_day)
-    parts = (sizes >= _FEWEST_LINKS) & (usual > np.maximum(least, _SIGMAS * sigma))
-    parts &= quantile(slopes.m_per_day, _LOW) > -_SHRUNK * usual
-    parts = 2 * np.bincount(own, parts[peer], len(xy)) > sizes
-    return shapely.union_all(shapely.buffer(shapely.points(xy[parts]), _RADIUS * range_m, quad_segs=2))
+
+def still_stretched(links: Histories, t_s: float, stakes: int) -> np.ndarray:
+    """A mask of the stakes most of whose links are longer than at first, by more than a crevasse that has closed."""
+    counts = links.counts_until(t_s)
+    rows = np.flatnonzero(counts)
+    first, stop = links.offsets[rows], (links.offsets[:-1] + counts)[rows]
+    growth_m = level_m(links, stop, first)[0] - links.range_m[first]
+    own = np.append(links.a[rows], links.b[rows])
+    return _quantile(growth_m, own, np.bincount(own, minlength=stakes), 0.5) > CLOSED_M
+
+
+def _quantile(of_links: np.ndarray, own: np.ndarray, sizes: np.ndarray, share: float) -> np.ndarray:
+    """For each stake. `own` has one end of every link, and then the other."""
+    values = np.tile(of_links, 2)
+    rows = np.cumsum(sizes) - sizes + (share * np.maximum(sizes - 1, 0)).round().astype(int)
+    return np.append(values[np.lexsort((values, own))], 0.0)[np.where(sizes, rows, -1)]

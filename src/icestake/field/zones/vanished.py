@@ -1,6 +1,6 @@
 """Stakes that fell quiet while their neighbours carried on. They may have fallen in."""
 
-from collections.abc import Mapping, Sequence
+from collections.abc import Callable, Mapping, Sequence
 
 import numpy as np
 import shapely
@@ -59,12 +59,19 @@ def find_vanished(
     for _ in range(_FRINGE_HOPS):
         storm[own[together & storm[peer]]] = True
     unheard_since = t_s - stakes.age_s <= heard_s[stakes.stake] + stop_s
-    ran_s = np.fmax(stakes.t_s, stakes.next_s - round_s)
-    stopped = ran_s < stakes.t_s.max(initial=0) - _quiet_s(round_s) - GRACE_ROUNDS * round_s
     if is_full is not None:
         is_rationed = np.bincount(own, is_full[own] | is_full[peer], len(heard_s)) > 0
         unheard_since &= stakes.usable | ~is_rationed[stakes.stake]
-    return stopped | (((outlived > 0) & ~storm)[stakes.stake] & unheard_since)
+    return _has_stopped(stakes, round_s) | (((outlived > 0) & ~storm)[stakes.stake] & unheard_since)
+
+
+def _ran_s(stakes: Estimates, round_s: float) -> np.ndarray:
+    """Until when each may have run without a further row."""
+    return np.fmax(stakes.t_s, stakes.next_s - round_s)
+
+
+def _has_stopped(stakes: Estimates, round_s: float) -> np.ndarray:
+    return _ran_s(stakes, round_s) < stakes.t_s.max(initial=0) - _quiet_s(round_s) - GRACE_ROUNDS * round_s
 
 
 def reported_lost(stakes: Estimates, alarms: Sequence[Standing], round_s: float, range_m: float) -> np.ndarray:
@@ -88,12 +95,33 @@ def reported_lost(stakes: Estimates, alarms: Sequence[Standing], round_s: float,
     return np.array([name in named for name in stakes.ids], bool)
 
 
-def vanished_since_s(stakes: Estimates, alarms: Sequence[Standing], t_s: float) -> dict[str, float]:
-    """By id: the last evidence of each of these stakes; or if its receiver runs on, when it was called lost."""
-    since_s = dict(zip(stakes.ids, (t_s - stakes.age_s).tolist(), strict=True))
+def vanished_since_s(
+    stakes: Estimates,
+    vanished: np.ndarray,
+    alarms: Sequence[Standing],
+    t_s: float,
+    round_s: float,
+    visits_s: Sequence[float],
+    gone_at: Callable[[float], set[str]],
+) -> dict[str, float]:
+    """By id: from when a crew's visit can have seen what became of each `vanished` stake.
+
+    That is its last evidence; or if its receiver runs on, when it was called lost. But a stake that is silent, asleep
+    or between two reports stands on long after its last evidence. So it must also have been gone at the visit.
+    """
+    gone = stakes.take(vanished)
+    since_s = dict(zip(gone.ids, (t_s - gone.age_s).tolist(), strict=True))
     for alarm in alarms:
         if alarm.kind == "lost" and alarm.about in since_s:
             since_s[alarm.about] = min(since_s[alarm.about], alarm.t_s)
+    stopped = stakes.take(vanished & _has_stopped(stakes, round_s))
+    for name, ran_s in zip(stopped.ids, _ran_s(stopped, round_s).tolist(), strict=True):
+        since_s[name] = max(since_s[name], ran_s)
+    for name in since_s:
+        for visit_s in sorted(each for each in visits_s if each >= since_s[name]):
+            if name in gone_at(visit_s):
+                break
+            since_s[name] = np.nextafter(visit_s, np.inf)
     return since_s
 
 

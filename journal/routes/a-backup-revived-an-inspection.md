@@ -1,0 +1,16 @@
+# A backup revived a withdrawn inspection
+
+Entry: K126
+
+**Found by** an independent reader (a model), and shown by a tester: after a backup was copied over the folder, `route` crossed a 2 m gap again.
+
+**Cause.** An inspection was withdrawn by removing its file, which left no trace. Any other folder's copy did the same.
+
+**Fix.** `inspect --withdraw ID` writes an empty file in `RUN/register/`, and one such in any folder wins. Removing the file still works: the register also says which were entered in its folder, so the next reader sees the removal and registers it.
+A folder that never had the file withdraws nothing. The same facts can be entered again, under a new id.
+
+**What it cannot do.** A restore that also deletes newer files deletes the withdrawal. The removal of a file from 0.9.0, which has no entry, is not seen; `--withdraw` works for those.
+
+**Cost.** A copy that has the register and lacks an inspection's file withdraws it, which closes ground.
+
+**Test.** `test_no_backup_or_other_folder_revives_one_that_was_withdrawn`.
