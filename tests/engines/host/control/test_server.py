@@ -28,3 +28,18 @@ def test_a_client_that_repeats_itself_is_told_the_pace_before_a_busy_stake_answe
         for _ in range(2):
             desk._admit("client", Request(1), lambda message: replies.append(desk._paced(message)))
     assert replies == [{"waiting": "", "round_wall_s": 30.0}]
+
+
+def test_a_copy_of_a_refused_call_is_refused_again_and_never_reaches_the_stake(tmp_path):
+    share, sent, replies = Share(make(tmp_path, line(2)), tmp_path), [], []
+    acks, request = SimpleNamespace(meaning_of=lambda _: None), Request(1, 0, 40.0, "tape")
+    with closing(Loop()) as loop:
+        desk = ControlServer(share, loop, None, acks, tmp_path, lambda *message: sent.append(message[2]))
+        with closing(desk):
+            desk.closed_because = ""
+            desk._admit("call", request, replies.append)
+            desk.submitted(sent.pop(), 0.0, None, False, CollectFirstError("it is full"))
+            desk._admit("call", request, replies.append)
+            assert not sent and [reply["exit_code"] for reply in replies] == [3, 3]
+            desk._admit("the next call", request, replies.append)
+    assert sent

@@ -3,12 +3,14 @@ import shutil
 import socket
 from contextlib import closing
 from types import SimpleNamespace
+from unittest.mock import Mock
 
 import pytest
 
 from icestake.engines.firmware import Stake, warm_up
 from icestake.engines.host import channel
 from icestake.engines.host.forkserver.stake_process import StakeProcess
+from icestake.errors import CollectFirstError
 from icestake.stake.ledger.disk import Changes
 from icestake.stake.ports import Reading
 from icestake.storage.sqlite import SqliteDisk, disk_path, read_disk
@@ -48,3 +50,16 @@ def test_a_stake_that_commits_nothing_puts_its_removed_disk_back_in_its_next_wak
         shutil.rmtree(folder)
         process.wake(60.0, [], [], [], 60.0)
         assert read_disk(disk.path) == [reading]
+
+
+def test_a_queued_copy_of_a_refused_submission_is_not_taken_after_a_collection():
+    stake = Mock(submit=Mock(side_effect=[CollectFirstError("full"), False]))
+    ours, theirs = socket.socketpair()
+    with ours, theirs:
+        process = StakeProcess(theirs.fileno(), lambda *_: stake, None, lambda _: Mock(find=lambda _: None))
+        process.boot(SimpleNamespace(id="own", sheet=SimpleNamespace(power=None)), "", 0.0)
+        for ticket in (1, 1, 2):
+            process.submit(ticket, 0.0, "tape", 7, 40.0)
+        theirs.shutdown(socket.SHUT_WR)
+        refusals = [message[-1] for message in channel.receive(ours.fileno()) if message[0] == "submitted"]
+    assert [each and each.exit_code for each in refusals] == [3, 3, None]

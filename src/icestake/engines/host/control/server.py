@@ -1,7 +1,7 @@
 """The host's side of `ask` and `submit`: it passes each request to the stake's emulator, or to the stake's host.
 
 A submission keeps its ticket until it is settled, and moves on as soon as its key is granted, a stake has acknowledged
-it, or a second machine has a copy. The client's repeats only make up for what was lost.
+it, or enough machines have a copy. The client's repeats only make up for what was lost.
 """
 
 import hashlib
@@ -32,6 +32,7 @@ from icestake.engines.host.idempotency.index import Meaning, meaning
 from icestake.engines.host.idempotency.quorum import Keys
 from icestake.engines.host.idempotency.store import MEMORY, Places
 from icestake.engines.host.pace import STALE_ROUNDS
+from icestake.engines.host.refusals import Refusals
 from icestake.engines.host.replication.commit import Acknowledgements
 from icestake.engines.host.share import Share
 from icestake.engines.host.transport.majority import Majority
@@ -45,6 +46,7 @@ from icestake.storage.copies import DISKS
 from icestake.storage.retirements import note_complete
 
 _MAX_TICKETS = 10_000
+_MOST_REFUSALS = 5 * _MAX_TICKETS
 _READS_AT_ONCE = 64
 _SILENT_S = 1.5
 _STALE_S = 3.0
@@ -54,6 +56,10 @@ _REQUEST = struct.Struct("<QIId")  # ticket, stake, peer, range; then the key
 _LEAST_RANGE_M = -1.0  # real radios read a little below zero when they are close
 _MOST_RADIO_RANGES = 10
 _TEXT_LETTERS = 180  # so that any reply fits a packet
+_TOO_FEW_COPIES = (
+    "both stakes have stored it, but no second machine has answered to keep a copy, or none in another rack, "
+    "or a third is slow to; see `icestake status`"
+)
 _TOO_FEW = (
     "too few machines answer to be sure that the key names no other reading; "
     "if hosts are gone for good, see `icestake retire --help`"
@@ -92,6 +98,7 @@ class ControlServer:
         self._keyed: dict[str, set[int]] = {}  # the tickets of each key
         self._reminded_s: dict[int, float] = {}  # by ticket: when its submission last went to its stake
         self._unmirrored: dict[int, Reading] = {}  # by ticket
+        self._refusals = Refusals[Message](_MOST_REFUSALS)
         acks.on_submitted = self._acknowledged
         self._majority = network and Majority(network)
         is_in_touch = self._majority.is_held if self._majority else lambda _: True
@@ -160,7 +167,7 @@ class ControlServer:
             self._unmirrored[ticket] = reading
             self._acks.add([Ack(t_s, self._address(request.stake), reading)])
             if self._network and not self._acks.is_released(reading):
-                reply({"waiting": "both stakes have stored it, but no second machine has answered to keep a copy"})
+                reply({"waiting": _TOO_FEW_COPIES})
 
     def work(self) -> None:
         """Answers the submissions that are now in the record. Call it once the record is synced."""
@@ -181,6 +188,8 @@ class ControlServer:
 
     def _settle(self, ticket: int, message: Message) -> None:
         if ticket in self._tickets:
+            if "refused" in message:
+                self._refusals.add(ticket, message)
             self._forget(ticket)(message)
 
     def _forget(self, ticket: int) -> Reply:
@@ -250,7 +259,10 @@ class ControlServer:
 
     def _admit(self, caller: object, request: Request, reply: Reply) -> None:
         """A caller that has had to repeat itself is told the pace, however long the stake takes to answer."""
-        if self._share.host_of[request.stake] == self._share.index and self._number((caller, request)) in self._tickets:
+        if refusal := self._refusals.get(ticket := self._number((caller, request))):
+            reply(refusal)
+            return
+        if self._share.host_of[request.stake] == self._share.index and ticket in self._tickets:
             reply({"waiting": ""})
         ticket = self._ticket(caller, request, reply)
         if time.monotonic() >= self._reminded_s.get(ticket, -math.inf) + _REMIND_S:

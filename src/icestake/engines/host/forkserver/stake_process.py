@@ -13,6 +13,7 @@ from typing import Any
 
 from icestake.engines.host import channel, system
 from icestake.engines.host.forkserver import heap
+from icestake.engines.host.refusals import Refusals
 from icestake.engines.script import Script
 from icestake.errors import LaterError, UserError
 from icestake.stake.ledger.disk import DiskError
@@ -24,6 +25,7 @@ Row = tuple[Any, ...]
 _PRACTISED_WAKES = 10
 _REPLY_BYTES = 1 << 14
 _SHED_WAKES = 96  # each time costs as much as five wakes
+_MOST_REFUSALS = 1024  # far more calls than wait on one stake at a time
 _LEASE_S = 1.5  # a waiting client repeats its request more often than this
 
 
@@ -47,6 +49,7 @@ class StakeProcess:
         self._put_off: list[Row] = []
         self._now_s = 0.0
         self._open: dict[int, tuple[float, Row]] = {}  # submissions by ticket, and until when their client waits
+        self._refusals = Refusals[UserError](_MOST_REFUSALS)
 
     def handle(self, message: Row) -> None:
         if self._is_ranging and message[0] not in ("ranged", "ask"):
@@ -123,6 +126,9 @@ class StakeProcess:
 
     def submit(self, ticket: int, now_s: float, *reading: object) -> None:
         """Says how the submission stands, and speaks again after the wake that settles it."""
+        if refusal := self._refusals.get(ticket):
+            self._send("submitted", ticket, None, False, refusal)
+            return
         self._open[ticket] = time.monotonic() + _LEASE_S, reading
         self._send("submitted", ticket, *self._try(ticket, now_s))
 
@@ -177,6 +183,7 @@ class StakeProcess:
         except UserError as error:
             if not isinstance(error, LaterError):
                 del self._open[ticket]
+                self._refusals.add(ticket, error.with_traceback(None))
             return None, False, error
         except DiskError:
             return None, False, None

@@ -78,7 +78,7 @@ class Peer:
     gaps: int = 0  # packets of this life that were skipped, and have not turned up since
     is_suspect: bool = False
     told_s: float = -math.inf  # of the roster
-    last: Packet | None = None  # that it was sent
+    last: Packet | None = None  # that it was sent, and that a new life of it is sent again
     # by each of its lives
     windows: dict[int, ReplayWindow] = field(default_factory=lambda: defaultdict(lambda: ReplayWindow(_WINDOW)))
 
@@ -172,8 +172,9 @@ class Network:
         if host not in self.retired:
             peer = self._peer(host)
             peer.sent_s = self.clock()
-            peer.last = self._packet(kind, body, peer.life)
-            self._post(host, peer.last)
+            packet = self._packet(kind, body, peer.life)
+            peer.last = None if kind == Kind.REQUEST else packet  # the life that it was meant for may have refused it
+            self._post(host, packet)
 
     def _packet(self, kind: Kind, body: bytes, to_life: int) -> Packet:
         """It is numbered when it is posted."""
