@@ -1,7 +1,6 @@
 """Hosts in the seeded simulation. `python -m benchmarks.cluster --hosts N --seeds SEED --history` replays a failure."""
 
 import math
-from contextlib import nullcontext
 
 import pytest
 
@@ -109,7 +108,7 @@ def test_a_host_is_replaced_while_another_is_dead_and_keys_go_on():
         for index in (3, 4):
             world.members[index].kill(math.inf)
         world.members[3] = new = world.add_spare(3)
-        with pytest.raises(UserError, match="host 3, 4 may only be cut off"):
+        with pytest.raises(UserError, match="host 3 may only be cut off"):
             finish(world, "replace", {3: new.address})
         finish(world, "replace", {3: new.address}, are_off=True)
         world.members[2].kill(math.inf)
@@ -120,7 +119,7 @@ def test_a_host_is_replaced_while_another_is_dead_and_keys_go_on():
 
 
 @pytest.mark.parametrize("waves", [[[5], [6]], [[5, 6]]])
-def test_the_place_of_a_host_that_was_retired_with_another_is_given_only_on_the_operators_word(waves):
+def test_the_place_of_a_retired_host_is_given_only_on_the_operators_word(waves):
     with simulation(1, 7) as world:
         world.has_clients = False
         world.run(3)
@@ -132,7 +131,7 @@ def test_the_place_of_a_host_that_was_retired_with_another_is_given_only_on_the_
         world.members[0].disk.wipe()  # so the host that is asked knows only what the others tell it
         world.run(6)
         world.members[5:] = [new := world.add_spare(5)]
-        with pytest.raises(UserError, match="--switched-off") if len(waves) == 1 else nullcontext():
+        with pytest.raises(UserError, match="--switched-off"):
             finish(world, "replace", {5: new.address})
         finish(world, "replace", {5: new.address}, are_off=True)
         assert replaced_in_company([world.members[0].disk.folder]) == ({(5, 0)} if len(waves) == 1 else set())
@@ -143,7 +142,7 @@ def test_a_replacement_is_remembered_though_all_the_other_hosts_lose_their_disks
         world.run(3)
         world.members[2].kill(math.inf)
         world.members[2] = new = world.add_spare(2)
-        finish(world, "replace", {2: new.address})
+        finish(world, "replace", {2: new.address}, are_off=True)
         world.settle()
         for machine in world.members[:2]:
             machine.kill(1)
@@ -224,3 +223,26 @@ def test_stalling_hosts_learn_the_keys_after_a_reboot_of_all_without_asking_ever
                 look_up(*look_ups.pop())
             world.wire.now_s += turn_s
         assert all(machine.running().keys.is_caught_up for machine in world.machines)
+
+
+@pytest.mark.parametrize("hosts", [4, 40])
+def test_a_host_that_only_the_asked_one_cannot_hear_is_not_retired(monkeypatch, hosts):
+    def post_but_between_0_and_3(network, host, *more, post=Network._post):
+        if {network.index, host} != {0, 3}:
+            post(network, host, *more)
+
+    with simulation(1, hosts) as world:
+        world.has_clients = False
+        world.run(3)
+        monkeypatch.setattr(Network, "_post", post_but_between_0_and_3)
+        with pytest.raises(UserError, match="host 3 still answers"):
+            finish(world, "retire", [3])
+
+
+def test_one_silent_machine_is_replaced_only_on_the_operators_word_that_it_is_off():
+    with simulation(1, 3) as world:
+        world.run(3)
+        world.wire.cuts.append(Cut({world.members[2].address[:2]}, math.inf))
+        with pytest.raises(UserError, match="--switched-off"):
+            finish(world, "replace", {2: world.add_spare(2).address})
+        assert not world.members[0].network.roster.changes

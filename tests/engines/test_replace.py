@@ -55,7 +55,7 @@ def test_new_machines_take_the_places_of_a_dead_host_and_a_retired_one_and_the_o
         hosts.hosts[2].kill()
         addresses = {index: start_elsewhere(hosts, index) for index in (2, 3)}
         eventually(lambda: "waiting for word" in hosts.hosts[3].output)
-        assert replace(run, *(f"{index}={address}" for index, address in addresses.items()))[0] == 0
+        assert replace(run, *(f"{index}={address}" for index, address in addresses.items()), "--switched-off")[0] == 0
         for index, stake in ((2, "s4"), (3, "s6")):
             eventually(lambda: (stake, f"on {index}") in held([hosts.runs[index]], [stake]))  # noqa: B023
         client.submit(run, "s5", "s6", 40.0, "new", 120)
@@ -84,7 +84,7 @@ def test_a_spare_runs_no_round_from_before_it_has_the_place_and_the_old_machine_
         answer(old_run, "s4", hosts.now_s() + 120)
         old.process.send_signal(signal.SIGSTOP)
         frozen_s = hosts.now_s()
-        assert replace(hosts.runs[0], f"2={address}")[0] == 0
+        assert replace(hosts.runs[0], f"2={address}", "--switched-off")[0] == 0
         answer(hosts.runs[0], "s4", hosts.now_s())
         old.process.send_signal(signal.SIGCONT)
         eventually(lambda: "host 2 now runs at" in (old_run / "host.log").read_text())

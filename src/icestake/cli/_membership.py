@@ -12,5 +12,5 @@ switched_off = click.option(
     "--switched-off",
     "are_off",
     is_flag=True,
-    help="Your word that the old machines will never run again. A refusal says when it is needed.",
+    help="Your word that the old machines will never run again. `replace` always needs it.",
 )

@@ -22,7 +22,7 @@ def command(run: Path, places: tuple[str, ...], rack: str, are_off: bool, timeou
 
     \b
     75  try again later: a new machine, or some other host that is needed, does not answer
-     2  refused, as a host is that still answers, or that may be running with another behind a cut
+     2  refused, as a host is that still answers, or any without --switched-off
     """
     addresses: dict[int, str] = {}
     for place in places:

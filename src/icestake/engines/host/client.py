@@ -71,7 +71,7 @@ def replace(
 ) -> None:
     """Returns once the machines at these addresses, each `host[:port]`, have taken the places of those hosts.
 
-    Old machines that may be cut off with another are refused, unless the caller vouches that they `are_off` for good.
+    The old machines may only be cut off, so the caller must vouch that they `are_off` for good.
     """
     request = {"verb": "replace", "hosts": sorted(addresses.items()), "rack": rack, "are_off": are_off}
     _call(Path(run), request, timeout_s, COLLECT_PATIENCE, "the replacement is not complete")

@@ -1,9 +1,9 @@
 """The host's side of `retire` and `replace`. The client's repeated requests drive it.
 
-A change ousts machines for good, so it begins with a roll call, and goes ahead only if they are silent. One that gives
-keys new homes also needs an answer from all the other hosts, since new keys wait until each has taken part.
-Silent hosts may be cut off together, and still acknowledge. So their stakes are started elsewhere only on the
-operator's word that they are off.
+A change ousts machines for good, so it begins with a roll call, and goes ahead only if no host hears them. One that
+gives keys new homes also needs an answer from all the other hosts, since new keys wait until each has taken part.
+A silent host may only be cut off, and still run. So its stakes are started elsewhere only on the operator's word that
+it is off.
 """
 
 import struct
@@ -96,20 +96,28 @@ class Membership:
             Members(network.members.listed, network.roster.changes | changes),
         )
         self._refuse_slips(named, after)
-        if running := [host for host in named if network.silent_s(host) < min(age_s - _IN_FLIGHT_S, ROLL_CALL_S)]:
+        if running := [host for host in named if self._unheard_s(host) < min(age_s - _IN_FLIGHT_S, ROLL_CALL_S)]:
             raise UserError(f"host {_named(running)} still answers; stop it first")
         others = set(range(len(after.hosts))) - after.retired - named - {network.index}
         silent = [host for host in others if network.silent_s(host) > min(age_s, ROLL_CALL_S)]
         for host in named | others:
             network.send(host, Kind.PING)
-        if age_s < ROLL_CALL_S:
+        if age_s < ROLL_CALL_S or not all(map(self._majority.is_silent_to_all, named - network.retired)):
             return "the hosts are being called"
         if silent and after.view != network.view:
             return f"host {_named(silent)} does not answer either: start it, or name it too"
         if not are_off:
             self._refuse_split(named)
-            self._refuse_doubles({change for change in changes if not change.is_retired}, silent)
+            if moved := {change.host for change in changes if not change.is_retired}:
+                raise UserError(
+                    f"host {_named(moved)} may only be cut off, and its stakes would then run twice. "
+                    "Make sure that the old machine is off for good, and then add --switched-off"
+                )
         return ""
+
+    def _unheard_s(self, host: int) -> float:
+        """By this host, or by any that has gossiped to it."""
+        return min(self._network.silent_s(host), self._majority.age_s(host))
 
     def _refuse_slips(self, named: set[int], after: Members) -> None:
         if self._network.index in named:
@@ -135,21 +143,6 @@ class Membership:
             raise UserError(
                 f"hosts {_named(ousted)} are half of the machines or more. If they are only cut off, they would go on "
                 "granting keys. Make sure that they are off for good, and then add --switched-off"
-            )
-
-    def _refuse_doubles(self, moves: set[Change], silent: list[int]) -> None:
-        """A stake that ran on two machines would take different readings under the same ids."""
-        roster, members = self._network.roster, self._network.members
-        unheard = members.ousted_by(moves | (roster.changes - roster.agreed))
-        unheard |= {(host, members.hosts[host].name) for host in silent}
-        suspects = roster.retired_in_company() & {change.host for change in moves}
-        if members.ousted_by(moves) and members.could_acknowledge(unheard):
-            suspects |= {host for host, _ in unheard}
-        if suspects:
-            raise UserError(
-                f"host {_named(suspects)} may only be cut off, with a second machine, and still be acknowledging "
-                f"readings. Make sure that the old machine of host {_named({change.host for change in moves})} is off "
-                "for good, and then add --switched-off"
             )
 
     def _is_settled(self) -> bool:

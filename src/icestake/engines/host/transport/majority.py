@@ -57,6 +57,15 @@ class Majority:
             self._word_s = self._newest_word_of_most()
         return self._word_s > since_s and not self._network.is_fenced
 
+    def age_s(self, host: int) -> float:
+        """Of the newest word of that host, by whomever it came."""
+        self._follow_roster()
+        return self._network.clock() - float(self._seen_s[host])
+
+    def is_silent_to_all(self, host: int) -> bool:
+        """Whether word of it would have come by now, if any host that this one reaches had heard it."""
+        return self.has_outwaited and self.age_s(host) >= self._lease_s
+
     @property
     def has_outwaited(self) -> bool:
         """Whether no lease under an earlier roster can still rest on word of this host."""

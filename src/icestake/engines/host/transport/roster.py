@@ -101,10 +101,6 @@ class Roster:
     def retired(self) -> frozenset[int]:
         return _retired(self.changes)
 
-    def retired_in_company(self) -> set[int]:
-        """The retired hosts that may still be acknowledging, with others that were cut off."""
-        return {host for host, each in _latest(self.changes).items() if each.is_retired and each not in self.alone}
-
     def next_generation(self, host: int) -> int:
         return 1 + max((change.generation for change in self.changes if change.host == host), default=0)
 
