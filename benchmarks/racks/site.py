@@ -66,6 +66,7 @@ class Site:
             words = ["host", plan.scenario, "--out", self.run(host, is_spare), "--hosts", self.root / "hosts.txt"]
             words += ["--index", host, "--start-at", plan.start_at, "--speedup", plan.speedup]
             words += ["--address", self.address(host, True)] * is_spare
+            words += ["--secret", self.root / "secret"] * (not plan.on_loopback)
             with (self.root / "logs" / f"{self.name(host, is_spare)}.txt").open("a") as log:
                 command = [*ICESTAKE, *map(str, words)]
                 started.append(subprocess.Popen(command, stdout=log, stderr=log, process_group=0))

@@ -244,3 +244,32 @@ def test_no_file_of_a_run_is_written_over(survey, own):
     result = CliRunner().invoke(main, ["readings", *map(str, runs), "--out", str(runs[0] / own)])
     assert result.exit_code == 2
     assert {path: path.read_bytes() for path in runs[0].rglob("*") if path.is_file()} == before
+
+
+@pytest.mark.parametrize("lacking", [("acks", "disks"), ("acks", "disks", "parts")])
+@pytest.mark.parametrize("hosts", [1, 3])
+def test_a_copy_that_lacks_both_the_disks_and_the_acknowledgements_does_not_pass_for_empty(survey, lacking, hosts):
+    runs = [survey.host(index) for index in range(hosts)]
+    (runs[0] / "run.json").write_text(json.dumps(json.loads((runs[0] / "run.json").read_text()) | {"hosts": hosts}))
+    finish(runs[0])
+    assert survey.readings(*runs)[0].exit_code == 0
+    for name in lacking:
+        shutil.rmtree(runs[0] / name)
+    assert survey.readings(*runs)[0].exit_code == 1
+
+
+def test_a_killed_sim_does_not_pass_for_one_without_readings(survey):
+    start_run(survey.scenario, run := survey.folder / "sim", {"engine": "sim"})
+    (run / "checkpoint").mkdir()
+    RecordWriter(run, "sim-000")
+    result, _ = survey.readings(run)
+    assert result.exit_code == 1 and "--resume" in result.stderr
+
+
+@pytest.mark.parametrize("is_alone", [False, True])
+def test_a_host_was_not_retired_alone_if_another_was_replaced_with_it(survey, is_alone):
+    runs = [survey.host(0, logs={1: 3, 2: 3}), survey.host(1)]
+    changes = [[1, 1, False, "spare", 1, "", 0], [2, 1, True, "", 0, "", 0]]
+    (runs[0] / "roster.json").write_text(json.dumps({"changes": changes, "alone": changes * is_alone}))
+    (runs[0] / "retirements.json").write_text("[[[2, 1]]]")
+    assert survey.readings(*runs)[0].exit_code == (0 if is_alone else 1)

@@ -105,7 +105,9 @@ def test_a_finished_copy_of_a_running_folder_neither_hides_nor_repeats_later_row
 
 @pytest.mark.parametrize("is_writable", [True, False])
 @pytest.mark.parametrize("command", ["check", "readings"])
-def test_commands_finish_a_killed_hosts_folder_if_they_can(tmp_path, monkeypatch, command, is_writable):
+def test_check_finishes_a_killed_hosts_folder_if_it_can_and_readings_leaves_it(
+    tmp_path, monkeypatch, command, is_writable
+):
     def refuse(*_):
         raise PermissionError
 
@@ -119,7 +121,8 @@ def test_commands_finish_a_killed_hosts_folder_if_they_can(tmp_path, monkeypatch
     options = ["--out", str(tmp_path / "readings.csv")] if command == "readings" else []
     assert CliRunner().invoke(main, [command, str(run), *options]).exit_code == 0
     in_parquet = [size for part in run.glob("traffic/*.parquet") for size in pq.read_table(part)["bytes"].to_pylist()]
-    assert (sizes(run), in_parquet, len(journals(run))) == (([77], [77], 0) if is_writable else ([77], [], 1))
+    is_finished = is_writable and command == "check"
+    assert (sizes(run), in_parquet, len(journals(run))) == (([77], [77], 0) if is_finished else ([77], [], 1))
 
 
 def test_a_journal_is_locked_as_nfs_demands_through_a_file_open_for_writing(tmp_path, monkeypatch):

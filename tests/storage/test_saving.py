@@ -1,11 +1,13 @@
 """A host's disks go to its run and back, and no file is lost to one that holds less."""
 
+import errno
 import shutil
 from contextlib import closing
 
 import pytest
 
 from icestake.stake.ledger.disk import Changes
+from icestake.storage import saving
 from icestake.storage.holdings import disk_folder, read_holdings
 from icestake.storage.saving import save_disks, take_back_disks
 from icestake.storage.sqlite import SqliteDisk, disk_path, read_disk
@@ -77,3 +79,19 @@ def test_a_damaged_disk_replaces_nothing_and_outlives_a_cleaning(folders, is_set
     shutil.rmtree(data)
     assert keys(read_holdings([run.parent], ["a"])) == KEYS
     assert len(list(run.glob("*.sqlite*.damaged"))) == 1
+
+
+def test_disks_are_saved_from_a_data_folder_that_is_full(folders, monkeypatch):
+    run, data = folders
+
+    def write_whole(path, content, write=saving.write_whole):
+        if path.parent == data:
+            raise OSError(errno.ENOSPC, "No space left on device")
+        write(path, content)
+
+    sqlite_disk(data, "a", TAPES).close()
+    with monkeypatch.context() as patch:
+        patch.setattr(saving, "write_whole", write_whole)
+        save_disks(data, run)
+    take_back_disks(run, data)
+    assert [read_disk(disk_path(folder, "a")) for folder in folders] == [TAPES, TAPES]

@@ -22,7 +22,13 @@ from icestake.files import STARTING_FILE, marked
 @click.option(
     "--data", type=click.Path(path_type=Path), metavar="DIR", help="Where the stakes' disks go.  [default: in RUN]"
 )
-@click.option("--secret", type=click.Path(path_type=Path), metavar="FILE", help="Signs packets. The same on all hosts.")
+@click.option(
+    "--secret",
+    type=click.Path(path_type=Path),
+    metavar="FILE",
+    help="Signs packets. The same on all hosts, and needed beyond loopback.",
+)
+@click.option("--insecure", is_flag=True, help="Run without --secret, and trust whoever can reach this host.")
 @click.option(
     "--address",
     metavar="HOST[:PORT]",
@@ -38,6 +44,7 @@ def command(
     speedup: float,
     data: Path | None,
     secret: Path | None,
+    insecure: bool,
     address: str | None,
     seed: int | None,
 ) -> None:
@@ -58,5 +65,17 @@ def command(
         loaded = load_to_rejoin(scenario, seed, out)
         if len(addresses) > 1:
             refuse_other_scale(scenario, seed, loaded)
-        run_host(loaded, out, addresses, index, start_at, speedup, data, launched_at, secret=secret, address=own)
+        run_host(
+            loaded,
+            out,
+            addresses,
+            index,
+            start_at,
+            speedup,
+            data,
+            launched_at,
+            secret=secret,
+            address=own,
+            insecure=insecure,
+        )
     click.echo(f"Host {index} has finished. Give {out} to `icestake check` with the other hosts' folders.")

@@ -24,7 +24,7 @@ def command(run: Path, a: str, b: str, range_m: float, reading: str, timeout: fl
     """Hand running stake A a range to B, in metres.
 
     Exits 0 only once the reading is on the disks of both stakes, and copied to two other machines, or to one if
-    no more can be reached.
+    no more have answered for 10 s. If the hosts have two racks, a copy must be in another.
 
     \b
     75  try again later, with the same KEY: time ran out, and the reading may still get there

@@ -6,9 +6,10 @@ import math
 import sys
 import time
 from collections.abc import Sequence
-from contextlib import suppress
+from contextlib import ExitStack, suppress
 from dataclasses import replace
 from functools import partial
+from ipaddress import ip_address
 from pathlib import Path
 
 from icestake.engines.host import saved_data
@@ -23,13 +24,14 @@ from icestake.engines.host.share import STAKE_MODULE, Share
 from icestake.engines.host.supervisor import Supervisor
 from icestake.engines.host.transport import packets
 from icestake.engines.host.transport.network import Network
+from icestake.engines.host.transport.platform import listening_ip
 from icestake.engines.host.transport.roster import Roster
 from icestake.engines.secret import read_secret
 from icestake.errors import UserError
-from icestake.files import FINISHED_FILE, write_whole
+from icestake.files import FINISHED_FILE, listed, write_whole
 from icestake.record.journal import recover
 from icestake.record.parts import close_lists
-from icestake.storage.holdings import disk_folder
+from icestake.storage.copies import DISKS, disk_folder
 from icestake.world.run_folder import start_run
 from icestake.world.run_lock import sole_use
 from icestake.world.scenario import Scenario, load_scenario
@@ -63,11 +65,13 @@ def run_host(
     stake_module: str = STAKE_MODULE,
     secret: Path | None = None,
     address: Address | None = None,
+    insecure: bool = False,
 ) -> None:
     """Runs one machine's share by the wall clock, from the Unix time `start_at`.
 
     If that time had passed at `launched_at`, which is by default now, it rejoins the run from then.
     A machine with an `address` of its own waits until `icestake replace` has given it this host's place.
+    One that other machines can reach needs a `secret`, unless it is `insecure`.
     """
     if not 0 <= index < len(hosts):
         raise UserError(f"--index is {index}, but the {len(hosts)} hosts are numbered from 0 to {len(hosts) - 1}")
@@ -81,6 +85,13 @@ def run_host(
         raise UserError(f"the weight of host {min(idle)} ({hosts[min(idle)]}) is too small to give it a stake")
     if address and len(hosts) == 1:
         raise UserError("a run of one host needs no --address; change its line in the hosts file")
+    own = address or hosts[index]
+    if len(hosts) > 1 and not (secret or insecure or ip_address(listening_ip(own)).is_loopback):
+        raise UserError(
+            f"other machines can reach {own}, and without a secret any of them could retire hosts or forge readings. "
+            "Make one with `(umask 077; openssl rand -hex 32 > secret)`, and give every host --secret and a copy of "
+            "that file; or add --insecure, if you trust all that is on this network"
+        )
     _run(replace(share, secret=read_secret(secret) if secret else b"", address=address))
 
 
@@ -106,15 +117,17 @@ def _run(share: Share) -> None:
     out = share.out
     try:
         share = replace(share, scenario=start_run(share.scenario, out, _details(share), rejoin=bool(share.hosts)))
-        with sole_use(out), operator_log(out), signal_check() as check_signals:
+        with sole_use(out), operator_log(out), signal_check() as check_signals, ExitStack() as locks:
             if (out / FINISHED_FILE).exists():
                 log.warning("this host has already finished the run in %s", out)
                 return
             with_room(partial(recover, out))
             close_lists(out)
-            name = f"icestake-{_run_key(share, share.scenario.digest).hex()[:12]}-host{share.index}"
-            data = share.data and share.data / name
+            data = share.data and _data_folder(share, share.data)
             disks = with_room(partial(disk_folder, out, f"host{share.index}", data))
+            if disks != out / DISKS:
+                advice = f"to try a copy of its run on disks of its own, remove {out / DISKS}/host{share.index}.folder"
+                with_room(lambda: locks.enter_context(sole_use(disks, advice)))
             if disks.absolute().parent != (share.data or out).absolute():
                 log.warning("the stakes' disks are in %s, and stay there", disks)
             roster = Roster((out, disks), share.index)
@@ -145,13 +158,33 @@ def _details(share: Share) -> dict[str, object]:
     return details
 
 
+def _data_folder(share: Share, data: Path) -> Path:
+    """Its name has only what cannot change during a run, so that it is found though the run's folder is lost.
+
+    Releases up to 0.9.0 named it by the hosts' addresses and the scenario's bytes too.
+    """
+    facts = share.scenario.essence, float(share.start_at or 0), float(share.speedup or 0), len(share.hosts)
+    keys = packets.run_key(*facts), _run_key(share, share.scenario.digest)
+    folder, earlier = (data / f"icestake-{key.hex()[:12]}-host{share.index}" for key in keys)
+    if folder.exists():
+        return folder
+    if earlier.exists():
+        with suppress(OSError):
+            folder.symlink_to(earlier.name)
+        return earlier
+    if share.is_rejoining and not (share.out / DISKS).exists():
+        for other in listed(data, f"icestake-*-host{share.index}"):
+            log.warning("%s is not known to be of this run. If it is, stop, and link %s to it", other, folder)
+    return folder
+
+
 def _run_key(share: Share, scenario: object) -> bytes:
     times = [float(number or 0) for number in (share.start_at, share.speedup)]
     return packets.run_key(scenario, times, list(map(str, share.hosts)))
 
 
 def _key(share: Share, scenario: object) -> bytes:
-    """Of the packets. Labels and a secret change it, but not the name of a `--data` folder."""
+    """Of the packets."""
     key, racks = _run_key(share, scenario), [host.rack for host in share.hosts]
     if any(racks) or share.weights:
         key = packets.run_key(key, racks, share.weights)

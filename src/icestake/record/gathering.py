@@ -12,21 +12,19 @@ import pyarrow.compute as pc
 
 from icestake.errors import noted_in
 from icestake.files import STARTING_FILE
+from icestake.record.accounting import ACKS, unaccounted
 from icestake.record.folders import refuse_other_runs
-from icestake.record.journal import recover_where_possible, refuse_damaged_journals
-from icestake.record.machines import current_folders, read_machines, tenures
+from icestake.record.machines import current_folders, read_machines
 from icestake.record.namesakes import name_apart
 from icestake.record.reader import Record
 from icestake.record.tables import SCHEMAS
+from icestake.record.whole import open_record
 from icestake.storage.collected import read_collected
-from icestake.storage.copies import DISKS, find_copies
-from icestake.storage.holdings import Holdings, not_in, read_holdings
+from icestake.storage.copies import DISKS
+from icestake.storage.holdings import not_in, read_holdings
 from icestake.storage.releases import Name, Span, load_releases
-from icestake.storage.retirements import replaced_in_company, retired_alone
 from icestake.world.run_folder import RUN_FILE, load_run_scenario
 from icestake.world.scenario import Scenario
-
-_HOSTS_NAMED = 20
 
 
 class Gathered(NamedTuple):
@@ -42,21 +40,25 @@ class Gathered(NamedTuple):
 def gather(runs: Sequence[Path]) -> Gathered:
     runs = [run for run in runs if not _is_being_made(run)] or runs
     refuse_other_runs(runs)
-    recover_where_possible(runs)
     scenario = load_run_scenario(runs[0])
     acks, in_record, damage = SCHEMAS["acks"].empty_table(), list[str](), list[str]()
     ran_s = 0.0
+    record = None
+    with noted_in(in_record):  # first, so that running stakes' disks are newer
+        record = open_record(runs, ACKS, ACKS).record
     with noted_in(in_record):
-        acks = (record := Record(runs)).table("acks")  # first, so that running stakes' disks are newer
+        record = record or Record(runs)
+        acks = record.table("acks")
         ran_s = max(record.last_t_s or 0.0, read_machines(runs, scenario.stakes, scenario.duration_s).ran_s)
-        refuse_damaged_journals(runs)
     spans = cache(partial(_recorded_spans, [] if in_record else runs))
     holdings = read_holdings(runs, scenario.stakes.ids, damage, acks, spans)
     collected = read_collected(runs, damage)
     logged = not_in(holdings.only_logged, collected)
     on_disks = pa.concat_tables([holdings.table, holdings.strangers])
 
-    notes = [f"This cannot be read whole: {problem}" for problem in (*holdings.problems, *damage, *in_record)]
+    notes = [
+        f"This cannot be read whole: {problem}" for problem in (*holdings.problems, *damage, *dict.fromkeys(in_record))
+    ]
     notes += [f"{path} was set aside as {path.suffix[1:]}; its sound rows count." for path in holdings.set_aside]
     if holdings.from_backup:
         notes.append(f"{len(holdings.from_backup):,} disks are gone or out of date; the hosts' copies stand in.")
@@ -64,11 +66,9 @@ def gather(runs: Sequence[Path]) -> Gathered:
         notes.append(f"{len(logged):,} more rows, of source log, are readings that are now in the hosts' logs alone.")
     if strangers := pc.count_distinct(holdings.strangers["stake"]).as_py():
         notes.append(f"{strangers:,} disks are of stakes that {runs[0]}/scenario lacks; they go by their addresses.")
-    doubts = _absences(holdings, retired_alone(runs), _former_machines(runs))
+    doubts = unaccounted(holdings, len(scenario.stakes), not in_record)
     if damage or holdings.problems:
         doubts.append("the files named above cannot be read whole")
-    if in_record and len(holdings.stakes) < len(scenario.stakes):
-        doubts.append("some stakes' disks were not found, and the record cannot say what they had acknowledged")
     unheld = not_in(acks, pa.concat_tables([on_disks, collected, logged]))
     if strangers:  # their rows name them otherwise than the record does
         unheld = unheld.filter(pc.invert(pc.is_in(unheld["reading"], on_disks["reading"].combine_chunks())))
@@ -101,35 +101,6 @@ def _recorded_spans(runs: Sequence[Path]) -> dict[Name, list[Span]]:
             for name, recorded in releases.recorded.items():
                 spans.setdefault(name, []).extend(recorded)
     return spans
-
-
-def _former_machines(runs: Sequence[Path]) -> list[int]:
-    """The host of each replaced machine that may hold readings of its own, and whose folder is not among these."""
-    former = replaced_in_company(runs)
-    for run in runs if former else ():
-        with noted_in([]):
-            if (own := former & tenures(run)) and find_copies(run, []).has_disks:
-                former -= own
-    return [host for host, _ in sorted(former)]
-
-
-def _absences(holdings: Holdings, handed_over: Container[int], former: list[int]) -> list[str]:
-    """What one host acknowledged is on some other. That other may be a second that is absent."""
-    absent = [host for host in holdings.absent_hosts if not (host in handed_over and host in holdings.logged_hosts)]
-    if len(absent + former) <= 1 and set(absent) <= set(holdings.logged_hosts):
-        return []
-    doubts = [f"the disks of {_named(absent)} are in none of these folders"] if absent else []
-    if former:
-        doubts.append(
-            f"the replaced machines of {_named(sorted(set(former)))} may have acknowledged readings while they were "
-            "cut off with another, and their folders are not among these"
-        )
-    return doubts
-
-
-def _named(hosts: Sequence[int]) -> str:
-    names = ", ".join(map(str, hosts[:_HOSTS_NAMED])) + ", ..." * (len(hosts) > _HOSTS_NAMED)
-    return f"host{'s' * (len(hosts) > 1)} {names}"
 
 
 def _wiped(scenario: Scenario, acks: pa.Table, ran_s: float, read: Container[str]) -> np.ndarray:

@@ -102,7 +102,7 @@ def current_folders(runs: Sequence[Path], t_s: float) -> list[Path]:
         return list(runs)
     newest: dict[Path, tuple[int, tuple[int, float]]] = {}
     for run in runs:
-        reports = (_read(path) for path in (run / FOLDER).glob("[0-9]*-*.json"))
+        reports = reports_in(run)
         if begun := [
             (each["host"], (each.get("generation", 0), each.get("first_s") or 0.0))
             for each in reports
@@ -113,9 +113,14 @@ def current_folders(runs: Sequence[Path], t_s: float) -> list[Path]:
     return [run for run in runs if run not in newest or newest[run][1] == latest[newest[run][0]]]
 
 
+def reports_in(run: Path) -> list[dict[str, Any]]:
+    """One for each life that ran in this folder."""
+    return [_read(path) for path in (run / FOLDER).glob("[0-9]*-*.json")]
+
+
 def tenures(run: Path) -> set[tuple[int, int]]:
     """The host and generations under which a folder's last machine ran. Of an earlier machine it may be an old copy."""
-    reports = [_read(path) for path in (run / FOLDER).glob("[0-9]*-*.json")]
+    reports = reports_in(run)
     reports.sort(key=lambda report: report.get("first_s") or 0.0)
     places = [(report.get("machine"), report.get("port")) for report in reports]
     return {

@@ -46,7 +46,11 @@ class PartList:
     def add_rows(self, table: str, part: str, rows: pa.Table) -> None:
         self.add(table, part, rows["t_s"][-1].as_py() if "t_s" in rows.column_names else 0.0)
         if table in COUNTED:
-            self._append(f"rows {table}/{part} {len(rows)}")
+            self.count(table, part, len(rows))
+
+    def count(self, table: str, part: str, rows: int) -> None:
+        """The part, or its journal, has synced so many."""
+        self._append(f"rows {table}/{part} {rows}")
 
     def close(self) -> None:
         self._append(_CLOSED)
@@ -82,7 +86,7 @@ class Claim(NamedTuple):
     table: str
     part: str
     rows: int  # 0 if it did not count them
-    last_s: float
+    last_s: float  # minus infinity while it is a journal
 
 
 def claims(runs: Sequence[Path], tables: Container[str]) -> list[Claim]:
@@ -91,16 +95,13 @@ def claims(runs: Sequence[Path], tables: Container[str]) -> list[Claim]:
     for listed in _lists(runs):
         matches = filter(None, map(_COUNT.fullmatch, listed.lines))
         counts = dict(sorted(((each[1], each[2]), int(each[3])) for each in matches))
+        times_s = dict.fromkeys(counts, -math.inf) | {each[:2]: each[2] for each in sorted(listed.parts)}
         found += [
             Claim(listed.writer, table, part, counts.get((table, part), 0), last_s)
-            for table, part, last_s in listed.parts
+            for (table, part), last_s in times_s.items()
             if table in tables and not (table in REDONE and _REDONE_LINE in listed.lines)
         ]
     return found
-
-
-def listed_writers(run: Path) -> set[str]:
-    return {listed.writer for listed in _lists([run])}
 
 
 def close_lists(run: Path) -> None:

@@ -130,6 +130,9 @@ class RecordWriter:
             if sync and (tallies := (self._begun, self._tally())) != self._saved_tallies:
                 save_tally(self._journal.path, *tallies)
                 self._saved_tallies = tallies
+                for table in (each for each in COUNTED if self._rows[each].texts and each not in self._announced):
+                    self._list.count(table, self._part, self._rows[table].count(table))
+                    self._announced.add(table)
 
     def flush(self) -> None:
         """Writes the waiting rows as synced Parquet parts."""
@@ -179,6 +182,7 @@ class RecordWriter:
         self._parts += 1
         self._rows = {table: Rows() for table in SCHEMAS}
         self._waiting = 0
+        self._announced: set[str] = set()  # the tables of which the list says that this journal has rows
         self._journal = None
 
     def _count_row(self) -> None:

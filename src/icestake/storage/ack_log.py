@@ -7,6 +7,7 @@ import struct
 import zlib
 from collections.abc import Iterable, Iterator, Sequence
 from contextlib import suppress
+from enum import IntEnum
 from itertools import chain, pairwise
 from pathlib import Path
 from typing import NamedTuple
@@ -47,20 +48,37 @@ class Ack(NamedTuple):
     reading: Reading
 
 
+class Sign(IntEnum):
+    """What a life says of itself in its log, with a subject and a value."""
+
+    FOLLOWS = 1  # the newest earlier life whose log was on its disk as it began, and that log's size
+    ALIVE = 2  # a hash of its machine's name, and how far the report in its folder goes
+    RETIRED = 3  # a host that it has given up
+    ENDED = 4
+
+
+def sign(kind: Sign, t_s: float, subject: int = 0, value: float = 0.0) -> Ack:
+    return Ack(t_s, _NOTE, Reading(subject, kind, value, value))
+
+
+def is_note(entry: Ack) -> bool:
+    return entry.stake == _NOTE
+
+
 def made_up(life: int, start: int, end: int) -> Ack:
     """An entry which says that what a gap in that life's log held is in earlier entries of this one."""
     return Ack(0.0, _NOTE, Reading(life, 0, start, end))
 
 
 def gap_made_up(entry: Ack) -> tuple[int, int, int] | None:
-    """Undoes `made_up`. None for a reading's entry."""
-    life, _, start, end, *_ = entry.reading
-    return (life, int(start), int(end)) if entry.stake == _NOTE else None
+    """Undoes `made_up`. None for any other entry."""
+    life, kind, start, end, *_ = entry.reading
+    return (life, int(start), int(end)) if is_note(entry) and not kind else None
 
 
 def without_notes(entries: Iterable[tuple[int, Ack]]) -> list[Ack]:
     """Takes what `decode` gives."""
-    return [ack for _, ack in entries if ack.stake != _NOTE]
+    return [ack for _, ack in entries if not is_note(ack)]
 
 
 def encode(ack: Ack) -> bytes:

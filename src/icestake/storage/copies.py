@@ -42,7 +42,7 @@ class Copies(NamedTuple):
 
     @property
     def has_disks(self) -> bool:
-        return bool(self.dumps or self.files or not self.missing)
+        return bool(self.dumps or self.files or (self.logs and not self.missing))
 
 
 def find_copies(run: Path, problems: list[str] | None) -> Copies:
@@ -102,6 +102,8 @@ def disk_folder(run: Path, name: str = "host", data: Path | None = None) -> Path
     if folder is None:
         pointer.unlink(missing_ok=True)
         return inside
+    if folder.is_symlink() and not folder.exists():  # a cleaner has left the link that is made below
+        folder.unlink()
     folder.mkdir(parents=True, exist_ok=True)
     sync_folder(folder.parent)
     if data and data.parent == folder.parent:

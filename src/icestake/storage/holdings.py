@@ -22,7 +22,9 @@ from icestake.stake.ports import Reading, address
 from icestake.storage import parquet
 from icestake.storage.ack_log import entry_bytes
 from icestake.storage.copies import MIRRORED, Copies, disk_folder, find_copies
+from icestake.storage.lives import LoggedLife
 from icestake.storage.logs import Recorded, RecordedSpans, read_logs
+from icestake.storage.releases import Name
 from icestake.storage.salvage import named_owner, salvage
 
 __all__ = ["HELD", "MIRRORED", "Holdings", "disk_folder", "dump_disks", "held_table", "not_in", "read_holdings"]
@@ -77,8 +79,8 @@ class Holdings(NamedTuple):
     from_backup: list[str]  # those of `stakes` for which a backup stands in, in whole or in part
     only_logged: pa.Table  # `HELD`: acknowledged readings that are in a host's log, and in no row of `table`
     strangers: pa.Table  # `HELD`: what is on the disks of stakes that were not asked for, by their addresses
-    absent_hosts: list[int]  # those of the run whose disks are in none of the folders
-    logged_hosts: list[int]  # those of which some log was found
+    found: list[Copies]  # in each folder
+    lives: dict[Name, LoggedLife]  # of which some log was found
 
 
 def dump_disks(run: Path, name: str, disks: Iterable[Contents | Path]) -> None:
@@ -112,7 +114,7 @@ def read_holdings(
     """
     names, problems = {address(stake_id): stake_id for stake_id in ids}, list[str]()
     found = [find_copies(run, damage) for run in dict.fromkeys(runs)]
-    backups, logged, logged_hosts = _from_logs(found, names, problems, acks, spans)  # first: live disks must be newer
+    backups, logged, lives = _from_logs(found, names, problems, acks, spans)  # first: live disks must be newer
     own = _own_disks(found, problems, damage)
     backups = pa.concat_tables([_read_dumps([path for each in found for path in each.backups], damage), backups])
     is_whole = set(own.filter(own["problem"].is_null())["owner"].to_pylist())
@@ -123,7 +125,6 @@ def read_holdings(
     added = set(pc.unique(table["stake"].filter(is_backup)).to_pylist())
     added |= {names[owner] for owner in backups["owner"].to_pylist() if owner in names and owner not in is_whole}
     others = own.filter(pc.invert(pc.is_in(own["owner"], known)))
-    present = {each.host for each in found if each.has_disks}
     return Holdings(
         table,
         [name for owner, name in names.items() if owner in is_whole or name in added],
@@ -132,8 +133,8 @@ def read_holdings(
         [name for name in ids if name in added],
         not_in(_united(logged, names)[0], table),
         _united(others, names | {owner: f"{owner:012x}" for owner in others["owner"].to_pylist()})[0],
-        [host for host in range(max(each.hosts for each in found)) if host not in present],
-        logged_hosts,
+        found,
+        lives,
     )
 
 
@@ -153,7 +154,7 @@ def holdings_in_parts(runs: Sequence[Path], ids: Sequence[str]) -> Iterator[Hold
     for disks in (disks for path in dumps for disks in _dump_groups(path)):
         disks = disks.filter(pc.is_in(disks["owner"], pa.array(names, pa.int64())))
         stakes = [names[owner] for owner in disks["owner"].to_pylist()]
-        yield Holdings(_united(disks, names)[0], stakes, [], [], [], empty, empty, [], [])
+        yield Holdings(_united(disks, names)[0], stakes, [], [], [], empty, empty, found, {})
 
 
 def not_in(rows: pa.Table, others: pa.Table) -> pa.Table:
@@ -192,8 +193,8 @@ def _own_disks(found: Sequence[Copies], problems: list[str], damage: list[str] |
 
 def _from_logs(
     found: Sequence[Copies], names: Mapping[int, str], problems: list[str], acks: pa.Table | None, spans: RecordedSpans
-) -> tuple[pa.Table, pa.Table, list[int]]:
-    """As dumps: the entries that stand in for disks, and the others, by who acknowledged them. Also the logs' hosts."""
+) -> tuple[pa.Table, pa.Table, dict[Name, LoggedLife]]:
+    """As dumps: the entries that stand in for disks, and the others, by who acknowledged them. Also the logs' lives."""
     homes: dict[int, set[Path]] = {}
     host_of: dict[int, int] = {}
     for each in found:
@@ -202,20 +203,19 @@ def _from_logs(
             host_of |= dict.fromkeys(map(address, each.stakes), each.host)
     backups: dict[int, dict[Reading, None]] = {}
     others: dict[int, dict[Reading, None]] = {}
-    hosts = set()
+    lives: dict[Name, LoggedLife] = {}
 
     def recorded(host: int) -> Iterator[Recorded]:
         return (row for row in _recorded(acks) if host_of.get(row.stake) == host)
 
     files = (log for each in found for log in each.logs)
-    for host, is_home, (_, stake, reading) in read_logs(files, homes, problems, recorded, spans):
-        hosts.add(host)
+    for host, is_home, (_, stake, reading) in read_logs(files, homes, problems, recorded, spans, lives):
         for end in (reading.a, reading.b):
             if end not in host_of or (host_of[end] == host and not is_home):
                 backups.setdefault(end, {})[reading] = None
         if stake in names:
             others.setdefault(stake, {})[reading] = None
-    return _as_dump(backups), _as_dump(others), sorted(hosts)
+    return _as_dump(backups), _as_dump(others), lives
 
 
 def _recorded(acks: pa.Table | None) -> Iterator[Recorded]:

@@ -10,6 +10,7 @@ from typing import NamedTuple
 
 from icestake.storage import ack_log
 from icestake.storage.ack_log import Ack
+from icestake.storage.lives import LoggedLife
 from icestake.storage.releases import Name, Span, joined
 
 RecordedSpans = Callable[[], Mapping[Name, list[Span]]]  # of each log: all their acknowledgements have rows in acks/
@@ -34,10 +35,11 @@ def read_logs(
     problems: list[str],
     recorded: Callable[[int], Iterable[Recorded]],
     spans: RecordedSpans,
+    lives: dict[Name, LoggedLife],
 ) -> Iterator[Logged]:
     """Each entry once. `homes` has, for each host, the files that lie with its own disks.
 
-    `recorded` gives the rows of `acks/` that came through a host's logs.
+    `recorded` gives the rows of `acks/` that came through a host's logs. `lives` gets what each log says of its own.
     """
     copies: dict[tuple[int, int], list[Path]] = defaultdict(list)
     for path in files:
@@ -53,9 +55,12 @@ def read_logs(
         _unite([path for path in paths if path not in at_home], sound, entries, flaws)
         if flaws:
             holed.append(((host, life), _holes(entries), flaws))
-        for place, ack in enumerate(entries.values()):
+        lives[host, life] = LoggedLife(max(entries, default=0))
+        for place, (end, ack) in enumerate(entries.items()):
             if gap := ack_log.gap_made_up(ack):
                 made_up[host, gap[0]].append((life, gap[1:]))
+            elif ack_log.is_note(ack):
+                lives[host, life].take(end, ack, place < home_count)
             else:
                 yield Logged(host, place < home_count, ack)
     lacking = set[Name]()  # these may have lost what they logged again, which has no rows
@@ -63,9 +68,9 @@ def read_logs(
         covered = [gap for life, gap in made_up[name] if (name[0], life) not in lacking]
         if not _covers(covered, holes):
             lacking.add(name)
-            lives = {life: paths for (host, life), paths in copies.items() if host == name[0]}
+            own = {life: paths for (host, life), paths in copies.items() if host == name[0]}
             is_recorded = _covers(covered + spans().get(name, []), holes)
-            if not (is_recorded or _is_accounted_for(lives, name[1], recorded(name[0]))):
+            if not (is_recorded or _is_accounted_for(own, name[1], recorded(name[0]))):
                 problems += flaws  # no other copy, later entry or row makes up for them
 
 

@@ -29,6 +29,7 @@ def retired_alone(runs: Sequence[Path]) -> set[int]:
     complete = {frozenset[Retirement]()}.union(*map(_complete, runs))
     alone = {each for done in complete for each in done if done - {each} in complete}
     changes = _changes(runs, "changes")
+    alone -= changes.keys() - _changes(runs, "alone").keys()  # as with a machine that was replaced meanwhile
     return {host for host, generation in alone if (host, generation + 1) not in changes}
 
 

@@ -33,7 +33,8 @@ _SAVED_FILE = "saved"  # in both folders: the time of the last save that their d
 def save_disks(data: Path, run: Path) -> None:
     """Also those that are damaged or set aside, since `data` may be cleaned."""
     stamp = b"%d" % max(time.time_ns(), (_stamp(run) or 0) + 1, (_stamp(data) or 0) + 1)
-    write_whole(data / _SAVED_FILE, stamp)
+    with suppress(OSError):  # it may be full. It then passes for the older of two equal copies
+        write_whole(data / _SAVED_FILE, stamp)
     for path in listed(data, f"*{SUFFIX}*"):
         if (match := DISK_NAME.fullmatch(path.name)) and (match["aside"] or not _copy(path, run / path.name)):
             _copy_aside(path, run / match["disk"], match["why"] or DAMAGED)

@@ -13,7 +13,7 @@ _PATIENCE_S = 3.0  # the processes of a killed host take a moment to go
 
 
 @contextmanager
-def sole_use(run: Path) -> Iterator[None]:
+def sole_use(run: Path, advice: str = "give each host its own --out") -> Iterator[None]:
     with (run / _FILE).open("w") as file:
         deadline_s = time.monotonic() + _PATIENCE_S
         while True:
@@ -22,7 +22,7 @@ def sole_use(run: Path) -> Iterator[None]:
                 break
             except BlockingIOError:
                 if time.monotonic() > deadline_s:
-                    raise UserError(f"a host is already running in {run}; give each host its own --out") from None
+                    raise UserError(f"a host is already running in {run}; {advice}") from None
                 time.sleep(0.05)
         yield
 

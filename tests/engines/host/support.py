@@ -2,6 +2,7 @@
 
 import json
 import os
+import signal
 import socket
 import subprocess
 import sys
@@ -65,6 +66,21 @@ class Launched:
 
     def __exit__(self, *_):
         self.kill()
+
+
+@contextmanager
+def frozen(*hosts):
+    """Stops all their processes, so that a copy of their folders is of one moment."""
+    pids = [pid for host in hosts for pid in host.family()]
+    for pid in pids:
+        os.kill(pid, signal.SIGSTOP)
+    threads = [path for pid in pids for path in Path(f"/proc/{pid}/task").glob("*/stat")]
+    eventually(lambda: all(path.read_text().rpartition(")")[2].split()[0] == "T" for path in threads))
+    try:
+        yield
+    finally:
+        for pid in pids:
+            os.kill(pid, signal.SIGCONT)
 
 
 def eventually(condition):

@@ -1,11 +1,12 @@
 """RUN/hosts/: what really went wrong on this machine, as against what was simulated, and what the run cost it."""
 
 import json
+import math
 import time
 from collections import Counter
 from collections.abc import Sequence
 from functools import partial
-from typing import NamedTuple
+from typing import Any, NamedTuple
 
 from icestake.engines.host import system
 from icestake.engines.host.background import Background
@@ -44,6 +45,8 @@ class Health:
         self.is_short_of_keepers = False
         self.address = share.hosts[share.index] if share.hosts else None
         self.generation = 0  # of the roster's change that gave this machine its place
+        self.life = 0  # as its log is named, if it has one
+        self.saved_s = -math.inf  # how far the report on the disk goes
 
     def start(self, wait_s: float) -> None:
         """Times count from the first step, which is due after `wait_s`."""
@@ -61,6 +64,7 @@ class Health:
             "version": VERSION,
             "host": self._share.index,
             "hosts": self._share.host_count,
+            "life": self.life,
             "stakes": len(self._share.rows),
             "speedup": self._share.speedup,
             "first_s": first_s,
@@ -85,7 +89,7 @@ class Health:
         """Waits for the last `write`."""
         self._background.finish()
 
-    def _write(self, report: dict[str, object], stakes: list[int]) -> None:
+    def _write(self, report: dict[str, Any], stakes: list[int]) -> None:
         sample = stakes[:: len(stakes) // (_MEMORY_SAMPLE * len(self.pids)) + 1]
         sizes = list(filter(None, map(system.memory_bytes, sample)))
         stake_bytes = sum(sizes) // max(len(sizes), 1)
@@ -94,3 +98,4 @@ class Health:
         self._peak_stake_bytes = max(self._peak_stake_bytes, stake_bytes)
         report |= {"peak_memory_bytes": self._peak_bytes, "peak_bytes_per_stake_process": self._peak_stake_bytes}
         with_room(partial(write_whole, self._path, json.dumps(report, indent=2).encode() + b"\n"))
+        self.saved_s = report["last_s"]

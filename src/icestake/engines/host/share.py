@@ -64,6 +64,10 @@ class Share:
         """How long ago this time of the survey was due by the wall clock. 0 if that does not rule."""
         return time.time() - self.start_at - t_s / self.speedup if self.start_at and self.speedup else 0.0
 
+    def now_s(self) -> float:
+        """The survey's time by the wall clock. 0 if that does not rule."""
+        return self.age_s(0.0) * (self.speedup or 0.0)
+
     @cached_property
     def host_of(self) -> np.ndarray:
         """The host of each row of the table of stakes."""

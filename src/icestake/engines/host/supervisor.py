@@ -42,7 +42,7 @@ log = logging.getLogger(__name__)
 _POLL_S = 0.05
 _CROWD = 200  # more stakes than this would keep the emulators, and so the clients, waiting for a core
 _MOST_HELD = 1000  # lots of frames; older ones would come too late anyway
-_REPORT_EVERY_S = 10.0
+_REPORT_EVERY_S = 5.0
 _LOOK_EVERY_S = 0.5
 _LINGER_S = (1.5, 10.0)  # after the last step: the least, for others' acknowledgements, and the most, for our own
 _EXIT_PATIENCE_S = 20.0
@@ -119,6 +119,7 @@ class Supervisor:
             self.loop = stack.enter_context(closing(Loop()))
             if network := connect(self.loop, self.health):
                 stack.enter_context(closing(network))
+                self.health.life = network.life
                 self._await_place(network)
             self._network = network
             self._start_processes(stack)
@@ -274,6 +275,7 @@ class Supervisor:
     def _serve(self, timeout_s: float) -> None:
         """Does the chores, then takes what has arrived. In that order, they overlap with the emulators' next step."""
         self._check_signals()
+        self.acks.beat(self.health.saved_s)
         self.acks.work()
         self.desk.work()
         if self._network:

@@ -369,3 +369,28 @@ def test_a_host_takes_over_the_readings_that_its_stakes_share_with_a_retired_one
         confirm()
         assert RestoreQueue(share.out, 1).peek() == [shared.reading]
         assert [ack.reading for lot in acks._mirror.lots_of({0}) for ack in lot] == [shared.reading]
+
+
+@pytest.mark.parametrize("log", ["lost", "lost, and the host is killed", "rebuilt by 0.9.0"])
+def test_a_log_that_was_rebuilt_from_the_record_gives_a_replacement_its_rows(share, tmp_path, log):
+    earlier, new = history(300), replace(share, out=tmp_path / "new")
+    with life(share, 1) as (acks, confirm):
+        acks.add(earlier)
+        confirm()
+    (share.out / "mirror" / f"0-1{ack_log.SUFFIX}").unlink()
+    if log == "rebuilt by 0.9.0":
+        entries = (ack_log.encode(ack._replace(stake=0)) for ack in earlier)
+        (share.out / "mirror" / f"0-2{ack_log.SUFFIX}").write_bytes(b"".join(entries))
+    with life(share, 3) as (acks, confirm):
+        while acks.is_busy:
+            acks.work()
+        if log == "lost":
+            confirm()
+    with life(share, 4) as (_, confirm):
+        confirm()
+    (new.out / "acks").mkdir(parents=True)
+    shutil.copytree(share.out / "mirror", new.out / "mirror")
+    with life(new, 5) as (_, confirm):
+        confirm()
+    old_rows, new_rows = (Record(each.out).table("acks").sort_by("t_s") for each in (share, new))
+    assert len(old_rows) == 300 and new_rows == old_rows

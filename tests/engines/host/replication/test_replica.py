@@ -478,3 +478,22 @@ def test_a_lost_hosts_logs_go_to_its_heirs_too(world):
         machine.mirror.heirs_of = lambda owner, index=index: {1, 3, 5} - {index} if owner == 0 else set()
     world.run(20)
     assert all(list(world.machines[index].mirror.logged()) == acks for index in (1, 3, 5))
+
+
+@pytest.mark.parametrize(
+    ("racks", "third", "in_the_end"), [("aaa", "silent", True), ("aab", "silent", False), ("aaa", "slow", False)]
+)
+def test_a_client_waits_for_another_rack_and_for_a_third_machine_that_may_answer(world, racks, third, in_the_end):
+    anew(world, [Address(f"machine{n}", 1, rack) for n, rack in enumerate(racks)])
+    world.run(15)
+    first, keeper, takes = world.machines[0], world.machines[2], world.machines[2].handlers.pop(Kind.OFFER)
+    if third == "silent":
+        del world.machines[2]
+    span = first.mirror.add(acks := some_acks(0, 0, 5))
+    world.run(7)
+    assert first.released == acks and not first.mirror.is_well_kept(span)
+    world.run(20)
+    assert first.mirror.is_well_kept(span) == in_the_end
+    world.machines[2], keeper.handlers[Kind.OFFER] = keeper, takes
+    world.run(5)
+    assert first.mirror.is_well_kept(span) and list(keeper.mirror.logged()) == acks

@@ -25,6 +25,7 @@ class CatchUp:
         Any host may have stood in for the `keepers`. One that did keeps sending to this one, and is then asked too.
         """
         self.awaited = set(keepers)
+        self.askers: set[tuple[int, bytes]] = set()  # the other hosts that have returned, with their lives
         self._network, self._owes, self._clock = network, owes, clock
         self._is_returning, self._asked_hosts = bool(self.awaited), set(self.awaited)
         self._moved_s = self._due_s = self._clock()
@@ -50,6 +51,7 @@ class CatchUp:
                 self._network.send(host, Kind.OWING, _LIFE.pack(self._network.life))
 
     def _asked(self, host: int, body: bytes) -> None:
+        self.askers.add((host, body))
         if not self._owes(host):
             self._network.send(host, Kind.REPAID, body)
 

@@ -3,7 +3,7 @@
 import math
 import sys
 import time
-from collections.abc import Callable, Iterator, Sequence
+from collections.abc import Callable, Iterable, Iterator, Sequence
 from functools import cache, partial
 from itertools import chain
 from pathlib import Path
@@ -15,7 +15,8 @@ from icestake.engines.host.idempotency.index import KeyIndex, Meaning, meaning
 from icestake.engines.host.quarantine import set_aside_damaged
 from icestake.engines.host.recorder import Recorder
 from icestake.engines.host.replication.catch_up import CatchUp
-from icestake.engines.host.replication.reconcile import Reconciliation, Store
+from icestake.engines.host.replication.pulse import Pulse
+from icestake.engines.host.replication.reconcile import Reconciliation, Source
 from icestake.engines.host.replication.replica import Mirror
 from icestake.engines.host.replication.stores import StakeDisks, scan_record
 from icestake.engines.host.share import Share
@@ -29,7 +30,7 @@ from icestake.stake.ports import Reading
 from icestake.storage.ack_log import Ack
 from icestake.storage.copies import LOGS
 from icestake.storage.releases import FILE as RELEASED_FILE
-from icestake.storage.releases import Releases, load_releases, save_releases
+from icestake.storage.releases import Releases, Span, load_releases, save_releases
 from icestake.storage.salvage import named_owner, salvage
 from icestake.storage.sqlite import SUFFIX
 
@@ -48,8 +49,10 @@ class Acknowledgements:
         self._record = Recorder(share.out, f"host{share.index}", 1, share.host_count)
         self._is_dirty = False
         self._catch_up: CatchUp | None = None
+        self._pulse: Pulse | None = None
+        self._born_s = share.now_s()
         self._notes: list[Ack] = []  # of the gaps that the reconciliation in progress makes up for
-        self._submitted: dict[Reading, bool] = {}  # in this life, and whether each is released
+        self._submitted: dict[Reading, Span | None] = {}  # in this life, with their places in the log until confirmed
         self.on_submitted: Callable[[Reading, Meaning], None] = lambda *_: None  # when either end first acknowledges it
         self.on_copied: Callable[[list[tuple[str, Meaning]]], None] = lambda _: None  # from another machine
         self._meanings = KeyIndex()
@@ -79,6 +82,9 @@ class Acknowledgements:
             self._mirror.heirs_of, self._mirror.recorded = self._heirs_of, dict(self._saved.recorded)
             self._mirror.on_copy, self._mirror.on_loss = self._copied, self._make_up_for_gaps
             self._catch_up = CatchUp(network, self._mirror.keepers() if share.is_rejoining else (), self._mirror.owes)
+            self._pulse = Pulse(network, self._mirror, share.now_s)
+            if self._saved.ends and (unreleased_s := self._mirror.unreleased_since_s) < math.inf:
+                self._recall_measured(earlier.batches("acks", unreleased_s), unreleased_s)
         while not network and self.is_busy:
             self._reconcile_some()
         self._commit()
@@ -132,7 +138,8 @@ class Acknowledgements:
     def add(self, acks: Sequence[Ack]) -> None:
         acks = [ack for ack in acks if not ack.reading.key or self._is_news(ack)]
         if self._mirror:
-            self._mirror.add(acks)
+            span = self._mirror.add(acks)
+            self._submitted.update((ack.reading, span) for ack in acks if ack.reading.key)
         else:
             self._release(acks)
 
@@ -160,7 +167,14 @@ class Acknowledgements:
 
     def is_released(self, reading: Reading) -> bool:
         """Whether a submitted reading that was added may be called acknowledged, once `work` has synced the record."""
-        return self._submitted.get(reading, False)
+        if (span := self._submitted.get(reading)) and self._mirror and self._mirror.is_well_kept(span):
+            self._submitted[reading] = span = None
+        return reading in self._submitted and not span
+
+    def beat(self, reported_s: float) -> None:
+        """Takes how far the report in the host's folder goes."""
+        if self._pulse and self._catch_up:
+            self._pulse.beat(reported_s, len(self._catch_up.askers))
 
     def secure(self) -> int:
         """Makes all that was added outlive this process. On a full disk that takes until this much is `secured`."""
@@ -198,6 +212,8 @@ class Acknowledgements:
         return self._mirror.lost_hosts() if self._mirror else set()
 
     def close(self) -> None:
+        if self._pulse:
+            self._pulse.end()
         self._record.close()
         self._save_released()
         self._meanings.close()
@@ -224,7 +240,11 @@ class Acknowledgements:
             is_measured = pc.match_substring_regex(rows["reading"], f"^(?:{DERIVED_ID.pattern})$")
             for t_s, key, meant in _meanings(rows.filter(pc.invert(is_measured))):
                 self._meanings.record(t_s, key, meant)
-            recent = rows.filter(pc.and_(is_measured, pc.greater_equal(rows["t_s"], since_s)))
+            self._recall_measured([rows], since_s)
+
+    def _recall_measured(self, batches: Iterable[pa.Table], since_s: float) -> None:
+        for rows in batches:
+            recent = rows.filter(pc.greater_equal(rows["t_s"], since_s))
             self._recent.update(hash((name, meant)) for _, name, meant in _meanings(recent))
 
     def _save_released(self) -> None:
@@ -242,9 +262,8 @@ class Acknowledgements:
                     writer.fault(number, self._ids[row])
 
     def _is_news(self, ack: Ack) -> bool:
-        is_news = ack.reading not in self._submitted
-        self._submitted.setdefault(ack.reading, False)
-        if is_news:
+        if is_news := ack.reading not in self._submitted:
+            self._submitted[ack.reading] = None
             self._meanings.learn(ack.t_s, ack.reading.key, meant := self._meaning(ack.reading))
             self.on_submitted(ack.reading, meant)
         return is_news
@@ -255,22 +274,34 @@ class Acknowledgements:
                 continue
             if reading.key:
                 is_news = self._meanings.record(t_s, reading.key, self._meaning(reading))
-                if reading in self._submitted:
-                    self._submitted[reading] = True
             else:
-                is_news = not self._recent or hash((reading_id(reading), self._meaning(reading))) not in self._recent
+                is_news = not self._recent or self._hash(reading) not in self._recent
+                if t_s < self._born_s:  # it may have been logged again by a later life
+                    self._recent.add(self._hash(reading))
             if is_news:
                 self._record.acknowledged(t_s, name_of(stake, self._share.ids), reading, self._share.ids)
                 self._is_dirty, self._rows = True, self._rows + 1
 
     def _reconcile(self) -> Reconciliation:
-        disks, recorded = Store(self._stakes.scan, self._give_to_stakes), partial(scan_record, self._share.out)
+        """A row of the record needs an entry that is an acknowledgement, since a replacement records only those."""
+        on_disks, recorded = self._stakes.scan, partial(scan_record, self._share.out)
         if not (self._network and (mirror := self._mirror)):
-            return Reconciliation(Store(recorded, self._record_again), disks)
-        logged, retired = partial(mirror.lots_of, {self._share.index}), self._network.retired
+            return Reconciliation([Source(recorded), Source(on_disks, self._record_again)], self._give_to_stakes)
+
+        def logged(are_acks: bool) -> Iterator[list[Ack]]:
+            lots = mirror.lots_of({self._share.index})
+            return ([ack for ack in acks if (ack.stake != _NOBODY) == are_acks] for acks in lots)
+
+        retired = self._network.retired
         self._inherited_bytes = mirror.bytes_of(retired)
-        others = recorded, lambda: map(self._stakes.with_an_end_here, mirror.lots_of(retired))
-        return Reconciliation(Store(logged, self._log_again), disks, others)
+        sources = [
+            Source(partial(logged, True)),
+            Source(recorded, self._log_again),
+            Source(partial(logged, False)),
+            Source(lambda: map(self._stakes.with_an_end_here, mirror.lots_of(retired)), self._guard_again),
+            Source(on_disks, self._guard_again),
+        ]
+        return Reconciliation(sources, self._give_to_stakes)
 
     def _heirs_of(self, host: int) -> set[int]:
         """A retired host's stakes can give a neighbour nothing back, so the neighbour's host logs what they share."""
@@ -278,17 +309,23 @@ class Acknowledgements:
         return set(self._neighbours_of(host)) - retired - {self._share.index} if host in retired else set()
 
     def _log_again(self, acks: Sequence[Ack]) -> None:
+        """These are rows of the record, and get no second one when they are released."""
+        assert self._mirror
+        self._recent.update(self._hash(ack.reading) for ack in acks)
+        self._mirror.add(acks)
+
+    def _guard_again(self, acks: Sequence[Ack]) -> None:
         self.guard(max(ack.t_s for ack in acks), [ack.reading for ack in acks])
 
     def _record_again(self, acks: Sequence[Ack]) -> None:
         """A stake that was killed before it had answered will acknowledge them too."""
         self._release(acks)
-        self._recent.update(hash((reading_id(ack.reading), self._meaning(ack.reading))) for ack in acks)
+        self._recent.update(self._hash(ack.reading) for ack in acks)
 
     def _make_up_for_gaps(self) -> None:
         """A submission that was not yet released is added again when its client repeats it."""
         assert self._mirror
-        self._submitted = {reading: True for reading, is_released in self._submitted.items() if is_released}
+        self._submitted = {reading: None for reading, span in self._submitted.items() if not span}
         self._reconciliation, self._notes = self._reconcile(), self._mirror.notes_of_gaps()
 
     def _copied(self, acks: Sequence[Ack]) -> None:
@@ -304,6 +341,9 @@ class Acknowledgements:
             if reading.key:
                 self._meanings.learn(t_s, reading.key, self._meaning(reading))
         self._stakes.add(acks)
+
+    def _hash(self, reading: Reading) -> int:
+        return hash((reading_id(reading), self._meaning(reading)))
 
     def _meaning(self, reading: Reading) -> Meaning:
         return meaning(name_of(reading.a, self._share.ids), name_of(reading.b, self._share.ids), reading.range_m)

@@ -59,6 +59,13 @@ class Keepers:
         """Whether no other choice would outlive more."""
         return self._spread(chosen) == self._spread(self.usual)
 
+    def are_enough(self, chosen: list[int], may_answer: Callable[[int], bool]) -> bool:
+        """Whether they are in another rack, if there is one, and no host that may yet answer would add to them."""
+        _, machines, is_apart = self._spread(chosen)
+        if not chosen or (self._in_other_racks and not is_apart):
+            return False
+        return self.are_best(chosen) or self._spread(self.among(may_answer))[1] <= machines
+
     def better_of(self, present: list[int], other: list[int]) -> list[int]:
         """The present choice, unless the other would outlive more."""
         return max(present, other, key=self._spread)

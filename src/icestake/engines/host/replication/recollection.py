@@ -61,7 +61,7 @@ def _parts(run: Path) -> set[str]:
 
 def _collect(share: Share, disks: Path) -> None:
     kept = read_collected([share.out], [])
-    now_s = min(max(share.age_s(0.0) * (share.speedup or 0.0), 0.0), share.scenario.duration_s)
+    now_s = min(max(share.now_s(), 0.0), share.scenario.duration_s)
     taken: list[tuple[str, list[Reading]]] = []
 
     def save() -> None:

@@ -21,9 +21,9 @@ _MERGED_AT_ONCE = 5000  # a merge copies the whole set, and a log comes back som
 Scan = Callable[[], Iterable[Sequence[Ack]]]
 
 
-class Store(NamedTuple):
+class Source(NamedTuple):
     scan: Scan
-    add: Callable[[Sequence[Ack]], None]
+    adopt: Callable[[Sequence[Ack]], None] | None = None  # gives the authority what no earlier source has
 
 
 def fingerprint(reading: Reading) -> int:
@@ -53,10 +53,10 @@ class Fingerprints:
 
 
 class Reconciliation:
-    def __init__(self, authority: Store, disks: Store, others: Sequence[Scan] = ()) -> None:
-        """`disks.add` passes over what they hold. It may raise `OSError`, as on a full disk, and is tried again."""
+    def __init__(self, sources: Sequence[Source], give: Callable[[Sequence[Ack]], None]) -> None:
+        """`give` passes over what the disks hold. It may raise `OSError`, as on a full disk, and is tried again."""
         self.is_done = False
-        self._disks, self._lots = disks, _union(authority, [*others, disks.scan])
+        self._give, self._lots = give, _union(sources)
         self._lot: Sequence[Ack] | None = None
         self._due_s = -math.inf
 
@@ -69,20 +69,20 @@ class Reconciliation:
             self._lot = self._lot or next(self._lots, None)
             self.is_done = self._lot is None
             try:
-                self._disks.add(self._lot or ())
+                self._give(self._lot or ())
                 self._lot = None
             except OSError:
                 self._due_s = time.monotonic() + _RETRY_S
 
 
-def _union(authority: Store, others: Sequence[Scan]) -> Iterator[list[Ack]]:
+def _union(sources: Sequence[Source]) -> Iterator[list[Ack]]:
     """Each reading once. The authority has it by then."""
     known = Fingerprints()
-    for scan in (authority.scan, *others):
+    for scan, adopt in sources:
         for acks in scan():
             distinct = {fingerprint(ack.reading): ack for ack in acks}
             are_new = known.lacks(list(distinct))
             known.add(compress(distinct, are_new))
-            if (news := list(compress(distinct.values(), are_new))) and scan is not authority.scan:
-                authority.add(news)
+            if (news := list(compress(distinct.values(), are_new))) and adopt:
+                adopt(news)
             yield news

@@ -2,8 +2,8 @@
 
 A host appends what its stakes acknowledge to a log, and offers that log to two buddies that it can hear. An
 acknowledgement is released, to the record and to clients, once both say that they have synced those very bytes. Fewer
-or closer buddies do only when no other host has answered a search. When a host starts a new
-life, whoever holds the logs of its earlier lives offers them back, and their readings return to the stakes' disks.
+or closer buddies do only when no other host has answered a search, and for a client never those of one rack alone.
+When a host starts a new life, whoever holds its earlier logs offers them back, and their readings return to the stakes.
 While a host is not heard, whoever holds its logs keeps them on other machines in its stead. Those are among a few
 that all holders agree on, since each new holder does the same.
 A damaged part of a log is passed over, and whoever lacks it keeps asking the log's other holders.
@@ -39,6 +39,7 @@ _RESTORE_AGAIN_S = 2.0
 _LOOK_EVERY_S, _LOOK_BYTES = 1.0, 1 << 16
 _FIRST_LOTS, _LATER_LOTS = 16, 2  # of that size go back to the stakes: before they start, and then at a time
 _SILENT_BEATS = 5
+_UNREACHABLE_S = 10.0  # until then a silent host may only have stalled, and a submitted reading waits for it
 _FREE_STAND_INS, _MOST_BACKOFF_S = 4, 60.0  # each one beyond those puts off the next by another such silence
 _WANT_AGAIN_S, _WANTS_AT_ONCE = 0.25, 16
 _MENDING_S = 2.0  # after this long a gap may be in every copy, and is asked for less often
@@ -106,7 +107,7 @@ class Mirror:
         self._searches: dict[int, _Search] = {}  # by the same hosts, while a usual keeper fails
         self._stand_ins: set[int] = set()  # that have been chosen for this host's logs, and so are preferred
         self._widen_s = -math.inf  # no further one is sought until then
-        self._started_s = self._worked_s = self._clock()
+        self._started_s = self._listening_s = self._worked_s = self._clock()
         self._silent_s = max(1.0, _SILENT_BEATS * network.beat_s)
         self._logs = {(found.host, found.life): found for found in ack_log.open_logs(folder)}
         self._streams: dict[tuple[int, Name], _Stream] = {}
@@ -119,6 +120,11 @@ class Mirror:
         self._is_failing = False
         # From where each earlier life's log has yet to go back to the stakes.
         self._unrestored = {name: 0 for name in self._logs if name[0] == network.index}
+        earlier = ((life, self._logs[host, life].size) for host, life in self._unrestored)
+        self.found = max(
+            (each for each in earlier if each[1]), default=(0, 0)
+        )  # the newest of those lives, and its size
+        self._trusted: list[int] = []  # the buddies, while they are enough for a client
         self._restore_s = self._look_s = -math.inf
         self._restore_own(_FIRST_LOTS)
         network.watched.update({host for host, _ in self._logs} - {network.index})
@@ -132,6 +138,11 @@ class Mirror:
     @property
     def held_back(self) -> int:
         return sum(len(acks) for held, start in self._unreleased() for _, acks in held.pieces(start))
+
+    @property
+    def unreleased_since_s(self) -> float:
+        lots = (acks for held, start in self._unreleased() for _, acks in held.pieces(start))
+        return min((ack.t_s for acks in lots for ack in acks if ack.stake), default=math.inf)
 
     @property
     def secured(self) -> int:
@@ -154,8 +165,25 @@ class Mirror:
         search = self._searches.get(self._network.index)
         return bool(search and search.short_s is not None and self._clock() - search.short_s >= self._silent_s)
 
-    def add(self, acks: Sequence[Ack]) -> None:
+    def add(self, acks: Sequence[Ack]) -> Span:
+        """Returns their place in this life's log."""
+        start = self._own.size
         self._own.append(b"".join(map(ack_log.encode, acks)))
+        return start, self._own.size
+
+    def add_synced(self, entries: Sequence[Ack]) -> None:
+        """So that no other machine has them first, unless the disk fails."""
+        self.add(entries)
+        try:
+            self._own.sync()
+        except OSError as error:
+            self._fail(error)
+
+    def is_well_kept(self, span: Span) -> bool:
+        """Whether these bytes of this life's log are released, and on the machines and racks that a client is owed."""
+        name, (start, end) = (self._own.host, self._own.life), span
+        held = min((self._stream(buddy, name).sound_to(start) for buddy in self._trusted), default=0)
+        return min(held, self.released.get(name, 0)) >= end
 
     def secure(self) -> int:
         """Sends what was added on its way to the buddies, and syncs it here. It is safe once this much is `secured`."""
@@ -172,6 +200,8 @@ class Mirror:
         worked_s, self._worked_s = self._worked_s, self._clock()
         if self._worked_s - worked_s > self._silent_s / 2:  # it was this host that was silent
             self._widen_s = max(self._widen_s, self._worked_s + self._silent_s)
+        if self._worked_s - worked_s > _UNREACHABLE_S / 2:
+            self._listening_s = self._worked_s
         if self._own.synced < self._own.size:
             self.secure()
         self._restore_own(_LATER_LOTS)
@@ -324,7 +354,9 @@ class Mirror:
         return [(held, start) for held, start in own if start < held.size]
 
     def _release_what_is_kept(self) -> None:
-        if not (buddies := self._settled_keepers(self._network.index)):
+        buddies = self._settled_keepers(self._network.index)
+        self._trusted = buddies if self._keepers_of(self._network.index).are_enough(buddies, self._may_answer) else []
+        if not buddies:
             return
 
         def copies(name: Name) -> list[_Stream]:
@@ -439,6 +471,10 @@ class Mirror:
 
     def _is_heard(self, host: int) -> bool:
         return self._network.silent_s(host) < self._silent_s
+
+    def _may_answer(self, host: int) -> bool:
+        """A host counts as silent only for as long as this one has been listening."""
+        return min(self._network.silent_s(host), self._clock() - self._listening_s) < _UNREACHABLE_S
 
     def _is_lost(self, host: int) -> bool:
         return not self._is_heard(host) and self._clock() - self._started_s >= self._silent_s

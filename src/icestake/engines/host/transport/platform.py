@@ -18,18 +18,23 @@ def ips_of(name: str) -> tuple[str, ...]:
         return ()
 
 
-def listen(address: Address) -> socket.socket:
-    """Listens on the listed address, which is then also the source of our packets, or else on all of them."""
+def listening_ip(address: Address) -> str:
+    """The listed address, which is then also the source of our packets, or else all of them."""
     if not (ips := ips_of(address.name)):
         raise UserError(f"this host's name, {address.name}, is unknown here")
+    # Debian gives a machine's own name a loopback address, which other machines cannot reach.
+    is_alias = ips[0].startswith("127.") and address.name not in (ips[0], "localhost")
+    return "0.0.0.0" if is_alias else ips[0]
+
+
+def listen(address: Address) -> socket.socket:
+    ip = listening_ip(address)
     end = socket.socket(socket.AF_INET, socket.SOCK_DGRAM)
     end.setblocking(False)
     for option in (socket.SO_RCVBUF, socket.SO_SNDBUF):
         end.setsockopt(socket.SOL_SOCKET, option, _BUFFER_BYTES)
-    # Debian gives a machine's own name a loopback address, which other machines cannot reach.
-    is_alias = ips[0].startswith("127.") and address.name not in (ips[0], "localhost")
     try:
-        end.bind(("0.0.0.0" if is_alias else ips[0], address.port))
+        end.bind((ip, address.port))
     except OSError as error:
         end.close()
         raise UserError(

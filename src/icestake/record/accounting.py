@@ -1,0 +1,125 @@
+"""Whether a run's folders can show that no confirmed reading is missing. Whatever they cannot show is a doubt.
+
+A machine is accounted for by a record that has all that its writers counted, by its final dump, or by logs
+that are as long as it counted them. One machine may be unaccounted for if its logs are here, since another has
+whatever it acknowledged.
+"""
+
+from collections.abc import Container, Sequence
+from pathlib import Path
+
+from icestake.errors import noted_in
+from icestake.record.machines import USAGE_FILE, reports_in, tenures
+from icestake.record.office_parts import is_office
+from icestake.record.torn import is_from_before_lists, lists_of_acks
+from icestake.record.whole import open_record
+from icestake.storage.copies import Copies
+from icestake.storage.holdings import Holdings
+from icestake.storage.lives import LoggedLife, lost_together, wholly_logged
+from icestake.storage.releases import Name, load_releases
+from icestake.storage.retirements import replaced_in_company, retired_alone
+from icestake.world.run_folder import CHECKPOINT_FOLDER, read_run
+
+ACKS = ("acks",)
+_HOSTS_NAMED = 20
+
+
+def unaccounted(holdings: Holdings, stakes: int, is_record_whole: bool) -> list[str]:
+    """Why readings may have been acknowledged that neither these holdings nor their folders' record show."""
+    if max(each.hosts for each in holdings.found) > 1:
+        return _of_hosts(holdings, is_record_whole)
+    found, has_all = holdings.found, len(holdings.stakes) == stakes
+    if is_office(found[0].run):
+        return [] if is_record_whole else ["the office's record is not whole"]
+    if read_run(found[0].run).get("engine") == "sim" and not has_all:
+        may_resume = any((each.run / CHECKPOINT_FOLDER).exists() for each in found)
+        advice = "; it writes them as it ends or is stopped, and if it was killed, --resume brings them back"
+        return [f"some of the sim's disks are not here{advice * may_resume}"]
+    for each in found:
+        is_over = each.is_finished or (each.run / USAGE_FILE).exists()
+        if has_all and each.dumps and (is_record_whole or is_over):
+            return []
+    if is_record_whole and (_is_counted(found) or (has_all and _has_no_lists_yet(found[0].run))):
+        return []
+    return ["the record cannot say what the stakes had acknowledged, and their final disks are not all here"]
+
+
+def _of_hosts(holdings: Holdings, is_record_whole: bool) -> list[str]:
+    runs, logged = [each.run for each in holdings.found], wholly_logged(holdings.lives)
+    present, reported_s = set[int](), dict[Name, float]()
+    for each in holdings.found:
+        released = load_releases(each.run).ends
+        if any(holdings.lives.get(name, LoggedLife()).size < end for name, end in released.items()):
+            logged = [host for host in logged if host != each.host]
+        has_log = bool(released) and each.host in logged
+        has_record = _is_counted([each]) and (is_record_whole or _is_whole(each.run))
+        if each.has_disks and (has_record or has_log or (each.is_finished and each.dumps)):
+            present.add(each.host)
+        for report in _reports(each.run) if has_record else ():
+            if "life" in report:
+                name = each.host, report["life"]
+                reported_s[name] = max(report["last_s"], reported_s.get(name, 0.0))
+    absent = [host for host in range(max(each.hosts for each in holdings.found)) if host not in present]
+    if doubts := _absences(absent, logged, retired_alone(runs), _former_machines(holdings.found)):
+        return doubts
+    if hosts := lost_together(holdings.lives, reported_s):
+        return [
+            f"{_named(hosts)} fell silent together, and may have acknowledged measured readings that only they held. "
+            "Their folders of that time are lost, or are not among these; an earlier backup does not stand for them"
+        ]
+    return []
+
+
+def _is_whole(run: Path) -> bool:
+    with noted_in([]):
+        open_record([run], ACKS, ACKS).record.table("acks")
+        return True
+    return False
+
+
+def _is_counted(found: Sequence[Copies]) -> bool:
+    """Whether these folders of one machine have the list of each life's acknowledgements."""
+    if "engine" not in read_run(found[0].run):  # another program's record has no lists to be held against
+        return True
+    lists = set[str]().union(*(lists_of_acks(each.run) for each in found))
+    return len(lists) >= max(1, *(sum("life" in report for report in _reports(each.run)) for each in found))
+
+
+def _has_no_lists_yet(run: Path) -> bool:
+    with noted_in([]):
+        return is_from_before_lists(run)
+    return False
+
+
+def _reports(run: Path) -> list[dict]:
+    with noted_in([]):
+        return reports_in(run)
+    return []
+
+
+def _former_machines(found: Sequence[Copies]) -> list[int]:
+    """The host of each replaced machine that may hold readings of its own, and whose folder is not among these."""
+    former = replaced_in_company([each.run for each in found])
+    for each in found if former else ():
+        with noted_in([]):
+            former -= tenures(each.run) if each.has_disks else set()
+    return [host for host, _ in sorted(former)]
+
+
+def _absences(absent: list[int], logged: list[int], handed_over: Container[int], former: list[int]) -> list[str]:
+    """What one host acknowledged is on some other. That other may be a second that is absent."""
+    absent = [host for host in absent if not (host in handed_over and host in logged)]
+    if len(absent + former) <= 1 and set(absent) <= set(logged):
+        return []
+    doubts = [f"the disks of {_named(absent)} are in none of these folders"] if absent else []
+    if former:
+        doubts.append(
+            f"the replaced machines of {_named(sorted(set(former)))} may have acknowledged readings while they were "
+            "cut off with another, and their folders are not among these"
+        )
+    return doubts
+
+
+def _named(hosts: Sequence[int]) -> str:
+    names = ", ".join(map(str, hosts[:_HOSTS_NAMED])) + ", ..." * (len(hosts) > _HOSTS_NAMED)
+    return f"host{'s' * (len(hosts) > 1)} {names}"

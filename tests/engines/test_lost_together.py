@@ -1,0 +1,117 @@
+"""What `submit` and `readings` say when machines are lost with their disks, together or in turn."""
+
+import shutil
+import signal
+from contextlib import ExitStack
+
+import pytest
+
+from icestake.engines.host import client
+from icestake.errors import LaterError
+from icestake.record.gathering import gather
+from icestake.storage.holdings import read_holdings
+from tests.engines.host.cut_off import CUT, MODULE, RACK
+from tests.engines.host.support import LOOPBACK, Fleet, acks, answer, eventually, fleet, frozen, line
+from tests.engines.test_retire import FOREVER_S, SPEEDUP
+from tests.world.support import write
+
+
+def in_racks(stack, folder, racks):
+    hosts = Fleet(stack, folder, write(folder / "s", line(2 * len(racks)), duration_s=FOREVER_S), len(racks), SPEEDUP)
+    lines = (f"{LOOPBACK}:{port} rack={rack}\n" for port, rack in zip(hosts.ports, racks, strict=True))
+    (folder / "hosts.txt").write_text("".join(lines))
+    return hosts
+
+
+def keys(*runs):
+    return {row["reading"] for row in acks(*runs)}
+
+
+def listed(found):
+    return {key for rows in found[:3] for key in rows["reading"].to_pylist()}
+
+
+def reported_s(runs, host):
+    """How far these folders' logs show that host to have come."""
+    lives = read_holdings(runs, [], []).lives
+    return max((life.reported_s for name, life in lives.items() if name[0] == host), default=0)
+
+
+def test_no_submission_is_confirmed_while_the_other_rack_stalls(tmp_path):
+    with ExitStack() as stack:
+        hosts = in_racks(stack, tmp_path, "aab")
+        for index in range(3):
+            hosts.start(index)
+        answer(hosts.runs[0], "s0")
+        client.submit(hosts.runs[0], "s0", "s1", 40.0, "before", 120)
+        hosts.hosts[2].process.send_signal(signal.SIGSTOP)
+
+        def is_acknowledged_unconfirmed():
+            was_acknowledged = "tape" in keys(hosts.runs[0])
+            with pytest.raises(LaterError):
+                client.submit(hosts.runs[0], "s0", "s1", 40.5, "tape", 3)
+            return was_acknowledged
+
+        eventually(is_acknowledged_unconfirmed)
+        hosts.hosts[2].process.send_signal(signal.SIGCONT)
+        client.submit(hosts.runs[0], "s0", "s1", 40.5, "tape", 120)
+    assert "tape" in listed(gather(hosts.runs[2:]))
+
+
+def test_neither_a_backup_nor_an_empty_machine_passes_for_a_rack_that_was_lost_behind_a_cut(tmp_path):
+    with ExitStack() as stack:
+        hosts = in_racks(stack, tmp_path, "aaabb")
+        hosts.data = [run / "data" for run in hosts.runs]
+        for index in range(5):
+            with pytest.MonkeyPatch.context() as patch:
+                if index in RACK:
+                    patch.setenv(CUT, str(tmp_path / "cut"))
+                hosts.start(index, module=MODULE)
+        living, rack = hosts.runs[:3], hosts.runs[3:]
+        eventually(lambda: all(answer(run, f"s{2 * index}") and acks(run) for index, run in enumerate(hosts.runs)))
+        with frozen(hosts.hosts[3]):
+            backup, copied_s = shutil.copytree(rack[0], tmp_path / "backup"), hosts.now_s()
+        eventually(lambda: all(reported_s(living, host) > copied_s + 60 for host in RACK))
+        assert not gather(hosts.runs).doubts
+        (tmp_path / "cut").touch()
+        cut_s = hosts.now_s()
+        eventually(lambda: any(row["stake"] == "s9" and row["first_s"] > cut_s + 60 for row in acks(*rack)))
+        for index in RACK:
+            hosts.hosts[index].kill()
+        lost = [run.rename(f"{run} lost") for run in rack]
+        for run in (backup, *lost):  # as if they had run without --data
+            (run / "disks").rename(run / "pointer")
+            next((run / "data").iterdir()).rename(run / "disks")
+        assert "hosts 3, 4 fell silent together" in gather([*living, backup]).doubts[0]
+        for index in RACK:
+            hosts.start(index, module=MODULE)
+        for index in RACK:
+            answer(hosts.runs[index], f"s{2 * index}")
+        hosts.stop()
+    found = gather(hosts.runs)
+    assert keys(*lost) - listed(found) and "hosts 3, 4 fell silent together" in found.doubts[0]
+    found = gather(hosts.runs + lost)
+    assert keys(*lost) <= listed(found) and not found.doubts
+
+
+def test_machines_that_are_lost_in_turn_and_then_all_their_runs_leave_no_doubt_under_a_new_hosts_file(tmp_path):
+    with fleet(tmp_path, write(tmp_path / "s", line(6), duration_s=FOREVER_S), 3, SPEEDUP) as hosts:
+        for index, run in enumerate(hosts.runs):
+            answer(run, f"s{2 * index}")
+            client.submit(run, f"s{2 * index}", f"s{2 * index + 1}", 40.0, f"on {index}", 120)
+            hosts.hosts[index].kill()
+            shutil.rmtree(run)
+            shutil.rmtree(hosts.data[index])
+            hosts.start(index)
+            answer(run, f"s{2 * index}")
+        assert not gather(hosts.runs).doubts
+        for index, run in enumerate(hosts.runs):
+            hosts.hosts[index].kill()
+            shutil.rmtree(run)
+        (tmp_path / "hosts.txt").write_text("".join(f"{LOOPBACK}:{port}\n" for port in hosts.ports[::-1]))
+        for index in range(3):
+            hosts.start(index)
+        for index, run in enumerate(hosts.runs):
+            answer(run, f"s{2 * index}")
+        found = gather(hosts.runs)
+    assert {"on 0", "on 1", "on 2"} <= listed(found) and not found.doubts
