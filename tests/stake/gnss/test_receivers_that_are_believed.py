@@ -37,6 +37,23 @@ def test_a_wrong_receiver_stays_out_after_its_disk_is_lost_in_a_partition(tmp_pa
     assert not judged(plot, tmp_path, 95, faults).scores.misleading[58:].any()
 
 
+def test_one_other_receiver_in_the_partition_does_not_acquit_it(tmp_path):
+    """Its error lies across the line between the two. A further restart, with the disks kept, changes nothing."""
+    plot = survey()
+    inside = abs(plot.places - plot.places[0]) < 80
+    plot.gps[5], corner = True, plot.select(inside)
+    assert plot.gps[inside].sum() == 2
+    faults = [
+        plot.fault("gps_error", 35, None, plot.select([0]), offset_m=[-14, 20]),
+        plot.fault("partition", 55, 80, corner),
+        plot.fault("crash", 58, 1, corner, disk="empty"),
+        plot.fault("crash", 100, 1, corner),
+    ]
+    scores = judged(plot, tmp_path, 175, faults).scores
+    assert not scores.misleading[58:].any() and scores.covered[58:].mean(axis=1).min() >= 0.9
+    assert scores.usable[-1].mean() >= 0.8
+
+
 def test_a_wrong_receiver_is_not_believed_by_its_stake_when_that_is_wiped_and_alone(tmp_path):
     plot = survey(3, 3)
     own = plot.select([0])

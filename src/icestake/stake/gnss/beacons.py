@@ -178,13 +178,17 @@ class Beacons:
         return max((each.verdict.doubt_m for each in self.live() if each.verdict.disputed), default=0.0)
 
     @property
+    def is_late(self) -> bool:
+        """Whether this life has missed the survey's common start."""
+        return self.first_s > PROMPT_ROUNDS * self._model.round_s
+
+    @property
     def may_be_more(self) -> bool:
         """Whether the survey may have GPS stakes besides these. In a large one, word of them may be far off yet.
 
         After a late start, beacons queue behind other records. The list must then rest for as long as it grew.
         """
-        is_late = self.first_s > PROMPT_ROUNDS * self._model.round_s
-        is_growing = is_late and self._now_s - self.grown_s < self.grown_s - self.first_s
+        is_growing = self.is_late and self._now_s - self.grown_s < self.grown_s - self.first_s
         return not self._is_small or self._knows_of_more or is_growing
 
     @property

@@ -18,7 +18,7 @@ from icestake.stake.gnss.verdict import NEWS_M, Verdict
 from icestake.stake.gnss.witnesses import CLEARED, WITNESSES, Fellows, Witnesses
 from icestake.stake.model import Model
 
-PATIENCE_ROUNDS = 20  # for a further witness. A track then makes do with those that it has, if it has any
+PATIENCE_ROUNDS = 20  # for a further witness. A track then makes do with those that it has, if they are enough
 FIRMING_ROUNDS = 2  # a first baseline rests on one road, and is too rough to show an offset until others come
 JUMP_ODDS = 30.0  # that a jump is the receiver going wrong, rather than coming right or being moved
 OUT, IN = 0.95, 0.5  # the probability of being wrong at which a receiver is left out, and let in again
@@ -240,16 +240,20 @@ class FaultState:
                 doubt_m = self._shown_m = shown_m
             self.turn_m = min(self.turn_m, doubt_m)
         is_early = is_first and is_among_few  # the first baselines to arrive are poor, and nobody outvotes this fix
-        has_any = test.heard > 0 or test.everyone.fits_pose
+        has_enough = test.heard >= self._fewest_witnesses(test.receiver) or test.everyone.fits_pose
         is_firm = self.rounds >= self._grown_round + FIRMING_ROUNDS
         needs_all = self._is_small and not (self.was_checked and test.receiver.is_resumed)
         if not needs_all or (test.has_all and is_firm and not test.may_be_tied):
-            self.is_witnessed |= (witnesses >= WITNESSES and not is_early) or (test.has_waited and has_any)
+            self.is_witnessed |= (witnesses >= WITNESSES and not is_early) or (test.has_waited and has_enough)
         excluded = test.wrong > (IN if self.verdict.excluded else OUT)
         self._jump *= excluded
         self._was_sound |= test.has_waited and witnesses > WITNESSES and test.wrong < CLEARED
         self.first_error = test.error if excluded and not (self._jump or self._was_sound) else 0j
         self.verdict = Verdict.of(self.is_witnessed, excluded, doubt_m, test.is_disputed)
+
+    def _fewest_witnesses(self, receiver: Receiver) -> int:
+        """One cannot see an error across the line to it. It will do only where no conviction can have been lost."""
+        return WITNESSES if self._beacons.is_late and not (self.was_checked and receiver.is_resumed) else 1
 
     def _hidden_m2(self, test: _Test, is_among_few: bool) -> float:
         """The doubt for an error that the witnesses are too few, or too badly placed, to show."""

@@ -7,7 +7,7 @@ each GPS stake gives the verdict on its own receiver, and everyone else goes by 
 import math
 from collections.abc import Callable, Sequence
 
-from icestake.stake.gnss.beacons import LOOSEST_M2, Beacons
+from icestake.stake.gnss.beacons import BREAK, LOOSEST_M2, Beacons
 from icestake.stake.gnss.charge import Charge
 from icestake.stake.gnss.fault_state import FIRMING_ROUNDS, SUSPECT_LINKS, FaultState
 from icestake.stake.gnss.first_map import FirstMap
@@ -38,6 +38,7 @@ class Station:
         self.cleared = False  # several fixes agree with each other, and with the other receivers
         self._noise_m = 0.0  # of the track that was last announced
         self._announced: Receiver | None = None
+        self._saved: Track | None = None  # by an earlier life
         self._told = Verdict(checked=False)
         self._named = False
         self._woke_s = -math.inf
@@ -140,7 +141,15 @@ class Station:
 
     def recall(self, track: Track | None) -> None:
         """Takes the checked track that an earlier life saved."""
-        self._beacons.own_echo, self._state.was_checked = track, track is not None
+        self._beacons.own_echo = self._saved = track
+        self._state.was_checked = track is not None
+
+    def _continues_saved(self, echo: Track) -> bool:
+        """An old disk may have a sound track, and the neighbours a newer one that has since gone wrong."""
+        if (saved := self._saved) is None:
+            return False
+        moved_m = self._model.bound_m_per_s * abs(echo.t_s - saved.t_s)
+        return abs(echo.position - saved.position) <= moved_m + BREAK * math.sqrt(2.0) * saved.noise_m
 
     def take_fixes(self, fixes: Sequence[Fix], now_s: float, fellows: Fellows) -> None:
         """Called in every wake from the first fix on."""
@@ -149,6 +158,7 @@ class Station:
         self._woke_s = now_s
         if echo := self._beacons.own_echo:
             screen.recall_fix(echo.t_s)
+            state.was_checked &= self._continues_saved(echo)
         for fix in fixes:
             screen.take(fix, since_s, now_s)
         receiver = screen.current

@@ -31,6 +31,7 @@ SILENT_ROUNDS, OPEN_ROUNDS = 12, 25  # a peer that has missed a heartbeat is sil
 OVERDUE = 0.4  # of the time that makes a peer absent: no heartbeat is this late
 FRESH_ROUNDS = 4  # another stake's reading arrives within this time, unless it is an old one coming back
 MENDED = 0.25  # of an old range's misfit in the mesh: a new one with less is no sign of a move
+DEVIATIONS = 4  # of each end's belief, by which a place may be off
 STRANGER_MISS = 0.12  # of the radio's range: few NLOS paths put a new peer this far from where it says it is
 
 
@@ -84,6 +85,7 @@ class DisplacementMonitor:
         self._jumped_s, self._jumped_m = -math.inf, 0.0  # ... at this time, and by so much
         self._unmet_m: dict[int, float] = {}  # an earlier life's former ranges, by address, until their peers are met
         self._seat: complex | None = None  # where the mesh had this stake when the vote opened
+        self._refuted_s = math.inf  # since when every live link has contradicted its place
         self._era = choice.era  # of the mesh that the meetings are in
         self._noise_m = WILD_SIGMAS * noise_m(model)
 
@@ -93,7 +95,7 @@ class DisplacementMonitor:
 
     @property
     def is_in_doubt(self) -> bool:
-        return self._is_open or bool(self._withheld) or self._frame.is_wary
+        return self._is_open or bool(self._withheld) or self._frame.is_wary or self._refuted_s < math.inf
 
     def take(self, now_s: float, results: list[tuple[Peer, float]]) -> None:
         """Call it before the results have changed the links."""
@@ -161,6 +163,26 @@ class DisplacementMonitor:
         self._silent, self._unchecked = silent, False
         return is_due
 
+    def is_refuted(self) -> bool:
+        """Whether some live link contradicts the stake's place, and none bears it out. Call it after each step."""
+        neighbours, modes = self._neighbours, self._choice.modes
+        is_refuted = bool(modes) and self._refuted_s < math.inf  # silence clears nothing
+        since_s = neighbours.heard_s - OVERDUE * neighbours.absent_s
+        for peer in neighbours.peers.values() if modes else ():
+            row = neighbours.table[peer.slot]
+            if peer.heard_s > since_s and row[RANGE] and (row[MODES] or peer in self._misplaced):
+                misfits = (self._misfits(peer, complex(mode.rows[NOW][0]), mode.width_m) for mode in modes)
+                if not (is_refuted := bool(row[MODES] <= 1) and all(misfits)):
+                    break
+        self._refuted_s = min(self._refuted_s, neighbours.heard_s) if is_refuted else math.inf
+        return is_refuted
+
+    def _misfits(self, peer: Peer, home: complex, width_m: float) -> bool:
+        """Whether a link is too long or too short, by far, to join such a place to the peer's."""
+        row, place = self._neighbours.table[peer.slot], self._neighbours.clouds[peer.slot, 0, 0]
+        allowed_m = STRANGER_MISS * self._model.range_m + DEVIATIONS * (row[WIDTH] + width_m)
+        return bool(abs(row[RANGE] - abs(place - home)) > allowed_m)
+
     def _is_silent(self, peer: Peer) -> bool:
         """Where the budget pays for few heartbeats, a short silence counts only if rangings fail too."""
         neighbours = self._neighbours
@@ -178,6 +200,9 @@ class DisplacementMonitor:
         """Whether the stake has been moved. Call it at the start of a wake."""
         if self._era != self._choice.era:
             self._era, self._strangers, self._misplaced, self._seat = self._choice.era, {}, set(), None
+        if self._neighbours.heard_s > self._refuted_s + OPEN_ROUNDS * self._model.round_s:  # no vote has settled it
+            self._open_vote(self._neighbours.heard_s)
+            return self._verdict(0)
         if not self._is_open:
             return None
         self._meet_strangers()
@@ -303,8 +328,8 @@ class DisplacementMonitor:
             if row[MODES] == 1 and row[RANGE] and row[WIDTH] < STRANGER_MISS * radio_m:
                 del self._strangers[peer]
                 self._acquaintances.add(peer)
-                miss_m, slack_m = row[RANGE] - abs(place - home), 4 * (row[WIDTH] + width_m)
-                misfits = abs(miss_m) > STRANGER_MISS * radio_m + slack_m
+                miss_m, slack_m = row[RANGE] - abs(place - home), DEVIATIONS * (row[WIDTH] + width_m)
+                misfits = self._misfits(peer, home, width_m)
                 if misfits and not was_at:
                     self._misplaced.add(peer)
                 if misfits or (was_at and abs(place - was_at) > slack_m):

@@ -76,6 +76,8 @@ class _Watch:
     flat_m: float = 0.0  # 0 until it is ranged
     ranged_s: float = 0.0
     is_awaited: bool = False  # this life has not heard it
+    paused_s: float = 0.0  # for which this stake has not run since it heard it
+    is_long_gone: bool = False  # it was already missed when this stake was cut off
     excuses: int = 0  # how often others have heard it since this stake did ...
     excused_s: float = -math.inf  # ... and until when that is enough
     is_wanted: bool = False  # another stake asks after it
@@ -123,7 +125,6 @@ class FailureDetector:
         self._wake_s = math.inf  # for its cases
         self.quiet: dict[int, tuple[float, float]] = {}  # by address: when each would be suspect with another, or alone
         self.is_unranged: Callable[[int], bool] | None = None  # by address. Set where questions jam the common window
-        self._steady_s = -math.inf  # since when it has woken often enough to get every frame
         self._answers = 0  # that it still owes to questions about itself
         self._has_news = False  # for the radio or the record
         self._named: dict[str, dict[int, int]] = {kind: {} for kind in _KINDS}  # the alarms' addresses
@@ -155,12 +156,14 @@ class FailureDetector:
         """Call it in every wake, asleep too. True if the stake must get up, to send a record or report an alarm."""
         round_s, skipped = self._model.round_s, self._neighbours.skipped
         if now_s - self._now_s > PAUSE * self._beat_s + skipped * round_s:
-            self._steady_s = now_s
+            for watch in self._watches.values():
+                watch.paused_s += now_s - self._now_s - (skipped + 1) * round_s
         self._now_s, self._has_news = now_s, False
         if now_s - self._heard_s > DEAF * self._beat_s:
             self._hearing_s = now_s
             for watch in self._watches.values():
-                watch.case = None
+                watch.is_long_gone |= bool(watch.case and watch.case.told)
+                watch.case, watch.paused_s = None, 0.0
         if self._neighbours.crowded:  # most bystanders' frames are never opened, so none may count
             peers, sought = self._neighbours.peers, self.sought()
             messages = [each for each in messages if each.sender in peers or each.sender in sought]
@@ -230,8 +233,8 @@ class FailureDetector:
                 self._say(tag, HEARD)
             if self._heartbeats.take(watch.sender, message):
                 self._clear_s = heard_s
-            watch.heard_s, watch.excused_s, watch.excuses = heard_s, -math.inf, 0
-            watch.is_awaited = watch.is_wanted = False
+            watch.heard_s, watch.paused_s, watch.excused_s, watch.excuses = heard_s, 0.0, -math.inf, 0
+            watch.is_awaited = watch.is_wanted = watch.is_long_gone = False
         if tag in self._lost:
             self._say(tag, HEARD)
         if (watch and watch.case) or self._rumours or self._silent_links or self._cut or self._lost:
@@ -302,13 +305,14 @@ class FailureDetector:
         return len(self._rumours) <= MOST_LOST and sum(each.case is not None for each in self._watches.values()) > 1
 
     def _silent_s(self, watch: _Watch) -> float:
-        return self._now_s - max(watch.heard_s, self._hearing_s)
+        """Only time in which this stake could have heard it."""
+        return self._now_s - max(watch.heard_s, self._hearing_s) - watch.paused_s
 
     def _chance(self, watch: _Watch) -> float:
         return self._heartbeats.chance(watch.sender, self._silent_s(watch), watch.case.unanswered if watch.case else 0)
 
     def _is_sudden(self, watch: _Watch) -> bool:
-        return watch.heard_s >= max(self._hearing_s, self._steady_s) and not (watch.is_awaited or watch.excuses)
+        return not (watch.is_awaited or watch.is_long_gone or watch.excuses)
 
     def _may_suspect(self, watch: _Watch) -> bool:
         is_known = watch.case or watch.address & _TAG in self._lost or self._now_s < watch.excused_s

@@ -34,7 +34,10 @@ class IsolationMonitor:
         self._neighbours, self._outbox, self._stride = neighbours, outbox, Stride(model.round_s)
         self._beacons, self.roll_call = beacons, RollCall(beacons, model, neighbours.absent_s)
         self._heard_s = self._news_s = self._word_s = -math.inf  # of any peer; of an anchor; that, or of a quorum
+        self._round_s = model.round_s
         self._company_s = math.inf  # since when it has heard peers. Silence or a pause is no sign of a move
+        self._woke = 0, math.inf  # the round and the time of the last full wake
+        self._news_until_s = self._word_until_s = -math.inf  # a link that ends by then has ended with them
         self._told: dict[Peer, int] = {}  # the peers' counts, since the last news
         self._cut, self._is_cut_off = 0, False  # the second is by anyone's account, since the last word
         self._said = bytes(1)
@@ -60,18 +63,32 @@ class IsolationMonitor:
             self._company_s = heard_s
         self.roll_call.update(now_s)
         word_s = max(news_s, self.roll_call.heard_s)
+        self._skip_time_away(now_s, absent_s)
         if news_s > self._news_s:
-            self._told, self._cut = {}, 0
-        self._is_cut_off &= word_s <= self._word_s
+            self._told, self._cut, self._news_until_s = {}, 0, news_s + TOGETHER * absent_s
+        if word_s > self._word_s:
+            self._is_cut_off, self._word_until_s = False, word_s + TOGETHER * absent_s
         self._heard_s, self._news_s, self._word_s = heard_s, news_s, word_s
         is_at_rim = now_s - news_s >= NO_NEWS * absent_s and self._review_rim(absent_s)
         is_cut_off = self._review_cut_off(now_s - word_s - self.roll_call.delay_s, absent_s)
         self._say(bytes((self._cut | CUT_OFF * is_cut_off,)) + self.roll_call.record())
         return is_at_rim or is_cut_off or self._cut == CUT_LINKS
 
+    def _skip_time_away(self, now_s: float, absent_s: float) -> None:
+        """News that ended with a pause or a silence, and a link that ends just after it, have ended together."""
+        neighbours, (woke_round, woke_s) = self._neighbours, self._woke
+        paused_s = now_s - woke_s - (neighbours.round - woke_round + 1) * self._round_s
+        unheard_s = neighbours.heard_s - self._heard_s
+        away_s = unheard_s if unheard_s > SILENT * absent_s else max(paused_s, 0.0)
+        if self._heard_s < self._news_until_s:
+            self._news_until_s = min(self._news_until_s + away_s, now_s + TOGETHER * absent_s)
+        if self._heard_s < self._word_until_s:
+            self._word_until_s = min(self._word_until_s + away_s, now_s + TOGETHER * absent_s)
+        self._woke = neighbours.round, now_s
+
     def _review_rim(self, absent_s: float) -> bool:
         """Counts the links that were lost as the news ended. Returns whether its own are too many for outages."""
-        lost, kept = self._parted(self._news_s, absent_s)
+        lost, kept = self._parted(self._news_s, self._news_until_s, absent_s)
         if len(lost) < max(LEAST_LOST, LOST_SHARE * len(lost + kept)) or not self._are_ranged(kept, lost):
             lost = []
         lost = [peer for peer in lost if peer.tries >= LEAST_TRIES]
@@ -84,12 +101,12 @@ class IsolationMonitor:
         """Whether there is no word of the anchors, and some link was lost as that began."""
         self.wants_ranges = False
         if not self._is_cut_off and wordless_s >= TOGETHER * absent_s:
-            lost, kept = self._parted(self._word_s, absent_s)
+            lost, kept = self._parted(self._word_s, self._word_until_s, absent_s)
             self._is_cut_off = any(peer.tries >= LONE_TRIES for peer in lost) and self._are_ranged(kept, lost)
             self.wants_ranges = bool(lost) and not self._is_cut_off
         return self._is_cut_off and wordless_s >= NO_NEWS * absent_s
 
-    def _parted(self, since_s: float, absent_s: float) -> tuple[list[Peer], list[Peer]]:
+    def _parted(self, since_s: float, until_s: float, absent_s: float) -> tuple[list[Peer], list[Peer]]:
         """The peers whose frames and ranges ended at about that time, and those that are left.
 
         A stake that has heard nobody since can tell nothing: its own radio may be silent.
@@ -98,7 +115,7 @@ class IsolationMonitor:
         if neighbours.heard_s < max(self._company_s + NO_NEWS * absent_s, since_s + SILENT * absent_s):
             return [], []
         peers = [peer for peer in neighbours.peers.values() if peer.link and peer.heard_s > since_s - span_s]
-        last_s = min(neighbours.heard_s - SILENT * absent_s, since_s + span_s)
+        last_s = min(neighbours.heard_s - SILENT * absent_s, until_s)
         lost = [peer for peer in peers if max(peer.heard_s, neighbours.table.item(peer.slot, CHECKED)) < last_s]
         return lost, [peer for peer in peers if peer not in lost]
 

@@ -35,6 +35,8 @@ ABSENT_ROUNDS = 40  # several heartbeats
 VACANCY_ROUNDS = 8  # how often a crowded stake looks for absent peers to replace
 REJOIN_ROUNDS = 8  # a stake that heard nobody keeps their beliefs this long after it hears again
 LULL_SHARE = 0.2  # of the time that makes a peer absent: after so long without a frame, the stake itself was cut off
+FEW_VOICES, THIN_LULL_SHARE = 2, 0.6  # so few peers leave longer gaps, with a heartbeat lost
+DEAF_SHARE = 1 / 3  # no sleep and no gap between heartbeats is this long
 FRESH_M, AGED = 1.2, 0.4  # of what the ice can do to an unwatched link beyond this, this share is its doubt
 VAIN_TRIES = 5  # nothing watches a logged link, nor one to a peer that is heard but has failed so many rangings
 WATCHED_LINKS = 2  # with fewer, a stake needs even the links that nothing watches
@@ -65,9 +67,9 @@ def tag_of(address: int) -> int:
 
 class Peer:
     __slots__ = (
-        "address", "admitted_s", "aged_m", "altitude", "arrived_s", "asked", "asked_s", "boot", "era", "flat_m",
-        "has_gps", "heard_s", "is_beyond", "is_full", "is_proven", "link", "listed_m", "met", "patch", "readings",
-        "slant_m", "slot", "spacing", "stamp", "steep", "tries",
+        "address", "admitted_s", "aged_m", "altitude", "arrived_s", "asked", "asked_s", "awaited_s", "boot", "era",
+        "flat_m", "has_gps", "heard_s", "is_beyond", "is_full", "is_proven", "link", "listed_m", "met", "patch",
+        "readings", "slant_m", "slot", "spacing", "stamp", "steep", "tries",
     )  # fmt: skip
 
     def __init__(self, address: int, slot: int, met: int, message: wire.Message) -> None:
@@ -76,6 +78,7 @@ class Peer:
         self.stamp = b""  # of its boot, if it has restarted
         self.admitted_s = self.heard_s = self.asked_s = 0.0
         self.arrived_s = 0.0  # its last frame, which may have been held until `heard_s`
+        self.awaited_s = -math.inf  # when this stake was last back in contact, if the peer was present before
         self.readings: list[Reading] = []
         self.link: LinkRange | None = None
         self.slant_m = self.flat_m = 0.0  # the range in use, and its horizontal part; 0 while unknown
@@ -487,24 +490,36 @@ class Neighbours:
         return sum(not each.aged_m and each.tries < VAIN_TRIES for each in others) >= WATCHED_LINKS
 
     def present(self, now_s: float) -> list[Peer]:
-        """The peers that have been heard lately. The others' beliefs are dropped."""
+        """The peers that have been heard lately, or could not have been. Old beliefs are dropped."""
         present = []
         for peer in self.peers.values():
-            if now_s - peer.heard_s <= self.absent_s:
-                present.append(peer)
-            elif self.round > self._deaf_round + REJOIN_ROUNDS:
-                self.table[peer.slot, MODES] = 0.0
+            if now_s - peer.heard_s > self.absent_s:
+                if self.round > self._deaf_round + REJOIN_ROUNDS:
+                    self.table[peer.slot, MODES] = 0.0
+                if now_s - peer.awaited_s > self.absent_s:
+                    continue
+            present.append(peer)
         return present
 
     def note_silence(self, now_s: float) -> None:
         """Call it once in every wake, after the frames."""
-        if now_s - self.heard_s > self.absent_s / 3:
+        if now_s - self.heard_s > DEAF_SHARE * self.absent_s:
             self._deaf_round = self.round
         if self.heard_s - self._noted_s > LULL_SHARE * self.absent_s:
-            self._hearing_s = self.heard_s
+            self._end_lull(self._noted_s)
         self._noted_s = self.heard_s
         if self.candidates:
             self._count_the_rangeable()
+
+    def _end_lull(self, began_s: float) -> None:
+        """Time out of contact says nothing of the peers. It is by missing them now that the stake would see a move."""
+        share, peers = (self.heard_s - began_s) / self.absent_s, self.peers.values()
+        voices = sum(peer.heard_s > began_s - DEAF_SHARE * self.absent_s for peer in peers)
+        if voices > FEW_VOICES or share > THIN_LULL_SHARE:
+            self._hearing_s = self.heard_s
+            for peer in peers if share > DEAF_SHARE else ():
+                if peer.link and began_s - max(peer.heard_s, peer.awaited_s) <= self.absent_s:
+                    peer.awaited_s, self.review_round = self.heard_s, 0
 
     def missed_s(self, peer: Peer) -> float:
         """How long the stake has been hearing others, but not this peer. A stake that hears nobody misses nobody."""
