@@ -86,6 +86,7 @@ class Incarnation:
         seed = wire.survey_seed(model, config.survey)
         boot, without, trip_s = (own + int(now_s) * 167) % 251, config.without, longest_trip_s(radio)
         first_frame_id = boot + 5 * (int(now_s) // 251)  # two lives that share a boot number must not share this too
+        boot = clock.marked(boot)
         payload = radio.max_frame_bytes - radio.frame_overhead_bytes
         self._framer = framer = wire.Framer(own, boot, altitude, seed, payload, radio.frame_overhead_bytes)
         self.deframer = wire.Deframer(own, seed, memory_s=4 * trip_s)
@@ -323,6 +324,13 @@ class Incarnation:
 
     def tags_near(self) -> set[int]:
         return self.anchors.frame.tags_beside(self.neighbours.peers)
+
+    def sought(self) -> set[int]:
+        return self._failure_detector.sought()
+
+    @property
+    def is_placed(self) -> bool:
+        return bool(self.belief.modes)
 
     def to_range(self) -> list[tuple[float, int]]:
         return self._ranger.upcoming(self._clock.now_s) if self._clock.may_date else []

@@ -96,5 +96,5 @@ def test_a_neighbour_that_is_busy_for_good_cannot_keep_a_radio_on_for_most_of_a_
     for timer_s in range(0, int(30 * DAY_S), 300):
         windows.count(timer_s)
         windows.keep_open(timer_s)
-        opened.append(windows.listening(timer_s, 0.0, False) is None)
+        opened.append(windows.listening(timer_s, 0.0) is None)
     assert all(opened[:60]) and statistics.mean(opened) * power.listen_mw < 3

@@ -6,7 +6,10 @@ from typing import NamedTuple
 
 ALONE, ONCE_AGREED, AGREED = range(3)  # whether a neighbour has had the same time in this life, and lately
 _CALL = struct.Struct("<dfdB")
-CLAIM_BYTES = _CALL.size
+_POLL = struct.Struct("<Bd")  # follows, until the count is full
+CLAIM_SIZES = _CALL.size, _CALL.size + _POLL.size
+MOST_CLOCKS = 8  # that are counted for one time
+SURE_CLOCKS = MOST_CLOCKS // 2 + 1  # cannot be outnumbered, so a district that restarts with one wrong time yields
 _LATEST_S = 2.0**39
 _GUESSED = -2 * _LATEST_S
 
@@ -16,12 +19,20 @@ class Claim(NamedTuple):
     kept_s: float  # how long boot timers have carried this time without a gap
     merit: float  # of its first reading
     backing: int
+    clocks: int = MOST_CLOCKS  # that are known to show it
+    own_lead_s: float = 0.0  # of the claimant's own clock over it; NaN if that clock is known to be wrong
 
     def pack(self) -> bytes:
-        return _CALL.pack(*self)
+        return _CALL.pack(*self[:4]) + (_POLL.pack(*self[4:]) if self.clocks < MOST_CLOCKS else b"")
+
+    def outnumbers(self, other: "Claim") -> bool:
+        """Counts lag behind each other, so it takes twice as many clocks. One alone proves nothing."""
+        return self.clocks >= 2 * max(other.clocks, 1)
 
     def beats(self, other: "Claim", margin_s: float) -> bool:
-        """A time that others share beats a lone one, and then the one kept longer by more than the margin wins."""
+        """Clocks decide. Failing that a shared time beats a lone one, and then one kept longer by the margin."""
+        if self.outnumbers(other) or other.outnumbers(self):
+            return self.clocks > other.clocks
         if (self.backing == ALONE) != (other.backing == ALONE):
             return other.backing == ALONE
         if abs(self.kept_s - other.kept_s) > margin_s:
@@ -38,8 +49,8 @@ def merit_of(boot_s: float, is_guess: bool) -> float:
 
 
 def unpack_claim(body: bytes) -> Claim | None:
-    if len(body) != _CALL.size:
+    if len(body) not in CLAIM_SIZES:
         return None
-    claim = Claim(*_CALL.unpack(body))
+    claim = Claim(*_CALL.unpack_from(body), *(_POLL.unpack(body[_CALL.size :]) if body[_CALL.size :] else ()))
     is_sound = abs(claim.time_s) < _LATEST_S and math.isfinite(claim.kept_s + claim.merit) and claim.backing <= AGREED
-    return claim if is_sound else None
+    return claim if is_sound and claim.clocks <= MOST_CLOCKS else None

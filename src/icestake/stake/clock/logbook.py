@@ -17,6 +17,7 @@ UNSEEN_SHARE = 2 / 3  # of the time for which a disk has had evidence
 MOST_CLOCK_ERROR_S = 150.0  # clocks that are worse than this are not trusted to agree, or to know the first hour
 _SLOT = "clock"
 _ENTRY = struct.Struct("<7d")
+_LEAD_SLOT, _LEAD = "clock lead", struct.Struct("<d")
 
 
 class Entry(NamedTuple):
@@ -33,6 +34,20 @@ def save(disk: Disk, entry: Entry, evidence_s: float | None = None) -> None:
     data = _ENTRY.pack(*entry)
     with contextlib.suppress(DiskError):  # the ledger reports a failing disk
         disk.commit(Changes(evidence_s=evidence_s, slots=[(_SLOT, data + zlib.crc32(data).to_bytes(4, "little"))]))
+
+
+def save_lead(disk: Disk, lead_s: float) -> None:
+    """Notes how far the stake's own clock is ahead of a time that is not sure, so that a restart does not back that."""
+    data = _LEAD.pack(lead_s) if lead_s else b""
+    with contextlib.suppress(DiskError):
+        if data != disk.slot(_LEAD_SLOT):
+            disk.commit(Changes(slots=[(_LEAD_SLOT, data)]))
+
+
+def stored_lead_s(disk: Disk) -> float:
+    with contextlib.suppress(DiskError, struct.error):
+        return _LEAD.unpack(disk.slot(_LEAD_SLOT))[0]
+    return 0.0
 
 
 def stored_evidence_s(disk: Disk) -> float | None:

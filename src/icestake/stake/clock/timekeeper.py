@@ -9,7 +9,17 @@ import math
 from collections.abc import Sequence
 
 from icestake.stake.clock import logbook
-from icestake.stake.clock.election import AGREED, ALONE, CLAIM_BYTES, ONCE_AGREED, Claim, merit_of, unpack_claim
+from icestake.stake.clock.election import (
+    AGREED,
+    ALONE,
+    CLAIM_SIZES,
+    MOST_CLOCKS,
+    ONCE_AGREED,
+    Claim,
+    merit_of,
+    unpack_claim,
+)
+from icestake.stake.clock.poll import Poll
 from icestake.stake.clock.slew import SAMPLE_ROUNDS, Slew
 from icestake.stake.ledger.disk import Disk
 from icestake.stake.model import Model
@@ -30,7 +40,8 @@ SLEW_RATE = 0.1  # seconds a second
 # although its time says that it need not.
 PLAIN, PROVEN, REPAYING = range(3)
 NEW_DISK_S = 600.0  # an older one would owe so much at once that it fell silent
-_STATEMENT_BYTES = wire.SECTION_BYTES + CLAIM_BYTES
+BORROWED_BOOTS = range(251, 256)  # the boot numbers of lives whose own clock does not show their time
+_STATEMENT_SIZES = {wire.SECTION_BYTES + size for size in CLAIM_SIZES}
 _STEP_S = 0.005  # clock and timer are not read at quite the same moment
 
 
@@ -76,7 +87,18 @@ class Timekeeper:
         self._is_new_disk, self._whole_wake = not last_s, 1 + own_address % WHOLE_ROUNDS
         if self._may_be_turns_off:
             self._whole_wake = LOST_ROUNDS if self._is_new_disk else 1
+        lead_s = math.nan if self._is_guess and self._is_new_disk else logbook.stored_lead_s(disk)
+        self._poll = Poll(own_address, self.now_s + (lead_s if self.is_clock_wrong else 0.0), self.tolerance_s)
+        self._poll.review(self.now_s, MOST_CLOCKS * (radio.clock_error_s > logbook.MOST_CLOCK_ERROR_S))
         self._save()
+
+    def marked(self, boot: int) -> int:
+        """A new life's boot number, which tells those who hear it whether to count its clock."""
+        return boot if self._poll.backs(self._origin_s) else BORROWED_BOOTS[boot % len(BORROWED_BOOTS)]
+
+    @property
+    def _origin_s(self) -> float:
+        return self.now_s - self._timer_s
 
     @property
     def timer_s(self) -> float:
@@ -104,6 +126,8 @@ class Timekeeper:
     @property
     def may_date(self) -> bool:
         """Whether the time is sure enough to be stored with a reading."""
+        if self._poll.is_tied(self._origin_s, self._round):
+            return False
         is_young = self._timer_s - self._kept_from_s < YOUNG_ROUNDS * self._round_s
         is_waiting = self._is_unconfirmed and not self._is_new_disk
         return not (is_young and (self._is_guess or is_waiting or self._disputed == self._round))
@@ -159,9 +183,11 @@ class Timekeeper:
             for each in messages
             if (each.tick - each.t_s / tick_s + TOLERANCE_TICKS) % wire.TICKS <= width or not each.tick
         ]
-        if stating := [each for each in kept if len(each.body) == _STATEMENT_BYTES and each.body[0] == wire.TIME]:
+        if stating := [each for each in kept if len(each.body) in _STATEMENT_SIZES and each.body[0] == wire.TIME]:
             turns_off = {each.sender for each in stating if not self._has_the_whole_time(each, len(messages))}
             kept = [each for each in kept if each.sender not in turns_off]
+        if self._poll.clocks < MOST_CLOCKS:
+            self._count_clocks(kept)
         self._slew.hear(self._round, messages)
         if messages and (self._agreed is None or self._round % SAMPLE_ROUNDS < self.rounds):
             self._sample(messages)
@@ -172,16 +198,22 @@ class Timekeeper:
         return kept
 
     def settle(self) -> bool:
-        """True if a neighbour's time has won. All that the stake holds in the old time is then void."""
-        if not self._rivals:
+        """True if another time has won. All that the stake holds in the old time is then void."""
+        poll = self._poll
+        if not self._rivals and (poll.is_sure or poll.backs(self._origin_s)):
             return False
         best = own = self._claim()
-        for rival in self._rivals:
+        shown = Claim(poll.own_s + self._timer_s, 0.0, merit_of(poll.own_s, False), AGREED, poll.count(poll.own_s))
+        if shown.outnumbers(own):
+            best = shown
+        for told in self._rivals:
+            rival = told._replace(clocks=max(told.clocks, poll.count(told.time_s - self._timer_s)))
             best = rival if rival.beats(best, YOUNG_ROUNDS * self._round_s) else best
         if best is own or abs(best.time_s - self.now_s) < self.tolerance_s / 2:
             return False
         self._shift(best.time_s - self.now_s)
         self.now_s = best.time_s
+        poll.change(self._origin_s, best.clocks, self._round)
         self._kept_from_s = self._timer_s - (best.kept_s if best.backing else min(best.kept_s, own.kept_s))
         self._merit, self._agreed, self._slew_s, self._evidence_s = best.merit, self._round, 0.0, None
         # By either time, the first hour's head start may still have to be repaid.
@@ -207,6 +239,8 @@ class Timekeeper:
         if self._round >= self._whole_wake and self.now_s >= self._turn_s:
             is_early = self._is_unconfirmed and self._round < WHOLE_ROUNDS
             self._called, self._whole_wake = self._round, self._round + (self._round if is_early else WHOLE_ROUNDS)
+        if self._poll.objects(self._origin_s, self._round):
+            self._called = self._round
         return self._claim().pack() if self._called == self._round else self._slew.say(self._round)
 
     def vouch(self, estimate: Estimate) -> Estimate:
@@ -275,7 +309,28 @@ class Timekeeper:
         backing = ALONE
         if self._agreed is not None:
             backing = AGREED if self._round - self._agreed <= LATELY_ROUNDS else ONCE_AGREED
-        return Claim(self.now_s, self._timer_s - self._kept_from_s, self._merit, backing)
+        kept_s = self._timer_s - self._kept_from_s
+        return Claim(self.now_s, kept_s, self._merit, backing, self._poll.clocks, self._own_lead_s)
+
+    @property
+    def _own_lead_s(self) -> float:
+        poll = self._poll
+        return 0.0 if poll.is_sure or poll.backs(self._origin_s) else poll.own_s - self._origin_s
+
+    def _count_clocks(self, agreeing: list[wire.Message]) -> None:
+        told = 0
+        for each in agreeing:
+            if each.body[:1] == bytes([wire.TIME]) and (claim := self._polled(each)):
+                told = max(told, claim.clocks)
+            elif each.tick and each.boot not in BORROWED_BOOTS and not self._is_unconfirmed:
+                self._poll.hear(each.sender, self._origin_s, self._round)
+        self._poll.review(self._origin_s, told)
+
+    def _polled(self, message: wire.Message) -> Claim | None:
+        """Its claim, if any. The clock behind that is noted."""
+        if claim := self._claim_in(message):
+            self._poll.hear(message.sender, claim.time_s + claim.own_lead_s - self._timer_s, self._round)
+        return claim
 
     def _is_fresh(self, message: wire.Message) -> bool:
         """False if a step of the clock may have spoilt the time of its arrival."""
@@ -286,7 +341,7 @@ class Timekeeper:
         self._disputed = self._round
         if self._has_its_turn(heard):
             self._called = self._round
-        self._rivals += filter(None, map(self._claim_in, sorted(dissenting)))
+        self._rivals += filter(None, map(self._polled, sorted(dissenting)))
 
     def _has_its_turn(self, heard: int) -> bool:
         is_rested = self._round >= self._called + CALL_ROUNDS
@@ -313,6 +368,7 @@ class Timekeeper:
         # The survey's circle holds any other region with room to spare, but itself only if it allows for the downtime.
         blind_s = 0.0 if self._is_placed else self._blind_s + logbook.UNKNOWN_DOWNTIME_S
         entry = logbook.Entry(self.now_s, self._offset_s, epoch, self._doubt_s, blind_s, self.budget_s, first_s)
+        logbook.save_lead(self._disk, self._own_lead_s)
         stored_s = logbook.stored_evidence_s(self._disk)
         logbook.save(self._disk, entry, self.now_s if stored_s is not None and stored_s > self.now_s else None)
         # A clock that is set back to after this entry goes unseen, so it must not get staler than a restart allows for.

@@ -16,6 +16,7 @@ from icestake.stake.radio import wire
 from icestake.stake.radio.budget import RUSH_S
 from icestake.stake.radio.neighbours import Neighbours, tag_of
 from icestake.stake.schedule.mesh_time import CYCLE_ROUNDS, MeshTime, Sample, guard_s
+from icestake.stake.schedule.search import Search
 from icestake.stake.schedule.turns import FEWEST_TURNS, PARTS, part_of, turns_in_part, turns_of
 from icestake.stake.schedule.windows import ALONE_ROUNDS, OPEN_ROUNDS, Windows, common_window_s
 
@@ -43,6 +44,12 @@ class Surroundings(Protocol):
     def tags_near(self) -> Iterable[int]:
         """Of the peers, and of theirs."""
 
+    def sought(self) -> set[int]:
+        """The addresses of the neighbours that it misses."""
+
+    @property
+    def is_placed(self) -> bool: ...
+
 
 def takes_turns(model: Model) -> bool:
     has_room = turns_in_part(model, guard_s(model), False) >= FEWEST_TURNS
@@ -67,6 +74,7 @@ class Timetable:
         self._turns = [max(turns_in_part(model, self._guard_s, is_rush), 1) for is_rush in (False, True)]
         self._rivals: dict[int, int] = {}  # by tag: the round in which each was heard
         self._windows = Windows(model, power, own_address, self._guard_s) if power and has_windows(model) else None
+        self._search = Search(model.round_s)
         self._timer_s, self._round = 0.0, 0
         self._began_s, self._survey_s = 0.0, survey_s  # of the last wake that was no appointment
         self._is_busy, self._is_listener, self._flags = True, False, 0
@@ -195,7 +203,9 @@ class Timetable:
             longer_s = min(timer_s + (PROMISED_ROUNDS + 2) * round_s, BACKBONE_ROUNDS * round_s)
             self._answers_until_s = max(self._answers_until_s, longer_s)
         answer = None if timer_s < self._answers_until_s else windows.answering(offset_s, self.is_alone)
-        listen = windows.listening(timer_s, offset_s, self.is_alone)
+        missed = around.sought().union(around.neighbours.peers if self.is_alone else ())
+        share = self._search.share(timer_s, missed, self.is_alone or not around.is_placed)
+        listen = windows.listening(timer_s, offset_s, share)
         wanted = [each for each in around.to_range() if not (self._is_pressed and self.is_ready(each[1]))]
         dawdling = CROWD_DAWDLING if around.neighbours.crowded else 0.0 if self._is_pressed else DAWDLING
         self._appoint(windows, wake_s, wanted, dawdling)

@@ -11,6 +11,7 @@ from icestake.stake.model import Model
 from icestake.stake.ports import NOTICE_ROUNDS, PowerSheet, Window
 from icestake.stake.schedule.mesh_time import CYCLE_ROUNDS
 from icestake.stake.schedule.ration import SEASON_S
+from icestake.stake.schedule.search import SWEEP_SHARE
 from icestake.stake.schedule.turns import MOST_TURNS, frame_s
 
 # journal/engines/radios-that-sleep.md has the sums behind these.
@@ -18,9 +19,8 @@ COMMON_SHARE = 1 / 6  # of a round ...
 LEAST_FRAMES = 6  # ... or long enough for so many full frames
 CALM_BYTES = 130  # a pulse's usual frame, for which the window has turns
 OPEN_ROUNDS = 8  # for so long after a neighbour has asked, the radio listens throughout
-ALONE_ROUNDS = 30  # a stake that has heard nobody for three heartbeats stops listening throughout, and sweeps:
-SWEEP_SHARE, LONE_SWEEP_SHARE = 0.005, 0.15  # of the time, it listens for stakes that keep another time
-SWEEP_FRAMES = 4  # the length of one such window
+ALONE_ROUNDS = 30  # a stake that has heard nobody for three heartbeats stops listening throughout, and sweeps
+SWEEP_FRAMES = 4  # the least length of a window in which it listens for stakes that keep another time
 SPARE_SHARE = 0.08  # of the battery, over a season, for listening throughout
 SAVED_SHARE = 0.002  # of the battery: the most of that which can be saved up, ten hours' worth by default
 RESUMING = 0.2  # of those savings, before a stake that has used them up is generous again
@@ -73,12 +73,12 @@ class Windows:
     def stays_open(self, timer_s: float) -> bool:
         return self.is_needed or (timer_s < self.open_until_s and not self._is_spent)
 
-    def listening(self, timer_s: float, offset_s: float, is_alone: bool) -> tuple[Window, ...] | None:
-        """`offset_s` is the mesh's time less the timer. The second window opens later in the round each time."""
+    def listening(self, timer_s: float, offset_s: float, share: float = SWEEP_SHARE) -> tuple[Window, ...] | None:
+        """`offset_s` is the mesh's time less the timer. The second window sweeps for that share of the time."""
         self.is_open = self.stays_open(timer_s)
-        if self.is_open:
+        if self.is_open or share >= 1:
             return None
-        round_s, share = self._round_s, LONE_SWEEP_SHARE if is_alone else SWEEP_SHARE
+        round_s = self._round_s
         sweep_s = max(SWEEP_FRAMES * self._frame_s, share * round_s)
         period_s = round(sweep_s / share / round_s) * round_s + sweep_s - self._frame_s
         start_s = -offset_s % round_s - round_s
