@@ -146,3 +146,21 @@ def test_a_peer_that_talks_but_cannot_store_counts_as_out_of_reach():
     deaf.disk.is_failing = True
     net.run(200)
     assert elsewhere(net, readings, node, deaf)
+
+
+@pytest.mark.parametrize("dead", [0, 1])
+@pytest.mark.parametrize("wait", [0, 45])
+def test_a_submission_outlasts_the_death_of_one_end_and_a_wipe_of_the_other_an_hour_later(dead, wait):
+    net = with_history(TRIANGLE, 10, seed=wait)
+    net.run(100)
+    asker, peer, _ = net.nodes
+    for _ in range(20):
+        if is_confirmed := net.submit(asker, "tape", peer, 45.0):
+            break
+        net.run(1)
+    net.run(wait)
+    net.nodes[dead].silent = True
+    net.run(51)
+    net.wipe(left := net.nodes[1 - dead])
+    net.run(50)
+    assert is_confirmed and "tape" in {reading.key for reading in left.disk}

@@ -41,7 +41,7 @@ class Log:
         self._most_guessed_bytes = max(GUESSED_SHARE * BULK_ROUNDS * means.delivered_bytes, wire.CURSOR_BYTES)
         self.unconfirmed: set[tuple[int, Reading]] = set()  # on disk, and never yet known to be at that peer
         self.tallies: dict[int, Tally] = {}
-        self.copies_changed = 0  # counts the second copies that have been found, entered, dropped or collected
+        self.copies_changed = 0  # counts the copies and submissions that have been found, entered, dropped or collected
         self.covered: frozenset[int] = frozenset()  # peers out of reach, whose logs have a second copy
         self.unkept: frozenset[int] = frozenset()  # those of them for some of whose readings no keeper had room
         self.surplus: set[tuple[int, Reading]] = set()  # copies that are about to be released
@@ -55,7 +55,7 @@ class Log:
         for peer in sorted(set(disk.peers()) - {own_address}):  # that log holds the spares
             entries = self.log(peer)
             self.unconfirmed.update(entry[:2] for entry in entries if entry.unconfirmed)
-            self.copies_changed += sum(entry.is_copy(own_address) for entry in entries)
+            self.copies_changed += sum(map(self._is_watched, entries))
             keyed = (entry for entry in entries if entry.reading.key and not entry.unconfirmed)
             self._submitted += [entry.reading for entry in keyed if entry.is_asked_by(own_address)]
             self._count(peer, entries)
@@ -131,6 +131,9 @@ class Log:
         """Whether it is confirmed, or will be by the next commit."""
         return self.is_confirmed(entry) or entry[:2] in self._settled
 
+    def _is_watched(self, entry: Entry) -> bool:
+        return bool(entry.reading.key) or entry.is_copy(self._own)
+
     def is_open(self, entry: Entry) -> bool:
         """Whether it is a submission of this stake's that is promised to nobody yet."""
         is_mine = bool(entry.reading.key) and entry.is_asked_by(self._own)
@@ -197,7 +200,7 @@ class Log:
         self.surplus.difference_update(self._drop)
         self._confirmed, self._slots, self.is_synced = [], [], True
         self._begin()
-        self.copies_changed += sum(entry.is_copy(self._own) for entry in (*drop, *enter, *changes.collected))
+        self.copies_changed += sum(map(self._is_watched, (*drop, *enter, *confirmed, *changes.collected)))
         self._uncounted.update(entry.peer for entry in (*drop, *changes.collected))
         for entry in enter:
             tally = self.tallies.setdefault(entry.peer, Tally())

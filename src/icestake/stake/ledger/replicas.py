@@ -1,5 +1,6 @@
 """A second copy again: when a peer has been out of reach for most of a day, its log goes into a neighbour's too.
 
+A submitted reading cannot be measured again, so it goes there as soon as the peer has missed three heartbeats.
 From then on the copies are kept like any others: whichever of the two loses its disk gets them back.
 A keeper that hears the other end passes them on to it. Then there are three in a chain, and each can mend the next.
 A keeper without room refuses them, and holds them only as spares. Copies that are no longer needed are released.
@@ -38,7 +39,7 @@ class Copies:
         self._lately_s = max(2 * REVIEW_S, SETTLE_ROUNDS[1] * round_s)
         self._heard_s, self._listening_s = -math.inf, now_s  # the last frame, and the first after a silence
         self._near: list[int] = []  # as of the last review
-        self._keepers: set[int] = set()  # of uncollected readings of this stake's own links
+        self._keepers: set[int] = set()  # of what is uncollected and `_is_watched`
         self._spared: dict[int, set[Reading]] = {}  # by keeper that has refused them in its present life
         self._released: set[tuple[int, Reading]] = set()  # so they are not passed on to that end again
         self._seen: tuple = frozenset(), frozenset(), 0  # at the last look through the logs
@@ -113,8 +114,7 @@ class Copies:
             entry.reading
             for peer in logs.keys() - away
             for entry in logs[peer]
-            if entry[:2] not in book.surplus
-            and (peer not in silent or not (entry.is_copy(own) and own in entry.reading[:2]))
+            if entry[:2] not in book.surplus and not (peer in silent and self._is_watched(entry))
         }
         new = self._to_pass_on(book, logs, near)
         shared.update(entry.reading for entry in new)
@@ -136,8 +136,12 @@ class Copies:
                 book.add(entry)
         book.unkept = frozenset(unkept)
         entries = chain(new, *logs.values())
-        self._keepers = {each.peer for each in entries if each.is_copy(own) and own in each.reading[:2]} - set(away)
+        self._keepers = {each.peer for each in entries if self._is_watched(each)} - set(away)
         self._keepers.update(self._spared.keys() & set(near))
+
+    def _is_watched(self, entry: Entry) -> bool:
+        """Whether it needs another copy as soon as its holder falls silent."""
+        return self._own in entry.reading[:2] and (bool(entry.reading.key) or entry.is_copy(self._own))
 
     def _roomy(self, near: list[int]) -> list[int]:
         return [each for each in near if each not in self._spared and self._senders.fill_of(each) < CLOSED]

@@ -1,0 +1,15 @@
+# A submission had one copy for 22 hours
+
+Entry: new
+
+**Found by** reading, and shown by an independent tester (a model): one end of a confirmed submission died, the other lost its disk 120 rounds later, and the reading was gone.
+
+**Cause.** A third stake got a copy only once the peer had been unheard for 22 hours.
+
+**Fix.** The other end of an uncollected submission is watched as a keeper is. After 32 silent rounds, seen within 8 more, a neighbour gets a copy, which is released when the end is back.
+
+**Still open (K104).** Measured readings wait 22 hours as before. About 3% of links are out at any time, for two hours on average, and each such outage would copy a whole log. No shorter wait was measured.
+
+**Cost.** A stake with uncollected submissions looks at its peers every 8 rounds instead of hourly.
+
+**Test:** `test_a_submission_outlasts_the_death_of_one_end...` in `tests/stake/ledger/test_replicas.py`.
