@@ -67,3 +67,27 @@ def test_live_altimeters_need_no_altitudes_and_no_fleet_is_written_over(tmp_path
     assert provision(tmp_path, "--start", "2027-07-03", z=0.0, terrain={"altimeter": "live"}).exit_code == 0
     assert read_document(tmp_path / "fleet" / "handheld.toml", HandheldFile).devices.altimeter is None
     assert "is not empty" in provision(tmp_path, "--start", "2027-07-04").output
+
+
+def test_each_fleet_has_a_secret_and_a_name_of_its_own(tmp_path):
+    drawn = []
+    for out in tmp_path / "a", tmp_path / "b":
+        stakes = [{"x": 425e3 + 50 * n, "y": 5150e3, "z": 2900.0, "gps": 1} for n in range(3)]
+        plan = support.write(tmp_path, stakes, {}, crs="EPSG:32632", start="2027-07-03")
+        assert CliRunner().invoke(main, ["provision", str(plan), "--out", str(out)]).exit_code == 0
+        configs = [*map(load_config, out.glob("*/stake.toml")), load_config(out / "handheld.toml", model=HandheldFile)]
+        ((secret, survey),) = {(each.read_secret(), each.survey) for each in configs}
+        assert survey == load_scenario(out / "scenario.toml").survey and not out.stat().st_mode & 0o077
+        assert secret not in (out / "scenario.toml").read_bytes()
+        drawn += [secret, survey]
+    assert len(set(drawn)) == 4
+
+
+def test_frames_go_unsigned_only_if_that_is_asked_for(tmp_path):
+    assert provision(tmp_path, "--start", "2027-07-03", "--no-secret").exit_code == 0
+    assert load_config(tmp_path / "fleet" / "S1" / "stake.toml").read_secret() == b""
+
+
+def test_stakes_on_batteries_can_be_told_how_to_suspend(tmp_path):
+    provision(tmp_path, "--start", "2027-07-03", "--suspend", "/bin/doze -s", power={})
+    assert load_config(tmp_path / "fleet" / "S1" / "stake.toml").devices.suspend == ["/bin/doze", "-s"]

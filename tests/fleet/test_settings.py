@@ -1,4 +1,6 @@
+import os
 import random
+import shutil
 from datetime import UTC, datetime, timedelta
 from functools import partial
 
@@ -159,7 +161,7 @@ def test_a_change_that_only_some_stakes_could_live_with_is_not_signed(fleet, cha
     rows = ["id,x,y,z,gps,gateway,vx_m_per_day", "a,425000,5150000,2900,1,0,0", "b,425050,5150000,2900,0,1,2"]
     (fleet / "stakes.csv").write_text("\n".join(rows))
     assert cause in settings(fleet, change).output and not list(fleet.glob("*.notice"))
-    assert settings(fleet, f"{BOUND}=2.5", "radio.budget_bytes_per_hour=3000").exit_code == 0
+    assert settings(fleet, f"{BOUND}=2.5", "radio.budget_bytes_per_hour=3000", "--collected").exit_code == 0
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="all restart together, and check their receivers anew")
@@ -182,3 +184,77 @@ def test_a_neighbour_differs_only_if_it_has_said_so_since_the_change(fleet):
         clock.t_s = 3 * 86400.0
         own.apply()
         assert list(own.report()["settings"]["differing"].values()) == differing
+
+
+@pytest.mark.parametrize(
+    "change",
+    ["radio.budget_bytes_per_hour=3000", "radio.edge_loss=0.6", "radio.bandwidth_bps=1000", "ranging.answer_bytes=16"],
+)
+def test_a_change_that_could_strand_readings_waits_for_their_collection(fleet, change):
+    result = settings(fleet, change)
+    assert result.exit_code == 2 and "collected" in result.output and not list(fleet.glob("*.notice"))
+    assert settings(fleet, change, "--collected").exit_code == 0
+    assert settings(fleet, "radio.budget_bytes_per_hour=12000").exit_code == 0
+
+
+def test_changes_before_the_start_add_up_and_strand_nothing(tmp_path):
+    provision(tmp_path, "--start", (datetime.now(UTC) + timedelta(days=9)).isoformat())
+    settings(tmp_path / "fleet", "radio.budget_bytes_per_hour=3000")
+    assert "3000" in settings(tmp_path / "fleet", f"{BOUND}=6").output
+
+
+def at_home(fleet):
+    path = fleet / "S1" / "stake.toml"
+    path.write_text(path.read_text().replace("/var/lib/icestake", "."))
+    return path
+
+
+@pytest.mark.parametrize(("kept", "again"), [(0, 1), (1, 1), (1, 2)])
+def test_a_notice_from_a_restored_folder_undoes_nothing_and_is_reported(fleet, monkeypatch, kept, again):
+    path, clock = at_home(fleet), Clock()
+    monkeypatch.setattr("icestake.fleet.settings.Clock", lambda *_: clock)
+    updates = Updates(partial(load_config, path), clock)
+
+    def send(change):
+        notice = settings(fleet, change).output.split("Wrote ")[1].split(". Copy")[0]
+        clock.t_s += 2 * 86400
+        os.utime(shutil.copy(notice, path.with_name("sent.notice")), (2**32, 2**32))
+        updates.apply()
+        return updates.report()["settings"]
+
+    send("radio.loss=0.2")
+    in_force = send(f"{BOUND}=6")["changes"]
+    for lost in sorted(fleet.glob("*.notice"))[kept:]:
+        lost.unlink()
+    for _ in range(again):
+        state = send("gps.interval_s=300")
+        assert state["changes"] == in_force and "lacks the fleet's notice 2" in state["problems"][0]
+    shutil.copy(next(path.parent.glob("S1*.notice")), fleet)
+    state = send("gps.interval_s=300")
+    assert state["changes"] == in_force | {"gps.interval_s": 300} and not state["problems"]
+
+
+def test_a_stake_without_the_offices_key_says_that_it_passes_a_notice_over(fleet):
+    settings(fleet, f"{BOUND}=6")
+    (path := at_home(fleet)).write_text(path.read_text().replace("office_key", "# office_key"))
+    assert "office_key" in Updates(partial(load_config, path), Clock(), [fleet]).report()["settings"]["problems"][0]
+
+
+@pytest.mark.parametrize("has_own_file", [True, False])
+def test_a_replacement_gets_what_its_fleet_has_even_after_a_change(fleet, has_own_file):
+    settings(fleet, f"{BOUND}=6")
+    provisioned, spare = load_config(fleet / "S1" / "stake.toml"), fleet.parent / "spare.toml"
+    if not has_own_file:
+        shutil.rmtree(fleet / "S1")
+    CliRunner().invoke(main, ["stake", str(spare), "--write", "S1", "--scenario", str(fleet / "scenario.toml")])
+    assert load_config(spare) == provisioned and provisioned.office_key
+
+
+def test_no_replacement_is_written_from_a_fleets_scenario_alone(fleet):
+    for path in list(fleet.glob("*/stake.toml")):
+        path.unlink()
+    spare = fleet.parent / "spare.toml"
+    result = CliRunner().invoke(
+        main, ["stake", str(spare), "--write", "S1", "--scenario", str(fleet / "scenario.toml")]
+    )
+    assert result.exit_code == 2 and "the fleet's keys" in result.output and not spare.exists()

@@ -5,6 +5,7 @@ import random
 import shutil
 import signal
 import sqlite3
+import time
 from contextlib import closing, suppress
 from pathlib import Path
 
@@ -274,3 +275,22 @@ def test_a_slot_that_an_earlier_release_rewrote_after_this_one_is_read(path):
         db.execute("REPLACE INTO slots VALUES ('lost', ?)", (b"one, two",))
     with closing(SqliteDisk(path)) as disk:
         assert disk.slot("lost") == b"one, two"
+
+
+@pytest.mark.parametrize("copy", [shutil.copy, shutil.copy2])
+@pytest.mark.parametrize("pattern", ["*", "*.sqlite", "*-wal"])
+def test_a_disk_that_a_backup_was_copied_over_serves_no_more_until_it_is_opened_anew(tmp_path, copy, pattern):
+    (folder := tmp_path / "data").mkdir()
+    with closing(SqliteDisk(path := disk_path(folder, "own"))) as disk:
+        disk.commit(Changes(add=some(5)))
+        shutil.copytree(folder, tmp_path / "backup")
+        time.sleep(0.02)  # files' times are coarse
+        disk.commit(Changes(add=some(5, 5)))
+        time.sleep(0.02)
+        for each in (tmp_path / "backup").glob(pattern):
+            copy(each, folder)
+        for use in disk.keep_in_place, disk.peers, lambda: disk.commit(Changes(add=some(1, 10))):
+            if (copy, pattern) != (shutil.copy2, "*.sqlite"):  # that file has not changed since the backup
+                with pytest.raises(Exception, match="written over"):
+                    use()
+    assert set(read_disk(path)) >= set(some(5))

@@ -1,5 +1,6 @@
 """`icestake provision`."""
 
+import shlex
 from datetime import UTC, datetime
 from pathlib import Path
 
@@ -24,16 +25,24 @@ def parse_date(text: str) -> datetime:
 @click.option("--gps", metavar="PORT", help="Each receiver's serial port.")
 @click.option("--altimeter", metavar="PORT", help="Each live altimeter's serial port.")
 @click.option("--data", metavar="DIR", help="The folder of each stake's disk.")
-@click.option("--secret", metavar="FILE", help="Where each stake finds the survey's secret. It is not copied.")
-def command(scenario: str, out: Path, start: datetime | None, **devices: str | None) -> None:
+@click.option("--secret", metavar="FILE", help="Where each stake finds your own secret.  [default: one is drawn]")
+@click.option("--no-secret", is_flag=True, help="Sign no frames. Stakes then believe any radio in range.")
+@click.option("--suspend", type=shlex.split, metavar="COMMAND", help="Suspends the computer of a stake on a battery.")
+def command(scenario: str, out: Path, start: datetime | None, no_secret: bool, **devices: object) -> None:
     """Write the file of every real stake, a handheld's file, a manifest and the planting waypoints."""
     from icestake.fleet.provision import provision
     from icestake.world.scenario import load_scenario
 
+    if no_secret and devices["secret"]:
+        raise click.UsageError("give only one of --secret and --no-secret")
     loaded = load_scenario(scenario)
-    provision(loaded, out, start, {key: name for key, name in devices.items() if name is not None})
+    provision(loaded, out, start, {key: name for key, name in devices.items() if name is not None}, not no_secret)
     click.echo(f"Wrote ID/stake.toml for {len(loaded.stakes):,} stakes in {out}, with:")
     click.echo("  manifest.csv and planting.gpx  in the order of planting, receivers first")
     click.echo("  handheld.toml and ground.json  for each team's handheld")
     click.echo("  scenario.toml                  the survey as its stakes are told it, for the office")
     click.echo("  office.key                     signs changes of settings; keep it safe, and off the stakes")
+    if not (no_secret or devices["secret"]):
+        click.echo("The stakes' and the handhelds' files hold the secret that signs their frames. Do not publish them.")
+    if loaded.sheet.power and not devices["suspend"]:
+        click.echo("Without --suspend, the stakes' computers stay up, and their batteries last only days.")

@@ -3,6 +3,7 @@
 import json
 import logging
 import signal
+import sys
 from collections.abc import Mapping
 from contextlib import suppress
 from functools import partial
@@ -80,17 +81,14 @@ def command(
         click.echo("Collected {:,} readings in {}.".format(*collection.collect(config, collect, ids)))
     else:
         from icestake.engines.device import station
+        from icestake.engines.device.printer import Printer
 
-        logging.basicConfig(format="%(asctime)s %(message)s")
+        logging.basicConfig(format="%(asctime)s %(message)s", stream=Printer(sys.stderr))
+        out = Printer(sys.stdout)
         logging.getLogger("icestake").setLevel(logging.INFO)
         signal.signal(signal.SIGTERM, signal.default_int_handler)
         with suppress(KeyboardInterrupt):  # a stake may stop at any instant
-            station.run(path, speedup, _print_line if as_json else None)
-
-
-def _print_line(report: Mapping[str, Any]) -> None:
-    with suppress(OSError):  # a reader that has gone must not take the stake with it
-        click.echo(json.dumps(report))
+            station.run(path, speedup, (lambda report: out.write(json.dumps(report) + "\n")) if as_json else None)
 
 
 def _load(scenario: str) -> Any:
@@ -100,22 +98,27 @@ def _load(scenario: str) -> Any:
 
 
 def _write(path: Path, stake_id: str, scenario: str | None, devices: dict[str, str]) -> None:
-    from icestake.engines.device.config import config_text, load_config
+    from icestake.engines.device.config import load_config
     from icestake.files import write_whole
+    from icestake.fleet.replacement import stake_text
 
     if scenario is None:
         raise click.UsageError("--write needs --scenario")
     if path.exists():
         raise UserError(f"{path} exists already; remove it first")
     try:
-        write_whole(path, config_text(_load(scenario), stake_id, devices).encode())
-        ports = load_config(path).devices
+        write_whole(path, stake_text(scenario, stake_id, devices).encode())
+        ports = (config := load_config(path)).devices
     except OSError as error:
         raise UserError(f"cannot write {path}: {error.strerror}") from error
     except UserError:
         path.unlink(missing_ok=True)
         raise
     click.echo(f"Wrote {path}, with the radio at {ports.radio} and {f'GPS at {ports.gps}' if ports.gps else 'no GPS'}.")
+    if not config.office_key:
+        click.echo(f"It takes no change of settings, since {scenario} is not in a fleet's folder.")
+    if not (config.secret or ports.secret):
+        click.echo("It has no secret, and so believes any radio in range.")
 
 
 def _as_text(report: Mapping[str, Any], ids: Mapping[int, str]) -> str:
@@ -154,7 +157,8 @@ def _battery_text(battery: Mapping[str, Any]) -> str:
     if battery["problem"] or battery["days_left"] is None:
         return f"{volts}; {battery['problem'] or 'its use is not known yet'}"
     days = f"{battery['days_left']:.0f} days left, if it was full at the survey's start"
-    return f"{volts}; {battery['mw']:.1f} mW at the data sheet's prices, so {days}"
+    awake = "" if battery.get("suspends", True) else "; its computer never sleeps, for want of devices.suspend"
+    return f"{volts}; {battery['mw']:.1f} mW at the data sheet's prices, so {days}{awake}"
 
 
 def _changes_text(changes: Mapping[str, object]) -> str:

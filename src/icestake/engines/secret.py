@@ -1,5 +1,6 @@
 """A survey's secret: a file that the operator gives to every machine, and with which they sign what they send."""
 
+import codecs
 import hmac
 import logging
 import secrets
@@ -23,8 +24,11 @@ _MOST_SERIES = 4096  # that are remembered: 20 neighbours that restart daily for
 
 
 def read_secret(path: Path) -> bytes:
-    """Blanks and line ends around it do not count."""
-    if len(secret := read_bytes(path).strip()) < LEAST_BYTES:
+    """Blanks and line ends around it do not count, and nor does a byte-order mark."""
+    secret = read_bytes(path).removeprefix(codecs.BOM_UTF8).strip()
+    if secret.count(0) > len(secret) / 3:
+        raise UserError(f"{path}: the secret seems to be saved as UTF-16; save it as UTF-8")
+    if len(secret) < LEAST_BYTES:
         raise UserError(f"{path}: a secret needs {LEAST_BYTES} bytes or more; make one with `openssl rand -hex 32`")
     return secret
 

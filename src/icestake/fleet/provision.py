@@ -1,6 +1,7 @@
 """Writes every stake's file, the handhelds' file, a manifest and the planting waypoints."""
 
 import os
+import secrets
 import tempfile
 import tomllib
 from collections.abc import Callable, Iterator, Mapping
@@ -32,14 +33,20 @@ from icestake.world.scenario import SCENARIO_FILE, Scenario, load_scenario
 
 STAKE_FILE, HANDHELD_FILE, GROUND_FILE = "stake.toml", "handheld.toml", "ground.json"
 MANIFEST_FILE, WAYPOINTS_FILE, KEY_FILE = "manifest.csv", "planting.gpx", "office.key"
+PROVISIONED = b"# The scenario of a provisioned fleet. Its stakes' files hold the fleet's keys too.\n"
 _LONGEST_NAME_BYTES = 200
 _OWN_SUFFIXES = (".toml", ".json", ".csv", ".gpx", ".key", ".notice")
 
 Devices = Mapping[str, object]
 
 
-def provision(scenario: Scenario, out: Path, start: datetime | None = None, devices: Devices | None = None) -> None:
-    """`devices` holds keys of `[devices]` for all stakes, but `gps` and `uplink` go only to those that have one."""
+def provision(
+    scenario: Scenario, out: Path, start: datetime | None = None, devices: Devices | None = None, is_signed: bool = True
+) -> None:
+    """`devices` holds keys of `[devices]` for all stakes, but `gps` and `uplink` go only to those that have one.
+
+    It draws a name for a survey that has none, and a secret unless `devices` names a file with one.
+    """
     if scenario.sheet.terrain.altimeter == "fixed" and not scenario.stakes.z.any():
         raise UserError(
             f"{scenario.name} has no altitudes, and a stake that is told a wrong one misplaces itself. Plan again with "
@@ -53,7 +60,9 @@ def provision(scenario: Scenario, out: Path, start: datetime | None = None, devi
         has = {"gps": scenario.stakes.gps[row], "uplink": scenario.stakes.is_gateway(row)}
         return {key: value for key, value in given.items() if has.get(key, True)}
 
-    with new_fleet(scenario, out, start) as fleet:
+    name = scenario.survey or f"survey-{secrets.token_hex(6)}"
+    secret = secrets.token_hex(32) if is_signed and "secret" not in given else None
+    with new_fleet(scenario, out, start, name, secret) as fleet:
         fleet.write_stakes(devices_of)
         fleet.write_waypoints()
         ports = {"radio": "/dev/ttyUSB0", "gps": "/dev/ttyACM0"}
@@ -61,15 +70,17 @@ def provision(scenario: Scenario, out: Path, start: datetime | None = None, devi
 
 
 @contextmanager
-def new_fleet(scenario: Scenario, out: Path, start: datetime | None) -> Iterator["Fleet"]:
+def new_fleet(
+    scenario: Scenario, out: Path, start: datetime | None, survey: str | None = None, secret: str | None = None
+) -> Iterator["Fleet"]:
     """The folder appears only once it is whole."""
     try:
         if out.exists() and any(out.iterdir()):
             raise UserError(f"{out} is not empty; choose another --out")
         out.mkdir(parents=True, exist_ok=True)
         with tempfile.TemporaryDirectory(prefix=".icestake-", dir=out.resolve().parent) as scratch:
-            (folder := Path(scratch) / out.resolve().name).mkdir()
-            yield Fleet(scenario, folder, start)
+            (folder := Path(scratch) / out.resolve().name).mkdir(0o700 if secret else 0o777)
+            yield Fleet(scenario, folder, start, survey, secret)
             os.sync()
             folder.replace(out.resolve())
     except OSError as error:
@@ -86,9 +97,12 @@ def folder_name(stake_id: str, scenario: Scenario) -> str:
 class Fleet:
     """A folder that begins with a copy of the scenario, which has the start that the stakes are told."""
 
-    def __init__(self, scenario: Scenario, folder: Path, start: datetime | None) -> None:
+    def __init__(
+        self, scenario: Scenario, folder: Path, start: datetime | None, survey: str | None, secret: str | None
+    ) -> None:
         document = tomllib.loads(scenario.files[SCENARIO_FILE].decode()) | ({"start": start} if start else {})
-        files = scenario.files | scenario.sidecars | {SCENARIO_FILE: tomli_w.dumps(document).encode()}
+        document |= {"survey": survey} if survey else {}
+        files = scenario.files | scenario.sidecars | {SCENARIO_FILE: PROVISIONED + tomli_w.dumps(document).encode()}
         for name, content in files.items():
             (folder / name).write_bytes(content)
         self.folder = folder
@@ -96,6 +110,7 @@ class Fleet:
         key = Ed25519PrivateKey.generate()
         write_whole(folder / KEY_FILE, f"{key.private_bytes_raw().hex()}\n".encode(), 0o600)
         self._shared = shared_settings(self.scenario) | {"office_key": key.public_key().public_bytes_raw().hex()}
+        self._shared |= {"secret": secret} if secret else {}
 
     def write_stakes(self, devices_of: Callable[[int], Devices]) -> None:
         stakes = self.scenario.stakes

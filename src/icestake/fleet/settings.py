@@ -14,12 +14,13 @@ from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 from icestake.engines.device.clock import Clock
 from icestake.engines.device.config import load_config
 from icestake.engines.device.notice import MOST_BYTES, NONE, RELEASE, SUFFIX, Changes, Notice, sign, verify
+from icestake.engines.device.refill import means_for
 from icestake.errors import UserError
 from icestake.files import listed, write_whole
-from icestake.fleet.provision import KEY_FILE, STAKE_FILE
+from icestake.fleet.provision import KEY_FILE, PROVISIONED, STAKE_FILE
 from icestake.stake.ports import StakeConfig
 from icestake.stake.radio import air
-from icestake.stake.radio.budget import POOR_BYTES_PER_ROUND, Budget
+from icestake.stake.radio.budget import POOR_BYTES_PER_ROUND
 from icestake.stake.uplink.frames import refuse_small_frames
 from icestake.world.document import read_bytes
 from icestake.world.scenario import SCENARIO_FILE, load_scenario
@@ -28,8 +29,8 @@ _LAST_S = 2**31
 _BOUND = "terrain.max_speed_m_per_day"
 
 
-def issue(fleet: Path, changes: Changes, at: datetime | timedelta) -> tuple[Path, Notice]:
-    """`at` is a date, or a span from now. A notice that is not yet in force is replaced."""
+def issue(fleet: Path, changes: Changes, at: datetime | timedelta, is_collected: bool = False) -> tuple[Path, Notice]:
+    """`at` is a date, or a span from now. A notice that is not yet in force is replaced, once the survey has begun."""
     if not (sample := next(fleet.glob(f"*/{STAKE_FILE}"), None)) or not (fleet / KEY_FILE).is_file():
         raise UserError(f"{fleet} is not a folder from `icestake provision`, with its {KEY_FILE}")
     if not (isinstance(release := changes.get(RELEASE, "0"), str) and re.fullmatch(r"\w[\w.+-]*", release)):
@@ -44,9 +45,10 @@ def issue(fleet: Path, changes: Changes, at: datetime | timedelta) -> tuple[Path
         key, public = _key(key_file.read(), config.office_key, fleet), bytes.fromhex(config.office_key or "")
         last = max((_read(each, public) for each in listed(fleet, f"*{SUFFIX}")), key=lambda n: n.rank, default=NONE)
         before = last.changes_at(now_s)
-        after = before | changes
-        changed = load_config(sample, {name: value for name, value in after.items() if name != RELEASE})
-        _refuse_harm(config.told, changed.told, fleet)
+        after = (last.after if changes and not last.at_s else before) | changes
+        _refuse_harm(config.told, changed := _told(sample, after), fleet)
+        if at_s > 0 and not is_collected:
+            _refuse_stranding(_told(sample, before), changed)
         notice = sign(last.number + 1, max(round(at_s), 0), before, after, key)
         if len(notice.signed) > MOST_BYTES:
             raise UserError(f"so many changes take {len(notice.signed)} bytes, and a notice holds {MOST_BYTES}")
@@ -56,6 +58,22 @@ def issue(fleet: Path, changes: Changes, at: datetime | timedelta) -> tuple[Path
         except OSError as error:
             raise UserError(f"cannot write to {fleet}: {error.strerror}") from error
     return path, notice
+
+
+def _told(sample: Path, changes: Changes) -> StakeConfig:
+    return load_config(sample, {name: value for name, value in changes.items() if name != RELEASE}).told
+
+
+def _refuse_stranding(now: StakeConfig, changed: StakeConfig) -> None:
+    """Any stake may have filled its log to the present limit, whether it has few neighbours or many."""
+    for neighbours in 0, air.BACKBONE:
+        old, new = (means_for(each).limit_bytes(0, range(1, neighbours + 1), each.round_s) for each in (now, changed))
+        if new < old:
+            raise UserError(
+                f"after that, a stake could refill a lost disk with only {math.floor(100 * new / old)}% of the "
+                "readings that it may hold now. Have them collected until `icestake status` shows no log fuller "
+                "than that, and then add --collected"
+            )
 
 
 def _refuse_harm(first: StakeConfig, changed: StakeConfig, fleet: Path) -> None:
@@ -77,7 +95,7 @@ def _round_bytes(told: StakeConfig) -> float:
     """That a stake may send. Where frames collide, it shares the channel with a whole backbone."""
     radio = told.sheet.radio
     share_bytes_per_s = air.LOAD * radio.bandwidth_bps / 8 / air.BACKBONE if radio.collisions else math.inf
-    return min(Budget(radio, told.round_s, 0.0).bytes_per_s, share_bytes_per_s) * told.round_s
+    return min(means_for(told).round_bytes, share_bytes_per_s * told.round_s)
 
 
 def _key(digits: bytes, public: str | None, fleet: Path) -> Ed25519PrivateKey:
@@ -103,4 +121,4 @@ def _raise_bound(path: Path, bound_m_per_day: float, first_m_per_day: float) -> 
     told = document.setdefault("datasheet", {}).setdefault("terrain", {})
     if bound_m_per_day > told.get("max_speed_m_per_day", first_m_per_day):
         told["max_speed_m_per_day"] = float(bound_m_per_day)
-        write_whole(path, tomli_w.dumps(document).encode())
+        write_whole(path, PROVISIONED + tomli_w.dumps(document).encode())

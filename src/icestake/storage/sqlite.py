@@ -64,6 +64,16 @@ _WRITE_CODES = (sqlite3.SQLITE_FULL, sqlite3.SQLITE_IOERR_WRITE, sqlite3.SQLITE_
 _DAMAGE_CODES = (sqlite3.SQLITE_CORRUPT, sqlite3.SQLITE_NOTADB, sqlite3.SQLITE_ERROR)
 
 
+class OverwrittenError(Exception):
+    """Another program has written into an open disk, as `cp` does. It is no `DiskError`: the stake must restart.
+
+    All that it remembers of its disk may be false, and only a new life is refilled.
+    """
+
+    def __str__(self) -> str:
+        return f"another program has written over {self.args[0]}"
+
+
 def disk_path(folder: Path, stake_id: str) -> Path:
     """The stake's file in `folder`. The start of the name is a hint for people; the address identifies it."""
     hint = re.sub(r"[^A-Za-z0-9]", "_", stake_id[:24]) or "_"
@@ -90,12 +100,23 @@ class SqliteDisk:
         self._cursor: sqlite3.Cursor | None = None  # one for all, since a connection lists up to 200 that are dead
         self._is_read_only = self._has_failed_write = False
         self._opened: tuple[object, object] | None = None  # the identities of the file and its log
+        self._stamps: dict[object, object] = {}  # of those two, as this connection left them
+        self._data_version = 0
 
     @property
     def path(self) -> Path:
         return Path(self._file)
 
     def commit(self, changes: Changes) -> None:
+        self._refuse_overwritten()
+        try:
+            self._stamps = {}
+            self._commit(changes)
+        finally:
+            self._stamps = _stamps_of(self._file) if self._connection else {}
+        self.keep_in_place()
+
+    def _commit(self, changes: Changes) -> None:
         if self._has_failed_write:  # a commit's padding ends after its sync, and may have gone with the failed one
             with disk_errors(self._file):
                 _write_log_again(self._file)
@@ -122,16 +143,19 @@ class SqliteDisk:
             self.syncs += 1
             if changes.drop or changes.add or changes.enter or changes.confirmed:
                 cursor.execute(_WITNESS)
-        self.keep_in_place()
 
     def keep_in_place(self) -> None:
         """Writes the disk anew if its files were removed or replaced while open. SQLite would never notice."""
+        self._refuse_overwritten()
         with disk_errors(self._file):
             if self._connection and not self._is_read_only and self._opened and self._opened != self._identities():
                 make_folder(self.path.parent)
                 write_whole(Path(self._file + _SALVAGED), self._connection.serialize())
                 self._disconnect()
                 self._connect(to_write=True)
+        with suppress(sqlite3.Error):  # a copy that ended during a commit shows only in the log's index
+            if self._connection and self._stamps and _data_version(self._connection) != self._data_version:
+                raise OverwrittenError(self._file)
 
     def log(self, peer: int, first_s: int = ALL_TIME_S[0], last_s: int = ALL_TIME_S[1]) -> list[Entry]:
         return self._select("peer = ? AND t_s BETWEEN ? AND ? ORDER BY t_s, a, b, key", peer, first_s, last_s)
@@ -169,7 +193,12 @@ class SqliteDisk:
         self._opened = None
         self._disconnect()
 
+    def _refuse_overwritten(self) -> None:
+        if self._stamps and any(self._stamps.get(file, now) != now for file, now in _stamps_of(self._file).items()):
+            raise OverwrittenError(self._file)
+
     def _disconnect(self) -> None:
+        self._stamps = {}
         if self._connection is not None:
             self._connection.close()
             self._connection, self._cursor, self._is_read_only, self._has_failed_write = None, None, False, False
@@ -194,6 +223,7 @@ class SqliteDisk:
 
     @contextmanager
     def _open(self, to_write: bool = False) -> Iterator[sqlite3.Cursor]:
+        self._refuse_overwritten()
         if to_write and self._is_read_only:
             self._disconnect()
         connection = self._connection or self._connect(to_write)
@@ -221,7 +251,8 @@ class SqliteDisk:
                 self._connection = _connect_to_write(self._file)
                 self._prepare(self._connection)
                 _lengthen_log(self._file)
-                self._opened = self._identities()
+                self._data_version = _data_version(self._connection)
+                self._opened, self._stamps = self._identities(), _stamps_of(self._file)
                 return self._connection
         except (DiskError, UserError) as error:
             self._disconnect()
@@ -255,6 +286,20 @@ class SqliteDisk:
             _create(connection, rows)
         if has_log or rows:  # an earlier life may have died between a commit and its witness
             connection.execute(_WITNESS)
+
+
+def _data_version(connection: sqlite3.Connection) -> int:
+    return connection.execute("PRAGMA data_version").fetchone()[0]
+
+
+def _stamps_of(path: str) -> dict[object, object]:
+    """The size and the time of the last write, by the identity of a disk's file and of its log."""
+    stamps: dict[object, object] = {}
+    for name in path, f"{path}-wal":
+        with suppress(OSError):
+            found = os.stat(name)
+            stamps[found.st_dev, found.st_ino] = found.st_size, found.st_mtime_ns
+    return stamps
 
 
 def read_disk(path: Path) -> list[Reading]:

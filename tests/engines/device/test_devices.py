@@ -339,3 +339,13 @@ def test_an_altimeters_glitches_are_outvoted_and_its_readings_grow_old(cable, po
     assert (altimeter.altitude_m, altimeter.problem) == (800.875, None)
     timer.t_s += 5 * 3600
     assert altimeter.is_overdue
+
+
+@pytest.mark.parametrize(
+    ("counts", "least", "most"),
+    [((1200, 1202, 1201, 1203), 3, 3), ((1200, 0, 1201, 1, 2), 3, 40), ((5, 4_000_000, 6, 7), 2, 40)],
+)
+def test_counts_of_answers_that_come_out_of_order_cost_little(cable, port, path, counts, least, most):
+    radio = Radio(port, costly_answers(path), Timer())
+    tell(cable, radio, b"".join(pack("ANSWERED", count) for count in counts))
+    assert least <= radio.answers <= most

@@ -199,3 +199,10 @@ def test_a_computer_on_mains_may_not_suspend(path):
     path.write_text(path.read_text() + 'suspend = ["rtcwake"]')
     with pytest.raises(UserError, match=r"needs a .power. table"):
         load_config(path)
+
+
+@pytest.mark.parametrize("hook", [None, lambda bench, seconds: None])
+def test_a_computer_that_stays_up_is_charged_for_that(tmp_path, monkeypatch, hook):
+    bench = Bench(tmp_path, monkeypatch, hook, power={})
+    bench.run(4, {})
+    assert bench.reports[-1]["battery"]["days_left"] < 80 / 0.4 / 24

@@ -23,13 +23,14 @@ class Battery:
         self._gps_share = has_gps * min(power.fix_s / config.sheet.gps.interval_s, 1.0)
         self._since = self._mark = self._last = self._meter.accounts(self._own, 0.0)
 
-    def take(self, timer_s: float, sleep: Sleep | None, sent_bytes: int, syncs: int) -> None:
-        """After each wake. `sent_bytes` is a running total, and `syncs` are those since the last call."""
+    def take(self, timer_s: float, sleep: Sleep | None, sent_bytes: int, syncs: int, suspended_s: float) -> None:
+        """After each wake. `syncs` are those since the last call. The bytes and the suspension are running totals."""
         meter, windows = self._meter, self._windows
         windows.follow(0, timer_s, timer_s, sleep, due_s(sleep, timer_s, self._round_s) if sleep else timer_s)
         windows.hear(windows.take_words())
         self.note_wake()
         meter.awake_s += syncs * self._power.sync_s
+        meter.awake_s[0] = max(meter.awake_s[0], timer_s - suspended_s)
         meter.sent_bytes[0], meter.gps_s[0] = sent_bytes, self._gps_share * timer_s
         self._last = meter.accounts(self._own, timer_s)
         if timer_s >= self._mark.t_s[0] + _RECENT_S:

@@ -13,7 +13,7 @@ import numpy as np
 import tomli_w
 from pydantic import Field, field_validator, model_validator
 
-from icestake.engines.secret import SIGNATURE_BYTES
+from icestake.engines.secret import LEAST_BYTES, SIGNATURE_BYTES, read_secret
 from icestake.errors import UserError
 from icestake.stake.ports import StakeConfig
 from icestake.stake.uplink.frames import refuse_small_frames
@@ -91,12 +91,17 @@ class StakeFile(Table):
     crs: ProjectedCrs
     start: StartTime
     office_key: str | None = Field(default=None, pattern="^[0-9a-f]{64}$")  # public; it verifies notices
+    secret: str | None = Field(default=None, min_length=LEAST_BYTES)  # signs frames, unless devices.secret names a file
     devices: Devices
     radio: RadioTable = RadioTable()
     ranging: RangingTable = Field(default=RangingTable(), validate_default=True)
     gps: GpsTable = GpsTable()
     terrain: TerrainTable = TerrainTable()
     power: PowerTable | None = None
+
+    @property
+    def is_signed(self) -> bool:
+        return bool(self.secret or self.devices.secret)
 
     @model_validator(mode="before")
     @classmethod
@@ -137,7 +142,7 @@ class StakeFile(Table):
     @model_validator(mode="after")
     def _check_room(self) -> Self:
         least_bytes = MIN_PAYLOAD_BYTES + SIGNATURE_BYTES
-        if self.devices.secret and self.radio.max_frame_bytes - self.radio.frame_overhead_bytes < least_bytes:
+        if self.is_signed and self.radio.max_frame_bytes - self.radio.frame_overhead_bytes < least_bytes:
             raise ValueError(f"with a secret, frame_overhead_bytes must leave {least_bytes} of max_frame_bytes")
         return self
 
@@ -149,6 +154,12 @@ class Config(NamedTuple):
     devices: Devices  # with whole paths
     survey: str | None = None
     office_key: str | None = None
+    secret: str | None = None
+    states_collisions: bool = True  # or that is left to the default
+
+    def read_secret(self) -> bytes:
+        """Empty if frames are not signed."""
+        return read_secret(Path(self.devices.secret)) if self.devices.secret else (self.secret or "").encode()
 
     @property
     def disk(self) -> Path:
@@ -158,15 +169,18 @@ class Config(NamedTuple):
 def load_config(path: Path, changes: Mapping[str, Any] = {}, model: type[StakeFile] = StakeFile) -> Config:
     """`changes` replace the file's values, by TABLE.KEY."""
 
+    stated: list[bool] = []
+
     def changed(document: dict[str, Any]) -> dict[str, Any]:
         for name, value in changes.items():
             table, _, key = name.partition(".")
             if table not in _CHANGEABLE or name in _UNCHANGEABLE:
                 raise UserError(f"{name} cannot change in a running fleet; most keys of {', '.join(_CHANGEABLE)} can")
             document.setdefault(table, {})[key] = value
+        stated.append(isinstance(radio := document.get("radio"), dict) and "collisions" in radio)
         return document
 
-    return config_of(read_document(path, model, changed), path)
+    return config_of(read_document(path, model, changed), path)._replace(states_collisions=all(stated))
 
 
 def config_of(file: StakeFile, path: Path) -> Config:
@@ -178,7 +192,7 @@ def config_of(file: StakeFile, path: Path) -> Config:
     sheet = sheet_of(file.radio, file.ranging, file.gps, file.terrain, file.power)
     if "map_scale" not in file.terrain.model_fields_set:
         sheet = dataclasses.replace(sheet, terrain=dataclasses.replace(sheet.terrain, map_scale=scale))
-    if file.devices.secret:  # the stake pays for each frame's signature as it does for the radio's own overhead
+    if file.is_signed:  # the stake pays for each frame's signature as it does for the radio's own overhead
         overhead_bytes = sheet.radio.frame_overhead_bytes + SIGNATURE_BYTES
         sheet = dataclasses.replace(sheet, radio=dataclasses.replace(sheet.radio, frame_overhead_bytes=overhead_bytes))
     names = file.devices.model_dump(
@@ -190,7 +204,8 @@ def config_of(file: StakeFile, path: Path) -> Config:
     if file.devices.uplink:
         refuse_small_frames(sheet.radio, path)
         told = dataclasses.replace(told, is_gateway=True)
-    return Config(told, file.crs, file.start, file.devices.model_copy(update=whole), file.survey, file.office_key)
+    devices = file.devices.model_copy(update=whole)
+    return Config(told, file.crs, file.start, devices, file.survey, file.office_key, file.secret)
 
 
 def shared_settings(scenario: "Scenario") -> dict[str, Any]:

@@ -31,6 +31,11 @@ class Notice(NamedTuple):
         """The higher wins. An office that was restored from a backup may give one number twice."""
         return self.number, zlib.crc32(self.signed) & 0xFFFF
 
+    def forks_from(self, held: "Notice") -> bool:
+        """Whether this other notice was surely signed in ignorance of that one, and so might undo it."""
+        is_next = held.number > 0 and self.number == held.number + 1
+        return self.number == held.number or (is_next and self.before not in (held.before, held.after))
+
     def changes_at(self, t_s: float) -> Changes:
         return self.after if t_s >= self.at_s else self.before
 

@@ -13,10 +13,12 @@ from icestake.engines.device.sleep_lines import Hold, pack_sleep, pack_windows
 from icestake.engines.secret import Signer
 from icestake.stake.clock.slew import QUEUE_S
 from icestake.stake.ports import Frame, Pattern, StakeConfig, Window, address, ranging_address
+from icestake.stake.radio.answers import LATE_ANSWERS
 
 HOUR_S = 3600.0
 MOST_FRAMES = 4096  # kept for one wake
 MOST_VOLTS = 1000.0
+MOST_OVERTAKING = 256  # counts of answers that may arrive ahead of an earlier one
 
 log = logging.getLogger(__name__)
 
@@ -85,6 +87,8 @@ class Radio:
         self.bad_lines = 0
         self.answers = 0  # to others' ranging, that the stake must pay for
         self._radios_count: int | None = None
+        self._allowed = self._untold = 0  # answers: by the last `ALLOW`, and by all since the radio's last count
+        self.unsigned = 0  # frames in a row that did not bear the survey's signature
 
     @property
     def is_ranging(self) -> bool:
@@ -102,9 +106,9 @@ class Radio:
 
     def allow(self, answers: int) -> None:
         if each_bytes := self._sheet.ranging.answer_bytes:
-            self.port.write(
-                pack("ALLOW", max(min(answers, self.meter.left_bytes(self._clock.timer_s()) // each_bytes), 0))
-            )
+            self._allowed = max(min(answers, self.meter.left_bytes(self._clock.timer_s()) // each_bytes), 0)
+            self._untold += self._allowed
+            self.port.write(pack("ALLOW", self._allowed))
 
     def greet(self) -> None:
         """Tells a radio that may have been reset who it is. One that stalled must not get a backlog to send."""
@@ -169,10 +173,18 @@ class Radio:
             self.port.write(pack(*fields))
         return is_allowed
 
-    def _pay_for_answers(self, count: int) -> None:
-        if count:
-            self.answers += count
-            self.meter.add(self._clock.timer_s(), count * self._sheet.ranging.answer_bytes)
+    def _take_count(self, count: int) -> None:
+        """A lower count is a line that came late, unless a radio that was reset could have reached it by now.
+
+        No line is charged more than the radio may have answered, so that a wild one cannot silence the stake.
+        """
+        last, most = count if self._radios_count is None else self._radios_count, self._untold + LATE_ANSWERS
+        if max(most, last - MOST_OVERTAKING) < count < last:
+            return
+        self._radios_count, self._untold = count, self._allowed
+        if new := min(count - last if count >= last else count, most):
+            self.answers += new
+            self.meter.add(self._clock.timer_s(), new * self._sheet.ranging.answer_bytes)
 
     def _take(self, fields: list[str]) -> None:
         match fields:
@@ -180,7 +192,9 @@ class Radio:
                 frame, radio = bytes.fromhex(digits), self._sheet.radio
                 if not 0 <= int(held_ms) < 1 << 32 or not 0 < len(frame) <= radio.max_frame_bytes:
                     raise ValueError("its age or its length is impossible")
-                if payload := self._signer.take(frame):
+                self.unsigned += 1
+                payload, self.unsigned = self._signer.take(frame), 0
+                if payload:
                     self._frames.append(Frame(self._clock.timer_s() - int(held_ms) / 1000, payload))
             case ["RANGED", number, peer, range_m]:
                 if range_m and not math.isfinite(float(range_m)):
@@ -191,10 +205,7 @@ class Radio:
             case ["ANSWERED", digits]:
                 if not 0 <= (count := int(digits)) < 1 << 32:
                     raise ValueError("its count is impossible")
-                last, self._radios_count = self._radios_count, count
-                if last is not None:  # no hour's budget holds more, so a wild count cannot silence the stake for long
-                    most = self._sheet.radio.budget_bytes_per_hour // max(self._sheet.ranging.answer_bytes, 1)
-                    self._pay_for_answers(min(count - last if count >= last else count, most))
+                self._take_count(count)
             case ["READY", own] if own.lower() == self._address:
                 self._is_greeted = False
             case ["ASLEEP"]:

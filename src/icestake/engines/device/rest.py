@@ -40,6 +40,7 @@ class Rest:
         self._lead_s = SENSOR_LEAD_S if config.devices.gps or config.devices.altimeter else LEAD_S
         self.stalled_s = -math.inf  # when the computer last ran again after a stop that it had not asked for
         self.hook_problem: str | None = None
+        self.suspended_s = 0.0  # in all
         self.relay: Callable[[list[Frame]], None] = lambda frames: None
         self._relay_on: tuple[Pattern, ...] = ()
         self._relayed: set[Frame] = set()
@@ -154,6 +155,7 @@ class Rest:
         try:
             command = [*self._hook, f"{seconds:.3f}"]
             subprocess.run(command, stdout=subprocess.DEVNULL, timeout=seconds + _HOOK_SLACK_S, check=True)
+            self.suspended_s += clock.timer_s() - now_s
         except (OSError, subprocess.SubprocessError) as error:
             problem = f"devices.suspend failed, so the computer stays up: {error}"
             if not self.hook_problem:

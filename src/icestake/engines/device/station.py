@@ -22,18 +22,20 @@ from icestake.engines.device.gps import Receiver
 from icestake.engines.device.outlets import Outlets
 from icestake.engines.device.port import RETRY_S, Port
 from icestake.engines.device.radio import Radio
+from icestake.engines.device.refill import fitting_its_disk
 from icestake.engines.device.rest import Rest
 from icestake.engines.device.start import Start
 from icestake.engines.device.status import Status
 from icestake.engines.device.trickle import PIECES
 from icestake.engines.device.updates import Updates
 from icestake.engines.device.upkeep import put_back
-from icestake.engines.secret import Signer, read_secret
+from icestake.engines.secret import Signer
 from icestake.office.spool import RECEIPTS_FOLDER
 from icestake.stake.clock import logbook
 from icestake.stake.clock.slew import QUEUE_S
 from icestake.stake.ledger.disk import DiskError
 from icestake.stake.ports import DAY_S, Frame, Gauges, Pattern, Relaying, Sleep, StakeLike
+from icestake.storage.sqlite import OverwrittenError
 from icestake.world.dozing import check_sleep
 
 RANGING_SHARE = 0.5  # of a round: the longest wait for the radio's answers ...
@@ -51,12 +53,15 @@ def run(path: Path, speedup: float | None = None, publish: Publish | None = None
     inboxes = [Path(config.devices.uplink) / RECEIPTS_FOLDER] if config.devices.uplink else []
     updates = Updates(partial(load_config, path), clock, inboxes)
     for changes in itertools.count():
-        _run_until_changed(updates, clock, publish, is_warm=changes > 0)
+        try:
+            _run_until_changed(updates, clock, publish, is_warm=changes > 0)
+        except OverwrittenError as error:
+            log.warning("%s; the stake starts again, and its neighbours will refill it", error)
 
 
 def _run_until_changed(updates: Updates, clock: Clock, publish: Publish | None, is_warm: bool) -> None:
     config, devices = updates.config, updates.config.devices
-    secret = read_secret(Path(devices.secret)) if devices.secret else b""
+    secret = config.read_secret()
     with ExitStack() as stack:
         disk = stack.enter_context(own_disk(config))
         log.info("stake %r is starting on %s; its first start compiles for a minute or more", config.told.id, disk.path)
@@ -83,7 +88,7 @@ def _run_until_changed(updates: Updates, clock: Clock, publish: Publish | None, 
         station.await_start(logbook.has_entry(disk))
 
         def make_stake(now_s: float) -> Stake:
-            station.follow(updates, (stake := Stake(config.told, disk, now_s)).lend)
+            station.follow(updates, (stake := Stake(fitting_its_disk(config, disk), disk, now_s)).lend)
             return stake
 
         station.live(make_stake, publish)
@@ -197,7 +202,8 @@ class Station:
         self._rest.take(sleep, relay_on, timer_s, self._booted_s)
         if self._battery:
             before, self._syncs = self._syncs, self.count_syncs()
-            self._battery.take(timer_s - self._booted_s, sleep, self._radio.meter.total_bytes, self._syncs - before)
+            sent_bytes, syncs = self._radio.meter.total_bytes, self._syncs - before
+            self._battery.take(timer_s - self._booted_s, sleep, sent_bytes, syncs, self._rest.suspended_s)
 
     def _relay(self, stake: Relaying, frames: list[Frame]) -> None:
         now_s, timer_s = self._clock.now_s(), self._clock.timer_s()
@@ -219,7 +225,8 @@ class Station:
         if not self._battery:
             return {}
         survey_s = self._clock.now_s()
-        return {"battery": self._battery.report(survey_s, self._radio.volts) | {"problem": self._rest.hook_problem}}
+        hook = {"problem": self._rest.hook_problem, "suspends": bool(self._config.devices.suspend)}
+        return {"battery": self._battery.report(survey_s, self._radio.volts) | hook}
 
     def _poll(self, most_s: float, takes_requests: bool) -> None:
         """Serves whatever is ready, or becomes so within `most_s` of the survey's time."""

@@ -14,6 +14,7 @@ from icestake.stake.ports import DAY_S, Estimate, Output, address
 
 _MUTE_ROUNDS = 2.5
 _MISSED_FIXES = 2.5
+_MOST_UNSIGNED = 20
 
 log = logging.getLogger(__name__)
 
@@ -82,6 +83,8 @@ class Status:
         problems = {"radio": radio.port.problem or ("it does not answer; check its baud rate" if is_mute else None)}
         if radio.hides_answers and not problems["radio"] and self._wakes > 1:
             problems["radio"] = "it does not count its answers to ranging, so they may pass the budget"
+        if radio.unsigned >= _MOST_UNSIGNED and not problems["radio"]:
+            problems["radio"] = "no frame that it hears is signed with this stake's secret; compare it with the fleet's"
         if self._altimeter:
             problems["altimeter"] = self._altimeter.problem
         if receiver:

@@ -3,8 +3,6 @@
 import logging
 import os
 import random
-import subprocess
-import sys
 from collections.abc import Callable, Sequence
 from contextlib import suppress
 from dataclasses import replace
@@ -14,13 +12,12 @@ from typing import Any
 
 from icestake.engines.device.clock import Clock
 from icestake.engines.device.config import Config
+from icestake.engines.device.handover import Handover
 from icestake.engines.device.notice import MOST_BYTES, NONE, RELEASE, SUFFIX, Changes, verify
 from icestake.engines.device.trickle import Trickle, digest
 from icestake.errors import UserError
 from icestake.files import listed, write_whole
 from icestake.stake.ports import Frame, address
-
-PROBE_S = 20.0  # for another release to say its version; well within the watchdog's time
 
 log = logging.getLogger(__name__)
 
@@ -39,6 +36,7 @@ class Updates:
                 folder.mkdir(parents=True, exist_ok=True)
         self._trickle = Trickle(address(config.told.id), self._key, NONE, config.told.round_s, random.Random())
         self._release = version("icestake")
+        self._handover = Handover(config, clock, self._release)
         self._changes: Changes = {}
         self._problems: dict[str, str] = {}  # by topic
         self.apply()
@@ -55,12 +53,12 @@ class Updates:
 
     def apply(self) -> bool:
         """Once a round, between wakes. Whether `config` is new. It does not return if another release takes over."""
+        self._keep_newest()
         if not self._key:
             return False
-        self._keep_newest()
         before, agreed_s = self.config, self._trickle.agreed_s(self._clock.timer_s(), self._clock.now_s())
         changes = dict(self._trickle.notice.changes_at(agreed_s))
-        self._hand_over(str(changes.pop(RELEASE, self._release)))
+        self._change_release(str(changes.pop(RELEASE, self._handover.first)))
         if changes != self._changes:
             self._changes = changes
             try:
@@ -93,13 +91,13 @@ class Updates:
         stored = b""
         for folder in self._inboxes:
             with suppress(UserError):
-                for path in listed(folder, f"*{SUFFIX}"):
+                for path in sorted(listed(folder, f"*{SUFFIX}"), key=lambda each: each != self._path):
                     try:
                         with path.open("rb") as file:
                             signed = file.read(MOST_BYTES)
                         stored = signed if path == self._path else stored
                         if signed != self._trickle.notice.signed:
-                            self._trickle.offer(verify(signed, self._key))
+                            self._offer(path, signed)
                         self._note(str(path), "")
                     except (OSError, ValueError) as error:
                         self._note(str(path), f"{path} is passed over: {error}")
@@ -112,17 +110,24 @@ class Updates:
             except OSError as error:
                 self._note("disk", f"it cannot store its notice, and will ask for it again: {error.strerror}")
 
-    def _hand_over(self, release: str) -> None:
-        """Only to a release that runs, since one that does not could never be told to hand back."""
-        if release == self._release:
-            return self._note(RELEASE, "")
-        program = Path(self.config.devices.releases) / release / "bin" / "icestake"
-        with suppress(OSError, subprocess.SubprocessError):
-            said = subprocess.run([program, "--version"], capture_output=True, timeout=PROBE_S, check=True).stdout
-            if said.split()[-1:] == [release.encode()]:
-                log.info("handing over to release %s", release)
-                os.execv(program, [str(program), *sys.argv[1:]])
-        self._note(RELEASE, f"release {release} is due, but {program} does not run as that")
+    def _offer(self, path: Path, signed: bytes) -> None:
+        """Raises `ValueError` if the file is neither taken nor merely an old one."""
+        if not self._key:
+            raise ValueError("this device's file has no office_key; give it the file that `provision` wrote")
+        notice, held = verify(signed, self._key), self._trickle.notice
+        is_late = self._path.exists() and path.stat().st_mtime > self._path.stat().st_mtime
+        if notice.forks_from(held) or (notice.number < held.number and is_late and notice.at_s > held.at_s):
+            raise ValueError(
+                f"it is number {notice.number}, from a folder that lacks the fleet's notice {held.number}. "
+                f"Copy {self._path} into that folder, and run `icestake settings` again"
+            )
+        self._trickle.offer(notice)
+
+    def _change_release(self, due: str) -> None:
+        """If that one cannot run, the one from before the notice does."""
+        self._note(RELEASE, problem := self._handover.to(due))
+        if problem and RELEASE in (before := self._trickle.notice.before):
+            self._handover.to(str(before[RELEASE]))
 
     def _note(self, topic: str, problem: str) -> None:
         if problem and self._problems.get(topic) != problem:

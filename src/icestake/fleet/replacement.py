@@ -1,0 +1,30 @@
+"""The file of one stake that is set up by itself. If its scenario is a fleet's, it gets just what that fleet has."""
+
+import tomllib
+from pathlib import Path
+
+from icestake.engines.device.config import StakeFile, config_text
+from icestake.errors import UserError
+from icestake.fleet.provision import PROVISIONED, STAKE_FILE, Devices, folder_name
+from icestake.world.document import read_bytes, read_document
+from icestake.world.scenario import SCENARIO_FILE, load_scenario
+
+
+def stake_text(source: str, stake_id: str, devices: Devices) -> str:
+    scenario, path = load_scenario(source), Path(source)
+    fleet = path if path.is_dir() else path.parent
+    own = fleet / folder_name(stake_id, scenario) / STAKE_FILE if stake_id in scenario.stakes.index else None
+    sample = own if own and own.is_file() else next(fleet.glob(f"*/{STAKE_FILE}"), None)
+    is_fleets = path.is_dir() or path.name == SCENARIO_FILE
+    if not (is_fleets and sample and read_document(sample, StakeFile).office_key):
+        if PROVISIONED.strip() in scenario.files[SCENARIO_FILE]:
+            raise UserError(
+                f"{source} is a fleet's, and the fleet's keys are in its stakes' files. "
+                f"Name the {SCENARIO_FILE} in the folder that `provision` wrote, or copy that folder's ID/{STAKE_FILE}"
+            )
+        return config_text(scenario, stake_id, devices)
+    shared = tomllib.loads(read_bytes(sample).decode("utf-8-sig"))
+    usual = {key: value for key, value in shared["devices"].items() if sample == own or key not in ("gps", "uplink")}
+    for key in "id", "altitude_m", "devices":
+        del shared[key]
+    return config_text(scenario, stake_id, usual | dict(devices), shared)
