@@ -9,3 +9,5 @@ Entry: load-2
 **Fix.** Each stream has a thread and a queue of 2,000 lines. Asking `select` first would cut long lines short, and a terminal may block after it.
 
 **Test:** the first two of `tests/engines/device/test_mishaps.py`.
+
+A real handheld printed in the same way, and a UDP radio's name was looked up in the loop too. Both now use a thread.

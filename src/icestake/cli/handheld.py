@@ -67,9 +67,11 @@ def _run_for_real(path: Path) -> None:
     for name in ("at", "out", "rounds", "timeout"):
         if context.get_parameter_source(name) is not click.core.ParameterSource.DEFAULT:
             raise click.UsageError(f"--{name} goes with a RUN; a real handheld takes all its settings from {path}")
+    from icestake.engines.device.printer import Printer
     from icestake.fleet.handheld import run
 
-    logging.basicConfig(format="%(message)s")
+    logging.basicConfig(format="%(message)s", stream=Printer(sys.stderr))
+    out = Printer(sys.stdout)
     signal.signal(signal.SIGTERM, signal.default_int_handler)
     with suppress(KeyboardInterrupt):
-        run(path, lambda line: click.echo(line + "\a" * ("WARNING" in line and sys.stdout.isatty())))
+        run(path, lambda line: out.write(line + "\a" * ("WARNING" in line and sys.stdout.isatty()) + "\n"))

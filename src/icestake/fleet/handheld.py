@@ -19,7 +19,7 @@ from icestake.engines.device.port import RETRY_S, Port
 from icestake.engines.device.radio import Radio
 from icestake.engines.device.rest import STALE_ROUNDS
 from icestake.engines.device.updates import Updates
-from icestake.engines.secret import Signer, read_secret
+from icestake.engines.secret import Signer
 from icestake.errors import UserError
 from icestake.field.gis.formats import check_destination
 from icestake.field.handheld_map import HandheldMap, Stamp, read_handheld_map
@@ -74,7 +74,7 @@ def run(path: Path, say: Callable[[str], None]) -> None:
         check_destination(paths[key], suffixes)
         refuse_own_file(paths[key], [], [path, paths["ground"], paths["route"]])
     clock = Clock(config.start, devices.speedup)
-    signer = Signer(read_secret(Path(devices.secret)) if devices.secret else b"", path.with_suffix(".heard"))
+    signer = Signer(config.read_secret(), path.with_suffix(".heard"))
     updates = Updates(partial(load_config, path, model=HandheldFile), clock)
     with ExitStack() as stack:
         radio_port = stack.enter_context(closing(Port("radio", devices.radio, devices.radio_baud)))

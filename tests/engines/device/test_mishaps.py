@@ -4,8 +4,10 @@ import fcntl
 import json
 import os
 import shutil
+import socket
 import subprocess
 import sys
+import threading
 import time
 from contextlib import closing, contextmanager, suppress
 from datetime import UTC, datetime
@@ -14,6 +16,7 @@ import pytest
 
 from icestake.engines.device import control_socket
 from icestake.engines.device.config import load_config
+from icestake.engines.device.port import Port
 from icestake.engines.secret import read_secret
 from icestake.errors import LaterError, UserError
 from icestake.stake.ledger.disk import Changes
@@ -88,3 +91,21 @@ def test_a_file_without_collisions_keeps_its_old_meaning_while_the_log_needs_tha
         assert 0.2 < json.loads(process.stdout.readline())["uncollected_share"] < 1
         process.terminate()
         assert (b"as if none do" in process.communicate()[1]) == is_old
+
+
+def test_a_name_server_that_hangs_holds_up_only_the_radio(monkeypatch):
+    is_back, real = threading.Event(), socket.getaddrinfo
+
+    def look_up(host, port, flags=0, **keys):
+        if flags:
+            raise socket.gaierror
+        is_back.wait(20)
+        return real("127.0.0.1", port, **keys)
+
+    monkeypatch.setattr(socket, "getaddrinfo", look_up)
+    with socket.socket(type=socket.SOCK_DGRAM) as radio:
+        radio.bind(("127.0.0.1", 0))
+        with closing(Port("radio", f"udp://radio.invalid:{radio.getsockname()[1]}", 0)) as port:
+            assert not port.connect() and "looked up" in port.problem
+            is_back.set()
+            assert any(port.connect() or time.sleep(0.1) for _ in range(600))

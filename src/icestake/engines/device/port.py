@@ -5,7 +5,11 @@ import logging
 import os
 import socket
 import termios
+import threading
 import time
+from collections.abc import Callable
+from concurrent.futures import Future, wait
+from functools import partial
 from urllib.parse import urlsplit
 
 import serial
@@ -15,6 +19,7 @@ from icestake.engines.device.config import UDP
 RETRY_S = 0.5
 LONGEST_LINE = 1 << 18  # holds the largest frame that a data sheet allows
 _READ_BYTES = 1 << 16
+_LOOK_UP_S = 0.05  # that the device waits for a name server at each try
 
 log = logging.getLogger(__name__)
 
@@ -24,6 +29,20 @@ def _cause(error: Exception) -> str:
     if number == errno.EAGAIN:
         return "another program has locked it"
     return os.strerror(number) if number > 0 else str(error)
+
+
+def _in_background(act: Callable[[], list]) -> Future[list]:
+    """An executor's thread would hold up the program's exit."""
+    answer: Future[list] = Future()
+
+    def run() -> None:
+        try:
+            answer.set_result(act())
+        except (OSError, ValueError) as error:
+            answer.set_exception(error)
+
+    threading.Thread(target=run, daemon=True).start()
+    return answer
 
 
 class Lines:
@@ -46,6 +65,7 @@ class Port:
         self._device: serial.Serial | socket.socket | None = None
         self._lines = Lines()
         self._retry_s = 0.0
+        self._looking_up: Future[list] | None = None
         self.problem: str | None = None  # why it last failed, until it delivers again
 
     @property
@@ -108,7 +128,16 @@ class Port:
 
     def _open_socket(self) -> None:
         url = urlsplit(self._name)
-        family, kind, _, _, where = socket.getaddrinfo(url.hostname, url.port, type=socket.SOCK_DGRAM)[0]
+        look_up = partial(socket.getaddrinfo, url.hostname, url.port, type=socket.SOCK_DGRAM)
+        try:
+            found = look_up(flags=socket.AI_NUMERICHOST)
+        except socket.gaierror:
+            self._looking_up = answer = self._looking_up or _in_background(look_up)
+            if not wait([answer], _LOOK_UP_S).done:
+                raise TimeoutError("its name is still being looked up") from None
+            self._looking_up = None
+            found = answer.result()
+        family, kind, _, _, where = found[0]
         self._device = socket.socket(family, kind)
         self._device.setblocking(False)
         self._device.connect(where)
