@@ -20,4 +20,4 @@ boot number from 251 up, and keeps that on its disk. It states its own clock at 
 **Cost.** Nine more bytes in a claim until eight clocks are counted. Five wrong clocks that are planted first, all with one error, still win; with two to four, readings are misdated
 until twice as many sound ones are in. A life on a borrowed time shares its boot number with the one before in one case of five, and then shows only in its stamp.
 
-**Test:** `tests/stake/test_clock_poll.py`. Its first form expected three wrong clocks to be outvoted by five sound ones, which the rule does not do; it takes six.
+**Test:** `tests/stake/test_clock_poll.py`. I expected three wrong clocks to be outvoted by the sixth sound one. It took the seventh, since no stake heard the first six, and readings were misdated until then.

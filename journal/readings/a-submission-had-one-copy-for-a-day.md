@@ -8,6 +8,9 @@ Entry: new
 
 **Fix.** The other end of an uncollected submission is watched as a keeper is. After 32 silent rounds, seen within 8 more, a neighbour gets a copy, which is released when the end is back.
 
+At first that copied whenever three heartbeats were lost, and two of the twelve seeds of `test_logs_agree_within_50_rounds...` ended with copies on their way between sound stakes.
+So a quiet holder is asked after 22 rounds.
+
 **Still open (K104).** Measured readings wait 22 hours as before. About 3% of links are out at any time, for two hours on average, and each such outage would copy a whole log. No shorter wait was measured.
 
 **Cost.** A stake with uncollected submissions looks at its peers every 8 rounds instead of hourly.

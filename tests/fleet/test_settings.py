@@ -155,7 +155,7 @@ def test_a_change_that_no_stake_could_take_is_not_signed(fleet, arguments, cause
 
 
 @pytest.mark.parametrize(
-    ("change", "cause"), [(f"{BOUND}=0.6", "2 m/day"), ("radio.frame_overhead_bytes=207", "gateway")]
+    ("change", "cause"), [(f"{BOUND}=0.6", "2 m/day"), ("radio.frame_overhead_bytes=193", "gateway")]
 )
 def test_a_change_that_only_some_stakes_could_live_with_is_not_signed(fleet, change, cause):
     rows = ["id,x,y,z,gps,gateway,vx_m_per_day", "a,425000,5150000,2900,1,0,0", "b,425050,5150000,2900,0,1,2"]
@@ -230,6 +230,9 @@ def test_a_notice_from_a_restored_folder_undoes_nothing_and_is_reported(fleet, m
         state = send("gps.interval_s=300")
         assert state["changes"] == in_force and "lacks the fleet's notice 2" in state["problems"][0]
     shutil.copy(next(path.parent.glob("S1*.notice")), fleet)
+    assert not kept or "different copies" in settings(fleet, "gps.interval_s=300").output
+    for stray in list(fleet.glob("settings-*.notice")):
+        stray.unlink()
     state = send("gps.interval_s=300")
     assert state["changes"] == in_force | {"gps.interval_s": 300} and not state["problems"]
 

@@ -11,13 +11,12 @@ from icestake.world.scenario import SCENARIO_FILE, load_scenario
 
 
 def stake_text(source: str, stake_id: str, devices: Devices) -> str:
-    scenario, path = load_scenario(source), Path(source)
-    fleet = path if path.is_dir() else path.parent
+    path = Path(source) / SCENARIO_FILE if Path(source).is_dir() else Path(source)
+    scenario, fleet = load_scenario(source), path.parent
     own = fleet / folder_name(stake_id, scenario) / STAKE_FILE if stake_id in scenario.stakes.index else None
     sample = own if own and own.is_file() else next(fleet.glob(f"*/{STAKE_FILE}"), None)
-    is_fleets = path.is_dir() or path.name == SCENARIO_FILE
-    if not (is_fleets and sample and read_document(sample, StakeFile).office_key):
-        if PROVISIONED.strip() in scenario.files[SCENARIO_FILE]:
+    if not (path.name == SCENARIO_FILE and sample and read_document(sample, StakeFile).office_key):
+        if path.is_file() and PROVISIONED.strip() in read_bytes(path):
             raise UserError(
                 f"{source} is a fleet's, and the fleet's keys are in its stakes' files. "
                 f"Name the {SCENARIO_FILE} in the folder that `provision` wrote, or copy that folder's ID/{STAKE_FILE}"

@@ -5,6 +5,7 @@ import math
 import re
 import tomllib
 from datetime import UTC, datetime, timedelta
+from itertools import permutations
 from pathlib import Path
 
 import numpy as np
@@ -43,7 +44,7 @@ def issue(fleet: Path, changes: Changes, at: datetime | timedelta, is_collected:
     with (fleet / KEY_FILE).open("rb") as key_file:
         fcntl.flock(key_file, fcntl.LOCK_EX)
         key, public = _key(key_file.read(), config.office_key, fleet), bytes.fromhex(config.office_key or "")
-        last = max((_read(each, public) for each in listed(fleet, f"*{SUFFIX}")), key=lambda n: n.rank, default=NONE)
+        last = _newest(fleet, public)
         before = last.changes_at(now_s)
         after = (last.after if changes and not last.at_s else before) | changes
         _refuse_harm(config.told, changed := _told(sample, after), fleet)
@@ -106,6 +107,17 @@ def _key(digits: bytes, public: str | None, fleet: Path) -> Ed25519PrivateKey:
     if key is None or key.public_key().public_bytes_raw().hex() != public:
         raise UserError(f"{fleet / KEY_FILE} is damaged, or is not the key of these stakes")
     return key
+
+
+def _newest(fleet: Path, public: bytes) -> Notice:
+    notices = {path: _read(path, public) for path in listed(fleet, f"*{SUFFIX}")}
+    for (path, notice), (other_path, other) in permutations(notices.items(), 2):
+        if notice != other and notice.forks_from(other):
+            raise UserError(
+                f"{path} and {other_path.name} were signed in different copies of this folder. "
+                "Keep only the notice that the stakes hold, which is in each one's data folder"
+            )
+    return max(notices.values(), key=lambda each: each.rank, default=NONE)
 
 
 def _read(path: Path, public: bytes) -> Notice:

@@ -101,7 +101,7 @@ class SqliteDisk:
         self._is_read_only = self._has_failed_write = False
         self._opened: tuple[object, object] | None = None  # the identities of the file and its log
         self._stamps: dict[object, object] = {}  # of those two, as this connection left them
-        self._data_version = 0
+        self._data_version, self._was_overwritten = 0, False
 
     @property
     def path(self) -> Path:
@@ -114,7 +114,7 @@ class SqliteDisk:
             self._commit(changes)
         finally:
             self._stamps = _stamps_of(self._file) if self._connection else {}
-        self.keep_in_place()
+        self._put_back()
 
     def _commit(self, changes: Changes) -> None:
         if self._has_failed_write:  # a commit's padding ends after its sync, and may have gone with the failed one
@@ -145,17 +145,25 @@ class SqliteDisk:
                 cursor.execute(_WITNESS)
 
     def keep_in_place(self) -> None:
-        """Writes the disk anew if its files were removed or replaced while open. SQLite would never notice."""
-        self._refuse_overwritten()
+        """Writes the disk anew if its files were removed or replaced while open. SQLite would never notice.
+
+        It is for an engine to call between wakes, and raises `OverwrittenError` if it is too late for that.
+        """
+        if not self._is_overwritten():
+            self._put_back()
+            with suppress(sqlite3.Error):  # a copy that ended during a commit shows only in the log's index
+                if self._connection and self._stamps:
+                    self._was_overwritten |= _data_version(self._connection) != self._data_version
+        if self._was_overwritten:
+            raise OverwrittenError(self._file)
+
+    def _put_back(self) -> None:
         with disk_errors(self._file):
             if self._connection and not self._is_read_only and self._opened and self._opened != self._identities():
                 make_folder(self.path.parent)
                 write_whole(Path(self._file + _SALVAGED), self._connection.serialize())
                 self._disconnect()
                 self._connect(to_write=True)
-        with suppress(sqlite3.Error):  # a copy that ended during a commit shows only in the log's index
-            if self._connection and self._stamps and _data_version(self._connection) != self._data_version:
-                raise OverwrittenError(self._file)
 
     def log(self, peer: int, first_s: int = ALL_TIME_S[0], last_s: int = ALL_TIME_S[1]) -> list[Entry]:
         return self._select("peer = ? AND t_s BETWEEN ? AND ? ORDER BY t_s, a, b, key", peer, first_s, last_s)
@@ -193,14 +201,22 @@ class SqliteDisk:
         self._opened = None
         self._disconnect()
 
+    def _is_overwritten(self) -> bool:
+        found = _stamps_of(self._file) if self._stamps else {}
+        has_changed = any(self._stamps.get(file, now) != now for file, now in found.items())
+        self._was_overwritten |= has_changed
+        return has_changed
+
     def _refuse_overwritten(self) -> None:
-        if self._stamps and any(self._stamps.get(file, now) != now for file, now in _stamps_of(self._file).items()):
-            raise OverwrittenError(self._file)
+        if self._is_overwritten():
+            raise DiskDamagedError(str(OverwrittenError(self._file)))
 
     def _disconnect(self) -> None:
-        self._stamps = {}
         if self._connection is not None:
+            if self._is_overwritten():
+                _close_untouched(self._connection, self.path)
             self._connection.close()
+            self._stamps = {}
             self._connection, self._cursor, self._is_read_only, self._has_failed_write = None, None, False, False
 
     def _identities(self) -> tuple[object, object]:
@@ -286,6 +302,14 @@ class SqliteDisk:
             _create(connection, rows)
         if has_log or rows:  # an earlier life may have died between a commit and its witness
             connection.execute(_WITNESS)
+
+
+def _close_untouched(connection: sqlite3.Connection, path: Path) -> None:
+    """The last connection to close would copy the log into the file, by an index that no longer fits it."""
+    with suppress(sqlite3.Error), closing(sqlite3.connect(f"{path.absolute().as_uri()}?mode=ro", uri=True)) as last:
+        with suppress(sqlite3.Error):
+            last.execute("PRAGMA schema_version")
+        connection.close()
 
 
 def _data_version(connection: sqlite3.Connection) -> int:

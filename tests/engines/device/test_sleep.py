@@ -160,7 +160,7 @@ def test_the_status_gives_the_voltage_and_the_days_left(tmp_path, monkeypatch):
     bench = Bench(tmp_path, monkeypatch, suspend, power={"battery_wh": 8})
     bench.run(4, {})
     first_s, battery = bench.wakes[0][0], bench.reports[-1]["battery"]
-    drawn_mj = 15 * 1801 + 400 * 4 + 16 * (first_s + 295) + 210 * (first_s + 7.5 + 295)
+    drawn_mj = 15 * (1802 - first_s) + 400 * (first_s + 3) + 16 * (first_s + 295) + 210 * (first_s + 7.5 + 295)
     assert battery["mw"] == pytest.approx(drawn_mj / 1805, rel=0.02)
     assert battery["days_left"] == pytest.approx((8 * 3.6e6 / battery["mw"] - 1805) / 86400)
     assert battery["volts"] == pytest.approx(3.6 - 0.6 * drawn_mj / 3.6e6 / 8, abs=0.001)

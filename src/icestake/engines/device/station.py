@@ -27,7 +27,7 @@ from icestake.engines.device.rest import Rest
 from icestake.engines.device.start import Start
 from icestake.engines.device.status import Status
 from icestake.engines.device.trickle import PIECES
-from icestake.engines.device.updates import Updates
+from icestake.engines.device.updates import PROBLEMS_FILE, Updates
 from icestake.engines.device.upkeep import put_back
 from icestake.engines.secret import Signer
 from icestake.office.spool import RECEIPTS_FOLDER
@@ -51,7 +51,8 @@ def run(path: Path, speedup: float | None = None, publish: Publish | None = None
     config = load_config(path)
     clock = Clock(config.start, speedup or config.devices.speedup)
     inboxes = [Path(config.devices.uplink) / RECEIPTS_FOLDER] if config.devices.uplink else []
-    updates = Updates(partial(load_config, path), clock, inboxes)
+    outbox = Path(config.devices.uplink) / PROBLEMS_FILE if config.devices.uplink else None
+    updates = Updates(partial(load_config, path), clock, inboxes, outbox)
     for changes in itertools.count():
         try:
             _run_until_changed(updates, clock, publish, is_warm=changes > 0)

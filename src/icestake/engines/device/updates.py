@@ -19,14 +19,18 @@ from icestake.errors import UserError
 from icestake.files import listed, write_whole
 from icestake.stake.ports import Frame, address
 
+PROBLEMS_FILE = "problems.txt"  # in a gateway's uplink folder
+
 log = logging.getLogger(__name__)
 
 
 class Updates:
-    """`load` gives the device's config with some changes made to its file."""
+    """`load` gives the device's config with some changes made. A gateway lists its problems in `outbox`."""
 
-    def __init__(self, load: Callable[[Changes], Config], clock: Clock, inboxes: Sequence[Path] = ()) -> None:
-        self._load, self._clock = load, clock
+    def __init__(
+        self, load: Callable[[Changes], Config], clock: Clock, inboxes: Sequence[Path] = (), outbox: Path | None = None
+    ) -> None:
+        self._load, self._clock, self._outbox = load, clock, outbox
         self.config = config = load({})
         self._key = bytes.fromhex(config.office_key or "")
         self._path = config.disk.with_suffix(SUFFIX)
@@ -70,6 +74,7 @@ class Updates:
         sheet = self.config.told.sheet
         shared = replace(sheet, terrain=replace(sheet.terrain, map_scale=1.0)), self.config.told.round_s
         self._trickle.announce(digest(self._release), digest(repr(shared)))
+        self._tell_office()
         return self.config != before
 
     def report(self) -> dict[str, Any]:
@@ -119,7 +124,7 @@ class Updates:
         if notice.forks_from(held) or (notice.number < held.number and is_late and notice.at_s > held.at_s):
             raise ValueError(
                 f"it is number {notice.number}, from a folder that lacks the fleet's notice {held.number}. "
-                f"Copy {self._path} into that folder, and run `icestake settings` again"
+                f"Put {self._path} in place of that folder's notices, and run `icestake settings` again"
             )
         self._trickle.offer(notice)
 
@@ -128,6 +133,14 @@ class Updates:
         self._note(RELEASE, problem := self._handover.to(due))
         if problem and RELEASE in (before := self._trickle.notice.before):
             self._handover.to(str(before[RELEASE]))
+
+    def _tell_office(self) -> None:
+        if path := self._outbox:
+            text = "".join(f"gateway {self.config.told.id!r}: {each}\n" for each in self._problems.values())
+            data = text.encode(errors="replace")
+            with suppress(OSError):  # the stake reports a folder that it cannot write in
+                if data != (path.read_bytes() if path.exists() else b""):
+                    write_whole(path, data)  # even if empty, since a copy at the office would outlast its removal
 
     def _note(self, topic: str, problem: str) -> None:
         if problem and self._problems.get(topic) != problem:

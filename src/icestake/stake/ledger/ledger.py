@@ -438,6 +438,8 @@ class Ledger:
 
     def _copy(self, exchange: Exchange) -> None:
         book, now_s = exchange.book, self._now_s
+        for keeper in filter(book.knows, self.copies.to_ask(now_s)):
+            exchange.compare(keeper)
         if exchange.is_stuck or (away := self.copies.review(book, exchange.outbox, now_s)) is None:
             return
         keepers = {entry.peer for entry in book.waiting}

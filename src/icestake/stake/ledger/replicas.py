@@ -25,6 +25,7 @@ from icestake.stake.ports import ADDRESS_BYTES, DAY_S, Reading
 REVIEW_S = 3600.0
 AWAY_S, AWAY_ROUNDS = DAY_S - 2 * REVIEW_S, 25  # unheard for both of these, a peer is out of reach
 WATCH_ROUNDS, SILENT_ROUNDS = 8, 32  # a keeper is watched, and replaced in time for a refill that it would miss
+QUIET_ROUNDS = 22  # by then it is asked, since at 30% loss one in 40 runs of three heartbeats is lost
 SETTLE_ROUNDS = 2, 20  # a stake that has just booted, or has heard nobody for long, listens as long as it can afford
 LODGING_DEARER = 1.5  # than a refill: copies name their link, and all wait for the answers of one keeper
 
@@ -40,6 +41,7 @@ class Copies:
         self._heard_s, self._listening_s = -math.inf, now_s  # the last frame, and the first after a silence
         self._near: list[int] = []  # as of the last review
         self._keepers: set[int] = set()  # of what is uncollected and `_is_watched`
+        self._quiet: set[int] = set()  # those of them that have been asked in their present silence
         self._spared: dict[int, set[Reading]] = {}  # by keeper that has refused them in its present life
         self._released: set[tuple[int, Reading]] = set()  # so they are not passed on to that end again
         self._seen: tuple = frozenset(), frozenset(), 0  # at the last look through the logs
@@ -96,6 +98,14 @@ class Copies:
         is_watching = self._keepers or self._spared or self._is_unfinished
         self.due_s = now_s + (WATCH_ROUNDS * self._round_s if is_watching else max(REVIEW_S, 4 * self._round_s))
         return away if is_news and near else None
+
+    def to_ask(self, now_s: float) -> list[int]:
+        """The keepers that have just fallen quiet. An answer costs less than copies of all that they hold."""
+        heard_s, asked = self._senders.heard_s, self._quiet
+        self._quiet = {
+            each for each in self._keepers if heard_s.get(each, now_s) < now_s - QUIET_ROUNDS * self._round_s
+        }
+        return sorted(self._quiet - asked)
 
     def late_by_s(self, now_s: float) -> float:
         """How much of the time for the copies that are made now has gone, if they are due since a silence."""
