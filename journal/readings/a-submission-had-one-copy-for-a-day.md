@@ -6,10 +6,11 @@ Entry: new
 
 **Cause.** A third stake got a copy only once the peer had been unheard for 22 hours.
 
-**Fix.** The other end of an uncollected submission is watched as a keeper is. After 32 silent rounds, seen within 8 more, a neighbour gets a copy, which is released when the end is back.
+**Fix.** The other end of an uncollected submission is watched as a keeper is. After 30 silent rounds it is asked. With no answer by round 36 to 46, a neighbour gets a copy, which is released when the end is back.
 
-At first that copied whenever three heartbeats were lost, and two of the twelve seeds of `test_logs_agree_within_50_rounds...` ended with copies on their way between sound stakes.
-So a quiet holder is asked after 22 rounds.
+At first it asked nothing, and copied whenever three heartbeats were lost, and two of the twelve seeds of `test_logs_agree_within_50_rounds...` ended with copies on their way between sound stakes.
+Asking after 22 rounds mended that, but sound stakes were then asking each other at the end of 3 of the 15 seeds of `test_only_losing_both_disks...`. The time at which a peer was
+last heard was also up to 8 rounds stale. It is now exact for these peers.
 
 **Still open (K104).** Measured readings wait 22 hours as before. About 3% of links are out at any time, for two hours on average, and each such outage would copy a whole log. No shorter wait was measured.
 

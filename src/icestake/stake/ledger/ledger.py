@@ -167,7 +167,7 @@ class Ledger:
             self.copies.note_restart(sender, now_s)
         if news and self._stamp:
             self._announcements = self.means.tries  # the sender has not seen my stamp yet, or has forgotten it
-        if self.senders.is_refilling(sender):
+        if self.senders.is_refilling(sender) or sender in self.copies.partners:
             self.usual.pop(sender, None)
         else:
             self.usual[sender] = boot, wire.head_of(section)
@@ -438,8 +438,8 @@ class Ledger:
 
     def _copy(self, exchange: Exchange) -> None:
         book, now_s = exchange.book, self._now_s
-        for keeper in filter(book.knows, self.copies.to_ask(now_s)):
-            exchange.compare(keeper)
+        for partner in filter(book.knows, self.copies.to_ask(now_s)):
+            exchange.compare(partner)
         if exchange.is_stuck or (away := self.copies.review(book, exchange.outbox, now_s)) is None:
             return
         keepers = {entry.peer for entry in book.waiting}

@@ -25,7 +25,7 @@ from icestake.stake.ports import ADDRESS_BYTES, DAY_S, Reading
 REVIEW_S = 3600.0
 AWAY_S, AWAY_ROUNDS = DAY_S - 2 * REVIEW_S, 25  # unheard for both of these, a peer is out of reach
 WATCH_ROUNDS, SILENT_ROUNDS = 8, 32  # a keeper is watched, and replaced in time for a refill that it would miss
-QUIET_ROUNDS = 22  # by then it is asked, since at 30% loss one in 40 runs of three heartbeats is lost
+QUIET_ROUNDS, ANSWER_ROUNDS = 30, 6  # a submission's other end is asked after the first, and silent after the second
 SETTLE_ROUNDS = 2, 20  # a stake that has just booted, or has heard nobody for long, listens as long as it can afford
 LODGING_DEARER = 1.5  # than a refill: copies name their link, and all wait for the answers of one keeper
 
@@ -40,8 +40,9 @@ class Copies:
         self._lately_s = max(2 * REVIEW_S, SETTLE_ROUNDS[1] * round_s)
         self._heard_s, self._listening_s = -math.inf, now_s  # the last frame, and the first after a silence
         self._near: list[int] = []  # as of the last review
-        self._keepers: set[int] = set()  # of what is uncollected and `_is_watched`
-        self._quiet: set[int] = set()  # those of them that have been asked in their present silence
+        self._keepers: set[int] = set()  # of uncollected readings of this stake's own links
+        self.partners: set[int] = set()  # the other ends of its uncollected submissions
+        self._asked_s: dict[int, float] = {}  # when each of them was asked in its present silence
         self._spared: dict[int, set[Reading]] = {}  # by keeper that has refused them in its present life
         self._released: set[tuple[int, Reading]] = set()  # so they are not passed on to that end again
         self._seen: tuple = frozenset(), frozenset(), 0  # at the last look through the logs
@@ -84,7 +85,8 @@ class Copies:
             return None
         silent_s = now_s - SILENT_ROUNDS * self._round_s
         silent = frozenset(each for each in self._keepers if heard_s.get(each, -math.inf) < silent_s)
-        since_s = silent_s if self._keepers else now_s - self._lately_s
+        silent |= {each for each, at_s in self._asked_s.items() if at_s <= now_s - ANSWER_ROUNDS * self._round_s}
+        since_s = silent_s if self._keepers or self.partners else now_s - self._lately_s
         self._near = near = [each for each, at_s in heard_s.items() if at_s >= since_s and each not in away]
         is_news = self._is_unfinished or (away, silent, book.copies_changed) != self._seen or away != book.covered
         if is_news and near:
@@ -95,17 +97,16 @@ class Copies:
             is_releasing = self._release(book, outbox, logs, set(near) - silent, now_s)
             self._add_copies(book, logs, away, silent, near)
             self._seen, self._is_unfinished = (away, silent, book.copies_changed), is_releasing
-        is_watching = self._keepers or self._spared or self._is_unfinished
+        is_watching = self._keepers or self.partners or self._spared or self._is_unfinished
         self.due_s = now_s + (WATCH_ROUNDS * self._round_s if is_watching else max(REVIEW_S, 4 * self._round_s))
         return away if is_news and near else None
 
     def to_ask(self, now_s: float) -> list[int]:
-        """The keepers that have just fallen quiet. An answer costs less than copies of all that they hold."""
-        heard_s, asked = self._senders.heard_s, self._quiet
-        self._quiet = {
-            each for each in self._keepers if heard_s.get(each, now_s) < now_s - QUIET_ROUNDS * self._round_s
-        }
-        return sorted(self._quiet - asked)
+        """Before `review`: the partners that have just fallen quiet. An answer costs less than copies."""
+        heard_s, asked_s, quiet_s = self._senders.heard_s, self._asked_s, now_s - QUIET_ROUNDS * self._round_s
+        quiet = (each for each in self.partners if heard_s.get(each, self._listening_s) < quiet_s)
+        self._asked_s = {each: asked_s.get(each, now_s) for each in quiet}
+        return sorted(self._asked_s.keys() - asked_s)
 
     def late_by_s(self, now_s: float) -> float:
         """How much of the time for the copies that are made now has gone, if they are due since a silence."""
@@ -145,8 +146,9 @@ class Copies:
             if book.version_of(entry) is None:
                 book.add(entry)
         book.unkept = frozenset(unkept)
-        entries = chain(new, *logs.values())
-        self._keepers = {each.peer for each in entries if self._is_watched(each)} - set(away)
+        watched = [each for each in chain(new, *logs.values()) if self._is_watched(each) and each.peer not in away]
+        self._keepers = {each.peer for each in watched if each.is_copy(own)}
+        self.partners = {each.peer for each in watched if not each.is_copy(own)}
         self._keepers.update(self._spared.keys() & set(near))
 
     def _is_watched(self, entry: Entry) -> bool:
