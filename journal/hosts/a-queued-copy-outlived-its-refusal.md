@@ -2,7 +2,7 @@
 
 Entry: hosts-3
 
-**Found by** an independent tester (a model). The relaying host stalled during a collection. The client exited with 3, and the reading was stored.
+**Found by** an independent tester (a model). The relaying host stalled during a collection. The client exited with 3, and the reading was stored. Another tester showed the same on one machine, with syncs of 1.1 s.
 
 **Cause.** A client repeats its request. A settled ticket was forgotten, so a copy that had waited in a socket counted as a new call.
 

@@ -273,3 +273,13 @@ def test_a_host_was_not_retired_alone_if_another_was_replaced_with_it(survey, is
     (runs[0] / "roster.json").write_text(json.dumps({"changes": changes, "alone": changes * is_alone}))
     (runs[0] / "retirements.json").write_text("[[[2, 1]]]")
     assert survey.readings(*runs)[0].exit_code == (0 if is_alone else 1)
+
+
+def test_a_key_that_names_two_readings_is_named_and_both_are_listed(survey):
+    runs = [survey.host(index) for index in range(3)]
+    assert "names" not in survey.readings(*runs)[0].stderr
+    disk = SqliteDisk(disk_path(runs[1] / "disks", "s1"))
+    disk.commit(Changes(add=[tapes(1, 9)[-1]._replace(key="0-1")]))
+    disk.close()
+    result, held = survey.readings(*runs)
+    assert "'0-1' names more than one reading" in result.stderr and "0-1" in held["s0"] & held["s1"]

@@ -15,7 +15,7 @@ from icestake.files import STARTING_FILE
 from icestake.record.accounting import ACKS, unaccounted
 from icestake.record.folders import refuse_other_runs
 from icestake.record.machines import current_folders, read_machines
-from icestake.record.namesakes import name_apart
+from icestake.record.namesakes import keys_granted_twice, name_apart
 from icestake.record.reader import Record
 from icestake.record.tables import SCHEMAS
 from icestake.record.whole import open_record
@@ -77,6 +77,8 @@ def gather(runs: Sequence[Path]) -> Gathered:
         notes.append(f"{wiped:,} acknowledged readings are in no row, since the scenario's faults wiped both ends.")
     if lost := _count(unheld.filter(~is_wiped)):
         doubts.append(f"{lost:,} acknowledged readings are on no disk that was read")
+    for key in keys_granted_twice([on_disks, collected, logged]):
+        notes.append(f"The key {key!r} names more than one reading, as when all machines that knew it were lost.")
     (on_disks, collected, logged), renamed = name_apart(
         [on_disks, collected, logged],
         lambda: acks if in_record else Record(current_folders(runs, math.inf)).table("acks"),

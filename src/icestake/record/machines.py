@@ -88,7 +88,9 @@ def read_machines(runs: Sequence[Path], stakes: Stakes, end_s: float) -> Machine
     spans = [_life(life, end_s) for life in lives]
     ran_s = max((life.last_s for life in spans if life.first_s < life.last_s < math.inf), default=0.0)
     is_over = any((run / USAGE_FILE).exists() for run in runs)
-    by_start = sorted(lives, key=lambda life: life.get("first_s") or 0.0)
+    by_start = sorted(lives, key=lambda life: (life.get("generation", 0), life.get("first_s") or 0.0))
+    if "acks_held_back" in totals:  # each life takes over what the last one held back
+        totals["acks_held_back"] = sum({life["host"]: life.get("acks_held_back", 0) for life in by_start}.values())
     sites = {life["host"]: Site(life["machine"], life["rack"]) for life in by_start if "machine" in life}
     return Machines(of_stake, missing, first_s, lag_s, totals, spans, end_s if is_over else ran_s, sites)
 

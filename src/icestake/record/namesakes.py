@@ -1,4 +1,4 @@
-"""Measured readings that share an id, because a replaced machine ran its stakes on beside its replacement."""
+"""Readings that share an id: a replaced machine ran on beside its replacement, or all who knew a key were lost."""
 
 from collections.abc import Callable, Sequence
 
@@ -7,8 +7,16 @@ import pyarrow as pa
 import pyarrow.compute as pc
 
 from icestake.stake.ledger.disk import DERIVED_ID
+from icestake.storage.holdings import not_in
 
 _MEANING = ["reading", "range_m"]
+
+
+def keys_granted_twice(tables: Sequence[pa.Table]) -> list[str]:
+    rows = pa.concat_tables(tables)
+    keyed = rows.filter(pc.invert(pc.match_substring_regex(rows["reading"], f"^(?:{DERIVED_ID.pattern})$")))
+    firsts = keyed.take(pc.index_in(pc.unique(keyed["reading"]), keyed["reading"].combine_chunks()))
+    return sorted(set(not_in(keyed, firsts)["reading"].to_pylist()))
 
 
 def name_apart(tables: Sequence[pa.Table], standing: Callable[[], pa.Table]) -> tuple[list[pa.Table], int]:

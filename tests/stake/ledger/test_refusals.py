@@ -100,3 +100,17 @@ def test_a_stake_whose_link_always_loses_70_percent_takes_no_more_than_it_can_gi
     net.wipe(peer)
     net.run(50)
     assert net.missing() == 0
+
+
+def test_a_refusal_says_that_the_outcome_is_open_if_an_earlier_life_of_the_other_end_may_hold_the_reading():
+    net = Net([(0, 1)], loss=0)
+    asker, peer = net.nodes
+    net.run(20)
+    peer.neighbours = []
+    assert outcome(net, asker, peer, rounds=5) == 75 and peer.disk.find("tape")
+    peer.neighbours = [asker]
+    net.restart(peer, fill(MemoryDisk(peer.name), peer))
+    net.run(80)
+    for key, words in (("tape", "^collect first; the outcome .* is open"), ("another", "was not taken")):
+        with pytest.raises(CollectFirstError, match=words):
+            net.submit(asker, key, peer, 40.0)

@@ -46,7 +46,11 @@ def submit(run: Path | str, stake: str, peer: str, range_m: float, key: str, tim
     Raises `LaterError` if time runs out, and `CollectFirstError` if either stake takes no more before a collection.
     """
     request = {"verb": "submit", "stake": stake, "peer": peer, "range_m": range_m, "key": checked(key)}
-    _call(Path(run), request, timeout_s, SUBMIT_PATIENCE, f"reading {key!r} is not acknowledged")
+    if ((run := Path(run)) / "run.json").exists() and not _may_return(run):
+        from icestake.engines.host.ended import answer_from_record  # loads Arrow, which other calls do not need
+
+        return answer_from_record(run, stake, peer, range_m, key, _not_running(run))
+    _call(run, request, timeout_s, SUBMIT_PATIENCE, f"reading {key!r} is not acknowledged")
 
 
 def collect(run: Path | str, timeout_s: float | None = None) -> Message:

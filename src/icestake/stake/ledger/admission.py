@@ -46,6 +46,7 @@ class Admission:
         self._refused_there: dict[str, tuple[int, Reply, float]] = {}  # by key: the peer, its reply, and when
         self._refused_here: dict[bytes, Reply] = {}  # by code: the asker may have dropped it, so a late copy gets this
         self._unsettled: dict[str, tuple[Reading, bytes | None]] = {}  # by key: an offer, and the peer's life then
+        self._in_doubt: dict[str, None] = {}  # keys that an earlier life of the peer may hold, on another disk
         self._maybe_collected: set[int] = set()  # peers whose word that they are full may be older than a crew's visit
 
     def note_boot(self, now_s: float, empty: bool) -> None:
@@ -82,7 +83,9 @@ class Admission:
         offered, life = self._unsettled.get(submission.key, (None, None))
         if offered == submission:
             del self._unsettled[submission.key]
-        return bool(self._senders.stamp_of(submission.b)) and life != self._senders.lives[submission.b]
+        if may_hold := bool(self._senders.stamp_of(submission.b)) and life != self._senders.lives[submission.b]:
+            _remember(self._in_doubt, submission.key, None)
+        return may_hold
 
     def note_refusal(self, reading: Reading, reply: Reply, now_s: float) -> None:
         if reply is Reply.FULL:
@@ -98,9 +101,14 @@ class Admission:
         try:
             self._judge_submission(reading, book, outbox, now_s)
         except UserError as error:
-            if reading.key not in self._unsettled or isinstance(error, LaterError):
-                raise
-            raise LaterError(f"{error}; an earlier offer of it may still be stored, so keep its key") from error
+            if reading.key in self._unsettled and not isinstance(error, LaterError):
+                raise LaterError(f"{error}; an earlier offer of it may still be stored, so keep its key") from error
+            if reading.key in self._in_doubt and isinstance(error, CollectFirstError):
+                raise CollectFirstError(
+                    "collect first; the outcome of an earlier offer is open, since the other stake restarted while it "
+                    "was on its way. Repeat this reading only under the same key"
+                ) from error
+            raise
         self._taken_bytes += rough_bytes(reading)
 
     def take_offer(self, entry: Entry, code: bytes, book: Log, now_s: float, may_be_acked: bool) -> Reply:

@@ -13,6 +13,7 @@ from icestake.engines.host.addresses import Address
 from icestake.engines.host.idempotency import quorum, store
 from icestake.engines.host.idempotency.catch_up import PAGE, START
 from icestake.engines.host.transport.roster import view_of
+from tests.open_bugs.marks import expect_failure
 
 
 class World:
@@ -560,3 +561,14 @@ def test_slow_syncs_take_a_small_share_of_a_hosts_time_and_every_key_is_still_gr
             keys.claim(str(number), "a", (granted.add, number))
     assert sum(syncing_s) < 0.15 * now_s[0] and granted >= set(range(1000))
     keys.close()
+
+
+def test_a_key_is_not_granted_again_after_all_who_recorded_it_lost_their_disks(make, request):
+    world = make(5)
+    world.down = {3, 4}
+    assert world.claim("k", (0, "first")) == [True]
+    for index in range(3):
+        world.start(index, is_empty=True)
+    world.down = set()
+    expect_failure(request, "the others hear just what they would if those three had granted nothing")
+    assert world.claim("k", (4, "second")) != [True]

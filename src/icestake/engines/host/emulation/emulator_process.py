@@ -374,6 +374,7 @@ class EmulatorProcess:
         for member in self._members.values():
             member.settle()
         with_room(partial(dump_disks, self._share.out, self._name, [member.path for member in self._members.values()]))
+        self.backhaul.close()
 
 
 def serve(share: Share, number: int, disks: Path, supervisor: socket.socket, nursery: socket.socket) -> None:
